@@ -106,13 +106,13 @@ func (s *story) live(from, until time.Duration, stop bool) {
 
 func (s *story) save(w *record.Writer, batch [][]byte, at time.Duration) {
 	first := uint64(len(s.entries) + 1)
-	fingerprint := sha256.Sum256(fmt.Append(nil, first, s.starts))
+	receiptHash := sha256.Sum256(fmt.Append(nil, first, s.starts))
 	for _, server := range s.receipts(first) {
 		leaves := make([]merkle.Hash, 1+server)
-		leaves[server/2] = fingerprint
+		leaves[server/2] = receiptHash
 		tree, commit := merkle.Build(leaves), chain.Commit{Server: uint8(server), Time: 1, Size: uint32(len(leaves))}
 		commit.Sign(s.world.Cluster.ID(), tree.Root(), s.world.Servers[server].Link())
-		ack := &record.Ack{Server: commit.Server, Time: 1, Size: commit.Size, Signature: commit.Signature[:], First: uint32(server / 2), Leaves: []record.Hash{fingerprint}}
+		ack := &record.Ack{Server: commit.Server, Time: 1, Size: commit.Size, Signature: commit.Signature[:], First: uint32(server / 2), Leaves: []record.Hash{receiptHash}}
 		for _, h := range tree.AppendProof(nil, server/2, server/2+1) {
 			ack.Proof = append(ack.Proof, record.Hash(h))
 		}
@@ -120,7 +120,7 @@ func (s *story) save(w *record.Writer, batch [][]byte, at time.Duration) {
 		w.Ack(ack)
 	}
 	if first != s.leaveOut {
-		w.Saved(record.Saved{First: first, Count: uint64(len(batch)), Fingerprint: fingerprint, Time: s.start.Add(at).UnixMicro()})
+		w.Saved(record.Saved{First: first, Count: uint64(len(batch)), ReceiptHash: receiptHash, Time: s.start.Add(at).UnixMicro()})
 	}
 	for _, data := range batch {
 		s.entries = append(s.entries, rebuild.Entry{Host: workload.HostName(0), Life: 1, Seq: uint64(len(s.entries) + 1), Data: data})

@@ -124,7 +124,7 @@ func (c *checker) join(host int, earlier, later []save) []save {
 	for last := through(earlier); len(later) > 0 && later[0].first <= last; later = later[1:] {
 		s := later[0]
 		i, _ := slices.BinarySearchFunc(earlier, s.first, func(e save, first uint64) int { return cmp.Compare(e.next, first+1) })
-		if s.first < s.next && i < len(earlier) && earlier[i].first < s.next && earlier[i].fingerprint != s.fingerprint {
+		if s.first < s.next && i < len(earlier) && earlier[i].first < s.next && earlier[i].receiptHash != s.receiptHash {
 			c.result.Violate(PromiseOrder, "%s: number %d was saved in two different batches", workload.HostName(host), s.first)
 		}
 	}

@@ -29,7 +29,7 @@ type process struct {
 type save struct {
 	first, next uint64
 	time        int64
-	fingerprint [8]byte // enough to tell two apart
+	receiptHash [8]byte // enough to tell two apart
 }
 
 // A tally is what is known of one hash.
@@ -123,16 +123,16 @@ func (r *replay) keep(hash record.Hash, t tally) {
 }
 
 func (r *replay) saved(s *record.Saved) {
-	host, t, saves := s.Host, r.tallies[s.Fingerprint], r.saves[s.Host]
+	host, t, saves := s.Host, r.tallies[s.ReceiptHash], r.saves[s.Host]
 	if n := bits.OnesCount16(t.signers); n < quorum {
 		r.result.Violate(PromiseSaved, "%s: the batch from entry %d was reported as saved with %d receipts", workload.HostName(host), s.First, n)
 	} else if t.saved {
 		r.result.Violate(PromiseSaved, "%s: the batch from entry %d was reported as saved with another's receipts", workload.HostName(host), s.First)
 	}
 	t.saved = true
-	r.keep(s.Fingerprint, t)
+	r.keep(s.ReceiptHash, t)
 	if len(saves) > 0 && s.First != saves[len(saves)-1].next {
 		r.result.Violate(PromiseOrder, "%s: a save from entry %d came when %d was next", workload.HostName(host), s.First, saves[len(saves)-1].next)
 	}
-	r.saves[host] = append(saves, save{s.First, s.First + s.Count, s.Time, [8]byte(s.Fingerprint[:])})
+	r.saves[host] = append(saves, save{s.First, s.First + s.Count, s.Time, [8]byte(s.ReceiptHash[:])})
 }

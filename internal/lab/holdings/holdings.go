@@ -51,7 +51,7 @@ func ReadSaves(records string) (Saves, error) {
 // Held is what one server has of one host.
 type Held struct {
 	checkpoints map[chain.Hash]bool
-	shares      map[chain.Hash]share // by fingerprint
+	shares      map[chain.Hash]share // by fingerprint, and again by name: a receipt is for one of the two (R11)
 }
 
 type share struct {
@@ -76,14 +76,16 @@ func (h *Held) addRun(b []byte) {
 	shares, _ := chain.ParseRun(nil, b)
 	for _, s := range shares {
 		if s.Data != nil {
-			h.shares[s.Fingerprint] = share{s.Checkpoint, s.Root, int(s.Size), disperse.Leaf(s.Data)}
+			held := share{s.Checkpoint, s.Root, int(s.Size), disperse.Leaf(s.Data)}
+			h.shares[s.Fingerprint] = held
+			h.shares[s.Name()] = held
 		}
 	}
 }
 
 // has needs the checkpoint too, since the server's share of the key is in there.
-func (h *Held) has(fingerprint record.Hash) bool {
-	s, ok := h.shares[chain.Hash(fingerprint)]
+func (h *Held) has(receiptHash record.Hash) bool {
+	s, ok := h.shares[chain.Hash(receiptHash)]
 	return ok && h.checkpoints[s.checkpoint]
 }
 
@@ -96,7 +98,7 @@ func (h *Held) Lacks(saves []record.Saved, before time.Time) error {
 			continue
 		}
 		owed++
-		if !h.has(s.Fingerprint) {
+		if !h.has(s.ReceiptHash) {
 			lacking = append(lacking, s)
 		}
 	}
@@ -187,7 +189,7 @@ func checkRoots(all [disperse.Servers]*Held, saves []record.Saved) error {
 		var last share
 		var leaves []chain.Hash
 		for _, held := range all {
-			if s, ok := held.shares[chain.Hash(saved.Fingerprint)]; ok {
+			if s, ok := held.shares[chain.Hash(saved.ReceiptHash)]; ok {
 				last = s
 				leaves = append(leaves, s.leaf)
 			}

@@ -21,7 +21,7 @@ func TestFilesThatLackOrSpoilASavedBatchAreFound(t *testing.T) {
 	cluster := host.Enrollment.Cluster
 	checkpoint := host.Begin()
 	batch := host.Batch(chain.Stop, []byte("an entry"))
-	saves := Saves{0: {{First: 1, Count: 1, Fingerprint: record.Hash(batch.Fingerprint), Time: 1}}}
+	saves := Saves{0: {{First: 1, Count: 1, ReceiptHash: record.Hash(batch.Name()), Time: 1}}}
 
 	// Each case changes the checkpoint and the share that server 4 is given.
 	cases := []struct {

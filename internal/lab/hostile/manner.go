@@ -5,8 +5,10 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -47,6 +49,15 @@ func (s *session) misbehave(manner Manner, question wire.Message) error {
 		defer close(drained)
 		_, _ = io.Copy(io.Discard, s.conn.Conn) // it ends with the connection
 	})
+	err := s.sendJunk(manner, question)
+	if err == nil {
+		<-drained
+	}
+	return cmp.Or(err, io.EOF)
+}
+
+// sendJunk writes what a manner calls for, which may be nothing or have no end.
+func (s *session) sendJunk(manner Manner, question wire.Message) error {
 	random := rand.NewChaCha8([32]byte{byte(s.front.index), byte(rand.Uint32()), byte(rand.Uint32())})
 	var err error
 	switch manner {
@@ -70,10 +81,7 @@ func (s *session) misbehave(manner Manner, question wire.Message) error {
 			}
 		}
 	}
-	if err == nil {
-		<-drained
-	}
-	return cmp.Or(err, io.EOF)
+	return err
 }
 
 // Junk comes at up to 100 MB a second on each connection. Any faster, and the
@@ -113,6 +121,10 @@ func (s *session) babble(question wire.Message, n uint32, random *rand.ChaCha8) 
 	case *wire.AskHeads:
 		listed.Stream = chain.Stream{Host: "ghost", Life: n + 1}
 		return listed
+	case *wire.Listen:
+		return &wire.Echoes{Echoes: inventEchoes(64, nil)}
+	case *wire.AskEchoes:
+		return &wire.Standings{Standings: slices.Repeat([]agree.Standing{agree.Stored}, len(q.Votes))}
 	case *wire.AskRivals:
 		return &wire.Objection{Bid: int(n) % max(len(q.Bids), 1)}
 	case *wire.AskStatement:

@@ -220,7 +220,7 @@ func (l *loader) open(ctx context.Context) error {
 func (l *loader) saved(s emitter.Saved) {
 	now := time.Now().UnixMicro()
 	l.lastSave.Store(now)
-	l.record.Saved(record.Saved{Host: l.numbers[s.Host.Name()], First: s.First, Count: s.Count, Fingerprint: s.Fingerprint, Time: now})
+	l.record.Saved(record.Saved{Host: l.numbers[s.Host.Name()], First: s.First, Count: s.Count, ReceiptHash: s.ReceiptHash, Time: now})
 }
 
 // An ackRoom is the memory in which one acknowledgment is put into the record's form. There are

@@ -97,7 +97,7 @@ func decode(kind byte, r *codec.Reader, hashes *cache) (event any, err error) {
 	case kindRefused:
 		event = &Refused{int(number()), number()}
 	case kindSaved:
-		event = &Saved{Host: int(number()), First: number(), Count: number(), Time: r.I64(), Fingerprint: hashes.read(r)}
+		event = &Saved{Host: int(number()), First: number(), Count: number(), Time: r.I64(), ReceiptHash: hashes.read(r)}
 	case kindAck:
 		a := &Ack{Server: r.U8(math.MaxUint8), Time: r.I64(), ClusterVersion: r.U32()}
 		a.Size = uint32(r.Uvarint(math.MaxUint32))

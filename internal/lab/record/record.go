@@ -55,7 +55,7 @@ type Refused struct {
 	N    uint64 `json:"n"`
 }
 
-// A Hash is a fingerprint, a checkpoint's hash, or a node of a commit's tree.
+// A Hash is what a receipt is for, or a node of a commit's tree.
 type Hash [32]byte
 
 // An Ack is a server's signed commit, as it came, with the hashes that it is said to cover.
@@ -77,7 +77,7 @@ type Saved struct {
 	Host        int    `json:"host"`
 	First       uint64 `json:"first"`
 	Count       uint64 `json:"count"`
-	Fingerprint Hash   `json:"fingerprint"`
+	ReceiptHash Hash   `json:"receipt_hash"`
 	Time        int64  `json:"time_us"`
 }
 

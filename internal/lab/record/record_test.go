@@ -24,7 +24,7 @@ func sample(t testing.TB) (file []byte, events []any) {
 	begin := Begin{Workload: load, Start: time.Unix(5, 0).UTC(), Hosts: []int{0}, FirstSeqs: []uint64{1}, Emitters: 1}
 	// The first two hashes fight over one slot of the cache.
 	ack := Ack{Server: 9, Time: 7, Size: 3, Signature: bytes.Repeat([]byte{4}, 64), First: 1, Leaves: []Hash{{1, 2, 3}, {1, 2, 4}}, Proof: []Hash{{}, {0xff, 0xff}}}
-	saved := Saved{Host: 0, First: 1, Count: 2, Fingerprint: Hash{1, 2, 3}, Time: 9}
+	saved := Saved{Host: 0, First: 1, Count: 2, ReceiptHash: Hash{1, 2, 3}, Time: 9}
 	w.Begin(begin)
 	w.Offering(Offering{time.Second})
 	w.Refused(Refused{0, 3})

@@ -93,7 +93,7 @@ func (w *Writer) Refused(v Refused) {
 func (w *Writer) Saved(v Saved) {
 	w.write(kindSaved, func(b []byte) []byte {
 		b = codec.Uvarint(codec.Uvarint(codec.Uvarint(b, v.Host), v.First), v.Count)
-		return w.hashes.append(codec.I64(b, v.Time), &v.Fingerprint)
+		return w.hashes.append(codec.I64(b, v.Time), &v.ReceiptHash)
 	})
 }
 

@@ -1,0 +1,147 @@
+package hostile
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/agree"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// A VoteLie is what a server does about agreement, towards one peer (R9).
+type VoteLie int
+
+// The lies about votes.
+const (
+	TrueVotes VoteLie = iota // none
+	// DenyVotes keeps its link alive, but echoes nothing, and admits to no vote.
+	DenyVotes
+	// ClaimAll says that it has stored whatever it is asked about, rivals included.
+	ClaimAll
+	// GarbleEchoes sends each echo with a wrong tag, twice and out of order, and answers too few of the questions.
+	GarbleEchoes
+	// FloodEchoes buries its echoes among invented ones, of which many begin as a true one does.
+	FloodEchoes
+)
+
+// ToAll returns the Votes field of a story that tells all peers the same.
+func ToAll(lie VoteLie) func(peer int) VoteLie { return func(int) VoteLie { return lie } }
+
+// helpingSome is what splits a cluster best: the liars claim everything to every other peer, and deny it to the rest.
+func helpingSome(peer int) VoteLie {
+	if peer%2 == 0 {
+		return ClaimAll
+	}
+	return DenyVotes
+}
+
+// byTurns tells each lie for a second, and each peer another.
+func byTurns(peer int) VoteLie {
+	lies := [...]VoteLie{ClaimAll, DenyVotes, GarbleEchoes, TrueVotes, FloodEchoes}
+	return lies[(int(time.Now().Unix())+peer)%len(lies)]
+}
+
+// voteLie returns what the caller is told just now.
+func (s *session) voteLie(story *Story) VoteLie {
+	if story == nil || story.Votes == nil {
+		return TrueVotes
+	}
+	return story.Votes(s.front.server.Cluster().IndexOf(s.caller.Key))
+}
+
+// serveLink joins a peer that listens for echoes to the real server, until either hangs up.
+// The story is looked up for each frame, since a link outlasts many stories.
+func (s *session) serveLink(listen wire.Frame) error {
+	inner, _, err := s.dial()
+	if err != nil {
+		return err
+	}
+	s.lines.Go(func() {
+		defer inner.Close()
+		passOn(listen, s.conn, inner)
+	})
+	for {
+		var echoes wire.Echoes
+		if err := inner.Expect(&echoes); err != nil {
+			return err
+		}
+		story := s.story("")
+		manner := story.manner(wire.KindListen)
+		switch manner {
+		case HangUp:
+			return nil
+		case Silent, Slow:
+			continue
+		case Noise, Babble, Bloat:
+			return s.sendJunk(manner, &wire.Listen{})
+		}
+		echoes.Echoes = s.forgeEchoes(s.voteLie(story), echoes.Echoes)
+		if err := s.conn.Send(&echoes); err != nil {
+			return err
+		}
+	}
+}
+
+// passOn sends a frame, and all that follow it, until either connection fails.
+func passOn(frame wire.Frame, from, to *wire.Conn) {
+	for to.Send(frame.Raw()) == nil {
+		var err error
+		frame, err = from.Receive()
+		if err != nil {
+			return
+		}
+	}
+}
+
+// floodEvery keeps a flood at about half a megabyte a second on each link. More would only
+// take the processors from the other servers of a one-machine cluster.
+const floodEvery = 100 * time.Millisecond
+
+// forgeEchoes returns what to send in place of one frame's true echoes.
+func (s *session) forgeEchoes(lie VoteLie, truth []byte) []byte {
+	echoes := slices.Collect(slices.Chunk(bytes.Clone(truth), agree.EchoSize))
+	switch lie {
+	case DenyVotes:
+		return nil
+	case GarbleEchoes:
+		for _, echo := range echoes {
+			echo[agree.EchoSize-1]++
+		}
+		slices.Reverse(echoes)
+		echoes = slices.Repeat(echoes, 2)
+		return slices.Concat(echoes[:min(len(echoes), wire.MaxEchoes)]...)
+	case FloodEchoes:
+		if time.Since(s.floodedAt) >= floodEvery {
+			s.floodedAt = time.Now()
+			return append(inventEchoes(wire.MaxEchoes-len(echoes), echoes), truth...)
+		}
+	}
+	return truth
+}
+
+// inventEchoes returns so many random echoes. Every other one has the locator of one of the true ones.
+func inventEchoes(count int, truth [][]byte) []byte {
+	const locatorSize = 4
+	echoes := make([]byte, count*agree.EchoSize)
+	rand.NewChaCha8([32]byte{byte(rand.Uint32()), byte(rand.Uint32()), byte(rand.Uint32())}).Read(echoes)
+	for i := 0; i < count && len(truth) > 0; i += 2 {
+		copy(echoes[i*agree.EchoSize:], truth[i/2%len(truth)][:locatorSize])
+	}
+	return echoes
+}
+
+// tellStandings answers a peer whose echoes are late.
+func (q *inquiry) tellStandings(story *Story, question *wire.AskEchoes) error {
+	count := len(question.Votes)
+	switch q.voteLie(story) {
+	case DenyVotes:
+		return q.out.Queue(&wire.Standings{Standings: slices.Repeat([]agree.Standing{agree.Silent}, count)})
+	case ClaimAll:
+		return q.out.Queue(&wire.Standings{Standings: slices.Repeat([]agree.Standing{agree.Stored}, count)})
+	case GarbleEchoes:
+		return q.out.Queue(&wire.Standings{Standings: slices.Repeat([]agree.Standing{agree.Stored}, count/2)})
+	}
+	return q.ask(question, q.pass)
+}
