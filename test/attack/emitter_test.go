@@ -29,7 +29,7 @@ type writer struct {
 func (s *site) writer(t *testing.T, dir string) *writer {
 	w := new(writer)
 	var err error
-	w.Emitter, err = emitter.Open(t.Context(), emitter.Config{ClusterFile: s.file, Identities: []string{dir},
+	w.Emitter, err = emitter.Open(t.Context(), emitter.Config{ClusterFile: s.file, Identities: []string{dir}, Machine: s.office,
 		Logger: slog.New(slog.DiscardHandler), OnAck: func(emitter.Ack) { w.acks.Add(1) }})
 	check(t, err)
 	w.host = w.Hosts()[0]

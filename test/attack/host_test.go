@@ -1,7 +1,10 @@
 package attack
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -31,6 +34,10 @@ type host struct {
 	site *site
 	to   disperse.Set // the servers that its batches reach
 	says func(seq uint64) string
+	// flipsMarks has it mark its checkpoints just when an emitter would not (R37).
+	flipsMarks bool
+	// givesUpAfter, if set, is how long it waits for answers. What is not agreed may get none.
+	givesUpAfter time.Duration
 
 	parts []*part // everything sealed, in order
 	sent  int
@@ -55,6 +62,14 @@ func (p *part) hash() chain.Hash {
 	return p.batch.Fingerprint
 }
 
+// receiptHash returns what a server signs for.
+func (p *part) receiptHash() chain.Hash {
+	if p.batch == nil {
+		return p.checkpoint.Hash()
+	}
+	return p.batch.ReceiptHash(p.checkpoint.Marked)
+}
+
 func (s *site) host(name string) *host { return s.life(unique(name), 1) }
 
 func (s *site) life(name string, life uint32) *host {
@@ -68,7 +83,8 @@ func (h *host) link() trust.Key { return h.Enrollment.Link }
 
 func (h *host) begin() *part {
 	h.Now += 1000
-	h.parts = append(h.parts, &part{checkpoint: h.Begin()})
+	isMarked := h.World.Cluster.Agreement != h.flipsMarks
+	h.parts = append(h.parts, &part{checkpoint: h.BeginWithMark(isMarked)})
 	return h.parts[len(h.parts)-1]
 }
 
@@ -159,12 +175,12 @@ func (h *host) offer(t *testing.T) []*part {
 }
 
 func (h *host) offerTo(t *testing.T, server int, parts []*part, mu *sync.Mutex) error {
-	conn, _, err := wire.Dial(t.Context(), h.site.Cluster, server, wire.AsEmitter(h.Key, h.Enrollment))
+	conn, _, err := wire.DialFrom(t.Context(), h.site.office, h.site.Cluster, server, wire.AsEmitter(h.Key, h.Enrollment))
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	conn.SetDeadline(time.Now().Add(patience))
+	conn.SetDeadline(time.Now().Add(cmp.Or(h.givesUpAfter, patience)))
 	var offered []*part // by ID
 	for i, p := range parts {
 		if i == 0 || p.checkpoint != parts[i-1].checkpoint {
@@ -198,6 +214,9 @@ func (h *host) offerTo(t *testing.T, server int, parts []*part, mu *sync.Mutex) 
 			mu.Unlock()
 		}
 	}
+	if h.givesUpAfter > 0 && errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil
+	}
 	return err
 }
 
@@ -218,7 +237,7 @@ func (h *host) take(server int, f wire.Frame, offered []*part) (int, error) {
 	}
 	var leaves []chain.Hash
 	for _, id := range ack.IDs {
-		leaves = append(leaves, offered[id].hash())
+		leaves = append(leaves, offered[id].receiptHash())
 	}
 	tree, ok := merkle.Extend(int(ack.Commit.Size), int(ack.First), leaves, ack.Proof)
 	if !ok || int(ack.Commit.Server) != server || !ack.Commit.Verify(h.site.Cluster, 1, tree.Root()) {

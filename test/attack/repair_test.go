@@ -23,7 +23,7 @@ import (
 // fetch asks one server, with a fresh grant, for the parts of a whole stream.
 func (s *site) fetch(t *testing.T, server int, stream chain.Stream, parts wire.Contents, each func(wire.Frame) error) {
 	t.Helper()
-	client := wire.NewClient(s.Cluster, wire.AsInvestigator(s.Investigator("*")))
+	client := wire.NewClientOn(s.office, s.Cluster, wire.AsInvestigator(s.Investigator("*")))
 	defer client.Close()
 	check(t, client.Ask(patient(t), server, &wire.Fetch{Stream: stream, Epochs: chain.Everything, Indexes: chain.Everything, Want: parts}, each))
 }

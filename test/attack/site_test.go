@@ -16,8 +16,11 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
+	"github.com/shardwitness/shardwitness/internal/lab/pipes"
+	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -46,6 +49,10 @@ type site struct {
 	nodes     [disperse.Servers]node
 	idle      chan *investigator
 	probation time.Duration // of the servers that are started from now on
+
+	office   machine.Machine // where hosts and investigators run
+	machines [disperse.Servers]machine.Machine
+	listen   func(address string) (net.Listener, error)
 
 	mu      sync.Mutex
 	stories map[audience]*hostile.Story
@@ -91,7 +98,7 @@ func sharedSite(t *testing.T, ring disperse.Set) *site {
 	shared.Lock()
 	defer shared.Unlock()
 	if shared.sites[ring] == nil {
-		shared.sites[ring] = layOut(t, ring)
+		shared.sites[ring] = layOut(t, fixture.New, ring)
 		shared.sites[ring].start(t, everyone)
 		shared.sites[ring].waitReady(t, everyone)
 	}
@@ -103,7 +110,7 @@ func sharedSite(t *testing.T, ring disperse.Set) *site {
 func ownSite(t *testing.T, ring disperse.Set) *site {
 	t.Helper()
 	hold(t, ownSites)
-	s := layOut(t, ring)
+	s := layOut(t, fixture.New, ring)
 	t.Cleanup(s.close)
 	s.start(t, everyone)
 	s.waitReady(t, everyone)
@@ -121,7 +128,10 @@ func hold(t *testing.T, places chan struct{}) {
 	t.Cleanup(func() { <-places })
 }
 
-func layOut(t *testing.T, ring disperse.Set) *site {
+// A founding makes the keys and the first cluster file.
+type founding func(addresses ...string) *fixture.World
+
+func layOut(t *testing.T, found founding, ring disperse.Set) *site {
 	// An address of its own keeps a stopped server's port free for its return.
 	ip := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
 	var addresses []string
@@ -130,8 +140,13 @@ func layOut(t *testing.T, ring disperse.Set) *site {
 	}
 	dir, err := os.MkdirTemp("", "attack")
 	check(t, err)
-	s := &site{World: fixture.New(addresses...), dir: dir, file: filepath.Join(dir, "cluster.json"),
+	s := &site{World: found(addresses...), dir: dir, file: filepath.Join(dir, "cluster.json"),
 		idle: make(chan *investigator, cap(subtests)), stories: map[audience]*hostile.Story{}, probation: time.Nanosecond}
+	s.office = machine.Real{}
+	s.listen = func(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+	for i := range s.machines {
+		s.machines[i] = machine.Real{}
+	}
 	check(t, os.WriteFile(s.file, s.Cluster.Marshal(), 0o600))
 	for i := range ring.All() {
 		s.ring.Add(i, s.Servers[i])
@@ -152,11 +167,12 @@ func (s *site) data(i int) string { return filepath.Join(s.dir, fmt.Sprint("data
 func (s *site) start(t *testing.T, which disperse.Set) {
 	t.Helper()
 	for i := range which.All() {
-		real, err := server.Open(server.Config{Cluster: s.Cluster, Identity: s.Servers[i], Data: s.data(i), Logger: slog.New(slog.DiscardHandler), Probation: s.probation})
+		real, err := server.Open(server.Config{Cluster: s.Cluster, Identity: s.Servers[i], Data: s.data(i),
+			Machine: s.machines[i], Logger: slog.New(slog.DiscardHandler), Probation: s.probation})
 		check(t, err)
-		l, err := net.Listen("tcp", s.Cluster.Servers[i].Address)
+		l, err := s.listen(s.Cluster.Servers[i].Address)
 		check(t, err)
-		front := hostile.NewFront(real, s.Servers[i], &s.ring, func(c *wire.Caller, host string) *hostile.Story { return s.story(i, c, host) })
+		front := hostile.NewFrontOn(s.machines[i], real, s.Servers[i], &s.ring, func(c *wire.Caller, host string) *hostile.Story { return s.story(i, c, host) })
 		ctx, cancel := context.WithCancel(context.Background())
 		done := make(chan error)
 		go func() { done <- front.Serve(ctx, l) }()
@@ -246,7 +262,7 @@ func (s *site) named(t *testing.T, how string, server int) *hostile.Story {
 func (s *site) enroll(t *testing.T, name string) (dir string, key trust.Key) {
 	name = unique(name)
 	dir = filepath.Join(t.TempDir(), name)
-	id, request, err := identity.Create(dir, identity.Host, name)
+	id, request, err := identity.CreateOn(s.office.Disk(), dir, identity.Host, name)
 	check(t, err)
 	e := &trust.Enrollment{Host: name, Life: 1, Root: request.Root, Link: request.Link}
 	check(t, e.Sign(s.Cluster, s.Authority))
@@ -296,6 +312,10 @@ var names atomic.Int64
 func (s *site) wipe(t *testing.T, i int) {
 	t.Helper()
 	s.stop(servers(i))
-	check(t, os.RemoveAll(s.data(i)))
+	if simulated, isSimulated := s.machines[i].(*pipes.Machine); isSimulated {
+		simulated.FS = faultfs.New()
+	} else {
+		check(t, os.RemoveAll(s.data(i)))
+	}
 	s.start(t, servers(i))
 }

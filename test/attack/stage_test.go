@@ -66,6 +66,10 @@ func within(limit time.Duration, holds func() bool) bool {
 }
 
 func (s *site) has(t *testing.T, server int, p *part) bool {
+	if p.batch == nil {
+		isIt := func(c *chain.Checkpoint) bool { return c.Hash() == p.hash() }
+		return slices.ContainsFunc(s.checkpoints(t, server, p.checkpoint.Stream()), isIt)
+	}
 	isIt := func(share chain.Share) bool { return share.Fingerprint == p.hash() }
 	return slices.ContainsFunc(s.shares(t, server, p.checkpoint.Stream()), isIt)
 }
@@ -73,7 +77,7 @@ func (s *site) has(t *testing.T, server int, p *part) bool {
 // stoppedSite returns a site of its own whose servers have not been started.
 func stoppedSite(t *testing.T, ring disperse.Set) *site {
 	hold(t, ownSites)
-	s := layOut(t, ring)
+	s := layOut(t, fixture.New, ring)
 	t.Cleanup(s.close)
 	return s
 }
@@ -91,7 +95,7 @@ func (s *site) put(t *testing.T, which disperse.Set, parts ...*part) {
 			}
 			records = append(records, record)
 		}
-		disk, err := store.Open(filepath.Join(s.data(i), "store"), store.Options{Owner: store.OwnerOf(s.Cluster.ID(), i)})
+		disk, err := store.Open(filepath.Join(s.data(i), "store"), store.Options{FS: s.machines[i].Disk(), Owner: store.OwnerOf(s.Cluster.ID(), i)})
 		check(t, err)
 		check(t, errors.Join(disk.Append(records), disk.Close()))
 	}

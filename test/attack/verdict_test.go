@@ -44,12 +44,12 @@ func (s *site) investigator(t *testing.T) (v *investigator) {
 
 func (s *site) newInvestigator(t *testing.T) *investigator {
 	dir := filepath.Join(t.TempDir(), "investigator")
-	id, request, err := identity.Create(dir, identity.Investigator, "halden")
+	id, request, err := identity.CreateOn(s.office.Disk(), dir, identity.Investigator, "halden")
 	check(t, err)
 	grant := &trust.Grant{Holder: "halden", Link: request.Link, Hosts: []string{"*"}, NotAfter: time.Now().Add(time.Hour).Truncate(time.Second)}
 	check(t, grant.Sign(s.Cluster, s.Authority))
 	check(t, id.Install(identity.EncodeGrant(grant)))
-	connected, err := rebuild.Connect(s.file, dir)
+	connected, err := rebuild.ConnectOn(s.office, s.file, dir)
 	check(t, err)
 	return &investigator{connected, s, request.Link}
 }
