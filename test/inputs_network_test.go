@@ -111,8 +111,8 @@ func inputsSurviveJunk(r *emitRig) {
 		{otlp, "\xff\xff", []string{"Content-Type", "application/x-protobuf"}, 400},
 		{otlp, `{"resourceLogs":[`, []string{"Content-Type", "application/json"}, 400},
 		{otlp, "{}", []string{"Content-Type", "text/plain"}, 415},
-		{lines, "a\n" + largestEntry + "y", nil, 413},
-		{lines, string(gzipped(strings.Repeat("\n", 17<<20))), []string{"Content-Encoding", "gzip"}, 413},
+		{lines, largestEntry + "y", nil, 422},
+		{lines, string(gzipped(strings.Repeat("x", 31<<20))), []string{"Content-Encoding", "gzip"}, 413},
 		{lines, string(gzipped("a\nb\n")[:20]), []string{"Content-Encoding", "gzip"}, 400},
 		{lines, "a", []string{"Origin", "https://example.com"}, 403},
 	}
@@ -123,7 +123,8 @@ func inputsSurviveJunk(r *emitRig) {
 	}
 	r.send("tcp", r.address("syslog tcp"), "\x16\x03\x01 junk\n<13>still here\n<13>unfinis")
 	r.untilSaved(2)
-	if counts := r.stop(); counts.Refused != len(bad)+2 {
+	// The gzip that is cut short has two lines. The others are what is not RELP, and the unfinished message.
+	if counts := r.stop(); counts.Refused != len(bad)+1+2 {
 		r.Errorf("got %+v", counts)
 	}
 	r.expect("\x16\x03\x01 junk", "<13>still here")

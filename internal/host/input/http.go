@@ -2,29 +2,19 @@ package input
 
 import (
 	"bytes"
-	"compress/gzip"
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"path"
-	"sync/atomic"
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-)
-
-const (
-	maxBody   = 16 << 20 // as sent, and again once unzipped
-	maxBodies = 8        // that one listener holds at once, as they were sent
-
-	// stallTime is how long an entry may stay unsaved before clients are told to
-	// come back later. It is half of what OpenTelemetry's exporters wait.
-	stallTime = 5 * time.Second
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 )
 
 // A rejection is an answer other than 200.
@@ -41,33 +31,56 @@ func (r rejection) temporary() bool {
 
 var (
 	errBusy     = rejection{http.StatusTooManyRequests, "the emitter is behind, and took nothing of this request: send it again later"}
-	errNotSaved = rejection{http.StatusServiceUnavailable, "not saved in time: send it again later, which may repeat some entries"}
+	errNotSaved = rejection{http.StatusServiceUnavailable, "not saved in time: send it again later, unchanged, so that no entry is repeated"}
 	errMethod   = rejection{http.StatusMethodNotAllowed, "nothing of this request was taken: send it with POST"}
+	errGRPC     = rejection{http.StatusMethodNotAllowed, "a client speaks gRPC or HTTP/2, and nothing was taken: have it use OTLP/HTTP and HTTP/1.1"}
+	errWebPage  = rejection{http.StatusForbidden, "requests from web pages are not taken"}
 	errNoLength = rejection{http.StatusLengthRequired, "nothing of this request was taken: give it a Content-Length, or send chunks with HTTP/1.1"}
 	errBodySize = rejection{http.StatusRequestEntityTooLarge, "the request is too large, and nothing of it was taken: send fewer entries at a time"}
-	errLineSize = rejection{http.StatusRequestEntityTooLarge, errTooLarge.Error() + ". Nothing of this request was taken"}
 )
-
-const errNotHTTP = refusal("a request is not valid HTTP, or has ended within its header")
 
 // An httpFormat is what differs between the inputs over HTTP.
 type httpFormat interface {
-	// lines turns a body into entries, one on each line, and says whether the flush rule picks any.
-	lines(r *http.Request, body []byte, rule *Rule) (lines []byte, flush bool, err error)
-	// answer writes the response. problem is empty with status 200.
-	answer(w http.ResponseWriter, r *http.Request, status int, problem string)
+	// split cuts a body into entries. With an error, the result is only to be wiped.
+	split(r *http.Request, body []byte, rule *Rule) (posted, error)
+	// count returns how many entries a refused body has, or at least has.
+	count(r *http.Request, body refusedBody) (entries int, isExact bool)
+	// confirm says that the entries are saved, but for those that were left out.
+	confirm(w http.ResponseWriter, r *http.Request, left leftOut)
+	// reject writes any other answer.
+	reject(w http.ResponseWriter, r *http.Request, no rejection)
 }
 
-// web answers 200 only once every entry of a request is saved (P1).
+// A posted has the entries of one request.
+type posted struct {
+	lines []byte // an entry on each; the last needs no newline
+	flush bool   // the flush rule picks one of them
+	left  leftOut
+}
+
+// A leftOut counts the entries of a request that are refused while its others are saved. Shippers
+// never split a request, so one entry that an intruder has made too large must not cost the others.
+type leftOut struct {
+	entries int
+	why     error // of the last
+}
+
+func (l *leftOut) add(why error) {
+	l.entries++
+	l.why = why
+}
+
+// web confirms a request only once its entries are saved (P1).
 type web struct {
 	net.Listener
 	path        string // empty for any
 	format      httpFormat
 	bodies      chan struct{}
 	largeBodies chan struct{}
-	// unpacking is held by the one request that is being unzipped and cut into entries. A few
-	// kilobytes can grow to a hundred megabytes there. It waits for no client meanwhile.
-	unpacking chan struct{}
+	// unpacking is held by the one request that is being unpacked and cut into entries. A few
+	// kilobytes can grow to a hundred megabytes there.
+	unpacking   chan struct{}
+	unconfirmed unconfirmedRequests
 }
 
 func listenHTTP(address, path string, format httpFormat) (adapter, string, error) {
@@ -75,19 +88,22 @@ func listenHTTP(address, path string, format httpFormat) (adapter, string, error
 	if err != nil {
 		return nil, "http://" + Loopback(address), err
 	}
-	h := &web{
+	return newWeb(l, path, format), "http://" + l.Addr().String(), nil
+}
+
+func newWeb(l net.Listener, path string, format httpFormat) *web {
+	return &web{
 		Listener: l, path: path, format: format,
 		bodies:      make(chan struct{}, maxBodies),
 		largeBodies: make(chan struct{}, maxLargeBodies),
 		unpacking:   make(chan struct{}, 1),
 	}
-	return h, "http://" + l.Addr().String(), nil
 }
 
 func (h *web) run(stop context.Context, out *sink) error {
 	handle := func(w http.ResponseWriter, r *http.Request) {
-		r.Context().Value(connKey{}).(*requestConn).isHandled.Store(true)
-		h.handle(w, r, out)
+		connOf(r).isHandled.Store(true)
+		h.handle(stop, w, r, out)
 	}
 	server := &http.Server{
 		Handler:           http.HandlerFunc(handle),
@@ -116,58 +132,16 @@ func (h *web) run(stop context.Context, out *sink) error {
 	return nil
 }
 
-// A requestListener's connections count as refused the requests that net/http turns away by itself.
-type requestListener struct {
-	net.Listener
-	out *sink
-}
-
-func (l requestListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return &requestConn{Conn: conn, out: l.out}, nil
-}
-
-type requestConn struct {
-	net.Conn
-	out *sink
-
-	// These are of the present request.
-	hasBegun  atomic.Bool
-	isHandled atomic.Bool // it has come to the handler
-}
-
-// Write shows a request too. net/http does not call a connection active again for
-// one that has arrived whole, but it answers it.
-func (c *requestConn) Write(p []byte) (int, error) {
-	c.hasBegun.Store(true)
-	return c.Conn.Write(p)
-}
-
-func (c *requestConn) enter(state http.ConnState) {
-	switch state {
-	case http.StateActive:
-		c.hasBegun.Store(true)
-	case http.StateIdle:
-		c.hasBegun.Store(false)
-		c.isHandled.Store(false)
-	case http.StateClosed:
-		if c.hasBegun.Load() && !c.isHandled.Load() {
-			c.out.refuse(1, errNotHTTP)
-		}
-	}
-}
-
-type connKey struct{}
-
-func withConn(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, connKey{}, conn)
-}
-
 // checkRequest says why a request cannot be taken, whatever its body is.
 func (h *web) checkRequest(r *http.Request) error {
+	if r.Method == "PRI" {
+		return errGRPC
+	}
+	// Any web page can make a browser on this host post to loopback. Browsers
+	// then send an Origin, and log shippers never do. A browser asks before it posts OTLP, and is told no.
+	if h.path == "" && r.Header.Get("Origin") != "" {
+		return errWebPage
+	}
 	// A path such as //v1/logs gets no redirection. Many clients neither follow that nor
 	// call it a failure, and their entries would be lost.
 	if h.path != "" && path.Clean("/"+r.URL.Path) != h.path {
@@ -185,91 +159,154 @@ func (h *web) checkRequest(r *http.Request) error {
 
 // mayHaveEntries is false for a request such as a monitor's GET, whose rejection loses nothing.
 func mayHaveEntries(r *http.Request) bool {
-	return r.ContentLength != 0 || r.Method == http.MethodPost || r.Method == http.MethodPut
+	return r.ContentLength != 0 || r.Method == http.MethodPost || r.Method == http.MethodPut || r.Method == "PRI"
 }
 
-func (h *web) handle(w http.ResponseWriter, r *http.Request, out *sink) {
+func (h *web) handle(stop context.Context, w http.ResponseWriter, r *http.Request, out *sink) {
 	client := http.NewResponseController(w)
 	client.SetReadDeadline(time.Now().Add(answerTimeout))
-	last, err := h.take(w, r, out)
-	if last != nil {
+	began := time.Now()
+
+	var taken *takenRequest
+	var err error
+	// Decoders leave copies of the text on the heap and on the stack (P4).
+	seal.Erasing(func() { taken, err = h.take(stop, r, out) })
+	if err == nil && taken.entries > 0 {
 		client.SetReadDeadline(time.Time{}) // or it would cancel the request
-		ctx, cancel := out.untilStalled(r.Context())
-		defer cancel()
-		if _, err = out.host.Wait(ctx, *last); err != nil {
-			err = errNotSaved
+		err = out.awaitSave(stop, r, taken.last)
+	}
+	if err != nil && taken != nil {
+		// A client that leaves at once never meant to hear an answer, and will not send this again.
+		mayBeRepeated := r.Context().Err() == nil || time.Since(began) >= shortestTimeout
+		if mayBeRepeated {
+			h.unconfirmed.remember(taken, out)
 		}
+		err = taken.whyNotConfirmed()
 	}
-	no := rejection{status: http.StatusOK}
-	if err != nil && !errors.As(err, &no) {
-		no = rejection{http.StatusBadRequest, "nothing of this request was taken: " + err.Error()}
+
+	if r.Close || r.Context().Err() != nil || stop.Err() != nil {
+		w.Header().Set("Connection", "close")
+		connOf(r).wipe()
 	}
+	client.SetWriteDeadline(time.Now().Add(answerTimeout))
+	if err == nil {
+		h.format.confirm(w, r, taken.left)
+		return
+	}
+	no := asRejection(err)
 	if no.temporary() {
 		out.signs.turnedAway.Store(true)
 		w.Header().Set("Retry-After", "2")
-	} else if err != nil && mayHaveEntries(r) {
-		out.refuse(1, err) // the client will drop it, and how many entries it held is not known
 	}
-	if no == errMethod {
+	if no.status == http.StatusMethodNotAllowed {
 		w.Header().Set("Allow", http.MethodPost)
 	}
-	client.SetWriteDeadline(time.Now().Add(answerTimeout))
-	h.format.answer(w, r, no.status, no.message)
+	h.format.reject(w, r, no)
 }
 
-// take hands a request's entries over. If all went in, it returns the last.
-func (h *web) take(w http.ResponseWriter, r *http.Request, out *sink) (last *emitter.Mark, err error) {
-	if err := h.checkRequest(r); err != nil {
-		return nil, err
+func asRejection(err error) (no rejection) {
+	if !errors.As(err, &no) {
+		no = rejection{http.StatusBadRequest, "nothing of this request was taken: " + err.Error()}
 	}
-	// During an outage, each retry would add another copy to the spool.
-	if out.stalled() {
-		return nil, errBusy
+	return no
+}
+
+// take hands a request's entries over, or seals how many are lost. The result is nil if it did not get so far as to try.
+func (h *web) take(stop context.Context, r *http.Request, out *sink) (*takenRequest, error) {
+	unfit := h.checkRequest(r)
+	if unfit != nil && !mayHaveEntries(r) {
+		return nil, unfit
 	}
+	if unfit == errNoLength || unfit == errGRPC {
+		out.refuseUnknownNumber(1, unfit)
+		return nil, unfit
+	}
+
 	if err := awaitPlace(h.bodies, out); err != nil {
 		return nil, err
 	}
 	defer func() { <-h.bodies }()
 	claim := &bufferClaim{above: smallBody, places: h.largeBodies, await: func() error { return awaitPlace(h.largeBodies, out) }}
 	defer claim.release()
-	sent, err := readBody(http.MaxBytesReader(w, r.Body, maxBody), claim)
+	sent, readErr := readBody(r.Body, claim)
 	defer clear(sent)
-	if err != nil {
-		return nil, err
+	if errors.Is(readErr, errBusy) {
+		return nil, errBusy
+	}
+	if readErr != nil {
+		// The rest may be slow to come, so it is counted without keeping other requests from being unpacked.
+		return nil, h.refuse(r, refusedBody{sent: sent, rest: r.Body}, cmp.Or(unfit, readErr), out)
 	}
 
 	if err := awaitPlace(h.unpacking, out); err != nil {
 		return nil, err
 	}
 	defer func() { <-h.unpacking }()
-	body, err := unzip(sent, r.Header.Get("Content-Encoding"))
+	if unfit != nil {
+		return nil, h.refuse(r, refusedBody{sent: sent}, unfit, out)
+	}
+	body, err := unpack(sent, r)
 	defer clear(body)
 	if err != nil {
-		return nil, err
+		return nil, h.refuse(r, refusedBody{sent: sent}, err, out)
 	}
-	lines, flush, err := h.format.lines(r, body, &out.rule)
-	defer clear(lines)
-	if err != nil || len(lines) == 0 {
-		return nil, err
+	entries, err := h.format.split(r, body, &out.rule)
+	defer clear(entries.lines)
+	if err != nil {
+		return nil, h.refuse(r, refusedBody{sent: sent}, err, out)
 	}
-	entries := bytes.TrimSuffix(lines, newline)
-	for entry := range bytes.SplitSeq(entries, newline) {
-		if len(entry) > chain.MaxEntry {
-			return nil, errLineSize
-		}
+	return h.handOver(stop, r, entries, out)
+}
+
+// refuse seals the loss of a request, which its client will drop, and returns why.
+func (h *web) refuse(r *http.Request, body refusedBody, why error, out *sink) error {
+	entries, isExact := h.format.count(r, body)
+	if isExact {
+		out.refuse(entries, why)
+	} else {
+		out.refuseUnknownNumber(max(entries, 1), why)
 	}
-	ctx, cancel := out.untilStalled(r.Context())
+	return why
+}
+
+// handOver gives the emitter those of a request's entries that no earlier try has given it.
+func (h *web) handOver(stop context.Context, r *http.Request, p posted, out *sink) (*takenRequest, error) {
+	taken := h.unconfirmed.resume(digestOf(r, p))
+	if !taken.isRepeat() && h.unconfirmed.isFull() {
+		return nil, errBusy
+	}
+	if taken.isWhole {
+		return taken, nil
+	}
+
+	ctx, cancel := out.whileSaving(stop, r)
 	defer cancel()
-	var mark emitter.Mark
-	for entry := range bytes.SplitSeq(entries, newline) {
-		if mark, err = out.put(ctx, entry); err != nil {
-			return nil, errNotSaved
+	taken.left = p.left
+	passed := 0
+	for line := range bytes.Lines(p.lines) {
+		entry := bytes.TrimSuffix(line, newline)
+		if len(entry) > chain.MaxEntry {
+			taken.left.add(errTooLarge)
+			continue
 		}
+		passed++
+		if passed <= taken.entries {
+			continue
+		}
+		mark, err := out.put(ctx, entry)
+		if err != nil {
+			return taken, err
+		}
+		taken.add(mark)
 	}
-	if flush {
+	taken.isWhole = true
+	if taken.left.entries > 0 {
+		out.refuse(taken.left.entries, taken.left.why)
+	}
+	if p.flush {
 		out.host.Flush()
 	}
-	return &mark, nil
+	return taken, nil
 }
 
 var newline = []byte{'\n'}
@@ -286,53 +323,35 @@ func awaitPlace(places chan<- struct{}, out *sink) error {
 	}
 }
 
-// unzip returns what it has unzipped also with an error, to be wiped.
-func unzip(sent []byte, encoding string) ([]byte, error) {
-	switch encoding {
-	case "", "identity":
-		return sent, nil
-	case "gzip":
-		unzipped, err := gzip.NewReader(bytes.NewReader(sent))
-		if err != nil {
-			return nil, err
+// awaitSave waits until the last entry of a request is saved, for as long as that is of use.
+func (s *sink) awaitSave(stop context.Context, r *http.Request, last emitter.Mark) error {
+	ctx, cancel := s.whileSaving(stop, r)
+	defer cancel()
+	_, err := s.host.Wait(ctx, last)
+	return err
+}
+
+// whileSaving returns a context for a request's wait on the emitter. It ends when the client
+// leaves, or when nothing has been saved for long.
+//
+// Time alone cannot tell slow disks from an outage, so a client is sent away soon only if
+// the emitter knows that it cannot save, or is stopping.
+func (s *sink) whileSaving(stop context.Context, r *http.Request) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(r.Context())
+	go func(began time.Time) {
+		defer cancel()
+		for pause(ctx, stallTime/20) {
+			stats := s.emitter.Stats()
+			idle := min(time.Since(began), time.Since(stats.LastSave)) - s.linger
+			if idle < stallTime {
+				continue
+			}
+			s.signs.turnedAway.Store(true) // the client keeps its later entries to itself meanwhile (R25)
+			isCutOff := stats.Relays == 0 && stats.Connected < disperse.Quorum
+			if isCutOff || stats.DiskFull || stop.Err() != nil || idle >= longestWaitForASave {
+				return
+			}
 		}
-		return readBody(unzipped, nil)
-	}
-	return nil, rejection{http.StatusUnsupportedMediaType, "Content-Encoding must be gzip or absent"}
-}
-
-// readBody returns what it has read also with an error, to be wiped.
-func readBody(body io.Reader, claim *bufferClaim) ([]byte, error) {
-	in := newScanner(body, 16<<10)
-	in.claim = claim
-	b := in.peek(maxBody + 1)
-	if len(b) > maxBody || errors.As(in.err, new(*http.MaxBytesError)) {
-		return in.buf, errBodySize
-	}
-	if in.err != io.EOF {
-		return b, fmt.Errorf("reading its body: %w", in.err)
-	}
-	return b, nil
-}
-
-// jsonLines takes each line of a body as an entry. A line that is not JSON is kept all the same.
-type jsonLines struct{}
-
-func listenLines(address string) (adapter, string, error) {
-	return listenHTTP(address, "", jsonLines{})
-}
-
-func (jsonLines) lines(r *http.Request, body []byte, _ *Rule) ([]byte, bool, error) {
-	// Any web page can make a browser on this host post to loopback. Browsers
-	// then send an Origin, and log shippers never do.
-	if r.Header.Get("Origin") != "" {
-		return nil, false, rejection{http.StatusForbidden, "requests from web pages are not taken"}
-	}
-	return body, false, nil
-}
-
-func (jsonLines) answer(w http.ResponseWriter, _ *http.Request, status int, problem string) {
-	if status != http.StatusOK {
-		http.Error(w, problem, status)
-	}
+	}(time.Now())
+	return ctx, cancel
 }

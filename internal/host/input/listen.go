@@ -199,3 +199,12 @@ func (s streams) run(stop context.Context, out *sink) error {
 		})
 	}
 }
+
+const errTLS = refusal("a sender speaks TLS, and listeners do not: turn that off, or have a local collector end it")
+
+// speaksTLS reports whether a connection begins with a client's greeting. It waits for no byte
+// that a sender of anything else might never send.
+func (s *scanner) speaksTLS() bool {
+	const handshake, version, clientHello = 22, 3, 1
+	return s.has(0, handshake) && s.has(1, version) && s.has(5, clientHello)
+}

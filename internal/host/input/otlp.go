@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"mime"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -14,8 +15,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
-// maxExpanded bounds the entries of one request, each of which repeats its resource and scope.
-const maxExpanded = 4 * maxBody
+const errExpanded = refusal("the entries of one request come to over 64 MiB: send fewer at a time")
 
 const (
 	protobufType = "application/x-protobuf"
@@ -46,7 +46,7 @@ func mediaType(r *http.Request) string {
 	return t
 }
 
-func (otlp) lines(r *http.Request, body []byte, rule *Rule) ([]byte, bool, error) {
+func (otlp) split(r *http.Request, body []byte, rule *Rule) (posted, error) {
 	s := otlpSplitter{rule: rule}
 	switch mediaType(r) {
 	case protobufType:
@@ -54,24 +54,53 @@ func (otlp) lines(r *http.Request, body []byte, rule *Rule) ([]byte, bool, error
 	case jsonType:
 		s.read = readJSON
 	default:
-		return nil, false, rejection{http.StatusUnsupportedMediaType, "Content-Type must be " + protobufType + " or " + jsonType}
+		return posted{}, rejection{http.StatusUnsupportedMediaType, "Content-Type must be " + protobufType + " or " + jsonType}
 	}
 	err := s.split(body, 0)
-	return s.lines, s.flush, err
+	return s.posted, err
 }
 
-// answer writes an empty ExportLogsServiceResponse or a google.rpc.Status, whose
-// generated types would bring gRPC with them.
-func (otlp) answer(w http.ResponseWriter, r *http.Request, status int, problem string) {
-	problem = strings.ToValidUTF8(problem, "?")
-	contentType, body := protobufType, []byte(nil)
+// count can tell only of a body that it can split, such as one that was sent to the wrong path.
+func (o otlp) count(r *http.Request, body refusedBody) (entries int, isExact bool) {
+	if body.rest != nil {
+		return 0, false
+	}
+	unpacked, err := unpack(body.sent, r)
+	defer clear(unpacked)
+	if err != nil {
+		return 0, false
+	}
+	p, err := o.split(r, unpacked, new(Rule))
+	defer clear(p.lines)
+	return bytes.Count(p.lines, newline) + p.left.entries, err == nil
+}
+
+// confirm writes an ExportLogsServiceResponse, whose generated type would bring gRPC with it.
+func (otlp) confirm(w http.ResponseWriter, r *http.Request, left leftOut) {
+	if left.entries == 0 {
+		answerOTLP(w, r, http.StatusOK, nil, struct{}{})
+		return
+	}
+	partial := protowire.AppendVarint(protowire.AppendTag(nil, 1, protowire.VarintType), uint64(left.entries))
+	partial = protowire.AppendString(protowire.AppendTag(partial, 2, protowire.BytesType), left.why.Error())
+	response := protowire.AppendBytes(protowire.AppendTag(nil, 1, protowire.BytesType), partial)
+	members := map[string]string{"rejectedLogRecords": strconv.Itoa(left.entries), "errorMessage": left.why.Error()}
+	answerOTLP(w, r, http.StatusOK, response, map[string]any{"partialSuccess": members})
+}
+
+// reject writes a google.rpc.Status.
+func (otlp) reject(w http.ResponseWriter, r *http.Request, no rejection) {
+	message := strings.ToValidUTF8(no.message, "?")
+	status := protowire.AppendString(protowire.AppendTag(nil, 2, protowire.BytesType), message)
+	answerOTLP(w, r, no.status, status, map[string]string{"message": message})
+}
+
+// answerOTLP writes one of two forms of an answer, as the request was written.
+func answerOTLP(w http.ResponseWriter, r *http.Request, status int, asProtobuf []byte, asJSON any) {
+	contentType, body := protobufType, asProtobuf
 	if mediaType(r) != protobufType {
 		contentType = jsonType
-		body, _ = json.Marshal(struct {
-			Message string `json:"message,omitempty"`
-		}{problem})
-	} else if problem != "" {
-		body = protowire.AppendString(protowire.AppendTag(nil, 2, protowire.BytesType), problem)
+		body, _ = json.Marshal(asJSON)
 	}
 	w.Header().Set("Content-Type", contentType)
 	w.WriteHeader(status)
@@ -79,17 +108,19 @@ func (otlp) answer(w http.ResponseWriter, r *http.Request, status int, problem s
 }
 
 type otlpSplitter struct {
-	read  otlpEncoding
-	rule  *Rule
-	line  []byte // the levels that are open, so that a resource is written once for all its scopes
-	lines []byte
-	flush bool
+	read otlpEncoding
+	rule *Rule
+	line []byte // the levels that are open, so that a resource is written once for all its scopes
+	posted
 }
+
+// seen returns a number that grows with each line, whether that is added or left out.
+func (s *otlpSplitter) seen() int { return len(s.lines) + s.left.entries }
 
 // split adds a line for each record under raw.
 //
 // Every member of a request goes into some line, since a 200 says that all of it is saved
-// (P1). A level that has no record under it therefore gets a line of its own: one of its
+// or counted (P1). A level that has no record under it therefore gets a line of its own: one of its
 // members may be a list of records, under a name that is older or newer than this program.
 func (s *otlpSplitter) split(raw []byte, level int) error {
 	members, list, err := s.read(raw, level)
@@ -105,13 +136,14 @@ func (s *otlpSplitter) split(raw []byte, level int) error {
 	s.line = append(append(s.line, '{'), members...)
 	if level < recordLevel {
 		s.line = fmt.Appendf(s.line, `"%s":[`, otlpLists[level])
-		linesBefore := len(s.lines)
+		seenBefore := s.seen()
 		err := list(func(child []byte) error { return s.split(child, level+1) })
-		isInNoLine := len(members) > 0 && len(s.lines) == linesBefore
+		isInNoLine := len(members) > 0 && s.seen() == seenBefore
 		if err != nil || !isInNoLine {
 			return err
 		}
-		return s.addLine(level + 1)
+		s.addLine(level + 1)
+		return nil
 	}
 	s.line = append(bytes.TrimSuffix(s.line, []byte(",")), '}')
 	if !s.flush && *s.rule != (Rule{}) {
@@ -119,27 +151,29 @@ func (s *otlpSplitter) split(raw []byte, level int) error {
 		json.Unmarshal(s.line[above:], &record) // one without a severity is not picked
 		s.flush = s.rule.matchesOTLP(record.SeverityNumber)
 	}
-	return s.addLine(recordLevel)
+	s.addLine(recordLevel)
+	return nil
 }
 
-// addLine closes the levels that are open, and adds the result to the lines.
-func (s *otlpSplitter) addLine(openLevels int) error {
+// addLine closes the levels that are open, and adds the result to the lines if it fits.
+func (s *otlpSplitter) addLine(openLevels int) {
 	for range openLevels {
 		s.line = append(s.line, "]}"...)
 	}
 	s.line = append(s.line, '\n')
 	switch size := len(s.lines) + len(s.line); {
 	case len(s.line)-1 > chain.MaxEntry:
-		return errLineSize
+		s.left.add(errTooLarge)
+		return
 	case size > maxExpanded:
-		return errBodySize
+		s.left.add(errExpanded)
+		return
 	case size > cap(s.lines):
 		old := s.lines
 		s.lines = append(make([]byte, 0, min(2*size, maxExpanded)), old...)
 		clear(old)
 	}
 	s.lines = append(s.lines, s.line...)
-	return nil
 }
 
 // readJSON keeps every member as the client wrote it, less the white space

@@ -3,104 +3,137 @@ package input
 import (
 	"bytes"
 	"encoding/base64"
-	"encoding/json"
+	"encoding/hex"
 	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	logs "go.opentelemetry.io/proto/otlp/logs/v1"
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
-// Any program on the host can send a record of empty messages, each of which
-// takes two bytes on the wire and some three hundred to decode. A record with more
-// than maxMessages is saved as its original bytes alone. Real ones have a few dozen.
+// This file writes protobuf as OTLP/JSON, field by field. The library's decoder gives up a whole
+// record for one byte that is not UTF-8, which would hide its text from a search. It also makes a
+// copy of each string that cannot be wiped (P4), and up to a hundred times the record's size in objects.
+
 const (
-	maxMessages = 16 << 10
-	maxNesting  = 100
+	maxNesting = 100
+	// roomForCopies is how large a record may grow for the sake of its readers. The rest of an entry is for its resource.
+	roomForCopies = chain.MaxEntry - 64<<10
+	// shortestText is how many printable characters in a row make bytes worth showing as text.
+	shortestText = 4
 )
 
 // For each level of a request: its type, and the field that lists the next level.
 var protobufLevels = [...]struct {
-	message proto.Message
+	message protoreflect.MessageDescriptor
 	list    protowire.Number
-}{{&logs.LogsData{}, 1}, {&logs.ResourceLogs{}, 2}, {&logs.ScopeLogs{}, 2}, {&logs.LogRecord{}, 0}}
+}{
+	{new(logs.LogsData).ProtoReflect().Descriptor(), 1},
+	{new(logs.ResourceLogs).ProtoReflect().Descriptor(), 2},
+	{new(logs.ScopeLogs).ProtoReflect().Descriptor(), 2},
+	{new(logs.LogRecord).ProtoReflect().Descriptor(), 0},
+}
 
-// readProtobuf decodes one record at a time. A decoded message can be a hundred
-// times its size on the wire, so a whole request is never decoded at once.
+// readProtobuf is an otlpEncoding.
 func readProtobuf(raw []byte, level int) ([]byte, func(func([]byte) error) error, error) {
-	list := protobufLevels[level].list
-	own := raw
-	if level < recordLevel {
-		own = nil
-		err := eachField(raw, list, func(field []byte) { own = append(own, field...) }, func([]byte) error { return nil })
-		if err != nil {
-			return nil, nil, err
-		}
+	message, list := protobufLevels[level].message, protobufLevels[level].list
+	if level == recordLevel {
+		return protobufMembers(raw, message), nil, nil
 	}
-	if len(own) > chain.MaxEntry {
-		return nil, nil, errLineSize
+	var own []byte
+	defer func() { clear(own) }()
+	err := eachField(raw, list, func(field []byte) { own = append(own, field...) }, func([]byte) error { return nil })
+	if err != nil {
+		return nil, nil, err
 	}
-	members := protobufMembers(own, protobufLevels[level].message.ProtoReflect().New().Interface())
-	return members, func(visit func([]byte) error) error { return eachField(raw, list, func([]byte) {}, visit) }, nil
+	visitList := func(visit func([]byte) error) error { return eachField(raw, list, func([]byte) {}, visit) }
+	return protobufMembers(own, message), visitList, nil
 }
 
 // eachField gives the contents of the fields numbered list to item, and every other field, whole, to other.
 func eachField(raw []byte, list protowire.Number, other func([]byte), item func([]byte) error) error {
 	for len(raw) > 0 {
-		number, kind, n := protowire.ConsumeField(raw)
-		if n < 0 {
-			return fmt.Errorf("its body is not protobuf: %w", protowire.ParseError(n))
+		field, size := nextField(raw)
+		if size < 0 {
+			return fmt.Errorf("its body is not protobuf: %w", protowire.ParseError(size))
 		}
-		if number == list && kind == protowire.BytesType {
-			_, _, tag := protowire.ConsumeTag(raw)
-			contents, _ := protowire.ConsumeBytes(raw[tag:])
-			if err := item(contents); err != nil {
+		if field.number == list && field.kind == protowire.BytesType {
+			if err := item(field.contents); err != nil {
 				return err
 			}
 		} else {
-			other(raw[:n])
+			other(raw[:size])
 		}
-		raw = raw[n:]
+		raw = raw[size:]
 	}
 	return nil
 }
 
-// protobufMembers writes raw, an m, as OTLP/JSON. If that would lose anything (a
-// field newer than this program, a string that is not UTF-8), the original bytes
-// go beside it, in base64, as "protobuf".
-func protobufMembers(raw []byte, m proto.Message) (members []byte) {
-	if countMessages(raw, m.ProtoReflect().Descriptor(), maxNesting) > maxMessages {
-		return appendOriginal(nil, raw)
+// A wireField is one field as it was sent.
+type wireField struct {
+	number   protowire.Number
+	kind     protowire.Type
+	value    uint64 // of a number
+	contents []byte // of anything else
+}
+
+// nextField returns the first field of raw and its size, which is negative if raw is not protobuf.
+func nextField(raw []byte) (field wireField, size int) {
+	field.number, field.kind, size = protowire.ConsumeField(raw)
+	if size < 0 {
+		return field, size
 	}
-	err := proto.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: maxNesting}.Unmarshal(raw, m)
-	whole := err == nil && !hasUnknownFields(raw, m)
-	// OTLP/JSON differs from protobuf's own JSON in that ids are hex and enums are numbers.
-	if record, ok := m.(*logs.LogRecord); ok {
-		if len(record.TraceId) > 0 {
-			members = fmt.Appendf(members, `"traceId":"%x",`, record.TraceId)
-		}
-		if len(record.SpanId) > 0 {
-			members = fmt.Appendf(members, `"spanId":"%x",`, record.SpanId)
-		}
-		record.TraceId, record.SpanId = nil, nil
+	_, _, tagSize := protowire.ConsumeTag(raw)
+	value := raw[tagSize:size]
+	switch field.kind {
+	case protowire.VarintType:
+		field.value, _ = protowire.ConsumeVarint(value)
+	case protowire.Fixed64Type:
+		field.value, _ = protowire.ConsumeFixed64(value)
+	case protowire.Fixed32Type:
+		fixed, _ := protowire.ConsumeFixed32(value)
+		field.value = uint64(fixed)
+	case protowire.BytesType:
+		field.contents, _ = protowire.ConsumeBytes(value)
+	default:
+		field.contents = value
 	}
-	text, err := protojson.MarshalOptions{UseEnumNumbers: true}.Marshal(m)
-	defer clear(text)
-	var compact bytes.Buffer // protojson's spacing varies from build to build, on purpose
-	if err != nil || json.Compact(&compact, text) != nil {
-		whole = false
-	} else if object := compact.Bytes(); len(object) > len("{}") {
-		members = append(append(members, object[1:len(object)-1]...), ',')
-		clear(object)
+	return field, size
+}
+
+// protobufMembers returns a message's members, each followed by a comma.
+//
+// If JSON cannot hold all of the message (a field newer than this program, a string that is not
+// UTF-8), its original bytes go beside them, in base64, as "protobuf". Any text that is only in
+// base64 is added as "text". Where those copies leave no room, the shortest exact form is taken.
+func protobufMembers(raw []byte, message protoreflect.MessageDescriptor) []byte {
+	if len(raw) > chain.MaxEntry {
+		return make([]byte, chain.MaxEntry+1) // no form of it fits, so none is made
 	}
-	if !whole {
-		members = appendOriginal(members, raw)
+	w := protobufWriter{out: make([]byte, 0, 2*len(raw)+256)}
+	w.members(raw, message, maxNesting)
+	if w.isInexact {
+		w.out = appendOriginal(w.out, raw)
 	}
-	return members
+	decoded := w.out
+	if readable := appendText(decoded, w.hidden); len(readable) <= roomForCopies {
+		return readable
+	}
+	original := appendOriginal(nil, raw)
+	if readable := appendText(original, appendPrintable(nil, raw)); len(readable) <= roomForCopies {
+		return readable
+	}
+	if len(decoded) <= len(original) {
+		return decoded
+	}
+	return original
 }
 
 func appendOriginal(members, raw []byte) []byte {
@@ -109,32 +142,167 @@ func appendOriginal(members, raw []byte) []byte {
 	return append(members, `",`...)
 }
 
-// countMessages returns how many messages decoding raw would make, down to a depth.
-func countMessages(raw []byte, message protoreflect.MessageDescriptor, depth int) int {
-	count := 1
-	for len(raw) > 0 && depth > 0 {
-		number, kind, size := protowire.ConsumeField(raw)
-		if size < 0 {
-			break // as the decoder will
-		}
-		field := message.Fields().ByNumber(number)
-		if field != nil && field.Message() != nil && kind == protowire.BytesType {
-			_, _, tagSize := protowire.ConsumeTag(raw)
-			contents, _ := protowire.ConsumeBytes(raw[tagSize:])
-			count += countMessages(contents, field.Message(), depth-1)
-		}
-		raw = raw[size:]
+func appendText(members, text []byte) []byte {
+	if len(text) == 0 {
+		return members
 	}
-	return count
+	members = append(members, `"text":`...)
+	return append(appendQuoted(members, bytes.TrimSuffix(text, newline)), ',')
 }
 
-// hasUnknownFields reports whether known, which is raw decoded without them, lacks any.
-func hasUnknownFields(raw []byte, known proto.Message) bool {
-	size := proto.Size(known)
-	if size == len(raw) {
-		return false
+// A protobufWriter writes fields in the order in which they were sent.
+type protobufWriter struct {
+	out       []byte
+	isInexact bool   // the message cannot be made again from out
+	hidden    []byte // the printable parts of what out has in base64 or not at all, each on a line
+}
+
+// members writes a message's fields, each followed by a comma.
+func (w *protobufWriter) members(raw []byte, message protoreflect.MessageDescriptor, depth int) {
+	var written uint64 // a bit for each of the message's fields, of which OTLP has about a dozen
+	for len(raw) > 0 {
+		sent, size := nextField(raw)
+		if size < 0 || depth == 0 {
+			w.leaveOut(raw)
+			return
+		}
+		raw = raw[size:]
+		field := message.Fields().ByNumber(sent.number)
+		if field == nil || sent.kind != wireTypeOf(field) {
+			w.leaveOut(sent.contents)
+			continue
+		}
+		bit := uint64(1) << field.Index()
+		isRepeated := written&bit != 0 || written != 0 && field.ContainingOneof() != nil
+		if isRepeated {
+			w.leaveOut(sent.contents) // JSON has one member of a name, and a value has one type
+			continue
+		}
+		isDefault := sent.value == 0 && len(sent.contents) == 0 && !field.HasPresence() && !field.IsList()
+		if isDefault {
+			continue
+		}
+		written |= bit
+
+		w.out = append(append(append(w.out, '"'), field.JSONName()...), `":`...)
+		if field.IsList() {
+			raw = w.list(sent, raw, field, depth)
+		} else {
+			w.value(sent, field, depth)
+		}
+		w.out = append(w.out, ',')
 	}
-	// Some encoders also write the fields that have their default value.
-	all := known.ProtoReflect().New().Interface()
-	return proto.Unmarshal(raw, all) != nil || proto.Size(all) != size
+}
+
+// list writes an item and those of the same field that follow it, and returns the rest.
+func (w *protobufWriter) list(first wireField, rest []byte, field protoreflect.FieldDescriptor, depth int) []byte {
+	w.out = append(w.out, '[')
+	w.value(first, field, depth)
+	for {
+		item, size := nextField(rest)
+		if size < 0 || item.number != first.number || item.kind != first.kind {
+			w.out = append(w.out, ']')
+			return rest
+		}
+		w.out = append(w.out, ',')
+		w.value(item, field, depth)
+		rest = rest[size:]
+	}
+}
+
+func (w *protobufWriter) leaveOut(part []byte) {
+	w.isInexact = true
+	w.hidden = appendPrintable(w.hidden, part)
+}
+
+func wireTypeOf(field protoreflect.FieldDescriptor) protowire.Type {
+	switch field.Kind() {
+	case protoreflect.MessageKind, protoreflect.StringKind, protoreflect.BytesKind:
+		return protowire.BytesType
+	case protoreflect.Fixed64Kind, protoreflect.DoubleKind:
+		return protowire.Fixed64Type
+	case protoreflect.Fixed32Kind:
+		return protowire.Fixed32Type
+	}
+	return protowire.VarintType
+}
+
+// value writes one value. OTLP/JSON differs from protobuf's own JSON in that ids are hex and enums are numbers.
+func (w *protobufWriter) value(sent wireField, field protoreflect.FieldDescriptor, depth int) {
+	switch field.Kind() {
+	case protoreflect.MessageKind:
+		w.out = append(w.out, '{')
+		w.members(sent.contents, field.Message(), depth-1)
+		w.out = append(bytes.TrimSuffix(w.out, []byte(",")), '}')
+	case protoreflect.StringKind:
+		w.out = appendQuoted(w.out, sent.contents)
+		w.isInexact = w.isInexact || !utf8.Valid(sent.contents)
+	case protoreflect.BytesKind:
+		w.out = append(w.out, '"')
+		if field.Name() == "trace_id" || field.Name() == "span_id" {
+			w.out = hex.AppendEncode(w.out, sent.contents)
+		} else {
+			w.out = base64.StdEncoding.AppendEncode(w.out, sent.contents)
+			w.hidden = appendPrintable(w.hidden, sent.contents)
+		}
+		w.out = append(w.out, '"')
+	case protoreflect.BoolKind:
+		w.out = strconv.AppendBool(w.out, sent.value != 0)
+	case protoreflect.EnumKind, protoreflect.Int32Kind:
+		w.out = strconv.AppendInt(w.out, int64(int32(sent.value)), 10)
+	case protoreflect.Uint32Kind, protoreflect.Fixed32Kind:
+		w.out = strconv.AppendUint(w.out, uint64(uint32(sent.value)), 10)
+	case protoreflect.Int64Kind:
+		w.out = append(strconv.AppendInt(append(w.out, '"'), int64(sent.value), 10), '"')
+	case protoreflect.Fixed64Kind:
+		w.out = append(strconv.AppendUint(append(w.out, '"'), sent.value, 10), '"')
+	case protoreflect.DoubleKind:
+		w.out = appendDouble(w.out, math.Float64frombits(sent.value))
+	default: // a type that OTLP did not have when this was written
+		w.out = append(w.out, "null"...)
+		w.leaveOut(sent.contents)
+	}
+}
+
+func appendDouble(out []byte, f float64) []byte {
+	switch size := math.Abs(f); {
+	case math.IsNaN(f):
+		return append(out, `"NaN"`...)
+	case math.IsInf(f, 1):
+		return append(out, `"Infinity"`...)
+	case math.IsInf(f, -1):
+		return append(out, `"-Infinity"`...)
+	case size != 0 && (size < 1e-6 || size >= 1e21):
+		return strconv.AppendFloat(out, f, 'e', -1, 64)
+	}
+	return strconv.AppendFloat(out, f, 'f', -1, 64)
+}
+
+// appendQuoted writes a JSON string. It escapes only what JSON demands, and puts U+FFFD for each byte that is not UTF-8.
+func appendQuoted(out, text []byte) []byte {
+	const escaped, escapes = "\"\\\b\f\n\r\t", `"\bfnrt`
+	out = append(out, '"')
+	for len(text) > 0 {
+		r, size := utf8.DecodeRune(text)
+		text = text[size:]
+		if r >= ' ' && r != '"' && r != '\\' {
+			out = utf8.AppendRune(out, r)
+		} else if i := strings.IndexRune(escaped, r); i >= 0 {
+			out = append(out, '\\', escapes[i])
+		} else {
+			out = hex.AppendEncode(append(out, `\u00`...), []byte{byte(r)})
+		}
+	}
+	return append(out, '"')
+}
+
+// appendPrintable adds a line for each run of printable characters in raw, as strings(1) finds them.
+func appendPrintable(lines, raw []byte) []byte {
+	isUnprintable := func(r rune) bool { return r == utf8.RuneError || !unicode.IsGraphic(r) }
+	for run := range bytes.FieldsFuncSeq(raw, isUnprintable) {
+		if len(run) >= shortestText {
+			lines = append(append(lines, run...), '\n')
+		}
+	}
+	return lines
 }

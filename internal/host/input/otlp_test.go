@@ -4,17 +4,21 @@ import (
 	"bytes"
 	"encoding/base64"
 	"encoding/json"
+	"math"
 	"slices"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	common "go.opentelemetry.io/proto/otlp/common/v1"
 	logs "go.opentelemetry.io/proto/otlp/logs/v1"
 	resource "go.opentelemetry.io/proto/otlp/resource/v1"
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
+	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 )
 
 func splitOTLP(read otlpEncoding, body []byte) (lines []string, flush bool, err error) {
@@ -43,7 +47,7 @@ func TestOTLPProtobuf(t *testing.T) {
 	const above = `{"resourceLogs":[{"resource":{"attributes":[{"key":"service","value":{"stringValue":"shop"}}]},` +
 		`"scopeLogs":[{"schemaUrl":"after the records","logRecords":[`
 	want := []string{
-		above + `{"traceId":"ab01","spanId":"cd","timeUnixNano":"4611686018427387904","severityNumber":17,"body":{"stringValue":"a\nb"}}]}]}]}` + "\n",
+		above + `{"timeUnixNano":"4611686018427387904","severityNumber":17,"body":{"stringValue":"a\nb"},"traceId":"ab01","spanId":"cd"}]}]}]}` + "\n",
 		above + "{}]}]}]}\n",
 	}
 	if err != nil || !flush || !slices.Equal(lines, want) {
@@ -133,26 +137,111 @@ func TestOTLPKeepsWhatHasNoRecordsUnderIt(t *testing.T) {
 }
 
 func TestOTLPExpansionIsBounded(t *testing.T) {
-	body := export(largest[:500_000], slices.Repeat([]*logs.LogRecord{{}}, 1000)...)
-	if _, _, err := splitOTLP(readProtobuf, body); err != errBodySize {
-		t.Errorf("half a megabyte that becomes half a gigabyte: %v", err)
+	s := otlpSplitter{read: readProtobuf, rule: new(Rule)}
+	err := s.split(export(largest[:500_000], slices.Repeat([]*logs.LogRecord{{}}, 1000)...), 0)
+	kept := bytes.Count(s.lines, newline)
+	if err != nil || cap(s.lines) > maxExpanded || kept < 100 || kept+s.left.entries != 1000 {
+		t.Errorf("half a megabyte that becomes half a gigabyte: %d records are kept and %d counted, %v", kept, s.left.entries, err)
 	}
 }
 
-// Each attribute takes two bytes here, and some three hundred once it is decoded.
-func TestADenseOTLPRecordIsNotDecoded(t *testing.T) {
-	record := &logs.LogRecord{Attributes: slices.Repeat([]*common.KeyValue{{}}, 100_000)}
-	raw, _ := proto.Marshal(record)
-	body := export("shop", record)
+// Each attribute takes two bytes here, and would take some three hundred as an object.
+func TestADenseOTLPRecordTakesLittleMemory(t *testing.T) {
+	body := export("shop", &logs.LogRecord{Attributes: slices.Repeat([]*common.KeyValue{{}}, 100_000)})
 	var lines []string
 	var err error
 	allocated := fuzz.AllocatedBy(func() { lines, _, err = splitOTLP(readProtobuf, body) })
-	if err != nil || len(lines) != 1 || !strings.Contains(lines[0], base64.StdEncoding.EncodeToString(raw)) {
-		t.Errorf("the record's bytes were not kept: %v", err)
+	if err != nil || len(lines) != 1 || strings.Count(lines[0], "{}") != 100_000 {
+		t.Errorf("the record was not kept: %v", err)
 	}
 	if allocated > 32*uint64(len(body)) {
 		t.Errorf("%d bytes allocated %d", len(body), allocated)
 	}
+}
+
+// Whatever else a record has, a search finds its printable text, and the line is valid JSON.
+func TestNothingInAnOTLPRecordHidesItsText(t *testing.T) {
+	const planted = "login from 203.0.113.7"
+	newer := &logs.LogRecord{}
+	newer.ProtoReflect().SetUnknown(protowire.AppendString(protowire.AppendTag(nil, 99, protowire.BytesType), planted))
+	deep := text(planted)
+	for range maxNesting {
+		deep = &common.AnyValue{Value: &common.AnyValue_ArrayValue{ArrayValue: &common.ArrayValue{Values: []*common.AnyValue{deep}}}}
+	}
+	for name, record := range map[string]*logs.LogRecord{
+		"a Latin-1 byte":           {Body: text("caf? " + planted)},
+		"one in an attribute":      {Body: text(planted), Attributes: []*common.KeyValue{{Key: "caf?"}}},
+		"one in a long record":     {Body: text("caf? " + planted + largest[:300_000])},
+		"colours and returns":      {Body: text("\x1b[31m" + planted + "\x1b[0m\r")},
+		"a body of bytes":          {Body: &common.AnyValue{Value: &common.AnyValue_BytesValue{BytesValue: []byte("\xff" + planted)}}},
+		"a newer field":            newer,
+		"deep nesting":             {Body: deep},
+		"NULs, six bytes in JSON":  {Body: text(planted + strings.Repeat("\x00", 200_000))},
+		"as much text as will fit": {Body: text(planted + largest[:1_040_000])},
+	} {
+		body := bytes.Replace(export("shop", record), []byte("caf?"), []byte("caf\xe9"), 1)
+		lines, _, err := splitOTLP(readProtobuf, body)
+		if err != nil || len(lines) != 1 || !strings.Contains(lines[0], planted) || !json.Valid([]byte(lines[0])) || !utf8.ValidString(lines[0]) {
+			t.Errorf("%s: got %.300q, %v", name, lines, err)
+		}
+	}
+}
+
+// FuzzOTLPRecordAgainstTheLibrary checks that a record without its original bytes reads back as what was sent.
+func FuzzOTLPRecordAgainstTheLibrary(f *testing.F) {
+	values := []*common.AnyValue{
+		text(""), text("\"\\\x00\t\u2028é"), {Value: &common.AnyValue_BoolValue{}}, {Value: &common.AnyValue_IntValue{IntValue: -7}},
+		{Value: &common.AnyValue_BytesValue{BytesValue: []byte{1, 255}}},
+		{Value: &common.AnyValue_KvlistValue{KvlistValue: &common.KeyValueList{Values: []*common.KeyValue{{Key: "a"}, {Value: text("b")}}}}},
+	}
+	for _, double := range []float64{0, 1e6, -1.5e-9, 1e300, math.NaN(), math.Inf(1), math.Inf(-1)} {
+		values = append(values, &common.AnyValue{Value: &common.AnyValue_DoubleValue{DoubleValue: double}})
+	}
+	seed, _ := proto.Marshal(&logs.LogRecord{
+		TimeUnixNano: 1<<64 - 1, ObservedTimeUnixNano: 1, SeverityNumber: -1, SeverityText: "x", DroppedAttributesCount: 1 << 31, Flags: 1, EventName: "e",
+		Body: &common.AnyValue{Value: &common.AnyValue_ArrayValue{ArrayValue: &common.ArrayValue{Values: values}}},
+	})
+	if members := protobufMembers(seed, protobufLevels[recordLevel].message); bytes.Contains(members, []byte(`"protobuf"`)) {
+		f.Fatalf("an ordinary record has its original bytes added: %s", members)
+	}
+	f.Add(seed)
+	f.Add(append(seed, seed...))
+	f.Add([]byte("\x1a\x01a\x1a\x00"))
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		w := protobufWriter{out: []byte("{")}
+		w.members(raw, protobufLevels[recordLevel].message, maxNesting)
+		object := append(bytes.TrimSuffix(w.out, []byte(",")), '}')
+		if !json.Valid(object) {
+			t.Fatalf("%s is not JSON", object)
+		}
+		if w.isInexact {
+			return
+		}
+		var sent, got logs.LogRecord
+		if err := proto.Unmarshal(raw, &sent); err != nil {
+			return // the library is stricter about numbers of fields
+		}
+		if len(sent.TraceId)+len(sent.SpanId) > 0 {
+			return // it writes ids in base64
+		}
+		if err := protojson.Unmarshal(object, &got); err != nil || !proto.Equal(&sent, &got) {
+			t.Errorf("%v became %s: %v", &sent, object, err)
+		}
+	})
+}
+
+func BenchmarkOTLPProtobuf(b *testing.B) {
+	record := &logs.LogRecord{TimeUnixNano: 1 << 60, SeverityNumber: 9, Body: text(largest[:200]), TraceId: make([]byte, 16)}
+	for _, key := range []string{"http.method", "http.route", "client.address", "user.id"} {
+		record.Attributes = append(record.Attributes, &common.KeyValue{Key: key, Value: text("some value")})
+	}
+	const records = 1000
+	body := export("shop", slices.Repeat([]*logs.LogRecord{record}, records)...)
+	for b.Loop() {
+		s := otlpSplitter{read: readProtobuf, rule: new(Rule)}
+		seal.Erasing(func() { s.split(body, 0) })
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*records), "ns/record")
 }
 
 // fuzzOTLP checks that every entry is itself a request that gives that very entry.
@@ -160,7 +249,7 @@ func fuzzOTLP(f *testing.F, read otlpEncoding, seed []byte) {
 	f.Add(seed)
 	// Two bytes make a record, which becomes a line and is read again here. That is
 	// a few kilobytes, but garbage before the next record is decoded. What one
-	// record can make the decoder hold is for TestADenseOTLPRecordIsNotDecoded.
+	// record can make the decoder hold is for TestADenseOTLPRecordTakesLittleMemory.
 	fuzz.Limit{PerByte: 4 << 10, Fixed: 128 << 10}.Run(f, func(t *testing.T, b []byte) {
 		lines, _, _ := splitOTLP(read, b)
 		for _, line := range lines {

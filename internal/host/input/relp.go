@@ -98,8 +98,8 @@ func serveRELP(stop context.Context, c net.Conn, out *sink) {
 		defer in.wipe()
 		err := readRELP(session, stop, in, out, owed)
 		hadMore = in.buffered() > 0 || err == errNotTaken
-		if err == errNotRELP {
-			out.refuse(1, err)
+		if err == errNotRELP || err == errTLS {
+			out.refuseUnknownNumber(1, err)
 		}
 		if err != nil && stop.Err() == nil {
 			// The client is gone or confused. During an outage its connections
@@ -134,6 +134,9 @@ func discardRest(c net.Conn) int64 {
 }
 
 func readRELP(session, stop context.Context, in *scanner, out *sink, owed chan<- relpAnswer) error {
+	if in.speaksTLS() {
+		return errTLS
+	}
 	for stop.Err() == nil {
 		f, err := in.relpFrame()
 		answer := relpAnswer{number: f.number, text: relpOK}

@@ -90,18 +90,26 @@ func (s *scanner) line() ([]byte, error) { return s.lineOf(chain.MaxEntry) }
 
 // lineOf is line for lines of up to limit bytes. It skips a longer one and returns errTooLarge.
 func (s *scanner) lineOf(limit int) ([]byte, error) {
+	line, _, err := s.endedBy("\n", limit)
+	return line, err
+}
+
+// endedBy is lineOf for lines that any of the given bytes may end. It also returns that byte,
+// or nothing if the stream has ended first.
+func (s *scanner) endedBy(ends string, limit int) (line []byte, end string, err error) {
 	s.release()
 	searched, skipped := 0, false
 	for {
 		var i int
 		// The search leaves text in vector registers, which the next signal would spill to memory.
-		seal.Erasing(func() { i = bytes.IndexByte(s.buf[s.start+searched:s.stop], '\n') })
+		seal.Erasing(func() { i = bytes.IndexAny(s.buf[s.start+searched:s.stop], ends) })
 		if i >= 0 {
-			line := s.take(searched + i + 1)
-			if skipped || len(line)-1 > limit {
-				return nil, errTooLarge
+			line = s.take(searched + i + 1)
+			line, end = line[:len(line)-1], string(line[len(line)-1:])
+			if skipped || len(line) > limit {
+				return nil, end, errTooLarge
 			}
-			return line[:len(line)-1], nil
+			return line, end, nil
 		}
 		if searched = s.buffered(); searched > limit {
 			s.take(searched)
@@ -113,9 +121,10 @@ func (s *scanner) lineOf(limit int) ([]byte, error) {
 	}
 	if skipped {
 		s.take(s.buffered())
-		return nil, errTooLarge
+		return nil, "", errTooLarge
 	}
-	return s.rest()
+	line, err = s.rest()
+	return line, "", err
 }
 
 // rest deals with what is left of a stream that has ended. If its writer ended

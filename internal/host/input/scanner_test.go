@@ -134,6 +134,15 @@ func TestSyslogFraming(t *testing.T) {
 		{"a count that is no count", "12345678901234567890 <1>a\n", []string{"12345678901234567890 <1>a"}},
 		{"a short frame", "50 <1>a", []string{"50 <1>a"}},
 		{"the largest", "1048576 <" + largest[1:], []string{"<" + largest[1:]}},
+		{"counted JSON", `7 {"a":1}8 {"b":` + "\n2}", []string{`{"a":1}`, "{\"b\":\n2}"}},
+		{"NULs", "<1>a\x00<2>b\x00<3>c\x00", []string{"<1>a", "<2>b", "<3>c"}},
+		{"JSON and NULs", "{}\x00{}\x00", []string{"{}", "{}"}},
+		{"NULs, and a first message of two lines", "<1>a\nb\x00<2>c\x00", []string{"<1>a", "b", "<2>c"}},
+		{"newlines and NULs", "<1>a\n\x00<2>b\n\x00", []string{"<1>a", "<2>b"}},
+		{"a NUL in the first of some lines", "<1>a\x00b\n<2>c\n<3>d\n", []string{"<1>a", "b", "<2>c", "<3>d"}},
+		{"a NUL in a later line", "<1>a\n<2>b\x00<3>c\n", []string{"<1>a", "<2>b\x00<3>c"}},
+		{"a NUL in plain text", "a\x00b\n", []string{"a\x00b"}},
+		{"oversize before a NUL", "<" + largest + "\x00<1>a\x00", []string{refused, "<1>a"}},
 		{"oversize", "1048577 <" + largest + "<1>a\n", []string{refused, "<1>a"}},
 	})
 }

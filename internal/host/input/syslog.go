@@ -1,6 +1,7 @@
 package input
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -34,6 +35,10 @@ func serveSyslog(_ context.Context, c net.Conn, out *sink) {
 	stream := newSyslogStream(conn, 16<<10, &out.signs)
 	stream.in.claim = out.newStreamClaim(out.abort)
 	defer stream.in.claim.release()
+	if stream.in.speaksTLS() {
+		out.refuseUnknownNumber(1, errTLS)
+		return
+	}
 	out.drain(stream.in, stream.next) // however a connection ends, the others go on
 	if stream.seemsCutShort {
 		out.input.Report(emitter.SourceDropped, 1)
@@ -102,13 +107,19 @@ func (c *drainedConn) endsWithAllRead(err error) bool {
 // The first message decides which. A sender that ends messages with newlines passes on
 // the newlines in an intruder's text too, and what follows one may look like a count.
 // To believe that count would swallow the messages after it.
+//
+// Some senders, such as Python's, end messages with a NUL. So that ends one too, unless the
+// sender has first shown that it uses newlines. A newline always ends one: whatever a message
+// holds, it cannot make the later ones wait for an end that never comes.
 type syslogStream struct {
 	conn  io.Reader
 	in    *scanner // reads conn through Read
 	signs *signs
 
 	hasBegun  bool
-	hasCounts bool // the first message had one
+	hasCounts bool   // the first message had one
+	ends      string // the bytes that end a message without a count; empty until that is known
+	lastEnd   string // that of the last such message
 
 	// seemsCutShort means that the connection was closed inside its last message, which is kept.
 	// Some senders end each message by closing, but theirs cannot be told from one that is cut short.
@@ -127,6 +138,7 @@ func newSyslogStream(conn io.Reader, bufferSize int, signs *signs) *syslogStream
 
 // next returns the next message.
 func (s *syslogStream) next() ([]byte, error) {
+	s.skipSecondEnd()
 	s.in.peek(1) // a sender may be silent between messages for as long as it likes
 	s.isInMessage = true
 	defer s.endMessage()
@@ -134,6 +146,9 @@ func (s *syslogStream) next() ([]byte, error) {
 	if !s.hasBegun {
 		s.hasBegun = true
 		_, _, s.hasCounts = s.count()
+		if !s.opensMessage(0) {
+			s.ends = newlineOnly
+		}
 	}
 	if !s.hasCounts {
 		return s.line()
@@ -155,24 +170,46 @@ func (s *syslogStream) next() ([]byte, error) {
 	return s.in.take(frame)[start:], nil
 }
 
-// line returns a message that runs to the next newline, or to the end of the connection.
+const (
+	newlineOnly  = "\n"
+	nul          = "\x00"
+	newlineOrNUL = newlineOnly + nul
+)
+
+// line returns a message that runs to its ending byte, or to the end of the connection.
 func (s *syslogStream) line() ([]byte, error) {
-	began := s.in.offset
-	message, err := s.in.line()
-	lacksNewline := err == nil && s.in.offset == began+int64(len(message))
-	if lacksNewline {
+	if s.ends == "" && s.lastEnd == newlineOnly && s.opensMessage(0) {
+		s.ends = newlineOnly
+	}
+	message, end, err := s.in.endedBy(cmp.Or(s.ends, newlineOrNUL), chain.MaxEntry)
+	s.lastEnd = end
+	if end == nul {
+		s.ends = newlineOrNUL
+	}
+	if err == nil && end == "" {
 		s.seemsCutShort = true
 	}
 	return message, err
 }
 
+// skipSecondEnd passes over the NUL of a sender that ends each message with a newline and a NUL.
+func (s *syslogStream) skipSecondEnd() {
+	if s.ends != newlineOnly && s.lastEnd == newlineOnly && s.in.has(0, 0) {
+		s.in.take(1)
+		s.ends, s.lastEnd = newlineOrNUL, nul
+	}
+}
+
 // count returns the length of the next message and where it starts, if it is counted.
-// A number is a count only before a '<', since a stray line may begin with one too.
+// A number is a count only before what opens a message, since a stray line may begin with one too.
 func (s *syslogStream) count() (length, start int, isCounted bool) {
 	length, end := s.in.number(0)
-	isCounted = length > 0 && s.in.has(end, ' ') && s.in.has(end+1, '<')
+	isCounted = length > 0 && s.in.has(end, ' ') && s.opensMessage(end+1)
 	return length, end + 1, isCounted
 }
+
+// opensMessage reports whether a priority or a JSON object begins at bytes ahead.
+func (s *syslogStream) opensMessage(at int) bool { return s.in.has(at, '<') || s.in.has(at, '{') }
 
 // Read marks the input as held back while a message stays unfinished (R25). If its count
 // is too high, or its sender ends messages in some other way, all that is sent after it

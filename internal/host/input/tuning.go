@@ -44,6 +44,36 @@ const longestWaitForTargets = time.Second
 // maxConnections bounds the connections of one listener. More wait their turn.
 const maxConnections = 256
 
+// How large a request over HTTP may be.
+const (
+	// maxBody holds for a body as sent, and again once unpacked. It is above the 20 MiB that
+	// OpenTelemetry's Collector takes, and below a doubling of the buffer.
+	maxBody = 30 << 20
+	// maxExpanded bounds the entries of an OTLP request, each of which repeats its resource and scope.
+	maxExpanded = 64 << 20
+	// mostCounted is how much of a refused body is looked through for lines.
+	mostCounted = 256 << 20
+	// maxBodies is how many one listener holds at once, as they were sent.
+	maxBodies = 8
+)
+
+// How long a request over HTTP waits, and is remembered.
+const (
+	// stallTime is how long a client waits for its turn, or for an emitter that cannot save.
+	// It is half of what OpenTelemetry's exporters wait.
+	stallTime = 5 * time.Second
+	// longestWaitForASave is shorter than the minute after which proxies give up.
+	longestWaitForASave = 10 * stallTime
+	// shortestTimeout is the least that a client waits if it wants an answer at all.
+	shortestTimeout = stallTime / 10
+	// rememberedFor is how long an unconfirmed request is known after it is saved. Shippers try again sooner.
+	rememberedFor = 2 * time.Minute
+	// mostUnsavedRequests bounds the copies from a client that changes its request at each try.
+	mostUnsavedRequests = 64
+	// mostRemembered counts those that are saved too.
+	mostRemembered = 1024
+)
+
 // How much of unfinished messages and requests one listener holds (see bufferClaim).
 const (
 	smallMessage     = 64 << 10

@@ -14,6 +14,8 @@ type Trouble struct {
 	// ClockStoppedAt, unless it is zero, is what the clock shows, in microseconds.
 	ClockStoppedAt int64 `json:"clock_stopped_at_us"`
 	DiskFull       bool  `json:"disk_full"`
+	// SyncDelay is added to each sync of a file.
+	SyncDelay time.Duration `json:"sync_delay_ns"`
 }
 
 // SetTrouble sets the clock of server n wrong, or fills its disk. From the first call

@@ -172,3 +172,8 @@ func (f file) WriteAt(b []byte, offset int64) (int, error) {
 	}
 	return f.File.WriteAt(b, offset)
 }
+
+func (f file) Sync() error {
+	time.Sleep(f.machine.trouble.Load().SyncDelay)
+	return f.File.Sync()
+}

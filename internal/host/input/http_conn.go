@@ -1,0 +1,90 @@
+package input
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"net/http"
+	"sync/atomic"
+)
+
+const errNotHTTP = refusal("a request is not valid HTTP, or has ended within its header")
+
+// A requestListener's connections count as refused the requests that net/http turns away by itself.
+type requestListener struct {
+	net.Listener
+	out *sink
+}
+
+func (l requestListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &requestConn{Conn: conn, out: l.out}, nil
+}
+
+type requestConn struct {
+	net.Conn
+	out *sink
+
+	// These are of the present request.
+	hasBegun  atomic.Bool
+	isHandled atomic.Bool // it has come to the handler
+
+	// buffer is the one that net/http reads this connection through. It has the ends of bodies,
+	// and goes to a pool when the connection ends.
+	buffer []byte
+	isTLS  bool
+}
+
+// Read first wipes what net/http has finished with.
+func (c *requestConn) Read(p []byte) (int, error) {
+	if len(p) <= len(c.buffer) {
+		clear(p)
+	}
+	n, err := c.Conn.Read(p)
+	if c.buffer == nil {
+		c.buffer = p
+		c.isTLS = newScanner(bytes.NewReader(p[:n]), 8).speaksTLS()
+	}
+	return n, err
+}
+
+// wipe is for a connection of which no further request will be read.
+func (c *requestConn) wipe() { clear(c.buffer) }
+
+// Write shows a request too. net/http does not call a connection active again for
+// one that has arrived whole, but it answers it.
+func (c *requestConn) Write(p []byte) (int, error) {
+	c.hasBegun.Store(true)
+	n, err := c.Conn.Write(p)
+	if err != nil {
+		c.wipe()
+	}
+	return n, err
+}
+
+func (c *requestConn) enter(state http.ConnState) {
+	switch state {
+	case http.StateActive:
+		c.hasBegun.Store(true)
+	case http.StateIdle:
+		c.hasBegun.Store(false)
+		c.isHandled.Store(false)
+	case http.StateClosed:
+		if c.isTLS {
+			c.out.refuseUnknownNumber(1, errTLS)
+		} else if c.hasBegun.Load() && !c.isHandled.Load() {
+			c.out.refuseUnknownNumber(1, errNotHTTP)
+		}
+	}
+}
+
+type connKey struct{}
+
+func withConn(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, connKey{}, conn)
+}
+
+func connOf(r *http.Request) *requestConn { return r.Context().Value(connKey{}).(*requestConn) }
