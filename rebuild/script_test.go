@@ -149,7 +149,7 @@ func (s *script) witnessed(e *epoch, when int64) chain.Notes {
 func (s *script) lastSaved() []*chain.LastSaved {
 	e := s.epochs[len(s.epochs)-1]
 	b := e.batches[len(e.batches)-1]
-	return []*chain.LastSaved{{Checkpoint: e.checkpoint, Header: b.SignedHeader, Receipts: s.receipts(b.Fingerprint, s.Now)}}
+	return []*chain.LastSaved{{Checkpoint: e.checkpoint, Header: b.SignedHeader, Receipts: s.receipts(b.ReceiptHash(e.checkpoint.Marked), s.Now)}}
 }
 
 func (s *script) signedEpochs() (signedEpochs []*proof.SignedEpoch) {

@@ -25,7 +25,7 @@ class LastSaved:
 
     def saved_from(self, cluster, version):
         version = max(version, self.checkpoint.receipt_version)
-        return witnessed_time(cluster, version, self.header.fingerprint, self.receipts) is not None
+        return witnessed_time(cluster, version, self.header.receipt_hash(self.checkpoint), self.receipts) is not None
 
 
 class Brief:
@@ -60,6 +60,10 @@ class Batch(Header):
     @property
     def sound(self):
         return self.shut or bool(self.contents) and self.contents.sound
+
+    @property
+    def opens(self) -> bool:
+        return self.shut or bool(self.contents)
 
 
 class Branch:
@@ -124,7 +128,7 @@ class Branch:
         return self.successor is not None and not self.heir_is_awaited and b.next_seq > self.successor.first_seq
 
     def runs_into_awaited_heir(self, b):
-        return self.heir_is_awaited and b.next_seq > self.successor.first_seq
+        return self.heir_is_awaited and not self.checkpoint.marked and b.next_seq > self.successor.first_seq
 
     def overrules(self, b):
         """Whether it does, and is known not to have been saved. The successor's receipts alone may be stale (R36)."""
@@ -153,6 +157,7 @@ class Dossier:
         self.rejected = r.list(lambda r: (r.uint(8), r.uint(8), r.uint(8)), 256)
         self.branches = r.list(Branch, 200)
         require(self.branches and rising([br.hash for br in self.branches]), "branches are missing or out of order")
+        self.next_agreed: Checkpoint | None = None if r.done() else whole(Checkpoint, r.bytes())
 
     def check(self, cluster, host):
         for br in self.branches:
@@ -160,6 +165,10 @@ class Dossier:
             require((c.enrollment.host, c.enrollment.life, c.epoch) == (host, self.life, self.epoch),
                     "a checkpoint is in another's dossier")
             br.check(cluster)
+        if c := self.next_agreed:
+            require(c.marked and (c.enrollment.host, c.enrollment.life, c.epoch) == (host, self.life, self.epoch + 1),
+                    "what is given as the next agreed checkpoint is not marked, or is not of the next epoch")
+            c.verify(cluster)
 
 
 class SignedEnd(Dossier):

@@ -25,8 +25,11 @@ class Checkpoint:
         self.prev_checkpoint, self.prev_batch = r.take(32), r.take(32)
         self.header_key, self.commitment = r.take(32), r.take(32)
         self.seats = [Seat(r.take(32), r.take(48), r.take(32)) for _ in range(SERVERS)]
-        self.hash = H(L("checkpoint") + r.since(start))
+        body = r.since(start)
         self.path, self.signature = [(r.take(32), r.take(64)) for _ in range(LEVELS)], r.take(64)
+        mark = b"" if r.done() else u8(r.uint(1, 1, 1))
+        self.marked: bool = bool(mark)
+        self.hash = H(L("checkpoint") + body + mark)
 
     def verify(self, cluster):
         require(self.enrollment.verifies(cluster), "an enrollment is not this authority's", "enrollment")
@@ -64,6 +67,14 @@ class Header:
         self.next_seq = self.first_seq + self.count
         self.bound = front + u8(flags) + u16(self.unsaved)
         self.unstamped = front + u32(self.size) + u8(flags) + u16(self.unsaved) + bytes(8) + self.prev + self.root
+
+    @property
+    def name(self) -> bytes:
+        return H(self.fingerprint + self.signature)
+
+    def receipt_hash(self, checkpoint: Checkpoint) -> bytes:
+        """What a receipt for the batch is for (R11)."""
+        return self.name if checkpoint.marked else self.fingerprint
 
     def fits(self, checkpoint):
         return (self.checkpoint == checkpoint.hash

@@ -95,10 +95,12 @@ class Cluster:
         require(trusted is None or self.id == trusted.id, "the bundle is from another cluster")
 
     def parse(self, file):
-        fields(file, "format authority signature version name retention_days servers relays? revoked? revoked_holders? revocations? "
-                     "holds? allowances? purges? keys_from? replaces?")
+        fields(file, "format authority signature version name retention_days agreement? servers relays? revoked? revoked_holders? "
+                     "revocations? holds? allowances? purges? keys_from? replaces?")
         self.name, self.version = file["name"].encode(), number(file["version"])
         self.retention_days = number(file["retention_days"], high=36500)
+        require(file.get("agreement", True) is True, "the cluster file neither has agreement nor lacks it")
+        self.agreement: bool = "agreement" in file
         self.revoked = [from_hex(key) for key in listing(file.get("revoked", []))]
         self.revoked_holders = [holder.encode() for holder in listing(file.get("revoked_holders", []))]
         self.replaces = [from_hex(name, size=8) for name in listing(file.get("replaces", []))]
@@ -176,7 +178,8 @@ class Cluster:
         return any(fnmatch.fnmatchcase(host, hold.hosts) for hold in self.holds)
 
     def supersedes(self, other):
-        return self.version > other.version and self.includes(other.digest)
+        ends_agreement = other.agreement and not self.agreement  # R37
+        return self.version > other.version and self.includes(other.digest) and not ends_agreement
 
     def revoked_since(self, host, life, enrollment):
         """The lowest version from which on the revocations stop a life, or None. Its enrollment may be None."""

@@ -12,5 +12,6 @@
 // What is signed and does not get that far has a Lack, which says why (R20). Evidence is
 // made of signed epochs, and Prover.Read takes one through the same checks again.
 //
-// Nothing here compares one epoch with another, or chooses between rivals. Package verdict does.
+// Nothing here chooses between rivals. Package verdict does, by what agreed.go finds, and
+// by what the files unmarked_*.go find in epochs from before the switch to agreement.
 package proof

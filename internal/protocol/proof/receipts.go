@@ -131,8 +131,9 @@ func (p *Prover) collectReceipts(e *SignedEpoch) {
 
 // Borrow gives e's checkpoints the receipts in the next epoch's notes, if they
 // have none: a short epoch can end before its own are in.
-// It also gives them their successors, where those matter.
+// It also notes those of the next epoch's checkpoints that something of e runs into.
 func (e *SignedEpoch) Borrow(next *SignedEpoch) {
+	e.noteNextAgreed(next)
 	for _, br := range e.Branches {
 		for _, offered := range next.earlierReceipts {
 			if br.Receipts == nil && offered.checkpoint == br.Hash {

@@ -7,10 +7,10 @@
 // checkpoint or batch that it accepted, and the hole after that place. lifeFold.take, in
 // life.go, is the one step that everything else hangs from:
 //
-//	remainder.go          R21        the rest of a very large fork
 //	branches.go           R34        which cluster files count
 //	cut.go, purge.go      R33, R27   epochs that were rightly deleted
-//	rivals.go             R21        who holds a position that is claimed twice
+//	agreed.go             R21        a marked record that opens has no saved rival
+//	unmarked_*.go         R21        who holds a position where that does not decide
 //	versions.go           R21        under which servers' keys receipts count
 //	holes.go              R20        what lies between the place and the next proven thing
 //	unsaved.go            R35        whether that is lost, or has not arrived yet

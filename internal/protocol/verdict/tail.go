@@ -21,6 +21,7 @@ type signedEnd struct {
 	saved      chain.Position // as far as it shows
 	savedBelow uint64         // the numbers below this one lie at or before that position
 	latest     int64          // of the times that it claims
+	headers    []chain.SignedHeader
 }
 
 // SignedEnd takes what a server has shown of the end of a life. It comes before all lives, or
@@ -56,6 +57,7 @@ func signedEndOf(br *proof.Branch, horizon chain.Position) signedEnd {
 	for _, b := range br.Batches {
 		end.savedBelow = max(end.savedBelow, numbersSaved(c.Epoch, b, end.saved))
 		end.latest = max(end.latest, b.MaxTime)
+		end.headers = append(end.headers, b.SignedHeader)
 		// A stop with entries of its own lies beyond what it shows to be saved.
 		closes := b.End
 		if b.Count > 0 {

@@ -144,7 +144,14 @@ class Forger:
             child = (life, level, epoch >> 4 * (6 - level))
             path += public(child) + sign(parent, L("node") + root + u8(level) + u32(child[2]) + public(child))
             parent = child
-        return body + path + sign(parent, H(L("checkpoint") + body)), secret
+        mark = self.mark()
+        return body + path + sign(parent, H(L("checkpoint") + body + mark)) + mark, secret
+
+    def mark(self):
+        return b""
+
+    def next_agreed(self, life, epoch, tip):
+        return b""
 
     def plaintext(self, c, keys, first, times, end):
         text, before = b"", c.time
@@ -200,7 +207,7 @@ class Forger:
             tips = [after for _, after in made]
             for header, signed_header, text in [copy for copies, _ in made for copy in copies]:
                 if self.odd(0.06):
-                    self.last_saved.append(sized(raw) + signed_header + receipts(header.fingerprint, c.time, retired=self.retired))
+                    self.last_saved.append(sized(raw) + signed_header + receipts(header.receipt_hash(c), c.time, retired=self.retired))
                 missing = lack or self.pick(0, 0.1, 1, 2, 3, 4)
                 if not lack and self.ender.random() < 0.06 * self.malice:
                     missing = 5  # shut
@@ -268,7 +275,8 @@ class Forger:
             rejected = self.pick([], 0.1, [u64(2) + u64(3) + u64(1)], [bytes(16) + u64(2)], [u64(4) + u64(0) + u64(1)])
             saved_before = self.saves.choice([bytes(8), u32(epoch) + u32(self.saves.randint(0, 4)), u32(epoch + 1) + u32(0)])
             self.records.append((DOSSIER, u32(life) + u32(epoch) + self.turnout() + saved_before + u8(self.stamper.random() < 0.15)
-                                 + listed(forged) + listed(rejected) + listed([body for _, body, _ in branches])))
+                                 + listed(forged) + listed(rejected) + listed([body for _, body, _ in branches])
+                                 + self.next_agreed(life, epoch, tips[0])))
 
     def question(self):
         numbers = sorted(self.rng.randint(1, 14) for _ in range(2))
@@ -412,6 +420,26 @@ class Glitcher(Forger):
         return ZEROS + sized(HOST) + b"".join(map(u64, [0, self.pick(2**64 - 1, 0.2, 6), since, since + 2 * SECOND]))
 
 
+class Marker(Forger):
+    """Most of its checkpoints are marked, and it has many rivals that do not open (R21)."""
+
+    def mark(self) -> bytes:
+        return b"\1" if self.rng.random() < 0.85 else b""
+
+    def pick(self, usual, chance, *others):
+        makes_rivals_or_lacks = others in ((2, 2, 3), (1, 2, 3, 4))
+        if makes_rivals_or_lacks and self.rng.random() < 0.3:
+            return self.rng.choice(others)
+        return super().pick(usual, chance, *others)
+
+    def next_agreed(self, life: int, epoch: int, tip: SimpleNamespace) -> bytes:
+        if self.rng.random() > 0.15:
+            return b""
+        inside = SimpleNamespace(**vars(tip) | {"seq": max(1, tip.seq - self.rng.randrange(4))})
+        raw, _ = self.checkpoint(life, epoch + self.pick(1, 0.05, 2), inside)
+        return sized(raw)
+
+
 if __name__ == "__main__":
     folder, first, count = Path(sys.argv[1]), int(sys.argv[2]), int(sys.argv[3])
     (folder / "cluster.json").write_bytes(CLUSTER_FILE)
@@ -423,5 +451,7 @@ if __name__ == "__main__":
             (folder / f"{seed}-replaced.evidence").write_bytes(Replacer(seed, restraint=4).bundle())
         if seed % 5 == 2:
             (folder / f"{seed}-glitch.evidence").write_bytes(Glitcher(seed, restraint=4).bundle())
+        if seed % 2 == 0:
+            (folder / f"{seed}-marked.evidence").write_bytes(Marker(seed, restraint=1 + seed % 3 * 2).bundle())
         if seed % 3 == 0:  # few of the others are intact, which is the verdict that matters most
             (folder / f"{seed}-mild.evidence").write_bytes(Forger(seed, restraint=10).bundle())
