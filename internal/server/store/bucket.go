@@ -23,10 +23,28 @@ var ErrRemote = errors.New("the remote store failed")
 // errNoObject means that the remote store has answered, and lacks an object or the bucket.
 var errNoObject = fmt.Errorf("%w: an object is missing", ErrRemote)
 
+// codeOf returns the code of an error that is the store's own, or else "". Such an answer has the
+// store's error document, or the id that it gives each request.
+//
+// The client makes up a code for any other answer, such as a proxy's 404 page. To believe that
+// would call the whole bucket lost, and have repair fetch all of it again.
+func codeOf(err error) string {
+	response := minio.ToErrorResponse(err)
+	if response.XMLName.Local != "Error" && response.RequestID == "" {
+		return ""
+	}
+	return response.Code
+}
+
 func isNoObject(err error) bool {
-	code := minio.ToErrorResponse(err).Code
+	code := codeOf(err)
 	return code == minio.NoSuchKey || code == minio.NoSuchBucket
 }
+
+// errWebPage is for a proxy that gives its own page in the place of every object.
+var errWebPage = fmt.Errorf("%w: the answer is a web page, and not an object", ErrRemote)
+
+func isWebPage(info minio.ObjectInfo) bool { return strings.HasPrefix(info.ContentType, "text/html") }
 
 // Remote configures an S3-compatible store for old segments. It belongs to one server.
 type Remote struct {
@@ -88,8 +106,8 @@ func (b *bucket) readAt(ctx context.Context, name string, buf []byte, offset int
 	var o minio.GetObjectOptions
 	o.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(buf))-1))
 	body, info, header, err := b.client.GetObject(ctx, b.name, b.key(name), o)
-	switch response := minio.ToErrorResponse(err); {
-	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
+	switch {
+	case codeOf(err) == minio.InvalidRange:
 		return nil, nil
 	case isNoObject(err):
 		return nil, errNoObject
@@ -97,6 +115,9 @@ func (b *bucket) readAt(ctx context.Context, name string, buf []byte, offset int
 		return nil, remoteError(err)
 	}
 	defer body.Close()
+	if isWebPage(info) {
+		return nil, errWebPage
+	}
 	whole := offset == 0 && header.Get("Content-Range") == ""
 	if info.Size < 0 || !whole && !strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-", offset)) {
 		return nil, remoteError(errors.New("it sent another range than was asked for"))
@@ -134,8 +155,18 @@ func (b *bucket) size(ctx context.Context, name string) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, b.timeout)
 	defer cancel()
 	info, err := b.client.StatObject(ctx, b.name, b.key(name), minio.StatObjectOptions{})
+	if err == nil && isWebPage(info) {
+		return 0, errWebPage
+	}
 	if isNoObject(err) {
 		return 0, nil
+	}
+	if minio.ToErrorResponse(err).StatusCode == http.StatusNotFound {
+		// This answer never has a document, and some stores give no ids. Only a read shows whose it is.
+		_, readErr := b.readAt(ctx, name, make([]byte, 1), 0)
+		if errors.Is(readErr, errNoObject) {
+			return 0, nil
+		}
 	}
 	return info.Size, remoteError(err)
 }

@@ -37,6 +37,8 @@ const (
 	spoiling
 	unreadable // it lists objects, and refuses to give them out
 	distant    // each read takes 30 ms longer
+	unrouted   // the proxy answers everything with its own 404 page
+	parked     // the proxy answers everything with a web page
 )
 
 // An s3 is a real S3 server, versitygw, behind a proxy that can misbehave.
@@ -88,6 +90,10 @@ func (s *s3) proxy(address string) http.HandlerFunc {
 		switch state := s.state.Load(); {
 		case state == down:
 			panic(http.ErrAbortHandler)
+		case state == unrouted:
+			http.NotFound(w, r)
+		case state == parked:
+			http.ServeContent(w, r, "index.html", time.Now(), strings.NewReader("<html><body>Back soon</body></html>"))
 		case state == silent && r.Method == http.MethodGet:
 			<-r.Context().Done()
 		case state == unreadable && r.Header.Get("Range") != "":
@@ -144,6 +150,29 @@ func TestSegmentsMoveAreReadAndExpire(t *testing.T) {
 	if _, err := Open(dir, Options{}); err == nil || !strings.Contains(err.Error(), "--remote") {
 		t.Fatal("opened without its remote store:", err)
 	}
+}
+
+func TestAProxysPageIsAnOutageAndNoLoss(t *testing.T) {
+	t.Parallel()
+	remote, h := startS3(t), newHost(0)
+	s := open(t, t.TempDir(), remote.options())
+	m := history(t, s, h)
+	settle(t, s)
+	must(t, s.moveSegments())
+
+	for _, state := range []int32{unrouted, parked} {
+		remote.state.Store(state)
+		if err := s.checkObjects(); !errors.Is(err, ErrRemote) {
+			t.Errorf("in state %d the check gives %v", state, err)
+		}
+		must(t, s.scrub(s.unpaced()))
+		if s.Losses() > 0 || s.Stats().Damaged > 0 {
+			t.Fatalf("state %d passes for a loss: %v", state, s.TakeLosses())
+		}
+	}
+	remote.state.Store(up)
+	must(t, s.checkObjects())
+	m.check(t, s)
 }
 
 // moveFirstEpochs has the first epoch of some lives in the remote store, and the second on the disk.
