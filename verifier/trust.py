@@ -175,7 +175,7 @@ class Cluster:
         return next((order.from_epoch for order in self.purges if order.enrollment == enrollment), None)
 
     def holds_host(self, host):
-        return any(fnmatch.fnmatchcase(host, hold.hosts) for hold in self.holds)
+        return any(fnmatch.fnmatchcase(host.lower(), hold.hosts.lower()) for hold in self.holds)
 
     def supersedes(self, other):
         ends_agreement = other.agreement and not self.agreement  # R37
@@ -251,7 +251,7 @@ class Cut:
 
     def is_contested_by(self, cluster):
         """Whether the file has a hold on this host that the cut's signer may not have known."""
-        return self.cluster_file != cluster.digest and any(fnmatch.fnmatchcase(self.host, hold.hosts) for hold in cluster.holds)
+        return self.cluster_file != cluster.digest and any(fnmatch.fnmatchcase(self.host.lower(), hold.hosts.lower()) for hold in cluster.holds)
 
 
 class Receipt:
