@@ -1,12 +1,14 @@
 package test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 )
@@ -19,7 +21,17 @@ func emitText(t *testing.T, c *cluster.Cluster, host, lines string) {
 	}
 }
 
-// For one run of the host, the servers' clocks are past the end of the investigator's grant (R28).
+// emitAhead has a host whose clock is ahead seal and save one entry.
+func emitAhead(t *testing.T, c *cluster.Cluster, host string, ahead time.Duration, entry string) {
+	t.Helper()
+	now := func() time.Time { return time.Now().Add(ahead) }
+	e, err := emitter.Open(t.Context(), emitter.Config{ClusterFile: c.File(), Identities: []string{c.Host(host)}, Now: now})
+	must(t, err)
+	_, err = e.Hosts()[0].Append([]byte(entry))
+	must(t, errors.Join(err, e.Close(t.Context())))
+}
+
+// For one run of the host, its clock and the servers' are past the end of the investigator's grant (R28).
 func TestEntriesOutsideAGrantAreNoGap(t *testing.T) {
 	t.Parallel()
 	c := labtest.Up(t, "web-1")
@@ -40,7 +52,7 @@ func TestEntriesOutsideAGrantAreNoGap(t *testing.T) {
 	emitText(t, c, "web-1", "before\n")
 	grantFor("40")
 	setClocks(30 * 24 * time.Hour)
-	emitText(t, c, "web-1", "during\n")
+	emitAhead(t, c, "web-1", 30*24*time.Hour, "during")
 	setClocks(0)
 	emitText(t, c, "web-1", "after\n")
 	investigate(t, c, 0, []string{"rebuild", "web-1"}, "intact, 3 entries proven")

@@ -2,9 +2,11 @@ package server_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -30,17 +32,55 @@ func TestAClockThatWasAheadForAMomentWithholdsNoKeyShare(t *testing.T) {
 		}
 		return len(opened) == 1
 	}
-	isOpened := opensTheEpoch()
-	knownbug.Expect(t, "a date from a clock that was ahead is never revised", func(t testing.TB) {
-		if !isOpened {
-			t.Error("a grant that is in force gets no key share of an epoch that was written a moment ago")
-		}
-	})
+	if !opensTheEpoch() {
+		t.Error("a grant that is in force gets no key share of an epoch that was written a moment ago")
+	}
 
 	b.wipe(0)
 	b.start(0)
 	b.readyAndHolding(0, h.Stream(), items)
 	if !opensTheEpoch() {
-		t.Error("a new disk has not mended the date, as the runbook says that it does")
+		t.Error("a new disk withholds the key share")
 	}
+}
+
+// R28. A grant has ended, and an intruder sets back the clock of server 0.
+func TestOneClockThatIsSetBackRevivesNoGrant(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		if b.opensAfterTheGrantsEnd(1) {
+			t.Error("the server opens a key share, although nine peers say that the grant has ended")
+		}
+	})
+}
+
+// R28. The same, with the clocks of five peers too. Three of those may be liars.
+func TestSixClocksThatAreSetBackReviveNoGrant(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		isOpened := b.opensAfterTheGrantsEnd(6)
+		knownbug.Expect(t, "a grant that has ended works again where most clocks are set back", func(t testing.TB) {
+			if isOpened {
+				t.Error("the server opens a key share under a grant that has ended")
+			}
+		})
+	})
+}
+
+// opensAfterTheGrantsEnd reports whether server 0 opens a key share an hour after a grant has
+// ended, if the clocks of the first few servers have not moved on with the others.
+func (b *bench) opensAfterTheGrantsEnd(setBack int) bool {
+	b.tune = func(i int, c *server.Config) {
+		if i >= setBack {
+			c.Now = func() time.Time { return time.Now().Add(25 * time.Hour) }
+		}
+	}
+	h := b.Enroll("web-1", 1)
+	p := &past{b: b}
+	p.epochs(h, 1)
+	p.start(all...)
+	b.eventually("the server hears all its peers", func() bool { return b.servers[0].Status().Unheard == 0 })
+
+	client := wire.NewClientOn(b.machine, b.Cluster, wire.AsInvestigator(b.Investigator("*")))
+	defer client.Close()
+	opened, _ := b.openedEpochs(client, h.Stream(), func() {})
+	return len(opened) > 0
 }
