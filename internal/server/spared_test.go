@@ -9,7 +9,6 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server"
@@ -335,30 +334,92 @@ func TestTheSilenceOfPeersBelowAContestedCutDeniesNothing(t *testing.T) {
 	})
 }
 
+// splitByAHold has four servers obey a cut, and the other six get a hold first. It returns with all ten up.
+func (b *bench) splitByAHold() (life *cutLife, holding []int) {
+	b.t.Helper()
+	b.start(all...)
+	life = b.newCutLife("web-1")
+	b.writeLife(life, all)
+	b.ready(all...)
+	obeying, holding := all[6:], all[:6]
+	b.stop(all...)
+	b.putCutOnDisks(life.cut, obeying...)
+	b.start(holding...)
+	b.placeHold(holding...)
+
+	b.start(obeying...)
+	time.Sleep(time.Minute)
+	return life, holding
+}
+
+// keeps fails unless a server is ready, holds all that lies below a cut, and takes nothing there.
+func (b *bench) keeps(server int, life *cutLife) {
+	b.t.Helper()
+	if b.missing(server, life.Stream(), life.expired) > 0 {
+		b.t.Errorf("server %d lacks epochs that are on hold", server)
+	}
+	if _, state := b.statedCut(server, "web-1"); state != chain.Ready {
+		b.t.Errorf("server %d is %v for the host", server, state)
+	}
+	refusal := b.dial(life.Host, server).refuses(wire.CodeExpired, clone(life.thief).Begin())
+	if !isSameCut(refusal.Cut, life.cut) {
+		b.t.Errorf("server %d refuses with the cut %+v", server, refusal.Cut)
+	}
+}
+
 // R33. One honest server obeys a cut before there is a hold, and three liars show that cut too. The other six
-// get the hold first. They see what a new disk sees in TestAWipedServerGetsTheCutsFromBeforeAHold, and that has to obey.
+// get the hold first. They see what a new disk sees in TestAWipedServerGetsTheCutsFromBeforeAHold.
 func TestACutThatOneHonestServerObeyedBeforeAHoldDoesNotSpread(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		life, holding := b.splitByAHold()
+		for _, i := range holding {
+			b.keeps(i, life)
+		}
+		b.write(life.Host, all, epoch(life.Host, 1, chain.Stop)...)
+
+		b.stop(all...)
+		b.start(all...)
+		time.Sleep(time.Minute)
+		for _, i := range holding {
+			b.keeps(i, life)
+		}
+
+		b.publish(func(next *trust.Cluster) { next.Holds = nil })
+		time.Sleep(time.Minute)
+		for _, i := range holding {
+			b.obeys(i, life)
+		}
+	})
+}
+
+// R33. Each of the six gets a new disk in turn, and then has nothing that the cut would erase.
+func TestNewDisksKeepWhatIsOnHoldBelowAContestedCut(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		life, holding := b.splitByAHold()
+		b.dir = "/new"
+		for _, i := range holding {
+			b.stop(i)
+			b.start(i)
+			time.Sleep(time.Minute)
+			b.keeps(i, life)
+		}
+	})
+}
+
+// R33. A server was away for the weekly cut, and comes back to a hold on the last few days.
+func TestAHoldOnALaterPeriodKeepsNothingBelowACut(t *testing.T) {
 	onSimulatedTime(t, func(t *testing.T, b *bench) {
 		b.start(all...)
 		life := b.newCutLife("web-1")
 		b.writeLife(life, all)
-		b.ready(all...)
-		obeying, holding := all[6:], all[:6]
 		b.stop(all...)
-		b.putCutOnDisks(life.cut, obeying...)
-		b.start(holding...)
-		b.placeHold(holding...)
-
-		b.start(obeying...)
-		time.Sleep(time.Minute)
-		lost := 0
-		for _, i := range holding {
-			lost += min(b.missing(i, life.Stream(), life.expired), 1)
-		}
-		knownbug.Expect(t, "three liars can spread a cut that one honest server obeyed before a hold", func(t testing.TB) {
-			if lost > 0 {
-				t.Errorf("%d servers have deleted epochs that are on hold", lost)
-			}
+		b.putCutOnDisks(life.cut, all[:9]...)
+		b.start(all[:9]...)
+		b.publish(func(next *trust.Cluster) {
+			next.Holds = []trust.Hold{{Name: "case-17", Hosts: "*", Since: life.cut.Date.Add(time.Second)}}
 		})
+		b.start(9)
+		time.Sleep(time.Minute)
+		b.obeys(9, life)
 	})
 }

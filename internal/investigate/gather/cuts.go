@@ -1,6 +1,7 @@
 package gather
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -20,8 +21,9 @@ import (
 // a rebuild finds something missing for that reason, the cut is here, and it reaches the
 // sink ahead of the hole that it explains.
 //
-// A cut that a hold contests counts only once four servers have shown it (see expiry.Showings).
-// That is in time too, since nothing is missing until seven have left it out.
+// A cut that a hold contests is ignored until four servers have shown it (see expiry.Showings).
+// That is in time too, since nothing is missing until seven have left it out. It is then put off
+// for as long as the epochs below it can still be proven: see held.go.
 type shownCuts struct {
 	host string
 
@@ -35,6 +37,8 @@ type shownCuts struct {
 type shownOfLife struct {
 	showings expiry.Showings
 	cuts     [disperse.Servers]*trust.Cut
+	putOff   []*trust.Cut // signed, contested, shown by four, and not counted; the lowest first
+	isDone   bool         // the life has been read without those
 }
 
 func newShownCuts(cluster *trust.Cluster, host string) *shownCuts {
@@ -52,6 +56,7 @@ func (s *shownCuts) judgeBy(cluster *trust.Cluster) {
 	s.cluster = cluster
 	s.cuts = proof.NewCuts(cluster, s.host)
 	for _, life := range s.shown {
+		life.putOff = nil
 		s.weigh(life)
 	}
 }
@@ -106,13 +111,67 @@ func (s *shownCuts) add(server int, cut *trust.Cut) error {
 	return nil
 }
 
-// weigh lets those of a life's cuts count that may. The caller holds s.mu.
+// weigh lets those of a life's cuts count that no hold contests, and puts off the others that four
+// have shown. One that is forged is left out. The caller holds s.mu.
 func (s *shownCuts) weigh(life *shownOfLife) {
 	for _, cut := range life.cuts {
-		if cut != nil && (life.showings.Confirm(cut) || !cut.IsContestedBy(s.cluster)) {
-			s.cuts.Add(cut) // one that is forged is left out
+		if cut != nil && !cut.IsContestedBy(s.cluster) {
+			s.cuts.Add(cut)
 		}
 	}
+	for _, cut := range life.cuts {
+		if cut.FirstKept() == 0 || cut.Epoch <= s.cuts.Of(cut.Life).FirstKept() || !life.showings.Confirm(cut) {
+			continue
+		}
+		byEpoch := func(other *trust.Cut, epoch uint32) int { return cmp.Compare(other.Epoch, epoch) }
+		at, isThere := slices.BinarySearchFunc(life.putOff, cut.Epoch, byEpoch)
+		if !isThere && cut.Verify(s.cluster) == nil {
+			life.putOff = slices.Insert(life.putOff, at, cut)
+		}
+	}
+	s.dropCounted(life)
+}
+
+// dropCounted forgets the cuts that were put off, and that a cut which counts has overtaken.
+func (s *shownCuts) dropCounted(life *shownOfLife) {
+	life.putOff = slices.DeleteFunc(life.putOff, func(cut *trust.Cut) bool { return cut.Epoch <= s.cuts.Of(cut.Life).FirstKept() })
+}
+
+// lowestPutOff returns the lowest cut of a life that is put off, or nil.
+func (s *shownCuts) lowestPutOff(life uint32) *trust.Cut {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if shown := s.shown[life]; shown != nil && len(shown.putOff) > 0 {
+		return shown.putOff[0]
+	}
+	return nil
+}
+
+// allPutOff returns the cuts of all lives that are put off.
+func (s *shownCuts) allPutOff() (cuts []*trust.Cut) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, life := range s.shown {
+		if !life.isDone {
+			cuts = append(cuts, life.putOff...)
+		}
+	}
+	return cuts
+}
+
+// doWithout is for a life that has been read without the cuts that are put off. Those never count.
+func (s *shownCuts) doWithout(life uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.shown[life].isDone = true
+}
+
+// count lets a cut count that was put off.
+func (s *shownCuts) count(cut *trust.Cut) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.cuts.Add(cut) // its signature is checked already
+	s.dropCounted(s.shown[cut.Life])
 }
 
 // contested returns the cuts that count although a hold contests them.

@@ -1,6 +1,8 @@
 package expiry
 
 import (
+	"slices"
+
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -12,10 +14,9 @@ import (
 // may have signed it without knowing of a hold. But it may as well be last week's, which all
 // servers obeyed before the hold was placed. Only the servers can tell which.
 //
-// So it is obeyed once four servers show it, or a higher one. One of those is honest, and has
-// deleted that far already. The first honest server to do so therefore did not have the hold.
-// If all honest servers have the hold before they meet the cut, none ever obeys it, and no
-// rebuild does either.
+// So it counts once four servers show it, or a higher one. One of those is honest, and has
+// deleted that far already. If all honest servers have the hold before they meet the cut, it never
+// counts. Even where it does, servers keep what is on hold, and a rebuild reads that.
 type Showings [disperse.Servers]uint32
 
 // Note records that a server has shown a cut.
@@ -23,3 +24,10 @@ func (s *Showings) Note(server int, cut *trust.Cut) { s[server] = max(s[server],
 
 // Confirm reports whether four servers have shown a cut that is at least as high as this one.
 func (s *Showings) Confirm(cut *trust.Cut) bool { return cut.Epoch <= quorum.BelievedValue(*s) }
+
+// MayTakeWhatIsHeld reports whether a file contests a cut by a hold whose period can reach below it.
+// All that lies below a cut is older than its date.
+func MayTakeWhatIsHeld(cut *trust.Cut, file *trust.Cluster) bool {
+	reachesBelow := func(h trust.Hold) bool { return h.Covers(cut.Host) && !h.Since.After(cut.Date) }
+	return cut.IsContestedBy(file) && slices.ContainsFunc(file.Holds, reachesBelow)
+}

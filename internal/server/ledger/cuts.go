@@ -21,6 +21,9 @@ func (l *Ledger) AddCuts(cuts []trust.Cut) error {
 	return l.store.AddCuts(cuts)
 }
 
+// Fence refuses all offers below a cut from now on, and hides nothing.
+func (l *Ledger) Fence(cut *trust.Cut) { l.Stream(chain.StreamOf(cut)).raiseCut(cut) }
+
 // raiseCut takes the lock itself.
 func (s *StreamState) raiseCut(cut *trust.Cut) {
 	s.mu.Lock()

@@ -1,0 +1,96 @@
+package server
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// This file is about the cuts that a legal hold contests (R33). The invariant is that a server
+// erases nothing which a hold in one of its cluster files covers, whatever its peers show.
+//
+// To obey a cut has two parts. The server refuses offers below it, since peers that have erased can
+// no longer object to a rival there. And it erases. Four peers can bring about the first part, which
+// makes the cut a fence. The second waits until it takes nothing that is on hold.
+
+// contestedCuts remembers what the peers have shown of the contested cuts of each life.
+// A restart forgets it, and the peers show it all again before the server votes.
+type contestedCuts struct {
+	mu     sync.Mutex
+	byLife map[chain.Stream]*contest
+}
+
+type contest struct {
+	showings expiry.Showings
+	fence    *trust.Cut // the highest that four peers have confirmed, or nil
+}
+
+// confirm notes that a peer has shown a signed cut, and reports whether four have.
+func (c *contestedCuts) confirm(peer int, cut *trust.Cut) bool {
+	if peer == noPeer {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	life := chain.StreamOf(cut)
+	if c.byLife == nil {
+		c.byLife = map[chain.Stream]*contest{}
+	}
+	if c.byLife[life] == nil {
+		c.byLife[life] = new(contest)
+	}
+	shown := c.byLife[life]
+	shown.showings.Note(peer, cut)
+	if !shown.showings.Confirm(cut) {
+		return false
+	}
+	if cut.Epoch > shown.fence.FirstKept() {
+		shown.fence = cut
+	}
+	return true
+}
+
+// isRepeated reports whether a peer has shown so high a cut before, and four still have not.
+// That is known without a signature, so a peer cannot have one checked again and again.
+func (c *contestedCuts) isRepeated(peer int, cut *trust.Cut) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	shown := c.byLife[chain.StreamOf(cut)]
+	return peer != noPeer && shown != nil && cut.Epoch <= shown.showings[peer] && !shown.showings.Confirm(cut)
+}
+
+// isFenced reports whether four peers have confirmed a cut that is at least as high.
+func (c *contestedCuts) isFenced(cut *trust.Cut) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	shown := c.byLife[chain.StreamOf(cut)]
+	return shown != nil && cut.Epoch <= shown.fence.FirstKept()
+}
+
+// mustKeepBelow reports whether obeying a contested cut could erase something that is on hold.
+//
+// A server with a new disk has nothing to erase, but four peers may have kept those epochs. It
+// lets repair fetch them first, or a few new disks would do what the cut was not allowed to.
+func (s *Server) mustKeepBelow(cut *trust.Cut, files []*trust.Cluster) bool {
+	mayTakeWhatIsHeld := func(file *trust.Cluster) bool { return expiry.MayTakeWhatIsHeld(cut, file) }
+	if !slices.ContainsFunc(files, mayTakeWhatIsHeld) {
+		return false
+	}
+	life := chain.StreamOf(cut)
+	// This comes before the look at the disk, so that the look finds all that repair has fetched.
+	if !s.repairer.IsSettled(life) {
+		return true
+	}
+	awaitsObject, err := s.awaitsObject(life, 0, false)
+	if err != nil || awaitsObject {
+		return true
+	}
+	stretches, err := s.store.Stretches(life)
+	if err != nil {
+		return true
+	}
+	return len(stretches) > 0 && stretches[0].Epochs.First < cut.Epoch
+}

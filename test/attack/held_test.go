@@ -1,0 +1,195 @@
+package attack
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/lab/hostile"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/store"
+	"github.com/shardwitness/shardwitness/internal/wire"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// These tests read below a cut that four servers have obeyed before the others got a legal hold (R33).
+
+var (
+	erasers = servers(6, 7, 8, 9)
+	keepers = everyone &^ erasers
+)
+
+// splitByAHold has the erasers obey some cuts, and the keepers get a hold on all hosts before they hear of those.
+func (s *site) splitByAHold(t *testing.T, cuts ...*trust.Cut) {
+	t.Helper()
+	s.stop(everyone)
+	for i := range erasers.All() {
+		disk, err := store.Open(filepath.Join(s.data(i), "store"), store.Options{Owner: store.OwnerOf(s.Cluster.ID(), i)})
+		check(t, err)
+		for _, cut := range cuts {
+			check(t, disk.AddCuts([]trust.Cut{*cut}))
+		}
+		check(t, disk.Close())
+	}
+
+	s.start(t, keepers)
+	next := s.Cluster.Successor()
+	next.Holds = []trust.Hold{{Name: "case-17", Hosts: "*"}}
+	check(t, next.Sign(s.Authority))
+	client := wire.NewClient(s.Cluster, wire.AsInvestigator(s.Investigator("*")))
+	defer client.Close()
+	var errs []error
+	for i := range keepers.All() {
+		errs = append(errs, client.Ask(patient(t), i, &wire.ClusterFile{File: next.Marshal()}, nil))
+	}
+	check(t, errors.Join(errs...))
+	s.start(t, erasers)
+	s.waitReady(t, everyone)
+}
+
+// hasExpired fails the test unless just so much is reported as expired, as in "1-20".
+func (o *outcome) hasExpired(t *testing.T, want string) {
+	t.Helper()
+	var spans []string
+	for _, f := range o.found(rebuild.Expired) {
+		spans = append(spans, span(f.Life, f.First, f.Last))
+	}
+	if got := strings.Join(spans, " "); got != want {
+		t.Errorf("%q is said to have expired, want %q", got, want)
+	}
+}
+
+// fiveEpochs writes the entries 1-100, and a clean stop.
+func (h *host) fiveEpochs(t *testing.T) *host {
+	t.Helper()
+	h.epoch(t, 4, chain.Turn)
+	h.epoch(t, 4, chain.Turn)
+	return h.usual(t)
+}
+
+func TestARebuildReadsWhatIsOnHoldBelowAContestedCut(t *testing.T) {
+	t.Parallel()
+	s := ownSite(t, everyone)
+	h, twice := s.host("held").fiveEpochs(t), s.host("cut twice").fiveEpochs(t)
+	s.publish(t, twice.CutAt(twice.at(2, 0).checkpoint), everyone)
+
+	// The receipts of an outage are sealed only after it.
+	outage := s.host("outage")
+	for range 4 {
+		outage.begin()
+		outage.batch(perBatch, chain.Turn)
+	}
+	outage.epoch(t, 1, chain.Stop)
+	outage.save(t)
+
+	cut := h.CutAt(h.at(4, 0).checkpoint)
+	s.splitByAHold(t, cut, twice.CutAt(twice.at(4, 0).checkpoint), outage.CutAt(outage.at(4, 0).checkpoint))
+
+	read := func(v *investigator, r rebuild.Request, verdict, expired string) {
+		t.Helper()
+		o := v.rebuild(t, r)
+		o.is(t, verdict)
+		o.hasExpired(t, expired)
+	}
+	v := s.investigator(t)
+	read(v, whole(h), "intact; valid 1-100", "")
+	read(v, whole(outage), fmt.Sprintf("intact; valid 1-%d", 5*perBatch), "")
+	read(v, whole(twice), "intact; valid 21-100", "1-20")
+	read(v, rebuild.Request{Host: h.name(), From: 3, To: 7}, "intact; valid 3-7", "")
+	read(v, rebuild.Request{Host: h.name(), From: 45, To: 65}, "intact; valid 45-65", "")
+	read(v, rebuild.Request{Host: h.name(), From: 85, To: 90}, "intact; valid 85-90", "")
+	read(v, between(h.at(2, 1), h.at(2, 2)), "intact; valid 21-30", "")
+
+	// The first seven to answer include only three that have kept it.
+	read(s.investigator(t).hears(servers(0, 1, 2), late), whole(h), "intact; valid 1-100", "")
+	read(s.investigator(t).hears(servers(0, 1), down), whole(h), "intact; valid 1-100", "")
+	read(s.investigator(t).hears(servers(0, 1, 2), down), whole(h), "intact; valid 61-100", "1-60")
+}
+
+// Only three honest servers have kept the epochs, so the liars decide how much can be proven.
+func TestLiarsAddNoFindingBelowAContestedCut(t *testing.T) {
+	t.Parallel()
+	s := ownSite(t, everyone)
+	h := s.host("held").fiveEpochs(t)
+	s.splitByAHold(t, h.CutAt(h.at(4, 0).checkpoint))
+
+	withholds := func(epoch uint32, indexes chain.Range) *hostile.Story {
+		return inEpoch(epoch, func(e *hostile.Epoch) { e.Drop(indexes) })
+	}
+	for name, story := range map[string]*hostile.Story{
+		"the first epoch":    withholds(1, chain.Everything),
+		"an epoch":           withholds(2, chain.Everything),
+		"the last below":     withholds(3, chain.Everything),
+		"a batch":            withholds(2, chain.Only(2)),
+		"the end of one":     withholds(2, chain.Range{First: 3, Last: 4}),
+		"the key shares":     inEpoch(2, (*hostile.Epoch).SpoilKeyShare),
+		"all of it":          denyAll,
+		"by editing":         s.named(t, "edit", 0),
+		"by mixing the lies": s.named(t, "mixed", 0),
+	} {
+		o := s.investigator(t).hearsFirst(servers(0, 1, 2), story).rebuild(t, whole(h))
+		o.is(t, "intact; valid 61-100", "intact; valid 1-20 61-100", "intact; valid 1-40 61-100", "intact; valid 1-100")
+		provenBelow := o.Entries - 40
+		if provenBelow < 60 {
+			o.hasExpired(t, span(1, provenBelow+1, 60))
+		}
+		if t.Failed() {
+			t.Fatalf("the liars withhold %s", name)
+		}
+	}
+}
+
+func TestARebuildReadsALifeThatIsOnHoldAndCutWhole(t *testing.T) {
+	t.Parallel()
+	s := ownSite(t, everyone)
+	h := s.host("held").usual(t)
+	s.splitByAHold(t, h.CutWhole())
+
+	// Nothing follows the last epoch, so only the servers' agreement can vouch for it.
+	o := s.investigator(t).rebuild(t, whole(h))
+	if h.at(3, 0).checkpoint.Marked {
+		o.is(t, "intact; valid 1-60")
+		o.hasExpired(t, "")
+	} else {
+		o.is(t, "intact; valid 1-40")
+		o.hasExpired(t, "41-60")
+	}
+
+	// Three servers show signed ends of what seven deny.
+	o = s.investigator(t).hearsFirst(servers(0, 1, 2), denyAll).rebuild(t, whole(h))
+	o.is(t, "intact; valid")
+	o.hasExpired(t, "1-60")
+}
+
+// The host's own epoch was saved on the four erasers and on three liars. A thief has given his to the three others.
+func TestAThiefsEpochIsNotValidWhereACutHasErasedItsRival(t *testing.T) {
+	t.Parallel()
+	s := ownSite(t, everyone)
+	if s.Cluster.Agreement {
+		t.Skip("servers that agree store no rival")
+	}
+	const liars, laggards disperse.Set = 0b000111, 0b111000
+	h := s.host("stolen")
+	s.noRepair(h.name())
+	h.epoch(t, 4, chain.Turn)
+	h.save(t)
+	thief := h.clone(t)
+	thief.says = func(seq uint64) string { return fmt.Sprintf("thief %04d", seq) }
+
+	h.to = liars | erasers
+	h.usual(t)
+	thief.to = laggards
+	thief.usual(t)
+	s.splitByAHold(t, h.CutAt(h.at(4, 0).checkpoint))
+
+	f := &theft{site: s, victim: h, thief: thief}
+	o := s.investigator(t).hearsFirst(liars, f.serving(thief.parts...)).rebuild(t, rebuild.Request{Host: h.name(), To: 40})
+	if len(o.valid) > 20 {
+		t.Errorf("the rebuild gives %v", o)
+	}
+	o.is(t, o.String())
+}
