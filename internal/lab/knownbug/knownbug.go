@@ -1,5 +1,5 @@
 // Package knownbug marks a test as expected to fail, because it shows a bug that is still open.
-// The README lists those bugs. Once one is fixed, its test loses the mark and keeps its checks.
+// docs/known-issues.md lists those bugs. Once one is fixed, its test loses the mark and keeps its checks.
 package knownbug
 
 import (
@@ -17,15 +17,30 @@ import (
 // Only what is reported to check's own argument is excused. So a test does its set-up with t,
 // and a failure of that is still a failure. A Fatal ends check, and the test goes on after it.
 //
-// A check that passes does not fail the test, since some bugs are races that a run can miss.
+// A check that passes fails the test, so that no mark outlives its bug.
 func Expect(t testing.TB, bug string, check func(t testing.TB)) {
 	t.Helper()
+	if !shows(t, bug, check) {
+		t.Errorf("this test is marked for a bug that is gone, so take the mark off: %s", bug)
+	}
+}
+
+// ExpectAtTimes is Expect for a bug that is a race, which a run can miss.
+func ExpectAtTimes(t testing.TB, bug string, check func(t testing.TB)) {
+	t.Helper()
+	if !shows(t, bug, check) {
+		t.Logf("KNOWN BUG, not seen in this run: %s", bug)
+	}
+}
+
+// shows runs check, and reports whether it has failed. If bugs are to fail their tests, it always reports true.
+func shows(t testing.TB, bug string, check func(t testing.TB)) bool {
+	t.Helper()
 	// This shows which open bugs are still there. It is off because CI could not pass while any is open. Turn it on
-	// when working on one. The gain was not measured. No journal entry is about this switch; journal/README.md lists
-	// the open bugs.
+	// when working on one. The gain was not measured. No journal entry is about this switch.
 	if os.Getenv("KNOWN_BUGS") == "fail" {
 		check(t)
-		return
+		return true
 	}
 
 	// Fatal has to end the goroutine that calls it, so check gets one of its own.
@@ -37,11 +52,10 @@ func Expect(t testing.TB, bug string, check func(t testing.TB)) {
 	}()
 	<-done
 
-	if !excused.Failed() {
-		t.Logf("KNOWN BUG, not seen in this run: %s", bug)
-		return
+	if excused.Failed() {
+		t.Logf("KNOWN BUG, still there: %s\n%s", bug, excused.report())
 	}
-	t.Logf("KNOWN BUG, still there: %s\n%s", bug, excused.report())
+	return excused.Failed()
 }
 
 // A recorder collects failures, and leaves all else to the real test.

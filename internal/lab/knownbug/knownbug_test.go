@@ -33,16 +33,28 @@ func TestAKnownBugIsReportedAndFailsNothing(t *testing.T) {
 func TestABugThatDoesNotShowIsNotReportedAsThere(t *testing.T) {
 	t.Setenv("KNOWN_BUGS", "")
 	test := &watchedTest{TB: t}
-	Expect(test, "the sum is wrong", func(testing.TB) {})
+	ExpectAtTimes(test, "the sum is wrong", func(testing.TB) {})
 	if !strings.Contains(test.log, "not seen") || test.failures != 0 {
 		t.Errorf("%d failures and the log %q", test.failures, test.log)
+	}
+}
+
+func TestAMarkThatHasOutlivedItsBugFailsItsTest(t *testing.T) {
+	t.Setenv("KNOWN_BUGS", "")
+	test := &watchedTest{TB: t}
+	Expect(test, "the sum is wrong", func(testing.TB) {})
+	if test.failures != 1 {
+		t.Errorf("%d failures, want 1", test.failures)
 	}
 }
 
 func TestAFailureOfTheSetUpIsNotExcused(t *testing.T) {
 	t.Setenv("KNOWN_BUGS", "")
 	test := &watchedTest{TB: t}
-	Expect(test, "the sum is wrong", func(testing.TB) { test.Errorf("no server started") })
+	Expect(test, "the sum is wrong", func(t testing.TB) {
+		test.Errorf("no server started")
+		t.Errorf("got 5")
+	})
 	if test.failures != 1 {
 		t.Errorf("%d failures, want 1", test.failures)
 	}
