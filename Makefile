@@ -14,25 +14,19 @@ build:
 demo: build
 	scripts/demo
 
-# The tests of these packages have servers, or crowds of callers, in their own process. They would
-# starve each other, so each has its cores to itself. The longest come first.
-CROWDED := test/attack test internal/lab/sim internal/server emitter test/callers rebuild internal/relay
-UNCROWDED = $$(go list -tags integration ./... | grep -vxF $(addprefix -e $(shell go list -m)/,$(CROWDED)))
-
-# Runs the command $(1) on the crowded packages one by one, and on all the others four at a time.
-on_all_packages = scripts/lanes '$(1) -p 4 $(UNCROWDED)' $(foreach package,$(CROWDED),'$(1) ./$(package)')
-
-# Needs only Go. .ci/run runs it with TESTFLAGS='-tags integration'.
+# The plain suite needs only Go, and .ci/run gives SUITES=all. With KNOWN_BUGS=fail, the tests of open bugs fail.
+# To narrow it: make test TESTFLAGS='-run Rotat ./test'.
+SUITES ?= plain
 test:
-	@$(call on_all_packages,go test -timeout 30m $(TESTFLAGS))
+	@go run ./tools/queue -suites $(SUITES) $(TESTFLAGS)
 
 # The same tests under the race detector, which makes a cluster ten times as heavy.
 race:
-	@$(call on_all_packages,scripts/race -tags integration)
+	@go run ./tools/queue -suites race $(TESTFLAGS)
 
-# The tests that take minutes or gigabytes. With KNOWN_BUGS=fail, those of open bugs fail.
+# The tests that take minutes or gigabytes.
 slow:
-	scripts/slow-tests
+	@go run ./tools/queue -suites slow $(TESTFLAGS)
 
 # Seeded schedules of faults in the simulator, on all cores: see docs/simulator.md.
 SEEDS ?= 1-200
@@ -94,13 +88,12 @@ fuzz:
 # One archive for each architecture, with the units, alert rules and documents.
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unknown)
 dist:
-	rm -rf dist
-	set -e; for arch in amd64 arm64; do \
+	mkdir -p dist && rm -f dist/*
+	set -e; stage=$$(mktemp -d); trap 'rm -r $$stage' EXIT; for arch in amd64 arm64; do \
 		name=shardwitness-$(VERSION)-linux-$$arch; \
-		GOOS=linux GOARCH=$$arch $(BUILD) -o dist/$$name/ ./cmd/shardwitness; \
-		cp -r LICENSE deploy docs dist/$$name/; \
-		tar -C dist --sort=name --owner=0 --group=0 --mtime=@0 -czf dist/$$name.tar.gz $$name; \
-		rm -r dist/$$name; \
+		GOOS=linux GOARCH=$$arch $(BUILD) -o $$stage/$$name/ ./cmd/shardwitness; \
+		cp -r LICENSE deploy docs $$stage/$$name/; \
+		tar -C $$stage --sort=name --owner=0 --group=0 --mtime=@0 -czf dist/$$name.tar.gz $$name; \
 	done
 	cd dist && sha256sum *.tar.gz > SHA256SUMS
 

@@ -21,9 +21,12 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 )
 
-// Programs builds shardwitness and swlab, once, and returns their folder.
+// Programs returns the folder of shardwitness and swlab. It builds them once, unless tools/queue has.
 func Programs(t testing.TB) cluster.Programs {
 	t.Helper()
+	if built := os.Getenv("SHARDWITNESS_TEST_PROGRAMS"); built != "" {
+		return cluster.Programs(built)
+	}
 	programs, err := buildOnce()
 	if err != nil {
 		t.Fatal(err)
