@@ -3,7 +3,7 @@ export GOEXPERIMENT := runtimesecret
 
 BUILD := CGO_ENABLED=0 go build -trimpath
 
-.PHONY: build demo test race slow sim planted soak promises bench fuzz dist index clean
+.PHONY: build demo test race slow sim planted soak promises upgrade bench fuzz dist index clean
 .PHONY: lint lint-as-released lint-without-experiment lint-peers
 
 # Two static programs: bin/shardwitness, the product, and bin/swlab.
@@ -48,6 +48,13 @@ soak: build
 PROMISEFLAGS ?= --scenario all
 promises: build
 	python3 test/promises/check.py $(PROMISEFLAGS)
+
+# Has the release OLD write a cluster, and upgrades that to this checkout, once stopped and once under load.
+OLD ?= e74b3cf8
+upgrade: build
+	set -e; old=$$(mktemp -d); trap 'rm -r $$old' EXIT; \
+		git archive $(OLD) | tar -x -C $$old; $(MAKE) -C $$old build; \
+		python3 -B test/upgrade/upgrade.py $$old/bin bin
 
 # Ours beside NATS JetStream, syslog-ng and journald: see docs/peers.md.
 bench: build

@@ -1,0 +1,252 @@
+"""upgrade.py OLD_BIN NEW_BIN: exits 0 only if all that the old programs wrote is whole under the new ones.
+
+Two clusters run side by side. 'cold' is stopped, and its stores, spools, authority and bundles are opened by the new programs.
+Its stores are first read four at a time, so that repair cannot hide one that was thrown away. 'rolling' is upgraded node by node under load.
+"""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+
+from rig import Host, Node, Rig, Server, each, now, text, until
+
+
+def stamp(t):
+    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(t))
+
+
+def ready(r, servers):
+    if not until(lambda: all(x["state"] == "ready" for s, x in zip(r.servers, r.status()["servers"]) if s in servers), 30, 0.1):
+        r.fail("ready", r.states() + servers[0].tail())
+
+
+def expect(r, host, result, code):
+    if result[0] != code:
+        r.fail("emit", f"{host.name}: {result}, not exit code {code}: {host.tail()}")
+
+
+def facts(report):
+    """What a report says, less its wording."""
+    return (
+        report["verdict"],
+        report["entries"],
+        sorted(
+            (f["kind"], f.get("life", 0), f.get("first", 0), f.get("last", 0))
+            for f in report.get("findings") or []
+            if f["kind"] != "rejected-share"
+        ),
+    )
+
+
+def make_bundle(r, host, *flags):
+    path = tempfile.mktemp(dir=r.top, prefix=host.name + "-")
+    done = r.sw("rebuild", *r.reader, host.name, "--evidence", path, "--report", path + ".json", *flags, bin=OLD)
+    assert done.stdout, f"an empty bundle of {host.name} {flags}: {done.stderr}"
+    return path, flags, done.returncode, done.stdout, facts(json.load(open(path + ".json")))
+
+
+def verify_bundle(r, path, flags, code, entries, said):
+    done = r.sw("verify", "--cluster", r.cluster, path, "--report", path + ".new.json", bin=NEW)
+    says = facts(json.load(open(path + ".new.json"))) if os.path.exists(path + ".new.json") else None
+    if (done.returncode, done.stdout, says) != (code, entries, said):
+        r.fail(
+            "bundle", f"{os.path.basename(path)} {flags}: was {code} {said}, is {done.returncode} {says}: {done.stderr[-300:]}"
+        )
+
+
+def cold(r):
+    names = "clean expired purged crashed gave-up killed-unsaved follower".split()
+    clean, expired, purged, crashed, gave_up, killed, follower = r.hosts = [
+        Host(r, i, name).enroll() for i, name in enumerate(names)
+    ]
+    followed, authority, trouble = f"{r.top}/followed.log", ["--authority", f"{r.lab}/authority"], f"{r.top}/trouble"
+    follower.flags = ["--follow", followed]
+
+    def append(count):
+        first = len(follower.sent["file"])
+        follower.sent["file"] += [now()] * count
+        with open(followed, "ab") as f:
+            f.writelines(text(follower.name, "file", first + i) + b"\n" for i in range(count))
+
+    def sign(*orders):
+        for order in orders:
+            r.sw(order[0], *authority, *order[1:], check=True)
+        r.sw("publish", "--cluster", f"{r.lab}/authority/cluster.json", *r.reader[2:], check=True)
+        shutil.copy(f"{r.lab}/authority/cluster.json", r.cluster)
+
+    def set_clocks(days):
+        with open(trouble + ".tmp", "w") as f:
+            json.dump({"clock_offset_ns": days * 86400 * 10**9}, f)
+        os.rename(trouble + ".tmp", trouble)
+
+    set_clocks(-10)  # for what is to expire
+    for s in r.servers:
+        s.launch(
+            [
+                f"{OLD}/swlab",
+                "troubled",
+                "--trouble",
+                trouble,
+                "--cluster",
+                r.cluster,
+                "--identity",
+                f"{s.folder}/identity",
+                "--data",
+                s.data,
+            ]
+        )
+    r.start(load=False)
+    expect(r, expired, expired.pipe(300), 0)
+    expect(r, expired, expired.pipe(10), 0)  # the last old epoch stays
+    set_clocks(-5)
+    time.sleep(0.5)
+    sign(["retain", 1, "--yes"])
+    r.sw("expire", "ask", *r.reader, "--date", stamp(now() - 7 * 86400), "--out", f"{r.top}/answers", check=True)
+    r.sw("expire", "sign", *authority, f"{r.top}/answers", "--out", f"{r.top}/cuts", "--yes", check=True)
+    r.sw("expire", "publish", *r.reader, f"{r.top}/cuts", check=True)
+    each(Server.kill, r.servers)
+    each(Server.start, r.servers)
+    ready(r, r.servers)
+    began = now()
+    append(200)
+    follower.start()
+    r.load([crashed, killed])
+    for _ in range(2):
+        each(lambda h: expect(r, h, h.pipe(1500), 0), [clean, expired, purged, gave_up])
+    expect(r, clean, clean.pipe(2, size=1_000_000), 0)
+    sign(
+        ["hold", "case", "--hosts", "clean", "--yes"],
+        ["revoke", "host", "purged", "--life", 1],
+        ["purge", "purged", "--life", 1, "--from-epoch", 2, "--yes"],
+    )
+    purged.confirmed.clear()
+    expired.confirmed["stdin"] = {n: t for n, t in expired.confirmed["stdin"].items() if n >= 300}
+    crashed.kill()
+    crashed.loading, killed.rate = False, 0
+    assert follower.stop() == 0
+    append(200)
+    quiet = now() + 0.3  # all ten must hold the last batches before they are read four at a time
+    assert until(
+        lambda: all(not x["behind_entries"] and now() - x["seconds_since_compared"] > quiet for x in r.status()["servers"]),
+        15,
+        0.2,
+    )
+    for s in r.servers[::2]:  # these get segments, and the others keep a log
+        s.stop()
+        s.start()
+    ready(r, r.servers)
+    bundles = each(
+        lambda a: make_bundle(r, *a),
+        [[h] for h in r.hosts]
+        + [
+            [clean, "--from", 700, "--to", 2100],
+            [clean, "--receipts", f"{clean.folder}/receipts.pem"],
+            [crashed, "--since", stamp(began - 1), "--until", stamp(now())],
+        ],
+    )
+    before = {h: b for h, b in zip(r.hosts, bundles)}
+    assert [any(f[0] == h.name for f in before[h][4][2]) for h in (expired, purged)] == [True, True], (
+        "nothing was cut or purged",
+        before[expired][4],
+        before[purged][4],
+    )
+
+    each(Server.stop, r.servers[:4])
+    killed.rate = 500
+    time.sleep(0.5)
+    spooled, killed.rate = len(killed.sent["relp"]), 0
+    expect(r, gave_up, result := gave_up.pipe(2000, "--timeout", "2s"), 75)
+    assert result[1]["accepted"] == 2000 and result[1]["saved"] == 0 and spooled > len(killed.confirmed["relp"]), (
+        "nothing is unsaved"
+    )
+    killed.kill()
+    killed.loading = False
+    each(Node.kill, r.servers + r.relays)
+
+    r.say("the old programs have ended")
+    r.bin = NEW
+    for node in r.nodes:
+        node.bin = NEW
+    each(lambda b: verify_bundle(r, *b), bundles)
+
+    def same_entries(h, label):
+        done = r.sw("rebuild", *r.reader, h.name, "--patience", "5s")
+        if not done.stdout.startswith(before[h][3]) or h in (expired, purged) and done.stdout != before[h][3]:
+            r.fail(
+                "store",
+                f"{h.name} {label}: {len(done.stdout.splitlines())} entries, and {before[h][4][1]} before: {done.stderr[-300:]}",
+            )
+
+    for four in (r.servers[:4], r.servers[4:8], r.servers[6:]):
+        each(Server.kill, [s for s in r.servers if s not in four])
+        each(Server.start, four)
+        if not until(lambda: all(s.listens() for s in four), 10):
+            return r.fail("store", four[0].tail())
+        each(lambda h: same_entries(h, f"from {[s.name for s in four]}"), r.hosts)
+    each(lambda n: n.start(), r.servers + r.relays)
+    ready(r, r.servers)
+    sign(["release", "case", "--yes"])
+    r.hosts.append(Host(r, len(r.hosts), "newcomer").enroll())
+    follower.start()
+    each(lambda h: expect(r, h, h.pipe(100), 0), [h for h in r.hosts if h not in (purged, follower)])
+    until(follower.listens, 10)
+    time.sleep(0.5)
+    expect(r, follower, [follower.stop()], 0)
+    follower.confirmed["file"] = dict.fromkeys(range(400), now())
+    killed.confirmed["relp"] = dict.fromkeys(range(spooled), now())
+    r.hosts.remove(purged)
+    each(lambda h: r.rebuild(h, "open" if h.crashed else "intact", label="after the upgrade"), r.hosts)
+    same_entries(purged, "from all")
+
+
+def rolling(r):
+    for h in r.hosts:
+        h.rate = 150
+    r.start()
+    time.sleep(1)
+    bundles = [make_bundle(r, r.hosts[0])]
+    order = r.servers[:5] + r.relays[:1] + r.hosts[:2] + r.servers[5:] + r.hosts[2:3] + r.relays[1:] + r.hosts[3:]
+    for i, node in enumerate(order):
+        if i % 2:
+            node.kill()
+        elif code := node.stop():
+            r.fail("stop", f"{node.name}: {code}: {node.tail()}")
+        node.bin = NEW
+        node.start()
+        ready(r, [node]) if node in r.servers else until(node.listens, 10)
+        time.sleep(0.3)
+        if i == 8:
+            bundles.append(make_bundle(r, r.hosts[1]))
+            each(
+                lambda a: r.rebuild(a[0], "open incomplete", bin=a[1], label="half way"),
+                [(h, b) for h in r.hosts for b in (OLD, NEW)],
+            )
+    r.bin = NEW
+    r.recover("the upgrade", patience=30)
+    r.say(
+        "all are upgraded; the slowest confirmation took %.2f s"
+        % max(t - h.sent["relp"][n] for h in r.hosts for n, t in list(h.confirmed["relp"].items()))
+    )
+    r.stop_hosts()
+    each(lambda b: verify_bundle(r, *b), bundles)
+    r.settle(40)
+    each(lambda h: r.rebuild(h, "open" if h.crashed else "intact", label="after the upgrade"), r.hosts)
+    each(Server.kill, r.servers[:3] + r.servers[7:])
+    each(lambda h: r.rebuild(h, "incomplete", "--patience", "5s", label="from four"), r.hosts)
+
+
+if len(sys.argv) not in (3, 4):
+    sys.exit(__doc__)
+OLD, NEW = map(os.path.abspath, sys.argv[1:3])
+if len(sys.argv) == 3:
+    codes = [p.wait() for p in [subprocess.Popen([sys.executable, "-B", *sys.argv, part]) for part in ("cold", "rolling")]]
+    print("NOT WHOLE, or the check itself failed" if any(codes) else "everything is whole")
+    sys.exit(any(codes))
+with Rig(sys.argv[3], hosts=4 * (sys.argv[3] == "rolling"), relays=3, bin=OLD) as rig:
+    globals()[sys.argv[3]](rig)
+    if died := {n.name: n.exits[:3] for n in rig.nodes if n.exits}:
+        rig.fail(44, f"ended by themselves: {died}")

@@ -1,0 +1,72 @@
+package upgrade
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/lab/cluster"
+	"github.com/shardwitness/shardwitness/internal/lab/labtest"
+)
+
+func TestOldEvidenceGivesTheSameAnswers(t *testing.T) {
+	t.Parallel()
+	forEachRelease(t, func(f fixture) {
+		for _, bundle := range f.list("bundles/*.evidence") {
+			f.expectAsRecorded(f.ask("verify", "--cluster", f.path("lab/cluster.json"), bundle+".evidence"), bundle)
+		}
+	})
+}
+
+// Four servers alone cannot repair each other, so a store that has lost something on opening shows.
+func TestOldStoresGiveTheSameAnswers(t *testing.T) {
+	t.Parallel()
+	groups := map[string][]int{"0123": {0, 1, 2, 3}, "4567": {4, 5, 6, 7}, "6789": {6, 7, 8, 9}, "0123456789": cluster.All()}
+	for name, servers := range groups {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			forEachRelease(t, func(f fixture) {
+				c := f.cluster()
+				f.must(c.Start(f.Context(), servers...))
+				if len(servers) == len(cluster.All()) {
+					f.must(c.WaitReady(f.Context(), servers...))
+				}
+				for _, recorded := range f.list("answers/" + name + "/*.json") {
+					f.expectAsRecorded(f.rebuild(c, filepath.Base(recorded)), recorded)
+				}
+			})
+		})
+	}
+}
+
+func TestOldSpoolsAndAnOldAuthorityGoOn(t *testing.T) {
+	t.Parallel()
+	forEachRelease(t, func(f fixture) {
+		c := f.cluster()
+		f.must(c.Enroll(f.Context(), "newcomer"))
+		f.must(c.Up(f.Context()))
+		for host, want := range map[string]struct {
+			first, last int // of the entries that are there before this run's, where those in the spool count
+			verdict     string
+		}{
+			"clean":    {1, 100, "intact"},
+			"expired":  {31, 60, "intact"},
+			"crashed":  {1, 60, "open"},
+			"unsaved":  {1, 60, "intact"},
+			"follower": {1, 40, "intact"},
+			"newcomer": {1, 0, "intact"},
+		} {
+			f.succeed(labtest.Emit(f, c, host, strings.NewReader(fmt.Sprintln(host, want.last+1))))
+			got := f.rebuild(c, host)
+			if count := want.last + 2 - want.first; got.Verdict != want.verdict || len(got.entries) != count {
+				f.Errorf("%s is %s with %d entries, want %s with %d: %v", host, got.Verdict, len(got.entries), want.verdict, count, got.Findings)
+			}
+			for i, e := range got.entries {
+				if seq := want.first + i; e.Seq != uint64(seq) || e.Message != fmt.Sprint(host, " ", seq) {
+					f.Errorf("in the place of entry %d, %s has %+v", seq, host, e)
+				}
+			}
+		}
+	})
+}
