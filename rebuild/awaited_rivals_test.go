@@ -13,6 +13,8 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
+// These tests plant rivals on honest servers, so they are of a cluster without agreement (R37).
+
 // onFourServers is for what a host has saved on servers 0 to 3 and on three liars, who deny it.
 func onFourServers(epochs ...*epoch) {
 	for _, e := range epochs {
@@ -25,7 +27,7 @@ const afterACrash = "a batch and the host's checkpoint"
 // awaitedHistories returns histories in which a host has saved entries 7 to 9 after its memory was copied, and a thief
 // has rivals of them. Server 0 is away, and without it the host's branch cannot be read, or cannot be shown to be saved.
 func awaitedHistories(t *testing.T) map[string]*script {
-	world := host(t).World
+	world := unmarkedHost(t).World
 	histories := map[string]*script{}
 	add := func(name string, write func(before, own, thief *script)) {
 		before := newScript(world, "web-1").dated(chain.More)
@@ -131,7 +133,7 @@ func TestAThiefsBatchIsNotValidWhileTheEpochAfterACrashIsAwaited(t *testing.T) {
 
 // The thief leaves the index of the host's batch alone, and takes its numbers at the next.
 func TestAThiefsBatchIsNotValidAtTheNumbersOfAnAwaitedOneBeforeIt(t *testing.T) {
-	before := host(t).dated(chain.More)
+	before := unmarkedHost(t).dated(chain.More)
 	own, thief := before.thief(), before.thief()
 	own.says = before.says
 	onFourServers(own.batch(3, chain.More).epochs...)
@@ -145,7 +147,7 @@ func TestAThiefsBatchIsNotValidAtTheNumbersOfAnAwaitedOneBeforeIt(t *testing.T) 
 
 // The host's epoch opens, but its receipts are sealed in the next, and that is awaited.
 func TestAThiefsEpochIsNotValidWhileTheHostsReceiptsAreAwaited(t *testing.T) {
-	s := host(t).dated(chain.Turn)
+	s := unmarkedHost(t).dated(chain.Turn)
 	thief := s.thief().dated(chain.Stop)
 	thief.epochs = thief.epochs[1:]
 	s.epoch(chain.Turn).begin().batch(0, chain.Stop, s.witnessed(s.epochs[1], s.Now))
@@ -161,7 +163,7 @@ func TestAThiefsEpochIsNotValidWhileTheHostsReceiptsAreAwaited(t *testing.T) {
 // P4. With the header key a thief signs rivals of what was saved before the theft. Three liars show them while three honest
 // servers are away. He can copy the true stamp, or make one with the keys that he has, and neither withholds anything.
 func TestNoAwaitedRivalWithholdsWhatWasSavedBeforeTheTheft(t *testing.T) {
-	s := host(t).dated(chain.More)
+	s := unmarkedHost(t).dated(chain.More)
 	s.silent = 0b1110000
 	later := s.thief().batch(3, chain.More).epochs[0].batches[0]
 	for name, edit := range map[string]func(*chain.Batch){
@@ -192,7 +194,7 @@ func TestNoAwaitedRivalWithholdsWhatWasSavedBeforeTheTheft(t *testing.T) {
 // P2, P4 and R21. A host saves on after its memory was copied twice, and does not crash. Any of its later epochs may be
 // on only four servers, of which one is away. No entry of a copy is valid at the number of one of the host's.
 func TestNoCopyIsValidAtTheNumbersOfWhatIsAwaited(t *testing.T) {
-	world := host(t).World
+	world := unmarkedHost(t).World
 	endsInCrash := func(e *epoch) bool { return len(e.batches) == 0 || e.batches[len(e.batches)-1].End == chain.More }
 	for seed := range uint64(150) {
 		dice := rand.New(rand.NewPCG(seed, 1))
@@ -247,7 +249,7 @@ func afterACrashAndACopy(world *fixture.World, added int) (files [][]*chain.Last
 
 // P2 and R21. The file may name the awaited epoch, or any that descends from it.
 func TestTheReceiptsFileWithholdsAThiefsBatchWhileTheEpochAfterACrashIsAwaited(t *testing.T) {
-	world := host(t).World
+	world := unmarkedHost(t).World
 	for _, added := range []int{3, 6} {
 		files, servers := afterACrashAndACopy(world, added)
 		for i, file := range files {
@@ -275,7 +277,7 @@ func TestTheReceiptsFileWithholdsAThiefsBatchWhileTheEpochAfterACrashIsAwaited(t
 
 // R20. The thief's batch takes some of the numbers of the host's epoch, or all of them.
 func TestTheAwaitedEpochAfterACrashIsNotAGap(t *testing.T) {
-	world := host(t).World
+	world := unmarkedHost(t).World
 	for _, added := range []int{3, 6} {
 		_, servers := afterACrashAndACopy(world, added)
 		if o := servers.ask(t, chain.Whole, false); o.Verdict != Incomplete {
@@ -300,7 +302,7 @@ func TestTheAwaitedEpochAfterACrashIsNotAGap(t *testing.T) {
 // P4. The twin of those histories: the batches are from before the theft, three liars show a thief's checkpoint at their numbers, and the file is
 // his. It withholds them, but puts nothing in their place. They are valid without the file, and with it once the server that is away is back.
 func TestAThiefsFileAndAnAwaitedCheckpointReplaceNothingFromBeforeTheTheft(t *testing.T) {
-	before := host(t).dated(chain.More)
+	before := unmarkedHost(t).dated(chain.More)
 	thief := before.thief()
 	thief.Tip.NextSeq = 4
 	thief.epoch(chain.Turn).dated(chain.Stop)
@@ -329,7 +331,7 @@ func TestAThiefsFileAndAnAwaitedCheckpointReplaceNothingFromBeforeTheTheft(t *te
 
 // P2, P4 and R21. These are the histories of TestNoCopyIsValidAtTheNumbersOfWhatIsAwaited, but the host may crash, and the rebuild has its receipts file.
 func TestWithTheReceiptsFileNoCopyIsValidAtTheNumbersOfWhatIsAwaited(t *testing.T) {
-	world := host(t).World
+	world := unmarkedHost(t).World
 	for seed := range uint64(50) {
 		dice := rand.New(rand.NewPCG(seed, 1))
 		before := newScript(world, "web-1").dated(chain.More)

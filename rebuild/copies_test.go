@@ -11,6 +11,8 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
+// These tests plant rivals on honest servers, so they are of a cluster without agreement (R37).
+
 // goOn has a host or its copy seal a few more batches and epochs. It returns a receipts file for each step.
 // A host seals the receipts of every checkpoint, and never goes back in its numbers. A thief need do neither.
 func (s *script) goOn(dice *rand.Rand, isThief bool, stolenAt uint64) (files [][]*chain.LastSaved) {
@@ -38,7 +40,7 @@ func (s *script) goOn(dice *rand.Rand, isThief bool, stolenAt uint64) (files [][
 // like after that moment, as stale ones allow (R36), and the servers show any of their epochs. With no receipts file, or with
 // one of the host's own, each of the host's entries is valid or in a fork, and no other entry is valid at its number.
 func TestNoCopyDisplacesWhatItsHostHasSaved(t *testing.T) {
-	world := host(t).World
+	world := unmarkedHost(t).World
 	for seed := range uint64(80) {
 		dice := rand.New(rand.NewPCG(seed, 0))
 		s := newScript(world, "web-1").dated(chain.More)
@@ -100,7 +102,7 @@ func (o *outcome) faultAt(seq uint64, isBeforeTheft bool) string {
 // A copy adds to an epoch that ended in a crash, and the host has saved the next one. An audit sees no
 // receipts, so it cannot tell this from a thief's epoch that takes the numbers of saved batches.
 func TestAnAuditDoesNotCallASavedEpochAnInsertion(t *testing.T) {
-	s := host(t).dated(chain.More)
+	s := unmarkedHost(t).dated(chain.More)
 	copied := s.thief().batch(4, chain.More)
 	s.dated(chain.Stop)
 	s.epochs[0].batches = append(s.epochs[0].batches, copied.epochs[0].batches...)
@@ -117,7 +119,7 @@ func TestAnAuditDoesNotCallASavedEpochAnInsertion(t *testing.T) {
 
 // What the host has saved in later epochs is no insertion either, and nothing of it is missing.
 func TestAnAuditDoesNotCallTheEpochsAfterADisputedOneInsertions(t *testing.T) {
-	s := host(t).dated(chain.More)
+	s := unmarkedHost(t).dated(chain.More)
 	copied := s.thief().batch(4, chain.More)
 	s.dated(chain.Turn).dated(chain.Stop)
 	s.epochs[0].batches = append(s.epochs[0].batches, copied.epochs[0].batches...)
@@ -128,7 +130,7 @@ func TestAnAuditDoesNotCallTheEpochsAfterADisputedOneInsertions(t *testing.T) {
 
 // P4. The same is said of a thief's epoch at numbers from before the theft. The past is not called forked, and all of it counts.
 func TestAnAuditDoesNotCallAThiefsEpochAFork(t *testing.T) {
-	s := host(t).dated(chain.More)
+	s := unmarkedHost(t).dated(chain.More)
 	s.Tip.NextSeq, s.says = 4, "thief"
 	servers := &spread{script: s.epoch(chain.Stop)}
 	servers.ask(t, chain.Whole, false).is(t, "damaged; valid 1-6; inserted 4-9; open-end 7")

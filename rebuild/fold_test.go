@@ -16,6 +16,12 @@ func host(t *testing.T) *script {
 	return newScript(fixture.New(), "web-1")
 }
 
+// unmarkedHost is for the rules of unmarked epochs, in which honest servers can hold rivals (R37).
+func unmarkedHost(t *testing.T) *script {
+	t.Parallel()
+	return newScript(fixture.NewWithoutAgreement(), "web-1")
+}
+
 // usual has entries 1 to 18, in three epochs.
 func usual(t *testing.T) *script {
 	return host(t).epoch(chain.Turn).epoch(chain.Turn).epoch(chain.Stop)

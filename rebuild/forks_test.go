@@ -13,10 +13,12 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
 )
 
+// These tests plant rivals on honest servers, so they are of a cluster without agreement (R37).
+
 // Of the seven servers that saved epoch 2, three forgot it and three are down.
 // A rival that the rest took must not turn it into a gap (R20).
 func TestAForkLosesNothingThatIsAwaited(t *testing.T) {
-	s := host(t).epoch(chain.Stop)
+	s := unmarkedHost(t).epoch(chain.Stop)
 	thief := s.thief().begin().batch(2, chain.Stop)
 	s.epoch(chain.Stop).epochs[1].lacking = 0b1110000111
 	s.silent = 0b1110000
@@ -31,7 +33,7 @@ func TestAForkLosesNothingThatIsAwaited(t *testing.T) {
 
 // Receipts may be stale, so where they end is not where the loss ends (R22).
 func TestDamageAtTheTailLeavesTheEndOpen(t *testing.T) {
-	s := host(t).epoch(chain.Stop).begin().batch(3, chain.More)
+	s := unmarkedHost(t).epoch(chain.Stop).begin().batch(3, chain.More)
 	stale := s.lastSaved()
 	s.batch(0, chain.More)
 	empty := s.lastSaved()
@@ -59,7 +61,7 @@ func TestALaterNoteSettlesAFork(t *testing.T) {
 		onRival  bool
 	}{{1, false}, {2, false}, {40, false}, {3, true}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
-			w, listeners := listen(t)
+			w, listeners := listenWithoutAgreement(t)
 			s := newScript(w, "web-1")
 			s.Now = time.Now().Add(-time.Minute).UnixMicro()
 			thief := s.epoch(chain.Turn).thief().epoch(chain.Turn)
@@ -91,7 +93,7 @@ func TestALaterNoteSettlesAFork(t *testing.T) {
 
 // One batch carries the receipts of several forked epochs.
 func TestOneLaterBatchSettlesManyForks(t *testing.T) {
-	w, listeners := listen(t)
+	w, listeners := listenWithoutAgreement(t)
 	s := newScript(w, "web-1")
 	s.Now = time.Now().Add(-time.Minute).UnixMicro()
 	thief := s.epoch(chain.Turn).thief()
@@ -111,7 +113,7 @@ func TestOneLaterBatchSettlesManyForks(t *testing.T) {
 // a batch to the epoch that has no close, with the numbers of saved entries (R21).
 // The next test has the same history with the parts exchanged, so only the host's receipts file can settle it.
 func TestACopyCannotDisplaceTheEpochAfterACrash(t *testing.T) {
-	w, listeners := listen(t)
+	w, listeners := listenWithoutAgreement(t)
 	s := newScript(w, "web-1")
 	s.Now = time.Now().Add(-time.Minute).UnixMicro()
 	s.dated(chain.More)
@@ -144,7 +146,7 @@ func TestACopyCannotDisplaceTheEpochAfterACrash(t *testing.T) {
 
 // The host saves 7 to 10 and dies. The thief has two epochs with seven receipts each, the first of them by a stale one (R36).
 func TestASavedCheckpointDoesNotOverruleABatchThatMayHaveBeenSaved(t *testing.T) {
-	s := host(t).dated(chain.More)
+	s := unmarkedHost(t).dated(chain.More)
 	thief := s.thief().dated(chain.Turn)
 	s.batch(4, chain.More)
 	s.with(thief).run(t, chain.Whole, nil).is(t, "damaged; valid 1-6; fork 7-12; open-end 13; 10 apart")
@@ -158,7 +160,7 @@ func TestASavedCheckpointDoesNotOverruleABatchThatMayHaveBeenSaved(t *testing.T)
 // The thief adds to an epoch that ended in a crash. He has also saved a checkpoint that follows a part
 // of his addition, by a stale receipt. That must not stand in for the host's own, which starts lower.
 func TestTheLowestSavedCheckpointContestsACopysBatches(t *testing.T) {
-	world := host(t).World
+	world := unmarkedHost(t).World
 	for range 8 { // checkpoints are in the order of their hashes
 		s := newScript(world, "web-1").dated(chain.More)
 		thief := s.thief().batch(2, chain.More)
@@ -174,7 +176,7 @@ func TestTheLowestSavedCheckpointContestsACopysBatches(t *testing.T) {
 func TestLateReceiptsOfAnEmptyEpochOverruleACopy(t *testing.T) {
 	for _, distance := range []int{1, 5} {
 		t.Run(fmt.Sprint(distance, " epochs late"), func(t *testing.T) {
-			w, listeners := listen(t)
+			w, listeners := listenWithoutAgreement(t)
 			s := newScript(w, "web-1")
 			s.Now = time.Now().Add(-time.Minute).UnixMicro()
 			copied := s.dated(chain.More).thief().batch(4, chain.More)
@@ -202,7 +204,7 @@ func TestLateReceiptsOfAnEmptyEpochOverruleACopy(t *testing.T) {
 // so the walk begins there, and one of its steps ends with the second. The epoch after that
 // must still be read, since only its checkpoint shows whose the numbers are (R21).
 func TestAWindowThatEndsInACopysBatchIsCheckedAgainstTheNextEpoch(t *testing.T) {
-	w, listeners := listen(t)
+	w, listeners := listenWithoutAgreement(t)
 	s := newScript(w, "web-1")
 	s.Now = time.Now().Add(-time.Minute).UnixMicro()
 	decoy := s.dated(chain.More).thief()
@@ -235,7 +237,7 @@ func isThiefs(e Entry) bool { return bytes.HasPrefix(e.Data, []byte("thief")) }
 
 // A copy of the host has filled the room for an epoch, so that the host's large batch is left shut and its own small rival is not.
 func TestARivalDoesNotWinBecauseTheHostsBatchIsShut(t *testing.T) {
-	s := host(t).begin().batch(3, chain.More)
+	s := unmarkedHost(t).begin().batch(3, chain.More)
 	thief := s.thief().batch(3, chain.More)
 	s.batch(3, chain.More)
 	fold := func(receipts []*chain.LastSaved) *outcome {
@@ -275,7 +277,7 @@ func TestALaterReceiptsFileSettlesWhatACopyHasSigned(t *testing.T) {
 	} {
 		for _, receiptsAreLate := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, with late receipts: %v", name, receiptsAreLate), func(t *testing.T) {
-				w, listeners := listen(t)
+				w, listeners := listenWithoutAgreement(t)
 				s := newScript(w, "web-1")
 				s.Now = time.Now().Add(-time.Minute).UnixMicro()
 				thief := s.dated(chain.More).thief()
@@ -311,7 +313,7 @@ func TestALaterReceiptsFileSettlesWhatACopyHasSigned(t *testing.T) {
 
 // The checkpoints are followed back in steps, and a thief's receipts for a far epoch must not end that early.
 func TestAReceiptsFileSettlesAForkHundredsOfEpochsBefore(t *testing.T) {
-	w, listeners := listen(t)
+	w, listeners := listenWithoutAgreement(t)
 	s := newScript(w, "web-1")
 	s.Now = time.Now().Add(-10 * time.Minute).UnixMicro()
 	thief := s.dated(chain.More).thief().batch(2, chain.More)
@@ -334,7 +336,7 @@ func TestAReceiptsFileSettlesAForkHundredsOfEpochsBefore(t *testing.T) {
 // The file of a stolen host may be the thief's. He can get receipts for an epoch that descends from whatever he
 // likes, since servers compare only numbers. It must not help a rival of what was saved before the theft (P4, R21).
 func TestAThiefsReceiptsFileDoesNotHelpARivalOfThePast(t *testing.T) {
-	w, listeners := listen(t)
+	w, listeners := listenWithoutAgreement(t)
 	s := newScript(w, "web-1")
 	s.Now = time.Now().Add(-time.Minute).UnixMicro()
 	thief := s.dated(chain.Turn).thief() // with a checkpoint key that an old disk has kept
@@ -350,7 +352,7 @@ func TestAThiefsReceiptsFileDoesNotHelpARivalOfThePast(t *testing.T) {
 // A host saves 7 to 9 after its memory was copied, and dies. The thief's rival is on four servers, of which one is honest.
 // No server compares a batch with the one before it, so all seven receipts for his next batch are true (R9).
 func besideAThiefsSavedBatch(t *testing.T) (s, thief *script) {
-	s = host(t).dated(chain.More)
+	s = unmarkedHost(t).dated(chain.More)
 	thief = s.thief().batch(3, chain.More).batch(3, chain.More)
 	return s.batch(3, chain.More), thief
 }
@@ -369,7 +371,7 @@ func TestAThiefsReceiptsDoNotOverrideTheHostsInAJoinedFile(t *testing.T) {
 
 // As above, but the host has closed the epoch, and its file is of the next. Neither file names a rival, so it is a fork.
 func TestJoinedFilesThatDescendFromTwoRivalsLeaveAFork(t *testing.T) {
-	w, listeners := listen(t)
+	w, listeners := listenWithoutAgreement(t)
 	s := newScript(w, "web-1")
 	s.Now = time.Now().Add(-time.Minute).UnixMicro()
 	thief := s.dated(chain.More).thief().batch(2, chain.More).batch(1, chain.More)
@@ -395,7 +397,7 @@ func TestAThiefsReceiptsFileDoesNotMakeHisRivalValid(t *testing.T) {
 
 // The thief's file is of a later epoch, which he has saved. It descends from his rival, and must not make that valid either.
 func TestAThiefsLaterReceiptsFileDoesNotMakeHisRivalValid(t *testing.T) {
-	w, listeners := listen(t)
+	w, listeners := listenWithoutAgreement(t)
 	s := newScript(w, "web-1")
 	s.Now = time.Now().Add(-time.Minute).UnixMicro()
 	thief := s.dated(chain.More).thief().batch(3, chain.Turn).dated(chain.Stop)
@@ -413,7 +415,7 @@ func TestAThiefsLaterReceiptsFileDoesNotMakeHisRivalValid(t *testing.T) {
 // The thief's file names a batch that no server shows, with a stale receipt (R36). It takes the numbers of the epoch that
 // the host saved after a crash, and whose receipts it sealed two epochs later. That epoch is no insertion.
 func TestAThiefsReceiptsFileDoesNotMakeASavedEpochAnInsertion(t *testing.T) {
-	w, listeners := listen(t)
+	w, listeners := listenWithoutAgreement(t)
 	s := newScript(w, "web-1")
 	s.Now = time.Now().Add(-time.Minute).UnixMicro()
 	file := s.dated(chain.More).thief().batch(2, chain.More).lastSaved()[0].PEM()
@@ -469,7 +471,7 @@ func TestAFindingSaysThatTheReceiptsFileHasDecided(t *testing.T) {
 	}
 	for name, history := range histories {
 		t.Run(name, func(t *testing.T) {
-			w, listeners := listen(t)
+			w, listeners := listenWithoutAgreement(t)
 			s := newScript(w, "web-1")
 			s.Now = time.Now().Add(-time.Minute).UnixMicro()
 			thief := history.write(s, s.dated(chain.More).thief())
@@ -501,7 +503,7 @@ func TestAFindingSaysThatTheReceiptsFileHasDecided(t *testing.T) {
 // A host saves 7 to 9 after its memory was copied, and dies. The thief forks that batch, and then saves an epoch
 // at the same numbers. That takes no new disk, since servers compare an epoch only with its neighbours (R9).
 func TestALaterEpochCannotTakeTheNumbersOfAFork(t *testing.T) {
-	s := host(t).dated(chain.More)
+	s := unmarkedHost(t).dated(chain.More)
 	thief := s.thief()
 	before := thief.Tip
 	thief.batch(2, chain.More).begin()
@@ -516,7 +518,7 @@ func TestALaterEpochCannotTakeTheNumbersOfAFork(t *testing.T) {
 // The thief's checkpoint has seven receipts, of which one is stale. The host has saved its own during an outage,
 // and sealed those receipts only three epochs later. His must not end the search for them (R21, R36).
 func TestAThiefsReceiptsDoNotEndTheSearchForTheHosts(t *testing.T) {
-	w, listeners := listen(t)
+	w, listeners := listenWithoutAgreement(t)
 	s := newScript(w, "web-1")
 	s.Now = time.Now().Add(-time.Minute).UnixMicro()
 	thief := s.dated(chain.Turn).thief().dated(chain.Stop)
@@ -538,7 +540,7 @@ func TestAThiefsReceiptsDoNotEndTheSearchForTheHosts(t *testing.T) {
 func TestFalseReceiptsDoNotCrowdOutTheHosts(t *testing.T) {
 	for _, isLate := range []bool{false, true} {
 		t.Run(fmt.Sprint("sealed in the next epoch: ", isLate), func(t *testing.T) {
-			w, listeners := listen(t)
+			w, listeners := listenWithoutAgreement(t)
 			s := newScript(w, "web-1")
 			s.Now = time.Now().Add(-time.Minute).UnixMicro()
 			thief := s.dated(chain.Turn).thief().dated(chain.Stop)

@@ -7,9 +7,11 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
+// These tests plant rivals on honest servers, so they are of a cluster without agreement (R37).
+
 // P1 and R21. After a crash, a thief has a stale receipt for a rival of the host's next checkpoint, which starts at a far number.
 func TestARivalAtAFarNumberDoesNotForkTheRestOfALife(t *testing.T) {
-	s := host(t).dated(chain.More)
+	s := unmarkedHost(t).dated(chain.More)
 	far, near := s.thief(), s.thief()
 	far.Tip.NextSeq = 1 + chain.MaxEpochEntries + 1
 	near.Tip.NextSeq = 1 + chain.MaxEpochEntries
@@ -31,7 +33,7 @@ func TestARivalAtAFarNumberDoesNotForkTheRestOfALife(t *testing.T) {
 
 // P1. A thief adds a long batch to an epoch that ended in a crash. He needs no receipt for it.
 func TestALongRivalDoesNotForkWhatAHostSavesInLaterEpochs(t *testing.T) {
-	s := host(t).dated(chain.More)
+	s := unmarkedHost(t).dated(chain.More)
 	copied := s.thief().batch(100, chain.More)
 	s.dated(chain.Turn).dated(chain.Turn).dated(chain.Stop)
 	o := s.with(copied).run(t, chain.Whole, nil)

@@ -78,7 +78,7 @@ func TestAPurgeHidesNoOtherLoss(t *testing.T) {
 // P2 and R27. A copy adds a batch to an epoch that ended in a crash, and three liars and one honest server hold it.
 // Only the host's next epoch speaks against that batch, and the authority purges the life from there on.
 func TestAPurgeDoesNotMakeAThiefsBatchValid(t *testing.T) {
-	own := host(t).dated(chain.More)
+	own := unmarkedHost(t).dated(chain.More)
 	thief := own.thief().batch(3, chain.More)
 	thief.epochs[0].lacking = 0b0001111110
 	shown := own.dated(chain.Stop).with(thief)

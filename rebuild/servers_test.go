@@ -24,7 +24,13 @@ import (
 )
 
 // listen returns a world whose servers' ports are bound.
-func listen(t *testing.T) (*fixture.World, []net.Listener) {
+func listen(t *testing.T) (*fixture.World, []net.Listener) { return listenAs(t, fixture.New) }
+
+func listenWithoutAgreement(t *testing.T) (*fixture.World, []net.Listener) {
+	return listenAs(t, fixture.NewWithoutAgreement)
+}
+
+func listenAs(t *testing.T, newWorld func(addresses ...string) *fixture.World) (*fixture.World, []net.Listener) {
 	t.Parallel()
 	var listeners []net.Listener
 	var addresses []string
@@ -33,7 +39,7 @@ func listen(t *testing.T) (*fixture.World, []net.Listener) {
 		check(t, err)
 		listeners, addresses = append(listeners, l), append(addresses, l.Addr().String())
 	}
-	return fixture.New(addresses...), listeners
+	return newWorld(addresses...), listeners
 }
 
 // serve starts ten real servers that received each epoch's batches when the last was sealed, or as much later as its seenAfter says.

@@ -11,10 +11,12 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
+// These tests plant rivals on honest servers, so they are of a cluster without agreement (R37).
+
 // withRivalsOnOneServer returns a host that has saved entries 1 to 24, and a copy of it whose rivals of
 // the last three epochs have reached only server 0. Three liars say nothing, so those rivals are awaited.
 func withRivalsOnOneServer(t *testing.T) (own *script, servers *spread) {
-	own = host(t).dated(chain.Turn)
+	own = unmarkedHost(t).dated(chain.Turn)
 	thief := own.thief().epoch(chain.Turn).epoch(chain.Turn).epoch(chain.Stop)
 	own.dated(chain.Turn).dated(chain.Turn).dated(chain.Stop)
 	thief.epochs = thief.epochs[1:]
@@ -45,7 +47,7 @@ func TestAnAwaitedCheckpointWithholdsNothingThatTheReceiptsFileChooses(t *testin
 // P2 and R21. The twin of that history, which looks the same to a rebuild. The three silent servers are honest, and with server 0 they
 // hold what the host has saved. Three of the other six lie. The thief has stale receipts (R36), and the file is his.
 func TestAThiefsFileDoesNotChooseAgainstACheckpointThatIsAwaited(t *testing.T) {
-	own := host(t).dated(chain.Turn)
+	own := unmarkedHost(t).dated(chain.Turn)
 	thief := own.thief().dated(chain.Turn).dated(chain.Turn).dated(chain.Stop)
 	own.dated(chain.Turn).dated(chain.Turn).dated(chain.Stop)
 	thief.epochs = thief.epochs[1:]
@@ -69,7 +71,7 @@ func TestAThiefsFileDoesNotChooseAgainstACheckpointThatIsAwaited(t *testing.T) {
 // R20. The host's batch is on four honest servers, of which one is away. One liar shows a thief's rival of it, which
 // nobody can supply. The two are sorted by their fingerprints, so the history is played until both orders are all but sure.
 func TestARivalThatNobodyHoldsDoesNotMakeAnAwaitedBatchAGap(t *testing.T) {
-	world := host(t).World
+	world := unmarkedHost(t).World
 	for range 30 {
 		before := newScript(world, "web-1").dated(chain.More)
 		own, thief := before.thief(), before.thief()
@@ -90,7 +92,7 @@ func TestARivalThatNobodyHoldsDoesNotMakeAnAwaitedBatchAGap(t *testing.T) {
 
 // The host's checkpoint is awaited, and a thief's receipts, which name his rival, have been joined to the host's later ones.
 func TestACheckpointThatTheReceiptsFileDescendsFromIsStillAwaited(t *testing.T) {
-	s := host(t).dated(chain.Turn)
+	s := unmarkedHost(t).dated(chain.Turn)
 	thief := s.thief().dated(chain.Stop)
 	s.dated(chain.Turn).dated(chain.Stop)
 	onFourServers(s.epochs[1])
@@ -119,7 +121,7 @@ func TestSilentLiarsDoNotWithholdWhatAHostSavesAfterATheft(t *testing.T) {
 // P2 and R21. Only liars show a thief's long batch, and the host's own at that index is awaited. His must not make an insertion of the
 // host's next epoch, or his own would stand alone. The host does not crash, and the thief needs no receipt.
 func TestAnUnopenedBatchDoesNotClearTheWayForAThiefsEpoch(t *testing.T) {
-	world := host(t).World
+	world := unmarkedHost(t).World
 	for name, write := range map[string]func(own, thief *script){
 		"the next epoch is awaited": func(own, thief *script) {
 			onFourServers(own.dated(chain.Stop).epochs...)
@@ -150,7 +152,7 @@ func TestAnUnopenedBatchDoesNotClearTheWayForAThiefsEpoch(t *testing.T) {
 
 // R20. One liar shows only the second of a thief's batches, which starts inside the host's third.
 func TestARivalThatStartsInsideAnAwaitedBatchDoesNotMakeItAGap(t *testing.T) {
-	before := host(t).dated(chain.More)
+	before := unmarkedHost(t).dated(chain.More)
 	own, thief := before.thief(), before.thief()
 	own.says = before.says
 	own.batch(1, chain.More).batch(1, chain.More).batch(10, chain.Turn).dated(chain.Stop)
@@ -166,7 +168,7 @@ func TestARivalThatStartsInsideAnAwaitedBatchDoesNotMakeItAGap(t *testing.T) {
 
 // R20. The host's close and its next epoch are awaited. Two copies fork at a later index, and at numbers of that epoch.
 func TestAForkDoesNotMakeTheNextAwaitedEpochAGap(t *testing.T) {
-	before := host(t).dated(chain.More)
+	before := unmarkedHost(t).dated(chain.More)
 	own := before.thief()
 	own.says = before.says
 	onFourServers(own.batch(1, chain.Turn).dated(chain.Stop).epochs...)
@@ -196,7 +198,7 @@ func lostAmong(o *outcome, first, next uint64) *Finding {
 // R20. A host saves on after its memory was copied twice, and does not crash. Server 0 is away, and any of the host's later epochs may
 // be on only four servers. The copies' batches have any lengths, and any number of servers show any of them.
 func TestNoAwaitedNumberIsCalledLost(t *testing.T) {
-	world := host(t).World
+	world := unmarkedHost(t).World
 	for seed := range uint64(100) {
 		dice := rand.New(rand.NewPCG(seed, 2))
 		before := newScript(world, "web-1").dated(chain.More)
@@ -250,7 +252,7 @@ func (s *script) goOnAtAnyLength(dice *rand.Rand) {
 
 // P1, P3 and R21. A thief's checkpoints are on one server, and name a parent that nobody has. No host can have saved anything under those.
 func TestAnAwaitedCheckpointWithoutAParentWithholdsNothing(t *testing.T) {
-	own := host(t).dated(chain.Turn)
+	own := unmarkedHost(t).dated(chain.Turn)
 	thief := own.thief()
 	own.dated(chain.Turn).dated(chain.Stop)
 	for range 2 {
@@ -274,7 +276,7 @@ func TestAnAwaitedCheckpointWithoutAParentWithholdsNothing(t *testing.T) {
 
 // P2 and R21. The parent of the host's awaited checkpoint has lost to a thief's batch and epoch. It is no orphan, and still withholds his.
 func TestAnAwaitedCheckpointWhoseParentHasLostStillWithholds(t *testing.T) {
-	before := host(t).dated(chain.More)
+	before := unmarkedHost(t).dated(chain.More)
 	own, thief := before.thief(), before.thief()
 	own.says = before.says
 	onFourServers(own.dated(chain.Turn).dated(chain.Stop).epochs...)
@@ -290,7 +292,7 @@ func TestAnAwaitedCheckpointWhoseParentHasLostStillWithholds(t *testing.T) {
 // P2 and R21. The twins that keep a rebuild from returning what opens, whether it reaches seven servers or four. In each pair the servers give
 // the same answers. In one history the host has saved the epoch that opens. In the other it has saved its rival, and the epoch is a thief's.
 func TestAnAwaitedRivalLooksTheSameWhoeverSignedIt(t *testing.T) {
-	world := host(t).World
+	world := unmarkedHost(t).World
 	for name, writeRival := range map[string]func(*script){
 		"a checkpoint": func(s *script) { s.dated(chain.Stop) },
 		"a batch":      func(s *script) { s.batch(3, chain.More) },
@@ -324,7 +326,7 @@ func TestAnAwaitedRivalLooksTheSameWhoeverSignedIt(t *testing.T) {
 // P2 and R21. All four honest holders of one of the host's epochs are away, and a thief's empty rival of it is accepted.
 // Server 4 shows the host's next checkpoint. That is no orphan, since fewer than seven servers have denied its parent.
 func TestAnAwaitedCheckpointWhoseParentMayBeAwayStillWithholds(t *testing.T) {
-	own := host(t).dated(chain.Turn)
+	own := unmarkedHost(t).dated(chain.Turn)
 	thief := own.thief().begin()
 	thief.batch(0, chain.Turn, thief.witnessed(thief.epochs[1], thief.Now)).dated(chain.Stop)
 	own.dated(chain.Turn).dated(chain.Stop)
@@ -339,7 +341,7 @@ func TestAnAwaitedCheckpointWhoseParentMayBeAwayStillWithholds(t *testing.T) {
 
 // All four honest holders of the host's epoch are away. Three liars deny it and serve a thief's, as does one honest server.
 func TestAThiefsEpochIsNotValidWhileEveryHonestHolderOfTheHostsIsAway(t *testing.T) {
-	own := host(t).dated(chain.Turn)
+	own := unmarkedHost(t).dated(chain.Turn)
 	thief := own.thief().dated(chain.Stop)
 	thief.epochs = thief.epochs[1:]
 	own.dated(chain.Stop)
@@ -360,7 +362,7 @@ func TestAThiefsEpochIsNotValidWhileEveryHonestHolderOfTheHostsIsAway(t *testing
 // P2 and R21. Two copies fork at numbers above the start of the host's next epoch. That epoch takes nothing that was accepted, so it
 // is no insertion, and a thief's rival of it does not stand alone. Server 0 is away, and the host does not crash.
 func TestAForkAtHigherNumbersDoesNotClearTheWayForAThiefsEpoch(t *testing.T) {
-	world := host(t).World
+	world := unmarkedHost(t).World
 	for name, fork := range map[string]func(thief *script, entries int){
 		"of batches": func(thief *script, entries int) { thief.batch(entries, chain.Turn).begin().batch(0, chain.Turn) },
 		"of checkpoints": func(thief *script, entries int) {
@@ -390,7 +392,7 @@ func TestAForkAtHigherNumbersDoesNotClearTheWayForAThiefsEpoch(t *testing.T) {
 // P2 and R21. The host's receipts file is from the end of an epoch, and the batch that it names is awaited. A liar shows a longer rival
 // of that. It must not make an insertion of the host's next epoch, or a thief's later one would stand alone. Nobody crashes.
 func TestARivalOfTheBatchInTheReceiptsFileDoesNotClearTheWayForAThiefsEpoch(t *testing.T) {
-	before := host(t).dated(chain.More)
+	before := unmarkedHost(t).dated(chain.More)
 	own, thief := before.thief(), before.thief()
 	own.says = before.says
 	file := own.batch(1, chain.Turn).lastSaved()
@@ -409,7 +411,7 @@ func TestARivalOfTheBatchInTheReceiptsFileDoesNotClearTheWayForAThiefsEpoch(t *t
 // P1 and R20. A copy adds two batches to an epoch that ended in a crash, and the servers show only the second.
 // The host's next epoch has the numbers of the first, and all ten servers hold that. So they are part of the fork, and no gap.
 func TestAThiefsBatchAtHigherNumbersDoesNotMakeASavedEpochAGap(t *testing.T) {
-	own := host(t).dated(chain.More)
+	own := unmarkedHost(t).dated(chain.More)
 	thief := own.thief().batch(3, chain.More).batch(1, chain.More)
 	thief.epochs[0].batches = thief.epochs[0].batches[1:]
 	shown := own.dated(chain.Stop).with(thief)
@@ -425,7 +427,7 @@ func TestAThiefsBatchAtHigherNumbersDoesNotMakeASavedEpochAGap(t *testing.T) {
 
 // R20. The host's checkpoint is awaited, and two copies' rivals of it fork at higher numbers. The host's next epoch lies before those.
 func TestAForkOfCheckpointsDoesNotMakeAGapOfWhatFollowsAnAwaitedOne(t *testing.T) {
-	own := host(t).dated(chain.Turn)
+	own := unmarkedHost(t).dated(chain.Turn)
 	copies := []*script{own.thief(), own.thief()}
 	onFourServers(own.dated(chain.Turn).dated(chain.Stop).epochs[1])
 	shown := own
