@@ -39,6 +39,7 @@ can forge it.`,
 	addGroup(root, "operate", "For an operator:", operate.Commands())
 	addGroup(root, "identity", "On the machine that holds the keys:", keys.Commands())
 	addGroup(root, "authority", "For the offline authority:", authority.Commands())
+	command.ReadNumbersAsDecimal(root)
 	return root
 }
 

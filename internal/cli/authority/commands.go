@@ -21,5 +21,6 @@ func Commands() []*cobra.Command {
 		newAllowanceCommand(),
 		newPurgeCommand(),
 		newJoinCommand(),
+		newSwitchCommand(),
 	}
 }

@@ -71,17 +71,18 @@ func readMachines(cmd *cobra.Command, name string) ([]authority.ServerSpec, erro
 	return servers, nil
 }
 
-// warnOfSites names each site that holds more servers than the cluster can lose.
+// warnOfSites names each site that holds more servers than the cluster can lose. Oslo and oslo are one site.
 func warnOfSites(cmd *cobra.Command, c *trust.Cluster) {
 	sizes := map[string]int{}
 	for _, s := range c.Servers {
-		sizes[s.Site]++
+		sizes[strings.ToLower(s.Site)]++
 	}
 	for _, s := range c.Servers {
-		if n := sizes[s.Site]; n >= disperse.Needed {
+		site := strings.ToLower(s.Site)
+		if n := sizes[site]; n >= disperse.Needed {
 			command.Say(cmd, "Warning: site %s has %d servers. Losing it stops writes, and whoever seizes it can read every entry.\n"+
 				"Three sites always leave one such site, and four (3, 3, 2, 2) need not.", s.Site, n)
 		}
-		delete(sizes, s.Site)
+		delete(sizes, site)
 	}
 }

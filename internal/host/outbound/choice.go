@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -22,7 +23,7 @@ func Rank(relays []trust.Relay, host trust.Key, site string) []trust.Relay {
 			continue
 		}
 		distance := byte(1)
-		if relay.Site == site {
+		if strings.EqualFold(relay.Site, site) {
 			distance = 0
 		}
 		hash := sha256.Sum256(slices.Concat([]byte("shardwitness/2 relay choice\x00"), host[:], relay.Key[:]))
@@ -215,7 +216,7 @@ func (o *Outbox) bestOfAnotherSite(now time.Time) (best trust.Relay, found bool)
 		return trust.Relay{}, false
 	}
 	for _, relay := range o.choice.relays {
-		if relay.Site != o.main.Relay.Site && !o.choice.isTroubled(relay, now) {
+		if !strings.EqualFold(relay.Site, o.main.Relay.Site) && !o.choice.isTroubled(relay, now) {
 			return relay, true
 		}
 	}

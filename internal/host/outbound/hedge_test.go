@@ -504,7 +504,7 @@ func TestHostsSpreadOverTheRelaysOfTheirSite(t *testing.T) {
 	before, after := map[string]int{}, map[string]int{}
 	for host := range hosts {
 		first := Rank(relays, trust.Key(hashOf(host)), "site-1")[0]
-		then := Rank(drained, trust.Key(hashOf(host)), "site-1")[0]
+		then := Rank(drained, trust.Key(hashOf(host)), "Site-1")[0] // in either case
 		before[first.Name]++
 		after[then.Name]++
 		if first != then && first != relays[1] {

@@ -60,6 +60,7 @@ type result struct {
 	ClusterID      hexBytes      `json:"cluster_id,omitempty"`
 	CheckpointHash hexBytes      `json:"checkpoint_hash,omitempty"`
 	Fingerprints   []hexBytes    `json:"fingerprints,omitempty"`
+	BatchName      hexBytes      `json:"batch_name,omitempty"`
 	DigestOfMarks  hexBytes      `json:"digest_of_marks,omitempty"`
 	WrongShares    []int         `json:"wrong_shares,omitempty"`
 	EntryKey       hexBytes      `json:"first_entry_key,omitempty"`

@@ -33,7 +33,7 @@ type scene struct {
 }
 
 func newScene() *scene {
-	s := &scene{World: fixture.New()}
+	s := &scene{World: fixture.NewWithoutAgreement()}
 	s.retired = s.Servers[9].Link()
 	spare := fixture.New()
 	s.Cluster = s.Cluster.Successor()

@@ -16,6 +16,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
+from bundle import LastSaved
 from chain import TROUBLES, Checkpoint, Contents, Header, Ratchets
 from notation import CODE, H, L, MAC, TIMES, Refused, climb, combine, require, share_root, sized, ten_shares, u8, u16, u32, u64, whole, wrap
 from trust import Cluster, Cut, Statement, read_receipts, witnessed_time
@@ -239,8 +240,17 @@ def answers(case, result):
     result["cuts"] = [body.hex() for body in highest.values()]
 
 
+def agreement(case: dict, result: dict) -> None:
+    cluster = Cluster(case["file"].encode())
+    last = whole(LastSaved, unhex(case["bytes"]))
+    result.update(checkpoint_hash=last.checkpoint.hash.hex(), fingerprints=[last.header.fingerprint.hex()],
+                  batch_name=last.header.name.hex())
+    last.checkpoint.verify(cluster)
+    require(last.header.signed_under(last.checkpoint) and last.saved_from(cluster, 0), "", "not-saved")
+
+
 def main():
-    checks = {f.__name__: f for f in (answers, batches, clusters, cuts, receipts, runs, secrets, statements, unwrap, words)}
+    checks = {f.__name__: f for f in (agreement, answers, batches, clusters, cuts, receipts, runs, secrets, statements, unwrap, words)}
     cases = failures = 0
     for path in sorted(set(FOLDER.glob("*.json")) - {FOLDER / "cluster.json"}):
         for case in json.loads(path.read_text()):
