@@ -99,7 +99,11 @@ groups:
         annotations:
           summary: The server has more callers than it has open files or memory for.
       - alert: ShardWitnessDiskDamaged
-        expr: increase(shardwitness_server_damaged_files_total[30m]) > 0
+        # What a start finds is counted before the first scrape, so no increase shows it.
+        expr: |
+          increase(shardwitness_server_damaged_files_total[30m]) > 0
+            or (shardwitness_server_damaged_files_total > 0
+                unless on (instance) process_start_time_seconds == last_over_time(process_start_time_seconds[1h] offset 30m))
         labels: {severity: warning}
         annotations:
           summary: Files of the store have been damaged, cut or deleted.
@@ -182,7 +186,11 @@ groups:
         annotations:
           summary: An input is not being read, so what the host logs there is not being saved.
       - alert: ShardWitnessEntriesRefused
-        expr: increase(shardwitness_emitter_entries_refused_total[10m]) > 0
+        # No increase shows what a new process has refused before its first scrape.
+        expr: |
+          increase(shardwitness_emitter_entries_refused_total[10m]) > 0
+            or (shardwitness_emitter_entries_refused_total > 0
+                unless on (instance) process_start_time_seconds == last_over_time(process_start_time_seconds[1h] offset 10m))
         labels: {severity: warning}
         annotations:
           summary: The emitter has refused entries. Their number is sealed, and they are not.

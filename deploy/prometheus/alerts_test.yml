@@ -208,6 +208,7 @@ tests:
       - {series: 'shardwitness_emitter_spool_bytes{instance="web"}', values: '0x4 10+10x9 100x14'}
       - {series: 'shardwitness_emitter_spool_limit_bytes{instance="web"}', values: '100x29'}
       - {series: 'shardwitness_emitter_entries_refused_total{instance="web"}', values: '7x14 8+50x14'}
+      - {series: 'process_start_time_seconds{instance="web"}', values: '1x29'}
       - {series: 'up{job="shardwitness-emitter",instance="web"}', values: '1x29 0x9'}
     alert_rule_test:
       - {eval_time: 4m, alertname: ShardWitnessEntriesUnsaved}
@@ -276,6 +277,7 @@ tests:
       - {series: 'shardwitness_server_refusals_total{instance="0",reason="later"}', values: '0x5 90x64'}
       - {series: 'shardwitness_server_damaged_files_total{instance="0"}', values: '0x20 2x49'}
       - {series: 'shardwitness_server_damaged_files_total{instance="1"}', values: '0x2 2x67'}
+      - {series: 'process_start_time_seconds{instance="1"}', values: '1x70'}
     alert_rule_test:
       - eval_time: 22m
         alertname: ShardWitnessOffersRefused
@@ -287,6 +289,35 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: "0"}
             exp_annotations: {summary: "Files of the store have been damaged, cut or deleted."}
+
+  - name: servers find damage as they start, and an emitter refuses entries as it starts
+    interval: 1m
+    input_series:
+      # The first was down for 40 minutes. The second had found as much before its restart. The third missed some scrapes.
+      - {series: 'shardwitness_server_damaged_files_total{instance="0"}', values: '0x20 _x39 1x50'}
+      - {series: 'process_start_time_seconds{instance="0"}', values: '1x20 _x39 3600x50'}
+      - {series: 'shardwitness_server_damaged_files_total{instance="1"}', values: '1x110'}
+      - {series: 'process_start_time_seconds{instance="1"}', values: '1x59 3600x50'}
+      - {series: 'shardwitness_server_damaged_files_total{instance="2"}', values: '1x20 _x20 1x70'}
+      - {series: 'process_start_time_seconds{instance="2"}', values: '1x20 _x20 1x70'}
+      - {series: 'shardwitness_emitter_entries_refused_total{instance="web"}', values: '_x60 5x50'}
+      - {series: 'process_start_time_seconds{instance="web"}', values: '_x60 3600x50'}
+    alert_rule_test:
+      - {eval_time: 59m, alertname: ShardWitnessDiskDamaged}
+      - eval_time: 65m
+        alertname: ShardWitnessDiskDamaged
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: "0"}
+            exp_annotations: {summary: "Files of the store have been damaged, cut or deleted."}
+          - exp_labels: {severity: warning, instance: "1"}
+            exp_annotations: {summary: "Files of the store have been damaged, cut or deleted."}
+      - {eval_time: 95m, alertname: ShardWitnessDiskDamaged}
+      - eval_time: 65m
+        alertname: ShardWitnessEntriesRefused
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: web}
+            exp_annotations: {summary: "The emitter has refused entries. Their number is sealed, and they are not."}
+      - {eval_time: 75m, alertname: ShardWitnessEntriesRefused}
 
   - name: a server cannot vouch for what it has stored
     interval: 1m

@@ -91,6 +91,9 @@ func (l *life) recovers(t *testing.T, disk *faultfs.FS) model {
 	s, err := Open("/data", o)
 	must(t, err)
 	defer s.Close()
+	if s.account.vanished > 0 {
+		t.Error("a segment that was replaced is taken for one that someone has deleted")
+	}
 	held := l.holds(t, s)
 	// It is a working store again, with nothing left over.
 	must(t, s.Append(newHost(7).epochs(1, 1)))

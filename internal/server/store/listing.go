@@ -132,6 +132,7 @@ func (s *Store) reconcileOnce(overlaid bool) error {
 			return syscall.ENOSPC // the rest is listed in memory
 		}
 	}
+	s.noteVanished(unlisted)
 	if err := s.saveAccount(); err != nil {
 		return err
 	}
@@ -229,6 +230,7 @@ func (s *Store) loadAccount() (unlisted []*file, err error) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(segments)) {
 		missing := &file{id: id, counted: true}
+		missing.since = segments[id].since
 		missing.retired.Store(true)
 		a.fileChanged(missing)
 		a.leaveToTrace(missing)

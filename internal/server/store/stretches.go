@@ -30,7 +30,8 @@ type account struct {
 	changedFiles        map[uint64]*file
 	hasPunchableChanged bool
 
-	dropped []*file // lost, and their rows are still in the catalogue
+	dropped  []*file // lost, and their rows are still in the catalogue
+	vanished int64   // how many of those nothing has replaced; see vanished.go
 
 	counting gate.Lock // held to add a segment's pieces to the holdings
 	tracing  gate.Lock
