@@ -1,12 +1,10 @@
 # A flood can fill the buffer of a run that begins in an outage
 
-Open.
+Fixed.
 
-**Kind.** Writes can stop.
+Each input now has [a declared rate](../declared-rate.md), and nothing is guessed from its history. `TestAFloodCannotFillTheBufferOfARunThatBeginsInAnOutage` passes, with nothing declared.
 
-**Effect.** A flood of an input that is new, so that nothing shows what is usual for it, can fill most of the buffer of a run that begins in an outage, and the other inputs' entries then wait behind it.
-
-**Shown by.** `TestAFloodCannotFillTheBufferOfARunThatBeginsInAnOutage`.
+What follows is the account from before that.
 
 It is fixed for an input that an earlier run has had, and open for one that is new.
 

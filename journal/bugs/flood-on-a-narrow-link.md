@@ -1,12 +1,10 @@
 # On a narrow link, a flood of datagrams passed the time between its batches off as outages
 
-Open.
+Fixed.
 
-**Kind.** Writes can stop.
+Each input now has [a declared rate](../declared-rate.md), and nothing is guessed from its history. `TestAFloodIsHeldBackAlthoughEachOfItsBatchesTakesHalfAMinute` passes, with nothing declared.
 
-**Effect.** On a link of about 2 Mbit/s or less, a flood of one input can fill the buffer without any outage.
-
-**Shown by.** `TestAFloodIsHeldBackAlthoughEachOfItsBatchesTakesHalfAMinute`.
+What follows is the account from before that.
 
 It is fixed where a batch is saved at least every ten seconds, and open on narrower links.
 
@@ -26,5 +24,3 @@ The start of an outage could go by how long the last batches took. That has not 
 **Tests.** `TestAFloodCannotPassTheTimeBetweenItsBatchesOffAsOutages` in `internal/host/batching` fails without the fix. `TestAFloodIsHeldBackAlthoughEachOfItsBatchesTakesHalfAMinute` is expected to fail.
 
 **Found by** a tester who attacked the fix for a steady input's refusals after an outage.
-
-**In detail.** On a link of about 2 Mbit/s or less, [a flood of one input can fill the buffer](flood-on-a-narrow-link.md) without any outage. The other inputs' entries then wait behind it. (`TestAFloodIsHeldBackAlthoughEachOfItsBatchesTakesHalfAMinute`)

@@ -1,12 +1,10 @@
 # A steady input's datagrams are refused while an outage's backlog is saved
 
-Open.
+Fixed.
 
-**Kind.** Lines can be lost before they are sealed.
+Each input now has [a declared rate](../declared-rate.md), and nothing is guessed from its history. `TestASteadyInputThatAllButFillsItsLinkLosesNothingAfterAnOutage` and `TestAFastSteadyInputLosesNothingInASecondOutage` pass, with the input's true rate declared.
 
-**Effect.** While an outage's backlog is saved, a host with several inputs may refuse the datagrams of a steady one that brings over three quarters of what the host can save, or of a fast one if saves stop again. They are counted.
-
-**Shown by.** `TestASteadyInputThatAllButFillsItsLinkLosesNothingAfterAnOutage`, `TestAFastSteadyInputLosesNothingInASecondOutage`.
+What follows is the account from before that.
 
 It is fixed for inputs that together bring up to three quarters of what the host can save, and open beyond that.
 
@@ -30,5 +28,3 @@ With real processes, a link of 9 Mbit/s and an outage of 40 s, an input of 256 K
 `TestASteadyInputThatAllButFillsItsLinkLosesNothingAfterAnOutage` and `TestAFastSteadyInputLosesNothingInASecondOutage` are expected to fail.
 
 **Found by** someone whom this entry did not record when it was written.
-
-**In detail.** While an outage's backlog is being saved, a host with several inputs may refuse the datagrams of one that brings over three quarters of what the host can save. So may it those of one that brings over about 400 KiB a second, if saves stop again. They are counted. (`TestASteadyInputThatAllButFillsItsLinkLosesNothingAfterAnOutage`, `TestAFastSteadyInputLosesNothingInASecondOutage`)

@@ -42,6 +42,7 @@ type machine struct {
 	site       *site
 	name, root string
 	address    string
+	runtime    string // for the emitter's sockets, whose paths have to be short
 	service    *exec.Cmd
 	exitStatus int // of the last service that was stopped
 }
@@ -59,6 +60,9 @@ func newSite(t testing.TB) *site {
 		must(t, os.MkdirAll(filepath.Join(m.root, "media", "backup"), 0o700))
 		must(t, os.Symlink(labtest.Programs(t).Shardwitness(), filepath.Join(m.root, "shardwitness")))
 		must(t, os.Symlink(deploy, filepath.Join(m.root, "deploy")))
+		m.runtime, err = os.MkdirTemp("", "run")
+		must(t, err)
+		t.Cleanup(func() { os.RemoveAll(m.runtime) })
 		s.machines = append(s.machines, m)
 		t.Cleanup(m.powerOff)
 	}
@@ -100,6 +104,7 @@ func (s *site) follow(g *guide, until string) {
 // localize turns the paths and addresses of the guides into m's.
 func (m *machine) localize(text string) string {
 	pairs := []string{"/media/exchange", m.site.dir + "/exchange", "127.0.0.1:", m.address + ":", "0.0.0.0:", m.address + ":", " :74", " " + m.address + ":74"}
+	pairs = append(pairs, "/run/shardwitness-emitter", m.runtime)
 	for _, dir := range []string{"/etc/", "/var/lib/", "/usr/local/", "/media/backup"} {
 		pairs = append(pairs, dir, m.root+dir)
 	}

@@ -1,10 +1,12 @@
 package operator
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -155,8 +157,11 @@ func (l *load) post() error {
 	for i := range 1000 {
 		fmt.Fprintf(&lines, `{"post": %d, "line": %d, "text": %q}`+"\n", l.posts.Load(), i, strings.Repeat(rand.Text(), 1+i%20))
 	}
-	client := http.Client{Timeout: patience, Transport: &http.Transport{DisableKeepAlives: true}}
-	response, err := client.Post("http://"+l.host.address+":7403/", "application/x-ndjson", strings.NewReader(lines.String()))
+	dial := func(context.Context, string, string) (net.Conn, error) {
+		return net.Dial("unix", l.host.runtime+"/http")
+	}
+	client := http.Client{Timeout: patience, Transport: &http.Transport{DisableKeepAlives: true, DialContext: dial}}
+	response, err := client.Post("http://localhost/", "application/x-ndjson", strings.NewReader(lines.String()))
 	if err != nil {
 		return err
 	}

@@ -124,6 +124,12 @@ func BytesFlag(cmd *cobra.Command, n *int64, name, usage string) {
 	cmd.Flags().Var((*bytesValue)(n), name, usage)
 }
 
+// ParseBytes reads a size as BytesFlag does.
+func ParseBytes(s string) (n int64, err error) {
+	err = (*bytesValue)(&n).Set(s)
+	return n, err
+}
+
 type bytesValue int64
 
 var ByteUnits = map[string]int64{

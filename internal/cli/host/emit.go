@@ -36,6 +36,7 @@ type emitOptions struct {
 	identity string
 	stdin    bool
 	flushOn  []string
+	rates    []string
 	timeout  time.Duration
 	monitor  *command.Monitor
 	messages *command.MessageQueue
@@ -47,8 +48,9 @@ func newEmitCommand() *cobra.Command {
 		Use:   "emit --cluster FILE --identity DIR",
 		Short: "Seal this host's log entries and save them on the servers",
 		Long: `Seal this host's log entries and save them on the servers. Without another
-input, each line of standard input is an entry. An address that is only a port
-is on loopback.
+input, each line of standard input is an entry. An ADDR that is only a port is on
+loopback, where any local user can write to it. With unix://PATH instead, each
+entry is sealed with its sender's user.
 
 It exits 0 once its input has ended, or on SIGTERM, with everything saved. If
 nothing can be saved for --timeout while standard input is waiting for room, or
@@ -57,7 +59,7 @@ It exits 65 if it has refused a line of standard input, and saved all others.
 In each case its last line gives this run's counts in JSON.`,
 		Example: `  my-service | shardwitness emit --cluster cluster.json --identity host
   shardwitness emit --cluster cluster.json --identity host \
-      --journal --follow /var/log/nginx/access.log --relp :2514 --otlp :4318
+      --journal --follow /var/log/nginx/access.log --otlp unix:///run/otlp
   shardwitness emit --config /etc/shardwitness/emit.toml`,
 		Args: cobra.NoArgs,
 	}
@@ -99,6 +101,8 @@ func (o *emitOptions) inputFlags(cmd *cobra.Command) {
 	f.StringArrayVar(&in.OTLP, "otlp", nil, "take OTLP/HTTP logs on `ADDR`, answering once saved (repeatable)")
 	f.StringArrayVar(&in.HTTP, "http", nil, "take JSON lines posted to `ADDR`, answering once saved (repeatable)")
 	f.StringArrayVar(&in.Follow, "follow", nil, "follow the lines of `FILE` through rotations (repeatable)")
+	f.StringArrayVar(&o.rates, "input-rate", nil,
+		"the `[NAME=]BYTES` a second that an input may go on bringing in an outage, if there are several (default 192KiB; repeatable)")
 	// This seals all that journald collects. Like every listener and file, it is off until the operator names it,
 	// since hosts differ in what they have and what may be read. Turn it on where systemd keeps the logs. The gain was
 	// not measured. No journal entry is about this switch; the nearest is journal/inputs.md.
@@ -116,6 +120,9 @@ func (o *emitOptions) openInputs(cmd *cobra.Command, log *slog.Logger) (*input.S
 	var err error
 	if o.inputs.FlushOn, err = input.ParseRule(o.flushOn); err != nil {
 		return nil, command.UsageError("--flush-on: %w", err)
+	}
+	if o.inputs.Rates, err = parseRates(o.rates); err != nil {
+		return nil, err
 	}
 	if o.timeout < 0 || o.emitter.Linger < 0 {
 		return nil, command.UsageError("--timeout and --linger cannot be negative")

@@ -230,7 +230,6 @@ func (e *Emitter) shutDown() (err error) {
 // fail it: the next start then sends again what was saved, and finds room as it can.
 func (e *Emitter) tidyForNextRun() error {
 	e.report(e.toReport.take(nil))
-	e.keepHabits()
 	tallyErr := e.syncTallies()
 	var endErr error
 	if e.lastFileIsSaved() { // otherwise it stays, and its room is the next start's

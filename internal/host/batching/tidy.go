@@ -28,7 +28,6 @@ func (e *Emitter) runTidier() {
 		case <-ticker.C:
 			isTick = true
 			ticker.Reset(tidyEvery)
-			e.keepHabits()
 		}
 		err := unlessFull(e.trim(isTick))
 		if err != nil {

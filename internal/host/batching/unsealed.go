@@ -19,6 +19,9 @@ import (
 
 const tallySource = "\x00tally"
 
+// habitsSource may be in a spool of format 2. Nothing reads it.
+const habitsSource = "\x00habits"
+
 // inputPositions returns those of the sources that are the inputs'.
 func inputPositions(sources []spool.Source) []spool.Source {
 	isOwn := func(source spool.Source) bool {

@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
 	"os"
-	"sync"
 	"syscall"
 	"time"
 	"unsafe"
@@ -25,7 +23,7 @@ type datagramConn interface {
 
 // receive calls each for every datagram, cut to size bytes. When stop ends, shut
 // turns new ones away, and receive returns once the socket's queue is empty.
-func receive(stop context.Context, c datagramConn, signs *signs, size int, shut func(fd int) error, each func([]byte)) error {
+func receive(stop context.Context, c datagramConn, signs *signs, size int, shut func(fd int) error, each func(message []byte, sender string)) error {
 	raw, err := c.SyscallConn()
 	if err != nil {
 		return err
@@ -33,14 +31,16 @@ func receive(stop context.Context, c datagramConn, signs *signs, size int, shut 
 	signs.beginListening()
 	defer signs.endListening()
 	buf := make([]byte, size)
+	// There is room for the sender's user and no more, so the kernel closes any files that it sends along.
+	control := make([]byte, unix.CmsgSpace(unix.SizeofUcred))
 	readQueue := func(fd uintptr, more func() bool) {
 		for more() {
-			n, err := unix.Read(int(fd), buf)
+			n, controlSize, _, from, err := unix.Recvmsg(int(fd), buf, control, 0)
 			if err != nil {
 				return
 			}
 			signs.endListening()
-			each(buf[:n])
+			each(buf[:n], senderOfDatagram(from, control[:controlSize]))
 			signs.beginListening()
 			clear(buf[:n])
 		}
@@ -64,61 +64,40 @@ func receive(stop context.Context, c datagramConn, signs *signs, size int, shut 
 // unixSyslog is a socket like /dev/log. While it is not read, its senders block.
 type unixSyslog struct {
 	*net.UnixConn
-	path string
-	made fs.FileInfo // of path, once the socket was there
+	file *socketFile
 }
 
 func listenUnix(path string) (adapter, string, error) {
-	address := &net.UnixAddr{Net: "unixgram", Name: path}
-	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == fs.ModeSocket {
-		// A socket that nobody listens on is left from a crash.
-		if c, err := net.DialUnix(address.Net, nil, address); err == nil {
-			c.Close()
-		} else if errors.Is(err, unix.ECONNREFUSED) {
-			os.Remove(path)
-		}
-	}
-	c, err := net.ListenUnixgram(address.Net, address)
+	c, file, err := makeSocket("unixgram", path, listenWithUsers)
 	if err != nil {
-		return nil, "unix://" + path, err
+		return nil, unixScheme + path, err
 	}
-	u := unixSyslog{UnixConn: c, path: path}
-	u.made, err = os.Lstat(path)
-	if err == nil {
-		err = os.Chmod(path, 0o666) // its folder decides who may log
-	}
-	if err != nil {
-		u.Close()
-		return nil, "", err
-	}
-	return u, "unix://" + path, nil
+	return unixSyslog{c, file}, unixScheme + path, nil
 }
 
-func (u unixSyslog) Close() error { return errors.Join(os.Remove(u.path), u.UnixConn.Close()) }
-
-// watchName seals a note for as long as the socket's name is gone or is another's
-// (R25). No sender can find the socket then, and nothing else would show that.
-func (u unixSyslog) watchName(stop context.Context, out *sink) {
-	for running := true; running; {
-		running = pause(stop, time.Second)
-		if now, err := os.Lstat(u.path); err != nil || !os.SameFile(now, u.made) {
-			out.warn("the socket was removed or replaced: restart the emitter to make it again")
-			out.input.Report(emitter.SourceUnreadable, 0)
-		}
+// listenWithUsers has the kernel note the sender's user with each datagram, from the very first.
+func listenWithUsers(network string, address *net.UnixAddr) (*net.UnixConn, error) {
+	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) (err error) {
+		raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_PASSCRED, 1) })
+		return err
+	}}
+	c, err := config.ListenPacket(context.Background(), network, address.Name)
+	if err != nil {
+		return nil, err
 	}
+	return c.(*net.UnixConn), nil
 }
+
+func (u unixSyslog) Close() error { return errors.Join(os.Remove(u.file.path), u.UnixConn.Close()) }
 
 func (u unixSyslog) run(stop context.Context, out *sink) error {
-	watching, done := context.WithCancel(stop)
-	var watcher sync.WaitGroup
-	defer watcher.Wait()
-	defer done()
-	watcher.Go(func() { u.watchName(watching, out) })
+	endWatch := u.file.watch(stop, out)
+	defer endWatch()
 	shut := func(fd int) error { return unix.Shutdown(fd, unix.SHUT_RD) }
-	return receive(stop, u, &out.signs, chain.MaxEntry+1, shut, func(message []byte) {
+	return receive(stop, u, &out.signs, chain.MaxEntry+1, shut, func(message []byte, sender string) {
 		if len(message) > chain.MaxEntry {
 			out.refuse(1, errTooLarge)
-		} else if _, err := out.put(out.abort, message); err != nil {
+		} else if _, err := out.putFrom(out.abort, out.from("", sender), message); err != nil {
 			out.refuse(1, errGaveUp)
 		}
 	})
@@ -156,8 +135,8 @@ func (u *udpSyslog) run(stop context.Context, out *sink) error {
 			}
 		}
 	}()
-	err := receive(stop, u, &out.signs, 1<<16, dropEverything, func(message []byte) {
-		_, err := out.input.Append(message)
+	err := receive(stop, u, &out.signs, 1<<16, dropEverything, func(message []byte, sender string) {
+		_, err := out.from("", sender).Append(message)
 		if err != nil {
 			out.signs.turnedAway.Store(true)
 			out.warnRefused(err) // Append has counted it

@@ -72,7 +72,7 @@ func (l *leftOut) add(why error) {
 
 // web confirms a request only once its entries are saved (P1).
 type web struct {
-	net.Listener
+	streamListener
 	path        string // empty for any
 	format      httpFormat
 	bodies      chan struct{}
@@ -84,20 +84,17 @@ type web struct {
 }
 
 func listenHTTP(address, path string, format httpFormat) (adapter, string, error) {
-	l, err := listenTCP(address)
+	l, at, err := listenStream(address, "http://")
 	if err != nil {
-		return nil, "http://" + Loopback(address), err
+		return nil, at, err
 	}
-	return newWeb(l, path, format), "http://" + l.Addr().String(), nil
-}
-
-func newWeb(l net.Listener, path string, format httpFormat) *web {
-	return &web{
-		Listener: l, path: path, format: format,
+	h := &web{
+		streamListener: l, path: path, format: format,
 		bodies:      make(chan struct{}, maxBodies),
 		largeBodies: make(chan struct{}, maxLargeBodies),
 		unpacking:   make(chan struct{}, 1),
 	}
+	return h, at, nil
 }
 
 func (h *web) run(stop context.Context, out *sink) error {
@@ -118,6 +115,8 @@ func (h *web) run(stop context.Context, out *sink) error {
 		DisableGeneralOptionsHandler: true, // or net/http would answer "OPTIONS *" past the handler
 	}
 	defer server.Close()
+	endWatch := h.file.watch(stop, out)
+	defer endWatch()
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(requestListener{limitConnections(h.Listener, out), out}) }()
 	select {
@@ -125,6 +124,7 @@ func (h *web) run(stop context.Context, out *sink) error {
 		return err
 	case <-stop.Done():
 	}
+	endWatch() // closing takes the name away
 	// Requests under way get their answer, unless their client is too slow.
 	finishing, cancel := context.WithTimeout(out.abort, StopTime)
 	defer cancel()
@@ -281,6 +281,7 @@ func (h *web) handOver(stop context.Context, r *http.Request, p posted, out *sin
 
 	ctx, cancel := out.whileSaving(stop, r)
 	defer cancel()
+	from := out.from("", connOf(r).sender)
 	taken.left = p.left
 	passed := 0
 	for line := range bytes.Lines(p.lines) {
@@ -293,7 +294,7 @@ func (h *web) handOver(stop context.Context, r *http.Request, p posted, out *sin
 		if passed <= taken.entries {
 			continue
 		}
-		mark, err := out.put(ctx, entry)
+		mark, err := out.putFrom(ctx, from, entry)
 		if err != nil {
 			return taken, err
 		}

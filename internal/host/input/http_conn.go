@@ -21,12 +21,13 @@ func (l requestListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &requestConn{Conn: conn, out: l.out}, nil
+	return &requestConn{Conn: conn, sender: conn.(*limitedConn).sender, out: l.out}, nil
 }
 
 type requestConn struct {
 	net.Conn
-	out *sink
+	sender string
+	out    *sink
 
 	// These are of the present request.
 	hasBegun  atomic.Bool

@@ -23,7 +23,7 @@ type requestDigest [sha256.Size]byte
 
 func digestOf(r *http.Request, p posted) (digest requestDigest) {
 	h := sha256.New()
-	fmt.Fprintf(h, "%q %d\n", r.Header.Get("Idempotency-Key"), p.left.entries)
+	fmt.Fprintf(h, "%q %q %d\n", connOf(r).sender, r.Header.Get("Idempotency-Key"), p.left.entries)
 	h.Write(p.lines)
 	h.Sum(digest[:0])
 	return digest

@@ -33,6 +33,7 @@ type Config struct {
 	Journal    bool
 	JournalDir string // implies Journal
 	FlushOn    Rule
+	Rates      Rates
 	Linger     time.Duration // the emitter's
 	Logger     *slog.Logger
 }
@@ -78,6 +79,9 @@ func Open(c Config) (*Set, error) {
 	)
 	if c.Journal || c.JournalDir != "" {
 		err = errors.Join(err, s.add("journal", []string{c.JournalDir}, newJournal))
+	}
+	if err == nil {
+		err = c.Rates.check(s.adapters)
 	}
 	if err != nil {
 		s.Close()
@@ -143,6 +147,7 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 			out.abort = listenersAbort
 		}
 		out.input.List()
+		out.input.DeclareRate(s.config.Rates.of(name))
 		sinks[name] = out
 	}
 	s.reportPositionsLeftBehind(e.Hosts()[0], sinks)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,13 +24,28 @@ func Loopback(address string) string {
 }
 
 // errNoPort is for "" and ":", which package net takes to mean every interface.
-var errNoPort = errors.New("use PORT for loopback, or HOST:PORT")
+var errNoPort = errors.New("use PORT for loopback, HOST:PORT or unix://PATH")
 
-func listenTCP(address string) (net.Listener, error) {
-	if address == "" || address == ":" {
-		return nil, errNoPort
+// A streamListener takes connections on a port, or on a Unix socket.
+type streamListener struct {
+	net.Listener
+	file *socketFile // nil for a port
+}
+
+// listenStream also returns where it listens, or has tried to. That begins with scheme for a port.
+func listenStream(address, scheme string) (l streamListener, at string, err error) {
+	if path, isSocket := strings.CutPrefix(address, unixScheme); isSocket && path != "" {
+		l.Listener, l.file, err = makeSocket("unix", path, net.ListenUnix)
+		return l, address, err
 	}
-	return net.Listen("tcp", Loopback(address))
+	if address == "" || address == ":" || strings.Contains(address, "/") {
+		return l, "", errNoPort
+	}
+	l.Listener, err = net.Listen("tcp", Loopback(address))
+	if err != nil {
+		return l, scheme + Loopback(address), err
+	}
+	return l, scheme + l.Addr().String(), nil
 }
 
 // mayPass reports whether a failure to listen is one that another program can cause, or end.
@@ -105,7 +121,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		l.out.input.Report(emitter.SourceUnreadable, 0) // what it has sent is lost
 		return nil, net.ErrClosed
 	}
-	return &limitedConn{Conn: c, release: sync.OnceFunc(func() { <-l.slots })}, nil
+	return &limitedConn{Conn: c, sender: senderOf(c), release: sync.OnceFunc(func() { <-l.slots })}, nil
 }
 
 // awaitSlot reports false if the listener is closed first.
@@ -132,8 +148,8 @@ func (l *limitedListener) Close() error {
 }
 
 // hasQueue reports whether the kernel has connections that were not accepted yet.
-func hasQueue(l *net.TCPListener) (isQueued bool) {
-	raw, err := l.SyscallConn()
+func (l streamListener) hasQueue() (isQueued bool) {
+	raw, err := l.Listener.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return false
 	}
@@ -147,6 +163,7 @@ func hasQueue(l *net.TCPListener) (isQueued bool) {
 // A limitedConn gives its slot back when it is closed.
 type limitedConn struct {
 	net.Conn
+	sender  string
 	release func()
 }
 
@@ -157,27 +174,32 @@ func (c *limitedConn) Close() error {
 
 // streams is an adapter that gives each connection to serve.
 type streams struct {
-	*net.TCPListener
-	serve func(stop context.Context, c net.Conn, out *sink)
+	streamListener
+	serve serveFunc
 }
 
-func listenStreams(address string, serve func(context.Context, net.Conn, *sink)) (adapter, string, error) {
-	l, err := listenTCP(address)
+type serveFunc func(stop context.Context, c net.Conn, from emitter.Source, out *sink)
+
+func listenStreams(address string, serve serveFunc) (adapter, string, error) {
+	l, at, err := listenStream(address, "tcp://")
 	if err != nil {
-		return nil, "tcp://" + Loopback(address), err
+		return nil, at, err
 	}
-	return streams{l.(*net.TCPListener), serve}, "tcp://" + l.Addr().String(), nil
+	return streams{l, serve}, at, nil
 }
 
 func (s streams) run(stop context.Context, out *sink) error {
-	listener := limitConnections(s.TCPListener, out)
+	endWatch := s.file.watch(stop, out)
+	defer endWatch()
+	listener := limitConnections(s.Listener, out)
 	// Closing at once would reset the connections that the kernel has queued,
 	// whose senders may have written and left.
 	defer context.AfterFunc(stop, func() {
 		time.Sleep(grace / 5)
-		if hasQueue(s.TCPListener) {
+		if s.hasQueue() {
 			out.input.Report(emitter.SourceUnreadable, 0) // what they have sent is lost
 		}
+		endWatch() // closing takes the name away
 		listener.Close()
 	})()
 	var serving sync.WaitGroup
@@ -195,7 +217,7 @@ func (s streams) run(stop context.Context, out *sink) error {
 			defer c.Close()
 			defer context.AfterFunc(stop, func() { c.SetReadDeadline(time.Now().Add(grace)) })()
 			defer context.AfterFunc(out.abort, func() { c.Close() })()
-			s.serve(stop, c, out)
+			s.serve(stop, c, out.from("", c.(*limitedConn).sender), out)
 		})
 	}
 }

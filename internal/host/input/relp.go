@@ -85,7 +85,7 @@ type relpAnswer struct {
 // serveRELP answers a message only once it is saved (P1). Whatever is left
 // unanswered, the client sends again on its next connection, unless it ends first.
 // At a shutdown it does, so a stop that may have left messages unread seals a note (R25).
-func serveRELP(stop context.Context, c net.Conn, out *sink) {
+func serveRELP(stop context.Context, c net.Conn, from emitter.Source, out *sink) {
 	session, hangUp := context.WithCancel(out.abort)
 	defer hangUp()
 	owed := make(chan relpAnswer, relpWindow)
@@ -96,7 +96,7 @@ func serveRELP(stop context.Context, c net.Conn, out *sink) {
 		defer close(owed)
 		defer in.claim.release()
 		defer in.wipe()
-		err := readRELP(session, stop, in, out, owed)
+		err := readRELP(session, stop, in, from, out, owed)
 		hadMore = in.buffered() > 0 || err == errNotTaken
 		if err == errNotRELP || err == errTLS {
 			out.refuseUnknownNumber(1, err)
@@ -133,12 +133,18 @@ func discardRest(c net.Conn) int64 {
 	return in.offset
 }
 
-func readRELP(session, stop context.Context, in *scanner, out *sink, owed chan<- relpAnswer) error {
+func readRELP(session, stop context.Context, in *scanner, from emitter.Source, out *sink, owed chan<- relpAnswer) error {
 	if in.speaksTLS() {
 		return errTLS
 	}
+	isSender := false // a scan of the port is none
 	for stop.Err() == nil {
 		f, err := in.relpFrame()
+		if !isSender && (f.command == "open" || f.command == "syslog") {
+			isSender = true
+			left := out.lastingSender()
+			defer left()
+		}
 		answer := relpAnswer{number: f.number, text: relpOK}
 		switch {
 		case err == errTooLarge:
@@ -147,7 +153,7 @@ func readRELP(session, stop context.Context, in *scanner, out *sink, owed chan<-
 		case err != nil:
 			return err
 		case f.command == "syslog":
-			mark, err := out.put(session, f.data)
+			mark, err := out.putFrom(session, from, f.data)
 			if err != nil {
 				return errNotTaken
 			}

@@ -30,7 +30,7 @@ func listenSyslog(url string) (adapter, string, error) {
 	return nil, "", errors.New("use tcp://ADDR, udp://ADDR or unix://PATH")
 }
 
-func serveSyslog(_ context.Context, c net.Conn, out *sink) {
+func serveSyslog(_ context.Context, c net.Conn, from emitter.Source, out *sink) {
 	conn := &drainedConn{Conn: c, patience: lastWait}
 	stream := newSyslogStream(conn, 16<<10, &out.signs)
 	stream.in.claim = out.newStreamClaim(out.abort)
@@ -39,7 +39,7 @@ func serveSyslog(_ context.Context, c net.Conn, out *sink) {
 		out.refuseUnknownNumber(1, errTLS)
 		return
 	}
-	out.drain(stream.in, stream.next) // however a connection ends, the others go on
+	out.drainFrom(from, stream.in, stream.next) // however a connection ends, the others go on
 	if stream.seemsCutShort {
 		out.input.Report(emitter.SourceDropped, 1)
 	}
