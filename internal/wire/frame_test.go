@@ -39,6 +39,7 @@ func samples() []wire.Message {
 	consent := expiry.Consent{Proposal: proposal, Enrollment: trust.Digest{1}, Checkpoint: c.Hash(), FirstSeq: 9}
 	return []wire.Message{
 		&wire.AskReach{Date: date}, &wire.Reach{Reach: expiry.Reach{Stream: stream, Unbroken: 2, Stop: expiry.AtMissing, PassingOver: 7, IsWhole: true}},
+		&wire.AskTerm{}, &wire.Term{Term: [16]byte{4}},
 		&wire.AskToken{}, &wire.Token{Token: expiry.Token{3}},
 		&wire.AskConsent{Date: date, Moment: expiry.Moment{9: {3}}, Proposals: []expiry.Proposal{proposal}},
 		&wire.Consent{Answer: expiry.Answer{Server: 9, Date: date, ClusterFile: trust.Digest{2}, Moment: expiry.MomentID{4}, Consents: []expiry.Consent{consent}}},

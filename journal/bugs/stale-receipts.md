@@ -11,7 +11,7 @@ enough: the host may not have noticed yet, and a relay can hold a receipt back o
 until it had all that it had ever signed for, which no operator can see.
 
 **Fix.** R36 in [the protocol](../../docs/protocol/README.md). A host believes receipts for 10 s from an item's first offer, and after that needs seven words with a fresh nonce
-(`outbound/fresh.go`). A server is on probation until it has compared again, 15 s after a start, a pause or a loss (`isOnProbation` in `repair/repair.go`). The simulator ends a fault when the server
+(`outbound/fresh.go`). A server is on probation until it has compared again, 15 s after a start, a pause or a loss ([since lengthened](../probation.md)). The simulator ends a fault when the server
 says that it is whole, checks relayed receipts at the host again, and has the fault `stale-receipt`. The planted bugs `stale-receipt-counted` and `no-probation` each take out one half.
 
 **Cost.**

@@ -17,6 +17,8 @@ type Claim struct {
 	// to be sure. They cause a visit, and do not make the stream behind unless that fails.
 	Rechecks Ranges
 	Entries  uint64 // an estimate of how many this server lacks
+
+	term Term // of its list, which the tracker fills in
 }
 
 // Holdings is this server's side of the comparison of one stream.
@@ -102,7 +104,7 @@ func digestOf(stretches []chain.Stretch) chain.Hash {
 
 // without returns c without some of its doubts, and so many of its entries.
 func (c *Claim) without(cleared Ranges, entries uint64) *Claim {
-	rest := &Claim{Stretches: c.Stretches, Doubts: c.Doubts.Without(cleared), Rechecks: c.Rechecks}
+	rest := &Claim{Stretches: c.Stretches, Doubts: c.Doubts.Without(cleared), Rechecks: c.Rechecks, term: c.term}
 	if len(rest.Doubts) > 0 {
 		rest.Entries = max(c.Entries-min(c.Entries, entries), 1)
 	}
@@ -112,7 +114,7 @@ func (c *Claim) without(cleared Ranges, entries uint64) *Claim {
 // following returns c as it stands after an earlier claim of the same peer. What was cleared
 // of that stays cleared where the peer holds no more, or else is due to be checked again.
 func (c *Claim) following(earlier *Claim, isRecheckDue bool) *Claim {
-	unchanged := unchangedEpochs(earlier.Stretches, c.Stretches)
+	unchanged := c.unchangedSince(earlier)
 	var cleared Ranges
 	if !isRecheckDue {
 		cleared = unchanged.Without(earlier.Doubts)
@@ -120,6 +122,15 @@ func (c *Claim) following(earlier *Claim, isRecheckDue bool) *Claim {
 	next := c.without(cleared, 0)
 	next.Rechecks = unchanged.Without(earlier.firmDoubts())
 	return next
+}
+
+// unchangedSince returns the epochs for which the peer's answers about an earlier claim hold for c
+// too. In a new term there are none, since the peer may have given those answers as a fault.
+func (c *Claim) unchangedSince(earlier *Claim) Ranges {
+	if c.term != earlier.term {
+		return nil
+	}
+	return unchangedEpochs(earlier.Stretches, c.Stretches)
 }
 
 // isOfSameListAs reports whether two claims stem from one reading of a peer's list.

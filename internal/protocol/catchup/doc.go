@@ -19,11 +19,12 @@
 //  1. compare.go finds the epochs of which one peer may hold something that this
 //     server lacks. We call these epochs that peer's doubts. claim.go keeps them.
 //  2. tracker.go holds the latest claims of all peers, and frontier.go says which
-//     streams are unsettled.
+//     streams are unsettled. term.go says for how long a peer's list counts.
 //  3. sweep.go visits the streams in turn. Each visit does one page of a pass through
 //     one stream (pass.go). The sweep's invariant is stated and proved there.
 //  4. view.go concludes what state the server is in, margin.go whether it holds all that was
 //     saved, entries.go how far behind it is, and progress.go how long that will take.
+//  5. probation.go concludes when a server that may have lost something is no longer a fault.
 //
 // Package repair does the asking and fetching that this package calls for.
 package catchup

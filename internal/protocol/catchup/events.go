@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
 // An Event is something that a Tracker has to be told of.
@@ -21,9 +22,21 @@ type ListRead struct {
 	Round      uint64
 	Peer       int
 	AskedAt    time.Duration // on the tracker's clock
+	Term       Term          // that the peer had named before then
 	Claims     map[chain.Stream]*Claim
 	Overflowed bool // the list was not read to its end
 	Awaited    Awaited
+	// Undecided has the lives of which the peer has listed a vote that this server could neither copy
+	// nor rule out, each with the peers that have not answered. See Probation for when votes are read.
+	Undecided map[chain.Stream]disperse.Set
+}
+
+// TermNamed gives a peer's present term.
+type TermNamed struct {
+	Round   uint64
+	Peer    int
+	AskedAt time.Duration
+	Term    Term
 }
 
 // PeerFailed says that a peer has stopped answering, or answers nonsense.
@@ -69,6 +82,7 @@ type Tick struct{}
 func (Paused) isEvent()     {}
 func (FilesLost) isEvent()  {}
 func (ListRead) isEvent()   {}
+func (TermNamed) isEvent()  {}
 func (PeerFailed) isEvent() {}
 func (VisitEnded) isEvent() {}
 func (HostsSeen) isEvent()  {}

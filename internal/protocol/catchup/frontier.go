@@ -104,7 +104,7 @@ func (t *Tracker) lowerHead(stream chain.Stream, heard disperse.Set) {
 // which may never be without some newer doubt.
 func (t *Tracker) settle(stream chain.Stream, doubts [disperse.Servers]Ranges, heard disperse.Set) {
 	h, isUnsettled := t.frontier[stream]
-	if isUnsettled && t.hasWitnesses() && isSettled(doubts[:], unheard(heard), h) {
+	if isUnsettled && t.hasWitnesses && isSettled(doubts[:], unheard(heard), h) {
 		delete(t.frontier, stream)
 		delete(t.owed, stream)
 	}

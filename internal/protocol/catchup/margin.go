@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -21,6 +22,28 @@ import (
 // asked for since, and that puts the batch's epoch in doubt, or is taken to put everything in
 // doubt. So mayLackSaved finds four doubters. Its one exception is junk, and that takes a whole
 // answer from each of them, about all that its latest list shows. The batch would have passed.
+
+// unsettledStreams yields the streams of which the server may lack something that was saved before
+// some peers were asked for their latest lists.
+func (t *Tracker) unsettledStreams(listers disperse.Set) iter.Seq[chain.Stream] {
+	return func(yield func(chain.Stream) bool) {
+		for stream := range t.frontier {
+			// Junk from the peers that were heard says nothing of what the others hold.
+			isExcused := t.lags[stream].lacksOnlyJunk() && unheard(listers) == 0
+			if !isExcused && !yield(stream) {
+				return
+			}
+		}
+		if !t.hasWitnesses {
+			return
+		}
+		for stream, l := range t.lags {
+			if l.mayLackSaved(listers) && !t.isUnsettled(stream) && !yield(stream) {
+				return
+			}
+		}
+	}
+}
 
 // mayLackSaved reports whether the server may lack something of a stream that was saved before
 // some peers were asked for their latest lists. Nothing is assumed about the other peers.
@@ -76,15 +99,14 @@ func (p *Pass) junkIn(peer int, latest *Claim) Ranges {
 	if latest.isOfSameListAs(examined) {
 		return served
 	}
-	return served.Within(unchangedEpochs(examined.Stretches, latest.Stretches))
+	return served.Within(latest.unchangedSince(examined))
 }
 
 // comparedAt returns the latest time for which the margin's invariant holds.
 //
 // That is when the oldest list was asked for. But a liar can be slow with its list for ever,
 // so the oldest lists are left out for as long as the others suffice.
-func (t *Tracker) comparedAt() time.Duration {
-	listers := t.peersThatAre(heard)
+func (t *Tracker) comparedAt(listers disperse.Set) time.Duration {
 	if listers == 0 {
 		return 0
 	}

@@ -20,9 +20,10 @@ import (
 type Pass struct {
 	Stream chain.Stream
 
-	// What it began with. heard is the peers whose whole lists had been read.
-	claims [disperse.Servers]*Claim
-	heard  disperse.Set
+	// What it began with. listers is the peers whose whole lists counted then, and terms are those lists'.
+	claims  [disperse.Servers]*Claim
+	listers disperse.Set
+	terms   [disperse.Servers]Term
 
 	// What is left of each claim.
 	doubts  [disperse.Servers]Ranges
@@ -38,8 +39,8 @@ type Pass struct {
 	idlePages   int // since the last page that brought something
 }
 
-func newPass(stream chain.Stream, claims [disperse.Servers]*Claim, heard disperse.Set) *Pass {
-	p := &Pass{Stream: stream, claims: claims, heard: heard, pageWidth: PageEpochs}
+func newPass(stream chain.Stream, claims [disperse.Servers]*Claim, listers disperse.Set) *Pass {
+	p := &Pass{Stream: stream, claims: claims, listers: listers, pageWidth: PageEpochs}
 	for peer, claim := range claims {
 		if claim != nil {
 			p.doubts[peer] = claim.Doubts

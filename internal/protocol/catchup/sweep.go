@@ -292,7 +292,8 @@ func (t *Tracker) beginVisit(l *lag, lane *lane, now time.Duration) *Visit {
 		*a = attempt{asked: a.asked | l.doubters}
 	}
 	if a.pass == nil {
-		a.pass = newPass(l.stream, l.claims, t.peersThatAre(heard))
+		a.pass = newPass(l.stream, l.claims, t.listers())
+		a.pass.terms = t.terms()
 		a.passBegan = now
 		a.entriesAtFirst = believedEntries(a.pass.entries)
 	}
@@ -319,8 +320,8 @@ func (t *Tracker) endVisit(v *Visit, outcome Outcome, now time.Duration) {
 	l, pass := v.lag, v.Pass
 	l.takeFindings(v)
 	// The pass may have cleared more, and the tracker may since have heard more peers.
-	t.settle(l.stream, pass.doubts, pass.heard)
-	t.settle(l.stream, l.doubts(), t.peersThatAre(heard))
+	t.settle(l.stream, pass.doubts, t.listersOf(pass))
+	t.settle(l.stream, l.doubts(), t.listers())
 	rest := l.attempt.note(outcome)
 	l.isLeftToHost = outcome == LeftToHost
 	if l.isLeftToHost {
@@ -350,9 +351,9 @@ func (l *lag) takeFindings(v *Visit) {
 		}
 		var rest *Claim
 		if latest.isOfSameListAs(examined) {
-			rest = &Claim{Stretches: latest.Stretches, Doubts: pass.doubts[peer], Entries: pass.entries[peer]}
+			rest = &Claim{Stretches: latest.Stretches, Doubts: pass.doubts[peer], Entries: pass.entries[peer], term: latest.term}
 		} else {
-			unchanged := unchangedEpochs(examined.Stretches, latest.Stretches)
+			unchanged := latest.unchangedSince(examined)
 			cleared := unchanged.Without(pass.doubts[peer])
 			gained := v.entriesBefore[peer] - min(v.entriesBefore[peer], pass.entries[peer])
 			rest = latest.without(cleared, gained)

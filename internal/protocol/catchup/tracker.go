@@ -18,15 +18,18 @@ import (
 type Tracker struct {
 	round uint64
 	self  int
+	now   time.Duration // of the latest event
 
 	// started is set once six peers have answered since the process began.
 	started bool
 	// mayHaveForgotten is set from a start or a loss of files until the frontier is known.
 	mayHaveForgotten bool
 
-	peers    [disperse.Servers]peerState
-	heardAt  time.Duration // when the sixth peer was heard in this round
-	frontier map[chain.Stream]head
+	peers [disperse.Servers]peerState
+	// hasWitnesses is set once the lists of six peers have counted together in this round, at heardAt.
+	hasWitnesses bool
+	heardAt      time.Duration
+	frontier     map[chain.Stream]head
 	// owed is the streams of the frontier that keep the server from being ready. It is
 	// filled once in a round, and then only shrinks.
 	owed map[chain.Stream]bool
@@ -52,6 +55,12 @@ type peerState struct {
 	wasHeard bool
 	// askedAt is when it was asked for the latest list that has been read to its end.
 	askedAt time.Duration
+	// term is that list's, and renewedAt when the peer last stood by it: see term.go.
+	term      Term
+	renewedAt time.Duration
+	named     namedTerm // the latest
+	// undecided is as in ListRead.
+	undecided map[chain.Stream]disperse.Set
 	// inObjects is what that list has said of the peer's missing objects.
 	inObjects Awaited
 	// freshAt is when its list was last believed as it came, whatever had been cleared before.
@@ -83,6 +92,7 @@ func (t *Tracker) Streams() int { return len(t.lags) }
 
 // Step takes in an event, and returns the visits that are to be begun.
 func (t *Tracker) Step(event Event, now time.Duration) []*Visit {
+	t.now = now
 	switch e := event.(type) {
 	case Paused:
 		t.beginRound()
@@ -90,12 +100,12 @@ func (t *Tracker) Step(event Event, now time.Duration) []*Visit {
 		t.mayHaveForgotten = true
 		t.beginRound()
 	case ListRead:
-		if e.Round == t.round && e.Overflowed {
-			t.setPeer(e.Peer, overflowing, e.Claims, now)
-		} else if e.Round == t.round {
-			t.peers[e.Peer].askedAt = e.AskedAt
-			t.peers[e.Peer].inObjects = e.Awaited
-			t.setPeer(e.Peer, heard, e.Claims, now)
+		if e.Round == t.round {
+			t.takeList(e)
+		}
+	case TermNamed:
+		if e.Round == t.round {
+			t.noteTerm(e)
 		}
 	case PeerFailed:
 		if e.Round == t.round && t.peers[e.Peer].contact != silent {
@@ -114,11 +124,27 @@ func (t *Tracker) Step(event Event, now time.Duration) []*Visit {
 	return t.nextVisits(now)
 }
 
+func (t *Tracker) takeList(list ListRead) {
+	for _, claim := range list.Claims {
+		claim.term = list.Term
+	}
+	if list.Overflowed {
+		t.setPeer(list.Peer, overflowing, list.Claims, t.now)
+		return
+	}
+	p := &t.peers[list.Peer]
+	p.askedAt, p.inObjects, p.undecided = list.AskedAt, list.Awaited, list.Undecided
+	p.term, p.renewedAt = list.Term, list.AskedAt
+	p.renew()
+	t.setPeer(list.Peer, heard, list.Claims, t.now)
+}
+
 // beginRound forgets everything but the frontier, which only a comparison may lower.
 func (t *Tracker) beginRound() {
 	t.round++
 	t.behindBefore = max(t.behindBefore, t.progress.BehindEntries)
 	t.peers = [disperse.Servers]peerState{}
+	t.hasWitnesses = false
 	t.owed = map[chain.Stream]bool{}
 	t.lags = map[chain.Stream]*lag{}
 	t.lanes = [2]lane{{room: Visits, width: Visits}, {room: retryVisits, width: retryVisits}}
@@ -137,12 +163,10 @@ func (t *Tracker) peersThatAre(c contact) disperse.Set {
 	return set
 }
 
-func (t *Tracker) hasWitnesses() bool { return t.peersThatAre(heard).Len() >= Witnesses }
-
 // awaitsLists reports whether more peers may be about to be heard. The holders of a
 // saved batch may be just those that answer last, so they are given some time.
 func (t *Tracker) awaitsLists(now time.Duration) bool {
-	if !t.hasWitnesses() {
+	if !t.hasWitnesses {
 		return true
 	}
 	waited := now - t.heardAt
@@ -154,16 +178,15 @@ func (t *Tracker) awaitsLists(now time.Duration) bool {
 
 // setPeer replaces what is known of one peer, and draws the consequences.
 func (t *Tracker) setPeer(peer int, c contact, claims map[chain.Stream]*Claim, now time.Duration) {
-	hadWitnesses := t.hasWitnesses()
 	t.peers[peer].contact = c
 	t.hasNewLists = true
-	if hadWitnesses && !t.hasWitnesses() {
+	if t.hasWitnesses && t.peersThatAre(heard).Len() < Witnesses {
 		// It may be this server that is cut off, from the emitters too.
 		t.beginRound()
 		return
 	}
-	listers := t.peersThatAre(heard) | t.peersThatAre(overflowing)
-	if listers.Len() >= Witnesses {
+	answering := t.peersThatAre(heard) | t.peersThatAre(overflowing)
+	if answering.Len() >= Witnesses {
 		t.started = true
 	}
 
@@ -172,16 +195,22 @@ func (t *Tracker) setPeer(peer int, c contact, claims map[chain.Stream]*Claim, n
 		t.awaitHostsUntil(now + hostsTurnUp)
 	}
 	t.peers[peer].wasHeard = t.peers[peer].wasHeard || c == heard
-	if !hadWitnesses && t.hasWitnesses() {
-		t.heardAt = now
+	t.conclude()
+}
+
+// conclude goes by the lists that count now. It draws or lowers the frontier, and has the streams visited that need it.
+func (t *Tracker) conclude() {
+	listers := t.listers()
+	if !t.hasWitnesses && listers.Len() >= Witnesses {
+		t.hasWitnesses = true
+		t.heardAt = t.now
 		t.behindBefore = 0
 		t.raiseFrontier()
 		t.mayHaveForgotten = false
 	}
-	heardPeers := t.peersThatAre(heard)
 	for stream := range t.frontier {
-		t.lowerHead(stream, heardPeers)
-		t.settle(stream, t.lags[stream].doubts(), heardPeers)
+		t.lowerHead(stream, listers)
+		t.settle(stream, t.lags[stream].doubts(), listers)
 	}
 
 	// The order of names is the same in every run, and is that of the peers' segments.

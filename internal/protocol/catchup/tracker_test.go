@@ -24,13 +24,22 @@ type bench struct {
 	*Tracker
 	t       *testing.T
 	now     time.Duration
-	entries uint64   // of each claim
-	visits  []*Visit // handed out and not yet ended
+	entries uint64                 // of each claim
+	visits  []*Visit               // handed out and not yet ended
+	terms   [disperse.Servers]Term // that the peers name
+	mute    disperse.Set           // the peers that name none
 }
 
 func newBench(t *testing.T) *bench { return &bench{Tracker: NewTracker(self), t: t, entries: 10} }
 
-func (b *bench) step(event Event) { b.visits = append(b.visits, b.Step(event, b.now)...) }
+// step first has the peers stand by their lists, as each that is in touch does every second.
+func (b *bench) step(event Event) {
+	for peer := range (peers(0, 8) &^ b.mute).All() {
+		named := TermNamed{Round: b.Round(), Peer: peer, AskedAt: b.now, Term: b.terms[peer]}
+		b.visits = append(b.visits, b.Step(named, b.now)...)
+	}
+	b.visits = append(b.visits, b.Step(event, b.now)...)
+}
 
 func (b *bench) wait(d time.Duration) {
 	b.now += d
@@ -44,7 +53,7 @@ func (b *bench) list(peers disperse.Set, streams ...chain.Stream) {
 		for _, stream := range streams {
 			claims[stream] = &Claim{Stretches: []chain.Stretch{chainOf(5, 5)}, Doubts: Ranges{chain.Only(5)}, Entries: b.entries}
 		}
-		b.step(ListRead{Round: b.Round(), Peer: peer, Claims: claims})
+		b.step(ListRead{Round: b.Round(), Peer: peer, AskedAt: b.now, Term: b.terms[peer], Claims: claims})
 	}
 	b.endIdleVisits()
 }

@@ -25,7 +25,7 @@ type View struct {
 	// MayLackAwaited says that it may also lack something saved that its peers await in missing
 	// objects. That keeps it out of the margin, and from nothing else.
 	MayLackAwaited bool
-	// Unheard is the peers of which it has no whole list.
+	// Unheard is the peers of which it has no whole list that counts.
 	Unheard disperse.Set
 
 	mayHaveForgotten bool
@@ -41,26 +41,25 @@ type View struct {
 // acknowledged. It shows in BehindEntries and in StateFor. If it did more, one stolen host
 // could keep six servers from ever being ready, by writing only to the other four.
 func (t *Tracker) View() *View {
-	heardPeers := t.peersThatAre(heard)
+	listers := t.listers()
 	v := &View{
 		State:            t.State(),
 		Progress:         t.progress,
-		ComparedAt:       t.comparedAt(),
-		MayLackAwaited:   t.mayLackAwaited(heardPeers),
-		Unheard:          disperse.Everyone &^ heardPeers.With(t.self),
+		ComparedAt:       t.comparedAt(listers),
+		MayLackAwaited:   t.mayLackAwaited(listers),
+		Unheard:          disperse.Everyone &^ listers.With(t.self),
 		mayHaveForgotten: t.mayHaveForgotten,
 		frontier:         maps.Clone(t.frontier),
 		lackingHosts:     map[string]bool{},
 	}
 	v.BehindEntries = max(v.BehindEntries, t.behindBefore)
-	hasHeardAll := unheard(heardPeers) == 0
-	hasWitnesses := t.hasWitnesses()
+	v.unsettledStreams = slices.Collect(t.unsettledStreams(listers))
+	v.Unsettled = uint64(len(v.unsettledStreams))
+	if t.hasWitnesses && listers.Len() < Witnesses {
+		v.Unsettled = max(v.Unsettled, 1) // lists have lapsed, and any stream may be lacking
+	}
 
 	for stream, l := range t.lags {
-		// The streams of the frontier are counted below.
-		if hasWitnesses && l.mayLackSaved(heardPeers) && !t.isUnsettled(stream) {
-			v.noteUnsettled(stream)
-		}
 		if !l.isBehind() {
 			continue
 		}
@@ -75,17 +74,11 @@ func (t *Tracker) View() *View {
 
 	for stream := range t.frontier {
 		l := t.lags[stream]
-		lacksOnlyJunk := l.lacksOnlyJunk()
-		if !lacksOnlyJunk {
+		if !l.lacksOnlyJunk() {
 			v.noteLacking(stream)
 		}
-		// Junk from the peers that were heard says nothing of what the others hold.
-		isUnsettled := !lacksOnlyJunk || !hasHeardAll
-		if isUnsettled {
-			v.noteUnsettled(stream)
-		}
 		// Something saved may be lacking, so it shows even if no epoch has failed.
-		if hasWitnesses && !t.owed[stream] {
+		if t.hasWitnesses && !t.owed[stream] {
 			v.Unrepaired += max(l.failedEpochs(), 1)
 		}
 	}
@@ -97,19 +90,14 @@ func (t *Tracker) State() chain.State {
 	switch {
 	case !t.started:
 		return chain.Starting
-	case !t.hasWitnesses() || len(t.owed) > 0:
+	case !t.hasWitnesses || len(t.owed) > 0:
 		return chain.CatchingUp
 	default:
 		return chain.Ready
 	}
 }
 
-func (v *View) noteUnsettled(stream chain.Stream) {
-	v.Unsettled++
-	v.unsettledStreams = append(v.unsettledStreams, stream)
-}
-
-// UnsettledStreams yields the streams that Unsettled counts, in no order.
+// UnsettledStreams yields the streams that Unsettled counts, in no order. While too few lists count, there may be more.
 func (v *View) UnsettledStreams() iter.Seq[chain.Stream] { return slices.Values(v.unsettledStreams) }
 
 // noteLacking is for StateFor, which has no need of it unless the server is ready.

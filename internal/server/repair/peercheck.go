@@ -5,12 +5,35 @@ import (
 	"errors"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 // This file asks the peers about bids (R16). A bid waits for its stream's turn in the bidQueue,
 // and is then open in the ballotBox. Each peer has a goroutine of its own that asks it about
 // the open bids, so a peer that stalls holds up no question to another.
+
+// IsSure reports whether no offer at all needs a peer check.
+func (r *Repairer) IsSure() bool {
+	p := r.published.Load()
+	return p.probation.Lacking.IsNone() && p.view.IsSure() && p.losses == r.holder.Losses()
+}
+
+// NeedsPeerCheck reports whether a bid must pass CheckWithPeers before it gets a receipt.
+func (r *Repairer) NeedsPeerCheck(bid *wire.Bid) bool {
+	p := r.published.Load()
+	if p.losses != r.holder.Losses() || mayOverruleLateSave(bid, p.probation.Lacking) {
+		return true
+	}
+	return p.view.NeedsPeerCheck(bid.Stream, bid.Position, bid.Seq)
+}
+
+// mayOverruleLateSave reports whether a bid could take the numbers of a batch that a receipt of
+// this server's lost disk has helped to save (R36). The frontier was drawn before such a save, and
+// does not show it. Only a checkpoint can reach into the past, and a life's first has none.
+func mayOverruleLateSave(bid *wire.Bid, lacking catchup.Lives) bool {
+	return bid.Position.Index == 0 && bid.Position.Epoch > 1 && lacking.Has(bid.Stream)
+}
 
 // A pendingBid waits for its peer check.
 type pendingBid struct {

@@ -3,20 +3,23 @@ package repair
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-// R36.
+// R36. A pause begins a new probation, as a start does.
 func TestOnlyListsThatAreAskedForLateEnoughEndAProbation(t *testing.T) {
+	synctest.Test(t, testOnlyListsThatAreAskedForLateEnoughEndAProbation)
+}
+
+func testOnlyListsThatAreAskedForLateEnoughEndAProbation(t *testing.T) {
 	world := fixture.New()
 	client := wire.NewClient(world.Cluster, wire.AsServer(world.Servers[0].Link()))
 	defer client.Close()
@@ -31,60 +34,37 @@ func TestOnlyListsThatAreAskedForLateEnoughEndAProbation(t *testing.T) {
 	o.beginProbation()
 	o.beginRound(ctx)
 
-	// These lists are read just now, however long ago they were asked for.
-	expectAfterLists := func(askedAt time.Duration, isOnProbation bool) {
-		t.Helper()
-		for peer := range r.peers.All() {
-			o.tracker.Step(catchup.ListRead{Round: o.tracker.Round(), Peer: peer, AskedAt: askedAt}, r.uptime())
+	// The peers stand by these lists all the while, however long ago they were asked for.
+	listFor := func(d, askedAt time.Duration) {
+		for range d / time.Second {
+			time.Sleep(time.Second)
+			for peer := range r.peers.All() {
+				o.step(ctx, catchup.TermNamed{Round: o.round, Peer: peer, AskedAt: r.uptime()})
+				o.step(ctx, catchup.ListRead{Round: o.round, Peer: peer, AskedAt: askedAt})
+			}
 		}
-		o.publish(r.uptime())
+	}
+	expect := func(when string, isOnProbation bool) {
+		t.Helper()
 		status := r.Status()
-		isReady := r.published.Load().view.State == chain.Ready && status.BehindEntries == 0
+		isReady := status.State == chain.Ready && status.BehindEntries == 0
 		if !isReady || status.IsOnProbation != isOnProbation || (status.Unsettled > 0) != isOnProbation {
-			t.Fatalf("after lists of %v: %+v", askedAt, status)
+			t.Fatalf("%s: %+v", when, status)
 		}
 	}
 	for range 2 {
-		r.began = r.began.Add(-time.Hour)
-		lapsedAt := o.lapsedAt
-		expectAfterLists(lapsedAt-quorum.Probation+quorum.FreshFor, true)
-		expectAfterLists(lapsedAt, false)
+		beganAt, term := r.uptime(), r.Term()
+		listFor(2*quorum.Probation, beganAt+quorum.FreshFor)
+		expect("after lists from within the first wait", true)
+		listFor(quorum.SecondWait, beganAt+quorum.FirstWait)
+		expect("during the second wait", true)
+		if r.Term() == term {
+			t.Fatal("it still stands by the lists that it gave before the comparison")
+		}
+		listFor(time.Second, beganAt+quorum.FirstWait)
+		expect("after the second wait", false)
 
-		o.lastStep = o.lastStep.Add(-2 * pausedAfter)
+		time.Sleep(2 * pausedAfter)
 		o.step(ctx, catchup.Tick{})
-		expectAfterLists(lapsedAt, true)
 	}
-}
-
-// R36. A stream that a thief keeps unsettled must not put the checkpoints of all others under peer checks.
-func TestOnlyStreamsThatStayUnsettledAreCheckedAfterAProbation(t *testing.T) {
-	lacking, later := chain.Stream{Host: "lacking", Life: 1}, chain.Stream{Host: "later", Life: 1}
-	viewThatLacks := func(streams ...chain.Stream) *catchup.View {
-		tracker := catchup.NewTracker(0)
-		for peer := 1; peer < disperse.Servers; peer++ {
-			claims := map[chain.Stream]*catchup.Claim{}
-			for _, stream := range streams {
-				claims[stream] = &catchup.Claim{Stretches: []chain.Stretch{{Epochs: chain.Only(1)}}, Doubts: catchup.Ranges{chain.Only(1)}}
-			}
-			tracker.Step(catchup.ListRead{Round: tracker.Round(), Peer: peer, Claims: claims}, 0)
-		}
-		return tracker.View()
-	}
-	var saves lateSaves
-	expectChecked := func(want ...chain.Stream) {
-		t.Helper()
-		for _, stream := range []chain.Stream{lacking, later} {
-			isChecked := saves.mayBeOverruledBy(&wire.Bid{Stream: stream, Position: chain.Position{Epoch: 2}})
-			if isChecked != slices.Contains(want, stream) || saves.areAllHeld() != (len(want) == 0) {
-				t.Fatalf("only the checkpoints of %v should be checked: %+v", want, saves)
-			}
-		}
-	}
-	expectChecked(lacking, later)
-	saves = saves.narrowedBy(viewThatLacks(lacking))
-	expectChecked(lacking)
-	saves = saves.narrowedBy(viewThatLacks(lacking, later))
-	expectChecked(lacking)
-	saves = saves.narrowedBy(viewThatLacks(later))
-	expectChecked()
 }

@@ -17,8 +17,8 @@ var inTheEmitter = []Bug{
 		`suffice := h.receiptsSuffice(it, now)`,
 		`suffice := true`}}},
 	{"no-probation", "a server with a new disk is whole while a host may still count its old receipts", []Edit{{
-		`o.lapsedAt = o.repairer.uptime() + o.repairer.probation`,
-		`o.lapsedAt = o.repairer.uptime()`}}},
+		`LapsedAt: now + length - secondWait, secondWait: secondWait}`,
+		`LapsedAt: now, secondWait: 0 * secondWait}`}}},
 	{"spool-not-synced", "an emitter sends what its spool has not synced", []Edit{{
 		`a.prewriteAhead(len(group)) return a.file.Sync()`,
 		`a.prewriteAhead(len(group)); return nil`}}},
@@ -180,8 +180,8 @@ var inClusterFiles = []Bug{
 
 var inCatchingUp = []Bug{
 	{"ready-with-holes", "a server says that it is ready as soon as it has heard its peers", []Edit{{
-		`case !t.hasWitnesses() || len(t.owed) > 0:`,
-		`case !t.hasWitnesses():`}}},
+		`case !t.hasWitnesses || len(t.owed) > 0:`,
+		`case !t.hasWitnesses:`}}},
 	{"two-witnesses", "a server makes do with the word of two peers", []Edit{{
 		`const Witnesses = disperse.Quorum - 1`,
 		`const Witnesses = disperse.Quorum - 5`}}},
