@@ -1,0 +1,131 @@
+package model
+
+// A phase says whether a server is a fault, and how far it has got with its probation.
+type phase uint8
+
+const (
+	sound        phase = iota
+	liar               // until it is given an empty disk
+	inFirstWait        // what its old disk has said may still count
+	comparing          // that has expired
+	inSecondWait       // what it has said while it was refilled may still count
+)
+
+// A server is the state of one. The zero value is sound, and has nothing.
+type server struct {
+	phase         phase
+	votes, stored records
+
+	// What it would not say now, and may still count.
+	oldEchoes  records
+	oldReceipt bool // for the host's record
+
+	// These are only for Model.SlowLists. The last two are about the list that it has given to the reader.
+	isReader     bool
+	deniedVotes  records // of which the list had neither a vote nor a share
+	deniedShares records
+}
+
+// has returns what it has as a vote or as a record.
+func (s server) has() records { return s.votes | s.stored }
+
+// echoes returns the records that an honest server would echo now.
+func (m *Model) echoes(s server) (echoed records) {
+	for _, record := range m.eachRecord() {
+		if s.has().hasAny(record) && m.mayVote(s, record) {
+			echoed |= record
+		}
+	}
+	return echoed
+}
+
+func (m *Model) mayVote(s server, record records) bool {
+	return !s.has().hasAny(rivalsOf(record)) || !m.keeps(OneVote)
+}
+
+// signs reports whether an honest server would now give a receipt that the host takes for its own record's.
+func (m *Model) signs(s server) bool {
+	switch {
+	case !m.keeps(AgreeBeforeReceipt):
+		return m.echoes(s).hasAny(hosts)
+	case !m.keeps(ReceiptsAreForNames):
+		return s.stored != 0 // the thief's record is the host's with a spoiled signature
+	}
+	return s.stored.hasAny(hosts)
+}
+
+// provenAgreed returns those of some stored records that show that their rivals can never be agreed.
+func (m *Model) provenAgreed(stored records) records {
+	if m.Upgraded && m.keeps(UnmarkedRecordsEndNoRival) {
+		return stored &^ hosts
+	}
+	return stored
+}
+
+// needsVote reports whether a refill has to copy a vote, or rule it out.
+func (m *Model) needsVote(s server, record records) bool {
+	return !s.has().hasAny(record) && !m.provenAgreed(s.stored).hasAny(rivalsOf(record))
+}
+
+// withDisk returns a server whose disk has changed. What it may have said before goes on counting.
+func (m *Model) withDisk(s server, votes, stored records) server {
+	echoed, hasSigned := s.oldEchoes|m.echoes(s), s.oldReceipt || m.signs(s)
+	if s.phase == liar {
+		echoed, hasSigned = m.allRecords(), true
+	}
+	s.votes, s.stored = votes, stored
+	s.oldEchoes = echoed &^ m.echoes(s)
+	s.oldReceipt = hasSigned && !m.signs(s)
+	return s
+}
+
+func (m *Model) withVote(s server, record records) server {
+	return m.withDisk(s, s.votes|record, s.stored)
+}
+
+func (m *Model) withoutVote(s server, record records) server {
+	return m.withDisk(s, s.votes&^record, s.stored)
+}
+
+// withRecord returns a server that has stored a record, and has ended the votes that this settles.
+func (m *Model) withRecord(s server, record records) server {
+	ended := record
+	if m.provenAgreed(record) != 0 {
+		ended |= rivalsOf(record)
+	}
+	return m.withDisk(s, s.votes&^ended, s.stored|record)
+}
+
+// afterWait returns a server once the time has passed for which anything that it has said counts.
+func (m *Model) afterWait(s server) server {
+	if m.keeps(EchoesExpire) {
+		s.oldEchoes = 0
+	}
+	if m.keeps(ReceiptsExpire) {
+		s.oldReceipt = false
+	}
+	if m.keeps(ListsExpire) {
+		s.deniedVotes, s.deniedShares = 0, 0
+	}
+	return s
+}
+
+func (s server) in(p phase) server {
+	s.phase = p
+	return s
+}
+
+// rank gives each state of a server a number of its own, by which servers are sorted.
+func (s server) rank() uint64 {
+	var rank uint64
+	for _, set := range [...]records{records(s.phase), s.votes, s.stored, s.oldEchoes, s.deniedVotes, s.deniedShares} {
+		rank = rank<<8 | uint64(set)
+	}
+	for _, flag := range [...]bool{s.oldReceipt, s.isReader} {
+		rank <<= 1
+		if flag {
+			rank++
+		}
+	}
+	return rank
+}
