@@ -29,3 +29,29 @@ func TestASegmentThatIsDeletedWhileTheStoreIsClosedCountsAsDamage(t *testing.T) 
 		t.Errorf("%d files count as damaged, and one was deleted", found)
 	}
 }
+
+// The catalogue is as a power cut can leave it: from before a merge that has removed its segments.
+func TestSegmentsThatWereMergedDoNotCountAsDamage(t *testing.T) {
+	t.Parallel()
+	dir, h := t.TempDir(), newHost(0)
+	s := open(t, dir, Options{manual: true, FanIn: 2})
+	for range 2 {
+		must(t, s.Append(h.epochs(2, 3)))
+		settle(t, s)
+	}
+	must(t, s.Close())
+	catalogue, older := filepath.Join(dir, catalogueDir), t.TempDir()
+	must(t, os.CopyFS(older, os.DirFS(catalogue)))
+
+	s = open(t, dir, Options{manual: true, FanIn: 2})
+	must(t, s.mergeSegments())
+	if s.Stats().Segments != 1 {
+		t.Fatal("nothing was merged")
+	}
+	must(t, s.Close())
+	must(t, os.RemoveAll(catalogue))
+	must(t, os.CopyFS(catalogue, os.DirFS(older)))
+	if found := open(t, dir, Options{manual: true}).Stats().Damaged; found != 0 {
+		t.Errorf("%d files count as damaged", found)
+	}
+}
