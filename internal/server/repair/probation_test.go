@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/pipes"
 	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
@@ -21,7 +22,7 @@ func TestOnlyListsThatAreAskedForLateEnoughEndAProbation(t *testing.T) {
 
 func testOnlyListsThatAreAskedForLateEnoughEndAProbation(t *testing.T) {
 	world := fixture.New()
-	client := wire.NewClient(world.Cluster, wire.AsServer(world.Servers[0].Link()))
+	client := wire.NewClientOn(new(pipes.Network).NewMachine(), world.Cluster, wire.AsServer(world.Servers[0].Link()))
 	defer client.Close()
 	r := New(Config{Client: client, Holder: new(losingHolder), Logger: slog.New(slog.DiscardHandler), Probation: quorum.Probation})
 	defer r.fetcher.Close()

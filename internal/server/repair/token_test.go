@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/pipes"
 	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -25,7 +26,7 @@ func (h *losingHolder) Adopt(*trust.Cluster) {}
 // can notice of that is the pause.
 func TestATokenEndsWithAPauseOrALossBeforeRunHasNoticed(t *testing.T) {
 	world, holder := fixture.New(), new(losingHolder)
-	client := wire.NewClient(world.Cluster, wire.AsServer(world.Servers[0].Link()))
+	client := wire.NewClientOn(new(pipes.Network).NewMachine(), world.Cluster, wire.AsServer(world.Servers[0].Link()))
 	defer client.Close()
 	r := New(Config{Client: client, Holder: holder, Logger: slog.New(slog.DiscardHandler)})
 	defer r.fetcher.Close()
