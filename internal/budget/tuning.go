@@ -263,6 +263,8 @@ type Split struct {
 	Heap int64
 	// Of the heap: what waits for a commit, the epochs in use, the catalogue's cache.
 	Queued, Ledger, Cache int64
+	// Waiting is for offers that are not agreed yet, and Echoes for what the peers say of those.
+	Waiting, Echoes int64
 	// Log is the size at which the store must begin a new log.
 	Log int64
 	// Backlog is the bytes of logs that may wait to be rewritten, with their indexes in
@@ -282,6 +284,8 @@ func Divide(limits Limits) Split {
 		connectionsByPeer: min(maxConnectionsByPeer, max(8, files/8/peerCount)),
 		Queued:            min(64<<20, bytes/64),
 		Ledger:            bytes / 16,
+		Waiting:           bytes / 16,
+		Echoes:            bytes / 32,
 		Cache:             min(128<<20, bytes/32),
 		Backlog:           min(4<<30, bytes/2),
 		FanIn:             int(min(64, bytes/(32<<20))),

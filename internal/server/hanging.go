@@ -10,22 +10,14 @@ import "time"
 func (s *Server) watchDisk() {
 	tick := time.NewTicker(lookAtDiskEvery)
 	defer tick.Stop()
-	var lastSeen uint64
-	looks := 0
+	var records, votes watchedWrite
 	for {
 		select {
 		case <-s.ctx.Done():
 			return
 		case <-tick.C:
 		}
-		group := s.committer.Writing()
-		if group != 0 && group == lastSeen {
-			looks++
-		} else {
-			looks = 0
-		}
-		lastSeen = group
-
+		looks := max(records.look(s.committer.Writing()), votes.look(s.voter.Writing()))
 		hangs := looks >= hangsAfterLooks
 		hung := s.diskHangs.Swap(hangs)
 		if hangs && !hung {
@@ -35,4 +27,21 @@ func (s *Server) watchDisk() {
 			s.log.Warn("the disk has finished the write that hung")
 		}
 	}
+}
+
+// A watchedWrite counts the looks in a row that have found one write under way.
+type watchedWrite struct {
+	lastSeen uint64
+	looks    int
+}
+
+// look takes the number of the write that is under way, or zero.
+func (w *watchedWrite) look(write uint64) (looks int) {
+	if write != 0 && write == w.lastSeen {
+		w.looks++
+	} else {
+		w.looks = 0
+	}
+	w.lastSeen = write
+	return w.looks
 }

@@ -21,7 +21,11 @@
 // That last step holds only for marked epochs, since other records may date from before the switch (R37).
 package agree
 
-import "github.com/shardwitness/shardwitness/internal/protocol/disperse"
+import (
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+)
 
 const (
 	// peersToEcho are the peers whose echoes make a quorum with a server's own vote.
@@ -31,4 +35,6 @@ const (
 
 	// MaxOpenVotes is how many open votes of one life make a server put off its further offers.
 	MaxOpenVotes = 256
+	// OfferWaits is how long a server keeps an offer that is not agreed, even if its connection ends (R8).
+	OfferWaits = 10 * time.Second
 )

@@ -14,7 +14,9 @@ import (
 // The locator is the start of the name, and only says where to look. The tag is a MAC over the whole name,
 // under a key that only the two ends of one link have. So a thief cannot search for a second
 // record with the same echo. He can only offer one, and succeeds once in 2^64 offers.
-const EchoSize = 12
+const EchoSize = locatorSize + 8
+
+const locatorSize = 4
 
 // A Key is chosen by the listening end of a link, anew for each connection.
 type Key [16]byte

@@ -61,6 +61,14 @@ func (v *Vote) IsForCheckpoint() bool { return v.Position.Index == 0 }
 // Enrollment returns the digest of the enrollment in the checkpoint that v is for.
 func (v *Vote) Enrollment() trust.Digest { return trust.Digest(v.Prev) }
 
+// ReceiptHash is chain.SignedHeader.ReceiptHash, without hashing again. For a checkpoint it is the hash either way.
+func (v *Vote) ReceiptHash(isMarked bool) chain.Hash {
+	if isMarked {
+		return v.Name
+	}
+	return v.Fingerprint
+}
+
 // Part returns the record as the rules for unmarked epochs see it.
 func (v *Vote) Part() conflict.Part {
 	return conflict.Part{Position: v.Position, Checkpoint: v.Checkpoint, Hash: v.Fingerprint, NextSeq: v.NextSeq}

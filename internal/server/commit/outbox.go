@@ -24,7 +24,7 @@ type Outbox struct {
 	conn         *wire.Conn
 	knownVersion uint32 // of the newest cluster file that the carrier has been sent
 
-	// What sendSoon has queued goes with the next message, or else when the timer fires.
+	// What SendSoon has queued goes with the next message, or else when the timer fires.
 	isFlushDue     bool
 	isTimerRunning bool
 	timer          *time.Timer
@@ -61,9 +61,9 @@ func (o *Outbox) add(m wire.Message) {
 	}
 }
 
-// sendSoon has a message go with the next receipts. A fleet asks for thousands of words a
+// SendSoon has a message go with the next receipts. A fleet asks for thousands of words a
 // second, and each would otherwise take a system call and a packet of its own.
-func (o *Outbox) sendSoon(m wire.Message) {
+func (o *Outbox) SendSoon(m wire.Message) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.add(m)
@@ -99,7 +99,7 @@ func (o *Outbox) queueFile(cluster *trust.Cluster) {
 	}
 }
 
-// Flush begins to send all that is queued, unless only sendSoon has queued it.
+// Flush begins to send all that is queued, unless only SendSoon has queued it.
 func (o *Outbox) Flush() {
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -61,6 +61,6 @@ func (s *wordSigner) signAndSend(owed []owedWord) {
 	}
 	chain.SignWords(words, s.cluster().ID(), s.key)
 	for _, word := range owed {
-		word.to.sendSoon(word.held)
+		word.to.SendSoon(word.held)
 	}
 }

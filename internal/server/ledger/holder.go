@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -24,10 +25,14 @@ func (s *StreamState) checkHolder(e *trust.Enrollment) error {
 	own := e.Digest()
 	for _, digest := range held {
 		if digest != own {
-			return &wire.Error{Code: wire.CodeDenied, Text: fmt.Sprintf(sayNumberTaken, e.Life, e.Host)}
+			return errNumberTaken(s.id)
 		}
 	}
 	return nil
+}
+
+func errNumberTaken(id chain.Stream) error {
+	return &wire.Error{Code: wire.CodeDenied, Text: fmt.Sprintf(sayNumberTaken, id.Life, id.Host)}
 }
 
 const sayNumberTaken = "life %d of %s was given to other keys too, so the authority must have been restored from a backup: " +

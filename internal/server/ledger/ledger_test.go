@@ -13,8 +13,8 @@ import (
 	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/conflict"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server/commit"
 	"github.com/shardwitness/shardwitness/internal/server/store"
@@ -94,11 +94,11 @@ func (b *bench) enterAside(id chain.Stream, offer *Offer) <-chan error {
 }
 
 func checkpointOffer(c *chain.Checkpoint) *Offer {
-	return &Offer{Part: conflict.OfCheckpoint(c.Epoch, c.Hash(), c.FirstSeq), Record: store.Record{Checkpoint: c}}
+	return &Offer{Vote: agree.ForCheckpoint(c), Record: store.Record{Checkpoint: c}}
 }
 
 func shareOffer(e *EpochState, batch *chain.Batch) *Offer {
-	return &Offer{Part: conflict.OfBatch(e.number(), &batch.SignedHeader), Record: store.Record{Share: fixture.ShareOf(batch, 0)}, Epoch: e}
+	return &Offer{Vote: agree.ForBatch(chain.Stream{}, e.number(), &batch.SignedHeader), Record: store.Record{Share: fixture.ShareOf(batch, 0)}, Epoch: e}
 }
 
 func isRefusedForRival(err error) bool {

@@ -1,6 +1,10 @@
 package ledger
 
-import "time"
+import (
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
 
 // None of these values is part of the protocol.
 
@@ -18,6 +22,32 @@ const (
 	// maxAttempts bounds how often one offer looks at its stream again, after it has let
 	// go of the lock to wait for a commit, or for room in one.
 	maxAttempts = 5
+)
+
+// Offers that wait for agreement.
+const (
+	// A life's offers may take so many bytes, and one part in waitingPartOfLife of the room that is free.
+	maxWaitingOfLife  = 8 << 20
+	waitingPartOfLife = 8
+	// crowdedPatience is how long after its stream last moved an offer still waits for room.
+	crowdedPatience = time.Second
+	// maxAnswersOfOffer is how many requests may wait for one record. A host has two relays and itself.
+	maxAnswersOfOffer = 8
+
+	// maxVotesBeyondLimit allows one for each epoch that a host may have unsaved, and as many again.
+	maxVotesBeyondLimit = 2 * chain.MaxUnsavedEpochs
+	maxUnvoted          = 256
+	ballotMemory        = 256
+	// maxReusedShare is the most data for which an offer's memory is used again.
+	maxReusedShare = 4 << 10
+
+	// smallVoteGroup is the number of votes from which a sync is not put off for more.
+	smallVoteGroup = 256
+	// Carriers wait while maxBacklog offers wait for this server's own work.
+	maxBacklog = 16 << 10
+	// So many decisions share one look at the clock and the disk, and so many wait for memory side by side.
+	storedAtOnce = 512
+	warmedAtOnce = 8
 )
 
 // What stays in memory.

@@ -55,6 +55,8 @@ const (
 	ListedSpan    budget.Work = 128
 	// ListedMark is hashing one batch's mark, for the answer to a challenge.
 	ListedMark budget.Work = 40
+	// Standing is saying from memory whether one record has a vote or is stored.
+	Standing = budget.Microsecond
 	// KeptCut is one cut in a list, or in the file of all cuts.
 	KeptCut budget.Work = 256
 
@@ -107,7 +109,7 @@ const (
 	// EpochMemory, SpanMemory and FingerprintPageMemory make up an epoch that is loaded.
 	EpochMemory           = 512
 	SpanMemory            = 256
-	FingerprintPageMemory = 648
+	FingerprintPageMemory = 776
 )
 
 // OfStatement returns what it costs to find what is held of a host with so many lives.

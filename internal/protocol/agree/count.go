@@ -1,0 +1,231 @@
+package agree
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+)
+
+// A Count matches the peers' echoes with one server's own synced votes, in whichever order they come.
+// B stands for a vote, and means nothing here. All times are from one clock that never goes back.
+//
+// An echo is admitted to a tally only within admittedFor of the making of its nonce, and a tally is open only
+// for talliedFor. So whatever is agreed was agreed on echoes that were all younger than the sum of those.
+//
+// Whatever a Count forgets only costs time, since a vote that it has not decided is handed on as late. And no peer
+// can make it forget another's echoes, or a vote: each has a ring of its own.
+type Count[B any] struct {
+	room    int
+	links   [disperse.Servers]link
+	tallies ring[tally[B]]
+	// unexamined is how many of the newest tallies TakeLate has yet to look at.
+	unexamined uint32
+
+	agreed, late []B
+}
+
+// A link is what a Count knows of one peer.
+type link struct {
+	echoer  *Echoer // nil until it is first connected
+	nonces  []madeNonce
+	early   ring[earlyEcho]
+	heardAt time.Duration // when the newest nonce was made that it has quoted
+	isHeard bool
+}
+
+type madeNonce struct {
+	nonce Nonce
+	at    time.Duration
+}
+
+// An earlyEcho has found no open tally.
+type earlyEcho struct {
+	tag     uint64
+	nonceAt time.Duration
+}
+
+type tally[B any] struct {
+	name     chain.Hash
+	openedAt time.Duration
+	ballot   B
+	echoed   disperse.Set
+	isAgreed bool
+}
+
+func (t *tally[B]) isOpen(now time.Duration) bool { return !t.isAgreed && now-t.openedAt < talliedFor }
+
+// NewCount returns a Count with room for so many early echoes of each peer, and so many tallies. The salt must be random.
+func NewCount[B any](room int, salt uint64) *Count[B] {
+	c := &Count[B]{room: room, tallies: newRing[tally[B]](salt)}
+	for peer := range c.links {
+		c.links[peer].early = newRing[earlyEcho](salt)
+	}
+	return c
+}
+
+// Connect begins a new link to a peer. Echoes under its earlier key match nothing any more.
+func (c *Count[B]) Connect(peer int, key Key) {
+	l := &c.links[peer]
+	l.echoer = NewEchoer(key)
+	l.nonces = nil
+}
+
+// NoteNonce is called before a new nonce is sent to a peer that is connected.
+func (c *Count[B]) NoteNonce(peer int, nonce Nonce, now time.Duration) {
+	l := &c.links[peer]
+	l.nonces = slices.DeleteFunc(l.nonces, func(made madeNonce) bool { return now-made.at >= admittedFor })
+	l.nonces = append(l.nonces, madeNonce{nonce: nonce, at: now})
+}
+
+// Hears returns the peers whose echoes would be counted.
+func (c *Count[B]) Hears(now time.Duration) (peers disperse.Set) {
+	for peer := range c.links {
+		l := &c.links[peer]
+		if l.isHeard && now-l.heardAt < admittedFor {
+			peers = peers.With(peer)
+		}
+	}
+	return peers
+}
+
+// Open begins a tally for each of some votes, which must be synced. Their names are in the same order.
+func (c *Count[B]) Open(ballots []B, names []chain.Hash, now time.Duration) {
+	var space [warmAtOnce]uint32
+	for first := 0; first < len(names); first += warmAtOnce {
+		some := names[first:min(first+warmAtOnce, len(names))]
+		locators := space[:len(some)]
+		for i := range some {
+			locators[i] = locatorOf(&some[i])
+		}
+		c.tallies.warmHeads(locators)
+		for peer := range c.links {
+			c.links[peer].early.warmHeads(locators)
+		}
+		for peer := range c.links {
+			c.links[peer].early.warmItems(locators)
+		}
+		for i := range some {
+			c.open(ballots[first+i], &some[i], now)
+		}
+	}
+}
+
+func (c *Count[B]) open(ballot B, name *chain.Hash, now time.Duration) {
+	c.makeRoomForTally(now)
+	t := c.tallies.add(locatorOf(name))
+	*t = tally[B]{name: *name, openedAt: now, ballot: ballot}
+	c.unexamined++
+	for peer := range c.links {
+		if !t.isAgreed && c.links[peer].hasEarlyEcho(name, now) {
+			c.credit(t, peer)
+		}
+	}
+}
+
+// makeRoomForTally grows the ring before it pushes out an open tally. If it cannot, that vote is late.
+func (c *Count[B]) makeRoomForTally(now time.Duration) {
+	oldest := c.tallies.nextToGo()
+	if oldest == nil || oldest.isOpen(now) && c.tallies.growWithin(c.room) {
+		return
+	}
+	if c.unexamined == c.tallies.count {
+		c.examine(oldest)
+	}
+}
+
+func (l *link) hasEarlyEcho(name *chain.Hash, now time.Duration) bool {
+	for echo := range l.early.withLocator(locatorOf(name)) {
+		if now-echo.nonceAt < admittedFor && echo.tag == l.echoer.tag(name) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Count[B]) credit(t *tally[B], peer int) {
+	t.echoed = t.echoed.With(peer)
+	if t.echoed.Len() < peersToEcho {
+		return
+	}
+	c.agreed = append(c.agreed, t.ballot)
+	var none B
+	t.ballot = none
+	t.isAgreed = true
+}
+
+// Hear counts a frame of a peer's echoes, unless the nonce that it quotes is unknown or old.
+func (c *Count[B]) Hear(peer int, nonce Nonce, echoes []byte, now time.Duration) {
+	l := &c.links[peer]
+	known := slices.IndexFunc(l.nonces, func(made madeNonce) bool { return made.nonce == nonce })
+	if known < 0 || now-l.nonces[known].at >= admittedFor {
+		return
+	}
+	nonceAt := l.nonces[known].at
+	l.heardAt = max(l.heardAt, nonceAt)
+	l.isHeard = true
+
+	var space [warmAtOnce]uint32
+	for some := range slices.Chunk(echoes, warmAtOnce*EchoSize) {
+		locators := space[:len(some)/EchoSize]
+		for i := range locators {
+			locators[i] = binary.BigEndian.Uint32(some[i*EchoSize:])
+		}
+		c.tallies.warmHeads(locators)
+		l.early.warmHeads(locators)
+		c.tallies.warmItems(locators)
+		for i, locator := range locators {
+			echo := earlyEcho{tag: binary.BigEndian.Uint64(some[i*EchoSize+locatorSize:]), nonceAt: nonceAt}
+			c.hear(peer, locator, echo, now)
+		}
+	}
+}
+
+// hear credits an echo to the open tally whose name it fits. Otherwise it is kept, and the peer loses its oldest.
+func (c *Count[B]) hear(peer int, locator uint32, echo earlyEcho, now time.Duration) {
+	l := &c.links[peer]
+	for t := range c.tallies.withLocator(locator) {
+		if t.isOpen(now) && !t.echoed.Has(peer) && echo.tag == l.echoer.tag(&t.name) {
+			c.credit(t, peer)
+			return
+		}
+	}
+	oldest := l.early.nextToGo()
+	if oldest != nil && now-oldest.nonceAt < admittedFor {
+		l.early.growWithin(c.room)
+	}
+	*l.early.add(locator) = echo
+}
+
+// TakeAgreed returns the votes that have been agreed since the last call. They are valid until the next call of any method.
+func (c *Count[B]) TakeAgreed() []B {
+	agreed := c.agreed
+	c.agreed = c.agreed[:0]
+	return agreed
+}
+
+// TakeLate returns the votes that have had too few echoes for a while, each once. They may still be agreed here.
+func (c *Count[B]) TakeLate(now time.Duration) []B {
+	for c.unexamined > 0 {
+		oldest := &c.tallies.at(c.tallies.newest - c.unexamined + 1).item
+		if !oldest.isAgreed && now-oldest.openedAt < lateAfter {
+			break
+		}
+		c.examine(oldest)
+	}
+	late := c.late
+	c.late = nil
+	return late
+}
+
+func (c *Count[B]) examine(oldest *tally[B]) {
+	c.unexamined--
+	if !oldest.isAgreed {
+		c.late = append(c.late, oldest.ballot)
+	}
+}
+
+// IsIdle reports whether TakeLate will return nothing before more tallies are opened.
+func (c *Count[B]) IsIdle() bool { return c.unexamined == 0 && len(c.late) == 0 }

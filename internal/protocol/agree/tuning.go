@@ -1,0 +1,36 @@
+package agree
+
+import (
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+)
+
+// These three divide the time for which a peer's word may count (R36), and must not add up to more.
+const (
+	// EchoedWithin is the most that may pass between finding a record unrivalled, and choosing the nonce for its echo.
+	EchoedWithin = quorum.PeerFreshFor / 5
+	admittedFor  = quorum.PeerFreshFor / 2
+	talliedFor   = quorum.PeerFreshFor - EchoedWithin - admittedFor
+)
+
+// The rest is tuning, and not part of the protocol.
+
+// Questions.
+const (
+	// lateAfter is how long a vote waits for echoes before the peers are asked.
+	lateAfter     = 250 * time.Millisecond
+	askAgainAfter = 400 * time.Millisecond
+	// questionsPerSecond counts ballots. A second's worth may be asked at once.
+	questionsPerSecond = 5000
+)
+
+// Rings.
+const (
+	smallestRing    = 64
+	bucketsPerPlace = 2
+	// longestBucket bounds the work that a peer causes with many echoes of one locator.
+	longestBucket = 16
+	// warmAtOnce is how many searches wait for memory side by side.
+	warmAtOnce = 16
+)

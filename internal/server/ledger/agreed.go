@@ -1,0 +1,241 @@
+package ledger
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/commit"
+	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// This file stores what is agreed, and puts off what is not agreed in time.
+//
+// One goroutine does that for all streams, and so may wait for none of them. A decision that
+// cannot be carried out at once goes to a goroutine of its stream's own, with all that follow it.
+
+// A decision is what has become of a ballot's offer.
+type decision struct {
+	ballot   *Ballot
+	isAgreed bool // or else it has waited too long
+}
+
+// decisions are on their way to RunStoring.
+type decisions struct {
+	mu      sync.Mutex
+	pending []decision
+	wake    chan struct{}
+}
+
+// decisionsAside are those of one stream that have to wait.
+type decisionsAside struct {
+	isBusy  atomic.Bool // whether the stream's goroutine is running; changes only while mu is held
+	mu      sync.Mutex
+	pending []decision
+}
+
+// NoteAgreed has some records stored, and their offers answered. It never waits.
+func (l *Ledger) NoteAgreed(ballots []*Ballot) { l.decide(ballots, true) }
+
+// NoteExpired has some offers put off. Their votes stay. It never waits.
+func (l *Ledger) NoteExpired(ballots []*Ballot) { l.decide(ballots, false) }
+
+func (l *Ledger) decide(ballots []*Ballot, isAgreed bool) {
+	if len(ballots) == 0 {
+		return
+	}
+	l.backlog.add(len(ballots))
+	l.decisions.mu.Lock()
+	for _, b := range ballots {
+		l.decisions.pending = append(l.decisions.pending, decision{ballot: b, isAgreed: isAgreed})
+	}
+	l.decisions.mu.Unlock()
+	signal(l.decisions.wake)
+}
+
+// resumeAgreedBatches is called when an epoch's checkpoint has been stored.
+func (s *StreamState) resumeAgreedBatches(epoch uint32) {
+	var agreed []*Ballot
+	for _, b := range s.ballots {
+		if b.vote.Position.Epoch == epoch && b.offer != nil && b.offer.isAgreed {
+			agreed = append(agreed, b)
+		}
+	}
+	s.ledger.NoteAgreed(agreed)
+}
+
+// A storing is the circumstances of some decisions that are carried out together.
+type storing struct {
+	cluster    *trust.Cluster
+	uptime     time.Duration
+	diskIsFull bool
+}
+
+func (l *Ledger) newStoring() *storing {
+	return &storing{cluster: l.cluster(), uptime: l.uptime(), diskIsFull: l.store.Full()}
+}
+
+// RunStoring carries out decisions until ctx ends.
+func (l *Ledger) RunStoring(ctx context.Context) {
+	var patient sync.WaitGroup
+	defer patient.Wait()
+	var taken []decision
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.decisions.wake:
+		}
+		l.decisions.mu.Lock()
+		taken, l.decisions.pending = l.decisions.pending, taken[:0]
+		l.decisions.mu.Unlock()
+
+		for part := range slices.Chunk(taken, storedAtOnce) {
+			now := l.newStoring()
+			for some := range slices.Chunk(part, warmedAtOnce) {
+				warm(some)
+				for _, d := range some {
+					s := d.ballot.stream
+					if !s.carryOutAtOnce(d, now) && s.setAside(d) {
+						patient.Go(func() { s.carryOutSetAside(ctx) })
+					}
+				}
+			}
+			l.backlog.add(-len(part))
+		}
+		clear(taken)
+	}
+}
+
+// warm has the processor load the state for some decisions, which has left its caches since the offers came.
+func warm(some []decision) {
+	for _, d := range some {
+		prefetch.Value(d.ballot)
+	}
+	for _, d := range some {
+		prefetch.Value(d.ballot.stream)
+	}
+}
+
+// carryOutAtOnce reports false, and has done nothing, if it would have to wait.
+func (s *StreamState) carryOutAtOnce(d decision, now *storing) bool {
+	if s.aside.isBusy.Load() || !s.mu.TryLock() {
+		return false
+	}
+	defer s.mu.Unlock()
+	return s.carryOut(d, 0, now) != errNoRoom
+}
+
+// setAside queues a decision for the stream's own goroutine, and reports whether that has to be started.
+func (s *StreamState) setAside(d decision) (mustStart bool) {
+	s.aside.mu.Lock()
+	defer s.aside.mu.Unlock()
+	s.aside.pending = append(s.aside.pending, d)
+	return !s.aside.isBusy.Swap(true)
+}
+
+func (s *StreamState) takeSetAside() []decision {
+	s.aside.mu.Lock()
+	defer s.aside.mu.Unlock()
+	taken := s.aside.pending
+	s.aside.pending = nil
+	s.aside.isBusy.Store(len(taken) > 0)
+	return taken
+}
+
+func (s *StreamState) carryOutSetAside(ctx context.Context) {
+	for taken := s.takeSetAside(); len(taken) > 0; taken = s.takeSetAside() {
+		for _, d := range taken {
+			s.carryOutPatiently(ctx, d)
+		}
+	}
+}
+
+// carryOutPatiently takes the lock itself. It gives up only if ctx ends.
+func (s *StreamState) carryOutPatiently(ctx context.Context, d decision) {
+	s.mu.Lock()
+	err := s.carryOut(d, 0, s.ledger.newStoring())
+	if err != errNoRoom {
+		s.mu.Unlock()
+		return
+	}
+	carrier := d.ballot.offer.carrier
+	size := int64(commit.QueuedSize(&d.ballot.offer.record.Share))
+	s.mu.Unlock()
+
+	room, err := carrier.MakeWay(ctx, size)
+	if err != nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_ = s.carryOut(d, room, s.ledger.newStoring()) // it has the room now
+}
+
+// carryOut fails only with errNoRoom, and only if it is given none of the room that floods share in a commit.
+func (s *StreamState) carryOut(d decision, room int64, now *storing) error {
+	b := d.ballot
+	defer func() { s.giveRoomBack(&room, s.lastGroup) }()
+	w := b.offer
+	if w == nil {
+		return nil // it has been stored or put off meanwhile
+	}
+	if !d.isAgreed {
+		s.giveUp(b, errNotAgreed)
+		return nil
+	}
+	if reason := s.whyNotToStore(b, now); reason != nil {
+		s.giveUp(b, reason)
+		return nil
+	}
+
+	w.isAgreed = true
+	if !b.vote.IsForCheckpoint() && !w.epoch.outline.Holds(b.vote.Checkpoint, 0) {
+		return nil // see resumeAgreedBatches
+	}
+	if err := s.takeRoom(&w.record, &room); err != nil {
+		return err
+	}
+	s.store(b, now.uptime)
+	return nil
+}
+
+// whyNotToStore repeats those checks of an offer that can have changed while it waited. A rival
+// cannot have come, or the offer would have been put off.
+func (s *StreamState) whyNotToStore(b *Ballot, now *storing) *wire.Error {
+	w := b.offer
+	isRevoked := w.clusterVersion != now.cluster.Version && w.enrollment.IsRevoked(now.cluster)
+	switch {
+	case w.epoch.isStale || w.epoch.IsUnloaded():
+		return ErrNeedCheckpoint
+	case isRevoked || s.checkCut(b.vote.Position.Epoch, w.record.Checkpoint) != nil:
+		return errOvertaken
+	case now.diskIsFull:
+		return errDiskFull
+	}
+	return nil
+}
+
+// store queues an agreed record. Its first answer goes with it, so that its carrier is charged for the bytes.
+func (s *StreamState) store(b *Ballot, now time.Duration) {
+	w := b.offer
+	var first *commit.Answer
+	if w.answers[0].onceStored == nil {
+		first = &w.answers[0].Answer
+		w.answers = w.answers[1:]
+	}
+	s.movedAt = now
+	s.put(w.epoch, &w.record, &b.vote, first, now)
+	s.settleBy(&b.vote, w.isMarked)
+}
+
+func signal(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}

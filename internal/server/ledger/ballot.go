@@ -1,0 +1,154 @@
+package ledger
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/agree"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
+
+// This file keeps a stream's open votes, and ends them (R9).
+//
+// From the moment at which a vote is cast, the stream has it or something that settles it: its
+// own record, a marked rival, a cut or a purge. Each takes the vote's place under the stream's lock,
+// and the file of votes keeps the vote until that successor is durable.
+
+// A Ballot is a record that the server has not stored: its vote for that, and the offer, while one waits.
+// Its stream's lock guards whatever can change and is not atomic.
+type Ballot struct {
+	vote   agree.Vote
+	stream *StreamState
+	origin origin
+	// isKnownAsMarked only saves a read of the disk at the next start.
+	isKnownAsMarked bool
+	// isBeyondLimit says that it was cast although its life had as many open votes as it may.
+	isBeyondLimit bool
+
+	// wasChecked says that an offer of the record has passed R8's checks here. Only then is the vote echoed.
+	wasChecked bool
+	offer      *waitingOffer
+
+	isWaiting atomic.Bool // whether there is an offer
+	isSynced  atomic.Bool
+	// settledIn is one more than the commit that makes its successor durable, or zero while it is open.
+	settledIn atomic.Uint64
+}
+
+// An origin says how a server has come by a ballot.
+type origin uint8
+
+const (
+	cast   origin = iota // for an offer
+	copied               // from four peers (R16)
+	// unvoted is no vote at all, but backfill that can be stored only by the word of four peers.
+	unvoted
+)
+
+// Vote returns what the ballot is for. It must not be changed.
+func (b *Ballot) Vote() *agree.Vote { return &b.vote }
+
+// IsWaiting reports whether an offer waits for the record to be agreed. None does once the server has a rival.
+func (b *Ballot) IsWaiting() bool { return b.isWaiting.Load() }
+
+// IsVoted reports whether the server has a synced vote for the record.
+func (b *Ballot) IsVoted() bool { return b.isSynced.Load() }
+
+func (b *Ballot) isVote() bool { return b.origin != unvoted }
+
+// ballotNamed returns nil if the stream has no ballot for a record.
+func (s *StreamState) ballotNamed(name *chain.Hash) *Ballot {
+	for _, b := range s.ballots {
+		if b.vote.Name == *name {
+			return b
+		}
+	}
+	return nil
+}
+
+// voteAgainst returns an open vote for a rival of a record, or nil.
+func (s *StreamState) voteAgainst(record *agree.Vote) *Ballot {
+	for _, b := range s.ballots {
+		if b.isVote() && agree.Rivals(&b.vote, record) {
+			return b
+		}
+	}
+	return nil
+}
+
+func (s *StreamState) countBallots(isCounted func(*Ballot) bool) (count int) {
+	for _, b := range s.ballots {
+		if isCounted(b) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *StreamState) addBallot(b *Ballot) {
+	b.stream = s
+	if s.ballots == nil {
+		s.ballots = s.firstBallots[:0]
+	}
+	s.ballots = append(s.ballots, b)
+	s.ledger.openBallots.Add(1)
+}
+
+// endBallots ends some ballots, whose successors have been queued by now. Any offer of theirs is put off.
+func (s *StreamState) endBallots(hasEnded func(*Ballot) bool) {
+	for _, b := range s.ballots {
+		if hasEnded(b) {
+			s.dropOffer(b, errOvertaken)
+			b.settledIn.Store(s.lastGroup + 1)
+		}
+	}
+	s.removeSpentBallots()
+}
+
+// removeSpentBallots takes away those that have ended, or have neither a vote nor an offer.
+func (s *StreamState) removeSpentBallots() {
+	before := len(s.ballots)
+	s.ballots = slices.DeleteFunc(s.ballots, func(b *Ballot) bool {
+		return b.settledIn.Load() > 0 || !b.isVote() && b.offer == nil
+	})
+	s.ledger.openBallots.Add(int64(len(s.ballots) - before))
+	if len(s.ballots) == 0 {
+		s.ballots = nil
+		clear(s.firstBallots[:])
+	}
+}
+
+// settleBy is called when a record has been queued for the disk. It answers the offers of that
+// record, and ends the votes that it settles.
+//
+// A marked record is stored only once it is agreed, so no rival ever can be, and their votes have done their work.
+// An unmarked one may date from before the switch, and repair may bring it although its rival is agreed.
+// So it ends no vote but its own (R37). It only keeps its rivals from being echoed.
+func (s *StreamState) settleBy(stored *agree.Vote, isMarked bool) {
+	if len(s.ballots) == 0 {
+		return
+	}
+	s.endBallots(func(b *Ballot) bool {
+		if b.vote.Name == stored.Name {
+			s.answerOffer(b)
+			return true
+		}
+		if !agree.Rivals(&b.vote, stored) {
+			return false
+		}
+		s.dropOffer(b, errOvertaken)
+		return isMarked
+	})
+	if stored.IsForCheckpoint() {
+		s.resumeAgreedBatches(stored.Position.Epoch)
+	}
+}
+
+// endUnkeptVotes ends the votes whose epochs the store has cut or purged.
+func (s *StreamState) endUnkeptVotes() {
+	if len(s.ballots) == 0 {
+		return
+	}
+	kept := s.ledger.store.Keepable(s.id)
+	s.endBallots(func(b *Ballot) bool { return !kept.Has(b.vote.Position.Epoch) })
+}

@@ -1,0 +1,204 @@
+package ledger
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/agree"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// This file decides whether the server votes for a record that it is offered and does not hold (R9).
+// To refuse a vote is always safe.
+
+var (
+	errTooManyWait = &wire.Error{Code: wire.CodeLater, Text: "too much of this host is waiting for the servers to agree"}
+	errAbstains    = &wire.Error{Code: wire.CodeLater, Text: "this server has yet to restore its votes for this host"}
+)
+
+// propose has a new record wait until it is agreed. No rival of it is stored.
+func (s *StreamState) propose(e *EpochState, offer *Offer, isWithheld bool, burst *Burst) (Outcome, error) {
+	if !offer.Vote.IsForCheckpoint() && !s.hasOrAwaitsCheckpoint(e, &offer.Vote) {
+		return Outcome{}, ErrNeedCheckpoint
+	}
+	e.lastUsed = burst.Uptime
+	answer := answerFor(offer, isWithheld)
+	b := s.ballotNamed(&offer.Vote.Name)
+	if b != nil && b.offer != nil {
+		s.addAnswer(b.offer, answer)
+		return Outcome{Epoch: e}, nil
+	}
+	if !s.hasRoomToWait(offer) {
+		return Outcome{}, s.crowding(burst.Uptime)
+	}
+
+	// A life pays once, with its vote. A relay could otherwise run up its bill by offering one batch again and again.
+	isNew := b == nil
+	if isNew {
+		var err error
+		b, err = s.newBallot(e, offer, burst)
+		if err != nil {
+			return Outcome{}, err
+		}
+		s.addBallot(b)
+		s.noteFirstCopy(offer, burst)
+	} else if err := s.checkMayEcho(b); err != nil {
+		return Outcome{}, err
+	}
+	b.wasChecked = true
+	s.beginWaiting(b, e, offer, answer, burst)
+
+	// Peers that have long had the record will not echo it again.
+	isOverdue := !isNew || offer.Answer.Priority == wire.Backfill
+	proposal := Proposal{Ballot: b, IsNewVote: isNew && b.isVote(), IsOverdue: isOverdue}
+	s.ledger.proposals.add(proposal, offer.Answer.Priority == wire.Urgent)
+	return Outcome{Epoch: e, IsFirstCopy: isNew, NextSlot: e.fingerprints.nextSlot(offer.Vote.Position.Index)}, nil
+}
+
+// hasOrAwaitsCheckpoint reports whether a batch could be stored if it were agreed.
+func (s *StreamState) hasOrAwaitsCheckpoint(e *EpochState, batch *agree.Vote) bool {
+	if e.outline.Holds(batch.Checkpoint, 0) {
+		return true
+	}
+	checkpoint := s.ballotNamed(&batch.Checkpoint)
+	return checkpoint != nil && checkpoint.offer != nil
+}
+
+// checkMayEcho is for a vote that is offered again. A rival may have been copied in beside it (R16).
+func (s *StreamState) checkMayEcho(b *Ballot) error {
+	if rival := s.voteAgainst(&b.vote); rival != nil {
+		return s.refuseForVote(rival, &b.vote)
+	}
+	return nil
+}
+
+// newBallot casts a vote, and charges the life. Backfill has been saved elsewhere, and so can do without a vote.
+func (s *StreamState) newBallot(e *EpochState, offer *Offer, burst *Burst) (*Ballot, error) {
+	b := &Ballot{vote: offer.Vote, isKnownAsMarked: offer.IsMarked}
+	if err := s.checkMayVote(e, b, offer, burst); err != nil {
+		isUnvoted := func(other *Ballot) bool { return !other.isVote() }
+		if offer.Answer.Priority != wire.Backfill || s.countBallots(isUnvoted) >= maxUnvoted {
+			return nil, err
+		}
+		b.origin = unvoted
+	}
+	return b, s.admit(e, offer, burst)
+}
+
+func (s *StreamState) checkMayVote(e *EpochState, b *Ballot, offer *Offer, burst *Burst) error {
+	if rival := s.voteAgainst(&b.vote); rival != nil {
+		return s.refuseForVote(rival, &b.vote)
+	}
+	if !s.ledger.mayVote(s.id) {
+		return errAbstains
+	}
+	if len(s.ballots) < agree.MaxOpenVotes && s.ledger.openBallots.Load() < s.ledger.waitingRoom/ballotMemory {
+		return nil
+	}
+
+	// A relay could fill the places with a host's later batches. So the one that is needed next is let in all the same.
+	isBeyondLimit := func(other *Ballot) bool { return other.isBeyondLimit }
+	if s.followsWhatIsStored(e, offer, burst) && s.countBallots(isBeyondLimit) < maxVotesBeyondLimit {
+		b.isBeyondLimit = true
+		return nil
+	}
+	return s.crowding(burst.Uptime)
+}
+
+// followsWhatIsStored reports whether a record comes directly after an epoch's unbroken beginning, or begins its life.
+func (s *StreamState) followsWhatIsStored(e *EpochState, offer *Offer, burst *Burst) bool {
+	prev := offer.Vote.Prev
+	if checkpoint := offer.Record.Checkpoint; checkpoint != nil {
+		if checkpoint.Epoch == 1 {
+			return true
+		}
+		before, err := s.lookUpSpans(checkpoint.Epoch-1, &burst.Bill)
+		if err != nil {
+			return false
+		}
+		e = before
+		prev = checkpoint.PrevBatch
+	}
+	return slices.ContainsFunc(e.outline.Spans, func(span chain.Span) bool {
+		return span.Indexes.First == 0 && span.Tip == prev
+	})
+}
+
+// A Crowded offer has found no room to wait in, but its stream is moving. It is no refusal: the
+// caller may wait, and try again. A backlog thus stays in its socket or its queue.
+type Crowded struct {
+	roomFreed <-chan struct{}
+	patience  time.Duration
+}
+
+func (*Crowded) Error() string { return errTooManyWait.Text }
+
+// Wait returns nil once some offer of the stream has stopped waiting, or else the reason to put the crowded one off.
+func (c *Crowded) Wait(ctx context.Context) error {
+	timer := time.NewTimer(c.patience)
+	defer timer.Stop()
+	select {
+	case <-c.roomFreed:
+		return nil
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return errTooManyWait
+}
+
+// crowding returns a *Crowded, or a refusal if nothing of the stream has been agreed lately.
+func (s *StreamState) crowding(now time.Duration) error {
+	patience := s.movedAt + crowdedPatience - now
+	if s.waitingBytes == 0 || patience <= 0 {
+		return errTooManyWait
+	}
+	if s.roomFreed == nil {
+		s.roomFreed = make(chan struct{})
+	}
+	return &Crowded{roomFreed: s.roomFreed, patience: patience}
+}
+
+// bytesProposed returns the ciphertext of an epoch's ballots, apart from one record's own.
+func (s *StreamState) bytesProposed(besides *agree.Vote) (bytes int) {
+	for _, b := range s.ballots {
+		if b.vote.Position.Epoch == besides.Position.Epoch && b.vote.Name != besides.Name {
+			bytes += int(b.vote.Size)
+		}
+	}
+	return bytes
+}
+
+// fitWithBallots says how a record would lie in its epoch if all the epoch's ballots were stored. If it
+// would begin a span, it also says how many there would be before that. Going by the store alone, a
+// thief could have any number of records pass one by one, and then have them all agreed.
+func (s *StreamState) fitWithBallots(e *EpochState, offer *Offer) (fit chain.Fit, spans int) {
+	if offer.Vote.IsForCheckpoint() {
+		return chain.Joins, 0
+	}
+	header := &offer.Record.Share.SignedHeader
+	fit = e.outline.Fit(header)
+	for _, b := range s.ballots {
+		at := b.vote.Position
+		isNeighbour := at.Epoch == e.number() && (at.Index+1 == header.Index || at.Index == header.Index+1)
+		if fit == chain.Joins || !isNeighbour {
+			continue
+		}
+		alone := chain.Outline{Spans: []chain.Span{b.vote.Span()}}
+		if withBallot := alone.Fit(header); withBallot != chain.Apart {
+			fit = withBallot
+		}
+	}
+	if fit != chain.Apart {
+		return fit, 0
+	}
+
+	outline := cloneOutline(e.outline)
+	for _, b := range s.ballots {
+		if b.vote.Position.Epoch == e.number() {
+			outline.Add(b.vote.Span())
+		}
+	}
+	return chain.Apart, len(outline.Spans)
+}

@@ -1,0 +1,175 @@
+package ledger
+
+import (
+	"sync"
+
+	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/protocol/agree"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/commit"
+	"github.com/shardwitness/shardwitness/internal/server/price"
+	"github.com/shardwitness/shardwitness/internal/server/store"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// This file keeps offers in memory until they are agreed (R8). Every one ends in
+// answerOffer or in dropOffer, so each request gets one answer.
+
+var (
+	errNotAgreed = &wire.Error{Code: wire.CodeLater, Text: "fewer than seven servers have voted for this"}
+	errOvertaken = &wire.Error{Code: wire.CodeLater, Text: "something has come in this offer's way while it waited"}
+	errRepeated  = &wire.Error{Code: wire.CodeLater, Text: "later offers of this record have taken this one's place"}
+)
+
+// A waitingOffer is a record that is not agreed yet. Only its ballot points to it, under the stream's lock,
+// so its memory is used again at once.
+type waitingOffer struct {
+	record store.Record
+	data   []byte // in which the share is
+	epoch  *EpochState
+	// isAgreed is set for a batch that waits only for its checkpoint, or for room in a commit.
+	isAgreed bool
+	isMarked bool
+
+	answers      []waitingAnswer
+	firstAnswers [1]waitingAnswer
+
+	carrier        *budget.Account
+	enrollment     *trust.Enrollment
+	clusterVersion uint32 // under which that was found in force
+}
+
+// A waitingAnswer is owed to one request. If onceStored is set, that sees to it.
+type waitingAnswer struct {
+	commit.Answer
+	onceStored func()
+}
+
+func answerFor(offer *Offer, isWithheld bool) waitingAnswer {
+	if isWithheld {
+		return waitingAnswer{Answer: offer.Answer, onceStored: offer.OnceStored}
+	}
+	return waitingAnswer{Answer: offer.Answer}
+}
+
+var waitingOffers = sync.Pool{New: func() any { return new(waitingOffer) }}
+
+func waitingMemory(record *store.Record) int64 {
+	if record.Checkpoint != nil {
+		return price.RequestMemory + chain.MaxCheckpoint
+	}
+	return price.RequestMemory + int64(len(record.Share.Data))
+}
+
+// hasRoomToWait reports whether an offer may be kept in memory. A life may take only a part of the room
+// that is still free. So however many thieves leave offers that are never agreed, some is left for a life that has less.
+func (s *StreamState) hasRoomToWait(offer *Offer) bool {
+	free := s.ledger.waitingRoom - s.ledger.waitingBytes.Load()
+	return waitingMemory(&offer.Record) <= free && s.waitingBytes < min(maxWaitingOfLife, free/waitingPartOfLife)
+}
+
+func (s *StreamState) beginWaiting(b *Ballot, e *EpochState, offer *Offer, answer waitingAnswer, burst *Burst) {
+	w := waitingOffers.Get().(*waitingOffer)
+	w.record = offer.Record
+	w.record.Received = burst.received()
+	w.data = append(w.data[:0], offer.Record.Share.Data...)
+	w.record.Share.Data = w.data
+	w.epoch = e
+	w.isMarked = offer.IsMarked
+	w.answers = append(w.firstAnswers[:0], answer)
+	w.carrier = burst.Carrier
+	w.enrollment = offer.Enrollment
+	w.clusterVersion = burst.Cluster.Version
+
+	if s.waitingBytes == 0 {
+		s.movedAt = burst.Uptime
+	}
+	memory := waitingMemory(&w.record)
+	s.waitingBytes += memory
+	s.ledger.waitingBytes.Add(memory)
+	e.waitingOffers++
+	b.offer = w
+	b.isWaiting.Store(true)
+}
+
+// addAnswer is for a second offer of a record that waits. The oldest makes room, so
+// that a relay cannot keep out the host's own.
+func (s *StreamState) addAnswer(w *waitingOffer, answer waitingAnswer) {
+	if len(w.answers) == maxAnswersOfOffer {
+		s.ledger.putOff(&w.answers[0].Answer, errRepeated)
+		w.answers = w.answers[1:]
+	}
+	w.answers = append(w.answers, answer)
+}
+
+// answerOffer is for a ballot whose record has been queued for the disk. It need not have an offer.
+func (s *StreamState) answerOffer(b *Ballot) {
+	if b.offer == nil {
+		return
+	}
+	for i := range b.offer.answers {
+		answer := &b.offer.answers[i]
+		if answer.onceStored != nil {
+			answer.onceStored()
+		} else {
+			s.ledger.committer.Add(nil, &answer.Answer)
+		}
+	}
+	s.endWaiting(b)
+}
+
+// dropOffer puts off a ballot's offer, if it has one.
+func (s *StreamState) dropOffer(b *Ballot, reason *wire.Error) {
+	if b.offer == nil {
+		return
+	}
+	for i := range b.offer.answers {
+		s.ledger.putOff(&b.offer.answers[i].Answer, reason)
+	}
+	e := b.offer.epoch
+	s.endWaiting(b)
+	if !b.vote.IsForCheckpoint() || e.outline.Holds(b.vote.Name, 0) {
+		return
+	}
+	// Its batches could not be stored any more.
+	for _, batch := range s.ballots {
+		if batch.vote.Checkpoint == b.vote.Name {
+			s.dropOffer(batch, reason)
+		}
+	}
+}
+
+func (s *StreamState) endWaiting(b *Ballot) {
+	w := b.offer
+	b.offer = nil
+	b.isWaiting.Store(false)
+	w.epoch.waitingOffers--
+	memory := waitingMemory(&w.record)
+	s.waitingBytes -= memory
+	s.ledger.waitingBytes.Add(-memory)
+	if s.roomFreed != nil {
+		close(s.roomFreed)
+		s.roomFreed = nil
+	}
+	if cap(w.data) <= maxReusedShare {
+		*w = waitingOffer{data: w.data}
+		waitingOffers.Put(w)
+	}
+}
+
+// giveUp puts off a ballot's offer. Its vote stays.
+func (s *StreamState) giveUp(b *Ballot, reason *wire.Error) {
+	s.dropOffer(b, reason)
+	s.removeSpentBallots()
+}
+
+// giveUpRivalsOf puts off the offers of a record's rivals, so that they are neither echoed nor stored.
+func (s *StreamState) giveUpRivalsOf(record *agree.Vote) {
+	for _, b := range s.ballots {
+		if agree.Rivals(&b.vote, record) {
+			s.dropOffer(b, errOvertaken)
+		}
+	}
+	s.removeSpentBallots()
+}

@@ -1,0 +1,94 @@
+package server
+
+import (
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/protocol/agree"
+	"github.com/shardwitness/shardwitness/internal/server/commit"
+	"github.com/shardwitness/shardwitness/internal/server/ledger"
+	"github.com/shardwitness/shardwitness/internal/server/price"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// This file serves the peers' side of agreement (R9): their echo links, and their questions about late echoes.
+
+// waitsForAgreement reports whether the server knows of the switch (R37).
+func (s *Server) waitsForAgreement() bool { return s.Known().Agreement() }
+
+// Voting returns the server's view of its part in agreement.
+func (s *Server) Voting() wire.Voting {
+	return wire.Voting{
+		Waits:     s.waitsForAgreement(),
+		Hears:     s.voter.Hears(),
+		OpenVotes: uint64(s.ledger.CountOpenVotes()),
+	}
+}
+
+func (r *response) voting() error {
+	r.isPressing = true
+	voting := r.server.Voting()
+	return r.send(&voting, 0)
+}
+
+// serveEchoLink takes over a peer's connection, from its first Listen on.
+func (s *Server) serveEchoLink(from *admittedConn, frame wire.Frame) error {
+	peer := s.Cluster().IndexOf(from.key)
+	if peer < 0 || peer == s.index {
+		return errPeersOnly
+	}
+	ctx := from.meter.Context()
+	payAndDecode := func(frame wire.Frame) (listen wire.Listen, err error) {
+		if err := from.account.Spend(ctx, price.Question); err != nil {
+			return listen, err
+		}
+		err = frame.Decode(&listen)
+		return listen, err
+	}
+	first, err := payAndDecode(frame)
+	if err != nil {
+		return err
+	}
+	from.conn.Limit = len(frame.Body)
+	return s.voter.Speak(ctx, peer, from.conn, first, func() (wire.Listen, error) {
+		frame, err := from.receive()
+		if err != nil {
+			return wire.Listen{}, err
+		}
+		return payAndDecode(frame)
+	})
+}
+
+// standings answers a peer whose echoes are late. What memory shows is looked up first. The rest gets only so
+// much time, since a thief can make a stream slow to read, and the peer will ask again.
+func (r *response) standings(q *wire.AskEchoes) error {
+	if !r.to.isPeer() {
+		return errPeersOnly
+	}
+	r.isPressing = true
+	s := r.server
+	answer := wire.Standings{Standings: make([]agree.Standing, len(q.Votes))}
+	work := price.Standing * budget.Work(len(q.Votes))
+	var slow []int
+	for i := range q.Votes {
+		var err error
+		answer.Standings[i], err = s.ledger.Standing(&q.Votes[i], false, &work)
+		if err == ledger.ErrWouldWait {
+			slow = append(slow, i)
+		}
+	}
+	began := time.Now()
+	for _, i := range slow {
+		if time.Since(began) > slowStandingsFor {
+			break
+		}
+		answer.Standings[i], _ = s.ledger.Standing(&q.Votes[i], true, &work) // what cannot be read is not echoed
+	}
+	return r.send(&answer, work)
+}
+
+// putOff refuses a request that has waited for agreement.
+func (s *Server) putOff(answer *commit.Answer, reason *wire.Error) {
+	s.counters.refused[reason.Code].Add(1)
+	answer.To.SendSoon(&wire.Refusal{ID: answer.ID, Reason: *reason})
+}

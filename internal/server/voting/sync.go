@@ -1,0 +1,185 @@
+package voting
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/agree"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server/ledger"
+	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
+)
+
+// This file is the order of R9: sync, and only then echo. An echo before the sync
+// would let a crash forget a vote that the peers have counted.
+
+// A syncer is the state of syncVotes.
+type syncer struct {
+	timer     *time.Timer
+	lastTaken time.Duration // uptime
+	proposals []ledger.Proposal
+	filed     int // how many votes the file has to keep, at most
+	writes    uint64
+	encoded   []byte
+	tallied   []tallied
+}
+
+// syncVotes syncs one group of votes after another, until ctx ends or the disk fails.
+func (v *Voter) syncVotes(ctx context.Context) error {
+	defer v.file.close()
+	s := &syncer{timer: time.NewTimer(0), lastTaken: -smallGroupEvery}
+	checks := time.NewTicker(checkFileEvery)
+	defer checks.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-checks.C:
+			if err := v.checkFile(s); err != nil {
+				return err
+			}
+		case <-v.ledger.Proposed():
+		case <-s.timer.C:
+		}
+
+		areAny, areUrgent := v.ledger.PendingProposals()
+		if !areAny {
+			continue
+		}
+		due := s.lastTaken + smallGroupEvery
+		if areUrgent {
+			due = s.lastTaken + groupEvery
+		}
+		now := v.config.Uptime()
+		if now < due {
+			s.timer.Reset(due - now)
+			continue
+		}
+		s.lastTaken = now
+		if err := v.syncGroup(ctx, s); err != nil {
+			return err
+		}
+	}
+}
+
+func (v *Voter) syncGroup(ctx context.Context, s *syncer) error {
+	s.proposals = v.ledger.TakeProposals(s.proposals)
+	s.encoded = s.encoded[:0]
+	for i, p := range s.proposals {
+		if ahead := i + prefetchAhead; ahead < len(s.proposals) {
+			prefetch.Value(s.proposals[ahead].Ballot)
+		}
+		if p.IsNewVote {
+			s.encoded = p.Ballot.AppendFiled(s.encoded)
+			s.filed++
+		}
+	}
+	if len(s.encoded) > 0 {
+		if err := v.writeWhenThereIsRoom(ctx, s); err != nil {
+			return err
+		}
+	}
+	v.ledger.NoteSynced(s.proposals)
+	v.echoAndCount(s)
+	s.filed = v.ledger.PruneFiled(prunedForVote*len(s.proposals) + prunedAtLeast)
+	return nil
+}
+
+// writeWhenThereIsRoom outlasts a full disk. It cannot give up, since the ledger has cast these votes.
+func (v *Voter) writeWhenThereIsRoom(ctx context.Context, s *syncer) error {
+	for {
+		err := v.write(s, v.file.needsRewriting(s.filed))
+		if !errors.Is(err, errNotWritten) {
+			return err
+		}
+		if !sleep(ctx, retryWriteAfter, nil) {
+			return ctx.Err()
+		}
+	}
+}
+
+// write appends the encoded votes, or else writes all that the file has to keep.
+func (v *Voter) write(s *syncer, isRewrite bool) (err error) {
+	s.writes++
+	v.writing.Store(s.writes)
+	defer v.writing.Store(0)
+	if isRewrite {
+		var all []byte
+		for _, b := range v.ledger.Filed() {
+			all = b.AppendFiled(all)
+		}
+		err = v.file.rewrite(all)
+	} else {
+		err = v.file.append(s.encoded)
+	}
+	if err == nil {
+		return nil
+	}
+	if errors.Is(err, errNotWritten) {
+		if !errors.Is(err, syscall.ENOSPC) {
+			v.config.Logger.Warn("cannot write the file of votes", "error", err)
+		}
+		return err
+	}
+	// After a failed sync nothing is known about the disk, so there is no second try.
+	return fmt.Errorf("the disk failed, so nothing more can be voted for: %w", err)
+}
+
+// checkFile sets room aside once the server waits for agreement, and writes the votes again if someone has
+// deleted or changed their file. Memory has them all. If the server stops first, it copies them from its peers (R16).
+func (v *Voter) checkFile(s *syncer) error {
+	if !v.config.NeedsFile() || v.file.isIntact() {
+		return nil
+	}
+	if err := v.write(s, true); !errors.Is(err, errNotWritten) {
+		return err
+	}
+	return nil
+}
+
+// echoAndCount is for proposals that are synced. An offer that no longer waits may have met a rival, and is not echoed.
+func (v *Voter) echoAndCount(s *syncer) {
+	foundAt := v.config.Uptime()
+	names := make([]chain.Hash, 0, len(s.proposals))
+	s.tallied = s.tallied[:0]
+	for _, p := range s.proposals {
+		if p.Ballot.IsWaiting() && p.Ballot.IsVoted() {
+			names = append(names, p.Ballot.Vote().Name)
+			s.tallied = append(s.tallied, tallied{ballot: p.Ballot, isAskedAbout: p.IsOverdue})
+		}
+	}
+	v.echo(names, foundAt)
+
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	now := v.clock.now()
+	v.count.Open(s.tallied, names, now)
+	v.passOnAgreed()
+	for _, p := range s.proposals {
+		if p.IsOverdue {
+			v.inquirer.Add(p.Ballot, now)
+		}
+	}
+	signal(v.asking)
+}
+
+// echoStored echoes the records that the server stores without agreement, for the peers that know of the switch already.
+func (v *Voter) echoStored(ctx context.Context) {
+	for {
+		stored, err := v.ledger.AwaitStoredNames(ctx)
+		if err != nil {
+			return
+		}
+		v.echo(stored.Names, stored.Since)
+	}
+}
+
+// echo sends names that were found unrivalled at an uptime, unless that is too long ago.
+func (v *Voter) echo(names []chain.Hash, foundAt time.Duration) {
+	if len(names) > 0 && v.config.Uptime()-foundAt < agree.EchoedWithin {
+		v.speakers.send(names)
+	}
+}

@@ -1,0 +1,59 @@
+package voting
+
+import "time"
+
+// Tuning. None of it is part of the protocol.
+
+// Groups of votes.
+const (
+	// Each group costs a sync, and a packet to each peer. Small ones are spaced further, unless an offer is urgent.
+	groupEvery      = 4 * time.Millisecond
+	smallGroupEvery = 10 * time.Millisecond
+
+	prefetchAhead = 4
+	// After each group, so many filed votes are looked at for each of its own, and some more.
+	prunedForVote = 3
+	prunedAtLeast = 256
+)
+
+// The file of votes.
+const (
+	// roomSetAside is what each of the two files has from the start. They keep all that they grow by.
+	roomSetAside = 256 << 10
+	// A file's turn may end after so many frames or bytes. A start has to look up all the votes of one turn.
+	framesInTurn = 256
+	bytesInTurn  = 16 << 20
+	// maxFiledVote is the most that one vote takes, and keptFrame the buffer that is kept for any group.
+	maxFiledVote = 420
+	keptFrame    = 1 << 20
+
+	checkFileEvery  = time.Second
+	retryWriteAfter = 100 * time.Millisecond
+)
+
+// Links.
+const (
+	nonceEvery = time.Second
+	// A link is tried again after leastRedialRest if its peer shows that it is up, and otherwise redialAfter later.
+	leastRedialRest = 50 * time.Millisecond
+	redialAfter     = 500 * time.Millisecond
+	linkPatience    = 5 * time.Second // for a handshake, a frame or an answer
+	// leastLeap is the least by which the wall clock must outrun the other for that to count.
+	leastLeap = time.Second
+
+	// maxQueuedUtterances is about two seconds of groups.
+	maxQueuedUtterances = 512
+	// A peer's echoes are read at no more than about five times the fleet's peak. Each frame counts for some.
+	maxEchoesPerSecond = 2 << 20
+	echoesForFrame     = 1 << 10
+	// maxEchoesOfPeer is the room for a peer's early echoes, which lasts for over a second of that peak.
+	maxEchoesOfPeer = 1 << 19
+	echoMemory      = 40
+)
+
+// Questions.
+const (
+	lookForLateEvery   = 25 * time.Millisecond
+	questionsAtOnce    = 2 // to one peer
+	maxQueuedQuestions = 16
+)

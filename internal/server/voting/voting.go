@@ -1,0 +1,180 @@
+// Package voting carries out a server's part in agreement (R9). The ledger says what to vote
+// for, package agree does the counting, and this one does the syncing, the sending and the asking.
+//
+//   - One goroutine syncs the ledger's new votes in groups, and only then has them echoed (sync.go, file.go).
+//   - The server keeps a link to each peer, on which it hears that peer's echoes (listen.go), and
+//     each peer keeps one to it (speak.go).
+//   - Where echoes are late, the peers are asked (ask.go).
+//
+// What is agreed goes back to the ledger, which stores it.
+package voting
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/machine"
+	"github.com/shardwitness/shardwitness/internal/protocol/agree"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/server/ledger"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// Config gives a Voter all that it uses.
+type Config struct {
+	Index  int
+	Ledger *ledger.Ledger
+	Logger *slog.Logger
+	Uptime func() time.Duration // the ledger's
+
+	// The file of votes is in the folder Data.
+	FS   durable.FS
+	Data string
+	// NeedsFile reports whether there may be votes to write. Before the switch there are none (R37).
+	NeedsFile func() bool
+
+	// Client asks the peers, and has the cluster file by which links are made.
+	Client      *wire.Client
+	Machine     machine.Machine
+	Credentials *wire.Credentials
+	// Memory is for the echoes of all peers together.
+	Memory int64
+
+	// Failed is told if the disk fails.
+	Failed func(error)
+}
+
+// A Voter has one server's votes synced, echoed and counted.
+type Voter struct {
+	config Config
+	ledger *ledger.Ledger
+	peers  disperse.Set
+
+	file    *file         // only the goroutine that syncs uses it
+	writing atomic.Uint64 // see Writing
+
+	speakers speakers
+	redial   [disperse.Servers]chan struct{} // has an element if the peer has shown that it is up
+	asking   chan struct{}                   // has an element if there may be something to ask about
+	asked    atomic.Uint64
+
+	mu       sync.Mutex
+	clock    clock
+	count    *agree.Count[tallied]
+	inquirer *agree.Inquirer[*ledger.Ballot]
+	agreed   []*ledger.Ballot // only to save allocations
+}
+
+// A tallied ballot is one whose echoes are being counted.
+type tallied struct {
+	ballot *ledger.Ballot
+	// isAskedAbout means that the inquirer has it already.
+	isAskedAbout bool
+}
+
+// Open reads the file of votes into the ledger, which must not have been offered anything yet.
+func Open(config Config) (*Voter, error) {
+	f, err := openFile(config.FS, config.Data, config.Logger, config.Ledger.LoadVotes)
+	if err != nil {
+		return nil, err
+	}
+	var salt [8]byte
+	rand.Read(salt[:])
+	room := min(maxEchoesOfPeer, int(config.Memory/disperse.Servers/echoMemory))
+	v := &Voter{
+		config:   config,
+		ledger:   config.Ledger,
+		peers:    disperse.Everyone.Without(config.Index),
+		file:     f,
+		asking:   make(chan struct{}, 1),
+		clock:    clock{lastRead: time.Now()},
+		count:    agree.NewCount[tallied](room, binary.BigEndian.Uint64(salt[:])),
+		inquirer: agree.NewInquirer[*ledger.Ballot](),
+	}
+	for peer := range v.peers.All() {
+		v.redial[peer] = make(chan struct{}, 1)
+	}
+	return v, nil
+}
+
+// Run works until ctx ends.
+func (v *Voter) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { v.ledger.RunStoring(ctx) })
+	running.Go(func() { v.echoStored(ctx) })
+	running.Go(func() { v.askAboutLate(ctx) })
+	for peer := range v.peers.All() {
+		running.Go(func() { v.keepListening(ctx, peer) })
+	}
+	if err := v.syncVotes(ctx); err != nil && ctx.Err() == nil {
+		v.config.Failed(err)
+	}
+}
+
+// Hears returns the peers whose echoes reach the server.
+func (v *Voter) Hears() disperse.Set {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.count.Hears(v.clock.now())
+}
+
+// Asked returns how many times a record has been asked about.
+func (v *Voter) Asked() uint64 { return v.asked.Load() }
+
+// Writing returns the number of the write to the file of votes that is under way, or zero if none is.
+func (v *Voter) Writing() uint64 { return v.writing.Load() }
+
+// passOnAgreed hands the ledger what the count has just found agreed. The caller holds mu.
+func (v *Voter) passOnAgreed() {
+	for _, t := range v.count.TakeAgreed() {
+		v.agreed = append(v.agreed, t.ballot)
+	}
+	v.ledger.NoteAgreed(v.agreed)
+	clear(v.agreed)
+	v.agreed = v.agreed[:0]
+}
+
+// A clock says how old an echo may be. The monotonic clock stands still while a machine is suspended,
+// so a leap of the wall clock counts too. That can only make an echo seem older than it is.
+type clock struct {
+	lastRead time.Time
+	elapsed  time.Duration
+}
+
+func (c *clock) now() time.Duration {
+	now := time.Now()
+	passed := now.Sub(c.lastRead)
+	if byWallClock := now.Round(0).Sub(c.lastRead.Round(0)); byWallClock > passed+leastLeap {
+		passed = byWallClock
+	}
+	c.lastRead = now
+	c.elapsed += passed
+	return c.elapsed
+}
+
+// sleep waits for d, or until it is woken, and reports whether ctx is still alive.
+func sleep(ctx context.Context, d time.Duration, wake <-chan struct{}) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-ctx.Done():
+		return false
+	case <-timer.C:
+	case <-wake:
+	}
+	return true
+}
+
+func signal(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
