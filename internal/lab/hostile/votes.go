@@ -54,6 +54,9 @@ func (s *session) voteLie(story *Story) VoteLie {
 // serveLink joins a peer that listens for echoes to the real server, until either hangs up.
 // The story is looked up for each frame, since a link outlasts many stories.
 func (s *session) serveLink(listen wire.Frame) error {
+	if s.story("").manner(wire.KindListen) == HangUp {
+		return nil
+	}
 	inner, _, err := s.dial()
 	if err != nil {
 		return err
