@@ -76,12 +76,16 @@ func (f fixture) list(pattern string) (paths []string) {
 	return paths
 }
 
-// cluster has the archive's own authority move the servers to free addresses, and renew the investigator's grant.
-func (f fixture) cluster() *cluster.Cluster {
+// cluster has the archive's own authority move the servers to free addresses, sign any further
+// orders, and renew the investigator's grant.
+func (f fixture) cluster(orders ...string) *cluster.Cluster {
 	authority := "--authority=" + f.path("lab/authority")
 	f.succeed(f.shardwitness("recall", authority, "--nothing-missed"))
 	for _, n := range cluster.All() {
 		f.succeed(f.shardwitness("move", authority, fmt.Sprint(n), labtest.FreeAddress(f)))
+	}
+	for _, order := range orders {
+		f.succeed(f.shardwitness(order, authority, "--yes"))
 	}
 	f.must(os.WriteFile(f.path("lab/cluster.json"), f.read(f.path("lab/authority/cluster.json")), 0o644))
 	c, err := cluster.Open(f.path("lab"))

@@ -190,6 +190,7 @@ def cold(r):
     each(lambda n: n.start(), r.servers + r.relays)
     ready(r, r.servers)
     sign(["release", "case", "--yes"])
+    switch_to_agreement(r)  # while the spools still have unmarked epochs to save
     r.hosts.append(Host(r, len(r.hosts), "newcomer").enroll())
     follower.start()
     each(lambda h: expect(r, h, h.pipe(100), 0), [h for h in r.hosts if h not in (purged, follower)])
@@ -201,6 +202,13 @@ def cold(r):
     r.hosts.remove(purged)
     each(lambda h: r.rebuild(h, "open" if h.crashed else "intact", label="after the upgrade"), r.hosts)
     same_entries(purged, "from all")
+
+
+def switch_to_agreement(r):
+    """The last step of an upgrade, once every node has the new programs."""
+    r.sw("switch-to-agreement", "--authority", f"{r.lab}/authority", "--yes", check=True)
+    r.sw("publish", "--cluster", f"{r.lab}/authority/cluster.json", *r.reader[2:], check=True)
+    shutil.copy(f"{r.lab}/authority/cluster.json", r.cluster)
 
 
 def rolling(r):
@@ -227,6 +235,9 @@ def rolling(r):
             )
     r.bin = NEW
     r.recover("the upgrade", patience=30)
+    switch_to_agreement(r)
+    r.recover("the switch to agreement", patience=30)
+    time.sleep(3)
     r.say(
         "all are upgraded; the slowest confirmation took %.2f s"
         % max(t - h.sent["relp"][n] for h in r.hosts for n, t in list(h.confirmed["relp"].items()))

@@ -21,11 +21,17 @@ var crowded = []string{
 // The simulator has a clock of its own, so its schedules are played in the background.
 const simulator = "internal/lab/sim"
 
+// Most tests of these packages only drive the two programs, in which their race detector sees nothing.
+var driveThePrograms = []string{"test", "test/callers", "test/operator"}
+
 // These tests, in the package test, run once more on programs that were built with the race detector.
 var onRacingPrograms = []string{
 	"TestEntriesComeBackAndNoServerCanReadThem", "TestEmitStdin", "TestNetworkInputs", "TestFollowedFiles",
 	"TestAllTenDisksAreReplacedInTurnAndThreeServersThenLie", "TestAnInvestigatorWithAnOldClusterFileLearnsOfAPurge",
 }
+
+// This case of one of them weighs a program, which the detector makes several times as heavy.
+const weighsAProgram = "TestNetworkInputs/unpacking"
 
 // A plan makes the jobs for what was asked.
 type plan struct {
@@ -162,8 +168,8 @@ func (p *plan) jobsOf(program testProgram) (jobs []*job, _ error) {
 		case !isRace && !source.isSlow[name] && !p.has("plain") && !p.has("integration"):
 		case isRace && program.dir == "test" && slices.Contains(onRacingPrograms, name):
 			jobs = append(jobs, p.onRacingPrograms(p.testJob(program, name, name)))
-		case isRace && program.dir == "test" && !source.runsTheProduct(name):
-			// The detector sees nothing of the programs that this test drives.
+		case isRace && slices.Contains(driveThePrograms, program.dir) && !source.runsTheProduct(name):
+			// Its plain run has checked all that this one would.
 		case source.isSlow[name] || slices.Contains(crowded, program.dir):
 			jobs = append(jobs, p.testJob(program, name, name))
 		default:
@@ -195,6 +201,7 @@ func (p *plan) testJob(program testProgram, label string, tests ...string) *job 
 func (p *plan) onRacingPrograms(j *job) *job {
 	prefix := filepath.Join(p.work, "report-"+strings.ReplaceAll(j.name, ":", "-"))
 	j.env = []string{"SHARDWITNESS_TEST_PROGRAMS=" + p.racingPrograms(), raceOptions + " log_path=" + prefix}
+	j.command = append(j.command, "-test.skip="+weighsAProgram)
 	j.then = func() ([]*job, error) {
 		reports, err := filepath.Glob(prefix + ".*")
 		if len(reports) == 0 {

@@ -59,7 +59,7 @@ func (s *source) note(name string, declaration ast.Node) {
 }
 
 // startsAPart matches the calls that start a part of the product in the caller's own process.
-var startsAPart = regexp.MustCompile(`^(emitter|input|spool|server|store|relay|badrelay|hostile|rebuild|wire|cli)\.(Open|Connect|Verify|New|Dial|Accept|Run)`)
+var startsAPart = regexp.MustCompile(`^(emitter|input|spool|server|store|relay|badrelay|hostile|rebuild|cli)\.(Open|Connect|Verify|New|Run)`)
 
 // runsTheProduct reports whether a test may run a part of the product in its own process. It follows
 // names and not types, so it can only err towards yes.

@@ -71,8 +71,9 @@ const roomyHeap = 2 << 30
 // bounds what is alive.
 func LimitServerHeap(ctx context.Context, heap int64) {
 	// The kernel refills the holes in huge pages, so they stop well short of the limit.
+	// The race detector would touch several times as much, and take a minute over it.
 	const margin = 1 << 30
-	if heap > margin {
+	if heap > margin && !hasRaceDetector {
 		go adviseHugeHeap(int(min(usualHeap, heap-margin))).prepare(ctx)
 	}
 	if os.Getenv("GOGC") == "" && heap > roomyHeap {
