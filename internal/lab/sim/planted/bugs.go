@@ -55,8 +55,8 @@ var aboutRelays = []Bug{
 
 var inTheIntake = []Bug{
 	{"skipped-peer-check", "a server that may have forgotten a rival does not ask its peers", []Edit{{
-		`if needsPeerCheck {`,
-		`if false && needsPeerCheck {`}}},
+		`needsPeerCheck = getsReceipt && doubt != noDoubt`,
+		`needsPeerCheck = false && getsReceipt`}}},
 	{"peer-check-ignored", "a server gives a receipt although its peers object", []Edit{{
 		`b.pending.decide(b.hasPassed())`,
 		`b.pending.decide(true)`}}},
@@ -124,8 +124,8 @@ var aboutThePast = []Bug{
 	{"past-has-tickets", "a thief can make tickets for the positions that the host has signed", withoutRatchet},
 	{"past-is-replaced", "a thief has those tickets, and his decoys hide saved batches from the search for rivals", slices.Concat(withoutRatchet, withDecoysInRepair, withDismissal)},
 	{"repeat-with-another-signature", "a server that holds an unsigned copy gives a receipt for the true batch", []Edit{{
-		`if !e.fingerprints.isSignedLike(header) {`,
-		`if false && !e.fingerprints.isSignedLike(header) {`}}},
+		`if !e.fingerprints.isSignedLike(record) {`,
+		`if false && !e.fingerprints.isSignedLike(record) {`}}},
 }
 
 var inTheStore = []Bug{
