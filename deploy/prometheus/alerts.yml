@@ -6,7 +6,8 @@ groups:
       - record: shardwitness:write_margin:servers
         expr: |
           (count(shardwitness_server_state{state="starting"} == 0
-                 and on (instance) shardwitness_server_disk_full == 0) or vector(0)) - 7
+                 and on (instance) shardwitness_server_disk_full == 0
+                 unless on (instance) shardwitness_server_writable == 0) or vector(0)) - 7
       - record: shardwitness:saved_margin:servers
         expr: |
           (count(shardwitness_server_state{state="ready"} == 1
@@ -37,6 +38,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A server has an old cluster file, and may miss a revocation or a legal hold.
+      - alert: ShardWitnessSwitchDue
+        expr: count(shardwitness_server_awaits_switch == 1) >= 7
+        for: 24h
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster has not been switched to agreement, so a thief who copies a host can still do harm.
       # One alert for the whole fleet, and not one for each of its hosts.
       - alert: ShardWitnessClusterFileBranched
         expr: count by (job) ({__name__=~"shardwitness_(server|relay|emitter)_other_branches"} > 0)

@@ -36,6 +36,51 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "Fewer than seven servers take writes, so nothing is being saved."}
 
+  - name: seven servers are up, and then one of them hears too few echoes or holds its hosts back
+    interval: 1m
+    input_series:
+      - {series: 'shardwitness_server_state{instance="0",state="starting"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="1",state="starting"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="2",state="starting"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="3",state="starting"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="4",state="starting"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="5",state="starting"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="6",state="starting"}', values: '0x19'}
+      - {series: 'shardwitness_server_disk_full{instance="0"}', values: '0x19'}
+      - {series: 'shardwitness_server_disk_full{instance="1"}', values: '0x19'}
+      - {series: 'shardwitness_server_disk_full{instance="2"}', values: '0x19'}
+      - {series: 'shardwitness_server_disk_full{instance="3"}', values: '0x19'}
+      - {series: 'shardwitness_server_disk_full{instance="4"}', values: '0x19'}
+      - {series: 'shardwitness_server_disk_full{instance="5"}', values: '0x19'}
+      - {series: 'shardwitness_server_disk_full{instance="6"}', values: '0x19'}
+      - {series: 'shardwitness_server_writable{instance="0"}', values: '1x9 0x9'}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: ShardWitnessWritesStopped}
+      - eval_time: 12m
+        alertname: ShardWitnessWritesStopped
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Fewer than seven servers take writes, so nothing is being saved."}
+
+  - name: the servers are upgraded, and the switch comes only after 25 hours
+    interval: 4m
+    input_series:
+      - {series: 'shardwitness_server_awaits_switch{instance="0"}', values: '1x375 0x9'}
+      - {series: 'shardwitness_server_awaits_switch{instance="1"}', values: '1x375 0x9'}
+      - {series: 'shardwitness_server_awaits_switch{instance="2"}', values: '1x375 0x9'}
+      - {series: 'shardwitness_server_awaits_switch{instance="3"}', values: '1x375 0x9'}
+      - {series: 'shardwitness_server_awaits_switch{instance="4"}', values: '1x375 0x9'}
+      - {series: 'shardwitness_server_awaits_switch{instance="5"}', values: '1x375 0x9'}
+      - {series: 'shardwitness_server_awaits_switch{instance="6"}', values: '1x375 0x9'}
+    alert_rule_test:
+      - {eval_time: 23h, alertname: ShardWitnessSwitchDue}
+      - eval_time: 1470m
+        alertname: ShardWitnessSwitchDue
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The cluster has not been switched to agreement, so a thief who copies a host can still do harm."}
+      - {eval_time: 1520m, alertname: ShardWitnessSwitchDue}
+
   - name: seven are ready, then a disk fills
     interval: 1m
     input_series:

@@ -18,10 +18,14 @@ func (s *Server) waitsForAgreement() bool { return s.Known().Agreement() }
 
 // Voting returns the server's view of its part in agreement.
 func (s *Server) Voting() wire.Voting {
+	census := s.ledger.LastCensus()
 	return wire.Voting{
 		Waits:     s.waitsForAgreement(),
 		Hears:     s.voter.Hears(),
 		OpenVotes: uint64(s.ledger.CountOpenVotes()),
+
+		LivesOffering: uint64(census.Offering),
+		LivesHeldBack: uint64(census.TurnedAway),
 	}
 }
 

@@ -120,6 +120,9 @@ type Voting struct {
 	// Hears is the peers whose echoes reach it. With fewer than six it can agree on nothing by itself.
 	Hears     disperse.Set
 	OpenVotes uint64
+	// LivesOffering have offered it something lately. LivesHeldBack are those among them whose
+	// last offer got no vote, to leave the disk to others (R27).
+	LivesOffering, LivesHeldBack uint64
 }
 
 func (*Voting) Kind() Kind { return KindVoting }
@@ -127,11 +130,15 @@ func (*Voting) Kind() Kind { return KindVoting }
 func (m *Voting) Append(b []byte) []byte {
 	b = codec.Bool(b, m.Waits)
 	b = codec.Uvarint(b, uint32(m.Hears))
-	return codec.Uvarint(b, m.OpenVotes)
+	b = codec.Uvarint(b, m.OpenVotes)
+	b = codec.Uvarint(b, m.LivesOffering)
+	return codec.Uvarint(b, m.LivesHeldBack)
 }
 
 func (m *Voting) Read(r *codec.Reader) {
 	m.Waits = r.Bool()
 	m.Hears = disperse.Set(r.Uvarint(uint64(disperse.Everyone)))
 	m.OpenVotes = r.Uvarint(math.MaxUint64)
+	m.LivesOffering = r.Uvarint(math.MaxUint64)
+	m.LivesHeldBack = r.Uvarint(math.MaxUint64)
 }

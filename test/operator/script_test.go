@@ -59,11 +59,18 @@ func exits(ts *testscript.TestScript, _ bool, args []string) {
 	}
 }
 
-// cluster DIR HOST... makes a cluster, with no server running, for 'servers' to
+// cluster [-without-agreement] DIR HOST... makes a cluster, with no server running, for 'servers' to
 // act on. It sets $ADDRESS0 to $ADDRESS9.
 func createCluster(ts *testscript.TestScript, _ bool, args []string) {
 	s := ts.Value(scriptKey{}).(*script)
-	c, err := cluster.Create(ts.MkAbs(args[0]), nil)
+	create := cluster.Create
+	if args[0] == "-without-agreement" {
+		create = func(dir string, addresses []string) (*cluster.Cluster, error) {
+			return cluster.CreateWith(false, dir, addresses)
+		}
+		args = args[1:]
+	}
+	c, err := create(ts.MkAbs(args[0]), nil)
 	ts.Check(err)
 	c.Programs, s.cluster = s.programs, c
 	ts.Defer(func() { c.Down() })

@@ -113,6 +113,9 @@ func effectsOfJoin(j authority.Joining) (effects []string) {
 	if j.Ours.RetentionDays != j.Theirs.RetentionDays {
 		add("The retention is %d days.", j.Joined.RetentionDays)
 	}
+	if j.Ours.Agreement != j.Theirs.Agreement {
+		add("The switch to agreement, which only one of them has, stays.")
+	}
 	for _, allowance := range j.Joined.Allowances {
 		if !isInBoth(allowance, j.Ours.Allowances, j.Theirs.Allowances) {
 			add("The allowance of %s is %s.", allowance.Hosts, command.DescribeAllowance(allowance))

@@ -43,6 +43,11 @@ func showCluster(w io.Writer, file string) error {
 	}
 	fmt.Fprintf(w, "cluster\t%s\nid\t%x\nauthority\t%s\nversion\t%d\ndigest\t%s\nretention\t%d days\n",
 		c.Name, c.ID(), c.Authority, c.Version, c.Digest(), c.RetentionDays)
+	if c.Agreement {
+		fmt.Fprint(w, "agreement\ton\n")
+	} else {
+		fmt.Fprint(w, "agreement\toff, until the authority runs 'shardwitness switch-to-agreement'\n")
+	}
 	for _, key := range c.Revoked {
 		fmt.Fprintf(w, "revoked\t%s\n", key)
 	}

@@ -92,7 +92,7 @@ func serve(ctx context.Context, config server.Config, listen string, monitor *co
 	}
 	warnOfLostKeys(log, s.Cluster().Servers[s.Index()], config.Identity)
 	monitor.Registry.MustRegister(statusCollector{s})
-	stop, err := monitor.Start(log, func() error { return readiness(s.Status()) })
+	stop, err := monitor.Start(log, func() error { return readiness(s.Status(), s.Voting()) })
 	if err != nil {
 		return err
 	}
@@ -123,12 +123,16 @@ func warnOfLostKeys(log *slog.Logger, listed trust.Server, id *identity.Identity
 	}
 }
 
-func readiness(s wire.Status) error {
+func readiness(s wire.Status, v wire.Voting) error {
 	switch {
 	case s.DiskFull:
 		return errors.New("disk full, or hanging")
 	case s.State != chain.Ready:
 		return errors.New(s.State.String())
+	case cannotAgree(&v):
+		return errors.New("it hears echoes from fewer than six peers")
+	case holdsBackMost(&v):
+		return errors.New("it refuses most of its hosts for want of disk")
 	}
 	return nil
 }

@@ -33,5 +33,9 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("unrepaired_epochs", "Epochs with signed batches that too few peers would supply.", float64(s.Unrepaired), nil)
 	gauge("disk_free_bytes", "Room left on the disk of the data folder.", float64(s.DiskFree), nil)
 	gauge("disk_size_bytes", "The size of the disk of the data folder.", float64(s.DiskTotal), nil)
+	gauge("seconds_since_compared", "The age of the comparison with its peers. It may lack what was saved since.", s.ComparedAgo.Seconds(), nil)
+	voting := c.server.Voting()
+	gauge("writable", "1 while it counts towards the margin of writes.", command.OneIf(isWritable(&s, &voting)), nil)
+	gauge("awaits_switch", "1 while its cluster has yet to be switched to agreement.", command.OneIf(!voting.Waits), nil)
 	gauge("disk_full", "1 while it refuses writes for lack of room, or its disk hangs.", command.OneIf(s.DiskFull), nil)
 }

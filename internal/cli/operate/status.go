@@ -21,9 +21,16 @@ import (
 const unreachable = "unreachable"
 
 type clusterStatus struct {
-	Cluster string         `json:"cluster"`
-	Version uint32         `json:"version"`
-	Digest  trust.Digest   `json:"digest"`
+	Cluster string       `json:"cluster"`
+	Version uint32       `json:"version"`
+	Digest  trust.Digest `json:"digest"`
+	// Agreement is false while an older cluster has yet to be switched (R37).
+	Agreement bool `json:"agreement"`
+	// AskedAt is when the servers were asked, by this machine's clock. The margin of
+	// saved entries speaks only of those that were saved before SavedBefore.
+	AskedAt     time.Time `json:"asked_at"`
+	SavedBefore time.Time `json:"saved_before"`
+
 	Margin  margin         `json:"margin"`
 	Servers []serverStatus `json:"servers"`
 	Relays  []relayStatus  `json:"relays,omitempty"`
@@ -73,11 +80,16 @@ type serverStatus struct {
 	DiskFree       uint64       `json:"disk_free_bytes"`
 	DiskSize       uint64       `json:"disk_size_bytes"`
 	DiskFull       bool         `json:"disk_full"`
+	Writable       bool         `json:"writable"`
+	HoldsBackMost  bool         `json:"holds_back_most_hosts"`
+	HearsEchoes    []int        `json:"hears_echoes_from,omitempty"`
+	OpenVotes      uint64       `json:"open_votes"`
+	EarlierRelease bool         `json:"earlier_release"`
 	Error          string       `json:"error,omitempty"`
 }
 
 func newStatusCommand() *cobra.Command {
-	var s survey
+	s := survey{asksVoting: true}
 	var asJSON bool
 	var wait time.Duration
 	var filesDir string
@@ -88,7 +100,8 @@ func newStatusCommand() *cobra.Command {
 
   writes  how many more servers can fail, by crashing or by lying, with entries
           still being saved: those that acknowledge, and are on one branch of
-          the cluster file, less seven
+          the cluster file, less seven. A server does not count while it hears
+          echoes from fewer than six peers, or holds back most of its hosts.
   saved   how many more can lose their data with every saved entry still there
           to be rebuilt, even if three others lie: those that are ready, behind
           in nothing and sure to lack no saved entry, less those three, less the
@@ -100,7 +113,8 @@ that was saved before the command began. That takes up to half a minute more in
 a large fleet.
 
 BEHIND counts at least one entry for each stream of which a server may lack
-saved entries, so "ready" and 0 together mean that it lacks none.
+saved entries, so "ready" and 0 together mean that it lacks none. AS OF says
+how old the comparison is on which that rests: it may lack what was saved since.
 
 Each line is that server's own claim, and a liar looks like any other.
 
@@ -167,12 +181,15 @@ func awaitLevel(cmd *cobra.Command, s *survey, wait time.Duration) (status clust
 	began := time.Now()
 	deadline := began.Add(wait)
 	for rest := 100 * time.Millisecond; ; rest = min(rest*5/4, 5*time.Second) {
-		waited := time.Since(began)
+		askedAt := time.Now()
+		waited := askedAt.Sub(began)
 		known, answers, err := s.run(cmd)
 		if err != nil {
 			return clusterStatus{}, false, err
 		}
 		status = summarize(known, answers)
+		status.AskedAt = askedAt.UTC().Truncate(time.Second)
+		status.SavedBefore = askedAt.Add(-status.comparedAgo).UTC().Truncate(time.Second)
 		isLevel = status.allReady() && status.comparedAgo <= waited
 		if isLevel || time.Now().After(deadline) {
 			return status, isLevel, nil
@@ -200,7 +217,7 @@ func (c clusterStatus) onOtherBranch() (n int) {
 
 func summarize(known trust.Known, answers []answer) clusterStatus {
 	c := known.Own
-	status := clusterStatus{Cluster: c.Name, Version: c.Version, Digest: c.Digest(), known: known}
+	status := clusterStatus{Cluster: c.Name, Version: c.Version, Digest: c.Digest(), Agreement: known.Agreement(), known: known}
 	var acknowledging []answer
 	ready := 0
 	for i, a := range answers {
@@ -211,37 +228,27 @@ func summarize(known trust.Known, answers []answer) clusterStatus {
 			Unverified: a.UnverifiedBytes, ClusterDigest: a.ClusterDigest, OnOtherBranch: a.isOnOtherBranch(known),
 			AtAllowance: a.HostsAtAllowance, HeldBack: a.HostsHeldBack, OnProbation: a.IsOnProbation,
 			ComparedAgo: max(a.ComparedAgo, 0).Round(time.Millisecond).Seconds(), Unheard: slices.Collect(a.Unheard.All()),
+			HoldsBackMost: holdsBackMost(&a.voting), HearsEchoes: slices.Collect(a.voting.Hears.All()),
+			OpenVotes: a.voting.OpenVotes, EarlierRelease: a.isEarlierRelease,
 		}
 		if a.err != nil {
 			s.State, s.Error = unreachable, command.Printable(strings.TrimPrefix(a.err.Error(), fmt.Sprintf("server %d: ", i)))
-		} else if a.State != chain.Starting && !a.DiskFull {
+		}
+		s.Writable = a.err == nil && isWritable(&a.Status, &a.voting)
+		if s.Writable {
 			acknowledging = append(acknowledging, a)
-			// A full disk is falling behind, even before its server has noticed. And a
-			// server that is ready may still be fetching some hosts' entries (R24).
-			if a.State == chain.Ready && a.BehindEntries == 0 && a.Unsettled == 0 {
-				ready++
-				status.comparedAgo = max(status.comparedAgo, a.ComparedAgo)
-			}
+		}
+		// A full disk is falling behind, even before its server has noticed. And a
+		// server that is ready may still be fetching some hosts' entries (R24).
+		lacksNothing := a.State == chain.Ready && !a.DiskFull && a.BehindEntries == 0 && a.Unsettled == 0
+		if a.err == nil && lacksNothing {
+			ready++
+			status.comparedAgo = max(status.comparedAgo, a.ComparedAgo)
 		}
 		status.Servers = append(status.Servers, s)
 	}
-	status.Margin = marginOf(mostOnOneBranch(known, acknowledging), ready)
+	status.Margin = marginOf(mostThatSaveTogether(known, acknowledging), ready)
 	return status
-}
-
-// mostOnOneBranch counts the servers that can save a host's entries together. One on another branch of the
-// cluster file may refuse a life that the rest admit. A file that was not shown may be of any branch.
-func mostOnOneBranch(known trust.Known, servers []answer) (most int) {
-	for _, branch := range known.All() {
-		count := 0
-		for _, a := range servers {
-			if branch.Includes(a.ClusterDigest) || !known.Includes(a.ClusterDigest) {
-				count++
-			}
-		}
-		most = max(most, count)
-	}
-	return most
 }
 
 // behindEntries counts at least one entry for each stream of which the server may lack saved ones.
@@ -261,11 +268,12 @@ func (a answer) secondsToGo() *uint64 {
 
 func (c clusterStatus) writeTable(w io.Writer) error {
 	table := command.NewTable(w)
-	fmt.Fprint(table, "SERVER\tSITE\tADDRESS\tSTATE\tBEHIND\tTO GO\tDISK FREE\tNOTES\n")
+	fmt.Fprint(table, "SERVER\tSITE\tADDRESS\tSTATE\tBEHIND\tAS OF\tTO GO\tDISK FREE\tNOTES\n")
 	for _, s := range c.Servers {
-		behind, toGo, free := "?", "?", "?"
+		behind, asOf, toGo, free := "?", "?", "?", "?"
 		if s.State != unreachable && s.State != chain.Starting.String() {
 			behind = fmt.Sprint(s.BehindEntries)
+			asOf = fmt.Sprintf("%.0fs ago", math.Ceil(s.ComparedAgo))
 		}
 		if s.SecondsToGo != nil {
 			toGo = (time.Duration(min(*s.SecondsToGo, 1<<32)) * time.Second).String()
@@ -273,12 +281,14 @@ func (c clusterStatus) writeTable(w io.Writer) error {
 		if s.DiskSize > 0 {
 			free = fmt.Sprintf("%.0f%%", 100*float64(s.DiskFree)/float64(s.DiskSize))
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", s.Index, s.Site, command.Printable(s.Address), s.State, behind, toGo, free, s.notes(c.known.Own))
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", s.Index, s.Site, command.Printable(s.Address), s.State, behind, asOf, toGo, free, s.notes(c.known.Own))
 	}
 	writeRelays(table, c.Relays)
 	fmt.Fprintf(table, "\n%s\n%s\n", c.Margin.describeWrites(), c.Margin.describeSaved())
-	if c.comparedAgo >= time.Second {
-		fmt.Fprintf(table, "Entries that were saved in the last %.0f s may be on only seven servers.\n", math.Ceil(c.comparedAgo.Seconds()))
+	fmt.Fprintf(table, "Asked at %s. Entries that were saved since %s may be on only seven servers.\n",
+		c.AskedAt.Format(time.RFC3339), c.SavedBefore.Format(time.RFC3339))
+	if !c.Agreement {
+		fmt.Fprintf(table, "\n%s\n", c.describeSwitch())
 	}
 	return table.Flush()
 }
@@ -287,7 +297,7 @@ func (s serverStatus) notes(ours *trust.Cluster) string {
 	if s.Error != "" {
 		return s.Error
 	}
-	var notes []string
+	notes := s.notesOnWrites()
 	if s.DiskFull {
 		notes = append(notes, "disk full: refusing writes (or the disk hangs, if its log says so)")
 	}
@@ -330,7 +340,7 @@ func (m margin) describeWrites() string {
 	case m.Writes == 0:
 		return "Writes stop if one more server fails or lies."
 	}
-	return fmt.Sprintf("WRITES HAVE STOPPED: %d more of the servers must return, or get room.", -m.Writes)
+	return fmt.Sprintf("WRITES HAVE STOPPED: %d more of the servers must return, reach their peers, or get room.", -m.Writes)
 }
 
 func (m margin) describeSaved() string {

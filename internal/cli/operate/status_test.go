@@ -22,6 +22,11 @@ func answersOf(states string) (answers []answer) {
 			'b': {Status: wire.Status{State: chain.Ready, BehindEntries: 1}},
 			's': {Status: wire.Status{State: chain.Starting}},
 			'f': {Status: wire.Status{State: chain.Ready, DiskFull: true}},
+			'w': {Status: wire.Status{State: chain.Ready}, voting: wire.Voting{Waits: true, Hears: 0b111111}},
+			'e': {Status: wire.Status{State: chain.Ready}, voting: wire.Voting{Waits: true, Hears: 0b11111}},
+			'h': {Status: wire.Status{State: chain.Ready}, voting: wire.Voting{LivesOffering: 6, LivesHeldBack: 4}},
+			'l': {Status: wire.Status{State: chain.Ready}, voting: wire.Voting{LivesOffering: 6, LivesHeldBack: 3}},
+			'o': {Status: wire.Status{State: chain.Ready}, isEarlierRelease: true},
 			'-': {err: errors.New("down")},
 			'd': {err: &wire.Error{Code: wire.CodeDenied, Text: "revoked"}},
 		}[state])
@@ -34,6 +39,8 @@ func TestMargins(t *testing.T) {
 	for states, want := range map[string]margin{
 		"rrrrrrrrrr": {3, 3}, "rrrrrrr---": {0, 0}, "rrrrrrrccc": {3, 0}, "rrrrrrsf-d": {-1, -1}, "rrrccccccc": {3, -4},
 		"rrrrrrrrub": {3, 1},
+		"wwwwwwwwww": {3, 3}, "wwwwwweeee": {-1, 3}, "llllllhhhh": {-1, 3}, "rrrrrooooo": {3, 3},
+		"wwwwwwwrro": {0, 3}, "wwwwwwoooo": {-1, 3}, "wwwrrrrrrr": {0, 3},
 	} {
 		if got := summarize(trust.Known{Own: cluster}, answersOf(states)).Margin; got != want {
 			t.Errorf("%s: margin %+v, want %+v", states, got, want)
@@ -90,10 +97,44 @@ func TestTableWithstandsALiar(t *testing.T) {
 	answers[1].Status = wire.Status{State: chain.CatchingUp, BehindEntries: math.MaxUint64, TimeToGo: math.MaxInt64, DiskFree: math.MaxUint64}
 	answers[2].err = errors.New("\x1b[2J\n3\tsite\tready")
 	var table strings.Builder
-	if err := summarize(trust.Known{Own: fixture.New().Cluster}, answers).writeTable(&table); err != nil {
+	if err := summarize(trust.Known{Own: fixture.NewWith(true).Cluster}, answers).writeTable(&table); err != nil {
 		t.Fatal(err)
 	}
-	if got := table.String(); !strings.Contains(got, " 1m41s ") || strings.Contains(got, "\x1b") || strings.Contains(got, " -") || strings.Count(got, "\n") != 14 {
+	if got := table.String(); !strings.Contains(got, " 1m41s ") || strings.Contains(got, "\x1b") || strings.Contains(got, " -") || strings.Count(got, "\n") != 15 {
 		t.Errorf("the table is:\n%s", got)
+	}
+}
+
+func TestTheTableSaysWhatIsLeftOfTheUpgrade(t *testing.T) {
+	tableOf := func(agreement bool, states string) string {
+		var table strings.Builder
+		if err := summarize(trust.Known{Own: fixture.NewWith(agreement).Cluster}, answersOf(states)).writeTable(&table); err != nil {
+			t.Fatal(err)
+		}
+		return table.String()
+	}
+	for states, want := range map[string]string{
+		"rrorrrrrro": "First upgrade these servers: 2, 9.",
+		"rrrrrrrrr-": "First see that the servers which do not answer",
+		"rrrrrrrrrr": "run 'shardwitness switch-to-agreement'",
+	} {
+		if got := tableOf(false, states); !strings.Contains(got, "SWITCH TO AGREEMENT IS DUE") || !strings.Contains(got, want) {
+			t.Errorf("with the servers %s, the table is:\n%s", states, got)
+		}
+	}
+	if got := tableOf(true, "wwwwwwwwwe"); strings.Contains(got, "IS DUE") || strings.Count(got, "hears the echoes of 5 peers") != 1 {
+		t.Errorf("after the switch, the table is:\n%s", got)
+	}
+}
+
+func TestTheTableSaysHowOldEachClaimIs(t *testing.T) {
+	answers := answersOf("wwwwwwwwww")
+	answers[4].ComparedAgo = 28500 * time.Millisecond
+	var table strings.Builder
+	if err := summarize(trust.Known{Own: fixture.NewWith(true).Cluster}, answers).writeTable(&table); err != nil {
+		t.Fatal(err)
+	}
+	if row := strings.Split(table.String(), "\n")[5]; !strings.Contains(row, " 29s ago ") {
+		t.Errorf("the row of a server that compared itself 28.5 s ago is %q", row)
 	}
 }

@@ -22,13 +22,16 @@ const exitPartial = 3
 type survey struct {
 	clusterFile, identity string
 	timeout               time.Duration
+	asksVoting            bool
 	warned                sync.Once
 }
 
 // An answer is what one server claims, or why it said nothing.
 type answer struct {
 	wire.Status
-	err error
+	voting           wire.Voting // zero unless the survey asks for it, and the server has agreement
+	isEarlierRelease bool
+	err              error
 }
 
 func (s *survey) addFlags(cmd *cobra.Command, timeout time.Duration) {
@@ -88,7 +91,7 @@ func (s *survey) ask(ctx context.Context, client *wire.Client, answers []answer,
 	var asking sync.WaitGroup
 	for i := range answers {
 		if wanted(i) {
-			asking.Go(func() { answers[i] = askStatus(ctx, client, i) })
+			asking.Go(func() { answers[i] = s.askServer(ctx, client, i) })
 		}
 	}
 	asking.Wait()
@@ -100,6 +103,20 @@ func askStatus(ctx context.Context, client *wire.Client, server int) answer {
 		return answer{err: err}
 	}
 	return answer{Status: status}
+}
+
+func (s *survey) askServer(ctx context.Context, client *wire.Client, server int) answer {
+	a := askStatus(ctx, client, server)
+	if a.err != nil || !s.asksVoting {
+		return a
+	}
+	err := client.AskOne(ctx, server, &wire.AskVoting{}, &a.voting)
+	refusal, isRefusal := errors.AsType[*wire.Error](err)
+	a.isEarlierRelease = isRefusal && refusal.Code == wire.CodeInvalid
+	if err != nil && !a.isEarlierRelease {
+		return answer{err: err}
+	}
+	return a
 }
 
 // deniedByFour tells a bad identity from three liars that only say so.
