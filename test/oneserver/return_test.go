@@ -73,6 +73,7 @@ func (e *relay) goOnWithoutServer() {
 			}
 		}
 	}
+	e.names = nil
 }
 
 // listOf returns the stretches of a server that has missed nothing.

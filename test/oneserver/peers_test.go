@@ -1,0 +1,194 @@
+package oneserver
+
+import (
+	"context"
+	"flag"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/agree"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// This file plays the nine peers' part in agreement. Server i and relay i are in site i%3. Each peer echoes
+// whatever the relays offer, as late as its distance from the relay and from server 0 would make it.
+
+var (
+	agreement = flag.Bool("agreement", true, "the servers agree before they store")
+	silent    = flag.Int("silent", 0, "so many peers echo nothing, and answer no question about that")
+	lying     = flag.Int("lying", 0, "so many peers echo each batch twice, with wrong tags")
+)
+
+const (
+	sites     = 3
+	crossing  = 15 * time.Millisecond
+	peersSync = time.Millisecond
+	peersBeat = 4 * time.Millisecond
+)
+
+func distance(site, other int) time.Duration {
+	if site == other {
+		return 0
+	}
+	return crossing
+}
+
+// askedAbout counts the votes in the server's questions to one peer.
+var askedAbout atomic.Int64
+
+// An echoLink has what a peer has yet to echo, by the site of the relay.
+type echoLink struct {
+	mu     sync.Mutex
+	nonce  agree.Nonce
+	bySite [sites][]offeredNames
+}
+
+type offeredNames struct {
+	at    time.Time
+	names []chain.Hash
+}
+
+// share and begin are the fleet's, and note the names for the peers.
+func (e *relay) share(m *wire.OfferedShare, h *host, now time.Time) {
+	e.fleet.share(m, h, now)
+	if *agreement {
+		e.names = append(e.names, h.last.Name())
+	}
+}
+
+func (e *relay) begin(h *host) wire.Message {
+	offer := e.fleet.begin(h)
+	if *agreement {
+		e.names = append(e.names, h.last.Checkpoint)
+	}
+	return offer
+}
+
+// offerToPeers has the peers vote for all that the relay has made since the last call.
+func (e *relay) offerToPeers() {
+	if len(e.names) == 0 {
+		return
+	}
+	offered := offeredNames{at: time.Now(), names: slices.Clone(e.names)}
+	e.names = e.names[:0]
+	for peer := range e.links {
+		if link := e.links[peer].Load(); link != nil {
+			link.mu.Lock()
+			link.bySite[e.site] = append(link.bySite[e.site], offered)
+			link.mu.Unlock()
+		}
+	}
+}
+
+// awaitLinks returns once the server listens to all peers that echo.
+func (f *fleet) awaitLinks() {
+	for peer := 1 + *silent; peer < disperse.Servers && *agreement; peer++ {
+		for f.links[peer].Load() == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+}
+
+// echo serves the server's link to a peer, until that ends.
+func (f *fleet) echo(conn *wire.Conn, peer int, first wire.Frame) {
+	var listen wire.Listen
+	must(first.Decode(&listen))
+	link := &echoLink{nonce: listen.Nonce}
+	if peer > *silent {
+		f.links[peer].Store(link)
+		defer f.links[peer].CompareAndSwap(link, nil)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go f.listen(ctx, peer)
+	go link.sendEchoes(ctx, conn, peer, agree.NewEchoer(listen.Key))
+	for conn.Expect(&listen) == nil {
+		link.mu.Lock()
+		link.nonce = listen.Nonce
+		link.mu.Unlock()
+	}
+}
+
+func (l *echoLink) sendEchoes(ctx context.Context, conn *wire.Conn, peer int, echoer *agree.Echoer) {
+	time.Sleep(rand.N(peersBeat))
+	beats := time.NewTicker(peersBeat)
+	defer beats.Stop()
+	var echoes []byte
+	var quoted agree.Nonce
+	for ctx.Err() == nil {
+		<-beats.C
+		nonce, due := l.takeDue(peer % sites)
+		echoes = echoes[:0]
+		for _, offered := range due {
+			for i := range offered.names {
+				echoes = echoer.Append(echoes, &offered.names[i])
+			}
+		}
+		if peer <= *lying {
+			for last := agree.EchoSize - 1; last < len(echoes); last += agree.EchoSize {
+				echoes[last]++
+			}
+			echoes = append(echoes, echoes...)
+		}
+		if nonce != quoted {
+			conn.Queue(&wire.Echoes{Nonce: nonce})
+			quoted = nonce
+		}
+		for some := range slices.Chunk(echoes, wire.MaxEchoes*agree.EchoSize) {
+			conn.Queue(&wire.Echoes{Nonce: nonce, Echoes: some})
+		}
+		conn.Flush()
+	}
+}
+
+// takeDue returns what a peer's echoes would have reached the server by now. The relays send to
+// the server without any delay, so that part of the way is taken off.
+func (l *echoLink) takeDue(site int) (nonce agree.Nonce, due []offeredNames) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for from, queue := range l.bySite {
+		delay := distance(from, site) + peersSync + distance(site, 0) - distance(from, 0)
+		for len(queue) > 0 && time.Since(queue[0].at) > delay {
+			due = append(due, queue[0])
+			queue = queue[1:]
+		}
+		l.bySite[from] = queue
+	}
+	return l.nonce, due
+}
+
+// listen takes the server's echoes, so that it pays for making and sending them.
+func (f *fleet) listen(ctx context.Context, peer int) {
+	for ctx.Err() == nil {
+		conn, _, err := wire.Dial(ctx, f.Cluster, 0, wire.AsServer(f.Servers[peer].Link()))
+		if err != nil {
+			time.Sleep(10 * time.Millisecond)
+			continue
+		}
+		err = conn.Send(new(wire.Listen))
+		for err == nil {
+			_, err = conn.Receive()
+		}
+		conn.Close()
+	}
+}
+
+// standings answers a question about late echoes as a peer that has voted for everything.
+func standings(peer int, question wire.Frame) wire.Message {
+	var asked wire.AskEchoes
+	must(question.Decode(&asked))
+	if peer == disperse.Servers-1 {
+		askedAbout.Add(int64(len(asked.Votes)))
+	}
+	time.Sleep(2 * distance(peer%sites, 0))
+	standing := agree.Voted
+	if peer <= max(*silent, *lying) {
+		standing = agree.Silent
+	}
+	return &wire.Standings{Standings: slices.Repeat([]agree.Standing{standing}, len(asked.Votes))}
+}
