@@ -1,10 +1,10 @@
-# While every save took six seconds, a host's backlog grew
+# While every message takes over eight seconds, a host's backlog grows
 
-Open for saves that take over seven seconds, or over four with large batches, and fixed up to that.
+Open for a route that delays even the smallest message. Fixed for [slow disks](../slow-disks.md), and for HTTP and OTLP clients.
 
 **Kind.** Writes can stop.
 
-**Effect.** While every save takes over seven seconds, or over four with large batches, a host's backlog can grow. From five seconds on, its HTTP and OTLP clients get no confirmation. Disks that take three seconds to sync are enough.
+**Effect.** While even a small message takes over eight seconds to the servers and back, or over four with large batches, a host's backlog can grow. So it can if it writes more than about 2 MiB in the time of one save.
 
 **Shown by.** `TestAHostKeepsPaceAlthoughEverySaveTakesNineSeconds`, `TestAHostWithLargeBatchesKeepsPaceAlthoughEverySaveTakesFiveSeconds`.
 
@@ -54,6 +54,3 @@ We left the 5 s alone. OpenTelemetry's exporters give up after 10 s and send aga
 `TestAHostWithLargeBatchesKeepsPaceAlthoughEverySaveTakesFiveSeconds` are expected to fail.
 
 **Found by** someone whom this entry did not record when it was written.
-
-**In detail.** If every save takes over seven seconds, a host's backlog can grow for as long as that lasts. With batches of 40 KiB or more, over four seconds are enough. Up to that it keeps pace, but may go direct to do so. That was seen in [the model of a host's routes](late-saves-grow-a-backlog.md),
-and with real processes whose disks took three seconds for each sync. While saves take over five seconds, HTTP and OTLP clients get only 503 and 429, although what was taken is saved.

@@ -291,6 +291,7 @@ func (o *Outbox) takeFreshWords(c *request, words []chain.Word, now time.Time) {
 		}
 	}
 	if savedSome {
+		c.route.feeds[c.Host].probing.noteWords(now.Sub(c.since), now)
 		o.settleInOrder(h, now)
 	}
 	if savedSome || wasCrowdedOut {

@@ -62,7 +62,7 @@ func (n *network) run(d time.Duration) {
 	}
 }
 
-func (n *network) exchange() {
+func (n *network) answerWhatIsDue() {
 	stillPending := n.pending[:0]
 	for _, p := range n.pending {
 		if n.now.Before(p.due) {
@@ -80,7 +80,10 @@ func (n *network) exchange() {
 		}
 	}
 	n.settled = nil
+}
 
+func (n *network) exchange() {
+	n.answerWhatIsDue()
 	for _, route := range slices.Collect(n.box.routes()) {
 		n.box.Connected(route)
 		n.review()

@@ -208,7 +208,8 @@ func (r *rig) vouch(route *Route, challenge Request) {
 	}
 	var last *Item
 	for _, it := range r.box.hosts[challenge.Host].unsettled {
-		if it.Checkpoint != challenge.Checkpoint {
+		isProbe := len(challenge.Items) == 0
+		if it.Checkpoint != challenge.Checkpoint || isProbe {
 			continue
 		}
 		if !r.signed[it] {

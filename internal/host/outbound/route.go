@@ -88,6 +88,7 @@ type request struct {
 	queued      int64         // of an offer: the bytes that its host had open on the route, with its own
 	queuedSince time.Time     // of an offer: when the route's oldest open one was made
 	inquiry     *inquiry      // of a challenge
+	probe       *probe        // of one that belongs to no inquiry
 }
 
 func (q *request) isOpen() bool { return q.route.open[q.ID] == q }
