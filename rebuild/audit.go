@@ -14,7 +14,7 @@ const auditCaveat = "An audit checks checkpoints and signed headers, and takes f
 	"Of an uneventful epoch that seven servers outline alike, and whose end the next checkpoint names, it reads only the checkpoint. " +
 	"Only a rebuild finds shares or key shares that were spoiled, entries whose tags fail, " +
 	"and the receipts that decide a fork. " +
-	"Before it says intact, an audit rebuilds the period's first and last moment, and any part in which headers or receipts give a sign of a delay or of a wrong clock."
+	"Before it says unbroken, an audit rebuilds the period's first and last moment, and any part in which headers or receipts give a sign of a delay or of a wrong clock."
 
 const sayReceiptsAwaited = "too few servers supplied the epochs whose receipts could show when a life was revoked: try again when more are up"
 
@@ -22,20 +22,26 @@ const sayReceiptsAwaited = "too few servers supplied the epochs whose receipts c
 // sides are open where they are zero. It gathers and proves as Rebuild does, but
 // asks for no key shares and no data. The report's entries are those of the
 // batches that touch the period, and it lists no stretches: no entry is proven.
+// So its best verdict is Unbroken, and never Intact.
 //
 // But receipts and notes are encrypted, and only they show whether the host was recording, with a right
-// clock, at the period's edges (R25). So before a period is called intact, its first and its last
+// clock, at the period's edges (R25). So before a period is called unbroken, its first and its last
 // moment are rebuilt, which opens a few epochs each. If their receipts put the clock in doubt, all of it is.
 // AuditHeaders says what else may be opened.
 func (v *Investigator) Audit(ctx context.Context, host string, since, until time.Time) (*Report, error) {
 	report, isRebuilt, err := v.auditHeaders(ctx, host, since, until)
-	if err != nil || isRebuilt || report.Verdict != Intact {
-		return report, err
+	if err == nil && !isRebuilt && report.Verdict == Intact {
+		err = v.checkEdges(ctx, report, Request{Host: host, Since: since, Until: until, SkipWitnessed: true})
 	}
-	req := Request{Host: host, Since: since, Until: until, SkipWitnessed: true}
-	if err := v.checkEdges(ctx, report, req); err != nil {
+	return asAudit(report, err)
+}
+
+// asAudit keeps a report whose entries were not opened from calling them intact. A rebuild may find them altered.
+func asAudit(report *Report, err error) (*Report, error) {
+	if err != nil {
 		return nil, err
 	}
+	report.Verdict = report.Verdict.Worse(Unbroken)
 	return report, nil
 }
 
@@ -85,15 +91,15 @@ func (v *Investigator) rebuildMoment(ctx context.Context, req Request, moment in
 }
 
 // AuditHeaders is Audit without the rebuild of both edges, for those who want the stops and troubles
-// that headers show. It opens nothing of an uneventful host, so its "intact" can miss a wrong clock.
+// that headers show. It opens nothing of an uneventful host, so its "unbroken" can miss a wrong clock.
 //
 // If a life without a sealed end is revoked, only receipts can show that this was before the period (R22),
-// so the epochs at the period's start are opened. And a period is not called intact while its headers give a sign
+// so the epochs at the period's start are opened. And a period is not called unbroken while its headers give a sign
 // that an input was held back at its end, or that the clock has moved an edge (R25): that part of it is rebuilt first.
 // Nor is it called open for a time that the servers' dates refute (R23): a rebuild then judges all of it.
 func (v *Investigator) AuditHeaders(ctx context.Context, host string, since, until time.Time) (*Report, error) {
 	report, _, err := v.auditHeaders(ctx, host, since, until)
-	return report, err
+	return asAudit(report, err)
 }
 
 // auditHeaders also reports whether it has rebuilt the whole period.

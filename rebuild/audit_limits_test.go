@@ -94,7 +94,7 @@ func TestAnAuditComparesTheClockAtBothEdges(t *testing.T) {
 	}
 }
 
-func TestAnAuditOfAPeriodThatBeginsInAStopIsIntactIfItsEdgesCanBeRead(t *testing.T) {
+func TestAnAuditOfAPeriodThatBeginsInAStopIsUnbrokenIfItsEdgesCanBeRead(t *testing.T) {
 	s := host(t).dated(chain.Stop)
 	since := s.wait(10*minute) + minute
 	until := s.longAheadBy(0, 8).Now - 150*second
@@ -104,7 +104,7 @@ func TestAnAuditOfAPeriodThatBeginsInAStopIsIntactIfItsEdgesCanBeRead(t *testing
 		return isFetch && q.Want&wire.KeyShares != 0
 	}
 	for servers, want := range map[*spread]Verdict{
-		{script: s, dateOf: dateOf}:                     Intact,
+		{script: s, dateOf: dateOf}:                     Unbroken,
 		{script: s, dateOf: dateOf, isOut: opensEpochs}: Incomplete,
 	} {
 		if report := servers.audit(t, since, until); report.Verdict != want {

@@ -18,13 +18,13 @@ func TestAnAuditFindsWhatOnlyHeadersShow(t *testing.T) {
 	}{
 		"nothing": {
 			func(s *script) *script { return s.epoch(chain.Turn) },
-			"intact 30",
+			"unbroken 30",
 		},
 		"refused entries": {
 			func(s *script) *script {
 				return s.begin().batch(3, chain.More, chain.Notes{Refused: 1}).batch(3, chain.Turn)
 			},
-			"intact 30; source 16",
+			"unbroken 30; source 16",
 		},
 		"a clock that steps back": {
 			func(s *script) *script {
@@ -32,7 +32,7 @@ func TestAnAuditFindsWhatOnlyHeadersShow(t *testing.T) {
 				s.Now -= 500_000
 				return s.batch(3, chain.Turn)
 			},
-			"intact 30; clock 16",
+			"unbroken 30; clock 16",
 		},
 		"a crash": {
 			func(s *script) *script { return s.epoch(chain.More) },

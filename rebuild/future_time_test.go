@@ -47,7 +47,7 @@ func TestAFutureTimeDoesNotKeepLaterAuditsOpen(t *testing.T) {
 	}
 	report, err := v.Audit(t.Context(), "web-1", since, until)
 	check(t, err)
-	if report.Verdict != Intact {
+	if report.Verdict != Unbroken {
 		t.Errorf("the audit is %s: %+v", report.Verdict, report.Findings)
 	}
 }

@@ -121,8 +121,8 @@ func TestRangesOverManyEpochs(t *testing.T) {
 	for _, r := range [][2]int{{1, 1}, {2, 7}, {200, 200}, {201, 330}, {n - 1, n}} {
 		expect(t, rebuilt(t, v, rebuild.Request{Host: "web-1", From: uint64(r[0]), To: uint64(r[1])}, uint64(r[0])), rebuild.Intact, uint64(r[1]-r[0]+1))
 		byTime := rebuilt(t, v, rebuild.Request{Host: "web-1", Since: timeOf(r[0]), Until: timeOf(r[1])}, uint64(r[0]))
-		if r[0] == 1 || r[1] == n {
-			// The clock is not yet far ahead at the first entry, and nothing follows the last.
+		if r[1] == n {
+			// Nothing follows the last entry. Every other window truly holds entries that claim to be later.
 			expect(t, byTime, rebuild.Intact, uint64(r[1]-r[0]+1))
 		} else {
 			expectEarlyEnd(t, byTime, uint64(r[1]-r[0]+1), uint64(r[1]+1))

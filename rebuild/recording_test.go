@@ -435,7 +435,7 @@ func TestAStopIsNotHiddenByAClockThatIsAheadBeforeIt(t *testing.T) {
 				if o := servers.ask(t, times(stopped+2*minute, until), false); o.Verdict != want {
 					t.Errorf("the rebuild is %v, want %s", o, want)
 				}
-				if report := servers.audit(t, stopped+2*minute, until); report.Verdict != want {
+				if report := servers.audit(t, stopped+2*minute, until); report.Verdict != want.Worse(Unbroken) {
 					t.Errorf("the audit is %s, want %s: %+v", report.Verdict, want, report.Findings)
 				}
 			}
@@ -474,7 +474,7 @@ func TestAnAuditOfALifesFirstMinutesEndsWithThem(t *testing.T) {
 	began := s.Now
 	s.longAheadBy(0, 20)
 	servers := &spread{script: s.purgedFrom(t, 15), dateOf: func(_ int, e *epoch) int64 { return e.batches[len(e.batches)-1].MaxTime }}
-	if report := servers.audit(t, began, began+5*minute); report.Verdict != Intact {
+	if report := servers.audit(t, began, began+5*minute); report.Verdict != Unbroken {
 		t.Errorf("the audit is %s: %+v", report.Verdict, report.Findings)
 	}
 }

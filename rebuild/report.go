@@ -16,6 +16,12 @@ type (
 	Kind = verdict.Kind
 	// A Trouble says what went wrong with the input that a Source finding names.
 	Trouble = verdict.Trouble
+	// A Cause says more of a finding than its kind and its trouble do.
+	Cause = verdict.Cause
+	// A SourceCount says how many of a report's valid entries came by one source.
+	SourceCount = verdict.SourceCount
+	// An Input is one that the host was configured to read.
+	Input = verdict.Input
 	// A Reservation is a reason why the proven entries may not be all that happened on
 	// the host, whatever the verdict. Whoever shows a verdict should show these with it.
 	Reservation = verdict.Reservation
@@ -43,6 +49,7 @@ var ErrUnknownHost = verdict.ErrUnknownHost
 // The verdicts, from the best to the worst. A worse one outranks a better.
 const (
 	Intact     = verdict.Intact     // everything asked for is proven, edges included
+	Unbroken   = verdict.Unbroken   // an audit's best: the signed chain is whole, and its entries were not opened
 	Open       = verdict.Open       // all is valid, but the stream, an epoch in it or the window has no proven end
 	Incomplete = verdict.Incomplete // too few servers answered: try again
 	Damaged    = verdict.Damaged    // at least one gap, alteration, insertion, truncation, fork or purge
@@ -79,4 +86,13 @@ const (
 	SourceUnreadable = verdict.SourceUnreadable
 	SourceDropped    = verdict.SourceDropped
 	SourceSlowed     = verdict.SourceSlowed
+	SourceUnsealed   = verdict.SourceUnsealed
+)
+
+// The causes of an unreadable input, and that of a stop.
+const (
+	NoSender      = verdict.NoSender
+	Silent        = verdict.Silent
+	NotConfigured = verdict.NotConfigured
+	Paused        = verdict.Paused
 )

@@ -85,6 +85,6 @@ func TestServersNeitherHideNorInventAHost(t *testing.T) {
 			}
 		}
 		r.is(r.hosts(0), truth)
-		r.is(r.audit(0), "intact 10")
+		r.is(r.audit(0), "unbroken 10")
 	})
 }

@@ -188,7 +188,7 @@ func (r fleetRig) listAndAudit() {
 	r.checkListAndAudit()
 	r.is(r.hosts(0, "--silent-after=1us"), "crashed/1 40 stopped true; cut/1 100 stopped true; gap/1 200 stopped true; running/1 30 silent true; whole/1 100 stopped true; ")
 	r.is(r.audit(5, "running", "whole", "--silent-after=1us"), "open 130; running open-end 31-0")
-	r.is(r.audit(0, "whole", "cut"), "intact 200")
+	r.is(r.audit(0, "whole", "cut"), "unbroken 200")
 	r.is(r.audit(5, "--until", time.Now().Add(-time.Hour).Format(time.RFC3339)), // no host was recording yet
 		"open 0; crashed open-end 1-0; cut open-end 1-0; gap open-end 1-0; running open-end 1-0; whole open-end 1-0")
 	r.run(1, "audit", "whole", "unused")

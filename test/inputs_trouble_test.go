@@ -129,6 +129,7 @@ func fileNoLongerConfigured(r *emitRig) {
 	r.stop()
 	for _, line := range []string{"second\n", "third\n"} {
 		r.start()
+		r.untilUnready("app.log")
 		r.feed(line)
 		r.exited(0)
 	}
@@ -136,7 +137,7 @@ func fileNoLongerConfigured(r *emitRig) {
 	r.start("--follow", r.path("app.log"))
 	r.untilSaved(1)
 	r.stop()
-	r.expectTroubles(r.expect("first", "second", "third", "fourth"), "lost at 2")
+	r.expectTroubles(r.expect("first", "second", "third", "fourth"), "lost at 2", "unreadable at 2")
 }
 
 func listenerNoLongerConfigured(r *emitRig) {
@@ -147,7 +148,7 @@ func listenerNoLongerConfigured(r *emitRig) {
 		r.stop()
 	}
 	for _, line := range []string{"third\n", "fourth\n"} {
-		r.start("--stdin", "--relp", ":0")
+		r.start("--stdin", "--relp", ":0", "--expect", "syslog udp://:0=nothing")
 		r.feed(line)
 		r.untilSaved(1)
 		r.stop()

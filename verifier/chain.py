@@ -7,6 +7,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
+from later import Later, Origin, read_later
 from notation import H, L, MAC, SERVERS, Reader, Refused, require, signed, sized, u8, u16, u32, u64, whole, wrap
 from trust import Enrollment, read_receipts
 
@@ -116,16 +117,16 @@ class Ratchets:
         return MAC(H(b"\x18" + self.step(self.batches, b"\x11", index - 1)), unstamped)[:8]
 
 
-Entry = namedtuple("Entry", "seq time data valid")
+Entry = namedtuple("Entry", "seq time data valid origin", defaults=[Origin()])
 
 
 class Notes:
     def __init__(self):
         self.refused, self.receipts, self.close_tag = 0, [], None
-        self.sources = []
+        self.sources, self.later = [], Later()
 
 
-SourceNote = namedtuple("SourceNote", "trouble count source")
+SourceNote = namedtuple("SourceNote", "trouble count source cause", defaults=[None])
 TROUBLES = ("cut", "lost", "unreadable", "dropped", "slowed")
 
 
@@ -135,7 +136,7 @@ def read_source_note(r):
     return SourceNote(TROUBLES[trouble - 1], count, name.decode())
 
 
-def read_notes(r):
+def read_notes(r, count):
     notes = Notes()
     while not r.done() and (kind := r.uint(1, high=4)):
         body = r.bytes()
@@ -149,6 +150,10 @@ def read_notes(r):
         else:
             notes.sources.append(whole(read_source_note, body))
             require(len(notes.sources) <= 16, "too many notes")
+    notes.later = read_later(r, count, len(notes.sources))
+    for i, cause in enumerate(notes.later.causes):
+        if notes.sources[i].trouble == "unreadable":
+            notes.sources[i] = notes.sources[i]._replace(cause=cause)
     return notes
 
 
@@ -168,7 +173,9 @@ class Contents:
                 data, tag = r.take(length), r.take(16)
                 sealed = tag == MAC(ratchets.entry_key(seq), b"\x01" + u64(seq) + u64(time) + data)
                 self.entries.append(Entry(seq, time, data, sealed and header.min_time <= time <= header.max_time))
-            self.notes = read_notes(r)
+            self.notes = read_notes(r, header.count)
+            for i, origin in enumerate(self.notes.later.origins):
+                self.entries[i] = self.entries[i]._replace(origin=origin)
         except Refused:
             # The entries before a malformed one stand. The rest are not valid, and there are no notes.
             unread = range(header.first_seq + len(self.entries), header.next_seq)

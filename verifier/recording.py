@@ -3,20 +3,19 @@
 from collections import namedtuple
 from functools import partial
 
-from chain import STOP, TURN
+from chain import STOP, TURN, Header, SourceNote
+from later import FARTHEST, SECOND, STEP, Later, Uptimes, clamp
 from notation import QUORUM, THRESHOLD, ZEROS
 
-SECOND = 1_000_000
-EPOCH, STEP, SKEW, JITTER = 60 * SECOND, 10 * SECOND, 120 * SECOND, SECOND // 1000
+EPOCH, SKEW, JITTER = 60 * SECOND, 120 * SECOND, SECOND // 1000
 NOTE_REACH = 15 * SECOND
-FARTHEST = 2**60
 
 # The host's clock has passed the window's end, and no later checkpoint has confirmed it yet.
 Edge = namedtuple("Edge", "time place overran earliest suspect", defaults=[False])
 
 
-def clamp(time):
-    return max(-FARTHEST, min(time, FARTHEST))
+def delay_began(sealed: int, seconds: int) -> int:
+    return clamp(sealed) - min(seconds, FARTHEST // SECOND) * SECOND
 
 
 def seen_at(receipts):
@@ -45,6 +44,8 @@ class Watch:
         self.from_start = False
         self.first_witnessed = self.last_witnessed = None  # of the first accepted checkpoint, and of the last
         self.earlier_stop = None  # the last one that the host's times put before the window, until receipts date it
+        self.uptimes = Uptimes(self.since, self.until, self.has_until)
+        self.uncounted_inputs, self.awaits_silence = None, False
         self.forget_clock()
 
     def forget_clock(self):
@@ -61,6 +62,7 @@ class Watch:
     def start_over(self, time):
         """Takes the time of a checkpoint which shows that all before it was sealed before the window."""
         self.forget_clock()
+        self.uptimes.take_back()
         if self.first is not None:
             self.first, self.last = min(self.first, clamp(time)), clamp(time)
 
@@ -93,6 +95,8 @@ class Watch:
                 self.displaced = None
 
     def pass_the_end(self, time):
+        if self.opened is not None and self.uptimes.run:
+            self.uptimes.run.passed = self.life.next
         overran = self.opened is not None and time > self.opened + EPOCH + STEP
         impossible = overran and self.busy and self.until > self.opened + EPOCH + STEP
         was_ahead = self.is_ahead(self.lead) and time - self.lead <= self.until
@@ -110,7 +114,7 @@ class Watch:
 
     def awaits(self):
         """Whether something later could still decide about the window's end."""
-        return self.edge or self.unheard and not self.run_has_ended
+        return self.edge or self.unheard and not self.run_has_ended or self.uptimes.awaits() or self.awaits_silence
 
     def receipts(self, seen, max_time):
         self.carried = seen
@@ -188,12 +192,39 @@ class Watch:
             if lead > STEP and self.edge.time - lead >= self.edge.earliest:
                 self.early, self.edge, self.unheard = self.edge.place, None, None
 
-    def source_note(self, note, max_time):
-        seconds = note.count if note.trouble == "unreadable" else 0
-        began = clamp(max_time) - min(seconds, FARTHEST // SECOND) * SECOND - NOTE_REACH
-        ends_in_it = self.has_until and began <= self.until <= clamp(max_time) + NOTE_REACH
-        if note.trouble in ("unreadable", "slowed") and ends_in_it:
-            self.delayed = self.delayed or self.life.next
+    def source_note(self, note: SourceNote, max_time: int) -> None:
+        """R25 and R38: takes a note, after the entries of its batch."""
+        life, is_delay = self.life, note.trouble in ("unreadable", "slowed")
+        began = delay_began(max_time, note.count if note.trouble == "unreadable" else 0)
+        ends_in_it = is_delay and self.has_until and began - NOTE_REACH <= self.until <= clamp(max_time) + NOTE_REACH
+        if ends_in_it:
+            self.delayed = self.delayed or life.next
+        if life.next < life.window.first:
+            return
+        if is_delay and self.uptimes.run and (life.inside(max_time) or ends_in_it):
+            life.case.add_lasting(life.number, life.next, note, began, max_time)
+        elif life.inside(max_time):
+            life.case.add_source(life.number, life.next, note)
+
+    def later_notes(self, later: Later, header: Header, checkpoint_time: int) -> None:
+        """R38: takes those of a batch, before its entries."""
+        life, place = self.life, header.first_seq
+        is_inside = life.inside(header.max_time) and header.next_seq >= life.window.first
+        have_ended = header.index == 1 and not later.uptime and self.uptimes.run
+        if have_ended:
+            self.uptimes.end_run()
+        if is_inside and (have_ended or later.malformed):
+            life.case.add_source(life.number, place, SourceNote("unsealed", 0, ""))
+        if later.uptime and (pause := self.uptimes.note(later.uptime, checkpoint_time, place, life.passed)):
+            since, until, seconds = pause
+            self.report_stop(place, {"since": since, "until": until}, more={"cause": "paused", "count": seconds})
+        if later.inputs or header.index == 1:
+            undecided = later.inputs.undecided if later.inputs else 0
+            self.awaits_silence = self.has_until and undecided > 0 and delay_began(header.max_time, undecided) <= self.until
+            self.uncounted_inputs = later.inputs
+        if is_inside and self.uncounted_inputs:
+            life.case.routes.add_list(self.uncounted_inputs)
+            self.uncounted_inputs = None
 
     def stop_times(self, since, until, until_witnessed):
         return {"since": since, "until": until, "since_witnessed": self.last_witnessed, "until_witnessed": until_witnessed}
@@ -201,10 +232,10 @@ class Watch:
     def stop(self, since, until, until_witnessed, ongoing=False):
         self.report_stop(self.life.next, self.stop_times(since, until, until_witnessed), ongoing)
 
-    def report_stop(self, place, times, ongoing=False):
+    def report_stop(self, place, times, ongoing=False, more=None):
         life = self.life
         if life.window.first <= place <= life.window.last:
-            life.case.add_stop(life.number, place, times, ongoing)
+            life.case.add_stop(life.number, place, times, ongoing, more or {})
 
     def doubt(self, kind, place):
         self.life.finding(kind, max(place, self.life.window.first))
@@ -216,6 +247,10 @@ class Watch:
             self.life.passing()
         if self.broken and self.life.window.first <= self.broken <= self.life.window.last:
             self.life.open_end(self.broken)
+        uptimes = self.uptimes
+        uptimes.end_run()
+        if uptimes.displaced and uptimes.displaced >= self.life.window.first:
+            self.displaced = self.displaced or uptimes.displaced
         if self.displaced:
             self.doubt("open-end", self.displaced)
         if self.delayed:
@@ -225,8 +260,12 @@ class Watch:
             self.doubt("clock", self.early)
         elif self.edge and (self.edge.overran or self.edge.suspect):
             self.doubt("open-end", self.edge.place)
-        else:
+        elif uptimes.early:
+            self.doubt("open-end", uptimes.early)
+            self.doubt("clock", uptimes.early)
             self.unwitnessed = self.unwitnessed or self.unheard
+        else:
+            self.unwitnessed = self.unwitnessed or self.unheard or uptimes.unproven
         if self.has_until and self.stopped_at is not None and clamp(self.stopped_at) < self.until:
             self.absent = self.life.next
         self.absent = self.absent or self.unwitnessed

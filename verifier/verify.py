@@ -14,10 +14,12 @@ import sys
 from datetime import datetime, timedelta
 
 from bundle import Bundle, Dossier, Remainder, SignedEnd
+from chain import SourceNote
 from disclosure import Disclosures
+from later import Routes
 from life import End, Life, settle_revoked
 from notation import QUORUM, THRESHOLD, Refused, require
-from recording import nobody_recording, stops_between
+from recording import NOTE_REACH, nobody_recording, stops_between
 from trust import Cluster, Cut, Statement
 
 EXIT = {"intact": 0, "incomplete": 3, "damaged": 4, "open": 5}
@@ -38,6 +40,8 @@ class Case:
         self.disclosures = Disclosures()
         self.latest = 0  # the life of the last dossier
         self.lives, self.findings, self.entries = {}, [], 0
+        self.routes = Routes()
+        self.lasting = {}  # the last finding of each trouble that lasts, with its two ends
         self.has_hole = False  # something is missing that may still be on its way (R35)
         self.take_orders(self.brief.cluster, None)
 
@@ -85,16 +89,31 @@ class Case:
         self.findings.append({"kind": "open-end", "life": life, "first": first} | ({"count": last - first + 1} if last else {}))
 
     def add_source(self, life, first, note):
-        finding = {"kind": "source", "life": life, "first": first, "source": note.source, "trouble": note.trouble}
-        self.findings.append(finding | ({"count": note.count} if note.count else {}))
+        optional = {"source": note.source, "trouble": note.trouble, "cause": note.cause, "count": note.count}
+        self.findings.append({"kind": "source", "life": life, "first": first} | {name: value for name, value in optional.items() if value})
 
-    def add_stop(self, life, first, times, ongoing):
-        finding = {"kind": "stopped", "life": life, "first": first}
+    def add_lasting(self, life: int, first: int, note: SourceNote, since: int, until: int) -> None:
+        """R38: adds the finding for a trouble that lasts, or extends the last one if this note goes on from it."""
+        key, since, until = (life, note.source, note.trouble, note.cause), shown(since), shown(until)
+        finding, last_since, last_until = self.lasting.get(key, (None, 0, 0))
+        if finding and since <= last_until + NOTE_REACH and until >= last_until:
+            since = min(since, last_since)
+            if note.count:
+                finding["count"] = min(finding.get("count", 0) + note.count, 2**64 - 1)
+        else:
+            self.add_source(life, first, note)
+            finding = self.findings[-1]
+        finding |= {"since": rfc3339(since), "until": rfc3339(until)}
+        self.lasting[key] = finding, since, until
+
+    def add_stop(self, life, first, times, ongoing, more):
+        finding = {"kind": "stopped", "life": life, "first": first} | more
         finding |= {field: rfc3339(time) for field, time in times.items() if time is not None}
         self.findings.append(finding | ({"ongoing": True} if ongoing else {}))
 
     def output(self, life, entry, witnessed):
         self.entries += 1
+        self.routes.add_entry(entry.origin.source)
         self.write(self.host, life, entry, witnessed)
 
     def finish(self, life):
@@ -189,6 +208,7 @@ class Case:
                   for p in self.orders]
         cuts = [describe_cut(self.cuts[life]) for life in sorted(self.cuts) if self.brief.asks_for(life)]
         optional = {"life": self.brief.only_life, "purges": purges, "cuts": cuts, "evidence_discloses": self.disclosures.report()}
+        optional |= self.routes.report(self.findings)
         return {name: value for name, value in optional.items() if value} | {
                 "host": self.host, "verdict": verdict, "entries": self.entries,
                 "findings": sorted(self.findings, key=lambda f: (f["life"], f["first"])),
@@ -206,10 +226,13 @@ def describe_cut(cut):
     return order
 
 
-def rfc3339(time):
+def shown(time: int) -> int:
     """A host may claim any time. What is shown stays between the first days of the years 2 and 9999."""
-    time = min(max(time, -62104060800_000000), 253370764800_000000)
-    return (datetime(1970, 1, 1) + timedelta(microseconds=time)).isoformat(timespec="microseconds") + "Z"
+    return min(max(time, -62104060800_000000), 253370764800_000000)
+
+
+def rfc3339(time):
+    return (datetime(1970, 1, 1) + timedelta(microseconds=shown(time))).isoformat(timespec="microseconds") + "Z"
 
 
 def raw(host, life, entry, witnessed):
@@ -220,17 +243,23 @@ ESCAPED = re.compile("[\x00-\x1f\x7f-\x9f\xad\u061c\u180e\u200b-\u200f\u2028-\u2
                      "\U000e0000-\U000e007f]")
 
 
+def escaped(text: str) -> str:
+    text = text.replace("\\", "\\\\").replace('"', '\\"')
+    return ESCAPED.sub(lambda match: "\\u" + match[0].encode("utf-16-be").hex(" ", 2).replace(" ", "\\u"), text)
+
+
 def jsonl(host, life, entry, witnessed):
     """One line, as docs/evidence.md fixes it in section 6."""
     # surrogateescape keeps one stand-in for each byte that is not UTF-8.
     text, bad = re.subn("[\udc80-\udcff]", "\ufffd", entry.data.decode(errors="surrogateescape"))
-    text = text.replace("\\", "\\\\").replace('"', '\\"')
-    text = ESCAPED.sub(lambda match: "\\u" + match[0].encode("utf-16-be").hex(" ", 2).replace(" ", "\\u"), text)
     line = f'{{"host":"{host}","life":{life},"seq":{entry.seq},"datetime":"{rfc3339(entry.time)}"'
     line += ',"timestamp_desc":"Time Sealed"'
     if witnessed is not None:
         line += f',"witnessed":"{rfc3339(witnessed)}"'
-    line += f',"message":"{text}"'
+    for field, value in entry.origin._asdict().items():
+        if value:
+            line += f',"{field}":"{escaped(value)}"'
+    line += f',"message":"{escaped(text)}"'
     if bad:
         line += f',"message_base64":"{base64.b64encode(entry.data).decode()}"'
     return line.encode() + b"}\n"
@@ -294,7 +323,7 @@ def main(arguments, out):
         place = f"{f['first']} to {f['last']}" if "last" in f else f"at {f['first']}"
         if f["kind"] == "open-end" and "count" in f:
             place = f"{f['first']} to {f['first'] + f['count'] - 1}, not yet arrived"
-        if f["kind"] == "stopped":
+        if "since" in f:
             place += f", from {f['since']} to {f['until']}"
         print(f"{f['kind']}: life {f['life']}, {place}", file=sys.stderr)
     for order in report.get("purges", []):

@@ -36,5 +36,5 @@ Only the investigator's program differed, and both called every host `intact`. A
 **Limits.** An audit lists stops by the times that the host claims. A stop that [an old clock](stop-hidden-by-an-old-clock.md) has dated before the period, and that truly lasted into it, is named only by a rebuild. Both say `intact` if the host was recording at the period's end.
 
 **Tests.** `TestAThiefWhoHoldsBackLastBatchesCannotHideHisLeadFromAnAudit`, `TestAnAuditSeesACrashThatIsDatedAFewSecondsEarly`, `TestLiarsCannotHideAWrongClockFromAnAuditThatHearsThreeHonestHolders`,
-`TestAnAuditComparesTheClockAtBothEdges` and `TestAnAuditOfAPeriodThatBeginsInAStopIsIntactIfItsEdgesCanBeRead` in `rebuild`. The third used to look only at the audit's pass over the headers, and now takes the verdict of the whole audit.
+`TestAnAuditComparesTheClockAtBothEdges` and `TestAnAuditOfAPeriodThatBeginsInAStopIsUnbrokenIfItsEdgesCanBeRead` in `rebuild`. The third used to look only at the audit's pass over the headers, and now takes the verdict of the whole audit.
 A tester who did not write that change has checked it: the hosts and liars are the same, it now demands `open` where a request for a rebuild was enough, and it fails if the edges are not rebuilt.

@@ -18,6 +18,6 @@ later ones, or else the window is `open` (R25). A clock that is usually ahead ge
 If the emitter runs on through the outage, the window is `intact` once its backlog is saved, but its rebuild now reads on to the end of the outage.
 
 **Limits.** A stop can still be dated late by those 80 to 190 s. At first the rule said nothing of [a life that had carried no receipts](fast-clock-before-the-first-receipts.md).
-[A freeze can still be hidden](late-receipts-hide-a-freeze.md).
+[A freeze could still be hidden](late-receipts-hide-a-freeze.md).
 
 **Tests.** `TestAStopIsNotHiddenByAClockThatIsAheadBeforeIt` and `TestARebuildReadsOnToTheEndOfAnOutage` in `rebuild`. `TestBundlesOfWrongClocks` in `test/verifier` compares both verifiers on such hosts.

@@ -134,7 +134,7 @@ func TestALifeThatIsCutWholeIsReportedAndListed(t *testing.T) {
 
 	audit, err := v.Audit(patient(t), name, time.Time{}, time.Time{})
 	check(t, err)
-	if audit.Verdict != rebuild.Intact || audit.Count(rebuild.Expired) != 1 || audit.Entries != 60 {
+	if audit.Verdict != rebuild.Unbroken || audit.Count(rebuild.Expired) != 1 || audit.Entries != 60 {
 		t.Errorf("the audit gives %+v", audit)
 	}
 

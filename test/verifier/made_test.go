@@ -66,8 +66,25 @@ func TestRandomBundles(t *testing.T) {
 // Each of these bundles has a stop or a crash that a wrong clock has dated, and a verdict that is known beforehand.
 func TestBundlesOfWrongClocks(t *testing.T) {
 	t.Parallel()
+	checkKnownBundles(t, t.TempDir(), "clocks.py")
+}
+
+// R38. Some of these bundles have a verdict that is known beforehand, and the others are drawn at random.
+func TestBundlesWithLaterNotes(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
-	out, err := script(t.Context(), "clocks.py", dir)
+	checkKnownBundles(t, dir, "uptimes.py", strconv.Itoa(*seeds/2))
+	drawn, err := filepath.Glob(filepath.Join(dir, "*.drawn"))
+	must(t, err)
+	got, err := Compare(t.Context(), labtest.Programs(t).Shardwitness(), filepath.Join(dir, "cluster.json"), drawn...)
+	must(t, err)
+	if !slices.Contains(got.Exits, intact) || !slices.Contains(got.Exits, open) || len(got.Kinds) != 4 {
+		t.Errorf("the bundles gave the exit codes %v, and the findings %v", got.Exits, got.Kinds)
+	}
+}
+
+func checkKnownBundles(t *testing.T, dir, writer string, args ...string) {
+	out, err := script(t.Context(), writer, append([]string{dir}, args...)...)
 	must(t, err)
 	var cases []struct {
 		Name, Bundle string

@@ -37,6 +37,7 @@ type emitOptions struct {
 	stdin    bool
 	flushOn  []string
 	rates    []string
+	expect   []string
 	timeout  time.Duration
 	monitor  *command.Monitor
 	messages *command.MessageQueue
@@ -108,6 +109,8 @@ func (o *emitOptions) inputFlags(cmd *cobra.Command) {
 	// not measured. No journal entry is about this switch; the nearest is journal/inputs.md.
 	f.BoolVar(&in.Journal, "journal", false, "follow this machine's systemd journal")
 	f.StringVar(&in.JournalDir, "journal-dir", "", "follow the journal files in `DIR` instead")
+	f.StringArrayVar(&o.expect, "expect", nil,
+		"seal a finding if an input is silent for longer than in `INPUT=DURATION`, such as 'relp :2514=5m'; with INPUT=nothing, retire one that was taken out (repeatable)")
 	// A flush shortens the time in which an intruder can still destroy an entry. On the steady workload at 14deeb9,
 	// the p99 to saved was 10 to 13 ms with it, against 95 to 96 ms for all entries (journal/baseline.md). It is off
 	// because one hostile server then learns the moment of each such event. It also costs the servers commits
@@ -123,6 +126,9 @@ func (o *emitOptions) openInputs(cmd *cobra.Command, log *slog.Logger) (*input.S
 	}
 	if o.inputs.Rates, err = parseRates(o.rates); err != nil {
 		return nil, err
+	}
+	if o.inputs.Expect, err = input.ParseExpectations(o.expect); err != nil {
+		return nil, command.UsageError("--expect: %w", err)
 	}
 	if o.timeout < 0 || o.emitter.Linger < 0 {
 		return nil, command.UsageError("--timeout and --linger cannot be negative")

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -70,8 +71,23 @@ func emitterReady(e *emitter.Emitter) error {
 	if !hasAWorkingWayToSave(stats) {
 		return fmt.Errorf("%d servers are connected, and %d must acknowledge", stats.Connected, disperse.Quorum)
 	}
+	if err := whyNotSaving(stats, time.Now()); err != nil {
+		return err
+	}
 	if names := e.Hosts()[0].UnreadableInputs(); len(names) > 0 {
 		return fmt.Errorf("these inputs are not being read, and the log says why: %s", strings.Join(names, ", "))
+	}
+	return nil
+}
+
+// notSavingAfter is how long an emitter may save nothing of what waits, and still be ready.
+const notSavingAfter = 10 * time.Second
+
+// whyNotSaving goes by saves, since servers can be in reach and still turn every offer down.
+func whyNotSaving(s emitter.Stats, now time.Time) error {
+	waited := min(s.OldestUnsaved, now.Sub(s.LastSave))
+	if s.LastSave.IsZero() || waited > notSavingAfter {
+		return fmt.Errorf("nothing has been saved for %v, although servers or relays are connected: the log has their refusals, if any", waited.Round(time.Second))
 	}
 	return nil
 }

@@ -37,13 +37,14 @@ It asks for no key shares and no data, and takes four servers' word that they ho
 them. So only 'rebuild' finds shares that were spoiled and entries whose tags fail.
 Of an uneventful epoch that seven servers outline alike it reads only the checkpoint.
 Two cases need receipts or notes, which are encrypted. Of a life that crashed and was
-revoked, it opens the few epochs around --since. And before it calls a period intact,
+revoked, it opens the few epochs around --since. And before it calls a period unbroken,
 it rebuilds the few epochs around --since and --until, all from a jump of the clock on,
 and the whole period if there are signs of a wrong clock or a backlog at an edge.
 It shows none of those entries, and the servers log what it opens.
 
 ` + verdictHelp + `
-It is that of the worst host. A period that has ended can be intact while hosts run.`,
+It is that of the worst host. An audit says "unbroken" in place of "intact", since it has
+not opened the entries. A period that has ended can be unbroken while hosts run.`,
 		Example: `  shardwitness audit --cluster cluster.json --identity me \
       --since 2027-01-30T00:00:00Z --until 2027-01-31T00:00:00Z`,
 		RunE: o.run,

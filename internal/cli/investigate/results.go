@@ -155,6 +155,10 @@ func verdictLine(report *rebuild.Report) string {
 // detailOf gives a finding's text, with its times or the input that it names.
 func detailOf(f rebuild.Finding) string {
 	switch {
+	case f.Cause == rebuild.Paused:
+		return fmt.Sprintf("%s (%d s or more, between %s and %s by the servers' clocks)", f.Detail, f.Count, stampOrDash(f.Since), stampOrDash(f.Until))
+	case f.Kind == rebuild.Source && !f.Since.IsZero():
+		return fmt.Sprintf("%s (%s, for %s, from %s to %s)", f.Detail, f.Source, f.Length(), stampOrDash(f.Since), stampOrDash(f.Until))
 	case !f.Since.IsZero():
 		times := fmt.Sprintf("%s, from %s to %s", f.Length(), stampOrDash(f.Since), stampOrDash(f.Until))
 		if !f.SinceWitnessed.IsZero() || !f.UntilWitnessed.IsZero() {

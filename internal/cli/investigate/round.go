@@ -96,8 +96,8 @@ var reservationClauses = map[rebuild.Kind]string{
 
 // summaryLine is verdictLine for many hosts.
 func summaryLine(s *fleet.Summary) string {
-	line := fmt.Sprintf("%s: %d hosts intact, %d open, %d incomplete, %d damaged", s.Verdict,
-		s.Tally[rebuild.Intact], s.Tally[rebuild.Open], s.Tally[rebuild.Incomplete], s.Tally[rebuild.Damaged])
+	line := fmt.Sprintf("%s: %d hosts %s, %d open, %d incomplete, %d damaged", s.Verdict,
+		s.Tally[s.Best()], s.Best(), s.Tally[rebuild.Open], s.Tally[rebuild.Incomplete], s.Tally[rebuild.Damaged])
 	var clauses []string
 	for _, kind := range slices.Sorted(maps.Keys(s.Reservations)) {
 		clause := cmp.Or(reservationClauses[kind], "have a finding of the kind "+string(kind))

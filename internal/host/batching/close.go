@@ -155,8 +155,10 @@ func (h *Host) refuseMore() {
 	now := h.e.config.Now()
 	if h.epoch != nil && h.epoch.sealer().Pending() > 0 {
 		h.cut(now, chain.More, true)
+	} else {
+		h.proveLastMoments(now)
 	}
-	h.stoppedAt = now
+	h.stoppedAt, h.stopUptime = now, h.e.uptime()
 	if frozen := h.unsealedFreeze(now); frozen != nil {
 		h.stoppedAt = h.sealFreeze(frozen)
 	}
@@ -173,7 +175,8 @@ func (h *Host) reopenForReceipts() {
 	h.lateReceipts = nil
 	h.handover.Unlock()
 
-	h.stoppedAt = h.e.config.Now()
+	h.sealedFreezes = h.e.freezesSoFar() // the first stop covers them
+	h.stoppedAt, h.stopUptime = h.e.config.Now(), h.e.uptime()
 	if h.startIsPutOff.Load() {
 		h.startLate(h.stoppedAt)
 		return

@@ -77,25 +77,28 @@ func (in *Input) change(f func(p *presence, now time.Duration)) {
 	f(p, h.e.uptime())
 	if !p.isWatched {
 		p.isWatched = true
-		time.AfterFunc(0, in.whole.lookAtPresence)
+		in.whole.lookAtPresence()
 	}
 }
 
+// lookAtPresence reports an absence, now and at each later look. The caller holds h.mu.
 func (in *Input) lookAtPresence() {
 	h := in.host
-	h.mu.Lock()
-	defer h.mu.Unlock()
 	if h.writable() != nil || in.isRemoved {
 		return
 	}
-	time.AfterFunc(waitLooksEvery, in.lookAtPresence)
+	time.AfterFunc(waitLooksEvery, func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		in.lookAtPresence()
+	})
 	now := h.e.uptime()
 	cause, seconds := in.presence.look(now)
 	if cause == chain.NoCause {
 		return
 	}
 	if now >= in.unreadableUntil {
-		h.e.log.Warn("nothing comes through an input, and the stream will say so", "input", in.name, "why", cause.String())
+		h.e.log.Warn("nothing comes through an input, and the stream will say so", "absent", in.name, "why", cause.String())
 	}
 	in.troubles[chain.SourceUnreadable].cause = cause
 	in.report(chain.SourceUnreadable, seconds)

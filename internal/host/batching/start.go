@@ -398,7 +398,7 @@ func (h *Host) startIfThereIsRoom(now time.Time) {
 		return
 	}
 	h.startLate(now)
-	h.cutOwedReceipts(h.resumedAt.Epoch)
+	h.cutOwedReceipts(max(h.resumedAt.Epoch, h.cutThrough.Load()))
 }
 
 // gainsNothingByWaiting reports whether a start that was put off should use the room that is kept
@@ -414,10 +414,17 @@ func (h *Host) gainsNothingByWaiting() bool {
 	return h.allSaved() && (len(h.unpassed) > 0 || totalSize(e.files) <= e.closingRoomSize())
 }
 
-// startLate opens the first epoch after that was put off. The caller holds h.mu.
+// startLate opens an epoch that was put off: the run's first, or the first after a freeze. The caller holds h.mu.
 func (h *Host) startLate(now time.Time) {
 	h.startIsPutOff.Store(false)
-	err := h.beginFirstEpoch(now)
+	h.sealedFreezes = h.e.freezesSoFar() // the stream shows that it was not recording until now
+	var err error
+	if h.lastClose == (chain.Tip{}) {
+		err = h.beginFirstEpoch(now)
+	} else {
+		h.e.disk.overdraw(checkpointRoom)
+		err = h.beginEpoch(h.lastClose, now, EpochLength)
+	}
 	if err != nil {
 		h.stop(err)
 		return

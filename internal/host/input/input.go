@@ -32,6 +32,7 @@ type Config struct {
 	Private    []string // folders whose files are never followed: the identity and the spool
 	Journal    bool
 	JournalDir string // implies Journal
+	Expect     []Expectation
 	FlushOn    Rule
 	Rates      Rates
 	Linger     time.Duration // the emitter's
@@ -54,16 +55,16 @@ type adapter interface {
 
 // A Set is the inputs of one emitter.
 type Set struct {
-	config    Config
-	stdin     *stdin
-	adapters  map[string]adapter // by the name that messages use
-	listeners []string           // as they were given, since a port of 0 is another at each start
+	config   Config
+	stdin    *stdin
+	adapters map[string]adapter // by the name that messages use
+	given    map[string]string  // the flag and the value of each, but for standard input
 }
 
 // Open checks the configuration and starts to listen. It comes before the
 // emitter is opened, so that a mistyped address does not cost an epoch.
 func Open(c Config) (*Set, error) {
-	s := &Set{config: c, adapters: map[string]adapter{}}
+	s := &Set{config: c, adapters: map[string]adapter{}, given: map[string]string{}}
 	if c.Stdin != nil {
 		s.stdin = &stdin{r: c.Stdin, base64: c.Base64}
 		s.adapters["stdin"] = s.stdin
@@ -81,7 +82,7 @@ func Open(c Config) (*Set, error) {
 		err = errors.Join(err, s.add("journal", []string{c.JournalDir}, newJournal))
 	}
 	if err == nil {
-		err = c.Rates.check(s.adapters)
+		err = errors.Join(c.Rates.check(s.adapters), s.checkExpectations())
 	}
 	if err != nil {
 		s.Close()
@@ -104,9 +105,7 @@ func (s *Set) add(kind string, places []string, open func(string) (adapter, stri
 			return fmt.Errorf("--%s %s is given twice", kind, place)
 		}
 		s.adapters[name] = a
-		if _, keepsPosition := a.(resumer); !keepsPosition {
-			s.listeners = append(s.listeners, kind+" "+place)
-		}
+		s.given[name] = kind + " " + place
 	}
 	return nil
 }
@@ -134,8 +133,6 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 			cutOff()
 		}
 	})
-	s.reportUnread(e.Hosts()[0], s.config.Logger)
-	s.reportRemovedListeners(e.Hosts()[0], s.config.Logger)
 	sinks := map[string]*sink{}
 	for name, a := range s.adapters {
 		out := &sink{
@@ -146,10 +143,10 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 		if s.isListener(a) {
 			out.abort = listenersAbort
 		}
-		out.input.List()
 		out.input.DeclareRate(s.config.Rates.of(name))
 		sinks[name] = out
 	}
+	s.watchPresence(e.Hosts()[0], sinks)
 	s.reportPositionsLeftBehind(e.Hosts()[0], sinks)
 	for name, a := range s.adapters {
 		out := sinks[name]
@@ -164,6 +161,9 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 			}
 			if stop.Err() == nil {
 				endWatch() // an input that was told to stop stays watched while others hold up the emitter's stop
+				if len(s.adapters) > 1 {
+					out.ended()
+				}
 			}
 			if err != nil && abort.Err() == nil {
 				out.input.Report(emitter.SourceUnreadable, 0)

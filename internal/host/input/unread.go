@@ -1,7 +1,7 @@
 package input
 
 import (
-	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 
@@ -9,63 +9,32 @@ import (
 	"github.com/shardwitness/shardwitness/internal/host/batching"
 )
 
-// unreadPrefix marks, among a host's positions, a source that has been reported as
-// no longer read. Its own position stays, in case it is given again.
-const unreadPrefix = "unread "
-
-// listenerPrefix marks, among a host's positions, a listener that the last run had.
-const listenerPrefix = "listener "
-
 // A resumer is an adapter that keeps a position in the spool.
 type resumer interface {
 	source() string
 }
 
-// reportUnread seals a note for each file or journal that the last run read and
-// this one is not given (R25). Taking a line out of the configuration would
-// otherwise be a quiet way to silence a log.
-func (s *Set) reportUnread(host *emitter.Host, log *slog.Logger) {
-	given := map[string]bool{}
-	for _, a := range s.adapters {
-		if r, ok := a.(resumer); ok {
-			given[r.source()] = true
-		}
-	}
+// rosterOfFormat2 returns the inputs of a spool that has no roster. The emitter that wrote it knew files and
+// journals by their positions, and marked those that it had reported as gone, and its listeners.
+func (s *Set) rosterOfFormat2(host *emitter.Host) map[string]standing {
+	roster := map[string]standing{}
 	known := host.Sources()
-	for _, source := range withoutSlots(known) {
-		marker := unreadPrefix + source
-		reported := slices.Contains(known, marker)
-		// If a marker cannot be written, the next start only does the same again.
-		switch {
-		case strings.HasPrefix(source, unreadPrefix), strings.HasPrefix(source, listenerPrefix), source == cutLineSource:
-		case given[source] && reported:
-			host.SetPosition(marker, nil)
-		case !given[source] && !reported:
-			reportUnconfigured(host, log, source)
-			host.SetPosition(marker, []byte{1})
-		}
-	}
-}
-
-// reportRemovedListeners does the same for listeners. They have no position, so the
-// spool is given one that only says that they were there.
-func (s *Set) reportRemovedListeners(host *emitter.Host, log *slog.Logger) {
-	known := host.Sources()
-	for _, source := range known {
-		listener, isListener := strings.CutPrefix(source, listenerPrefix)
-		if isListener && !slices.Contains(s.listeners, listener) {
-			reportUnconfigured(host, log, listener)
-			host.SetPosition(source, nil) // if that fails, the next start only says it again
-		}
-	}
-	for _, listener := range s.listeners {
-		if slices.Contains(known, listenerPrefix+listener) {
+	givenNow := slices.Collect(maps.Values(s.given))
+	for _, key := range withoutSlots(known) {
+		if slices.Contains(known, "unread "+key) {
 			continue
 		}
-		if err := host.SetPosition(listenerPrefix+listener, []byte{1}); err != nil {
-			log.Warn("cannot remember a listener, so a start without it would seal no note", "input", listener, "error", err)
+		if listener, isListener := strings.CutPrefix(key, "listener "); isListener && !slices.Contains(givenNow, listener) {
+			roster[listener] = configured
+		} else if path, isFile := strings.CutPrefix(key, "file:"); isFile {
+			roster["follow "+path] = configured
+		} else if dir, isJournal := strings.CutPrefix(key, "journal:"); isJournal {
+			roster["journal "+dir] = configured
+		} else if key == "journal" {
+			roster["journal of this machine"] = configured
 		}
 	}
+	return roster
 }
 
 // reportPositionsLeftBehind seals a note for each file or journal after a change of spool. Such an
@@ -87,9 +56,4 @@ func (s *Set) reportPositionsLeftBehind(host *emitter.Host, sinks map[string]*si
 	if hasReported {
 		inner.ForgetMove() // if that fails, the next start only says it again
 	}
-}
-
-func reportUnconfigured(host *emitter.Host, log *slog.Logger, name string) {
-	log.Warn("an input of the last run is no longer given", "input", name)
-	host.Input(name+" (no longer configured)").Report(emitter.SourceLost, 0)
 }

@@ -24,7 +24,10 @@ func AppendApart(b []byte, e rebuild.Entry, why string) []byte {
 }
 
 // A jsonEncoder writes entries as JSON, and remembers what neighbours have in common.
-type jsonEncoder struct{ claimed, witnessed timeEncoder }
+type jsonEncoder struct {
+	claimed, witnessed timeEncoder
+	route              routeEncoder
+}
 
 // appendObject leaves the object open. Host names need no escapes.
 func (j *jsonEncoder) appendObject(b []byte, e *rebuild.Entry, field string) []byte {
@@ -42,6 +45,7 @@ func (j *jsonEncoder) appendObject(b []byte, e *rebuild.Entry, field string) []b
 		b = j.witnessed.append(b, e.Witnessed)
 		b = append(b, `","`...)
 	}
+	b = j.route.append(b, e.Source, e.Sender)
 	b = append(b, field...)
 	b = append(b, `":"`...)
 	b = appendText(b, e.Data, false)
@@ -54,6 +58,32 @@ func (j *jsonEncoder) appendObject(b []byte, e *rebuild.Entry, field string) []b
 		b = base64.StdEncoding.AppendEncode(b, e.Data)
 	}
 	return append(b, '"')
+}
+
+// A routeEncoder writes the fields of an entry's source, and escapes a run of the same only once.
+type routeEncoder struct {
+	source, sender string
+	text           []byte
+}
+
+// append is called after a field's opening quote, and leaves another open.
+func (e *routeEncoder) append(b []byte, source, sender string) []byte {
+	if source != e.source || sender != e.sender {
+		e.source, e.sender = source, sender
+		e.text = appendOptional(e.text[:0], "source", source)
+		e.text = appendOptional(e.text, "sender", sender)
+	}
+	return append(b, e.text...)
+}
+
+func appendOptional(b []byte, field, text string) []byte {
+	if text == "" {
+		return b
+	}
+	b = append(b, field...)
+	b = append(b, `":"`...)
+	b = appendText(b, []byte(text), false)
+	return append(b, `","`...)
 }
 
 // A timeEncoder writes RFC 3339 with microseconds, and formats each second only once.

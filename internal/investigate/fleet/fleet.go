@@ -54,6 +54,16 @@ type Summary struct {
 	Kept        int               `json:"kept_from_before,omitzero"`
 	PurgedSince int               `json:"purged_since_then,omitzero"`
 	Reports     []*rebuild.Report `json:"hosts"` // by name, and abridged
+
+	isAudit bool
+}
+
+// Best returns the best verdict that a host of this round can have.
+func (s *Summary) Best() rebuild.Verdict {
+	if s.isAudit {
+		return rebuild.Unbroken
+	}
+	return rebuild.Intact
 }
 
 // NewSummary returns the summary of no hosts.
@@ -78,7 +88,13 @@ func (r Round) Audit(ctx context.Context, since, until time.Time) (*Summary, err
 	audit := func(ctx context.Context, host string) (*rebuild.Report, error) {
 		return r.Investigator.Audit(ctx, host, since, until)
 	}
-	return r.run(ctx, nil, nil, work{first: audit, again: audit, settle: func() error { return nil }})
+	summary, err := r.run(ctx, nil, nil, work{first: audit, again: audit, settle: func() error { return nil }})
+	if err != nil {
+		return nil, err
+	}
+	summary.isAudit = true
+	summary.Verdict = summary.Verdict.Worse(rebuild.Unbroken)
+	return summary, nil
 }
 
 // LookBack reads each host's headers from a time on: see rebuild.Investigator.AuditHeaders.

@@ -105,6 +105,10 @@ func position(f rebuild.Finding) string {
 func explain(f rebuild.Finding) string {
 	text := capitalized(printable(f.Detail))
 	switch {
+	case f.Cause == rebuild.Paused:
+		text += fmt.Sprintf(". No recording for %s or more, between %s and %s by the servers' clocks", counted(f.Count, "second", "seconds"), stamp(f.Since), stamp(f.Until))
+	case f.Kind == rebuild.Source && !f.Since.IsZero():
+		text += fmt.Sprintf(" (%s, for %s, from %s to %s)", printable(f.Source), f.Length(), stamp(f.Since), stamp(f.Until))
 	case !f.Since.IsZero():
 		text += ". " + period(f)
 	case f.Kind == rebuild.Refused:

@@ -31,6 +31,8 @@ type Conditions struct {
 	Slowed  bool `json:"slowed,omitempty"` // hosts had allowances that they could exceed
 
 	WrongClocks bool `json:"wrong_clocks,omitempty"` // of servers
+	// FourClocksJump is that for four at once. They can move a witnessed time, as a pause of the host does.
+	FourClocksJump bool `json:"four_clocks_jump,omitempty"`
 
 	Silences []Silence `json:"silences,omitempty"`
 }
@@ -56,6 +58,7 @@ func ConditionsOf(w *workload.Workload) Conditions {
 		c.Faults = c.Faults || len(f.Servers) > 0 || len(f.Relays) > 0
 		c.Lied = c.Lied || f.Do == workload.Hostile && len(f.Servers) > 0
 		c.WrongClocks = c.WrongClocks || f.Do == workload.Clock && len(f.Servers) > 0
+		c.FourClocksJump = c.FourClocksJump || f.Do == workload.Clock && len(f.Servers) > servers-quorum
 		hostile := map[int]bool{}
 		for _, g := range w.Faults {
 			for _, n := range g.Servers {

@@ -61,7 +61,7 @@ func (r Rebuilder) answer(ctx context.Context, request rebuild.Request, each fun
 	}
 	a := &answer{Verdict: string(report.Verdict), Entries: report.Entries, Abridged: len(report.Omitted) > 0}
 	for _, f := range report.Findings {
-		a.Findings = append(a.Findings, finding{string(f.Kind), f.Detail, f.First, f.Last, f.Count, f.Since, f.Until, f.Source, string(f.Trouble)})
+		a.Findings = append(a.Findings, finding{string(f.Kind), f.Detail, f.First, f.Last, f.Count, f.Since, f.Until, f.Source, string(f.Trouble), string(f.Cause)})
 	}
 	return a, nil
 }

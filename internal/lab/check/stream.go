@@ -37,10 +37,10 @@ type answer struct {
 }
 
 type finding struct {
-	Kind, Detail       string
-	First, Last, Count uint64
-	Since, Until       time.Time
-	Source, Trouble    string
+	Kind, Detail           string
+	First, Last, Count     uint64
+	Since, Until           time.Time
+	Source, Trouble, Cause string
 }
 
 // A stream is a host's rebuild, while it is compared with what was sent.
@@ -214,6 +214,9 @@ func (s *stream) explains(f finding, report *answer) bool {
 	case "clock":
 		return s.faults.Has(workload.Clock) || s.WrongClocks || s.Overrun // a backlog is no cause
 	case "stopped":
+		if f.Cause == "paused" {
+			return s.FourClocksJump || s.Overrun // no machine of the lab is paused
+		}
 		return s.explainsStop(f.First) || s.explainsLateEpoch(f)
 	}
 	// No host of the lab is stolen or enrolled twice, and nothing is old enough to expire.

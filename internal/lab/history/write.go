@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
+	"github.com/shardwitness/shardwitness/internal/machine"
 )
 
 const (
@@ -70,6 +71,7 @@ func (w *writer) entriesIn(minute int) int {
 func (w *writer) write(ctx context.Context, c *cluster.Cluster) error {
 	w.clock.Store(w.start.UnixNano())
 	config := emitter.Config{ClusterFile: c.File(), Linger: time.Minute, Now: func() time.Time { return time.Unix(0, w.clock.Load()) }}
+	config.Machine = machine.WithoutUptime{}
 	for _, name := range hosts() {
 		config.Identities = append(config.Identities, c.Host(name))
 	}

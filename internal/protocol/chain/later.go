@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/protocol/recording"
 )
 
 // The later notes stand after the first zero of a batch's padding, where the readers of earlier
@@ -21,8 +22,8 @@ const (
 // Nothing in them can make an entry valid, or a verdict better.
 type LaterNotes struct {
 	Origins Origins
-	Inputs  *Inputs // or nil
-	Uptime  *Uptime // or nil
+	Inputs  *Inputs           // or nil
+	Uptime  *recording.Uptime // or nil
 
 	// Malformed says that the batch had later notes which did not decode. It then counts as having none.
 	Malformed bool
@@ -45,22 +46,6 @@ type ListedInput struct {
 // MaxListedInputs bounds the list in one batch.
 const MaxListedInputs = 256
 
-// Uptime ties the times that a host claims to a clock that nobody can set, and that clock to the
-// servers' times. Uptimes are milliseconds since the emitter was opened.
-type Uptime struct {
-	Run          uint32 // the first epoch of the run to which the uptimes belong
-	AtCheckpoint uint64 // when the host's clock showed the time of this epoch's checkpoint
-	Cut          int64  // the host's time for this batch
-	AtCut        uint64 // when its clock showed that
-	Save         *Save  // the run's latest, or nil if it has had none
-}
-
-// A Save says that seven servers signed for something at a time of theirs, between two uptimes.
-type Save struct {
-	Witnessed         int64
-	AtOffer, AtAnswer uint64
-}
-
 // maxUptime is 35 years, so that no sum of an uptime and a time overflows.
 const maxUptime = 1 << 40
 
@@ -78,7 +63,7 @@ func (n *LaterNotes) append(b []byte, sources []SourceNote) []byte {
 		b = appendNote(b, noteInputs, n.Inputs.append(nil))
 	}
 	if n.Uptime != nil {
-		b = appendNote(b, noteUptime, n.Uptime.append(nil))
+		b = appendNote(b, noteUptime, appendUptime(nil, n.Uptime))
 	}
 	if slices.ContainsFunc(sources, func(s SourceNote) bool { return s.Cause != NoCause }) {
 		b = appendNote(b, noteCauses, appendCauses(nil, sources))
@@ -121,7 +106,9 @@ func (n *LaterNotes) read(rest []byte, entries uint32, sources []SourceNote, rec
 		return
 	}
 	for i, cause := range causes {
-		sources[i].Cause = cause
+		if sources[i].Trouble == SourceUnreadable {
+			sources[i].Cause = cause
+		}
 	}
 }
 
@@ -157,7 +144,7 @@ func readInputs(r *codec.Reader) *Inputs {
 	return in
 }
 
-func (u *Uptime) append(b []byte) []byte {
+func appendUptime(b []byte, u *recording.Uptime) []byte {
 	b = codec.Uvarint(codec.U32(b, u.Run), u.AtCheckpoint)
 	b = codec.Uvarint(codec.I64(b, u.Cut), u.AtCut)
 	b = codec.Bool(b, u.Save != nil)
@@ -168,12 +155,12 @@ func (u *Uptime) append(b []byte) []byte {
 	return codec.Uvarint(codec.Uvarint(b, u.Save.AtOffer), u.Save.AtAnswer)
 }
 
-func readUptime(r *codec.Reader) *Uptime {
-	u := &Uptime{Run: r.U32(), AtCheckpoint: r.Uvarint(maxUptime), Cut: r.I64(), AtCut: r.Uvarint(maxUptime)}
+func readUptime(r *codec.Reader) *recording.Uptime {
+	u := &recording.Uptime{Run: r.U32(), AtCheckpoint: r.Uvarint(maxUptime), Cut: r.I64(), AtCut: r.Uvarint(maxUptime)}
 	if !r.Bool() {
 		return u
 	}
-	u.Save = &Save{Witnessed: r.I64(), AtOffer: r.Uvarint(maxUptime), AtAnswer: r.Uvarint(maxUptime)}
+	u.Save = &recording.Save{Witnessed: r.I64(), AtOffer: r.Uvarint(maxUptime), AtAnswer: r.Uvarint(maxUptime)}
 	if u.Save.AtOffer > u.Save.AtAnswer {
 		r.Fail()
 	}

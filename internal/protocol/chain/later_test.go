@@ -1,15 +1,19 @@
 package chain
 
 import (
+	"encoding/hex"
+	"encoding/json"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/protocol/recording"
 )
 
 func originOfEach(o *Origins, entries int) (each []Origin) {
@@ -75,7 +79,7 @@ func TestLaterNotesComeBackWithinTheirBounds(t *testing.T) {
 		Sources: []SourceNote{{Trouble: SourceCut, Source: "a"}, {Trouble: SourceUnreadable, Count: 12, Source: "b", Cause: NoSender}},
 		Later: LaterNotes{
 			Inputs: &Inputs{Undecided: math.MaxUint32, Unlisted: math.MaxUint32, List: slices.Repeat([]ListedInput{{strings.Repeat("n", MaxSourceName), true}}, MaxListedInputs)},
-			Uptime: &Uptime{Run: 7, AtCheckpoint: maxUptime, Cut: -1, AtCut: maxUptime, Save: &Save{Witnessed: 5, AtOffer: maxUptime, AtAnswer: maxUptime}},
+			Uptime: &recording.Uptime{Run: 7, AtCheckpoint: maxUptime, Cut: -1, AtCut: maxUptime, Save: &recording.Save{Witnessed: 5, AtOffer: maxUptime, AtAnswer: maxUptime}},
 		},
 	}
 	var read Notes
@@ -83,7 +87,7 @@ func TestLaterNotesComeBackWithinTheirBounds(t *testing.T) {
 	if !reflect.DeepEqual(read, sealed) {
 		t.Errorf("read %+v", read)
 	}
-	if size := len(appendNote(nil, noteUptime, sealed.Later.Uptime.append(nil))); size > MaxUptimeNote {
+	if size := len(appendNote(nil, noteUptime, appendUptime(nil, sealed.Later.Uptime))); size > MaxUptimeNote {
 		t.Errorf("an uptime takes %d bytes", size)
 	}
 	if size := 1 + len(appendNote(nil, noteInputs, sealed.Later.Inputs.append(nil))); size > sealed.Later.Inputs.Size() {
@@ -91,34 +95,97 @@ func TestLaterNotesComeBackWithinTheirBounds(t *testing.T) {
 	}
 }
 
-func TestAMalformedLaterNoteVoidsOnlyTheLaterNotes(t *testing.T) {
-	good := appendNote(nil, noteOrigins, []byte{1, 1, 'a', 0, 1, 0, 2})
-	for name, c := range map[string]struct {
-		later       []byte
-		isMalformed bool
-	}{
-		"good":                    {good, false},
-		"an unknown kind":         {appendNote(slices.Clone(good), 200, []byte("later")), false},
-		"a kind twice":            {slices.Concat(good, good), true},
-		"a body that is cut":      {append(slices.Clone(good), noteUptime, 100, 1), true},
-		"too few entries":         {appendNote(nil, noteOrigins, []byte{1, 1, 'a', 0, 1, 0, 1}), true},
-		"too many entries":        {appendNote(nil, noteOrigins, []byte{1, 1, 'a', 0, 2, 0, 2, 0, 1}), true},
-		"an empty run":            {appendNote(nil, noteOrigins, []byte{1, 1, 'a', 0, 2, 0, 2, 0, 0}), true},
-		"an origin not listed":    {appendNote(nil, noteOrigins, []byte{1, 1, 'a', 0, 1, 1, 2}), true},
-		"no origin":               {appendNote(nil, noteOrigins, []byte{0, 0}), true},
-		"a control character":     {appendNote(nil, noteOrigins, []byte{1, 1, 0x1b, 0, 1, 0, 2}), true},
-		"a name that is not text": {appendNote(nil, noteOrigins, []byte{1, 1, 0xff, 0, 1, 0, 2}), true},
-		"a cause for no note":     {appendNote(slices.Clone(good), noteCauses, []byte{1}), true},
-	} {
+func TestVectorsOfLaterNotes(t *testing.T) {
+	file, err := os.ReadFile("../../../testdata/later.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var vectors []struct {
+		Name, Bytes, Expect string
+		Count               int
+		Result              map[string]any
+	}
+	if err := json.Unmarshal(file, &vectors); err != nil || len(vectors) == 0 {
+		t.Fatalf("%d vectors: %v", len(vectors), err)
+	}
+	for _, v := range vectors {
+		plaintext, err := hex.DecodeString(v.Bytes)
+		if err != nil {
+			t.Fatal(err)
+		}
 		var notes Notes
-		r := codec.NewReader(slices.Concat(Notes{Refused: 3}.append(nil), []byte{0}, c.later))
-		notes.read(r, 2, new(recentOrigins))
-		want := Origin{Name: "a"}
-		if c.isMalformed {
-			want = Origin{}
+		notes.read(codec.NewReader(plaintext), uint32(v.Count), new(recentOrigins))
+		got, _ := json.Marshal(resultOf(&notes, v.Count))
+		want, _ := json.Marshal(v.Result)
+		if string(got) != string(want) || notes.Later.Malformed != (v.Expect == "malformed") {
+			t.Errorf("%s: got %s (malformed: %v), want %s", v.Name, got, notes.Later.Malformed, want)
 		}
-		if got := originOfEach(&notes.Later.Origins, 2); notes.Refused != 3 || notes.Later.Malformed != c.isMalformed || !slices.Equal(got, []Origin{want, want}) {
-			t.Errorf("%s: %+v", name, notes)
+	}
+}
+
+func resultOf(notes *Notes, entries int) map[string]any {
+	result := map[string]any{"refused": notes.Refused}
+	add := func(field string, values ...any) {
+		list, _ := result[field].([]any)
+		result[field] = append(list, values...)
+	}
+	later := &notes.Later
+	if later.Origins.list != nil {
+		for _, origin := range originOfEach(&later.Origins, entries) {
+			add("origins", []string{origin.Name, origin.Sender})
 		}
+	}
+	for _, note := range notes.Sources {
+		add("causes", note.Cause)
+	}
+	if in := later.Inputs; in != nil {
+		var listed []any
+		for _, input := range in.List {
+			listed = append(listed, []any{input.Name, input.IsRead})
+		}
+		add("inputs", in.Undecided, listed, in.Unlisted)
+	}
+	if u := later.Uptime; u != nil {
+		add("uptime", u.Run, u.AtCheckpoint, u.Cut, u.AtCut)
+		if u.Save != nil {
+			add("uptime", u.Save.Witnessed, u.Save.AtOffer, u.Save.AtAnswer)
+		}
+	}
+	return result
+}
+
+// BenchmarkOrigins is what the sources add to sealing and to opening a batch of five entries.
+func BenchmarkOrigins(b *testing.B) {
+	for _, sources := range []int{1, 3} {
+		var origins []Origin
+		for i := range 5 {
+			origins = append(origins, NewOrigin(fmt.Sprintf("follow /var/log/app-%d.log", i%sources), ""))
+		}
+		seal := func() []byte {
+			var w OriginsWriter
+			for _, origin := range origins {
+				w.Cost(origin)
+				w.Add(origin)
+			}
+			return (&LaterNotes{Origins: w.Origins}).append(nil, nil)
+		}
+		b.Run(fmt.Sprint("seal/", sources), func(b *testing.B) {
+			for b.Loop() {
+				seal()
+			}
+			b.ReportMetric(float64(len(seal())), "bytes")
+		})
+		b.Run(fmt.Sprint("open/", sources), func(b *testing.B) {
+			var recent recentOrigins
+			for sealed := seal(); b.Loop(); {
+				new(Notes).read(codec.NewReader(sealed), 5, &recent)
+			}
+		})
+	}
+}
+
+func BenchmarkNewOrigin(b *testing.B) {
+	for b.Loop() {
+		NewOrigin("", "203.0.113.66")
 	}
 }

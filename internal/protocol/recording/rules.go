@@ -125,15 +125,24 @@ func mayBeDisplaced(w Window, claimed, notBefore int64) bool {
 	return claimed < w.Since && couldBeInside
 }
 
-// endsInDelay reports whether w ends while an input may not have been read, going by a
+// MayEndInSilence reports whether w ends in a silence that had lasted for so many seconds at the time sealed.
+func (w Window) MayEndInSilence(sealed int64, seconds uint32) bool {
+	return w.HasUntil && seconds > 0 && DelayBegan(sealed, uint64(seconds)) <= w.Until
+}
+
+// DelayBegan returns the time to which a note reaches back by so many seconds.
+func DelayBegan(sealed int64, seconds uint64) int64 {
+	return Clamp(sealed) - int64(min(seconds, uint64(farthest/second)))*second
+}
+
+// EndsInDelay reports whether w ends while an input may not have been read, going by a
 // note that claims the time sealed, and that reaches back by so many seconds.
 //
 // What was logged at such an end is sealed after the window, or never. The note itself
 // often comes after the window too, since a full disk has no room for it sooner.
-func endsInDelay(w Window, sealed int64, seconds uint64) bool {
-	lasted := int64(min(seconds, uint64(farthest/second))) * second
-	began := sealed - lasted - NoteReach
-	return w.HasUntil && began <= w.Until && w.Until <= sealed+NoteReach
+func (w Window) EndsInDelay(sealed int64, seconds uint64) bool {
+	began := DelayBegan(sealed, seconds) - NoteReach
+	return w.HasUntil && began <= w.Until && w.Until <= Clamp(sealed)+NoteReach
 }
 
 // BeganLate reports whether a run of the emitter may have begun only at the time witnessed, when the

@@ -108,6 +108,9 @@ func (w *Watch) isBehind(lag int64) bool {
 	return lag > tolerance(-w.usualLead)
 }
 
+// IsRunning reports whether the emitter has run on since the last checkpoint that was opened.
+func (w *Watch) IsRunning() bool { return w.running }
+
 // Break takes a crash or damage that the host's times put before the window.
 func (w *Watch) Break(place uint64) {
 	if w.window.HasSince {
@@ -309,7 +312,7 @@ func (w *Watch) endEarly() {
 // not. claimed is the latest time of its batch, and seconds how long before that the
 // trouble began, if the note says.
 func (w *Watch) Delay(claimed int64, seconds uint64, place uint64) {
-	if w.doubts.Delayed == 0 && endsInDelay(w.window, Clamp(claimed), seconds) {
+	if w.doubts.Delayed == 0 && w.window.EndsInDelay(claimed, seconds) {
 		w.doubts.Delayed = place
 	}
 }

@@ -68,6 +68,9 @@ func (l *lifeFold) seeTime(now int64, isEntry bool) {
 			l.reportPoint(Clock, l.place.next, sayBackwards)
 		}
 		l.watch.Time(now, isEntry, l.place.next)
+		if now > l.window.Until && l.watch.IsRunning() {
+			l.uptimes.Pass(l.place.next)
+		}
 		l.record.span.Last = max(l.record.span.Last, now)
 	}
 	l.place.time = now
@@ -110,6 +113,7 @@ func (l *lifeFold) takeBackEdges(br *proof.Branch) {
 	l.edges.passed = false
 	l.passing = nil
 	l.watch = recording.NewWatch(l.params.timeWindow(), l.window.From)
+	l.uptimes.TakeBack()
 	l.record.span.First = min(l.record.span.First, claimed)
 	l.record.span.Last = claimed
 }
@@ -154,5 +158,6 @@ func (l *lifeFold) isPastWindow() bool {
 		return true
 	}
 	awaitsReceipts := l.watch.AwaitsReceipts() && !l.options.HeadersOnly // an audit would never see any
-	return !l.watch.AwaitsConfirmation() && !awaitsReceipts
+	awaitsLaterNotes := l.uptimes.AwaitsSave() || l.awaitsSilence
+	return !l.watch.AwaitsConfirmation() && !awaitsReceipts && !awaitsLaterNotes
 }

@@ -11,6 +11,7 @@ import (
 // takeEntries goes through the entries of a batch that holds its position. Package proof
 // has made every check of R19. An entry whose own tag failed costs its neighbours nothing.
 func (l *lifeFold) takeEntries(br *proof.Branch, b *proof.Batch) error {
+	l.takeLaterNotes(br, b)
 	var out Entry
 	if b.Count > 0 { // an idle host's receipts need no checking
 		out = l.entryTemplate(br)
@@ -18,10 +19,27 @@ func (l *lifeFold) takeEntries(br *proof.Branch, b *proof.Batch) error {
 		l.seeTime(b.MinTime, false)
 	}
 
-	for i := range b.Contents.Entries {
-		e := &b.Contents.Entries[i]
+	rest := b.Contents.Entries
+	for origin, n := range b.Contents.Notes.Later.Origins.Runs(len(rest)) {
+		out.Source, out.Sender = origin.Name, origin.Sender
+		validBefore := l.entries
+		if err := l.takeRun(br, b, rest[:n], &out); err != nil {
+			return err
+		}
+		l.outcome.routes.addEntries(origin.Name, l.entries-validBefore)
+		rest = rest[n:]
+	}
+	l.watchDelays(b)
+	l.reportNotes(b)
+	return nil
+}
+
+// takeRun takes some entries of a batch that have one source. Out is their template.
+func (l *lifeFold) takeRun(br *proof.Branch, b *proof.Batch, entries []chain.Entry, out *Entry) error {
+	for i := range entries {
+		e := &entries[i]
 		if e.Valid {
-			if err := l.takeEntry(e, &out, br.Receipts); err != nil {
+			if err := l.takeEntry(e, out, br.Receipts); err != nil {
 				return err
 			}
 		} else if l.edges.mayBeInside(b.MaxTime) {
@@ -32,8 +50,6 @@ func (l *lifeFold) takeEntries(br *proof.Branch, b *proof.Batch) error {
 		}
 		l.advanceTo(e.Seq + 1)
 	}
-	l.watchDelays(b)
-	l.reportNotes(b)
 	return nil
 }
 

@@ -15,7 +15,8 @@ type findings struct {
 	latest   map[Kind]int // indexes into list
 	counts   map[class]int
 	omitted  map[Kind]uint64
-	troubles map[Trouble]int // of the Source findings in the list
+	troubles map[troubleClass]int   // of the Source findings in the list
+	lasting  map[lastingTrouble]int // the index of the last finding of each
 }
 
 // A class is the findings that share a bound. Holes that may be on their way are open ends, like
@@ -32,7 +33,8 @@ func newFindings() findings {
 		latest:   map[Kind]int{},
 		counts:   map[class]int{},
 		omitted:  map[Kind]uint64{},
-		troubles: map[Trouble]int{},
+		troubles: map[troubleClass]int{},
+		lasting:  map[lastingTrouble]int{},
 	}
 }
 

@@ -65,7 +65,10 @@ type Entry struct {
 	// Witnessed is when the servers saw the checkpoint of the entry's epoch, by
 	// their signed receipts. It is zero if the host sealed none.
 	Witnessed time.Time
-	Data      []byte // valid only during the call that passes it
+	// Source is the input or the file by which the entry came, and Sender what the host knew of
+	// the other end. They are a route, and not an author (R38). Either may be empty.
+	Source, Sender string
+	Data           []byte // valid only during the call that passes it
 }
 
 // TimeOf converts a host's claim, in microseconds. A thief can claim any time, so the

@@ -255,7 +255,7 @@ func (l *lifeFold) reportDoubts(stoppedForGood bool) {
 	}
 	l.reportEarlierStop()
 	l.reportPassing()
-	doubts := l.watch.Doubts()
+	doubts := l.addUptimeDoubts(l.watch.Doubts())
 	if doubts.Broken != 0 {
 		l.outcome.doubtsClock = true
 	}

@@ -11,6 +11,7 @@ type Verdict string
 // The verdicts, from the best to the worst. A worse one outranks a better.
 const (
 	Intact     Verdict = "intact"     // everything asked for is proven, edges included
+	Unbroken   Verdict = "unbroken"   // an audit's best: the signed chain is whole, and its entries were not opened
 	Open       Verdict = "open"       // all is valid, but the stream, an epoch in it or the window has no proven end
 	Incomplete Verdict = "incomplete" // too few servers answered: try again
 	Damaged    Verdict = "damaged"    // at least one gap, alteration, insertion, truncation, fork or purge
@@ -31,7 +32,7 @@ func (v Verdict) ExitCode() int {
 
 // Worse returns whichever of v and w outranks the other.
 func (v Verdict) Worse(w Verdict) Verdict {
-	rank := map[Verdict]int{Intact: 1, Open: 2, Incomplete: 3, Damaged: 4}
+	rank := map[Verdict]int{Intact: 1, Unbroken: 2, Open: 3, Incomplete: 4, Damaged: 5}
 	if rank[w] > rank[v] {
 		return w
 	}
@@ -87,16 +88,19 @@ type Finding struct {
 	First  uint64 `json:"first"`
 	Last   uint64 `json:"last,omitzero"`
 	Detail string `json:"detail"`
-	Count  uint64 `json:"count,omitzero"` // entries refused, dropped or not yet arrived, shares rejected, or seconds unreadable
+	Count  uint64 `json:"count,omitzero"` // entries refused, dropped or not yet arrived, shares rejected, or seconds unreadable or paused
 	// Source is the host's name for an input, in printable ASCII, and Trouble is
 	// what went wrong with it. Only a finding of the kind Source has them.
 	Source  string  `json:"source,omitzero"`
 	Trouble Trouble `json:"trouble,omitzero"`
+	// Cause says more of why an input was unreadable, or that a stop was a pause of the machine.
+	Cause Cause `json:"cause,omitzero"`
 	// Time is the host's last proven time before the finding, for a timeline.
 	Time time.Time `json:"time,omitzero"`
 
-	// Since and Until are the ends of a stop, or of the silence after a crash, by
-	// the host's clock. If a stop is Ongoing, Until is the time of the rebuild.
+	// Since and Until are the ends of a stop, of the silence after a crash, or of an input's lasting
+	// trouble, by the host's clock. Those of a pause are by the servers'.
+	// If a stop is Ongoing, Until is the time of the rebuild.
 	Since   time.Time `json:"since,omitzero"`
 	Until   time.Time `json:"until,omitzero"`
 	Ongoing bool      `json:"ongoing,omitzero"`
@@ -128,7 +132,7 @@ func (f Finding) MayBeOnItsWay() bool {
 func (f Finding) IsTail() bool { return f.isTail }
 
 // A Report says what a rebuild proved and what it could not. Only names that
-// pass the authority's checks, the names of inputs and text of this package
+// pass the authority's checks, the names of inputs and sources, and text of this package
 // appear in it, never the contents of entries.
 type Report struct {
 	Host     string    `json:"host"`
@@ -144,6 +148,14 @@ type Report struct {
 	Withheld uint64   `json:"entries_withheld,omitzero"`
 	Lives    []Life   `json:"lives"`
 	Caveats  []string `json:"caveats,omitempty"` // what the verdict rests on, in plain words
+
+	// Sources counts the valid entries by the route that they came by, which is not their author (R38).
+	// OtherSources counts those whose source did not fit. Entries without one are in neither.
+	Sources      []SourceCount `json:"sources,omitempty"`
+	OtherSources uint64        `json:"entries_of_other_sources,omitzero"`
+	// Inputs are those that the host was configured to read, as far as they fit.
+	Inputs         []Input `json:"inputs,omitempty"`
+	HasOtherInputs bool    `json:"has_other_inputs,omitzero"`
 
 	NotRecording Interruptions `json:"not_recording,omitzero"`
 	// Purges are the orders for the lives that were asked for, in the window or not.

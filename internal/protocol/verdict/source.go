@@ -1,8 +1,12 @@
 package verdict
 
 import (
+	"cmp"
+	"math"
+
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
+	"github.com/shardwitness/shardwitness/internal/protocol/recording"
 )
 
 // A Trouble says what went wrong with the input that a Source finding names.
@@ -15,6 +19,18 @@ const (
 	SourceUnreadable Trouble = "unreadable"
 	SourceDropped    Trouble = "dropped"
 	SourceSlowed     Trouble = "slowed"
+	SourceUnsealed   Trouble = "unsealed" // the later notes are malformed or have ended; it names no input
+)
+
+// A Cause says more of a finding than its kind and its trouble do (R38).
+type Cause string
+
+// The causes of an unreadable input, and that of a stop.
+const (
+	NoSender      Cause = "no-sender"
+	Silent        Cause = "silent"
+	NotConfigured Cause = "not-configured"
+	Paused        Cause = "paused"
 )
 
 // describeTrouble returns a trouble's name and what a finding says of it.
@@ -32,15 +48,33 @@ func describeTrouble(trouble chain.SourceTrouble) (Trouble, string) {
 	return SourceSlowed, "the host was over its allowance, and held an input back: its entries come late, or were refused"
 }
 
+// describeCause returns a cause's name and what a finding says of it, which are empty if there is none.
+func describeCause(cause chain.Cause) (Cause, string) {
+	switch cause {
+	case chain.NoSender:
+		return NoSender, "an input had no sender, as when the syslog daemon is stopped: what it would have sent comes late, or never"
+	case chain.Silent:
+		return Silent, "an input was silent for longer than expected: whatever writes to it may have been stopped"
+	case chain.NotConfigured:
+		return NotConfigured, "an input that the host used to have was not configured, and nobody had said that it was retired: its entries come late, or never"
+	}
+	return "", ""
+}
+
+// delayOf reports whether a note says that an input was not read promptly, and for how many seconds before it.
+func delayOf(note chain.SourceNote) (seconds uint64, isDelay bool) {
+	if note.Trouble == chain.SourceUnreadable {
+		return note.Count, true
+	}
+	return 0, note.Trouble == chain.SourceSlowed // its count is of entries
+}
+
 // watchDelays tells the watch of the times in which an input was not read promptly.
 // It takes every accepted batch, since such a note often comes after the window (R25).
 func (l *lifeFold) watchDelays(b *proof.Batch) {
 	for _, note := range b.Contents.Notes.Sources {
-		switch note.Trouble {
-		case chain.SourceUnreadable:
-			l.watch.Delay(b.MaxTime, note.Count, b.NextSeq())
-		case chain.SourceSlowed:
-			l.watch.Delay(b.MaxTime, 0, b.NextSeq()) // its count is of entries
+		if seconds, isDelay := delayOf(note); isDelay {
+			l.watch.Delay(b.MaxTime, seconds, b.NextSeq())
 		}
 	}
 }
@@ -48,33 +82,84 @@ func (l *lifeFold) watchDelays(b *proof.Batch) {
 // reportNotes turns what an accepted batch says of refused entries and of trouble with
 // inputs into findings (R25). They are placed after its entries, which the fold has just passed.
 func (l *lifeFold) reportNotes(b *proof.Batch) {
-	if !l.edges.mayBeInside(b.MaxTime) || b.NextSeq() < l.window.From {
+	if b.NextSeq() < l.window.From {
 		return
 	}
+	isInside := l.edges.mayBeInside(b.MaxTime)
 	notes := &b.Contents.Notes
-	if notes.Refused > 0 {
+	if isInside && notes.Refused > 0 {
 		refused := l.findingFrom(Refused, b.NextSeq(), sayRefused)
 		refused.Count = notes.Refused
 		l.outcome.findings.add(refused)
 	}
 	for _, note := range notes.Sources {
-		trouble, detail := describeTrouble(note.Trouble)
-		finding := l.findingFrom(Source, b.NextSeq(), detail)
-		finding.Count = note.Count
-		finding.Source = note.Source
-		finding.Trouble = trouble
-		l.outcome.findings.addSource(finding)
+		seconds, isDelay := delayOf(note)
+		// What earlier releases sealed keeps its findings, so that its evidence still gives the same report.
+		isLasting := isDelay && l.uptimes.AreSealed()
+		switch {
+		case isLasting && (isInside || l.params.timeWindow().EndsInDelay(b.MaxTime, seconds)):
+			finding := l.sourceFinding(b, note)
+			finding.Since = TimeOf(recording.DelayBegan(b.MaxTime, seconds))
+			finding.Until = TimeOf(b.MaxTime)
+			l.outcome.findings.addLasting(finding)
+		case isInside:
+			l.outcome.findings.addSource(l.sourceFinding(b, note))
+		}
 	}
 }
 
-// addSource adds a Source finding. Each trouble has a bound of its own: an
+func (l *lifeFold) sourceFinding(b *proof.Batch, note chain.SourceNote) Finding {
+	trouble, detail := describeTrouble(note.Trouble)
+	cause, detailOfCause := describeCause(note.Cause)
+	finding := l.findingFrom(Source, b.NextSeq(), cmp.Or(detailOfCause, detail))
+	finding.Count = note.Count
+	finding.Source = note.Source
+	finding.Trouble = trouble
+	finding.Cause = cause
+	return finding
+}
+
+// A troubleClass is the Source findings that share a bound.
+type troubleClass struct {
+	trouble Trouble
+	cause   Cause
+}
+
+// addSource adds a Source finding, if it fits. Each trouble has a bound of its own: an
 // intruder who can only flood a socket causes notes at will, and must not crowd
 // the note of a log that was emptied later out of the report.
-func (s *findings) addSource(f Finding) {
-	if s.troubles[f.Trouble] >= MaxRemarks {
+func (s *findings) addSource(f Finding) (fits bool) {
+	class := troubleClass{f.Trouble, f.Cause}
+	if s.troubles[class] >= MaxRemarks {
 		s.omitted[Source]++
-		return
+		return false
 	}
-	s.troubles[f.Trouble]++
+	s.troubles[class]++
 	s.list = append(s.list, f)
+	return true
+}
+
+// A lastingTrouble is one that is sealed again and again, for as long as it lasts.
+type lastingTrouble struct {
+	troubleClass
+	life   uint32
+	source string
+}
+
+// addLasting adds the finding for such a note, or extends the last of its trouble if it goes on from that.
+func (s *findings) addLasting(f Finding) {
+	key := lastingTrouble{troubleClass{f.Trouble, f.Cause}, f.Life, f.Source}
+	if i, isKnown := s.lasting[key]; isKnown {
+		last := &s.list[i]
+		goesOn := f.Since.UnixMicro() <= last.Until.UnixMicro()+recording.NoteReach && !f.Until.Before(last.Until)
+		if goesOn {
+			last.Since = TimeOf(min(last.Since.UnixMicro(), f.Since.UnixMicro()))
+			last.Until = f.Until
+			last.Count += min(f.Count, math.MaxUint64-last.Count)
+			return
+		}
+	}
+	if s.addSource(f) {
+		s.lasting[key] = len(s.list) - 1
+	}
 }

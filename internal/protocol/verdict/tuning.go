@@ -8,6 +8,8 @@ const (
 	MaxFindings = 50_000
 	// MaxRemarks is for each kind that does not, and for each Trouble.
 	MaxRemarks = 1_000
+	// MaxNames is for the sources that a report counts, and for the inputs that it lists.
+	MaxNames = 1_000
 
 	maxStretches = 512     // of one life
 	maxPieces    = 1 << 12 // of one hole

@@ -44,15 +44,16 @@ class Script(Forger):
         self.epochs.append(SimpleNamespace(checkpoint=c, raw=raw, secret=secret, batches=[]))
         return self
 
-    def seal(self, claimed, end=MORE, seen=None):
+    def seal(self, claimed, end=MORE, seen=None, notes=b"", later=b""):
         """Seals a batch. With seen, it carries receipts of that time for its epoch's checkpoint."""
         epoch = self.epochs[-1]
         c, index = epoch.checkpoint, len(epoch.batches) + 1
-        keys, text = Ratchets(c, epoch.secret), b""
+        keys, text = Ratchets(c, epoch.secret), notes
         if seen is not None:
             text += note(2, u32(c.epoch) + c.hash + receipts(c.hash, at(seen) - 3))  # the fourth is 3 microseconds later
         if end:
             text += note(3, MAC(keys.entry_key(1), b"\x02" + u64(1) + u8(end)))
+        text += later
         text += bytes(-(len(text) + 28) % 256)
         front, flags = c.hash + u32(index) + u64(1) + u32(0) + u64(at(claimed)) * 2, u8(end) + u16(0)
         nonce = self.rng.randbytes(12)

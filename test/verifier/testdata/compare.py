@@ -49,9 +49,15 @@ def covered(report):
     return places | set(joined)
 
 
+def times(finding: dict) -> list[str]:
+    """The two verifiers write a time with different numbers of decimals."""
+    fields = ("since", "until", "since_witnessed", "until_witnessed")
+    return [str(datetime.fromisoformat(finding[field])) if field in finding else "" for field in fields]
+
+
 def sources(report):
     """All that the findings about inputs say."""
-    return sorted((f["life"], f["first"], f.get("source", ""), f["trouble"], f.get("count", 0))
+    return sorted((f["life"], f["first"], f.get("source", ""), f["trouble"], f.get("cause", ""), f.get("count", 0), times(f))
                   for f in report["findings"] if f["kind"] == "source")
 
 
@@ -61,10 +67,8 @@ def unsaved(report):
 
 
 def stops(report):
-    """All that the findings about stops say. The two verifiers write a time with different numbers of decimals."""
-    fields = ("since", "until", "since_witnessed", "until_witnessed")
-    return sorted((f["life"], f["first"], f.get("ongoing", False),
-                   [str(datetime.fromisoformat(f[field])) if field in f else "" for field in fields])
+    """All that the findings about stops say."""
+    return sorted((f["life"], f["first"], f.get("ongoing", False), f.get("cause", ""), f.get("count", 0), times(f))
                   for f in report["findings"] if f["kind"] == "stopped")
 
 
@@ -82,7 +86,7 @@ def differences(first, second):
     for disclosure in first.report.get("evidence_discloses", []):
         disclosure.pop("since", None)  # only the first verifier gives the times
         disclosure.pop("until", None)
-    for field in second.report.keys() - {"findings"} | {"life", "purges", "cuts", "evidence_discloses"}:
+    for field in second.report.keys() - {"findings"} | {"life", "purges", "cuts", "evidence_discloses", "sources", "inputs"}:
         if first.report.get(field) != second.report.get(field):
             yield f"{field} is {first.report.get(field)} in Go and {second.report.get(field)} in Python"
     if stops(first.report) != stops(second.report):

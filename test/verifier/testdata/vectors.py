@@ -17,8 +17,9 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from bundle import LastSaved
-from chain import TROUBLES, Checkpoint, Contents, Header, Ratchets
-from notation import CODE, H, L, MAC, TIMES, Refused, climb, combine, require, share_root, sized, ten_shares, u8, u16, u32, u64, whole, wrap
+from chain import TROUBLES, Checkpoint, Contents, Header, Ratchets, read_notes
+from later import CAUSES
+from notation import CODE, H, L, MAC, TIMES, Reader, Refused, climb, combine, require, share_root, sized, ten_shares, u8, u16, u32, u64, whole, wrap
 from trust import Cluster, Cut, Statement, read_receipts, witnessed_time
 
 FOLDER = Path(sys.argv[1])
@@ -249,8 +250,21 @@ def agreement(case: dict, result: dict) -> None:
     require(last.header.signed_under(last.checkpoint) and last.saved_from(cluster, 0), "", "not-saved")
 
 
+def later(case: dict, result: dict) -> None:
+    notes = read_notes(Reader(unhex(case["bytes"])), case["count"])
+    got = notes.later
+    result.update(refused=notes.refused, origins=[list(origin) for origin in got.origins],
+                  causes=[CAUSES.index(note.cause) for note in notes.sources])
+    if got.inputs:
+        result["inputs"] = [got.inputs.undecided, [list(one) for one in got.inputs.listed], got.inputs.unlisted]
+    if u := got.uptime:
+        save = [u.save.witnessed, u.save.at_offer // 1000, u.save.at_answer // 1000] if u.save else []
+        result["uptime"] = [u.run, u.at_checkpoint // 1000, u.cut, u.at_cut // 1000, *save]
+    require(not got.malformed, "")
+
+
 def main():
-    checks = {f.__name__: f for f in (agreement, answers, batches, clusters, cuts, receipts, runs, secrets, statements, unwrap, words)}
+    checks = {f.__name__: f for f in (agreement, answers, batches, clusters, cuts, later, receipts, runs, secrets, statements, unwrap, words)}
     cases = failures = 0
     for path in sorted(set(FOLDER.glob("*.json")) - {FOLDER / "cluster.json"}):
         for case in json.loads(path.read_text()):

@@ -1,0 +1,212 @@
+"""The later notes, and what follows from them: docs/protocol/later-notes.md."""
+
+from __future__ import annotations
+
+import re
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from notation import Reader, Refused, require, whole
+
+SECOND = 1_000_000
+STEP = 10 * SECOND
+FARTHEST = 2**60
+MAX_UPTIME = 2**40
+MAX_NAMES = 1000
+CAUSES = (None, "no-sender", "silent", "not-configured")
+
+
+def clamp(time: int) -> int:
+    return max(-FARTHEST, min(time, FARTHEST))
+
+
+class Origin(NamedTuple):
+    source: str = ""
+    sender: str = ""
+
+
+class Inputs(NamedTuple):
+    undecided: int  # seconds
+    listed: list[tuple[str, bool]]  # each name, and whether it is being read
+    unlisted: int
+
+
+class Save(NamedTuple):
+    witnessed: int
+    at_offer: int  # uptimes are in microseconds here
+    at_answer: int
+
+
+class Uptime(NamedTuple):
+    run: int
+    at_checkpoint: int
+    cut: int
+    at_cut: int
+    save: Save | None
+
+
+@dataclass
+class Later:
+    origins: list[Origin] = field(default_factory=list)  # one for each entry, or none at all
+    inputs: Inputs | None = None
+    uptime: Uptime | None = None
+    causes: list[str | None] = field(default_factory=list)  # one for each source note, or none at all
+    malformed: bool = False
+
+
+def read_text(r: Reader, high: int) -> str:
+    text = r.bytes(high).decode(errors="surrogateescape")
+    require(not re.search("[\x00-\x1f\x7f-\x9f\udc80-\udcff]", text), "an origin is not printable UTF-8")
+    return text
+
+
+def read_origins(r: Reader, count: int) -> list[Origin]:
+    listed = r.list(lambda r: Origin(read_text(r, 1024), read_text(r, 255)), count)
+    require(listed, "no origin is listed")
+    origins: list[Origin] = []
+    for _ in range(r.uvar(count)):
+        which, entries = r.uvar(len(listed) - 1), r.uvar(count - len(origins))
+        require(entries, "a run has no entry")
+        origins += [listed[which]] * entries
+    require(len(origins) == count, "the runs do not add up to the batch's count")
+    return origins
+
+
+def read_inputs(r: Reader) -> Inputs:
+    def read_input(r: Reader) -> tuple[str, bool]:
+        return r.name(rb"[ -~]{0,200}").decode(), bool(r.uint(1, high=1))
+
+    return Inputs(r.uvar(2**32 - 1), r.list(read_input, 256), r.uvar(2**32 - 1))
+
+
+def read_uptime(r: Reader) -> Uptime:
+    def uptime() -> int:
+        return r.uvar(MAX_UPTIME) * 1000
+
+    note = Uptime(r.uint(4), uptime(), r.time(), uptime(), None)
+    if not r.uint(1, high=1):
+        return note
+    save = Save(r.time(), uptime(), uptime())
+    require(save.at_offer <= save.at_answer, "a save is answered before it is offered")
+    return note._replace(save=save)
+
+
+def read_later(r: Reader, count: int, source_notes: int) -> Later:
+    """Reads what follows the first zero of a batch with so many entries and source notes."""
+    later, last = Later(), 0
+    try:
+        while not r.done() and (kind := r.uint(1)):
+            require(kind > last, "the later notes are out of order")
+            body, last = r.bytes(), kind
+            if kind == 5:
+                later.origins = whole(lambda r: read_origins(r, count), body)
+            elif kind == 6:
+                later.inputs = whole(read_inputs, body)
+            elif kind == 7:
+                later.uptime = whole(read_uptime, body)
+            elif kind == 8:
+                require(len(body) == source_notes, "the causes are not one for each source note")
+                later.causes = [CAUSES[cause] if cause < len(CAUSES) else None for cause in body]
+    except Refused:
+        return Later(malformed=True)
+    return later
+
+
+@dataclass
+class Run:
+    """One run of the emitter. The true time at an uptime is that uptime plus an offset."""
+
+    number: int
+    floor: int  # of the offset
+    proven_through: int
+    ceiling: int = 2 * FARTHEST
+    passed: int | None = None  # the place at which its clock passed the window's end
+    beyond: int | None = None  # its first uptime with a time after that end
+
+
+class Uptimes:
+    """Follows the uptimes of one life. Each doubt is a place, or None."""
+
+    def __init__(self, since: int, until: int, has_until: bool) -> None:
+        self.since, self.until, self.has_until = since, until, has_until
+        self.run: Run | None = None
+        self.displaced: int | None = None
+        self.early: int | None = None
+        self.unproven: int | None = None
+
+    def note(self, note: Uptime, checkpoint_time: int, place: int, has_passed: bool) -> tuple[int, int, int] | None:
+        """Returns the ends and the seconds of the pause that the note proves, if that may reach into the window."""
+        points = [(note.cut, note.at_cut)]
+        if not self.run or self.run.number != note.run:
+            self.end_run()
+            self.run = Run(note.run, clamp(checkpoint_time) - note.at_checkpoint, clamp(checkpoint_time))
+            points.append((checkpoint_time, note.at_checkpoint))
+        run = self.run
+        pause = self.take_save(run, note.save, place) if note.save else None
+        if not has_passed and any(clamp(time) < self.since and at + run.floor > self.since + STEP for time, at in points):
+            self.displaced = self.displaced or place
+        if run.beyond is None and self.has_until and clamp(note.cut) > self.until:
+            run.beyond = note.at_cut
+        if run.beyond is not None and run.beyond + run.ceiling < self.until - STEP:
+            self.early = self.early or run.passed or place
+        return pause if pause and pause[0] <= self.until and self.since <= pause[1] else None
+
+    def take_save(self, run: Run, save: Save, place: int) -> tuple[int, int, int] | None:
+        witnessed, pause = clamp(save.witnessed), None
+        floor, ceiling = witnessed - save.at_answer, witnessed - save.at_offer
+        if floor - run.floor > STEP:
+            if self.has_until and run.proven_through < self.until < witnessed:
+                self.unproven = self.unproven or run.passed or place
+            if floor - run.ceiling > STEP:
+                pause = (run.proven_through, witnessed, (floor - run.ceiling) // SECOND)
+        elif ceiling - run.floor > STEP:
+            return None  # too slow to say
+        elif ceiling >= run.floor:
+            floor = max(floor, run.floor)
+        run.floor, run.ceiling, run.proven_through = floor, ceiling, witnessed
+        return pause
+
+    def take_back(self) -> None:
+        self.displaced = self.early = self.unproven = None
+        if self.run:
+            self.run.passed = self.run.beyond = None
+
+    def awaits(self) -> bool:
+        return bool(self.run and self.run.passed and self.run.proven_through < self.until)
+
+    def end_run(self) -> None:
+        run, self.run = self.run, None
+        if run and run.passed and run.proven_through < self.until - STEP:
+            self.unproven = self.unproven or run.passed
+
+
+class Routes:
+    """Sums up the sources of the valid entries, and the inputs that the host has listed."""
+
+    def __init__(self) -> None:
+        self.entries: dict[str, int] = {}
+        self.read_in: dict[str, int] = {}  # how many of the lists have an input as being read
+        self.others = self.lists = 0
+        self.has_other_inputs = False
+
+    def add_entry(self, source: str) -> None:
+        if source in self.entries or source and len(self.entries) < MAX_NAMES:
+            self.entries[source] = self.entries.get(source, 0) + 1
+        elif source:
+            self.others += 1
+
+    def add_list(self, inputs: Inputs) -> None:
+        self.lists += 1
+        self.has_other_inputs |= inputs.unlisted > 0
+        for name, is_read in inputs.listed:
+            if name in self.read_in or len(self.read_in) < MAX_NAMES:
+                self.read_in[name] = self.read_in.get(name, 0) + is_read
+            else:
+                self.has_other_inputs = True
+
+    def report(self, findings: list[dict]) -> dict:
+        unreadable = {f.get("source") for f in findings if f.get("trouble") == "unreadable"}
+        inputs = [{"name": name} | ({"interrupted": True} if count < self.lists or name in unreadable else {})
+                  for name, count in sorted(self.read_in.items())]
+        return {"sources": [{"source": name, "entries": count} for name, count in sorted(self.entries.items())],
+                "entries_of_other_sources": self.others, "inputs": inputs, "has_other_inputs": self.has_other_inputs}
