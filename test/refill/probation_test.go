@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
@@ -18,22 +17,13 @@ func TestDisksThatAreReplacedInTurnLoseNothing(t *testing.T) {
 	for name, keepListFromServer0 := range map[string]func(*site){
 		"a link is cut": func(s *site) { s.deafen(servers(0), servers(1)) },
 		// The front stands for a network that is slow with large answers.
-		"a list is held up": func(s *site) {
-			s.tell(servers(1), holdingUpLists)
-		},
+		"a list is held up": func(s *site) { s.tell(servers(1), silentAbout(wire.KindAskStretches)) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			onSite(t, false, func(t *testing.T, s *site) { replaceDisksInTurn(t, s, keepListFromServer0) })
+			onSite(t, true, func(t *testing.T, s *site) { replaceDisksInTurn(t, s, keepListFromServer0) })
 		})
 	}
 }
-
-var holdingUpLists = &hostile.Story{Honest: true, Manner: func(question wire.Kind) hostile.Manner {
-	if question == wire.KindAskStretches {
-		return hostile.Silent
-	}
-	return hostile.Prompt
-}}
 
 func replaceDisksInTurn(t *testing.T, s *site, keepListFromServer0 func(*site)) {
 	holders, behind := servers(3, 4, 5, 6), servers(7, 8, 9)
@@ -72,7 +62,7 @@ func replaceDisksInTurn(t *testing.T, s *site, keepListFromServer0 func(*site)) 
 
 // The waits are all that a probation takes in a small cluster, however many servers start together.
 func TestAProbationTakesLittleMoreThanItsWaits(t *testing.T) {
-	onSite(t, false, func(t *testing.T, s *site) {
+	onSite(t, true, func(t *testing.T, s *site) {
 		h := s.Enroll("web-1", 1)
 		s.save(h, everyone, h.Begin(), h.Batch(chain.More, []byte("saved")))
 		for _, some := range []disperse.Set{servers(0), servers(1, 2, 3), everyone} {

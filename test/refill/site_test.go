@@ -3,11 +3,13 @@
 package refill
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -19,6 +21,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/lab/offers"
 	"github.com/shardwitness/shardwitness/internal/lab/pipes"
+	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
@@ -60,6 +63,32 @@ type node struct {
 	index  int
 	server *server.Server
 	stop   func() // nil while it is down
+	log    logBook
+}
+
+// A logBook keeps what a server has logged.
+type logBook struct {
+	mu   sync.Mutex
+	text strings.Builder
+}
+
+func (l *logBook) Write(line []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.text.Write(line)
+}
+
+// hasLine reports whether one line has all of some words.
+func (l *logBook) hasLine(words ...string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for line := range strings.Lines(l.text.String()) {
+		isMissing := func(word string) bool { return !strings.Contains(line, word) }
+		if !slices.ContainsFunc(words, isMissing) {
+			return true
+		}
+	}
+	return false
 }
 
 // onSite runs a test on ten servers whose first probation is over.
@@ -141,6 +170,16 @@ func (s *site) tell(liars disperse.Set, story *hostile.Story) {
 	}
 }
 
+// silentAbout is the story of a server that tells the truth, but never answers one kind of question.
+func silentAbout(kind wire.Kind) *hostile.Story {
+	return &hostile.Story{Honest: true, Manner: func(question wire.Kind) hostile.Manner {
+		if question == kind {
+			return hostile.Silent
+		}
+		return hostile.Prompt
+	}}
+}
+
 func (n *node) story(*wire.Caller, string) *hostile.Story {
 	n.site.mu.Lock()
 	defer n.site.mu.Unlock()
@@ -159,7 +198,7 @@ func (s *site) startBehind(some disperse.Set, hasFront bool) {
 	s.t.Helper()
 	for i := range some.All() {
 		n := s.nodes[i]
-		opened, err := server.Open(server.Config{Cluster: s.Cluster, Identity: s.Servers[i], Data: "/data", Logger: slog.New(slog.DiscardHandler), Machine: n})
+		opened, err := server.Open(server.Config{Cluster: s.Cluster, Identity: s.Servers[i], Data: "/data", Logger: slog.New(slog.NewTextHandler(&n.log, nil)), Machine: n})
 		if err != nil {
 			s.t.Fatal(err)
 		}
@@ -300,4 +339,58 @@ func (s *site) holders(h *fixture.Host, batch *chain.Batch) (holders disperse.Se
 		})
 	}
 	return holders
+}
+
+// voters returns those of some servers that have a batch's vote or its record. It asks as a peer would.
+func (s *site) voters(among disperse.Set, vote agree.Vote) (voters disperse.Set) {
+	s.t.Helper()
+	for i := range among.All() {
+		peer := (i + 1) % disperse.Servers
+		client := wire.NewClientOn(s.outside, s.Cluster, wire.AsServer(s.Servers[peer].Link()))
+		var answer wire.Holdings
+		err := client.AskOne(s.t.Context(), i, &wire.AskHoldings{Votes: []agree.Vote{vote}}, &answer)
+		client.Close()
+		if err != nil || answer.Holdings[0] == agree.Unknown {
+			s.t.Fatalf("server %d does not say whether it has a vote: %v", i, err)
+		}
+		if answer.Holdings[0] != agree.Lacks {
+			voters = voters.With(i)
+		}
+	}
+	return voters
+}
+
+// begin enrolls a host, and has all ten store its first checkpoint.
+func (s *site) begin(name string) (*fixture.Host, *chain.Checkpoint) {
+	s.t.Helper()
+	h := s.Enroll(name, 1)
+	checkpoint := h.Begin()
+	s.save(h, everyone, checkpoint)
+	return h, checkpoint
+}
+
+// leaveVotes has a host die just after its batch has reached some servers, which are too few to agree.
+func (s *site) leaveVotes(name string, on disperse.Set) agree.Vote {
+	s.t.Helper()
+	h, checkpoint := s.begin(name)
+	batch := h.Batch(chain.More, []byte("last words"))
+	s.offer(h, on, checkpoint, batch)
+	time.Sleep(offersAreGivenUp)
+	vote := agree.ForBatch(h.Stream(), checkpoint.Epoch, &batch.SignedHeader)
+	if voters := s.voters(everyone, vote); voters != on {
+		s.t.Fatalf("the test cannot tell: the servers %010b have voted", voters)
+	}
+	return vote
+}
+
+// offersAreGivenUp is longer than an offer waits to be agreed (R8).
+const offersAreGivenUp = 12 * time.Second
+
+// clone copies a host as a snapshot of its memory would.
+func clone(h *fixture.Host) *fixture.Host {
+	c := *h
+	c.Tree = new(*h.Tree)
+	c.Epoch = new(*h.Epoch)
+	c.Epoch.Signer.Key = bytes.Clone(h.Epoch.Signer.Key)
+	return &c
 }

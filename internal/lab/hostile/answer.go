@@ -34,7 +34,7 @@ type inquiry struct {
 // decode returns the question in frame.
 func decode(frame wire.Frame) wire.Message {
 	frame.Body = bytes.Clone(frame.Body)
-	for _, q := range []wire.Message{&wire.AskParts{}, &wire.AskStatus{}, &wire.AskHeads{}, &wire.AskStretches{}, &wire.AskRivals{}, &wire.AskEchoes{}} {
+	for _, q := range []wire.Message{&wire.AskParts{}, &wire.AskStatus{}, &wire.AskHeads{}, &wire.AskStretches{}, &wire.AskRivals{}, &wire.AskOpenVotes{}, &wire.AskHoldings{}, &wire.AskEchoes{}} {
 		if q.Kind() == frame.Kind && frame.Decode(q) == nil {
 			return q
 		}
@@ -145,6 +145,10 @@ func (q *inquiry) tell(story *Story, question wire.Message) error {
 		return q.out.Queue(&status)
 	case *wire.AskRivals:
 		return nil // a liar never helps to turn a thief away
+	case *wire.AskOpenVotes:
+		return q.tellOpenVotes(story, m)
+	case *wire.AskHoldings:
+		return q.tellHoldings(story, m)
 	case *wire.AskEchoes:
 		return q.tellStandings(story, m)
 	case *wire.AskStatement:

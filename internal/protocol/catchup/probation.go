@@ -1,6 +1,8 @@
 package catchup
 
 import (
+	"iter"
+	"maps"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -135,6 +137,9 @@ func (l Lives) IsNone() bool { return l.Count() == 0 }
 
 // Has reports whether a life is among them.
 func (l Lives) Has(stream chain.Stream) bool { return l.IsAll() || l.streams[stream] }
+
+// Named yields those that are known by name, in no order.
+func (l Lives) Named() iter.Seq[chain.Stream] { return maps.Keys(l.streams) }
 
 // Count returns how many there are at least.
 func (l Lives) Count() uint64 {

@@ -53,6 +53,8 @@ const (
 	// ListedStretch and ListedSpan are each one item of a list.
 	ListedStretch budget.Work = 256
 	ListedSpan    budget.Work = 128
+	// ListedVote is one vote in a list or a question, apart from any look at the disk.
+	ListedVote budget.Work = 512
 	// ListedMark is hashing one batch's mark, for the answer to a challenge.
 	ListedMark budget.Work = 40
 	// Standing is saying from memory whether one record has a vote or is stored.
@@ -99,6 +101,9 @@ const (
 	PartMemory = 1 << 10
 	// ListedStreamMemory is added for each stream, if the answer goes through them all.
 	ListedStreamMemory = 32
+	// VotesMemory is one part of a list of votes, and ListedVoteMemory is added for each that is open.
+	VotesMemory      = 512 * wire.MaxVotesListed
+	ListedVoteMemory = 8
 	// CutsMemory is one part of a list of cuts.
 	CutsMemory = 256 * wire.MaxCuts
 	// ProposalMemory is added for each proposed cut, whose checkpoint is kept until all are judged.

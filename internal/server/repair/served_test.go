@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
-	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -21,7 +21,11 @@ func served(c *chain.Checkpoint, shares ...chain.Share) []wire.Frame {
 }
 
 func TestThreeLiarsCannotPoisonWhatIsKept(t *testing.T) {
-	w := fixture.New()
+	t.Run("marked", func(t *testing.T) { poisonWhatIsKept(t, fixture.NewWith(true)) })
+	t.Run("unmarked", func(t *testing.T) { poisonWhatIsKept(t, fixture.NewWithoutAgreement()) })
+}
+
+func poisonWhatIsKept(t *testing.T, w *fixture.World) {
 	h := w.Enroll("web-1", 1)
 	c := h.Begin()
 	batches := []*chain.Batch{h.Batch(chain.More, []byte("one")), h.Batch(chain.More, []byte("two"))}
@@ -62,49 +66,25 @@ func TestThreeLiarsCannotPoisonWhatIsKept(t *testing.T) {
 	}
 }
 
-// Four peers agree on a worthless signature. Whoever has the header key signs a header that names
-// that batch as its parent. That header may not last, so the batch must not be kept on its word (R15).
-func TestNoBatchVouchesForAnother(t *testing.T) {
-	for name, change := range map[string]func(*chain.Header){
-		"it follows":         func(*chain.Header) {},
-		"it skips an index":  func(h *chain.Header) { h.Index++ },
-		"it skips a number":  func(h *chain.Header) { h.FirstSeq++ },
-		"it does not decode": func(h *chain.Header) { h.Root[0]++ },
-	} {
-		h := fixture.New().Enroll("web-1", 1)
-		checkpoint := h.Begin()
-		unsigned, voucher := h.Batch(chain.More, []byte("one")), h.Batch(chain.More, []byte("two"))
-		unsigned.Signature[0]++
-		change(&voucher.Header)
-		voucher.Fingerprint = voucher.Sum()
-		voucher.Signature = trust.Sign(h.Epoch.Signer.Key, voucher.Fingerprint[:])
+// R15. The servers have agreed on a copy that a thief has stripped of its signature. Three liars
+// serve the signed one, which was not agreed, and which no honest server may therefore come to hold.
+func TestAMarkedBatchIsKeptAsFourPeersServeItWithoutACheck(t *testing.T) {
+	h := fixture.NewWith(true).Enroll("web-1", 1)
+	checkpoint, signed := h.Begin(), h.Batch(chain.More, []byte("one"))
+	agreed := *signed
+	agreed.Signature[0]++
 
-		e := newServedEpoch(h.Stream(), checkpoint.Epoch)
-		for peer := range disperse.Needed {
-			if err := e.add(peer, served(checkpoint, fixture.ShareOf(unsigned, peer), fixture.ShareOf(voucher, peer))); err != nil {
-				t.Fatal(err)
-			}
-		}
-		all, _ := e.rebuild(9, func(*chain.Checkpoint) error { return nil })
-		shares := all[0].shares
-		if len(shares) > 0 && shares[0].Index == 1 {
-			t.Errorf("%s: the unsigned batch is kept", name)
-		}
-	}
-}
-
-// The peers answer one by one, and only the seventh has the true signature.
-func TestEachSignatureIsCheckedOnceAndCounted(t *testing.T) {
-	h := fixture.New().Enroll("web-1", 1)
-	checkpoint, batch := h.Begin(), h.Batch(chain.More, []byte("one"))
 	e := newServedEpoch(h.Stream(), checkpoint.Epoch)
 	var kept []chain.Share
-	for peer := range disperse.Quorum + 1 {
-		share := fixture.ShareOf(batch, peer)
-		if peer < disperse.Quorum-1 {
-			share.Signature[0]++
+	for peer := range disperse.Quorum {
+		batch := &agreed
+		if peer < disperse.Liars {
+			batch = signed
 		}
-		if err := e.add(peer, served(checkpoint, share)); err != nil {
+		if len(kept) > 0 {
+			t.Fatalf("it keeps a batch that %d peers have served, of which three lie", peer)
+		}
+		if err := e.add(peer, served(checkpoint, fixture.ShareOf(batch, peer))); err != nil {
 			t.Fatal(err)
 		}
 		all, _ := e.rebuild(9, func(*chain.Checkpoint) error { return nil })
@@ -112,10 +92,29 @@ func TestEachSignatureIsCheckedOnceAndCounted(t *testing.T) {
 			kept = append(kept, one.shares...)
 		}
 	}
-	if len(kept) != 1 || kept[0].SignedHeader != batch.SignedHeader {
-		t.Errorf("it keeps %d shares, and not just the signed one", len(kept))
+	if len(kept) != 1 || kept[0].SignedHeader != agreed.SignedHeader || e.unpaidSignatures != 0 {
+		t.Errorf("it keeps %d shares after %d checks, and not just the agreed one after none", len(kept), e.unpaidSignatures)
 	}
-	if e.unpaidSignatures != 2 {
-		t.Errorf("it counts %d checks for two signatures", e.unpaidSignatures)
+}
+
+// R16. No share of the first two batches is right, so neither decodes. Only three peers serve the second.
+func TestOnlyWhatFourPeersServeAlikeInVainLeavesAVote(t *testing.T) {
+	h := fixture.NewWith(true).Enroll("web-1", 1)
+	checkpoint := h.Begin()
+	junk, invented, good := h.Batch(chain.More, []byte("one")), h.Batch(chain.More, []byte("two")), h.Batch(chain.More, []byte("three"))
+	e := newServedEpoch(h.Stream(), checkpoint.Epoch)
+	for peer := range disperse.Needed {
+		shares := []chain.Share{fixture.ShareOf(junk, peer+1), fixture.ShareOf(good, peer)}
+		if peer < disperse.Liars {
+			shares = append(shares, fixture.ShareOf(invented, peer+1))
+		}
+		if err := e.add(peer, served(checkpoint, shares...)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	e.rebuild(9, func(*chain.Checkpoint) error { return nil })
+	votes := e.unbroughtVotes()
+	if len(votes) != 1 || votes[0] != agree.ForBatch(h.Stream(), checkpoint.Epoch, &junk.SignedHeader) {
+		t.Errorf("it would copy %+v", votes)
 	}
 }

@@ -27,6 +27,8 @@ type visit struct {
 	stream   chain.Stream
 	memory   *memory
 	stored   *tally
+	// unbrought is nil unless the server may have lost votes of this stream.
+	unbrought *unbrought
 }
 
 // A tally counts the entries that a visit has stored. The tracker hears of those only when the
@@ -51,6 +53,9 @@ type endedVisit struct {
 
 func (r *Repairer) visit(lifetime, ctx context.Context, order *catchup.Visit, stored *tally) catchup.VisitEnded {
 	v := &visit{repairer: r, lifetime: lifetime, order: order, pass: order.Pass, stream: order.Pass.Stream, memory: r.firstTries, stored: stored}
+	if r.mayLackVotesOf(v.stream) {
+		v.unbrought = new(unbrought)
+	}
 	if v.isRetry() {
 		v.memory = r.retries
 	}
@@ -170,6 +175,12 @@ func (v *visit) doPage(ctx context.Context, page chain.Range) error {
 			if outline != nil && len(f.lacks[peer].Possible) == 0 {
 				v.pass.Clear(peer, f.epoch, own)
 			}
+		}
+	}
+	// What has failed for good is excused (R24), so it must not be forgotten that it was agreed.
+	if result.IsConclusive && v.unbrought != nil {
+		if err := v.repairer.copyVotesOf(v.stream, v.unbrought); err != nil {
+			return err
 		}
 	}
 	for peer := range outlines.answered.All() {

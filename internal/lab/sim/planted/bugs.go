@@ -98,11 +98,8 @@ var withoutRatchet = []Edit{{
 // withDecoysInRepair has repair keep any signature on which four peers agree.
 var withDecoysInRepair = []Edit{{
 	`if header.SignedUnder(c, hash) { return header }`,
-	`agreeing := 0
-	for other := range b.from.All() {
-		if b.copies[other].Signature == header.Signature { agreeing++ }
-	}
-	if agreeing >= disperse.Needed || header.SignedUnder(c, hash) { return header }`}}
+	`alike := b.servedAlike()
+	if alike != nil && alike.Signature == header.Signature || header.SignedUnder(c, hash) { return header }`}}
 
 // withDismissal has a server pass over a span whose numbers a checkpoint takes, unless
 // one of the first sixteen headers with such numbers is validly signed.
