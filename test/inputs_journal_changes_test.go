@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
-	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -41,17 +40,9 @@ func TestALateRecordOfAnotherMachineIsReadOrNoted(t *testing.T) {
 	must(t, outcome)
 }
 
-// Any user can log such a record. As JSON, journalctl needs forty times its size for it.
+// Any user can log such a record.
 func TestALargeJournalRecordDoesNotKeepLaterOnesFromBeingRead(t *testing.T) {
 	r := oneHostRig(t)
-	journalctl, err := exec.LookPath("journalctl")
-	must(t, err)
-	must(t, os.Mkdir(r.path("bin"), 0o700))
-	const spareKiB = 256 << 10
-	script := fmt.Sprintf("#!/bin/sh\nulimit -d %d\nexec %s \"$@\"\n", spareKiB, journalctl)
-	must(t, os.WriteFile(r.path("bin/journalctl"), []byte(script), 0o700))
-	r.env = []string{"PATH=" + r.path("bin") + ":" + os.Getenv("PATH")}
-
 	const size = 16 << 20
 	r.collect(1, 10, "before")
 	r.collect(1, 20, "large\nBLOB\n"+string(binary.LittleEndian.AppendUint64(nil, size))+strings.Repeat("\x01", size))
@@ -61,6 +52,16 @@ func TestALargeJournalRecordDoesNotKeepLaterOnesFromBeingRead(t *testing.T) {
 	const patience = 20 * time.Second
 	isRead := r.savesBefore(2, time.Now().Add(patience))
 	if !isRead {
-		t.Errorf("with %d KiB to spare, nothing after the large record is read in %v", spareKiB, patience)
+		t.Errorf("nothing after the large record is read in %v", patience)
+	}
+	const mostMiB = 64
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", r.cmd.Process.Pid))
+	must(t, err)
+	var peakKiB int
+	_, after, _ := strings.Cut(string(status), "VmHWM:")
+	_, err = fmt.Sscan(after, &peakKiB)
+	must(t, err)
+	if peakKiB > mostMiB<<10 {
+		t.Errorf("emit took %d KiB", peakKiB)
 	}
 }

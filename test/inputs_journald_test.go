@@ -4,6 +4,7 @@ package test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"unicode/utf8"
 
 	"golang.org/x/sys/unix"
 
@@ -42,9 +44,14 @@ func TestInputsWithARealJournald(t *testing.T) {
 		"many-gaps":       gapsAreNotedBeforeAKill,
 		"rotating":        journalRotatesUnderLoad,
 		"huge":            hugeRecordsAreSteppedOver,
+		"grep":            grepFindsAnyText,
+		"namespace":       aNamespaceIsRead,
 		"json":            recordsAreWhatJournalctlPrints,
 	})
 }
+
+// journaldProgram is the installed one, unless JOURNALD names another version. The journalctl of that must then be first on PATH.
+var journaldProgram = cmp.Or(os.Getenv("JOURNALD"), "/lib/systemd/systemd-journald")
 
 // A journald is one instance, and the namespace that it shares with an emitter.
 type journald struct {
@@ -143,7 +150,7 @@ func (j *journald) inside(stdin string, args ...string) string {
 }
 
 func (j *journald) startDaemon() {
-	daemon := labtest.Command(j.Context(), j.under[0], slices.Concat(j.under[1:], []string{"unshare", "--net", "/lib/systemd/systemd-journald"})...)
+	daemon := labtest.Command(j.Context(), j.under[0], slices.Concat(j.under[1:], []string{"unshare", "--net", journaldProgram})...)
 	daemon.Env = append([]string{"SYSTEMD_LOG_TARGET=null", "PATH=" + os.Getenv("PATH"), "LD_PRELOAD=" + strings.Join(j.preloaded, " ")}, j.daemonEnv...)
 	must(j, daemon.Start())
 	j.Cleanup(func() { daemon.Wait() })
@@ -565,15 +572,9 @@ func journalRotatesUnderLoad(r *emitRig) {
 	j.finishWithoutLoss(0)
 }
 
-// journalctl may have 32 MiB here. The first record is too large for an entry, and the others for journalctl.
+// Any user can log such records. journald compresses them to almost nothing.
 func hugeRecordsAreSteppedOver(r *emitRig) {
 	j := newJournald(r, true)
-	journalctl, err := exec.LookPath("journalctl")
-	must(r, err)
-	must(r, os.Mkdir(r.path("bin"), 0o700))
-	script := fmt.Sprintf("#!/bin/sh\nulimit -d %d\nexec %s \"$@\"\n", 32<<10, journalctl)
-	must(r, os.WriteFile(r.path("bin/journalctl"), []byte(script), 0o700))
-	r.env = []string{"PATH=" + r.path("bin") + ":" + os.Getenv("PATH")}
 	j.log(0, 1)
 	j.logFields("MESSAGE", "large", "BLOB", strings.Repeat("\x01", 2<<20))
 	j.log(0, 1)
@@ -595,7 +596,8 @@ func hugeRecordsAreSteppedOver(r *emitRig) {
 func recordsAreWhatJournalctlPrints(r *emitRig) {
 	j := newJournald(r, true)
 	j.logFields("MESSAGE", "two\nlines\t\"\\ é <&>", "EMPTY", "", "TWICE", "a", "TWICE", "\x00\xff", "ESCAPE", "\x1b[0m",
-		"DELETE", "\x7f", "NEXT_LINE", "\u0085", "NO_CHARACTER", "\ufffe", "RETURN", "a\r", "FAKE", "\n\n__CURSOR=s=1\n")
+		"DELETE", "\x7f", "NEXT_LINE", "\u0085", "NO_CHARACTER", "\ufffe", "RETURN", "a\r", "FAKE", "\n\n__CURSOR=s=1\n",
+		"COMPRESSED", strings.Repeat("long enough ", 1000))
 	j.log(0, 1)
 	r.start("--journal")
 	j.finishWithoutLoss(0)
@@ -605,8 +607,85 @@ func recordsAreWhatJournalctlPrints(r *emitRig) {
 		var got, want map[string]any
 		must(r, json.Unmarshal([]byte(entry), &got))
 		must(r, json.Unmarshal(printed[i], &want))
+		for name, value := range want {
+			want[name] = asText(value)
+		}
+		delete(got, "__TEXT")
+		if want["__SEQNUM"] == nil { // which journalctl prints since systemd 254
+			delete(got, "__SEQNUM")
+			delete(got, "__SEQNUM_ID")
+		}
 		if !reflect.DeepEqual(got, want) {
 			r.Errorf("the entry is\n%s\nand journalctl prints\n%s", entry, printed[i])
 		}
 	}
+}
+
+// asText returns a value of journalctl's JSON with strings in place of the arrays of bytes that are UTF-8.
+func asText(value any) any {
+	items, isArray := value.([]any)
+	if !isArray {
+		return value
+	}
+	var text []byte
+	for i, item := range items {
+		if c, isByte := item.(float64); isByte {
+			text = append(text, byte(c))
+		}
+		items[i] = asText(item)
+	}
+	if len(text) > 0 && utf8.Valid(text) {
+		return string(text)
+	}
+	return items
+}
+
+func grepFindsAnyText(r *emitRig) {
+	j := newJournald(r, true)
+	for _, message := range []string{"login from 192.0.2.1\r", "\x1b[32mINFO\x1b[0m login from 192.0.2.2", "login of ren\xe9 from 192.0.2.3"} {
+		j.logFields("MESSAGE", message)
+	}
+	j.log(0, 1)
+	r.start("--journal")
+	j.finishWithoutLoss(0)
+	export := labtest.Rebuild(r, r.c, r.host).Stdout
+	for _, address := range []string{"192.0.2.1", "192.0.2.2", "192.0.2.3"} {
+		if !bytes.Contains(export, []byte("from "+address)) {
+			r.Errorf("grep does not find %s", address)
+		}
+	}
+}
+
+// A service with LogNamespace= logs to a journald of its own, which may start after the emitter.
+func aNamespaceIsRead(r *emitRig) {
+	j := newJournald(r, true)
+	j.log(0, 2)
+	r.start("--journal")
+	j.untilRead()
+	j.inside("", "sh", "-c", "mkdir /run/systemd/journal.ssh && cp -r /run/systemd/journald.conf.d /run/systemd/journald@ssh.conf.d")
+	daemon := labtest.Command(j.Context(), j.under[0], slices.Concat(j.under[1:], []string{"unshare", "--net", journaldProgram, "ssh"})...)
+	daemon.Env = []string{"SYSTEMD_LOG_TARGET=null", "PATH=" + os.Getenv("PATH")}
+	must(r, daemon.Start())
+	r.Cleanup(func() { daemon.Wait() })
+	logThere := func() {
+		message := numberedEntries(len(j.logged), len(j.logged)+1)[0]
+		j.logged = append(j.logged, message)
+		r.until("the namespace's socket", func() bool {
+			conn, err := net.Dial("unixgram", j.root+"/run/systemd/journal.ssh/socket")
+			if err != nil {
+				return false
+			}
+			defer conn.Close()
+			_, err = fmt.Fprintf(conn, "MESSAGE=%s\n", message)
+			return err == nil
+		})
+		j.inside("", "journalctl", "--namespace=ssh", "--sync")
+	}
+	logThere()
+	j.untilRead()
+	r.kill()
+	logThere()
+	j.log(0, 2)
+	r.start("--journal")
+	j.finishWithoutLoss(5)
 }

@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
@@ -354,11 +353,7 @@ func TestAJournalOfAnotherBootLosesNoRecordToAPowerCutAndAnOldClock(t *testing.T
 	if !strings.Contains(report, `"lost"`) {
 		r.Errorf("the report is %s", report)
 	}
-	knownbug.Expect(t, "records with an old number and an old date pass for read", func(t testing.TB) {
-		if !slices.Equal(got, want) {
-			t.Errorf("the stream is %q, want %q", got, want)
-		}
-	})
+	r.same(got, want)
 }
 
 func journalHasNoFiles(r *emitRig) {

@@ -31,7 +31,7 @@ var layers = [][]string{
 	{"internal/server/price", "internal/server/commit", "internal/cutting", "internal/fanout", "internal/fetch"},
 	{"internal/server/ledger", "internal/server/repair", "internal/investigate/gather"},
 	{"internal/host/outbound", "internal/server/voting"},
-	{"internal/host/sender"},
+	{"internal/host/sender", "internal/host/journald"},
 	{"internal/host/batching"},
 	{"emitter", "internal/server", "internal/relay", "rebuild"},
 	{"internal/host/input", "internal/investigate/report", "internal/investigate/export"},

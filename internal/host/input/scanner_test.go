@@ -3,7 +3,6 @@ package input
 import (
 	"bytes"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"io"
 	"slices"
@@ -256,19 +255,11 @@ func FuzzSyslog(f *testing.F) { fuzzFraming(f, "4 <0>z<1>a\n6 <2>b\nc9999999 <",
 func FuzzRELP(f *testing.F)   { fuzzFraming(f, "1 open 3 a=b\n2 syslog 1 a\n3 close 0\n", asRELP) }
 
 func FuzzSmallDecoders(f *testing.F) {
-	f.Add([]byte("__CURSOR=s=1\nPRIORITY=3\nPRIORITY=4\nSYSLOG_FACILITY=-4\n\n"))
-	f.Add([]byte("__CURSOR=s=1\nPRIORITY\n\x20\x4e\x00\x00\x00\x00\x00\x00" + strings.Repeat("\x00", 20_000) + "\n\n"))
 	f.Add([]byte("<191>"))
 	f.Add([]byte("AAEC\n"))
 	f.Add(new(logFile).positionAt(place{}.after([]byte("line\n")), false).encode())
 	rule, _ := ParseRule([]string{"*.err"})
 	fuzz.Run(f, func(t *testing.T, b []byte) {
-		record, _ := newScanner(bytes.NewReader(b), 16).journalRecord()
-		if !json.Valid(record.json()) {
-			t.Errorf("a journal record became %s", record.json())
-		}
-		rule.matches(record.priority())
-		decodeJournalPosition(b)
 		rule.matchesSyslog(b)
 		(&base64Lines{in: newScanner(bytes.NewReader(b), 16)}).next()
 		if p, err := decodePosition(b); err == nil && !bytes.Equal(p.encode(), b) {

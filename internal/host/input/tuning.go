@@ -20,24 +20,6 @@ const (
 	smallRELPWindow = 128
 )
 
-// How a journal is read.
-const (
-	// overdueLooks is for how many looks journalctl may leave a record unprinted before it is started again.
-	overdueLooks = 2
-	// mostLooksToARestart bounds the doubling of that time.
-	mostLooksToARestart = 64
-	// longestMove is how long journald is given to move its records from memory to the disk.
-	longestMove = 5 * time.Second
-	// numbersAlwaysKept is how many series and boots a position holds before old ones are forgotten.
-	numbersAlwaysKept = 32
-	// mostUploadDates is how many machines that upload are remembered. A position has room for fewer.
-	mostUploadDates = 512
-	// mostOriginals is about how many records that were read are compared at once with late ones.
-	mostOriginals = 16 << 10
-	// journalctlMemory is far more than journalctl needs for any record that fits into an entry.
-	journalctlMemory = 256 << 20
-)
-
 // longestWaitForTargets is how long a follower's start waits to hear where the others' paths lead.
 const longestWaitForTargets = time.Second
 

@@ -18,7 +18,7 @@ import (
 
 // Bounds on what a stream remembers besides its batches.
 const (
-	MaxSources  = 4096    // sources with a position
+	MaxSources  = 1 << 15 // sources with a position
 	MaxSource   = 4 << 10 // bytes in a source's name, and in its position
 	maxStopping = 4 << 10
 )

@@ -1,0 +1,141 @@
+package journald
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"hash/fnv"
+	"maps"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+)
+
+// A record can be in two series: journald copies what it had in memory to the disk, and a machine
+// can upload a record twice. A copy is passed over only if its original is known to have been read.
+
+// flushedFrom returns the series in memory in which the original of the next record of s was read, or nil.
+//
+// One journald writes either to memory or to the disk at any time, and its records are read in the
+// order of their times. So a record on the disk is a copy if its time lies within a stretch that
+// was read in memory. The copy of the stretch's last record shows that the flush has left nothing
+// out after it, and so closes that series.
+func (s *series) flushedFrom() (memory *series, isLast bool) {
+	if !s.takesFlushes() {
+		return nil, false
+	}
+	next := s.next
+	nth := uint64(1) // of the records of its instant
+	if last := s.last(); last.instant == next.instant {
+		nth += last.together
+	}
+	for _, memory := range s.writer.series {
+		read, isKnown := memory.stretchOf(next.boot)
+		if !memory.isInMemory || !isKnown || next.monotonic < read.began {
+			continue
+		}
+		isOfLastInstant := next.instant == read.instant
+		if next.monotonic < read.monotonic || isOfLastInstant && nth <= read.together {
+			return memory, isOfLastInstant && nth == read.together
+		}
+	}
+	return nil, false
+}
+
+// isUploadedCopy reports whether another series still has the original of the next record of s, and
+// that was read. A boot and a time prove nothing here, since containers share the kernel's.
+func (r *Reader) isUploadedCopy(s *series) bool {
+	if !r.hasUploads {
+		return false
+	}
+	next := s.next
+	for _, other := range r.series {
+		if other == s || !s.isUpload() && !other.isUpload() {
+			continue
+		}
+		read, isKnown := other.stretchOf(next.boot)
+		if !isKnown || read.monotonic < next.monotonic {
+			continue
+		}
+		// A program can log one line twice in an instant, and each is an original.
+		originals := other.countEqual(next, read.number)
+		if originals > 0 && originals >= s.countEqual(next, next.number) {
+			return true
+		}
+	}
+	return false
+}
+
+// countEqual returns how many records of s, up to a number, have the instant and the fields of a given one.
+// Where dates go back it may find too few.
+func (s *series) countEqual(to record, through uint64) (count int) {
+	for _, f := range s.files {
+		if to.date < f.firstDate || to.date > f.lastDate {
+			continue
+		}
+		for i := f.search(func(r record) bool { return r.date < to.date }); i < f.records; i++ {
+			r, isSound := f.record(i)
+			if !isSound || r.date != to.date || r.number > through {
+				break
+			}
+			if r.instant == to.instant && r.hash == to.hash {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// A machine that has lost the state of its upload sends its records again, and the collector gives
+// them new numbers. If the originals are gone, nothing proves that they are copies, so they are
+// read. But a machine uploads in order. So each has a position with the date of its last record,
+// and a note is sealed where its dates go back. An upload that is merely behind the others gets none.
+
+// machineKey names the position of the machine that wrote r, whose fields are loaded. The ids
+// are hashed only to make them short. A record that names no machine goes by its boot.
+func (fs *fields) machineKey(r record) (key string, namesMachine bool) {
+	sum := fnv.New64a()
+	machine := fs.first("_MACHINE_ID")
+	if machine == nil {
+		sum.Write(r.boot[:])
+	}
+	sum.Write(machine)
+	sum.Write(fs.first("_NAMESPACE")) // each is uploaded by itself
+	return fmt.Sprintf("%s%x", machinePrefix, sum.Sum64()), machine != nil
+}
+
+// mayBeSentAgain reports whether an uploaded record may repeat one that was read. lastDate is
+// that of its machine's last record, or zero.
+//
+// Records that came in together have one date, so an equal date counts only in a new series.
+// Containers share a boot, so the same holds for an earlier date if the record names no machine.
+func mayBeSentAgain(r record, lastDate uint64, namesMachine bool) bool {
+	beginsSeries := r.number == 1
+	if beginsSeries {
+		return r.date <= lastDate
+	}
+	return namesMachine && r.date < lastDate
+}
+
+// noteUpload comes before the record's entry. So a kill in between can cause a note, and cannot prevent one.
+func (r *Reader) noteUpload(ctx context.Context, next record, machine string, namesMachine bool) error {
+	lastDate, isKnown := r.dates[machine]
+	if mayBeSentAgain(next, lastDate, namesMachine) {
+		r.stream.Note(chain.SourceDropped, 0, "the dates of a machine's upload go back, so its records may be in the stream twice")
+	}
+	if !isKnown && len(r.dates) >= mostMachines {
+		byDate := func(a, b string) int { return cmp.Compare(r.dates[a], r.dates[b]) }
+		quietest := slices.MinFunc(slices.Collect(maps.Keys(r.dates)), byDate)
+		r.stream.Note(chain.SourceDropped, 0, "too many machines upload, so one is forgotten, and records that it sends again will be in the stream twice")
+		if err := r.stream.SetPosition(ctx, quietest, nil); err != nil {
+			return err
+		}
+		delete(r.dates, quietest)
+	}
+	if lastDate == next.date {
+		return nil
+	}
+	r.dates[machine] = next.date
+	return r.stream.SetPosition(ctx, machine, codec.U64(nil, next.date))
+}

@@ -1,0 +1,16 @@
+// Package journald reads the files of systemd's journal, so that each record is in a stream
+// once, or a note says what may be missing (R25).
+//
+// The files are read in series. A series is one file and those that it was rotated to. Records
+// are only ever added at its end, so one record says how far it has been read, whatever the clock
+// does and however late another machine uploads. Each series has a position of its own.
+//
+//	file.go, fields.go, blocks.go   systemd's "Journal File Format"
+//	folders.go                      which files there are
+//	series.go, position.go          how far a series has been read
+//	reader.go                       the order of the records, and their way into the stream
+//	gaps.go                         records that were removed before they were read
+//	copies.go                       records that are in two series
+//	earlier.go                      the positions of format 2's first release
+//	json.go                         what an entry looks like
+package journald

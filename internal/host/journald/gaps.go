@@ -1,0 +1,180 @@
+package journald
+
+import (
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/seal"
+)
+
+// Three things show that records were removed before they were read, and each is sealed as a note
+// before a position moves past it: the last record read is gone from a series that was not closed,
+// a file is damaged, or the numbers skip.
+
+// findPlace has s go on after its last record. If that is lost, it goes back to the last one that is
+// known to have been dealt with, since the numbers after that may have been given out again.
+func (r *Reader) findPlace(s *series) {
+	at, isFound := s.findLast()
+	// Nothing in memory is ever put back. But journald begins there anew after a flush, with any numbers.
+	s.isBegunAnew = !isFound && s.isInMemory
+	if isFound || s.isInMemory || len(s.files) == 0 {
+		s.moveTo(at)
+		return
+	}
+	last := s.last()
+	isNumberedAsRead := func(other record) bool { return other.number <= last.number }
+	_, _, hasLowerNumbers := s.lastSuch(isNumberedAsRead, anyRecord)
+	kept, at, hasKept := s.lastSuch(isNumberedAsRead, s.covers)
+	s.moveTo(at)
+	if s.failure() != nil {
+		return
+	}
+
+	if !hasLowerNumbers { // old files were removed, as they are to make room
+		r.noteGoneUnlessSeamless(s)
+		return
+	}
+	r.stream.Note(chain.SourceLost, 0, "a journal file has lost records that were read, so later ones may be gone unread too")
+	if hasKept {
+		s.goBackTo(kept)
+	} else {
+		s.stretches = nil
+	}
+	s.backlogThrough, s.isClosed, s.isLossNoted, s.isSaved = 0, false, true, false
+}
+
+func (r *Reader) noteGoneUnlessSeamless(s *series) {
+	if s.files[0].firstNumber != s.last().number+1 {
+		r.noteGone(s)
+	}
+}
+
+// noteGone is for a series whose last record read has been removed, with all before it.
+func (r *Reader) noteGone(s *series) {
+	if s.isClosed {
+		return
+	}
+	r.stream.Note(chain.SourceLost, 0, "the last record read is no longer in the journal, so later ones may be gone unread too")
+	s.isClosed, s.isSaved = true, false
+}
+
+// noteGoneSeries is for those that have no file left. One that was in memory waits until what may
+// be its copies has been read: see flushedFrom.
+func (r *Reader) noteGoneSeries(hasReadAllDue bool) {
+	mayHaveCopies := func(s *series) bool { return s.takesFlushes() && (s.hasNext && !hasReadAllDue || s.failure() != nil) }
+	for _, s := range r.series {
+		isAwaited := s.isInMemory && slices.ContainsFunc(s.writer.series, mayHaveCopies)
+		if len(s.files) == 0 && !isAwaited {
+			r.noteGone(s)
+		}
+	}
+}
+
+// noteRemovalInUse is for a series that has been read. A file that is gone is then closed, although
+// journald goes on writing to it for some seconds. Only in memory does it remove such files itself.
+func (r *Reader) noteRemovalInUse(s *series) {
+	wasInUse := func(f *file) bool { return f.isGone && !f.isFinished() }
+	if !s.isInMemory && slices.ContainsFunc(s.files, wasInUse) {
+		r.stream.Note(chain.SourceLost, 0, "a journal file was removed before it was rotated, so any records that are still added to it are lost")
+		s.isClosed, s.isSaved = true, false
+	}
+}
+
+// noteDamage is for the damaged records before the next one of s, or at its end.
+func (r *Reader) noteDamage(s *series) {
+	if s.damaged == 0 || s.isLossNoted || s.failure() != nil {
+		return
+	}
+	r.stream.Note(chain.SourceDropped, s.damaged, "a journal file counts records that are damaged")
+	s.isLossNoted, s.isSaved = true, false
+}
+
+// noteGap is for the numbers before the next record of s.
+func (r *Reader) noteGap(s *series) {
+	if missing := r.missingBeforeNext(s); missing > 0 {
+		r.stream.Note(chain.SourceDropped, missing, "records are missing from the journal")
+	}
+}
+
+// missingBeforeNext returns how many numbers were given out before that of the next record, and were never seen.
+//
+// journald gives a record the number after the higher of two: the last one in the record's file,
+// and the last one that it gave out in any file. So the numbers of one series skip whenever a user
+// logs, and those of one boot skip when journald is started again. A record is missing only if both skip.
+func (r *Reader) missingBeforeNext(s *series) uint64 {
+	next := s.next
+	expected := max(s.last().number, s.writer.counts[next.boot]) + 1
+	if next.number <= expected || next.number <= s.backlogThrough || s.isLossNoted {
+		return 0
+	}
+	// A file that is rotated hands on its last number. Since systemd 254 the next may be of another series.
+	for _, other := range s.writer.series {
+		if other.whose == s.whose && other.last().number+1 == next.number {
+			return 0
+		}
+	}
+	missing := next.number - expected
+	if memory, _ := s.flushedFrom(); memory != nil || r.flushExplains(s, missing) {
+		return 0
+	}
+	return missing
+}
+
+// countAfter returns the highest number that the writer of s is known to have given out with its next record.
+// A lower one than before may be that of a copy. It is believed where journald says that it counts anew.
+func (r *Reader) countAfter(s *series) uint64 {
+	next := s.next
+	count := s.writer.counts[next.boot]
+	if next.number >= count || s.last().number == 0 {
+		return next.number
+	}
+	if said := r.saidByJournald(next); said == "Journal started" || flushReport.MatchString(said) {
+		return next.number
+	}
+	return count
+}
+
+// flushExplains reports whether so many numbers before the next record of s went to records in memory
+// that were flushed before they were read. Those are no loss, since s has copies with other numbers.
+//
+// journald ends a flush with a record that says how many it has copied. Up to systemd 253 the numbers
+// skip just before that record. In 254 and 255 they skip before the copies.
+func (r *Reader) flushExplains(s *series, missing uint64) bool {
+	if !s.takesFlushes() {
+		return false
+	}
+	if r.flushedBefore(s.next) >= missing {
+		return true
+	}
+	for _, f := range s.files {
+		report, _, isFound := f.numbered(s.next.number + missing)
+		if isFound && report.boot == s.next.boot && r.flushedBefore(report) == missing {
+			return true
+		}
+	}
+	return false
+}
+
+var flushReport = regexp.MustCompile(`^Time spent on flushing to .* for ([0-9]+) entries\.$`)
+
+// flushedBefore returns how many records were copied by the flush that a record reports, or zero if it reports none.
+func (r *Reader) flushedBefore(report record) (copied uint64) {
+	if match := flushReport.FindStringSubmatch(r.saidByJournald(report)); match != nil {
+		copied, _ = strconv.ParseUint(match[1], 10, 64)
+	}
+	return copied
+}
+
+// saidByJournald returns the message of a record that is journald's own, or else nothing.
+func (r *Reader) saidByJournald(about record) (message string) {
+	seal.Erasing(func() {
+		defer r.fields.wipe()
+		// No client can choose a field whose name begins with an underscore.
+		if r.fields.load(about) == nil && string(r.fields.first("_TRANSPORT")) == "driver" {
+			message = string(r.fields.first("MESSAGE"))
+		}
+	})
+	return message
+}

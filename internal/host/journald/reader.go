@@ -1,0 +1,472 @@
+package journald
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/protocol/seal"
+)
+
+// A Stream takes what a Reader finds. Its methods wait for room. A crash keeps what they
+// were given up to some call, and that call wholly or not at all.
+type Stream interface {
+	// Append seals an entry, and keeps a position under a key.
+	Append(ctx context.Context, entry Entry, key string, position []byte) error
+	// Refuse seals that one record cannot be an entry, and keeps a position.
+	Refuse(ctx context.Context, why error, key string, position []byte) error
+	// SetPosition keeps one without an entry. An empty position forgets the key.
+	SetPosition(ctx context.Context, key string, position []byte) error
+	// Note seals that records may be missing, and how many if that is known.
+	Note(trouble chain.SourceTrouble, count uint64, why string)
+}
+
+// An Entry is one record.
+type Entry struct {
+	JSON               []byte // which is wiped after the call
+	Facility, Severity int    // syslog's, or -1
+}
+
+// The keys of a journal's positions.
+const (
+	earlierKey    = "" // see earlier.go
+	begunKey      = "begun"
+	seriesPrefix  = "series "
+	machinePrefix = "machine "
+)
+
+// A Reader hands the records of one journal to a Stream. After a call has failed it is of no further use.
+type Reader struct {
+	stream Stream
+	shelf  shelf
+
+	series     []*series // in the order of their keys
+	writers    map[string]*writer
+	dates      map[string]uint64 // of the last record of each machine that uploads
+	earlier    *earlierPosition
+	hasBegun   bool // all that the first start found has a position
+	hasUploads bool
+	hasClosed  bool // a file since the files were last sorted into series
+
+	fields         fields
+	json, position []byte
+}
+
+// A writer is the program that has numbered some series: one journald, or the collector for one upload.
+type writer struct {
+	series []*series
+	counts map[id]uint64 // the highest number that it is known to have given out in each boot
+	next   *series       // whose turn it is, in a round
+}
+
+// NewReader takes the positions that a Stream has kept, by their keys. It does not look at the folders yet.
+func NewReader(folders Folders, positions map[string][]byte, stream Stream) (*Reader, error) {
+	r := &Reader{stream: stream, writers: map[string]*writer{}, dates: map[string]uint64{}}
+	r.shelf.Folders, r.shelf.files = folders, map[inode]*file{}
+	for key, encoded := range positions {
+		name, isOfSeries := parseSeriesKey(key)
+		switch {
+		case isOfSeries:
+			p, err := decodePosition(encoded)
+			if err != nil {
+				return nil, err
+			}
+			s := r.addSeries(name)
+			s.position, s.isSaved = p, true
+		case strings.HasPrefix(key, machinePrefix):
+			r.dates[key] = codec.NewReader(encoded).U64()
+		case key == begunKey:
+			r.hasBegun = true
+		case key == earlierKey:
+			r.earlier = decodeEarlierPosition(encoded)
+		}
+	}
+	for _, w := range r.writers {
+		w.recallCounts()
+	}
+	return r, nil
+}
+
+func (r *Reader) addSeries(name seriesName) *series {
+	s := &series{seriesName: name, key: name.key()}
+	writerKey := cmp.Or(name.journald, s.key)
+	if r.writers[writerKey] == nil {
+		r.writers[writerKey] = &writer{counts: map[id]uint64{}}
+	}
+	s.writer = r.writers[writerKey]
+	s.writer.series = append(s.writer.series, s)
+	i, _ := slices.BinarySearchFunc(r.series, s, func(a, b *series) int { return strings.Compare(a.key, b.key) })
+	r.series = slices.Insert(r.series, i, s)
+	r.hasUploads = r.hasUploads || name.isUpload()
+	return s
+}
+
+// recallCounts takes each boot's count from the stretch that has its latest record.
+func (w *writer) recallCounts() {
+	var all []stretch
+	for _, s := range w.series {
+		all = append(all, s.stretches...)
+	}
+	slices.SortFunc(all, func(a, b stretch) int {
+		return cmp.Or(cmp.Compare(a.monotonic, b.monotonic), cmp.Compare(a.count, b.count))
+	})
+	clear(w.counts)
+	for _, s := range all {
+		w.counts[s.boot] = s.count
+	}
+}
+
+// Close closes the journal's files.
+func (r *Reader) Close() { r.shelf.closeIf(func(*file) bool { return true }) }
+
+// A Round says how one call of Read went.
+type Round struct {
+	IsBehind bool  // its time ended before all was read that the journal had at its start
+	Trouble  error // why some records may be out of reach at present
+}
+
+// Read hands over the records that the journal has now, or as many of them as it can in a given time.
+//
+// The files cannot all be looked at in one moment. So it looks twice, and reads as far as the first
+// look went. The second has then seen all that journald wrote before any of those records, in
+// whichever file: the numbers that are missing are truly missing, and an original comes before its copy.
+func (r *Reader) Read(ctx context.Context, limit time.Duration) (round Round, err error) {
+	defer r.wipe()
+	round.Trouble = r.look()
+	if round.Trouble != errRotating && slices.ContainsFunc(r.series, func(s *series) bool { return s.hasNext }) {
+		round.Trouble = r.look()
+	}
+	if round.Trouble == errRotating {
+		return round, nil
+	}
+	if err := r.begin(ctx); err != nil {
+		return round, err
+	}
+	r.noteGoneSeries(false)
+	round.IsBehind, err = r.readDue(ctx, time.Now().Add(limit))
+	if err != nil {
+		return round, err
+	}
+	for _, s := range r.series {
+		round.Trouble = cmp.Or(round.Trouble, s.failure())
+		r.endRoundOf(s)
+	}
+	if !round.IsBehind {
+		r.noteGoneSeries(true)
+	}
+	if err := r.savePositions(ctx); err != nil {
+		return round, err
+	}
+	r.closeSpentFiles()
+	if round.Trouble != nil {
+		return round, nil
+	}
+	return round, r.forgetOldSeries(ctx)
+}
+
+func (r *Reader) wipe() {
+	r.shelf.cache.wipe()
+	r.fields = fields{}
+	r.json = nil
+}
+
+// look reads the headers, and has each series whose files have changed find its place in them.
+func (r *Reader) look() error {
+	var failed []*series
+	for _, s := range r.series {
+		if s.failure() != nil {
+			failed = append(failed, s)
+		}
+	}
+	trouble := r.shelf.look()
+	if trouble == errRotating {
+		for _, s := range failed {
+			s.files[0].hasChanged = true
+		}
+		return trouble
+	}
+	for _, s := range slices.Concat(failed, r.sortFiles()) {
+		r.findPlace(s)
+	}
+	return trouble
+}
+
+// sortFiles gives each series its files, and returns those in which anything has changed.
+func (r *Reader) sortFiles() (changed []*series) {
+	hasChanged := func(f *file) bool { return f.hasChanged }
+	all := slices.Collect(maps.Values(r.shelf.files))
+	if !r.hasClosed && !slices.ContainsFunc(all, hasChanged) {
+		return nil
+	}
+	byName := map[seriesName][]*file{}
+	for _, f := range all {
+		if f.records > 0 {
+			name := r.shelf.nameOf(f)
+			byName[name] = append(byName[name], f)
+		}
+	}
+	for _, s := range r.series {
+		files := oldestFirst(byName[s.seriesName])
+		delete(byName, s.seriesName)
+		if !slices.Equal(files, s.files) || slices.ContainsFunc(files, hasChanged) {
+			s.files = files
+			changed = append(changed, s)
+		}
+	}
+	for name, files := range byName {
+		s := r.addSeries(name)
+		s.files = oldestFirst(files)
+		r.convert(s)
+		changed = append(changed, s)
+	}
+	for _, f := range all {
+		f.hasChanged = false
+	}
+	r.hasClosed = false
+	return changed
+}
+
+// begin is for the first start.
+func (r *Reader) begin(ctx context.Context) error {
+	if r.hasBegun {
+		return nil
+	}
+	r.convertCursor()
+	for _, s := range r.series {
+		isNewToUs := r.earlier == nil || strings.Contains(s.journald, ".") // that release read no namespace
+		if newest, _, isFound := s.lastSuch(anyRecord, anyRecord); isFound && isNewToUs && !s.isSaved {
+			s.backlogThrough = newest.number
+		}
+	}
+	if err := r.savePositions(ctx); err != nil {
+		return err
+	}
+	r.hasBegun = true
+	return r.stream.SetPosition(ctx, begunKey, []byte{1})
+}
+
+// readDue takes the writers' records in the order of their dates, as far as each writer's own order allows.
+func (r *Reader) readDue(ctx context.Context, until time.Time) (isBehind bool, _ error) {
+	var busy []*writer
+	for _, w := range r.writers {
+		w.next = r.choose(w)
+		if w.next != nil {
+			busy = append(busy, w)
+		}
+	}
+	for len(busy) > 0 {
+		w := slices.MinFunc(busy, func(a, b *writer) int { return byDate(a.next, b.next) })
+		if err := r.take(ctx, w.next); err != nil {
+			return false, err
+		}
+		w.next = r.choose(w)
+		if w.next == nil {
+			busy = slices.DeleteFunc(busy, func(other *writer) bool { return other == w })
+		}
+		if ctx.Err() != nil || time.Now().After(until) {
+			break
+		}
+	}
+	return len(busy) > 0, nil
+}
+
+func byDate(a, b *series) int {
+	return cmp.Or(cmp.Compare(a.next.date, b.next.date), strings.Compare(a.key, b.key))
+}
+
+// choose returns the series that has the writer's earliest record, or nil if none is due.
+//
+// Within a boot that order is exact. Of two boots the dates may mislead, since a clock can be
+// set back. So a record after a gap waits for those of other boots, behind which the gap's may be.
+func (r *Reader) choose(w *writer) (chosen *series) {
+	for _, s := range w.series {
+		if !s.isDue() {
+			continue
+		}
+		earliest := w.earliestOfBoot(s)
+		if chosen == nil || chosen == earliest {
+			chosen = earliest
+			continue
+		}
+		isSeamless, wasSeamless := r.missingBeforeNext(earliest) == 0, r.missingBeforeNext(chosen) == 0
+		if isSeamless && !wasSeamless || isSeamless == wasSeamless && byDate(earliest, chosen) < 0 {
+			chosen = earliest
+		}
+	}
+	return chosen
+}
+
+// earliestOfBoot returns the series whose next record was written first, of those that are in the same boot as s.
+func (w *writer) earliestOfBoot(s *series) *series {
+	for _, other := range w.series {
+		if other.hasNext && other.next.boot == s.next.boot && other.comesBefore(s) && other.failure() == nil {
+			s = other
+		}
+	}
+	return s
+}
+
+func (s *series) comesBefore(other *series) bool {
+	switch {
+	case s.next.monotonic != other.next.monotonic:
+		return s.next.monotonic < other.next.monotonic
+	case s.isInMemory != other.isInMemory:
+		return s.isInMemory // the original before its copy
+	}
+	return s.next.number < other.next.number
+}
+
+// take deals with the next record of s.
+func (r *Reader) take(ctx context.Context, s *series) error {
+	if s.isBegunAnew { // any copies of what it had before have come by now
+		r.noteGoneUnlessSeamless(s)
+	}
+	r.noteDamage(s)
+	if memory, isLast := s.flushedFrom(); memory != nil {
+		if isLast && !memory.isClosed {
+			memory.isClosed, memory.isSaved = true, false
+		}
+		r.passNext(s)
+		return nil
+	}
+	if r.isUploadedCopy(s) {
+		r.noteGap(s)
+		r.passNext(s)
+		return nil
+	}
+
+	next := s.next
+	var entry Entry
+	var machine string
+	var namesMachine bool
+	var refusal error
+	seal.Erasing(func() {
+		defer r.fields.wipe()
+		refusal = r.fields.load(next)
+		if refusal != nil {
+			return
+		}
+		r.json = r.fields.appendEntry(r.json[:0], next)
+		entry = Entry{JSON: r.json, Facility: r.fields.number("SYSLOG_FACILITY"), Severity: r.fields.number("PRIORITY")}
+		if s.isUpload() {
+			machine, namesMachine = r.fields.machineKey(next)
+		}
+	})
+	defer clear(entry.JSON)
+	if s.failure() != nil {
+		return nil // the next round tries again
+	}
+	if len(entry.JSON) > chain.MaxEntry {
+		refusal = errTooLarge
+	}
+
+	r.noteGap(s)
+	// What has changed in other series must be kept first, since a start would not come here again.
+	if err := r.saveOthers(ctx, s); err != nil {
+		return err
+	}
+	if machine != "" {
+		if err := r.noteUpload(ctx, next, machine, namesMachine); err != nil {
+			return err
+		}
+	}
+	r.passNext(s)
+	r.position, s.isSaved = s.position.append(r.position[:0]), true
+	if refusal != nil {
+		return r.stream.Refuse(ctx, refusal, s.key, r.position)
+	}
+	return r.stream.Append(ctx, entry, s.key, r.position)
+}
+
+// passNext moves s past its next record.
+func (r *Reader) passNext(s *series) {
+	if s.isBegunAnew {
+		s.stretches, s.isBegunAnew = nil, false
+	}
+	count := r.countAfter(s)
+	s.writer.counts[s.next.boot] = count
+	s.pass(s.next, count)
+	s.isSaved = false
+	s.moveTo(place{s.nextAt.file, s.nextAt.record + 1})
+}
+
+func (r *Reader) endRoundOf(s *series) {
+	if s.hasNext {
+		return
+	}
+	r.noteDamage(s)
+	r.noteRemovalInUse(s)
+	// What was in memory is closed only by its copy: a flush leaves out the files that were removed before it.
+	if !s.isClosed && !s.isInMemory && s.isReadToItsEnd() {
+		s.isClosed, s.isSaved = true, false
+	}
+}
+
+// saveOthers keeps the positions of the series that have the same writer as s.
+func (r *Reader) saveOthers(ctx context.Context, s *series) error {
+	for _, other := range s.writer.series {
+		if other == s {
+			continue
+		}
+		if err := r.save(ctx, other); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// savePositions keeps those of series in memory first, since the others may have moved past what closed them.
+func (r *Reader) savePositions(ctx context.Context) error {
+	for _, wantsMemory := range []bool{true, false} {
+		for _, s := range r.series {
+			if s.isInMemory != wantsMemory {
+				continue
+			}
+			if err := r.save(ctx, s); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *Reader) save(ctx context.Context, s *series) error {
+	if s.isSaved {
+		return nil
+	}
+	s.isSaved = true
+	return r.stream.SetPosition(ctx, s.key, s.position.append(nil))
+}
+
+// closeSpentFiles closes those that were removed and have nothing left to be read, so that their blocks are freed.
+func (r *Reader) closeSpentFiles() {
+	var unread []*file
+	for _, s := range r.series {
+		if s.hasNext && s.failure() == nil {
+			unread = append(unread, s.files[s.nextAt.file:]...)
+		}
+	}
+	hasClosed := r.shelf.closeIf(func(f *file) bool { return f.isGone && !slices.Contains(unread, f) })
+	r.hasClosed = r.hasClosed || hasClosed
+}
+
+// forgetOldSeries keeps the positions of only the newest that have no file.
+func (r *Reader) forgetOldSeries(ctx context.Context) error {
+	gone := slices.DeleteFunc(slices.Clone(r.series), func(s *series) bool { return len(s.files) > 0 || !s.isClosed })
+	slices.SortFunc(gone, func(a, b *series) int { return cmp.Compare(b.last().date, a.last().date) })
+	for _, s := range gone[min(len(gone), mostGoneSeries):] {
+		if err := r.stream.SetPosition(ctx, s.key, nil); err != nil {
+			return err
+		}
+		isIt := func(other *series) bool { return other == s }
+		r.series = slices.DeleteFunc(r.series, isIt)
+		s.writer.series = slices.DeleteFunc(s.writer.series, isIt)
+	}
+	maps.DeleteFunc(r.writers, func(_ string, w *writer) bool { return len(w.series) == 0 })
+	return nil
+}
