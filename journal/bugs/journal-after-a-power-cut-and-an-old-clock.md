@@ -1,12 +1,6 @@
 # After a power cut, a boot whose clock is behind can have its first journal records passed over
 
-Open. It is fixed for the boot in which the emitter starts.
-
-**Kind.** Lines can be lost before they are sealed.
-
-**Effect.** If the boot after a power cut has a clock that is behind, and the emitter does not start in it, its first journal records can stay unread. A `source` finding says that some may be missing, and they are still in the journal.
-
-**Shown by.** `TestAJournalOfAnotherBootLosesNoRecordToAPowerCutAndAnOldClock`.
+Fixed.
 
 **Found by** the developer of [the fix for a journal after a power cut](journal-after-a-power-cut.md). A tester who attacked that fix showed it on the real programs.
 
@@ -23,9 +17,9 @@ and 3 of 12 such schedules lost 5 to 18 records, with a note. So a series that e
 
 **Cost.** The first start in each boot runs `journalctl` once more for each of the machine's series that it has read from: the system's, and one for each user.
 
-**What is left.** Such records are still passed over, with a note, if the machine boots once more before the emitter starts, or if they are another machine's. Of any boot but the present one, a position cannot say that it was never read,
+**What that left.** Such records are still passed over, with a note, if the machine boots once more before the emitter starts, or if they are another machine's. Of any boot but the present one, a position cannot say that it was never read,
 since it forgets old boots to make room. To take every unknown boot for unread would repeat whole boots, so that was not built. A position would have to keep the boot of each series' last record, which leaves room for fewer series.
 
-**Tests.** `TestInputsWithARealJournald/cut-and-clock` and `cut-and-user` fail without the fix. `TestAJournalOfAnotherBootLosesNoRecordToAPowerCutAndAnOldClock` is expected to fail.
+**The rest of the fix.** [Each series now has a position of its own](../journal-files.md), with its last record of each of four boots. If the record at its number is gone or is another, the reading goes back to the last one that the position covers. That replaced the search for the present boot.
 
-**In detail.** After a power cut, [the first journal records of a boot whose clock is behind can stay unread](journal-after-a-power-cut-and-an-old-clock.md), with a note, unless the emitter starts in that boot of that machine. (`TestAJournalOfAnotherBootLosesNoRecordToAPowerCutAndAnOldClock`)
+**Tests.** `TestAJournalOfAnotherBootLosesNoRecordToAPowerCutAndAnOldClock` and `TestNumbersThatAreGivenOutAgainHideNoRecord`.

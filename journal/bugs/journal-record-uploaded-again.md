@@ -1,14 +1,6 @@
 # A journal record that was uploaded again could be repeated without a finding
 
-Open.
-
-**Kind.** A verdict can mislead, or say less than it could.
-
-**Effect.** A collector of over about 90 machines forgets at a start how far some had uploaded. Journal records that those send again can be in the stream twice with no finding.
-
-**Shown by.** `TestAPositionKeepsTheDateOfEachMachineThatItHasANumberFor`.
-
-It is fixed for a collector of up to about 90 machines, and open beyond that.
+Fixed.
 
 **Found by** the developer of [the fix for containers](containers-late-records.md).
 
@@ -22,8 +14,9 @@ An upload that is merely behind the others gets no note.
 
 **Cost.** A machine whose clock is set back gets such a note too, once. A position has up to 24 bytes more for each machine, and tells a thief when its last record was written.
 
-**What is left.** The dates get only the room that the numbers leave in a position: enough for about 90 machines. With more, a start forgets some, and a run remembers 512. A machine that is forgotten can repeat records without a note.
+**What that left.** The dates get only the room that the numbers leave in a position: enough for about 90 machines. With more, a start forgets some, and a run remembers 512. A machine that is forgotten can repeat records without a note.
 So can one that sends only the records of its very last instant again into the same file, which looks just like equal records that came in together. Records without `_MACHINE_ID`, which journald always sets, are judged only where a new series begins.
 
-**Tests.** `TestARecordThatIsUploadedAgainAfterItsOriginalIsGoneIsNotRepeatedInSilence` and the case `sent-again` of `TestJournalsThatShareABootAreReadWhole` fail without the fix. `TestTheDatesOfUploadsNeverCrowdTheNumbersOutOfAPosition` is in `internal/host/input`.
-`TestAPositionKeepsTheDateOfEachMachineThatItHasANumberFor` is expected to fail.
+**The rest of the fix.** [Each series and each machine now has a position of its own](../journal-files.md). Beyond 4,096 machines the quietest is forgotten, and that is sealed as a note. The same change ended a second fault: a collector of some hundred machines had no room for its numbers, and passed over late records at each start. Records of the very last instant that are sent again into the same file still cannot be told from equal records that came in together.
+
+**Tests.** `TestARecordThatIsUploadedAgainAfterItsOriginalIsGoneIsNotRepeatedInSilence` and `TestACollectorOfManyMachinesMissesNoLateRecordAndNoRepeat`.

@@ -77,8 +77,7 @@ In each case its last line gives this run's counts in JSON.`,
 	o.monitor = command.MonitorFlags(cmd)
 	logger := command.LogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		// A reader of the messages that has gone must not end the recording. The signal is
-		// taken and not ignored, since journalctl would inherit that.
+		// A reader of the messages that has gone must not end the recording.
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 		o.messages = command.NewMessageQueue(cmd.ErrOrStderr(), logger())
 		cmd.SetErr(o.messages) // Run adds any error, and flushes it

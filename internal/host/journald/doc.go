@@ -8,7 +8,8 @@
 //	file.go, fields.go, blocks.go   systemd's "Journal File Format"
 //	folders.go                      which files there are
 //	series.go, position.go          how far a series has been read
-//	reader.go                       the order of the records, and their way into the stream
+//	reader.go                       a round of reading, and a record's way into the stream
+//	order.go                        whose turn it is
 //	gaps.go                         records that were removed before they were read
 //	copies.go                       records that are in two series
 //	earlier.go                      the positions of format 2's first release
