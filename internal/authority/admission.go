@@ -2,6 +2,7 @@ package authority
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -20,6 +21,7 @@ type admission struct {
 	records    []Record
 	hasChanged bool
 	byKey      map[trust.Key]int // places in records
+	spellings  map[string]string // of the hosts' names, by their lower case
 
 	// How many different requests, of those with unknown keys, claim each.
 	nameClaims map[string]int
@@ -34,6 +36,7 @@ func newAdmission(c *trust.Cluster, records []Record, role identity.Role, terms 
 		lives:      newLifeCounter(c, records, terms),
 		records:    records,
 		byKey:      map[trust.Key]int{},
+		spellings:  map[string]string{},
 		nameClaims: map[string]int{},
 		keyClaims:  map[trust.Key]int{},
 	}
@@ -63,6 +66,9 @@ func keysOf(r identity.Request) []trust.Key {
 }
 
 func (m *admission) remember(place int) {
+	if record := m.records[place]; record.Role == identity.Host {
+		m.spellings[strings.ToLower(record.Name)] = record.Name
+	}
 	for _, key := range keysOf(m.records[place].Request) {
 		m.byKey[key] = place
 	}
@@ -126,6 +132,11 @@ func (m *admission) newRecord(r identity.Request) (Record, error) {
 	}
 	if m.keyClaims[r.Link] > 1 || m.keyClaims[r.Root] > 1 {
 		return Record{}, fmt.Errorf("the request of %s repeats a key of a new request: every machine makes its own keys", r.Name)
+	}
+	// To people and to DNS these are one machine. As two hosts, a grant or a revocation would miss one of them.
+	_, isKnown := m.lives.last[r.Name]
+	if other, isTaken := m.spellings[strings.ToLower(r.Name)]; isTaken && !isKnown {
+		return Record{}, fmt.Errorf("%s differs only in case from the host %s: make its keys again, under that name or a distinct one", r.Name, other)
 	}
 	return m.lives.next(r)
 }

@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
@@ -28,6 +30,52 @@ type Signing struct {
 	PassedOver  []string     `json:"passed_over,omitempty"`
 }
 
+// An Age says what the authority takes as proof that an epoch is old.
+type Age int
+
+// The proofs of age.
+const (
+	// BySightings takes a sighting of its own, besides the servers' dates.
+	BySightings Age = iota
+	// ByServersDates takes those alone. They are too early where clocks were behind.
+	ByServersDates
+)
+
+// PlanCuts returns the cuts that the servers' answers allow, and that the authority's own notes allow too.
+// An authority that has no sighting yet, since its cluster is older than those, goes by the servers' dates.
+func (a *Authority) PlanCuts(answers *expiry.Answers, age Age, now time.Time) (*expiry.Plan, error) {
+	c, err := a.Cluster()
+	if err != nil {
+		return nil, err
+	}
+	plan, err := expiry.NewPlan(c, answers, now)
+	if err != nil {
+		return nil, err
+	}
+	notes, err := a.readHoldNotes()
+	if err != nil {
+		return nil, err
+	}
+	var unheld []trust.Cut
+	for _, cut := range plan.Cuts {
+		if notes.coversQuietly(cut.Host) {
+			plan.QuietlyHeld = append(plan.QuietlyHeld, chain.StreamOf(&cut))
+		} else {
+			unheld = append(unheld, cut)
+		}
+	}
+	plan.Cuts = unheld
+
+	hasSightings, err := a.hasSightings()
+	if err != nil {
+		return nil, err
+	}
+	if age == ByServersDates || !hasSightings {
+		return plan, nil
+	}
+	return plan, plan.LimitTo(a.sightings)
+}
+
 // SignCuts signs a plan that was made under the current cluster file (R33).
 func (a *Authority) SignCuts(plan *expiry.Plan, now time.Time) ([]trust.Cut, error) {
 	var cuts []trust.Cut
@@ -36,8 +84,18 @@ func (a *Authority) SignCuts(plan *expiry.Plan, now time.Time) ([]trust.Cut, err
 		if c.Digest() != plan.Cluster.Digest() {
 			return errors.New("nothing was signed, since the cluster file has changed meanwhile: publish it, and ask the servers again")
 		}
+		notes, err := a.readHoldNotes()
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(plan.Cuts, func(cut trust.Cut) bool { return notes.coversQuietly(cut.Host) }) {
+			return errors.New("nothing was signed, since a quiet hold was placed meanwhile: run the command again")
+		}
 		cuts, err = plan.Sign(a.key)
 		if err != nil {
+			return err
+		}
+		if err := a.forgetOldSightings(c, plan.Date); err != nil {
 			return err
 		}
 		return a.recordSigning(signingOf(plan, now))

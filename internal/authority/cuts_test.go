@@ -42,3 +42,39 @@ func TestNoCrashForgetsTheDateOfSignedCuts(t *testing.T) {
 		}
 	})
 }
+
+func TestAQuietHoldThatComesWhileThePlanIsReadStopsTheSigning(t *testing.T) {
+	a := newAuthority(t, faultfs.New())
+	cluster, err := a.Cluster()
+	must(t, err)
+	must(t, a.HoldQuietly(trust.Hold{Name: "case", Hosts: "web"}))
+	_, err = a.SignCuts(planFor(cluster, cutDate), time.Now())
+	refused(t, err, "a quiet hold was placed meanwhile")
+}
+
+func TestOnlySightingsThatNoCutNeedsAreForgotten(t *testing.T) {
+	a := newAuthority(t, faultfs.New())
+	for weeks := range 20 {
+		must(t, a.writeSighting(&expiry.Sighting{Taken: cutDate.AddDate(0, 0, 7*(10-weeks))}))
+	}
+	oldestAfterSigning := func() time.Time {
+		cluster, err := a.Cluster()
+		must(t, err)
+		_, err = a.SignCuts(planFor(cluster, cutDate), time.Now())
+		must(t, err)
+		times, err := a.sightingTimes()
+		must(t, err)
+		return times[0]
+	}
+
+	_, err := a.Hold(trust.Hold{Name: "case", Hosts: "db"})
+	must(t, err)
+	if oldest := oldestAfterSigning(); !oldest.Equal(expiry.Undated) {
+		t.Errorf("under a hold, the oldest is of %v", oldest)
+	}
+	_, err = a.Release("case")
+	must(t, err)
+	if oldest := oldestAfterSigning(); !oldest.Equal(cutDate.AddDate(0, 0, -35)) {
+		t.Errorf("the oldest is of %v", oldest)
+	}
+}

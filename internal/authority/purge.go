@@ -61,10 +61,14 @@ func (a *Authority) preparePurge(c *trust.Cluster, order trust.Purge) (trust.Pur
 		return trust.Purge{}, fmt.Errorf("life %d of %s has the enrollments %s: name one of them with --enrollment", order.Life, order.Host, all)
 	}
 	order.Enrollment = meant[0].Digest()
-	return order, checkPurge(c, order, meant[0])
+	holds, err := a.holdsBeside(c)
+	if err != nil {
+		return trust.Purge{}, err
+	}
+	return order, checkPurge(c, holds, order, meant[0])
 }
 
-func checkPurge(c *trust.Cluster, order trust.Purge, e *trust.Enrollment) error {
+func checkPurge(c *trust.Cluster, holds []Hold, order trust.Purge, e *trust.Enrollment) error {
 	// A life that may still write is in use, and most likely not the one that was meant.
 	if !e.IsRevoked(c) {
 		return fmt.Errorf("life %d of %s is not revoked, and only a revoked life can be purged: run 'shardwitness revoke' first", order.Life, order.Host)
@@ -72,7 +76,7 @@ func checkPurge(c *trust.Cluster, order trust.Purge, e *trust.Enrollment) error 
 
 	// The hold's period makes no difference. A hold keeps all that comes after it
 	// too (R33), and a purge takes the end of a life.
-	for _, hold := range c.Holds {
+	for _, hold := range holds {
 		if hold.Covers(order.Host) {
 			return fmt.Errorf("the legal hold %s covers %s, so nothing of it can be purged until that is released", hold.Name, order.Host)
 		}

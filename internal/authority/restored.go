@@ -81,6 +81,12 @@ func (s standing) checkMayBeginLives(c *trust.Cluster) error {
 	return nil
 }
 
+// SeemsRestored reports whether the folder is a copy that has yet to take in what it has missed.
+func (a *Authority) SeemsRestored() (bool, error) {
+	s, err := a.readStanding()
+	return s.NeedsJoin || s.NeedsRecall, err
+}
+
 // ConfirmNothingMissed takes the operator's word that the folder has all that the authority has ever signed.
 func (a *Authority) ConfirmNothingMissed() error {
 	return a.locked(func(*trust.Cluster) error {

@@ -37,6 +37,8 @@ type Asked struct {
 	Answers *expiry.Answers
 	// Cluster is the newest cluster file that was seen. Only answers that name it were taken.
 	Cluster *trust.Cluster
+	// Lives counts those that four servers hold, and that the asker may see.
+	Lives int
 	// Faults says why each server was left out, if it was.
 	Faults expiry.Faults
 }
@@ -55,7 +57,7 @@ func Ask(ctx context.Context, client *wire.Client, date time.Time, patience time
 	a := &asker{client: client, date: date, panel: newPanel(patience)}
 	reaches := a.askReaches(ctx)
 	a.askTokens(ctx)
-	asked := &Asked{Answers: &expiry.Answers{Date: date, Moment: a.moment.ID()}, Cluster: client.Cluster()}
+	asked := &Asked{Answers: &expiry.Answers{Date: date, Moment: a.moment.ID()}, Cluster: client.Cluster(), Lives: len(reaches)}
 	a.tally = expiry.NewTally(asked.Cluster, date, a.moment.ID())
 
 	lives := slices.SortedFunc(maps.Keys(reaches), chain.Stream.Compare)

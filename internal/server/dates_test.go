@@ -1,13 +1,16 @@
 package server_test
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/cutting"
 	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -124,31 +127,64 @@ func TestFourClocksThatAreAheadDoNotSetTheDateOfWhatIsRepaired(t *testing.T) {
 	}
 }
 
-// R33. The host's clock is behind, and so are those of server 0 and of two peers. Three liars say the same.
-// The four peers who tell the true time look just like three liars and one clock that is ahead.
-func TestAServerWhoseClockIsBehindBelievesFourPeers(t *testing.T) {
+// R33. The clocks of a host and of all ten servers are 100 days behind while it writes, and are then set right.
+// Nothing that the servers have shows that those epochs are young. Only the authority's sightings do.
+func TestClocksThatWereBehindGetNothingCutEarly(t *testing.T) {
 	b := newBench(t)
-	b.tune = func(i int, c *server.Config) {
-		if i < 6 {
-			c.Now = func() time.Time { return time.Now().Add(-100 * oneDay) }
-		}
+	var behind atomic.Int64
+	b.tune = func(_ int, c *server.Config) {
+		c.Now = func() time.Time { return time.Now().Add(-time.Duration(behind.Load())) }
 	}
-	b.start(all...)
-	b.eventually("the server hears all its peers", func() bool { return b.servers[0].Status().Unheard == 0 })
 	h := b.Enroll("web-1", 1)
-	h.Now = daysAgo(100).UnixMicro()
-	b.write(h, all[:1], epoch(h, 1, chain.Turn)...)
+	p := &past{b: b}
+	trulyOld := p.epochs(h, 120, 110)
+	p.start(all...)
+	sight := func(taken time.Time) (seen *expiry.Sighting) {
+		b.whileAllAreReady(func() {
+			asked, _ := cutting.Ask(t.Context(), b.operator(), expiry.SightingDate, patience)
+			seen = expiry.NewSighting(b.Cluster, asked.Answers, taken)
+		})
+		return seen
+	}
+	longAgo := sight(daysAgo(105))
 
-	var listed wire.Listed
-	peer := b.asPeer()
-	b.eventually("the epoch is listed", func() bool {
-		return peer.AskOne(t.Context(), 0, &wire.AskOutlines{Stream: h.Stream(), Epochs: chain.Everything}, &listed) == nil
+	b.stop(all...)
+	behind.Store(int64(100 * oneDay))
+	b.start(all...)
+	h.Now = daysAgo(100).UnixMicro()
+	b.write(h, all, slices.Concat(epoch(h, 1, chain.Turn), epoch(h, 1, chain.Turn))...)
+	youngest := h.Epoch.Checkpoint
+	behind.Store(0)
+	today := sight(daysAgo(0))
+	if len(today.Cuts) != 1 || today.Cuts[0].Checkpoint != youngest.Hash() {
+		t.Fatalf("today's sighting has %+v", today.Cuts)
+	}
+
+	plan, _ := b.plan()
+	wantCut(t, plan, h, youngest) // by the servers' dates alone
+	err := plan.LimitTo(func(yield func(*expiry.Sighting, error) bool) { _ = yield(longAgo, nil) && yield(today, nil) })
+	if err != nil {
+		t.Fatal(err)
+	}
+	wantCut(t, plan, h, trulyOld[1])
+}
+
+// R33. A hold may be released, and its epochs must then not wait for a whole retention.
+func TestASightingGoesBeyondAHold(t *testing.T) {
+	b := newBench(t)
+	b.amendBeforeStart(func(c *trust.Cluster) { c.Holds = []trust.Hold{{Name: "case-17", Hosts: "web-*"}} })
+	h := b.Enroll("WEB-2", 1)
+	p := &past{b: b}
+	checkpoints := p.epochs(h, 120, 110, 1)
+	p.start(all...)
+	plan, _ := b.plan()
+	wantCut(t, plan, h, nil)
+
+	b.whileAllAreReady(func() {
+		asked, _ := cutting.Ask(t.Context(), b.operator(), expiry.SightingDate, patience)
+		plan.Cuts = expiry.NewSighting(b.Cluster, asked.Answers, daysAgo(0)).Cuts
 	})
-	knownbug.Expect(t, "a server whose clock is behind gives old dates unless five peers tell a later time", func(t testing.TB) {
-		if age := time.Since(time.UnixMicro(listed.Outline.Received)); age > time.Hour {
-			t.Errorf("an epoch of today is dated %d days ago", age/oneDay)
-		}
-	})
+	wantCut(t, plan, h, checkpoints[2])
 }
 
 // R33. A host died 100 days ago, with its last epoch on server 0 and three liars. They serve it only now, and call it new.

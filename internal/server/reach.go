@@ -112,6 +112,9 @@ func (r *response) beginInquiry(date time.Time) (*inquiry, error) {
 	}
 	s := r.server
 	q := &inquiry{server: s, cluster: s.Cluster(), date: date, now: s.config.Now(), charge: r.charge}
+	if date.Equal(expiry.SightingDate) {
+		return q, nil
+	}
 	if err := expiry.CheckDate(q.date, q.cluster, q.now); err != nil {
 		return nil, refusef(wire.CodeInvalid, "%v", err)
 	}

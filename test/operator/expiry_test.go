@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"regexp"
 	"runtime"
@@ -18,6 +19,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server/store"
 )
@@ -107,6 +109,23 @@ func sealPast(h *fixture.Host, ages []int, records [][]store.Record) {
 	}
 }
 
+// sightingsFolder is the authority's.
+func (s *site) sightingsFolder() string {
+	return filepath.Join(s.on("the authority")[0].root, "var/lib/shardwitness-authority", authority.SightingsFolder)
+}
+
+// ageSightings makes the authority's sightings older than the retention, as waiting would.
+func (s *site) ageSightings() {
+	names, err := filepath.Glob(filepath.Join(s.sightingsFolder(), "2*"))
+	must(s.t, err)
+	for _, name := range names {
+		seen, err := expiry.ParseSighting([]byte(readFile(s.t, name)))
+		must(s.t, err)
+		seen.Taken = seen.Taken.AddDate(0, 0, -91)
+		must(s.t, os.WriteFile(name, seen.Marshal(), 0o600))
+	}
+}
+
 // says runs a command, whose output and messages must match each pattern.
 func (m *machine) says(command string, patterns ...string) {
 	m.site.t.Helper()
@@ -158,6 +177,11 @@ func TestTheRunbookForExpiry(t *testing.T) {
 
 	server.says(fails(askStep+"--date "+time.Now().AddDate(0, 0, -89).Format(time.RFC3339)+" "), "lies within the retention")
 	server.run(askStep)
+
+	// The servers' dates are old, but the authority has never seen these epochs before today.
+	signer.says(signStep+"--yes", `^web-busy +1 +as before +no sighting`, "A sighting of .* is noted", "No life can be cut")
+	signer.run("rm /media/exchange/cuts")
+	s.ageSightings()
 	signer.says(fails(signStep),
 		`^web-gone +1 +nothing +revoked`,
 		`^web-held +1 +as before +a legal hold`,
@@ -189,7 +213,7 @@ func TestTheRunbookForExpiry(t *testing.T) {
 	servers[6].start("shardwitness-server")
 	must(t, eventually(func() error {
 		server.run(askStep + "|| true")
-		if out := signer.run(signStep + "--yes 2>&1 || true"); !strings.Contains(out, "has the cuts") {
+		if out := signer.run(signStep + "--by-servers-dates --yes 2>&1 || true"); !strings.Contains(out, "has the cuts") {
 			return errors.New(out)
 		}
 		return nil
@@ -210,6 +234,33 @@ func TestTheRunbookForExpiry(t *testing.T) {
 	}
 }
 
+// An authority that has no sightings is of a cluster that is older than they are.
+func TestAClusterWithoutSightingsGoesOnExpiring(t *testing.T) {
+	t.Parallel()
+	s := deploy(t, 2)
+	server, signer, operator := s.on("server 3")[0], s.on("the authority")[0], s.on("the operator's machine")[0]
+	must(t, os.RemoveAll(s.sightingsFolder()))
+	s.plantPast([]oldLife{{"web-old", []int{120, 110, 95, 80, 1}}, {"web-quiet", []int{120, 110, 95}}})
+	signer.run("shardwitness hold" + atAuthority + "case-1 --hosts web-quiet --quiet --yes")
+	expire := func(flags string, patterns ...string) {
+		t.Helper()
+		server.run(askStep + flags)
+		signer.says(signStep+"--list --yes", patterns...)
+		server.run(publishStep)
+	}
+	expire("--date "+time.Now().AddDate(0, 0, -100).Format(time.RFC3339), `^web-old +1 +epoch 2,`, `^web-quiet +1 +as before +a quiet hold`)
+
+	// The first sighting has no date, and covers nothing that comes later, however old that looks.
+	s.plantPast([]oldLife{{"web-later", []int{120, 110, 95}}})
+	signer.run("shardwitness release" + atAuthority + "case-1 --yes")
+	expire("", `^web-old +1 +epoch 3,`, `^web-quiet +1 +epoch 3,`, `^web-later +1 +as before +no sighting`)
+
+	// A weekly job with the operator's grant would never expire anything.
+	ask := "shardwitness expire ask --cluster /etc/shardwitness/cluster.json --identity ~/identity --out answers "
+	operator.says(fails(ask), "the grant covers no host")
+	operator.run("test ! -e answers")
+}
+
 // BenchmarkExpiry times the three commands on ten real servers, for a fleet of which each
 // host has two old epochs and a young one. Run it with -benchtime 1x.
 func BenchmarkExpiry(b *testing.B) {
@@ -219,6 +270,7 @@ func BenchmarkExpiry(b *testing.B) {
 		lives = append(lives, oldLife{fmt.Sprint("old-", i), []int{97, 91, 1}})
 	}
 	s.plantPast(lives)
+	must(b, os.RemoveAll(s.sightingsFolder())) // so that the first counts as old
 	timed := func(unit string, m *machine, command string) {
 		began := time.Now()
 		m.says(command, fmt.Sprint(fleet, " lives"))

@@ -24,12 +24,16 @@ func amending(cmd *cobra.Command, amend func(a *authority.Authority, args []stri
 		if err != nil {
 			return err
 		}
-		if c.Digest() == before.Digest() {
-			command.Say(cmd, "The cluster file had this already, so nothing was signed.")
-		}
-		command.Say(cmd, "%s is at version %d. Nothing changes until the servers have it: run 'shardwitness publish'.", a.ClusterPath(), c.Version)
+		sayAmended(cmd, a, before, c)
 		return nil
 	})
+}
+
+func sayAmended(cmd *cobra.Command, a *authority.Authority, before, after *trust.Cluster) {
+	if after.Digest() == before.Digest() {
+		command.Say(cmd, "The cluster file had this already, so nothing was signed.")
+	}
+	command.Say(cmd, "%s is at version %d. Nothing changes until the servers have it: run 'shardwitness publish'.", a.ClusterPath(), after.Version)
 }
 
 func newRevokeCommand() *cobra.Command {

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -8,6 +9,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/authority"
 	"github.com/shardwitness/shardwitness/internal/cli/command"
 	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 func newGrantCommand() *cobra.Command {
@@ -41,8 +43,30 @@ reads nothing, and is good only for 'status' and 'publish'.`,
 		if err != nil {
 			return err
 		}
+		if err := warnOfMissedHosts(cmd, a, g); err != nil {
+			return err
+		}
 		command.Say(cmd, "%s may read %s until %s.", g.Holder, command.ListHosts(g.Hosts), g.NotAfter.Format(time.RFC3339))
 		_, err = cmd.OutOrStdout().Write(identity.EncodeGrant(g))
 		return err
 	})
+}
+
+// warnOfMissedHosts names the patterns that match no host, and the hosts that a grant misses only by their case.
+// Either may be meant, and no entry is lost by it: a wider grant can follow.
+func warnOfMissedHosts(cmd *cobra.Command, a *authority.Authority, g *trust.Grant) error {
+	enrolled, err := a.Hosts()
+	if err != nil {
+		return err
+	}
+	for _, pattern := range g.Hosts {
+		inEitherCase := hostsUnder(enrolled, trust.Hold{Hosts: pattern})
+		if len(inEitherCase) == 0 {
+			command.Say(cmd, "No enrolled host matches %s.", pattern)
+		}
+		if missed := slices.DeleteFunc(inEitherCase, g.Covers); len(missed) > 0 {
+			command.Say(cmd, "In a grant the case must match, so %s leaves out %s.", pattern, describeHosts(missed))
+		}
+	}
+	return nil
 }

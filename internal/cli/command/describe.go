@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/authority"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -36,6 +37,17 @@ func DescribeExtent(p trust.Purge) string {
 
 func DescribeHold(h trust.Hold) string {
 	return fmt.Sprintf("%s: %s from %s until %s", h.Name, h.Hosts, TimeOr(h.Since, "the start"), TimeOr(h.Until, "released"))
+}
+
+// DescribeOwnHold is DescribeHold for the authority, which knows more of it than the cluster file says.
+func DescribeOwnHold(h authority.Hold) string {
+	switch {
+	case h.IsQuiet():
+		return DescribeHold(h.Hold) + " (quiet)"
+	case h.Alias != h.Name:
+		return DescribeHold(h.Hold) + " (published as " + h.Alias + ")"
+	}
+	return DescribeHold(h.Hold)
 }
 
 func Day(t time.Time) string { return t.UTC().Format("2006-01-02 15:04 UTC") }

@@ -126,7 +126,15 @@ func showRegister(w io.Writer, dir string) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(w, "cluster file\tversion %d\n\nROLE\tNAME\tLIFE\tREVOKED\tKEY\n", c.Version)
+	holds, err := a.Holds()
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(w, "cluster file\tversion %d\n", c.Version)
+	for _, hold := range holds {
+		fmt.Fprintf(w, "hold\t%s\n", command.DescribeOwnHold(hold))
+	}
+	fmt.Fprint(w, "\nROLE\tNAME\tLIFE\tREVOKED\tKEY\n")
 	for _, r := range records {
 		life, revoked := "-", "no"
 		if r.Role == identity.Host {

@@ -3,6 +3,7 @@ package operate
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -12,10 +13,12 @@ import (
 	"github.com/shardwitness/shardwitness/internal/cli/command"
 	"github.com/shardwitness/shardwitness/internal/cutting"
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 // expirePatience is how long a server may be silent while it is asked, or is given cuts.
@@ -48,12 +51,12 @@ func newExpireAskCommand() *cobra.Command {
 		Use:   "ask",
 		Short: "Ask the servers how far each life may be cut",
 		Long: `Ask the servers how far each life is older than a date and not on hold, and
-write their signed answers to a file for 'shardwitness expire sign'. Asking
-changes nothing on the servers.
+how far each has come by now. Write their signed answers to a file for
+'shardwitness expire sign'. Asking changes nothing on the servers.
 
 Publish the authority's newest cluster file first: it counts only answers that
 name that file. A server's identity sees every host, and an investigator's those
-that the grant covers.
+that the grant covers. An identity that sees none is an error.
 
 A server that fails is named and left out. The exit code is 1 if fewer than seven
 are left, and no file is written then.`,
@@ -65,6 +68,10 @@ are left, and no file is written then.`,
 				return err
 			}
 			defer client.Close()
+			isByGrant, err := checkGrantForAsking(cmd, s.identity)
+			if err != nil {
+				return err
+			}
 			given := client.Cluster()
 			client.Refresh(cmd.Context())
 			if date.IsZero() {
@@ -77,6 +84,13 @@ are left, and no file is written then.`,
 			asked, err := cutting.Ask(cmd.Context(), client, date, s.timeout)
 			s.warnIfStale(cmd, given, asked.Cluster)
 			sayFaults(cmd, &asked.Faults)
+			if err != nil {
+				return err
+			}
+			if asked.Lives == 0 && isByGrant {
+				return errors.New("the grant covers no host that the servers hold, so nothing would ever expire: use a server's identity")
+			}
+			asked.Answers.Sighted, err = askForSighting(cmd, client, s.timeout)
 			if err != nil {
 				return err
 			}
@@ -98,6 +112,32 @@ are left, and no file is written then.`,
 	command.TimeFlag(cmd, &date, "date", "keep all that came after this (default as late as the retention allows)")
 	outFileFlag(cmd, &out, "write the answers to this `FILE`")
 	return cmd
+}
+
+// checkGrantForAsking reports whether an identity is an investigator's, and says what its grant leaves out.
+func checkGrantForAsking(cmd *cobra.Command, dir string) (isByGrant bool, err error) {
+	id, err := identity.Load(dir)
+	switch {
+	case err != nil || id.Grant == nil:
+		return false, err
+	case len(id.Grant.Hosts) == 0:
+		return true, errors.New("the grant covers no host, so nothing would ever expire: use a server's identity")
+	case !slices.Contains(id.Grant.Hosts, "*"):
+		command.Say(cmd, "The grant covers only %s. No other host will expire by these answers.", command.Printable(command.ListHosts(id.Grant.Hosts)))
+	}
+	return true, nil
+}
+
+// askForSighting returns nil if too few servers answer. Servers of an earlier release refuse the
+// question, and the cuts that they have consented to are as good without it.
+func askForSighting(cmd *cobra.Command, client *wire.Client, patience time.Duration) (*expiry.Answers, error) {
+	asked, err := cutting.Ask(cmd.Context(), client, expiry.SightingDate, patience)
+	if errors.Is(err, cutting.ErrTooFew) {
+		sayFaults(cmd, &asked.Faults)
+		command.Say(cmd, "Fewer than seven servers have said how far each life has come by now. Unless you ask again, this week's entries will be kept a week longer.")
+		return nil, nil
+	}
+	return asked.Answers, err
 }
 
 func newExpirePublishCommand() *cobra.Command {

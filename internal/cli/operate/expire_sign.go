@@ -21,13 +21,17 @@ import (
 
 func newExpireSignCommand() *cobra.Command {
 	var out string
-	var listCuts bool
+	var listCuts, byServersDates bool
 	cmd := &cobra.Command{
 		Use:   "sign ANSWERS",
 		Short: "Check the servers' answers, and sign the cuts",
 		Long: `Check the answers that 'shardwitness expire ask' wrote, by this machine's clock
 and the authority's own cluster file. Sign a cut for each life on which seven
 servers agree, and write the cuts to a file for 'shardwitness expire publish'.
+
+The authority also notes how far each life has come by now. That is a sighting,
+and no life is cut beyond one that is older than the retention. So take these
+steps every week from the start, although there is nothing to cut at first.
 
 The command lists the lives that it cannot cut up to the date, and why. A life
 whose chain of epochs is broken is cut past the break only once it is revoked,
@@ -44,6 +48,9 @@ taken back, not even by a legal hold.`,
 	// bury the summary. Turn it on to check particular hosts before signing. The gain was not measured. No journal
 	// entry is about this switch; the nearest is journal/expiry.md.
 	cmd.Flags().BoolVar(&listCuts, "list", false, "list each cut too")
+	// This frees disks that cannot wait for a sighting to grow old, after weeks without any. It is off because servers whose
+	// clocks were behind then have young entries cut. Turn it on only if you know that none was. See journal/sightings.md.
+	cmd.Flags().BoolVar(&byServersDates, "by-servers-dates", false, "do without sightings, and trust that no server's clock was ever behind")
 	confirm := command.ConfirmationFlag(cmd)
 	return command.WithAuthority(cmd, func(a *authority.Authority, args []string) error {
 		file, err := command.ReadInput(cmd, args[0])
@@ -54,27 +61,37 @@ taken back, not even by a legal hold.`,
 		if err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)
 		}
-		cluster, err := a.Cluster()
-		if err != nil {
-			return err
+		age := authority.BySightings
+		if byServersDates {
+			age = authority.ByServersDates
 		}
 		now := time.Now()
-		plan, err := expiry.NewPlan(cluster, answers, now)
+		plan, err := a.PlanCuts(answers, age, now)
 		if err != nil {
 			return fmt.Errorf("nothing was signed: %w", err)
 		}
+		cluster := plan.Cluster
 		if err := checkPlan(cmd, plan); err != nil {
 			return fmt.Errorf("nothing was signed: %w", err)
+		}
+		if err := recordSighting(cmd, a, answers.Sighted, now); err != nil {
+			return err
 		}
 
 		if err := writePlan(cmd.OutOrStdout(), plan, answers.Obstacles, listCuts); err != nil {
 			return err
 		}
+		if len(plan.Unsighted) > 0 {
+			command.Say(cmd, "The servers call some of %s old, but this authority has no sighting that shows it. Either the servers' clocks were behind, "+
+				"or the weekly steps were left out. If you are sure of the second, and the disks cannot wait, add --by-servers-dates.", countLives(len(plan.Unsighted)))
+		}
 		if len(plan.Cuts) == 0 {
 			command.Say(cmd, "No life can be cut at %s, so nothing was signed.", command.Day(plan.Date))
 			return durable.WriteFile(durable.OS, out, expiry.MarshalCuts(cluster.Digest(), nil))
 		}
-		sayEffect(cmd, plan, now)
+		if err := sayEffect(cmd, a, plan, now); err != nil {
+			return err
+		}
 		if err := confirm.Ask(); err != nil {
 			return err
 		}
@@ -90,10 +107,24 @@ taken back, not even by a legal hold.`,
 	})
 }
 
+// recordSighting needs no confirmation, since it signs nothing. The answers may be nil.
+func recordSighting(cmd *cobra.Command, a *authority.Authority, answers *expiry.Answers, now time.Time) error {
+	if answers == nil {
+		command.Say(cmd, "The answers do not say how far each life has come by now, so no sighting was noted.")
+		return nil
+	}
+	sighting, err := a.RecordSighting(answers, now)
+	if sighting != nil && err == nil {
+		command.Say(cmd, "A sighting of %s is noted, for later cuts.", countLives(len(sighting.Cuts)))
+	}
+	return err
+}
+
 // checkPlan names the bad answers, and refuses a plan that is not what the operator expects.
 func checkPlan(cmd *cobra.Command, plan *expiry.Plan) error {
 	leftOut := sayFaults(cmd, &plan.Faults)
-	if len(plan.Cuts) == 0 && len(leftOut) > disperse.Liars {
+	isAnyAgreed := len(plan.Cuts)+len(plan.Unsighted)+len(plan.QuietlyHeld) > 0
+	if !isAnyAgreed && len(leftOut) > disperse.Liars {
 		return errors.New("fewer than seven answers are good. Publish this authority's cluster file, and ask the servers again")
 	}
 	return nil
@@ -104,6 +135,12 @@ func writePlan(w io.Writer, plan *expiry.Plan, obstacles []expiry.Obstacle, list
 	rows := map[chain.Stream]string{}
 	for _, obstacle := range obstacles {
 		rows[obstacle.Stream] = describeObstacle(obstacle.Stop)
+	}
+	for _, life := range plan.Unsighted {
+		rows[life] = "no sighting of it is old enough"
+	}
+	for _, life := range plan.QuietlyHeld {
+		rows[life] = "a quiet hold keeps all of it"
 	}
 
 	cutTo := map[chain.Stream]string{}
@@ -152,7 +189,15 @@ func describeObstacle(stop expiry.Stop) string {
 	return "no seven servers would sign for the same checkpoint"
 }
 
-func sayEffect(cmd *cobra.Command, plan *expiry.Plan, now time.Time) {
+func sayEffect(cmd *cobra.Command, a *authority.Authority, plan *expiry.Plan, now time.Time) error {
+	holds, err := a.Holds()
+	if err != nil {
+		return err
+	}
+	seemsRestored, err := a.SeemsRestored()
+	if err != nil {
+		return err
+	}
 	var whole int
 	for _, cut := range plan.Cuts {
 		if cut.Epoch == trust.WholeLife {
@@ -164,12 +209,16 @@ func sayEffect(cmd *cobra.Command, plan *expiry.Plan, now time.Time) {
 	if whole > 0 {
 		command.Say(cmd, "Nothing will be left of %s.", countLives(whole))
 	}
-	if len(plan.Cluster.Holds) == 0 {
+	if seemsRestored {
+		command.Say(cmd, "This authority was restored from a backup, or copied. Place again any quiet hold that is newer than that backup, before you sign.")
+	}
+	if len(holds) == 0 {
 		command.Say(cmd, "No legal hold keeps any of it, and a later one cannot undo this.")
-		return
+		return nil
 	}
 	command.Say(cmd, "Only these legal holds keep some of it, and a later one cannot undo this:")
-	for _, hold := range plan.Cluster.Holds {
-		command.Say(cmd, "  %s", command.DescribeHold(hold))
+	for _, hold := range holds {
+		command.Say(cmd, "  %s", command.DescribeOwnHold(hold))
 	}
+	return nil
 }

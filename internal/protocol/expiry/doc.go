@@ -6,6 +6,7 @@
 //	Answer   a server signs its consent to proposals (answer.go)
 //	Tally    seven identical consents make a cut (tally.go)
 //	Plan     the authority judges the answers, and signs (plan.go)
+//	Sighting the authority knows by its own clock how old a cut is (sighting.go)
 //	Showings a cut that may ignore a hold needs four servers (hold.go)
 //
 // Why a cut takes nothing young is argued at [Walk]. The cut itself is [trust.Cut].

@@ -28,6 +28,8 @@ type Answers struct {
 	Signed []Answer
 	// Obstacles are the asker's own account. They are shown, and decide nothing.
 	Obstacles []Obstacle
+	// Sighted is what a second asking has brought, for SightingDate. It may be nil.
+	Sighted *Answers
 }
 
 // An Obstacle says why a life is not cut up to the date.
@@ -40,7 +42,15 @@ type Obstacle struct {
 
 // Marshal returns the file of answers.
 func (a *Answers) Marshal() []byte {
-	b := AppendDate([]byte(answersMagic), a.Date)
+	b := a.append([]byte(answersMagic))
+	if a.Sighted != nil {
+		b = a.Sighted.append(b)
+	}
+	return b
+}
+
+func (a *Answers) append(b []byte) []byte {
+	b = AppendDate(b, a.Date)
 	b = append(b, a.Moment[:]...)
 	b = codec.Uvarint(b, len(a.Signed))
 	for i := range a.Signed {
@@ -61,6 +71,17 @@ func ParseAnswers(file []byte) (*Answers, error) {
 		return nil, errors.New("not a file of answers: 'shardwitness expire ask' writes one")
 	}
 	r := codec.NewReader(body)
+	a := readAnswers(r)
+	if r.Len() > 0 {
+		a.Sighted = readAnswers(r)
+	}
+	if r.Done() != nil {
+		return nil, errors.New("the file of answers is damaged: copy it again")
+	}
+	return a, nil
+}
+
+func readAnswers(r *codec.Reader) *Answers {
 	a := &Answers{Date: ReadDate(r)}
 	r.Fill(a.Moment[:])
 	a.Signed = make([]Answer, r.Count(math.MaxInt32, leastAnswerSize))
@@ -72,16 +93,16 @@ func ParseAnswers(file []byte) (*Answers, error) {
 		a.Obstacles[i].Stream.Read(r)
 		a.Obstacles[i].Stop = Stop(r.U8(uint8(NotCaughtUp)))
 	}
-	if r.Done() != nil {
-		return nil, errors.New("the file of answers is damaged: copy it again")
-	}
-	return a, nil
+	return a
 }
 
 // MarshalCuts returns the file of cuts. signedUnder is the digest of the authority's cluster
 // file. It is not signed: it keeps an honest operator from publishing cuts that are out of date.
 func MarshalCuts(signedUnder trust.Digest, cuts []trust.Cut) []byte {
-	b := append([]byte(cutsMagic), signedUnder[:]...)
+	return appendCuts(append([]byte(cutsMagic), signedUnder[:]...), cuts)
+}
+
+func appendCuts(b []byte, cuts []trust.Cut) []byte {
 	b = codec.Uvarint(b, len(cuts))
 	for i := range cuts {
 		b = cuts[i].Append(b)
@@ -97,12 +118,17 @@ func ParseCuts(file []byte) (signedUnder trust.Digest, cuts []trust.Cut, err err
 	}
 	r := codec.NewReader(body)
 	r.Fill(signedUnder[:])
-	cuts = make([]trust.Cut, r.Count(math.MaxInt32, leastCutSize))
-	for i := range cuts {
-		cuts[i].Read(r)
-	}
+	cuts = readCuts(r)
 	if r.Done() != nil {
 		return trust.Digest{}, nil, errors.New("the file of cuts is damaged: copy it again, or ask and sign again if an earlier release wrote it")
 	}
 	return signedUnder, cuts, nil
+}
+
+func readCuts(r *codec.Reader) []trust.Cut {
+	cuts := make([]trust.Cut, r.Count(math.MaxInt32, leastCutSize))
+	for i := range cuts {
+		cuts[i].Read(r)
+	}
+	return cuts
 }

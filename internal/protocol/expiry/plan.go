@@ -22,6 +22,10 @@ type Plan struct {
 	Cuts []trust.Cut
 	// Faults names the servers of which an answer was left out.
 	Faults Faults
+
+	// These are the lives that the servers would cut, and the authority does not.
+	Unsighted   []chain.Stream // for want of a sighting that is old enough
+	QuietlyHeld []chain.Stream
 }
 
 // NewPlan judges answers by the authority's own cluster file and clock.
@@ -32,8 +36,12 @@ func NewPlan(cluster *trust.Cluster, answers *Answers, now time.Time) (*Plan, er
 	if err := CheckDate(answers.Date, cluster, now); err != nil {
 		return nil, err
 	}
-	plan := &Plan{Cluster: cluster, Date: answers.Date}
-	tally := NewTally(cluster, answers.Date, answers.Moment)
+	return countAnswers(cluster, answers.Date, answers), nil
+}
+
+func countAnswers(cluster *trust.Cluster, date time.Time, answers *Answers) *Plan {
+	plan := &Plan{Cluster: cluster, Date: date}
+	tally := NewTally(cluster, date, answers.Moment)
 	for i := range answers.Signed {
 		answer := &answers.Signed[i]
 		if err := tally.Count(answer); err != nil {
@@ -58,7 +66,7 @@ func NewPlan(cluster *trust.Cluster, answers *Answers, now time.Time) (*Plan, er
 	for _, life := range slices.SortedFunc(maps.Keys(highest), chain.Stream.Compare) {
 		plan.Cuts = append(plan.Cuts, highest[life])
 	}
-	return plan, nil
+	return plan
 }
 
 // compareProposals orders by life, then by epoch, and puts last one that passes over.

@@ -139,6 +139,7 @@ type Reach struct {
 // Age goes by the time of receipt, so that no claim of a host hastens a cut. That time is
 // too early if the server's clock was behind, so a sealed time after the date keeps an
 // epoch too. One that lies in the future does not, or it could keep the life for ever.
+// Both can be wrong together, so the authority also goes by a [Sighting] of its own.
 type Walk struct {
 	date, now int64
 	holds     []trust.Hold // that name the host
@@ -169,6 +170,9 @@ func NewWalk(cluster *trust.Cluster, stream chain.Stream, cut *trust.Cut, date, 
 		next:     kept,
 		earliest: math.MaxInt64,
 		reach:    Reach{Stream: stream},
+	}
+	if date.Equal(SightingDate) {
+		return w
 	}
 	for _, hold := range cluster.Holds {
 		if hold.Covers(stream.Host) {

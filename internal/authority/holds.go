@@ -1,0 +1,185 @@
+package authority
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// This file places and lifts legal holds (R33).
+//
+// Every host gets the cluster file, and so does whoever has taken one. All evidence carries it too.
+// So a hold stands there under an alias, and a quiet hold does not stand there at all. Only the
+// authority orders deletion, so it can keep a quiet hold by itself.
+
+// HoldsFile has what the cluster file must not show of the holds.
+const HoldsFile = "holds.json"
+
+type holdNotes struct {
+	Names []string     `json:"names,omitempty"` // of the holds that were published; only messages need them
+	Quiet []trust.Hold `json:"quiet,omitempty"`
+}
+
+// A Hold is a legal hold as the authority knows it, with the name that the operator gave it.
+type Hold struct {
+	trust.Hold
+	Alias string // its name in the cluster file; empty if it is quiet
+}
+
+// IsQuiet reports whether only the authority knows of h.
+func (h Hold) IsQuiet() bool { return h.Alias == "" }
+
+// aliasOf returns the name under which a hold is published. It takes the authority's key to
+// test a guess, and an authority that was restored from any backup arrives at the same one.
+func (a *Authority) aliasOf(name string) string {
+	mac := hmac.New(sha256.New, a.key.Seed())
+	mac.Write([]byte("shardwitness/2 alias of a hold\x00" + name))
+	return fmt.Sprintf("hold-%x", mac.Sum(nil)[:8])
+}
+
+// IsNamed reports whether Release would lift a hold for a name.
+func (a *Authority) IsNamed(h Hold, name string) bool {
+	return h.Name == name || !h.IsQuiet() && (h.Alias == name || h.Alias == a.aliasOf(name))
+}
+
+// Holds returns the holds of the cluster file, and then the quiet ones.
+func (a *Authority) Holds() ([]Hold, error) {
+	c, err := a.Cluster()
+	if err != nil {
+		return nil, err
+	}
+	return a.holdsBeside(c)
+}
+
+func (a *Authority) holdsBeside(c *trust.Cluster) ([]Hold, error) {
+	notes, err := a.readHoldNotes()
+	if err != nil {
+		return nil, err
+	}
+	var holds []Hold
+	for _, published := range c.Holds {
+		hold := Hold{Hold: published, Alias: published.Name}
+		for _, name := range notes.Names {
+			if a.aliasOf(name) == hold.Alias {
+				hold.Name = name
+			}
+		}
+		holds = append(holds, hold)
+	}
+	for _, quiet := range notes.Quiet {
+		holds = append(holds, Hold{Hold: quiet})
+	}
+	return holds, nil
+}
+
+// Hold places a legal hold in the cluster file. One name may be given to several. It takes the place of a quiet one with the same terms.
+func (a *Authority) Hold(h trust.Hold) (*trust.Cluster, error) {
+	if err := h.Check(); err != nil {
+		return nil, err
+	}
+	h.Since, h.Until = h.Since.UTC(), h.Until.UTC()
+	published := h
+	published.Name = a.aliasOf(h.Name)
+	c, err := a.amendForBreach(func(c *trust.Cluster) error {
+		if slices.Contains(c.Holds, published) {
+			return errUnchanged
+		}
+		c.Holds = append(c.Holds, published)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	// This comes second, so that a crash leaves both holds and not neither.
+	return c, a.changeHoldNotes(func(notes *holdNotes) {
+		notes.Quiet = slices.DeleteFunc(notes.Quiet, func(quiet trust.Hold) bool { return quiet == h })
+		if !slices.Contains(notes.Names, h.Name) {
+			notes.Names = append(notes.Names, h.Name)
+		}
+	})
+}
+
+// HoldQuietly places a legal hold that stays in this folder. The authority then neither cuts nor purges its hosts.
+func (a *Authority) HoldQuietly(h trust.Hold) error {
+	if err := h.Check(); err != nil {
+		return err
+	}
+	h.Since, h.Until = h.Since.UTC(), h.Until.UTC()
+	return a.changeHoldNotes(func(notes *holdNotes) {
+		if !slices.Contains(notes.Quiet, h) {
+			notes.Quiet = append(notes.Quiet, h)
+		}
+	})
+}
+
+// Release lifts every legal hold with the given name or alias, quiet or not. That shortens the
+// cluster file, so it is not kept out of the last reserve.
+func (a *Authority) Release(name string) (*trust.Cluster, error) {
+	c, err := a.amendForBreach(func(c *trust.Cluster) error {
+		holds, err := a.holdsBeside(c)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(holds, func(h Hold) bool { return a.IsNamed(h, name) }) {
+			return fmt.Errorf("there is no hold named %q: 'shardwitness show %s' lists them", name, a.dir)
+		}
+		before := len(c.Holds)
+		c.Holds = slices.DeleteFunc(c.Holds, func(h trust.Hold) bool { return h.Name == name || h.Name == a.aliasOf(name) })
+		if len(c.Holds) == before {
+			return errUnchanged
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c, a.changeHoldNotes(func(notes *holdNotes) {
+		notes.Quiet = slices.DeleteFunc(notes.Quiet, func(quiet trust.Hold) bool { return quiet.Name == name })
+		notes.Names = slices.DeleteFunc(notes.Names, func(noted string) bool { return noted == name })
+	})
+}
+
+// coversQuietly reports whether a quiet hold names a host. Its period makes no difference, since
+// it is the servers that know where a period begins in a life, and they are not told of it.
+func (notes holdNotes) coversQuietly(host string) bool {
+	return slices.ContainsFunc(notes.Quiet, func(h trust.Hold) bool { return h.Covers(host) })
+}
+
+func (a *Authority) readHoldNotes() (holdNotes, error) {
+	name := filepath.Join(a.dir, HoldsFile)
+	file, err := durable.ReadFile(a.fs, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return holdNotes{}, nil
+	}
+	if err != nil {
+		return holdNotes{}, err
+	}
+	var notes holdNotes
+	if err := json.Unmarshal(file, &notes); err != nil {
+		return holdNotes{}, fmt.Errorf("%s is damaged, and may have a quiet hold: restore it from its backup", name)
+	}
+	return notes, nil
+}
+
+func (a *Authority) changeHoldNotes(change func(*holdNotes)) error {
+	return a.locked(func(*trust.Cluster) error {
+		notes, err := a.readHoldNotes()
+		if err != nil {
+			return err
+		}
+		change(&notes)
+		file, err := json.MarshalIndent(notes, "", "\t")
+		if err != nil {
+			return err
+		}
+		return durable.WriteFile(a.fs, filepath.Join(a.dir, HoldsFile), append(file, '\n'))
+	})
+}

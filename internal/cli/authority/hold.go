@@ -1,0 +1,215 @@
+package authority
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/authority"
+	"github.com/shardwitness/shardwitness/internal/cli/command"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// namedHosts is how many hosts a message names before it only counts them.
+const namedHosts = 5
+
+func newHoldCommand() *cobra.Command {
+	var hold trust.Hold
+	var futureHosts, quiet bool
+	cmd := &cobra.Command{
+		Use:   "hold NAME",
+		Short: "Keep what some hosts wrote from expiring",
+		Long: `Place a legal hold. Repeat it under the same name to cover more hosts or periods.
+A hold keeps the authority from signing cuts. It cannot undo one that is signed
+already, even if that is not published yet. With --until, it does not keep a life
+that begins after that time.
+
+Every host gets the cluster file, and so does an intruder on one. The file shows
+a hold's pattern and period, but not its name. With --quiet the hold stays in the
+authority's folder, and keeps all of its hosts' entries whatever the period. Back
+that folder up at once. To publish the hold later, place it again without --quiet.
+
+The command shows which hosts the hold covers, and asks before it signs. A
+pattern that matches no enrolled host is taken for a mistake.`,
+		Example: "  shardwitness hold --authority /media/vault/authority case-17 --hosts 'web-*' --since 2027-01-01T00:00:00Z",
+		Args:    cobra.ExactArgs(1),
+	}
+	cmd.Flags().StringVar(&hold.Hosts, "hosts", "", "a host's `NAME`, in either case, in which * stands for any characters")
+	cmd.MarkFlagRequired("hosts")
+	command.TimeFlag(cmd, &hold.Since, "since", "the start of the period (default open)")
+	command.TimeFlag(cmd, &hold.Until, "until", "the end of the period (default open)")
+	// This lets a hold cover hosts that are not yet enrolled. It is off because a hold on a misspelt name would keep
+	// nothing. Turn it on when such hosts are really meant. The gain was not measured. See "A typo could order 81 days
+	// deleted" in journal/bugs.md.
+	cmd.Flags().BoolVar(&futureHosts, "future-hosts", false, "accept a pattern that matches no host yet")
+	// This tells no intruder of the inquiry. It is off because a backup from before the hold forgets it, while the servers
+	// keep a published one. Turn it on while an intruder may still be on any host. See journal/quiet-holds.md.
+	cmd.Flags().BoolVar(&quiet, "quiet", false, "keep the hold out of the cluster file, which every host gets")
+	confirm := command.ConfirmationFlag(cmd)
+	return command.WithAuthority(cmd, func(a *authority.Authority, args []string) error {
+		hold.Name = args[0]
+		if err := hold.Check(); err != nil {
+			return err
+		}
+		c, enrolled, err := clusterAndHosts(a)
+		if err != nil {
+			return err
+		}
+		covered := hostsUnder(enrolled, hold)
+		if len(covered) == 0 && !futureHosts {
+			return fmt.Errorf("no enrolled host matches %s, so this hold would keep nothing: "+
+				"check the spelling with 'shardwitness show' on the authority's folder, or add --future-hosts", hold.Hosts)
+		}
+
+		command.Say(cmd, "This places the hold %s.", command.DescribeHold(hold))
+		command.Say(cmd, "It covers %s. %s", describeHosts(covered), describeWhatIsKept(hold, quiet))
+		if err := sayWhatIsCut(cmd, a, hold); err != nil {
+			return err
+		}
+		for _, order := range c.Purges {
+			if hold.Covers(order.Host) {
+				command.Say(cmd, "It does not undo the purge of %s.", command.DescribePurge(order))
+			}
+		}
+		if !quiet {
+			command.Say(cmd, "Every host will see its pattern and its period. If an intruder may still be on one, add --quiet.")
+		}
+		if err := confirm.Ask(); err != nil {
+			return err
+		}
+		if quiet {
+			return holdQuietly(cmd, a, hold)
+		}
+		signed, err := a.Hold(hold)
+		if err != nil {
+			return err
+		}
+		sayAmended(cmd, a, c, signed)
+		return nil
+	})
+}
+
+func holdQuietly(cmd *cobra.Command, a *authority.Authority, hold trust.Hold) error {
+	if err := a.HoldQuietly(hold); err != nil {
+		return err
+	}
+	command.Say(cmd, "The hold is in force, and there is nothing to publish. Only this folder has it: back it up now.")
+	return nil
+}
+
+// describeWhatIsKept follows R33. A life is cut only from its start, so one that the period
+// touches also keeps all that comes after the period. One that begins later keeps nothing.
+func describeWhatIsKept(hold trust.Hold, isQuiet bool) string {
+	if isQuiet {
+		return "Nothing of theirs expires until it is released."
+	}
+	if hold.Until.IsZero() {
+		return "Nothing of theirs from its start on expires until it is released."
+	}
+	return "Nothing of theirs from its period expires until it is released.\n" +
+		"A life that begins after its end expires as usual. To keep those too, leave out --until."
+}
+
+func sayWhatIsCut(cmd *cobra.Command, a *authority.Authority, hold trust.Hold) error {
+	latest, err := a.LatestCutDate()
+	if err != nil {
+		return err
+	}
+	command.Say(cmd, "It cannot undo a cut that is already signed.")
+	if !latest.IsZero() && !hold.Since.After(latest) {
+		command.Say(cmd, "Cuts are signed up to %s, so what was received before then may be lost to this hold.", command.Day(latest))
+	}
+	return nil
+}
+
+func newReleaseCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "release NAME",
+		Short: "Lift a legal hold",
+		Long: `Lift a legal hold. The next cuts then delete whatever only this hold has kept.
+
+The command shows the effect, and asks before it signs.`,
+		Example: "  shardwitness release --authority /media/vault/authority case-17",
+		Args:    cobra.ExactArgs(1),
+	}
+	confirm := command.ConfirmationFlag(cmd)
+	return command.WithAuthority(cmd, func(a *authority.Authority, args []string) error {
+		name := args[0]
+		c, enrolled, err := clusterAndHosts(a)
+		if err != nil {
+			return err
+		}
+		holds, err := a.Holds()
+		if err != nil {
+			return err
+		}
+		var lifted, staying []trust.Hold
+		for _, hold := range holds {
+			if a.IsNamed(hold, name) {
+				command.Say(cmd, "This lifts the hold %s.", command.DescribeOwnHold(hold))
+				lifted = append(lifted, hold.Hold)
+			} else {
+				staying = append(staying, hold.Hold)
+			}
+		}
+		if len(lifted) == 0 {
+			_, err := a.Release(name) // which says that there is none
+			return err
+		}
+
+		released := hostsUnder(enrolled, lifted...)
+		command.Say(cmd, "It covers %s. The next cuts will DELETE, for good, what the servers received from them before %s.",
+			describeHosts(released), command.Day(time.Now().Add(-c.Retention())))
+		if stillHeld := hostsUnder(released, staying...); len(stillHeld) > 0 {
+			command.Say(cmd, "Other holds still keep their own periods of %s.", describeHosts(stillHeld))
+		}
+		if err := confirm.Ask(); err != nil {
+			return err
+		}
+		signed, err := a.Release(name)
+		if err != nil {
+			return err
+		}
+		if signed.Digest() == c.Digest() {
+			command.Say(cmd, "The hold was quiet, so there is nothing to publish.")
+		} else {
+			sayAmended(cmd, a, c, signed)
+		}
+		return nil
+	})
+}
+
+func clusterAndHosts(a *authority.Authority) (*trust.Cluster, []string, error) {
+	c, err := a.Cluster()
+	if err != nil {
+		return nil, nil, err
+	}
+	hosts, err := a.Hosts()
+	return c, hosts, err
+}
+
+// hostsUnder returns the hosts that any of the holds covers.
+func hostsUnder(hosts []string, holds ...trust.Hold) []string {
+	var covered []string
+	for _, host := range hosts {
+		if slices.ContainsFunc(holds, func(hold trust.Hold) bool { return hold.Covers(host) }) {
+			covered = append(covered, host)
+		}
+	}
+	return covered
+}
+
+func describeHosts(hosts []string) string {
+	switch {
+	case len(hosts) == 0:
+		return "no enrolled host"
+	case len(hosts) == 1:
+		return fmt.Sprintf("1 enrolled host (%s)", hosts[0])
+	case len(hosts) > namedHosts:
+		return fmt.Sprintf("%d enrolled hosts (%s and others)", len(hosts), strings.Join(hosts[:namedHosts], ", "))
+	}
+	return fmt.Sprintf("%d enrolled hosts (%s)", len(hosts), strings.Join(hosts, ", "))
+}
