@@ -122,7 +122,8 @@ func (s *site) ageSightings() {
 		seen, err := expiry.ParseSighting([]byte(readFile(s.t, name)))
 		must(s.t, err)
 		seen.Taken = seen.Taken.AddDate(0, 0, -91)
-		must(s.t, os.WriteFile(name, seen.Marshal(), 0o600))
+		must(s.t, os.Remove(name))
+		must(s.t, os.WriteFile(filepath.Join(s.sightingsFolder(), seen.Taken.Format("20060102T150405Z")), seen.Marshal(), 0o600))
 	}
 }
 
@@ -246,7 +247,6 @@ func TestAClusterWithoutSightingsGoesOnExpiring(t *testing.T) {
 		t.Helper()
 		server.run(askStep + flags)
 		signer.says(signStep+"--list --yes", patterns...)
-		server.run(publishStep)
 	}
 	expire("--date "+time.Now().AddDate(0, 0, -100).Format(time.RFC3339), `^web-old +1 +epoch 2,`, `^web-quiet +1 +as before +a quiet hold`)
 

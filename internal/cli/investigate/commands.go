@@ -10,5 +10,6 @@ func Commands() []*cobra.Command {
 		newAuditCommand(),
 		newRebuildCommand(),
 		newVerifyCommand(),
+		newSalvageCommand(),
 	}
 }
