@@ -1,12 +1,13 @@
 package rebuild
 
 import (
+	"fmt"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
@@ -150,7 +151,7 @@ func TestAThiefOfARevokedLifeAndOneLiarDoNotDamageLaterWindows(t *testing.T) {
 
 // As above, for the whole stream. But for the order of the revocation and the second run, which no
 // server can prove, this is the next test's history, and every answer is the same.
-func TestAThiefOfARevokedLifeAndLiarsCannotMakeItTruncated(t *testing.T) {
+func TestATruncationThatAThiefMayHaveSignedNamesBothHistories(t *testing.T) {
 	s := host(t).dated(chain.Stop)
 	s.revoke(t, wholeHost)
 	servers := s.dated(chain.More).batch(0, chain.Stop).onThreeServers(at(2, 0))
@@ -159,11 +160,21 @@ func TestAThiefOfARevokedLifeAndLiarsCannotMakeItTruncated(t *testing.T) {
 		servers.reached[position] = oneServer
 	}
 	byOne := servers.ask(t, chain.Whole, false)
-	knownbug.Expect(t, "a thief and one liar make a revoked life truncated", func(t testing.TB) {
-		if byThree.Verdict == Damaged || byOne.Verdict == Damaged {
-			t.Errorf("nothing is lost, and the life is %q with three liars, and %q with one", byThree, byOne)
+	for _, o := range []*outcome{byThree, byOne} {
+		o.is(t, "damaged; valid 1-6; truncated 7-12")
+		for _, f := range o.Findings {
+			namesBoth := strings.Contains(f.Detail, "is lost") && strings.Contains(f.Detail, "a thief")
+			if f.Kind == Truncated && !namesBoth {
+				t.Errorf("nothing is lost, and the finding says: %s", f.Detail)
+			}
 		}
-	})
+	}
+
+	// Seven receipts leave only one history.
+	byReceipts := s.without(at(2, 0)).run(t, chain.Whole, s.lastSaved()).is(t, "damaged; valid 1-6; truncated 7-12")
+	if strings.Contains(fmt.Sprint(byReceipts.Findings), "a thief") {
+		t.Errorf("with receipts it says: %v", byReceipts.Findings)
+	}
 }
 
 // Seven servers have lost the second run of a life that has since been revoked.

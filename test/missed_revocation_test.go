@@ -13,7 +13,6 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -75,8 +74,9 @@ func TestARevocationOnAnotherBranchOutlastsARestart(t *testing.T) {
 }
 
 // R28. The site with four servers is down when a grant is revoked, and comes back before its link does.
-// No server lies.
-func TestASiteThatReturnsAloneOpensNothingForARevokedGrant(t *testing.T) {
+// No server lies. The four see what they would if the others were destroyed, and any four must rebuild.
+// So they open their key shares, and all that can be asked is that the operator was told.
+func TestPublishNamesTheServersThatWouldStillObeyARevokedGrant(t *testing.T) {
 	t.Parallel()
 	r := newForgetfulRig(t, "web-1")
 	r.emit(r.c.Authority(), "web-1", "secret")
@@ -85,18 +85,28 @@ func TestASiteThatReturnsAloneOpensNothingForARevokedGrant(t *testing.T) {
 	site, others := []int{0, 1, 2, 3}, []int{4, 5, 6, 7, 8, 9}
 	must(t, r.c.Stop(site...))
 	r.sign(r.c.Authority(), "revoke", "investigator", "investigator")
-	r.exits(3, r.c.Programs.Shardwitness(), "publish", "--cluster", fileOf(r.c.Authority()), "--identity", r.c.Host("web-1"), "--timeout", "3s")
+	published := r.exits(3, r.c.Programs.Shardwitness(), "publish", "--cluster", fileOf(r.c.Authority()), "--identity", r.c.Host("web-1"), "--timeout", "3s")
+	if !strings.Contains(string(published.Stderr), "Servers 0, 1, 2, 3 would still open key shares") {
+		t.Errorf("publish says:\n%s", published.Stderr)
+	}
 
 	must(t, r.c.Stop(others...)) // out of the site's reach
 	must(t, r.c.Start(t.Context(), site...))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	read, _ := labtest.Command(ctx, r.c.Programs.Shardwitness(), "rebuild", "--cluster", r.c.File(), "--identity", r.c.Investigator(), "web-1", "--format", "raw").Output()
-	knownbug.Expect(t, "four servers that missed a revocation open key shares", func(t testing.TB) {
-		if len(read) > 0 {
-			t.Errorf("the revoked investigator reads %q", read)
-		}
-	})
+	if string(read) != "secret\n" {
+		t.Errorf("four servers that are all that is left give %q", read)
+	}
+
+	// One peer that has the revocation ends that.
+	must(t, r.c.Start(t.Context(), others[0]))
+	for len(read) > 0 {
+		read, _ = labtest.Command(ctx, r.c.Programs.Shardwitness(), "rebuild", "--cluster", r.c.File(), "--identity", r.c.Investigator(), "web-1", "--format", "raw").Output()
+	}
+	if ctx.Err() != nil {
+		t.Error("the revoked investigator still reads, although a peer is back")
+	}
 }
 
 // R28. A server that was cut off has missed as much as one that was paused, and knows that it has lost

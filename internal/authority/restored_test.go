@@ -110,7 +110,8 @@ func TestNoCrashKeepsALaterRestoreFromBeingNoticed(t *testing.T) {
 }
 
 // The first branch was never published, and turns up only after the authority has joined the servers' file and gone on.
-func TestALateJoinLeavesAHostsCurrentLifeAlone(t *testing.T) {
+// Its order may as well answer the theft of the current life, as the next test shows, so that life is revoked.
+func TestALateJoinRevokesALifeThatEitherOrderMayMean(t *testing.T) {
 	a := newAuthority(t, faultfs.New())
 	first := newLife(t, a, "web")
 	inForce, err := a.Cluster()
@@ -127,9 +128,10 @@ func TestALateJoinLeavesAHostsCurrentLifeAlone(t *testing.T) {
 	must(t, err)
 	current := newLife(t, a, "web")
 	joined := join(t, a, stray)
-	knownbug.Expect(t, "a late join revokes a host's current life if each branch has revoked that host", func(t testing.TB) {
-		must(t, current.InForce(joined, time.Now()))
-	})
+	refused(t, current.InForce(joined, time.Now()), "revoked")
+	_, err = a.Recall(first, current)
+	must(t, err)
+	must(t, newLife(t, a, "web").InForce(joined, time.Now()))
 }
 
 // Two copies of the folder each revoke web, and one of them begins its next life. If the other's order came first,

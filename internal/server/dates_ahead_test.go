@@ -84,3 +84,21 @@ func (b *bench) opensAfterTheGrantsEnd(setBack int) bool {
 	opened, _ := b.openedEpochs(client, h.Stream(), func() {})
 	return len(opened) > 0
 }
+
+// R33. The clocks of four servers were 400 days ahead while a host wrote, a hundred days ago.
+func TestClocksThatWereAheadDoNotPutOffACut(t *testing.T) {
+	b := newBench(t)
+	h := b.Enroll("web-1", 1)
+	p := &past{b: b}
+	checkpoints := p.epochs(h, 101, 100)
+	for _, i := range all[:4] {
+		for j := range p.records[i] {
+			p.records[i][j].Received += (400 * oneDay).Microseconds()
+		}
+	}
+	p.start(all...)
+	plan, _ := b.plan()
+	knownbug.Expect(t, "a date from a clock that was ahead puts off expiry", func(t testing.TB) {
+		wantCut(t, plan, h, checkpoints[1])
+	})
+}

@@ -1,12 +1,6 @@
-# A server whose clock was ahead keeps the false dates for good
+# A server whose clock was ahead withheld key shares for good
 
-Open. Nothing is lost.
-
-**Kind.** Servers, repair and rebuilds can stall.
-
-**Effect.** A server whose clock was far ahead keeps that date on what was written meanwhile. It opens those epochs only for a grant that ends later, though `status` counts it, and four such servers put off the expiry of those lives. A new disk mends it.
-
-**Shown by.** `TestAClockThatWasAheadForAMomentWithholdsNoKeyShare`.
+Fixed.
 
 **Found by** a tester of the core promises.
 
@@ -23,12 +17,12 @@ With one such server, a rebuild from four that include it lacks the entry, and g
 - A server stays out of the margin while it holds a date more than a day after the present. `status --wait` then failed in the case above, but the entry was as unavailable as before.
   And `status` said "wipe no disk", although a new disk is the only cure. It would say so until the false date, and fail every runbook that waits for all ten, over entries that a longer grant returns.
 
-**Why the date is not simply disbelieved.** Two histories look alike to a server that holds a date in its future. Its clock was ahead, and is right again. Or the date is true, and its clock has been set back since, as may its peers'.
-In the second, a grant that has ended would open all that was written after its end, which `TestAGrantCoversNoEpochThatCameAfterItsEnd` forbids, and young epochs would count as old.
+**A wrong guess.** This entry said that a date in the server's future cannot be disbelieved, since it may be true, with the clock set back since. But those two histories differ in the time that the host signed into the checkpoint.
 
-**What to do.** A grant that ends after the false date opens the epochs. A server with a new disk takes its dates from its peers, and none later than the present. So replacing the disks of those servers, one at a time, mends the dates.
+**Fix.** A key share is withheld only if both dates are after the grant's end. That alone would let whoever sets back a host's clock, and later one honest server's, read on with an ended grant and three liars.
+So a grant is now also in force only if the fifth latest of the peers' clocks says so. The price is that three liars and two clocks that are past a grant's end have the others refuse it too.
 
-**Test.** `TestAClockThatWasAheadForAMomentWithholdsNoKeyShare` in `internal/server` is expected to fail. It also checks that a new disk mends the date.
+**What remains.** If the host's clock was ahead as well, it takes a grant that ends later. [Expiry is still put off](clock-ahead-puts-off-expiry.md).
 
-**In detail.** A server whose clock was far ahead keeps that date on what was written meanwhile. It gives key shares of those epochs only for a grant that ends after that date, which the margin of `status` does not show.
-With four such servers, a life that wrote then is not cut beyond that epoch until the false date is as old as the retention. Nothing is lost. Ask for a longer grant, or replace those servers' disks one at a time. [More](date-from-a-clock-that-was-ahead.md). (`TestAClockThatWasAheadForAMomentWithholdsNoKeyShare`)
+**Tests.** `TestAClockThatWasAheadForAMomentWithholdsNoKeyShare` and `TestOneClockThatIsSetBackRevivesNoGrant` in `internal/server`. Two older tests let a day or a month pass for the servers and not for the host, which is the very
+history of this bug. `TestAGrantCoversNoEpochThatCameAfterItsEnd` and `TestEntriesOutsideAGrantAreNoGap` now let it pass for the host too, and ask for the same as before.

@@ -1,12 +1,6 @@
 # Four servers that have missed a revocation still open key shares
 
-Open.
-
-**Kind.** Security.
-
-**Effect.** Four servers that have missed a revocation, and can reach no server that has it, still let that investigator read. No fix is possible while any four must rebuild.
-
-**Shown by.** `TestASiteThatReturnsAloneOpensNothingForARevokedGrant`.
+Limit. Four servers that have missed a revocation, and can reach no server that has it, let that investigator read until the grant ends.
 
 It is fixed for servers that can reach a peer that knows. For four that can reach none, there is no fix that keeps both promises.
 Four that also hear three liars count as in touch, and do not call the others first. That gives away no more, since the investigator can reach them through those liars while they are still cut off.
@@ -29,7 +23,7 @@ need only behave as he would have. So whatever rule they follow, they do the sam
 Only something from outside could tell the two apart, such as a custodian's consent or a fresh word from the authority, and that is a further step.
 What an operator can do is to put the new file on those servers' disks before they start, and to keep grants short.
 
-**Test.** `TestASiteThatWasCutOffHearsOfARevocationFirst` passes. `TestASiteThatReturnsAloneOpensNothingForARevokedGrant` is the second history, and is expected to fail.
-`TestAServerThatWakesAloneDoesNotWaitForEver` is the first.
+**Tests.** `TestASiteThatWasCutOffHearsOfARevocationFirst` is the part that is fixed. `TestAServerThatWakesAloneDoesNotWaitForEver` is the first history. `TestPublishNamesTheServersThatWouldStillObeyARevokedGrant` is the second:
+`publish` fails and names the four, they open their key shares, and the first peer that returns ends that.
 
 **Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.

@@ -1,23 +1,16 @@
-# A server whose clock is behind gives old dates if only four peers tell the true time
+# Clocks that were behind got young entries cut
 
-Open. It is a limit of what can be known.
+Fixed.
 
-**Kind.** Saved entries can be lost.
+**How it showed.** The clocks of a host and of six servers were 100 days behind. One of those servers dated today's epoch 100 days back, although four peers told it the true time. Such an epoch could be cut early.
 
-**Effect.** If a host's clock and most servers' are far behind, what it writes gets old dates, and can be cut early. The right clocks look like liars.
+**Cause.** A server goes by [the fifth latest of its peers' clocks](wrong-clock-ages-records.md), and only the servers' dates said how old an epoch was.
 
-**Shown by.** `TestAServerWhoseClockIsBehindBelievesFourPeers`.
+**A wrong guess.** This entry called that a limit, since three liars and one clock that is ahead look the same as those four peers, and believing them [dates an epoch outside every grant](four-clocks-date-a-repair.md).
+That is true of the date. It does not follow that a cut must rest on the date alone.
 
-**How it showed.** The clocks of a host and of six servers were 100 days behind. One of those servers dated today's epoch 100 days back, although four peers told it the true time. Such an epoch can be cut early.
+**Fix.** The authority cuts nothing that it has not seen itself, a retention ago: see [sightings](../sightings.md). What an existing cluster held at its first sighting has only the servers' dates, for good.
 
-**Cause.** A server goes by [the fifth latest of its peers' clocks](wrong-clock-ages-records.md).
-
-**Why no rule mends it.** Three liars and one clock that is ahead look the same as those four. Believing them [dates an epoch outside every grant](four-clocks-date-a-repair.md). `TestAFewWrongClocksDoNotSetTheDateOfWhatAHostWrites` has that history.
-
-**Test.** `TestAServerWhoseClockIsBehindBelievesFourPeers` in `internal/server` is expected to fail.
+**Tests.** `TestClocksThatWereBehindGetNothingCutEarly` in `internal/server` has all ten clocks behind, and checks the cut. It replaces a test that had six behind, and checked the server's date, which is still wrong.
 
 **Found by** someone whom this entry did not record when it was written.
-
-**In detail.** A server whose clock is behind gives old dates to what it takes or repairs, unless five of its peers tell it a later time. The sealed
-time still keeps such an epoch from being cut, unless that is old too, as with a host's backlog or wrong clock. Set a new machine's clock before the server starts.
-This is a limit of what can be known: if the host and most servers call an epoch old, the others look just like liars and clocks that are ahead. (`TestAServerWhoseClockIsBehindBelievesFourPeers`)

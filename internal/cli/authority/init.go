@@ -39,6 +39,7 @@ on: its address, its site, and the file with its request, relative to SERVERS.
 		}
 		warnOfSites(cmd, c)
 		command.Say(cmd, "Signed %s. It is public: copy it to every server, host and investigator.", a.ClusterPath())
+		command.Say(cmd, "Take the steps of 'shardwitness expire' every week from the start. Nothing expires until a retention after the first time.")
 		return nil
 	})
 }
