@@ -119,6 +119,29 @@ func warm(some []decision) {
 	for _, d := range some {
 		prefetch.Value(d.ballot.stream)
 	}
+	for _, d := range some {
+		d.ballot.peekAtOffer(prefetch.Value)
+	}
+	for _, d := range some {
+		d.ballot.peekAtOffer((*waitingOffer).warm)
+	}
+}
+
+// peekAtOffer does nothing if the ballot has no offer, or if its stream is locked.
+func (b *Ballot) peekAtOffer(peek func(*waitingOffer)) {
+	if !b.stream.mu.TryLock() {
+		return
+	}
+	if b.offer != nil {
+		peek(b.offer)
+	}
+	b.stream.mu.Unlock()
+}
+
+func (w *waitingOffer) warm() {
+	prefetch.Value(w.epoch)
+	prefetch.Value(w.slot)
+	prefetch.ToRead(w.data[:min(len(w.data), warmedShare)])
 }
 
 // carryOutAtOnce reports false, and has done nothing, if it would have to wait.

@@ -54,7 +54,7 @@ func (s *StreamState) propose(e *EpochState, offer *Offer, isWithheld bool, burs
 	isOverdue := !isNew || offer.Answer.Priority == wire.Backfill
 	proposal := Proposal{Ballot: b, IsNewVote: isNew && b.isVote(), IsOverdue: isOverdue}
 	s.ledger.proposals.add(proposal, offer.Answer.Priority == wire.Urgent)
-	return Outcome{Epoch: e, IsFirstCopy: isNew, NextSlot: e.fingerprints.nextSlot(offer.Vote.Position.Index)}, nil
+	return Outcome{Epoch: e, IsFirstCopy: isNew}, nil
 }
 
 // hasOrAwaitsCheckpoint reports whether a batch could be stored if it were agreed.

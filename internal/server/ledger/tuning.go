@@ -48,6 +48,7 @@ const (
 	// So many decisions share one look at the clock and the disk, and so many wait for memory side by side.
 	storedAtOnce = 512
 	warmedAtOnce = 8
+	warmedShare  = 1 << 10
 )
 
 // What stays in memory.

@@ -28,6 +28,7 @@ type waitingOffer struct {
 	record store.Record
 	data   []byte // in which the share is
 	epoch  *EpochState
+	slot   *chain.Hash // where its fingerprint is likely to go; only to be prefetched
 	// isAgreed is set for a batch that waits only for its checkpoint, or for room in a commit.
 	isAgreed bool
 	isMarked bool
@@ -76,6 +77,7 @@ func (s *StreamState) beginWaiting(b *Ballot, e *EpochState, offer *Offer, answe
 	w.data = append(w.data[:0], offer.Record.Share.Data...)
 	w.record.Share.Data = w.data
 	w.epoch = e
+	w.slot = e.fingerprints.nextSlot(offer.Vote.Position.Index - 1)
 	w.isMarked = offer.IsMarked
 	w.answers = append(w.firstAnswers[:0], answer)
 	w.carrier = burst.Carrier

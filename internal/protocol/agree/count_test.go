@@ -1,0 +1,245 @@
+package agree
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+)
+
+// A counter is server 0, with links to all nine peers. Its ballots are their names.
+type counter struct {
+	*Count[chain.Hash]
+	now     time.Duration
+	echoers [disperse.Servers]*Echoer
+	nonce   Nonce
+	agreed  []chain.Hash
+}
+
+func newCounter(room int) *counter {
+	c := &counter{Count: NewCount[chain.Hash](room, 0x9e3779b97f4a7c15)}
+	for peer := 1; peer < disperse.Servers; peer++ {
+		c.echoers[peer] = NewEchoer(Key{byte(peer)})
+		c.Connect(peer, Key{byte(peer)})
+	}
+	c.renewNonce()
+	return c
+}
+
+func (c *counter) renewNonce() {
+	c.nonce[0]++
+	for peer := 1; peer < disperse.Servers; peer++ {
+		c.NoteNonce(peer, c.nonce, c.now)
+	}
+}
+
+func (c *counter) vote(names ...chain.Hash) {
+	c.Open(names, names, c.now)
+	c.agreed = append(c.agreed, c.TakeAgreed()...)
+}
+
+func (c *counter) hearRaw(peer int, echoes []byte) {
+	c.Hear(peer, c.nonce, echoes, c.now)
+	c.agreed = append(c.agreed, c.TakeAgreed()...)
+}
+
+// echo has the peers from first to last echo some names.
+func (c *counter) echo(first, last int, names ...chain.Hash) {
+	for peer := first; peer <= last; peer++ {
+		var echoes []byte
+		for i := range names {
+			echoes = c.echoers[peer].Append(echoes, &names[i])
+		}
+		c.hearRaw(peer, echoes)
+	}
+}
+
+func (c *counter) expect(t *testing.T, want ...chain.Hash) {
+	t.Helper()
+	if !slices.Equal(c.agreed, want) {
+		t.Fatalf("%d names are agreed, want %d", len(c.agreed), len(want))
+	}
+}
+
+func someNames(count int) (names []chain.Hash) {
+	for i := range count {
+		names = append(names, sha256.Sum256(fmt.Append(nil, i)))
+	}
+	return names
+}
+
+func TestSixPeersAndAnOwnVoteAgreeInAnyOrder(t *testing.T) {
+	name := someNames(1)[0]
+	for early := range disperse.Everyone + 1 {
+		early = early.Without(0)
+		c := newCounter(smallestRing)
+		for peer := range early.All() {
+			c.echo(peer, peer, name, name)
+		}
+		c.expect(t)
+		c.vote(name)
+		heard := early
+		for peer := 1; peer < disperse.Servers; peer++ {
+			if isAgreed := len(c.agreed) > 0; isAgreed != (heard.Len() >= 6) {
+				t.Fatalf("after the echoes of %010b, agreed is %v", heard, isAgreed)
+			}
+			c.echo(peer, peer, name)
+			heard = heard.With(peer)
+		}
+		c.expect(t, name)
+	}
+}
+
+func TestAnEchoCountsOnlyForItsNameAndItsLink(t *testing.T) {
+	name := someNames(1)[0]
+	sameLocator := name
+	sameLocator[31]++
+	c := newCounter(smallestRing)
+	c.echo(1, 5, name)
+	c.echo(6, 6, sameLocator)
+	c.echo(7, 7, name)
+	c.Connect(7, Key{77})
+	c.renewNonce()
+	c.vote(name)
+	c.echo(7, 7, name)
+	c.echo(6, 6, sameLocator)
+	c.hearRaw(8, c.echoers[1].Append(nil, &name))
+	c.Hear(9, Nonce{99}, c.echoers[9].Append(nil, &name), c.now)
+	c.agreed = append(c.agreed, c.TakeAgreed()...)
+	c.expect(t)
+
+	c.echo(6, 6, name)
+	c.expect(t, name)
+}
+
+// R36. One peer's echo is held back, at any of three places, for all the time that it may count.
+func TestNoEchoCountsForLong(t *testing.T) {
+	name := someNames(1)[0]
+	const step = 250 * time.Millisecond
+	wasEverAgreed := false
+	for inTransit := time.Duration(0); inTransit <= quorum.PeerFreshFor; inTransit += step {
+		for beforeVote := time.Duration(0); beforeVote <= quorum.PeerFreshFor; beforeVote += step {
+			for beforeOthers := time.Duration(0); beforeOthers <= quorum.PeerFreshFor; beforeOthers += step {
+				c := newCounter(smallestRing)
+				c.now += inTransit
+				c.echo(1, 1, name)
+				c.now += beforeVote
+				c.vote(name)
+				c.now += beforeOthers
+				c.renewNonce()
+				c.echo(2, 6, name)
+				wasEverAgreed = wasEverAgreed || len(c.agreed) > 0
+				if len(c.agreed) > 0 && EchoedWithin+c.now >= quorum.PeerFreshFor {
+					t.Fatalf("an echo has counted %v after its nonce", c.now)
+				}
+			}
+		}
+	}
+	if !wasEverAgreed {
+		t.Fatal("no echo has counted at all")
+	}
+}
+
+// R26. Three liars echo each name early and wrongly, over and over, and invent far more than there is room for.
+func TestLiarsDisplaceNoHonestEcho(t *testing.T) {
+	const room = 1 << 10
+	names := someNames(room - 1)
+	twin := names[0]
+	twin[31]++
+	names = append(names, twin)
+	random := rand.NewChaCha8([32]byte{})
+
+	c := newCounter(room)
+	lie := func() {
+		junk := make([]byte, 10*room*EchoSize)
+		for liar := 7; liar <= 9; liar++ {
+			random.Read(junk)
+			c.hearRaw(liar, junk)
+			for i := range 10 * room {
+				copy(junk[i*EchoSize:], names[i%len(names)][:locatorSize])
+			}
+			c.hearRaw(liar, junk)
+		}
+	}
+	lie()
+	c.echo(1, 3, names...)
+	lie()
+	c.vote(names...)
+	c.echo(4, 5, names...)
+	lie()
+	c.expect(t)
+	c.echo(6, 6, names...)
+	c.expect(t, names...)
+
+	if allocated := fuzz.AllocatedBy(lie); allocated > 2*10*room*EchoSize {
+		t.Errorf("more lies took %d more bytes", allocated)
+	}
+}
+
+func TestEachVoteIsAgreedOrLate(t *testing.T) {
+	names := someNames(1000)
+	c := newCounter(256)
+	c.tallies.newest = math.MaxUint32 - 500 // so that the serial numbers wrap around
+	var late []chain.Hash
+	for i, name := range names {
+		c.vote(name)
+		if i%3 > 0 {
+			c.echo(1, 6, name)
+		}
+		c.now += 100 * time.Microsecond
+		late = append(late, c.TakeLate(c.now)...)
+	}
+	if len(late) == 0 || len(late) > len(names)/3-256/3+1 {
+		t.Errorf("%d are late already, and only those that were pushed out should be", len(late))
+	}
+	late = append(late, c.TakeLate(c.now+lateAfter)...)
+	for i, name := range names {
+		if isLate := slices.Contains(late, name); isLate != (i%3 == 0) {
+			t.Fatalf("for vote %d, late is %v", i, isLate)
+		}
+	}
+	if len(late)+len(c.agreed) != len(names) || !c.IsIdle() {
+		t.Errorf("of %d votes, %d are late and %d agreed", len(names), len(late), len(c.agreed))
+	}
+}
+
+func TestAPeerIsHeardOnlyWhileItQuotesNewNonces(t *testing.T) {
+	c := newCounter(smallestRing)
+	c.echo(1, 6)
+	if got := c.Hears(c.now); got != 0b1111110 {
+		t.Errorf("it hears %010b", got)
+	}
+	c.now += admittedFor
+	c.echo(1, 3)
+	c.renewNonce()
+	c.echo(4, 5)
+	if got := c.Hears(c.now); got != 0b110000 {
+		t.Errorf("later it hears %010b", got)
+	}
+}
+
+// Whatever three liars send, five honest echoes agree on nothing, and six do.
+func FuzzEchoesOfLiars(f *testing.F) {
+	names := someNames(2)
+	f.Add(append(names[0][:EchoSize:EchoSize], names[1][:EchoSize]...))
+	fuzz.Limit{Fixed: 64 << 10}.Run(f, func(t *testing.T, lies []byte) {
+		lies = lies[:len(lies)/EchoSize*EchoSize]
+		c := newCounter(smallestRing)
+		c.hearRaw(7, lies)
+		c.echo(1, 5, names...)
+		c.hearRaw(8, lies)
+		c.vote(names...)
+		c.hearRaw(9, lies)
+		c.expect(t)
+		c.echo(6, 6, names...)
+		c.expect(t, names...)
+	})
+}

@@ -1,0 +1,205 @@
+package voting_test
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/agree"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+const (
+	// byEchoes is too short for any question, and byQuestions is ample for some.
+	byEchoes    = 100 * time.Millisecond
+	byQuestions = 2 * time.Second
+	pastExpiry  = agree.OfferWaits + time.Second
+)
+
+// R9. The seventh vote is cast, but its disk is slow.
+func TestAVoteIsNotEchoedBeforeItIsSynced(t *testing.T) {
+	onCluster(t, nil, func(t *testing.T, c *cluster) {
+		host := c.Enroll("web-1", 1)
+		checkpoint := host.Begin()
+		release := c.holdSyncs(6)
+		seven := c.dial(host, 0, 6)
+		seven.offer(wire.Live, checkpoint, batches(host, 3, 100)...)
+		seven.expect(t, byQuestions, "")
+		release()
+		seven.expect(t, byEchoes, "receipt:4")
+		for i := range 7 {
+			if voting := c.nodes[i].Voting(); voting.OpenVotes != 0 || voting.Hears.Len() != 9 {
+				t.Errorf("server %d says %+v", i, voting)
+			}
+		}
+	})
+}
+
+// R8, R9. Six servers put an offer off, lose the files of their votes, and then their power.
+func TestAVoteOutlastsItsOfferAndIsStillEchoed(t *testing.T) {
+	onCluster(t, nil, func(t *testing.T, c *cluster) {
+		host := c.Enroll("web-1", 1)
+		checkpoint := host.Begin()
+		batch := batches(host, 1, 100)[0]
+		all := c.dial(host, 0, 9)
+		all.offer(wire.Live, checkpoint)
+		all.expect(t, byEchoes, "receipt:1")
+		all[:6].offer(wire.Live, nil, batch)
+		all.expect(t, agree.OfferWaits, "")
+		all[:6].expect(t, time.Second, "later:1")
+
+		for i := range 6 {
+			c.check(c.nodes[i].disk.Remove("/data/votes-a"))
+			c.check(c.nodes[i].disk.Remove("/data/votes-b"))
+		}
+		time.Sleep(2 * time.Second)
+		for i := range 6 {
+			c.cutPower(i)
+		}
+		time.Sleep(2 * time.Second)
+		six := c.dial(host, 0, 5)
+		six.offer(wire.Live, checkpoint, c.rivalOf(checkpoint, batch))
+		six.expect(t, byEchoes, "receipt:1 rival:1")
+		all[6:7].offer(wire.Live, nil, batch)
+		all[6:7].expect(t, byQuestions, "receipt:1")
+	})
+}
+
+// R9. Server 8 has voted for a rival, and server 9 has seen nothing.
+func TestBackfillIsStoredByTheWordOfFourBesideARivalVote(t *testing.T) {
+	onCluster(t, nil, func(t *testing.T, c *cluster) {
+		host := c.Enroll("web-1", 1)
+		checkpoint := host.Begin()
+		batch := batches(host, 1, 100)[0]
+		rival := c.rivalOf(checkpoint, batch)
+		rivalVote := agree.ForBatch(host.Stream(), 1, &rival.SignedHeader)
+		all := c.dial(host, 0, 9)
+		all[:9].offer(wire.Live, checkpoint)
+		all[:9].expect(t, byEchoes, "receipt:1")
+		all[8:9].offer(wire.Live, nil, rival)
+
+		// Until others have it, backfill is neither stored nor echoed.
+		all[8:9].offer(wire.Backfill, nil, batch)
+		all[:6].offer(wire.Live, nil, batch)
+		all.expect(t, byQuestions, "")
+		if standing := c.standing(8, rivalVote); standing != agree.Voted {
+			t.Errorf("the standing of the rival is %d", standing)
+		}
+
+		all[6:7].offer(wire.Live, nil, batch)
+		all[:7].expect(t, byQuestions, "receipt:1")
+		all[8:9].expect(t, 0, "kept:1 later:1")
+		all[9:].offer(wire.Backfill, checkpoint, batch)
+		all[9:].expect(t, byQuestions, "kept:2")
+		if standing := c.standing(8, rivalVote); standing != agree.Silent || c.nodes[8].Voting().OpenVotes != 0 {
+			t.Errorf("the rival's vote has not ended, and its standing is %d", standing)
+		}
+	})
+}
+
+// R9. A backlog is many times as long as the open votes that a life may have.
+func TestABacklogWaitsForItsVotesAndIsNotPutOff(t *testing.T) {
+	onCluster(t, nil, func(t *testing.T, c *cluster) {
+		host := c.Enroll("web-1", 1)
+		checkpoint := host.Begin()
+		seven := c.dial(host, 0, 6)
+		seven.offer(wire.Live, checkpoint, batches(host, 4*agree.MaxOpenVotes, 10)...)
+		seven.expect(t, 5*time.Second, fmt.Sprint("receipt:", 1+4*agree.MaxOpenVotes))
+	})
+}
+
+// R9, R26. Thieves offer one server what is never agreed: more than it has memory for, and more than they may have votes for.
+func TestHopelessOffersLeaveRoomForOtherHosts(t *testing.T) {
+	onCluster(t, nil, func(t *testing.T, c *cluster) {
+		small := c.Enroll("small", 1)
+		c.dial(small, 0, 0).offer(wire.Live, small.Begin(), batches(small, 2*agree.MaxOpenVotes, 10)...)
+		time.Sleep(2 * time.Second)
+		if open := c.nodes[0].Voting().OpenVotes; open != agree.MaxOpenVotes {
+			t.Errorf("one life has %d open votes", open)
+		}
+
+		const thieves, each, size = 12, 15, 1_000_000
+		for n := range thieves {
+			thief := c.Enroll(fmt.Sprint("large-", n), 1)
+			go c.dial(thief, 0, 0).offer(wire.Live, thief.Begin(), batches(thief, each, size)...)
+		}
+		time.Sleep(4 * time.Second)
+		const room = 32 << 20
+		if kept := int(c.nodes[0].Voting().OpenVotes) - agree.MaxOpenVotes - thieves; kept*size/4 > room || kept*size/4 < room/2 {
+			t.Errorf("%d of %d large shares are kept in memory", kept, thieves*each)
+		}
+
+		honest := c.Enroll("web-1", 1)
+		seven := c.dial(honest, 0, 6)
+		seven.offer(wire.Live, honest.Begin(), batches(honest, 3, size)...)
+		seven.expect(t, 2*byEchoes, "receipt:4")
+	})
+}
+
+// R26. A relay offers one batch to one server, again whenever it is put off.
+func TestALifePaysOnceWithItsVote(t *testing.T) {
+	const size = 1_000_000
+	prepare := func(first *trust.Cluster) {
+		first.Allowances = []trust.Allowance{{Hosts: "*", BytesPerSecond: trust.MinAllowanceRate, Burst: trust.MinAllowanceBurst}}
+	}
+	onCluster(t, prepare, func(t *testing.T, c *cluster) {
+		host := c.Enroll("web-1", 1)
+		checkpoint := host.Begin()
+		made := batches(host, 1, size)
+		one := c.dial(host, 0, 0)
+		for range 2 * trust.MinAllowanceBurst / size {
+			one.offer(wire.Live, checkpoint, made...)
+			one.expect(t, pastExpiry, "later:2")
+		}
+	})
+}
+
+// R28. A receipt is dated by a cluster file, and must not be for a host that this file revokes.
+func TestAHostThatIsRevokedWhileItsOfferWaitsGetsNoReceipt(t *testing.T) {
+	onCluster(t, nil, func(t *testing.T, c *cluster) {
+		host, courier := c.Enroll("web-1", 1), c.Enroll("courier", 1)
+		release := c.holdSyncs(6)
+		seven := c.dial(courier, 0, 6)
+		seven.offer(wire.Live, host.Begin(), batches(host, 1, 100)...)
+		seven.expect(t, byEchoes, "")
+		c.publish(func(next *trust.Cluster) { next.Revoked = append(next.Revoked, host.Enrollment.Link) })
+		release()
+		seven.expect(t, byQuestions, "later:2")
+	})
+}
+
+// R26. While the server is behind with its own work, offers stay in their sockets.
+func TestCarriersWaitWhileVotesAreNotSynced(t *testing.T) {
+	onCluster(t, nil, func(t *testing.T, c *cluster) {
+		const hosts, each = 100, agree.MaxOpenVotes - 1
+		release := c.holdSyncs(0)
+		var sent atomic.Int64
+		for n := range hosts {
+			host := c.Enroll(fmt.Sprint("web-", n), 1)
+			checkpoint := host.Begin()
+			made := batches(host, each, 1)
+			one := c.dial(host, 0, 0)
+			go func() {
+				one.offer(wire.Live, checkpoint, made...)
+				sent.Add(1)
+			}()
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		if open := c.nodes[0].Voting().OpenVotes; open > 17<<10 {
+			t.Errorf("%d votes wait for the disk", open)
+		}
+		time.Sleep(22 * time.Second)
+		if status := c.nodes[0].Status(); !status.DiskFull || status.State == chain.Ready {
+			t.Errorf("the status does not show that the disk hangs: %+v", status)
+		}
+		release()
+		time.Sleep(time.Second)
+		if open := c.nodes[0].Voting().OpenVotes; open != hosts*(1+each) || sent.Load() != hosts {
+			t.Errorf("%d hosts have sent all, and there are %d votes", sent.Load(), open)
+		}
+	})
+}
