@@ -227,15 +227,14 @@ func (s *StreamState) carryOut(d decision, room int64, now *storing) error {
 	return nil
 }
 
-// whyNotToStore repeats those checks of an offer that can have changed while it waited. A rival
-// cannot have come, or the offer would have been put off.
+// whyNotToStore repeats those checks of an offer that can have changed while it waited. No rival
+// has been stored meanwhile, or the offer would have been put off.
 func (s *StreamState) whyNotToStore(b *Ballot, now *storing) *wire.Error {
 	w := b.offer
-	isRevoked := w.clusterVersion != now.cluster.Version && w.enrollment.IsRevoked(now.cluster)
 	switch {
 	case w.epoch.isStale || w.epoch.IsUnloaded():
 		return ErrNeedCheckpoint
-	case isRevoked || s.checkCut(b.vote.Position.Epoch, w.record.Checkpoint) != nil:
+	case !s.mayAnswer(b, now.cluster):
 		return errOvertaken
 	case now.diskIsFull:
 		return errDiskFull

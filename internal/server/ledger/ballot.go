@@ -20,6 +20,8 @@ type Ballot struct {
 	vote   agree.Vote
 	stream *StreamState
 	origin origin
+	// isLoaded says that it was in the file at the start. A crash may have kept it from being synced, so it is written again.
+	isLoaded bool
 	// isKnownAsMarked only saves a read of the disk at the next start.
 	isKnownAsMarked bool
 	// isBeyondLimit says that it was cast although its life had as many open votes as it may.

@@ -72,7 +72,7 @@ func (l *Ledger) TakeProposals(spare []Proposal) []Proposal {
 	l.filed.mu.Lock()
 	defer l.filed.mu.Unlock()
 	for _, p := range taken {
-		if p.IsNewVote {
+		if p.IsNewVote && !p.Ballot.isLoaded {
 			l.filed.ballots = append(l.filed.ballots, p.Ballot)
 		}
 	}
@@ -138,13 +138,14 @@ func (l *Ledger) Filed() (filed []*Ballot) {
 	return filed
 }
 
-// OpenVotes returns the synced votes, as they are at the call. Each stays among them until the store's files show what has settled it.
+// OpenVotes returns the votes that the file has, as they are at the call. Each stays among them until the store's files show what has settled it.
 // So whoever reads this list, and then the store's, misses nothing (R16).
 func (l *Ledger) OpenVotes() iter.Seq[agree.Vote] {
 	filed := l.Filed()
 	return func(yield func(agree.Vote) bool) {
 		for _, b := range filed {
-			if b.isSynced.Load() && !yield(b.vote) {
+			isListed := b.isSynced.Load() || b.isLoaded
+			if isListed && !yield(b.vote) {
 				return
 			}
 		}
@@ -172,7 +173,7 @@ func readFiled(r *codec.Reader) *Ballot {
 	b.isKnownAsMarked = r.Bool()
 	b.vote.Read(r)
 	b.wasChecked = b.origin == cast
-	b.isSynced.Store(true)
+	b.isLoaded = true
 	return b
 }
 

@@ -24,6 +24,7 @@ func (l *Ledger) LoadVotes(filed []byte) error {
 		s := l.Stream(b.vote.Stream)
 		if !s.isSettledAtStart(b) && s.restore(b) {
 			l.filed.ballots = append(l.filed.ballots, b)
+			l.proposals.add(Proposal{Ballot: b, IsNewVote: true}, true)
 		}
 	}
 	return nil

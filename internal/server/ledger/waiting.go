@@ -105,9 +105,25 @@ func (s *StreamState) addAnswer(w *waitingOffer, answer waitingAnswer) {
 	w.answers = append(w.answers, answer)
 }
 
+// mayAnswer reports whether an offer that has waited may still get a receipt.
+//
+// The word of four and repair can each bring an unmarked record that was never agreed. A vote for its rival may have
+// helped that rival to be agreed, so the server must not help to save it (R37).
+func (s *StreamState) mayAnswer(b *Ballot, cluster *trust.Cluster) bool {
+	w := b.offer
+	isRevoked := w.clusterVersion != cluster.Version && w.enrollment.IsRevoked(cluster)
+	isCut := s.checkCut(b.vote.Position.Epoch, w.record.Checkpoint) != nil
+	isContested := !w.isMarked && s.voteAgainst(&b.vote) != nil
+	return !isRevoked && !isCut && !isContested
+}
+
 // answerOffer is for a ballot whose record has been queued for the disk. It need not have an offer.
 func (s *StreamState) answerOffer(b *Ballot) {
 	if b.offer == nil {
+		return
+	}
+	if len(b.offer.answers) > 0 && !s.mayAnswer(b, s.ledger.cluster()) {
+		s.dropOffer(b, errOvertaken)
 		return
 	}
 	for i := range b.offer.answers {

@@ -2,6 +2,7 @@ package voting_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -38,7 +39,8 @@ type cluster struct {
 type node struct {
 	*server.Server
 	disk *gatedDisk
-	stop func()
+	// halt stops it, and returns what it has died of, if anything.
+	halt func() error
 }
 
 // A gatedDisk can hold up the syncs of the file of votes.
@@ -91,7 +93,7 @@ func onCluster(t *testing.T, prepare func(*trust.Cluster), test func(*testing.T,
 		}
 		t.Cleanup(func() {
 			for i := range c.nodes {
-				c.nodes[i].stop()
+				c.check(c.nodes[i].halt())
 			}
 			time.Sleep(time.Hour) // for timers that outlive their owners
 		})
@@ -121,17 +123,16 @@ func (c *cluster) start(i int, files *faultfs.FS) {
 	ctx, cancel := context.WithCancel(context.Background())
 	served := make(chan error)
 	go func() { served <- s.Serve(ctx, listener) }()
-	c.nodes[i] = node{Server: s, disk: disk, stop: sync.OnceFunc(func() {
+	c.nodes[i] = node{Server: s, disk: disk, halt: sync.OnceValue(func() error {
 		cancel()
-		c.check(<-served)
-		c.check(s.Close())
+		return errors.Join(<-served, s.Close())
 	})}
 }
 
 // cutPower starts a server again with only what it had synced.
 func (c *cluster) cutPower(i int) {
 	left := c.nodes[i].disk.Image(faultfs.LoseAll, 0)
-	c.nodes[i].stop()
+	c.check(c.nodes[i].halt())
 	c.start(i, left)
 }
 

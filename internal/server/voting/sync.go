@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"syscall"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
@@ -23,6 +22,7 @@ type syncer struct {
 	proposals []ledger.Proposal
 	filed     int // how many votes the file has to keep, at most
 	writes    uint64
+	hasFailed bool // the last of those
 	encoded   []byte
 	tallied   []tallied
 }
@@ -115,12 +115,14 @@ func (v *Voter) write(s *syncer, isRewrite bool) (err error) {
 	} else {
 		err = v.file.append(s.encoded)
 	}
+	isNews := err != nil && !s.hasFailed
+	s.hasFailed = err != nil
 	if err == nil {
 		return nil
 	}
 	if errors.Is(err, errNotWritten) {
-		if !errors.Is(err, syscall.ENOSPC) {
-			v.config.Logger.Warn("cannot write the file of votes", "error", err)
+		if isNews {
+			v.config.Logger.Warn("cannot write the file of votes, and will keep trying", "error", err)
 		}
 		return err
 	}

@@ -68,6 +68,32 @@ func TestAVoteOutlastsItsOfferAndIsStillEchoed(t *testing.T) {
 	})
 }
 
+// R9. A server is killed between writing a vote and syncing it, and finds the vote in its file when it starts again.
+func TestAVoteThatIsFoundAtTheStartIsSyncedBeforeItIsEchoed(t *testing.T) {
+	onCluster(t, nil, func(t *testing.T, c *cluster) {
+		host := c.Enroll("web-1", 1)
+		checkpoint := host.Begin()
+		vote := agree.ForCheckpoint(checkpoint)
+		release := c.holdSyncs(0)
+		c.dial(host, 0, 0).offer(wire.Live, checkpoint)
+		time.Sleep(byEchoes)
+		left := c.nodes[0].disk.Kill()
+		release()
+		_ = c.nodes[0].halt() // its disk has gone from under it
+
+		c.start(0, left)
+		time.Sleep(byEchoes)
+		if standing := c.standing(0, vote); standing != agree.Voted {
+			t.Fatalf("the standing is %d", standing)
+		}
+		c.cutPower(0)
+		time.Sleep(byEchoes)
+		if standing := c.standing(0, vote); standing != agree.Voted {
+			t.Errorf("after a power cut, the standing is %d", standing)
+		}
+	})
+}
+
 // R9. Server 8 has voted for a rival, and server 9 has seen nothing.
 func TestBackfillIsStoredByTheWordOfFourBesideARivalVote(t *testing.T) {
 	onCluster(t, nil, func(t *testing.T, c *cluster) {
@@ -168,6 +194,20 @@ func TestAHostThatIsRevokedWhileItsOfferWaitsGetsNoReceipt(t *testing.T) {
 		c.publish(func(next *trust.Cluster) { next.Revoked = append(next.Revoked, host.Enrollment.Link) })
 		release()
 		seven.expect(t, byQuestions, "later:2")
+	})
+}
+
+// R28. The same holds if repair brings the record while its offer waits.
+func TestRepairAnswersNoOfferOfARevokedHost(t *testing.T) {
+	onCluster(t, nil, func(t *testing.T, c *cluster) {
+		host, courier := c.Enroll("web-1", 1), c.Enroll("courier", 1)
+		checkpoint := host.Begin()
+		c.holdSyncs(9)
+		all := c.dial(courier, 0, 9)
+		all.offer(wire.Live, checkpoint)
+		all[:9].expect(t, byEchoes, "receipt:1")
+		c.publish(func(next *trust.Cluster) { next.Revoked = append(next.Revoked, host.Enrollment.Link) })
+		all[9:].expect(t, 2*time.Minute, "later:1")
 	})
 }
 
