@@ -1,6 +1,6 @@
-// Package conflict decides what a rival is. Servers ask it before they give a receipt
-// (R9), also for a peer that is catching up (R16), and an emitter asks it about what a
-// server shows (R7). They only look things up.
+// Package conflict decides what a rival is in an unmarked epoch (R37); package agree has the wider
+// test for all others. Servers ask it before they give a receipt without agreement, also for a peer that
+// is catching up (R16), and an emitter asks it about what a server shows (R7). They only look things up.
 //
 // # Why two rivals cannot both be saved
 //
