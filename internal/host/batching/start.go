@@ -431,6 +431,7 @@ func (h *Host) startLate(now time.Time) {
 	}
 	h.cutForSourceNotes()
 	h.e.room.freed.raise()
+	h.e.disk.answered.raise() // an Append that has found no epoch waits for this
 }
 
 // beginFirstEpoch gives that epoch a random length, so that hosts that start together do
