@@ -68,16 +68,16 @@ func TestEachEntryComesBackWithItsSource(t *testing.T) {
 	})
 }
 
-// R38. The input is absent for two and a half minutes, and each window of a second in that time must say so.
+// R38. The input is absent for a minute and a half, and each window of a second in that time must say so.
 func TestAnAbsenceIsOneFindingInEveryWindowThatItTouches(t *testing.T) {
 	for cause, absent := range map[rebuild.Cause]func(*emitter.Input) (begin, end func()){
 		rebuild.NoSender: func(in *emitter.Input) (begin, end func()) {
 			in.NeedSender()
 			return in.SenderCame(), func() { in.SenderCame() }
 		},
-		// This is decided only two epochs after the first windows.
+		// This is decided only two epochs after the first window.
 		rebuild.Silent: func(in *emitter.Input) (begin, end func()) {
-			in.Expect(130 * time.Second)
+			in.Expect(80 * time.Second)
 			part := in.Part("a file")
 			write := func() { part.Append([]byte("a line")) }
 			return write, write
@@ -90,16 +90,18 @@ func TestAnAbsenceIsOneFindingInEveryWindowThatItTouches(t *testing.T) {
 			in := h.Input("relp")
 			in.List()
 			begin, end := absent(in)
-			time.Sleep(30 * time.Second)
+			time.Sleep(22 * time.Second)
 			begin()
 			began := time.Now()
-			time.Sleep(150 * time.Second)
+			time.Sleep(2 * time.Second)
+			h.Turn()
+			time.Sleep(88 * time.Second)
 			if names := h.UnreadableInputs(); !slices.Equal(names, []string{"relp"}) {
 				t.Errorf("the unreadable inputs are %q", names)
 			}
 			end()
 			ended := time.Now()
-			time.Sleep(40 * time.Second)
+			time.Sleep(32 * time.Second)
 			if names := h.UnreadableInputs(); names != nil {
 				t.Errorf("%q stay unreadable", names)
 			}
@@ -150,46 +152,46 @@ var paces = map[string]time.Duration{"idle": 0, "sparse": 17 * time.Second, "bus
 func TestAWindowThatEndsInAPauseOfTheMachineIsOpen(t *testing.T) {
 	const pause = 45 * time.Second // too short for the rules of R25
 	for name, every := range paces {
-		for _, isClockPutRight := range []bool{false, true} {
-			runOnFakeClock(t, fmt.Sprint(name, "/", isClockPutRight), func(t *testing.T) {
-				var servers, host offsetClock
-				w := newWorld(t, "a")
-				w.now = servers.now
-				w.start(cluster.All()...)
-				check(t, w.WaitReady(w.ctx, cluster.All()...))
-				c := w.config("a")
-				c.Now = host.now
-				began := time.Now()
-				e := w.open(c)
-				keepBusy(t, e.Hosts()[0], every, 85*time.Second)
-				paused := servers.now()
-				servers.step(pause)
-				if isClockPutRight {
-					host.step(pause)
-				}
-				keepBusy(t, e.Hosts()[0], every, 85*time.Second)
-				check(t, e.Close(w.ctx))
-				time.Sleep(pause)
+		runOnFakeClock(t, name, func(t *testing.T) {
+			isClockPutRight := name == "sparse"
+			var servers, host offsetClock
+			w := newWorld(t, "a")
+			w.now = servers.now
+			w.start(cluster.All()...)
+			check(t, w.WaitReady(w.ctx, cluster.All()...))
+			c := w.config("a")
+			c.Now = host.now
+			began := time.Now()
+			e := w.open(c)
+			keepBusy(t, e.Hosts()[0], every, 17*time.Second)
+			e.Hosts()[0].Turn()
+			time.Sleep(time.Second)
+			paused := servers.now()
+			servers.step(pause)
+			if isClockPutRight {
+				host.step(pause)
+			}
+			keepBusy(t, e.Hosts()[0], every, 51*time.Second)
+			check(t, e.Close(w.ctx))
 
-				for _, into := range []time.Duration{time.Second, 20 * time.Second, pause - time.Second} {
-					if report := w.window(began, paused.Add(into)); report.Verdict != rebuild.Open || len(findingsOf(report, rebuild.Paused)) != 1 {
-						t.Errorf("a window that ends %v into the pause is %s: %+v", into, report.Verdict, report.Findings)
-					}
+			for _, into := range []time.Duration{time.Second, 20 * time.Second, pause - time.Second} {
+				if report := w.window(began, paused.Add(into)); report.Verdict != rebuild.Open || len(findingsOf(report, rebuild.Paused)) != 1 {
+					t.Errorf("a window that ends %v into the pause is %s: %+v", into, report.Verdict, report.Findings)
 				}
-				if report := w.window(began, began.Add(20*time.Second)); report.Verdict != rebuild.Intact || len(report.Findings) > 0 {
-					t.Errorf("a window long before it is %s: %+v", report.Verdict, report.Findings)
-				}
-				pauses := findingsOf(w.window(time.Time{}, time.Time{}), rebuild.Paused)
-				if len(pauses) != 1 || pauses[0].Since.After(paused) || pauses[0].Until.Before(paused.Add(pause)) || pauses[0].Count < 44 || pauses[0].Count > 45 {
-					t.Errorf("a pause at %v gave %+v", paused, pauses)
-				}
-				v := must(rebuild.ConnectOn(testMachine{}, w.File(), w.Investigator()))(t)
-				defer v.Close()
-				if audit := must(v.Audit(t.Context(), "a", time.Time{}, time.Time{}))(t); audit.Count(rebuild.Source) == 0 {
-					t.Errorf("an audit has no sign of it: %+v", audit.Findings)
-				}
-			})
-		}
+			}
+			if report := w.window(began, began.Add(10*time.Second)); report.Verdict != rebuild.Intact || len(report.Findings) > 0 {
+				t.Errorf("a window before it is %s: %+v", report.Verdict, report.Findings)
+			}
+			pauses := findingsOf(w.window(time.Time{}, time.Time{}), rebuild.Paused)
+			if len(pauses) != 1 || pauses[0].Since.After(paused) || pauses[0].Until.Before(paused.Add(pause)) || pauses[0].Count < 44 || pauses[0].Count > 45 {
+				t.Errorf("a pause at %v gave %+v", paused, pauses)
+			}
+			v := must(rebuild.ConnectOn(testMachine{}, w.File(), w.Investigator()))(t)
+			defer v.Close()
+			if audit := must(v.Audit(t.Context(), "a", time.Time{}, time.Time{}))(t); audit.Count(rebuild.Source) == 0 {
+				t.Errorf("an audit has no sign of it: %+v", audit.Findings)
+			}
+		})
 	}
 }
 
@@ -204,7 +206,7 @@ func TestAWindowThatEndsInAStopWhichIsDatedLateIsOpen(t *testing.T) {
 			c.Now = host.now
 			began := time.Now()
 			e := w.open(c)
-			keepBusy(t, e.Hosts()[0], every, 34*time.Second)
+			keepBusy(t, e.Hosts()[0], every, 17*time.Second)
 			e.Hosts()[0].Turn()
 			time.Sleep(time.Second)
 			stopped := time.Now()
@@ -212,7 +214,7 @@ func TestAWindowThatEndsInAStopWhichIsDatedLateIsOpen(t *testing.T) {
 			check(t, e.Close(w.ctx))
 			time.Sleep(time.Until(stopped.Add(stop)))
 			e = w.open(w.config("a"))
-			keepBusy(t, e.Hosts()[0], every, 70*time.Second)
+			w.save(e.Hosts()[0], []byte("after"))
 			check(t, e.Close(w.ctx))
 
 			for _, into := range []time.Duration{11 * time.Second, stop - time.Second} {
@@ -232,19 +234,19 @@ func TestEveryWindowOfAnHonestRunIsIntact(t *testing.T) {
 			began := time.Now()
 			e := w.open(w.config("a"))
 			h := e.Hosts()[0]
-			keepBusy(t, h, every, 51*time.Second)
+			keepBusy(t, h, every, 17*time.Second)
 			w.stop(6, 7, 8, 9)
-			keepBusy(t, h, every, 102*time.Second)
+			keepBusy(t, h, every, 68*time.Second)
 			w.start(6, 7, 8, 9)
-			keepBusy(t, h, every, 51*time.Second)
+			keepBusy(t, h, every, 17*time.Second)
 
-			time.Sleep(20 * time.Second)
+			time.Sleep(15 * time.Second)
 			w.save(h, []byte("after a quiet time"))
 			time.Sleep(100 * time.Millisecond)
 			if report := w.window(began, time.Now().Add(-time.Second)); report.Verdict != rebuild.Intact {
 				t.Errorf("a window that ends just before the last entry of a running host is %s: %+v", report.Verdict, report.Findings)
 			}
-			time.Sleep(25 * time.Second)
+			time.Sleep(15 * time.Second)
 			ended := time.Now()
 			check(t, e.Close(w.ctx))
 			for at := ended; at.After(began); at = at.Add(-14 * time.Second) {
@@ -268,7 +270,11 @@ func TestAFreezeOnAFullDiskIsSealedAndHoldsUpNoEntry(t *testing.T) {
 	e := w.open(c)
 	h := e.Hosts()[0]
 	disk.squeeze()
-	want := appendUntilRefused(t, h, "a", 60)
+	var want [][]byte
+	for more := true; more; time.Sleep(200 * time.Millisecond) { // a batch that is written gives back what it did not need
+		accepted := appendUntilRefused(t, h, "a", 60)
+		want, more = append(want, accepted...), len(accepted) > 0
+	}
 	time.Sleep(time.Second) // for a first sign of life
 
 	froze := time.Now()

@@ -10,11 +10,13 @@ import (
 // would show each of their steps as a pause, so an emitter on this machine seals none.
 type WithoutUptime struct{ Real }
 
+func (WithoutUptime) lacksUptime() {}
+
 // UptimeOf returns a clock that starts now and that nobody can set, or nil if m has none.
 // Only the real machine asks the kernel, since any other may be on a fake clock.
 func UptimeOf(m Machine) func() time.Duration {
 	switch m.(type) {
-	case WithoutUptime:
+	case interface{ lacksUptime() }:
 		return nil
 	case Real:
 		began := rawUptime()
