@@ -74,7 +74,7 @@ func TestAHostKeepsPaceAlthoughTheDisksAreSlow(t *testing.T) {
 		sync time.Duration
 		size uint32
 	}{{2 * time.Second, 40 << 10}, {3 * time.Second, 8 << 10}, {3 * time.Second, 40 << 10}, {5 * time.Second, 40 << 10}, {10 * time.Second, 8 << 10}} {
-		for relays, longestWait := range map[int]time.Duration{0: 3*c.sync + time.Second, 4: 3 * time.Minute, 40: 2 * time.Minute} {
+		for relays, longestWait := range map[int]time.Duration{0: 3*c.sync + time.Second, 4: 90 * time.Second, 40: 90 * time.Second} {
 			t.Run(fmt.Sprint("syncs of ", c.sync, " for ", c.size, " bytes by ", relays, " relays"), func(t *testing.T) {
 				t.Parallel()
 				d := newSlowDisks(t, relays, c.sync, 10<<20)
@@ -82,6 +82,9 @@ func TestAHostKeepsPaceAlthoughTheDisksAreSlow(t *testing.T) {
 				d.write(10, c.size)
 				d.write(20, c.size)
 				d.checkWaits(t, longestWait)
+				if delay := d.box.Delay(d.now.Add(c.sync)); relays == 0 && delay < c.sync {
+					t.Errorf("batches do not grow, since saves seem to take %v", delay)
+				}
 			})
 		}
 	}
