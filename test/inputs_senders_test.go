@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"io"
 	"os"
@@ -46,6 +47,13 @@ func eachEntryHasItsSender(r *emitRig) {
 	}
 	r.stop()
 
+	var got []string
+	for line := range bytes.Lines(labtest.Rebuild(r, r.c, r.host).Stdout) {
+		var entry struct{ Sender string }
+		must(r, json.Unmarshal(line, &entry))
+		got = append(got, entry.Sender)
+	}
+	r.same(got, want)
 	_, report := r.rebuilt(0)
 	r.expectTroubles(report)
 }

@@ -1,12 +1,10 @@
 # A server's disk without a free byte cannot free itself by moves
 
-Open. Nothing is lost.
+Fixed.
 
-**Kind.** Servers, repair and rebuilds can stall.
+A store with a bucket now keeps [a ballast](../full-disks-and-bad-bits.md) of a sixteenth of its largest segment, and gives that up for a move. `TestADiskWithoutAFreeByteFreesItselfByMoves` passes.
 
-**Effect.** A server whose disk something else has filled to the last byte cannot free it by moves to the remote store, until a little room is made.
-
-**Shown by.** `TestADiskWithoutAFreeByteFreesItselfByMoves`.
+What follows is the account from before that.
 
 **Found by** a tester of the operators' commands.
 
@@ -17,5 +15,3 @@ Open. Nothing is lost.
 **What is left to try.** No fix was built. To free the segment's blocks first would, after a crash, leave a segment with holes and an object that is noted as unwanted, and so lose that server's shares. A file that holds room for one move is the safe way, and is a new mechanism.
 
 **Test.** `TestADiskWithoutAFreeByteFreesItselfByMoves` in `internal/server/store` is expected to fail. It also shows that nothing is lost, and that a little room is enough.
-
-**In detail.** A server's disk without a free byte [cannot free itself by moves](full-disk-cannot-move.md) to the remote store. A move first writes the segment's indexes, about 0.3% of it. Nothing is lost. Make that room, and give the store a file system of its own. (`TestADiskWithoutAFreeByteFreesItselfByMoves`)

@@ -1,12 +1,10 @@
 # On a full disk, a count of refused entries can still be lost
 
-Open.
+Limit.
 
-**Kind.** Lines can be lost before they are sealed.
+A datagram that is refused just before the power fails leaves the same disk as one that never came. A sync before each refusal would not change that, since the datagram is lost in the kernel's queue instead. The stream is `open` there, and its count is the least that was refused. `TestRefusalsOnAFullDiskAreSealedOrTheStreamIsOpen` checks that. The other half is fixed: a new spool without room for its tally does not start (`TestANewSpoolWithoutRoomForItsTallyDoesNotStart`). One that has a log does, since it may free room by saving that. It lacks a slot only if a new life begins in it on a full disk, and a stop then logs the count.
 
-**Effect.** On a full disk, a power cut can lose the last tenth of a second or so of a count of refused entries. A kill can lose all of it, if the spool never had room for its tallies.
-
-**Shown by.** `TestRefusalsOnAFullDiskAreAlwaysSealed`.
+What follows is the account from before that.
 
 A power cut could lose five seconds of the count. It can now lose 80 ms and the time of two syncs, about as on a disk with room.
 
@@ -24,5 +22,3 @@ A start that refuses to run without a slot loses no count, but the emitter then 
 **Tests.** `TestRefusalsOnAFullDiskAreSyncedAsSoonAsABatchWouldBe` passes. `TestRefusalsOnAFullDiskAreAlwaysSealed` in `emitter` is expected to fail.
 
 **Found by** someone whom this entry did not record when it was written.
-
-**In detail.** On a full disk, a power cut can lose the last tenth of a second or so of [a count of refused entries](refusals-lost-in-a-power-cut.md). All of it is only logged where the file system cannot overwrite in place, or if the spool never had room for its tallies. (`TestRefusalsOnAFullDiskAreAlwaysSealed`)

@@ -1,12 +1,10 @@
 # A spool that has filled its disk cannot free itself
 
-Open.
+Fixed.
 
-**Kind.** Servers, repair and rebuilds can stall.
+On a file system that copies on write, [a ballast](../full-disks-and-bad-bits.md) now holds all the room that is promised. `TestASpoolThatHasFilledADiskWhichSetsNoRoomAsideFreesItself` and `TestADiskThatCopiesOnWriteLosesNothingThatWasAccepted` pass on a made-up disk. No real ZFS was at hand.
 
-**Effect.** On a file system such as ZFS, a spool that has filled its disk may not free itself.
-
-**Shown by.** `TestASpoolThatHasFilledADiskWhichSetsNoRoomAsideFreesItself`.
+What follows is the account from before that.
 
 It is fixed on file systems that can set room aside, and open on those that cannot, such as ZFS.
 
@@ -28,6 +26,3 @@ A full disk of this kind has no room for [the tally of refusals](refusals-withou
 **Test.** `TestASpoolThatHasFilledItsDiskFreesItselfAfterManyRunsThatGotTheirReceipts` passes. `TestASpoolThatHasFilledADiskWhichSetsNoRoomAsideFreesItself` is expected to fail.
 
 **Found by** someone whom this entry did not record when it was written.
-
-**In detail.** A spool that has filled its disk may be unable to free itself until somebody makes a little room, on a file system that [cannot set room aside](../../docs/spool.md#room-on-the-disk).
-Nothing is lost. Give the spool more disk than `--buffer`. [The journal](spool-cannot-free-itself.md) has the details.

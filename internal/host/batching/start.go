@@ -121,7 +121,7 @@ func (e *Emitter) recover(ctx context.Context) error {
 	}
 	err = e.resumeTallies()
 	if err != nil {
-		return err
+		return fmt.Errorf("making room in %s for counts of refused entries: %w", e.config.Spool, err)
 	}
 	err = e.reserveForStates()
 	if err != nil {
@@ -142,13 +142,16 @@ func (e *Emitter) openSpool() (*spool.Contents, error) {
 	if errors.Is(err, spool.ErrOtherFormat) {
 		return nil, fmt.Errorf("%w. It may hold entries that are not saved: run the release that wrote it until it stops cleanly, and give this one an empty folder", err)
 	}
+	if err == nil {
+		e.spool = opened
+		err = e.checkDamage(found)
+	}
 	if errors.Is(err, spool.ErrDamaged) {
 		return nil, fmt.Errorf("%w. Going on could reuse sequence numbers: move %s aside and, unless the last run stopped cleanly, %s", err, e.config.Spool, reenroll)
 	}
 	if err != nil {
 		return nil, err
 	}
-	e.spool = opened
 	for _, number := range slices.Sorted(maps.Keys(found.Files)) {
 		e.files = append(e.files, &spoolFile{number: number, size: found.Files[number]})
 	}
@@ -156,6 +159,20 @@ func (e *Emitter) openSpool() (*spool.Contents, error) {
 		e.lastFile().open = true
 	}
 	return found, nil
+}
+
+// checkDamage lets the hosts go on if the log's damage, if any, has taken only records that are saved.
+func (e *Emitter) checkDamage(found *spool.Contents) error {
+	if found.Damage == nil {
+		return nil
+	}
+	for _, h := range e.hosts {
+		if stream := found.Streams[h.stream()]; stream != nil && stream.MayLackItsEnd {
+			return found.Damage
+		}
+	}
+	e.log.Warn("the spool is damaged, but only in records that are saved already: check its disk", "damage", found.Damage)
+	return nil
 }
 
 // streamsOfHosts returns what the spool knows of each host's stream. It keeps the files

@@ -3,7 +3,6 @@ package spool
 import (
 	"errors"
 	"fmt"
-	"syscall"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 )
@@ -15,6 +14,8 @@ type appender struct {
 	padded int64  // zeros follow them up to here
 	group  []byte // the frames for the next commit
 	err    error  // see keepIfFinal
+
+	ballast *durable.Ballast // nil if the zeros hold their room
 
 	nextPrewrite int64 // the size at which prewriteAhead next writes zeros
 }
@@ -48,8 +49,7 @@ func (a *appender) takeGroup() []byte {
 }
 
 func (a *appender) write(group []byte) error {
-	_, err := a.file.WriteAt(group, a.size)
-	err = orFull(err)
+	err := writeAt(a.file, group, a.size, a.ballast)
 	if errors.Is(err, ErrFull) {
 		// The next group may be shorter, and must not be followed by frames of this one.
 		a.padded = 0
@@ -64,6 +64,14 @@ func (a *appender) write(group []byte) error {
 	a.size += int64(len(group))
 	a.prewriteAhead(len(group))
 	return a.file.Sync()
+}
+
+// writeAt writes into room that was set aside, which a ballast may be holding.
+func writeAt(f durable.File, b []byte, offset int64, ballast *durable.Ballast) error {
+	return orFull(ballast.Spend(int64(len(b)), func() error {
+		_, err := f.WriteAt(b, offset)
+		return err
+	}))
 }
 
 // prewriteAhead follows the write of a group. Now and then it prepares the room for small groups,
@@ -110,7 +118,7 @@ func (a *appender) close() (err error) {
 
 // orFull marks an error as ErrFull if it says that the disk, or a quota, has no room.
 func orFull(err error) error {
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if durable.IsFull(err) {
 		return fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	return err

@@ -105,6 +105,9 @@ type Stream struct {
 	Passed  []Pending
 	Unsaved []Pending // in order, each following the one before
 	Last    State     // as it will be once all of them are saved
+	// MayLackItsEnd says that none of its records follows the log's damage, which may have taken some that
+	// are not saved. After a clean stop it cannot have: the next would be a checkpoint, which the key file shows.
+	MayLackItsEnd bool
 }
 
 // A Pending is a record that the servers may still need. Its ciphertext and its

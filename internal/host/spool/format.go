@@ -61,40 +61,56 @@ func parseFrame(b []byte) (body []byte, group int, ok bool) {
 
 // scan passes on the frames of a file, and returns where the last group starts
 // and where the frames end. A crash can tear only the last group, so a bad frame
-// with a later group behind it is damage.
-func scan(file []byte, each func(body []byte, offset int) error) (lastGroup, end int, err error) {
+// with a later group behind it is damage. If damaged returns nil, scan goes on behind that.
+func scan(file []byte, each func(body []byte, offset int) error, damaged func(error) error) (lastGroup, end int, err error) {
 	for {
 		body, group, ok := parseFrame(file[end:])
-		if !ok || group > end {
-			break
+		if ok && group <= end {
+			err = each(body, end)
+			lastGroup = group
+			end += frameHead + len(body)
+		} else if hasGroupAfter(file, end) {
+			err = damaged(damageAt(end))
+			end, _ = nextFrame(file, end+1)
+		} else {
+			return lastGroup, end, nil
 		}
-		err := each(body, end)
 		if err != nil {
 			return 0, 0, err
 		}
-		lastGroup = group
-		end += frameHead + len(body)
 	}
-	if hasGroupAfter(file, end) {
-		return 0, 0, fmt.Errorf("%w at byte %d", ErrDamaged, end)
+}
+
+func damageAt(offset int) error { return fmt.Errorf("%w at byte %d", ErrDamaged, offset) }
+
+// isFatal is for the scan of a file of which every frame may be needed.
+func isFatal(damage error) error { return damage }
+
+// nextFrame returns where the first good frame from an offset on begins, and its group. Without one, that is the file's end.
+func nextFrame(file []byte, from int) (at, group int) {
+	for at = from; ; at++ {
+		skipped := bytes.Index(file[at:], []byte(magic))
+		if skipped < 0 {
+			return len(file), 0
+		}
+		at += skipped
+		if _, group, ok := parseFrame(file[at:]); ok {
+			return at, group
+		}
 	}
-	return lastGroup, end, nil
 }
 
 // hasGroupAfter reports whether a file has a good frame of a group that begins after an
 // offset. That group was written only after all before it had been synced.
 func hasGroupAfter(file []byte, offset int) bool {
-	for at := offset; ; at++ {
-		skipped := bytes.Index(file[at:], []byte(magic))
-		if skipped < 0 {
-			return false
-		}
-		at += skipped
-		_, group, ok := parseFrame(file[at:])
-		if ok && group > offset {
+	for from := offset; from < len(file); {
+		at, group := nextFrame(file, from)
+		if group > offset {
 			return true
 		}
+		from = at + 1
 	}
+	return false
 }
 
 func (rec *Record) append(b []byte) []byte {

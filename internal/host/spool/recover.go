@@ -2,6 +2,7 @@ package spool
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -20,6 +21,9 @@ type Contents struct {
 	Files   map[uint64]int64 // the size of each file of the log
 	// Open says that the last of the files still has room, and that Append will go on in it.
 	Open bool
+	// Damage is the first that the log has, or nil. It lies among records that are saved,
+	// or at the end of those streams that have MayLackItsEnd.
+	Damage error
 }
 
 // Open locks dir and recovers the spool in it, or starts one. All that it
@@ -45,7 +49,11 @@ func Open(fsys durable.FS, dir string, fileSize int64) (*Spool, *Contents, error
 }
 
 func (s *Spool) recover(found *Contents) error {
-	err := s.recoverStates()
+	err := s.findBallast()
+	if err != nil {
+		return err
+	}
+	err = s.recoverStates()
 	if err != nil {
 		return err
 	}
@@ -73,7 +81,7 @@ func (s *Spool) recoverStates() error {
 		}
 		s.states[state.Stream] = state
 		return nil
-	})
+	}, isFatal)
 	if errors.Is(err, fs.ErrNotExist) {
 		return s.rewriteState()
 	}
@@ -92,21 +100,25 @@ func (s *Spool) recoverLog(found *Contents) error {
 	add := func(body []byte, offset int) error {
 		return found.add(body, Place{File: s.number, Offset: uint32(offset), Size: uint32(frameHead + len(body))})
 	}
+	damaged := func(err error) error {
+		found.noteDamage(fmt.Errorf("%s: %w", s.logName(s.number), err))
+		return nil
+	}
 	last := len(numbers) - 1
 	for _, number := range numbers[:last] {
 		s.number = number
-		found.Files[number], err = s.replay(s.logName(number), add)
+		found.Files[number], err = s.replay(s.logName(number), add, damaged)
 		if err != nil {
 			return err
 		}
 	}
 	s.number = numbers[last]
-	err = s.reopen(&s.log, s.logName(s.number), add)
+	err = s.reopen(&s.log, s.logName(s.number), add, damaged)
 	if err != nil {
 		return err
 	}
 	found.Files[s.number] = s.log.size
-	found.Open = s.Room() > 0
+	found.Open = s.log.room() > 0
 	if !found.Open {
 		return s.log.close()
 	}
@@ -156,19 +168,19 @@ func (s *Spool) listLog() (numbers []uint64, err error) {
 }
 
 // replay passes on the frames of a file that was ended, and returns its size.
-func (s *Spool) replay(name string, each func(body []byte, offset int) error) (int64, error) {
+func (s *Spool) replay(name string, each func(body []byte, offset int) error, damaged func(error) error) (int64, error) {
 	b, err := durable.ReadFile(s.fs, name)
 	if err != nil {
 		return 0, err
 	}
-	_, end, err := scan(b, each)
+	_, end, err := scan(b, each, damaged)
 	if err == nil && end < len(b) {
-		err = fmt.Errorf("%w at byte %d", ErrDamaged, end)
+		err = damaged(damageAt(end))
 	}
 	if err != nil {
 		return 0, fmt.Errorf("%s: %w", name, err)
 	}
-	return int64(end), nil
+	return int64(len(b)), nil
 }
 
 // reopen passes on the frames of a file that was still being written, and gives
@@ -177,12 +189,12 @@ func (s *Spool) replay(name string, each func(body []byte, offset int) error) (i
 // The last group is written again: it may be only in the page cache, even marked
 // clean after a failed sync. All behind it is overwritten with zeros. That removes
 // a torn end, and keeps the room that the last run had set aside.
-func (s *Spool) reopen(a *appender, name string, each func(body []byte, offset int) error) error {
+func (s *Spool) reopen(a *appender, name string, each func(body []byte, offset int) error, damaged func(error) error) error {
 	b, err := durable.ReadFile(s.fs, name)
 	if err != nil {
 		return err
 	}
-	group, end, err := scan(b, each)
+	group, end, err := scan(b, each, damaged)
 	if err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
@@ -193,7 +205,7 @@ func (s *Spool) reopen(a *appender, name string, each func(body []byte, offset i
 	a.file = f
 	a.size = int64(end)
 	a.padded = int64(len(b))
-	_, err = f.WriteAt(b[group:end], int64(group))
+	err = writeAt(f, b[group:end], int64(group), s.ballast)
 	if err != nil {
 		return err
 	}
@@ -211,6 +223,15 @@ func (s *Spool) reopen(a *appender, name string, each func(body []byte, offset i
 	return f.Sync()
 }
 
+// noteDamage takes some bytes of the log that are no frames. The log keeps records long after they are
+// saved, and to lose those costs nothing. A stream's next record shows whether that is all that it has lost.
+func (c *Contents) noteDamage(err error) {
+	c.Damage = cmp.Or(c.Damage, err)
+	for _, stream := range c.Streams {
+		stream.MayLackItsEnd = stream.Last.End != chain.Stop
+	}
+}
+
 // add takes the log's next record. Each that is not saved has to follow the one
 // before, which shows that no file is missing.
 func (c *Contents) add(body []byte, place Place) error {
@@ -223,6 +244,7 @@ func (c *Contents) add(body []byte, place Place) error {
 		stream = &Stream{Saved: NewLife(record.Stream), Last: NewLife(record.Stream)}
 		c.Streams[record.Stream] = stream
 	}
+	stream.MayLackItsEnd = false
 	position := chain.Position{Epoch: record.Epoch, Index: record.Header.Index}
 	isPassed := position.Compare(stream.Saved.Position) <= 0
 	if isPassed && stream.Saved.Epoch-record.Epoch >= passedEpochs {
@@ -250,7 +272,7 @@ func (c *Contents) add(body []byte, place Place) error {
 		return nil
 	}
 	if !follows {
-		return fmt.Errorf("%w: what %s wrote before epoch %d, batch %d is missing", ErrDamaged, record.Stream, record.Epoch, record.Header.Index)
+		return fmt.Errorf("%w: what %s wrote before epoch %d, batch %d is missing", cmp.Or(c.Damage, ErrDamaged), record.Stream, record.Epoch, record.Header.Index)
 	}
 	last.Advance(pending.Epoch, pending.Checkpoint, &pending.Header, pending.Sources)
 	stream.Unsaved = append(stream.Unsaved, pending)

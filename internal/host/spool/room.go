@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"errors"
 	"path/filepath"
 
@@ -13,14 +14,37 @@ import (
 //   - at the end of the log's last file, for the entries that are being accepted
 //   - in the closing file, for stopping cleanly and for starting again
 //   - at the end of the state file, for recording what may be removed
+//
+// On a file system that copies on write, zeros hold nothing. There a ballast holds as much as
+// all three, and gives it up to the writes that find the disk full.
 const (
+	ballastFile = "ballast"
 	closingFile = "closing-room"
 	nextLogFile = "next-log" // a file of the log, until it has its room
 )
 
 // Room returns how many bytes of records the log can take although the disk is full.
 // Like the other methods for the log's room, it is for the goroutine that appends.
-func (s *Spool) Room() int64 { return s.log.room() }
+func (s *Spool) Room() int64 {
+	if s.ballast == nil {
+		return s.log.room()
+	}
+	return min(s.log.room(), max(s.ballast.Size()-s.roomBesideLog(), 0))
+}
+
+// roomBesideLog is the part of a ballast that is not for entries.
+func (s *Spool) roomBesideLog() int64 { return s.closingRoom + s.wantedForState.Load() }
+
+// findBallast comes before any write.
+func (s *Spool) findBallast() (err error) {
+	if !durable.CopiesOnWrite(s.fs, s.dir) {
+		return nil
+	}
+	s.ballast, err = durable.OpenBallast(s.fs, filepath.Join(s.dir, ballastFile))
+	s.log.ballast = s.ballast
+	s.state.ballast = s.ballast
+	return err
+}
 
 // HasClosingRoom reports whether the closing file is there, and not yet used.
 func (s *Spool) HasClosingRoom() bool { return s.closingRoom > 0 }
@@ -55,15 +79,23 @@ func (s *Spool) KeepClosingRoom(n int64) error {
 // Grow makes Room at least n. If the disk has less, it takes what there is and
 // returns ErrFull. Any other error is final.
 func (s *Spool) Grow(n int64) error {
+	err := s.growLog(n)
+	if isFinal(err) || s.ballast == nil {
+		return err
+	}
+	return cmp.Or(orFull(s.ballast.Hold(n+s.roomBesideLog())), err)
+}
+
+func (s *Spool) growLog(n int64) error {
 	if s.log.file == nil {
 		err := s.startFile(min(n, leastGrowth))
 		if err != nil {
 			return err
 		}
 	}
-	step := n - s.Room()
-	for s.Room() < n {
-		step = max(min(step, n-s.Room()), leastGrowth)
+	step := n - s.log.room()
+	for s.log.room() < n {
+		step = max(min(step, n-s.log.room()), leastGrowth)
 		err := s.log.extend(step)
 		if errors.Is(err, ErrFull) && step > leastGrowth {
 			step /= 2
@@ -77,7 +109,7 @@ func (s *Spool) Grow(n int64) error {
 // makeRoomFor sees to it that a record of n bytes fits into the log's last file. On a
 // full disk, the closing file becomes that file.
 func (s *Spool) makeRoomFor(n int64) error {
-	err := s.Grow(n)
+	err := s.growLog(n)
 	if !errors.Is(err, ErrFull) || s.closingRoom < n {
 		return err
 	}
@@ -159,6 +191,7 @@ func (s *Spool) Reserve(n int64) error {
 			n += frames * int64(len(source.Name)+len(source.Position)+lengths)
 		}
 	}
+	s.wantedForState.Store(n)
 	s.stateRoom = min(n, reserveStep)
 	state := &s.state
 	if state.err != nil || state.room() >= n*7/8 {

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -34,7 +35,10 @@ type Spool struct {
 	stateSize int64 // of the state file when it was last rewritten
 	stateRoom int64 // what a rewritten state file has to have behind its frames
 
+	wantedForState atomic.Int64 // as Reserve last found
+
 	tallies tallies
+	ballast *durable.Ballast // see room.go
 
 	mu      sync.Mutex // guards readers
 	readers map[uint64]durable.File
@@ -46,8 +50,7 @@ func (s *Spool) logName(number uint64) string {
 
 // Append writes and syncs as many of the records as suit the log's last file, at
 // least one, and adds their places to places. Records that fit into Room find the
-// disk full only on a file system that never overwrites in place. Any error but
-// ErrFull is final.
+// disk full only if it has not kept the room that it gave. Any error but ErrFull is final.
 func (s *Spool) Append(records []Record, places []Place) ([]Place, error) {
 	log := &s.log
 	if log.err != nil {
@@ -55,7 +58,7 @@ func (s *Spool) Append(records []Record, places []Place) ([]Place, error) {
 	}
 	if log.size >= s.fileSize {
 		// On a full disk the old file goes on, in the room that it has.
-		err := s.startFile(s.Room())
+		err := s.startFile(s.log.room())
 		if isFinal(err) {
 			return nil, err
 		}
@@ -63,7 +66,7 @@ func (s *Spool) Append(records []Record, places []Place) ([]Place, error) {
 
 	// The first record has to go in, and may move the log on to another file.
 	log.group = records[0].append(beginFrame(log.group[:0]))
-	if size := int64(len(log.group)); size > s.Room() {
+	if size := int64(len(log.group)); size > s.log.room() {
 		err := s.makeRoomFor(size)
 		if err != nil {
 			return nil, err
@@ -78,7 +81,7 @@ func (s *Spool) Append(records []Record, places []Place) ([]Place, error) {
 			break
 		}
 		log.group = records[i].append(beginFrame(log.group))
-		if int64(len(log.group)) > s.Room() {
+		if int64(len(log.group)) > s.log.room() {
 			log.group = log.group[:start]
 			break
 		}
@@ -185,7 +188,7 @@ func (s *Spool) rewriteState() error {
 	if writeErr != nil {
 		// The disk is full. Even so the rewrite may have got as far as the rename, so
 		// whichever file has the name now is read again.
-		err = errors.Join(s.fs.SyncDir(s.dir), s.reopen(&s.state, name, skipFrame))
+		err = errors.Join(s.fs.SyncDir(s.dir), s.reopen(&s.state, name, skipFrame, isFatal))
 		if err != nil {
 			return err
 		}

@@ -204,7 +204,7 @@ func FuzzRecover(f *testing.F) {
 	f.Add(file)
 	fuzz.Run(f, func(t *testing.T, b []byte) {
 		found := &Contents{Streams: map[chain.Stream]*Stream{}}
-		group, end, err := scan(b, func(body []byte, _ int) error { return found.add(body, Place{}) })
+		group, end, err := scan(b, func(body []byte, _ int) error { return found.add(body, Place{}) }, func(error) error { return nil })
 		if err == nil && (group > end || end > len(b)) {
 			t.Fatalf("the last group is from %d to %d, of %d bytes", group, end, len(b))
 		}

@@ -46,7 +46,10 @@ type tallies struct {
 }
 
 // OpenTallies returns the tallies of the streams, in their order, and gives a slot to those that
-// have none. A full disk is no error: SetTally then says so. It is called once, before that.
+// have none. It is called once, before SetTally.
+//
+// A new spool without room for that could record nothing, not even that it refuses entries. So that is
+// an error. One that has a log may free room by saving it, and only SetTally says that the disk is full.
 func (s *Spool) OpenTallies(streams []chain.Stream) ([]uint64, error) {
 	name := filepath.Join(s.dir, talliesFile)
 	mode := durable.Write
@@ -79,7 +82,8 @@ func (s *Spool) OpenTallies(streams []chain.Stream) ([]uint64, error) {
 	}
 
 	err = orFull(s.addTallies(name, mode, added, end))
-	if isFinal(err) {
+	isNew := s.number == 0
+	if isFinal(err) || err != nil && isNew {
 		return nil, err
 	}
 	return found, nil
@@ -114,9 +118,9 @@ func (s *Spool) SetTally(stream chain.Stream, tally uint64) error {
 		return ErrFull
 	}
 	key := tallyKeyOf(stream)
-	_, err := t.file.WriteAt(appendTally(nil, key, tally), t.offsets[key])
+	err := writeAt(t.file, appendTally(nil, key, tally), t.offsets[key], s.ballast)
 	t.isUnsynced.Store(true)
-	return orFull(err)
+	return err
 }
 
 // SyncTallies syncs those that were set since the last call. Any error but ErrFull is final.

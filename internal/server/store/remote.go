@@ -27,6 +27,7 @@ func (s *Store) moveSegments() error {
 	}
 	before := s.opts.Now().Add(-cmp.Or(s.opts.Remote.After, 7*24*time.Hour)).UnixMicro()
 	for _, f := range s.view.Load().segments {
+		s.holdRoomToMove(f)
 		isFilling := s.free.Load() < s.total.Load()/moveEarlyBelow
 		isDue := f.written < before || isFilling
 		if !isDue || !f.isMovable() {
@@ -91,6 +92,9 @@ func (s *Store) move(old *file) error {
 		return fmt.Errorf("%w: %s", errUnreadable, old.stem())
 	}
 	if err != nil {
+		return err
+	}
+	if err := s.makeRoomToMove(); err != nil {
 		return err
 	}
 	if err := s.replace(f, []*file{old}, pace); err != nil {

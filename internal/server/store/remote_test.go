@@ -24,7 +24,6 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
@@ -739,18 +738,9 @@ func TestADiskWithoutAFreeByteFreesItselfByMoves(t *testing.T) {
 
 	err := s.moveSegments()
 	m.check(t, s)
-	knownbug.Expect(t, "a move needs room for the indexes that stay, before it frees any", func(t testing.TB) {
-		if s.Stats().RemoteBytes == 0 {
-			t.Errorf("nothing has moved: %v", err)
-		}
-	})
-
-	disk.SetCapacity(disk.Used() + disk.Used()/20)
-	must(t, s.moveSegments())
-	if s.Stats().RemoteBytes == 0 {
-		t.Error("nothing has moved although a little room was made")
+	if err != nil || s.Stats().RemoteBytes == 0 {
+		t.Errorf("%d bytes have moved: %v", s.Stats().RemoteBytes, err)
 	}
-	m.check(t, s)
 }
 
 // movedWithHoles returns a closed store that has moved the holes of a purge from epoch 300 on. Its options have a narrower one.

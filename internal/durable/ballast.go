@@ -1,0 +1,138 @@
+package durable
+
+import (
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+// ballastStep is the most that a ballast grows by in one write.
+const ballastStep = 64 << 10
+
+// A Ballast holds room for a write that has to succeed on a full disk, such as one after which
+// files may be removed. It is a file of random bytes, so no file system can compress it away.
+// Nothing reads it, and a crash only leaves it shorter. A nil Ballast holds no room.
+type Ballast struct {
+	fs   FS
+	name string
+
+	mu   sync.Mutex // keeps it from growing back into room that a write is about to use
+	size atomic.Int64
+}
+
+// OpenBallast takes over the file that an earlier run has left, if there is one.
+func OpenBallast(fsys FS, name string) (*Ballast, error) {
+	info, err := fsys.Stat(name)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	b := &Ballast{fs: fsys, name: name}
+	b.size.Store(info.Size)
+	return b, nil
+}
+
+// IsFull reports whether an error says that a disk, or a quota, has no room.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// Size returns the bytes that it holds.
+func (b *Ballast) Size() int64 {
+	if b == nil {
+		return 0
+	}
+	return b.size.Load()
+}
+
+// Hold makes it hold at least n bytes, and gives back what is far beyond that. If the disk has too
+// little, it takes what there is and returns an error for which IsFull is true.
+func (b *Ballast) Hold(n int64) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.Size() > 4*n {
+		return b.shrinkTo(2 * n)
+	}
+	if b.Size() >= n {
+		return nil
+	}
+	free, _, err := b.fs.Space(filepath.Dir(b.name))
+	if err != nil {
+		return err
+	}
+	err = b.growTo(min(n, b.Size()+free))
+	if err == nil && b.Size() < n {
+		return &fs.PathError{Op: "write", Path: b.name, Err: syscall.ENOSPC}
+	}
+	return err
+}
+
+func (b *Ballast) growTo(size int64) error {
+	if size <= b.Size() {
+		return nil
+	}
+	mode := Write
+	if b.Size() == 0 {
+		mode = Create
+	}
+	f, err := b.fs.Open(b.name, mode)
+	if errors.Is(err, fs.ErrNotExist) {
+		b.size.Store(0) // somebody has made room by removing it
+		f, err = b.fs.Open(b.name, Create)
+	}
+	if err != nil {
+		return err
+	}
+	random := make([]byte, ballastStep)
+	for b.Size() < size && err == nil {
+		step := random[:min(size-b.Size(), ballastStep)]
+		rand.Read(step)
+		var written int
+		written, err = f.WriteAt(step, b.Size())
+		b.size.Add(int64(written))
+	}
+	return errors.Join(err, f.Close())
+}
+
+func (b *Ballast) shrinkTo(size int64) error {
+	f, err := b.fs.Open(b.name, Write)
+	if errors.Is(err, fs.ErrNotExist) {
+		b.size.Store(0)
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	err = f.Truncate(size)
+	if err == nil {
+		b.size.Store(size)
+		err = f.Sync() // some file systems give the blocks out again only after that
+	}
+	return errors.Join(err, f.Close())
+}
+
+// Spend calls write, which takes about n bytes and can be repeated. While that finds the disk full,
+// it gives up n bytes of its room, and then twice as many, and calls write again.
+func (b *Ballast) Spend(n int64, write func() error) error {
+	err := write()
+	if !IsFull(err) || b.Size() == 0 {
+		return err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for n = max(n, Block); IsFull(err) && b.Size() > 0; n *= 2 {
+		if err := b.shrinkTo(max(b.Size()-n, 0)); err != nil {
+			return err
+		}
+		err = write()
+	}
+	return err
+}
+
+// Release gives up all of its room, for work that cannot be repeated.
+func (b *Ballast) Release() error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.shrinkTo(0)
+}
