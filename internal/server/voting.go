@@ -64,13 +64,15 @@ func (s *Server) serveEchoLink(from *admittedConn, frame wire.Frame) error {
 }
 
 // standings answers a peer whose echoes are late. What memory shows is looked up first. The rest gets only so
-// much time, since a thief can make a stream slow to read, and the peer will ask again.
+// much time, and the peer will ask again. That time does not come from the peer's account: a thief
+// chooses what an honest peer asks about, and could otherwise hold up all its other questions.
 func (r *response) standings(q *wire.AskEchoes) error {
-	if !r.to.isPeer() {
+	s := r.server
+	peer := s.Cluster().IndexOf(r.to.key)
+	if !r.to.isPeer() || peer < 0 {
 		return errPeersOnly
 	}
 	r.isPressing = true
-	s := r.server
 	answer := wire.Standings{Standings: make([]agree.Standing, len(q.Votes))}
 	work := price.Standing * budget.Work(len(q.Votes))
 	var slow []int
@@ -81,12 +83,16 @@ func (r *response) standings(q *wire.AskEchoes) error {
 			slow = append(slow, i)
 		}
 	}
+	// What cannot be read is not echoed.
+	allowance := s.slowStandings[peer]
 	began := time.Now()
 	for _, i := range slow {
-		if time.Since(began) > slowStandingsFor {
+		if allowance.Tokens() <= 0 || time.Since(began) > slowStandingsFor {
 			break
 		}
-		answer.Standings[i], _ = s.ledger.Standing(&q.Votes[i], true, &work) // what cannot be read is not echoed
+		var bill budget.Work
+		answer.Standings[i], _ = s.ledger.Standing(&q.Votes[i], true, &bill)
+		allowance.ReserveN(time.Now(), min(int(bill), allowance.Burst()))
 	}
 	return r.send(&answer, work)
 }

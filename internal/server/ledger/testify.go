@@ -33,7 +33,7 @@ func (l *Ledger) Standing(asked *agree.Vote, mayWait bool, bill *budget.Work) (a
 	if !mayWait && (e == nil || !s.isComparedInMemory(e, asked)) {
 		return agree.Silent, ErrWouldWait
 	}
-	e, err := s.lookUp(epoch, bill)
+	e, err := s.load(epoch, bill) // a backlog brings many questions about one epoch
 	if err != nil || e.isStale || s.voteAgainst(asked) != nil {
 		return agree.Silent, err
 	}
@@ -41,7 +41,6 @@ func (l *Ledger) Standing(asked *agree.Vote, mayWait bool, bill *budget.Work) (a
 	if !isVoted && !isTaken {
 		return agree.Silent, nil
 	}
-	s.keepLoaded(e) // a backlog brings many questions about one epoch
 	found, err := s.findRival(e, asked, bill)
 	switch {
 	case found != nil || err != nil:

@@ -38,8 +38,8 @@ const (
 	maxVotesBeyondLimit = 2 * chain.MaxUnsavedEpochs
 	maxUnvoted          = 256
 	ballotMemory        = 256
-	// maxReusedShare is the most data for which an offer's memory is used again.
-	maxReusedShare = 4 << 10
+	// An offer's memory is used again if its share has at most 2^reusedShareBits bytes.
+	reusedShareBits = 16
 
 	// smallVoteGroup is the number of votes from which a sync is not put off for more.
 	smallVoteGroup = 256

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"math/bits"
+	"slices"
 	"sync"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
@@ -54,13 +56,41 @@ func answerFor(offer *Offer, isWithheld bool) waitingAnswer {
 	return waitingAnswer{Answer: offer.Answer}
 }
 
-var waitingOffers = sync.Pool{New: func() any { return new(waitingOffer) }}
+// spareOffers has a pool for each power of two, with room for a share of that size.
+var spareOffers [reusedShareBits + 1]sync.Pool
+
+// sizeClass returns the exponent of the least power of two that a share fits into.
+func sizeClass(size int) int { return bits.Len(uint(max(size, 1) - 1)) }
+
+func newWaitingOffer(share []byte) *waitingOffer {
+	class := sizeClass(len(share))
+	if class >= len(spareOffers) {
+		return &waitingOffer{data: slices.Clone(share)}
+	}
+	w, isSpare := spareOffers[class].Get().(*waitingOffer)
+	if !isSpare {
+		w = &waitingOffer{data: make([]byte, 0, 1<<class)}
+	}
+	w.data = append(w.data[:0], share...)
+	return w
+}
+
+func (w *waitingOffer) release() {
+	if class := sizeClass(len(w.data)); class < len(spareOffers) {
+		*w = waitingOffer{data: w.data}
+		spareOffers[class].Put(w)
+	}
+}
 
 func waitingMemory(record *store.Record) int64 {
 	if record.Checkpoint != nil {
 		return price.RequestMemory + chain.MaxCheckpoint
 	}
-	return price.RequestMemory + int64(len(record.Share.Data))
+	size := len(record.Share.Data)
+	if class := sizeClass(size); class < len(spareOffers) {
+		size = 1 << class
+	}
+	return price.RequestMemory + int64(size)
 }
 
 // hasRoomToWait reports whether an offer may be kept in memory. A life may take only a part of the room
@@ -71,10 +101,9 @@ func (s *StreamState) hasRoomToWait(offer *Offer) bool {
 }
 
 func (s *StreamState) beginWaiting(b *Ballot, e *EpochState, offer *Offer, answer waitingAnswer, burst *Burst) {
-	w := waitingOffers.Get().(*waitingOffer)
+	w := newWaitingOffer(offer.Record.Share.Data)
 	w.record = offer.Record
 	w.record.Received = burst.received()
-	w.data = append(w.data[:0], offer.Record.Share.Data...)
 	w.record.Share.Data = w.data
 	w.epoch = e
 	w.slot = e.fingerprints.nextSlot(offer.Vote.Position.Index - 1)
@@ -170,10 +199,7 @@ func (s *StreamState) endWaiting(b *Ballot) {
 		close(s.roomFreed)
 		s.roomFreed = nil
 	}
-	if cap(w.data) <= maxReusedShare {
-		*w = waitingOffer{data: w.data}
-		waitingOffers.Put(w)
-	}
+	w.release()
 }
 
 // giveUp puts off a ballot's offer. Its vote stays.
