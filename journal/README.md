@@ -16,6 +16,9 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [epoch-secret.md](epoch-secret.md) | One secret an epoch, with wrapped key shares |
 | [lives.md](lives.md) | Lives that an authority has forgotten, and when a crashed one is over |
 | [main-job.md](main-job.md) | The figure to aim at, and why |
+| [marked-epochs.md](marked-epochs.md) | How a rebuild learns that a record was agreed, and how an old cluster gets there |
+| [probation.md](probation.md) | A list counts while its peer stands by it |
+| [refilling-votes.md](refilling-votes.md) | Each follower restores the votes that its own peer lists |
 | [share-overhead.md](share-overhead.md) | What a share costs, and what could be left out |
 | [ticket-ratchet.md](ticket-ratchet.md) | Ticket keys that are erased, so that a thief can plant no rival of what the host has signed |
 | [tickets-and-receipts.md](tickets-and-receipts.md) | No public-key work for each batch on a server |
@@ -24,13 +27,16 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | Saving | |
 |---|---|
 | [baseline.md](baseline.md) | The version that all others are measured against |
+| [declared-rate.md](declared-rate.md) | Each input declares its rate, and nothing is guessed from its history |
 | [emitter-cost.md](emitter-cost.md) | Busy, idle and quiet emitters, and servers that come back |
 | [emitter.md](emitter.md) | The spool, erasing keys, and speed |
 | [fifth-of-the-fleet.md](fifth-of-the-fleet.md) | The linger, relays on the servers' machines, and 40,000 idle emitters, on real machines |
 | [fleet-by-relays.md](fleet-by-relays.md) | The first runs of 40,000 whole emitters: a start that collapsed, restarts, and a queue below the sockets |
+| [full-disks-and-bad-bits.md](full-disks-and-bad-bits.md) | Freeing a full disk takes no room, and damage to what is saved ends no life |
 | [full-link.md](full-link.md) | Seeing a queue below the sockets, sending fewer packets, and a server that returns to a busy fleet |
 | [host.md](host.md) | Room on the disk, positions that confirm no guess, slowing the loudest input, and hostile servers |
 | [inputs.md](inputs.md) | Keep the bytes, answer only once saved |
+| [journal-files.md](journal-files.md) | The emitter reads the journal's files itself, with a position for each series |
 | [linger.md](linger.md) | How long a batch waits |
 | [one-machine.md](one-machine.md) | Where the write path's CPU goes |
 | [one-owner-for-sending.md](one-owner-for-sending.md) | The emitter's sending as a state machine, and receipts checked by the standard library |
@@ -49,6 +55,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 |---|---|
 | [budgets.md](budgets.md) | Every caller pays: connections, memory, processor time and disk |
 | [catching-up.md](catching-up.md) | Why two steps are enough, and how holes were first found |
+| [contested-cuts.md](contested-cuts.md) | Contested cuts: refusing is not erasing |
 | [cuts.md](cuts.md) | Why only the authority orders deletion, and what it takes to ask |
 | [expiry.md](expiry.md) | Deleting by a clock that cannot be trusted |
 | [floors.md](floors.md) | Why no server deleted before seven had closed, until cuts replaced that |
@@ -60,6 +67,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [operating.md](operating.md) | What an operator touches |
 | [pacing.md](pacing.md) | Giving way to live writes |
 | [purges.md](purges.md) | Getting back the room that a flood has taken |
+| [quiet-holds.md](quiet-holds.md) | Holds that tell an intruder nothing |
 | [reading-after-cuts.md](reading-after-cuts.md) | How a rebuild comes to have a cut, and what it does with it |
 | [ready-is-a-comparison.md](ready-is-a-comparison.md) | Stretches in place of marks: readiness that cannot outlive the data |
 | [relay-memory.md](relay-memory.md) | Hosts that resend, against relays that keep what an absent server has missed |
@@ -68,6 +76,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [return.md](return.md) | A server that returns: letting the hosts fill it, and how soon it takes live shares |
 | [scattered-holes.md](scattered-holes.md) | Why many small holes made repair crawl, and compactions that had stopped |
 | [second-merge.md](second-merge.md) | Large segments, and the catalogue's size |
+| [sightings.md](sightings.md) | Sightings: the authority knows by its own clock how old an epoch is |
 | [starved-tests.md](starved-tests.md) | What five tests that failed on a starved machine were telling us |
 | [store.md](store.md) | A log, rewritten into host-major segments |
 | [sweep.md](sweep.md) | Catching up with 40,000 hosts: one sweep, and two words for a stream |
@@ -89,6 +98,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [rebuild-at-a-distance.md](rebuild-at-a-distance.md) | How much a rebuild keeps in flight, and what JSON shows of a binary entry |
 | [rebuild-speed.md](rebuild-speed.md) | Where its time goes |
 | [rebuild.md](rebuild.md) | Gather, prove, fold, and the packages that they became |
+| [salvage.md](salvage.md) | Salvaging a spool that can never be saved |
 | [waiting-for-liars.md](waiting-for-liars.md) | A budget for the time that a server wastes |
 
 | Doubting | |
@@ -100,8 +110,11 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [early-bugs.md](early-bugs.md) | Every bug that was found, and how |
 | [lab.md](lab.md) | A checker that can fail |
 | [last-checks.md](last-checks.md) | The checks after the last fix, and what failed in them |
+| [later-notes.md](later-notes.md) | Sources, silent inputs and uptime |
+| [model.md](model.md) | A model of the agreement is searched in full |
 | [race.md](race.md) | Why the race detector made clusters crawl |
 | [review.md](review.md) | A review of the cryptography and the quorum rules |
 | [second-verifier.md](second-verifier.md) | A verifier from the documents alone |
 | [siege.md](siege.md) | The siege on machines of its own, and the three things that an attacker could still set off |
 | [simulator.md](simulator.md) | Real programs in one bubble, repeating bit for bit |
+| [status-of-writes.md](status-of-writes.md) | Two ways in which `status` promised writes that had stopped, and one in which it was out of date |
