@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -22,6 +23,23 @@ var (
 	erasers = servers(6, 7, 8, 9)
 	keepers = everyone &^ erasers
 )
+
+func siteForAHold(t *testing.T, agreement bool) *site {
+	hold(t, ownSites)
+	s := layOut(t, func(addresses ...string) *fixture.World { return fixture.NewWith(agreement, addresses...) }, everyone)
+	t.Cleanup(s.close)
+	s.start(t, everyone)
+	s.waitReady(t, everyone)
+	return s
+}
+
+// onBothKindsOfSite runs a test with marked epochs, and with unmarked ones.
+func onBothKindsOfSite(t *testing.T, test func(*testing.T, *site)) {
+	t.Parallel()
+	for name, agreement := range map[string]bool{"marked": true, "unmarked": false} {
+		t.Run(name, func(t *testing.T) { test(t, siteForAHold(t, agreement)) })
+	}
+}
 
 // splitByAHold has the erasers obey some cuts, and the keepers get a hold on all hosts before they hear of those.
 func (s *site) splitByAHold(t *testing.T, cuts ...*trust.Cut) {
@@ -72,8 +90,10 @@ func (h *host) fiveEpochs(t *testing.T) *host {
 }
 
 func TestARebuildReadsWhatIsOnHoldBelowAContestedCut(t *testing.T) {
-	t.Parallel()
-	s := ownSite(t, everyone)
+	onBothKindsOfSite(t, testARebuildReadsWhatIsOnHoldBelowAContestedCut)
+}
+
+func testARebuildReadsWhatIsOnHoldBelowAContestedCut(t *testing.T, s *site) {
 	h, twice := s.host("held").fiveEpochs(t), s.host("cut twice").fiveEpochs(t)
 	s.publish(t, twice.CutAt(twice.at(2, 0).checkpoint), everyone)
 
@@ -112,8 +132,10 @@ func TestARebuildReadsWhatIsOnHoldBelowAContestedCut(t *testing.T) {
 
 // Only three honest servers have kept the epochs, so the liars decide how much can be proven.
 func TestLiarsAddNoFindingBelowAContestedCut(t *testing.T) {
-	t.Parallel()
-	s := ownSite(t, everyone)
+	onBothKindsOfSite(t, testLiarsAddNoFindingBelowAContestedCut)
+}
+
+func testLiarsAddNoFindingBelowAContestedCut(t *testing.T, s *site) {
 	h := s.host("held").fiveEpochs(t)
 	s.splitByAHold(t, h.CutAt(h.at(4, 0).checkpoint))
 
@@ -144,8 +166,10 @@ func TestLiarsAddNoFindingBelowAContestedCut(t *testing.T) {
 }
 
 func TestARebuildReadsALifeThatIsOnHoldAndCutWhole(t *testing.T) {
-	t.Parallel()
-	s := ownSite(t, everyone)
+	onBothKindsOfSite(t, testARebuildReadsALifeThatIsOnHoldAndCutWhole)
+}
+
+func testARebuildReadsALifeThatIsOnHoldAndCutWhole(t *testing.T, s *site) {
 	h := s.host("held").usual(t)
 	s.splitByAHold(t, h.CutWhole())
 
@@ -168,10 +192,7 @@ func TestARebuildReadsALifeThatIsOnHoldAndCutWhole(t *testing.T) {
 // The host's own epoch was saved on the four erasers and on three liars. A thief has given his to the three others.
 func TestAThiefsEpochIsNotValidWhereACutHasErasedItsRival(t *testing.T) {
 	t.Parallel()
-	s := ownSite(t, everyone)
-	if s.Cluster.Agreement {
-		t.Skip("servers that agree store no rival")
-	}
+	s := siteForAHold(t, false) // servers that agree store no rival
 	const liars, laggards disperse.Set = 0b000111, 0b111000
 	h := s.host("stolen")
 	s.noRepair(h.name())
