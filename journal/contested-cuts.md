@@ -37,3 +37,4 @@ The danger is a thief's rival whose saved original the obeying servers have eras
 - Nothing follows the last epoch of a life that is cut whole, so it is read only if it is marked.
 - With fewer than four keepers in reach the rebuild says `expired`, and not `incomplete`, which three silent liars could otherwise cause for ever. Its caveat says to try again when the others are back.
 - `audit` and `hosts` go by the cut.
+- While servers differ in their cuts, each list between them is followed by all of the peer's cuts: 8 MB for a fleet, by arithmetic. No signature is checked again.

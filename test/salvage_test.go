@@ -27,6 +27,9 @@ func salvaged(t *testing.T, c *cluster.Cluster, host string, exit int) (entries 
 		if _, hasMessage := entry["message"]; hasMessage || entry["valid"] != false {
 			t.Errorf("this could pass for a valid entry: %s", line)
 		}
+		if entry["source"] != "stdin" {
+			t.Errorf("this lacks its source: %s", line)
+		}
 		entries = append(entries, fmt.Sprint(entry["seq"], ":", entry["claimed_message"]))
 	}
 	return entries, string(out.Stderr)

@@ -163,18 +163,31 @@ func (s *salvaging) open(record *spool.Record, each func(verdict.Entry) error) e
 	}
 
 	stream := e.checkpoint.Stream()
-	entries, fate := s.decrypt(e, record)
+	contents, fate := s.decrypt(e, record)
 	if fate != Salvaged {
 		s.report.add(Run{Stream: stream, First: header.FirstSeq, Last: header.NextSeq() - 1, Fate: fate})
 		return nil
 	}
 	s.seen[header.Fingerprint] = true
+	rest := contents.Entries
+	for origin, n := range contents.Notes.Later.Origins.Runs(len(rest)) {
+		template := verdict.Entry{Host: stream.Host, Life: stream.Life, Source: origin.Name, Sender: origin.Sender}
+		if err := s.passOn(rest[:n], template, each); err != nil {
+			return err
+		}
+		rest = rest[n:]
+	}
+	return nil
+}
+
+// passOn takes some entries that have one source. Out is their template.
+func (s *salvaging) passOn(entries []chain.Entry, out verdict.Entry, each func(verdict.Entry) error) error {
 	for _, entry := range entries {
-		run := Run{Stream: stream, First: entry.Seq, Last: entry.Seq, Fate: Spoiled}
+		run := Run{Stream: chain.Stream{Host: out.Host, Life: out.Life}, First: entry.Seq, Last: entry.Seq, Fate: Spoiled}
 		if entry.Valid {
 			run.Fate = Salvaged
-			err := each(verdict.Entry{Host: stream.Host, Life: stream.Life, Seq: entry.Seq, Time: verdict.TimeOf(entry.Time), Data: entry.Data})
-			if err != nil {
+			out.Seq, out.Time, out.Data = entry.Seq, verdict.TimeOf(entry.Time), entry.Data
+			if err := each(out); err != nil {
 				return err
 			}
 		}
@@ -184,7 +197,7 @@ func (s *salvaging) open(record *spool.Record, each func(verdict.Entry) error) e
 }
 
 // decrypt is for a batch whose signature has passed.
-func (s *salvaging) decrypt(e *epoch, record *spool.Record) ([]chain.Entry, Fate) {
+func (s *salvaging) decrypt(e *epoch, record *spool.Record) (*chain.Contents, Fate) {
 	if e.secret == nil {
 		return nil, e.whyShut()
 	}
@@ -203,7 +216,7 @@ func (s *salvaging) decrypt(e *epoch, record *spool.Record) ([]chain.Entry, Fate
 	if err != nil {
 		return nil, Spoiled
 	}
-	return contents.Entries, Salvaged
+	return &contents, Salvaged
 }
 
 // add joins a run to the last of its stream, if it goes on from there.
