@@ -29,7 +29,13 @@ Votes are copied only after a conclusive failure. Otherwise a server that has lo
 A wrong guess: only marked records seemed to need this. But a thief can leave the mark out, and wrap a bad key share for the liars. Once they are refilled and others lie, a rival of his record could be agreed, and both would open.
 
 **Repair without signatures.** In a marked epoch, repair keeps what four peers serve alike. It must not keep a signed copy that fewer serve, since that would be a rival of the agreed one.
+`BenchmarkRepair/HalfAMinute` was run alternately on nine shared cores of a very busy machine, with the nine peers in the same process. It repaired 317,000, 390,000 and 299,000 entries a second
+in unmarked epochs, and 371,000, 944,000 and 755,000 in marked ones.
+
+**Under load.** Ten real processes took 20,000 entries a second from 2,000 hosts in one emitter, on eleven shared cores. One server was killed, and a second later another was wiped and a third rolled back.
+Those two were whole within 33 s, going by a look every 5 s, and all 2.6 million entries were rebuilt past three liars. That is one run.
 
 **One dead host and one dead server.** A host died while its site of three was cut off. Later, whenever any other server was down, six said that they might lack saved entries, and the runbook could not go on.
 With agreement those three hold only votes, and a sound server does not look at votes, so the alarm is gone (`TestOneDeadHostAndOneDeadServerRaiseNoAlarm`). It remains for old epochs, and for a record that was agreed on three servers only.
-To remember that all ten had once shown three holders would be wrong: the host may have come back, and saved the batch with the missing server and three liars. So the log now names the life, and the runbook says to go on if the disk is dead.
+To remember that all ten had once shown three holders would be wrong: the host may have come back, and saved the batch with the missing server and three liars. A server that restarts meanwhile has it too, for a vote that three peers hold, since it cannot know that its disk is not old.
+So the log now names the life, and the runbook says to go on if the disk is dead.

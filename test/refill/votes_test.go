@@ -1,6 +1,7 @@
 package refill
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -37,6 +38,45 @@ func TestARefillCopiesAVoteThatFourPeersHaveEvenBesideARival(t *testing.T) {
 		s.start(refilled)
 		if s.voters(refilled, agree.ForBatch(h.Stream(), 1, &batch.SignedHeader)) == 0 {
 			t.Error("it was whole without the vote on its disk")
+		}
+	})
+}
+
+// An outage has left more votes than one part of a list has.
+func TestARefillCopiesAllOfALongListOfVotes(t *testing.T) {
+	onSite(t, true, func(t *testing.T, s *site) {
+		const hosts, batchesOfHost = 12, 200
+		for i := range hosts {
+			h, checkpoint := s.begin(fmt.Sprint("web-", i))
+			var batches []*chain.Batch
+			for range batchesOfHost {
+				batches = append(batches, h.Batch(chain.More, []byte("unsaved")))
+			}
+			s.offer(h, servers(0, 1, 2, 3), checkpoint, batches...)
+		}
+		s.replaceDisks(refilled)
+		s.awaitWhole(refilled)
+		if open := s.nodes[9].server.Voting().OpenVotes; open != hosts*batchesOfHost {
+			t.Errorf("it is whole with %d of %d votes", open, hosts*batchesOfHost)
+		}
+	})
+}
+
+// The lists of votes of all four holders are held up. Their stretches, which show nothing, must not count meanwhile.
+func TestAPeerIsNotHeardUntilItsVotesAre(t *testing.T) {
+	onSite(t, true, func(t *testing.T, s *site) {
+		vote := s.leaveVotes("dead", servers(0, 1, 2, 3))
+		s.takeOver(servers(0, 1, 2, 3))
+		s.awaitWhole(everyone)
+		s.tell(servers(0, 1, 2, 3), silentAbout(wire.KindAskOpenVotes))
+		s.replaceDisks(refilled)
+		if within(quorum.Probation+quorum.SecondWait, func() bool { return s.isWhole(9) }) {
+			t.Fatal("it has counted lists whose votes it has not read")
+		}
+		s.tell(everyone, nil)
+		s.awaitWhole(refilled)
+		if s.voters(refilled, vote) == 0 {
+			t.Error("it is whole without the vote")
 		}
 	})
 }

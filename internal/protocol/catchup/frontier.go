@@ -36,17 +36,6 @@ func (h head) raisedBy(stretches []chain.Stretch) head {
 	return h
 }
 
-// reaches reports whether something that was saved at or before the head could be
-// a rival of an offer at this position. seq is the first sequence number of an
-// offered checkpoint, which must not take its numbers from earlier epochs (R9).
-func (h head) reaches(position chain.Position, seq uint64) bool {
-	if position.Compare(h.position) <= 0 {
-		return true
-	}
-	isCheckpoint := position.Index == 0
-	return isCheckpoint && seq < h.nextSeq
-}
-
 // raiseFrontier draws the frontier of a round. The sweep owes each stream in it a pass.
 func (t *Tracker) raiseFrontier() {
 	for stream, l := range t.lags {

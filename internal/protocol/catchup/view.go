@@ -124,22 +124,3 @@ func (v *View) StateFor(host string) chain.State {
 	}
 	return v.State
 }
-
-// IsSure reports whether no offer at all needs a peer check.
-func (v *View) IsSure() bool {
-	return !v.mayHaveForgotten && len(v.frontier) == 0
-}
-
-// NeedsPeerCheck reports whether six peers must be asked for a rival before an offer
-// gets a receipt (R16). seq is the first sequence number of an offered checkpoint.
-//
-// A server may have acknowledged a rival on a disk that it has since lost. If that
-// rival was saved, it is within the frontier. Offers beyond the frontier, which is
-// nearly all live traffic, can therefore be acknowledged at once.
-func (v *View) NeedsPeerCheck(stream chain.Stream, position chain.Position, seq uint64) bool {
-	if v.mayHaveForgotten {
-		return true
-	}
-	h, inFrontier := v.frontier[stream]
-	return inFrontier && h.reaches(position, seq)
-}

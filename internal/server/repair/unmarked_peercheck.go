@@ -9,7 +9,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-// This file asks the peers about bids (R16). A bid waits for its stream's turn in the bidQueue,
+// This file asks the peers about bids, which only unmarked epochs have (R37). A bid waits for its stream's turn in the bidQueue,
 // and is then open in the ballotBox. Each peer has a goroutine of its own that asks it about
 // the open bids, so a peer that stalls holds up no question to another.
 
