@@ -36,6 +36,7 @@ var layers = [][]string{
 	{"emitter", "internal/server", "internal/relay", "rebuild"},
 	{"internal/host/input", "internal/investigate/report", "internal/investigate/export"},
 	{"internal/investigate/fleet"},
+	{"internal/investigate/search"},
 	{"internal/cli/command", "internal/tune/process"},
 	{"internal/cli/host", "internal/cli/investigate", "internal/cli/operate", "internal/cli/keys", "internal/cli/authority"},
 	{"internal/cli"},

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math"
+	"math/big"
+	"os"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -46,16 +46,29 @@ func RefuseRepeatedFlags(cmd *cobra.Command, args []string) error {
 	})
 }
 
+// requiredFlag adds a flag that may be left out only if a variable of the environment stands in for it.
+func requiredFlag(cmd *cobra.Command, value *string, name, variable, usage string) {
+	cmd.Flags().StringVar(value, name, os.Getenv(variable), usage+", or $"+variable)
+	if *value == "" {
+		cmd.MarkFlagRequired(name)
+	}
+}
+
 // ClusterFlag adds the required --cluster.
 func ClusterFlag(cmd *cobra.Command, file *string) {
-	cmd.Flags().StringVar(file, "cluster", "", "the signed cluster `FILE`")
-	cmd.MarkFlagRequired("cluster")
+	requiredFlag(cmd, file, "cluster", "SHARDWITNESS_CLUSTER", "the signed cluster `FILE`")
 	cmd.MarkFlagFilename("cluster", "json")
 }
 
 // IdentityFlag adds the required --identity.
 func IdentityFlag(cmd *cobra.Command, dir *string) {
-	DirFlag(cmd, dir, "identity", "the `DIR` with this machine's keys")
+	IdentityFlagFor(cmd, dir, "the `DIR` with this machine's keys")
+}
+
+// IdentityFlagFor is IdentityFlag for a command that has more to say of it.
+func IdentityFlagFor(cmd *cobra.Command, dir *string, usage string) {
+	requiredFlag(cmd, dir, "identity", "SHARDWITNESS_IDENTITY", usage)
+	cmd.MarkFlagDirname("identity")
 }
 
 // DirFlag adds a required flag that names a folder.
@@ -90,34 +103,6 @@ func (v ChoiceValue) Set(s string) error {
 	return fmt.Errorf("use one of: %s", strings.Join(v.Choices, ", "))
 }
 
-// TimeFlag adds a flag that takes an RFC 3339 time, and is zero if left out.
-func TimeFlag(cmd *cobra.Command, t *time.Time, name, usage string) {
-	cmd.Flags().Var((*timeValue)(t), name, usage)
-}
-
-type timeValue time.Time
-
-func (*timeValue) Type() string { return "TIME" }
-
-func (v *timeValue) String() string {
-	if time.Time(*v).IsZero() {
-		return ""
-	}
-	return time.Time(*v).Format(time.RFC3339Nano)
-}
-
-func (v *timeValue) Set(s string) error {
-	t, err := time.Parse(time.RFC3339, s)
-	if err != nil {
-		return errors.New("use RFC 3339, as in 2027-01-31T09:00:00Z")
-	}
-	if t.IsZero() {
-		return errors.New("that time stands for none: give another, or leave the flag out")
-	}
-	*v = timeValue(t)
-	return nil
-}
-
 // BytesFlag adds a flag that takes a size, such as 1048576 or 64MiB. The
 // default is what n holds.
 func BytesFlag(cmd *cobra.Command, n *int64, name, usage string) {
@@ -141,13 +126,18 @@ func (*bytesValue) Type() string     { return "BYTES" }
 func (v *bytesValue) String() string { return strconv.FormatInt(int64(*v), 10) }
 
 func (v *bytesValue) Set(s string) error {
-	suffix := strings.TrimLeft(s, "0123456789")
-	n, err := strconv.ParseInt(strings.TrimSuffix(s, suffix), 10, 64)
-	unit := ByteUnits[suffix]
-	if err != nil || unit == 0 || n > math.MaxInt64/unit {
-		return errors.New("use a number of bytes, or one with a unit, as in 64MiB")
+	suffix := strings.TrimLeft(s, "0123456789.")
+	size, isNumber := new(big.Rat).SetString(strings.TrimSuffix(s, suffix))
+	unit := ByteUnits[strings.TrimSpace(suffix)]
+	if !isNumber || unit == 0 || unit == 1 && !size.IsInt() {
+		return errors.New("use a number of bytes, or one with a unit, as in 64MiB or 1.5GB")
 	}
-	*v = bytesValue(n * unit)
+	size.Mul(size, big.NewRat(unit, 1))
+	whole := new(big.Int).Quo(size.Num(), size.Denom())
+	if !whole.IsInt64() {
+		return errors.New("that size is too large")
+	}
+	*v = bytesValue(whole.Int64())
 	return nil
 }
 

@@ -12,7 +12,7 @@ import (
 
 func TestSizes(t *testing.T) {
 	for text, want := range map[string]bytesValue{
-		"0": 0, "1048576": 1 << 20, "64MiB": 64 << 20, "2GB": 2e9, "": -1, "-1": -1, "MiB": -1, "1.5GiB": -1, "9999999TiB": -1,
+		"0": 0, "1048576": 1 << 20, "64MiB": 64 << 20, "2GB": 2e9, "": -1, "-1": -1, "MiB": -1, "1.5GiB": 3 << 29, "64 MiB": 64 << 20, "010": 10, "1.5": -1, "1,5GB": -1, "9999999TiB": -1,
 	} {
 		got := bytesValue(-1)
 		if err := got.Set(text); got != want || (err != nil) != (want < 0) {

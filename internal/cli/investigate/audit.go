@@ -51,8 +51,7 @@ not opened the entries. A period that has ended can be unbroken while hosts run.
 	}
 	command.ClusterFlag(cmd, &o.cluster)
 	command.IdentityFlag(cmd, &o.identity)
-	command.TimeFlag(cmd, &o.since, "since", "the earliest time, by each host's clock")
-	command.TimeFlag(cmd, &o.until, "until", "the latest time, by each host's clock")
+	command.WindowFlags(cmd, &o.since, &o.until)
 	silenceFlag(cmd, &o.silence)
 	o.roundOptions.flags(cmd)
 	// JSON can be read by a program. It is off because a person reads the table more easily, so turn it on in scripts.

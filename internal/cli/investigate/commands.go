@@ -8,6 +8,8 @@ func Commands() []*cobra.Command {
 	return []*cobra.Command{
 		newHostsCommand(),
 		newAuditCommand(),
+		newSearchCommand(),
+		newMergeSearchesCommand(),
 		newRebuildCommand(),
 		newVerifyCommand(),
 		newSalvageCommand(),

@@ -15,7 +15,11 @@ import (
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
-const sayUnlisted = "fewer than seven servers listed their hosts, so some may be missing: see 'shardwitness status', and try again"
+const (
+	sayUnlisted  = "fewer than seven servers listed their hosts, so some may be missing: see 'shardwitness status', and try again"
+	sayGivenUpOn = "the servers %v had cost too much time, and were no longer waited for: if they are only slow, raise --patience and try again"
+	saySliceOnly = "only slice %s was asked for: the verdict says nothing of the hosts in the others"
+)
 
 // roundOptions are the flags of every command that goes through many hosts.
 type roundOptions struct {
@@ -57,10 +61,10 @@ func conclude(cmd *cobra.Command, s *fleet.Summary) error {
 		command.Say(cmd, sayUnlisted)
 	}
 	if len(s.GivenUpOn) > 0 {
-		command.Say(cmd, "the servers %v had cost too much time, and were no longer waited for: if they are only slow, raise --patience and try again", s.GivenUpOn)
+		command.Say(cmd, sayGivenUpOn, s.GivenUpOn)
 	}
 	if s.Slice != (fleet.Slice{}) {
-		command.Say(cmd, "only slice %s was asked for: the verdict says nothing of the hosts in the others", s.Slice)
+		command.Say(cmd, saySliceOnly, s.Slice)
 	}
 	if len(s.WithHoles) > 0 {
 		command.Say(cmd, "entries or batches are missing that may still be on their way, so run this again later for: %s", fleet.FirstHosts(s.WithHoles))

@@ -36,7 +36,7 @@ type answer struct {
 
 func (s *survey) addFlags(cmd *cobra.Command, timeout time.Duration) {
 	command.ClusterFlag(cmd, &s.clusterFile)
-	command.DirFlag(cmd, &s.identity, "identity", "the `DIR` of any server, host or investigator of the cluster")
+	command.IdentityFlagFor(cmd, &s.identity, "the `DIR` of any server, host or investigator of the cluster")
 	cmd.Flags().DurationVar(&s.timeout, "timeout", timeout, "how long to wait for a server")
 }
 

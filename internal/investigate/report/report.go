@@ -25,15 +25,21 @@ var (
 	//go:embed page.css
 	styles string
 
-	pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
+	pageTemplate = NewTemplate(pageSource)
+)
+
+// NewTemplate parses a page that has the styles of a report, and writes numbers, times and text as a report does.
+func NewTemplate(source string) *template.Template {
+	return template.Must(template.New("page").Funcs(template.FuncMap{
 		"styles":  func() template.CSS { return template.CSS(styles) },
 		"text":    printable,
 		"number":  number,
 		"counted": counted,
 		"stamp":   stamp,
 		"offset":  offset,
-	}).Parse(pageSource))
-)
+		"look":    func(kind rebuild.Kind) string { return string(wordsFor(kind).Look) },
+	}).Parse(source))
+}
 
 // WriteHTML writes one page about all the reports, of one host or of thousands.
 func WriteHTML(w io.Writer, reports ...*rebuild.Report) error {

@@ -1,0 +1,165 @@
+package investigate
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/cli/command"
+	"github.com/shardwitness/shardwitness/internal/investigate/export"
+	"github.com/shardwitness/shardwitness/internal/investigate/search"
+)
+
+// hitsOutput is what search and merge-searches share.
+type hitsOutput struct{ format, report string }
+
+func (o *hitsOutput) flags(cmd *cobra.Command) {
+	command.ChoiceFlag(cmd, &o.format, "format", "how to write the hits", "text", export.JSONL)
+	cmd.Flags().StringVar(&o.report, "report", "", "write the verdict and the blind spots to `FILE`: a page with the hits if it ends in .html, or else JSON")
+}
+
+// produce has find fill dir, or a temporary folder if that is empty. It writes the outcome, and exits with its verdict.
+// The report may not take the place of a file that is read.
+func (o *hitsOutput) produce(cmd *cobra.Command, dir string, read []string, find func(dir string) (*search.Outcome, error)) error {
+	if err := checkResultNames([]string{o.report}, read...); err != nil {
+		return err
+	}
+	if dir != "" { // the report may be meant to lie in it
+		if err := os.MkdirAll(dir, 0o700); err != nil {
+			return err
+		}
+	}
+	reportFile, err := createResult(o.report)
+	if err != nil {
+		return err
+	}
+	defer reportFile.discard()
+	if dir == "" {
+		// A reader such as head must not end the program while hits lie there.
+		signal.Ignore(syscall.SIGPIPE)
+		if dir, err = os.MkdirTemp("", "shardwitness-search"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(dir)
+	}
+	outcome, err := find(dir)
+	if err != nil {
+		return err
+	}
+
+	var page *search.Page
+	if strings.EqualFold(filepath.Ext(o.report), ".html") {
+		page = outcome.NewPage()
+	}
+	if err := o.writeHits(cmd, outcome, dir, page); err != nil {
+		return err
+	}
+	if page != nil {
+		err = page.Write(reportFile)
+	} else if reportFile != nil {
+		err = writeIndented(reportFile, outcome.Report)
+	}
+	if err != nil {
+		return err
+	}
+	if err := reportFile.keep(); err != nil {
+		return err
+	}
+	sayCoverage(cmd, &outcome.Report)
+	return exitOn(outcome.Report.Verdict)
+}
+
+// writeHits also adds them to the page, unless that is nil. It is no error if their reader has had enough.
+func (o *hitsOutput) writeHits(cmd *cobra.Command, outcome *search.Outcome, scratch string, page *search.Page) error {
+	encoder := new(search.Encoder)
+	appendLine := encoder.AppendText
+	if o.format == export.JSONL {
+		appendLine = encoder.AppendJSON
+	}
+	widenPipe(cmd.OutOrStdout())
+	out := bufio.NewWriterSize(cmd.OutOrStdout(), 1<<20)
+	err := outcome.Each(cmd.Context(), scratch, func(hit *search.Hit) error {
+		_, err := out.Write(appendLine(out.AvailableBuffer(), hit))
+		if page == nil {
+			return err
+		}
+		page.Add(hit)
+		return nil // the page needs all hits, and Flush returns the error
+	})
+	if err := cmp.Or(err, out.Flush()); !errors.Is(err, syscall.EPIPE) {
+		return err
+	}
+	return nil
+}
+
+func sayCoverage(cmd *cobra.Command, r *search.Report) {
+	worstFirst := slices.Clone(r.BlindSpots)
+	slices.SortStableFunc(worstFirst, compareWorstFirst)
+	for _, spot := range worstFirst[:min(len(worstFirst), findingsShown)] {
+		command.Say(cmd, "not seen: %s", command.Printable(describeSpot(spot)))
+	}
+	if more := len(r.BlindSpots) - findingsShown; more > 0 {
+		command.Say(cmd, "%d more blind spots: --report writes them all", more)
+	}
+	if len(r.GivenUpOn) > 0 {
+		command.Say(cmd, sayGivenUpOn, r.GivenUpOn)
+	}
+	if r.Searched == 0 && r.Entries > 0 {
+		command.Say(cmd, "WARNING: none of the %d entries has such a source: a search without --source shows theirs", r.Entries)
+	}
+	if r.ContextLeftOut > 0 {
+		command.Say(cmd, "%d entries of context found no room in memory: lower -C or --jobs to get them", r.ContextLeftOut)
+	}
+	if r.Kept > 0 {
+		command.Say(cmd, "%d hosts were kept from an earlier run, without what they have saved since", r.Kept)
+	}
+	if !slices.Contains(r.Grant, "*") {
+		command.Say(cmd, "the grant covers only %.200q: the verdict says nothing of other hosts", command.Printable(strings.Join(r.Grant, " ")))
+	}
+	if r.Slice.Of > 0 {
+		command.Say(cmd, saySliceOnly, r.Slice)
+	}
+	if r.QuietestHost != "" {
+		command.Say(cmd, "the window ends at the latest moment that %s could prove; later hits are given as far as they had come", command.Printable(r.QuietestHost))
+	}
+	command.Say(cmd, "%s: %d hits on %d hosts, in %d entries%s; %d of %d hosts are covered in full",
+		r.Verdict, r.Hits, len(r.HitsByHost), r.Searched, describeTimes(r.Since, r.Until), r.HostsCovered, r.Hosts)
+}
+
+func compareWorstFirst(a, b search.BlindSpot) int {
+	switch first, second := a.Kind.Verdict(), b.Kind.Verdict(); {
+	case first == second:
+		return 0
+	case first.Worse(second) == first:
+		return -1
+	}
+	return 1
+}
+
+func describeSpot(spot search.BlindSpot) string {
+	text := fmt.Sprintf("%s, %s%s: %s", spot.Host, spot.Kind, describeTimes(spot.Since, spot.Until), spot.Detail)
+	if spot.Source != "" {
+		text += " (" + spot.Source + ")"
+	}
+	return text
+}
+
+func describeTimes(since, until time.Time) (text string) {
+	if !since.IsZero() {
+		text += " from " + stampOrDash(since)
+	}
+	if !until.IsZero() {
+		text += " to " + stampOrDash(until)
+	}
+	return text
+}

@@ -1,0 +1,208 @@
+package investigate
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/cli/command"
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
+	"github.com/shardwitness/shardwitness/internal/investigate/search"
+	"github.com/shardwitness/shardwitness/internal/investigate/search/match"
+	"github.com/shardwitness/shardwitness/internal/tune/process"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+type searchOptions struct {
+	cluster, identity string
+	question          search.Question
+	patternFiles      []string
+	inventory, out    string
+	estimate          bool
+	output            hitsOutput
+	roundOptions
+}
+
+func newSearchCommand() *cobra.Command {
+	var o searchOptions
+	cmd := &cobra.Command{
+		Use:   "search [-e TEXT]... [-f FILE]",
+		Short: "Find text in the proven entries of many hosts, and say what could not be seen",
+		Long: `Search proves every entry of the hosts, as rebuild does, and writes those that
+match to standard output, in the order of their times. With no pattern it writes
+them all. Patterns are fixed text unless -E is given, and thousands cost little
+more than one.
+
+It then names its blind spots: the times in which a host was not recording, and
+whatever is missing, expired or outside the grant. Exit code 0 with no hit proves
+that nothing which those hosts sealed in the window matches.
+
+With --since alone, the window ends at the latest moment that every running host
+can prove. After a stop, search reads on beyond the window, and marks those hits.
+
+For a large search, look at --estimate first, and give --out. The same command
+then resumes it. With --slice, several machines share the hosts, and
+merge-searches joins their folders.
+
+` + verdictHelp,
+		Example: `  shardwitness search -w -e 203.0.113.66 --since 6h --report hits.html
+  shardwitness search -f indicators.txt -i --hosts 'web-*' --since 2027-01-30 --until 2027-01-31 --out case-42
+  shardwitness search --hosts db-2 --since '2027-01-31 09:00' --until '2027-01-31 09:05' --format jsonl`,
+		RunE: func(cmd *cobra.Command, args []string) error { return o.run(cmd, args) },
+	}
+	command.ClusterFlag(cmd, &o.cluster)
+	command.IdentityFlag(cmd, &o.identity)
+	flags, q := cmd.Flags(), &o.question
+	flags.StringArrayVarP(&q.Patterns, "pattern", "e", nil, "look for `TEXT`; may be repeated")
+	flags.StringArrayVarP(&o.patternFiles, "file", "f", nil, "look for each line of `FILE`, or of standard input for -")
+	flags.BoolVarP(&q.IgnoreCase, "ignore-case", "i", false, "match letters in any case")
+	flags.BoolVarP(&q.WholeWords, "words", "w", false, "match only where no letter, digit or underscore touches the match")
+	flags.BoolVarP(&q.AreExpressions, "regexp", "E", false, "take the patterns as regular expressions")
+	flags.IntVarP(&q.Context, "context", "C", 0, "also write `N` entries of the same host before and after each hit")
+	flags.StringSliceVar(&q.Hosts, "hosts", nil, "search only the hosts that match these `GLOBS`")
+	flags.StringArrayVar(&q.Sources, "source", nil, "search only entries whose source matches `GLOB`; may be repeated")
+	command.WindowFlags(cmd, &q.Since, &q.Until)
+	flags.StringVar(&o.inventory, "inventory", "", "a `FILE` of the hosts that ought to have written, one on each line")
+	flags.BoolVar(&o.estimate, "estimate", false, "only say roughly what the search would cost")
+	flags.StringVar(&o.out, "out", "", "keep the hits in `DIR`, so that the search can be resumed or merged")
+	o.output.flags(cmd)
+	o.roundOptions.flags(cmd)
+	return cmd
+}
+
+// readQuestion completes the question from the arguments and the files.
+func (o *searchOptions) readQuestion(cmd *cobra.Command, args []string) (err error) {
+	q := &o.question
+	switch {
+	case len(args) > 1 || len(args) == 1 && len(q.Patterns)+len(o.patternFiles) > 0:
+		return command.UsageError("what is %q? Give each pattern with -e, and the hosts with --hosts", args[len(args)-1])
+	case !q.Until.IsZero() && q.Until.Before(q.Since):
+		return command.UsageError("the window ends before it begins")
+	case q.Context < 0 || q.Context > search.MaxContext:
+		return command.UsageError("-C must be between 0 and %d", search.MaxContext)
+	case cmd.Flags().Changed("hosts") && len(q.Hosts) == 0 || slices.Contains(q.Sources, ""):
+		return command.UsageError("a glob is empty: leave the flag out to search all")
+	}
+	q.Patterns = append(q.Patterns, args...)
+	q.WindowAsTyped = cmd.Flag("since").Value.String() + "/" + cmd.Flag("until").Value.String()
+	for i := range q.Hosts {
+		q.Hosts[i] = strings.TrimSpace(q.Hosts[i])
+	}
+	for _, name := range o.patternFiles {
+		patterns, err := readList(cmd, name)
+		if err != nil {
+			return err
+		}
+		q.Patterns = append(q.Patterns, patterns...)
+	}
+	if cmd.Flags().Changed("inventory") {
+		q.Inventory, err = readList(cmd, o.inventory)
+		q.Inventory = slices.DeleteFunc(q.Inventory, func(line string) bool { return line[0] == '#' })
+	}
+	isDefanged := func(pattern string) bool {
+		return strings.Contains(pattern, "[.]") || strings.HasPrefix(pattern, "hxxp")
+	}
+	if i := slices.IndexFunc(q.Patterns, isDefanged); i >= 0 && !q.AreExpressions {
+		command.Say(cmd, "WARNING: %.100q looks like an indicator that was made harmless, and is searched for as it stands", q.Patterns[i])
+	}
+	return err
+}
+
+func readList(cmd *cobra.Command, name string) ([]string, error) {
+	from := cmd.InOrStdin()
+	if name != "-" {
+		file, err := os.Open(name)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		from = file
+	}
+	lines, err := match.ReadList(from)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return lines, nil
+}
+
+func (o *searchOptions) run(cmd *cobra.Command, args []string) error {
+	round, err := o.round(nil)
+	if err != nil {
+		return err
+	}
+	if err := o.readQuestion(cmd, args); err != nil {
+		return err
+	}
+	s, err := search.New(o.question)
+	if err != nil {
+		return command.UsageError("%w", err)
+	}
+	round.Investigator, err = rebuild.Connect(o.cluster, o.identity)
+	if err != nil {
+		return err
+	}
+	defer round.Investigator.Close()
+	round.Investigator.Refresh(cmd.Context())
+	round.Investigator.Patience = o.patience
+	if o.estimate {
+		return estimate(cmd, s, round)
+	}
+
+	isWindowOpenToChance := command.IsRelative(cmd, "since") || command.IsRelative(cmd, "until") || !o.question.Since.IsZero() && o.question.Until.IsZero()
+	if o.slice != "" && isWindowOpenToChance {
+		command.Say(cmd, "WARNING: each slice will get a window of its own, so they cannot be merged: give --since and --until as dates")
+	}
+	read := append([]string{o.cluster, o.inventory, filepath.Join(o.identity, identity.KeysFile), filepath.Join(o.identity, identity.CredentialFile)}, o.patternFiles...)
+	return o.output.produce(cmd, o.out, read, func(dir string) (*search.Outcome, error) {
+		process.ShapeRebuildHeap()
+		bar := newProgressBar(cmd, "search", "hosts")
+		defer bar.close()
+		round.Progress = bar.show
+		return s.Run(cmd.Context(), round, dir)
+	})
+}
+
+func estimate(cmd *cobra.Command, s *search.Search, round fleet.Round) error {
+	e, err := s.Estimate(cmd.Context(), round)
+	if err != nil {
+		return err
+	}
+	if err := json.NewEncoder(cmd.OutOrStdout()).Encode(e); err != nil {
+		return err
+	}
+	cores := time.Duration(e.CoreSeconds+1) * time.Second
+	command.Say(cmd, "%d hosts have roughly %d entries there: %.1f GB to fetch and %v of one core's time, if they wrote evenly and entries are of the usual size",
+		e.Hosts, e.Entries, float64(e.Bytes)/1e9, cores)
+	if e.Unlisted {
+		command.Say(cmd, sayUnlisted)
+		return exitOn(rebuild.Incomplete)
+	}
+	return nil
+}
+
+func newMergeSearchesCommand() *cobra.Command {
+	var output hitsOutput
+	cmd := &cobra.Command{
+		Use:   "merge-searches DIR...",
+		Short: "Join the slices of one search, and name any that is missing",
+		Long: `Merge-searches writes the hits and the blind spots of the folders that
+'search --slice I/N --out DIR' has left, as one search would have. It calls no
+server, and trusts the folders. A slice that is missing makes it incomplete.
+
+` + verdictHelp,
+		Example: "  shardwitness merge-searches slice-0 slice-1 slice-2 --report hits.html",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, dirs []string) error {
+			return output.produce(cmd, "", nil, func(string) (*search.Outcome, error) { return search.Merge(dirs...) })
+		},
+	}
+	output.flags(cmd)
+	return cmd
+}

@@ -1,0 +1,220 @@
+package search
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// This file turns a rebuild's findings into what a search could not see.
+
+const (
+	sayNeverWrote   = "seven servers hold nothing of this host: it has never saved anything"
+	sayOutsideGrant = "the grant does not cover this host"
+	sayUnlisted     = "fewer than seven servers listed their hosts, so there may be more: try again when more are up"
+	sayStillStopped = "the emitter was stopped, and has not run since"
+)
+
+// A BlindSpot is a time in which something may have happened on a host, and left no proven entry.
+type BlindSpot struct {
+	Host string       `json:"host"` // "*" if it is not known which hosts
+	Kind rebuild.Kind `json:"kind"`
+	// An end that is not known is the window's, or zero if the window has none.
+	Since time.Time `json:"since,omitzero"`
+	Until time.Time `json:"until,omitzero"`
+
+	Life   uint32 `json:"life,omitzero"`
+	First  uint64 `json:"first,omitzero"`
+	Last   uint64 `json:"last,omitzero"`
+	Count  uint64 `json:"count,omitzero"` // as in a finding
+	Source string `json:"source,omitzero"`
+	Detail string `json:"detail"`
+}
+
+// A span is a time from Since to Until, both included.
+type span struct {
+	Since time.Time `json:"since"`
+	Until time.Time `json:"until"`
+}
+
+func (s span) has(t time.Time) bool { return !t.Before(s.Since) && !t.After(s.Until) }
+
+// A hostResult is all that a search keeps of one host, apart from its hits.
+type hostResult struct {
+	Host       string          `json:"host"`
+	Verdict    rebuild.Verdict `json:"verdict"`
+	BlindSpots []BlindSpot     `json:"blind_spots,omitempty"`
+	// Backlogs are the times in which the host may have sealed what was logged while it was not recording.
+	Backlogs []span `json:"backlogs,omitempty"`
+
+	Entries        uint64 `json:"entries"`  // proven
+	Searched       uint64 `json:"searched"` // of those, by their source
+	Hits           uint64 `json:"hits"`
+	MatchesApart   uint64 `json:"matches_apart,omitzero"`
+	ContextLeftOut uint64 `json:"context_left_out,omitzero"`
+	Seen           span   `json:"seen,omitzero"` // the earliest and the latest time of an entry
+
+	LacksServers bool `json:"lacks_servers,omitzero"`
+	// IsFinal means that asking again could not show more of the window.
+	IsFinal bool   `json:"is_final"`
+	HitsSum uint32 `json:"hits_crc32c,omitzero"`
+
+	hitsPath string
+}
+
+func (h *hostResult) count(e *rebuild.Entry) {
+	if h.Entries == 0 || e.Time.Before(h.Seen.Since) {
+		h.Seen.Since = e.Time
+	}
+	h.Seen.Until = later(h.Seen.Until, e.Time)
+	h.Entries++
+}
+
+// unseen is the result of a host of which nothing could be read.
+func unseen(host string, kind rebuild.Kind, detail string, o *order) *hostResult {
+	spot := BlindSpot{Host: host, Kind: kind, Since: o.Since, Until: o.Until, Detail: detail}
+	return &hostResult{Host: host, Verdict: kind.Verdict(), BlindSpots: []BlindSpot{spot}}
+}
+
+// hides reports whether a finding of some kind stands for something that cannot be seen. A kind that is
+// added later does, unless it is named here.
+func hides(kind rebuild.Kind, o *order) bool {
+	switch kind {
+	case rebuild.RejectedShare, rebuild.NewLife:
+		return false
+	case rebuild.Clock: // which puts entries outside a window
+		return !o.Since.IsZero() || !o.Until.IsZero()
+	}
+	return true
+}
+
+// judge takes the report of the window.
+func (h *hostResult) judge(report *rebuild.Report, o *order) {
+	h.Verdict = report.Verdict
+	h.addSpots(report, func(kind rebuild.Kind) bool { return hides(kind, o) })
+	for _, f := range report.Findings {
+		h.noteBacklog(f)
+	}
+	h.IsFinal = !report.AwaitsItsHost() && (report.Verdict != rebuild.Open || o.Until.IsZero())
+
+	// A rebuild to the end of a stream has no finding for a stop that goes on. But a window that reaches up to now has a hole there.
+	stoppedSince := report.NotRecording.StoppedSince
+	if !o.Since.IsZero() && o.Until.IsZero() && !stoppedSince.IsZero() && report.Rebuilt.Sub(stoppedSince) > longestSilence {
+		h.BlindSpots = append(h.BlindSpots, BlindSpot{Host: h.Host, Kind: rebuild.Stopped, Since: stoppedSince, Until: report.Rebuilt, Detail: sayStillStopped})
+	}
+}
+
+// judgeFurther takes the report of what was read beyond the window. That need not have an end, but may have lost a hit.
+func (h *hostResult) judgeFurther(report *rebuild.Report) {
+	isLoss := func(kind rebuild.Kind) bool {
+		return kind.Verdict() == rebuild.Damaged || kind.Verdict() == rebuild.Incomplete
+	}
+	h.addSpots(report, isLoss)
+	if report.Verdict != rebuild.Open {
+		h.Verdict = h.Verdict.Worse(report.Verdict)
+	}
+	// More of a backlog may be yet to come.
+	if len(h.Backlogs) > 0 && report.Until.After(report.Rebuilt) {
+		h.IsFinal = false
+	}
+}
+
+// conclude makes sure that no host passes for covered unless it is.
+func (h *hostResult) conclude(o *order) {
+	whole := BlindSpot{Host: h.Host, Kind: rebuild.OpenEnd, Since: o.Since, Until: o.Until}
+	if h.MatchesApart > 0 {
+		h.Verdict = h.Verdict.Worse(rebuild.Open)
+		whole.Count = h.MatchesApart
+		whole.Detail = fmt.Sprintf("%d entries match that the host's keys have signed, and that are not valid: 'rebuild --apart' writes them", h.MatchesApart)
+		h.BlindSpots = append(h.BlindSpots, whole)
+	}
+	if h.LacksServers {
+		h.IsFinal = false
+	}
+}
+
+func (h *hostResult) addSpots(report *rebuild.Report, isWanted func(rebuild.Kind) bool) {
+	h.LacksServers = h.LacksServers || report.Count(rebuild.Unavailable) > 0
+	listed, notListed := map[rebuild.Kind]int{}, map[rebuild.Kind]uint64{}
+	maps.Copy(notListed, report.Omitted)
+	for _, f := range report.Findings {
+		switch {
+		case !isWanted(f.Kind):
+		case listed[f.Kind] == maxSpotsOfAKind:
+			notListed[f.Kind]++
+		default:
+			listed[f.Kind]++
+			h.BlindSpots = append(h.BlindSpots, spotOf(f, report))
+		}
+	}
+	for _, kind := range slices.Sorted(maps.Keys(notListed)) {
+		if isWanted(kind) {
+			detail := fmt.Sprintf("%d more findings of this kind: 'rebuild --report' lists them", notListed[kind])
+			h.BlindSpots = append(h.BlindSpots, BlindSpot{Host: h.Host, Kind: kind, Since: report.Since, Until: report.Until, Detail: detail})
+		}
+	}
+}
+
+// spotOf dates a finding by its own times, or else by the proven entries on both sides of it.
+func spotOf(f rebuild.Finding, report *rebuild.Report) BlindSpot {
+	spot := BlindSpot{Host: report.Host, Kind: f.Kind, Life: f.Life, First: f.First, Last: f.LastMissing(), Count: f.Count, Source: f.Source, Detail: f.Detail}
+	spot.Since = cmp.Or(f.Since, f.Time, report.Since)
+	isAtAPoint := f.Kind == rebuild.Refused || f.Kind == rebuild.Source
+	if isAtAPoint {
+		spot.Until = cmp.Or(f.Until, spot.Since)
+	} else {
+		spot.Until = cmp.Or(f.Until, nextProven(f, report), report.Until)
+	}
+	return spot
+}
+
+// nextProven returns the time of the first stretch of entries after a finding, or zero.
+func nextProven(f rebuild.Finding, report *rebuild.Report) time.Time {
+	for _, life := range report.Lives {
+		for _, stretch := range life.Proven {
+			if life.Life == f.Life && stretch.First >= f.First {
+				return stretch.FirstTime
+			}
+		}
+	}
+	return time.Time{}
+}
+
+// noteBacklog is for a time in which the host, or one of its inputs, was not recording. Senders and files
+// keep what was logged meanwhile, and it is sealed, with a later time, once the host is back.
+func (h *hostResult) noteBacklog(f rebuild.Finding) {
+	if f.Since.IsZero() || f.Until.IsZero() || f.Ongoing {
+		return
+	}
+	backlog := span{Since: f.Until, Until: f.Until.Add(max(leastBacklog, f.Until.Sub(f.Since)))}
+	last := len(h.Backlogs) - 1
+	if last >= 0 && (h.Backlogs[last].has(backlog.Since) || last+1 == maxBacklogs) {
+		h.Backlogs[last].Until = later(h.Backlogs[last].Until, backlog.Until)
+		return
+	}
+	h.Backlogs = append(h.Backlogs, backlog)
+}
+
+// readsOnUntil returns up to when the host is searched. That may be after the window's end, if it has one.
+func (h *hostResult) readsOnUntil(o *order) (until time.Time) {
+	if o.Until.IsZero() {
+		return until
+	}
+	for _, backlog := range h.Backlogs {
+		until = later(until, backlog.Until)
+	}
+	return later(until, o.ReadsUntil)
+}
+
+// brief is as much of a report as a round needs, to tell whether to ask again.
+func (h *hostResult) brief() *rebuild.Report {
+	report := &rebuild.Report{Host: h.Host, Verdict: h.Verdict}
+	if h.LacksServers {
+		report.Findings = []rebuild.Finding{{Kind: rebuild.Unavailable}}
+	}
+	return report
+}

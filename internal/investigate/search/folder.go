@@ -1,0 +1,239 @@
+package search
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// What a search's folder holds. Nothing in it is synced: a result counts only if it is whole and its
+// hits have its checksum, and whatever a crash has spoiled is searched again.
+const (
+	orderFile    = "search.json"
+	partFile     = "finished.json"
+	hostsDir     = "hosts"
+	resultSuffix = ".json"
+	hitsSuffix   = ".hits"
+	newSuffix    = ".new"
+)
+
+// An order is what all results in a folder answer.
+type order struct {
+	// Digest stands for the cluster and the whole question, apart from its window.
+	Digest        string      `json:"question_sha256"`
+	Asked         Asked       `json:"asked"`
+	WindowAsTyped string      `json:"window_as_typed"`
+	Slice         fleet.Slice `json:"slice,omitzero"`
+
+	Since time.Time `json:"since,omitzero"`
+	Until time.Time `json:"until,omitzero"`
+	// These are set if the search has chosen Until. That host's last seal has decided it, and entries are searched beyond it.
+	QuietestHost string    `json:"quietest_host,omitzero"`
+	ReadsUntil   time.Time `json:"reads_until,omitzero"`
+}
+
+// Asked is a question as a report shows it.
+type Asked struct {
+	Patterns       []string `json:"patterns"` // the first ones
+	PatternCount   int      `json:"pattern_count"`
+	AreExpressions bool     `json:"expressions,omitzero"`
+	IgnoreCase     bool     `json:"ignore_case,omitzero"`
+	WholeWords     bool     `json:"whole_words,omitzero"`
+	Hosts          []string `json:"hosts,omitempty"`
+	Sources        []string `json:"sources,omitempty"`
+}
+
+func (s *Search) newOrder(round fleet.Round) order {
+	q := s.question
+	digest := sha256.New()
+	fmt.Fprintf(digest, "%s %#v %d %q %q %q", round.Investigator.Authority(), q.Options, q.Context, q.Hosts, q.Sources, q.Inventory)
+	return order{
+		Digest:        fmt.Sprintf("%x", digest.Sum(nil)),
+		WindowAsTyped: q.WindowAsTyped,
+		Slice:         round.Slice,
+		Since:         q.Since.UTC(),
+		Until:         q.Until.UTC().Truncate(time.Microsecond),
+		Asked: Asked{
+			Patterns:       append([]string{}, q.Patterns[:min(len(q.Patterns), patternsReported)]...),
+			PatternCount:   len(q.Patterns),
+			AreExpressions: q.AreExpressions,
+			IgnoreCase:     q.IgnoreCase,
+			WholeWords:     q.WholeWords,
+			Hosts:          q.Hosts,
+			Sources:        q.Sources,
+		},
+	}
+}
+
+// A part is a finished search of one slice.
+type part struct {
+	Order     order         `json:"order"`
+	Hosts     []*hostResult `json:"hosts"`
+	Unlisted  bool          `json:"hosts_may_be_missing,omitzero"`
+	Grant     []string      `json:"grant"`
+	GivenUpOn []int         `json:"servers_given_up_on,omitempty"`
+}
+
+// A folder is where one search keeps its results.
+type folder struct {
+	dir   string
+	order order
+	lock  io.Closer
+}
+
+// openFolder takes up the search that is in dir, if that is the wanted one. Otherwise dir must be empty, and settle completes the order.
+func openFolder(dir string, wanted order, settle func(*order) error) (*folder, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := durable.OS.Lock(dir)
+	if err != nil {
+		return nil, err
+	}
+	f := &folder{dir: dir, lock: lock}
+	err = readJSON(filepath.Join(dir, orderFile), &f.order)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		err = f.begin(wanted, settle)
+	case err == nil && (f.order.Digest != wanted.Digest || f.order.WindowAsTyped != wanted.WindowAsTyped || f.order.Slice != wanted.Slice):
+		err = fmt.Errorf("%s holds another search: repeat that one's command to go on with it, or give another folder", dir)
+	}
+	if err == nil {
+		err = cmp.Or(os.RemoveAll(filepath.Join(dir, partFile)), os.MkdirAll(filepath.Join(dir, hostsDir), 0o700))
+	}
+	if err != nil {
+		f.close()
+		return nil, err
+	}
+	return f, nil
+}
+
+func (f *folder) begin(wanted order, settle func(*order) error) error {
+	if _, err := os.Lstat(filepath.Join(f.dir, hostsDir)); err == nil {
+		return fmt.Errorf("%s holds the results of something else: give another folder", f.dir)
+	}
+	if err := settle(&wanted); err != nil {
+		return err
+	}
+	f.order = wanted
+	encoded, err := json.Marshal(wanted)
+	if err != nil {
+		return err
+	}
+	// All else can be found again, but this says what it is about.
+	return durable.WriteFile(durable.OS, filepath.Join(f.dir, orderFile), encoded)
+}
+
+func (f *folder) close() { f.lock.Close() }
+
+func hostPath(dir, host, suffix string) string { return filepath.Join(dir, hostsDir, host+suffix) }
+
+// withEarlierHosts adds to some hosts those that have a result in the folder.
+func (f *folder) withEarlierHosts(hosts []string) ([]string, error) {
+	files, err := os.ReadDir(filepath.Join(f.dir, hostsDir))
+	for _, file := range files {
+		if host, isResult := strings.CutSuffix(file.Name(), resultSuffix); isResult {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts, err
+}
+
+// load returns nil unless the folder has a whole result of the host.
+func (f *folder) load(host string) *hostResult {
+	result := new(hostResult)
+	if readJSON(hostPath(f.dir, host, resultSuffix), result) != nil || result.Host != host || result.findHits(f.dir) != nil {
+		return nil
+	}
+	return result
+}
+
+// findHits checks that a folder has the hits that a result speaks of.
+func (h *hostResult) findHits(dir string) error {
+	if err := trust.CheckName(h.Host); err != nil || h.Hits == 0 {
+		return err
+	}
+	h.hitsPath = hostPath(dir, h.Host, hitsSuffix)
+	sum, err := sumOf(h.hitsPath)
+	if err == nil && sum != h.HitsSum {
+		return fmt.Errorf("%s is damaged: run that search again", h.hitsPath)
+	}
+	return err
+}
+
+func (f *folder) newHitsFile(host string) *hitsFile {
+	return &hitsFile{path: hostPath(f.dir, host, hitsSuffix+newSuffix)}
+}
+
+func (f *folder) keep(result *hostResult, hits *hitsFile) error {
+	exists, err := hits.finish()
+	if exists && err == nil {
+		result.HitsSum = hits.sum
+		result.hitsPath = hostPath(f.dir, result.Host, hitsSuffix)
+		err = os.Rename(hits.path, result.hitsPath)
+	}
+	if err != nil {
+		return err
+	}
+	return writeJSON(hostPath(f.dir, result.Host, resultSuffix), result)
+}
+
+func (f *folder) finish(p *part) error {
+	slices.SortFunc(p.Hosts, byName)
+	return writeJSON(filepath.Join(f.dir, partFile), p)
+}
+
+func byName(a, b *hostResult) int { return cmp.Compare(a.Host, b.Host) }
+
+// readPart reads a folder in which a search has finished.
+func readPart(dir string) (*part, error) {
+	p := new(part)
+	err := readJSON(filepath.Join(dir, partFile), p)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("no search has finished in %s: run its command again, or leave the folder out", dir)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, host := range p.Hosts {
+		if host == nil {
+			return nil, fmt.Errorf("%s is damaged: run that search again", dir)
+		}
+		if err := host.findHits(dir); err != nil {
+			return nil, err
+		}
+	}
+	return p, nil
+}
+
+func readJSON(path string, value any) error {
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(encoded, value); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func writeJSON(path string, value any) error {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, encoded, 0o600)
+}

@@ -1,0 +1,68 @@
+package match
+
+import (
+	"regexp/syntax"
+	"slices"
+	"unicode/utf8"
+)
+
+// An expression costs twenty times as much as a dictionary. So an entry is first searched for texts without which it cannot match.
+
+// foldsToASCII are the two letters beyond ASCII whose other case is within it: the Kelvin sign and the long s.
+var foldsToASCII = []string{"\u212a", "\u017f"}
+
+// prefilterFor returns a dictionary that is in every entry which an expression matches, or nil.
+func prefilterFor(expression string) *dictionary {
+	parsed, err := syntax.Parse(expression, syntax.Perl)
+	if err != nil {
+		return nil
+	}
+	texts := requiredBy(parsed)
+	if texts == nil {
+		return nil
+	}
+	const ignoreCase, wholeWords = true, false
+	return newDictionary(append(texts, foldsToASCII...), ignoreCase, wholeWords)
+}
+
+// requiredBy returns texts of which every match has one, in some case of its ASCII letters. It returns nil if it knows of none.
+func requiredBy(re *syntax.Regexp) []string {
+	switch re.Op {
+	case syntax.OpLiteral:
+		// The replacement character also matches any byte that is not UTF-8.
+		text := string(re.Rune)
+		if slices.Contains(re.Rune, utf8.RuneError) || re.Flags&syntax.FoldCase != 0 && hasLettersBeyondASCII(text) {
+			return nil
+		}
+		return []string{text}
+	case syntax.OpCapture, syntax.OpPlus:
+		return requiredBy(re.Sub[0])
+	case syntax.OpConcat:
+		var best []string
+		for _, part := range re.Sub {
+			if texts := requiredBy(part); shortest(texts) > shortest(best) {
+				best = texts
+			}
+		}
+		return best
+	case syntax.OpAlternate:
+		var all []string
+		for _, alternative := range re.Sub {
+			texts := requiredBy(alternative)
+			if texts == nil {
+				return nil
+			}
+			all = append(all, texts...)
+		}
+		return all
+	}
+	return nil
+}
+
+// shortest returns the length of the shortest text, or zero. The longer it is, the fewer entries have one in vain.
+func shortest(texts []string) int {
+	if len(texts) == 0 {
+		return 0
+	}
+	return len(slices.MinFunc(texts, func(a, b string) int { return len(a) - len(b) }))
+}

@@ -1,0 +1,139 @@
+package search
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// An Outcome is a finished search, whose hits are in its folders.
+type Outcome struct {
+	Report Report
+	hosts  []*hostResult // by name
+}
+
+// A Report says what a search has found, and what it could not see.
+type Report struct {
+	Verdict rebuild.Verdict `json:"verdict"` // of the worst host
+	Hits    uint64          `json:"hits"`
+	Entries uint64          `json:"entries"` // proven
+	// Searched counts those of the wanted sources.
+	Searched     uint64 `json:"entries_searched"`
+	Hosts        int    `json:"hosts"`
+	HostsCovered int    `json:"hosts_covered"` // in full, with no blind spot
+
+	BlindSpots []BlindSpot       `json:"blind_spots"`
+	HitsByHost map[string]uint64 `json:"hits_by_host"`
+
+	Asked  Asked     `json:"asked"`
+	Digest string    `json:"question_sha256"`
+	Since  time.Time `json:"since,omitzero"`
+	Until  time.Time `json:"until,omitzero"`
+	// QuietestHost is set if the search has chosen Until, as the latest moment that this host could prove.
+	QuietestHost string      `json:"until_set_by,omitzero"`
+	Slice        fleet.Slice `json:"slice,omitzero"` // if set, the report speaks only of the hosts in it
+	// Grant has the patterns of the hosts that could be asked about. Nothing shows whether there are others.
+	Grant []string `json:"grant"`
+
+	ContextLeftOut uint64 `json:"context_left_out,omitzero"` // for want of memory
+	Kept           int    `json:"hosts_kept_from_before,omitzero"`
+	GivenUpOn      []int  `json:"servers_given_up_on,omitempty"`
+}
+
+func newOutcome(parts ...*part) *Outcome {
+	first := parts[0].Order
+	o := &Outcome{Report: Report{
+		Verdict: rebuild.Intact, BlindSpots: []BlindSpot{}, HitsByHost: map[string]uint64{},
+		Asked: first.Asked, Digest: first.Digest, Since: first.Since, Until: first.Until, QuietestHost: first.QuietestHost,
+		Slice: first.Slice, Grant: parts[0].Grant,
+	}}
+	isUnlisted := false
+	for _, p := range parts {
+		o.hosts = append(o.hosts, p.Hosts...)
+		o.Report.GivenUpOn = append(o.Report.GivenUpOn, p.GivenUpOn...)
+		isUnlisted = isUnlisted || p.Unlisted
+	}
+	slices.Sort(o.Report.GivenUpOn)
+	o.Report.GivenUpOn = slices.Compact(o.Report.GivenUpOn)
+	if isUnlisted {
+		o.Report.addUnknownHosts(sayUnlisted)
+	}
+	slices.SortFunc(o.hosts, byName)
+	for _, host := range o.hosts {
+		o.Report.add(host)
+	}
+	return o
+}
+
+func (r *Report) add(host *hostResult) {
+	r.Verdict = r.Verdict.Worse(host.Verdict)
+	r.Hits += host.Hits
+	r.Entries += host.Entries
+	r.Searched += host.Searched
+	r.ContextLeftOut += host.ContextLeftOut
+	r.Hosts++
+	if host.Hits > 0 {
+		r.HitsByHost[host.Host] = host.Hits
+	}
+	if len(host.BlindSpots) == 0 && host.Verdict == rebuild.Intact {
+		r.HostsCovered++
+	}
+	r.BlindSpots = append(r.BlindSpots, host.BlindSpots...)
+}
+
+func (r *Report) addUnknownHosts(detail string) {
+	r.Verdict = r.Verdict.Worse(rebuild.Incomplete)
+	r.BlindSpots = append(r.BlindSpots, BlindSpot{Host: "*", Kind: rebuild.Unavailable, Since: r.Since, Until: r.Until, Detail: detail})
+}
+
+// Merge joins the slices of one search, from their folders. A slice that is missing is a blind spot.
+func Merge(dirs ...string) (*Outcome, error) {
+	var parts []*part
+	dirOf := map[uint64]string{} // by the slice's index
+	for _, dir := range dirs {
+		p, err := readPart(dir)
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, p)
+		if err := p.checkBelongsWith(parts[0]); err != nil {
+			return nil, fmt.Errorf("%s and %s are not of one search: %w", dirs[0], dir, err)
+		}
+		if other, isTaken := dirOf[p.Order.Slice.Index]; isTaken {
+			return nil, fmt.Errorf("%s and %s have the same hosts: give each slice once", other, dir)
+		}
+		dirOf[p.Order.Slice.Index] = dir
+	}
+
+	o := newOutcome(parts...)
+	o.Report.Slice = fleet.Slice{}
+	count := parts[0].Order.Slice.Of
+	var missing []string
+	for index := uint64(0); index < count && len(missing) < fleet.HostsNamed; index++ {
+		if dirOf[index] == "" {
+			missing = append(missing, fleet.Slice{Index: index, Of: count}.String())
+		}
+	}
+	if len(missing) > 0 {
+		o.Report.addUnknownHosts(fmt.Sprintf("%d of the %d slices are missing: %s", count-uint64(len(dirOf)), count, fleet.FirstHosts(missing)))
+	}
+	return o, nil
+}
+
+func (p *part) checkBelongsWith(first *part) error {
+	a, b := &first.Order, &p.Order
+	switch {
+	case a.Digest != b.Digest:
+		return fmt.Errorf("their clusters, patterns, hosts, sources or inventories differ")
+	case !a.Since.Equal(b.Since) || !a.Until.Equal(b.Until):
+		return fmt.Errorf("their windows differ, so give each slice the same --since and --until, as dates")
+	case a.Slice.Of != b.Slice.Of:
+		return fmt.Errorf("they divide the hosts in different ways")
+	case !slices.Equal(first.Grant, p.Grant):
+		return fmt.Errorf("their grants cover different hosts")
+	}
+	return nil
+}

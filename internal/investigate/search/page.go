@@ -1,0 +1,199 @@
+package search
+
+import (
+	"cmp"
+	_ "embed" // the template
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/investigate/export"
+	"github.com/shardwitness/shardwitness/internal/investigate/report"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+//go:embed page.html
+var pageSource string
+
+var pageTemplate = report.NewTemplate(pageSource)
+
+// A Page puts a search's hits on its hosts' bars. It has no scripts and loads nothing, and its size has a bound
+// however many hosts and hits there are. Its exported fields are for the template.
+type Page struct {
+	Report
+	Axis     span
+	Fleet    row // the hits of all hosts
+	Rows     []*row
+	Unshown  uint64 // hosts with hits or blind spots, and without a row
+	Quiet    uint64 // hosts that are covered in full, and have no hit
+	Kinds    []kindCount
+	Spots    []BlindSpot
+	Lines    []line
+	NotLined uint64 // hits that are not among the lines
+
+	rowOf map[string]*row
+}
+
+type row struct {
+	Host    string
+	Verdict rebuild.Verdict
+	Hits    uint64
+	Blind   []block
+	columns [barColumns]uint64
+}
+
+// A block is a part of a bar, in percent.
+type block struct {
+	Left, Width float64
+	Kind        rebuild.Kind
+	Hits        uint64
+}
+
+type kindCount struct {
+	Kind  rebuild.Kind
+	Hosts uint64
+}
+
+type line struct {
+	Time                   time.Time
+	Place, Source, Text    string
+	IsContext, IsAfterStop bool
+	BytesCut               uint64
+}
+
+// NewPage returns the outcome's page, to which each hit has yet to be added.
+func (o *Outcome) NewPage() *Page {
+	p := &Page{Report: o.Report, Axis: o.axis(), rowOf: map[string]*row{}}
+	var notable []*hostResult
+	for _, host := range o.hosts {
+		if host.Hits > 0 || len(host.BlindSpots) > 0 || host.Verdict != rebuild.Intact {
+			notable = append(notable, host)
+		}
+	}
+	p.Quiet = uint64(len(o.hosts) - len(notable))
+	slices.SortStableFunc(notable, func(a, b *hostResult) int { return cmp.Compare(weightOf(b), weightOf(a)) })
+	shown := notable[:min(len(notable), rowsOnPage)]
+	p.Unshown = uint64(len(notable) - len(shown))
+	for _, host := range shown {
+		p.addRow(host)
+	}
+	p.listSpots(shown)
+	return p
+}
+
+// weightOf puts hosts with hits first, and then those with the worst verdicts.
+func weightOf(host *hostResult) int {
+	bestFirst := []rebuild.Verdict{rebuild.Intact, rebuild.Open, rebuild.Incomplete, rebuild.Damaged}
+	weight := slices.Index(bestFirst, host.Verdict)
+	if host.Hits > 0 {
+		weight += len(bestFirst)
+	}
+	return weight
+}
+
+// axis covers the window, and all that was read beyond it.
+func (o *Outcome) axis() span {
+	times := []time.Time{o.Report.Since, o.Report.Until}
+	for _, host := range o.hosts {
+		if o.Report.Since.IsZero() {
+			times = append(times, host.Seen.Since)
+		}
+		times = append(times, host.Seen.Until)
+	}
+	times = slices.DeleteFunc(times, time.Time.IsZero)
+	if len(times) == 0 {
+		return span{}
+	}
+	return span{Since: slices.MinFunc(times, time.Time.Compare), Until: slices.MaxFunc(times, time.Time.Compare)}
+}
+
+// columnOf returns where a time lies on a bar.
+func (p *Page) columnOf(t time.Time) int {
+	whole := max(p.Axis.Until.Sub(p.Axis.Since), time.Microsecond)
+	fraction := min(max(float64(t.Sub(p.Axis.Since))/float64(whole), 0), 1)
+	return min(int(fraction*barColumns), barColumns-1)
+}
+
+func blockOf(first, last int) block {
+	const percent = 100.0 / barColumns
+	return block{Left: float64(first) * percent, Width: float64(max(last-first, 0)+1) * percent}
+}
+
+func (p *Page) addRow(host *hostResult) {
+	r := &row{Host: host.Host, Verdict: host.Verdict, Hits: host.Hits}
+	for _, spot := range host.BlindSpots {
+		b := blockOf(p.columnOf(spot.Since), p.columnOf(cmp.Or(spot.Until, p.Axis.Until)))
+		b.Kind = spot.Kind
+		r.Blind = append(r.Blind, b)
+	}
+	p.Rows = append(p.Rows, r)
+	p.rowOf[host.Host] = r
+}
+
+// listSpots counts the hosts with each kind of blind spot, and lists the spots of unknown hosts and of those that have a row.
+func (p *Page) listSpots(shown []*hostResult) {
+	hostsWith := map[rebuild.Kind]map[string]bool{}
+	for _, spot := range p.BlindSpots {
+		if spot.Host == "*" {
+			p.Spots = append(p.Spots, spot)
+			continue
+		}
+		if hostsWith[spot.Kind] == nil {
+			hostsWith[spot.Kind] = map[string]bool{}
+		}
+		hostsWith[spot.Kind][spot.Host] = true
+	}
+	for _, kind := range slices.Sorted(maps.Keys(hostsWith)) {
+		p.Kinds = append(p.Kinds, kindCount{Kind: kind, Hosts: uint64(len(hostsWith[kind]))})
+	}
+	for _, host := range shown {
+		p.Spots = append(p.Spots, host.BlindSpots...)
+	}
+	p.Spots = p.Spots[:min(len(p.Spots), linesOnPage)]
+}
+
+// Add puts a hit on the page.
+func (p *Page) Add(h *Hit) {
+	if !h.IsContext {
+		column := p.columnOf(h.Time)
+		p.Fleet.columns[column]++
+		if r := p.rowOf[h.Host]; r != nil {
+			r.columns[column]++
+		}
+	}
+	if len(p.Lines) == linesOnPage {
+		if !h.IsContext {
+			p.NotLined++
+		}
+		return
+	}
+	shown := h.Data[:min(len(h.Data), lineOnPage)]
+	p.Lines = append(p.Lines, line{
+		Time:        h.Time,
+		Place:       string(h.appendPlace(nil)),
+		Source:      h.Source,
+		Text:        string(export.AppendReadable(nil, shown)),
+		IsContext:   h.IsContext,
+		IsAfterStop: h.IsAfterStop,
+		BytesCut:    uint64(len(h.Data) - len(shown)),
+	})
+}
+
+// Marks are the columns of a row that have hits.
+func (r *row) Marks() (marks []block) {
+	for column, hits := range r.columns {
+		if hits > 0 {
+			mark := blockOf(column, column)
+			mark.Hits = hits
+			marks = append(marks, mark)
+		}
+	}
+	return marks
+}
+
+// Count is for the template, whose functions take unsigned numbers.
+func (*Page) Count(n int) uint64 { return uint64(n) }
+
+// Write writes the page.
+func (p *Page) Write(to io.Writer) error { return pageTemplate.Execute(to, p) }

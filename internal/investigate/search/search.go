@@ -1,0 +1,162 @@
+// Package search looks for patterns in the proven entries of many hosts, and says what it could not see.
+//
+// It judges nothing itself. Each host is rebuilt, with the full proof, and its verdict is that rebuild's. So if
+// every host is intact and there is no hit, nothing that those hosts sealed in the window matches.
+package search
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
+	"github.com/shardwitness/shardwitness/internal/investigate/search/match"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// A Question says what to look for, and where.
+type Question struct {
+	match.Options
+	Context int // how many entries to give before and after each hit
+
+	Hosts     []string // patterns; none means all that the grant covers
+	Sources   []string // likewise
+	Inventory []string // the hosts that ought to have written
+
+	Since, Until time.Time
+	// WindowAsTyped tells a search that is resumed from another one. The times cannot, since "6h" gives others each time.
+	WindowAsTyped string
+}
+
+// A Search is a question that is ready to be asked.
+type Search struct {
+	question Question
+	matcher  *match.Matcher
+	hosts    globs
+	sources  globs
+}
+
+// New checks a question.
+func New(q Question) (*Search, error) {
+	matcher, err := match.New(q.Options)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkHosts(q.Hosts, q.Inventory); err != nil {
+		return nil, err
+	}
+	hosts, hostsErr := compileGlobs(q.Hosts)
+	sources, sourcesErr := compileGlobs(q.Sources)
+	return &Search{question: q, matcher: matcher, hosts: hosts, sources: sources}, errors.Join(hostsErr, sourcesErr)
+}
+
+// A run is one search on its way through the hosts.
+type run struct {
+	*Search
+	investigator *rebuild.Investigator
+	folder       *folder
+	contextRoom  *room
+
+	mu      sync.Mutex
+	results map[string]*hostResult
+	kept    int
+}
+
+// Run searches the hosts of round's slice, and keeps what it finds in dir. If an earlier run of
+// the same search has left results there, it goes on from those.
+func (s *Search) Run(ctx context.Context, round fleet.Round, dir string) (*Outcome, error) {
+	scope, err := s.findScope(ctx, round)
+	if err != nil {
+		return nil, err
+	}
+	folder, err := openFolder(dir, s.newOrder(round), func(o *order) error { return s.settleWindow(ctx, round.Investigator, o) })
+	if err != nil {
+		return nil, err
+	}
+	defer folder.close()
+
+	r := &run{Search: s, investigator: round.Investigator, folder: folder, contextRoom: new(room), results: map[string]*hostResult{}}
+	part := &part{Order: folder.order, Unlisted: !scope.isComplete, Grant: round.Investigator.Patterns()}
+	// A host that was listed before counts, whatever the servers say now.
+	round.Hosts, err = folder.withEarlierHosts(scope.hosts)
+	if err == nil && len(round.Hosts) > 0 {
+		part.GivenUpOn, err = round.Visit(ctx, r.visit)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, result := range r.results {
+		part.Hosts = append(part.Hosts, result)
+	}
+	for _, host := range scope.outsideGrant {
+		part.Hosts = append(part.Hosts, unseen(host, rebuild.Unavailable, sayOutsideGrant, &folder.order))
+	}
+	if err := folder.finish(part); err != nil {
+		return nil, err
+	}
+	outcome := newOutcome(part)
+	outcome.Report.Kept = r.kept
+	return outcome, nil
+}
+
+// visit searches one host, unless that has been done. It returns only as much of a report as a round goes by.
+func (r *run) visit(ctx context.Context, host string) (*rebuild.Report, error) {
+	earlier := r.folder.load(host)
+	result := earlier
+	if earlier == nil || !earlier.IsFinal {
+		var err error
+		if result, err = r.searchAndKeep(ctx, host, earlier); err != nil {
+			return nil, err
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if result == earlier && earlier.IsFinal && r.results[host] == nil {
+		r.kept++
+	}
+	r.results[host] = result
+	return result.brief(), nil
+}
+
+// searchAndKeep puts a new result in the place of an earlier one, unless too few servers have answered to get as far.
+func (r *run) searchAndKeep(ctx context.Context, host string, earlier *hostResult) (*hostResult, error) {
+	hits := r.folder.newHitsFile(host)
+	defer hits.discard()
+	result, err := r.searchHost(ctx, host, hits)
+	if err != nil {
+		return nil, err
+	}
+	if earlier != nil && result.LacksServers && result.Entries < earlier.Entries {
+		return earlier, nil
+	}
+	return result, r.folder.keep(result, hits)
+}
+
+func (r *run) searchHost(ctx context.Context, host string, hits *hitsFile) (*hostResult, error) {
+	o := &r.folder.order
+	result := &hostResult{Host: host}
+	scanner := &scanner{Search: r.Search, result: result, hits: hits, room: r.contextRoom}
+	defer scanner.forgetContext()
+
+	request := rebuild.Request{Host: host, Since: o.Since, Until: o.Until, Apart: scanner.takeApart}
+	report, err := r.investigator.Rebuild(ctx, request, scanner.take)
+	if errors.Is(err, rebuild.ErrUnknownHost) {
+		return unseen(host, rebuild.OpenEnd, sayNeverWrote, o), nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	result.judge(report, o)
+
+	if further := result.readsOnUntil(o); further.After(o.Until) {
+		request.Since, request.Until = o.Until.Add(time.Microsecond), further
+		report, err := r.investigator.Rebuild(ctx, request, scanner.take)
+		if err != nil {
+			return nil, err
+		}
+		result.judgeFurther(report)
+	}
+	result.conclude(o)
+	return result, nil
+}

@@ -1,0 +1,140 @@
+package search
+
+import (
+	"bytes"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/investigate/search/match"
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+var began = time.Date(2027, 1, 31, 9, 0, 0, 0, time.UTC)
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// scan gives entries to a scanner, and returns its host's result.
+func scan(t *testing.T, q Question, shared *room, entries ...rebuild.Entry) *hostResult {
+	t.Helper()
+	search, err := New(q)
+	check(t, err)
+	result := &hostResult{Host: entries[0].Host, Verdict: rebuild.Intact, hitsPath: filepath.Join(t.TempDir(), "hits")}
+	s := &scanner{Search: search, result: result, hits: &hitsFile{path: result.hitsPath}, room: shared}
+	for _, e := range entries {
+		check(t, s.take(e))
+	}
+	s.forgetContext()
+	_, err = s.hits.finish()
+	check(t, err)
+	return result
+}
+
+func placesOf(t *testing.T, hosts ...*hostResult) (places []string) {
+	t.Helper()
+	check(t, newOutcome(&part{Hosts: hosts}).Each(t.Context(), t.TempDir(), func(h *Hit) error {
+		places = append(places, string(h.appendPlace(nil)))
+		return nil
+	}))
+	return places
+}
+
+func TestMoreHostsThanCanBeOpenAtOnceComeInOrder(t *testing.T) {
+	const count = 2*mergedAtOnce + 50
+	var hosts []*hostResult
+	want := make([]string, 2*count)
+	for i := range count {
+		name, first := fmt.Sprint("h", i), i*7%count
+		at := func(seq uint64, place int) rebuild.Entry {
+			want[place] = fmt.Sprintf("%s/1:%d", name, seq)
+			return rebuild.Entry{Host: name, Life: 1, Seq: seq, Time: began.Add(time.Duration(place) * time.Second)}
+		}
+		hosts = append(hosts, scan(t, Question{}, new(room), at(1, first), at(2, 2*count-1-first)))
+	}
+	if got := placesOf(t, hosts...); !slices.Equal(got, want) {
+		t.Errorf("the order is %q", got)
+	}
+}
+
+func TestContextStaysWithinItsRoomAndCrossesNoHole(t *testing.T) {
+	var entries []rebuild.Entry
+	for seq, text := range []string{1: "a", 2: "hit", 4: "b", 5: "too large", 6: "c", 7: "hit", 8: "too large"} {
+		if text != "" {
+			entries = append(entries, rebuild.Entry{Host: "h", Life: 1, Seq: uint64(seq), Data: []byte(text)})
+		}
+	}
+	shared := new(room)
+	shared.taken.Store(contextRoom - 5)
+	result := scan(t, Question{Options: match.Options{Patterns: []string{"hit"}}, Context: 2}, shared, entries...)
+	if got := strings.Join(placesOf(t, result), " "); got != "h/1:1 h/1:2 h/1:6 h/1:7 h/1:8" || result.ContextLeftOut != 1 {
+		t.Errorf("it wrote %s, and left %d out", got, result.ContextLeftOut)
+	}
+	if left := contextRoom - shared.taken.Load(); left != 5 {
+		t.Errorf("%d bytes of room are left, of 5", left)
+	}
+}
+
+// An emitter of an earlier release seals no source.
+func TestAnEntryWithoutASourceIsOfEverySource(t *testing.T) {
+	result := scan(t, Question{Sources: []string{"follow /var/log/*"}}, new(room),
+		rebuild.Entry{Host: "h", Life: 1, Seq: 1},
+		rebuild.Entry{Host: "h", Life: 1, Seq: 2, Source: "stdin"},
+		rebuild.Entry{Host: "h", Life: 1, Seq: 3, Source: "follow /var/log/nginx/access.log"})
+	if got := strings.Join(placesOf(t, result), " "); got != "h/1:1 h/1:3" {
+		t.Errorf("it wrote %s", got)
+	}
+}
+
+func TestAMatchThatIsNotValidIsNeverPassedOver(t *testing.T) {
+	result := &hostResult{Host: "h", MatchesApart: 1}
+	result.judge(&rebuild.Report{Host: "h", Verdict: rebuild.Intact}, &order{})
+	result.conclude(&order{})
+	if result.Verdict != rebuild.Open || len(result.BlindSpots) != 1 {
+		t.Errorf("the result is %+v", result)
+	}
+}
+
+func TestThePageOfAFleetIsSmallAndShowsEntriesAsText(t *testing.T) {
+	p := &part{Order: order{Since: began, Until: began.Add(time.Hour), Asked: Asked{Patterns: []string{"<script>"}, PatternCount: 1}}}
+	for i := range 40_000 {
+		host := unseen(fmt.Sprint("host-", i), rebuild.OpenEnd, sayNeverWrote, &p.Order)
+		if i == 39_999 {
+			host.Hits = 100_000
+		}
+		p.Hosts = append(p.Hosts, host)
+	}
+	page := newOutcome(p).NewPage()
+	for i := range 100_000 {
+		page.Add(&Hit{Entry: rebuild.Entry{Host: "host-39999", Time: began.Add(time.Duration(i) * time.Millisecond), Source: "<script>", Data: []byte("<script>\u202e")}})
+	}
+	var out bytes.Buffer
+	check(t, page.Write(&out))
+	text := out.String()
+	if out.Len() > 300<<10 || strings.Contains(text, "<script") || strings.Contains(text, "\u202e") {
+		t.Errorf("the page has %d bytes, or an entry's markup", out.Len())
+	}
+	for _, want := range []string{"<td>host-39999</td>", "39,900 more hosts", "99,500 later hits", "There may be more"} {
+		if !strings.Contains(text, want) {
+			t.Errorf("the page lacks %q", want)
+		}
+	}
+}
+
+func FuzzHit(f *testing.F) {
+	f.Add(append((&Hit{Entry: rebuild.Entry{Host: "h", Time: began, Source: "stdin"}}).appendHead(nil), "text"...))
+	fuzz.Run(f, func(t *testing.T, b []byte) {
+		var h Hit
+		if h.decode(b) == nil && !bytes.Equal(append(h.appendHead(nil), h.Data...), b) {
+			t.Errorf("%x is encoded in another way", b)
+		}
+	})
+}

@@ -1,0 +1,103 @@
+package search
+
+import (
+	"bufio"
+	"cmp"
+	"container/heap"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// A strand is a file of hits that are in their order: those of one host, or of several that have been merged.
+type strand struct {
+	path     string
+	backlogs []span
+}
+
+// Each passes on all hits, in the order of their times. Each host's stay in the order of
+// their numbers, also if its clock has gone back. Scratch is a folder for passing files.
+func (o *Outcome) Each(ctx context.Context, scratch string, each func(*Hit) error) error {
+	var strands []strand
+	for _, host := range o.hosts {
+		if host.Hits > 0 {
+			strands = append(strands, strand{path: host.hitsPath, backlogs: host.Backlogs})
+		}
+	}
+	if len(strands) <= mergedAtOnce {
+		return merge(ctx, strands, each)
+	}
+
+	dir, err := os.MkdirTemp(scratch, "merging")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	for made := 0; len(strands) > mergedAtOnce; made++ {
+		count := min(mergedAtOnce, len(strands)-mergedAtOnce+1)
+		merged := &hitsFile{path: filepath.Join(dir, fmt.Sprint(made))}
+		err := merge(ctx, strands[:count], merged.write)
+		_, closing := merged.finish()
+		if err := cmp.Or(err, closing); err != nil {
+			return err
+		}
+		strands = append(strands[count:], strand{path: merged.path})
+	}
+	return merge(ctx, strands, each)
+}
+
+func merge(ctx context.Context, strands []strand, each func(*Hit) error) error {
+	var open readers
+	for _, s := range strands {
+		file, err := os.Open(s.path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		r := &hitsReader{in: bufio.NewReaderSize(file, fileBuffer), backlogs: s.backlogs}
+		if err := r.next(); err != nil {
+			return fmt.Errorf("%s: %w", s.path, err)
+		}
+		open = append(open, r)
+	}
+	heap.Init(&open)
+	for len(open) > 0 && ctx.Err() == nil {
+		if err := each(&open[0].hit); err != nil {
+			return err
+		}
+		switch err := open[0].next(); {
+		case errors.Is(err, io.EOF):
+			heap.Pop(&open)
+		case err != nil:
+			return err
+		default:
+			heap.Fix(&open, 0)
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// readers are a heap, with the earliest hit on top.
+type readers []*hitsReader
+
+func (r readers) Len() int      { return len(r) }
+func (r readers) Swap(i, j int) { r[i], r[j] = r[j], r[i] }
+func (r *readers) Push(x any)   { *r = append(*r, x.(*hitsReader)) }
+
+func (r readers) Less(i, j int) bool {
+	a, b := &r[i].hit, &r[j].hit
+	if byTime := a.Time.Compare(b.Time); byTime != 0 {
+		return byTime < 0
+	}
+	return a.Host < b.Host
+}
+
+func (r *readers) Pop() any {
+	last := (*r)[len(*r)-1]
+	*r = slices.Delete(*r, len(*r)-1, len(*r))
+	return last
+}

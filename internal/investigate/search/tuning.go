@@ -1,0 +1,43 @@
+package search
+
+import "time"
+
+const (
+	// longestSilence is how old the last seal of a running host can seem: an epoch, a save and some error of its clock.
+	longestSilence = 90 * time.Second
+	// beforeLastSeal is how far before that seal a window has to end, for the seal to prove its edge.
+	beforeLastSeal = time.Second
+	// leastBacklog is for how long after a stop a host's entries may be late ones, or longer if the stop was longer.
+	// Senders take up to minutes to call again.
+	leastBacklog = 10 * time.Minute
+)
+
+// Bounds on memory.
+const (
+	// MaxContext is the most entries that can be asked for on each side of a hit.
+	MaxContext = 100
+	// contextRoom is for the entries that all hosts keep in case a hit follows.
+	contextRoom = 128 << 20
+	// maxSpotsOfAKind are listed for one host. The rest are summed up in one more.
+	maxSpotsOfAKind = 20
+	maxBacklogs     = 100
+	// mergedAtOnce files of hits are open together, each with one entry in memory.
+	mergedAtOnce = 128
+	fileBuffer   = 16 << 10
+	// patternsReported are named in a report. Its digest stands for them all.
+	patternsReported = 100
+)
+
+// Bounds on the page. Standard output and the JSON report have all the rest.
+const (
+	rowsOnPage  = 100
+	linesOnPage = 500
+	lineOnPage  = 2000 // bytes
+	barColumns  = 200
+)
+
+// What an estimate assumes. The rate is for batches of about five entries, and larger ones go up to three times as fast.
+const (
+	usualEntry           = 300 // bytes
+	provenInACoresSecond = 150_000
+)

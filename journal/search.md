@@ -1,0 +1,61 @@
+# Search
+
+**Part.** Rebuilding.
+
+**Subject.** A search that judges nothing itself, its matcher, and where its window ends.
+
+## The problem
+
+In a trial investigation, finding five hosts from one address took two rebuilds of the whole fleet, with every entry on disk in clear. A `grep` of the incident's window found two of the five.
+One host had sealed its line after a stop, one had been killed, and those facts were in another file than the hits.
+
+## What it rests on
+
+Each host is rebuilt with the full proof, and its verdict is that rebuild's. A scan that trusts the cipher alone would be cheaper, and is unsound, since it skips the signatures and the tags.
+
+Hits go to a file for each host, and are merged by time at the end, 128 files at once. We thought of one shared file with a list of extents, which saves the passes of a merge. Its list grows with the hits,
+and a folder of hosts made resuming and merging slices the same code. Nothing in the folder is synced: each result has its hits' checksum, and what a crash spoils is searched again.
+
+## Where a window with only a beginning ends
+
+Without an end every running host is `open`, and a killed one is lost among them. None of the first three was built.
+
+| Option | Why not |
+|---|---|
+| A fixed 90 s ago | A line that was logged a moment ago would not be found, with exit code 0. |
+| Now, waiting until each host has proven that | An idle host takes a minute, and so would every search. |
+| No end, and excuse the open end of a host whose last seal is recent | That is a second set of rules for a window's edge. A host whose clock was set ahead before it was killed would pass. |
+| **The last seal of the quietest running host, and a second rebuild beyond it** | Chosen. The edge is judged by the usual rules, and recent hits still come. It costs a census and a second question for each host. |
+
+A host that was killed under 90 s ago cannot be told from an idle one. It then sets the end, and is named for that.
+
+How long a backlog lasts is not sealed anywhere. In the trial, rsyslog called again 28 s after the restart. Ten minutes, or the length of the stop, is a guess, which the manual states.
+
+## The matcher
+
+We read `coregx/ahocorasick` 0.3.1. It builds two dense tables, at 8 bytes for each state and class of bytes, so 100,000 SHA-256 indicators would take about 870 MB of the search's 1 GiB. Whole words need its list of all overlapping
+matches, which has no bound. We did not time it. A sieve of bits over each text's first one, two, four or eight bytes, in front of a map, takes about twice the patterns' size.
+
+| Patterns, half addresses and half hashes | For an entry of 175 bytes |
+|---|---|
+| 1 | 225 ns |
+| 1,000 | 266 ns |
+| 100,000 | 1,894 ns |
+
+An intruder who knows the patterns can write entries that pass the sieve at every place. That costs a look into the map for each length, and changes no answer.
+
+## Whole runs
+
+Eight hosts had 1,363,200 real log lines of 232 bytes, in large batches, on ten servers on one busy machine. Each count of hits was the same as that of `grep`. These are single runs, but for the first two rows, which were alternated three times.
+
+| | Processor seconds | Peak memory |
+|---|---|---|
+| `rebuild --all` | 3.5 to 3.8 | 571 MiB |
+| 5,020 indicators as whole words | 2.7 to 3.0 | 480 MiB |
+| The whole timeline as JSON | 3.4 | 450 MiB |
+| `-C 2` | 3.6 | 660 MiB |
+| `-E '(GET\|POST).*\.php'`, by Go's `regexp` alone | 13.2 | 479 MiB |
+| The same, after a dictionary of the texts that it needs | 3.2 | 451 MiB |
+| `-E '[0-9]{40}'`, which needs none | 10.9 | 463 MiB |
+
+No search of 40,000 hosts has been run. The page was made for that many from invented results.

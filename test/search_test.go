@@ -1,0 +1,247 @@
+package test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/investigate/search"
+	"github.com/shardwitness/shardwitness/internal/lab/cluster"
+	"github.com/shardwitness/shardwitness/internal/lab/hostile"
+	"github.com/shardwitness/shardwitness/internal/lab/labtest"
+)
+
+type searchRig struct {
+	*testing.T
+	*cluster.Cluster
+}
+
+type searchLine struct {
+	Host, Message string
+	Seq           int
+	Datetime      time.Time
+	Context       bool
+	AfterStop     bool `json:"sealed_after_stop"`
+}
+
+type searchResult struct {
+	labtest.Output
+	search.Report
+	lines []searchLine
+}
+
+func (r searchRig) emit(host string, lines ...string) {
+	r.Helper()
+	if out := labtest.Emit(r.T, r.Cluster, host, strings.NewReader(strings.Join(lines, "\n")+"\n")); out.Exit != 0 {
+		r.Fatalf("emit exited with %d: %s", out.Exit, out.Stderr)
+	}
+}
+
+// start returns an emitter that runs until the test ends, and a function that has it save an entry.
+func (r searchRig) start(host string) (save func(entry string)) {
+	e, err := emitter.Open(r.Context(), emitter.Config{ClusterFile: r.File(), Identities: []string{r.Host(host)}})
+	must(r.T, err)
+	r.Cleanup(func() { e.Close(r.Context()) })
+	return func(entry string) {
+		mark, err := e.Hosts()[0].Append([]byte(entry))
+		must(r.T, err)
+		_, err = e.Hosts()[0].Wait(r.Context(), mark)
+		must(r.T, err)
+	}
+}
+
+func (r searchRig) search(flags ...string) searchResult {
+	r.Helper()
+	return r.run(append([]string{"search", "--cluster", r.File(), "--identity", r.Investigator()}, flags...)...)
+}
+
+func (r searchRig) run(args ...string) (got searchResult) {
+	r.Helper()
+	report := filepath.Join(r.TempDir(), "report.json")
+	got.Output = labtest.Run(r.T, nil, r.Programs.Shardwitness(), append(args, "--format=jsonl", "--report", report)...)
+	for text := range bytes.Lines(got.Stdout) {
+		var line searchLine
+		must(r.T, json.Unmarshal(text, &line))
+		got.lines = append(got.lines, line)
+	}
+	if text, err := os.ReadFile(report); err == nil {
+		must(r.T, json.Unmarshal(text, &got.Report))
+	}
+	return got
+}
+
+// expect checks an exit code, the messages in their order, and each blind spot's host and kind.
+func (r searchRig) expect(got searchResult, exit int, messages, spots string) {
+	r.Helper()
+	var gotMessages, gotSpots []string
+	for _, line := range got.lines {
+		gotMessages = append(gotMessages, line.Message+map[bool]string{true: " (late)"}[line.AfterStop])
+	}
+	for _, spot := range got.BlindSpots {
+		gotSpots = append(gotSpots, spot.Host+" "+string(spot.Kind))
+	}
+	gotSpots = slices.Compact(gotSpots)
+	if got.Exit != exit || strings.Join(gotMessages, ", ") != messages || strings.Join(gotSpots, ", ") != spots {
+		r.Errorf("exit %d, hits %q, blind spots %q; want %d, %q, %q:\n%s", got.Exit, gotMessages, gotSpots, exit, messages, spots, got.Stderr)
+	}
+}
+
+func stampNow() string { return time.Now().Format(time.RFC3339Nano) }
+
+func TestSearchFindsWhatGrepFindsPastEveryKindOfLiar(t *testing.T) {
+	t.Parallel()
+	hosts := []string{"a", "b", "c"}
+	r := searchRig{t, labtest.Up(t, hosts...)}
+	random, dir := rand.New(rand.NewPCG(7, 7)), t.TempDir()
+	for _, host := range hosts {
+		var lines []string
+		for range 3000 {
+			line := fmt.Appendf(nil, "%s[%d]: from 10.0.%d.%d ", []string{"sshd", "SSHD", "su", "sudo"}[random.IntN(4)], random.IntN(999), random.IntN(4), random.IntN(256))
+			for range random.IntN(200) {
+				line = append(line, byte(14+random.IntN(242)))
+			}
+			lines = append(lines, string(line))
+		}
+		must(t, os.WriteFile(filepath.Join(dir, host), []byte(strings.Join(lines, "\n")+"\n"), 0o600))
+		r.emit(host, lines...)
+	}
+	var indicators bytes.Buffer
+	for range 3000 {
+		fmt.Fprintf(&indicators, "10.%d.%d.%d\n", random.IntN(100), random.IntN(4), random.IntN(256))
+	}
+	must(t, os.WriteFile(filepath.Join(dir, "indicators"), indicators.Bytes(), 0o600))
+
+	questions := [][]string{
+		{"-e", "10.0.1.7"},
+		{"-w", "-e", "10.0.1.7", "-e", "su"},
+		{"-i", "-e", "sshd[12"},
+		{"-e", "\xfe\xff", "-e", "~a"},
+		{"-w", "-f", filepath.Join(dir, "indicators")},
+		{"-E", "-e", `^su(do)?\[[0-9]{2}\]`, "-e", `zz$`},
+		{"-C", "3", "-e", "[99"},
+	}
+	for i, how := range append([]string{""}, hostile.Hows...) {
+		must(t, r.Stop(0, 4, 9))
+		must(t, r.StartHostile(t.Context(), how, 0, 4, 9))
+		question := questions[i%len(questions)]
+		var want, got []string
+		for _, host := range hosts {
+			grep := append([]string{"LC_ALL=C", "grep", "-an", "--no-group-separator", filepath.Join(dir, host)}, question...)
+			if !slices.Contains(question, "-E") {
+				grep = append(grep, "-F")
+			}
+			for line := range bytes.Lines(labtest.Run(t, nil, "env", grep...).Stdout) {
+				want = append(want, host+string(line[:bytes.IndexAny(line, ":-")+1]))
+			}
+		}
+		result := r.search(question...)
+		if !slices.IsSortedFunc(result.lines, func(a, b searchLine) int { return a.Datetime.Compare(b.Datetime) }) {
+			t.Errorf("%q: the hits are not in the order of their times", question)
+		}
+		for _, line := range result.lines {
+			got = append(got, fmt.Sprint(line.Host, line.Seq, map[bool]string{false: ":", true: "-"}[line.Context]))
+		}
+		if result.Exit != 0 || len(result.BlindSpots) > 0 || len(want) == 0 || !slices.Equal(got, want) {
+			t.Errorf("%q past liars that %s: exit %d, and %d lines for grep's %d: %s", question, how, result.Exit, len(got), len(want), result.Stderr)
+		}
+	}
+}
+
+func TestSearchNamesWhatItCouldNotSee(t *testing.T) {
+	t.Parallel()
+	r := searchRig{t, labtest.Up(t, "db-1", "WEB-1", "web-2")}
+	r.emit("db-1", "x before")
+	labtest.Emit(t, r.Cluster, "web-2", strings.NewReader("x one\n"+strings.Repeat("x", emitter.MaxEntry+1)))
+	inTheStop := stampNow()
+	r.emit("db-1", "x backlog")
+	r.emit("WEB-1", "y", "x two")
+
+	r.expect(r.search("-e", "x", "--hosts", "web-1"), 0, "x two", "")
+	r.expect(r.search("z", "--hosts", "web-1"), 0, "", "")
+	r.expect(r.search("--hosts", "web-?"), 0, "x one, y, x two", "web-2 refused")
+	r.expect(r.search("--hosts", "web-1", "--source", "std*"), 0, "y, x two", "")
+	r.expect(r.search("--hosts", "web-1", "--source", "follow *"), 0, "", "")
+	r.expect(r.search("-e", "x", "--hosts", "db-1", "--until", inTheStop), 5, "x before, x backlog (late)", "db-1 stopped, db-1 open-end")
+
+	inventory := filepath.Join(t.TempDir(), "inventory")
+	must(t, os.WriteFile(inventory, []byte("# the web\r\nweb-1\r\nweb-3\r\n"), 0o600))
+	r.expect(r.search("-e", "two", "--hosts", "web-1,web-3", "--inventory", inventory), 5, "x two", "web-3 open-end")
+
+	r.expect(r.search("-e", "x", "--hosts", "web-*,mail-*"), 1, "", "")
+	r.expect(r.search("-E", "-e", "("), 2, "", "")
+	r.expect(r.search("-e", "x", "web-1"), 2, "", "")
+
+	authority := "--authority=" + r.Authority()
+	grant := labtest.Run(t, nil, r.Programs.Shardwitness(), "grant", authority, "--hosts=WEB-1", "--until=2099-01-01", filepath.Join(r.Investigator(), "request.json"))
+	if out := labtest.Run(t, bytes.NewReader(grant.Stdout), r.Programs.Shardwitness(), "install", "--cluster", r.File(), "--identity", r.Investigator(), "-"); out.Exit != 0 {
+		t.Fatalf("%s%s", grant.Stderr, out.Stderr)
+	}
+	r.expect(r.search("-e", "x", "--inventory", inventory), 3, "x two", "web-3 unavailable")
+
+	must(t, r.Stop(0, 1, 2, 3))
+	r.expect(r.search("-e", "x", "--patience=1s"), 3, "x two", "* unavailable, WEB-1 unavailable")
+}
+
+func TestSearchSinceSomeTimeTellsAStoppedHostFromRunningOnes(t *testing.T) {
+	t.Parallel()
+	r := searchRig{t, labtest.Up(t, "a", "b", "stopped")}
+	saveOnA, saveOnB := r.start("a"), r.start("b")
+	r.emit("stopped", "x stopped")
+	time.Sleep(3 * time.Second)
+	saveOnA("x early")
+	saveOnB("y")
+	saveOnA("x just now")
+
+	r.expect(r.search("-e", "x", "--since", "1h", "--hosts", "a,b"), 0, "x early, x just now", "")
+	r.expect(r.search("-e", "x", "--since", "1h"), 5, "x stopped, x early, x just now", "stopped stopped, stopped open-end")
+}
+
+func TestSearchResumesAndItsSlicesMerge(t *testing.T) {
+	t.Parallel()
+	hosts := strings.Fields("a b c d e f")
+	r := searchRig{t, labtest.Up(t, hosts...)}
+	for _, host := range hosts {
+		r.emit(host, "x "+host, "y")
+	}
+	const all = "x a, x b, x c, x d, x e, x f"
+	first, second := filepath.Join(t.TempDir(), "0"), filepath.Join(t.TempDir(), "1")
+
+	must(t, r.Stop(0, 1, 2, 3))
+	if got := r.search("-e", "x", "--slice", "0/2", "--out", first, "--patience=1s"); got.Exit != 3 {
+		t.Fatalf("with six servers: exit %d: %s", got.Exit, got.Stderr)
+	}
+	must(t, r.Up(t.Context()))
+	half := r.search("-e", "x", "--slice", "0/2", "--out", first)
+	if half.Exit != 0 || half.Kept != 0 || half.Hosts < 2 || half.Hosts == len(hosts) {
+		t.Fatalf("exit %d, with %d hosts kept of %d: %s", half.Exit, half.Kept, half.Hosts, half.Stderr)
+	}
+	if got := r.run("merge-searches", first); got.Exit != 3 || !bytes.Equal(got.Stdout, half.Stdout) || !bytes.Contains(got.Stderr, []byte("missing: 1/2")) {
+		t.Errorf("one slice of two: exit %d: %s", got.Exit, got.Stderr)
+	}
+	r.search("-e", "x", "--slice", "1/2", "--out", second)
+	r.expect(r.run("merge-searches", second, first), 0, all, "")
+	r.expect(r.run("merge-searches", first, first), 1, "", "")
+	r.expect(r.search("-e", "y", "--slice", "0/2", "--out", first), 1, "", "")
+
+	// A power cut has emptied one host's hits.
+	must(t, os.Truncate(filepath.Join(first, "hosts", half.lines[0].Host+".hits"), 0))
+	r.expect(r.run("merge-searches", second, first), 1, "", "")
+	if got := r.search("-e", "x", "--slice", "0/2", "--out", first); got.Kept != half.Hosts-1 || !bytes.Equal(got.Stdout, half.Stdout) {
+		t.Errorf("%d hosts of %d were kept: %s%s", got.Kept, half.Hosts, got.Stdout, got.Stderr)
+	}
+	r.expect(r.run("merge-searches", second, first), 0, all, "")
+
+	var estimate search.Estimate
+	out := labtest.Run(t, nil, "env", "SHARDWITNESS_CLUSTER="+r.File(), "SHARDWITNESS_IDENTITY="+r.Investigator(), r.Programs.Shardwitness(), "search", "--estimate")
+	if err := json.Unmarshal(out.Stdout, &estimate); err != nil || estimate.Hosts != 6 || estimate.Entries != 12 {
+		t.Errorf("the estimate is %s: %s", out.Stdout, out.Stderr)
+	}
+}
