@@ -57,9 +57,9 @@ func (v *timeValue) Set(typed string) error {
 	case isAge && v.looksBack:
 		*v.time = time.Now().Add(-ago).UTC().Truncate(time.Microsecond)
 	case v.looksBack:
-		return errors.New("use a time such as 2027-01-31T09:00:00Z, '2027-01-31 09:00' or 2027-01-31, which are in UTC, or an age such as 90m or 7d")
+		return errors.New("use RFC 3339, as in 2027-01-31T09:00:00Z, or '2027-01-31 09:00' or 2027-01-31 in UTC, or an age such as 90m or 7d")
 	default:
-		return errors.New("use a time such as 2027-01-31T09:00:00Z, '2027-01-31 09:00' or 2027-01-31, which are in UTC")
+		return errors.New("use RFC 3339, as in 2027-01-31T09:00:00Z, or '2027-01-31 09:00' or 2027-01-31 in UTC")
 	}
 	v.typed, v.isRelative = typed, !isDate
 	return nil

@@ -1,0 +1,35 @@
+# One queue for all tests
+
+**Part.** Doubting.
+
+**Subject.** How all checks came to run from one queue, and which tests run on a fake clock.
+
+## The problem
+
+All of `.ci/run` took 33 minutes on 32 cores, and failed by chance about once in twelve runs. Its six stages ran one after another, most packages shared two lanes of sixteen cores, and within
+a package the serial tests ran alone. The machine was about a third busy. Forty fixes were once taken out again because a red run left no time for another.
+
+## What was changed
+
+**One queue.** `tools/queue` has `go test` build each test program once, and then runs each test of the crowded packages, and each slow test, in a process of its own. It starts the longest first, by the times of an earlier run.
+It starts another while both the recorded use of the running jobs and the measured use of the cores are under four fifths. The record is needed because a test's load comes seconds after its start, and the measure because the record ages.
+Builds, linters and the simulator's schedules mind no delay, so they run at the lowest priority and fill what is left.
+
+We first thought to let the run of 40,000 hosts join the others. Beside other work it left 294,178 entries unsaved at its end, so it runs first, with only those background jobs beside it.
+
+**No empty repeat.** Most tests in `test`, `test/operator` and `test/callers` only drive the two programs, which were built without the race detector. Their second run watched the harness alone. The dearest, the attacks on one server's memory, took 1,553
+processor seconds. They now run once. A test that opens an emitter, a server or a rebuild in its own process still runs twice: the queue follows the names that it uses. We did not drop the plain run of those, since the detector changes their timing.
+
+**Programs with the detector.** Six tests run again on programs that are built with it, which no check had done before. At first their servers took a minute to start, because the advice about huge pages allocates gigabytes that the detector then touches. Such a build now leaves that advice out.
+One case that weighs `emit` is left out of that run, and stays in the plain one.
+
+**The fake clock.** Twenty-eight of the emitter's tests that mostly wait now run under `testing/synctest`, on a network in memory, with their checks unchanged. Each then passed 30 runs of 30 on a busy machine.
+A trial had moved 83. We left the others on the real clock: work takes no time on the fake one, so it cannot show slowness that work causes, and some tests should still use real sockets.
+
+| Seconds; the real runs shared two cores | Real | Fake |
+|---|---|---|
+| `TestAHostWithoutRelaysKeepsUpOverASlowDirectRoute` | 61 | 2 |
+| `TestAWaitThatSpansTheTurnOfAnEpochOpensTheWindow` | 53 | 8 |
+| `TestAHostOnASlowLinkSavesTheBacklogOfAnEarlierRun` | 48 | 4 |
+
+The second was one of the two that failed by chance. With its process stopped for 35 ms in every 135, it had failed 5 of 6 runs on the real clock, and none of 6 on the fake one.
