@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -96,6 +97,7 @@ func (d *dispatcher) receiptsChecked(server int, checked *quorum.Checked, now ti
 	for i := range c.acknowledged {
 		s := &c.acknowledged[i]
 		if s.awaitsReceipt() {
+			s.request.owedAgain &^= disperse.Set(0).With(server)
 			d.countReceipt(s.request, checked.Receipt(i), now)
 		}
 	}
@@ -233,6 +235,37 @@ func (d *dispatcher) offerRefused(l *link, s *sent, code wire.Code, now time.Tim
 		d.end(r)
 	case s.part != preface: // the share that followed a preface gets a refusal of its own
 		d.enqueue(l, r)
+	}
+	if code == wire.CodeLater && r.isOverdue(now) {
+		d.remindSigners(r.stream, now)
+	}
+}
+
+// isOverdue reports whether an offer is still open although its first receipts may be stale (R36).
+func (r *request) isOverdue(now time.Time) bool {
+	return r.kind == offering && !r.hasEnded && now.Sub(r.reminded) >= quorum.FreshFor
+}
+
+// remindSigners makes a stream's overdue offers again, to the servers that have signed for them.
+//
+// One of those may have lost its disk since. If three others are down, the remaining six wait for its
+// vote, and it has none until it is offered the item. A refusal is the cue, and not the time alone,
+// since on a link that is merely slow a second copy would only do harm.
+func (d *dispatcher) remindSigners(s *stream, now time.Time) {
+	for _, r := range s.open {
+		if !r.isOverdue(now) {
+			continue
+		}
+		r.reminded = now
+		for server := range d.links {
+			if r.isOwedTo(server) {
+				continue
+			}
+			r.owedAgain = r.owedAgain.With(server)
+			if l := &d.links[server]; l.connection != nil {
+				d.enqueue(l, r)
+			}
+		}
 	}
 }
 
