@@ -201,10 +201,11 @@ func TestAThiefsEpochIsNotValidWhereACutHasErasedItsRival(t *testing.T) {
 	thief := h.clone(t)
 	thief.says = func(seq uint64) string { return fmt.Sprintf("thief %04d", seq) }
 
-	h.to = liars | erasers
-	h.usual(t)
+	// The thief comes first, since a server that has seen its peers' lists would ask them about his rivals (R16).
 	thief.to = laggards
 	thief.usual(t)
+	h.to = liars | erasers
+	h.usual(t)
 	s.splitByAHold(t, h.CutAt(h.at(4, 0).checkpoint))
 
 	f := &theft{site: s, victim: h, thief: thief}
