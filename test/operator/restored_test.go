@@ -26,7 +26,7 @@ func TestTheRunbookForARestoredAuthority(t *testing.T) {
 
 	for _, server := range s.on("each server") {
 		inForce := server.run("shardwitness show /var/lib/shardwitness/cluster.json")
-		for _, change := range []string{"case-1", "case-2", "365 days"} {
+		for _, change := range []string{": web-1 from the start", ": web-2 from the start", "365 days"} {
 			if !strings.Contains(inForce, change) {
 				t.Errorf("the file of %s lacks %q:\n%s", server.name, change, inForce)
 			}
