@@ -18,11 +18,7 @@ import (
 
 // beforeAgreement returns a world with one host, a, whose cluster has yet to be switched. Nothing runs in it.
 func beforeAgreement(t *testing.T) *world {
-	w := &world{Cluster: must(cluster.CreateWith(false, t.TempDir(), nil))(t), t: t, ctx: t.Context()}
-	w.Machine = testMachine{}
-	check(t, w.Enroll(w.ctx, "a"))
-	t.Cleanup(func() { w.stop(cluster.All()...) })
-	return w
+	return worldOf(t, must(cluster.CreateWith(false, t.TempDir(), nil))(t), "a")
 }
 
 // switchToAgreement puts a cluster file with the switch where servers and hosts look for one.
