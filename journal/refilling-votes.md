@@ -9,6 +9,7 @@ one dead host's votes can keep a server on probation for all hosts, and a record
 **Taking turns.** One queue of listed votes would need a scheduler, and a bound for each peer. But each peer already has a follower of its own, so that a liar can waste only that one.
 The follower reads a part of its peer's list, asks all nine about it, and only then reads the next. Turns and bounds follow from that, and the stretches simply come after the last part.
 A vote that four peers list may be asked about four times. That was accepted, since it happens once in a probation. One list causes at most 10,000 questions a second to each peer. That bound is a guess, and no long list was timed.
+At the fleet's load a list has some 25,000 votes in flight. So the follower gives those a moment to be stored, and pays for a look at the disk only where memory does not show the record.
 
 **An undecided vote.** The first wording kept a life unsettled until six peers had denied each vote. The code needs less. Each sound holder that is heard lists the vote or the record, so a life is clear
 once fewer than four peers list either or are unheard. So a liar who stalls its own follower cannot keep a life unsettled with an old list.
@@ -23,6 +24,11 @@ once fewer than four peers list either or are unheard. So a liar who stalls its 
 | Cast no vote in the life. | Three liars and one honest holder can make an honest host's unsaved batch look like junk. That host could then never save it. |
 | Ask all peers about each such record, as about a listed vote. | The fetch has already shown who serves it alike. |
 | **Copy the vote for each that four peers have served alike, while the life has room, and cast no vote beyond that.** | The lowest can still be saved, so an honest host goes on. The abstention ends once the server's chain is unbroken there. |
+
+The abstention was at first taken to be as good as the votes, so that such a server was whole. An attack on the code showed that it is not. It is in no list, so the next new disk cannot copy it, and it ends at a restart
+if liars then deny the records. A thief can fill the life's room with other votes, so even the first such record could be forgotten, and one with a bad key share for the liars still opens.
+To list and store abstentions would have been a second kind of vote. So a life whose votes do not fit stays unsettled, until it is revoked and can have nothing more agreed.
+The price is that such a thief keeps `status --wait` failing after a restart, until his host is revoked. The log names it.
 
 Votes are copied only after a conclusive failure. Otherwise a server that has lost its old keys would take 256 votes of every life, and abstain in all. Such a life stays unsettled, which is enough.
 

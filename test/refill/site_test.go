@@ -46,6 +46,7 @@ type site struct {
 	addresses []string
 	outside   *pipes.Machine // of hosts and investigators, which reach all servers
 	nodes     [disperse.Servers]*node
+	probation time.Duration // of the servers that are started from now on
 
 	mu      sync.Mutex
 	isCut   map[link]bool
@@ -106,8 +107,10 @@ func onSite(t *testing.T, hasAgreement bool, test func(*testing.T, *site)) {
 			s.stop(everyone)
 			time.Sleep(time.Minute) // for whatever is winding down
 		})
+		s.probation = time.Nanosecond // nothing has been said that could still count
 		s.start(everyone)
 		s.awaitWhole(everyone)
+		s.probation = 0 // the default
 		test(t, s)
 	})
 }
@@ -198,7 +201,8 @@ func (s *site) startBehind(some disperse.Set, hasFront bool) {
 	s.t.Helper()
 	for i := range some.All() {
 		n := s.nodes[i]
-		opened, err := server.Open(server.Config{Cluster: s.Cluster, Identity: s.Servers[i], Data: "/data", Logger: slog.New(slog.NewTextHandler(&n.log, nil)), Machine: n})
+		log := slog.New(slog.NewTextHandler(&n.log, nil))
+		opened, err := server.Open(server.Config{Cluster: s.Cluster, Identity: s.Servers[i], Data: "/data", Logger: log, Machine: n, Probation: s.probation})
 		if err != nil {
 			s.t.Fatal(err)
 		}
@@ -381,6 +385,22 @@ func (s *site) leaveVotes(name string, on disperse.Set) agree.Vote {
 		s.t.Fatalf("the test cannot tell: the servers %010b have voted", voters)
 	}
 	return vote
+}
+
+// revoke puts a cluster file in force that revokes a host's key.
+func (s *site) revoke(h *fixture.Host) {
+	s.t.Helper()
+	next := s.Cluster.Successor()
+	next.Revoked = append(next.Revoked, h.Enrollment.Link)
+	if err := next.Sign(s.Authority); err != nil {
+		s.t.Fatal(err)
+	}
+	client := wire.NewClientOn(s.outside, s.Cluster, wire.AsInvestigator(s.Investigator("*")))
+	defer client.Close()
+	err := client.Ask(s.t.Context(), 0, &wire.ClusterFile{File: next.Marshal()}, func(wire.Frame) error { return nil })
+	if err != nil {
+		s.t.Fatal(err)
+	}
 }
 
 // offersAreGivenUp is longer than an offer waits to be agreed (R8).

@@ -179,7 +179,8 @@ func beginWithoutKeyShareFor9(h *fixture.Host) *chain.Checkpoint {
 
 // Server 9 was a liar, and has echoed all of epochs 1 and 3, which it cannot open. Once it is refilled it
 // must vote for no rival of those, however many batches there are to remember. A rival of epoch 3 directly
-// follows what it has stored, so that the bound on a life's votes would not keep it out.
+// follows what it has stored, so that the bound on a life's votes would not keep it out. If the votes
+// do not fit, the next new disk could not get them from this server, so the life is unsettled until it is revoked.
 func TestRecordsThatRepairCannotBringKeepTheirRivalsOut(t *testing.T) {
 	for name, c := range map[string]struct {
 		batches       int
@@ -210,10 +211,13 @@ func TestRecordsThatRepairCannotBringKeepTheirRivalsOut(t *testing.T) {
 				s.replaceDisks(refilled)
 				time.Sleep(quorum.FirstWait)
 				s.tell(c.silentAtFirst, nil)
-				s.awaitWhole(refilled)
+				hasRoom := c.batches < agree.MaxOpenVotes
+				if isWhole := within(2*quorum.Probation, func() bool { return s.isWhole(9) }); isWhole != hasRoom {
+					t.Fatalf("it should be whole just if it has room for all the votes: %+v", s.status(9))
+				}
 
 				if s.voters(refilled, agree.ForBatch(h.Stream(), 1, &batches[0].SignedHeader)) == 0 {
-					t.Error("it is whole without the vote for the first batch")
+					t.Error("it lacks the vote for the first batch")
 				}
 				if open := s.nodes[9].server.Voting().OpenVotes; open > agree.MaxOpenVotes {
 					t.Errorf("one life has %d open votes", open)
@@ -223,6 +227,9 @@ func TestRecordsThatRepairCannotBringKeepTheirRivalsOut(t *testing.T) {
 					t.Error("it has voted for a rival of epoch 3")
 				}
 				s.save(other, everyone, othersCheckpoint, other.Batch(chain.More, []byte("own")))
+
+				s.revoke(h)
+				s.awaitWhole(everyone)
 			})
 		})
 	}

@@ -37,13 +37,14 @@ func NewProbation(now, length time.Duration) Probation {
 	return Probation{LapsedAt: now + length - secondWait, secondWait: secondWait}
 }
 
-// Review goes by what a tracker knows now. If it reports true, the server must draw a new term at once.
+// Review goes by what a tracker knows now, and by the lives of which the server has had no room for
+// all the votes that it needs. If it reports true, the server must draw a new term at once.
 //
 // A new term has all peers read this server's list again. So lives that are settled one by one
 // wait for each other, and only the last begins its second wait while another is under way.
-func (p *Probation) Review(t *Tracker) (needsNewTerm bool) {
+func (p *Probation) Review(t *Tracker, withoutRoom []chain.Stream) (needsNewTerm bool) {
 	if !p.Lacking.IsNone() {
-		p.Lacking = p.Lacking.within(t.mayLackByListsSince(p.LapsedAt))
+		p.Lacking = p.Lacking.within(t.mayLackByListsSince(p.LapsedAt).with(withoutRoom))
 	}
 	p.endSecondWait(t.now)
 
@@ -150,6 +151,17 @@ func (l Lives) Count() uint64 {
 		return max(1, uint64(len(l.streams)))
 	}
 	return uint64(len(l.streams))
+}
+
+func (l Lives) with(streams []chain.Stream) Lives {
+	if l.IsAll() {
+		return l
+	}
+	l.streams = maps.Clone(l.streams)
+	for _, stream := range streams {
+		l.streams[stream] = true
+	}
+	return l
 }
 
 func (l Lives) within(other Lives) Lives {

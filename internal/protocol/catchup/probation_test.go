@@ -26,7 +26,7 @@ func newTrial(t *testing.T) *trial {
 func (r *trial) pass(d time.Duration) {
 	for _, d := range []time.Duration{0, d} {
 		r.wait(d)
-		if r.Review(r.Tracker) {
+		if r.Review(r.Tracker, nil) {
 			r.termsDrawn++
 		}
 	}

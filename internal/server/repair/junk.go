@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -8,14 +9,18 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 // This file keeps a record that nobody can rebuild from being forgotten (R16).
 //
 // A thief can have a batch agreed whose shares are no codeword. All servers have then stored it, so none
 // lists a vote, and a new disk cannot get it back. After enough new disks a rival could be agreed too.
-// So the server copies the vote for each such record, as far as the life has room for votes. For the
-// rest it abstains: it casts no vote in that life at all, and so none for a rival.
+// So the server copies the vote for each such record, as far as the life has room for votes.
+//
+// If more remain, it abstains: it casts no vote in that life at all. That cannot stand in for the votes, since
+// the next new disk could not copy it. So the server also stays a fault for that life, until it holds those
+// records, or they are cut, or the life is revoked and can have nothing more agreed.
 
 // unbrought collects the records that four peers have served alike in one visit, and that could not
 // be rebuilt. It keeps the votes for the lowest, and only the extent of the others.
@@ -23,6 +28,8 @@ type unbrought struct {
 	mu     sync.Mutex
 	lowest []agree.Vote // in order
 	others gap
+	// enrollment is that of an agreed checkpoint of the life.
+	enrollment *trust.Enrollment
 }
 
 // A gap is a part of a life. The zero value is empty.
@@ -55,9 +62,10 @@ func gapOf(votes []agree.Vote) gap {
 	return gap{firstEpoch: votes[0].Position.Epoch, last: votes[len(votes)-1].Position}
 }
 
-func (u *unbrought) add(votes []agree.Vote) {
+func (u *unbrought) add(votes []agree.Vote, enrollment *trust.Enrollment) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	u.enrollment = cmp.Or(u.enrollment, enrollment)
 	all := slices.Concat(u.lowest, votes)
 	slices.SortFunc(all, func(a, b agree.Vote) int { return a.Position.Compare(b.Position) })
 	all = slices.Compact(all)
@@ -83,56 +91,73 @@ func (r *Repairer) copyVotesOf(stream chain.Stream, u *unbrought) error {
 	}
 	room := min(len(needed), r.holder.RoomForVotes(stream))
 	uncopied := u.others.with(gapOf(needed[room:]))
-	if !uncopied.isEmpty() {
-		isNew := r.abstentions.widen(stream, uncopied)
+	if !uncopied.isEmpty() && !r.isRevoked(u.enrollment) {
+		isNew := r.abstentions.widen(stream, abstention{gap: uncopied, enrollment: u.enrollment})
 		if isNew {
-			r.log.Warn("casting no votes in a life of which too many records cannot be rebuilt: its host may have been stolen", "stream", stream)
+			r.log.Warn("too many records of a life cannot be rebuilt, so its host may have been stolen: it stays unsettled until it is revoked", "stream", stream)
 		}
 	}
 	return r.holder.CopyVotes(needed[:room])
 }
 
+func (r *Repairer) isRevoked(e *trust.Enrollment) bool {
+	return e != nil && e.IsRevoked(r.client.Cluster())
+}
+
 // MayVote reports whether the server may cast a new vote in a life.
 func (r *Repairer) MayVote(stream chain.Stream) bool {
-	_, abstains := r.abstentions.gaps.Load(stream)
+	_, abstains := r.abstentions.ofLives.Load(stream)
 	return !abstains
 }
 
-// abstentions has the gap of each life in which the server casts no vote. It is not written down, since
-// each start is a probation, whose comparison finds the same records again.
-type abstentions struct {
-	changing sync.Mutex // so that each offer can look at gaps without a lock
-	gaps     sync.Map
+// An abstention says for what a server has had no room for votes in one life.
+type abstention struct {
+	gap        gap
+	enrollment *trust.Enrollment // nil if no peer has served a checkpoint
 }
 
-func (a *abstentions) widen(stream chain.Stream, by gap) (isNew bool) {
-	a.changing.Lock()
-	defer a.changing.Unlock()
-	before, isKnown := a.gaps.Load(stream)
+// abstentions are not written down, since each start is a probation, whose comparison finds the same records again.
+type abstentions struct {
+	widening sync.Mutex // each offer looks at ofLives without it
+	ofLives  sync.Map   // an abstention for each chain.Stream that has one
+}
+
+func (a *abstentions) widen(stream chain.Stream, by abstention) (isNew bool) {
+	a.widening.Lock()
+	defer a.widening.Unlock()
+	found, isKnown := a.ofLives.Load(stream)
 	if isKnown {
-		by = by.with(before.(gap))
+		before := found.(abstention)
+		by = abstention{gap: by.gap.with(before.gap), enrollment: cmp.Or(before.enrollment, by.enrollment)}
 	}
-	a.gaps.Store(stream, by)
+	a.ofLives.Store(stream, by)
 	return !isKnown
 }
 
-// reviewAbstentions ends each abstention once its gap is filled, cut or purged. Liars can make an honest
-// host's unsaved batches look like junk, and that host must be able to go on once it has resent them.
+func (a *abstentions) lives() (streams []chain.Stream) {
+	for stream := range a.ofLives.Range {
+		streams = append(streams, stream.(chain.Stream))
+	}
+	return streams
+}
+
+// reviewAbstentions ends those that are no longer needed. Liars can make an honest host's
+// unsaved batches look like junk, and that host must be able to go on once it has resent them.
 func (r *Repairer) reviewAbstentions(ctx context.Context) {
 	for sleep(ctx, reviewAbstentionsEvery) {
-		for stream, g := range r.abstentions.gaps.Range {
-			if r.hasClosed(stream.(chain.Stream), g.(gap)) {
-				r.abstentions.gaps.CompareAndDelete(stream, g)
+		for stream, a := range r.abstentions.ofLives.Range {
+			if r.mayEnd(stream.(chain.Stream), a.(abstention)) {
+				r.abstentions.ofLives.CompareAndDelete(stream, a)
 			}
 		}
 	}
 }
 
-func (r *Repairer) hasClosed(stream chain.Stream, g gap) bool {
+func (r *Repairer) mayEnd(stream chain.Stream, a abstention) bool {
 	keepable := r.holder.Keepable(stream)
-	if !keepable.Has(g.last.Epoch) {
-		return true // a purged life is revoked, so no vote is cast in it anyway
+	if !keepable.Has(a.gap.last.Epoch) || r.isRevoked(a.enrollment) {
+		return true
 	}
 	own, err := r.holder.Stretches(stream)
-	return err == nil && catchup.HoldsUnbroken(own, max(g.firstEpoch, keepable.First), g.last)
+	return err == nil && catchup.HoldsUnbroken(own, max(a.gap.firstEpoch, keepable.First), a.gap.last)
 }

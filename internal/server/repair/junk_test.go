@@ -29,6 +29,8 @@ func (h *votingHolder) NeedsVote(v *agree.Vote) (bool, error) {
 	return !slices.Contains(h.copied, *v), nil
 }
 
+func (h *votingHolder) Remembers(chain.Stream, uint32, *chain.Span) bool { return false }
+
 func (h *votingHolder) CopyVotes(votes []agree.Vote) error {
 	h.copied = append(h.copied, votes...)
 	return nil
@@ -73,8 +75,8 @@ func TestAServerAbstainsUntilItHoldsWhatItHasNoVotesForOrThatIsCut(t *testing.T)
 			go r.reviewAbstentions(ctx)
 
 			var junk unbrought
-			junk.add([]agree.Vote{voteAt(3, 7), voteAt(2, 2)})
-			junk.add([]agree.Vote{voteAt(2, 3), voteAt(2, 1), voteAt(2, 2)})
+			junk.add([]agree.Vote{voteAt(3, 7), voteAt(2, 2)}, nil)
+			junk.add([]agree.Vote{voteAt(2, 3), voteAt(2, 1), voteAt(2, 2)}, nil)
 			if err := r.copyVotesOf(web, &junk); err != nil {
 				t.Fatal(err)
 			}

@@ -113,7 +113,7 @@ func TestOnlyWhatFourPeersServeAlikeInVainLeavesAVote(t *testing.T) {
 		}
 	}
 	e.rebuild(9, func(*chain.Checkpoint) error { return nil })
-	votes := e.unbroughtVotes()
+	votes, _ := e.unbroughtVotes()
 	if len(votes) != 1 || votes[0] != agree.ForBatch(h.Stream(), checkpoint.Epoch, &junk.SignedHeader) {
 		t.Errorf("it would copy %+v", votes)
 	}

@@ -46,6 +46,10 @@ func (f *follower) restoreVotes(ctx context.Context, askedAt time.Duration) (und
 		if err := frame.Decode(&part); err != nil {
 			return err
 		}
+		// Under load nearly all the votes in a list are for records that are about to be stored here too.
+		if listed == 0 && !sleep(ctx, r.timeInFlight()) {
+			return ctx.Err()
+		}
 		listed += wire.MaxVotesListed // so that small parts come to an end too
 		if listed > maxVotesListed || len(undecided) > r.spareStretches+r.holder.StreamCount() {
 			return errEndlessVotes
@@ -97,9 +101,12 @@ func (f *follower) decideVotes(ctx context.Context, listed []agree.Vote, undecid
 	return r.holder.CopyVotes(copies)
 }
 
-// neededOf returns those of some votes that the server lacks. Each may take a look at the disk.
+// neededOf returns those of some votes that the server lacks.
 func (r *Repairer) neededOf(votes []agree.Vote) (needed []agree.Vote, err error) {
 	for i := range votes {
+		if r.isKnownToHold(&votes[i]) {
+			continue
+		}
 		r.holder.PayForLookUp(votes[i].Stream)
 		isNeeded, err := r.holder.NeedsVote(&votes[i])
 		if err != nil {
@@ -110,6 +117,17 @@ func (r *Repairer) neededOf(votes []agree.Vote) (needed []agree.Vote, err error)
 		}
 	}
 	return needed, nil
+}
+
+// isKnownToHold reports whether memory shows a vote's record in the store's files. That may be a copy
+// with another signature, in an unmarked epoch. It has the same numbers, and so keeps the same rivals out.
+func (r *Repairer) isKnownToHold(vote *agree.Vote) bool {
+	span := vote.Span()
+	if !r.holder.Remembers(vote.Stream, vote.Position.Epoch, &span) {
+		return false
+	}
+	own, err := r.holder.Stretches(vote.Stream)
+	return err == nil && catchup.HoldsUnbroken(own, vote.Position.Epoch, vote.Position)
 }
 
 type holdingsOfPeer struct {
