@@ -246,6 +246,7 @@ func TestEveryWindowOfAnHonestRunIsIntact(t *testing.T) {
 			if report := w.window(began, time.Now().Add(-time.Second)); report.Verdict != rebuild.Intact {
 				t.Errorf("a window that ends just before the last entry of a running host is %s: %+v", report.Verdict, report.Findings)
 			}
+			h.Turn() // so that no checkpoint falls into the last quiet time
 			time.Sleep(15 * time.Second)
 			ended := time.Now()
 			check(t, e.Close(w.ctx))
