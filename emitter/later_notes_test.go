@@ -22,6 +22,13 @@ func (w *world) window(since, until time.Time) *rebuild.Report {
 	return must(v.Rebuild(w.t.Context(), rebuild.Request{Host: "a", Since: since, Until: until}, func(rebuild.Entry) error { return nil }))(w.t)
 }
 
+func (w *world) audit() *rebuild.Report {
+	w.t.Helper()
+	v := must(rebuild.ConnectOn(testMachine{}, w.File(), w.Investigator()))(w.t)
+	defer v.Close()
+	return must(v.Audit(w.t.Context(), "a", time.Time{}, time.Time{}))(w.t)
+}
+
 func findingsOf(report *rebuild.Report, cause rebuild.Cause) []rebuild.Finding {
 	return slices.DeleteFunc(slices.Clone(report.Findings), func(f rebuild.Finding) bool { return f.Cause != cause })
 }
@@ -95,7 +102,9 @@ func TestAnAbsenceIsOneFindingInEveryWindowThatItTouches(t *testing.T) {
 			began := time.Now()
 			time.Sleep(2 * time.Second)
 			h.Turn()
-			time.Sleep(88 * time.Second)
+			time.Sleep(2 * time.Second)
+			h.Turn() // so the first epoch after the first window ends before there is any note
+			time.Sleep(86 * time.Second)
 			if names := h.UnreadableInputs(); !slices.Equal(names, []string{"relp"}) {
 				t.Errorf("the unreadable inputs are %q", names)
 			}
@@ -113,6 +122,9 @@ func TestAnAbsenceIsOneFindingInEveryWindowThatItTouches(t *testing.T) {
 			}
 			if want := []rebuild.Input{{Name: "relp", Interrupted: true}}; !slices.Equal(whole.Inputs, want) {
 				t.Errorf("the inputs are %+v", whole.Inputs)
+			}
+			if audit := w.audit(); audit.Count(rebuild.Source) != 1 {
+				t.Errorf("an audit finds %+v", audit.Findings)
 			}
 			for at := began; at.Before(ended); at = at.Add(13 * time.Second) {
 				if report := w.window(at, at.Add(time.Second)); report.Verdict != rebuild.Open || len(findingsOf(report, cause)) != 1 {
@@ -186,9 +198,7 @@ func TestAWindowThatEndsInAPauseOfTheMachineIsOpen(t *testing.T) {
 			if len(pauses) != 1 || pauses[0].Since.After(paused) || pauses[0].Until.Before(paused.Add(pause)) || pauses[0].Count < 44 || pauses[0].Count > 45 {
 				t.Errorf("a pause at %v gave %+v", paused, pauses)
 			}
-			v := must(rebuild.ConnectOn(testMachine{}, w.File(), w.Investigator()))(t)
-			defer v.Close()
-			if audit := must(v.Audit(t.Context(), "a", time.Time{}, time.Time{}))(t); audit.Count(rebuild.Source) == 0 {
+			if audit := w.audit(); audit.Count(rebuild.Source) == 0 {
 				t.Errorf("an audit has no sign of it: %+v", audit.Findings)
 			}
 		})

@@ -39,8 +39,11 @@ The note that an input is unreadable already has all that: it repeats, reaches b
 - **The spool remembers that it had one.** Otherwise a restart of the emitter would have hidden a stopped daemon. It also mends the window after a restart, which was `intact` although rsyslog came back 28 s later.
 - **A silence counts from its last entry,** and not from when it became too long. That is known only later, so the list says how long an undecided silence has lasted, and a rebuild reads on. Without that, a short window
   was `intact` where a longer one showed the finding. A window that ends in a silence which is still undecided at the time of the rebuild is `intact`: the other choice would open every recent window of a quiet input.
+- **A rebuild reads 25 s past its window.** At first it read one epoch past, as before. One run in thirty then found a window `intact` at the very start of an absence: that epoch was short, and ended before the first note.
+  A flood can make epochs short, so the same held for any input that is held back.
 - **A missing input opens windows until it is retired.** A finding alone was considered. But a file that is configured again is then sealed late, just as an unreadable one is.
 - **Only unreadable and slowed times are folded.** The other notes stand at the exact place of a loss. Streams without later notes are not folded, so that old evidence gives its old report.
+  An audit cannot tell notes apart, and folds all that come within 15 s of each other. Before that, one missing file made 42 of its 46 rows.
 
 ## Uptime
 

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/rebuild"
@@ -86,6 +87,24 @@ func TestAnInputThroughWhichNothingCanComeIsAFinding(t *testing.T) {
 			r.untilUnready("app.log")
 			r.stop()
 			r.expectAbsence(silent, "app.log", rebuild.Silent)
+		},
+		"taken-out-at-the-upgrade-from-format-2": func(r *emitRig) {
+			e, err := emitter.Open(r.Context(), emitter.Config{ClusterFile: r.c.File(), Identities: []string{r.c.Host(r.host)}})
+			must(r, err)
+			for _, key := range []string{"listener relp :0", "file:/var/log/gone.log", "journal", "unread journal"} {
+				must(r, e.Hosts()[0].SetPosition(key, []byte{1}))
+			}
+			must(r, e.Close(r.Context()))
+			for range 2 {
+				r.start("--relp", ":0")
+				r.untilUnready("follow /var/log/gone.log")
+				r.stop()
+			}
+			for _, flags := range [][]string{{"--expect", "follow=nothing"}, nil} {
+				r.start(append(flags, "--relp", ":0")...)
+				r.untilReady()
+				r.stop()
+			}
 		},
 		"taken-out-and-then-retired": func(r *emitRig) {
 			r.start("--relp", ":0", "--http", ":0")

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from notation import Reader, Refused, require, whole
 
 SECOND = 1_000_000
-STEP = 10 * SECOND
+STEP, NOTE_REACH = 10 * SECOND, 15 * SECOND
 FARTHEST = 2**60
 MAX_UPTIME = 2**40
 MAX_NAMES = 1000
@@ -172,7 +172,7 @@ class Uptimes:
             self.run.passed = self.run.beyond = None
 
     def awaits(self) -> bool:
-        return bool(self.run and self.run.passed and self.run.proven_through < self.until)
+        return bool(self.run and self.run.passed and self.run.proven_through < self.until + STEP + NOTE_REACH)
 
     def end_run(self) -> None:
         run, self.run = self.run, None

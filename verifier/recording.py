@@ -4,11 +4,10 @@ from collections import namedtuple
 from functools import partial
 
 from chain import STOP, TURN, Header, SourceNote
-from later import FARTHEST, SECOND, STEP, Later, Uptimes, clamp
+from later import FARTHEST, NOTE_REACH, SECOND, STEP, Later, Uptimes, clamp
 from notation import QUORUM, THRESHOLD, ZEROS
 
 EPOCH, SKEW, JITTER = 60 * SECOND, 120 * SECOND, SECOND // 1000
-NOTE_REACH = 15 * SECOND
 
 # The host's clock has passed the window's end, and no later checkpoint has confirmed it yet.
 Edge = namedtuple("Edge", "time place overran earliest suspect", defaults=[False])

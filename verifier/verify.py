@@ -16,10 +16,10 @@ from datetime import datetime, timedelta
 from bundle import Bundle, Dossier, Remainder, SignedEnd
 from chain import SourceNote
 from disclosure import Disclosures
-from later import Routes
+from later import NOTE_REACH, Routes
 from life import End, Life, settle_revoked
 from notation import QUORUM, THRESHOLD, Refused, require
-from recording import NOTE_REACH, nobody_recording, stops_between
+from recording import nobody_recording, stops_between
 from trust import Cluster, Cut, Statement
 
 EXIT = {"intact": 0, "incomplete": 3, "damaged": 4, "open": 5}

@@ -157,6 +157,10 @@ func detailOf(f rebuild.Finding) string {
 	switch {
 	case f.Cause == rebuild.Paused:
 		return fmt.Sprintf("%s (%d s or more, between %s and %s by the servers' clocks)", f.Detail, f.Count, stampOrDash(f.Since), stampOrDash(f.Until))
+	case f.Kind == rebuild.Source && f.Source == "" && f.Until.After(f.Since):
+		return fmt.Sprintf("%s (again and again until %s)", f.Detail, stampOrDash(f.Until))
+	case f.Kind == rebuild.Source && f.Source == "":
+		return f.Detail
 	case f.Kind == rebuild.Source && !f.Since.IsZero():
 		return fmt.Sprintf("%s (%s, for %s, from %s to %s)", f.Detail, f.Source, f.Length(), stampOrDash(f.Since), stampOrDash(f.Until))
 	case !f.Since.IsZero():

@@ -162,9 +162,10 @@ func (u *Uptimes) TakeBack() {
 	}
 }
 
-// AwaitsSave reports whether a later note could still show that the machine ran at the window's end, or did not.
-func (u *Uptimes) AwaitsSave() bool {
-	return u.run != nil && u.run.passed != 0 && u.run.provenThrough < u.window.Until
+// Awaits reports whether a later note could still show whether the machine ran at the window's end, or that
+// an input was held back then. Such a trouble is first noted after Step, and that note may wait as long again.
+func (u *Uptimes) Awaits() bool {
+	return u.run != nil && u.run.passed != 0 && u.run.provenThrough < u.window.Until+Step+NoteReach
 }
 
 // EndRun is called when no more of the last run is to come.

@@ -158,6 +158,6 @@ func (l *lifeFold) isPastWindow() bool {
 		return true
 	}
 	awaitsReceipts := l.watch.AwaitsReceipts() && !l.options.HeadersOnly // an audit would never see any
-	awaitsLaterNotes := l.uptimes.AwaitsSave() || l.awaitsSilence
+	awaitsLaterNotes := l.uptimes.Awaits() || l.awaitsSilence
 	return !l.watch.AwaitsConfirmation() && !awaitsReceipts && !awaitsLaterNotes
 }

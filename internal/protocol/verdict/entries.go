@@ -128,7 +128,9 @@ func (l *lifeFold) takeHeader(b *proof.Batch) {
 	l.place.next = b.NextSeq()
 	l.seeTime(b.MaxTime, hasEntries)
 	if b.Troubled && l.edges.mayBeInside(b.MaxTime) {
-		l.outcome.findings.addSource(l.findingFrom(Source, l.place.next, sayTroubled))
+		finding := l.findingFrom(Source, l.place.next, sayTroubled)
+		finding.Since, finding.Until = TimeOf(b.MaxTime), TimeOf(b.MaxTime)
+		l.outcome.findings.addLasting(finding)
 	}
 }
 
