@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -194,7 +195,11 @@ func TestAWindowThatEndsInAPauseOfTheMachineIsOpen(t *testing.T) {
 			if report := w.window(began, began.Add(10*time.Second)); report.Verdict != rebuild.Intact || len(report.Findings) > 0 {
 				t.Errorf("a window before it is %s: %+v", report.Verdict, report.Findings)
 			}
-			pauses := findingsOf(w.window(time.Time{}, time.Time{}), rebuild.Paused)
+			whole := w.window(time.Time{}, time.Time{})
+			if said := whole.Reservations(); len(said) != 1 || !strings.Contains(said[0].Text, "unless the servers' clocks jumped") {
+				t.Errorf("the reservations are %+v", said)
+			}
+			pauses := findingsOf(whole, rebuild.Paused)
 			if len(pauses) != 1 || pauses[0].Since.After(paused) || pauses[0].Until.Before(paused.Add(pause)) || pauses[0].Count < 44 || pauses[0].Count > 45 {
 				t.Errorf("a pause at %v gave %+v", paused, pauses)
 			}

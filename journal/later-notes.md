@@ -61,6 +61,7 @@ But the emitter gets receipts for every batch, and the reader believes its uptim
 The hope had been that uptime would replace most of package `recording`. It cannot while streams without it must keep their answers, so it only adds doubt.
 
 **What no rule can tell apart.** Four servers whose clocks jump ahead together look exactly like a paused host. A fault test with nine such clocks reported pauses, and its checker now allows them in that case alone.
+A tester got the same from one site of four servers that was 15 s behind, when one of them was killed, and the last line then said flatly that the host had not been recording. It now counts pauses apart, and names both causes.
 A later save that shows the offset falling back could take such a finding back. That was not built, since it is beyond three faults and errs towards doubt.
 
 `swlab history` moves the servers' clocks in steps, each of which would be a pause, so its emitter seals no uptime. Its figures lack those 30 bytes.

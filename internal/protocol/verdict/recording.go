@@ -355,6 +355,9 @@ type Interruptions struct {
 	Crashes uint64 `json:"crashes,omitzero"`
 	// Seconds is their length by the host's clock, leaving out a stop that goes on.
 	Seconds float64 `json:"seconds,omitzero"`
+	// Pauses are counted apart, since servers whose clocks jump look the same (R38).
+	Pauses        uint64  `json:"pauses,omitzero"`
+	PausedSeconds float64 `json:"paused_seconds,omitzero"`
 	// StoppedSince is the beginning of a stop that goes on.
 	StoppedSince time.Time `json:"stopped_since,omitzero"`
 }
@@ -363,6 +366,10 @@ func (n *Interruptions) add(f Finding) {
 	switch {
 	case f.Ongoing:
 		n.StoppedSince = f.Since
+		return
+	case f.Cause == Paused:
+		n.Pauses++
+		n.PausedSeconds += float64(f.Count)
 		return
 	case f.Kind == Stopped:
 		n.Stops++

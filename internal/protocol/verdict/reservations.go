@@ -35,6 +35,9 @@ func (r *Report) Reservations() []Reservation {
 	if r.NotRecording.Stops+r.NotRecording.Crashes > 0 {
 		add(Stopped, "the host was not recording for %s", r.NotRecording)
 	}
+	if n := r.NotRecording; n.Pauses > 0 {
+		add(Stopped, "the host's machine was paused for %s (%s), unless the servers' clocks jumped", spellSeconds(n.PausedSeconds), howOften(n.Pauses))
+	}
 	if !r.NotRecording.StoppedSince.IsZero() {
 		add(Stopped, "the host has been stopped since %s", r.NotRecording.StoppedSince.Format(time.RFC3339))
 	}
