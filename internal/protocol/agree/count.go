@@ -16,7 +16,7 @@ import (
 // for talliedFor. So whatever is agreed was agreed on echoes that were all younger than the sum of those.
 //
 // Whatever a Count forgets only costs time, since a vote that it has not decided is handed on as late. And no peer
-// can make it forget another's echoes, or a vote: each has a ring of its own.
+// can make it forget another's echoes, or a vote: each has rings of its own.
 type Count[B any] struct {
 	room    int
 	links   [disperse.Servers]link
@@ -29,11 +29,13 @@ type Count[B any] struct {
 
 // A link is what a Count knows of one peer.
 type link struct {
-	echoer  *Echoer // nil until it is first connected
-	nonces  []madeNonce
-	early   ring[earlyEcho]
-	heardAt time.Duration // when the newest nonce was made that it has quoted
-	isHeard bool
+	echoer *Echoer // nil until it is first connected
+	nonces []madeNonce
+	// Most early echoes find their votes at once. They stay in recent, which is small enough for the
+	// processor's cache. Those that it pushes out unused go on to overdue, which has the peer's room.
+	recent, overdue ring[earlyEcho]
+	heardAt         time.Duration // when the newest nonce was made that it has quoted
+	isHeard         bool
 }
 
 type madeNonce struct {
@@ -41,11 +43,16 @@ type madeNonce struct {
 	at    time.Duration
 }
 
-// An earlyEcho has found no open tally.
+// An earlyEcho has found no tally.
 type earlyEcho struct {
 	tag     uint64
 	nonceAt time.Duration
 }
+
+// usedUp is the time of an early echo that has found its vote.
+const usedUp = -admittedFor
+
+func (e *earlyEcho) counts(now time.Duration) bool { return now-e.nonceAt < admittedFor }
 
 type tally[B any] struct {
 	name     chain.Hash
@@ -61,7 +68,8 @@ func (t *tally[B]) isOpen(now time.Duration) bool { return !t.isAgreed && now-t.
 func NewCount[B any](room int, salt uint64) *Count[B] {
 	c := &Count[B]{room: room, tallies: newRing[tally[B]](salt)}
 	for peer := range c.links {
-		c.links[peer].early = newRing[earlyEcho](salt)
+		c.links[peer].recent = newRing[earlyEcho](salt)
+		c.links[peer].overdue = newRing[earlyEcho](salt)
 	}
 	return c
 }
@@ -102,10 +110,12 @@ func (c *Count[B]) Open(ballots []B, names []chain.Hash, now time.Duration) {
 		}
 		c.tallies.warmHeads(locators)
 		for peer := range c.links {
-			c.links[peer].early.warmHeads(locators)
+			c.links[peer].recent.warmHeads(locators)
+			c.links[peer].overdue.warmHeads(locators)
 		}
 		for peer := range c.links {
-			c.links[peer].early.warmItems(locators)
+			c.links[peer].recent.warmItems(locators)
+			c.links[peer].overdue.warmItems(locators)
 		}
 		for i := range some {
 			c.open(ballots[first+i], &some[i], now)
@@ -119,7 +129,8 @@ func (c *Count[B]) open(ballot B, name *chain.Hash, now time.Duration) {
 	*t = tally[B]{name: *name, openedAt: now, ballot: ballot}
 	c.unexamined++
 	for peer := range c.links {
-		if !t.isAgreed && c.links[peer].hasEarlyEcho(name, now) {
+		l := &c.links[peer]
+		if l.useEarlyEcho(&l.recent, name, now) || l.useEarlyEcho(&l.overdue, name, now) {
 			c.credit(t, peer)
 		}
 	}
@@ -128,17 +139,18 @@ func (c *Count[B]) open(ballot B, name *chain.Hash, now time.Duration) {
 // makeRoomForTally grows the ring before it pushes out an open tally. If it cannot, that vote is late.
 func (c *Count[B]) makeRoomForTally(now time.Duration) {
 	oldest := c.tallies.nextToGo()
-	if oldest == nil || oldest.isOpen(now) && c.tallies.growWithin(c.room) {
+	if oldest == nil || oldest.item.isOpen(now) && c.tallies.growWithin(c.room) {
 		return
 	}
 	if c.unexamined == c.tallies.count {
-		c.examine(oldest)
+		c.examine(&oldest.item)
 	}
 }
 
-func (l *link) hasEarlyEcho(name *chain.Hash, now time.Duration) bool {
-	for echo := range l.early.withLocator(locatorOf(name)) {
-		if now-echo.nonceAt < admittedFor && echo.tag == l.echoer.tag(name) {
+func (l *link) useEarlyEcho(early *ring[earlyEcho], name *chain.Hash, now time.Duration) (isFound bool) {
+	for echo := range early.withLocator(locatorOf(name)) {
+		if echo.counts(now) && echo.tag == l.echoer.tag(name) {
+			echo.nonceAt = usedUp
 			return true
 		}
 	}
@@ -147,7 +159,7 @@ func (l *link) hasEarlyEcho(name *chain.Hash, now time.Duration) bool {
 
 func (c *Count[B]) credit(t *tally[B], peer int) {
 	t.echoed = t.echoed.With(peer)
-	if t.echoed.Len() < peersToEcho {
+	if t.isAgreed || t.echoed.Len() < peersToEcho {
 		return
 	}
 	c.agreed = append(c.agreed, t.ballot)
@@ -174,7 +186,7 @@ func (c *Count[B]) Hear(peer int, nonce Nonce, echoes []byte, now time.Duration)
 			locators[i] = binary.BigEndian.Uint32(some[i*EchoSize:])
 		}
 		c.tallies.warmHeads(locators)
-		l.early.warmHeads(locators)
+		l.recent.warmHeads(locators)
 		c.tallies.warmItems(locators)
 		for i, locator := range locators {
 			echo := earlyEcho{tag: binary.BigEndian.Uint64(some[i*EchoSize+locatorSize:]), nonceAt: nonceAt}
@@ -183,20 +195,29 @@ func (c *Count[B]) Hear(peer int, nonce Nonce, echoes []byte, now time.Duration)
 	}
 }
 
-// hear credits an echo to the open tally whose name it fits. Otherwise it is kept, and the peer loses its oldest.
+// hear credits an echo to the tally whose name it fits, and otherwise keeps it.
 func (c *Count[B]) hear(peer int, locator uint32, echo earlyEcho, now time.Duration) {
 	l := &c.links[peer]
 	for t := range c.tallies.withLocator(locator) {
-		if t.isOpen(now) && !t.echoed.Has(peer) && echo.tag == l.echoer.tag(&t.name) {
+		isAwaited := !t.echoed.Has(peer) && (t.isAgreed || t.isOpen(now))
+		if isAwaited && echo.tag == l.echoer.tag(&t.name) {
 			c.credit(t, peer)
 			return
 		}
 	}
-	oldest := l.early.nextToGo()
-	if oldest != nil && now-oldest.nonceAt < admittedFor {
-		l.early.growWithin(c.room)
+	c.keep(l, locator, echo, now)
+}
+
+// keep adds an early echo. If the peer's room is full, it loses its oldest.
+func (c *Count[B]) keep(l *link, locator uint32, echo earlyEcho, now time.Duration) {
+	pushedOut := l.recent.nextToGo()
+	if pushedOut != nil && pushedOut.item.counts(now) && !l.recent.growWithin(min(c.room, recentEchoes)) {
+		if oldest := l.overdue.nextToGo(); oldest != nil && oldest.item.counts(now) {
+			l.overdue.growWithin(c.room)
+		}
+		*l.overdue.add(pushedOut.locator) = pushedOut.item
 	}
-	*l.early.add(locator) = echo
+	*l.recent.add(locator) = echo
 }
 
 // TakeAgreed returns the votes that have been agreed since the last call. They are valid until the next call of any method.

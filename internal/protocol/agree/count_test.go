@@ -184,6 +184,15 @@ func TestLiarsDisplaceNoHonestEcho(t *testing.T) {
 	}
 }
 
+// After a stall, a peer's echoes for a whole backlog come before the votes.
+func TestAPeerHasItsWholeRoomForEarlyEchoes(t *testing.T) {
+	names := someNames(3 * recentEchoes)
+	c := newCounter(2 * recentEchoes)
+	c.echo(1, 6, names...)
+	c.vote(names...)
+	c.expect(t, names...)
+}
+
 func TestEachVoteIsAgreedOrLate(t *testing.T) {
 	names := someNames(1000)
 	c := newCounter(256)

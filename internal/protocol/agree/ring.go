@@ -45,12 +45,12 @@ func (r *ring[T]) head(locator uint32) *uint32 {
 	return &r.heads[mixed*uint64(len(r.heads))>>32]
 }
 
-// nextToGo returns the item that the next add would push out, or nil.
-func (r *ring[T]) nextToGo() *T {
+// nextToGo returns the place that the next add would take from an item, or nil.
+func (r *ring[T]) nextToGo() *place[T] {
 	if int(r.count) < len(r.places) {
 		return nil
 	}
-	return &r.at(r.newest + 1).item
+	return r.at(r.newest + 1)
 }
 
 // growWithin doubles the ring, and reports false if that would exceed a room.
@@ -97,12 +97,18 @@ func (r *ring[T]) withLocator(locator uint32) iter.Seq[*T] {
 
 // warmHeads and then warmItems have the processor load what a search for each of some locators will read.
 func (r *ring[T]) warmHeads(locators []uint32) {
+	if len(r.places) <= smallestRing {
+		return
+	}
 	for _, locator := range locators {
 		prefetch.Value(r.head(locator))
 	}
 }
 
 func (r *ring[T]) warmItems(locators []uint32) {
+	if len(r.places) <= smallestRing {
+		return
+	}
 	for _, locator := range locators {
 		if serial := *r.head(locator); r.has(serial) {
 			prefetch.Value(r.at(serial))

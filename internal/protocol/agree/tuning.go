@@ -28,6 +28,7 @@ const (
 // Rings.
 const (
 	smallestRing    = 64
+	recentEchoes    = 16 << 10
 	bucketsPerPlace = 2
 	// longestBucket bounds the work that a peer causes with many echoes of one locator.
 	longestBucket = 16

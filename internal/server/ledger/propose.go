@@ -77,6 +77,7 @@ func (s *StreamState) checkMayEcho(b *Ballot) error {
 // newBallot casts a vote, and charges the life. Backfill has been saved elsewhere, and so can do without a vote.
 func (s *StreamState) newBallot(e *EpochState, offer *Offer, burst *Burst) (*Ballot, error) {
 	b := &Ballot{vote: offer.Vote, isKnownAsMarked: offer.IsMarked}
+	b.vote.Stream = s.id // so that the vote shares the stream's name, and does not keep the connection's
 	if err := s.checkMayVote(e, b, offer, burst); err != nil {
 		isUnvoted := func(other *Ballot) bool { return !other.isVote() }
 		if offer.Answer.Priority != wire.Backfill || s.countBallots(isUnvoted) >= maxUnvoted {

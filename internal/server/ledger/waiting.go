@@ -12,6 +12,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/server/commit"
 	"github.com/shardwitness/shardwitness/internal/server/price"
 	"github.com/shardwitness/shardwitness/internal/server/store"
+	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -72,6 +73,12 @@ func newWaitingOffer(share []byte) *waitingOffer {
 		w = &waitingOffer{data: make([]byte, 0, 1<<class)}
 	}
 	w.data = append(w.data[:0], share...)
+
+	// A pool hands back first what was last put in. So the next offer finds its memory in the cache.
+	if next, isSpare := spareOffers[class].Get().(*waitingOffer); isSpare {
+		prefetch.Value(next)
+		spareOffers[class].Put(next)
+	}
 	return w
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
@@ -106,6 +107,9 @@ func (r *Repairer) isRevoked(e *trust.Enrollment) bool {
 
 // MayVote reports whether the server may cast a new vote in a life.
 func (r *Repairer) MayVote(stream chain.Stream) bool {
+	if !r.abstentions.wereEverAny.Load() {
+		return true
+	}
 	_, abstains := r.abstentions.ofLives.Load(stream)
 	return !abstains
 }
@@ -120,11 +124,14 @@ type abstention struct {
 type abstentions struct {
 	widening sync.Mutex // each offer looks at ofLives without it
 	ofLives  sync.Map   // an abstention for each chain.Stream that has one
+	// wereEverAny saves each vote the look at ofLives, nearly everywhere.
+	wereEverAny atomic.Bool
 }
 
 func (a *abstentions) widen(stream chain.Stream, by abstention) (isNew bool) {
 	a.widening.Lock()
 	defer a.widening.Unlock()
+	a.wereEverAny.Store(true)
 	found, isKnown := a.ofLives.Load(stream)
 	if isKnown {
 		before := found.(abstention)

@@ -43,9 +43,9 @@ const (
 
 	// maxQueuedUtterances is about two seconds of groups.
 	maxQueuedUtterances = 512
-	// A peer's echoes are read at no more than about five times the fleet's peak. Each frame counts for some.
-	maxEchoesPerSecond = 2 << 20
-	echoesForFrame     = 1 << 10
+	// A peer's echoes are read at no more than over twice the fleet's peak. Each frame counts for some.
+	maxEchoesPerSecond = 1 << 20
+	echoesForFrame     = 512
 	// maxEchoesOfPeer is the room for a peer's early echoes, which lasts for over a second of that peak.
 	maxEchoesOfPeer = 1 << 19
 	echoMemory      = 40
