@@ -243,3 +243,33 @@ func TestCarriersWaitWhileVotesAreNotSynced(t *testing.T) {
 		}
 	})
 }
+
+// R26. A thief has had a far epoch agreed, and then has an honest peer ask about epochs that only the disk can speak for.
+func TestQuestionsAboutAThiefsEpochsHoldUpNoOthersOfThatPeer(t *testing.T) {
+	onCluster(t, nil, func(t *testing.T, c *cluster) {
+		const questions = 30
+		thief := c.Enroll("stolen", 1)
+		thief.Tree.EraseThrough(questions * wire.MaxAskedEchoes)
+		thief.Tip.Checkpoint, thief.Tip.Batch = chain.Hash{1}, chain.Hash{1}
+		all := c.dial(thief, 0, 9)
+		all.offer(wire.Live, thief.Begin())
+		all.expect(t, byEchoes, "receipt:1")
+
+		peer := wire.NewClientOn(c.office, c.Cluster, wire.AsServer(c.Servers[9].Link()))
+		defer peer.Close()
+		began := time.Now()
+		epoch := uint32(0)
+		for range questions {
+			var question wire.AskEchoes
+			for range wire.MaxAskedEchoes {
+				epoch++
+				question.Votes = append(question.Votes, agree.Vote{Stream: thief.Stream(), Position: chain.Position{Epoch: epoch}})
+			}
+			c.check(peer.AskOne(t.Context(), 0, &question, new(wire.Standings)))
+		}
+		c.check(peer.AskOne(t.Context(), 0, new(wire.AskStatus), new(wire.Status)))
+		if took := time.Since(began); took > byEchoes {
+			t.Errorf("the peer has had to wait for %v", took)
+		}
+	})
+}
