@@ -122,3 +122,17 @@ func (r *Repairer) RecentFiles(within time.Duration) (files []*trust.Cluster, is
 	isInTouch = r.files.areFresh(within) // first, so that the files are no older than that
 	return r.client.Known().All(), isInTouch
 }
+
+// adoptFiles gives the holder the cluster files that the peers have shown.
+func (r *Repairer) adoptFiles() {
+	for _, cluster := range r.client.Known().All() {
+		r.holder.Adopt(cluster)
+	}
+}
+
+// keepAdoptingFiles is for those that are shown between two lists.
+func (r *Repairer) keepAdoptingFiles(ctx context.Context) {
+	for sleep(ctx, heartbeat) {
+		r.adoptFiles()
+	}
+}
