@@ -113,6 +113,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [last-checks.md](last-checks.md) | The checks after the last fix, and what failed in them |
 | [later-notes.md](later-notes.md) | Sources, silent inputs and uptime |
 | [model.md](model.md) | A model of the agreement is searched in full |
+| [one-queue.md](one-queue.md) | How all checks came to run from one queue, and which tests run on a fake clock |
 | [race.md](race.md) | Why the race detector made clusters crawl |
 | [review.md](review.md) | A review of the cryptography and the quorum rules |
 | [second-verifier.md](second-verifier.md) | A verifier from the documents alone |

@@ -304,10 +304,12 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [signed-end-misses-a-long-tail.md](signed-end-misses-a-long-tail.md) | A lost tail is `open` if its last run is long, or if its last epochs were never saved |
 | [signed-end-of-a-revoked-life.md](signed-end-of-a-revoked-life.md) | A thief and one liar made a revoked life truncated in every later window |
 | [signed-ends-in-other-hands.md](signed-ends-in-other-hands.md) | Liars who claimed a lost tail hid its signed end |
+| [signer-not-offered-again.md](signer-not-offered-again.md) | With three servers down, a receipt from a lost disk stopped a host for good |
 | [silenced-input-was-intact.md](silenced-input-was-intact.md) | A stopped syslog daemon, or an input that was taken out, left windows intact |
 | [simulator-does-not-repeat.md](simulator-does-not-repeat.md) | The simulator gave two traces for one seed |
 | [simulator-expects-a-needless-probation.md](simulator-expects-a-needless-probation.md) | The simulator expected a probation of a server that had lost no share |
 | [six-clocks-behind.md](six-clocks-behind.md) | Clocks that were behind got young entries cut |
+| [slow-cluster-file-is-a-pause.md](slow-cluster-file-is-a-pause.md) | A cluster file on a slow disk put all ten servers on probation |
 | [slow-disk-fills-a-rebuild.md](slow-disk-fills-a-rebuild.md) | A rebuild of many hosts could pass 1 GiB |
 | [slow-flush-repeats-records.md](slow-flush-repeats-records.md) | A slow or failed flush of the journal repeats records |
 | [slow-link-large-entry.md](slow-link-large-entry.md) | A host on a slow link might never save a large entry |

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** With a copy of a running host's memory, and over about ten disk replacements, a thief can crowd out of repair a batch that the host saved after the theft. Revoke a stolen host before replacing disks.
 
+**Breaks.** 2, 6.
+
 **Shown by.** `TestAServerWithNoPlaceForASavedRecordStaysUnsettled`.
 
 **How it shows.** A host's memory is copied, and the host runs on and saves a batch. The thief gives ten new disks a signed rival each, and no place is left for the saved batch.

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** A flood gets a quarter of a link that the other hosts alone would fill, since a relay cannot tell it from a busy host.
 
+**Breaks.** 14.
+
 **Shown by.** `TestAFloodTakesNothingFromQuietHostsThatFillALink`.
 
 **How it shows.** A hundred quiet hosts each have a batch waiting for one server, and another host floods. Eleven of the flood's batches go ahead of quiet ones. So the flood slows other hosts, by up to a third.

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** If `web` is followed, and a followed link is pointed at `web-2` beside it only after the start, or through another mount, lines of `web-2` can be in the stream twice with no finding. Follow it by its own name.
 
+**Breaks.** 10.
+
 **Shown by.** `TestALinkThatIsMadeToAFileOfAnotherFollowerRepeatsNothingInSilence`.
 
 It is fixed for a link that is there at the start, and open for one that is pointed at the file later.

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** After one entry with a future time, later periods are `open`, with all entries, until that time has come, if that life ended before its next checkpoint.
 
+**Breaks.** 24.
+
 **Shown by.** `TestAFutureTimeInALifeThatHasEndedDoesNotKeepLaterWindowsOpen`.
 
 **Found by** a tester who attacked the fix for [future times](future-time-empties-later-windows.md).

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** Handshakes from thousands of addresses keep new hosts from a relay.
 
+**Breaks.** 40.
+
 **Shown by.** `TestHandshakesFromThousandsOfAddressesDoNotHoldUpANewHostAtARelay`.
 
 **How it showed.** With all relays under that attack, a new host [took 7 to 9 s](../budgets-and-honest-hosts.md#passes-stay) to save, by going direct. In the model of a relay's budget, 3,000 addresses made its handshake wait for almost five seconds.

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** A server with under a quarter of its disk left can stay behind on a busy host until room is made. `status` says why.
 
+**Breaks.** 42.
+
 **Shown by.** `TestAServerCatchesUpOnALifeThatItsDiskHasRoomFor`.
 
 **How it shows.** One server had 92 MB free on a disk of 512 MB, and a host saved what takes 37 MB on each server. That server stayed 660 of 1,500 entries behind, with 72 MB still free, and `status --wait` failed.

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** On a disk with no room at all, a start that is killed while it makes a lost catalogue again begins anew.
 
+**Breaks.** 44.
+
 **Shown by.** `TestStartsThatAreKilledStillMakeALostCatalogueAgain`.
 
 **How it showed.** Three starts that were each killed after 13 s all listed the same 26 of 40 segments. With room, the second start finished. systemd killed a start after 90 s.

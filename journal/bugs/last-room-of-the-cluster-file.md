@@ -6,6 +6,8 @@ Open. Most of the room can now be had back, but the file still has an end.
 
 **Effect.** After some 20,000 commands that revoke hosts, and over 2,000 more changes, the cluster file is full, and nothing can be re-keyed, held or revoked until the whole fleet is revoked. That gives back only the room of revoked hosts.
 
+**Breaks.** 35, 36.
+
 **Shown by.** `TestABreachCanBeAnsweredHoweverManyCameBefore`.
 
 **How it showed.** Some 20,000 commands that each revoke a host filled the file up to its reserve. Some 2,000 further changes, and then some 250 answers to breaches, filled the rest. So did one long list of relays or

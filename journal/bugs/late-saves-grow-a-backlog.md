@@ -6,6 +6,8 @@ Open for a route that delays even the smallest message. Fixed for [slow disks](.
 
 **Effect.** While even a small message takes over eight seconds to the servers and back, or over four with large batches, a host's backlog can grow. So it can if it writes more than about 2 MiB in the time of one save.
 
+**Breaks.** 40, 41.
+
 **Shown by.** `TestAHostKeepsPaceAlthoughEverySaveTakesNineSeconds`, `TestAHostWithLargeBatchesKeepsPaceAlthoughEverySaveTakesFiveSeconds`.
 
 **How it showed.** In the model of a host's routes, every save took six seconds, however little was open. After five minutes a batch had waited for over four. A host that began with a backlog

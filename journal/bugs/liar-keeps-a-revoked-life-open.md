@@ -6,6 +6,8 @@ Open. It is fixed whenever the revocation comes before the new life's enrollment
 
 **Effect.** One liar can keep later windows `open` for a life that was revoked by its number after the next had begun.
 
+**Breaks.** 24.
+
 **Shown by.** `TestOneLiarDoesNotKeepAWindowOpenForALifeThatIsRevokedAfterTheNextBegan`.
 
 **How it showed.** A window long after a revocation stayed `open` because of the old life, if one of the seven receipts that the new life seals had a late date or named an older cluster file.

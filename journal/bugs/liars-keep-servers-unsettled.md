@@ -6,6 +6,8 @@ Open.
 
 **Effect.** Liars who claim a dead host's unsaved batch keep `status --wait` failing. No fix can keep the margin true. They can also have an unsaved epoch kept for one more retention.
 
+**Breaks.** 42.
+
 **Shown by.** `TestLiarsWithAnUnsavedBatchCannotKeepHonestServersUnsettled`, `TestLiarsCannotHaveRepairDateAnOldUnsavedEpochAnew`.
 
 **How it shows.** The batch is on three liars and one honest server. The other honest servers count that stream as unsettled for as long as the liars withhold it, so `status --wait` fails. They are ready, and nothing is lost. That breaks promise 42.

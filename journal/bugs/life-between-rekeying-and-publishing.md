@@ -6,6 +6,8 @@ Open.
 
 **Effect.** A life whose last epochs came between a re-keying and its publishing is not cut up to the date, until it is revoked. Too much is kept.
 
+**Breaks.** 48.
+
 **Shown by.** `TestALifeThatEndedBetweenARekeyingAndItsPublishingIsCutUpToTheDate`.
 
 **How it shows.** A host writes two epochs, the authority signs a re-keying, and the host writes two more and falls silent before that is published. When all four are due, the life is not cut at all.

@@ -6,6 +6,8 @@ Open. It is a limit of what can be known.
 
 **Effect.** A restored authority can give a life's number out again, if `recall` was not given that life's enrollment, or an image of its whole disk was put back. That host saves nothing, and what it had accepted cannot be saved.
 
+**Breaks.** 8, 35.
+
 **Shown by.** `TestARestoredAuthorityNeverGivesALifesNumberOutAgain`, `TestAnAuthorityWhoseWholeDiskIsPutBackNeverGivesALifesNumberOutAgain`.
 
 **How it showed.** An authority began a second life of a host, and was restored from an earlier backup. It joined the cluster file in force, and recalled the first life only. The next life that it began was again number 2.

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** A line that is cut off a followed log before the emitter has seen it leaves no `source` finding, if no copy is left beside the log and that has grown again by the next look. The file is then just like one that was only appended to.
 
+**Breaks.** 10, 26.
+
 **Shown by.** `TestALineThatIsCutOffBetweenTwoLooksIsNoted`.
 
 It is fixed wherever the truncation leaves a trace, as logrotate's does with its copy beside the log. It is open where the log has grown again by the next look and there is no such copy.

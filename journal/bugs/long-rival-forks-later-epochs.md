@@ -6,6 +6,8 @@ Open.
 
 **Effect.** Such a thief and three liars can take into a fork the next million or two entries that the host saves after a crash. They are exported apart, and are valid only with the host's receipts file.
 
+**Breaks.** 2, 4, 28, 31, 37.
+
 **Shown by.** `TestALongRivalDoesNotForkWhatAHostSavesInLaterEpochs`.
 
 **How it shows.** A host's memory is copied, and the host crashes and goes on. The thief adds batches to the epoch that has no close, and three liars and one honest server take them. They can cover 2²⁰ numbers.

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** A server that has lost its bucket keeps the lost indexes until they expire, and reads them again at each start.
 
+**Breaks.** 42.
+
 **Shown by.** `TestALostBucketIsForgottenOnceAllOfItIsRepaired`.
 
 **How it shows.** All that the lost objects had is repaired, and their segments stay until all in them has expired. Their indexes take 0.3% of what was lost, and each start reads them again

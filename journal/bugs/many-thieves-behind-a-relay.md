@@ -6,6 +6,8 @@ Open.
 
 **Effect.** Many stolen hosts behind one relay can slow its other hosts.
 
+**Breaks.** 14.
+
 **Shown by.** `TestManyStreamsThatFloodLeaveTheirCarrierTheTimeOfTheOthers`, `TestSixteenStreamsThatWaitForTheDiskDoNotHoldUpAnothersCheckpoint`, `TestTwoStreamsThatFloodLeaveAnotherRoomForALargeBatch`.
 
 **How it showed.** In three ways. With 600 streams that flood, the relay's other offers waited for a second at a server, and with 400 for a third of one. With 200 they did not wait. While sixteen streams waited for the disk, no other's checkpoint was looked at.

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** A host whose own link is too slow takes that for hostile relays, and may go direct, which takes more bytes still.
 
+**Breaks.** 40.
+
 **Shown by.** `TestAHostWhoseOwnLinkIsTooSlowStaysWithItsRelays`.
 
 **How it showed.** In the model of a host's routes, its link carried four fifths of what it wrote, and all relays were honest. In three minutes it opened 18 routes and sent 279 batches directly, each of which takes two and a half times the bytes.

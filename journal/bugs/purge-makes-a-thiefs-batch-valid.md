@@ -6,6 +6,8 @@ Open.
 
 **Effect.** If such a thief adds to an epoch that ended in a crash, and the authority purges the life from the next epoch on, his batch becomes valid at numbers that the host had saved, even with the host's receipts file. The whole stream is `damaged`, but a window inside that batch can be `intact`. Rebuild with `--evidence` before a purge, and purge from a later epoch than any that has a fork.
 
+**Breaks.** 17, 49.
+
 **Shown by.** `TestAPurgeDoesNotMakeAThiefsBatchValid`.
 
 **Found by** a tester who attacked the fixes for rivals with random histories that had cuts and purges. Those fixes did not cause it. It was then shown on separate programs.

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** Dozens of stolen hosts can make a small relay turn away the largest batch of a host that has only just connected, or of any host while no save is quick.
 
+**Breaks.** 14.
+
 **Shown by.** `TestAHostThatHasNothingOpenGetsRoomAtOnce`.
 
 **How it shows.** Some dozens of stolen hosts each hold one large batch at the smallest relay. A host that has nothing open [gets room for as large a batch](many-thieves-fill-a-relay.md) from a hundredth of a second later on. It gets none

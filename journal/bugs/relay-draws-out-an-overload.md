@@ -6,6 +6,8 @@ Open.
 
 **Effect.** After a long overload, one hostile main relay can go on being slow for up to 30 s.
 
+**Breaks.** 55.
+
 **Shown by.** `TestAHostileRelayCannotDrawOutALongOverload`.
 
 **How it showed.** In the model of a host's routes, saves took three seconds for 40 s. Then the servers were quick again, but the main relay went on as before. Batches still waited for six seconds, where one hedge should be the most.

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** If most of the relays that are sending lie about their clocks, they slow repair to its least rate.
 
+**Breaks.** 42.
+
 **Shown by.** `TestRelaysThatLieAboutTheirClocksCannotMakeALinkSeemFull`.
 
 **How it showed.** Two of three relays let their clocks run at half speed. After a minute a server took offers to queue for 30 s, on a link with no queue. Repair then gets only its least rate.

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** With three liars, relays that deliver to only seven servers can keep the others unsettled for as long as the load lasts. Nothing is lost, and the low margin is true.
 
+**Breaks.** 42.
+
 **Shown by.** `TestRelaysThatDeliverToSevenCannotKeepTheOthersUnsettled`.
 
 **Found by** the promise check, in `liars`. It was seen once, on a starved machine, and was long listed as a stall without a cause.

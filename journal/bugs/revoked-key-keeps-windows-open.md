@@ -6,6 +6,8 @@ Open. It is fixed for the windows after the last change of the cluster file.
 
 **Effect.** A crashed life that was revoked by its key keeps `open` the windows before the last change of the cluster file.
 
+**Breaks.** 21.
+
 **Shown by.** `TestALaterClusterFileDoesNotOpenAWindowAfterTheRevocationOfAKey`.
 
 **Found by** a tester of the operator's tools.

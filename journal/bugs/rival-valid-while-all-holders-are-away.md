@@ -6,6 +6,8 @@ Open. It is a limit of what can be known.
 
 **Effect.** If all four honest holders of what the host saved after the theft are away, and three liars deny it, a rebuild returns the thief's entries in its place. The verdict is `incomplete`: rebuild again with seven servers or more. No fix is possible while any four must rebuild.
 
+**Breaks.** 17, 33.
+
 **Shown by.** `TestAThiefsEpochIsNotValidWhileEveryHonestHolderOfTheHostsIsAway`.
 
 **Found by** a tester who attacked the fixes for rivals, and saw that [the threat model](../../docs/threat-model.md#a-thief-on-a-host) had it and the list of bugs did not.

@@ -6,6 +6,8 @@ Open. It is fixed for a rebuild that is given the host's receipts file.
 
 **Effect.** If such a thief adds to an epoch that ended in a crash, three liars deny the host's next epoch, and one of its four honest holders is away, a rebuild without the host's receipts file returns the thief's batch as valid. The verdict is `incomplete` or `damaged`: rebuild again with all servers up. The host's receipts file withholds that batch. A thief's file can in the same way withhold the last epoch from before the theft, which a rebuild without the file returns.
 
+**Breaks.** 2, 17, 31, 33.
+
 **Shown by.** `TestAThiefsBatchIsNotValidWhileTheEpochAfterACrashIsAwaited`, `TestAThiefsFileAndAnAwaitedCheckpointReplaceNothingFromBeforeTheTheft`.
 
 **Found by** a developer, as the one history that [stamps](rival-valid-while-holders-are-away.md) do not settle.

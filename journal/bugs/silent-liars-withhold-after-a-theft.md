@@ -6,6 +6,8 @@ Open. It is fixed for a rival that names no parent, in a rebuild that hears seve
 
 **Effect.** A thief who shows one honest server his own checkpoints, and three liars who stay silent, can have all that the host saves after the theft withheld. It is exported apart, and is valid only with the host's receipts file. So it is in a rebuild from four servers that sees such a rival, and about one schedule of the simulator in a hundred fails for it. The servers' answers are the same as when the rival is the host's, so no rule of a rebuild can fix this.
 
+**Breaks.** 2, 4, 28, 31, 37.
+
 **Shown by.** `TestSilentLiarsDoNotWithholdWhatAHostSavesAfterATheft`, `TestAnAwaitedCheckpointWithoutAParentWithholdsNothing`.
 
 **Found by** a tester who attacked [the fix for awaited rivals](rival-valid-while-holders-are-away.md), which caused it. Before that fix these entries were valid.

@@ -6,6 +6,8 @@ Open for a rebuild over many unsaved epochs. It is fixed for `hosts` and `audit`
 
 **Effect.** Slow liars can hold up a rebuild by about 20 s for each epoch that a dead host has left unsaved, of which there can be 64.
 
+**Breaks.** 43.
+
 **Shown by.** `TestSlowLiarsCannotHoldUpARebuildOverManyUnsavedEpochs`.
 
 **How it showed.** A dead host's last batch was on three honest servers, and three others answered slowly. Both commands then took one to two minutes, with seven honest servers ready and twenty entries in all. That broke promise 43.

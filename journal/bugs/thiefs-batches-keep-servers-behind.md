@@ -6,6 +6,8 @@ Open.
 
 **Effect.** A thief's unsigned batches can keep servers behind on his own streams for as long as he writes, and a restarted server on busy processors `catching-up` for over 16 s. Nothing is lost. Revoke the host.
 
+**Breaks.** 42.
+
 **Shown by.** `TestAThiefsFragmentsCannotKeepAServerBehind`.
 
 **Found by** the `restart` probe of `siege-of-relays.json`: once, a restarted server was ready, and still 48 entries behind after 16 s.

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** If the receipts file is such a thief's, his rival of what the host saved after the theft is returned as valid, with no new disk. The verdict is `damaged` or `incomplete`, and the finding says that the file has decided.
 
+**Breaks.** 2, 17, 33.
+
 **Shown by.** `TestAThiefsReceiptsFileDoesNotMakeHisRivalValid`, `TestAThiefsLaterReceiptsFileDoesNotMakeHisRivalValid`, `TestAThiefsReceiptsFileDoesNotMakeASavedEpochAnInsertion`, `TestAThiefsFileDoesNotChooseAgainstACheckpointThatIsAwaited`.
 
 **How it shows.** A host saves a batch after its memory was copied. The thief gets a rival of it onto one honest server that has missed it, and three liars serve that too. He then saves a batch or an epoch that

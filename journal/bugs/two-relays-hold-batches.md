@@ -6,6 +6,8 @@ Open.
 
 **Effect.** If both of a host's relays are hostile, they can hold every batch for seconds without losing the host.
 
+**Breaks.** 40.
+
 **Shown by.** `TestTwoHostileRelaysCannotHoldEveryBatchForSeconds`.
 
 **How it showed.** In the model of a host's routes, both of its relays answered everything after four seconds, and two further relays were quick. In the second minute a batch still waited for over eight. In the lab, two that dropped half of all batches made the median 4.7 s and the worst wait 13 s.

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** An unsaved batch can make a rebuild `incomplete` while servers are down, although seven are ready.
 
+**Breaks.** 21, 27.
+
 **Shown by.** `TestAnUnsavedBatchLeavesAHostOpenWhileSevenServersAreReady`.
 
 **How it shows.** A batch that was never saved is on one to three servers, and so many others are down that they make four together. No server lies. The rebuild calls the batch `unavailable`, where promise 21 says that the host is `open`.

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** While four or more servers' remote objects are missing, the servers that hold everything can say that they may lack saved entries. The margin is then too low.
 
+**Breaks.** 39.
+
 **Shown by.** `TestAServerThatHoldsTheOldEpochsWhichItsPeersAwaitStaysInTheMargin`.
 
 **Found by** a tester who attacked the fix for [a new disk whose peers await objects](new-disk-while-peers-await-objects.md). That fix has brought it in.

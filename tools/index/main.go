@@ -108,6 +108,9 @@ as ordinary tests. [The limits](limits.md) say what cannot be known, and which f
 				continue
 			}
 			effect := rebaseLinks(bug.field("Effect"), "journal/bugs", "docs")
+			if promises := bug.field("Breaks"); promises != "" {
+				effect += " Broken [promises](promises.md#every-promise-by-number): " + promises
+			}
 			fmt.Fprintf(&page, "%s- %s [More](../journal/bugs/%s).\n  %s\n", heading, effect, bug.name, bug.field("Shown by"))
 			heading = ""
 		}
