@@ -169,11 +169,20 @@ func (c *Checkpoint) Context(use string) []byte {
 }
 
 func (c *Checkpoint) commitSecret(secret *disperse.Secret) Hash {
-	return sha256.Sum256(append(c.Context("secret"), secret[:]...))
+	return commit(c.Context("secret"), secret)
 }
 
 func (c *Checkpoint) commitShare(server int, share *disperse.Secret) Hash {
-	return sha256.Sum256(append(append(c.Context("key share"), byte(server)), share[:]...))
+	return commit(append(c.Context("key share"), byte(server)), share)
+}
+
+// commit hashes a context and a secret. It does not join the two, which would put the secret on the heap.
+func commit(context []byte, secret *disperse.Secret) (sum Hash) {
+	h := sha256.New()
+	h.Write(context)
+	h.Write(secret[:])
+	h.Sum(sum[:0])
+	return sum
 }
 
 // IsKeyShare reports whether share is the one that c committed to for server.

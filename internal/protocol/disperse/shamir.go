@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"sync"
 
+	"filippo.io/edwards25519"
 	"github.com/cloudflare/circl/group"
 	"github.com/cloudflare/circl/secretsharing"
 )
@@ -14,12 +15,26 @@ type Secret [32]byte
 
 // NewSecret draws a secret and splits it. Server i gets the value at i+1 of a
 // random polynomial of degree three, so any three shares fit every secret.
+//
+// It is spelled out because package secretsharing keeps every value on the heap, where
+// a thief could find the secret until the collector has run (P4).
 func NewSecret() (secret Secret, shares [Servers]Secret) {
-	s := group.Ristretto255.RandomScalar(rand.Reader)
-	for i, share := range secretsharing.New(rand.Reader, Liars, s).Share(Servers) {
-		shares[i] = fromScalar(share.Value)
+	var coefficients [Liars + 1]edwards25519.Scalar // the constant first
+	for i := range coefficients {
+		var random [64]byte
+		rand.Read(random[:])
+		coefficients[i].SetUniformBytes(random[:]) // fails only for another length
 	}
-	return fromScalar(s), shares
+	for i := range shares {
+		var x, y edwards25519.Scalar
+		position := Secret{byte(i + 1)}
+		x.SetCanonicalBytes(position[:])
+		for degree := Liars; degree >= 0; degree-- {
+			y.MultiplyAdd(&y, &x, &coefficients[degree])
+		}
+		shares[i] = Secret(y.Bytes())
+	}
+	return Secret(coefficients[0].Bytes()), shares
 }
 
 // Combine interpolates the secret from the shares of the first four of the given

@@ -2,7 +2,6 @@ package seal
 
 import (
 	"crypto/cipher"
-	"crypto/hkdf"
 	"crypto/sha256"
 	"encoding/binary"
 )
@@ -16,14 +15,37 @@ type EntryKey [32]byte
 // A BatchKey is the batch ratchet at one index.
 type BatchKey [32]byte
 
-// Ratchets derives both ratchets' first values from an epoch secret.
+// Ratchets derives both ratchets' first values from an epoch secret, by HKDF-SHA-256 with the context as
+// its salt. That is spelled out because crypto/hkdf would leave the secret on the heap.
 func Ratchets(secret, context []byte) (EntryKey, BatchKey) {
-	b, err := hkdf.Key(sha256.New, secret, context, "shardwitness/2 ratchets", 64)
-	if err != nil {
-		panic(err) // the length is a constant
+	const info = "shardwitness/2 ratchets"
+	prk := extractWith(context, secret)
+	first := hmacSum(&prk, nil, []byte(info+"\x01"))
+	second := hmacSum(&prk, first[:], []byte(info+"\x02"))
+	return first, second
+}
+
+// extractWith is HKDF-Extract, which is HMAC with a salt of any length as its key.
+func extractWith(salt, secret []byte) [32]byte {
+	if len(salt) > sha256.BlockSize {
+		short := sha256.Sum256(salt)
+		return hmacSum(&short, secret, nil)
 	}
-	defer clear(b)
-	return EntryKey(b[:32]), BatchKey(b[32:])
+	var inner, outer [sha256.BlockSize]byte
+	copy(inner[:], salt)
+	for i, b := range inner {
+		inner[i], outer[i] = b^(innerPad&0xff), b^(outerPad&0xff)
+	}
+	var sum [sha256.Size]byte
+	h := sha256.New()
+	h.Write(inner[:])
+	h.Write(secret)
+	h.Sum(sum[:0])
+	h.Reset()
+	h.Write(outer[:])
+	h.Write(sum[:])
+	h.Sum(sum[:0])
+	return sum
 }
 
 // Step replaces k with the key of the next sequence number.
@@ -58,7 +80,14 @@ func (k *BatchKey) Step() { *k = derive(stepBatch, (*[32]byte)(k)) }
 // Cipher returns the AES-256-GCM instance for the batch at k's position.
 func (k *BatchKey) Cipher() cipher.AEAD {
 	key := derive(useBatch, (*[32]byte)(k))
-	return newGCM(&key)
+	gcm, _ := newGCM(&key)
+	return gcm
+}
+
+// Seal is Cipher().Seal, and leaves no copy of the key on the heap.
+func (k *BatchKey) Seal(dst, nonce, plaintext, bound []byte) []byte {
+	key := derive(useBatch, (*[32]byte)(k))
+	return sealOnce(&key, dst, nonce, plaintext, bound)
 }
 
 // A Stamp shows that a header was made by someone who had the batch key of its index. It is a MAC that is cut

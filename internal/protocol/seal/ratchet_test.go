@@ -1,9 +1,13 @@
 package seal
 
 import (
+	"bytes"
+	"crypto/hkdf"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"reflect"
+	"slices"
 	"testing"
 )
 
@@ -117,6 +121,39 @@ func TestTheCheckerPassesOnlyWhatTagEntryGives(t *testing.T) {
 	for i, got := range valid {
 		if got != (i%7 == 0 || i%7 == 6) {
 			t.Fatalf("entry %d: valid is %v", i, got)
+		}
+	}
+}
+
+func TestTheRatchetsAreThoseOfHKDF(t *testing.T) {
+	secret, context := []byte(rand.Text()), bytes.Repeat([]byte(rand.Text()), 8)
+	for size := range len(context) {
+		entry, batch := Ratchets(secret, context[:size])
+		want, err := hkdf.Key(sha256.New, secret, context[:size], "shardwitness/2 ratchets", 64)
+		if err != nil || !bytes.Equal(append(entry[:], batch[:]...), want) {
+			t.Fatalf("with a context of %d bytes they differ: %v", size, err)
+		}
+	}
+}
+
+// P4. A later version of the library could keep the key behind a further pointer, which wipe would not follow.
+func TestWipingACipherReachesItsKey(t *testing.T) {
+	var key [32]byte
+	gcm, block := newGCM(&key)
+	var hasPointer func(reflect.Type) bool
+	hasPointer = func(of reflect.Type) bool {
+		switch of.Kind() {
+		case reflect.Struct:
+			return slices.ContainsFunc(reflect.VisibleFields(of), func(f reflect.StructField) bool { return hasPointer(f.Type) })
+		case reflect.Array:
+			return hasPointer(of.Elem())
+		}
+		return of.Kind() > reflect.Complex128
+	}
+	wipe(gcm, block)
+	for _, pointer := range []any{gcm, block} {
+		if value := reflect.ValueOf(pointer).Elem(); !value.IsZero() || hasPointer(value.Type()) {
+			t.Errorf("%T may still lead to its key", pointer)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/subtle"
 	"errors"
+	"reflect"
 )
 
 // The suite identifiers of RFC 9180: DHKEM(X25519, HKDF-SHA256), then that with
@@ -45,7 +46,7 @@ func Wrap(recipient *[32]byte, info []byte, secret *[32]byte, exportContext stri
 
 	// One value on the heap, as an interface would move each of the three there.
 	buf := append(append(make([]byte, 0, 12+48), nonce[:12]...), secret[:]...)
-	copy(w.Ciphertext[:], newGCM(&key).Seal(buf[12:12], buf[:12], buf[12:], nil))
+	copy(w.Ciphertext[:], sealOnce(&key, buf[12:12], buf[:12], buf[12:], nil))
 	return w, expand(hpkeSuite, &exporter, "sec", []byte(exportContext), 32), nil
 }
 
@@ -77,7 +78,22 @@ func expand(suite string, prk *[32]byte, label string, info []byte, length byte)
 	return hmacSum(prk, append(b, info...), []byte{1})
 }
 
-func newGCM(key *[32]byte) cipher.AEAD {
+// sealOnce is AES-256-GCM under a key that is never used again. The library puts two copies of the key on
+// the heap, where Erasing would reach them only with the collector. So they are overwritten here.
+func sealOnce(key *[32]byte, dst, nonce, plaintext, bound []byte) []byte {
+	gcm, block := newGCM(key)
+	defer wipe(gcm, block)
+	return gcm.Seal(dst, nonce, plaintext, bound)
+}
+
+// wipe overwrites what some pointers lead to.
+func wipe(pointers ...any) {
+	for _, pointer := range pointers {
+		reflect.ValueOf(pointer).Elem().SetZero()
+	}
+}
+
+func newGCM(key *[32]byte) (cipher.AEAD, cipher.Block) {
 	block, err := aes.NewCipher(key[:])
 	if err != nil {
 		panic(err) // the key has a valid length
@@ -86,5 +102,5 @@ func newGCM(key *[32]byte) cipher.AEAD {
 	if err != nil {
 		panic(err) // the block is AES
 	}
-	return gcm
+	return gcm, block
 }

@@ -38,7 +38,7 @@ var inTheEmitter = []Bug{
 		`if isCopy {`,
 		`if true || isCopy {`}}},
 	{"entry-in-the-clear", "a batch's entries are not encrypted", []Edit{{
-		`s.BatchKey.Cipher().Seal(nonce, nonce, s.body[nonceSize:], bound)`,
+		`s.BatchKey.Seal(nonce, nonce, s.body[nonceSize:], bound)`,
 		`_ = bound`}, {
 		`o.batchKey(h.Index).Cipher().Open(plaintext[:0], ciphertext[:nonceSize], ciphertext[nonceSize:], h.appendBound(o.bound[:0]))`,
 		`append(plaintext[:0], ciphertext[nonceSize:len(ciphertext)-gcmTagSize]...), error(nil)`}}},
