@@ -164,6 +164,7 @@ func (o *Outbox) changeOver(now time.Time) {
 	o.race.spareWins = 0
 	o.stats.Changeovers++
 	o.main.feeds[0].narrow()
+	o.hosts[0].useHeadStart(&o.main.feeds[0])
 	o.feedMain(&o.hosts[0], now)
 }
 

@@ -27,8 +27,9 @@ type hostQueue struct {
 	overAllowance [disperse.Servers]time.Time // until when each server's word stands
 	lastWord      [disperse.Servers]int64     // the time that it signed in that word
 
-	proving proving
-	margin  margin
+	proving   proving
+	headStart headStart
+	margin    margin
 
 	dueAt         time.Time // when it is next to be reviewed; zero unless it is in the agenda
 	placeInAgenda int

@@ -1,6 +1,7 @@
 package outbound
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -63,6 +64,30 @@ func (p *probing) noteWords(took time.Duration, now time.Time) (isClear bool) {
 		p.restUntil = now.Add(probeRest)
 	}
 	return took <= clearLink
+}
+
+// A headStart is the room that a host has earned while only the disks were slow. A host with relays then changes
+// its route often (R32), and would never catch up if each had to earn that anew. It can be used once, so
+// what is sent twice is still bounded by what is saved.
+type headStart struct {
+	earned     int
+	checkpoint *Checkpoint
+}
+
+// noteHeadStart follows a save by the main route.
+func (h *hostQueue) noteHeadStart(f *feed) {
+	if f.probing.linkWindow > 0 {
+		h.headStart = headStart{earned: f.earned, checkpoint: f.probing.checkpoint}
+	} else {
+		h.headStart = headStart{}
+	}
+}
+
+// useHeadStart is for a new main route. Its link may be another, so its window still waits for a probe.
+func (h *hostQueue) useHeadStart(f *feed) {
+	f.earned = max(f.earned, h.headStart.earned)
+	f.probing.checkpoint = cmp.Or(f.probing.checkpoint, h.headStart.checkpoint)
+	h.headStart = headStart{}
 }
 
 // probeLink is for a host that has more to offer than the route has room for.
