@@ -114,3 +114,35 @@ We took `--boot=all` to mean all boots, and tried it on a journal that had only 
 
 Six targets (lines, syslog, RELP, OTLP in both encodings, and the small decoders together) ran 6.4 to 7.4 million inputs
 each and found nothing.
+
+## A request is not the unit of refusal
+
+OpenTelemetry's Collector sent 100 records, of which one was too large. It got 413, dropped all 100, and we sealed a count of one. No shipper splits a request, so
+whoever could get one long line logged could take out the lines around it. OTLP now saves what fits and answers with `partial_success`. `--http` does the same and answers 422,
+which shippers do not repeat and `curl --fail` does not take for success. To count the lines and refuse them all would have kept the old 413, and lost the good lines.
+
+A body may have 30 MiB, since the Collector's default batch of 8,192 records passes 16 MiB at 2 kB each, and the buffer for a body of 16 MiB was 32 already. The lines of a larger one are
+counted as they stream past. Records of OTLP and items of an array are not, and a `dropped` note without a count says so. With the Collector's exporter 0.165, in both encodings and
+all eight compressions, 131,072 records of 2 kB came back, and the 16 large ones were counted.
+
+## Protobuf is written as JSON field by field
+
+The library's decoder gives up a whole record for one byte that is not UTF-8, and the text was then only in base64, where `grep` misses it. So was that of a body of bytes, a newer field, or a
+record of over 16,384 messages. We could have mended the bytes before decoding, which cures only the first. A writer of our own cures all four, needs no bound on
+messages, and makes no object for each value. It takes 6 µs for a record of 200 bytes with four attributes (busy). A fuzzer compares it with the library. Members now come in the order in which they were sent.
+
+## Syslog that ends with a NUL
+
+Python's `SysLogHandler` saved 0 of 50. To let the first ending decide for good fails in two ways: Python's first message may be a traceback, and an intruder may put a NUL into a first line.
+All later messages would then wait for an end that never comes. So a newline always ends a message, and a traceback is several entries, as from any sender of lines.
+
+## The text of requests is wiped
+
+A request is decoded inside `seal.Erasing`, and the connection clears net/http's buffer whenever that has finished with it. To read requests with a loop of our own would have
+given us that buffer outright, at the price of writing keep-alive and `Expect` again. `TestAThiefFindsNoEntryOfARequest` finds nothing after 1 to 4 s.
+
+At first it failed once in twenty runs, with lz4's pooled buffers. We guessed that a busy machine had lengthened the collector's rest, and made that go by the heap's size. That was not the cause.
+The first of the two cycles that were owed could be paid by cycles from before the request, and a pool outlasts one. Three are owed now.
+
+The same test for keys used to find a batch's AES key for 3 s. The library's two copies are now overwritten through `reflect`, and the epoch secret's sharing and HKDF are done on the stack.
+In 30 runs, the first theft then found nothing.
