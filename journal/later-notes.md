@@ -27,6 +27,7 @@ Tagging the source with its entry would have changed the tag, and only guards th
 | one | 34 | 270 ns | 65 ns, and no allocation |
 | three, in turn | 96 | 850 to 1,020 ns | 290 to 340 ns |
 
+`BenchmarkOneBusyHost` took 4.3 to 4.8 µs of processor time for an entry before the sources and 4.4 to 4.8 after, and 4.2 to 4.8 before the uptime and 4.2 to 4.9 after, in three alternating runs each. That machine was too busy to show less.
 Entries that are given to the host itself have no source, and pay nothing. The names are those that findings already had. Names such as `file:/path` were proposed, but one thing would then have had two.
 Unlike those of findings they may be any printable UTF-8, or two files with Cyrillic names would look alike.
 
