@@ -207,7 +207,8 @@ func FuzzOTLPRecordAgainstTheLibrary(f *testing.F) {
 	f.Add(seed)
 	f.Add(append(seed, seed...))
 	f.Add([]byte("\x1a\x01a\x1a\x00"))
-	f.Fuzz(func(t *testing.T, raw []byte) {
+	// The library makes some three hundred bytes of objects for a message of two, and does so twice here.
+	fuzz.Limit{PerByte: 4 << 10, Fixed: 1 << 20}.Run(f, func(t *testing.T, raw []byte) {
 		w := protobufWriter{out: []byte("{")}
 		w.members(raw, protobufLevels[recordLevel].message, maxNesting)
 		object := append(bytes.TrimSuffix(w.out, []byte(",")), '}')
