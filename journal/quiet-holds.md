@@ -14,3 +14,5 @@ A quiet hold leaves its hosts out of every cut, whatever its period, since only 
 `expire sign` warns of that if the folder is a copy. The guides for a break-in use it.
 
 A published hold has an alias. A random one would need a note in the folder, without which a restored authority could not release it by name. So the alias is a keyed hash of the name, under the authority's key.
+
+A review found that a join would take in another branch's purge of a host under a quiet hold. It now refuses until that hold is published, which suspends the purge.

@@ -29,9 +29,10 @@ The answers are consents in all but age, so the proof of a cut carries over: wha
 A later cut is the lower of the servers' cut and the highest sighting that is older than the date. It took about 300 lines, of which 8 are in the server.
 
 - **Holds.** Clocks that were behind would also move a hold's first days to before its start. So under a hold, the sighting must be from before that start. The sighting itself ignores holds, or a release would wait for a whole retention.
-  A hold with an end binds only lives that were sighted before that end. A life that began in the hold's last week has only the servers' dates for it.
-- **An existing cluster.** Its first sighting has no date and counts as old, so expiry goes on without a pause, by the servers' dates, up to that position. `init` writes that first sighting empty, so a new cluster has no such time.
-- **A restored authority** has fewer sightings, and only keeps more.
+  A hold with an end binds each life that is in the first sighting after that end. At first it bound only those seen before the end, and a review showed that a host which is enrolled during a short incident then had only the servers' dates.
+- **An existing cluster.** Its first sighting has no date and counts as old, so expiry goes on without a pause, by the servers' dates, up to that position. `init` writes an empty one, so a new cluster has no such time.
+- **Lost sightings** only keep more. At first an authority with none passed for that of an older cluster, which the same review caught, so a file outside their folder now says that they have begun.
+  A backup from before the upgrade still looks older, since it is. `expire sign` says so.
 
 ## What it costs
 

@@ -101,11 +101,12 @@ func TestPublishNamesTheServersThatWouldStillObeyARevokedGrant(t *testing.T) {
 
 	// One peer that has the revocation ends that.
 	must(t, r.c.Start(t.Context(), others[0]))
-	for len(read) > 0 {
-		read, _ = labtest.Command(ctx, r.c.Programs.Shardwitness(), "rebuild", "--cluster", r.c.File(), "--identity", r.c.Investigator(), "web-1", "--format", "raw").Output()
-	}
-	if ctx.Err() != nil {
-		t.Error("the revoked investigator still reads, although a peer is back")
+	for said := ""; !strings.Contains(said, "is revoked"); {
+		out := labtest.Run(t, nil, r.c.Programs.Shardwitness(), "rebuild", "--cluster", r.c.File(), "--identity", r.c.Investigator(), "web-1")
+		said = string(out.Stderr)
+		if ctx.Err() != nil {
+			t.Fatalf("with a peer back, the revoked investigator gets %q, and is told: %s", out.Stdout, said)
+		}
 	}
 }
 

@@ -66,7 +66,7 @@ func (a *Authority) PlanCuts(answers *expiry.Answers, age Age, now time.Time) (*
 	}
 	plan.Cuts = unheld
 
-	hasSightings, err := a.hasSightings()
+	hasSightings, err := a.HasBegunSightings()
 	if err != nil {
 		return nil, err
 	}

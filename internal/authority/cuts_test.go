@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -69,12 +70,48 @@ func TestOnlySightingsThatNoCutNeedsAreForgotten(t *testing.T) {
 
 	_, err := a.Hold(trust.Hold{Name: "case", Hosts: "db"})
 	must(t, err)
-	if oldest := oldestAfterSigning(); !oldest.Equal(expiry.Undated) {
+	if oldest := oldestAfterSigning(); !oldest.Equal(cutDate.AddDate(0, 0, -63)) {
 		t.Errorf("under a hold, the oldest is of %v", oldest)
 	}
 	_, err = a.Release("case")
 	must(t, err)
 	if oldest := oldestAfterSigning(); !oldest.Equal(cutDate.AddDate(0, 0, -35)) {
 		t.Errorf("the oldest is of %v", oldest)
+	}
+}
+
+// The error for a damaged sighting says to remove it. A cluster that began with sightings must not then pass for an older one.
+func TestLosingAllSightingsOnlyPutsOffACut(t *testing.T) {
+	a := newAuthority(t, faultfs.New())
+	names, err := a.fs.List(a.sightingsPath())
+	must(t, err)
+	for _, name := range names {
+		must(t, a.fs.Remove(filepath.Join(a.sightingsPath(), name)))
+	}
+	if hasBegun, err := a.HasBegunSightings(); !hasBegun || err != nil {
+		t.Errorf("it would now go by the servers' dates (%v)", err)
+	}
+}
+
+// A branch that the authority has forgotten purges a host, on which it has since placed a quiet hold.
+func TestAJoinTakesInNoPurgeOfWhatIsQuietlyHeld(t *testing.T) {
+	a := newAuthority(t, faultfs.New())
+	newLife(t, a, "web")
+	_, err := a.RevokeHosts(HostRevocation{Hosts: []string{"web"}})
+	must(t, err)
+	restore := backUp(t, a)
+	stray, err := a.Purge(trust.Purge{Host: "web", Life: 1, FromEpoch: 1, Ordered: cutDate})
+	must(t, err)
+	restore()
+
+	hold := trust.Hold{Name: "case", Hosts: "web"}
+	must(t, a.HoldQuietly(hold))
+	_, err = a.TakeIn([]*trust.Cluster{stray}, trust.ShortDigest{}, func([]Joining) error { return nil })
+	refused(t, err, "without --quiet")
+
+	_, err = a.Hold(hold)
+	must(t, err)
+	if purges := join(t, a, stray).Purges; len(purges) != 1 || purges[0].FromEpoch != trust.Suspended {
+		t.Errorf("the join has the purges %+v", purges)
 	}
 }

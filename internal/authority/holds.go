@@ -147,6 +147,23 @@ func (a *Authority) Release(name string) (*trust.Cluster, error) {
 	})
 }
 
+// checkPurgesNothingQuietlyHeld is for files that are about to be taken in. Only a hold in the cluster file can suspend their purges (R34).
+func (a *Authority) checkPurgesNothingQuietlyHeld(ours *trust.Cluster, known trust.Known) error {
+	notes, err := a.readHoldNotes()
+	if err != nil {
+		return err
+	}
+	for _, order := range known.Purges() {
+		own, isOwn := ours.PurgeOf(order.Enrollment)
+		takesMore := order.FromEpoch != trust.Suspended && (!isOwn || order.FromEpoch < own.FromEpoch)
+		if takesMore && notes.coversQuietly(order.Host) {
+			return fmt.Errorf("one of the files purges life %d of %s, which a quiet hold covers: "+
+				"place that hold again without --quiet, so that the join suspends the purge, or release it", order.Life, order.Host)
+		}
+	}
+	return nil
+}
+
 // coversQuietly reports whether a quiet hold names a host. Its period makes no difference, since
 // it is the servers that know where a period begins in a life, and they are not told of it.
 func (notes holdNotes) coversQuietly(host string) bool {

@@ -29,6 +29,9 @@ func (a *Authority) TakeIn(files []*trust.Cluster, serversHave trust.ShortDigest
 		if err := a.changeStanding(func(s *standing) { s.noteShown(ours, known.All()) }); err != nil {
 			return err
 		}
+		if err := a.checkPurgesNothingQuietlyHeld(ours, known); err != nil {
+			return err
+		}
 		result, err = a.joinAll(known, serversHave, confirm)
 		if err != nil {
 			return err

@@ -16,9 +16,13 @@ import (
 // This file keeps the sightings by which the authority knows how old an epoch is (R33).
 // To lose some of them only puts off a cut.
 
-// SightingsFolder has a file for each sighting, named by its time. An authority has it from the
-// start, unless its cluster is older than sightings are. That one gets it with its first.
-const SightingsFolder = "sightings"
+const (
+	// SightingsFolder has a file for each sighting, named by its time.
+	SightingsFolder = "sightings"
+	// SightedFile says that sightings have begun, so that an authority which has lost them all does
+	// not pass for one of an older cluster. Such a one gets this file with its first sighting.
+	SightedFile = "sighted"
+)
 
 const (
 	sightingName = "20060102T150405Z"
@@ -33,12 +37,12 @@ func (a *Authority) sightingsPath() string { return filepath.Join(a.dir, Sightin
 // nil if seven servers agree on no life.
 func (a *Authority) RecordSighting(answers *expiry.Answers, now time.Time) (sighting *expiry.Sighting, err error) {
 	err = a.locked(func(c *trust.Cluster) error {
-		hasSightings, err := a.hasSightings()
+		hasBegun, err := a.HasBegunSightings()
 		if err != nil {
 			return err
 		}
 		taken := wholeSeconds(now).Add(time.Second) // never earlier than the answers
-		if !hasSightings {
+		if !hasBegun {
 			taken = expiry.Undated
 		}
 		seen := expiry.NewSighting(c, answers, taken)
@@ -46,9 +50,31 @@ func (a *Authority) RecordSighting(answers *expiry.Answers, now time.Time) (sigh
 			return nil
 		}
 		sighting = seen
-		return a.writeSighting(seen)
+		if err := a.writeSighting(seen); err != nil || hasBegun {
+			return err
+		}
+		return a.beginSightings(now)
 	})
 	return sighting, err
+}
+
+// beginSightings writes an empty sighting, which says from when on the authority has been looking.
+func (a *Authority) beginSightings(now time.Time) error {
+	if err := a.writeSighting(&expiry.Sighting{Taken: wholeSeconds(now)}); err != nil {
+		return err
+	}
+	note := "This authority cuts only what its sightings show to be old. Do not remove this file.\n"
+	return durable.WriteFile(a.fs, filepath.Join(a.dir, SightedFile), []byte(note))
+}
+
+// HasBegunSightings is false only for the authority of an older cluster, until its first.
+func (a *Authority) HasBegunSightings() (bool, error) {
+	hasFile, err := durable.Exists(a.fs, filepath.Join(a.dir, SightedFile))
+	if hasFile || err != nil {
+		return hasFile, err
+	}
+	times, err := a.sightingTimes()
+	return len(times) > 0, err
 }
 
 func (a *Authority) writeSighting(s *expiry.Sighting) error {
@@ -72,11 +98,6 @@ func (a *Authority) sightingTimes() ([]time.Time, error) {
 	}
 	slices.SortFunc(times, time.Time.Compare)
 	return times, err
-}
-
-func (a *Authority) hasSightings() (bool, error) {
-	times, err := a.sightingTimes()
-	return len(times) > 0, err
 }
 
 // sightings reads one file at a time, since a fleet's have megabytes.

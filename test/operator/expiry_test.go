@@ -114,6 +114,12 @@ func (s *site) sightingsFolder() string {
 	return filepath.Join(s.on("the authority")[0].root, "var/lib/shardwitness-authority", authority.SightingsFolder)
 }
 
+// forgetSightings makes the authority that of a cluster which is older than sightings are.
+func (s *site) forgetSightings() {
+	must(s.t, os.RemoveAll(s.sightingsFolder()))
+	must(s.t, os.Remove(filepath.Join(s.sightingsFolder(), "..", authority.SightedFile)))
+}
+
 // ageSightings makes the authority's sightings older than the retention, as waiting would.
 func (s *site) ageSightings() {
 	names, err := filepath.Glob(filepath.Join(s.sightingsFolder(), "2*"))
@@ -240,7 +246,7 @@ func TestAClusterWithoutSightingsGoesOnExpiring(t *testing.T) {
 	t.Parallel()
 	s := deploy(t, 2)
 	server, signer, operator := s.on("server 3")[0], s.on("the authority")[0], s.on("the operator's machine")[0]
-	must(t, os.RemoveAll(s.sightingsFolder()))
+	s.forgetSightings()
 	s.plantPast([]oldLife{{"web-old", []int{120, 110, 95, 80, 1}}, {"web-quiet", []int{120, 110, 95}}})
 	signer.run("shardwitness hold" + atAuthority + "case-1 --hosts web-quiet --quiet --yes")
 	expire := func(flags string, patterns ...string) {
@@ -248,7 +254,7 @@ func TestAClusterWithoutSightingsGoesOnExpiring(t *testing.T) {
 		server.run(askStep + flags)
 		signer.says(signStep+"--list --yes", patterns...)
 	}
-	expire("--date "+time.Now().AddDate(0, 0, -100).Format(time.RFC3339), `^web-old +1 +epoch 2,`, `^web-quiet +1 +as before +a quiet hold`)
+	expire("--date "+time.Now().AddDate(0, 0, -100).Format(time.RFC3339), "never had a sighting", `^web-old +1 +epoch 2,`, `^web-quiet +1 +as before +a quiet hold`)
 
 	// The first sighting has no date, and covers nothing that comes later, however old that looks.
 	s.plantPast([]oldLife{{"web-later", []int{120, 110, 95}}})
@@ -270,7 +276,7 @@ func BenchmarkExpiry(b *testing.B) {
 		lives = append(lives, oldLife{fmt.Sprint("old-", i), []int{97, 91, 1}})
 	}
 	s.plantPast(lives)
-	must(b, os.RemoveAll(s.sightingsFolder())) // so that the first counts as old
+	s.forgetSightings() // so that the first counts as old
 	timed := func(unit string, m *machine, command string) {
 		began := time.Now()
 		m.says(command, fmt.Sprint(fleet, " lives"))

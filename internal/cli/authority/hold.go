@@ -110,7 +110,7 @@ func describeWhatIsKept(hold trust.Hold, isQuiet bool) string {
 		return "Nothing of theirs from its start on expires until it is released."
 	}
 	return "Nothing of theirs from its period expires until it is released.\n" +
-		"A life that begins after its end expires as usual. To keep those too, leave out --until."
+		"A life that begins after its end expires as usual, from the next week on. To keep those too, leave out --until."
 }
 
 func sayWhatIsCut(cmd *cobra.Command, a *authority.Authority, hold trust.Hold) error {

@@ -74,6 +74,9 @@ taken back, not even by a legal hold.`,
 		if err := checkPlan(cmd, plan); err != nil {
 			return fmt.Errorf("nothing was signed: %w", err)
 		}
+		if err := sayIfByDatesAlone(cmd, a, age); err != nil {
+			return err
+		}
 		if err := recordSighting(cmd, a, answers.Sighted, now); err != nil {
 			return err
 		}
@@ -105,6 +108,20 @@ taken back, not even by a legal hold.`,
 		command.Say(cmd, "%s has the cuts. Nothing is deleted until a server has them: run 'shardwitness expire publish'.", out)
 		return nil
 	})
+}
+
+func sayIfByDatesAlone(cmd *cobra.Command, a *authority.Authority, age authority.Age) error {
+	hasBegun, err := a.HasBegunSightings()
+	switch {
+	case err != nil:
+		return err
+	case !hasBegun:
+		command.Say(cmd, "This authority has never had a sighting, so all that the servers hold today goes by their dates alone. "+
+			"That is right just after an upgrade. If it did have some, restore a newer backup of its folder instead.")
+	case age == authority.ByServersDates:
+		command.Say(cmd, "These cuts go by the servers' dates alone. If their clocks were ever behind, young entries will be deleted.")
+	}
+	return nil
 }
 
 // recordSighting needs no confirmation, since it signs nothing. The answers may be nil.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -89,9 +90,9 @@ func (p *Plan) LimitTo(sightings Sightings) error {
 // datesOfLives returns, for the enrollment of each planned cut, the time by which its sighting must have been taken.
 //
 // That is the plan's date, or else the start of a hold on the life: servers whose clocks were behind
-// take its first days for earlier ones. A hold with an end binds only a life that was seen before that end.
+// take its first days for earlier ones.
 func (p *Plan) datesOfLives(sightings Sightings) (map[trust.Digest]time.Time, error) {
-	firstSeen, err := p.firstSeen(sightings)
+	h, err := p.historyOf(sightings)
 	if err != nil {
 		return nil, err
 	}
@@ -99,8 +100,7 @@ func (p *Plan) datesOfLives(sightings Sightings) (map[trust.Digest]time.Time, er
 	for _, cut := range p.Cuts {
 		date := p.Date
 		for _, hold := range p.Cluster.Holds {
-			seen, wasSeen := firstSeen[cut.Enrollment]
-			binds := hold.Until.IsZero() || wasSeen && !seen.After(hold.Until)
+			binds := hold.Until.IsZero() || h.mayHaveBegunBy(cut.Enrollment, hold.Until)
 			if hold.Covers(cut.Host) && binds && hold.Since.Before(date) {
 				date = hold.Since
 			}
@@ -110,11 +110,31 @@ func (p *Plan) datesOfLives(sightings Sightings) (map[trust.Digest]time.Time, er
 	return dates, nil
 }
 
-// firstSeen returns the time of each enrollment's earliest sighting that has one. Only holds need that.
-func (p *Plan) firstSeen(sightings Sightings) (map[trust.Digest]time.Time, error) {
-	first := map[trust.Digest]time.Time{}
+// A history says when the dated sightings were taken, and which was the first to have each enrollment.
+type history struct {
+	times     []time.Time // the earliest first
+	firstSeen map[trust.Digest]time.Time
+}
+
+// mayHaveBegunBy reports whether a life is in the first sighting after a time, or in an earlier one.
+// It is false for a time before all sightings, of which only the servers' dates can tell.
+func (h *history) mayHaveBegunBy(life trust.Digest, t time.Time) bool {
+	next := slices.IndexFunc(h.times, t.Before)
+	switch {
+	case len(h.times) == 0 || next == 0:
+		return false
+	case next < 0:
+		return true
+	}
+	seen, wasSeen := h.firstSeen[life]
+	return wasSeen && !seen.After(h.times[next])
+}
+
+// historyOf reads nothing unless there is a hold.
+func (p *Plan) historyOf(sightings Sightings) (*history, error) {
+	h := &history{firstSeen: map[trust.Digest]time.Time{}}
 	if len(p.Cluster.Holds) == 0 {
-		return first, nil
+		return h, nil
 	}
 	for sighting, err := range sightings {
 		if err != nil {
@@ -123,14 +143,16 @@ func (p *Plan) firstSeen(sightings Sightings) (map[trust.Digest]time.Time, error
 		if sighting.Taken.Equal(Undated) {
 			continue
 		}
+		h.times = append(h.times, sighting.Taken)
 		for _, seen := range sighting.Cuts {
-			earlier, wasSeen := first[seen.Enrollment]
+			earlier, wasSeen := h.firstSeen[seen.Enrollment]
 			if !wasSeen || sighting.Taken.Before(earlier) {
-				first[seen.Enrollment] = sighting.Taken
+				h.firstSeen[seen.Enrollment] = sighting.Taken
 			}
 		}
 	}
-	return first, nil
+	slices.SortFunc(h.times, time.Time.Compare)
+	return h, nil
 }
 
 const sightingMagic = "shardwitness/2 sighting\n"

@@ -22,11 +22,13 @@ func seenAt(epoch uint32, taken time.Time) *expiry.Sighting {
 
 func TestACutGoesNoFurtherThanASightingThatIsOldEnough(t *testing.T) {
 	weekly := []*expiry.Sighting{seenAt(10, onDay(1)), seenAt(20, onDay(8)), seenAt(30, onDay(15))}
+	weekly = slices.Clip(weekly)
 	ofATwin := seenAt(20, onDay(1))
 	ofATwin.Cuts[0].Enrollment = trust.Digest{2}
 	hold := func(since, until time.Time) []trust.Hold {
 		return []trust.Hold{{Name: "case", Hosts: "WEB-*", Since: since, Until: until}}
 	}
+	empty := func(day int) *expiry.Sighting { return &expiry.Sighting{Taken: onDay(day)} }
 	var open time.Time
 
 	for name, c := range map[string]struct {
@@ -44,7 +46,9 @@ func TestACutGoesNoFurtherThanASightingThatIsOldEnough(t *testing.T) {
 		"the last before a hold":              {weekly, hold(onDay(5), open), 40, 10},
 		"the last before a hold with an end":  {weekly, hold(onDay(5), onDay(6)), 40, 10},
 		"none under a hold without a start":   {append(weekly, seenAt(5, expiry.Undated)), hold(open, open), 40, 0},
-		"a life that begins after a hold":     {weekly[1:], hold(onDay(2), onDay(6)), 40, 20},
+		"a life that may begin within a hold": {append(weekly[1:], empty(1)), hold(onDay(2), onDay(6)), 40, 0},
+		"a life that begins after a hold":     {append(weekly[1:], empty(1), empty(7)), hold(onDay(2), onDay(6)), 40, 20},
+		"a hold that ended before any":        {weekly[1:], hold(onDay(2), onDay(6)), 40, 20},
 	} {
 		date := onDay(14)
 		plan := &expiry.Plan{Cluster: &trust.Cluster{Holds: c.holds}, Date: date, Cuts: []trust.Cut{cutAt(c.proposed, date)}}
