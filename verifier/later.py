@@ -13,6 +13,7 @@ STEP, NOTE_REACH = 10 * SECOND, 15 * SECOND
 FARTHEST = 2**60
 MAX_UPTIME = 2**40
 MAX_NAMES = 1000
+BOOKMARKS_ALWAYS_KEPT = 2**15
 CAUSES = (None, "no-sender", "silent", "not-configured")
 
 
@@ -45,12 +46,20 @@ class Uptime(NamedTuple):
     save: Save | None
 
 
+class Bookmark(NamedTuple):
+    file: int
+    lines: int
+    digest: int
+    resumed: str  # the input's name if a start has found this text, and empty if it was read
+
+
 @dataclass
 class Later:
     origins: list[Origin] = field(default_factory=list)  # one for each entry, or none at all
     inputs: Inputs | None = None
     uptime: Uptime | None = None
     causes: list[str | None] = field(default_factory=list)  # one for each source note, or none at all
+    bookmarks: list[Bookmark] = field(default_factory=list)
     malformed: bool = False
 
 
@@ -91,6 +100,10 @@ def read_uptime(r: Reader) -> Uptime:
     return note._replace(save=save)
 
 
+def read_bookmark(r: Reader) -> Bookmark:
+    return Bookmark(r.uint(8), r.uvar(2**63 - 1), r.uint(8), r.name(rb"[ -~]{0,200}").decode())
+
+
 def read_later(r: Reader, count: int, source_notes: int) -> Later:
     """Reads what follows the first zero of a batch with so many entries and source notes."""
     later, last = Later(), 0
@@ -107,6 +120,8 @@ def read_later(r: Reader, count: int, source_notes: int) -> Later:
             elif kind == 8:
                 require(len(body) == source_notes, "the causes are not one for each source note")
                 later.causes = [CAUSES[cause] if cause < len(CAUSES) else None for cause in body]
+            elif kind == 9:
+                later.bookmarks = whole(lambda r: r.list(read_bookmark, 256), body)
     except Refused:
         return Later(malformed=True)
     return later
@@ -178,6 +193,22 @@ class Uptimes:
         run, self.run = self.run, None
         if run and run.passed and run.proven_through < self.until - STEP:
             self.unproven = self.unproven or run.passed
+
+
+class Bookmarks:
+    """Keeps the last bookmark of each of the files that were read last."""
+
+    def __init__(self) -> None:
+        self.recent: dict[int, Bookmark] = {}
+        self.older: dict[int, Bookmark] = {}
+
+    def take(self, mark: Bookmark) -> bool:
+        """Returns whether a start has found other text than was read, after the same number of lines."""
+        last = self.recent.get(mark.file) or self.older.get(mark.file)
+        if mark.file not in self.recent and len(self.recent) == BOOKMARKS_ALWAYS_KEPT:
+            self.older, self.recent = self.recent, {}
+        self.recent[mark.file] = mark
+        return bool(mark.resumed and last and last.lines == mark.lines and last.digest != mark.digest)
 
 
 class Routes:

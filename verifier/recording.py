@@ -4,7 +4,7 @@ from collections import namedtuple
 from functools import partial
 
 from chain import STOP, TURN, Header, SourceNote
-from later import FARTHEST, NOTE_REACH, SECOND, STEP, Later, Uptimes, clamp
+from later import FARTHEST, NOTE_REACH, SECOND, STEP, Bookmarks, Later, Uptimes, clamp
 from notation import QUORUM, THRESHOLD, ZEROS
 
 EPOCH, SKEW, JITTER = 60 * SECOND, 120 * SECOND, SECOND // 1000
@@ -43,6 +43,7 @@ class Watch:
         self.from_start = False
         self.first_witnessed = self.last_witnessed = None  # of the first accepted checkpoint, and of the last
         self.earlier_stop = None  # the last one that the host's times put before the window, until receipts date it
+        self.bookmarks = Bookmarks()
         self.uptimes = Uptimes(self.since, self.until, self.has_until)
         self.uncounted_inputs, self.awaits_silence = None, False
         self.forget_clock()
@@ -214,6 +215,9 @@ class Watch:
             self.uptimes.end_run()
         if is_inside and (have_ended or later.malformed):
             life.case.add_source(life.number, place, SourceNote("unsealed", 0, ""))
+        for mark in later.bookmarks:
+            if self.bookmarks.take(mark) and is_inside:
+                life.case.add_source(life.number, place, SourceNote("cut", 0, mark.resumed))
         if later.uptime and (pause := self.uptimes.note(later.uptime, checkpoint_time, place, life.passed)):
             since, until, seconds = pause
             self.report_stop(place, {"since": since, "until": until}, more={"cause": "paused", "count": seconds})

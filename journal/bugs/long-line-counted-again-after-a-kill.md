@@ -8,6 +8,6 @@ Fixed.
 
 **Cause.** The count and the position after the line were spooled in two steps. If the room ended between them, the second waited for as long as the outage lasted. A start after a kill met the line again.
 
-**Fix.** `RefuseAt` puts both into one batch. Such a count is never tallied, since the line waits in its file until there is room. We first thought that this needed a change of the spool's format, and it does not.
+**Fix.** `Host.Move` puts both into one batch. Such a count is never tallied, since the line waits in its file until there is room. We first thought that this needed a change of the spool's format, and it does not.
 
 **Test.** `TestALongLineIsCountedOnceAlthoughAKillComesBeforeItsPosition`.

@@ -282,12 +282,12 @@ func roomForReceipts(w chain.Witnessed) int64 {
 }
 
 // roomForPosition bounds what a source's position adds to a record.
-func roomForPosition(at *spool.Source) int64 {
+func roomForPosition(at *Move) int64 {
 	if at == nil {
 		return 0
 	}
 	const lengths = 4
-	return int64(len(at.Name) + len(at.Position) + lengths)
+	return int64(len(at.Name) + len(at.Position) + lengths + at.Bookmark.Size())
 }
 
 // diskIsShort reports whether the emitter wants more of the disk than it can get.

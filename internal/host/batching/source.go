@@ -3,7 +3,6 @@ package batching
 import (
 	"context"
 
-	"github.com/shardwitness/shardwitness/internal/host/spool"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
@@ -32,5 +31,5 @@ func (s Source) AppendWait(ctx context.Context, entry []byte) (Mark, error) {
 
 // AppendAt is Input.AppendAt.
 func (s Source) AppendAt(ctx context.Context, entry []byte, key string, position []byte) (Mark, error) {
-	return s.in.appendWait(ctx, s.origin, entry, &spool.Source{Name: key, Position: position})
+	return s.in.appendWait(ctx, s.origin, entry, moveTo(key, position))
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/host/batching"
 )
 
 // A follower keeps these rules (R25):
@@ -62,9 +63,11 @@ type logFile struct {
 	fileFacts
 	at       place
 	slot     string
-	saved    position // what the slot has
-	isStored bool     // the slot has been written to
-	isSynced bool     // the follower is stopping, and all that it has read is on the disk
+	slotSum  uint32         // see bookmarkID
+	resumed  *batching.Move // has the bookmark of what a start has found, until that is sealed
+	saved    position       // what the slot has
+	isStored bool           // the slot has been written to
+	isSynced bool           // the follower is stopping, and all that it has read is on the disk
 
 	isDue        bool      // it has yet to be read up to size in this round
 	size         int64     // at the start of its last round

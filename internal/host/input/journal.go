@@ -106,7 +106,7 @@ func (j *journal) reportTrouble(trouble error) {
 func (j *journal) slot(key string) string { return j.source() + slotSeparator + key }
 
 func (j *journal) Append(ctx context.Context, entry journald.Entry, key string, position []byte) error {
-	if err := j.out.putAt(ctx, entry.JSON, j.slot(key), position); err != nil {
+	if err := j.out.putAt(ctx, entry.JSON, moveTo(j.slot(key), position)); err != nil {
 		return err
 	}
 	if entry.Facility < 0 {
@@ -122,11 +122,11 @@ func (j *journal) Append(ctx context.Context, entry journald.Entry, key string, 
 }
 
 func (j *journal) Refuse(ctx context.Context, why error, key string, position []byte) error {
-	return untilThereIsRoom(ctx, func() error { return j.out.refuseAt(why, j.slot(key), position) })
+	return untilThereIsRoom(ctx, func() error { return j.out.refuseAt(why, moveTo(j.slot(key), position)) })
 }
 
 func (j *journal) SetPosition(ctx context.Context, key string, position []byte) error {
-	return untilThereIsRoom(ctx, func() error { return j.out.setPosition(j.slot(key), position, false) })
+	return untilThereIsRoom(ctx, func() error { return j.out.setPosition(moveTo(j.slot(key), position), false) })
 }
 
 func (j *journal) Note(trouble chain.SourceTrouble, count uint64, why string) {

@@ -17,14 +17,15 @@ const sampleSize = 1 << 10
 
 // A place is where a file has been read to. It has checksums of the bytes at the
 // file's start and before offset, by which a truncation is noticed whatever follows
-// it. They stay in memory, and only while those bytes are in a file: what goes on
-// the disk is a position.
+// it. They are in memory only while those bytes are in a file, and are sealed in
+// bookmarks: what goes on the disk in the clear is a position.
 type place struct {
 	start      int64 // where the reading began: zero, but in a file from before the first start
 	offset     int64 // just after the last line that was dealt with
 	lines      int64 // newlines between the two
 	unended    bool  // the last line had none
 	head, tail sample
+	lastLine   uint32 // the checksum of as much of that as a sample takes
 }
 
 type sample struct{ size, sum uint32 }
@@ -43,8 +44,24 @@ func (p place) sampledFrom(f *os.File) (_ place, err error) {
 	if err == nil {
 		p.tail, err = sampleOf(f, p.offset-size, size)
 	}
+	if err == nil {
+		p.lastLine, err = lastLineOf(f, max(p.start, p.offset-size), p.offset)
+	}
 	return p, err
 }
+
+// lastLineOf returns the checksum of the last line between two offsets, which are at most a sample apart.
+func lastLineOf(f *os.File, from, to int64) (sum uint32, err error) {
+	var buf [sampleSize]byte
+	defer clear(buf[:])
+	text := buf[:to-from]
+	_, err = f.ReadAt(text, from)
+	withoutEnd := text[:max(len(text)-1, 0)]
+	return crc32.ChecksumIEEE(text[bytes.LastIndexByte(withoutEnd, '\n')+1:]), err
+}
+
+// digest is the same whether the lines up to p were read one by one, or p was sampled.
+func (p place) digest() uint64 { return uint64(p.head.sum)<<32 | uint64(p.lastLine) }
 
 // after returns the place that follows the next line, which is given with its newline.
 func (p place) after(line []byte) place {
@@ -54,6 +71,7 @@ func (p place) after(line []byte) place {
 	}
 	tail := line[max(0, len(line)-sampleSize):]
 	p.tail = sample{uint32(len(tail)), crc32.ChecksumIEEE(tail)}
+	p.lastLine = p.tail.sum
 	p.offset += int64(len(line))
 	p.unended = line[len(line)-1] != '\n'
 	if !p.unended {

@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"slices"
 	"strings"
 
+	"github.com/shardwitness/shardwitness/internal/host/batching"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 )
 
@@ -69,6 +72,24 @@ func (l *logFile) positionAt(at place, exact bool) position {
 		p.size = roundUp(at.offset)
 	}
 	return p
+}
+
+// moveTo returns a position of l with the bookmark of its place. That has the checksums which a
+// position must not have, and is sealed, so a rebuild can make the check that a start cannot (R38).
+func (l *logFile) moveTo(p position, at place) *batching.Move {
+	move := moveTo(l.slot, p.encode())
+	if at.offset > 0 {
+		move.Bookmark = chain.Bookmark{File: l.bookmarkID(), Lines: uint64(at.lines), Digest: at.digest()}
+	}
+	return move
+}
+
+// bookmarkID has the slot too, since files on two devices can have one inode and one birth time.
+func (l *logFile) bookmarkID() uint64 {
+	if l.slotSum == 0 {
+		l.slotSum = crc32.ChecksumIEEE([]byte(l.slot))
+	}
+	return uint64(l.slotSum)<<32 ^ l.inode ^ uint64(l.born)
 }
 
 func (p *position) numbers() [7]*int64 {
@@ -235,17 +256,23 @@ func (p position) willDoFor(later position) bool {
 // after that, so that there is always a head.
 func (f *follower) savePositions(exact bool) error {
 	for _, l := range f.files {
+		if l.resumed != nil {
+			if err := f.out.setPosition(l.resumed, exact); err != nil {
+				return err
+			}
+			l.resumed = nil
+		}
 		p := l.positionAt(l.at, exact)
 		if p == l.saved || !exact && l.saved.willDoFor(p) {
 			continue
 		}
-		if err := f.out.setPosition(l.slot, p.encode(), exact); err != nil {
+		if err := f.out.setPosition(l.moveTo(p, l.at), exact); err != nil {
 			return err
 		}
 		l.saved, l.isStored = p, true
 	}
 	for len(f.vacated) > 0 {
-		if err := f.out.setPosition(f.vacated[0], nil, exact); err != nil {
+		if err := f.out.setPosition(moveTo(f.vacated[0], nil), exact); err != nil {
 			return err
 		}
 		f.vacated = f.vacated[1:]

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // A storedFile is a slot that the last run has left.
@@ -192,6 +193,7 @@ func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []v
 		l.at, l.size, l.searched = at, at.offset, at.offset
 		if fits && stored[i].sole == nil {
 			l.saved = l.positionAt(at, false) // an exact position stays for as long as it is true
+			l.resumeAt(stored[i].position, "follow "+f.path)
 		}
 		if !fits {
 			truncated = append(truncated, i)
@@ -242,6 +244,15 @@ func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []v
 		f.note(emitter.SourceLost, "the file was rotated while the emitter was down: nothing shows whether another had its name in between")
 	}
 	return nil
+}
+
+// resumeAt has the text sealed that a start has found before a position. Any other text with as many
+// lines of about the same length fits that too, and only a rebuild can tell that it was never read.
+func (l *logFile) resumeAt(p position, input string) {
+	if l.at.offset > 0 {
+		l.resumed = l.moveTo(p, l.at)
+		l.resumed.Bookmark.Resumed = chain.SourceName(input)
+	}
 }
 
 // checkHead is for a head that still has the log's name. It may have been emptied and filled

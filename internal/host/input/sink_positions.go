@@ -1,10 +1,28 @@
 package input
 
 import (
+	"context"
 	"errors"
 
 	"github.com/shardwitness/shardwitness/internal/host/batching"
+	"github.com/shardwitness/shardwitness/internal/host/spool"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
+
+func moveTo(source string, position []byte) *batching.Move {
+	return &batching.Move{Source: spool.Source{Name: source, Position: position}}
+}
+
+// putAt hands an entry over with its source's position, waiting for room.
+func (s *sink) putAt(ctx context.Context, entry []byte, at *batching.Move) error {
+	s.signs.waiting.Add(1)
+	_, err := (*batching.Input)(s.input).AppendMoving(ctx, entry, at)
+	s.signs.waiting.Add(-1)
+	if err == nil {
+		s.signs.handedOver.Add(int64(len(entry) + chain.EntryOverhead))
+	}
+	return err
+}
 
 // A position that moves without an entry costs a batch. So it keeps to the buffer, as an entry does.
 // Whoever may write in a log's folder could otherwise make the spool grow for as long as an outage
@@ -18,19 +36,19 @@ func (s *sink) isBufferFull() bool {
 }
 
 // setPosition does not wait for room. A stop may go beyond the buffer, since it comes only once.
-func (s *sink) setPosition(source string, position []byte, isStopping bool) error {
+func (s *sink) setPosition(at *batching.Move, isStopping bool) error {
 	if !isStopping && s.isBufferFull() {
 		return errBufferFull
 	}
-	return s.host.SetPosition(source, position)
+	return (*batching.Host)(s.host).Move(at, 0)
 }
 
 // refuseAt seals the loss of one entry together with the position after it. It does not wait for room.
-func (s *sink) refuseAt(why error, source string, position []byte) error {
+func (s *sink) refuseAt(why error, at *batching.Move) error {
 	if s.isBufferFull() {
 		return errBufferFull
 	}
-	err := (*batching.Host)(s.host).RefuseAt(1, source, position)
+	err := (*batching.Host)(s.host).Move(at, 1)
 	if err == nil {
 		s.warnRefused(why)
 	}

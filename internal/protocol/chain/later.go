@@ -16,6 +16,7 @@ const (
 	noteInputs
 	noteUptime
 	noteCauses
+	noteBookmarks
 )
 
 // LaterNotes say where a batch's entries came from, what the host reads, and for how long it has run.
@@ -24,6 +25,8 @@ type LaterNotes struct {
 	Origins Origins
 	Inputs  *Inputs           // or nil
 	Uptime  *recording.Uptime // or nil
+
+	Bookmarks []Bookmark
 
 	// Malformed says that the batch had later notes which did not decode. It then counts as having none.
 	Malformed bool
@@ -68,6 +71,9 @@ func (n *LaterNotes) append(b []byte, sources []SourceNote) []byte {
 	if slices.ContainsFunc(sources, func(s SourceNote) bool { return s.Cause != NoCause }) {
 		b = appendNote(b, noteCauses, appendCauses(nil, sources))
 	}
+	if len(n.Bookmarks) > 0 {
+		b = appendNote(b, noteBookmarks, appendBookmarks(nil, n.Bookmarks))
+	}
 	if len(b) == withoutZero+1 {
 		return b[:withoutZero]
 	}
@@ -93,6 +99,8 @@ func (n *LaterNotes) read(rest []byte, entries uint32, sources []SourceNote, rec
 			n.Uptime = readUptime(body)
 		case noteCauses:
 			causes = readCauses(body, len(sources))
+		case noteBookmarks:
+			n.Bookmarks = readBookmarks(body)
 		default:
 			body.Rest() // of a later release
 		}

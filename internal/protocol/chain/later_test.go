@@ -145,6 +145,9 @@ func resultOf(notes *Notes, entries int) map[string]any {
 		}
 		add("inputs", in.Undecided, listed, in.Unlisted)
 	}
+	for _, mark := range later.Bookmarks {
+		add("bookmarks", []any{mark.File, mark.Lines, mark.Digest, mark.Resumed})
+	}
 	if u := later.Uptime; u != nil {
 		add("uptime", u.Run, u.AtCheckpoint, u.Cut, u.AtCut)
 		if u.Save != nil {

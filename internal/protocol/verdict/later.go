@@ -41,6 +41,7 @@ func (l *lifeFold) takeLaterNotes(br *proof.Branch, b *proof.Batch) {
 		finding.Trouble = SourceUnsealed
 		l.outcome.findings.addSource(finding)
 	}
+	l.takeBookmarks(b, isInside)
 	if later.Uptime != nil {
 		l.takeUptime(later.Uptime, br.Checkpoint.Time, b.FirstSeq)
 	}

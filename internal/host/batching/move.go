@@ -1,0 +1,69 @@
+package batching
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/host/spool"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
+
+// A Move says how far a source has been read. It goes into one batch with what was read, so a kill
+// keeps both or neither.
+type Move struct {
+	spool.Source
+	// Bookmark is sealed in that batch, unless it is zero. It is never spooled in the clear.
+	Bookmark chain.Bookmark
+}
+
+func moveTo(source string, position []byte) *Move {
+	return &Move{Source: spool.Source{Name: source, Position: position}}
+}
+
+// AppendMoving is AppendAt, for a position that may have a bookmark.
+func (in *Input) AppendMoving(ctx context.Context, entry []byte, at *Move) (Mark, error) {
+	return in.appendWait(ctx, in.origin, entry, at)
+}
+
+// Move records a position without an entry, and seals a count of the entries that its source has had
+// to pass over on the way there. It does not wait: if the disk is full it returns ErrBackpressure.
+func (h *Host) Move(at *Move, refused uint64) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if err := cmp.Or(h.writable(), h.checkSource(at)); err != nil {
+		return err
+	}
+	forNotes, err := h.notesBeforePosition(h.inputs...) // the source may be that of any input
+	if err != nil {
+		return err
+	}
+	promised := h.promiseRoom(roomForPosition(at)+forNotes, chain.More)
+	if !promised {
+		return ErrBackpressure
+	}
+	h.refused.Add(refused)
+	h.open.refusedAt += refused
+	h.moveSourceWithNotes(at)
+	if h.open.hasMostBookmarks() {
+		h.cut(h.e.config.Now(), chain.More, false)
+	} else {
+		h.startLinger()
+	}
+	return nil
+}
+
+// addBookmark keeps the last of each file, and all that a start has found.
+func (b *openBatch) addBookmark(mark chain.Bookmark) {
+	if mark == (chain.Bookmark{}) {
+		return
+	}
+	i := slices.IndexFunc(b.bookmarks, func(other chain.Bookmark) bool { return other.File == mark.File && other.Resumed == "" })
+	if i < 0 || mark.Resumed != "" {
+		b.bookmarks = append(b.bookmarks, mark)
+	} else {
+		b.bookmarks[i] = mark
+	}
+}
+
+func (b *openBatch) hasMostBookmarks() bool { return len(b.bookmarks) == chain.MaxBookmarks }

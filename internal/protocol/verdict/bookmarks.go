@@ -1,0 +1,42 @@
+package verdict
+
+import (
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/proof"
+)
+
+const sayRewritten = "a followed file was rewritten while the emitter was down, and was read on from its old position: its new lines before that are missing here"
+
+// bookmarksAlwaysKept is of how many files, those that were read last, a fold knows the bookmarks.
+const bookmarksAlwaysKept = 1 << 15
+
+// bookmarks has the last of each file, for between one and two times bookmarksAlwaysKept files.
+type bookmarks struct{ recent, older map[uint64]textRead }
+
+type textRead struct{ lines, digest uint64 }
+
+// take reports whether a start has found other text than was read, after the same number of lines.
+// If the numbers differ, a batch in between was not seen, and the digests say nothing.
+func (all *bookmarks) take(mark chain.Bookmark) (wasRewritten bool) {
+	last, isKnown := all.recent[mark.File]
+	if !isKnown {
+		last, isKnown = all.older[mark.File]
+		if all.recent == nil || len(all.recent) == bookmarksAlwaysKept {
+			all.older, all.recent = all.recent, map[uint64]textRead{}
+		}
+	}
+	all.recent[mark.File] = textRead{mark.Lines, mark.Digest}
+	return mark.Resumed != "" && isKnown && last.lines == mark.Lines && last.digest != mark.Digest
+}
+
+// takeBookmarks reports the followed files that were rewritten while the host was down (R38).
+func (l *lifeFold) takeBookmarks(b *proof.Batch, isInside bool) {
+	for _, mark := range b.Contents.Notes.Later.Bookmarks {
+		wasRewritten := l.bookmarks.take(mark)
+		if wasRewritten && isInside {
+			finding := l.findingFrom(Source, b.FirstSeq, sayRewritten)
+			finding.Source, finding.Trouble = mark.Resumed, SourceCut
+			l.outcome.findings.addSource(finding)
+		}
+	}
+}
