@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -56,12 +55,10 @@ func TestALinkThatIsMadeToAFileOfAnotherFollowerRepeatsNothingInSilence(t *testi
 	r.untilRebuilt("b\n")
 	r.stop()
 	got, report := r.rebuilt(0)
-	notes := r.countTroubles(report, rebuild.SourceLost) + r.countTroubles(report, rebuild.SourceCut)
-	knownbug.Expect(t, "a file that one follower has open is read again by one whose link is then pointed at it", func(t testing.TB) {
-		if len(got) != 2 && notes == 0 {
-			t.Errorf("the stream has %q", got)
-		}
-	})
+	r.same(got, []string{"a", "b"})
+	if notes := r.countTroubles(report, rebuild.SourceLost) + r.countTroubles(report, rebuild.SourceCut); notes > 0 {
+		t.Errorf("all was read once, and the report is %s", report)
+	}
 }
 
 func followWebAndWeb2(r *emitRig, pathOfWeb2 string) {

@@ -196,16 +196,29 @@ func kernelDropsDatagrams(r *emitRig) {
 	}
 }
 
-// spooledPosition returns the position that a killed or stopped emitter has left.
-func (r *emitRig) spooledPosition() []byte {
+// spooledSources returns the positions that a killed or stopped emitter has left.
+func (r *emitRig) spooledSources() []spool.Source {
 	s, found, err := spool.Open(durable.OS, filepath.Join(r.c.Host(r.host), "spool"), 1<<20)
 	must(r, err)
 	defer s.Close()
 	for _, stream := range found.Streams {
-		return stream.Last.Sources[0].Position
+		return stream.Last.Sources
 	}
 	r.Fatal("the spool has no stream")
 	return nil
+}
+
+// spooledPosition returns all those of files and journals, one after another.
+func (r *emitRig) spooledPosition() (all []byte) {
+	for _, source := range r.spooledSources() {
+		if strings.HasPrefix(source.Name, "file:") || strings.HasPrefix(source.Name, "journal") {
+			all = append(all, source.Position...)
+		}
+	}
+	if all == nil {
+		r.Fatal("the spool has no position")
+	}
+	return all
 }
 
 // P4. Whatever the followed lines say, and however their bytes are shared out among

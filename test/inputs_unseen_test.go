@@ -354,11 +354,11 @@ func TestEightIdleCallersCannotKeepScrapersOut(t *testing.T) {
 	}
 }
 
-// A glob, a log that only root may read, and one that the unit hides, all look like this.
+// A missing folder, a log that only root may read, and one that the unit hides, all look like this.
 func TestAnInputThatReadsNothingShowsInTheMonitoring(t *testing.T) {
 	r := oneHostRig(t)
 	r.appendTo("app.log", "a\n")
-	r.start("--follow", r.path("*.log"))
+	r.start("--follow", r.path("hidden/*.log"))
 	r.untilTrouble(rebuild.SourceUnreadable)
 	status, _ := r.monitor("/readyz")
 	_, metrics := r.monitor("/metrics")

@@ -100,7 +100,7 @@ func (o *emitOptions) inputFlags(cmd *cobra.Command) {
 	f.StringArrayVar(&in.RELP, "relp", nil, "take RELP on `ADDR`, answering once saved (repeatable)")
 	f.StringArrayVar(&in.OTLP, "otlp", nil, "take OTLP/HTTP logs on `ADDR`, answering once saved (repeatable)")
 	f.StringArrayVar(&in.HTTP, "http", nil, "take JSON lines posted to `ADDR`, answering once saved (repeatable)")
-	f.StringArrayVar(&in.Follow, "follow", nil, "follow the lines of `FILE` through rotations (repeatable)")
+	f.StringArrayVar(&in.Follow, "follow", nil, "follow the lines of `FILE` through rotations, or of all that match a quoted pattern (repeatable)")
 	f.StringArrayVar(&o.rates, "input-rate", nil,
 		"the `[NAME=]BYTES` a second that an input may go on bringing in an outage, if there are several (default 192KiB; repeatable)")
 	// This seals all that journald collects. Like every listener and file, it is off until the operator names it,

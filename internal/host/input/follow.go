@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
@@ -22,9 +23,9 @@ import (
 //   - Whenever the follower cannot know that it has seen all lines, it seals a note before
 //     it moves a position. So a crash in between repeats the note, and does not lose it.
 //
-// This file has its main loop. succession.go decides which files it opens, read.go reads
-// them, copies.go and unseen.go deal with truncation, left.go closes them, and resume.go
-// is for a start.
+// This file has its main loop. rotation.go and moved.go find its files, succession.go decides which
+// it opens, and owners.go keeps it from those of other followers. read.go reads them, copies.go and
+// unseen.go deal with truncation, left.go closes them, and resume.go is for a start.
 
 const (
 	// followInterval is how often the log's name is looked at.
@@ -40,17 +41,37 @@ const (
 	changeNotedEvery = 10 * time.Second
 )
 
+// following is what all of an emitter's followers have in common.
+type following struct {
+	given       *givenPaths
+	private     []string // folders whose files are never opened
+	owners      *owners
+	folders     *folders
+	memberCount atomic.Int32
+}
+
 // A follower takes each line of a file as an entry, through rotations.
 type follower struct {
 	logName
-	private  []string // folders whose files it never opens
+	private  []string
+	owners   *owners
 	maxFiles int
+	isMember bool // of a pattern
 	out      *sink
 
 	// files are in the order of their turns. The last is the head: the latest to have had the name.
 	files   []*logFile
-	vacated []string // slots that are still to be emptied
+	taken   []inodeOnDevice // from the owners
+	vacated []string        // slots that are still to be emptied
 	folder  folder
+
+	target       string   // where the name last led
+	foundByStart []string // the paths of moved files, until they are open
+
+	nameIsOthers  bool // at the last listing, another follower had the file with the name
+	othersRank    rank
+	isOthersNoted bool
+	namelessSince time.Time // only of a member
 
 	leftReadAt    time.Time
 	troubledSince time.Time
@@ -61,6 +82,7 @@ type follower struct {
 type logFile struct {
 	file *os.File // nil in a head that a start has not found
 	fileFacts
+	device   uint64 // see onDevice
 	at       place
 	slot     string
 	slotSum  uint32         // see bookmarkID
@@ -83,20 +105,38 @@ type logFile struct {
 	changeNotedAt time.Time // see noteChangeWithoutGrowth
 }
 
-// newFollower does not look at the file. Whoever can write in its folder could otherwise
-// keep the emitter from starting, with all its other inputs.
-func (c *Config) newFollower(path string, targets *targets) (adapter, string, error) {
-	path, err := filepath.Abs(path)
-	maxFiles := max(minOpenFiles, min(maxOpenFiles, maxOpenFilesOfAll/len(c.Follow)))
-	name := logName{path: path, targets: targets}
-	for _, other := range c.Follow {
-		other, _ := filepath.Abs(other) // its own follower reports a failure
-		if hasLongerName(other, path) {
-			name.longer = append(name.longer, other)
-		}
+func newFollowing(c *Config) *following {
+	all := &following{given: new(givenPaths), private: c.Private, owners: newOwners(len(c.Follow)), folders: new(folders)}
+	for _, path := range c.Follow {
+		path, _ := filepath.Abs(path) // open reports a failure
+		all.given.add(path)
 	}
-	return &follower{logName: name, private: c.Private, maxFiles: maxFiles}, path, err
+	return all
 }
+
+// open does not look at the file. Whoever can write in its folder could otherwise
+// keep the emitter from starting, with all its other inputs.
+func (all *following) open(path string) (adapter, string, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return nil, "", err
+	}
+	if !glob(path).isPattern() {
+		return all.newFollower(path, max(minOpenFiles, min(maxOpenFiles, maxOpenFilesOfAll/len(all.given.files)))), path, nil
+	}
+	if slices.Contains(glob(path).names(), "**") {
+		return nil, "", errors.New("** does not reach into all folders here: give a pattern for each depth, such as */*.log")
+	}
+	return &pattern{following: all, glob: glob(path)}, path, nil
+}
+
+func (all *following) newFollower(path string, maxFiles int) *follower {
+	name := logName{path: path, given: all.given, folders: all.folders}
+	return &follower{logName: name, private: all.private, owners: all.owners, maxFiles: maxFiles}
+}
+
+// name is that of the input, which entries and notes have.
+func (f *follower) name() string { return "follow " + f.path }
 
 func (f *follower) source() string { return "file:" + f.path }
 
@@ -110,12 +150,18 @@ func (f *follower) head() *logFile {
 
 func (f *follower) run(stop context.Context, out *sink) error {
 	f.out = out
-	f.targets.update(f.path)
-	f.targets.awaitOthers(stop)
-	stored, err := f.storedPositions()
+	slots := storedSlots(out.host, func(path string) bool { return path == f.path })
+	stored, err := f.decodeSlots(slots[f.path])
 	if err != nil {
 		return err
 	}
+	f.reserve(stored)
+	f.owners.awaitOthers(stop)
+	return f.follow(stop, stored)
+}
+
+// follow goes on from the positions of the last run.
+func (f *follower) follow(stop context.Context, stored []storedFile) error {
 	for {
 		trouble := f.resume(stop, stored)
 		if trouble == nil {
@@ -126,7 +172,9 @@ func (f *follower) run(stop context.Context, out *sink) error {
 		if !running {
 			return nil
 		}
+		f.searchFor(stored)
 	}
+	f.foundByStart = nil
 	defer f.finish()
 	f.beginRound(time.Now()) // or the copies that this start has found would be due before the earlier files
 	for {
@@ -134,11 +182,14 @@ func (f *follower) run(stop context.Context, out *sink) error {
 		if failed != nil {
 			return failed
 		}
-		out.signs.showLife()
+		f.out.signs.showLife()
 		running := stop.Err() == nil
 		f.reportTrouble(trouble, running)
 		if !running {
 			return nil
+		}
+		if err := f.retireIfDone(time.Now()); err != nil {
+			return err
 		}
 	}
 }
@@ -160,6 +211,7 @@ func (f *follower) step(stop context.Context) (trouble, failed error) {
 	for _, l := range f.files {
 		l.lag.update(&f.out.signs, l.searched, l.size, time.Now())
 	}
+	f.owners.keepOnly(f, f.files)
 	if f.linesRead() == handedOver {
 		<-interval.Done()
 	}

@@ -28,7 +28,7 @@ type Config struct {
 	RELP       []string
 	OTLP       []string
 	HTTP       []string // JSON lines
-	Follow     []string // files
+	Follow     []string // files and patterns
 	Private    []string // folders whose files are never followed: the identity and the spool
 	Journal    bool
 	JournalDir string // implies Journal
@@ -55,10 +55,11 @@ type adapter interface {
 
 // A Set is the inputs of one emitter.
 type Set struct {
-	config   Config
-	stdin    *stdin
-	adapters map[string]adapter // by the name that messages use
-	given    map[string]string  // the flag and the value of each, but for standard input
+	following *following
+	config    Config
+	stdin     *stdin
+	adapters  map[string]adapter // by the name that messages use
+	given     map[string]string  // the flag and the value of each, but for standard input
 }
 
 // Open checks the configuration and starts to listen. It comes before the
@@ -69,14 +70,13 @@ func Open(c Config) (*Set, error) {
 		s.stdin = &stdin{r: c.Stdin, base64: c.Base64}
 		s.adapters["stdin"] = s.stdin
 	}
-	targets := newTargets(len(c.Follow))
-	newFollower := func(path string) (adapter, string, error) { return c.newFollower(path, targets) }
+	s.following = newFollowing(&c)
 	err := errors.Join(
 		s.add("syslog", c.Syslog, listenSyslog),
 		s.add("relp", c.RELP, listenRELP),
 		s.add("otlp", c.OTLP, listenOTLP),
 		s.add("http", c.HTTP, listenLines),
-		s.add("follow", c.Follow, newFollower),
+		s.add("follow", c.Follow, s.following.open),
 	)
 	if c.Journal || c.JournalDir != "" {
 		err = errors.Join(err, s.add("journal", []string{c.JournalDir}, newJournal))
@@ -157,7 +157,7 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 			if s.isListener(a) {
 				err = a.run(stop, out)
 			} else {
-				err = runUnlessStuck(stop, a, out)
+				err = untilStuck(stop, out, func() error { return a.run(stop, out) })
 			}
 			if stop.Err() == nil {
 				endWatch() // an input that was told to stop stays watched while others hold up the emitter's stop
@@ -182,12 +182,12 @@ func (s *Set) isListener(a adapter) bool {
 
 var errStuck = errors.New("it is stuck, perhaps on a file system that hangs, and the emitter has stopped without it")
 
-// runUnlessStuck runs an input that reads files. A call to a file system that hangs cannot be
+// untilStuck runs an input that reads files. A call to a file system that hangs cannot be
 // ended, so a stop leaves the input behind once it has done nothing for stuckLooks. If it wakes,
 // it finds the emitter closed. Its position is that of its last entry, as after a kill.
-func runUnlessStuck(stop context.Context, a adapter, out *sink) error {
+func untilStuck(stop context.Context, out *sink, run func() error) error {
 	ended := make(chan error, 1)
-	go func() { ended <- a.run(stop, out) }()
+	go func() { ended <- run() }()
 	select {
 	case err := <-ended:
 		return err

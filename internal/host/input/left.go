@@ -68,10 +68,18 @@ func (f *follower) closeSpentFiles(now time.Time) {
 	}
 }
 
+// hasRoom reports whether another file may be opened. Members come and go, so they share one bound.
+func (f *follower) hasRoom() bool {
+	if f.isMember && len(f.files) >= minOpenFiles && f.owners.count() >= maxOpenFilesWithMembers {
+		return false
+	}
+	return len(f.files) < f.maxFiles
+}
+
 // makeRoom reports whether another file may be opened. To that end it gives up the
 // quietest of those that have nothing to be read.
 func (f *follower) makeRoom() bool {
-	if len(f.files) < f.maxFiles {
+	if f.hasRoom() {
 		return true
 	}
 	hasLines := func(l *logFile) bool { return l == f.head() || l.searched < l.size || l.hasGrown() }
@@ -91,7 +99,15 @@ func (f *follower) giveUp(l *logFile) {
 	if hasUnread || !isGone {
 		f.note(emitter.SourceLost, "a rotated file is no longer read, although a writer may still add to it")
 	}
-	f.close(l)
+	if l != f.head() {
+		f.close(l)
+		return
+	}
+	// Only a member leaves its head. The slot keeps the horizon, in case the log comes again.
+	f.noteOwedChange(l)
+	l.lag.end(&f.out.signs)
+	facts := fileFacts{modified: time.Now().UnixNano(), turn: l.turn, horizon: max(l.horizon, l.born)}
+	*l = logFile{fileFacts: facts, slot: l.slot, saved: l.saved, isStored: l.isStored, isMissed: true}
 }
 
 // closeForGood closes a file, and reports whether that was the end of it: it has no name,

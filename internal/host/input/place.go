@@ -126,6 +126,30 @@ func passLines(ctx context.Context, f *os.File, offset, wanted, limit int64) (re
 	return offset, lines, err
 }
 
+// passZeros returns the first offset from a given one on that has no NUL, or how far it got before limit or the end of ctx.
+func passZeros(ctx context.Context, f *os.File, offset, limit int64) (int64, error) {
+	var first [1]byte
+	defer clear(first[:])
+	if _, err := f.ReadAt(first[:], offset); err != nil || first[0] != 0 {
+		return offset, nil // the reading of the line meets any error too
+	}
+	buf := make([]byte, 64<<10)
+	defer clear(buf)
+	for offset < limit && ctx.Err() == nil {
+		offset = min(skipHole(f, offset), limit)
+		n, err := f.ReadAt(buf[:min(int64(len(buf)), limit-offset)], offset)
+		rest := len(bytes.TrimLeft(buf[:n], "\x00"))
+		offset += int64(n - rest)
+		if rest > 0 || err == io.EOF {
+			break
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return offset, nil
+}
+
 // skipHole returns the next offset at which f has data, or else its size. A hole has no
 // newline, and whoever can write to a file can make one of terabytes in no time.
 func skipHole(f *os.File, offset int64) int64 {

@@ -119,6 +119,10 @@ func (s *Set) watchPresence(host *emitter.Host, sinks map[string]*sink) {
 		delete(roster, lasting)
 	}
 	for _, name := range slices.Sorted(maps.Keys(roster)) {
+		if path, isFile := strings.CutPrefix(name, "follow "); isFile && s.following.given.patternOf(path) != "" {
+			setStanding(host, name, 0) // a pattern goes on from its positions
+			continue
+		}
 		s.reportMissing(host, name, roster[name])
 	}
 	if hasAny {

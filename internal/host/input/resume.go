@@ -21,13 +21,26 @@ type storedFile struct {
 	sole *solePosition // if an earlier version of the program wrote it
 }
 
-// storedPositions returns the follower's slots in the order of their turns.
-func (f *follower) storedPositions() (stored []storedFile, _ error) {
-	for _, slot := range f.out.host.Sources() {
-		if source, _, _ := strings.Cut(slot, slotSeparator); source != f.source() {
+// storedSlots returns the positions that the last run has left of some logs, by their paths and their slots.
+func storedSlots(host *emitter.Host, isWanted func(path string) bool) map[string]map[string][]byte {
+	byPath := map[string]map[string][]byte{}
+	for _, slot := range host.Sources() {
+		source, _, _ := strings.Cut(slot, slotSeparator)
+		path, isOfFile := strings.CutPrefix(source, "file:")
+		if !isOfFile || !isWanted(path) {
 			continue
 		}
-		encoded := f.out.host.Position(slot)
+		if byPath[path] == nil {
+			byPath[path] = map[string][]byte{}
+		}
+		byPath[path][slot] = host.Position(slot)
+	}
+	return byPath
+}
+
+// decodeSlots returns the follower's slots in the order of their turns.
+func (f *follower) decodeSlots(slots map[string][]byte) (stored []storedFile, _ error) {
+	for slot, encoded := range slots {
 		s := storedFile{slot: slot}
 		var err error
 		if len(encoded) == solePositionSize {
@@ -84,9 +97,13 @@ func (f *follower) resume(stop context.Context, stored []storedFile) error {
 // from now on is to be read, even if it is rotated before the next look. Older files may come
 // with the folder, if it is mounted, and the head's times have those passed over.
 func (f *follower) beginWithoutFolder(now time.Time) {
-	since := now.Add(-fileTimeLag).UnixNano()
-	facts := fileFacts{fileID: fileID{born: since}, modified: since, turn: maxOpenFiles, horizon: since}
-	f.add(&logFile{fileFacts: facts, isMissed: true})
+	f.add(&logFile{fileFacts: missingSince(now), isMissed: true})
+}
+
+// missingSince returns the facts of a head that stands for a log which was not there at some time.
+func missingSince(then time.Time) fileFacts {
+	since := then.Add(-fileTimeLag).UnixNano()
+	return fileFacts{fileID: fileID{born: since}, modified: since, turn: maxOpenFiles, horizon: since}
 }
 
 // beginAfresh is for the first start, before which all rotated files were written.
@@ -94,11 +111,11 @@ func (f *follower) beginAfresh(all []version) {
 	for _, v := range all {
 		f.folder.known[v.listing()] = true
 	}
-	if len(all) == 0 || !all[len(all)-1].current {
+	named, hasName := currentOf(all)
+	if !hasName {
 		f.beginWithoutLog(all, time.Now().UnixNano())
 		return
 	}
-	named := all[len(all)-1]
 	file, err := f.open(named)
 	if err != nil {
 		f.beginWithoutLog(all, named.born) // the first look says why
@@ -127,10 +144,13 @@ func (f *follower) openEarlierFiles(all []version, headBorn int64) (opened []ver
 	head := f.head()
 	for _, v := range slices.Backward(all) {
 		isEarlier := v.born != 0 && v.born < headBorn && !v.current
-		if !isEarlier || f.fileOf(v) != nil || len(f.files) >= f.maxFiles {
+		if !isEarlier || f.fileOf(v) != nil || !f.hasRoom() {
 			continue
 		}
 		file, err := f.open(v)
+		if _, isOthers := f.owners.heldByOther(f, v.onDevice()); isOthers {
+			continue
+		}
 		if err != nil {
 			f.noteEarlierFileUnread(err)
 			continue
@@ -193,7 +213,7 @@ func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []v
 		l.at, l.size, l.searched = at, at.offset, at.offset
 		if fits && stored[i].sole == nil {
 			l.saved = l.positionAt(at, false) // an exact position stays for as long as it is true
-			l.resumeAt(stored[i].position, "follow "+f.path)
+			l.resumeAt(stored[i].position, f.name())
 		}
 		if !fits {
 			truncated = append(truncated, i)
@@ -240,7 +260,7 @@ func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []v
 			f.close(l)
 		}
 	}
-	if isListed && !own.current {
+	if isListed && !own.current && !head.isLeft {
 		f.note(emitter.SourceLost, "the file was rotated while the emitter was down: nothing shows whether another had its name in between")
 	}
 	return nil

@@ -34,9 +34,11 @@ type fileID struct {
 	born  int64 // zero if the file system does not say. Inodes are used again.
 }
 
-// A version is a file that has the log's name, or a name that a rotation gives.
+// A version is a file that has the log's name, or may have had it.
 type version struct {
 	fileID
+	device   uint64
+	user     uint32 // whose it is
 	path     string
 	modified int64
 	size     int64
@@ -44,7 +46,25 @@ type version struct {
 	label    label // unless it is current
 }
 
+// versionAt describes the file that a path leads to.
+func versionAt(path string) (_ version, isRegular bool) {
+	info, err := os.Stat(path)
+	if err != nil || !info.Mode().IsRegular() {
+		return version{}, false
+	}
+	return version{
+		fileID:   fileID{inode(info), bornAt(unix.AT_FDCWD, path)},
+		device:   inodeOf(info).device,
+		user:     info.Sys().(*syscall.Stat_t).Uid,
+		path:     path,
+		modified: info.ModTime().UnixNano(),
+		size:     info.Size(),
+	}, true
+}
+
 func (v version) is(other version) bool { return v.fileID == other.fileID }
+
+func (v version) onDevice() inodeOnDevice { return inodeOnDevice{v.device, v.inode} }
 
 // A listing is what a file that is not open is known again by.
 type listing struct {
@@ -99,95 +119,92 @@ var rotatedSuffix = regexp.MustCompile(`^[._-][0-9][0-9._-]*$`)
 
 var errRotating = errors.New("the file is being rotated")
 
-// A logName says which files in a folder are versions of one log.
+// A logName says which names in a folder are those of one log.
 type logName struct {
-	path string
-	// longer are the paths of other followed logs whose names begin with this one's. Such a log may be named
-	// like a rotated file of this one, as web-2 is beside web, and it has a follower of its own.
-	longer []string
-	// targets are the files that the followed paths lead to, for which the same holds.
-	targets *targets
+	path    string
+	given   *givenPaths
+	folders *folders
 }
 
-// suffixOf returns what a name in the log's folder adds to the log's, unless it is not of this log.
-func (n logName) suffixOf(name string) (suffix string, isOfLog bool) {
-	suffix, isOfLog = strings.CutPrefix(name, filepath.Base(n.path))
-	if !isOfLog {
-		return suffix, false
-	}
-	folder := filepath.Dir(n.path)
-	isOfOther := func(other string) bool { return isNameOfLog(name, other) && isSameFolder(folder, filepath.Dir(other)) }
-	// A target's folder is not looked at again, since its owner may have put a link in its place.
-	isOfTarget := func(target string) bool { return isNameOfLog(name, target) && filepath.Dir(target) == realPath(folder) }
-	isFollowed := slices.ContainsFunc(n.longer, isOfOther) || slices.ContainsFunc(n.targets.longerThan(n.path), isOfTarget)
-	return suffix, !isFollowed
-}
-
-// isNameOfLog reports whether name is the last one in a log's path, or one that a rotation makes of that.
-func isNameOfLog(name, path string) bool {
-	rest, hasPrefix := strings.CutPrefix(name, filepath.Base(path))
-	return hasPrefix && (rest == "" || rotatedSuffix.MatchString(rest) || compressedSuffix.MatchString(rest))
-}
-
-// isSameFolder reports whether two paths lead to one folder at present, by whatever links or mounts.
-func isSameFolder(a, b string) bool {
-	if a == b {
-		return true
-	}
-	first, firstErr := os.Stat(a)
-	second, secondErr := os.Stat(b)
-	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
-}
-
-// versions lists those of the log, oldest first.
-func (n logName) versions() ([]version, error) {
-	// A rotation renames several files, and a listing made meanwhile can miss one.
-	first, err := n.listVersions()
-	if err != nil {
-		return nil, err
-	}
-	second, err := n.listVersions()
-	if err == nil && !slices.EqualFunc(first, second, func(a, b version) bool { return a.path == b.path && a.is(b) }) {
-		err = errRotating
-	}
-	return second, err
-}
-
-func (n logName) listVersions() ([]version, error) {
-	path := n.path
-	dir := filepath.Dir(path)
-	names, err := os.ReadDir(dir)
-	if errors.Is(err, fs.ErrPermission) {
-		_, err = os.Stat(path) // the log itself can be followed in a folder that cannot be listed
-	}
-	var suffixes []string
+// suffixes returns what the names of the log's other files add to its own.
+//
+// Another log may be named like a rotated file of this one, as web-2 is beside web. It has a follower
+// of its own, to which it is left with its own rotated files.
+func (n logName) suffixes() (suffixes []string, _ error) {
+	folder, base := filepath.Dir(n.path), filepath.Base(n.path)
+	names, err := n.folders.namesWith(folder, base)
 	for _, name := range names {
-		suffix, isOfLog := n.suffixOf(name.Name())
-		if isOfLog && rotatedSuffix.MatchString(suffix) {
+		suffix := name[len(base):]
+		if isSuffixOfRotation(suffix) && !n.isOfOtherLog(suffix) {
 			suffixes = append(suffixes, suffix)
 		}
 	}
-	var rotated, current []version
-	for _, suffix := range append(suffixes, "") {
-		info, err := os.Stat(path + suffix)
-		if err != nil || !info.Mode().IsRegular() {
+	return suffixes, err
+}
+
+func isSuffixOfRotation(suffix string) bool {
+	return rotatedSuffix.MatchString(suffix) || compressedSuffix.MatchString(suffix)
+}
+
+func (n logName) isOfOtherLog(suffix string) bool {
+	for end := 1; end <= len(suffix); end++ {
+		rest := suffix[end:]
+		if (rest == "" || isSuffixOfRotation(rest)) && n.given.covers(n.path+suffix[:end]) {
+			return true
+		}
+	}
+	return false
+}
+
+// listRotated returns the files that are named like app.log.1.
+func (n logName) listRotated() (rotated []version, _ error) {
+	suffixes, err := n.suffixes()
+	if errors.Is(err, fs.ErrPermission) {
+		_, err = os.Stat(n.path) // the log itself can be followed in a folder that cannot be listed
+	}
+	for _, suffix := range suffixes {
+		if !rotatedSuffix.MatchString(suffix) {
 			continue
 		}
-		v := version{
-			fileID:   fileID{inode(info), bornAt(unix.AT_FDCWD, path+suffix)},
-			path:     path + suffix,
-			modified: info.ModTime().UnixNano(),
-			size:     info.Size(),
-			current:  suffix == "",
-			label:    labelOf(suffix),
-		}
-		if v.current {
-			current = append(current, v)
-			continue
-		}
-		// A file that is listed under two names would pass for its own successor.
-		if !slices.ContainsFunc(rotated, v.is) {
+		if v, isRegular := versionAt(n.path + suffix); isRegular {
+			v.label = labelOf(suffix)
 			rotated = append(rotated, v)
+		}
+	}
+	return rotated, err
+}
+
+// versions lists those of the log that no other follower has, oldest first.
+func (f *follower) versions() ([]version, error) {
+	// A rotation renames several files, and a listing made meanwhile can miss one.
+	first, err := f.listVersions()
+	if err != nil {
+		return nil, err
+	}
+	second, err := f.listVersions()
+	if err == nil && !slices.EqualFunc(first, second, func(a, b version) bool { return a.path == b.path && a.is(b) }) {
+		err = errRotating
+	}
+	return f.withoutOthersFiles(second), err
+}
+
+func (f *follower) listVersions() ([]version, error) {
+	found, err := f.listRotated()
+	if f.isMember && errors.Is(err, fs.ErrNotExist) {
+		err = nil // its folder may go with it
+	}
+	named, hasName := versionAt(f.path)
+	named.current = true
+	if hasName {
+		found = append(found, f.versionsOfTarget(named)...)
+	}
+	found = append(found, f.movedVersions(append(slices.Clip(found), named))...)
+
+	// A file that is listed under two names would pass for its own successor.
+	var all []version
+	for _, v := range found {
+		if !v.is(named) && !slices.ContainsFunc(all, v.is) {
+			all = append(all, v)
 		}
 	}
 	// File times are coarse. Among equals, a higher count is older, and so is a lower date.
@@ -195,14 +212,34 @@ func (n logName) listVersions() ([]version, error) {
 		n, _ := v.label.count()
 		return n
 	}
-	slices.SortStableFunc(rotated, func(a, b version) int {
+	slices.SortStableFunc(all, func(a, b version) int {
 		return cmp.Or(cmp.Compare(a.begun(), b.begun()), cmp.Compare(count(b), count(a)))
 	})
-	// A second name of the log itself is no rotated file.
-	if len(current) > 0 {
-		rotated = slices.DeleteFunc(rotated, current[0].is)
+	if hasName {
+		all = append(all, named)
 	}
-	return append(rotated, current...), err
+	return all, err
+}
+
+// withoutOthersFiles leaves out those that another follower has. If that has the log
+// itself, it also deals with the log's copies, and only the files that are open remain.
+func (f *follower) withoutOthersFiles(all []version) []version {
+	f.nameIsOthers = false
+	if named, hasName := currentOf(all); hasName {
+		f.othersRank, f.nameIsOthers = f.owners.heldByOther(f, named.onDevice())
+	}
+	return slices.DeleteFunc(all, func(v version) bool {
+		_, isOthers := f.owners.heldByOther(f, v.onDevice())
+		return isOthers || f.nameIsOthers && !slices.Contains(f.taken, v.onDevice())
+	})
+}
+
+// currentOf returns the version that has the log's name, if one has.
+func currentOf(all []version) (_ version, hasName bool) {
+	if len(all) == 0 || !all[len(all)-1].current {
+		return version{}, false
+	}
+	return all[len(all)-1], true
 }
 
 // versionOf returns the version that is a given file, if one is.
@@ -220,21 +257,13 @@ var compressedSuffix = regexp.MustCompile(`^([._-][0-9][0-9._-]*)\.[A-Za-z][A-Za
 // compressedTimes returns the times of the versions that are left only in compressed form.
 // One that is still being compressed is not among them, since it has yet to get its original's time.
 func (n logName) compressedTimes() (times []int64) {
-	dir, base := filepath.Split(n.path)
-	names, _ := os.ReadDir(dir) // it was listed a moment ago
-	for _, name := range names {
-		suffix, isOfLog := n.suffixOf(name.Name())
-		if !isOfLog {
-			continue
-		}
+	suffixes, _ := n.suffixes() // the folder was listed a moment ago
+	for _, suffix := range suffixes {
 		match := compressedSuffix.FindStringSubmatch(suffix)
-		if match == nil {
+		if match == nil || slices.Contains(suffixes, match[1]) {
 			continue
 		}
-		_, hasOriginal := slices.BinarySearchFunc(names, base+match[1], func(other fs.DirEntry, original string) int {
-			return strings.Compare(other.Name(), original)
-		})
-		if info, err := name.Info(); err == nil && !hasOriginal {
+		if info, err := os.Lstat(n.path + suffix); err == nil {
 			times = append(times, info.ModTime().UnixNano())
 		}
 	}
@@ -255,17 +284,15 @@ func (n logName) lastCompressed(limit time.Time) (last int64) {
 // compressed form. Both its name and its time have to say so: some tools count their
 // files upwards, and some date a compressed file by when it was compressed.
 func (n logName) isCompressedBetween(own, next version) bool {
-	dir := filepath.Dir(n.path)
-	names, _ := os.ReadDir(dir) // it was listed a moment ago
-	for _, name := range names {
-		suffix, isOfLog := n.suffixOf(name.Name())
+	suffixes, _ := n.suffixes() // the folder was listed a moment ago
+	for _, suffix := range suffixes {
 		match := compressedSuffix.FindStringSubmatch(suffix)
-		if !isOfLog || match == nil {
+		if match == nil {
 			continue
 		}
 		label := labelOf(match[1])
 		isBetween := label.isAfter(own.label) && (next.current || next.label.isAfter(label))
-		info, err := name.Info()
+		info, err := os.Lstat(n.path + suffix)
 		if isBetween && err == nil && info.ModTime().UnixNano() > own.begun() {
 			return true
 		}

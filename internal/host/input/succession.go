@@ -1,8 +1,10 @@
 package input
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -40,15 +42,20 @@ func (f *follower) look(now time.Time) error {
 	if isAsListed && f.headHasName() {
 		return nil
 	}
-	f.targets.update(f.path)
 	all, err := f.versions()
 	if err != nil {
 		return err
 	}
 	f.folder.versions, f.folder.listedAt, f.folder.modified = all, now, modified
 
+	_, hasName := currentOf(all)
+	if hasName || f.nameIsOthers {
+		f.namelessSince = time.Time{}
+	}
 	err = f.openSuccessors(all, now)
-	f.noteMissingFiles(all)
+	if hasName || !f.isMember { // a member's log may go for good, and is missed only if another takes its place
+		f.noteMissingFiles(all)
+	}
 	if err != nil {
 		return err
 	}
@@ -56,14 +63,38 @@ func (f *follower) look(now time.Time) error {
 	for _, v := range all {
 		f.folder.known[v.listing()] = true
 	}
-	if len(all) > 0 && all[len(all)-1].current {
+	if f.nameIsOthers {
+		f.noteOthersLog()
+		return nil
+	}
+	f.isOthersNoted = false
+	if hasName {
 		f.passStrangers(all, now)
 		f.noteEmptyCopies(all, now)
 		f.noteCompressedCopies(all)
 		return nil
 	}
 	f.noteCompressedWhileMissing(now)
-	return f.whyNameIsUnusable(all)
+	err = f.whyNameIsUnusable(all)
+	if f.isMember && (err == nil || errors.Is(err, fs.ErrNotExist)) {
+		f.namelessSince = cmp.Or(f.namelessSince, now)
+		return nil
+	}
+	f.namelessSince = time.Time{}
+	return err
+}
+
+// noteOthersLog is for a name that leads to another follower's file.
+func (f *follower) noteOthersLog() {
+	if f.isOthersNoted {
+		return
+	}
+	f.isOthersNoted = true
+	if f.othersRank == fromItsEnd {
+		f.note(emitter.SourceLost, "another input has the file as a rotated one, and reads only what is added to it")
+	} else {
+		f.out.log.Info("another input reads the file, and its entries have that source")
+	}
 }
 
 // noteCompressedWhileMissing is for a head that stands for a missing log. A new compressed file
@@ -99,12 +130,9 @@ func (f *follower) fileOf(v version) *logFile {
 
 // openSuccessors opens the versions that come after the head, oldest first.
 func (f *follower) openSuccessors(all []version, now time.Time) error {
-	var named version
-	if len(all) > 0 && all[len(all)-1].current {
-		named = all[len(all)-1]
-	}
+	named, _ := currentOf(all)
 	head := f.head()
-	if head != nil && f.fileOf(named) == head {
+	if head != nil && f.fileOf(named) == head && !head.isLeft {
 		return nil
 	}
 	for _, v := range all {
@@ -156,7 +184,7 @@ func (f *follower) openSuccessor(v version, all []version, now time.Time) error 
 	if v.current {
 		next.horizon = max(next.horizon, horizonOf(all, now), f.lastCompressed(now))
 	}
-	if before == nil {
+	if before == nil || before == next {
 		return nil
 	}
 	next.horizon = max(next.horizon, before.horizon)

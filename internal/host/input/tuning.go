@@ -20,8 +20,18 @@ const (
 	smallRELPWindow = 128
 )
 
-// longestWaitForTargets is how long a follower's start waits to hear where the others' paths lead.
-const longestWaitForTargets = time.Second
+// longestWaitForOthers is how long a follower's start waits for the others to reserve their files.
+const longestWaitForOthers = time.Second
+
+// How files are found.
+const (
+	// patternInterval is how often a pattern is matched.
+	patternInterval = 100 * time.Millisecond
+	// mostMembers is how many logs all patterns together may match.
+	mostMembers = 1024
+	// mostSearchedNames bounds a start's search for a log's moved files, and each step of a pattern.
+	mostSearchedNames = 20_000
+)
 
 // maxConnections bounds the connections of one listener. More wait their turn.
 const maxConnections = 256
@@ -69,8 +79,10 @@ const (
 	// maxOpenFiles is most of a year of daily rotations.
 	maxOpenFiles = 256
 	// maxOpenFilesOfAll is shared among the followers. Each may have as many copies open
-	// again, and all of those need a position, of which the spool keeps 4,096.
+	// again, and all of those need a position, of which the spool keeps 32,768.
 	maxOpenFilesOfAll = 1536
+	// maxOpenFilesWithMembers is how many all followers may have, before a pattern's members get only minOpenFiles.
+	maxOpenFilesWithMembers = 6144
 	// minOpenFiles is what a follower gets however many others there are.
 	minOpenFiles = 3
 	// keepRemovedFor is how long a file without a name has to stand still. Its blocks

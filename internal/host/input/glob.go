@@ -1,0 +1,116 @@
+package input
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+)
+
+// A glob is an absolute path that may have *, ? and [] in any of its names. Each of those also matches
+// itself, so a file that has such a character in its name can still be followed.
+type glob string
+
+const wildcards = `*?[`
+
+func (g glob) isPattern() bool {
+	hasWildcard := func(name string) bool {
+		_, err := filepath.Match(name, "")
+		return strings.ContainsAny(name, wildcards) && err == nil
+	}
+	return slices.ContainsFunc(g.names(), hasWildcard)
+}
+
+func (g glob) names() []string { return strings.Split(string(g), "/")[1:] }
+
+func matchesName(pattern, name string) bool {
+	isMatch, _ := filepath.Match(pattern, name)
+	return isMatch || name == pattern
+}
+
+// packedEndings are those of files that have no lines. They come from logs that were read before they were packed.
+var packedEndings = []string{".gz", ".bz2", ".xz", ".zst", ".lz4", ".zip"}
+
+func (g glob) matches(path string) bool {
+	if !g.isPattern() {
+		return path == string(g)
+	}
+	return !slices.Contains(packedEndings, filepath.Ext(path)) && slices.EqualFunc(g.names(), glob(path).names(), matchesName)
+}
+
+// root returns the folder that all matches are under.
+func (g glob) root() string {
+	return filepath.Dir(string(g)[:strings.IndexAny(string(g), wildcards)] + "x")
+}
+
+// expand returns the paths that match at present, and why there may be more. filepath.Glob would not say that.
+func (g glob) expand(c *folders) (paths []string, trouble error) {
+	paths = []string{g.root()}
+	rest := strings.TrimPrefix(strings.TrimPrefix(string(g), g.root()), "/")
+	for depth, pattern := range strings.Split(rest, "/") {
+		var next []string
+		for _, folder := range paths {
+			names, err := c.names(folder)
+			isNoFolder := errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
+			if depth == 0 || !isNoFolder {
+				trouble = cmp.Or(trouble, err)
+			}
+			for _, name := range names {
+				if matchesName(pattern, name) {
+					next = append(next, filepath.Join(folder, name))
+				}
+			}
+			if len(next) > mostSearchedNames {
+				trouble = errTooManyLogs
+				break
+			}
+		}
+		paths = next
+	}
+	return slices.DeleteFunc(paths, func(path string) bool { return slices.Contains(packedEndings, filepath.Ext(path)) }), trouble
+}
+
+// givenPaths are all that the emitter is to follow.
+type givenPaths struct {
+	files    []string
+	patterns []glob
+}
+
+func (g *givenPaths) add(path string) {
+	if glob(path).isPattern() {
+		g.patterns = append(g.patterns, glob(path))
+	} else {
+		g.files = append(g.files, path)
+	}
+}
+
+// patternOf returns the pattern that a path is followed by: the first that matches, unless the path is given itself.
+func (g *givenPaths) patternOf(path string) glob {
+	i := slices.IndexFunc(g.patterns, func(p glob) bool { return p.matches(path) })
+	if i < 0 || slices.Contains(g.files, path) {
+		return ""
+	}
+	return g.patterns[i]
+}
+
+// covers reports whether a path is that of a log of its own, by whatever links it reaches its folder.
+func (g *givenPaths) covers(path string) bool {
+	isIt := func(file string) bool {
+		return filepath.Base(file) == filepath.Base(path) && isSameFolder(filepath.Dir(file), filepath.Dir(path))
+	}
+	return g.patternOf(path) != "" || slices.ContainsFunc(g.files, isIt)
+}
+
+// isSameFolder reports whether two paths lead to one folder at present, by whatever links or mounts.
+func isSameFolder(a, b string) bool {
+	if a == b {
+		return true
+	}
+	first, firstErr := os.Stat(a)
+	second, secondErr := os.Stat(b)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
+}

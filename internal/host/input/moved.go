@@ -1,0 +1,160 @@
+package input
+
+import (
+	"cmp"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// Rotations give names of every shape, and in other folders. So a file that has had the log's name is
+// found by what it is: the kernel says where an open one has gone, and a start searches for its inode.
+// The new name of the head then shows what the files after it are called (R25).
+
+// movedVersions returns the files of the log that are not among those which were found by their names.
+func (f *follower) movedVersions(byName []version) (moved []version) {
+	for _, path := range f.foundByStart {
+		if v, isRegular := versionAt(path); isRegular {
+			moved = append(moved, v)
+		}
+	}
+	for _, l := range f.files {
+		_, isListed := versionOf(byName, l.fileID)
+		if isListed || l.file == nil || l.isCopy || l.isLeft && l != f.head() {
+			continue
+		}
+		path, _ := os.Readlink(nameInProc(l.file))
+		v, isRegular := versionAt(path)
+		if !isRegular || v.fileID != l.fileID || !isRotatedName(filepath.Base(path), filepath.Base(f.path)) {
+			continue
+		}
+		moved = append(moved, v)
+		if l == f.head() {
+			moved = append(moved, f.namedLike(v)...)
+		}
+	}
+	return moved
+}
+
+// isRotatedName reports whether a rotation may have given a name to a log. An editor's backup, and
+// logrotate's renamecopy, also move the log away. What then has its name may repeat it, and that needs a note.
+func isRotatedName(name, log string) bool {
+	return name == log || name == log+".old" || strings.ContainsFunc(name[commonStart(name, log):], unicode.IsDigit)
+}
+
+// commonStart returns the length of what two names begin with alike, less any digits at its end.
+func commonStart(a, b string) int {
+	n := 0
+	for n < min(len(a), len(b)) && a[n] == b[n] {
+		n++
+	}
+	return len(strings.TrimRight(a[:n], "0123456789"))
+}
+
+var digits = regexp.MustCompile(`[0-9]+`)
+
+// namedLike returns the files that may have had the log's name after the head, which is now v. Their
+// names differ from v's only in digits, and only where v's differs from the log's.
+func (f *follower) namedLike(v version) (later []version) {
+	folder, name := filepath.Split(v.path)
+	common := max(commonStart(name, filepath.Base(f.path)), commonStart(name, filepath.Base(f.target)))
+	shapeOf := func(name string) string { return digits.ReplaceAllString(name[common:], "0") }
+	names, _ := f.folders.namesWith(filepath.Clean(folder), name[:common]) // without them, only the head is read
+	since := cmp.Or(v.born, v.modified)
+	for _, other := range names {
+		if other == name || shapeOf(other) != shapeOf(name) || f.given.covers(folder+other) {
+			continue
+		}
+		// Whoever has moved the head could otherwise have another user's files read.
+		if like, isRegular := versionAt(folder + other); isRegular && like.user == v.user && like.begun() >= since {
+			like.label = label(strings.Join(digits.FindAllString(other[common:], -1), ""))
+			later = append(later, like)
+		}
+	}
+	return later
+}
+
+// versionsOfTarget returns the rotated files beside the one that the log's name leads to, if it is a link.
+func (f *follower) versionsOfTarget(named version) []version {
+	f.target, _ = filepath.EvalSymlinks(f.path)
+	isBesideName := f.target == filepath.Join(realPath(filepath.Dir(f.path)), filepath.Base(f.path))
+	if f.target == "" || isBesideName {
+		return nil
+	}
+	// Their paths have no link that could be refused. So the link has to be allowed, and lead to their owner's file.
+	if info, err := os.Stat(f.target); err != nil || inodeOf(info) != named.onDevice() || checkLinks(f.path, info) != nil {
+		return nil
+	}
+	rotated, _ := logName{path: f.target, given: f.given, folders: f.folders}.listRotated()
+	return slices.DeleteFunc(rotated, func(v version) bool { return v.user != named.user })
+}
+
+// searchFor looks for the files of the last run that no longer have one of the log's usual names. Where the file
+// system does not say when files were made, any other file could have got the inode, and none is looked for.
+func (f *follower) searchFor(stored []storedFile) {
+	f.foundByStart = nil
+	all, _ := f.listVersions() // the start lists them again, and reports any trouble
+	sought := map[fileID]bool{}
+	for _, s := range stored {
+		if _, isListed := versionOf(all, s.fileID); !isListed && s.inode != 0 && s.born != 0 {
+			sought[s.fileID] = true
+		}
+	}
+	left := mostSearchedNames
+	for folder := range f.foldersNearby {
+		if len(sought) == 0 || left <= 0 {
+			return
+		}
+		entries, _ := os.ReadDir(folder)
+		for _, entry := range entries[:min(len(entries), left)] {
+			v, isRegular := versionAt(filepath.Join(folder, entry.Name()))
+			if isRegular && entry.Type().IsRegular() && sought[v.fileID] {
+				delete(sought, v.fileID)
+				f.foundByStart = append(f.foundByStart, v.path)
+			}
+		}
+		left -= 1 + len(entries)
+		f.out.signs.showLife()
+	}
+}
+
+// foldersNearby yields the folder of the log, and that of its link's target. Then come the folders in those,
+// the ones above them, and the ones beside them.
+func (f *follower) foldersNearby(yield func(string) bool) {
+	own := []string{realPath(filepath.Dir(f.path))}
+	if target, err := os.Readlink(f.path); err == nil { // which may lead nowhere just now
+		if !filepath.IsAbs(target) {
+			target = filepath.Join(own[0], target)
+		}
+		own = append(own, filepath.Dir(realPath(target)))
+	}
+	var above []string
+	for _, folder := range own {
+		above = append(above, filepath.Dir(folder))
+	}
+	seen := map[string]bool{}
+	visit := func(folder string) (goesOn bool) {
+		wasSeen := seen[folder]
+		seen[folder] = true
+		return wasSeen || yield(folder)
+	}
+	for _, level := range [][]string{own, above} {
+		for _, folder := range level {
+			if !visit(folder) {
+				return
+			}
+		}
+		for _, folder := range level {
+			entries, _ := os.ReadDir(folder)
+			for _, entry := range slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return !e.IsDir() }) {
+				if !visit(filepath.Join(folder, entry.Name())) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package input
+
+import (
+	"context"
+	"io/fs"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// Each file has at most one follower, which is its owner from when it opens the file until it closes
+// it. The others leave that file out of their listings. So no link, mount or name can have a
+// line read twice (R25).
+
+// An inodeOnDevice stands for a file for as long as that is open.
+type inodeOnDevice struct{ device, inode uint64 }
+
+func inodeOf(info fs.FileInfo) inodeOnDevice {
+	status := info.Sys().(*syscall.Stat_t)
+	return inodeOnDevice{status.Dev, status.Ino}
+}
+
+// A rank says how good a follower's claim to a file is. While the followers start, the better one wins.
+type rank int
+
+const (
+	fromItsEnd   rank = iota // it is a rotated file, of which only what is added is read
+	byName                   // it has the log's name
+	byPosition               // the last run was reading it
+	byBothOfThem             // the last run was reading it, and it has the log's name
+)
+
+type claim struct {
+	by   *follower
+	rank rank
+}
+
+// owners is all that the followers share. Nobody calls a file system while holding its
+// lock, so one that hangs holds up only the followers that are on it.
+type owners struct {
+	mu         sync.Mutex
+	claims     map[inodeOnDevice]claim
+	starting   int // followers that have yet to reserve their files
+	hasStarted bool
+	allStarted chan struct{}
+}
+
+func newOwners(followers int) *owners {
+	return &owners{claims: map[inodeOnDevice]claim{}, starting: followers, allStarted: make(chan struct{})}
+}
+
+// take reports whether f is now the file's owner. It has to say so in keepOnly, or loses the file again.
+func (o *owners) take(f *follower, file inodeOnDevice, as rank) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	held, isHeld := o.claims[file]
+	if held.by == f {
+		return true
+	}
+	if isHeld && (o.hasStarted || as <= held.rank) {
+		return false
+	}
+	o.claims[file] = claim{f, as}
+	f.taken = append(f.taken, file)
+	return true
+}
+
+// keepOnly takes the files that f has open, and gives up any others that it has taken.
+func (o *owners) keepOnly(f *follower, open []*logFile) {
+	open = slices.DeleteFunc(slices.Clone(open), func(l *logFile) bool { return l.file == nil })
+	if slices.EqualFunc(open, f.taken, func(l *logFile, file inodeOnDevice) bool { return l.onDevice() == file }) {
+		return
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, file := range f.taken {
+		if o.claims[file].by == f {
+			delete(o.claims, file)
+		}
+	}
+	f.taken = f.taken[:0]
+	for _, l := range open {
+		o.claims[l.onDevice()] = claim{f, l.rank()}
+		f.taken = append(f.taken, l.onDevice())
+	}
+}
+
+func (l *logFile) onDevice() inodeOnDevice {
+	if l.device == 0 {
+		if info, err := l.file.Stat(); err == nil {
+			l.device = inodeOf(info).device
+		}
+	}
+	return inodeOnDevice{l.device, l.inode}
+}
+
+func (l *logFile) rank() rank {
+	if l.isLeft && l.at.start > 0 {
+		return fromItsEnd
+	}
+	return byPosition
+}
+
+// heldByOther returns the rank at which a follower other than f has a file, if one has.
+func (o *owners) heldByOther(f *follower, file inodeOnDevice) (_ rank, isHeld bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	held, isHeld := o.claims[file]
+	return held.rank, isHeld && held.by != f
+}
+
+func (o *owners) count() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.claims)
+}
+
+// expect adds to the followers that are starting. The caller has yet to call awaitOthers itself.
+func (o *owners) expect(followers int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.starting += followers
+}
+
+// awaitOthers is called once by each follower of a start, after it has reserved its files and before it opens any.
+func (o *owners) awaitOthers(stop context.Context) {
+	o.mu.Lock()
+	o.starting--
+	isLast := o.starting == 0
+	o.mu.Unlock()
+	if !isLast {
+		select {
+		case <-o.allStarted:
+		case <-stop.Done():
+		case <-time.After(longestWaitForOthers):
+		}
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !o.hasStarted {
+		o.hasStarted = true
+		close(o.allStarted)
+	}
+}
+
+// reserve claims the file that has the log's name, and those that the last run was reading.
+func (f *follower) reserve(stored []storedFile) {
+	f.searchFor(stored)
+	all, _ := f.listVersions() // the start lists them again, and reports any trouble
+	for _, v := range all {
+		as, isWanted := byName, v.current
+		for _, s := range stored {
+			switch {
+			case s.fileID != v.fileID:
+			case v.current:
+				as = byBothOfThem
+			case s.isLeft && s.start > 0:
+				as, isWanted = fromItsEnd, true
+			default:
+				as, isWanted = byPosition, true
+			}
+		}
+		if isWanted {
+			f.owners.take(f, v.onDevice(), as)
+		}
+	}
+}

@@ -1,0 +1,259 @@
+package input
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+)
+
+// A pattern gives each path that matches it a follower, which is one of its members. A member is like
+// the follower of a path that was given, with the same positions. But its log may go for good, and
+// the member then retires.
+type pattern struct {
+	*following
+	glob glob
+	out  *sink
+
+	// since is a time by which each log that matched had a member. What was rotated
+	// since then is read, although its log was not known yet. It is zero at the first start.
+	since time.Time
+	group *errgroup.Group
+
+	mu         sync.Mutex
+	members    map[string]bool // by path
+	hasRetired bool            // one has, since the pattern's position was last spooled
+
+	complaint string
+}
+
+var (
+	errTooManyLogs = fmt.Errorf("more than %d logs match the patterns: remove old ones, or narrow a pattern", mostMembers)
+	errRetired     = errors.New("the log is gone, and all its files are closed")
+)
+
+func (p *pattern) source() string { return "pattern:" + string(p.glob) }
+
+func (p *pattern) run(stop context.Context, out *sink) error {
+	p.out, p.members = out, map[string]bool{}
+	p.group, stop = errgroup.WithContext(stop)
+	if position := out.host.Position(p.source()); position != nil {
+		p.since = time.Unix(0, codec.NewReader(position).I64())
+	}
+	if err := p.resumeMembers(stop); err != nil {
+		return err
+	}
+	for isSaved := !p.since.IsZero(); ; {
+		trouble := p.look(stop)
+		out.signs.showLife()
+		if trouble == nil && (!isSaved || p.takeRetirement()) {
+			isSaved = p.saveSince(false) == nil
+		}
+		p.reportTrouble(trouble)
+		if !pause(stop, patternInterval) {
+			break
+		}
+	}
+	p.saveSince(true) // if that fails, the last will do
+
+	ended := make(chan error, 1)
+	go func() { ended <- p.group.Wait() }()
+	for { // each member is left behind by itself if it is stuck
+		select {
+		case err := <-ended:
+			return err
+		case <-time.After(patternInterval):
+			out.signs.showLife()
+		}
+	}
+}
+
+// resumeMembers starts those of the last run. It first waits for the pattern's folder: if that
+// is still to be mounted, their files would pass for removed.
+func (p *pattern) resumeMembers(stop context.Context) error {
+	byPath := storedSlots(p.out.host, func(path string) bool { return p.given.patternOf(path) == p.glob })
+	for len(byPath) > 0 {
+		_, err := os.Stat(p.glob.root())
+		if err == nil {
+			break
+		}
+		p.out.signs.showLife()
+		p.reportTrouble(err)
+		if !pause(stop, patternInterval) {
+			return nil
+		}
+	}
+	p.owners.expect(len(byPath))
+	for path, slots := range byPath {
+		f := p.newMember(path)
+		stored, err := f.decodeSlots(slots)
+		if err != nil {
+			return err
+		}
+		p.start(stop, f, func() []storedFile {
+			f.reserve(stored)
+			f.owners.awaitOthers(stop)
+			return stored
+		})
+	}
+	p.owners.awaitOthers(stop)
+	return nil
+}
+
+// look gives the new matches their members.
+func (p *pattern) look(stop context.Context) error {
+	began := time.Now()
+	paths, trouble := p.glob.expand(p.folders)
+	if p.since.IsZero() && len(paths) == 0 {
+		p.out.log.Warn("no file matches the pattern yet")
+	}
+	for _, path := range paths {
+		if stop.Err() != nil {
+			return nil
+		}
+		if p.hasMember(path) || p.given.patternOf(path) != p.glob || !p.needsMember(path) {
+			continue
+		}
+		trouble = cmp.Or(trouble, p.add(stop, path))
+	}
+	if trouble == nil || p.since.IsZero() {
+		p.since = began
+	}
+	return trouble
+}
+
+// needsMember reports false for what is no log, and for a file that is being read already, as a rotated one is.
+// A link to a device does get one, since whatever is logged there is lost, and the member says so.
+func (p *pattern) needsMember(path string) bool {
+	info, err := os.Stat(path)
+	if err != nil {
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	if !info.Mode().IsRegular() {
+		own, err := os.Lstat(path)
+		return !info.IsDir() && err == nil && own.Mode()&fs.ModeSymlink != 0
+	}
+	held, isHeld := p.owners.heldByOther(nil, inodeOf(info))
+	return !isHeld || held == fromItsEnd
+}
+
+// add spools a new member's first position itself, so that since may move on.
+func (p *pattern) add(stop context.Context, path string) error {
+	if p.memberCount.Load() >= mostMembers {
+		return errTooManyLogs
+	}
+	f := p.newMember(path)
+	var stored []storedFile
+	if !p.since.IsZero() {
+		first := storedFile{slot: f.source(), position: position{fileFacts: missingSince(p.since)}}
+		if err := p.out.setPosition(moveTo(first.slot, first.encode()), false); err != nil {
+			return err
+		}
+		stored = append(stored, first)
+	}
+	p.start(stop, f, func() []storedFile { return stored })
+	return nil
+}
+
+func (p *pattern) newMember(path string) *follower {
+	f := p.newFollower(path, maxOpenFiles)
+	f.isMember = true
+	return f
+}
+
+// start runs a member from the positions that prepare returns, with all that an input of its own would have.
+func (p *pattern) start(stop context.Context, f *follower, prepare func() []storedFile) {
+	p.mu.Lock()
+	p.members[f.path] = true
+	p.mu.Unlock()
+	p.memberCount.Add(1)
+	f.out = &sink{
+		emitter: p.out.emitter, host: p.out.host, input: p.out.input.Part(f.name()), abort: p.out.abort,
+		rule: p.out.rule, linger: p.out.linger, log: p.out.log.With("file", f.path),
+	}
+	p.group.Go(func() error {
+		endWatch := f.out.watchForDelays(context.WithoutCancel(stop), stop)
+		defer endWatch()
+		err := untilStuck(stop, f.out, func() error { return f.follow(stop, prepare()) })
+		if err != nil && err != errRetired {
+			return fmt.Errorf("%s: %w", f.path, err)
+		}
+		if err == errRetired {
+			p.retire(f)
+		}
+		return nil
+	})
+}
+
+func (p *pattern) retire(f *follower) {
+	f.out.input.Remove()
+	p.memberCount.Add(-1)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.members, f.path)
+	p.hasRetired = true
+}
+
+func (p *pattern) hasMember(path string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.members[path]
+}
+
+// takeRetirement says when since has to be spooled. If that log came again, its old copies would otherwise pass for new.
+func (p *pattern) takeRetirement() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	hasRetired := p.hasRetired
+	p.hasRetired = false
+	return hasRetired
+}
+
+func (p *pattern) saveSince(isStopping bool) error {
+	if p.since.IsZero() {
+		return nil
+	}
+	return p.out.setPosition(moveTo(p.source(), codec.I64(nil, p.since.UnixNano())), isStopping)
+}
+
+func (p *pattern) reportTrouble(trouble error) {
+	if trouble == nil {
+		p.complaint = ""
+		return
+	}
+	p.out.input.Report(emitter.SourceUnreadable, 0)
+	if trouble.Error() != p.complaint {
+		p.complaint = trouble.Error()
+		p.out.log.Warn("some logs that match the pattern may not be read", "error", trouble)
+	}
+}
+
+// isAbandoned reports whether a member's log has been without its name for so long that no rotation is under way.
+func (f *follower) isAbandoned(now time.Time) bool {
+	return f.isMember && !f.namelessSince.IsZero() && now.Sub(f.namelessSince) >= rotationQuiet
+}
+
+// retireIfDone returns errRetired once an abandoned member has no file open, and no position.
+func (f *follower) retireIfDone(now time.Time) error {
+	isOpen := func(l *logFile) bool { return l.file != nil }
+	if !f.isAbandoned(now) || slices.ContainsFunc(f.files, isOpen) {
+		return nil
+	}
+	for _, l := range slices.Clone(f.files) {
+		f.close(l)
+	}
+	if f.savePositions(false) != nil {
+		return nil // the next step tries again
+	}
+	return errRetired
+}
