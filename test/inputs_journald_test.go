@@ -503,6 +503,9 @@ func usersLogByTurns(r *emitRig) {
 	j.inside("", "journalctl", "--rotate")
 	turns()
 	j.finishWithoutLoss(5)
+	if export := labtest.Rebuild(r, r.c, r.host).Stdout; bytes.Count(export, []byte(`"uid 1001"`)) != 18 {
+		r.Errorf("one user has logged 18 records, and is the sender of %d", bytes.Count(export, []byte(`"uid 1001"`)))
+	}
 }
 
 func aUsersFileIsRemovedUnread(r *emitRig) {

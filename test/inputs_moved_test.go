@@ -156,8 +156,9 @@ func TestAFileThatTwoPathsLeadToIsReadOnce(t *testing.T) {
 				r.untilRebuilt(l.lines[len(l.lines)-1])
 				r.stop()
 			}
-			got, _ := r.rebuilt(0)
+			got, report := r.rebuilt(0)
 			r.same(slices.Sorted(slices.Values(got)), l.lines)
+			r.expectTroubles(report)
 		}
 	}
 	runOnHosts(t, map[string]func(*emitRig){

@@ -1,16 +1,8 @@
 # A line that is cut off before the emitter has seen it leaves no finding
 
-Open.
+Limit. A line that is written and cut off between two looks leaves no finding, if the log has grown by the next and has no copy.
 
-**Kind.** Lines can be lost before they are sealed.
-
-**Effect.** A line that is cut off a followed log before the emitter has seen it leaves no `source` finding, if no copy is left beside the log and that has grown again by the next look. The file is then just like one that was only appended to.
-
-**Breaks.** 10, 26.
-
-**Shown by.** `TestALineThatIsCutOffBetweenTwoLooksIsNoted`.
-
-It is fixed wherever the truncation leaves a trace, as logrotate's does with its copy beside the log. It is open where the log has grown again by the next look and there is no such copy.
+It is fixed wherever the truncation leaves a trace, as logrotate's does with its copy beside the log. Nothing can be known where the log has grown again by the next look and there is no such copy.
 
 **How it showed.** A check with the real rsyslog, `copytruncate` and `compress` lost 22 lines with no finding at that place. A second check, with four hosts that were killed, stopped and held for a minute, had 8 such gaps among 87, of 215 lines in all.
 
@@ -27,6 +19,6 @@ It is fixed wherever the truncation leaves a trace, as logrotate's does with its
 
 inotify reports three modifications for either, and fanotify adds only the process, to root alone. The file's change counter is not shown to programs. So a finding for the first would be one for every honest log. The same goes for `copytruncate` with `olddir` on a log of which nothing has been read. And whoever gives the log its old time again leaves only a new change time, as each renaming and `chmod` does. Send what matters by syslog or the journal, or make the log append-only with `chattr +a`.
 
-**Test.** `TestLinesThatAreCutOffUnseenAreNotedByTheirTraces` and `TestAnAppendIsNeverAChangeWithoutGrowth` pass. `TestALineThatIsCutOffBetweenTwoLooksIsNoted` is expected to fail.
+**Test.** `TestLinesThatAreCutOffUnseenAreNotedByTheirTraces` and `TestAnAppendIsNeverAChangeWithoutGrowth` pass. `TestALineThatIsCutOffBetweenTwoLooksCannotBeToldFromNone` plays both histories, and expects the same stream of each.
 
 **Found by** someone whom this entry did not record when it was written.

@@ -22,8 +22,8 @@ func moveTo(source string, position []byte) *Move {
 }
 
 // AppendMoving is AppendAt, for a position that may have a bookmark.
-func (in *Input) AppendMoving(ctx context.Context, entry []byte, at *Move) (Mark, error) {
-	return in.appendWait(ctx, in.origin, entry, at)
+func (s Source) AppendMoving(ctx context.Context, entry []byte, at *Move) (Mark, error) {
+	return s.in.appendWait(ctx, s.origin, entry, at)
 }
 
 // Move records a position without an entry, and seals a count of the entries that its source has had

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/host/batching"
 )
@@ -70,8 +72,8 @@ type follower struct {
 
 	nameIsOthers  bool // at the last listing, another follower had the file with the name
 	othersRank    rank
-	isOthersNoted bool
-	namelessSince time.Time // only of a member
+	nameWasOthers bool      // at the last look
+	namelessSince time.Time // while the name is another's, or a member's name is free
 
 	leftReadAt    time.Time
 	troubledSince time.Time
@@ -199,7 +201,7 @@ func (f *follower) follow(stop context.Context, stored []storedFile) error {
 func (f *follower) step(stop context.Context) (trouble, failed error) {
 	interval, cancel := context.WithTimeout(stop, followInterval)
 	defer cancel()
-	now := time.Now()
+	now, before := time.Now(), glanceAt(f.path)
 	lookTrouble := f.look(now)
 	f.closeSpentFiles(now)
 	if !slices.ContainsFunc(f.files, func(l *logFile) bool { return l.isDue }) {
@@ -214,8 +216,52 @@ func (f *follower) step(stop context.Context) (trouble, failed error) {
 	f.owners.keepOnly(f, f.files)
 	if f.linesRead() == handedOver {
 		<-interval.Done()
+		if cmp.Or(readTrouble, lookTrouble, failed) == nil && f.awaitsOnlyItsName(before) {
+			f.awaitChange(stop, before, now.Add(lookEvery))
+		}
 	}
 	return cmp.Or(readTrouble, lookTrouble), failed
+}
+
+// A glance is what two calls tell of a log. Its fields are zero for what is not there.
+type glance struct {
+	inode         uint64
+	size          int64
+	changed       unix.Timespec // by a write, a truncation or a renaming
+	folderChanged unix.Timespec
+}
+
+func glanceAt(path string) glance {
+	var named, folder unix.Stat_t
+	unix.Stat(path, &named)
+	unix.Stat(filepath.Dir(path), &folder)
+	return glance{named.Ino, named.Size, named.Ctim, folder.Mtim}
+}
+
+// awaitsOnlyItsName reports whether all that cannot wait for a second would show in a glance.
+func (f *follower) awaitsOnlyItsName(named glance) bool {
+	return !slices.ContainsFunc(f.files, func(l *logFile) bool {
+		isNamedAndRead := l.inode == named.inode && l.searched == named.size
+		return l.isDue || l.file != nil && !l.isLeft && !isNamedAndRead
+	})
+}
+
+// awaitChange keeps a quiet log cheap, since a pattern can match a thousand.
+func (f *follower) awaitChange(stop context.Context, before glance, until time.Time) {
+	interval := followInterval
+	if isDormant := time.Since(time.Unix(before.changed.Unix())) > dormantAfter; isDormant && f.isMember {
+		interval *= time.Duration(1 + f.owners.count()/filesAtFullPace)
+	}
+	looks := time.NewTicker(min(interval, lookEvery/2))
+	defer looks.Stop()
+	for time.Now().Before(until) && glanceAt(f.path) == before {
+		f.out.signs.showLife()
+		select {
+		case <-stop.Done():
+			return
+		case <-looks.C:
+		}
+	}
 }
 
 func (f *follower) linesRead() (lines int64) {

@@ -3,6 +3,7 @@ package input
 import (
 	"context"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -106,7 +107,11 @@ func (j *journal) reportTrouble(trouble error) {
 func (j *journal) slot(key string) string { return j.source() + slotSeparator + key }
 
 func (j *journal) Append(ctx context.Context, entry journald.Entry, key string, position []byte) error {
-	if err := j.out.putAt(ctx, entry.JSON, moveTo(j.slot(key), position)); err != nil {
+	var sender string
+	if entry.User >= 0 {
+		sender = "uid " + strconv.Itoa(entry.User)
+	}
+	if err := j.out.putAt(ctx, j.out.from("", sender), entry.JSON, moveTo(j.slot(key), position)); err != nil {
 		return err
 	}
 	if entry.Facility < 0 {

@@ -103,7 +103,7 @@ func (f *follower) giveUp(l *logFile) {
 		f.close(l)
 		return
 	}
-	// Only a member leaves its head. The slot keeps the horizon, in case the log comes again.
+	// The log is abandoned. The slot keeps the horizon, in case the log comes again.
 	f.noteOwedChange(l)
 	l.lag.end(&f.out.signs)
 	facts := fileFacts{modified: time.Now().UnixNano(), turn: l.turn, horizon: max(l.horizon, l.born)}

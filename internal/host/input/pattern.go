@@ -238,15 +238,15 @@ func (p *pattern) reportTrouble(trouble error) {
 	}
 }
 
-// isAbandoned reports whether a member's log has been without its name for so long that no rotation is under way.
+// isAbandoned reports whether the log has been gone, or another follower's, for so long that no rotation is under way.
 func (f *follower) isAbandoned(now time.Time) bool {
-	return f.isMember && !f.namelessSince.IsZero() && now.Sub(f.namelessSince) >= rotationQuiet
+	return !f.namelessSince.IsZero() && now.Sub(f.namelessSince) >= rotationQuiet
 }
 
 // retireIfDone returns errRetired once an abandoned member has no file open, and no position.
 func (f *follower) retireIfDone(now time.Time) error {
 	isOpen := func(l *logFile) bool { return l.file != nil }
-	if !f.isAbandoned(now) || slices.ContainsFunc(f.files, isOpen) {
+	if !f.isMember || !f.isAbandoned(now) || slices.ContainsFunc(f.files, isOpen) {
 		return nil
 	}
 	for _, l := range slices.Clone(f.files) {

@@ -260,7 +260,7 @@ func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []v
 			f.close(l)
 		}
 	}
-	if isListed && !own.current && !head.isLeft {
+	if isListed && !own.current && !head.isLeft && !f.nameIsOthers {
 		f.note(emitter.SourceLost, "the file was rotated while the emitter was down: nothing shows whether another had its name in between")
 	}
 	return nil

@@ -221,8 +221,7 @@ func (f *follower) listVersions() ([]version, error) {
 	return all, err
 }
 
-// withoutOthersFiles leaves out those that another follower has. If that has the log
-// itself, it also deals with the log's copies, and only the files that are open remain.
+// withoutOthersFiles leaves out those that another follower has.
 func (f *follower) withoutOthersFiles(all []version) []version {
 	f.nameIsOthers = false
 	if named, hasName := currentOf(all); hasName {
@@ -230,7 +229,7 @@ func (f *follower) withoutOthersFiles(all []version) []version {
 	}
 	return slices.DeleteFunc(all, func(v version) bool {
 		_, isOthers := f.owners.heldByOther(f, v.onDevice())
-		return isOthers || f.nameIsOthers && !slices.Contains(f.taken, v.onDevice())
+		return isOthers
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/host/batching"
 	"github.com/shardwitness/shardwitness/internal/host/spool"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -14,9 +15,9 @@ func moveTo(source string, position []byte) *batching.Move {
 }
 
 // putAt hands an entry over with its source's position, waiting for room.
-func (s *sink) putAt(ctx context.Context, entry []byte, at *batching.Move) error {
+func (s *sink) putAt(ctx context.Context, from emitter.Source, entry []byte, at *batching.Move) error {
 	s.signs.waiting.Add(1)
-	_, err := (*batching.Input)(s.input).AppendMoving(ctx, entry, at)
+	_, err := batching.Source(from).AppendMoving(ctx, entry, at)
 	s.signs.waiting.Add(-1)
 	if err == nil {
 		s.signs.handedOver.Add(int64(len(entry) + chain.EntryOverhead))

@@ -49,10 +49,15 @@ func (f *follower) look(now time.Time) error {
 	f.folder.versions, f.folder.listedAt, f.folder.modified = all, now, modified
 
 	_, hasName := currentOf(all)
-	if hasName || f.nameIsOthers {
+	if hasName {
 		f.namelessSince = time.Time{}
 	}
-	err = f.openSuccessors(all, now)
+	// If another follower has the log, that also deals with its copies and with what is rotated from now on.
+	// But a head that has only just lost the name may have successors which the other cannot find.
+	isOthersBusiness := f.nameIsOthers && (f.nameWasOthers || f.head() == nil || f.head().file == nil)
+	if !isOthersBusiness {
+		err = f.openSuccessors(all, now)
+	}
 	if hasName || !f.isMember { // a member's log may go for good, and is missed only if another takes its place
 		f.noteMissingFiles(all)
 	}
@@ -64,10 +69,10 @@ func (f *follower) look(now time.Time) error {
 		f.folder.known[v.listing()] = true
 	}
 	if f.nameIsOthers {
-		f.noteOthersLog()
+		f.leaveLogToOther(all, now)
 		return nil
 	}
-	f.isOthersNoted = false
+	f.nameWasOthers = false
 	if hasName {
 		f.passStrangers(all, now)
 		f.noteEmptyCopies(all, now)
@@ -84,12 +89,16 @@ func (f *follower) look(now time.Time) error {
 	return err
 }
 
-// noteOthersLog is for a name that leads to another follower's file.
-func (f *follower) noteOthersLog() {
-	if f.isOthersNoted {
+// leaveLogToOther is for a name that leads to another follower's file.
+func (f *follower) leaveLogToOther(all []version, now time.Time) {
+	f.namelessSince = cmp.Or(f.namelessSince, now)
+	if head := f.head(); head != nil {
+		head.horizon = max(head.horizon, horizonOf(all, now), f.lastCompressed(now))
+	}
+	if f.nameWasOthers {
 		return
 	}
-	f.isOthersNoted = true
+	f.nameWasOthers = true
 	if f.othersRank == fromItsEnd {
 		f.note(emitter.SourceLost, "another input has the file as a rotated one, and reads only what is added to it")
 	} else {
@@ -172,6 +181,9 @@ func (f *follower) openSuccessor(v version, all []version, now time.Time) error 
 			return nil
 		}
 		f.noteCompressedWhileMissing(now)
+		if !v.current && f.nameWasOthers {
+			f.note(emitter.SourceLost, "a rotated file is read that may be a copy of what another input has read")
+		}
 		if isYoungerThanLog(v, all) {
 			f.note(emitter.SourceCut, "the file was copied before it could be opened: if it was then truncated, any lines that came in between are lost")
 		}

@@ -29,6 +29,9 @@ const (
 	patternInterval = 100 * time.Millisecond
 	// mostMembers is how many logs all patterns together may match.
 	mostMembers = 1024
+	// A member whose log has not changed for dormantAfter looks less often, for every filesAtFullPace that are open.
+	dormantAfter    = 5 * time.Second
+	filesAtFullPace = 128
 	// mostSearchedNames bounds a start's search for a log's moved files, and each step of a pattern.
 	mostSearchedNames = 20_000
 )

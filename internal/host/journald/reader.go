@@ -30,6 +30,7 @@ type Stream interface {
 type Entry struct {
 	JSON               []byte // which is wiped after the call
 	Facility, Severity int    // syslog's, or -1
+	User               int    // who has logged it, as the kernel told journald, or -1
 }
 
 // The keys of a journal's positions.
@@ -259,9 +260,11 @@ func (r *Reader) take(ctx context.Context, s *series) error {
 			return
 		}
 		r.json = r.fields.appendEntry(r.json[:0], next)
-		entry = Entry{JSON: r.json, Facility: r.fields.number("SYSLOG_FACILITY"), Severity: r.fields.number("PRIORITY")}
+		entry = Entry{JSON: r.json, Facility: r.fields.number("SYSLOG_FACILITY"), Severity: r.fields.number("PRIORITY"), User: -1}
 		if s.isUpload() {
 			machine, namesMachine = r.fields.machineKey(next)
+		} else {
+			entry.User = r.fields.number("_UID")
 		}
 	})
 	defer clear(entry.JSON)

@@ -47,11 +47,11 @@ func LimitEmitHeap(ctx context.Context) {
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	var before, limit int64
 	for ticks := time.Tick(emitLimitEvery); ; {
 		metrics.Read(live)
-		now := int64(live[0].Value.Uint64())
+		now := int64(live[0].Value.Uint64() + live[1].Value.Uint64())
 		if wanted := max(emitLimit, 2*min(before, now)); wanted != limit {
 			limit = wanted
 			debug.SetMemoryLimit(limit)
