@@ -126,6 +126,25 @@ func (s scheme) follow(r *emitRig) {
 	r.expectTroubles(r.expect(l.lines...), fmt.Sprint("lost at ", unseenFrom))
 }
 
+// The link leads nowhere in each rotation. The backup beside its target must not pass for new afterwards.
+func TestABackupBesideALinksTargetIsNotRead(t *testing.T) {
+	l := &rotatedLog{emitRig: oneHostRig(t)}
+	l.makeFolder("pod")
+	l.writeTo("pod/0.log")
+	l.copy("pod/0.log", "pod/0.log.20270105")
+	must(t, os.Symlink("pod/0.log", l.path("app.log")))
+	l.start("--follow", l.path("app.log"))
+	l.untilSaved(1)
+	l.rename("pod/0.log", "pod/0.log.20270106")
+	l.logged(`(waiting until the file can be read)`)
+	l.writeTo("pod/0.log")
+	l.untilSaved(2)
+	l.stop()
+	if report := l.expect(l.lines...); l.countTroubles(report, "lost") > 0 {
+		t.Errorf("all was read, and the report is %s", report)
+	}
+}
+
 // An editor moves the log away and writes all its lines anew.
 func TestALogThatAnEditorHasSavedIsNoted(t *testing.T) {
 	r := oneHostRig(t)

@@ -67,7 +67,7 @@ type follower struct {
 	vacated []string        // slots that are still to be emptied
 	folder  folder
 
-	target       string   // where the name last led
+	target       target
 	foundByStart []string // the paths of moved files, until they are open
 
 	nameIsOthers  bool // at the last listing, another follower had the file with the name

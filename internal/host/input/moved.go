@@ -61,7 +61,7 @@ var digits = regexp.MustCompile(`[0-9]+`)
 // names differ from v's only in digits, and only where v's differs from the log's.
 func (f *follower) namedLike(v version) (later []version) {
 	folder, name := filepath.Split(v.path)
-	common := max(commonStart(name, filepath.Base(f.path)), commonStart(name, filepath.Base(f.target)))
+	common := max(commonStart(name, filepath.Base(f.path)), commonStart(name, filepath.Base(f.target.path)))
 	shapeOf := func(name string) string { return digits.ReplaceAllString(name[common:], "0") }
 	names, _ := f.folders.namesWith(filepath.Clean(folder), name[:common]) // without them, only the head is read
 	since := cmp.Or(v.born, v.modified)
@@ -78,19 +78,36 @@ func (f *follower) namedLike(v version) (later []version) {
 	return later
 }
 
-// versionsOfTarget returns the rotated files beside the one that the log's name leads to, if it is a link.
-func (f *follower) versionsOfTarget(named version) []version {
-	f.target, _ = filepath.EvalSymlinks(f.path)
-	isBesideName := f.target == filepath.Join(realPath(filepath.Dir(f.path)), filepath.Base(f.path))
-	if f.target == "" || isBesideName {
+// A target is the file that a log's name leads to, if that is a link.
+type target struct {
+	path string
+	user uint32
+}
+
+// learnTarget takes the file that has the log's name. While none has, as in a rotation, the last target stays.
+func (f *follower) learnTarget(named version) {
+	path, err := filepath.EvalSymlinks(f.path)
+	if err != nil {
+		return
+	}
+	if path == filepath.Join(realPath(filepath.Dir(f.path)), filepath.Base(f.path)) {
+		f.target = target{}
+		return
+	}
+	// The paths beside it have no link that could be refused. So this link has to be allowed.
+	info, err := os.Stat(path)
+	if err == nil && inodeOf(info) == named.onDevice() && checkLinks(f.path, info) == nil {
+		f.target = target{path, named.user}
+	}
+}
+
+// versionsOfTarget returns the rotated files beside the target that are of the same user.
+func (f *follower) versionsOfTarget() []version {
+	if f.target.path == "" {
 		return nil
 	}
-	// Their paths have no link that could be refused. So the link has to be allowed, and lead to their owner's file.
-	if info, err := os.Stat(f.target); err != nil || inodeOf(info) != named.onDevice() || checkLinks(f.path, info) != nil {
-		return nil
-	}
-	rotated, _ := logName{path: f.target, given: f.given, folders: f.folders}.listRotated()
-	return slices.DeleteFunc(rotated, func(v version) bool { return v.user != named.user })
+	rotated, _ := logName{path: f.target.path, given: f.given, folders: f.folders}.listRotated()
+	return slices.DeleteFunc(rotated, func(v version) bool { return v.user != f.target.user })
 }
 
 // searchFor looks for the files of the last run that no longer have one of the log's usual names. Where the file

@@ -196,8 +196,9 @@ func (f *follower) listVersions() ([]version, error) {
 	named, hasName := versionAt(f.path)
 	named.current = true
 	if hasName {
-		found = append(found, f.versionsOfTarget(named)...)
+		f.learnTarget(named)
 	}
+	found = append(found, f.versionsOfTarget()...)
 	found = append(found, f.movedVersions(append(slices.Clip(found), named))...)
 
 	// A file that is listed under two names would pass for its own successor.

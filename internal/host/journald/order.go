@@ -65,11 +65,12 @@ func byDate(a, b *series) int {
 // set back. So a record after a gap waits for those of other boots, behind which the gap's may be.
 func (r *Reader) choose(w *writer) (chosen *series) {
 	for _, s := range w.series {
-		if !s.isDue() {
+		isOfChosenBoot := chosen != nil && s.next.boot == chosen.next.boot
+		if isOfChosenBoot || !s.isDue() {
 			continue
 		}
 		earliest := w.earliestOfBoot(s)
-		if chosen == nil || chosen == earliest {
+		if chosen == nil {
 			chosen = earliest
 			continue
 		}
