@@ -21,7 +21,8 @@ Only the last was built. It is longer than the old way, 2,100 lines against 1,50
 guessing: restarts after so many looks, second readings, waiting five seconds for a flush, and stepping over records that `journalctl` cannot print.
 The price is two libraries for old kinds of compression, and that a new incompatible flag makes a file `unreadable` until the emitter is upgraded.
 
-`BenchmarkRecords` reads 95,000 records a second on one core, with the opening of ten small files in each 200 records.
+To take 60,000 records of fifteen fields, the emitter needed 1.05, 1.25 and 1.18 s of processor time. That of e74b3cf8 and its `journalctl` needed 2.50, 2.86 and 2.78.
+They ran by turns on three cores of a busy machine. For 300,000 lines of a followed file it was 0.75, 0.97 and 0.83 against 0.73, 0.72 and 0.70, with sources and bookmarks added since.
 
 ## What the versions do
 

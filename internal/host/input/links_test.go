@@ -76,12 +76,19 @@ func TestWhoseLinksAreFollowed(t *testing.T) {
 		if !isRoot {
 			continue
 		}
-		f := &follower{logName: logName{path: c.path}}
+		f := newFollowing(new(Config)).newFollower(c.path, maxOpenFiles)
 		all, err := f.versions()
 		must(err)
 		file, err := f.open(all[0])
 		file.Close()
 		expect(err)
+
+		// Or the intruder's link could keep another follower from its file.
+		f = newFollowing(new(Config)).newFollower(c.path, maxOpenFiles)
+		f.reserve(nil)
+		if isReserved := f.owners.count() > 0; isReserved != c.isFollowed {
+			t.Errorf("%s: reserved is %v", name, isReserved)
+		}
 	}
 
 	own := link("own", log, emitterUser)

@@ -121,6 +121,9 @@ func (f *follower) searchFor(stored []storedFile) {
 			sought[s.fileID] = true
 		}
 	}
+	if len(sought) == 0 {
+		return
+	}
 	left := mostSearchedNames
 	for folder := range f.foldersNearby {
 		if len(sought) == 0 || left <= 0 {

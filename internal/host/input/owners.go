@@ -161,7 +161,12 @@ func (f *follower) reserve(stored []storedFile) {
 				as, isWanted = byPosition, true
 			}
 		}
-		if isWanted {
+		if !isWanted {
+			continue
+		}
+		// A link that is refused must not keep another follower from the file.
+		if file, err := f.openChecked(v); err == nil {
+			file.Close()
 			f.owners.take(f, v.onDevice(), as)
 		}
 	}
