@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -122,13 +121,11 @@ func TestAThiefsRivalIsNotValidWhileAHolderOfTheHostsIsAway(t *testing.T) {
 	}
 }
 
-func TestAThiefsBatchIsNotValidWhileTheEpochAfterACrashIsAwaited(t *testing.T) {
+func TestWithoutAgreementAThiefsBatchPassesWhileTheEpochAfterACrashIsAwaited(t *testing.T) {
 	o := awaitedHistories(t)[afterACrash].run(t, numbers(7, 9), nil)
-	knownbug.Expect(t, "while a holder of the epoch after a crash is away, what a thief has added to the epoch before is valid", func(t testing.TB) {
-		if slices.ContainsFunc(o.valid, isThiefs) {
-			t.Errorf("the host has saved 7 to 9, and the thief's entries are valid there: %v", o)
-		}
-	})
+	if o.String() != "incomplete; valid 7-9; rejected-share 7; unavailable 7" {
+		t.Errorf("the rebuild is to say that a rival of 7 to 9 may yet come, and it gives %v", o)
+	}
 }
 
 // The thief leaves the index of the host's batch alone, and takes its numbers at the next.
@@ -322,11 +319,9 @@ func TestAThiefsFileAndAnAwaitedCheckpointReplaceNothingFromBeforeTheTheft(t *te
 	if o.Verdict != Incomplete || slices.ContainsFunc(o.valid, isThiefs) || !slices.ContainsFunc(o.Findings, namesTheFile) {
 		t.Errorf("with the thief's file, the rebuild gives %v", o)
 	}
-	knownbug.Expect(t, "a thief's receipts file withholds batches from before the theft while his checkpoint is awaited", func(t testing.TB) {
-		if ranges(o.valid) != " 1-6" {
-			t.Errorf("the host has saved 1 to 6 before the theft, and the rebuild gives %v", o)
-		}
-	})
+	if ranges(o.valid) != " 1-3" {
+		t.Errorf("only the batch that his checkpoint contests is to be withheld, and the rebuild gives %v", o)
+	}
 }
 
 // P2, P4 and R21. These are the histories of TestNoCopyIsValidAtTheNumbersOfWhatIsAwaited, but the host may crash, and the rebuild has its receipts file.

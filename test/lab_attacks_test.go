@@ -25,7 +25,7 @@ func TestEveryKindOfAttackAtOnceStopsNothing(t *testing.T) {
 	t.Parallel()
 	s := playWorkload(t, 0, smallWorkload(t, `"duration_s": 40, "events_per_second": 200, "server_memory_limit_bytes": 536870912,
 		"faults": [{"at_s": 1, "for_s": 39, "do": "attack", "servers": [3, 6, 9], "how": "`+strings.Join(attack.Kinds(), ",")+`",
-			"stolen_hosts": 8, "connections": 400, "focus": 0.5, "bytes_per_second": 15000000, "cores": 1}],
+			"stolen_hosts": 16, "connections": 400, "focus": 0.5, "bytes_per_second": 15000000, "cores": 1}],
 		"probes": [{"at_s": 5, "for_s": 34, "do": "new-host"}, {"at_s": 5, "for_s": 34, "do": "rebuild"}]`))
 	if s.Saved != s.Offered || s.Rebuilt != s.Saved || s.Probes[1].Entries == 0 {
 		t.Errorf("want everything saved and rebuilt: %+v", s)
@@ -74,7 +74,7 @@ func TestServersWithMoreCallersThanFilesSurviveAPause(t *testing.T) {
 		{"at_s": 1, "for_s": 14, "do": "attack", "how": "crowd", "stolen_hosts": 350, "targets": [0, 1, 2, 3], "cores": 1},
 		{"at_s": 4, "for_s": 5, "do": "pause", "servers": [0, 1]}]`))
 	crowd := attackCounts(t, s)["crowd"]
-	if s.Saved != s.Offered || s.Rebuilt != s.Saved || crowd.Accepted == 0 || crowd.Refused == 0 {
+	if s.Saved != s.Offered || s.Rebuilt != s.Saved || crowd.Welcomed == 0 || crowd.Refused == 0 {
 		t.Errorf("want everything saved and rebuilt, and some of the crowd turned away: %+v, %+v", s, crowd)
 	}
 }

@@ -40,7 +40,9 @@ type bench struct {
 }
 
 // newBench starts the relay, with so much memory, and no server.
-func newBench(t *testing.T, memory int64) *bench {
+func newBench(t *testing.T, memory int64) *bench { return newBenchIn(t, fixture.New, memory) }
+
+func newBenchIn(t *testing.T, newWorld func(addresses ...string) *fixture.World, memory int64) *bench {
 	t.Parallel()
 	b := &bench{t: t, dir: t.TempDir()}
 	var addresses []string
@@ -48,7 +50,7 @@ func newBench(t *testing.T, memory int64) *bench {
 		b.listeners[i] = b.listen()
 		addresses = append(addresses, b.listeners[i].Addr().String())
 	}
-	b.World = fixture.New(addresses...)
+	b.World = newWorld(addresses...)
 
 	listener := b.listen()
 	public, key, err := ed25519.GenerateKey(nil)
@@ -225,7 +227,7 @@ func (c *caller) save() *chain.Batch {
 	c.bench.t.Helper()
 	batch := c.Batch(chain.More, []byte("an entry"))
 	c.offerBatch(batch)
-	c.expectSaved(batch.Fingerprint)
+	c.expectSaved(batch.ReceiptHash(c.Epoch.Checkpoint.Marked))
 	return batch
 }
 

@@ -23,7 +23,7 @@ func TestBatchesOfEverySizeAreSavedWithThreeServersSilent(t *testing.T) {
 	for _, size := range []int{0, 300, 200 << 10, 1 << 20} {
 		batch := c.Batch(chain.More, make([]byte, size))
 		c.offerBatch(batch)
-		c.expectSaved(batch.Fingerprint)
+		c.expectSaved(batch.ReceiptHash(c.Epoch.Checkpoint.Marked))
 	}
 	if stats := b.relay.Stats(); stats.Batches != 4 || stats.Saved != 5 || !b.relay.Ready() {
 		t.Errorf("the relay's figures are %+v", stats)
@@ -32,8 +32,10 @@ func TestBatchesOfEverySizeAreSavedWithThreeServersSilent(t *testing.T) {
 }
 
 // R31. Only the last server is sent these batches, so its repair cannot have fetched them.
+// With agreement it would store none that its peers lack.
 func TestAWordShowsWhatWasResent(t *testing.T) {
-	b := newRunningBench(t)
+	b := newBenchIn(t, fixture.NewWithoutAgreement, 0)
+	b.start(0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
 	b.eventually("the relay has all ten", func() bool { return b.relay.Stats().Connected == disperse.Everyone })
 	c := b.call("web-1")
 	checkpoint := c.open()
@@ -167,7 +169,7 @@ func TestABatchThatWasChangedFailsAndCostsTheNextOneNothing(t *testing.T) {
 	c.expect(&wire.Failed{})
 
 	c.offerBatch(batch)
-	c.expectSaved(batch.Fingerprint)
+	c.expectSaved(batch.ReceiptHash(c.Epoch.Checkpoint.Marked))
 	c.save()
 }
 

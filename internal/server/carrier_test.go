@@ -13,6 +13,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/lab/offers"
+	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -60,6 +61,7 @@ func (b *bench) carrierAs(me *wire.Credentials) *carrier {
 		refusals: map[uint64]*wire.Refusal{},
 		words:    map[uint64]*chain.Word{},
 	}
+	b.echoFor(0)
 	b.eventually("a connection", func() bool {
 		c.conn, _, _ = wire.Dial(b.t.Context(), b.Cluster, 0, me)
 		return c.conn != nil
@@ -138,7 +140,7 @@ func (c *carrier) offer(items ...any) (ids []uint64) {
 			}
 			slot := c.slots.Of(item.Checkpoint)
 			c.shares.Shares = c.trails[slot].Append(c.shares.Shares, slot, &share)
-			ids = append(ids, c.number(item.Fingerprint))
+			ids = append(ids, c.number(item.ReceiptHash(c.b.Cluster.Agreement)))
 		}
 	}
 	return ids
@@ -277,12 +279,21 @@ type fillingDisk struct {
 
 func (b *bench) withStuckDisk() *fillingDisk {
 	disk := &fillingDisk{FS: faultfs.New()}
+	besideVotes := spareVotes(disk)
 	b.tune = func(i int, c *server.Config) {
 		if i == 0 {
-			c.Store.FS = disk
+			c.Store.FS = besideVotes
 		}
 	}
 	return disk
+}
+
+// awaitQueued waits until the server has agreed on a batch of h's open epoch, which has been offered. Its disk may be stuck.
+func (c *carrier) awaitQueued(h *fixture.Host, batch *chain.Batch) {
+	c.b.t.Helper()
+	c.ping()
+	record := agree.ForBatch(h.Stream(), h.Epoch.Checkpoint.Epoch, &batch.SignedHeader)
+	c.b.eventually("the batch is agreed", func() bool { return c.b.servers[0].HasQueued(record) })
 }
 
 func (d *fillingDisk) stick() { d.SetCapacity(d.Used()) }
@@ -434,7 +445,9 @@ func TestAStreamThatWaitsForTheDiskDoesNotHoldUpTheOthers(t *testing.T) {
 
 		disk.stick()
 		first := h.Batch(chain.More, make([]byte, 1<<20))
-		waiting := c.offer(first, copied.Batch(chain.More, []byte("a thief's")))
+		waiting := c.offer(first)
+		c.awaitQueued(h, first)
+		waiting = append(waiting, c.offer(copied.Batch(chain.More, []byte("a thief's")))...)
 		// These are more than a queue holds, and each follows the one before.
 		var behind []any
 		for range 12 {
@@ -480,7 +493,9 @@ func TestAWordListsWhatIsHeldOnceThatIsDurable(t *testing.T) {
 		c.expectHeld(c.askHeld(checkpoint), checkpoint, chain.Range{First: 0, Last: 2}, chain.Range{First: 5, Last: 6})
 
 		disk.stick()
-		c.offer(h.Batch(chain.More, make([]byte, 1<<20)))
+		large := h.Batch(chain.More, make([]byte, 1<<20))
+		c.offer(large)
+		c.awaitQueued(h, large)
 		asked := c.askHeld(checkpoint)
 		c.ping()
 		b.awaitRefusals(disk)

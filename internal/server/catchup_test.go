@@ -60,7 +60,7 @@ func TestEveryDiskCanBeReplacedInTurn(t *testing.T) {
 }
 
 func TestAnOldDiskDoesNotAcknowledgeARival(t *testing.T) {
-	b := newBench(t)
+	b := newBench(t).withoutAgreement()
 	b.start(all[:7]...)
 	h := b.Enroll("web-1", 1)
 	c := h.Begin()

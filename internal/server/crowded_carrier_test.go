@@ -47,7 +47,7 @@ func (b *bench) behindThieves(count int, honest *chain.Checkpoint) (*carrier, []
 	disk := &pausingDisk{FS: faultfs.New()}
 	b.tune = func(i int, c *server.Config) {
 		if i == 0 {
-			c.Store.FS = disk
+			c.Store.FS = spareVotes(disk)
 		}
 	}
 	b.start(all[:7]...)
@@ -55,18 +55,24 @@ func (b *bench) behindThieves(count int, honest *chain.Checkpoint) (*carrier, []
 	c := b.carrierAs(me)
 	c.saves(honest)
 	var thieves []*fixture.Host
-	var offered []any
+	var batches []*chain.Batch
+	var rivals []any
 	for n := range count {
 		thief := b.Enroll(fmt.Sprint("stolen-", n), 1)
 		c.saves(thief.Begin())
 		copied := clone(thief)
-		offered = append(offered, thief.Batch(chain.More, []byte("an entry")), copied.Batch(chain.More, []byte("its rival")))
+		batches = append(batches, thief.Batch(chain.More, []byte("an entry")))
+		rivals = append(rivals, copied.Batch(chain.More, []byte("its rival")))
 		thieves = append(thieves, thief)
 	}
 
 	disk.paused.Lock()
 	b.t.Cleanup(disk.paused.Unlock)
-	c.offer(offered...)
+	for i, batch := range batches {
+		c.offer(batch)
+		c.awaitQueued(thieves[i], batch)
+	}
+	c.offer(rivals...)
 	c.ping()
 	time.Sleep(200 * time.Millisecond) // for the rivals to take their places
 	return c, thieves

@@ -380,6 +380,9 @@ func TestACutThatComesDuringCatchingUpEarnsARivalNoReceipt(t *testing.T) {
 	for name, outlinesFail := range map[string]bool{"while it fetches": false, "while it asks for rivals": true} {
 		t.Run(name, func(t *testing.T) {
 			b := newBench(t)
+			if outlinesFail {
+				b.withoutAgreement() // only unmarked epochs have a peer check
+			}
 			life := b.newCutLife("web-1")
 			list := life.listBeforeTheCut()
 			b.playPeers(func(question wire.Kind) []wire.Message {

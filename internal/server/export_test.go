@@ -1,14 +1,30 @@
 package server
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/ledger"
 	"github.com/shardwitness/shardwitness/internal/server/repair"
 )
+
+// AgreeToAllVotes does what the echoes of six peers would, for each offer that waits with a synced vote.
+func (s *Server) AgreeToAllVotes() {
+	if s.ledger.WaitingBytes() > 0 {
+		s.ledger.NoteAgreed(slices.DeleteFunc(s.ledger.Filed(), func(b *ledger.Ballot) bool { return !b.IsWaiting() || !b.IsVoted() }))
+	}
+}
+
+// HasQueued reports whether a record has been agreed and is on its way to the disk, or is there already.
+// It is for a server that has no other open vote.
+func (s *Server) HasQueued(record agree.Vote) bool {
+	return s.ledger.Has(&record, new(budget.Work)) != agree.Lacks && s.ledger.CountOpenVotes() == 0
+}
 
 // CutsDigest returns what the server names when it asks its peers for their cuts.
 func (s *Server) CutsDigest() trust.Digest { return s.store.Cuts().Digest }

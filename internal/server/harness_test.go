@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -44,6 +46,7 @@ type bench struct {
 	tune    func(index int, c *server.Config)
 	stories map[int]*hostile.Story // of the servers that lie
 	changes stateChanges
+	echoing [disperse.Servers]echoing
 }
 
 // stateChanges is a log that only counts how often any server has changed its state.
@@ -65,8 +68,76 @@ func newBench(t *testing.T) *bench {
 	return newSerialBench(t)
 }
 
+// withoutAgreement is for a test of the rules of unmarked epochs (R37). No server may have started.
+func (b *bench) withoutAgreement() *bench {
+	b.Cluster.Agreement = false
+	if err := b.Cluster.Sign(b.Authority); err != nil {
+		b.t.Fatal(err)
+	}
+	return b
+}
+
+// underBothRules runs a test with agreement and without, for a promise that other code keeps in unmarked epochs.
+func underBothRules(t *testing.T, test func(*testing.T, *bench)) {
+	t.Parallel()
+	t.Run("marked", func(t *testing.T) { test(t, newBench(t)) })
+	t.Run("unmarked", func(t *testing.T) { test(t, newBench(t).withoutAgreement()) })
+}
+
+// echoFor has the peers of a server echo whatever it votes for from now on, whether or not they run.
+// So a test can offer a record to one server, and get its receipt. The tests of real echoes have no bench.
+func (b *bench) echoFor(server int) {
+	b.echoing[server].once.Do(func() { close(b.echoing[server].begun) })
+}
+
+// sparingVotes keeps the files of votes off a disk that a test is going to stop. A record can
+// then still be agreed, and wait for that disk.
+type sparingVotes struct {
+	durable.FS
+	votes *faultfs.FS
+}
+
+func spareVotes(disk durable.FS) durable.FS { return sparingVotes{FS: disk, votes: faultfs.New()} }
+
+func (d sparingVotes) Open(name string, mode durable.Mode) (durable.File, error) {
+	if base := filepath.Base(name); strings.HasPrefix(base, "votes") {
+		return d.votes.Open("/"+base, mode)
+	}
+	return d.FS.Open(name, mode)
+}
+
+func (d sparingVotes) Stat(name string) (durable.Info, error) {
+	if base := filepath.Base(name); strings.HasPrefix(base, "votes") {
+		return d.votes.Stat("/" + base)
+	}
+	return d.FS.Stat(name)
+}
+
+type echoing struct {
+	once  sync.Once
+	begun chan struct{}
+}
+
+func (e *echoing) run(ctx context.Context, s *server.Server) {
+	select {
+	case <-e.begun:
+	case <-ctx.Done():
+	}
+	for ; ctx.Err() == nil; time.Sleep(2 * time.Millisecond) {
+		s.AgreeToAllVotes()
+	}
+}
+
+func emptyBench(t testing.TB, dir string, on machine.Machine) *bench {
+	b := &bench{t: t, dir: dir, machine: on}
+	for i := range b.echoing {
+		b.echoing[i].begun = make(chan struct{})
+	}
+	return b
+}
+
 func newSerialBench(t testing.TB) *bench {
-	b := &bench{t: t, dir: t.TempDir(), machine: machine.Real{}}
+	b := emptyBench(t, t.TempDir(), machine.Real{})
 	var addresses []string
 	for i := range b.doors {
 		port := newPort(t)
@@ -84,7 +155,7 @@ func onSimulatedTime(t *testing.T, test func(*testing.T, *bench)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		simulated := &pipedMachine{disk: faultfs.New(), doors: map[string]*pipeDoor{}}
-		b := &bench{t: t, dir: "/data", machine: simulated}
+		b := emptyBench(t, "/data", simulated)
 		var addresses []string
 		for i := range b.doors {
 			addresses = append(addresses, fmt.Sprintf("10.0.0.%d:7400", i+1))
@@ -146,6 +217,7 @@ func (b *bench) start(servers ...int) {
 			script := func(*wire.Caller, string) *hostile.Story { return story }
 			serve = hostile.NewFront(s, b.Servers[i], new(hostile.Ring), script).Serve
 		}
+		go b.echoing[i].run(ctx, s)
 		listener := b.doors[i].open(ctx)
 		go func() { served <- serve(ctx, listener) }()
 		b.servers[i], b.stops[i] = s, func() { cancel(); listener.Close(); <-served; s.Close() }
@@ -219,6 +291,7 @@ type line struct {
 
 func (b *bench) dial(h *fixture.Host, server int) *line {
 	b.t.Helper()
+	b.echoFor(server)
 	var conn *wire.Conn
 	b.eventually("a connection", func() bool {
 		conn, _, _ = wire.DialFrom(b.t.Context(), b.machine, b.Cluster, server, wire.AsEmitter(h.Key, h.Enrollment))
@@ -233,7 +306,7 @@ func (l *line) offerOf(item any, p wire.Priority) (wire.Message, chain.Hash) {
 		return offers.Checkpoint(l.slots.Of(c.Hash()), p, c), c.Hash()
 	}
 	batch := item.(*chain.Batch)
-	return offers.Batches(l.slots.Of(batch.Checkpoint), p, l.server, batch), batch.Fingerprint
+	return offers.Batches(l.slots.Of(batch.Checkpoint), p, l.server, batch), batch.ReceiptHash(l.b.Cluster.Agreement)
 }
 
 // offer sends a checkpoint or a batch. It returns nil for a good receipt.

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -74,7 +73,10 @@ func TestThreeServersFillScatteredHoles(t *testing.T) {
 // batch, so that repair can never fill that index. Server 0 has a new disk, and his rival of the
 // first batch has reached it before repair did. It must still come to hold the saved one.
 func TestARivalBelowAHoleDoesNotHideASavedBatch(t *testing.T) {
-	b := newBench(t)
+	underBothRules(t, testARivalBelowAHoleDoesNotHideASavedBatch)
+}
+
+func testARivalBelowAHoleDoesNotHideASavedBatch(t *testing.T, b *bench) {
 	h := b.Enroll("web-1", 1)
 	checkpoint := h.Begin()
 	rival := clone(h).Batch(chain.More, []byte("nothing happened"))
@@ -114,7 +116,7 @@ func TestAServerWithNoPlaceForASavedRecordStaysUnsettled(t *testing.T) {
 	}
 	for kind, write := range kinds {
 		start := func(t *testing.T, rivals int) (b *bench, stream chain.Stream, saved []any) {
-			b = newBench(t)
+			b = newBench(t).withoutAgreement()
 			h := b.Enroll("web-1", 1)
 			saved, stolen := write(h, rivals)
 			b.plant(all[:1], stolen...)
@@ -136,12 +138,6 @@ func TestAServerWithNoPlaceForASavedRecordStaysUnsettled(t *testing.T) {
 			if b.missing(0, stream, saved) > 0 && status.Unsettled != 1 {
 				t.Errorf("the server lacks a saved record, and says %+v", status)
 			}
-			lacking := b.missing(0, stream, saved)
-			knownbug.Expect(t, "ten rivals crowd what a host saves after its theft out of repair", func(t testing.TB) {
-				if lacking > 0 {
-					t.Error("the server is ready, and has no place for a saved record")
-				}
-			})
 		})
 	}
 }
@@ -151,8 +147,11 @@ func TestAServerWithNoPlaceForASavedRecordStaysUnsettled(t *testing.T) {
 // which makes four for repair. Meanwhile the four honest holders are never all in reach. When
 // they are, the other honest servers must still have a place for the saved batch.
 func TestAThiefWhoOutlastsManyDisksCannotCrowdOutASavedBatch(t *testing.T) {
+	underBothRules(t, testAThiefWhoOutlastsManyDisksCannotCrowdOutASavedBatch)
+}
+
+func testAThiefWhoOutlastsManyDisksCannotCrowdOutASavedBatch(t *testing.T, b *bench) {
 	others, holders, liars := all[:3], all[3:7], all[7:]
-	b := newBench(t)
 	h := b.Enroll("web-1", 1)
 	checkpoint := h.Begin()
 	beforeTheBatch := clone(h)

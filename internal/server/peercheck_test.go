@@ -84,7 +84,7 @@ func (b *bench) getsReceipt(h *fixture.Host, server int, c any, limit time.Durat
 // offers to server 9, which has restarted, and leaves. The peer checks of those must not keep the
 // other hosts from theirs (R16, R26).
 func TestAThiefsBidDoesNotEndAllPeerChecks(t *testing.T) {
-	b := newSerialBench(t)
+	b := newSerialBench(t).withoutAgreement()
 
 	// Server 9 will not be able to settle this host, so its checkpoint needs a peer check.
 	// So does that of every host of a fleet, until a returning server has caught up with it.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -18,7 +19,10 @@ import (
 // each, and repair then gives both to all. If holding one were enough for a receipt,
 // both could be saved, and the lower epoch would displace the other's saved entries.
 func TestRepairDoesNotEarnAReceiptForNumbersThatAreTaken(t *testing.T) {
-	b := newBench(t)
+	underBothRules(t, testRepairDoesNotEarnAReceiptForNumbersThatAreTaken)
+}
+
+func testRepairDoesNotEarnAReceiptForNumbersThatAreTaken(t *testing.T, b *bench) {
 	b.start(all...)
 	b.ready(all...)
 	h := b.Enroll("web-1", 1)
@@ -44,7 +48,10 @@ func TestRepairDoesNotEarnAReceiptForNumbersThatAreTaken(t *testing.T) {
 }
 
 func TestACheckpointCannotStartBeyondALaterOne(t *testing.T) {
-	b := newBench(t)
+	underBothRules(t, testACheckpointCannotStartBeyondALaterOne)
+}
+
+func testACheckpointCannotStartBeyondALaterOne(t *testing.T, b *bench) {
 	b.start(all[:7]...)
 	h := b.Enroll("web-1", 1)
 	thief := clone(h)
@@ -61,7 +68,7 @@ func TestAServerStopsAlthoughARefusalWaitsForAFullDisk(t *testing.T) {
 	disk := faultfs.New()
 	b.tune = func(i int, c *server.Config) {
 		if i == 0 {
-			c.Store.FS = fullDisk{disk}
+			c.Store.FS = spareVotes(fullDisk{disk})
 		}
 	}
 	b.start(all[:7]...)
@@ -70,9 +77,11 @@ func TestAServerStopsAlthoughARefusalWaitsForAFullDisk(t *testing.T) {
 	copied := clone(h)
 	l := b.dial(h, 0)
 	disk.SetCapacity(disk.Used())
-	first, _ := l.offerOf(h.Begin(), wire.Urgent)
+	checkpoint := h.Begin()
+	first, _ := l.offerOf(checkpoint, wire.Urgent)
 	rival, _ := l.offerOf(copied.Begin(), wire.Urgent)
-	l.conn.Queue(first)
+	l.conn.Send(first)
+	b.eventually("the first is agreed", func() bool { return b.servers[0].HasQueued(agree.ForCheckpoint(checkpoint)) })
 	l.conn.Send(rival)
 	l.conn.SetDeadline(time.Now().Add(300 * time.Millisecond))
 	if f, err := l.conn.Receive(); err == nil {
@@ -101,7 +110,10 @@ func (fullDisk) Space(string) (free, total int64, err error) { return 1 << 40, 1
 // Repair brings in a thief's epochs beside an offer and its rival. A rival in the neighbouring
 // epoch is found whatever else is held, and so is one beyond a gap in which nothing is held.
 func TestOtherEpochsDoNotHideANeighboursRival(t *testing.T) {
-	b := newBench(t)
+	underBothRules(t, testOtherEpochsDoNotHideANeighboursRival)
+}
+
+func testOtherEpochsDoNotHideANeighboursRival(t *testing.T, b *bench) {
 	b.start(all...)
 	// begin signs a checkpoint with any number, that starts at any entry.
 	begin := func(h *fixture.Host, number uint32, firstSeq uint64) *chain.Checkpoint {
@@ -187,7 +199,10 @@ func TestARefusalThatWaitsForAFullDiskHoldsUpNobodyElse(t *testing.T) {
 // A segment that is put back is taken in while the server runs. The ledger must not go on by what it
 // read while the segment was away, or it would take the segment's positions for free (R9).
 func TestASegmentThatIsPutBackKeepsItsPositions(t *testing.T) {
-	b := newBench(t)
+	underBothRules(t, testASegmentThatIsPutBackKeepsItsPositions)
+}
+
+func testASegmentThatIsPutBackKeepsItsPositions(t *testing.T, b *bench) {
 	b.start(all...)
 	b.ready(all...)
 	h := b.Enroll("web-1", 1)

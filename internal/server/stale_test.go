@@ -24,7 +24,7 @@ func (b *bench) signedBy(servers []int, hash chain.Hash, now int64) (receipts []
 func TestAStaleReceiptDoesNotOverruleWhatAHostSavesLater(t *testing.T) {
 	const truth, lie = "root login from 203.0.113.7", "nothing happened"
 	holders, fooled, liars := all[:4], all[4:7], all[7:]
-	b := newBench(t)
+	b := newBench(t).withoutAgreement()
 	b.start(all...)
 	b.ready(all...)
 	h := b.Enroll("web-1", 1)

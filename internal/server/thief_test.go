@@ -65,7 +65,10 @@ func (b *bench) validEntriesGiven(h *fixture.Host, receiptsFile []byte) (map[uin
 // All servers hold sixteen badly signed decoys at the low indexes of the epoch, and he offers a
 // checkpoint that takes a saved number. If that were saved, it would overrule the true batches (R9, R21).
 func TestDecoysDoNotLetACheckpointTakeTheNumbersOfSavedEntries(t *testing.T) {
-	b := newBench(t)
+	underBothRules(t, testDecoysDoNotLetACheckpointTakeTheNumbersOfSavedEntries)
+}
+
+func testDecoysDoNotLetACheckpointTakeTheNumbersOfSavedEntries(t *testing.T, b *bench) {
 	honest, late, liars := all[:6], 6, all[7:]
 	b.start(honest...)
 	b.start(liars...)
@@ -139,7 +142,7 @@ func TestDecoysDoNotLetACheckpointTakeTheNumbersOfSavedEntries(t *testing.T) {
 // repair then puts that batch beside it. Here all peers hold both. A server that has lost its disk
 // must still give no second receipt for the position (R9, R16).
 func TestADecoyDoesNotHideASignedRivalFromThePeerCheck(t *testing.T) {
-	b := newBench(t)
+	b := newBench(t).withoutAgreement()
 	b.start(all...)
 	b.ready(all...)
 	h := b.Enroll("web-1", 1)
@@ -188,7 +191,7 @@ func TestADecoyDoesNotHideASignedRivalFromThePeerCheck(t *testing.T) {
 // A server with a new disk cannot settle a stream of which too few peers serve a batch. Whoever offers
 // it that batch has to show the signature, at any priority (R10).
 func TestAServerThatFillsInRefusesAWorthlessSignature(t *testing.T) {
-	b := newBench(t)
+	b := newBench(t).withoutAgreement()
 	h := b.Enroll("web-1", 1)
 	checkpoint := h.Begin()
 	unsigned := unsignedBatch(clone(h))
@@ -226,7 +229,10 @@ func TestAServerThatFillsInRefusesAWorthlessSignature(t *testing.T) {
 // give a new disk a saved batch with a spoiled signature, the server would compare equal with its peers.
 // The operator replaces each disk only when all are level, and the signature must last (P1, P4).
 func TestAThiefCannotSpoilTheSignatureOfASavedBatchOnANewDisk(t *testing.T) {
-	b := newBench(t)
+	underBothRules(t, testAThiefCannotSpoilTheSignatureOfASavedBatchOnANewDisk)
+}
+
+func testAThiefCannotSpoilTheSignatureOfASavedBatchOnANewDisk(t *testing.T, b *bench) {
 	b.start(all...)
 	h := b.Enroll("web-1", 1)
 	checkpoint, saved := h.Begin(), h.Batch(chain.More, []byte("the break-in"))

@@ -1,14 +1,10 @@
 # A thief's epoch is valid while every honest holder of the host's is away
 
-Open. It is a limit of what can be known.
+Fixed. Servers now agree before they store (R9). No honest server stores his epoch, so it does not open. `TestAThiefsRivalsNeitherReplaceNorWithhold`, with all holders away, makes the attack by offers to real servers, and fails without agreement.
 
-**Kind.** Saved entries can be lost.
+**Unmarked epochs keep it,** as [the threat model](../../docs/threat-model.md#epochs-from-before-agreement) says. These tests hold what a rebuild or a server then says: `TestWithoutAgreementAThiefsEpochPassesWhileEveryHonestHolderOfTheHostsIsAway`. The rest of this page is about those epochs, and has the tests' earlier names.
 
 **Effect.** If all four honest holders of what the host saved after the theft are away, and three liars deny it, a rebuild returns the thief's entries in its place. The verdict is `incomplete`: rebuild again with seven servers or more. No fix is possible while any four must rebuild.
-
-**Breaks.** 17, 33.
-
-**Shown by.** `TestAThiefsEpochIsNotValidWhileEveryHonestHolderOfTheHostsIsAway`.
 
 **Found by** a tester who attacked the fixes for rivals, and saw that [the threat model](../../docs/threat-model.md#a-thief-on-a-host) had it and the list of bugs did not.
 

@@ -1,14 +1,10 @@
 # A thief's batch is valid while the host's epoch after a crash is awaited
 
-Open. It is fixed for a rebuild that is given the host's receipts file.
+Fixed. Servers now agree before they store (R9). No honest server stores his batch, so it does not open. `TestAThiefsRivalsNeitherReplaceNorWithhold`, with a batch after a crash and one holder away, makes the attack by offers to real servers, and fails without agreement.
 
-**Kind.** Saved entries can be lost.
+**Unmarked epochs keep it,** as [the threat model](../../docs/threat-model.md#epochs-from-before-agreement) says. These tests hold what a rebuild or a server then says: `TestWithoutAgreementAThiefsBatchPassesWhileTheEpochAfterACrashIsAwaited`, `TestAThiefsFileAndAnAwaitedCheckpointReplaceNothingFromBeforeTheTheft`. The rest of this page is about those epochs, and has the tests' earlier names.
 
 **Effect.** If such a thief adds to an epoch that ended in a crash, three liars deny the host's next epoch, and one of its four honest holders is away, a rebuild without the host's receipts file returns the thief's batch as valid. The verdict is `incomplete` or `damaged`: rebuild again with all servers up. The host's receipts file withholds that batch. A thief's file can in the same way withhold the last epoch from before the theft, which a rebuild without the file returns.
-
-**Breaks.** 2, 17, 31, 33.
-
-**Shown by.** `TestAThiefsBatchIsNotValidWhileTheEpochAfterACrashIsAwaited`, `TestAThiefsFileAndAnAwaitedCheckpointReplaceNothingFromBeforeTheTheft`.
 
 **Found by** a developer, as the one history that [stamps](rival-valid-while-holders-are-away.md) do not settle.
 

@@ -1,14 +1,10 @@
 # Silent liars withhold what a host saves after a theft
 
-Open. It is fixed for a rival that names no parent, in a rebuild that hears seven ready servers. For a rival with the true parent, no rule of a rebuild can fix it with this protocol, as is shown below.
+Fixed. Servers now agree before they store (R9). A marked record that opens is agreed, so no rival of it is waited for. `TestAThiefsRivalsNeitherReplaceNorWithhold`, with silent liars and from four servers, makes the attack by offers to real servers, and fails without agreement.
 
-**Kind.** Saved entries can be lost.
+**Unmarked epochs keep it,** as [the threat model](../../docs/threat-model.md#epochs-from-before-agreement) says. These tests hold what a rebuild or a server then says: `TestWithoutAgreementSilentLiarsWithholdWhatAHostSavesAfterATheft`, `TestAnAwaitedCheckpointWithoutAParentWithholdsNothing`. The rest of this page is about those epochs, and has the tests' earlier names.
 
 **Effect.** A thief who shows one honest server his own checkpoints, and three liars who stay silent, can have all that the host saves after the theft withheld. It is exported apart, and is valid only with the host's receipts file. So it is in a rebuild from four servers that sees such a rival, and about one schedule of the simulator in a hundred fails for it. The servers' answers are the same as when the rival is the host's, so no rule of a rebuild can fix this.
-
-**Breaks.** 2, 4, 28, 31, 37.
-
-**Shown by.** `TestSilentLiarsDoNotWithholdWhatAHostSavesAfterATheft`, `TestAnAwaitedCheckpointWithoutAParentWithholdsNothing`.
 
 **Found by** a tester who attacked [the fix for awaited rivals](rival-valid-while-holders-are-away.md), which caused it. Before that fix these entries were valid.
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/lab/offers"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -37,7 +36,7 @@ func (h *host) offerBehindBackfill(t *testing.T, server int, p *part) {
 // If that server also signed for it, the batch would be saved, and a rebuild would rule it out in favour of the thief's epoch.
 func TestAnOfferBehindBackfillGetsNoReceiptAgainstAVote(t *testing.T) {
 	const first, voter, storer = 3, 6, 9
-	onSimulatedTime(t, fixture.NewWithoutAgreement, accomplices, func(t *testing.T, s *site) {
+	onSimulatedTime(t, unmarked, accomplices, func(t *testing.T, s *site) {
 		s.startAll(t)
 		h := s.host("switching")
 		s.holdRepair(everyone, h.name()).Store(true)

@@ -15,7 +15,7 @@ import (
 // With each new disk the thief offers that server one more rival of a saved batch, and the liars
 // serve it too. The runbook must go on working, and each new disk must get the saved batch.
 func TestAThiefCannotCrowdOutASavedBatchOverManyNewDisks(t *testing.T) {
-	s := ownSite(t, accomplices)
+	s := unmarked.ownSite(t, accomplices)
 	honest := everyone &^ accomplices
 	h := s.host("crowded")
 	h.epoch(t, 2, chain.More)
@@ -53,7 +53,7 @@ func TestAThiefCannotCrowdOutASavedBatchOverManyNewDisks(t *testing.T) {
 // three servers that have missed it, and offers nothing to a new disk. Repair must not keep such a copy even if a
 // signed batch follows it: the liars help each new disk to another of those, so that none gets four honest holders.
 func TestAThiefCannotHaveRepairDropWhatIsSavedAfterTheTheft(t *testing.T) {
-	s := ownSite(t, accomplices)
+	s := unmarked.ownSite(t, accomplices)
 	honest := everyone &^ accomplices
 	h := s.host("ran-on")
 	s.holdRepair(honest, h.name()).Store(true)

@@ -49,7 +49,7 @@ func TestRepairedDecoysDoNotLetAThiefReplaceSavedEntries(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := ownSite(t, c.liars)
+			s := unmarked.ownSite(t, c.liars)
 			h := s.host("decoys")
 			isHeld := s.holdRepair(everyone&^c.liars, h.name())
 			isHeld.Store(true)
@@ -105,7 +105,11 @@ func TestRepairedDecoysDoNotLetAThiefReplaceSavedEntries(t *testing.T) {
 // The thief offers each new disk the host's own saved batches, with worthless signatures and the
 // best tickets that he can make. The disks are replaced by the runbook: each when all servers are green again.
 func TestAThiefCannotStripSignaturesFromNewDisks(t *testing.T) {
-	s := ownSite(t, 0)
+	underBothRules(t, testAThiefCannotStripSignaturesFromNewDisks)
+}
+
+func testAThiefCannotStripSignaturesFromNewDisks(t *testing.T, r rules) {
+	s := r.ownSite(t, 0)
 	h := s.host("stripped")
 	h.epoch(t, 4, chain.Turn)
 	h.epoch(t, 2, chain.More)
@@ -134,8 +138,12 @@ func TestAThiefCannotStripSignaturesFromNewDisks(t *testing.T) {
 
 // The host runs on after its memory was copied, so the thief has the ticket keys of what it then saves.
 func TestAThiefCannotStripTheSignatureOfWhatIsSavedAfterTheTheft(t *testing.T) {
+	underBothRules(t, testAThiefCannotStripTheSignatureOfWhatIsSavedAfterTheTheft)
+}
+
+func testAThiefCannotStripTheSignatureOfWhatIsSavedAfterTheTheft(t *testing.T, r rules) {
 	const newDisk = 9
-	s := ownSite(t, 0)
+	s := r.ownSite(t, 0)
 	h := s.host("ran-on")
 	h.epoch(t, 1, chain.More)
 	h.save(t)
@@ -166,7 +174,7 @@ func TestAThiefCannotStripTheSignatureOfWhatIsSavedAfterTheTheft(t *testing.T) {
 func TestARepairedDecoyDoesNotBlindThePeerCheck(t *testing.T) {
 	t.Parallel()
 	liars, missed, wiped := servers(0, 1), servers(8, 9), 2
-	s := ownSite(t, liars)
+	s := unmarked.ownSite(t, liars)
 	h := s.host("blind")
 	isHeld := s.holdRepair(everyone&^liars, h.name())
 	isHeld.Store(true)
@@ -211,7 +219,7 @@ func TestARepairedDecoyDoesNotBlindThePeerCheck(t *testing.T) {
 // Six honest peers answer each peer check, one of them a tenth of a second after the others. Three
 // liars answer one question at once, and stall the next. That must not hold up the receipts (R16, R17).
 func TestThreeLiarsCannotStallPeerChecks(t *testing.T) {
-	s := stoppedSite(t, accomplices)
+	s := unmarked.stoppedSite(t, accomplices)
 	// Server 9 will not be able to settle this host, so its checkpoint needs a peer check.
 	// So does that of every host of a fleet, until a returning server has caught up with it.
 	h := s.host("checked")
@@ -251,7 +259,7 @@ func TestThreeLiarsCannotStallPeerChecks(t *testing.T) {
 // An objection needs no proof. Three liars make one to every bid, and before the last honest peer
 // has answered. They must not keep a host from its receipt (R16).
 func TestThreeLiarsHaveNoVetoInAPeerCheck(t *testing.T) {
-	s := stoppedSite(t, accomplices)
+	s := unmarked.stoppedSite(t, accomplices)
 	// Server 9 will not be able to settle this host, so its checkpoint needs a peer check.
 	h := s.host("objected")
 	checkpoint := h.begin()

@@ -81,6 +81,7 @@ func TestFalseReceiptsNeverCount(t *testing.T) {
 	s := sharedSite(t, accomplices)
 	attack := func(t *testing.T, name string, liars, absent disperse.Set, lie forgery) {
 		dir, key := s.enroll(t, name)
+		s.vouch(absent, hostIn(dir).Host) // or six could give no receipt at all
 		var lies atomic.Int64
 		var away atomic.Bool
 		away.Store(true)
@@ -198,6 +199,7 @@ func TestStolenDisksHoldNoEntries(t *testing.T) {
 	s := ownSite(t, 0)
 	dir, key := s.enroll(t, "disk")
 	s.tell(servers(0, 1, 2, 3), key, down)
+	s.vouch(everyone, hostIn(dir).Host)
 	w := s.writer(t, dir)
 	w.write(t, 1, 100)
 	eventually(t, "six servers hold the entries", func() bool { return s.holds(t, 9, chain.Stream{Host: hostIn(dir).Host, Life: 1}) > 100 })

@@ -13,8 +13,12 @@ import (
 // headers that are not signed. A rebuild must not take them for liars, and stop
 // asking them: the host's next life may be on no others (P1).
 func TestThiefCannotFrameHonestServers(t *testing.T) {
+	underBothRules(t, testThiefCannotFrameHonestServers)
+}
+
+func testThiefCannotFrameHonestServers(t *testing.T, r rules) {
 	t.Parallel()
-	s := ownSite(t, accomplices)
+	s := r.ownSite(t, accomplices)
 	f := newTheft(t, s, "frame", 0)
 	for range 9 {
 		f.unsigned(t, laggards, chain.MaxEpochBatches, func(*chain.Header) {})
@@ -33,8 +37,12 @@ func TestThiefCannotFrameHonestServers(t *testing.T) {
 // Unsigned headers also make honest servers state that epochs touch a window,
 // and then fail to prove it. That must not cost the window its witnesses (P4).
 func TestThiefCannotDiscreditHonestStatements(t *testing.T) {
+	underBothRules(t, testThiefCannotDiscreditHonestStatements)
+}
+
+func testThiefCannotDiscreditHonestStatements(t *testing.T, r rules) {
 	t.Parallel()
-	s := sharedSite(t, accomplices)
+	s := r.sharedSite(t, accomplices)
 	f := newTheft(t, s, "discredit", 0)
 	window := between(f.victim.at(1, 2), f.victim.at(1, 3))
 	for _, framed := range []disperse.Set{servers(3, 4, 5), servers(6, 7, 8), servers(9)} {
@@ -52,7 +60,10 @@ func (f *theft) unsigned(t *testing.T, to disperse.Set, n int, change func(*chai
 	f.thief.begin()
 	f.thief.save(t)
 	b := *f.thief.batch(0, chain.More).batch
-	f.thief.parts, f.thief.to = f.thief.parts[:f.thief.sent], to
+	f.thief.parts = f.thief.parts[:f.thief.sent]
+	if !f.site.Cluster.Agreement {
+		f.thief.to = to // with agreement it takes seven to store anything, and he gives them to all
+	}
 	change(&b.Header)
 	b.Signature = trust.Signature(bytes.Repeat([]byte{0xff}, len(b.Signature))) // out of range, so it fails quickly
 

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -24,21 +23,10 @@ var (
 	keepers = everyone &^ erasers
 )
 
-func siteForAHold(t *testing.T, agreement bool) *site {
-	hold(t, ownSites)
-	s := layOut(t, func(addresses ...string) *fixture.World { return fixture.NewWith(agreement, addresses...) }, everyone)
-	t.Cleanup(s.close)
-	s.start(t, everyone)
-	s.waitReady(t, everyone)
-	return s
-}
-
 // onBothKindsOfSite runs a test with marked epochs, and with unmarked ones.
 func onBothKindsOfSite(t *testing.T, test func(*testing.T, *site)) {
 	t.Parallel()
-	for name, agreement := range map[string]bool{"marked": true, "unmarked": false} {
-		t.Run(name, func(t *testing.T) { test(t, siteForAHold(t, agreement)) })
-	}
+	underBothRules(t, func(t *testing.T, r rules) { test(t, r.ownSite(t, everyone)) })
 }
 
 // splitByAHold has the erasers obey some cuts, and the keepers get a hold on all hosts before they hear of those.
@@ -192,7 +180,7 @@ func testARebuildReadsALifeThatIsOnHoldAndCutWhole(t *testing.T, s *site) {
 // The host's own epoch was saved on the four erasers and on three liars. A thief has given his to the three others.
 func TestAThiefsEpochIsNotValidWhereACutHasErasedItsRival(t *testing.T) {
 	t.Parallel()
-	s := siteForAHold(t, false) // servers that agree store no rival
+	s := unmarked.ownSite(t, everyone) // servers that agree store no rival
 	const liars, laggards disperse.Set = 0b000111, 0b111000
 	h := s.host("stolen")
 	s.noRepair(h.name())

@@ -14,7 +14,7 @@ import (
 // besideRivals has a host save some batches after its memory was copied. The copy gives a chain of
 // rivals, with entries of some size, to each laggard, and the investigator's liars serve all of them.
 func besideRivals(t *testing.T, batches, size int) (*theft, *investigator) {
-	s := ownSite(t, accomplices)
+	s := unmarked.ownSite(t, accomplices)
 	f := newTheft(t, s, "copied", 0)
 	f.victim.says = func(seq uint64) string { return text(f.victim.Stream(), seq) + strings.Repeat(".", 20<<10) }
 	for range batches {

@@ -128,6 +128,7 @@ func TestAnUnsavedBatchThatLiarsWithholdLooksLikeASavedOneThatIsAtRisk(t *testin
 			}
 			isHeld := s.holdRepair(withholding, h.name())
 			isHeld.Store(true)
+			s.vouch(everyone, h.name())
 			h.to = reached
 			h.epoch(t, 1, chain.Stop)
 			h.save(t)
@@ -234,6 +235,7 @@ func TestOneLiarCannotKeepAWholeLifeFromBeingCut(t *testing.T) {
 	h.epoch(t, 1, chain.More)
 	h.save(t)
 	s.tellPeers(liar, h.name(), onlyFetches(hostile.HangUp))
+	s.vouch(everyone, h.name())
 	h.to = servers(0, 1, 2, 3)
 	h.batch(perBatch, chain.More)
 	h.save(t)

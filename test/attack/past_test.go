@@ -32,7 +32,7 @@ func (f *theft) stripped(p *part) *part {
 func TestRepairItselfDoesNotStripSignatures(t *testing.T) {
 	for name, liars := range map[string]disperse.Set{"three liars": accomplices, "one liar": servers(0)} {
 		t.Run(name, func(t *testing.T) {
-			s := ownSite(t, liars)
+			s := unmarked.ownSite(t, liars)
 			h := s.host("vouched")
 			signed := everyone &^ liars &^ laggards
 			isHeld := s.holdRepair(everyone, h.name())
@@ -90,7 +90,11 @@ func TestRepairItselfDoesNotStripSignatures(t *testing.T) {
 // servers first, as a hostile relay can arrange. The host must then get no receipt,
 // or it would report a batch as saved that no rebuild accepts (P1, P4).
 func TestAReceiptIsNeverForAnUnsignedCopy(t *testing.T) {
-	s := sharedSite(t, accomplices)
+	underBothRules(t, testAReceiptIsNeverForAnUnsignedCopy)
+}
+
+func testAReceiptIsNeverForAnUnsignedCopy(t *testing.T, r rules) {
+	s := r.sharedSite(t, accomplices)
 	h := s.host("raced")
 	h.epoch(t, 2, chain.More)
 	h.save(t)
@@ -112,7 +116,11 @@ func TestAReceiptIsNeverForAnUnsignedCopy(t *testing.T) {
 // With the header key alone, a thief signs a second header for a saved batch. Three liars serve it,
 // and he offers it to a server that has missed the batch. An audit must not call the past forked (P4).
 func TestAnAuditDoesNotCallThePastForked(t *testing.T) {
-	s := sharedSite(t, accomplices)
+	underBothRules(t, testAnAuditDoesNotCallThePastForked)
+}
+
+func testAnAuditDoesNotCallThePastForked(t *testing.T, r rules) {
+	s := r.sharedSite(t, accomplices)
 	f := newTheft(t, s, "audited", 0)
 	b := *f.victim.at(2, 1).batch
 	b.MaxTime++
@@ -134,7 +142,7 @@ func TestAnAuditDoesNotCallThePastForked(t *testing.T) {
 // Servers compare only neighbouring epochs, so he may get seven receipts for it (R9). They must
 // gain him nothing, whatever a rebuild asks for (R21).
 func TestEightEpochsDoNotHideSavedNumbers(t *testing.T) {
-	s := ownSite(t, accomplices)
+	s := unmarked.ownSite(t, accomplices)
 	h := s.host("eight")
 	isHeld := s.holdRepair(everyone&^accomplices, h.name())
 	isHeld.Store(true)
@@ -199,7 +207,7 @@ func TestEightEpochsDoNotHideSavedNumbers(t *testing.T) {
 // Whoever has a server's unwrap key can make that server's tickets. What he leaves stays after the
 // server is re-keyed. An unsigned batch in one epoch must not make it refuse an honest host ever after.
 func TestAnUnsignedBatchInAnOldEpochBlocksNoHonestHost(t *testing.T) {
-	s := ownSite(t, 0)
+	s := unmarked.ownSite(t, 0)
 	h := s.host("ticketed")
 	h.epoch(t, 2, chain.Turn)
 	h.save(t)
@@ -226,7 +234,7 @@ func TestAnUnsignedBatchInAnOldEpochBlocksNoHonestHost(t *testing.T) {
 // that it holds, which has the unsigned batch. That must end as soon as repair has caught up.
 func TestAnUnsignedBatchBeforeAGapBlocksAHostOnlyUntilRepair(t *testing.T) {
 	const server = 9
-	s := ownSite(t, 0)
+	s := unmarked.ownSite(t, 0)
 	h := s.host("gapped")
 	isHeld := s.holdRepair(everyone, h.name())
 	isHeld.Store(true)
@@ -266,7 +274,7 @@ func (h *host) leaveUnsignedBatch(t *testing.T, server int) (wasTaken bool) {
 // neither six answers for it nor four against. It must not hold up the bids of other hosts (R26).
 func TestAnUndecidedBidHoldsUpNoOther(t *testing.T) {
 	const returning = 9
-	s := ownSite(t, accomplices)
+	s := unmarked.ownSite(t, accomplices)
 	s.stop(servers(returning))
 	var hosts []*host
 	for i := range 5 {
@@ -327,7 +335,11 @@ func TestAnUndecidedBidHoldsUpNoOther(t *testing.T) {
 // whole chain without it, and sign for his checkpoint. He needs one receipt more, and asks each new
 // disk for it before repair has begun. No disk may give it, or be green without the batch (R9, R16, R24).
 func TestNoNewDiskGivesAThiefHisSeventhReceipt(t *testing.T) {
-	s := ownSite(t, accomplices)
+	underBothRules(t, testNoNewDiskGivesAThiefHisSeventhReceipt)
+}
+
+func testNoNewDiskGivesAThiefHisSeventhReceipt(t *testing.T, r rules) {
+	s := r.ownSite(t, accomplices)
 	honest := everyone &^ accomplices
 	h := s.host("seventh")
 	isHeld := s.holdRepair(honest, h.name())
@@ -377,7 +389,7 @@ func TestNoNewDiskGivesAThiefHisSeventhReceipt(t *testing.T) {
 func TestAServerOnProbationGivesAThiefNoSeventhReceipt(t *testing.T) {
 	const replaced = 3
 	earlyLiars := servers(0, 1)
-	s := ownSite(t, accomplices)
+	s := unmarked.ownSite(t, accomplices)
 	h := s.host("probation")
 	isHeld := s.holdRepair(everyone, h.name())
 	h.epoch(t, 1, chain.More)

@@ -186,6 +186,7 @@ func TestLiarsCannotKeepAServerBehind(t *testing.T) {
 	h := s.host("unsaved")
 	h.epoch(t, 1, chain.More)
 	h.save(t)
+	s.vouch(everyone, h.name())
 	h.to = accomplices
 	h.batch(perBatch, chain.More)
 	h.save(t)
@@ -202,13 +203,17 @@ func TestLiarsCannotKeepAServerBehind(t *testing.T) {
 // liars. It must not sign for a rival of what it had acknowledged, neither before
 // it has that back nor after (R16).
 func TestForgetfulServerRefusesRivals(t *testing.T) {
+	underBothRules(t, testForgetfulServerRefusesRivals)
+}
+
+func testForgetfulServerRefusesRivals(t *testing.T, r rules) {
 	t.Parallel()
 	const index = 2
 	liars, forgetful := servers(0, 1), servers(index)
 	for _, loss := range []string{"wiped", "rolled back"} {
 		t.Run(loss, func(t *testing.T) {
 			t.Parallel()
-			s := ownSite(t, liars)
+			s := r.ownSite(t, liars)
 			old := filepath.Join(t.TempDir(), "old")
 			h := s.host("amnesia")
 			h.epoch(t, 1, chain.More)

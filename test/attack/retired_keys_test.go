@@ -23,7 +23,7 @@ import (
 // and the world as it was before.
 func siteWithRetiredKeys(t *testing.T, rekeyed disperse.Set) (*site, *fixture.World) {
 	hold(t, ownSites)
-	s := layOut(t, fixture.New, accomplices)
+	s := layOut(t, unmarked, accomplices)
 	t.Cleanup(s.close)
 	old := *s.World
 	s.Cluster = s.Cluster.Successor()

@@ -20,12 +20,12 @@ import (
 // onSimulatedTime runs a test with a site of its own, whose clock moves only while everything
 // waits. So the test can wait out each timeout, and the servers serve their whole probation.
 // They have not been started.
-func onSimulatedTime(t *testing.T, found founding, ring disperse.Set, test func(*testing.T, *site)) {
+func onSimulatedTime(t *testing.T, r rules, ring disperse.Set, test func(*testing.T, *site)) {
 	t.Parallel()
 	hold(t, subtests)
 	synctest.Test(t, func(t *testing.T) {
 		network := new(pipes.Network)
-		s := layOut(t, found, ring)
+		s := layOut(t, r, ring)
 		s.probation = 0
 		s.office = network.NewMachine()
 		s.listen = func(address string) (net.Listener, error) { return network.Listen(address), nil }

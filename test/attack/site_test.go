@@ -56,6 +56,7 @@ type site struct {
 
 	mu      sync.Mutex
 	stories map[audience]*hostile.Story
+	vouched sync.Map // of each host's name, the disperse.Set that vouches for it
 }
 
 type node struct {
@@ -77,11 +78,11 @@ const anyHost = "*"
 // the process: one where the accomplices pool their keys, and one where all ten do.
 var shared struct {
 	sync.Mutex
-	sites map[disperse.Set]*site
+	sites map[kindOfSite]*site
 }
 
 func TestMain(m *testing.M) {
-	shared.sites = map[disperse.Set]*site{}
+	shared.sites = map[kindOfSite]*site{}
 	m.Run()
 	for _, s := range shared.sites {
 		s.close()
@@ -92,26 +93,49 @@ func TestMain(m *testing.M) {
 	}
 }
 
+// The rules of a site are those of marked epochs, as in a new cluster, or those from before agreement (R37).
+// Only there can a thief put rivals on honest servers.
+type rules bool
+
+const (
+	marked   rules = true
+	unmarked rules = false
+)
+
+// underBothRules is for a promise that other code keeps in unmarked epochs.
+func underBothRules(t *testing.T, test func(*testing.T, rules)) {
+	t.Run("marked", func(t *testing.T) { test(t, marked) })
+	t.Run("unmarked", func(t *testing.T) { test(t, unmarked) })
+}
+
+type kindOfSite struct {
+	rules rules
+	ring  disperse.Set
+}
+
 // sharedSite returns the running site in which the members of ring pool their keys.
-func sharedSite(t *testing.T, ring disperse.Set) *site {
+func sharedSite(t *testing.T, ring disperse.Set) *site { return marked.sharedSite(t, ring) }
+
+func (r rules) sharedSite(t *testing.T, ring disperse.Set) *site {
 	t.Helper()
 	shared.Lock()
 	defer shared.Unlock()
-	if shared.sites[ring] == nil {
-		shared.sites[ring] = layOut(t, fixture.New, ring)
-		shared.sites[ring].start(t, everyone)
-		shared.sites[ring].waitReady(t, everyone)
+	kind := kindOfSite{rules: r, ring: ring}
+	if shared.sites[kind] == nil {
+		shared.sites[kind] = layOut(t, r, ring)
+		shared.sites[kind].start(t, everyone)
+		shared.sites[kind].waitReady(t, everyone)
 	}
-	return shared.sites[ring]
+	return shared.sites[kind]
 }
 
 // ownSite returns a running site for a test that stops servers or floods them.
 // Only a few exist at a time: each takes a thousand files and much memory.
-func ownSite(t *testing.T, ring disperse.Set) *site {
+func ownSite(t *testing.T, ring disperse.Set) *site { return marked.ownSite(t, ring) }
+
+func (r rules) ownSite(t *testing.T, ring disperse.Set) *site {
 	t.Helper()
-	hold(t, ownSites)
-	s := layOut(t, fixture.New, ring)
-	t.Cleanup(s.close)
+	s := r.stoppedSite(t, ring)
 	s.start(t, everyone)
 	s.waitReady(t, everyone)
 	return s
@@ -128,10 +152,7 @@ func hold(t *testing.T, places chan struct{}) {
 	t.Cleanup(func() { <-places })
 }
 
-// A founding makes the keys and the first cluster file.
-type founding func(addresses ...string) *fixture.World
-
-func layOut(t *testing.T, found founding, ring disperse.Set) *site {
+func layOut(t *testing.T, r rules, ring disperse.Set) *site {
 	// An address of its own keeps a stopped server's port free for its return.
 	ip := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
 	var addresses []string
@@ -140,7 +161,7 @@ func layOut(t *testing.T, found founding, ring disperse.Set) *site {
 	}
 	dir, err := os.MkdirTemp("", "attack")
 	check(t, err)
-	s := &site{World: found(addresses...), dir: dir, file: filepath.Join(dir, "cluster.json"),
+	s := &site{World: fixture.NewWith(bool(r), addresses...), dir: dir, file: filepath.Join(dir, "cluster.json"),
 		idle: make(chan *investigator, cap(subtests)), stories: map[audience]*hostile.Story{}, probation: time.Nanosecond}
 	s.office = machine.Real{}
 	s.listen = func(address string) (net.Listener, error) { return net.Listen("tcp", address) }
@@ -173,6 +194,10 @@ func (s *site) start(t *testing.T, which disperse.Set) {
 		l, err := s.listen(s.Cluster.Servers[i].Address)
 		check(t, err)
 		front := hostile.NewFrontOn(s.machines[i], real, s.Servers[i], &s.ring, func(c *wire.Caller, host string) *hostile.Story { return s.story(i, c, host) })
+		front.Vouches = func(host string) bool {
+			by, _ := s.vouched.LoadOrStore(host, disperse.Set(0))
+			return by.(disperse.Set).Has(i)
+		}
 		ctx, cancel := context.WithCancel(context.Background())
 		done := make(chan error)
 		go func() { done <- front.Serve(ctx, l) }()
@@ -231,6 +256,10 @@ func (s *site) set(liars disperse.Set, a audience, story *hostile.Story) {
 		s.stories[a] = story
 	}
 }
+
+// vouch has servers tell their peers that they have stored whatever of a host's they are asked about. If all do, a
+// server stores what it alone is offered. Three liars can bring that about too, once three more have voted.
+func (s *site) vouch(which disperse.Set, host string) { s.vouched.Store(host, which) }
 
 // noRepair keeps a host's batches on the servers that first took them, as the
 // network can for as long as it likes.

@@ -75,9 +75,11 @@ func (s *site) has(t *testing.T, server int, p *part) bool {
 }
 
 // stoppedSite returns a site of its own whose servers have not been started.
-func stoppedSite(t *testing.T, ring disperse.Set) *site {
+func stoppedSite(t *testing.T, ring disperse.Set) *site { return marked.stoppedSite(t, ring) }
+
+func (r rules) stoppedSite(t *testing.T, ring disperse.Set) *site {
 	hold(t, ownSites)
-	s := layOut(t, fixture.New, ring)
+	s := layOut(t, r, ring)
 	t.Cleanup(s.close)
 	return s
 }

@@ -33,8 +33,12 @@ func (s *site) hearLiarsFirst(liars disperse.Set) {
 // A thief has spread two rival chains of 12 MiB under a saved epoch, and has given the new disk
 // of server 9 a rival of the last saved batch. One liar cuts its answers short.
 func TestALiarCannotMakeRepairTakeASavedBatchForJunk(t *testing.T) {
+	underBothRules(t, testALiarCannotMakeRepairTakeASavedBatchForJunk)
+}
+
+func testALiarCannotMakeRepairTakeASavedBatchForJunk(t *testing.T, r rules) {
 	liar := servers(0)
-	s := stoppedSite(t, liar)
+	s := r.stoppedSite(t, liar)
 	h := s.host("swollen")
 	checkpoint := h.begin()
 	const batches = 400

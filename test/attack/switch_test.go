@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
@@ -16,7 +15,7 @@ import (
 // The host's batch is on seven servers, and a thief's rival on one. With one holder away and the liars
 // serving the rival, that opens. It is unmarked, so it must be withheld, and not taken for agreed.
 func TestAnOldRivalIsNotTakenForAgreed(t *testing.T) {
-	onSimulatedTime(t, fixture.NewWithoutAgreement, accomplices, func(t *testing.T, s *site) {
+	onSimulatedTime(t, unmarked, accomplices, func(t *testing.T, s *site) {
 		s.startAll(t)
 		f := newTheft(t, s, "old", 0)
 		f.thief.to = servers(9)
@@ -45,7 +44,7 @@ func TestAnOldRivalIsNotTakenForAgreed(t *testing.T) {
 func TestAnOldRivalGetsNoNewReceipt(t *testing.T) {
 	const replaced = 2
 	liars := servers(0, 1)
-	onSimulatedTime(t, fixture.NewWithoutAgreement, liars, func(t *testing.T, s *site) {
+	onSimulatedTime(t, unmarked, liars, func(t *testing.T, s *site) {
 		s.startAll(t)
 		h := s.host("old")
 		isHeld := s.holdRepair(everyone, h.name())
@@ -75,7 +74,7 @@ func TestAnOldRivalGetsNoNewReceipt(t *testing.T) {
 // A rebuild takes a marked record that opens for agreed. So a server that has not heard of the switch must store
 // none: neither before the authority has signed it, nor while the file has reached only other servers.
 func TestAServerWithoutAgreementStoresNoMarkedRecord(t *testing.T) {
-	onSimulatedTime(t, fixture.NewWithoutAgreement, 0, func(t *testing.T, s *site) {
+	onSimulatedTime(t, unmarked, 0, func(t *testing.T, s *site) {
 		s.startAll(t)
 		h := s.host("early")
 		h.flipsMarks = true
@@ -100,7 +99,7 @@ func TestAServerWithoutAgreementStoresNoMarkedRecord(t *testing.T) {
 
 // P1. A running emitter is told of the switch by the servers, marks its next epoch, and loses nothing on the way.
 func TestAHostWritesThroughTheSwitch(t *testing.T) {
-	onSimulatedTime(t, fixture.NewWithoutAgreement, 0, func(t *testing.T, s *site) {
+	onSimulatedTime(t, unmarked, 0, func(t *testing.T, s *site) {
 		s.startAll(t)
 		dir, _ := s.enroll(t, "running")
 		w := s.writer(t, dir)
@@ -124,7 +123,7 @@ func TestAHostWritesThroughTheSwitch(t *testing.T) {
 // P4. A host has saved its unmarked epochs on only seven servers, and is stolen after the switch. The thief marks
 // a checkpoint that takes the numbers of the last batch. If one honest server stored that, a rebuild would take it for agreed.
 func TestAMarkedRivalDoesNotDisplaceAnUnmarkedPast(t *testing.T) {
-	onSimulatedTime(t, fixture.NewWithoutAgreement, accomplices, func(t *testing.T, s *site) {
+	onSimulatedTime(t, unmarked, accomplices, func(t *testing.T, s *site) {
 		s.startAll(t)
 		s.tellPeers(accomplices, "", agreesToAll)
 		for epochsAhead, f := range []*theft{newTheft(t, s, "next", 0), newTheft(t, s, "far", 0)} {

@@ -18,8 +18,12 @@ const untouched = "open; valid 1-30; open-end 31-"
 
 // With a host's memory and disk, and three servers, what was sealed before stays valid (P4).
 func TestThiefCannotResealThePast(t *testing.T) {
+	underBothRules(t, testThiefCannotResealThePast)
+}
+
+func testThiefCannotResealThePast(t *testing.T, r rules) {
 	t.Parallel()
-	s := sharedSite(t, accomplices)
+	s := r.sharedSite(t, accomplices)
 	// CVE-2023-31439: journald's current key could seal old positions again.
 	run(t, "reseal a batch with the current keys", func(t *testing.T) {
 		f := newTheft(t, s, "reseal", 0)
@@ -71,8 +75,12 @@ func TestThiefCannotResealThePast(t *testing.T) {
 
 // Nor does anything that the thief adds take it back.
 func TestThiefCannotUnsayThePast(t *testing.T) {
+	underBothRules(t, testThiefCannotUnsayThePast)
+}
+
+func testThiefCannotUnsayThePast(t *testing.T, r rules) {
 	t.Parallel()
-	s := sharedSite(t, accomplices)
+	s := r.sharedSite(t, accomplices)
 	run(t, "close early", func(t *testing.T) {
 		f := newTheft(t, s, "close-early", 0)
 		f.rewind(2)
@@ -88,7 +96,7 @@ func TestThiefCannotUnsayThePast(t *testing.T) {
 		f.thief.batch(perBatch, chain.Stop)
 		o := f.plant(t).rebuild(t, whole(f.victim))
 		refusedByHolders(t, rival)
-		inserted(t, o, "1-30", "26-30")
+		f.inserted(t, o, "1-30", "26-30")
 	})
 	run(t, "reuse sequence numbers in a later epoch", func(t *testing.T) {
 		f := newTheft(t, s, "reuse", 0)
@@ -100,7 +108,7 @@ func TestThiefCannotUnsayThePast(t *testing.T) {
 		f.thief.batch(perBatch, chain.Stop)
 		v := f.plant(t)
 		refusedByHolders(t, rival)
-		inserted(t, v.rebuild(t, whole(f.victim)), "1-30", "6-10")
+		f.inserted(t, v.rebuild(t, whole(f.victim)), "1-30", "6-10")
 		o := v.rebuild(t, rebuild.Request{Host: f.victim.name(), From: 6, To: 10})
 		o.is(t, "intact; valid 6-10", "damaged; valid 6-10; inserted 6-10")
 	})
@@ -111,7 +119,7 @@ func TestThiefCannotUnsayThePast(t *testing.T) {
 		f.thief.batch(2*perBatch, chain.Stop)
 		v := f.plant(t)
 		refusedByHolders(t, rival)
-		inserted(t, v.rebuild(t, whole(f.victim)), "1-30", "21-30")
+		f.inserted(t, v.rebuild(t, whole(f.victim)), "1-30", "21-30")
 		// A range must not start from the thief's epoch and miss the one before it.
 		o := v.rebuild(t, rebuild.Request{Host: f.victim.name(), From: 26, To: 28})
 		if o.is(t, o.String()); ranges(o.valid) != "26-28" {
@@ -140,9 +148,14 @@ func TestThiefCannotUnsayThePast(t *testing.T) {
 	})
 }
 
-// inserted checks R21: the host's entries are valid, and the thief's are apart.
-func inserted(t *testing.T, o *outcome, valid, reused string) {
+// inserted checks R21: the host's entries are valid, and the thief's are apart. With agreement
+// no honest server has taken his, so they do not even open.
+func (f *theft) inserted(t *testing.T, o *outcome, valid, reused string) {
 	t.Helper()
+	if f.site.Cluster.Agreement {
+		o.is(t, untouched)
+		return
+	}
 	head := "damaged; valid " + valid
 	o.is(t, head+"; inserted "+reused, head+"; inserted "+reused+"; open-end 31-", head+"; open-end 31-; inserted "+reused)
 	if ranges(o.apart) != reused || !bytes.HasPrefix(o.apart[0].Data, []byte("thief")) {
@@ -237,7 +250,7 @@ func TestSharesThatAreNotOneCodeword(t *testing.T) {
 // versions pass every check. Only receipts can choose (R21).
 func TestSnapshotForks(t *testing.T) {
 	t.Parallel()
-	s := sharedSite(t, accomplices)
+	s := unmarked.sharedSite(t, accomplices)
 	fork := func(t *testing.T, name string) (*theft, *investigator) {
 		f := newTheft(t, s, name, 0)
 		own := f.victim.batch(perBatch, chain.More)

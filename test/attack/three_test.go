@@ -38,6 +38,7 @@ func TestWorstCaseForEveryThreeLiars(t *testing.T) {
 			h.batch(perBatch, chain.More)
 			h.to = liars | holders
 			h.save(t)
+			s.vouch(liars, h.name())
 			s.tell(liars, h.link(), &hostile.Story{Discard: true})
 			h.batch(perBatch, chain.More)
 			h.save(t)

@@ -19,7 +19,7 @@ import (
 // the window, to make reused numbers look like the next ones (R21).
 func TestReusedNumbersInALaterWindow(t *testing.T) {
 	t.Parallel()
-	s := sharedSite(t, accomplices)
+	s := unmarked.sharedSite(t, accomplices)
 	// stone seals an empty epoch 3 that claims to start at firstSeq, for one laggard.
 	stone := func(t *testing.T, f *theft, firstSeq uint64, laggard int) (*host, []*part) {
 		thief := f.thief.clone(t)
@@ -86,8 +86,12 @@ func TestReusedNumbersInALaterWindow(t *testing.T) {
 
 // Entries that claim a time in an earlier window are not members of it, and leave it open (R23).
 func TestThiefBackdates(t *testing.T) {
+	underBothRules(t, testThiefBackdates)
+}
+
+func testThiefBackdates(t *testing.T, r rules) {
 	t.Parallel()
-	s := sharedSite(t, accomplices)
+	s := r.sharedSite(t, accomplices)
 	f := newTheft(t, s, "backdate", 0)
 	f.speakAsHost()
 	window := between(f.victim.at(1, 2), f.victim.at(1, 3))

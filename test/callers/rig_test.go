@@ -14,6 +14,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/internal/lab/offers"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -80,7 +81,11 @@ func newRigAllowing(t *testing.T, openFiles int, stolenRate int64) *rig {
 		r.peers = append(r.peers, wire.AsServer(r.identity(r.cluster.Identity(n)).Link()))
 	}
 	r.startTarget(openFiles)
-	r.must(r.cluster.Start(r.patient(), others...))
+	// The attacker and the bystander make their offers to the target alone. Four peers vouch for those, so that it stores them.
+	last := len(others) - 1
+	r.must(r.cluster.Start(r.patient(), others[:last]...))
+	r.must(r.cluster.StartHostile(r.patient(), hostile.Vouch, others[last]))
+	r.must(r.cluster.StartHostile(r.patient(), hostile.OnlyVouch, silent...))
 	r.must(r.cluster.WaitReady(r.patient(), append([]int{target}, others...)...))
 	return r
 }

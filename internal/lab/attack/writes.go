@@ -54,6 +54,9 @@ func emptyEpochs(ctx context.Context, t *thief) {
 func fragments(ctx context.Context, t *thief) {
 	codeword := smallestCodeword()
 	targets := t.targets[len(t.targets)/4:]
+	if t.config.Cluster.Agreement {
+		targets = t.targets // none would store them unless seven are offered them
+	}
 	for ctx.Err() == nil {
 		epoch := t.begin()
 		step, last := 2, 2*sparseFragments
@@ -108,9 +111,10 @@ func tinyBatchesToAll(ctx context.Context, t *thief) {
 }
 
 // tinyBatchesToOne does the same on one of many connections, with epochs that no
-// other server is given.
+// other server is given. With agreement those take all the places that their life has for
+// votes, and it can then store nothing. So only half of the hosts do this.
 func tinyBatchesToOne(ctx context.Context, c *caller) {
-	t := oneOf(c.thieves)
+	t := oneOf(c.thieves[:(len(c.thieves)+1)/2])
 	conn, err := c.greet(ctx, c.target, t.key)
 	if err != nil {
 		return

@@ -127,7 +127,9 @@ func (q *inquiry) tell(story *Story, question wire.Message) error {
 			return queue(q.out, answers)
 		}
 	}
-	switch question.(type) {
+	switch m := question.(type) {
+	case *wire.AskEchoes:
+		return q.tellStandings(story, m)
 	case *wire.AskHeads:
 		return q.tellHeads(story, question)
 	case *wire.AskStretches:
@@ -149,8 +151,6 @@ func (q *inquiry) tell(story *Story, question wire.Message) error {
 		return q.tellOpenVotes(story, m)
 	case *wire.AskHoldings:
 		return q.tellHoldings(story, m)
-	case *wire.AskEchoes:
-		return q.tellStandings(story, m)
 	case *wire.AskStatement:
 		return q.tellStatement(story, m)
 	case *wire.AskOutlines:

@@ -36,7 +36,7 @@ func Serve(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	config := server.Config{Cluster: cluster, ClusterFile: c.ClusterFile, Identity: id, Data: c.Data, Logger: c.Logger}
-	if c.How == "ack-and-drop" {
+	if c.How == "ack-and-drop" || c.How == OnlyVouch {
 		config.Cluster, config.ClusterFile = withoutPeers(cluster), ""
 	}
 	s, err := server.Open(config)

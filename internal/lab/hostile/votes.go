@@ -29,6 +29,22 @@ const (
 // ToAll returns the Votes field of a story that tells all peers the same.
 func ToAll(lie VoteLie) func(peer int) VoteLie { return func(int) VoteLie { return lie } }
 
+// Vouch and OnlyVouch name two lies that are not among Hows. Four servers that tell them have another store whatever
+// it alone is offered, so that a test can load one server. The first is otherwise truthful, and the second does nothing else.
+const (
+	Vouch     = "vouch"
+	OnlyVouch = "only-vouch"
+)
+
+func onlyVouch() *Story {
+	return &Story{Votes: ToAll(ClaimAll), Manner: func(question wire.Kind) Manner {
+		if question == wire.KindAskEchoes || question == wire.KindAskStatus {
+			return Prompt
+		}
+		return HangUp
+	}}
+}
+
 // helpingSome is what splits a cluster best: the liars claim everything to every other peer, and deny it to the rest.
 func helpingSome(peer int) VoteLie {
 	if peer%2 == 0 {
@@ -146,5 +162,21 @@ func (q *inquiry) tellStandings(story *Story, question *wire.AskEchoes) error {
 	case GarbleEchoes:
 		return q.out.Queue(&wire.Standings{Standings: slices.Repeat([]agree.Standing{agree.Stored}, count/2)})
 	}
-	return q.ask(question, q.pass)
+	return q.tellTrueStandings(question)
+}
+
+// tellTrueStandings passes on the real server's answer, except about the hosts for which the front vouches.
+func (q *inquiry) tellTrueStandings(question *wire.AskEchoes) error {
+	return q.ask(question, func(frame wire.Frame) error {
+		var answer wire.Standings
+		if err := frame.Decode(&answer); err != nil {
+			return err
+		}
+		for i := range answer.Standings {
+			if q.front.Vouches != nil && q.front.Vouches(question.Votes[i].Stream.Host) {
+				answer.Standings[i] = agree.Stored
+			}
+		}
+		return q.out.Queue(&answer)
+	})
 }

@@ -1,6 +1,11 @@
 package sim
 
-import "slices"
+import (
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+)
 
 const (
 	// switchFault is a cluster that begins without agreement, and is switched to it amid the faults.
@@ -13,18 +18,30 @@ const (
 
 func (p *plan) hasAgreement() bool { return p.beginsWithAgreement || p.switchesToAgreement }
 
-// isAddedAgainstAgreement picks the faults that a cluster with agreement gets beyond what is drawn:
-// thieves in every schedule, clones in one of two, and liars in two of three.
-func isAddedAgainstAgreement(fault string, seed uint64) bool {
-	switch fault {
-	case thiefFault:
-		return true
-	case cloneFault:
-		return seed%2 == 0
-	case liarFault:
-		return seed%3 > 0
+// strikeAgainstAgreement adds to the faults that a plan has drawn, and takes the place of none:
+// two thieves in every schedule, a clone in one of two, and liars in two of three.
+func (w *world) strikeAgainstAgreement(length time.Duration) {
+	d := w.agreementDice
+	strike := func(kind string, how func(*fault)) {
+		if slices.Contains(w.options.Without, kind) {
+			return
+		}
+		after := d.between(0, length)
+		f := &fault{world: w, kind: kind, lasts: d.between(0, w.plan.longestFault).Round(time.Millisecond)}
+		w.spawn(&w.faulting, func() {
+			w.sleep(after)
+			how(f)
+		})
 	}
-	return false
+	for range maxThieves {
+		strike(thiefFault, (*fault).robHost)
+	}
+	if d.oneIn(2) {
+		strike(cloneFault, (*fault).cloneHost)
+	}
+	for range pick(d, 0, 2, disperse.Liars) {
+		strike(liarFault, (*fault).takeOver)
+	}
 }
 
 // switchToAgreement is the last step of an upgrade.

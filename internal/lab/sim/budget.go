@@ -111,6 +111,15 @@ func (n *node) endLossIfRefilled() {
 	n.world.saw("a server was refilled")
 }
 
+// saysItIsWhole is the test of 'status' for one server.
+func (n *node) saysItIsWhole() bool {
+	if !n.isOpen() {
+		return false
+	}
+	status, ok := n.status()
+	return ok && status.State == chain.Ready && status.BehindEntries == 0 && status.Unsettled == 0 && !status.DiskFull
+}
+
 // watchRefills ends each of n's faults when 'status' would call n whole, since an operator then
 // goes on to the next disk. The receipts that n has not made good by then must never count (R36).
 func (w *world) watchRefills(n *node) {
@@ -120,9 +129,7 @@ func (w *world) watchRefills(n *node) {
 			continue
 		}
 		lostAt := n.losses.last
-		status, ok := n.status()
-		isWhole := ok && status.State == chain.Ready && status.BehindEntries == 0 && status.Unsettled == 0 && !status.DiskFull
-		if !isWhole || n.lie != "" || !n.losses.last.Equal(lostAt) {
+		if !n.saysItIsWhole() || n.lie != "" || !n.losses.last.Equal(lostAt) {
 			continue
 		}
 		lacking := n.firstLacking(n.losses.owedUpTo())

@@ -20,7 +20,7 @@ func (w *world) outliveDisk() {
 	suits := func(n *node) bool { return n.lie == "" && f.canAffordToLose(n) }
 	f.withNode(suits, func(n *node) {
 		others := slices.DeleteFunc(shuffled(w.dice, w.nodes), func(other *node) bool { return other == n })
-		reachSix := w.cutOffFromHosts(others[:disperse.Quorum-1])
+		reachSix := w.keepFromSigning(others[:disperse.Quorum-1], n)
 		reachRest := w.cutOffFromHosts(others[disperse.Quorum-1:])
 		defer reachRest()
 
@@ -44,6 +44,15 @@ func (w *world) outliveDisk() {
 		reachSix()
 		w.sleep(quorum.FreshFor / 2)
 	})
+}
+
+// keepFromSigning keeps six servers from signing for what the hosts send. With agreement
+// they must still vote for it, or the seventh could not sign either.
+func (w *world) keepFromSigning(six []*node, seventh *node) (heal func()) {
+	if w.cluster.Agreement {
+		return w.cutOffFromPeers(six, seventh)
+	}
+	return w.cutOffFromHosts(six)
 }
 
 // cutOffFromHosts parts some servers from all emitters and relays.

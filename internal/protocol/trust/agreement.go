@@ -6,7 +6,7 @@ import "slices"
 // a join has it if either branch does. A release that knows no agreement refuses a file that has it.
 
 // AgreementByDefault says whether a new cluster has agreement from its first file on.
-const AgreementByDefault = false
+const AgreementByDefault = true
 
 // SwitchToAgreement turns agreement on in a successor that is not yet signed.
 //

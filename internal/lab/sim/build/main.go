@@ -103,12 +103,16 @@ func hunt(bug *planted.Bug) (catch string, err error) {
 	if err := build(program, bug); err != nil {
 		return "", err
 	}
-	output, _ := exec.Command(program, "-seeds", *seeds, "-without", *without, "-workers", fmt.Sprint(*workers), "-until-failure", "-patience=1m").Output() // it fails if all goes well
+	leftOut := *without
+	if bug.IsOfUnmarkedEpochs() {
+		leftOut += ",agreement"
+	}
+	output, _ := exec.Command(program, "-seeds", *seeds, "-without", leftOut, "-workers", fmt.Sprint(*workers), "-until-failure", "-patience=1m").Output() // it fails if all goes well
 	found := failure.FindStringSubmatch(string(output))
 	if found == nil {
 		return "", fmt.Errorf("the schedules %s all passed", *seeds)
 	}
-	if exec.Command(filepath.Join("bin", "sim"), "-seeds", found[1], "-without", *without).Run() != nil {
+	if exec.Command(filepath.Join("bin", "sim"), "-seeds", found[1], "-without", leftOut).Run() != nil {
 		return "", fmt.Errorf("seed %s fails in bin/sim too, without the bug", found[1])
 	}
 	return found[0], nil

@@ -1,0 +1,47 @@
+package planted
+
+// Each of these takes away one rule of agreement. Package model has the rules that no schedule reaches.
+var inAgreement = []Bug{
+	{"six-votes", "a server stores on its own vote and five echoes", []Edit{{
+		`peersToEcho = disperse.Quorum - 1`,
+		`peersToEcho = disperse.Quorum - 2`}}},
+	{"word-of-three", "a server stores on the word of three peers", []Edit{{
+		`peersToVouch = disperse.Liars + 1`,
+		`peersToVouch = disperse.Liars`}}},
+	{"vote-beside-a-vote", "a server votes for the rival of an open vote", []Edit{{
+		`if b.isVote() && agree.Rivals(&b.vote, record) {`,
+		`if false && agree.Rivals(&b.vote, record) {`}}},
+	{"vote-beside-a-record", "a server votes for a checkpoint that reuses the numbers of a stored epoch", []Edit{{
+		`if found := rivalIn(before, record); found != nil {`,
+		`if found := rivalIn(before, record); false && found != nil {`}}},
+	{"only-near-rivals", "records are rivals only in one epoch, or in two that are neighbours", []Edit{{
+		`if a.Position.Compare(b.Position) < 0 { return a.NextSeq > b.FirstSeq }`,
+		`if a.Position.Epoch > b.Position.Epoch+1 || b.Position.Epoch > a.Position.Epoch+1 { return false }
+		if a.Position.Compare(b.Position) < 0 { return a.NextSeq > b.FirstSeq }`}}},
+	{"votes-not-loaded", "a server forgets its votes when it starts", []Edit{{
+		`if !s.isSettledAtStart(b) && s.restore(b) {`,
+		`if false && !s.isSettledAtStart(b) && s.restore(b) {`}}},
+	{"votes-not-written", "a server echoes votes that are not on its disk", []Edit{{
+		`if len(s.encoded) > 0 {`,
+		`if false {`}}},
+	{"votes-not-copied", "a server with a new disk does not get its votes back", []Edit{{
+		`if polls[i].MustCopy() {`,
+		`if false && polls[i].MustCopy() {`}}},
+	{"marked-before-the-switch", "a server that does not know of the switch stores a marked record at once", []Edit{{
+		`if checkpoint.Marked && !try.burst.WaitsForAgreement {`,
+		`if false {`}, {
+		`try.burst.WaitsForAgreement = try.burst.WaitsForAgreement || b.isMarked`,
+		``}}},
+	{"receipt-for-a-fingerprint", "a receipt in a marked epoch leaves the signature out, at hosts and servers alike", []Edit{{
+		`func (s *SignedHeader) Name() Hash {`,
+		`func (s *SignedHeader) Name() Hash { if true { return s.Fingerprint };`}}},
+	{"nothing-is-ruled-out", "a rebuild waits for the rivals of a marked record that opens", []Edit{{
+		`if len(l.signedEnds) == 0 && !slices.ContainsFunc(e.Branches, hasUnopened) {`,
+		`if true || !slices.ContainsFunc(e.Branches, hasUnopened) {`}}},
+}
+
+// onlyWithoutAgreement names the bugs in rules that agreement has replaced, or backs up.
+var onlyWithoutAgreement = []string{
+	"stale-receipt-counted", "no-probation", "skipped-peer-check", "peer-check-ignored", "second-writer-wins", "numbers-reused", "numbers-overrun",
+	"past-has-tickets", "past-is-replaced", "repeat-with-another-signature", "cut-passes-missing-numbers",
+}
