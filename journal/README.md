@@ -31,6 +31,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [emitter-cost.md](emitter-cost.md) | Busy, idle and quiet emitters, and servers that come back |
 | [emitter.md](emitter.md) | The spool, erasing keys, and speed |
 | [fifth-of-the-fleet.md](fifth-of-the-fleet.md) | The linger, relays on the servers' machines, and 40,000 idle emitters, on real machines |
+| [files-by-identity.md](files-by-identity.md) | Followed files are found by what they are, and each has one owner |
 | [fleet-by-relays.md](fleet-by-relays.md) | The first runs of 40,000 whole emitters: a start that collapsed, restarts, and a queue below the sockets |
 | [full-disks-and-bad-bits.md](full-disks-and-bad-bits.md) | Freeing a full disk takes no room, and damage to what is saved ends no life |
 | [full-link.md](full-link.md) | Seeing a queue below the sockets, sending fewer packets, and a server that returns to a busy fleet |
@@ -46,6 +47,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [relays.md](relays.md) | Relays: one fanout for them and for emitters, and words in place of ten receipts |
 | [routes.md](routes.md) | How a host chooses among relays, hedges, goes direct and keeps its margin |
 | [server-cost.md](server-cost.md) | A cold server's first checkpoints, words, the bytes of an offer, and why the servers' CPU on peak misses its target |
+| [slow-disks.md](slow-disks.md) | Slow disks cost time, and neither copies nor a growing backlog |
 | [small-machines.md](small-machines.md) | The fleet on 237 machines: overload, faults at half the rate, an absence, and restarts |
 | [spools-on-one-disk.md](spools-on-one-disk.md) | Why a thousand whole emitters on one machine were slow, and what a spool's sync costs |
 | [stalls.md](stalls.md) | What a host does when its saves stall |

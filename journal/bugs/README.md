@@ -7,11 +7,9 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | Open, in whole or in part | |
 |---|---|
 | [clock-ahead-puts-off-expiry.md](clock-ahead-puts-off-expiry.md) | Four clocks that were ahead put off a life's expiry |
-| [copied-host-runs-on.md](copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
 | [default-allowance-is-large.md](default-allowance-is-large.md) | Thirty stolen hosts may write as much as a whole fleet |
 | [ended-grant-and-clocks-set-back.md](ended-grant-and-clocks-set-back.md) | An ended grant works again where most clocks are set back |
 | [floods-share-a-full-link.md](floods-share-a-full-link.md) | A flood gets a quarter of a link that the other hosts alone would fill |
-| [followed-log-behind-a-link-of-another-name.md](followed-log-behind-a-link-of-another-name.md) | A log that was followed by a link of another name could be read twice |
 | [frozen-host-counts-stale-receipts.md](frozen-host-counts-stale-receipts.md) | A host that is frozen with its clocks can count stale receipts |
 | [future-time-keeps-later-periods-open.md](future-time-keeps-later-periods-open.md) | One entry with a future time keeps later periods open after its life has ended |
 | [handshakes-keep-hosts-from-a-relay.md](handshakes-keep-hosts-from-a-relay.md) | Handshakes from thousands of addresses keep new hosts from a relay |
@@ -24,24 +22,17 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [liars-keep-servers-unsettled.md](liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
 | [life-between-rekeying-and-publishing.md](life-between-rekeying-and-publishing.md) | A life that ends between a re-keying and its publishing is not cut up to the date |
 | [life-number-given-out-again.md](life-number-given-out-again.md) | A restored authority can give a life's number out again |
-| [line-cut-off-unseen.md](line-cut-off-unseen.md) | A line that is cut off before the emitter has seen it leaves no finding |
-| [long-rival-forks-later-epochs.md](long-rival-forks-later-epochs.md) | A thief's long branch forks what a host saves in later epochs |
 | [lost-bucket-is-not-forgotten.md](lost-bucket-is-not-forgotten.md) | A server that has lost its bucket keeps the indexes of what was in it |
 | [many-thieves-behind-a-relay.md](many-thieves-behind-a-relay.md) | Many stolen hosts behind one relay can slow its other hosts |
 | [own-link-taken-for-relays.md](own-link-taken-for-relays.md) | A host takes its own slow link for hostile relays |
-| [purge-makes-a-thiefs-batch-valid.md](purge-makes-a-thiefs-batch-valid.md) | A purge of the epoch after a crash makes a thief's batch valid |
 | [relay-cannot-tell-a-host-from-thieves.md](relay-cannot-tell-a-host-from-thieves.md) | A crowded relay turns away the largest batch of a host that looks like the thieves |
 | [relay-draws-out-an-overload.md](relay-draws-out-an-overload.md) | After a long overload, a hostile main relay can stay slow for up to 30 s |
 | [relays-clocks-slow-repair.md](relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
 | [relays-keep-three-servers-unsettled.md](relays-keep-three-servers-unsettled.md) | Relays that deliver to seven servers keep the others unsettled under load |
 | [relays-that-save-a-little.md](relays-that-save-a-little.md) | Relays that all save a little hold a batch for minutes |
 | [revoked-key-keeps-windows-open.md](revoked-key-keeps-windows-open.md) | A crashed life that is revoked by its key keeps later windows open |
-| [rival-valid-while-all-holders-are-away.md](rival-valid-while-all-holders-are-away.md) | A thief's epoch is valid while every honest holder of the host's is away |
-| [rival-valid-while-the-epoch-after-a-crash-is-awaited.md](rival-valid-while-the-epoch-after-a-crash-is-awaited.md) | A thief's batch is valid while the host's epoch after a crash is awaited |
-| [silent-liars-withhold-after-a-theft.md](silent-liars-withhold-after-a-theft.md) | Silent liars withhold what a host saves after a theft |
 | [slow-liars-hold-an-audit.md](slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
 | [thiefs-batches-keep-servers-behind.md](thiefs-batches-keep-servers-behind.md) | A thief's unsigned batches keep servers behind |
-| [thiefs-receipts-file.md](thiefs-receipts-file.md) | A thief's receipts file makes his rival valid |
 | [two-relays-hold-batches.md](two-relays-hold-batches.md) | Two hostile relays can hold every batch for seconds |
 | [unsaved-batch-is-incomplete.md](unsaved-batch-is-incomplete.md) | An unsaved batch makes a rebuild `incomplete` with seven honest servers ready |
 | [whole-servers-doubt-what-peers-await.md](whole-servers-doubt-what-peers-await.md) | Servers that hold everything can doubt what their peers await |
@@ -50,6 +41,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 |---|---|
 | [hung-relays-stop-a-running-host.md](hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
 | [join-revokes-a-current-life.md](join-revokes-a-current-life.md) | A join revokes a host's current life |
+| [line-cut-off-unseen.md](line-cut-off-unseen.md) | A line that is cut off before the emitter has seen it leaves no finding |
 | [missed-revocation.md](missed-revocation.md) | Four servers that have missed a revocation still open key shares |
 | [refusals-lost-in-a-power-cut.md](refusals-lost-in-a-power-cut.md) | On a full disk, a count of refused entries can still be lost |
 | [signed-ends-can-be-misused.md](signed-ends-can-be-misused.md) | Liars can misuse the question for a signed end |
@@ -83,6 +75,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [cluster-file-fills.md](cluster-file-fills.md) | Revocations can fill the cluster file, and then no breach can be answered |
 | [collapse-outlasts-fault.md](collapse-outlasts-fault.md) | A collapse of writes could outlast its cause |
 | [containers-late-records.md](containers-late-records.md) | Late records of a container were dropped without a note |
+| [copied-host-runs-on.md](copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
 | [copied-host-strips-signatures.md](copied-host-strips-signatures.md) | A copy of a running host's memory strips the signatures of what that host saves next |
 | [copies-of-a-log.md](copies-of-a-log.md) | Copies beside a log were sealed as new lines |
 | [copies-out-of-order.md](copies-out-of-order.md) | A restart could read the copies of a log out of order |
@@ -122,6 +115,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [floods-fill-the-backlog.md](floods-fill-the-backlog.md) | A hundred stolen hosts at the default allowance got an honest host refused |
 | [fold-drops-an-order-for-a-skipped-life.md](fold-drops-an-order-for-a-skipped-life.md) | `revoke host '*'` dropped the order for a life that the register had skipped |
 | [followed-file-after-a-power-cut.md](followed-file-after-a-power-cut.md) | After a power cut, the first lines of the next boot were skipped with no finding |
+| [followed-log-behind-a-link-of-another-name.md](followed-log-behind-a-link-of-another-name.md) | A log that was followed by a link of another name could be read twice |
 | [followed-log-loses-lines.md](followed-log-loses-lines.md) | A followed log could lose lines with no finding |
 | [followed-log-taken-for-a-rotated-file.md](followed-log-taken-for-a-rotated-file.md) | A followed log was also read as another's rotated file |
 | [followed-logs-behind-different-links.md](followed-logs-behind-different-links.md) | Two logs were confused if their paths reached one folder by different links |
@@ -139,6 +133,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [hold-misses-another-case.md](hold-misses-another-case.md) | A hold on `web-*` left out `WEB-2` |
 | [hold-with-an-end-promises-too-much.md](hold-with-an-end-promises-too-much.md) | `hold --until` said that it kept more than it does |
 | [holder-blamed-for-a-withdrawn-question.md](holder-blamed-for-a-withdrawn-question.md) | An honest holder was blamed for a question that the rebuild had not repeated |
+| [hole-after-copytruncate.md](hole-after-copytruncate.md) | Under a writer without O_APPEND, each copytruncate cost a line |
 | [hole-called-sound.md](hole-called-sound.md) | A report with a hole called the record sound |
 | [holes-of-a-narrowed-purge.md](holes-of-a-narrowed-purge.md) | A server that missed a purge's suspension could claim what it had punched out |
 | [holes-of-a-segment-that-is-put-back.md](holes-of-a-segment-that-is-put-back.md) | A remote segment that came back could hide the holes of a suspended purge |
@@ -186,6 +181,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [listener-takes-memory.md](listener-takes-memory.md) | A local user can make `emit` hold hundreds of MiB for each listener |
 | [lists-outlive-a-fault.md](lists-outlive-a-fault.md) | A refill added up the lists of more than three faults, and a saved entry was lost |
 | [log-changes-while-down.md](log-changes-while-down.md) | A followed log lost lines that were written while the emitter was down |
+| [log-rewritten-while-down.md](log-rewritten-while-down.md) | A log that was rewritten while the emitter was down lost its first lines without a finding |
 | [log-with-nothing-read.md](log-with-nothing-read.md) | A log that was empty or missing at a stop could lose lines with no finding |
 | [log-with-two-names.md](log-with-two-names.md) | A second name for a rotated log made the follower loop |
 | [logger-stalls-sealing.md](logger-stalls-sealing.md) | A logger that blocked stalled the sealing of a program that uses package `emitter` |
@@ -194,6 +190,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [long-line-counted-at-each-start.md](long-line-counted-at-each-start.md) | Without room, a followed line that is too long was counted again at each start |
 | [long-name-stops-enroll.md](long-name-stops-enroll.md) | One long name kept other hosts from their enrollments |
 | [long-read-fault.md](long-read-fault.md) | A server deletes what its disk has failed to read for two minutes |
+| [long-rival-forks-later-epochs.md](long-rival-forks-later-epochs.md) | A thief's long branch forks what a host saves in later epochs |
 | [long-run-misses-a-lost-tail.md](long-run-misses-a-lost-tail.md) | A long run missed a lost tail that only distant servers held |
 | [longer-rival-hides-an-awaited-batch.md](longer-rival-hides-an-awaited-batch.md) | A rival that starts inside an awaited batch has it called a gap |
 | [loss-after-a-statement-counts-as-denial.md](loss-after-a-statement-counts-as-denial.md) | The first rebuild after a loss took it for the denial of a ready server |
@@ -237,6 +234,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [proxys-404-passes-for-a-lost-bucket.md](proxys-404-passes-for-a-lost-bucket.md) | A proxy's 404 page passed for the loss of the whole bucket |
 | [punched-segment-is-not-rewritten.md](punched-segment-is-not-rewritten.md) | Expired epochs that holes could not free stay although there is room again |
 | [purge-blocks-cluster-files.md](purge-blocks-cluster-files.md) | A purge on a full disk blocks all later cluster files |
+| [purge-makes-a-thiefs-batch-valid.md](purge-makes-a-thiefs-batch-valid.md) | A purge of the epoch after a crash makes a thief's batch valid |
 | [purge-of-a-twin-after-a-failed-read.md](purge-of-a-twin-after-a-failed-read.md) | A purge of a twin deletes the holder's saved data, if a start has not seen the holder's checkpoints |
 | [purge-of-a-twin.md](purge-of-a-twin.md) | A purge of a twin deletes the holder's saved data, if that has moved to the remote store |
 | [questions-follow-the-clock.md](questions-follow-the-clock.md) | On a slow machine, a rebuild of all hosts asked many small questions |
@@ -249,6 +247,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [ready-while-all-is-denied.md](ready-while-all-is-denied.md) | An emitter was ready while the servers denied every offer |
 | [recall-forgets-a-renewal.md](recall-forgets-a-renewal.md) | A restored authority took a renewal back |
 | [recall-of-a-cut-file.md](recall-of-a-cut-file.md) | A file of enrollments that was cut short was recalled as if it were whole |
+| [receipts-for-an-unsigned-copy.md](receipts-for-an-unsigned-copy.md) | A host counted receipts for a copy of its batch with a spoiled signature |
 | [receipts-listed-and-not-supplied.md](receipts-listed-and-not-supplied.md) | Receipts that were listed and not supplied passed for none |
 | [refill-after-a-boot.md](refill-after-a-boot.md) | A refill fills the local disk while its segments are being verified |
 | [refill-larger-than-the-disk.md](refill-larger-than-the-disk.md) | A refill that is larger than the local disk fills it |
@@ -288,10 +287,13 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [revocation-makes-a-gap.md](revocation-makes-a-gap.md) | A revocation makes an honest host `damaged` |
 | [rival-hides-an-awaited-batch.md](rival-hides-an-awaited-batch.md) | A rival that nobody held had an awaited batch called a gap |
 | [rival-of-the-files-batch-cleared-the-way.md](rival-of-the-files-batch-cleared-the-way.md) | A rival of the batch in the host's receipts file cleared the way for a thief's epoch |
+| [rival-valid-while-all-holders-are-away.md](rival-valid-while-all-holders-are-away.md) | A thief's epoch is valid while every honest holder of the host's is away |
 | [rival-valid-while-holders-are-away.md](rival-valid-while-holders-are-away.md) | A thief's rival was valid while a holder of the host's batch was away |
+| [rival-valid-while-the-epoch-after-a-crash-is-awaited.md](rival-valid-while-the-epoch-after-a-crash-is-awaited.md) | A thief's batch is valid while the host's epoch after a crash is awaited |
 | [rivals-fill-the-memory.md](rivals-fill-the-memory.md) | One stolen host takes a server far beyond its memory limit |
 | [root-follows-an-emitters-links.md](root-follows-an-emitters-links.md) | Run as root, `install` and `keygen` follow the links of the emitter's user |
 | [rotated-file-passed-over-at-the-first-start.md](rotated-file-passed-over-at-the-first-start.md) | A first start passed over a rotated file that it could not open, and said nothing |
+| [rotations-of-other-names.md](rotations-of-other-names.md) | Dated, moved and Kubernetes rotations lost lines and gave false findings |
 | [rsyslog-action-loses-messages.md](rsyslog-action-loses-messages.md) | The documented rsyslog action lost messages |
 | [rsyslog-discards-in-a-burst.md](rsyslog-discards-in-a-burst.md) | The documented rsyslog action still lost messages of a burst |
 | [runbook-recalls-too-little.md](runbook-recalls-too-little.md) | The runbook for a restored authority recalled only some of the forgotten lives |
@@ -306,6 +308,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [signed-ends-in-other-hands.md](signed-ends-in-other-hands.md) | Liars who claimed a lost tail hid its signed end |
 | [signer-not-offered-again.md](signer-not-offered-again.md) | With three servers down, a receipt from a lost disk stopped a host for good |
 | [silenced-input-was-intact.md](silenced-input-was-intact.md) | A stopped syslog daemon, or an input that was taken out, left windows intact |
+| [silent-liars-withhold-after-a-theft.md](silent-liars-withhold-after-a-theft.md) | Silent liars withhold what a host saves after a theft |
 | [simulator-does-not-repeat.md](simulator-does-not-repeat.md) | The simulator gave two traces for one seed |
 | [simulator-expects-a-needless-probation.md](simulator-expects-a-needless-probation.md) | The simulator expected a probation of a server that had lost no share |
 | [six-clocks-behind.md](six-clocks-behind.md) | Clocks that were behind got young entries cut |
@@ -347,6 +350,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [thief-stops-resending.md](thief-stops-resending.md) | One stolen host stopped all resending through a relay |
 | [thief-strips-signatures.md](thief-strips-signatures.md) | A thief strips the signatures of saved batches, or forks them in an audit |
 | [thief-uses-up-a-distant-server.md](thief-uses-up-a-distant-server.md) | A thief with many hosts could keep a distant server's signed end from being heard |
+| [thiefs-receipts-file.md](thiefs-receipts-file.md) | A thief's receipts file makes his rival valid |
 | [thieves-fill-a-relay.md](thieves-fill-a-relay.md) | A few stolen hosts made a relay turn away others' large batches |
 | [too-many-cut-findings.md](too-many-cut-findings.md) | One truncation, or a full disk, gave too many `cut` findings |
 | [truncation-behind-a-backlog.md](truncation-behind-a-backlog.md) | Lines that were cut off behind a backlog left no finding |
