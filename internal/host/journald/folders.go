@@ -130,13 +130,19 @@ func (s *shelf) openListed() bool {
 		return false
 	}
 	for _, f := range s.files {
-		f.isGone = !present[f]
+		// A listing that has failed shows nothing of a file that it lacks.
+		f.isGone = !present[f] && (found.trouble == nil || !f.hasName())
 		if f.isGone {
 			f.learnLastName()
 		}
 	}
 	s.listed, s.listedAt = found, began
 	return true
+}
+
+func (f *file) hasName() bool {
+	info, err := f.handle.Stat()
+	return err == nil && info.Sys().(*syscall.Stat_t).Nlink > 0
 }
 
 // learnLastName is for a file that may have been rotated and removed between two looks.

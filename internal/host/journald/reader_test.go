@@ -221,6 +221,25 @@ func TestAFailedReadLosesAndRepeatsNothing(t *testing.T) {
 	s.expect(t, "afterwards", numbered(0, 4))
 }
 
+func TestAFolderThatCannotBeListedForAMomentLosesNoFile(t *testing.T) {
+	f, s := newFolder(t), newSpool()
+	f.write("system.journal", madeFile{}.add(1, 0, 2))
+	link := t.TempDir() + "/journal"
+	r, err := NewReader(Folders{Disk: []string{link}}, nil, s)
+	must(t, err)
+	defer r.Close()
+	for _, target := range []string{f.dir, link, link, f.dir} {
+		os.Remove(link)
+		must(t, os.Symlink(target, link))
+		round, err := r.Read(t.Context(), time.Hour)
+		must(t, err)
+		if hasTrouble := round.Trouble != nil; hasTrouble != (target == link) {
+			t.Errorf("with a link to %s the trouble is %v", target, round.Trouble)
+		}
+	}
+	s.expect(t, "afterwards", numbered(0, 2))
+}
+
 func TestALineThatWasLoggedTwiceInAnInstantAndUploadedTwiceIsReadTwice(t *testing.T) {
 	f, s := newFolder(t), newSpool()
 	once := madeFile{}.add(1, 0, 1)
