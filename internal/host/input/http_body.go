@@ -6,6 +6,7 @@ import (
 	"compress/flate"
 	"compress/gzip"
 	"compress/zlib"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -61,6 +62,29 @@ func unpacking(sent io.Reader, encoding string) (io.Reader, error) {
 		return sent, nil
 	}
 	packed := bufio.NewReader(sent)
+	unpacked, err := newDecoder(packed, encoding)
+	return wholeBody{unpacked, packed}, err
+}
+
+// A wholeBody fails if its decoder ends before the body does, as deflate's does after its
+// first stream. The rest would be confirmed, and be in no entry.
+type wholeBody struct {
+	unpacked io.Reader
+	packed   *bufio.Reader
+}
+
+func (b wholeBody) Read(p []byte) (int, error) {
+	n, err := b.unpacked.Read(p)
+	if err != io.EOF {
+		return n, err
+	}
+	if rest, _ := b.packed.Peek(1); len(rest) > 0 {
+		return n, errors.New("more follows the end of what is packed")
+	}
+	return n, io.EOF
+}
+
+func newDecoder(packed *bufio.Reader, encoding string) (io.Reader, error) {
 	switch encoding {
 	case "gzip", "x-gzip":
 		return gzip.NewReader(packed)

@@ -62,6 +62,9 @@ func TestBodiesAreUnpackedAsShippersPackThem(t *testing.T) {
 				t.Errorf("%s: %d of its %d bytes pass for a whole body", p.encoding, cut, len(packed))
 			}
 		}
+		if got, err := unpack(append(p.pack(text), packed...), r); err == nil && len(got) != 2*len(text) {
+			t.Errorf("%s: of two streams in one body, %d bytes are taken without an error", p.encoding, len(got))
+		}
 		if _, err := unpack(p.pack(tooMuch), r); !errors.Is(err, errBodySize) {
 			t.Errorf("%s: a body that unpacks to too much gives %v", p.encoding, err)
 		}
@@ -76,6 +79,7 @@ func TestOnlyAnArrayOfObjectsIsSplit(t *testing.T) {
 		`[{"a":"],["},{"b":[{}]}]`:             "{\"a\":\"],[\"}\n{\"b\":[{}]}\n",
 		"\n[\n  {\n    \"a\": \"<1>\"\n}]\r\n": "{\"a\":\"<1>\"}\n",
 		`[{"a":1},2]`:                          "",
+		"\ufeff[{},{}]":                        "{}\n{}\n",
 		`[]`:                                   "",
 		"[{}]\n[{}]\n":                         "",
 		`[{"cut":`:                             "",

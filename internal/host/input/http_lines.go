@@ -25,10 +25,14 @@ func (jsonLines) split(_ *http.Request, body []byte, _ *Rule) (posted, error) {
 	return posted{lines: body}, nil
 }
 
+// byteOrderMark is what PowerShell begins its text with.
+var byteOrderMark = []byte("\ufeff")
+
 var errNotAnObject = errors.New("an item is not an object")
 
 // linesOfArray puts each object of a JSON array on a line, without the white space between its tokens.
 func linesOfArray(body []byte) (lines []byte, isArray bool) {
+	body = bytes.TrimPrefix(body, byteOrderMark)
 	if !mayBeArray(body) || !json.Valid(body) {
 		return nil, false
 	}
@@ -49,7 +53,7 @@ func linesOfArray(body []byte) (lines []byte, isArray bool) {
 
 // mayBeArray reports whether a body begins as an array of objects does.
 func mayBeArray(start []byte) bool {
-	inside, opens := bytes.CutPrefix(bytes.TrimSpace(start), []byte("["))
+	inside, opens := bytes.CutPrefix(bytes.TrimSpace(bytes.TrimPrefix(start, byteOrderMark)), []byte("["))
 	return opens && bytes.HasPrefix(bytes.TrimSpace(inside), []byte("{"))
 }
 

@@ -137,6 +137,7 @@ func TestSyslogFraming(t *testing.T) {
 		{"NULs", "<1>a\x00<2>b\x00<3>c\x00", []string{"<1>a", "<2>b", "<3>c"}},
 		{"JSON and NULs", "{}\x00{}\x00", []string{"{}", "{}"}},
 		{"NULs, and a first message of two lines", "<1>a\nb\x00<2>c\x00", []string{"<1>a", "b", "<2>c"}},
+		{"NULs, and a first message with JSON and markup", "<1>a\n{\n<b>\x00<2>c\x00", []string{"<1>a", "{", "<b>", "<2>c"}},
 		{"newlines and NULs", "<1>a\n\x00<2>b\n\x00", []string{"<1>a", "<2>b"}},
 		{"a NUL in the first of some lines", "<1>a\x00b\n<2>c\n<3>d\n", []string{"<1>a", "b", "<2>c", "<3>d"}},
 		{"a NUL in a later line", "<1>a\n<2>b\x00<3>c\n", []string{"<1>a", "<2>b\x00<3>c"}},

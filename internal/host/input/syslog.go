@@ -118,6 +118,7 @@ type syslogStream struct {
 
 	hasBegun  bool
 	hasCounts bool   // the first message had one
+	isJSON    bool   // the first message began as an object does
 	ends      string // the bytes that end a message without a count; empty until that is known
 	lastEnd   string // that of the last such message
 
@@ -146,6 +147,7 @@ func (s *syslogStream) next() ([]byte, error) {
 	if !s.hasBegun {
 		s.hasBegun = true
 		_, _, s.hasCounts = s.count()
+		s.isJSON = s.in.has(0, '{')
 		if !s.opensMessage(0) {
 			s.ends = newlineOnly
 		}
@@ -178,7 +180,7 @@ const (
 
 // line returns a message that runs to its ending byte, or to the end of the connection.
 func (s *syslogStream) line() ([]byte, error) {
-	if s.ends == "" && s.lastEnd == newlineOnly && s.opensMessage(0) {
+	if s.ends == "" && s.lastEnd == newlineOnly && s.beginsAsTheFirstDid() {
 		s.ends = newlineOnly
 	}
 	message, end, err := s.in.endedBy(cmp.Or(s.ends, newlineOrNUL), chain.MaxEntry)
@@ -190,6 +192,19 @@ func (s *syslogStream) line() ([]byte, error) {
 		s.seemsCutShort = true
 	}
 	return message, err
+}
+
+// beginsAsTheFirstDid reports whether a second message begins here, and not a further line of
+// the first, which may well be JSON or markup.
+func (s *syslogStream) beginsAsTheFirstDid() bool {
+	if s.isJSON {
+		return s.in.has(0, '{')
+	}
+	if !s.in.has(0, '<') {
+		return false
+	}
+	_, end := s.in.number(1)
+	return end > 1 && s.in.has(end, '>')
 }
 
 // skipSecondEnd passes over the NUL of a sender that ends each message with a newline and a NUL.
