@@ -5,8 +5,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/server/commit"
 	"github.com/shardwitness/shardwitness/internal/server/ledger"
-	"github.com/shardwitness/shardwitness/internal/server/price"
-	"github.com/shardwitness/shardwitness/internal/server/store"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -64,23 +62,6 @@ func (in *intake) doubtAbout(b *binding, offer *ledger.Offer) doubt {
 // A doubt of the offer itself always remains. Its stream may have been settled since, but the
 // offer has not been compared with what repair brought in for that.
 func (d doubt) remains(b *binding) bool { return d == doubtOfOffer || !b.cleared.Load() }
-
-var errUnsigned = &wire.Error{Code: wire.CodeInvalid, Text: "the header is not signed with its checkpoint's key"}
-
-// checkSignature is for a record that may have been saved already (R10). A thief's copy with a
-// good ticket and a worthless signature would compare equal with the peers', and so repair would
-// never bring the true one.
-func (b *binding) checkSignature(record *store.Record, bill *budget.Work) error {
-	if record.Checkpoint != nil {
-		return nil // it was verified when it was opened
-	}
-	*bill += price.Signature
-	header := &record.Share.SignedHeader
-	if !b.headerKey.Signed(header.Fingerprint[:], header.Signature) {
-		return errUnsigned
-	}
-	return nil
-}
 
 // errNotCleared puts off an offer that has not passed its peer check. If it has a rival, the
 // servers that hold that show it to the host themselves (R7).

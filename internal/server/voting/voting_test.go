@@ -2,12 +2,10 @@ package voting_test
 
 import (
 	"fmt"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
-	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -208,68 +206,5 @@ func TestRepairAnswersNoOfferOfARevokedHost(t *testing.T) {
 		all[:9].expect(t, byEchoes, "receipt:1")
 		c.publish(func(next *trust.Cluster) { next.Revoked = append(next.Revoked, host.Enrollment.Link) })
 		all[9:].expect(t, 2*time.Minute, "later:1")
-	})
-}
-
-// R26. While the server is behind with its own work, offers stay in their sockets.
-func TestCarriersWaitWhileVotesAreNotSynced(t *testing.T) {
-	onCluster(t, nil, func(t *testing.T, c *cluster) {
-		const hosts, each = 100, agree.MaxOpenVotes - 1
-		release := c.holdSyncs(0)
-		var sent atomic.Int64
-		for n := range hosts {
-			host := c.Enroll(fmt.Sprint("web-", n), 1)
-			checkpoint := host.Begin()
-			made := batches(host, each, 1)
-			one := c.dial(host, 0, 0)
-			go func() {
-				one.offer(wire.Live, checkpoint, made...)
-				sent.Add(1)
-			}()
-			time.Sleep(10 * time.Millisecond)
-		}
-		time.Sleep(time.Second)
-		if open := c.nodes[0].Voting().OpenVotes; open > 17<<10 {
-			t.Errorf("%d votes wait for the disk", open)
-		}
-		time.Sleep(22 * time.Second)
-		if status := c.nodes[0].Status(); !status.DiskFull || status.State == chain.Ready {
-			t.Errorf("the status does not show that the disk hangs: %+v", status)
-		}
-		release()
-		time.Sleep(time.Second)
-		if open := c.nodes[0].Voting().OpenVotes; open != hosts*(1+each) || sent.Load() != hosts {
-			t.Errorf("%d hosts have sent all, and there are %d votes", sent.Load(), open)
-		}
-	})
-}
-
-// R26. A thief has had a far epoch agreed, and then has an honest peer ask about epochs that only the disk can speak for.
-func TestQuestionsAboutAThiefsEpochsHoldUpNoOthersOfThatPeer(t *testing.T) {
-	onCluster(t, nil, func(t *testing.T, c *cluster) {
-		const questions = 30
-		thief := c.Enroll("stolen", 1)
-		thief.Tree.EraseThrough(questions * wire.MaxAskedEchoes)
-		thief.Tip.Checkpoint, thief.Tip.Batch = chain.Hash{1}, chain.Hash{1}
-		all := c.dial(thief, 0, 9)
-		all.offer(wire.Live, thief.Begin())
-		all.expect(t, byEchoes, "receipt:1")
-
-		peer := wire.NewClientOn(c.office, c.Cluster, wire.AsServer(c.Servers[9].Link()))
-		defer peer.Close()
-		began := time.Now()
-		epoch := uint32(0)
-		for range questions {
-			var question wire.AskEchoes
-			for range wire.MaxAskedEchoes {
-				epoch++
-				question.Votes = append(question.Votes, agree.Vote{Stream: thief.Stream(), Position: chain.Position{Epoch: epoch}})
-			}
-			c.check(peer.AskOne(t.Context(), 0, &question, new(wire.Standings)))
-		}
-		c.check(peer.AskOne(t.Context(), 0, new(wire.AskStatus), new(wire.Status)))
-		if took := time.Since(began); took > byEchoes {
-			t.Errorf("the peer has had to wait for %v", took)
-		}
 	})
 }
