@@ -146,3 +146,6 @@ The first of the two cycles that were owed could be paid by cycles from before t
 
 The same test for keys used to find a batch's AES key for 3 s. The library's two copies are now overwritten through `reflect`, and the epoch secret's sharing and HKDF are done on the stack.
 In 30 runs, the first theft then found nothing.
+
+A tester then found that a second deflate stream in one body was confirmed and dropped, and that a line of JSON or markup in Python's first message passed for a second message. Any
+bytes after what is packed now fail the request, and only a real priority shows a second message.

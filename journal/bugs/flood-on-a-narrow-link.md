@@ -2,7 +2,7 @@
 
 Fixed.
 
-Each input now has [a declared rate](../declared-rate.md), and nothing is guessed from its history. `TestAFloodIsHeldBackAlthoughEachOfItsBatchesTakesHalfAMinute` passes, with nothing declared.
+Each input now has [a declared rate](../declared-rate.md), and nothing is guessed from its history. `TestAFloodIsHeldBackAlthoughEachOfItsBatchesTakesHalfAMinute` passes, with nothing declared. A link that saves less than the default rate needs a lower one (`TestAFloodIsHeldBackOnALinkBelowTheDefaultRate`).
 
 What follows is the account from before that.
 

@@ -280,3 +280,13 @@ func TestOneInputsBacklogIsNotChargedToAnother(t *testing.T) {
 		}
 	}
 }
+
+// R27. This link cannot carry the default rate, so a lower one has to be declared.
+func TestAFloodIsHeldBackOnALinkBelowTheDefaultRate(t *testing.T) {
+	const declared, saving, flood = 16 << 10, 32 << 10, 4 << 20
+	h := newDatagramHost(declared)
+	h.run(time.Hour, flood, saving)
+	if unsaved := h.unsavedBytes.Load(); unsaved > 5<<20 {
+		t.Errorf("%d MiB are unsaved", unsaved>>20)
+	}
+}
