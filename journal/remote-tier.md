@@ -33,6 +33,26 @@ Repaired records are newly written, so they used to stay local for a week, and f
 share segments. So the oldest local ones now move whenever the disk is two thirds full, whatever their age. That also covers a disk that is simply too small.
 Repair can be faster than the remote store, so it waits while the disk is seven eighths full and there is enough to move.
 
+## Moves that are seen to fail
+
+With a wrong bucket or key, a server started and said `ready`, and nothing showed for a week. A missing right to abort uploads showed only at the first expiry, and then stopped all moves.
+So a server now puts, reads, lists and removes one small object at its start. It still starts if that fails, since it can take writes for days without its bucket.
+
+A bucket with versions only hid what was removed. A warning would have left purged shares there, so each version is now removed. That costs no listing in a bucket without versions, since a HEAD says which kind it is.
+Under Object Lock the probe's own version cannot go either, so that one refusal is only logged, and a missing right to remove versions shows as late as the first expiry.
+
+## Parts side by side
+
+`BenchmarkMove` moves 256 MiB to versitygw, behind a proxy that adds 30 ms to each request and the time of 90 MB/s. The two ran in turn, on 11 shared cores at a load of 30 to 85.
+
+| | MB/s, three runs |
+|---|---|
+| One part of 16 MiB at a time | 28, 28, 26 |
+| Eight of 8 MiB, both up and back | 135, 120, 103 |
+
+**That misses the 240 MB/s of a server at full load.** The proxy's delays alone would allow 270, so the rest is the local S3 server's work, the checksums, and the steps that do not overlap. That was not profiled.
+The next step would be to read one segment back while the next goes up, which takes twice the 64 MiB of memory. The scrub's rate cannot be set yet.
+
 ## How it is tested
 
 `go test -tags integration ./internal/server/store` builds and starts versitygw, behind a proxy that hangs up, stays silent or flips bits, and fails every local step

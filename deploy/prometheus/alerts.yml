@@ -56,7 +56,7 @@ groups:
         for: 2h
         labels: {severity: warning}
         annotations:
-          summary: Some lives could have been cut ten days ago. Until the authority signs, the disks only fill.
+          summary: Some lives could have been cut 17 days ago. Until the authority signs, the disks only fill.
 
   - name: shardwitness-server
     rules:
@@ -120,6 +120,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The remote store does not answer, or files have been changed and are being read again.
+      - alert: ShardWitnessRemoteFails
+        expr: shardwitness_server_remote_fails == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The remote store fails to take or to remove objects.
       - alert: ShardWitnessDiskFull
         expr: shardwitness_server_disk_full == 1
         labels: {severity: critical}

@@ -217,7 +217,7 @@ tests:
         alertname: ShardWitnessExpiryOverdue
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "Some lives could have been cut ten days ago. Until the authority signs, the disks only fill."}
+            exp_annotations: {summary: "Some lives could have been cut 17 days ago. Until the authority signs, the disks only fill."}
       - {eval_time: 370m, alertname: ShardWitnessExpiryOverdue}
 
   - name: a disk that is nearly full
@@ -375,6 +375,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: "0"}
             exp_annotations: {summary: "The remote store does not answer, or files have been changed and are being read again."}
+
+  - name: a remote store fails for good, and another for a moment
+    interval: 1m
+    input_series:
+      - {series: 'shardwitness_server_remote_fails{instance="0"}', values: '1x20'}
+      - {series: 'shardwitness_server_remote_fails{instance="1"}', values: '0x15 1x5'}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: ShardWitnessRemoteFails
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: "0"}
+            exp_annotations: {summary: "The remote store fails to take or to remove objects."}
 
   - name: a server slows one host, holds others back, and runs short of connections
     interval: 1m

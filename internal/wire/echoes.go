@@ -123,6 +123,8 @@ type Voting struct {
 	// LivesOffering have offered it something lately. LivesHeldBack are those among them whose
 	// last offer got no vote, to leave the disk to others (R27).
 	LivesOffering, LivesHeldBack uint64
+	// RemoteFails says that its object store does not take or remove objects, so that its disk will fill.
+	RemoteFails bool
 }
 
 func (*Voting) Kind() Kind { return KindVoting }
@@ -132,7 +134,8 @@ func (m *Voting) Append(b []byte) []byte {
 	b = codec.Uvarint(b, uint32(m.Hears))
 	b = codec.Uvarint(b, m.OpenVotes)
 	b = codec.Uvarint(b, m.LivesOffering)
-	return codec.Uvarint(b, m.LivesHeldBack)
+	b = codec.Uvarint(b, m.LivesHeldBack)
+	return codec.Bool(b, m.RemoteFails)
 }
 
 func (m *Voting) Read(r *codec.Reader) {
@@ -141,4 +144,5 @@ func (m *Voting) Read(r *codec.Reader) {
 	m.OpenVotes = r.Uvarint(math.MaxUint64)
 	m.LivesOffering = r.Uvarint(math.MaxUint64)
 	m.LivesHeldBack = r.Uvarint(math.MaxUint64)
+	m.RemoteFails = r.Bool()
 }

@@ -69,7 +69,7 @@ func storeFlags(cmd *cobra.Command, o *store.Options) {
 	// journal/remote-tier.md.
 	flags.StringVar(&o.Remote.URL, "remote", "", "move old segments to this server's own S3 store at `URL`, as in https://HOST/BUCKET/PREFIX;\n"+
 		"its keys come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_SHARED_CREDENTIALS_FILE")
-	flags.StringVar(&o.Remote.Region, "remote-region", "us-east-1", "the remote store's `REGION`")
+	flags.StringVar(&o.Remote.Region, "remote-region", "", "the remote store's `REGION` (default that in an address of Amazon's, or else us-east-1)")
 	flags.DurationVar(&o.Remote.After, "remote-after", 7*24*time.Hour, "how old a segment is when it moves")
 	command.BytesFlag(cmd, &o.Reserve, "reserve", "refuse writes when the disk has less than this free; 0 is 1GiB, or less on a small disk")
 }

@@ -84,6 +84,7 @@ type serverStatus struct {
 	HoldsBackMost  bool         `json:"holds_back_most_hosts"`
 	HearsEchoes    []int        `json:"hears_echoes_from,omitempty"`
 	OpenVotes      uint64       `json:"open_votes"`
+	RemoteFails    bool         `json:"remote_fails"`
 	EarlierRelease bool         `json:"earlier_release"`
 	Error          string       `json:"error,omitempty"`
 }
@@ -229,7 +230,7 @@ func summarize(known trust.Known, answers []answer) clusterStatus {
 			AtAllowance: a.HostsAtAllowance, HeldBack: a.HostsHeldBack, OnProbation: a.IsOnProbation,
 			ComparedAgo: max(a.ComparedAgo, 0).Round(time.Millisecond).Seconds(), Unheard: slices.Collect(a.Unheard.All()),
 			HoldsBackMost: holdsBackMost(&a.voting), HearsEchoes: slices.Collect(a.voting.Hears.All()),
-			OpenVotes: a.voting.OpenVotes, EarlierRelease: a.isEarlierRelease,
+			OpenVotes: a.voting.OpenVotes, RemoteFails: a.voting.RemoteFails, EarlierRelease: a.isEarlierRelease,
 		}
 		if a.err != nil {
 			s.State, s.Error = unreachable, command.Printable(strings.TrimPrefix(a.err.Error(), fmt.Sprintf("server %d: ", i)))

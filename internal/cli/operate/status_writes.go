@@ -65,6 +65,9 @@ func (s serverStatus) notesOnWrites() (notes []string) {
 	if len(s.HearsEchoes) < peersNeeded {
 		notes = append(notes, fmt.Sprintf("hears the echoes of %d peers, and agreement takes %d", len(s.HearsEchoes), peersNeeded))
 	}
+	if s.RemoteFails {
+		notes = append(notes, "its remote store fails to take or to remove objects: see its log")
+	}
 	if s.HoldsBackMost {
 		notes = append(notes, "refuses most of its hosts for want of disk")
 	}

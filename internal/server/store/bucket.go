@@ -14,6 +14,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
 // ErrRemote means that the remote store gave no usable answer. That says
@@ -49,14 +50,19 @@ func isWebPage(info minio.ObjectInfo) bool { return strings.HasPrefix(info.Conte
 // Remote configures an S3-compatible store for old segments. It belongs to one server.
 type Remote struct {
 	URL                  string // http(s)://HOST/BUCKET[/PREFIX]; empty keeps everything local
-	Region               string // us-east-1
+	Region               string // by default that in an address of Amazon's, or else us-east-1
 	AccessKey, SecretKey string // if empty, from AWS's usual variables or credentials file
 
 	After   time.Duration // a segment moves once it is this old (7 days)
 	Timeout time.Duration // for one request (30 s); an upload gets as long for each part
 }
 
-const partSize = 16 << 20
+// One connection to a cloud's store carries under 100 MB/s, and a server at full load must move 240 MB/s
+// there and read it back. So several parts go side by side, and a move takes 64 MiB of memory for them.
+const (
+	partSize    = 8 << 20
+	partsAtOnce = 8
+)
 
 type bucket struct {
 	client       minio.Core
@@ -76,7 +82,7 @@ func openBucket(r Remote) (*bucket, error) {
 		keys = credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
 	}
 	client, err := minio.NewCore(u.Host, &minio.Options{Creds: keys, Secure: u.Scheme == "https",
-		Region: cmp.Or(r.Region, "us-east-1"), MaxRetries: 2})
+		Region: regionOf(r, u), MaxRetries: 2})
 	if err != nil {
 		return nil, fmt.Errorf("bad remote store: %w", err)
 	}
@@ -84,6 +90,11 @@ func openBucket(r Remote) (*bucket, error) {
 	b.checkpointReads = make(chan struct{}, remoteCheckpointsAtOnce)
 	b.name, b.prefix, _ = strings.Cut(strings.Trim(u.Path, "/"), "/")
 	return b, nil
+}
+
+// regionOf matters beyond the signature: for Amazon, the client calls the host of this region, whatever the URL says.
+func regionOf(r Remote, u *url.URL) string {
+	return cmp.Or(r.Region, s3utils.GetRegionFromURL(*u), "us-east-1")
 }
 
 func (b *bucket) key(name string) string { return path.Join(b.prefix, name) }
@@ -174,18 +185,67 @@ func (b *bucket) size(ctx context.Context, name string) (int64, error) {
 func (b *bucket) put(ctx context.Context, name string, r io.Reader, size int64) error {
 	ctx, cancel := context.WithTimeout(ctx, b.timeout*time.Duration(1+size/partSize))
 	defer cancel()
-	// No part may be among more than 10,000.
-	o := minio.PutObjectOptions{PartSize: uint64(max(partSize, size/9000))}
+	o := minio.PutObjectOptions{
+		PartSize:              uint64(max(partSize, size/9000)), // an object has at most 10,000 parts
+		NumThreads:            partsAtOnce,
+		ConcurrentStreamParts: true,
+		SendContentMd5:        true, // a bucket with Object Lock takes nothing without a checksum
+	}
 	_, err := b.client.Client.PutObject(ctx, b.name, b.key(name), r, size, o)
 	return remoteError(err)
 }
 
-// remove also drops the parts of an upload that was cut off.
+// errVersionStays means that an object is hidden, and that the store has refused to remove a version of it.
+var errVersionStays = fmt.Errorf("%w: it keeps a version of an object that was removed", ErrRemote)
+
+// remove also drops the parts of an upload that was cut off, and all versions of the object.
+// A bucket that keeps versions would otherwise only hide what has expired or was purged.
 func (b *bucket) remove(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, b.timeout)
 	defer cancel()
-	if err := b.client.RemoveIncompleteUpload(ctx, b.name, b.key(name)); err != nil {
+	key := b.key(name)
+	if err := b.client.RemoveIncompleteUpload(ctx, b.name, key); err != nil {
 		return remoteError(err)
 	}
-	return remoteError(b.client.RemoveObject(ctx, b.name, b.key(name), minio.RemoveObjectOptions{}))
+	info, err := b.client.StatObject(ctx, b.name, key, minio.StatObjectOptions{})
+	if !info.IsDeleteMarker {
+		if err := b.client.RemoveObject(ctx, b.name, key, minio.RemoveObjectOptions{}); err != nil {
+			return remoteError(err)
+		}
+	}
+	if err == nil && info.VersionID == "" {
+		return nil
+	}
+	return b.removeVersions(ctx, key, err == nil || info.IsDeleteMarker)
+}
+
+// removeVersions leaves the markers that hide an object until the last, or its data would show again.
+//
+// isVersioned is false if the store has not said so. An earlier try may yet have hidden the object, so
+// the versions are listed all the same, but a store that has none may refuse that.
+func (b *bucket) removeVersions(ctx context.Context, key string, isVersioned bool) error {
+	var data, markers []string
+	for version := range b.client.Client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: key, WithVersions: true}) {
+		switch {
+		case version.Err != nil && !isVersioned && codeOf(version.Err) != "":
+			return nil
+		case version.Err != nil:
+			return remoteError(version.Err)
+		case version.Key != key:
+		case version.IsDeleteMarker:
+			markers = append(markers, version.VersionID)
+		default:
+			data = append(data, version.VersionID)
+		}
+	}
+	for _, id := range append(data, markers...) {
+		err := b.client.RemoveObject(ctx, b.name, key, minio.RemoveObjectOptions{VersionID: id})
+		if codeOf(err) != "" {
+			return fmt.Errorf("%w: %s: %v", errVersionStays, key, err)
+		}
+		if err != nil {
+			return remoteError(err)
+		}
+	}
+	return remoteError(ctx.Err())
 }

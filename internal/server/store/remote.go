@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/shardwitness/shardwitness/internal/durable"
 )
 
@@ -21,10 +23,15 @@ func (f *file) object() string { return f.stem() + segmentExt }
 // moveSegments moves those that are old enough to the remote store, and younger ones
 // too, the oldest first, for as long as the disk is filling. A server that has lost its
 // bucket repairs far more in a day than its disk can hold.
+//
+// An object that cannot be removed stops no move, or the disk would fill for it.
 func (s *Store) moveSegments() error {
-	if err := s.removeUnwanted(); err != nil {
-		return err
-	}
+	err := errors.Join(s.removeUnwanted(), s.moveWhatIsDue())
+	s.remoteFaults.moving.Store(errors.Is(err, ErrRemote))
+	return err
+}
+
+func (s *Store) moveWhatIsDue() error {
 	before := s.opts.Now().Add(-cmp.Or(s.opts.Remote.After, 7*24*time.Hour)).UnixMicro()
 	for _, f := range s.view.Load().segments {
 		s.holdRoomToMove(f)
@@ -138,17 +145,32 @@ func (r *sweepReader) Read(p []byte) (int, error) {
 // verifyCopy reads all of it back. The remote store's own checksums would only
 // show what it received, not what it gives.
 func (s *Store) verifyCopy(f, old *file, pace pacer) error {
-	local, remote := s.sweep(old, pace, nil), s.sweepBlocks(f, pace)
-	for at := int64(0); at < old.size; at += remoteChunk {
-		e := extent{at, min(remoteChunk, old.size-at)}
-		want, err := local.get(e)
-		if err != nil {
+	local := s.sweep(old, pace, nil)
+	var buffers [partsAtOnce][]byte
+	for from := int64(0); from < old.size; from += partsAtOnce * partSize {
+		var parts []extent
+		for at := from; at < old.size && len(parts) < partsAtOnce; at += partSize {
+			parts = append(parts, extent{at, min(partSize, old.size-at)})
+		}
+		reads, ctx := errgroup.WithContext(s.ctx)
+		for i, part := range parts {
+			buffer := slices.Grow(buffers[i][:0], int(part.length))[:part.length]
+			reads.Go(func() (err error) {
+				buffers[i], err = s.bucket.readAt(ctx, f.object(), buffer, part.offset)
+				return err
+			})
+		}
+		if err := reads.Wait(); err != nil {
 			return err
 		}
-		if got, err := remote.get(e); err != nil {
-			return err
-		} else if !bytes.Equal(got, want) {
-			return remoteError(errors.New("a segment does not read back as it was sent"))
+		for i, part := range parts {
+			want, err := local.get(part)
+			if err != nil {
+				return err
+			}
+			if !bytes.Equal(buffers[i], want) {
+				return remoteError(errors.New("a segment does not read back as it was sent"))
+			}
 		}
 	}
 	return nil
@@ -296,6 +318,7 @@ func (s *Store) removeUnwanted() error {
 	if !s.unwanted.Swap(false) {
 		return nil
 	}
+	var stillLocked error // of an object that may go later, and need not keep the others
 	names, err := s.fs.List(dir)
 	for _, name := range names {
 		f, ext := s.parseOwnName(name)
@@ -310,10 +333,13 @@ func (s *Store) removeUnwanted() error {
 		if err = errors.Join(s.remove(s.pathOf(f, remoteExt)), s.fs.SyncDir(dir)); err == nil {
 			err = s.bucket.remove(s.ctx, f.object())
 		}
-		if err == nil {
+		if errors.Is(err, errVersionStays) {
+			stillLocked, err = err, nil
+		} else if err == nil {
 			err = s.remove(filepath.Join(dir, name))
 		}
 	}
+	err = cmp.Or(err, stillLocked)
 	if err != nil {
 		s.unwanted.Store(true)
 	}

@@ -45,7 +45,8 @@ type s3 struct {
 	remote  Remote
 	objects string // the folder in which the server keeps the bucket
 	state   atomic.Int32
-	refuses atomic.Pointer[func(*http.Request) bool] // if set, it picks reads to refuse, in any state
+	refuses atomic.Pointer[func(*http.Request) bool]                      // if set, it picks reads to refuse, in any state
+	first   atomic.Pointer[func(http.ResponseWriter, *http.Request) bool] // see intercept
 }
 
 func startS3(t testing.TB) *s3 {
@@ -55,7 +56,7 @@ func startS3(t testing.TB) *s3 {
 	must(t, err)
 	address, root := labtest.FreeAddress(t), t.TempDir()
 	server := exec.Command(strings.TrimSpace(string(program)), "--access", "tester", "--secret", "not-a-secret", "--port", address, "--quiet",
-		"posix", "--sidecar", t.TempDir(), root)
+		"posix", "--sidecar", t.TempDir(), "--versioning-dir", t.TempDir(), root)
 	server.Stderr, server.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(t, server.Start())
 	t.Cleanup(func() { server.Process.Kill(); server.Wait() })
@@ -82,6 +83,9 @@ func (s *s3) proxy(address string) http.HandlerFunc {
 	next := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
 	next.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
 	return func(w http.ResponseWriter, r *http.Request) {
+		if first := s.first.Load(); first != nil && (*first)(w, r) {
+			return
+		}
 		if refuses := s.refuses.Load(); refuses != nil && r.Header.Get("Range") != "" && (*refuses)(r) {
 			w.WriteHeader(http.StatusForbidden)
 			return

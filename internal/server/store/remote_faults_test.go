@@ -1,0 +1,220 @@
+//go:build integration
+
+package store
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+)
+
+// intercept has the proxy show each request to f first, which returns true if it has answered that.
+func (s *s3) intercept(f func(http.ResponseWriter, *http.Request) bool) { s.first.Store(&f) }
+
+func refusing(what func(*http.Request) bool) func(http.ResponseWriter, *http.Request) bool {
+	return func(w http.ResponseWriter, r *http.Request) bool {
+		if what(r) {
+			w.Header().Set("X-Amz-Request-Id", "1")
+			w.WriteHeader(http.StatusForbidden)
+		}
+		return what(r)
+	}
+}
+
+func TestAWrongSettingShowsBeforeAnythingHasMoved(t *testing.T) {
+	t.Parallel()
+	remote := startS3(t)
+	for name, spoil := range map[string]func(*Remote){
+		"a missing bucket": func(r *Remote) { r.URL = strings.Replace(r.URL, "/logs/", "/lgos/", 1) },
+		"an illegal name":  func(r *Remote) { r.URL = strings.Replace(r.URL, "/logs/", "/_/", 1) },
+		"a wrong secret":   func(r *Remote) { r.SecretKey = "another" },
+	} {
+		o := remote.options()
+		spoil(&o.Remote)
+		o.manual = false
+		s := open(t, t.TempDir(), o)
+		eventually(t, name+" shows", s.RemoteFails)
+	}
+
+	s := open(t, t.TempDir(), remote.options())
+	for name, isRefused := range map[string]func(*http.Request) bool{
+		"get":          func(r *http.Request) bool { return r.Header.Get("Range") != "" },
+		"list":         func(r *http.Request) bool { return r.URL.Query().Has("list-type") },
+		"list uploads": func(r *http.Request) bool { return r.URL.Query().Has("uploads") },
+		"delete":       func(r *http.Request) bool { return r.Method == http.MethodDelete },
+	} {
+		remote.intercept(refusing(isRefused))
+		if err := s.probeRemote(); err == nil || !s.RemoteFails() {
+			t.Errorf("without the right to %s, the probe gives %v", name, err)
+		}
+	}
+	remote.first.Store(nil)
+	if err := s.probeRemote(); err != nil || s.RemoteFails() || len(versionsIn(t, s)) > 0 {
+		t.Errorf("with all rights the probe gives %v, and leaves %q", err, versionsIn(t, s))
+	}
+}
+
+// versionsIn returns the key of each version in the bucket that has data.
+func versionsIn(t *testing.T, s *Store) (keys []string) {
+	t.Helper()
+	for version := range s.bucket.client.Client.ListObjectsIter(t.Context(), s.bucket.name, minio.ListObjectsOptions{Recursive: true, WithVersions: true}) {
+		must(t, version.Err)
+		if !version.IsDeleteMarker {
+			keys = append(keys, version.Key)
+		}
+	}
+	return keys
+}
+
+func TestAnObjectThatCannotBeRemovedStopsNoMove(t *testing.T) {
+	t.Parallel()
+	remote, h := startS3(t), newHost(0)
+	s := open(t, t.TempDir(), remote.options())
+	history(t, s, h)
+	must(t, s.moveSegments())
+
+	remote.intercept(refusing(func(r *http.Request) bool { return r.Method == http.MethodDelete }))
+	must(t, errors.Join(s.AddCuts(cutOf(h, 11, 89*day)), s.expire(), s.Append(h.epochs(1, 2))))
+	settle(t, s)
+	if err := s.moveSegments(); err == nil || !s.RemoteFails() || len(remote.segments("server")) != 11 {
+		t.Errorf("there are %d objects, after %v", len(remote.segments("server")), err)
+	}
+	remote.first.Store(nil)
+	if err := s.moveSegments(); err != nil || s.RemoteFails() || len(remote.segments("server")) != 10 {
+		t.Errorf("there are %d objects, after %v", len(remote.segments("server")), err)
+	}
+}
+
+// withLockedBucket returns options for a new bucket that keeps versions, and can lock them.
+func withLockedBucket(t *testing.T, remote *s3) Options {
+	o := remote.options()
+	o.Remote.URL = strings.Replace(o.Remote.URL, "/logs/", "/locked/", 1)
+	b, err := openBucket(o.Remote)
+	must(t, err)
+	must(t, b.client.MakeBucket(t.Context(), "locked", minio.MakeBucketOptions{ObjectLocking: true}))
+	return o
+}
+
+func TestExpiryRemovesEveryVersionOnceItsLockHasEnded(t *testing.T) {
+	t.Parallel()
+	remote, h := startS3(t), newHost(0)
+	// Amazon refuses an upload without a checksum under Object Lock.
+	remote.intercept(refusing(func(r *http.Request) bool {
+		return r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, segmentExt) && r.Header.Get("Content-Md5") == ""
+	}))
+	s := open(t, t.TempDir(), withLockedBucket(t, remote))
+	m := history(t, s, h)
+	must(t, errors.Join(s.probeRemote(), s.moveSegments()))
+	if keys := versionsIn(t, s); len(keys) != 10 {
+		t.Fatalf("the bucket has %q", keys)
+	}
+
+	oldest := s.bucket.key(s.view.Load().segments[0].object())
+	info, err := s.bucket.client.StatObject(t.Context(), "locked", oldest, minio.StatObjectOptions{})
+	must(t, err)
+	lock := func(status minio.LegalHoldStatus) {
+		must(t, s.bucket.client.PutObjectLegalHold(t.Context(), "locked", oldest, minio.PutObjectLegalHoldOptions{VersionID: info.VersionID, Status: &status}))
+	}
+	lock(minio.LegalHoldEnabled)
+
+	must(t, errors.Join(s.AddCuts(cutOf(h, 31, 69*day)), s.expire()))
+	for range 2 {
+		if err := s.moveSegments(); !errors.Is(err, errVersionStays) || !s.RemoteFails() || len(versionsIn(t, s)) != 8 {
+			t.Fatalf("with one of three locked, the bucket has %q after %v", versionsIn(t, s), err)
+		}
+	}
+	lock(minio.LegalHoldDisabled)
+	if err := s.moveSegments(); err != nil || s.RemoteFails() || len(versionsIn(t, s)) != 7 {
+		t.Errorf("with none locked, the bucket has %q after %v", versionsIn(t, s), err)
+	}
+	wantCut(t, s, m, h.stream, 31)
+}
+
+// appendSegment leaves one segment of about so many MiB.
+func appendSegment(t testing.TB, s *Store, h *host, mebibytes int) model {
+	m := model{}
+	for range mebibytes / 4 {
+		records := h.epochs(1, 0)
+		for range 16 {
+			records = append(records, h.share(4096))
+		}
+		must(t, s.Append(records))
+		m.add(records...)
+	}
+	settle(t, s)
+	return m
+}
+
+func TestTheBytesOfAMoveGoSideBySide(t *testing.T) {
+	t.Parallel()
+	remote := startS3(t)
+	s := open(t, t.TempDir(), remote.options())
+	m := appendSegment(t, s, newHost(0), 20)
+
+	// A request for the first part is kept waiting until one for another has come.
+	var puts, gets atomic.Int32
+	remote.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
+		count := &gets
+		if r.URL.Query().Has("partNumber") {
+			count = &puts
+		} else if r.Header.Get("Range") == "" {
+			return false
+		}
+		count.Add(1)
+		for end := time.Now().Add(20 * time.Second); count.Load() < 2; time.Sleep(time.Millisecond) {
+			if time.Now().After(end) {
+				t.Errorf("%s %s has gone alone", r.Method, r.URL)
+				break
+			}
+		}
+		return false
+	})
+	must(t, s.moveSegments())
+	if puts.Load() < 2 || gets.Load() < 2 {
+		t.Errorf("it took %d parts and %d reads", puts.Load(), gets.Load())
+	}
+	m.check(t, s)
+}
+
+// BenchmarkMove is for a store that takes 30 ms to answer, and carries 90 MB/s on each connection.
+func BenchmarkMove(b *testing.B) {
+	remote := startS3(b)
+	remote.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
+		bytes := max(r.ContentLength, 0)
+		var first, last int64
+		if _, err := fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last); err == nil {
+			bytes = last - first + 1
+		}
+		time.Sleep(30*time.Millisecond + time.Duration(bytes)*time.Second/90e6)
+		return false
+	})
+	s, h := open(b, b.TempDir(), remote.options()), newHost(0)
+	for b.Loop() {
+		b.StopTimer()
+		appendSegment(b, s, h, 256)
+		b.SetBytes(s.Stats().FreshBytes)
+		b.StartTimer()
+		must(b, s.moveSegments())
+	}
+}
+
+func TestTheRegionIsThatOfTheAddress(t *testing.T) {
+	for remote, want := range map[Remote]string{
+		{URL: "https://s3.eu-central-1.amazonaws.com/logs"}:                       "eu-central-1",
+		{URL: "https://s3.eu-central-1.amazonaws.com/logs", Region: "eu-north-1"}: "eu-north-1",
+		{URL: "https://s3.example.org/logs"}:                                      "us-east-1",
+	} {
+		u, err := url.Parse(remote.URL)
+		must(t, err)
+		if got := regionOf(remote, u); got != want {
+			t.Errorf("%+v is in %s", remote, got)
+		}
+	}
+}
