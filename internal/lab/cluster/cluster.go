@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardwitness/shardwitness/internal/authority"
+	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -169,9 +170,13 @@ func (c *Cluster) Enroll(ctx context.Context, hosts ...string) error {
 	if err != nil || len(fresh) == 0 {
 		return err
 	}
+	return c.onDiskFor(len(fresh), func(disk durable.FS) error { return c.enroll(ctx, a, disk, fresh) })
+}
+
+func (c *Cluster) enroll(ctx context.Context, a *authority.Authority, disk durable.FS, fresh []string) error {
 	ids, requests := make([]*identity.Identity, len(fresh)), make([]identity.Request, len(fresh))
-	err = inParallel(ctx, len(fresh), func(i int) (err error) {
-		ids[i], requests[i], err = identity.Create(c.Host(fresh[i]), identity.Host, fresh[i])
+	err := inParallel(ctx, len(fresh), func(i int) (err error) {
+		ids[i], requests[i], err = identity.CreateOn(disk, c.Host(fresh[i]), identity.Host, fresh[i])
 		return err
 	})
 	if err != nil {
