@@ -207,7 +207,11 @@ func TestEightEpochsDoNotHideSavedNumbers(t *testing.T) {
 // Whoever has a server's unwrap key can make that server's tickets. What he leaves stays after the
 // server is re-keyed. An unsigned batch in one epoch must not make it refuse an honest host ever after.
 func TestAnUnsignedBatchInAnOldEpochBlocksNoHonestHost(t *testing.T) {
-	s := unmarked.ownSite(t, 0)
+	underBothRules(t, testAnUnsignedBatchInAnOldEpochBlocksNoHonestHost)
+}
+
+func testAnUnsignedBatchInAnOldEpochBlocksNoHonestHost(t *testing.T, r rules) {
+	s := r.ownSite(t, 0)
 	h := s.host("ticketed")
 	h.epoch(t, 2, chain.Turn)
 	h.save(t)

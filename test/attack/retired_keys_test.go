@@ -21,9 +21,9 @@ import (
 
 // siteWithRetiredKeys returns a site in which some servers have been given new keys,
 // and the world as it was before.
-func siteWithRetiredKeys(t *testing.T, rekeyed disperse.Set) (*site, *fixture.World) {
+func siteWithRetiredKeys(t *testing.T, r rules, rekeyed disperse.Set) (*site, *fixture.World) {
 	hold(t, ownSites)
-	s := layOut(t, unmarked, accomplices)
+	s := layOut(t, r, accomplices)
 	t.Cleanup(s.close)
 	old := *s.World
 	s.Cluster = s.Cluster.Successor()
@@ -58,9 +58,13 @@ func (h *host) forgeReceipts(p *part, given []chain.Receipt, forged disperse.Set
 // R21 and R23. Some servers' keys were retired before the host was even enrolled. A thief who
 // has them, and three liars, names the old cluster file. A window must give what the whole life does.
 func TestRetiredKeysCountForNothingInAWindow(t *testing.T) {
+	underBothRules(t, testRetiredKeysCountForNothingInAWindow)
+}
+
+func testRetiredKeysCountForNothingInAWindow(t *testing.T, r rules) {
 	t.Parallel()
 	stolen := func(t *testing.T, rekeyed disperse.Set) *theft {
-		s, old := siteWithRetiredKeys(t, rekeyed)
+		s, old := siteWithRetiredKeys(t, r, rekeyed)
 		f := newTheft(t, s, "retired", 0)
 		f.victim.batch(0, chain.Turn)
 		f.victim.save(t)

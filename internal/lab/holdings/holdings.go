@@ -50,7 +50,7 @@ func ReadSaves(records string) (Saves, error) {
 
 // Held is what one server has of one host.
 type Held struct {
-	checkpoints map[chain.Hash]bool
+	checkpoints map[chain.Hash]bool  // whether each is marked
 	shares      map[chain.Hash]share // by fingerprint, and again by name: a receipt is for one of the two (R11)
 }
 
@@ -59,6 +59,7 @@ type share struct {
 	root       chain.Hash // as its header claims
 	size       int        // likewise
 	leaf       chain.Hash // of the bytes that are there
+	isByName   bool
 }
 
 func newHeld() *Held {
@@ -68,7 +69,7 @@ func newHeld() *Held {
 // addCheckpoint and addRun pass over what does not decode: it is then not held.
 func (h *Held) addCheckpoint(b []byte) {
 	if c, err := chain.ParseCheckpoint(b); err == nil {
-		h.checkpoints[c.Hash()] = true
+		h.checkpoints[c.Hash()] = c.Marked
 	}
 }
 
@@ -76,8 +77,9 @@ func (h *Held) addRun(b []byte) {
 	shares, _ := chain.ParseRun(nil, b)
 	for _, s := range shares {
 		if s.Data != nil {
-			held := share{s.Checkpoint, s.Root, int(s.Size), disperse.Leaf(s.Data)}
+			held := share{checkpoint: s.Checkpoint, root: s.Root, size: int(s.Size), leaf: disperse.Leaf(s.Data)}
 			h.shares[s.Fingerprint] = held
+			held.isByName = true
 			h.shares[s.Name()] = held
 		}
 	}
@@ -86,7 +88,8 @@ func (h *Held) addRun(b []byte) {
 // has needs the checkpoint too, since the server's share of the key is in there.
 func (h *Held) has(receiptHash record.Hash) bool {
 	s, ok := h.shares[chain.Hash(receiptHash)]
-	return ok && h.checkpoints[s.checkpoint]
+	isMarked, hasCheckpoint := h.checkpoints[s.checkpoint]
+	return ok && hasCheckpoint && s.isByName == isMarked
 }
 
 // Lacks returns an error if h is without one of the batches that were saved before a time.
