@@ -1,12 +1,18 @@
 package cluster
 
-import "github.com/shardwitness/shardwitness/internal/durable"
+import (
+	"os"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+)
 
 // unsynced is a disk for making many hosts' keys, which are then synced together. One by one, the syncs
 // for 40,000 hosts take over a minute. No host or server ever runs on it.
 type unsynced struct{ durable.FS }
 
 func (unsynced) SyncDir(string) error { return nil }
+
+func (unsynced) MkdirAll(dir string) error { return os.MkdirAll(dir, 0o700) }
 
 func (u unsynced) Open(name string, mode durable.Mode) (durable.File, error) {
 	file, err := u.FS.Open(name, mode)
