@@ -34,8 +34,13 @@ type link struct {
 	// Most early echoes find their votes at once. They stay in recent, which is small enough for the
 	// processor's cache. Those that it pushes out unused go on to overdue, which has the peer's room.
 	recent, overdue ring[earlyEcho]
-	heardAt         time.Duration // when the newest nonce was made that it has quoted
-	isHeard         bool
+	// wasted is how many echoes have gone to overdue and are still unused, less what time has forgiven.
+	// Each costs a wait for memory, during which no other peer is heard. So a liar gets only so many.
+	wasted   float64
+	wastedAt time.Duration
+
+	heardAt time.Duration // when the newest nonce was made that it has quoted
+	isHeard bool
 }
 
 type madeNonce struct {
@@ -130,8 +135,11 @@ func (c *Count[B]) open(ballot B, name *chain.Hash, now time.Duration) {
 	c.unexamined++
 	for peer := range c.links {
 		l := &c.links[peer]
-		if l.useEarlyEcho(&l.recent, name, now) || l.useEarlyEcho(&l.overdue, name, now) {
+		if l.useEarlyEcho(&l.recent, name, now) {
 			c.credit(t, peer)
+		} else if l.useEarlyEcho(&l.overdue, name, now) {
+			c.credit(t, peer)
+			l.wasted = max(0, l.wasted-1)
 		}
 	}
 }
@@ -178,6 +186,9 @@ func (c *Count[B]) Hear(peer int, nonce Nonce, echoes []byte, now time.Duration)
 	nonceAt := l.nonces[known].at
 	l.heardAt = max(l.heardAt, nonceAt)
 	l.isHeard = true
+	forgiven := float64(c.room) * float64(now-l.wastedAt) / float64(roomForgivenIn)
+	l.wasted = max(0, l.wasted-forgiven)
+	l.wastedAt = now
 
 	var space [warmAtOnce]uint32
 	for some := range slices.Chunk(echoes, warmAtOnce*EchoSize) {
@@ -208,10 +219,12 @@ func (c *Count[B]) hear(peer int, locator uint32, echo earlyEcho, now time.Durat
 	c.keep(l, locator, echo, now)
 }
 
-// keep adds an early echo. If the peer's room is full, it loses its oldest.
+// keep adds an early echo. A peer that has used up its room loses older echoes of its own.
 func (c *Count[B]) keep(l *link, locator uint32, echo earlyEcho, now time.Duration) {
 	pushedOut := l.recent.nextToGo()
-	if pushedOut != nil && pushedOut.item.counts(now) && !l.recent.growWithin(min(c.room, recentEchoes)) {
+	isOverdue := pushedOut != nil && pushedOut.item.counts(now) && !l.recent.growWithin(min(c.room, recentEchoes))
+	if isOverdue && l.wasted < float64(c.room) {
+		l.wasted++
 		if oldest := l.overdue.nextToGo(); oldest != nil && oldest.item.counts(now) {
 			l.overdue.growWithin(c.room)
 		}

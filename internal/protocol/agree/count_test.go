@@ -193,6 +193,24 @@ func TestAPeerHasItsWholeRoomForEarlyEchoes(t *testing.T) {
 	c.expect(t, names...)
 }
 
+// Only echoes that are never used count against a peer, however long this server lags.
+func TestAFloodReachesOnlyTheSmallRingAndALagDoesNot(t *testing.T) {
+	const room = 4 * recentEchoes
+	names := someNames(4 * room)
+	c := newCounter(room)
+	for some := range slices.Chunk(names, room) {
+		c.echo(1, 6, some...)
+		c.vote(some...)
+	}
+	c.expect(t, names...)
+
+	c.echo(7, 7, names[:2*room]...)
+	c.echo(7, 7, names[:2*room]...)
+	if kept := c.links[7].overdue.newest; kept != room {
+		t.Errorf("%d unused echoes have gone to the large ring", kept)
+	}
+}
+
 func TestEachVoteIsAgreedOrLate(t *testing.T) {
 	names := someNames(1000)
 	c := newCounter(256)

@@ -19,8 +19,8 @@ type Ballot interface {
 //
 // A question costs nine peers far more than an echo does. When one server that is needed stalls, all
 // batches are late at once, and asking about them all would keep the cluster overloaded long after
-// the stall. So questions have a budget. It gets back those that four peers answer with "stored":
-// then the cluster is ahead of this server, and asking is how it catches up.
+// the stall. So questions have a budget. It gets back those that decide an offer which still waits. Where
+// servers are offered a record many seconds apart, no echo counts any more, and asking is the only way on.
 type Inquirer[B Ballot] struct {
 	// Each of these is in the order of its times.
 	unasked, asked, expiring []dueBallot[B]
@@ -141,10 +141,8 @@ func (q *Inquirer[B]) TakeAnswer(inquiry *Inquiry[B], peer int, standings []Stan
 		isVouchedFor := a.stored.Len() >= peersToVouch
 		hasQuorum := a.echoed.Len() >= peersToEcho && inquiry.Ballots[i].IsVoted()
 		a.isAgreed = isVouchedFor || hasQuorum
-		if a.isAgreed {
+		if a.isAgreed && inquiry.Ballots[i].IsWaiting() {
 			agreed = append(agreed, inquiry.Ballots[i])
-		}
-		if isVouchedFor {
 			q.budget++
 		}
 	}

@@ -60,7 +60,7 @@ func TestOldAndMisshapenAnswersCountForNothing(t *testing.T) {
 	}
 }
 
-// askFor looks every 25 ms, has four peers give one answer to everything, and returns how much was asked.
+// askFor looks every 25 ms, has six peers give one answer to everything, and returns how much was asked.
 func askFor(q *Inquirer[*ballot], from, until time.Duration, answer Standing) (asked int) {
 	for now := from; now < until; now += 25 * time.Millisecond {
 		inquiry := q.NextInquiry(2000, now)
@@ -68,7 +68,7 @@ func askFor(q *Inquirer[*ballot], from, until time.Duration, answer Standing) (a
 			continue
 		}
 		asked += len(inquiry.Ballots)
-		for peer := 1; peer <= 4; peer++ {
+		for peer := 1; peer <= 6; peer++ {
 			for _, b := range q.TakeAnswer(inquiry, peer, slices.Repeat([]Standing{answer}, len(inquiry.Ballots)), now) {
 				b.isOver = true
 			}
@@ -77,9 +77,9 @@ func askFor(q *Inquirer[*ballot], from, until time.Duration, answer Standing) (a
 	return asked
 }
 
-func TestOnlyQuestionsThatTheClusterIsAheadOfAreFree(t *testing.T) {
+func TestOnlyQuestionsThatDecideAnOfferAreFree(t *testing.T) {
 	const late = 100_000
-	for answer, want := range map[Standing]int{Voted: 3 * questionsPerSecond, Stored: late} {
+	for answer, want := range map[Standing]int{Silent: 3 * questionsPerSecond, Voted: late, Stored: late} {
 		q := NewInquirer[*ballot]()
 		for range late {
 			q.Add(new(ballot), 0)
@@ -108,7 +108,7 @@ func TestABallotIsAskedAboutAgainUntilItExpires(t *testing.T) {
 	hopeless, stored := new(ballot), &ballot{isOver: true}
 	q.Add(stored, 0)
 	q.Add(hopeless, 0)
-	if asked := askFor(q, 0, OfferWaits, Voted); asked != int(OfferWaits/askAgainAfter) {
+	if asked := askFor(q, 0, OfferWaits, Silent); asked != int(OfferWaits/askAgainAfter) {
 		t.Errorf("it was asked about %d times", asked)
 	}
 	if early := q.TakeExpired(OfferWaits - 1); len(early) > 0 {

@@ -27,8 +27,10 @@ const (
 
 // Rings.
 const (
-	smallestRing    = 64
-	recentEchoes    = 16 << 10
+	smallestRing = 64
+	recentEchoes = 16 << 10
+	// roomForgivenIn is how often a peer may fill its whole room with echoes that are never used.
+	roomForgivenIn  = 10 * time.Second
 	bucketsPerPlace = 2
 	// longestBucket bounds the work that a peer causes with many echoes of one locator.
 	longestBucket = 16

@@ -99,6 +99,12 @@ type filedVotes struct {
 	next    int // for PruneFiled
 }
 
+func (f *filedVotes) add(b *Ballot) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.ballots = append(f.ballots, b)
+}
+
 func (b *Ballot) isSettledOnDisk(committer *commit.Committer) bool {
 	settledIn := b.settledIn.Load()
 	return settledIn > 0 && committer.IsDurable(settledIn-1)

@@ -3,6 +3,8 @@ package ledger
 import (
 	"context"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -13,48 +15,80 @@ import (
 // Neither is ever refused, even beside a rival vote.
 
 // LoadVotes takes in votes that AppendFiled has written, apart from those that the store has settled.
-// It must be called before any offer is entered.
+// It must be called once, before any offer is entered.
 func (l *Ledger) LoadVotes(filed []byte) error {
+	byStream := map[chain.Stream][]*Ballot{}
+	var streams []chain.Stream
 	r := codec.NewReader(filed)
 	for r.Len() > 0 {
 		b := readFiled(r)
 		if err := r.Err(); err != nil {
 			return err
 		}
-		s := l.Stream(b.vote.Stream)
-		if !s.isSettledAtStart(b) && s.restore(b) {
-			l.filed.ballots = append(l.filed.ballots, b)
-			l.proposals.add(Proposal{Ballot: b, IsNewVote: true}, true)
+		id := b.vote.Stream
+		if byStream[id] == nil {
+			streams = append(streams, id)
 		}
+		byStream[id] = append(byStream[id], b)
 	}
-	return nil
+
+	var loading errgroup.Group
+	loading.SetLimit(streamsLoadedAtOnce)
+	for _, id := range streams {
+		loading.Go(func() error {
+			l.Stream(id).loadVotes(byStream[id])
+			return nil
+		})
+	}
+	return loading.Wait()
 }
 
-// isSettledAtStart takes the lock itself. Nearly all votes in a file are for marked records
-// that have been stored since, and those take no read of the disk. In doubt a vote stays.
-func (s *StreamState) isSettledAtStart(b *Ballot) bool {
-	if b.isKnownAsMarked {
-		s.mu.Lock()
-		e, err := s.lookUpSpans(b.vote.Position.Epoch, new(budget.Work))
-		isStored := err == nil && e.outline.Holds(b.vote.Checkpoint, b.vote.Position.Index)
-		s.mu.Unlock()
-		if isStored {
-			return true
+// loadVotes looks each epoch up once, since an outage can leave a fleet with a million votes. It takes the lock itself.
+func (s *StreamState) loadVotes(ballots []*Ballot) {
+	epochs := map[uint32]*EpochState{}
+	for _, b := range ballots {
+		if s.isSettledAtStart(b, epochs) {
+			continue
 		}
+		s.mu.Lock()
+		if s.voteEqualTo(&b.vote) == nil {
+			s.addBallot(b)
+			s.ledger.filed.add(b)
+			s.ledger.proposals.add(Proposal{Ballot: b, IsNewVote: true}, true)
+		}
+		s.mu.Unlock()
+	}
+}
+
+// isSettledAtStart takes the lock itself. Nearly all votes in a file are for marked records that have been
+// stored since, or have nothing in their way, and an outline shows both. In doubt a vote stays.
+func (s *StreamState) isSettledAtStart(b *Ballot, epochs map[uint32]*EpochState) bool {
+	at := b.vote.Position
+	if !s.ledger.store.Keepable(s.id).Has(at.Epoch) {
+		return true
+	}
+	var bill budget.Work
+	s.mu.Lock()
+	e := epochs[at.Epoch]
+	if e == nil {
+		var err error
+		e, err = s.lookUpSpans(at.Epoch, &bill)
+		if err != nil {
+			s.mu.Unlock()
+			return false
+		}
+		epochs[at.Epoch] = e
+	}
+	found, err := s.findRecordOrRivalIn(e, &b.vote, &bill)
+	s.mu.Unlock()
+	if found == nil || err != nil {
+		return false
+	}
+	if b.isKnownAsMarked && e.outline.Holds(b.vote.Checkpoint, at.Index) {
+		return true
 	}
 	isSettled, err := s.isSettled(&b.vote)
 	return isSettled && err == nil
-}
-
-// restore adds a vote, and reports false if the stream has it already. It takes the lock itself.
-func (s *StreamState) restore(b *Ballot) (isNew bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.voteEqualTo(&b.vote) != nil {
-		return false
-	}
-	s.addBallot(b)
-	return true
 }
 
 // isSettled reports whether the disk has what would end a vote. It may be wrong
@@ -92,6 +126,10 @@ func (s *StreamState) findRecordOrRival(v *agree.Vote, bill *budget.Work) (*obst
 	if e.isStale {
 		return nil, errLost
 	}
+	return s.findRecordOrRivalIn(e, v, bill)
+}
+
+func (s *StreamState) findRecordOrRivalIn(e *EpochState, v *agree.Vote, bill *budget.Work) (*obstacle, error) {
 	for i := range e.outline.Spans {
 		if span := &e.outline.Spans[i]; span.Indexes.Has(v.Position.Index) {
 			return obstacleIn(e, span, v.Position.Index), nil

@@ -41,6 +41,9 @@ const (
 	// An offer's memory is used again if its share has at most 2^reusedShareBits bytes.
 	reusedShareBits = 16
 
+	// streamsLoadedAtOnce is how many streams a start looks up side by side, for their votes.
+	streamsLoadedAtOnce = 16
+
 	// smallVoteGroup is the number of votes from which a sync is not put off for more.
 	smallVoteGroup = 256
 	// Carriers wait while maxBacklog offers wait for this server's own work.

@@ -61,9 +61,9 @@ type file struct {
 	frame []byte // only to save allocations
 }
 
-// openFile passes on the votes that the files have, a frame at a time.
-func openFile(fsys durable.FS, dir string, log *slog.Logger, each func(votes []byte) error) (*file, error) {
-	f := &file{fs: fsys, dir: dir}
+// openFile also returns the votes that the files have.
+func openFile(fsys durable.FS, dir string, log *slog.Logger) (f *file, filed []byte) {
+	f = &file{fs: fsys, dir: dir}
 	var newest []byte
 	for i := range fileNames {
 		content, err := durable.ReadFile(fsys, f.path(i))
@@ -81,12 +81,12 @@ func openFile(fsys durable.FS, dir string, log *slog.Logger, each func(votes []b
 		of, votes, size := readFrame(newest)
 		if size == 0 || of != f.turn {
 			size = durable.Block // frames after a damaged one still count
-		} else if err := each(votes); err != nil {
-			return nil, fmt.Errorf("%s: %w", f.path(f.current), err)
+		} else {
+			filed = append(filed, votes...)
 		}
 		newest = newest[min(size, len(newest)):]
 	}
-	return f, nil
+	return f, filed
 }
 
 // readFrame returns a size of zero unless b begins with a whole frame. Its size includes its padding.

@@ -26,14 +26,8 @@ func newDisk(t testing.TB) *faultfs.FS {
 	return disk
 }
 
-func reopen(t testing.TB, disk durable.FS) (f *file, votes []byte) {
-	t.Helper()
-	f, err := openFile(disk, "/data", slog.New(slog.DiscardHandler), func(some []byte) error {
-		votes = append(votes, some...)
-		return nil
-	})
-	check(t, err)
-	return f, votes
+func reopen(disk durable.FS) (f *file, votes []byte) {
+	return openFile(disk, "/data", slog.New(slog.DiscardHandler))
 }
 
 // group stands for the votes of one sync. Some take several blocks.
@@ -46,7 +40,7 @@ func TestNoCrashLosesASyncedVote(t *testing.T) {
 			disk := newDisk(t)
 			var synced []byte
 			for run := range 2 {
-				f, loaded := reopen(t, disk)
+				f, loaded := reopen(disk)
 				if !bytes.HasPrefix(loaded, synced) {
 					t.Fatalf("%v at step %d: %d bytes were synced, and %d came back", loss, step, len(synced), len(loaded))
 				}
@@ -67,7 +61,7 @@ func TestNoCrashLosesASyncedVote(t *testing.T) {
 				isOver = isOver || run == 0 && err == nil
 				disk = disk.Crash(loss, uint64(step))
 			}
-			if _, loaded := reopen(t, disk); !bytes.HasPrefix(loaded, synced) {
+			if _, loaded := reopen(disk); !bytes.HasPrefix(loaded, synced) {
 				t.Fatalf("%v at step %d, twice: %d bytes were synced, and %d came back", loss, step, len(synced), len(loaded))
 			}
 		}
@@ -76,7 +70,7 @@ func TestNoCrashLosesASyncedVote(t *testing.T) {
 
 func TestOnlyTheNewestTurnIsReadAndDamageCostsOneFrame(t *testing.T) {
 	disk := newDisk(t)
-	f, _ := reopen(t, disk)
+	f, _ := reopen(disk)
 	for turn := range 3 {
 		check(t, f.rewrite(group(30*turn)))
 		for n := 1; n <= 5-turn; n++ {
@@ -87,7 +81,7 @@ func TestOnlyTheNewestTurnIsReadAndDamageCostsOneFrame(t *testing.T) {
 	check(t, err)
 	_, err = damaged.WriteAt([]byte("x"), 2*durable.Block+frameHead)
 	check(t, err)
-	if _, loaded := reopen(t, disk); string(loaded) != "<060><063><069>" {
+	if _, loaded := reopen(disk); string(loaded) != "<060><063><069>" {
 		t.Errorf("%s came back", loaded)
 	}
 }
@@ -95,7 +89,7 @@ func TestOnlyTheNewestTurnIsReadAndDamageCostsOneFrame(t *testing.T) {
 // R9. An outage leaves more open votes than a turn may have. They must not be written again at every sync.
 func TestAFileIsRewrittenOnlyOnceOverHalfHasEnded(t *testing.T) {
 	const voteSize = 150
-	f, _ := reopen(t, newDisk(t))
+	f, _ := reopen(newDisk(t))
 	open := make([]byte, bytesInTurn+voteSize)
 	check(t, f.rewrite(open))
 	for range 2 * framesInTurn {
@@ -111,7 +105,7 @@ func TestAFileIsRewrittenOnlyOnceOverHalfHasEnded(t *testing.T) {
 
 func TestVotesAreKeptOnADiskThatIsOtherwiseFull(t *testing.T) {
 	disk := newDisk(t)
-	f, _ := reopen(t, disk)
+	f, _ := reopen(disk)
 	check(t, f.rewrite(nil))
 	disk.SetCapacity(disk.Used())
 	for n := range 4 * roomSetAside / durable.Block {
@@ -120,7 +114,7 @@ func TestVotesAreKeptOnADiskThatIsOtherwiseFull(t *testing.T) {
 			err = f.rewrite(group(3 * n))
 		}
 		check(t, err)
-		if _, loaded := reopen(t, disk); !bytes.HasSuffix(loaded, group(3*n)) {
+		if _, loaded := reopen(disk); !bytes.HasSuffix(loaded, group(3*n)) {
 			t.Fatalf("group %d has not come back", n)
 		}
 	}
@@ -140,7 +134,7 @@ func TestAFileThatSomeoneHasChangedIsNotIntact(t *testing.T) {
 	}
 	for name, change := range changes {
 		disk := newDisk(t)
-		f, _ := reopen(t, disk)
+		f, _ := reopen(disk)
 		check(t, f.rewrite(group(0)))
 		old, err := durable.ReadFile(disk, f.path(f.current))
 		check(t, err)

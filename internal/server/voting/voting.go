@@ -13,6 +13,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -80,9 +81,9 @@ type tallied struct {
 
 // Open reads the file of votes into the ledger, which must not have been offered anything yet.
 func Open(config Config) (*Voter, error) {
-	f, err := openFile(config.FS, config.Data, config.Logger, config.Ledger.LoadVotes)
-	if err != nil {
-		return nil, err
+	f, filed := openFile(config.FS, config.Data, config.Logger)
+	if err := config.Ledger.LoadVotes(filed); err != nil {
+		return nil, fmt.Errorf("%s: %w", f.path(f.current), err)
 	}
 	var salt [8]byte
 	rand.Read(salt[:])
