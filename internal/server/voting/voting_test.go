@@ -208,3 +208,22 @@ func TestRepairAnswersNoOfferOfARevokedHost(t *testing.T) {
 		all[9:].expect(t, 2*time.Minute, "later:1")
 	})
 }
+
+// R9. An overloaded host reaches each server only after the one before has put its offers off, and its second round is no better.
+func TestOffersThatNeverOverlapAreAgreedByTheSecondRound(t *testing.T) {
+	onCluster(t, nil, func(t *testing.T, c *cluster) {
+		host := c.Enroll("web-1", 1)
+		checkpoint := host.Begin()
+		made := batches(host, 3, 100)
+		seven := c.dial(host, 0, 6)
+		for i := range 6 {
+			seven[i:i+1].offer(wire.Live, checkpoint, made...)
+			seven[i:i+1].expect(t, pastExpiry, "later:4")
+		}
+		for i := 6; i >= 0; i-- {
+			seven[i:i+1].offer(wire.Live, checkpoint, made...)
+			seven[i:i+1].expect(t, time.Second, "receipt:4")
+			time.Sleep(agree.OfferWaits)
+		}
+	})
+}
