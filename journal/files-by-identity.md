@@ -40,3 +40,6 @@ have been quiet for five seconds brought it to 0.2, in 70 MB. Each is one run on
 
 The test with two paths to one file found that the log can change hands at a rotation. The follower that had lost it then took the other's
 backups for unseen successors. It now passes over all that is rotated while the other has the name.
+
+A tester made a new log and rotated it while the emitter was down, with no file under its name at the start. Nothing matched, and when the
+name came again its rotated file passed for old. A new file with a rotated name now gets its log a follower too.

@@ -47,4 +47,6 @@ The test runs the emitter at each of the 512 choices of moments, and found these
 - We judged a series in memory as soon as its last record was gone. In 254 and 257 the next stay in memory has the same name, and the copies of the
   last had yet to be read. Now it is judged when its next record has its turn.
 - A record after a gap waits for those of other boots. Flushed copies looked like such records, and a later boot came before them.
+- We let the record of a flush excuse any gap up to its count. A tester overflowed the memory before the flush, and five records went without a note.
+  Now the count must explain all the numbers since the last one before the copies.
 - In 257 a copy can have a lower number than the last release's position, and so passed for read.

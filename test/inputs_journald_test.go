@@ -33,6 +33,7 @@ func TestInputsWithARealJournald(t *testing.T) {
 		"flushed-again":   journalIsFlushedWhileItIsFollowed,
 		"flushed-slowly":  journalIsFlushedSlowly,
 		"flushed-unread":  journalIsFlushedSlowlyBeforeItIsRead,
+		"memory-removed":  recordsAreRemovedFromMemoryBeforeAFlush,
 		"flush-killed":    journaldIsKilledInAFlush,
 		"clock":           clockIsSetBack,
 		"clock-and-boots": clockIsSetBackBetweenBoots,
@@ -284,6 +285,29 @@ func journalIsFlushedWhileItIsFollowed(r *emitRig) {
 		j.untilRead()
 	}
 	j.finishWithoutLoss(0)
+}
+
+// The memory overflows while the emitter is down. The numbers that the flush explains must not hide those of the lost records.
+func recordsAreRemovedFromMemoryBeforeAFlush(r *emitRig) {
+	j := newJournald(r, true)
+	j.log(0, 3)
+	r.start("--journal")
+	j.untilRead()
+	r.stop()
+	j.inside("", "journalctl", "--relinquish-var")
+	j.log(0, 5)
+	j.inside("", "journalctl", "--rotate", "--vacuum-size=1")
+	j.log(0, 50)
+	j.inside("", "journalctl", "--flush")
+	j.log(0, 1)
+	j.logged = slices.Delete(j.logged, 3, 8)
+	r.start("--journal")
+	var version int
+	fmt.Sscanf(j.inside("", "journalctl", "--version"), "systemd %d", &version)
+	leavesATrace := version < 256 // later ones number the copies as if nothing had been before them
+	if troubles := j.finish(0); leavesATrace && !slices.Contains(troubles, rebuild.SourceDropped) {
+		r.Errorf("five records are gone, and the troubles are %q", troubles)
+	}
 }
 
 // slowRemovalLibrary makes a program's first removal of a journal file take eight seconds.

@@ -131,10 +131,14 @@ func logsComeWhileTheEmitterIsDown(r *emitRig) {
 	l.writeTo("logs/a.log")
 	r.appendTo("logs/b.log.1.gz", "packed before it was read")
 	l.writeTo("logs/b.log")
+	l.writeTo("logs/c.log")
+	l.rename("logs/c.log", "logs/c.log.1") // and no file has the name at the start
 	r.start("--follow", r.path("logs/*.log"))
-	r.untilSaved(3)
+	r.untilSaved(4)
+	l.writeTo("logs/c.log")
+	r.untilSaved(5)
 	r.stop()
-	r.expectBySource(map[string][]string{"logs/a.log": l.lines[:2], "logs/b.log": l.lines[2:]})
+	r.expectBySource(map[string][]string{"logs/a.log": l.lines[:2], "logs/b.log": l.lines[2:3], "logs/c.log": l.lines[3:]})
 	_, report := r.rebuilt(0)
 	findings := r.sourceFindings(report)
 	if len(findings) != 1 || findings[0].Trouble != rebuild.SourceLost || findings[0].Source != "follow "+r.path("logs/b.log") {

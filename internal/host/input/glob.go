@@ -48,7 +48,8 @@ func (g glob) root() string {
 }
 
 // expand returns the paths that match at present, and why there may be more. filepath.Glob would not say that.
-func (g glob) expand(c *folders) (paths []string, trouble error) {
+// It also returns the folders in which it has looked for them.
+func (g glob) expand(c *folders) (paths, searched []string, trouble error) {
 	paths = []string{g.root()}
 	rest := strings.TrimPrefix(strings.TrimPrefix(string(g), g.root()), "/")
 	for depth, pattern := range strings.Split(rest, "/") {
@@ -69,9 +70,19 @@ func (g glob) expand(c *folders) (paths []string, trouble error) {
 				break
 			}
 		}
-		paths = next
+		paths, searched = next, paths
 	}
-	return slices.DeleteFunc(paths, func(path string) bool { return slices.Contains(packedEndings, filepath.Ext(path)) }), trouble
+	return slices.DeleteFunc(paths, func(path string) bool { return slices.Contains(packedEndings, filepath.Ext(path)) }), searched, trouble
+}
+
+// logOf returns the matching path of which a given one is a rotated name, or else nothing.
+func (g glob) logOf(path string) string {
+	for end := len(path) - 1; path[end] != '/'; end-- {
+		if isSuffixOfRotation(path[end:]) && g.matches(path[:end]) {
+			return path[:end]
+		}
+	}
+	return ""
 }
 
 // givenPaths are all that the emitter is to follow.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -113,23 +114,49 @@ func (p *pattern) resumeMembers(stop context.Context) error {
 // look gives the new matches their members.
 func (p *pattern) look(stop context.Context) error {
 	began := time.Now()
-	paths, trouble := p.glob.expand(p.folders)
+	paths, searched, trouble := p.glob.expand(p.folders)
 	if p.since.IsZero() && len(paths) == 0 {
 		p.out.log.Warn("no file matches the pattern yet")
 	}
-	for _, path := range paths {
+	paths = slices.DeleteFunc(paths, func(path string) bool { return p.hasMember(path) || !p.needsMember(path) })
+	for _, path := range append(paths, p.rotatedUnseen(searched)...) {
 		if stop.Err() != nil {
 			return nil
 		}
-		if p.hasMember(path) || p.given.patternOf(path) != p.glob || !p.needsMember(path) {
-			continue
+		if !p.hasMember(path) && p.given.patternOf(path) == p.glob {
+			trouble = cmp.Or(trouble, p.add(stop, path))
 		}
-		trouble = cmp.Or(trouble, p.add(stop, path))
 	}
 	if trouble == nil || p.since.IsZero() {
 		p.since = began
 	}
 	return trouble
+}
+
+// rotatedUnseen returns the logs that were made and rotated since the last look. They may have no file with their name.
+func (p *pattern) rotatedUnseen(searched []string) (logs []string) {
+	since := p.since.Add(-fileTimeLag)
+	for _, folder := range searched {
+		info, err := os.Stat(folder)
+		if p.since.IsZero() || err != nil || info.ModTime().Before(since) {
+			continue
+		}
+		names, _ := p.folders.names(folder) // expand has reported any trouble
+		for _, name := range names {
+			path := filepath.Join(folder, name)
+			if p.hasMember(path) || p.glob.matches(path) {
+				continue
+			}
+			log := p.glob.logOf(path)
+			if log == "" || p.hasMember(log) {
+				continue
+			}
+			if v, isRegular := versionAt(path); isRegular && v.begun() > since.UnixNano() && p.needsMember(path) {
+				logs = append(logs, log)
+			}
+		}
+	}
+	return logs
 }
 
 // needsMember reports false for what is no log, and for a file that is being read already, as a rotated one is.

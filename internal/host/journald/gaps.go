@@ -115,11 +115,10 @@ func (r *Reader) missingBeforeNext(s *series) uint64 {
 			return 0
 		}
 	}
-	missing := next.number - expected
-	if memory, _ := s.flushedFrom(); memory != nil || r.flushExplains(s, missing) {
+	if memory, _ := s.flushedFrom(); memory != nil {
 		return 0
 	}
-	return missing
+	return r.missingDespiteFlush(s, next.number-expected)
 }
 
 // countAfter returns the highest number that the writer of s is known to have given out with its next record.
@@ -136,25 +135,32 @@ func (r *Reader) countAfter(s *series) uint64 {
 	return count
 }
 
-// flushExplains reports whether so many numbers before the next record of s went to records in memory
-// that were flushed before they were read. Those are no loss, since s has copies with other numbers.
+// missingDespiteFlush takes how many numbers skip before the next record of s. Some may have gone to records
+// in memory that were flushed before they were read. Those are no loss, since s has copies with other numbers.
 //
 // journald ends a flush with a record that says how many it has copied. Up to systemd 253 the numbers
 // skip just before that record. In 254 and 255 they skip before the copies.
-func (r *Reader) flushExplains(s *series, missing uint64) bool {
+func (r *Reader) missingDespiteFlush(s *series, skipped uint64) uint64 {
 	if !s.takesFlushes() {
-		return false
+		return skipped
 	}
-	if r.flushedBefore(s.next) >= missing {
-		return true
+	if copied := r.flushedBefore(s.next); copied > 0 {
+		// The numbers since the last one before the copies went to the originals, and to any that were removed from memory.
+		before := s.last().number - min(copied, s.last().number)
+		for _, other := range s.writer.series {
+			if read, _ := other.stretchOf(s.next.boot); other != s {
+				before = max(before, read.number)
+			}
+		}
+		return s.next.number - min(s.next.number, before+copied+1)
 	}
 	for _, f := range s.files {
-		report, _, isFound := f.numbered(s.next.number + missing)
-		if isFound && report.boot == s.next.boot && r.flushedBefore(report) == missing {
-			return true
+		report, _, isFound := f.numbered(s.next.number + skipped)
+		if isFound && report.boot == s.next.boot && r.flushedBefore(report) == skipped {
+			return 0
 		}
 	}
-	return false
+	return skipped
 }
 
 var flushReport = regexp.MustCompile(`^Time spent on flushing to .* for ([0-9]+) entries\.$`)
