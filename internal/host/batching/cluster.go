@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/identity"
@@ -84,7 +85,7 @@ func (h *Host) turnIfOlderThan(clusterVersion uint32) {
 		return
 	}
 	now := h.e.config.Now()
-	h.epoch.ends = now // if the turn is put off, the next entry brings it about
+	h.epoch.ends = time.Time{} // if the turn is put off, the next entry brings it about, whatever the clock then says
 	h.turn(now)
 }
 

@@ -56,7 +56,7 @@ func (h *Host) rereadEnrollment() {
 	if h.isSealing() {
 		h.dropPrepared()
 		now := h.e.config.Now()
-		h.epoch.ends = now // if the turn is put off, the next entry brings it about
+		h.epoch.ends = time.Time{} // if the turn is put off, the next entry brings it about, whatever the clock then says
 		h.turn(now)
 	}
 	h.e.log.Info("using a renewed enrollment", "host", h.Name(), "until", installed.NotAfter)
