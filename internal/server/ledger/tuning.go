@@ -29,8 +29,9 @@ const (
 	// A life's offers may take so many bytes, and one part in waitingPartOfLife of the room that is free.
 	maxWaitingOfLife  = 8 << 20
 	waitingPartOfLife = 8
-	// crowdedPatience is how long after its stream last moved an offer still waits for room.
-	crowdedPatience = time.Second
+	// crowdedPatience is how long after its stream last moved an offer still waits for room. It outlasts
+	// a pause of a server that is needed, and ends well before the offers ahead of it do.
+	crowdedPatience = 5 * time.Second
 	// maxAnswersOfOffer is how many requests may wait for one record. A host has two relays and itself.
 	maxAnswersOfOffer = 8
 

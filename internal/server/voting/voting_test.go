@@ -135,6 +135,18 @@ func TestABacklogWaitsForItsVotesAndIsNotPutOff(t *testing.T) {
 	})
 }
 
+// R9. A pause of a server that is needed does not turn such a backlog into refusals.
+func TestABacklogOutlastsAPauseOfTheSeventhServer(t *testing.T) {
+	onCluster(t, nil, func(t *testing.T, c *cluster) {
+		host := c.Enroll("web-1", 1)
+		checkpoint := host.Begin()
+		time.AfterFunc(3*time.Second, c.holdSyncs(6))
+		seven := c.dial(host, 0, 6)
+		seven.offer(wire.Live, checkpoint, batches(host, 2*agree.MaxOpenVotes, 10)...)
+		seven.expect(t, 5*time.Second, fmt.Sprint("receipt:", 1+2*agree.MaxOpenVotes))
+	})
+}
+
 // R9, R26. Thieves offer one server what is never agreed: more than it has memory for, and more than they may have votes for.
 func TestHopelessOffersLeaveRoomForOtherHosts(t *testing.T) {
 	onCluster(t, nil, func(t *testing.T, c *cluster) {
