@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -208,6 +209,10 @@ func (b *bucket) remove(ctx context.Context, name string) error {
 		return remoteError(err)
 	}
 	info, err := b.client.StatObject(ctx, b.name, key, minio.StatObjectOptions{})
+	isMissing := minio.ToErrorResponse(err).StatusCode == http.StatusNotFound
+	if err != nil && !isMissing && !isRefusedForGood(err) {
+		return remoteError(err)
+	}
 	if !info.IsDeleteMarker {
 		if err := b.client.RemoveObject(ctx, b.name, key, minio.RemoveObjectOptions{}); err != nil {
 			return remoteError(err)
@@ -219,6 +224,11 @@ func (b *bucket) remove(ctx context.Context, name string) error {
 	return b.removeVersions(ctx, key, err == nil || info.IsDeleteMarker)
 }
 
+// isRefusedForGood tells a store that lacks a feature, or withholds a right, from one that is having a bad minute.
+func isRefusedForGood(err error) bool {
+	return slices.Contains([]string{minio.NotImplemented, minio.AccessDenied, minio.MethodNotAllowed}, codeOf(err))
+}
+
 // removeVersions leaves the markers that hide an object until the last, or its data would show again.
 //
 // isVersioned is false if the store has not said so. An earlier try may yet have hidden the object, so
@@ -227,7 +237,7 @@ func (b *bucket) removeVersions(ctx context.Context, key string, isVersioned boo
 	var data, markers []string
 	for version := range b.client.Client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: key, WithVersions: true}) {
 		switch {
-		case version.Err != nil && !isVersioned && codeOf(version.Err) != "":
+		case version.Err != nil && !isVersioned && isRefusedForGood(version.Err):
 			return nil
 		case version.Err != nil:
 			return remoteError(version.Err)

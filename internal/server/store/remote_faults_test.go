@@ -137,6 +137,32 @@ func TestExpiryRemovesEveryVersionOnceItsLockHasEnded(t *testing.T) {
 	wantCut(t, s, m, h.stream, 31)
 }
 
+// The store takes the removal, which only hides the object, and fails whatever would show its versions.
+func TestABadMinuteLeavesNoVersionBehindUnseen(t *testing.T) {
+	t.Parallel()
+	remote, h := startS3(t), newHost(0)
+	s := open(t, t.TempDir(), withLockedBucket(t, remote))
+	history(t, s, h)
+	must(t, errors.Join(s.moveSegments(), s.AddCuts(cutOf(h, 11, 89*day)), s.expire()))
+
+	remote.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+		fails := r.Method == http.MethodHead || r.URL.Query().Has("versions")
+		if fails {
+			w.Header().Set("X-Amz-Request-Id", "1")
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		return fails
+	})
+	if err := s.moveSegments(); err == nil {
+		t.Error("the removal passes for done")
+	}
+	remote.first.Store(nil)
+	must(t, s.moveSegments())
+	if keys := versionsIn(t, s); len(keys) != 9 {
+		t.Errorf("the bucket has %q", keys)
+	}
+}
+
 // appendSegment leaves one segment of about so many MiB.
 func appendSegment(t testing.TB, s *Store, h *host, mebibytes int) model {
 	m := model{}
