@@ -4,6 +4,7 @@ package test
 
 import (
 	"context"
+	"errors"
 	"encoding/binary"
 	"fmt"
 	"net"
@@ -35,36 +36,50 @@ func newMemoryRig(t *testing.T, limit int64) memoryRig {
 	c := labtest.Create(t)
 	c.MemoryLimit = limit
 	must(t, c.Start(t.Context(), 0, 1, 2, 3, 4, 5, 6))
-	must(t, c.WaitReady(t.Context(), 0))
+	must(t, c.WaitReady(t.Context(), 0, 1, 2, 3, 4, 5, 6))
 	keys, err := identity.Load(c.Authority())
 	must(t, err)
 	return memoryRig{T: t, c: c, world: &fixture.World{Authority: keys.Link(), Cluster: c.Trust}}
 }
 
-// writer returns a function that offers server 0 a checkpoint, if there is one, and some batches, and
+// writer returns a function that offers the seven servers a checkpoint, if there is one, and some batches, and
 // waits for the answers.
 func (r memoryRig) writer(h *fixture.Host) func(slot uint32, c *chain.Checkpoint, batches ...*chain.Batch) error {
-	conn, _, err := wire.Dial(r.Context(), r.c.Trust, 0, wire.AsEmitter(h.Key, h.Enrollment))
-	must(r, err)
-	r.Cleanup(func() { conn.Close() })
-	return func(slot uint32, c *chain.Checkpoint, batches ...*chain.Batch) error {
-		open := len(batches)
-		if c != nil {
-			open++
-			conn.Queue(offers.Checkpoint(slot, wire.Live, c))
-		}
-		for _, batch := range batches {
-			conn.Queue(offers.Batches(slot, wire.Live, 0, batch))
-		}
-		conn.SetDeadline(time.Now().Add(time.Minute))
-		err := conn.Flush()
-		for open > 0 && err == nil {
-			var ack wire.Ack
-			err = conn.Expect(&ack)
-			open -= len(ack.IDs)
-		}
-		return err
+	var conns []*wire.Conn
+	for server := range 7 {
+		conn, _, err := wire.Dial(r.Context(), r.c.Trust, server, wire.AsEmitter(h.Key, h.Enrollment))
+		must(r, err)
+		r.Cleanup(func() { conn.Close() })
+		conns = append(conns, conn)
 	}
+	return func(slot uint32, c *chain.Checkpoint, batches ...*chain.Batch) error {
+		failures := make([]error, len(conns))
+		var offering sync.WaitGroup
+		for server, conn := range conns {
+			offering.Go(func() { failures[server] = offerAndWait(conn, server, slot, c, batches) })
+		}
+		offering.Wait()
+		return errors.Join(failures...)
+	}
+}
+
+func offerAndWait(conn *wire.Conn, server int, slot uint32, c *chain.Checkpoint, batches []*chain.Batch) error {
+	open := len(batches)
+	if c != nil {
+		open++
+		conn.Queue(offers.Checkpoint(slot, wire.Live, c))
+	}
+	for _, batch := range batches {
+		conn.Queue(offers.Batches(slot, wire.Live, server, batch))
+	}
+	conn.SetDeadline(time.Now().Add(time.Minute))
+	err := conn.Flush()
+	for open > 0 && err == nil {
+		var ack wire.Ack
+		err = conn.Expect(&ack)
+		open -= len(ack.IDs)
+	}
+	return err
 }
 
 // askAtOnce has each caller ask one question again and again, on so many connections, while an honest host

@@ -1,0 +1,54 @@
+# How agreement is tested
+
+**Part.** Doubting.
+
+**Subject.** Thieves who can only make offers, benches with peers that echo, and what the simulator adds.
+
+## The problem
+
+Most tests of a thief planted rivals on honest servers, by a script or straight on their disks. With agreement that state cannot come about, so those tests could neither pass nor show anything.
+Many other tests offered a record to one server and waited for its receipt, which one server can no longer give.
+
+## Thieves who make offers
+
+Each history of the seven open bugs is now played by offers to ten real servers, in `test/attack/agreement_test.go`. Three liars vouch for everything, serve the thief's records and deny the host's.
+The same tests were first run on a cluster without agreement, to show that they attack at all. All eight rivalries failed there: the thief's entries came back as valid, or the host's were withheld or forked.
+The purge gave `intact` for the thief's entries, and the real emitter reported 1 to 20 as saved of which 1 to 5 came back.
+
+They run on a simulated clock, over the network of `internal/lab/pipes`. So servers serve their whole probation, which the other attack tests cut to a nanosecond, and a history with twelve new disks takes seconds.
+
+The old tests stay, on a cluster without agreement, since its epochs are kept for their whole retention. Those that were marked as known bugs now pin the answer that such an epoch gets, under names that say so.
+Two tests of forks had once been changed to accept a fork where they had demanded the host's entries. Their names and their first demand went to tests by offers.
+
+## Peers that echo
+
+| Option | Outcome |
+|---|---|
+| Offer each record to seven servers | Not built. Many tests need a record on just one, or have the other nine down. |
+| Stand-ins that speak the echo link | Not built. A link and a comparison share a port, so a stand-in would have replaced `Serve` in every test, or made a server that is down accept calls. |
+| The bench tells a server that all its synced votes are agreed | **Chosen** for `internal/server`. It needs no hook in the product, and takes 2 ms. |
+| Four peers say that they have stored whatever they are asked about | **Chosen** where servers have fronts or are processes. It takes the slow path, 250 ms a round. |
+
+Both are more than three liars could do, so a test of safety must not use them.
+
+**Wrong guesses.** Five tests stop a disk and expect a refusal to wait for it. With agreement a rival of a mere vote is refused at once, so two marked bugs seemed to be gone. They were not: the tests now wait until the first record is agreed.
+A test that passes with agreement may also have lost its subject, as those of the peer check did. Such tests run without agreement, or under both rules.
+
+## The simulator
+
+- **The added thieves first diluted the other faults.** As heavy weights in the plan they took a quarter of all strikes: 206 kills in 200 schedules where there had been 290, and 139 power cuts for 207. They now strike beside the plan.
+- **The stale receipt never struck,** since no server can sign alone. Six voters are now cut off from each other, so that only the seventh hears all their echoes.
+- **Votes were hardly guarded,** because an agreed record nearly always spreads to all. `lone-record` leaves one on a single server, and then takes its voters' power and disks.
+- **The judge excused too much.** It still let an entry that was saved after a theft be set apart or replaced. A reviewer found that. It now excuses that only where a cluster began without agreement.
+- **Its count of faults is stricter than the protocol's.** It ends a fault as soon as a disk has all records again, and takes a cleaned liar back with its disk. The protocol waits for the end of the probation, and for an empty disk. So a schedule may have more than three faults by the protocol's count, and must pass all the same.
+- Its own test for rivals reaches any distance again where servers agree, and it checks as many windows and as much evidence as it did before that was halved.
+
+## What was found
+
+| By | Find |
+|---|---|
+| A test of the emitter that hung | A host never offered an item again to a server that had signed for it and lost it, so six others waited for ever for the seventh vote. |
+| The simulator, once in 200 schedules | A torn commit left a batch without its checkpoint, and the server signed for the batch while the checkpoint only waited to be agreed. |
+| Reading R7 beside R10 | A retired unwrap key made a cleaned server vote for junk. With three liars, its refusal stopped a host whose keys nobody had. |
+| A front that hung up on links | Two servers redialled each other without a pause. |
+| The simulator | A copy's empty batch with a later time makes strays of what the host saves after a crash. That is R23 as written, so the judge now allows exactly that, and the threat model says it. |
