@@ -51,4 +51,4 @@ A test that passes with agreement may also have lost its subject, as those of th
 | The simulator, once in 200 schedules | A torn commit left a batch without its checkpoint, and the server signed for the batch while the checkpoint only waited to be agreed. |
 | Reading R7 beside R10 | A retired unwrap key made a cleaned server vote for junk. With three liars, its refusal stopped a host whose keys nobody had. |
 | A front that hung up on links | Two servers redialled each other without a pause. |
-| The simulator | A copy's empty batch with a later time makes strays of what the host saves after a crash. That is R23 as written, so the judge now allows exactly that, and the threat model says it. |
+| The simulator | A copy's empty batch with a later time makes strays of what the host saves after a crash. That is R23 as written, and [an open bug](bugs/empty-batch-ends-a-window.md). The judge allows exactly that. |
