@@ -9,6 +9,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 
 | The protocol | |
 |---|---|
+| [agreement.md](agreement.md) | Servers agree before they store |
 | [bounded-epochs.md](bounded-epochs.md) | An epoch as a bounded unit of work |
 | [branches.md](branches.md) | A cluster file that names all that it replaces, and how two branches are joined |
 | [cluster-file.md](cluster-file.md) | A cluster file that is checked before it is parsed, and its allowances |
@@ -122,3 +123,4 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [siege.md](siege.md) | The siege on machines of its own, and the three things that an attacker could still set off |
 | [simulator.md](simulator.md) | Real programs in one bubble, repeating bit for bit |
 | [status-of-writes.md](status-of-writes.md) | Two ways in which `status` promised writes that had stopped, and one in which it was out of date |
+| [testing-agreement.md](testing-agreement.md) | Thieves who can only make offers, benches with peers that echo, and what the simulator adds |

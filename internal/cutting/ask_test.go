@@ -7,10 +7,12 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/cutting"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/pipes"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
@@ -99,19 +101,11 @@ func (p player) serve(ctx context.Context, w *fixture.World, server int, raw net
 
 // ask has the first so many servers play the liar.
 func ask(t *testing.T, liars int, liar player) (*cutting.Asked, error) {
-	var listeners []net.Listener
-	var addresses []string
-	for range disperse.Servers {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
+	var network pipes.Network
+	w := fixture.New()
+	for server := range disperse.Servers {
+		listener := network.Listen(w.Cluster.Servers[server].Address)
 		t.Cleanup(func() { listener.Close() })
-		listeners = append(listeners, listener)
-		addresses = append(addresses, listener.Addr().String())
-	}
-	w := fixture.New(addresses...)
-	for server, listener := range listeners {
 		var p player
 		if server < liars {
 			p = liar
@@ -122,13 +116,14 @@ func ask(t *testing.T, liars int, liar player) (*cutting.Asked, error) {
 			}
 		}()
 	}
-	client := wire.NewClient(w.Cluster, wire.AsServer(w.Servers[9].Link()))
+	client := wire.NewClientOn(network.NewMachine(), w.Cluster, wire.AsServer(w.Servers[9].Link()))
 	defer client.Close()
 	return cutting.Ask(t.Context(), client, date, patience)
 }
 
+// It runs on a fake clock, so that a busy machine cannot make honest servers seem silent.
 func TestThreeLiarsHaveNoVetoAndFourStopAllCuts(t *testing.T) {
-	hang := func() { <-t.Context().Done() }
+	hang := func() { time.Sleep(time.Hour) }
 	for name, c := range map[string]struct {
 		liar  player
 		fault string // empty if the lie cannot be told from the truth
@@ -151,16 +146,19 @@ func TestThreeLiarsHaveNoVetoAndFourStopAllCuts(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			asked, err := ask(t, 3, c.liar)
-			wantAllCut(t, asked, err, c.fault)
+			synctest.Test(t, func(t *testing.T) {
+				t.Cleanup(func() { time.Sleep(2 * time.Hour) }) // for those that hang
+				asked, err := ask(t, 3, c.liar)
+				wantAllCut(t, asked, err, c.fault)
 
-			asked, err = ask(t, 4, c.liar)
-			if err == nil && len(planOf(t, asked).Cuts) > 0 {
-				t.Error("six servers have made a cut")
-			}
-			if err == nil && len(asked.Answers.Obstacles) != lives {
-				t.Errorf("nothing is cut, and only %d lives are listed", len(asked.Answers.Obstacles))
-			}
+				asked, err = ask(t, 4, c.liar)
+				if err == nil && len(planOf(t, asked).Cuts) > 0 {
+					t.Error("six servers have made a cut")
+				}
+				if err == nil && len(asked.Answers.Obstacles) != lives {
+					t.Errorf("nothing is cut, and only %d lives are listed", len(asked.Answers.Obstacles))
+				}
+			})
 		})
 	}
 }
