@@ -1,3 +1,7 @@
+// The tests of votes cover the same code under the race detector, which makes these ten times as heavy.
+
+//go:build !race
+
 package refill
 
 import (
