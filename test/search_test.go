@@ -177,6 +177,11 @@ func TestSearchNamesWhatItCouldNotSee(t *testing.T) {
 
 	r.expect(r.search("-e", "x", "--hosts", "web-*,mail-*"), 1, "", "")
 	r.expect(r.search("-E", "-e", "("), 2, "", "")
+	r.expect(r.search("-e", "one\ntwo"), 2, "", "")
+	r.expect(r.search("-e", "two\r"), 2, "", "")
+	if got := r.search("--source", "std*", "--source", "folow *"); !bytes.Contains(got.Stderr, []byte(`has a source like ["folow *"]`)) {
+		t.Errorf("a mistyped source passes unnoticed:\n%s", got.Stderr)
+	}
 	r.expect(r.search("-e", "x", "web-1"), 2, "", "")
 
 	authority := "--authority=" + r.Authority()

@@ -114,8 +114,8 @@ func sayCoverage(cmd *cobra.Command, r *search.Report) {
 	if len(r.GivenUpOn) > 0 {
 		command.Say(cmd, sayGivenUpOn, r.GivenUpOn)
 	}
-	if r.Searched == 0 && r.Entries > 0 {
-		command.Say(cmd, "WARNING: none of the %d entries has such a source: a search without --source shows theirs", r.Entries)
+	if len(r.SourcesUnmet) > 0 && r.Entries > 0 {
+		command.Say(cmd, "WARNING: none of the %d entries has a source like %.200q: a search without --source shows theirs", r.Entries, r.SourcesUnmet)
 	}
 	if r.ContextLeftOut > 0 {
 		command.Say(cmd, "%d entries of context found no room in memory: lower -C or --jobs to get them", r.ContextLeftOut)

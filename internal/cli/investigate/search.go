@@ -87,6 +87,9 @@ func (o *searchOptions) readQuestion(cmd *cobra.Command, args []string) (err err
 		return command.UsageError("the window ends before it begins")
 	case q.Context < 0 || q.Context > search.MaxContext:
 		return command.UsageError("-C must be between 0 and %d", search.MaxContext)
+	case slices.ContainsFunc(slices.Concat(q.Patterns, args), hasLineEnd):
+		// To grep that is a list of patterns. As one pattern it would match nothing, and the search would pass for a proof.
+		return command.UsageError(`a pattern has a line end: give a list with -f, or use -E and \n to match across lines`)
 	case cmd.Flags().Changed("hosts") && len(q.Hosts) == 0 || slices.Contains(q.Sources, ""):
 		return command.UsageError("a glob is empty: leave the flag out to search all")
 	}
@@ -103,8 +106,7 @@ func (o *searchOptions) readQuestion(cmd *cobra.Command, args []string) (err err
 		q.Patterns = append(q.Patterns, patterns...)
 	}
 	if cmd.Flags().Changed("inventory") {
-		q.Inventory, err = readList(cmd, o.inventory)
-		q.Inventory = slices.DeleteFunc(q.Inventory, func(line string) bool { return line[0] == '#' })
+		q.Inventory, err = readInventory(cmd, o.inventory)
 	}
 	isDefanged := func(pattern string) bool {
 		return strings.Contains(pattern, "[.]") || strings.HasPrefix(pattern, "hxxp")
@@ -113,6 +115,13 @@ func (o *searchOptions) readQuestion(cmd *cobra.Command, args []string) (err err
 		command.Say(cmd, "WARNING: %.100q looks like an indicator that was made harmless, and is searched for as it stands", q.Patterns[i])
 	}
 	return err
+}
+
+func hasLineEnd(pattern string) bool { return strings.ContainsAny(pattern, "\r\n") }
+
+func readInventory(cmd *cobra.Command, name string) ([]string, error) {
+	lines, err := readList(cmd, name)
+	return slices.DeleteFunc(lines, func(line string) bool { return line[0] == '#' }), err
 }
 
 func readList(cmd *cobra.Command, name string) ([]string, error) {

@@ -58,6 +58,8 @@ type hostResult struct {
 	ContextLeftOut uint64 `json:"context_left_out,omitzero"`
 	Seen           span   `json:"seen,omitzero"` // the earliest and the latest time of an entry
 
+	SourcesMet []string `json:"sources_met,omitempty"` // the question's globs that an entry's source has matched
+
 	LacksServers bool `json:"lacks_servers,omitzero"`
 	// IsFinal means that asking again could not show more of the window.
 	IsFinal bool   `json:"is_final"`

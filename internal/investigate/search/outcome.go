@@ -38,6 +38,9 @@ type Report struct {
 	// Grant has the patterns of the hosts that could be asked about. Nothing shows whether there are others.
 	Grant []string `json:"grant"`
 
+	// SourcesUnmet are the globs that no entry's source has matched.
+	SourcesUnmet []string `json:"sources_unmet,omitempty"`
+
 	ContextLeftOut uint64 `json:"context_left_out,omitzero"` // for want of memory
 	Kept           int    `json:"hosts_kept_from_before,omitzero"`
 	GivenUpOn      []int  `json:"servers_given_up_on,omitempty"`
@@ -48,7 +51,7 @@ func newOutcome(parts ...*part) *Outcome {
 	o := &Outcome{Report: Report{
 		Verdict: rebuild.Intact, BlindSpots: []BlindSpot{}, HitsByHost: map[string]uint64{},
 		Asked: first.Asked, Digest: first.Digest, Since: first.Since, Until: first.Until, QuietestHost: first.QuietestHost,
-		Slice: first.Slice, Grant: parts[0].Grant,
+		Slice: first.Slice, Grant: parts[0].Grant, SourcesUnmet: slices.Clone(first.Asked.Sources),
 	}}
 	isUnlisted := false
 	for _, p := range parts {
@@ -75,6 +78,7 @@ func (r *Report) add(host *hostResult) {
 	r.Searched += host.Searched
 	r.ContextLeftOut += host.ContextLeftOut
 	r.Hosts++
+	r.SourcesUnmet = slices.DeleteFunc(r.SourcesUnmet, func(glob string) bool { return slices.Contains(host.SourcesMet, glob) })
 	if host.Hits > 0 {
 		r.HitsByHost[host.Host] = host.Hits
 	}

@@ -2,6 +2,7 @@ package search
 
 import (
 	"bytes"
+	"slices"
 	"sync/atomic"
 
 	"github.com/shardwitness/shardwitness/rebuild"
@@ -63,8 +64,19 @@ func (s *scanner) take(e rebuild.Entry) error {
 func (s *scanner) isOfAWantedSource(e *rebuild.Entry) bool {
 	if e.Source != s.source {
 		s.source, s.wantedSource = e.Source, s.sources.match(e.Source)
+		s.noteSource()
 	}
 	return e.Source == "" || s.wantedSource
+}
+
+// noteSource keeps which globs have met a source, so that a mistyped one does not pass for a source with no hit.
+func (s *scanner) noteSource() {
+	for i, glob := range s.sources {
+		pattern := s.question.Sources[i]
+		if s.source != "" && !slices.Contains(s.result.SourcesMet, pattern) && glob.MatchString(s.source) {
+			s.result.SourcesMet = append(s.result.SourcesMet, pattern)
+		}
+	}
 }
 
 func (s *scanner) writeHit(e *rebuild.Entry) error {
