@@ -73,6 +73,10 @@ func TestChangedEvidenceIsRefused(t *testing.T) {
 
 	other := newScript(fixture.New(), "web-1").epoch(chain.Stop)
 	refused("another cluster's", 0, other.run(t, chain.Whole, nil).evidence.Bytes())
+	s.key, s.grant = s.World.Investigator("*")
+	s.grant.NoEntries = true
+	check(t, s.grant.Sign(s.World.Cluster, s.World.Authority))
+	refused("a watcher's grant", 0, s.fold(t, chain.Whole, nil, 1, s.signedEpochs()).evidence.Bytes())
 	s.key, s.grant = s.World.Investigator("db-*")
 	refused("no grant for the host", 0, s.fold(t, chain.Whole, nil, 1, s.signedEpochs()).evidence.Bytes())
 }

@@ -41,6 +41,7 @@ class Brief:
 
     def check(self):
         require(self.grant.verifies(self.cluster), "the grant is not this authority's")
+        require(self.grant.entries, "the grant is only for watching")
         require(self.grant.covers(self.question.host), "the grant does not cover the host")
         for last in self.last_saved:
             last.check(self.cluster, self.question.host)

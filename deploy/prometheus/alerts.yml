@@ -207,3 +207,30 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The emitter has refused entries. Their number is sealed, and they are not.
+
+  - name: shardwitness-watch
+    rules:
+      - alert: ShardWitnessHostDark
+        # A reboot stops a host too, and should page nobody.
+        expr: max without (state) (shardwitness_watch_host_troubled unless shardwitness_watch_host_troubled{state="quiet"})
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: The servers get nothing of a host that ought to write. An intruder's first step looks like this.
+      - alert: ShardWitnessHostQuiet
+        expr: shardwitness_watch_host_troubled{state="quiet"}
+        labels: {severity: warning}
+        annotations:
+          summary: A host's emitter runs, but seals no entries.
+      - alert: ShardWitnessManyHostsTroubled
+        expr: shardwitness_watch_troubled_hosts > 1000
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: More hosts need a look than can have an alert of their own.
+      - alert: ShardWitnessWatchBlind
+        expr: shardwitness_watch_seeing == 0 or up{job="shardwitness-watch"} == 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: The watcher is down or cannot look, so a host could go dark unseen.

@@ -440,3 +440,37 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: c}
             exp_annotations: {summary: "A relay keeps turning requests away for lack of memory."}
+
+  - name: one host reboots, one goes dark and one is quiet, and then the watcher is cut off
+    interval: 1m
+    input_series:
+      - {series: 'shardwitness_watch_host_troubled{host="a", state="stopped"}', values: '_x8 1 1 1 stale'}
+      - {series: 'shardwitness_watch_host_troubled{host="b", state="silent"}', values: '_x5 1 1 1 1 stale'}
+      - {series: 'shardwitness_watch_host_troubled{host="b", state="stopped"}', values: '_x9 1x10'}
+      - {series: 'shardwitness_watch_host_troubled{host="c", state="quiet"}', values: '1x20'}
+      - {series: 'shardwitness_watch_troubled_hosts', values: '3x10 1001x10'}
+      - {series: 'shardwitness_watch_seeing{instance="v"}', values: '1x15 0x5'}
+      - {series: 'up{job="shardwitness-watch", instance="w"}', values: '1x15 0x5'}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: ShardWitnessHostDark
+        exp_alerts:
+          - exp_labels: {severity: critical, host: b}
+            exp_annotations: {summary: "The servers get nothing of a host that ought to write. An intruder's first step looks like this."}
+      - eval_time: 10m
+        alertname: ShardWitnessHostQuiet
+        exp_alerts:
+          - exp_labels: {severity: warning, host: c, state: quiet}
+            exp_annotations: {summary: "A host's emitter runs, but seals no entries."}
+      - eval_time: 20m
+        alertname: ShardWitnessManyHostsTroubled
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "More hosts need a look than can have an alert of their own."}
+      - eval_time: 20m
+        alertname: ShardWitnessWatchBlind
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: v}
+            exp_annotations: {summary: "The watcher is down or cannot look, so a host could go dark unseen."}
+          - exp_labels: {severity: critical, job: shardwitness-watch, instance: w}
+            exp_annotations: {summary: "The watcher is down or cannot look, so a host could go dark unseen."}

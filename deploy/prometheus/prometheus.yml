@@ -1,4 +1,4 @@
-# A start for your own configuration. The rules depend on the three job names.
+# A start for your own configuration. The rules depend on the job names.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
@@ -26,6 +26,11 @@ scrape_configs:
       - targets:
           - relay-a.example.net:7411
           - relay-b.example.net:7411
+
+  - job_name: shardwitness-watch
+    static_configs:
+      - targets:
+          - watcher.example.net:7405
 
   - job_name: shardwitness-emitter
     static_configs:

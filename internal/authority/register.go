@@ -158,7 +158,13 @@ func (a *Authority) Recall(enrollments ...*trust.Enrollment) (recalled []Record,
 
 // Grant lets an investigator read the hosts that match the patterns, until a time.
 func (a *Authority) Grant(r identity.Request, hosts []string, until time.Time) (*trust.Grant, error) {
-	g := &trust.Grant{Holder: r.Name, Link: r.Link, Hosts: hosts, NotAfter: wholeSeconds(until)}
+	return a.GrantNarrowly(r, hosts, until, trust.Narrowing{})
+}
+
+// GrantNarrowly is Grant with something taken away (R40).
+func (a *Authority) GrantNarrowly(r identity.Request, hosts []string, until time.Time, narrowing trust.Narrowing) (*trust.Grant, error) {
+	narrowing.Since = wholeSeconds(narrowing.Since)
+	g := &trust.Grant{Holder: r.Name, Link: r.Link, Hosts: hosts, NotAfter: wholeSeconds(until), Narrowing: narrowing}
 	err := a.locked(func(c *trust.Cluster) error {
 		if slices.Contains(c.RevokedHolders, r.Name) {
 			return fmt.Errorf("the investigator %s is revoked for good: make new keys under another name", r.Name)

@@ -43,10 +43,14 @@ func (s *site) investigator(t *testing.T) (v *investigator) {
 }
 
 func (s *site) newInvestigator(t *testing.T) *investigator {
+	return s.newNarrowInvestigator(t, trust.Narrowing{})
+}
+
+func (s *site) newNarrowInvestigator(t *testing.T, narrowing trust.Narrowing) *investigator {
 	dir := filepath.Join(t.TempDir(), "investigator")
 	id, request, err := identity.CreateOn(s.office.Disk(), dir, identity.Investigator, "halden")
 	check(t, err)
-	grant := &trust.Grant{Holder: "halden", Link: request.Link, Hosts: []string{"*"}, NotAfter: time.Now().Add(time.Hour).Truncate(time.Second)}
+	grant := &trust.Grant{Holder: "halden", Link: request.Link, Hosts: []string{"*"}, NotAfter: time.Now().Add(time.Hour).Truncate(time.Second), Narrowing: narrowing}
 	check(t, grant.Sign(s.Cluster, s.Authority))
 	check(t, id.Install(identity.EncodeGrant(grant)))
 	connected, err := rebuild.ConnectOn(s.office, s.file, dir)

@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 )
 
 func (m *machine) get(port int, path string) (status int, body string) {
@@ -30,6 +32,23 @@ func (m *machine) await(port int, path string, want int, text string) {
 	}))
 }
 
+// metricsOfAWatcher returns what watch exports while the hosts are quiet.
+func metricsOfAWatcher(m *machine) string {
+	t := m.site.t
+	cmd := labtest.Command(t.Context(), labtest.Programs(t).Shardwitness(), "watch", "--cluster", m.root+"/etc/shardwitness/cluster.json",
+		"--identity", m.root+"/identity", "--quiet-after", "1ns", "--metrics", m.address+":7405")
+	out, err := cmd.StdoutPipe()
+	must(t, err)
+	must(t, cmd.Start())
+	defer cmd.Wait()
+	defer cmd.Process.Kill()
+	_, err = out.Read(make([]byte, 1))
+	must(t, err)
+	m.await(7405, "/readyz", http.StatusOK, "ready")
+	_, metrics := m.get(7405, "/metrics")
+	return regexp.MustCompile(`host=".*?",`).ReplaceAllString(metrics, "") // the alerts select no host
+}
+
 func TestEndpointsAndAlertsAgree(t *testing.T) {
 	t.Parallel()
 	s := deploy(t, 2)
@@ -49,6 +68,7 @@ func TestEndpointsAndAlertsAgree(t *testing.T) {
 	if strings.Contains(metrics, "web-") {
 		t.Errorf("a metric names a host:\n%s", metrics)
 	}
+	metrics += metricsOfAWatcher(s.on("the investigator's machine")[0])
 	for _, series := range regexp.MustCompile(`shardwitness_\w+(\{\w+=".*?\})?`).FindAllString(alerts, -1) {
 		if !strings.Contains(metrics, "\n"+series+" ") && !strings.Contains(metrics, "\n"+series+"{") {
 			t.Errorf("an alert reads %s, which no program exports", series)

@@ -12,7 +12,11 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
+// edgeOfAGrant is how much earlier a grant begins than was asked. To prove a window's edge, a rebuild opens the epoch before it.
+const edgeOfAGrant = 3 * time.Minute
+
 func newGrantCommand() *cobra.Command {
+	var narrowing trust.Narrowing
 	var hosts []string
 	var until time.Time
 	var days uint16
@@ -20,14 +24,20 @@ func newGrantCommand() *cobra.Command {
 		Use:   "grant REQUEST",
 		Short: "Let an investigator read some hosts for a time",
 		Long: `Sign a grant for an investigator's request, and print it. Without --hosts it
-reads nothing, and is good only for 'status' and 'publish'.`,
+reads nothing, and is good only for 'status' and 'publish'.
+
+A narrow grant takes back no wider one that the same keys have. Give it to new keys.`,
 		Example: `  shardwitness grant --authority /media/vault/authority --hosts 'web-*,db-1' --days 14 alice.json > alice.pem
-  shardwitness grant --authority /media/vault/authority --days 365 operator.json > operator.pem`,
+  shardwitness grant --authority /media/vault/authority --days 365 operator.json > operator.pem
+  shardwitness grant --authority /media/vault/authority --hosts '*' --no-entries --days 365 watcher.json > watcher.pem`,
 		Args: cobra.ExactArgs(1),
 	}
 	cmd.Flags().StringSliceVar(&hosts, "hosts", nil, "the `NAMES` of the hosts, in which * stands for any characters")
 	command.TimeFlag(cmd, &until, "until", "when the grant ends")
 	cmd.Flags().Uint16Var(&days, "days", 0, "how long the grant lasts from now")
+	command.TimeFlag(cmd, &narrowing.Since, "since", "open only what was sealed from this time on, and in the three minutes before")
+	cmd.Flags().BoolVar(&narrowing.NoEntries, "no-entries", false, "open no entries at all, which is enough for 'watch' and 'hosts'")
+	cmd.MarkFlagsMutuallyExclusive("since", "no-entries")
 	cmd.MarkFlagsOneRequired("until", "days")
 	cmd.MarkFlagsMutuallyExclusive("until", "days")
 	return command.WithAuthority(cmd, func(a *authority.Authority, args []string) error {
@@ -39,17 +49,34 @@ reads nothing, and is good only for 'status' and 'publish'.`,
 			until = time.Now().AddDate(0, 0, int(days))
 		}
 		warnIfPast(cmd, until)
-		g, err := a.Grant(request, hosts, until)
+		if narrowing.Since.After(until) {
+			return command.UsageError("the grant would end before it begins")
+		}
+		if !narrowing.Since.IsZero() {
+			narrowing.Since = narrowing.Since.Add(-edgeOfAGrant)
+		}
+		g, err := a.GrantNarrowly(request, hosts, until, narrowing)
 		if err != nil {
 			return err
 		}
 		if err := warnOfMissedHosts(cmd, a, g); err != nil {
 			return err
 		}
-		command.Say(cmd, "%s may read %s until %s.", g.Holder, command.ListHosts(g.Hosts), g.NotAfter.Format(time.RFC3339))
+		command.Say(cmd, "%s may %s until %s.", g.Holder, describeRight(g), g.NotAfter.Format(time.RFC3339))
 		_, err = cmd.OutOrStdout().Write(identity.EncodeGrant(g))
 		return err
 	})
+}
+
+func describeRight(g *trust.Grant) string {
+	hosts := command.ListHosts(g.Hosts)
+	switch {
+	case g.NoEntries:
+		return "watch " + hosts + ", without their entries,"
+	case !g.Since.IsZero():
+		return "read " + hosts + " from " + g.Since.Format(time.RFC3339) + " on,"
+	}
+	return "read " + hosts
 }
 
 // warnOfMissedHosts names the patterns that match no host, and the hosts that a grant misses only by their case.

@@ -120,7 +120,7 @@ func (o *hostsOptions) run(cmd *cobra.Command, _ []string) error {
 	}
 	list := hostList{Complete: census.Complete, Lives: classify(census.Heads, began.Add(-o.silence), time.Now().Add(o.silence))}
 	hosts := list.hostNames()
-	if !cmd.Flags().Changed("look-back") {
+	if !cmd.Flags().Changed("look-back") && !investigator.OnlyWatches() {
 		o.lookBack = defaultLookBack(len(hosts))
 	}
 	if o.lookBack > 0 && len(hosts) > 0 {

@@ -194,8 +194,8 @@ func sayDisclosed(cmd *cobra.Command, reports ...*rebuild.Report) {
 // warnWithheld says which entries another question or another grant would get (R23, R28).
 func warnWithheld(cmd *cobra.Command, report *rebuild.Report) {
 	if report.OutsideGrant > 0 {
-		command.Say(cmd, "WARNING: the servers withhold %d epochs of %s, because by their clocks they received them after your grant ends. "+
-			"Trying again will not help: ask the authority for a grant that ends later.", report.OutsideGrant, report.Host)
+		command.Say(cmd, "WARNING: the servers withhold %d epochs of %s, because by their clocks they received them after your grant ends, or they are from before it begins. "+
+			"Trying again will not help: ask the authority for a grant that ends later or begins earlier.", report.OutsideGrant, report.Host)
 	}
 	if report.Withheld > 0 {
 		command.Say(cmd, "WARNING: %d entries that claim a time in this window were left out, because the clock of %s had been past its end "+

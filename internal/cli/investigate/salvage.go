@@ -84,7 +84,7 @@ try or a longer grant would open more, and 4 if some of the spool is damaged.`,
 		},
 	}
 	command.ClusterFlag(cmd, &clusterFile)
-	command.DirFlag(cmd, &identityDir, "identity", "the investigator's `DIR`")
+	command.IdentityFlagFor(cmd, &identityDir, "the investigator's `DIR`")
 	cmd.Flags().DurationVar(&patience, "timeout", rebuild.DefaultPatience, "how long to wait for a server whose answer is needed")
 	return cmd
 }

@@ -101,6 +101,11 @@ func showIdentity(w io.Writer, dir string) error {
 		fmt.Fprintf(w, "cluster id\t%x\nlife\t%d\nenrollment\t%s\nuntil\t%s\n", e.Cluster, e.Life, e.Digest(), command.TimeOr(e.NotAfter, "revoked"))
 	case g != nil:
 		fmt.Fprintf(w, "cluster id\t%x\nhosts\t%s\nuntil\t%s\n", g.Cluster, command.Printable(command.ListHosts(g.Hosts)), command.TimeOr(g.NotAfter, "revoked"))
+		if g.NoEntries {
+			fmt.Fprint(w, "entries\tnone\n")
+		} else if !g.Since.IsZero() {
+			fmt.Fprintf(w, "entries\tsince %s\n", command.TimeOr(g.Since, ""))
+		}
 	case id.Role == identity.Authority:
 		return showRegister(w, dir)
 	case id.Role == identity.Host || id.Role == identity.Investigator:

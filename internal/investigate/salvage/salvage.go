@@ -92,6 +92,9 @@ type salvaging struct {
 
 // Salvage calls each for every entry of a spool that opens, in the order of the spool.
 func Salvage(ctx context.Context, job Job, each func(verdict.Entry) error) (*Report, error) {
+	if job.Grant.NoEntries || !job.Grant.Since.IsZero() {
+		return nil, fmt.Errorf("the grant of %s opens no spool: ask the authority for one without --since or --no-entries", job.Grant.Holder)
+	}
 	s := &salvaging{Job: job, epochs: map[chain.Hash]*epoch{}, needed: map[chain.Hash]bool{}, others: map[string]bool{}, seen: map[chain.Hash]bool{}}
 	if _, err := spool.Remains(job.Spool, s.note); err != nil {
 		return nil, err

@@ -129,12 +129,26 @@ func (e *Enrollment) Read(r *codec.Reader) {
 
 // A Grant lets the holder of a TLS key read some hosts until a time.
 type Grant struct {
-	Cluster   ClusterID
-	Holder    string
-	Link      Key
-	Hosts     []string // names, in which * stands for any characters
-	NotAfter  time.Time
+	Cluster  ClusterID
+	Holder   string
+	Link     Key
+	Hosts    []string // names, in which * stands for any characters
+	NotAfter time.Time
+	Narrowing
 	Signature Signature
+}
+
+// A Narrowing takes something away from a grant (R40). The zero one takes nothing.
+type Narrowing struct {
+	Since     time.Time // it opens no epoch from before
+	NoEntries bool      // it opens no epoch at all, and signs no evidence
+}
+
+func (n Narrowing) isNarrow() bool { return n.NoEntries || !n.Since.IsZero() }
+
+// CoversEpochSince reports whether an epoch is late enough, by a server's date or its host's, in microseconds.
+func (n Narrowing) CoversEpochSince(date int64) bool {
+	return n.Since.IsZero() || date >= n.Since.UnixMicro()
 }
 
 func (g *Grant) appendBody(b []byte) []byte {
@@ -143,10 +157,27 @@ func (g *Grant) appendBody(b []byte) []byte {
 	for _, h := range g.Hosts {
 		b = codec.Bytes(b, h)
 	}
-	return appendTime(b, g.NotAfter)
+	b = appendTime(b, g.NotAfter)
+	if g.isNarrow() {
+		b = codec.Bool(appendTime(b, g.Since), !g.NoEntries)
+	}
+	return b
 }
 
-func (g *Grant) signed() []byte { return g.appendBody([]byte("shardwitness/2 grant\x00")) }
+func (g *Grant) signed() []byte {
+	if g.isNarrow() {
+		return g.appendBody([]byte("shardwitness/2 narrow grant\x00"))
+	}
+	return g.appendBody([]byte("shardwitness/2 grant\x00"))
+}
+
+// CheckOpens says why g may open no entry, if that is so.
+func (g *Grant) CheckOpens() error {
+	if g.NoEntries {
+		return fmt.Errorf("the grant of %s is only for watching, and opens no entries: ask the authority for one that does", g.Holder)
+	}
+	return nil
+}
 
 // Sign signs g for cluster c.
 func (g *Grant) Sign(c *Cluster, authority ed25519.PrivateKey) error {
@@ -155,7 +186,7 @@ func (g *Grant) Sign(c *Cluster, authority ed25519.PrivateKey) error {
 	}
 	g.Cluster = c.ID()
 	g.Signature = Sign(authority, g.signed())
-	errs := []error{CheckName(g.Holder), CheckTime(g.NotAfter), g.Verify(c)}
+	errs := []error{CheckName(g.Holder), CheckTime(g.NotAfter), CheckTime(g.Since), g.Verify(c)}
 	for _, h := range g.Hosts {
 		errs = append(errs, CheckPattern(h))
 	}
@@ -199,7 +230,7 @@ func (g *Grant) CoversEpochReceived(received int64) bool { return received <= g.
 // Append appends g's encoding.
 func (g *Grant) Append(b []byte) []byte { return append(g.appendBody(b), g.Signature[:]...) }
 
-// Read decodes g.
+// Read decodes g, after which r must have nothing more.
 func (g *Grant) Read(r *codec.Reader) {
 	r.Fill(g.Cluster[:])
 	g.Holder = ReadName(r)
@@ -209,6 +240,14 @@ func (g *Grant) Read(r *codec.Reader) {
 		g.Hosts[i] = r.String(MaxName)
 	}
 	g.NotAfter = readTime(r)
+	g.Narrowing = Narrowing{}
+	if r.Len() > len(g.Signature) {
+		g.Since = readTime(r)
+		g.NoEntries = !r.Bool()
+		if !g.isNarrow() {
+			r.Fail()
+		}
+	}
 	r.Fill(g.Signature[:])
 }
 

@@ -180,7 +180,7 @@ type Report struct {
 	Servers       []Server `json:"servers,omitempty"`
 
 	// OutsideGrant counts the epochs that servers would not open, because they received them after
-	// the end of the grant (R28). Their entries are unavailable. Evidence does not carry the count.
+	// the end of the grant (R28), or before its beginning (R40). Their entries are unavailable. Evidence does not carry the count.
 	OutsideGrant uint64 `json:"epochs_outside_grant,omitzero"`
 
 	// Receipts counts the host's own receipts that the rebuild was given and has used. FalseReceipts

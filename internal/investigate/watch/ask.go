@@ -1,0 +1,159 @@
+package watch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/fetch"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// This file has the questions that a watcher puts to the servers.
+
+var (
+	// ErrTooFew means that fewer than seven servers have answered. Nothing can be said of any host then.
+	ErrTooFew = errors.New("fewer than seven servers have answered")
+	// ErrDenied means that four servers refuse the grant.
+	ErrDenied = errors.New("the servers refuse the grant")
+
+	errTooMuch  = errors.New("it sends more than any server has")
+	errStarting = errors.New("it is still starting")
+)
+
+// askServers returns the answers of at least seven servers, and of all that are not much slower.
+func askServers[Answer any](ctx context.Context, ask func(ctx context.Context, server int) (Answer, error)) ([]Answer, error) {
+	asking, stopAsking := context.WithTimeout(ctx, patience)
+	defer stopAsking()
+	type result struct {
+		answer Answer
+		err    error
+	}
+	results := make(chan result)
+	for server := range disperse.Servers {
+		go func() {
+			answer, err := ask(asking, server)
+			results <- result{answer, err}
+		}()
+	}
+
+	began := time.Now()
+	var answers []Answer
+	var denials []*wire.Error
+	for range disperse.Servers {
+		r := <-results
+		if refusal, ok := errors.AsType[*wire.Error](r.err); ok && refusal.Code == wire.CodeDenied {
+			denials = append(denials, refusal)
+		}
+		if r.err != nil {
+			continue
+		}
+		answers = append(answers, r.answer)
+		if len(answers) == disperse.Quorum {
+			grace := time.AfterFunc(max(leastGrace, time.Since(began)), stopAsking)
+			defer grace.Stop()
+		}
+	}
+	switch {
+	case ctx.Err() != nil:
+		return nil, context.Cause(ctx)
+	case quorum.HeardEnough(len(answers)):
+		return answers, nil
+	case len(denials) > disperse.Liars:
+		return nil, fmt.Errorf("%w, and one says: %.200q", ErrDenied, denials[0].Text)
+	}
+	return nil, fmt.Errorf("%w: only %d", ErrTooFew, len(answers))
+}
+
+// askHeads returns where one server says that each host's last life ends.
+func (w *Watcher) askHeads(ctx context.Context, server int) (map[string]head, error) {
+	heads := map[string]head{}
+	mark := wire.Mark{State: chain.Starting}
+	var frames, nameBytes int
+	err := w.fetcher.AskWhole(ctx, server, &wire.AskHeads{}, func(f wire.Frame) error {
+		frames++
+		switch {
+		case frames > maxListed || nameBytes > maxNameBytes:
+			return errTooMuch
+		case f.Kind == wire.KindMark:
+			return f.Decode(&mark)
+		case f.Kind == wire.KindCut:
+			return nil
+		}
+		var m wire.Listed
+		if err := f.Decode(&m); err != nil {
+			return err
+		}
+		nameBytes += len(m.Stream.Host)
+		if len(m.Outline.Spans) > 0 && m.Stream.Life > heads[m.Stream.Host].end.life {
+			heads[m.Stream.Host] = headOf(m.Stream.Life, &m.Outline)
+		}
+		return nil
+	})
+	if err == nil && mark.State == chain.Starting {
+		err = errStarting
+	}
+	return heads, err
+}
+
+// askParts asks one server a part for each of some hosts. Each is given a frame with its host's place among them.
+func (w *Watcher) askParts(ctx context.Context, server int, parts []wire.Part, each func(place int, f wire.Frame) error) error {
+	const framesOfAPart = 16
+	var requests []fetch.Request
+	for place, part := range parts {
+		frames := 0
+		requests = append(requests, fetch.Request{Server: server, Part: part, Each: func(f wire.Frame) error {
+			frames++
+			if frames > framesOfAPart {
+				return wire.ErrEnough
+			}
+			return each(place, f)
+		}})
+	}
+	for some := range slices.Chunk(requests, partsAtOnce) {
+		if err := errors.Join(w.fetcher.AskAll(ctx, some)...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// askEarlierHeads returns where one server says that an earlier epoch of each host ends.
+func (w *Watcher) askEarlierHeads(ctx context.Context, server int, hosts []*host) ([]head, error) {
+	// An epoch lasts for a minute at most, and usually for just that.
+	back := uint32(min(w.QuietAfter/time.Minute+2, 1<<30))
+	var parts []wire.Part
+	for _, h := range hosts {
+		epoch := h.end.Epoch - min(back, h.end.Epoch-1)
+		parts = append(parts, &wire.AskOutlines{Stream: h.stream(h.name), Epochs: chain.Only(epoch)})
+	}
+	heads := make([]head, len(hosts))
+	return heads, w.askParts(ctx, server, parts, func(place int, f wire.Frame) error {
+		var m wire.Listed
+		if f.Kind == wire.KindListed && f.Decode(&m) == nil && len(m.Outline.Spans) > 0 {
+			heads[place] = headOf(hosts[place].end.life, &m.Outline)
+		}
+		return nil
+	})
+}
+
+// askCheckpoints returns what one server shows as the last checkpoint of each host. None is verified.
+func (w *Watcher) askCheckpoints(ctx context.Context, server int, hosts []*host) ([][]byte, error) {
+	var parts []wire.Part
+	for _, h := range hosts {
+		parts = append(parts, &wire.Fetch{Stream: h.stream(h.name), Epochs: chain.Only(h.end.Epoch), Indexes: chain.Only(0), Want: wire.Checkpoints})
+	}
+	checkpoints := make([][]byte, len(hosts))
+	return checkpoints, w.askParts(ctx, server, parts, func(place int, f wire.Frame) error {
+		var m wire.HeldCheckpoint
+		if f.Kind == wire.KindHeldCheckpoint && f.Decode(&m) == nil {
+			checkpoints[place] = slices.Clone(m.Checkpoint)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,86 @@
+package watch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+)
+
+// This file decides what to believe of the servers' claims (R39).
+//
+// Each fact is the fourth highest of at least seven claims. So an honest server has claimed at least as
+// much, and an honest one at most as much. Three liars can only choose among what honest servers say.
+//
+// Silence goes by when the servers last received something, and not by whether the believed position still moves.
+// If honest servers differ about a dead host's last batch, liars could move that for ever, one index at a time.
+
+// A place is a position among all lives of a host.
+type place struct {
+	life uint32
+	chain.Position
+}
+
+func (p place) compare(q place) int {
+	return cmp.Or(cmp.Compare(p.life, q.life), p.Position.Compare(q.Position))
+}
+
+// A count says how far a host's entries have got.
+type count struct {
+	life    uint32
+	nextSeq uint64
+}
+
+func (c count) compare(d count) int {
+	return cmp.Or(cmp.Compare(c.life, d.life), cmp.Compare(c.nextSeq, d.nextSeq))
+}
+
+// A head is where a host's last life ends. The zero head is that of a host of which nothing is held.
+type head struct {
+	end         place
+	stop        place // the end, if that is a clean stop
+	entries     count
+	beforeEpoch count // the entries before the last epoch
+	received    int64 // when the newest part of that epoch came
+}
+
+func headOf(life uint32, outline *chain.Outline) head {
+	last := slices.MaxFunc(outline.Spans, func(a, b chain.Span) int { return cmp.Compare(a.Indexes.Last, b.Indexes.Last) })
+	h := head{
+		end:         place{life, chain.Position{Epoch: outline.Epoch, Index: last.Indexes.Last}},
+		entries:     count{life, last.NextSeq},
+		beforeEpoch: count{life, outline.Spans[0].FirstSeq},
+		received:    outline.Received,
+	}
+	if last.End == chain.Stop {
+		h.stop = h.end
+	}
+	return h
+}
+
+// believe takes the claims of at least seven servers.
+func believe(claims []head) head {
+	return head{
+		end:         fourthHighest(claims, func(h head) place { return h.end }, place.compare),
+		stop:        fourthHighest(claims, func(h head) place { return h.stop }, place.compare),
+		entries:     fourthHighest(claims, func(h head) count { return h.entries }, count.compare),
+		beforeEpoch: fourthHighest(claims, func(h head) count { return h.beforeEpoch }, count.compare),
+		received:    fourthHighest(claims, func(h head) int64 { return h.received }, cmp.Compare),
+	}
+}
+
+func fourthHighest[Claim, Fact any](claims []Claim, factOf func(Claim) Fact, compare func(a, b Fact) int) Fact {
+	facts := make([]Fact, len(claims))
+	for i, claim := range claims {
+		facts[i] = factOf(claim)
+	}
+	slices.SortFunc(facts, compare)
+	return facts[len(facts)-1-disperse.Liars]
+}
+
+func (h *head) exists() bool                    { return h.end.life != 0 }
+func (h *head) isStopped() bool                 { return h.stop == h.end }
+func (h *head) lastHeard() time.Time            { return time.UnixMicro(h.received).UTC() }
+func (h *head) stream(host string) chain.Stream { return chain.Stream{Host: host, Life: h.end.life} }

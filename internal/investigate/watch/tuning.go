@@ -1,0 +1,20 @@
+package watch
+
+import "time"
+
+const (
+	// UsualInterval is the time between two looks. Each has every server list all its hosts.
+	UsualInterval = 20 * time.Second
+
+	// Once seven servers have answered, the others get as long again, and at least this.
+	leastGrace = 2 * time.Second
+	// patience is for one question to all servers.
+	patience = 30 * time.Second
+
+	// Bounds on one server's list.
+	maxListed    = 1 << 19
+	maxNameBytes = 16 << 20
+
+	// partsAtOnce are open at one server.
+	partsAtOnce = 512
+)

@@ -1,0 +1,236 @@
+// Package watch says which hosts have gone dark, by what the servers hold of them (R39).
+//
+// It takes no host's word, and reads no entry. It proves nothing either: that is a rebuild's task.
+package watch
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/fetch"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// A State is what a host is doing.
+type State string
+
+// The states.
+const (
+	Running   State = "running"
+	Quiet     State = "quiet"  // it seals checkpoints, but no entries
+	Silent    State = "silent" // nothing of it comes, and it has not stopped cleanly
+	Stopped   State = "stopped"
+	NeverSeen State = "never-seen" // it is in the inventory, and the servers hold nothing of it
+	Retired   State = "retired"    // the authority has revoked its last life
+)
+
+// States lists them all.
+var States = []State{Running, Quiet, Silent, Stopped, NeverSeen, Retired}
+
+// A Status is the state of one host.
+type Status struct {
+	Host  string `json:"host"`
+	State State  `json:"state"`
+	// Since is, by the servers' clocks, when a quiet host's last entry came at the latest, or else when anything last came.
+	Since   time.Time `json:"since,omitzero"`
+	Life    uint32    `json:"life,omitzero"`
+	LastSeq uint64    `json:"last_seq"`
+	// NeedsLook is true unless the host is running, or is retired and not in the inventory.
+	NeedsLook bool `json:"needs_look"`
+}
+
+// Limits say when a host needs a look.
+type Limits struct {
+	SilentAfter time.Duration
+	QuietAfter  time.Duration // zero means never
+}
+
+// A Watcher is not safe for concurrent use.
+type Watcher struct {
+	Limits
+	client  *wire.Client
+	fetcher *fetch.Fetcher
+	hosts   map[string]*host
+}
+
+// A host is what a watcher remembers. One that the servers no longer list stays, and so falls silent.
+type host struct {
+	name string
+	head
+	lastEntry  time.Time         // zero until the watcher has looked for it
+	enrollment *trust.Enrollment // of the last life; nil until it is needed
+}
+
+// New returns a watcher, which must be closed.
+func New(client *wire.Client, limits Limits) *Watcher {
+	return &Watcher{Limits: limits, client: client, fetcher: fetch.New(client, fetch.Config{}), hosts: map[string]*host{}}
+}
+
+// Close ends all questions.
+func (w *Watcher) Close() { w.fetcher.Close() }
+
+// Look returns the status of every host that has written or is in the inventory, in order.
+func (w *Watcher) Look(ctx context.Context, inventory []string) ([]Status, error) {
+	w.client.Refresh(ctx)
+	now := time.Now()
+	lists, err := askServers(ctx, w.askHeads)
+	if err != nil {
+		return nil, err
+	}
+	w.takeLists(lists)
+	if err := w.findLastEntries(ctx, now); err != nil {
+		return nil, err
+	}
+	w.findEnrollments(ctx, now)
+
+	isExpected := map[string]bool{}
+	var statuses []Status
+	for _, name := range inventory {
+		if w.hosts[name] == nil && !isExpected[name] {
+			statuses = append(statuses, Status{Host: name, State: NeverSeen, NeedsLook: true})
+		}
+		isExpected[name] = true
+	}
+	cluster := w.client.Cluster()
+	for name, h := range w.hosts {
+		s := Status{Host: name, State: w.stateOf(h, now), Since: h.lastHeard(), Life: h.end.life, LastSeq: max(h.entries.nextSeq, 1) - 1}
+		if s.State == Quiet {
+			s.Since = h.lastEntry
+		}
+		if w.isDark(h, now) && h.isRevoked(cluster) {
+			s.State = Retired
+		}
+		s.NeedsLook = s.State != Running && (s.State != Retired || isExpected[name])
+		statuses = append(statuses, s)
+	}
+	slices.SortFunc(statuses, func(a, b Status) int { return cmp.Compare(a.Host, b.Host) })
+	return statuses, nil
+}
+
+func (w *Watcher) takeLists(lists []map[string]head) {
+	claims := make([]head, len(lists))
+	// A host that four list is in one of any lists but three.
+	for place, list := range lists[:len(lists)-disperse.Liars] {
+		for name := range list {
+			isDone := slices.ContainsFunc(lists[:place], func(earlier map[string]head) bool { return earlier[name].end.life != 0 })
+			if isDone {
+				continue
+			}
+			for i := range lists {
+				claims[i] = lists[i][name]
+			}
+			w.take(name, believe(claims))
+		}
+	}
+}
+
+func (w *Watcher) take(name string, believed head) {
+	if !believed.exists() {
+		return
+	}
+	h := w.hosts[name]
+	if h == nil || believed.end.life != h.end.life {
+		h = &host{name: name, head: believed}
+		w.hosts[name] = h
+	}
+	// Liars could otherwise move the count down and up again, between what honest servers say.
+	if believed.entries.compare(h.entries) > 0 {
+		h.lastEntry = believed.lastHeard()
+	} else {
+		believed.entries = h.entries
+	}
+	h.head = believed
+}
+
+func (w *Watcher) isDark(h *host, now time.Time) bool {
+	return h.isStopped() || now.Sub(h.lastHeard()) > w.SilentAfter
+}
+
+func (w *Watcher) stateOf(h *host, now time.Time) State {
+	switch {
+	case h.isStopped():
+		return Stopped
+	case w.isDark(h, now):
+		return Silent
+	case w.QuietAfter > 0 && now.Sub(h.lastEntry) > w.QuietAfter:
+		return Quiet
+	}
+	return Running
+}
+
+// findLastEntries dates the last entry of each host that is new to the watcher. If an earlier
+// epoch ends with the same entry, that came no later than the epoch's end.
+func (w *Watcher) findLastEntries(ctx context.Context, now time.Time) error {
+	var idle []*host
+	for _, h := range w.hosts {
+		switch {
+		case !h.lastEntry.IsZero():
+		case w.QuietAfter > 0 && h.entries == h.beforeEpoch && !w.isDark(h, now):
+			idle = append(idle, h)
+		default:
+			h.lastEntry = h.lastHeard()
+		}
+	}
+	// Those that are dated stay so, even if a later question fails.
+	for some := range slices.Chunk(idle, 8*partsAtOnce) {
+		answers, err := askServers(ctx, func(ctx context.Context, server int) ([]head, error) { return w.askEarlierHeads(ctx, server, some) })
+		if err != nil {
+			return err
+		}
+		for place, h := range some {
+			latest := func(earlier []head) int64 {
+				if earlier[place].entries == h.entries {
+					return earlier[place].received
+				}
+				return h.received
+			}
+			h.lastEntry = time.UnixMicro(fourthHighest(answers, latest, cmp.Compare)).UTC()
+		}
+	}
+	return nil
+}
+
+// findEnrollments fetches those of the dark hosts, which say whether they are revoked.
+// A host whose enrollment is not found keeps its alert, and is asked for again.
+func (w *Watcher) findEnrollments(ctx context.Context, now time.Time) {
+	cluster := w.client.Cluster()
+	if len(cluster.Revoked)+len(cluster.Revocations) == 0 {
+		return
+	}
+	isKnown := func(h *host) bool { return h.enrollment != nil || !w.isDark(h, now) || h.isRevoked(cluster) }
+	wanted := slices.DeleteFunc(slices.Collect(maps.Values(w.hosts)), isKnown)
+	// When a whole site goes dark, the alerts must not wait for this.
+	wanted = wanted[:min(len(wanted), 8*partsAtOnce)]
+	if len(wanted) == 0 {
+		return
+	}
+	answers, _ := askServers(ctx, func(ctx context.Context, server int) ([][]byte, error) { return w.askCheckpoints(ctx, server, wanted) })
+	for _, checkpoints := range answers {
+		for place, h := range wanted {
+			h.takeEnrollment(checkpoints[place], cluster)
+		}
+	}
+}
+
+func (h *host) takeEnrollment(shown []byte, cluster *trust.Cluster) {
+	if h.enrollment != nil {
+		return
+	}
+	checkpoint, err := chain.ParseCheckpoint(shown)
+	if err == nil && checkpoint.Stream() == h.stream(h.name) && checkpoint.Verify(cluster, nil) == nil {
+		h.enrollment = new(checkpoint.Enrollment)
+	}
+}
+
+func (h *host) isRevoked(cluster *trust.Cluster) bool {
+	if h.enrollment != nil {
+		return h.enrollment.IsRevoked(cluster)
+	}
+	return cluster.IsLifeRevoked(trust.LifeName{Host: h.name, Life: h.end.life})
+}
