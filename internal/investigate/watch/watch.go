@@ -148,8 +148,9 @@ func (w *Watcher) take(name string, believed head) {
 	h.head = believed
 }
 
+// isDark is also true of a date in the future. That stays for good, and would otherwise hide a silence until it has passed.
 func (w *Watcher) isDark(h *host, now time.Time) bool {
-	return h.isStopped() || now.Sub(h.lastHeard()) > w.SilentAfter
+	return h.isStopped() || now.Sub(h.lastHeard()).Abs() > w.SilentAfter
 }
 
 func (w *Watcher) stateOf(h *host, now time.Time) State {
@@ -158,7 +159,7 @@ func (w *Watcher) stateOf(h *host, now time.Time) State {
 		return Stopped
 	case w.isDark(h, now):
 		return Silent
-	case w.QuietAfter > 0 && now.Sub(h.lastEntry) > w.QuietAfter:
+	case w.QuietAfter > 0 && now.Sub(h.lastEntry).Abs() > w.QuietAfter:
 		return Quiet
 	}
 	return Running
