@@ -54,7 +54,7 @@ func (o *Outbox) reviewAllHostsAt(t time.Time) {
 // that the questions of many hosts go out together.
 func (o *Outbox) reviewHosts(now time.Time) {
 	var due []*hostQueue
-	for len(o.agenda) > 0 && !now.Before(o.nextRoundAt()) {
+	for len(o.agenda) > 0 && len(due) < hostsInARound && !now.Before(o.nextRoundAt()) {
 		h := heap.Pop(&o.agenda).(*hostQueue)
 		h.dueAt = time.Time{}
 		due = append(due, h)
@@ -64,9 +64,21 @@ func (o *Outbox) reviewHosts(now time.Time) {
 		o.feedMain(h, now)
 		o.reviewMargin(h, now)
 		o.hostsRestUntil = now.Add(hostsSpacing)
+		o.effects.HasReviewedHosts = true
 	}
 	if len(o.agenda) > 0 {
 		o.effects.ReviewAt = earlier(o.effects.ReviewAt, o.nextRoundAt())
+	}
+}
+
+// Reviewed says how long a Review has taken. Events then get at least as long before the next round of hosts.
+//
+// A round could otherwise outlast the time until its hosts are due again. Each single answer would then wait
+// for a whole round, and so come too late, and the hosts would challenge the servers for ever.
+func (o *Outbox) Reviewed(began, ended time.Time) {
+	restUntil := ended.Add(min(ended.Sub(began), reviewProvingEvery))
+	if restUntil.After(o.hostsRestUntil) {
+		o.hostsRestUntil = restUntil
 	}
 }
 

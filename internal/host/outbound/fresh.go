@@ -167,7 +167,8 @@ func (o *Outbox) challenge(h *hostQueue, q *inquiry, now time.Time) {
 		if r == nil || !r.isConnected || r != o.main && !mainIsLate {
 			continue
 		}
-		for server := range (wanted &^ h.proving.busy(r, q, now)).All() {
+		withRoom := wanted & r.roomForChallenges(mostChallengesOfAllHosts)
+		for server := range (withRoom &^ h.proving.busy(r, q, now)).All() {
 			lastMade := &q.lastMade[turn][server]
 			if now.Sub(*lastMade) < challengeSpacing {
 				continue

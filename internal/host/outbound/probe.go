@@ -102,6 +102,9 @@ func (o *Outbox) probeLink(h *hostQueue, r *Route, now time.Time) {
 		return
 	}
 
+	if r.roomForChallenges(mostChallengesForAProbe) == 0 {
+		return
+	}
 	if p.last != nil {
 		for _, q := range p.last.requests {
 			o.closeRequest(q)

@@ -41,6 +41,8 @@ type Route struct {
 	offers    list.List // the open offers, oldest first
 	openBytes int64     // of those
 
+	openChallenges [disperse.Servers]int // of all hosts
+
 	// What is still to be written.
 	unwritten    []*request // all but resendings
 	resendings   [disperse.Servers]resendQueue
@@ -84,6 +86,7 @@ type request struct {
 	since       time.Time
 	size        int64
 	isWritten   bool
+	isClosed    bool
 	place       *list.Element // of an offer, in Route.offers
 	queued      int64         // of an offer: the bytes that its host had open on the route, with its own
 	queuedSince time.Time     // of an offer: when the route's oldest open one was made
@@ -91,7 +94,7 @@ type request struct {
 	probe       *probe        // of one that belongs to no inquiry
 }
 
-func (q *request) isOpen() bool { return q.route.open[q.ID] == q }
+func (q *request) isOpen() bool { return !q.isClosed && q.route.open != nil }
 
 // routes yields the routes that are in use.
 func (o *Outbox) routes() iter.Seq[*Route] {
@@ -124,6 +127,7 @@ func (o *Outbox) openRequest(r *Route, what Request, size int64, now time.Time) 
 		q.queued = r.feeds[q.Host].openBytes
 		q.queuedSince = r.oldestOffer().since
 	}
+	r.countChallenge(q, 1)
 	if q.Kind == Resend {
 		queue := &r.resendings[q.Server]
 		queue.waiting = append(queue.waiting, q)
@@ -141,6 +145,8 @@ func (o *Outbox) closeRequest(q *request) {
 	}
 	r := q.route
 	delete(r.open, q.ID)
+	q.isClosed = true
+	r.countChallenge(q, -1)
 	if q.Kind == Offer {
 		r.offers.Remove(q.place)
 		r.openBytes -= q.size
@@ -151,6 +157,31 @@ func (o *Outbox) closeRequest(q *request) {
 		r.resendings[q.Server].writtenBytes -= q.size
 		o.wake(r)
 	}
+}
+
+func (r *Route) countChallenge(q *request, change int) {
+	if q.Kind != Challenge {
+		return
+	}
+	for server := range q.Servers.All() {
+		r.openChallenges[server] += change
+	}
+}
+
+// roomForChallenges returns the servers that have fewer than so many open, or none unless seven have.
+//
+// A word counts only if it comes in time. If thousands of hosts challenged the servers at once, all
+// words would come too late, and the hosts would ask again for ever. So some are served, and the rest wait here.
+func (r *Route) roomForChallenges(most int) (servers disperse.Set) {
+	for server, open := range r.openChallenges {
+		if open < most {
+			servers = servers.With(server)
+		}
+	}
+	if servers.Len() < disperse.Quorum {
+		return 0
+	}
+	return servers
 }
 
 // answered closes the request that an answer names. It returns nil if no such request has been

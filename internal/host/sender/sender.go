@@ -132,6 +132,9 @@ func (s *Sender) Do(event func(*outbound.Outbox)) {
 
 	now := time.Now()
 	effects := s.outbox.Review(now)
+	if effects.HasReviewedHosts {
+		s.outbox.Reviewed(now, time.Now())
+	}
 	for _, settled := range effects.Settled {
 		s.config.Listener.Settled(settled)
 	}
