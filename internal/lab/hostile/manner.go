@@ -121,8 +121,6 @@ func (s *session) babble(question wire.Message, n uint32, random *rand.ChaCha8) 
 	case *wire.AskHeads:
 		listed.Stream = chain.Stream{Host: "ghost", Life: n + 1}
 		return listed
-	case *wire.Listen:
-		return &wire.Echoes{Echoes: inventEchoes(64, nil)}
 	case *wire.AskEchoes:
 		return &wire.Standings{Standings: slices.Repeat([]agree.Standing{agree.Stored}, len(q.Votes))}
 	case *wire.AskRivals:

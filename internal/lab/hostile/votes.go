@@ -93,7 +93,10 @@ func (s *session) serveLink(listen wire.Frame) error {
 			return nil
 		case Silent, Slow:
 			continue
-		case Noise, Babble, Bloat:
+		case Babble:
+			// A listener reads well-formed frames for as long as they come, which would only take the processors.
+			return s.conn.Send(&wire.Echoes{Nonce: echoes.Nonce, Echoes: inventEchoes(wire.MaxEchoes, nil)})
+		case Noise, Bloat:
 			return s.sendJunk(manner, &wire.Listen{})
 		}
 		echoes.Echoes = s.forgeEchoes(s.voteLie(story), echoes.Echoes)

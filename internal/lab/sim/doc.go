@@ -20,7 +20,7 @@
 //	plan.go      what a seed draws
 //	faults.go    each kind of fault
 //	agreement.go the switch to agreement, and the thieves that are added against it
-//	lone.go      a record that only votes protect
+//	lone.go      a record that only votes protect, and votes that are split
 //	schedule.go  the order of things: faults, healing, and the last checks
 //
 // What must hold:

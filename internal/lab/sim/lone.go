@@ -20,13 +20,10 @@ var rivalSchemes = []func(*thief) (first, later branch){(*thief).forkEpoch, (*th
 
 // leaveLoneRecord comes after the other faults.
 func (w *world) leaveLoneRecord() {
-	d, victim := w.agreementDice, w.carriers[0]
+	d := w.agreementDice
 	honest := slices.DeleteFunc(shuffled(d, w.nodes), func(n *node) bool { return n.lie != "" })
 	keeper, voters := honest[0], honest[1:disperse.Quorum]
-	t := w.newThief(victim, victim.writers[0].stream)
-	// He works beyond all that the other thieves have signed.
-	t.keys.EraseThrough(t.keys.Next() + 2*farEpochs)
-	t.farSeq = 4 * farSeq
+	t := w.newLastThief()
 	first, later := pick(d, rivalSchemes...)(t)
 
 	heal := w.cutOffFromPeers(voters, keeper)
@@ -53,6 +50,39 @@ func (w *world) leaveLoneRecord() {
 	}
 	if d.oneIn(2) {
 		f.replaceDisksInTurn(voters[:disperse.Needed])
+	}
+	w.sleep(robbersPatience)
+}
+
+// newLastThief returns one who works beyond all that the other thieves have signed.
+func (w *world) newLastThief() *thief {
+	victim := w.carriers[0]
+	t := w.newThief(victim, victim.writers[0].stream)
+	t.keys.EraseThrough(t.keys.Next() + 2*farEpochs)
+	t.farSeq = 4 * farSeq
+	return t
+}
+
+// splitVotesFault is a thief who offers one rival to three honest servers and another to the other four, while three
+// liars vouch for both. The first is then one vote short, and one word short of four.
+const splitVotesFault = "split-votes"
+
+// splitVotes comes after the other faults.
+func (w *world) splitVotes() {
+	f := &fault{world: w, kind: splitVotesFault}
+	f.recruitAccomplices(disperse.Liars)
+	w.sleep(settlingTime)
+	t := w.newLastThief()
+	first, later := t.forkEpoch()
+	w.shareLoot(t.stream, []branch{first})
+	f.announce("%v and its rival %v are offered to different servers", first[0].item, later[0].item)
+	honest := slices.DeleteFunc(shuffled(w.agreementDice, w.nodes), func(n *node) bool { return n.lie != "" })
+	for i, n := range honest {
+		offered := later
+		if i < disperse.Needed-1 {
+			offered = first
+		}
+		w.spawn(&w.running, func() { t.offer(context.Background(), n, offered, time.Now().Add(robbersPatience)) })
 	}
 	w.sleep(robbersPatience)
 }
