@@ -34,6 +34,9 @@ Both are more than three liars could do, so a test of safety must not use them.
 **Wrong guesses.** Five tests stop a disk and expect a refusal to wait for it. With agreement a rival of a mere vote is refused at once, so two marked bugs seemed to be gone. They were not: the tests now wait until the first record is agreed.
 A test that passes with agreement may also have lost its subject, as those of the peer check did. Such tests run without agreement, or under both rules.
 
+The emitter's three slow tests of stale receipts need a server that signs alone, and run without agreement. A successor with agreement was written and taken out again: it passed with the host's rule removed,
+probably because a host forgets a receipt when its connection ends. It would have to be built on a relay that keeps the receipt.
+
 ## The simulator
 
 - **The added thieves first diluted the other faults.** As heavy weights in the plan they took a quarter of all strikes: 206 kills in 200 schedules where there had been 290, and 139 power cuts for 207. They now strike beside the plan.
