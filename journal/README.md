@@ -104,6 +104,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [salvage.md](salvage.md) | Salvaging a spool that can never be saved |
 | [search.md](search.md) | A search that judges nothing itself, its matcher, and where its window ends |
 | [waiting-for-liars.md](waiting-for-liars.md) | A budget for the time that a server wastes |
+| [watch.md](watch.md) | What a watcher goes by, and what it costs |
 
 | Doubting | |
 |---|---|

@@ -72,6 +72,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [census-misses-a-cut-life.md](census-misses-a-cut-life.md) | `hosts` left out a life that was cut while it ran |
 | [census-with-a-contested-cut.md](census-with-a-contested-cut.md) | One liar could have `hosts` call a life on hold expired |
 | [census-with-missing-objects.md](census-with-missing-objects.md) | `hosts` can show an earlier last entry than was saved, if objects are missing |
+| [challenges-of-many-hosts-collapse.md](challenges-of-many-hosts-collapse.md) | An emitter of thousands of hosts that fell 10 s behind never saved again |
 | [clock-ahead-stops-moves.md](clock-ahead-stops-moves.md) | A clock that was ahead for one commit keeps all later segments from moving |
 | [cluster-file-fills.md](cluster-file-fills.md) | Revocations can fill the cluster file, and then no breach can be answered |
 | [collapse-outlasts-fault.md](collapse-outlasts-fault.md) | A collapse of writes could outlast its cause |
