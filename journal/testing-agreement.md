@@ -55,3 +55,18 @@ probably because a host forgets a receipt when its connection ends. It would hav
 | Reading R7 beside R10 | A retired unwrap key made a cleaned server vote for junk. With three liars, its refusal stopped a host whose keys nobody had. |
 | A front that hung up on links | Two servers redialled each other without a pause. |
 | The simulator | A copy's empty batch with a later time makes strays of what the host saves after a crash. That is R23 as written, and [an open bug](bugs/empty-batch-ends-a-window.md). The judge allows exactly that. |
+
+## Planted bugs
+
+Eleven bugs each take away one rule of agreement. Each was played on a few seeds only, on a machine that was busy.
+
+| Bug | Result |
+|---|---|
+| `vote-beside-a-vote`, `vote-beside-a-record`, `votes-not-loaded`, `votes-not-written` | Caught by seed 2. |
+| `votes-not-copied`, `only-near-rivals` | Caught by the fifth and the sixth schedule with a lone record. |
+| `six-votes`, `word-of-three` | Caught by seed 7. The first had passed 25 seeds, which is why `split-votes` was added. |
+| `receipt-for-a-fingerprint` | **Not caught** by 25 seeds. No thief of the simulator gets an unsigned copy to seven servers first. |
+| `marked-before-the-switch` | **Not caught** by 14 schedules with a switch. It needs a thief who marks early, and whose rival is stored too. |
+| `nothing-is-ruled-out` | **Not caught** by 25 seeds. The judge lets a rebuild amid faults ask to be tried again, and the liars have stopped before the rebuild from four. |
+
+`test/attack` plays the attacks behind the last three. The older planted bugs were not played again. Those whose rules agreement has replaced are now hunted in schedules without it.
