@@ -43,3 +43,7 @@ backups for unseen successors. It now passes over all that is rotated while the 
 
 A tester made a new log and rotated it while the emitter was down, with no file under its name at the start. Nothing matched, and when the
 name came again its rotated file passed for old. A new file with a rotated name now gets its log a follower too.
+
+Repeating the test with two paths found two more ways to a repeat, each in about one run of fifty. A start did not know that the last run had left
+the log to the other follower, and the horizon now says so. And a mere look at a backup's text made a follower its owner for a moment, so the other
+left it out of a listing and took it for new later. A look now claims nothing.

@@ -183,6 +183,28 @@ func TestAFileThatTwoPathsLeadToIsReadOnce(t *testing.T) {
 	runOnHosts(t, map[string]func(*emitRig){
 		"symbolic": byTwoPaths(os.Symlink),
 		"hard":     byTwoPaths(os.Link),
+		"backup-while-down": func(r *emitRig) {
+			l := &rotatedLog{emitRig: r}
+			both := []string{"--follow", r.path("app.log"), "--follow", r.path("other")}
+			must(r, os.Symlink("app.log", r.path("other")))
+			l.write()
+			r.start("--follow", r.path("other"))
+			r.untilSaved(1)
+			r.stop()
+			l.rename("app.log", "app.log.1")
+			l.write()
+			r.start("--follow", r.path("app.log"), "--expect", "follow "+r.path("other")+"=nothing")
+			r.untilSaved(1)
+			r.stop()
+			for range 2 { // the link's follower has had a file, and finds the log with the other
+				r.start(both...)
+				l.write()
+				r.untilRebuilt(l.lines[len(l.lines)-1])
+				r.stop()
+				l.copy("app.log", fmt.Sprint("app.log.2027010", len(l.lines)))
+			}
+			r.expect(l.lines...)
+		},
 		"old-lines": func(r *emitRig) {
 			r.appendTo("web-2", "from before the first start\n")
 			time.Sleep(fileTick)

@@ -29,7 +29,7 @@ func (f *follower) strangers(all []version) ([]version, error) {
 		if !isNew || v.size == 0 || f.fileOf(v) != nil {
 			continue
 		}
-		file, err := f.open(v)
+		file, err := f.openChecked(v)
 		if err == errRotating {
 			return nil, err
 		}

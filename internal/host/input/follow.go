@@ -70,8 +70,10 @@ type follower struct {
 	target       target
 	foundByStart []string // the paths of moved files, until they are open
 
-	nameIsOthers  bool // at the last listing, another follower had the file with the name
+	nameIsOthers  bool      // at the last listing, another follower had the file with the name
+	othersFiles   []version // that were left out of it
 	othersRank    rank
+	othersBorn    int64
 	nameWasOthers bool      // at the last look
 	namelessSince time.Time // while the name is another's, or a member's name is free
 

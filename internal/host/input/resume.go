@@ -229,6 +229,7 @@ func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []v
 			f.folder.known[v.listing()] = v.modified <= last.modified
 		}
 	}
+	f.nameWasOthers = f.nameIsOthers && f.othersBorn <= head.horizon // the last run has left this very file to the other
 	own, isListed := versionOf(all, head.fileID)
 	if own.current {
 		if err := f.checkHead(stop, last.position, slices.Contains(truncated, len(files)-1)); err != nil {

@@ -224,12 +224,16 @@ func (f *follower) listVersions() ([]version, error) {
 
 // withoutOthersFiles leaves out those that another follower has.
 func (f *follower) withoutOthersFiles(all []version) []version {
-	f.nameIsOthers = false
+	f.nameIsOthers, f.othersFiles = false, nil
 	if named, hasName := currentOf(all); hasName {
 		f.othersRank, f.nameIsOthers = f.owners.heldByOther(f, named.onDevice())
+		f.othersBorn = named.born
 	}
 	return slices.DeleteFunc(all, func(v version) bool {
 		_, isOthers := f.owners.heldByOther(f, v.onDevice())
+		if isOthers {
+			f.othersFiles = append(f.othersFiles, v)
+		}
 		return isOthers
 	})
 }

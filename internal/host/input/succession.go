@@ -65,7 +65,7 @@ func (f *follower) look(now time.Time) error {
 		return err
 	}
 	f.folder.known = map[listing]bool{}
-	for _, v := range all {
+	for _, v := range slices.Concat(all, f.othersFiles) { // a copy that another has read and closed is not new
 		f.folder.known[v.listing()] = true
 	}
 	if f.nameIsOthers {
@@ -93,7 +93,7 @@ func (f *follower) look(now time.Time) error {
 func (f *follower) leaveLogToOther(all []version, now time.Time) {
 	f.namelessSince = cmp.Or(f.namelessSince, now)
 	if head := f.head(); head != nil {
-		head.horizon = max(head.horizon, horizonOf(all, now), f.lastCompressed(now))
+		head.horizon = max(head.horizon, f.othersBorn, horizonOf(all, now), f.lastCompressed(now))
 	}
 	if f.nameWasOthers {
 		return
@@ -181,7 +181,7 @@ func (f *follower) openSuccessor(v version, all []version, now time.Time) error 
 			return nil
 		}
 		f.noteCompressedWhileMissing(now)
-		if !v.current && f.nameWasOthers {
+		if !v.current && (f.nameWasOthers || f.nameIsOthers) {
 			f.note(emitter.SourceLost, "a rotated file is read that may be a copy of what another input has read")
 		}
 		if isYoungerThanLog(v, all) {
@@ -247,7 +247,7 @@ func (f *follower) mayBeBackup(rotated *logFile, v version, all []version) bool 
 	if !named.current || v.made() < named.made() {
 		return false
 	}
-	file, err := f.open(named)
+	file, err := f.openChecked(named)
 	if err != nil {
 		return false
 	}
