@@ -14,12 +14,12 @@ import (
 // The tests of these packages have servers, or crowds of callers, in their own process, and some weigh
 // their heap. So each gets a process of its own, as each slow test does.
 var crowded = []string{
-	"emitter", "rebuild", "internal/server", "internal/relay", simulator,
+	"emitter", "rebuild", "internal/server", "internal/relay", "internal/lab/sim",
 	"test", "test/attack", "test/callers", "test/operator",
 }
 
-// The simulator has a clock of its own, so its schedules are played in the background.
-const simulator = "internal/lab/sim"
+// onlyComputes matches the long tests that have no deadline on the real clock, and so run in the background.
+var onlyComputes = regexp.MustCompile(`^(internal/protocol/\w+:|internal/host/outbound:|internal/investigate/export:|internal/lab/sim:TestSchedules$)`)
 
 // Most tests of these packages only drive the two programs, in which their race detector sees nothing.
 var driveThePrograms = []string{"test", "test/callers", "test/operator"}
@@ -192,7 +192,7 @@ func (p *plan) testJob(program testProgram, label string, tests ...string) *job 
 		dir:          program.dir,
 		command:      []string{program.path, "-test.paniconexit0", "-test.timeout=30m", "-test.run=^(" + strings.Join(tests, "|") + ")$"},
 		env:          []string{"SHARDWITNESS_TEST_PROGRAMS=" + p.programs(), raceOptions},
-		isBackground: program.dir == simulator && label == "TestSchedules",
+		isBackground: onlyComputes.MatchString(program.dir + ":" + label),
 	}
 }
 
