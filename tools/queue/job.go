@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -21,8 +23,9 @@ type job struct {
 
 	// A background job only computes, and minds no delay. It gets what the others leave of the processors.
 	isBackground bool
-	// A job that is alone measures the product at full size, so only background jobs run beside it.
-	isAlone bool
+	// A job with aloneUntil runs the product at full size. Until it has printed that text, only background jobs run beside it.
+	aloneUntil string
+	output     atomic.Pointer[os.File] // once it runs
 
 	// then runs if the process has succeeded. It may still fail the job, and returns the jobs that waited for it.
 	then func() ([]*job, error)
@@ -37,6 +40,15 @@ type result struct {
 	next   []*job
 }
 
+func (j *job) isAlone() bool {
+	output := j.output.Load()
+	if j.aloneUntil == "" || output == nil {
+		return j.aloneUntil != ""
+	}
+	printed, _ := os.ReadFile(output.Name()) // if that fails, the job stays alone to its end
+	return !bytes.Contains(printed, []byte(j.aloneUntil))
+}
+
 func (j *job) run(ctx context.Context) result {
 	r := result{job: j}
 	// With a pipe in place of this file, a process that a test leaves behind would keep the job from ending.
@@ -47,6 +59,7 @@ func (j *job) run(ctx context.Context) result {
 	}
 	defer os.Remove(output.Name())
 	defer output.Close()
+	j.output.Store(output)
 
 	command := j.command
 	if j.isBackground {

@@ -74,7 +74,11 @@ func (p *plan) checks() []*job {
 		{name: "check:dist", command: []string{"make", "build", "dist"}, isBackground: true},
 		// Nothing may go host by host: 40,000 hosts, three servers away for a while, and a rebuild of
 		// them all past three liars. It fails on any broken promise, and if a server never catches up.
-		{name: "check:many-hosts", command: []string{p.programs() + "/swlab", "run", "workloads/many-hosts.json"}, isAlone: true},
+		{
+			name:       "check:many-hosts",
+			command:    []string{p.programs() + "/swlab", "run", "workloads/many-hosts.json"},
+			aloneUntil: "comparing the servers' files", // from then on nothing has a deadline
+		},
 	}
 }
 

@@ -86,7 +86,7 @@ func (q *queue) choose(now time.Time) int {
 	}
 	var expected, unseen float64 // cores
 	for j, since := range q.running {
-		if j.isAlone {
+		if j.isAlone() {
 			return -1
 		}
 		if j.isBackground {
@@ -97,7 +97,7 @@ func (q *queue) choose(now time.Time) int {
 			unseen += q.costOf(j).cores()
 		}
 	}
-	if i := slices.IndexFunc(q.waiting, func(j *job) bool { return j.isAlone }); i >= 0 {
+	if i := slices.IndexFunc(q.waiting, func(j *job) bool { return j.isAlone() }); i >= 0 {
 		if expected > 0 {
 			return -1
 		}

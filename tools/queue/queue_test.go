@@ -26,7 +26,7 @@ func started(q *queue, jobs ...*job) (names []string) {
 func TestWhatStartsWhen(t *testing.T) {
 	known := map[string]cost{"short": {1, 4}, "middle": {10, 40}, "long": {100, 400}}
 	tests := []*job{{name: "short"}, {name: "long"}, {name: "middle"}}
-	others := []*job{{name: "alone", isAlone: true}, {name: "background", isBackground: true}}
+	others := []*job{{name: "alone", aloneUntil: "done"}, {name: "background", isBackground: true}}
 	for name, c := range map[string]struct {
 		gauge gauge
 		jobs  []*job
