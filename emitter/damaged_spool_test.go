@@ -66,3 +66,52 @@ func TestABadBitInASavedRecordDoesNotEndAHostsLife(t *testing.T) {
 		w.expect("a", rebuild.Open, written)
 	})
 }
+
+// Two hosts share a spool, and damage takes the last batch of one, which is not saved. A run without that host
+// would remove the damaged file. Nothing would then show the loss, and the host would use those numbers again.
+func TestARunWithoutAHostDoesNotHideDamageToItsLastBatch(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		w := newWorld(t, "a", "b")
+		w.start(0, 1, 2, 3, 4, 5, 6)
+		disk := diskOf(t, w.Host("a"))
+		copyKeys(t, disk, w.Host("b"))
+		config := func(disk durable.FS, hosts ...string) emitter.Config {
+			c := w.config(hosts...).WithFS(disk)
+			c.Spool = filepath.Join(w.Host("a"), "spool")
+			return c
+		}
+		e := w.open(config(disk, "a", "b"))
+		a, b := e.Hosts()[0], e.Hosts()[1]
+		w.save(a, []byte("saved"))
+		w.save(b, []byte("saved"))
+		time.Sleep(11 * time.Second) // the state is written at least once
+		w.stop(6)
+		must(b.Append([]byte("only in the spool")))(t)
+		time.Sleep(time.Second)
+		name := filepath.Join(w.Host("a"), "spool", "0000000000000001.log")
+		lastOfB := bytes.LastIndex(must(durable.ReadFile(disk, name))(t), []byte("SWS1"))
+		must(a.Append([]byte("behind the damage")))(t)
+		time.Sleep(time.Second)
+		damaged := disk.Image(faultfs.KeepAll, 0)
+		e.Kill()
+
+		log := must(durable.ReadFile(damaged, name))(t)
+		log[lastOfB+40] ^= 1
+		check(t, durable.WriteFile(damaged, name, log))
+		w.start(6, 7, 8, 9)
+		if alone, err := emitter.Open(w.ctx, config(damaged, "a")); err == nil {
+			for _, entry := range entries("a", 40, 500<<10) {
+				w.save(alone.Hosts()[0], entry)
+			}
+			time.Sleep(time.Minute)
+			check(t, alone.Close(w.ctx))
+		}
+		both, err := emitter.Open(w.ctx, config(damaged, "a", "b"))
+		if err == nil {
+			both.Kill()
+		}
+		if err == nil || !strings.Contains(err.Error(), "could reuse sequence numbers") {
+			t.Errorf("b has lost a batch, and its next start gives %v", err)
+		}
+	})
+}

@@ -28,5 +28,8 @@ One bad bit anywhere in the spool's log made the emitter exit at each start, unt
 A start now passes over bytes that are no frames. The check that each unsaved record follows the one before was already there, and shows whether anything that matters was among them.
 Only a stream that has no record behind the damage is in doubt, unless it had stopped cleanly. `TestABadBitInASavedRecordDoesNotEndAHostsLife` damages each frame in turn.
 
+At first only the hosts of the present run were checked. A review found that a run without the host in doubt then removed the damaged file. That host's next start saw nothing wrong, had lost
+its last batch in silence, and would have used its numbers again. All streams are now checked, but for lives that a given host has replaced. `TestARunWithoutAHostDoesNotHideDamageToItsLastBatch` shows it.
+
 Damage to the state, or to a record that was saved in the last five seconds before a kill, still ends the life. CRC-32C could mend any single bit there. We did not build that:
 disks lose sectors more often than bits, and a torn frame of 1 MiB would pass for one with a bad bit once in 500 times.

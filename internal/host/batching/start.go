@@ -162,12 +162,16 @@ func (e *Emitter) openSpool() (*spool.Contents, error) {
 }
 
 // checkDamage lets the hosts go on if the log's damage, if any, has taken only records that are saved.
+//
+// That goes for hosts that are not given too. This run would remove the damaged file, and with it
+// all that shows their loss. Only a life that a later one has replaced never writes again.
 func (e *Emitter) checkDamage(found *spool.Contents) error {
 	if found.Damage == nil {
 		return nil
 	}
-	for _, h := range e.hosts {
-		if stream := found.Streams[h.stream()]; stream != nil && stream.MayLackItsEnd {
+	for name, stream := range found.Streams {
+		replacesIt := func(h *Host) bool { return h.stream().Host == name.Host && h.stream().Life > name.Life }
+		if stream.MayLackItsEnd && !slices.ContainsFunc(e.hosts, replacesIt) {
 			return found.Damage
 		}
 	}
