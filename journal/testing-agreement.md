@@ -78,6 +78,6 @@ The goal was 5,000 new schedules. The machine was shared, and far fewer were pla
 | Commit | Seeds | Result |
 |---|---|---|
 | Just after 3e3119f2 | 1001 to 1200, and 3101 to 3200 | 299 passed. Seed 1092 was stopped by hand after two minutes. It was still moving, and babbling liars on echo links were the likely cost. They now send one frame. |
-| 9dd70e0a | 10001 to 10100, 12001 to 12100, and 14001 to 14100 | All 300 passed. |
+| 9dd70e0a | Six ranges of 50, from 10001, 12001 and 14001 on | All 300 passed. |
 
 One schedule in five begins without agreement, and its thieves can still cause what unmarked epochs keep. The judge does not excuse that, so a long run is likely to have a few such failures.
