@@ -50,9 +50,10 @@ type part struct {
 	batch      *chain.Batch
 	tamper     func(server int, offer *wire.OfferedShare)
 
-	receipts []chain.Receipt
-	acked    disperse.Set
-	refusals map[int]wire.Code
+	receipts   []chain.Receipt
+	acked      disperse.Set
+	refusals   map[int]wire.Code
+	lastReason string // of a refusal
 }
 
 func (p *part) hash() chain.Hash {
@@ -146,7 +147,7 @@ func (h *host) save(t *testing.T) {
 	t.Helper()
 	for _, p := range h.offer(t) {
 		if p.acked != h.to {
-			t.Fatalf("%v: receipts from %010b, want %010b; refusals %v", h.Stream(), p.acked, h.to, p.refusals)
+			t.Fatalf("%v: receipts from %010b, want %010b; refusals %v: %s", h.Stream(), p.acked, h.to, p.refusals, p.lastReason)
 		}
 		if p.batch == nil && p.acked.Len() >= disperse.Quorum {
 			h.notes.Witnessed = append(h.notes.Witnessed, chain.Witnessed{Epoch: p.checkpoint.Epoch, Checkpoint: p.hash(), Receipts: p.receipts})
@@ -229,6 +230,7 @@ func (h *host) take(server int, f wire.Frame, offered []*part) (int, error) {
 			p.refusals = map[int]wire.Code{}
 		}
 		p.refusals[server] = refusal.Reason.Code
+		p.lastReason = refusal.Reason.Text
 		return 1, err
 	}
 	var ack wire.Ack

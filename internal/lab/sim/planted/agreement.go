@@ -19,8 +19,8 @@ var inAgreement = []Bug{
 		`if a.Position.Epoch > b.Position.Epoch+1 || b.Position.Epoch > a.Position.Epoch+1 { return false }
 		if a.Position.Compare(b.Position) < 0 { return a.NextSeq > b.FirstSeq }`}}},
 	{"votes-not-loaded", "a server forgets its votes when it starts", []Edit{{
-		`if !s.isSettledAtStart(b) && s.restore(b) {`,
-		`if false && !s.isSettledAtStart(b) && s.restore(b) {`}}},
+		`if s.isSettledAtStart(b, epochs) {`,
+		`if true || s.isSettledAtStart(b, epochs) {`}}},
 	{"votes-not-written", "a server echoes votes that are not on its disk", []Edit{{
 		`if len(s.encoded) > 0 {`,
 		`if false {`}}},
