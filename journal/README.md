@@ -52,6 +52,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [small-machines.md](small-machines.md) | The fleet on 237 machines: overload, faults at half the rate, an absence, and restarts |
 | [spools-on-one-disk.md](spools-on-one-disk.md) | Why a thousand whole emitters on one machine were slow, and what a spool's sync costs |
 | [stalls.md](stalls.md) | What a host does when its saves stall |
+| [starved-agreement.md](starved-agreement.md) | Why starved servers put off a long backlog of one host, which is not mended |
 | [tricks.md](tricks.md) | What each trick on the runtime is worth, and which stay |
 
 | Keeping | |
@@ -118,6 +119,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [later-notes.md](later-notes.md) | Sources, silent inputs and uptime |
 | [model.md](model.md) | A model of the agreement is searched in full |
 | [one-queue.md](one-queue.md) | How all checks came to run from one queue, and which tests run on a fake clock |
+| [promise-check-after-agreement.md](promise-check-after-agreement.md) | The promise check after agreement |
 | [race.md](race.md) | Why the race detector made clusters crawl |
 | [review.md](review.md) | A review of the cryptography and the quorum rules |
 | [second-verifier.md](second-verifier.md) | A verifier from the documents alone |

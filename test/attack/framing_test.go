@@ -13,12 +13,20 @@ import (
 // headers that are not signed. A rebuild must not take them for liars, and stop
 // asking them: the host's next life may be on no others (P1).
 func TestThiefCannotFrameHonestServers(t *testing.T) {
-	underBothRules(t, testThiefCannotFrameHonestServers)
+	t.Run("unmarked", func(t *testing.T) {
+		t.Parallel()
+		testThiefCannotFrameHonestServers(t, unmarked.ownSite(t, accomplices))
+	})
+	// The thief offers nothing twice, and starved servers would put off what they cannot agree on in time (R8).
+	t.Run("marked", func(t *testing.T) {
+		onSimulatedTime(t, marked, accomplices, func(t *testing.T, s *site) {
+			s.startAll(t)
+			testThiefCannotFrameHonestServers(t, s)
+		})
+	})
 }
 
-func testThiefCannotFrameHonestServers(t *testing.T, r rules) {
-	t.Parallel()
-	s := r.ownSite(t, accomplices)
+func testThiefCannotFrameHonestServers(t *testing.T, s *site) {
 	f := newTheft(t, s, "frame", 0)
 	for range 9 {
 		f.unsigned(t, laggards, chain.MaxEpochBatches, func(*chain.Header) {})

@@ -1,0 +1,31 @@
+# Starved servers and one host's backlog
+
+**Part.** Saving.
+
+**Subject.** Why starved servers put off a long backlog of one host, which is not mended.
+
+## How it showed
+
+`TestThiefCannotFrameHonestServers` has a thief offer nine epochs of 8,192 batches to all ten servers at once, and its set-up demands every receipt. With agreement it failed in four of five runs among all other tests,
+at a load of 150 to 200 on 32 cores, with and without the race detector. One server had put an offer off: "fewer than seven servers have voted for this". Nothing is lost by that, since a real host offers again.
+
+A longer patience for offers that find no room, from one second to five, did not cure it. Alone the test passed, also on two cores, and with its process stopped for 1.2 s in every 3.2.
+Our wrong guesses were a race with repair for the stream's lock, and a server that abstains because of the thief's junk.
+
+## What a trace showed
+
+Under the race detector, beside other tests, all three traced runs had offers expire.
+
+- The servers were up to 700 batches apart, and each has at most 256 open votes of a life. They stored about 30 batches a second.
+- So the echoes of one batch were further apart than the seconds for which they count, and nearly every batch had to be asked about. The ten servers asked about 500 questions a second.
+- Many answers were silent about all their batches. A peer takes the stream's lock once for each batch of a question, and stops waiting after 100 ms. All those questions were about one stream.
+- Six answers count only if they are to the same asking. One batch had the votes of six servers for ten seconds, and a seventh for about four, and was not agreed.
+
+That the lock is why the answers were silent is read from the code, and was not measured.
+
+## What was done, and what to try
+
+The product is unchanged. The test's case with agreement now runs on the fake clock, with the same offers and checks, so it no longer shows this. Its subject is what a rebuild makes of unsigned headers.
+
+A peer should answer all of one stream's batches under one taking of the lock. Answers to different askings could also count together while each is fresh. To see the fault again, give that case `marked.ownSite`,
+and run it under the race detector on a busy machine.
