@@ -49,10 +49,21 @@ def make_bundle(r, host, *flags):
     return path, flags, done.returncode, done.stdout, facts(json.load(open(path + ".json")))
 
 
+def parsed(lines):
+    return [json.loads(line) for line in lines.splitlines()]
+
+
+def without_new_fields(lines, old_lines):
+    """An old program leaves out the sources that a new emitter has sealed."""
+    known = {field for entry in parsed(old_lines) for field in entry}
+    added = {"source", "sender"} - known
+    return [{field: value for field, value in entry.items() if field not in added} for entry in parsed(lines)]
+
+
 def verify_bundle(r, path, flags, code, entries, said):
     done = r.sw("verify", "--cluster", r.cluster, path, "--report", path + ".new.json", bin=NEW)
     says = facts(json.load(open(path + ".new.json"))) if os.path.exists(path + ".new.json") else None
-    if (done.returncode, done.stdout, says) != (code, entries, said):
+    if (done.returncode, without_new_fields(done.stdout, entries), says) != (code, parsed(entries), said):
         r.fail(
             "bundle", f"{os.path.basename(path)} {flags}: was {code} {said}, is {done.returncode} {says}: {done.stderr[-300:]}"
         )
