@@ -43,8 +43,9 @@ The test of a slow seventh server, and that of hanging liars in an expiry, follo
 | Before agreement, with the empty repeats of `test/operator` and `test/callers` | 1,569 | 22,507 | much |
 | With agreement | 1,832 | 25,730 | much |
 | With agreement, at a5a9ea01 | 1,162 | 27,901 | some |
+| At 2207faf5 | 1,081 | 27,525 | none |
 
-Each of those runs had failures, so none is a pass. **The aim of 15 minutes is missed.** The run of 40,000 hosts has the machine to itself for nearly four minutes, of which over one goes to making their keys. The rest is bound by the processors, and about half of it is the race detector.
+Only the last of those runs passed. **The aim of 15 minutes is missed.** The run of 40,000 hosts has the machine to itself for nearly four minutes, of which over one goes to making their keys. The rest is bound by the processors, and about half of it is the race detector.
 Making those keys without a sync for each file was no clear gain: 69 and 73 s, against 80 and 94, on machines that were not equally busy.
 
 What is left to try: start the other tests while the keys are made, and give the detector smaller cases of the dearest tests, which `.ci/times` lists. The queue has not been tried on two cores.
