@@ -56,6 +56,10 @@ type offeredNames struct {
 // share and begin are the fleet's, and note the names for the peers.
 func (e *relay) share(m *wire.OfferedShare, h *host, now time.Time) {
 	e.fleet.share(m, h, now)
+	e.noteName(h)
+}
+
+func (e *relay) noteName(h *host) {
 	if *agreement {
 		e.names = append(e.names, h.last.Name())
 	}
