@@ -58,3 +58,22 @@ These failed under the detector at a load of 400. We timed and profiled each alo
 | `TestARelayThatDeliversToSevenDoesNotTakeTheMargin` | 60 s for each wait | 18 s in all, with 3 s of processor time | It passes in 32 s. |
 
 The profiles show no needless work, so the tests and the product were left as they are.
+
+## Arithmetic, and threads
+
+The detector was 15,200 of the 27,900 processor seconds of all checks. A profile of an emitter's test showed most of its calls to come from the arithmetic of Ed25519 and ML-KEM, in handshakes and receipts.
+A build tag is set for all packages, but the compiler's `-race=false` can be given to some. `scripts/race` gives it to Go's own packages for the curve, the lattice and SHA-3.
+The price is that a race is not seen if one of its two accesses is made inside those. All of our code is still watched.
+
+A test's process also used all 32 threads, although it shares the machine with twenty others. The queue now gives it eight.
+
+| Processor seconds, single runs on a busy machine | Before | Without the arithmetic |
+|---|---|---|
+| `TestOneHostileRelayStopsNothing`, on eight cores | 45 | 24 |
+| `TestALiarCannotMakeRepairTakeASavedBatchForJunk`, which mostly copies | 61 | 52 |
+
+| Then, with this many threads: seconds; processor seconds | 32 | 8 | 4 |
+|---|---|---|---|
+| `TestOneHostileRelayStopsNothing` | 4; 34 | 5; 23 | 7; 21 |
+| `TestWorstCaseForEveryThreeLiars` | 31; 107 | 31; 87 | 51; 83 |
+| `TestASecondFaultDuringCatchingUp` | 22; 112 | 26; 103 | 28; 95 |

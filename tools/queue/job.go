@@ -40,6 +40,11 @@ type result struct {
 	next   []*job
 }
 
+// again returns another run of a test's job.
+func (j *job) again() *job {
+	return &job{name: j.name, dir: j.dir, command: j.command, env: j.env, isBackground: j.isBackground, then: j.then}
+}
+
 func (j *job) isAlone() bool {
 	output := j.output.Load()
 	if j.aloneUntil == "" || output == nil {

@@ -1,7 +1,7 @@
 // Command queue runs the project's tests and checks from one queue: the longest first, and as many at
 // once as the machine can bear. Run it from the root of the repository, or by 'make test'.
 //
-//	queue [-suites LIST] [-run REGEXP] [-record FILE] [PACKAGES]
+//	queue [-suites LIST] [-run REGEXP] [-repeat N] [-record FILE] [PACKAGES]
 package main
 
 import (
@@ -30,14 +30,18 @@ func main() {
 	suites := flag.String("suites", "plain", "what to run, with commas between: "+strings.Join(allSuites, ", ")+"; or all")
 	pattern := flag.String("run", "", "run only the tests whose names match this")
 	record := flag.String("record", "", "write each job's times to this file, in the form of "+timesFile)
+	repeats := flag.Uint("repeat", 1, "run each test this often, side by side; every run must pass")
 	flag.Parse()
-	if err := run(*suites, *pattern, *record, flag.Args()); err != nil {
+	if *repeats == 0 {
+		log.Fatal("-repeat must be at least 1")
+	}
+	if err := run(*suites, *pattern, *record, int(*repeats), flag.Args()); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func run(suites, pattern, record string, packages []string) error {
-	p := plan{suites: strings.Split(suites, ","), packages: packages}
+func run(suites, pattern, record string, repeats int, packages []string) error {
+	p := plan{suites: strings.Split(suites, ","), packages: packages, repeats: repeats}
 	if suites == "all" {
 		p.suites = allSuites
 	}

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 )
@@ -38,6 +39,7 @@ type plan struct {
 	suites   []string
 	packages []string
 	pattern  *regexp.Regexp
+	repeats  int    // how often each test runs
 	work     string // a temporary folder
 }
 
@@ -93,7 +95,7 @@ func (p *plan) buildRacingPrograms() *job {
 
 // buildTests has 'go test' hand each package's test program to keepProgram, in place of running it.
 func (p *plan) buildTests(isRace bool) *job {
-	mode, command := "plain", []string{"go", "test"}
+	mode, command := "plain", []string{"go", "test", "-trimpath"}
 	if isRace {
 		mode, command = "race", []string{"scripts/race"}
 	}
@@ -144,7 +146,9 @@ func (p *plan) testJobs(mode, kept string) (jobs []*job, _ error) {
 			return err
 		}
 		more, err := p.jobsOf(testProgram{mode: mode, dir: filepath.Dir(path), path: filepath.Join(kept, root, path)})
-		jobs = append(jobs, more...)
+		for _, j := range slices.Repeat(more, p.repeats) {
+			jobs = append(jobs, j.again())
+		}
 		return err
 	})
 	return jobs, err
@@ -190,21 +194,28 @@ func (p *plan) jobsOf(program testProgram) (jobs []*job, _ error) {
 // every core. Up to this size it overwrites the old ones instead.
 const raceOptions = "GORACE=clear_shadow_mmap_threshold=33554432"
 
+// Among other jobs a test gets no more cores than these, and the detector pays for each further thread.
+const raceThreads = 8
+
 func (p *plan) testJob(program testProgram, label string, tests ...string) *job {
-	return &job{
+	j := &job{
 		name:         strings.Join([]string{program.mode, program.dir, label}, ":"),
 		dir:          program.dir,
 		command:      []string{program.path, "-test.paniconexit0", "-test.timeout=30m", "-test.run=^(" + strings.Join(tests, "|") + ")$"},
 		env:          []string{"SHARDWITNESS_TEST_PROGRAMS=" + p.programs(), raceOptions},
 		isBackground: onlyComputes.MatchString(program.dir + ":" + label),
 	}
+	if program.mode == "race" {
+		j.env = append(j.env, fmt.Sprint("GOMAXPROCS=", min(raceThreads, runtime.GOMAXPROCS(0))))
+	}
+	return j
 }
 
 // onRacingPrograms makes a test drive programs that have the race detector. Tests kill programs and
 // discard their messages, so the detector writes its reports to files, and any such file fails the job.
 func (p *plan) onRacingPrograms(j *job) *job {
 	prefix := filepath.Join(p.work, "report-"+strings.ReplaceAll(j.name, ":", "-"))
-	j.env = []string{"SHARDWITNESS_TEST_PROGRAMS=" + p.racingPrograms(), raceOptions + " log_path=" + prefix}
+	j.env = append(j.env, "SHARDWITNESS_TEST_PROGRAMS="+p.racingPrograms(), raceOptions+" log_path="+prefix)
 	j.command = append(j.command, "-test.skip="+weighsAProgram)
 	j.then = func() ([]*job, error) {
 		reports, err := filepath.Glob(prefix + ".*")
