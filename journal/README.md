@@ -113,6 +113,8 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [attacks.md](attacks.md) | Playing the intruder |
 | [budgets-and-honest-hosts.md](budgets-and-honest-hosts.md) | Where the budgets hurt honest hosts: the default allowance, one price for a connection, the backlog, and why passes stay |
 | [cost-of-the-fixes.md](cost-of-the-fixes.md) | What the fixes have cost |
+| [earlier-checks.md](earlier-checks.md) | The independent checks of 14deeb9 to 6a819ef |
+| [earlier-figures.md](earlier-figures.md) | Every run and every missed target from before the servers agreed |
 | [early-bugs.md](early-bugs.md) | Every bug that was found, and how |
 | [lab.md](lab.md) | A checker that can fail |
 | [last-checks.md](last-checks.md) | The checks after the last fix, and what failed in them |

@@ -7,7 +7,7 @@
 The tag `baseline` is 5d410dd21d8fbf3868628780404bf96f514cb9e2. It marks the first commit that did the whole job, before
 some of its tests had landed. It is a yardstick and not a release: bugs that [early-bugs.md](early-bugs.md) lists were fixed after it.
 
-[docs/performance.md](../docs/performance.md#against-the-baseline) has the commands, the medians and the targets. Here is every run.
+[docs/performance.md](earlier-figures.md#against-the-baseline) has the commands, the medians and the targets. Here is every run.
 
 ## 14deeb9 against the baseline
 

@@ -4,7 +4,7 @@
 
 **Subject.** 40,000 hosts, three sites, and the knee.
 
-The final tables are in [docs/performance.md](../docs/performance.md#on-real-machines). This is how we got there. Every
+The final tables are in [docs/performance.md](earlier-figures.md#on-real-machines). This is how we got there. Every
 figure is of one run, on 8-core virtual servers that lost 0 to 4 cores to other tenants, so small differences mean nothing.
 
 ## Getting 2M entries a second saved at all

@@ -176,4 +176,4 @@ These are three runs of each commit in turn, on a quiet machine with 32 cores. T
 That is a tenth less on the first, and nothing beyond the noise on the second. We put the flushes' rise down to [a mistake in the spool](spools-on-one-disk.md#what-was-ours), which cbcd7e9 mends. Two runs
 side by side after that, on an overloaded machine, had 4% and 7% less CPU than e8828c8, and flushes that were 3% and 1% slower.
 
-All of `peak.json` [took 25.9 to 27.6 s](../docs/performance.md#peak-on-one-machine) at cbcd7e9, which also has the hosts fill a returning server. Its flushes had a p99 of 28 to 29 ms, as at a815284.
+All of `peak.json` [took 25.9 to 27.6 s](earlier-figures.md#peak-on-one-machine) at cbcd7e9, which also has the hosts fill a returning server. Its flushes had a p99 of 28 to 29 ms, as at a815284.
