@@ -6,6 +6,8 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/server/store/catalogue"
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
 // These end the store's walk through the rows.
@@ -59,21 +61,21 @@ type ageReader struct {
 //
 // They have no entry numbers. The walk goes on to the epoch after them, which has higher ones.
 func (a *ageReader) giveOldChapters(left *chain.Range) error {
-	if chapterOf(left.First) >= chapterOf(left.Last) {
+	if segment.ChapterOf(left.First) >= segment.ChapterOf(left.Last) {
 		return nil
 	}
 	wanted := *left
-	isOld := func(c datedChapter) bool {
-		return a.walk.IsPlainlyOld(c.times) && a.isInsideWholeStretch(intersect(wanted, epochsOf(c.chapter)))
+	isOld := func(c catalogue.DatedChapter) bool {
+		return a.walk.IsPlainlyOld(c.Times) && a.isInsideWholeStretch(intersect(wanted, segment.EpochsOf(c.Chapter)))
 	}
-	chapters := chain.Range{First: chapterOf(wanted.First), Last: chapterOf(wanted.Last) - 1}
+	chapters := chain.Range{First: segment.ChapterOf(wanted.First), Last: segment.ChapterOf(wanted.Last) - 1}
 	old, err := a.store.datedChapters(a.name, chapters, isOld)
 	if err != nil {
 		return err
 	}
 	for _, c := range old {
-		epochs := intersect(wanted, epochsOf(c.chapter))
-		if err := a.give(expiry.Held{Times: c.times, Epochs: epochs}, left); err != nil {
+		epochs := intersect(wanted, segment.EpochsOf(c.Chapter))
+		if err := a.give(expiry.Held{Times: c.Times, Epochs: epochs}, left); err != nil {
 			return err
 		}
 	}
@@ -89,7 +91,7 @@ func (a *ageReader) readNextChapter(left *chain.Range) error {
 		if err := a.charge(len(parts), a.indexesRead); err != nil {
 			return err
 		}
-		last := epochsOf(parts[0].chapter).Last
+		last := segment.EpochsOf(parts[0].Chapter).Last
 		if failure != nil || last >= left.Last {
 			return failure
 		}
@@ -101,14 +103,14 @@ func (a *ageReader) readNextChapter(left *chain.Range) error {
 // readChapter takes a chapter in three steps: what comes before the first part that is in
 // doubt, the epochs of that part, and the rest. The walk seldom needs the third.
 func (a *ageReader) readChapter(parts []part, left *chain.Range) error {
-	chapter := epochsOf(parts[0].chapter)
-	var old summary
+	chapter := segment.EpochsOf(parts[0].Chapter)
+	var old segment.Summary
 	inDoubt := chain.Only(chapter.Last + 1)
 	for i := range parts {
 		p := &parts[i]
-		if a.walk.IsPlainlyOld(p.times()) {
-			old.join(&p.summary)
-		} else if bounds := p.bounds(); bounds.First < inDoubt.First {
+		if a.walk.IsPlainlyOld(p.Times()) {
+			old.Join(&p.Summary)
+		} else if bounds := p.Bounds(); bounds.First < inDoubt.First {
 			inDoubt = bounds
 		}
 	}
@@ -126,12 +128,12 @@ func (a *ageReader) readChapter(parts []part, left *chain.Range) error {
 }
 
 // giveSummary gives the walk some old epochs as one, if they lie inside a whole stretch.
-func (a *ageReader) giveSummary(old *summary, epochs chain.Range, left *chain.Range) error {
-	held := old.held(epochs)
+func (a *ageReader) giveSummary(old *segment.Summary, epochs chain.Range, left *chain.Range) error {
+	held := old.Held(epochs)
 	if len(held) != 1 || !a.isInsideWholeStretch(held[0]) {
 		return nil
 	}
-	return a.give(expiry.Held{Times: old.times(), Epochs: held[0], NextSeq: old.nextSeq}, left)
+	return a.give(expiry.Held{Times: old.Times(), Epochs: held[0], NextSeq: old.NextSeq}, left)
 }
 
 // isInsideWholeStretch reports whether some epochs and their neighbours are in one whole stretch.
@@ -150,7 +152,7 @@ func (a *ageReader) giveEach(parts []part, last uint32, left *chain.Range) error
 		return nil
 	}
 	for i := range parts {
-		if parts[i].bounds().Overlaps(epochs) {
+		if parts[i].Bounds().Overlaps(epochs) {
 			a.indexesRead++
 		}
 	}
@@ -160,9 +162,9 @@ func (a *ageReader) giveEach(parts []part, last uint32, left *chain.Range) error
 	}
 	for epoch := range byEpoch(pieces) {
 		all := summarize(epoch, 0)
-		held := expiry.Held{Times: all.times(), Epochs: chain.Only(epoch[0].epoch), NextSeq: all.nextSeq}
+		held := expiry.Held{Times: all.Times(), Epochs: chain.Only(epoch[0].Epoch), NextSeq: all.NextSeq}
 		for i := range epoch {
-			held.Spans = append(held.Spans, epoch[i].span)
+			held.Spans = append(held.Spans, epoch[i].Span)
 		}
 		if err := a.give(held, left); err != nil {
 			return err
@@ -177,8 +179,4 @@ func (a *ageReader) give(held expiry.Held, left *chain.Range) error {
 		return errWalkOver
 	}
 	return nil
-}
-
-func (m *summary) times() expiry.Times {
-	return expiry.Times{FirstReceived: m.oldest, LastReceived: m.newest, FirstSealed: m.minTime, LastSealed: m.maxTime}
 }

@@ -8,22 +8,23 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
 // walkModel gives a walk every record of a stream, one epoch at a time and with no summary.
 func walkModel(records []Record, walk *expiry.Walk) {
 	for epoch := range groups(records, func(r *Record) uint32 { return r.Epoch }) {
-		var all summary
+		var all segment.Summary
 		var spans []chain.Span
 		for _, r := range epoch {
 			span := spanOf(r)
 			if r.Checkpoint != nil {
 				span = r.Checkpoint.LinkedSpan()
 			}
-			all.add(r.Epoch, &span, r.Received, 0)
+			all.Add(r.Epoch, &span, r.Received, 0)
 			spans = append(spans, span)
 		}
-		if !walk.Step(expiry.Held{Times: all.times(), Epochs: chain.Only(epoch[0].Epoch), NextSeq: all.nextSeq, Spans: spans}) {
+		if !walk.Step(expiry.Held{Times: all.Times(), Epochs: chain.Only(epoch[0].Epoch), NextSeq: all.NextSeq, Spans: spans}) {
 			return
 		}
 	}

@@ -83,7 +83,7 @@ func (s *Store) AwaitedStretches(name chain.Stream) ([]chain.Stretch, error) {
 		}
 		heldOf := map[uint32][]piece{}
 		for epoch := range byEpoch(held) {
-			heldOf[epoch[0].epoch] = epoch
+			heldOf[epoch[0].Epoch] = epoch
 		}
 		slices.SortFunc(missing, comparePieces)
 		for epoch := range byEpoch(missing) {
@@ -106,16 +106,16 @@ var errAwaited = errors.New("a piece of a missing object is held nowhere else")
 
 // awaitedAmong returns what one epoch's missing pieces had at positions that some sorted pieces lack, or nil.
 func awaitedAmong(missing, held []piece) *Awaited {
-	awaited := &Awaited{Epoch: missing[0].epoch, Indexes: map[chain.Hash]catchup.Ranges{}}
+	awaited := &Awaited{Epoch: missing[0].Epoch, Indexes: map[chain.Hash]catchup.Ranges{}}
 	heldUnder := map[chain.Hash]catchup.Ranges{}
-	first, _ := slices.BinarySearchFunc(held, awaited.Epoch, func(p piece, epoch uint32) int { return cmp.Compare(p.epoch, epoch) })
-	for i := first; i < len(held) && held[i].epoch == awaited.Epoch; i++ {
-		span := &held[i].span
+	first, _ := slices.BinarySearchFunc(held, awaited.Epoch, func(p piece, epoch uint32) int { return cmp.Compare(p.Epoch, epoch) })
+	for i := first; i < len(held) && held[i].Epoch == awaited.Epoch; i++ {
+		span := &held[i].Span
 		heldUnder[span.Checkpoint] = heldUnder[span.Checkpoint].With(span.Indexes)
 	}
 	for _, p := range missing {
-		checkpoint := p.span.Checkpoint
-		lacking := catchup.Ranges{p.span.Indexes}.Without(heldUnder[checkpoint])
+		checkpoint := p.Span.Checkpoint
+		lacking := catchup.Ranges{p.Span.Indexes}.Without(heldUnder[checkpoint])
 		if len(lacking) > 0 {
 			awaited.Indexes[checkpoint] = awaited.Indexes[checkpoint].With(lacking...)
 			awaited.pieces = append(awaited.pieces, p)
@@ -131,7 +131,7 @@ func awaitedAmong(missing, held []piece) *Awaited {
 // and lasts until the object is back or the store is closed.
 func (s *Store) StopAwaiting(awaited *Awaited) {
 	for _, p := range awaited.pieces {
-		p.file.stopAwaiting(p.extents[0].offset)
+		p.file.stopAwaiting(p.Extents[0].Offset)
 	}
 }
 
@@ -154,7 +154,7 @@ func (f *file) wasNeverSaved(block int64) bool {
 }
 
 func (f *file) lacksSomeOfObject() bool {
-	return f.remote && f.hurt.Load() && f.objectEnd() < f.remoteSize
+	return f.remote && f.hurt.Load() && f.objectEnd() < f.RemoteSize
 }
 
 // piecesOfMissingObjects reads the indexes that such segments still have on the local disk.
@@ -163,17 +163,17 @@ func (s *Store) piecesOfMissingObjects(parts []part, epochs chain.Range) (missin
 		if !p.file.lacksSomeOfObject() {
 			continue
 		}
-		frame, err := s.readExtent(p.file, p.index)
+		encoded, err := s.readExtent(p.file, p.index)
 		if err != nil {
 			return nil, err
 		}
-		x, err := s.parsed.index(frame, p.file, p.index.offset)
+		x, err := s.parsed.index(encoded, p.file, p.index.Offset)
 		if err != nil {
 			continue // without its index, the object would bring nothing back
 		}
-		for _, listed := range x.pieces {
-			if epochs.Has(listed.epoch) && listed.isLost() && !p.file.wasNeverSaved(listed.extents[0].offset) {
-				missing = append(missing, listed)
+		for _, listed := range x.Pieces {
+			if epochs.Has(listed.Epoch) && p.file.hasLost(&listed) && !p.file.wasNeverSaved(listed.Extents[0].Offset) {
+				missing = append(missing, piece{Piece: listed, file: p.file})
 			}
 		}
 	}

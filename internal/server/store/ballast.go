@@ -23,7 +23,7 @@ func (s *Store) findBallast() (err error) {
 
 // holdRoomToMove makes the ballast large enough for a segment, if the disk can spare that.
 func (s *Store) holdRoomToMove(f *file) {
-	needed := leastBallast + f.size/ballastPartOfSegment
+	needed := leastBallast + f.Size/ballastPartOfSegment
 	if s.bucket == nil || f.remote || needed <= s.ballast.Size() || s.free.Load() < 2*needed {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sort"
@@ -15,6 +16,9 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server/store/catalogue"
+	"github.com/shardwitness/shardwitness/internal/server/store/frame"
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
 var (
@@ -164,21 +168,21 @@ func BenchmarkMerge(b *testing.B) {
 	began, cpu := time.Now(), cpuTime()
 	must(b, s.mergeSegments())
 	merged := s.view.Load().segments[0]
-	b.ReportMetric(float64(merged.size)/1e6/time.Since(began).Seconds(), "merge-MB/s")
-	b.ReportMetric(float64(merged.size)/1e6/(cpuTime()-cpu).Seconds(), "merge-MB/cpu-s")
-	b.ReportMetric(float64(merged.size)/float64(t.bytes), "merged/data")
+	b.ReportMetric(float64(merged.Size)/1e6/time.Since(began).Seconds(), "merge-MB/s")
+	b.ReportMetric(float64(merged.Size)/1e6/(cpuTime()-cpu).Seconds(), "merge-MB/cpu-s")
+	b.ReportMetric(float64(merged.Size)/float64(t.bytes), "merged/data")
 	t.reportReads(b, s, "merged-")
 
 	var rows, indexes float64
-	_, err := s.eachIndex(merged, s.unpaced(), func(_ *index, at extent) error {
-		rows, indexes = rows+1, indexes+float64(at.length)
+	_, err := s.eachIndex(merged, s.unpaced(), func(_ *segment.Index, at frame.Extent) error {
+		rows, indexes = rows+1, indexes+float64(at.Length)
 		return nil
 	})
-	must(b, errors.Join(err, s.catalogue.db.Compact(b.Context(), []byte{0}, []byte{255}, false)))
-	size, err := s.catalogue.db.EstimateDiskUsage([]byte{keyMerged}, []byte{keyMerged + 1})
+	must(b, errors.Join(err, database(s).Compact(b.Context(), []byte{0}, []byte{255}, false)))
+	size, err := database(s).EstimateDiskUsage([]byte{byte(catalogue.Merged)}, []byte{byte(catalogue.Merged) + 1})
 	must(b, err)
 	b.ReportMetric(float64(size)/rows, "B/row")
-	b.ReportMetric(100*indexes/float64(merged.size), "index-%")
+	b.ReportMetric(100*indexes/float64(merged.Size), "index-%")
 }
 
 func reportStart(b *testing.B, dir string) {
@@ -255,7 +259,7 @@ func BenchmarkDays(b *testing.B) {
 			reportCPU(b, "stretches", func() { askForStretches(b, s, hosts) })
 			must(b, os.Remove(s.path(s.view.Load().segments[days/2])))
 			reportCPU(b, "loss", func() { look(b, s) })
-			must(b, errors.Join(s.Close(), os.RemoveAll(s.catalogue.dir)))
+			must(b, errors.Join(s.Close(), os.RemoveAll(filepath.Join(s.dir, catalogueDir))))
 			reportCPU(b, "start-without-catalogue", func() { open(b, dir, Options{manual: true}) })
 		})
 	}

@@ -8,13 +8,14 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/store/catalogue"
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
 const (
-	epochsInChapter   = 1 << chapterBits
+	epochsInChapter   = 1 << segment.ChapterBits
 	segmentsInChapter = 4
 )
 
@@ -146,10 +147,13 @@ func TestAChaptersKeyGoesOnlyOnceAllOfItIsCut(t *testing.T) {
 	must(t, s.expire())
 
 	var chapters []uint32
-	must(t, s.catalogue.scan(chapterKey(h.stream, 0), chapterKey(h.stream, 9), func(key, _ *codec.Reader) bool {
-		chapters = append(chapters, key.U32())
-		return true
-	}))
+	for chapter := range uint32(9) {
+		dated, err := s.catalogue.LeadingChapters(h.stream, chain.Only(chapter), func(catalogue.DatedChapter) bool { return true })
+		must(t, err)
+		if len(dated) > 0 {
+			chapters = append(chapters, chapter)
+		}
+	}
 	if !slices.Equal(chapters, []uint32{1, 2, 3}) {
 		t.Errorf("the chapters %v have keys", chapters)
 	}

@@ -8,10 +8,11 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/server/store/frame"
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
 // A checker is the state of checkFiles, which compares what the store believes
@@ -29,12 +30,6 @@ type checker struct {
 
 	// hasMetUnreadable says that a segment may come back without the kernel reporting a change.
 	hasMetUnreadable bool
-
-	// The catalogue's files, as they were last seen.
-	made         uint64
-	manifestName string
-	manifest     durable.Info
-	nextTable    int
 }
 
 func (c *checker) stopWatching() {
@@ -62,7 +57,7 @@ func (s *Store) keepChecking() error {
 // checkFiles takes one look at the files. Each step runs even if others fail.
 func (s *Store) checkFiles() error {
 	return errors.Join(s.checkFolders(), s.checkLogs(), s.checkSegments(), s.checkSmallFiles(),
-		s.checkCatalogue(), s.withCatalogue(s.saveIfDue))
+		s.catalogue.CheckFiles(), s.catalogue.Use(s.saveIfDue))
 }
 
 // makeFolders also syncs them. After a kill, names may be visible that a power
@@ -124,7 +119,7 @@ func (s *Store) checkLog(f *file) error {
 	replaced := found.Identity != f.log.identity
 	if replaced && !f.isCutAt(sound+1) {
 		s.handles.drop(f)
-		first, err := s.readExtent(f, extent{0, 8})
+		first, err := s.readExtent(f, frame.Extent{Offset: 0, Length: 8})
 		if err != nil {
 			return unlessRetired(err)
 		}
@@ -231,11 +226,11 @@ func (s *Store) checkSegment(f *file) error {
 	} else if err != nil {
 		return err
 	}
-	if found.Size == f.size && found.Changed == f.changed.Load() {
+	if found.Size == f.Size && found.Changed == f.changed.Load() {
 		return nil
 	}
 	s.handles.drop(f)
-	whole, err := s.hasTrailer(f, f.size)
+	whole, err := s.hasTrailer(f, f.Size)
 	if err != nil {
 		return unlessRetired(err)
 	}
@@ -243,87 +238,20 @@ func (s *Store) checkSegment(f *file) error {
 		f.changed.Store(found.Changed)
 		return nil
 	}
-	if found.Size < f.size && !f.remote {
+	if found.Size < f.Size && !f.remote {
 		s.loseBlocks(f, found.Size)
 	}
 	// Each change may have taken more than the one before.
-	if f.changed.Swap(found.Changed) != found.Changed || !f.isBad(unknownMark) {
-		s.hurt(f, lossOfAnything, "a segment has been changed", func() { f.bad[unknownMark] = true })
+	if f.changed.Swap(found.Changed) != found.Changed || !f.isBad(segment.UnknownMark) {
+		s.hurt(f, lossOfAnything, "a segment has been changed", func() { f.bad[segment.UnknownMark] = true })
 	}
 	return nil
 }
 
 func (s *Store) hasTrailer(f *file, size int64) (bool, error) {
-	b, err := s.readExtent(f, extent{max(0, size-trailerSize), trailerSize})
-	kind, _, _ := parseFrame(b, f.id)
-	return kind == kindTrailer, err
-}
-
-// checkCatalogue has the catalogue opened again if its files are not as Pebble
-// left them. Pebble would go on with those that it has open, and the next start
-// would have to make it again from all the segments.
-func (s *Store) checkCatalogue() error {
-	c := s.catalogue
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	if c.usable() != nil || c.overlaid.Load() || !c.onDisk {
-		return nil
-	}
-	// Pebble changes its files too, but is done with that in a moment.
-	for range 3 {
-		sound, err := s.catalogueIsSound()
-		if sound || err != nil {
-			return err
-		}
-	}
-	c.fail(errors.New("its files have been changed"))
-	return nil
-}
-
-func (s *Store) catalogueIsSound() (bool, error) {
-	c := s.catalogue
-	names, err := s.fs.List(c.dir)
-	if err != nil {
-		return false, unlessMissing(err)
-	}
-	// An empty file's name says which manifest lists the tables. A manifest only grows.
-	var manifestName string
-	for _, name := range names {
-		if strings.HasPrefix(name, "marker.manifest.") {
-			manifestName = filepath.Ext(name)[1:]
-		}
-	}
-	hasFormat := slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "marker.format-version.") })
-	if manifestName == "" || !hasFormat {
-		return false, nil
-	}
-	manifest, err := s.fs.Stat(filepath.Join(c.dir, manifestName))
-	if err != nil {
-		return false, unlessMissing(err)
-	}
-	before := &s.checker
-	if before.made == c.made && before.manifestName == manifestName {
-		if manifest.Identity != before.manifest.Identity || manifest.Size < before.manifest.Size {
-			return false, nil
-		}
-	}
-	before.made, before.manifestName, before.manifest = c.made, manifestName, manifest
-
-	levels, err := c.db.SSTables()
-	if err != nil {
-		return false, err
-	}
-	tables := slices.Concat(levels...)
-	for range min(len(tables), checkedAtOnce) {
-		before.nextTable = (before.nextTable + 1) % len(tables)
-		table := &tables[before.nextTable]
-		found, err := s.fs.Stat(filepath.Join(c.dir, table.BackingSSTNum.String()+".sst"))
-		if err != nil || !table.Virtual && uint64(found.Size) != table.Size {
-			before.nextTable += len(tables) - 1 // begin with it next time
-			return false, unlessMissing(err)
-		}
-	}
-	return true, nil
+	b, err := s.readExtent(f, segment.Trailer(size))
+	kind, _, _ := frame.Parse(b, f.id)
+	return kind == frame.Trailer, err
 }
 
 func unlessMissing(err error) error {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
 var vandalSeeds = flag.Int("seeds", 12, "how many random histories of damage to try")
@@ -177,7 +178,7 @@ func (v *vandal) work() {
 		must(v, v.store.mergeSegments())
 	case 5:
 		must(v, v.store.saveAccount())
-		must(v, v.store.catalogue.db.Flush())
+		must(v, database(v.store).Flush())
 		v.copies = append(v.copies, copyOf(v, v.dir))
 	}
 }
@@ -388,8 +389,8 @@ func addEmptySegments(t testing.TB, s *Store, n int) {
 		f := s.newFile(number, number, 2)
 		out, err := s.fs.Open(s.path(f), durable.Create)
 		must(t, err)
-		w := &segmentWriter{file: f, out: unsynced{out}, pace: s.unpaced(), buf: make([]byte, 0, durable.Block)}
-		must(t, w.finish())
+		w := segment.NewWriter(f.id, unsynced{out}, durable.Block, s.unpaced())
+		must(t, w.Finish(0, 0))
 		must(t, out.Close())
 		l, err := s.list(f, true)
 		must(t, err)
@@ -449,14 +450,14 @@ func TestStartingCheckingAndStretchesReadNoSegment(t *testing.T) {
 // A flush may begin a compaction, and the tables which that replaces are deleted later still.
 func restCatalogue(t testing.TB, s *Store) {
 	t.Helper()
-	db := s.catalogue.db
+	db := database(s)
 	must(t, db.Flush())
 	must(t, db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
 	eventually(t, "the catalogue is at rest", func() bool {
 		work := db.Metrics()
 		levels, err := db.SSTables()
 		must(t, err)
-		onDisk, err := filepath.Glob(filepath.Join(s.catalogue.dir, "*.sst"))
+		onDisk, err := filepath.Glob(filepath.Join(filepath.Join(s.dir, catalogueDir), "*.sst"))
 		must(t, err)
 		return work.Flush.NumInProgress+work.Compact.NumInProgress == 0 && len(onDisk) == len(slices.Concat(levels...))
 	})
@@ -470,11 +471,11 @@ func TestTheCatalogueIsMendedWhileTheStoreRuns(t *testing.T) {
 		dir := t.TempDir()
 		s := open(t, dir, Options{manual: true})
 		m := fillWithSegments(t, s, newHost(0), 3)
-		must(t, errors.Join(s.saveAccount(), s.catalogue.db.Flush()))
+		must(t, errors.Join(s.saveAccount(), database(s).Flush()))
 		look(t, s)
 		m.check(t, s)
 		restCatalogue(t, s)
-		paths, _ := filepath.Glob(filepath.Join(s.catalogue.dir, pattern))
+		paths, _ := filepath.Glob(filepath.Join(filepath.Join(s.dir, catalogueDir), pattern))
 		for _, path := range paths {
 			must(t, os.Remove(path))
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/store/frame"
 )
 
 // This file keeps each life's highest cut (R33). The store deletes nothing until the cut
@@ -149,12 +150,12 @@ func (s *Store) writeCuts(cuts []*trust.Cut) error {
 	for _, cut := range cuts {
 		fields = cut.Append(fields)
 	}
-	return s.writeState(cutsFile, kindCuts, fields)
+	return s.writeState(cutsFile, frame.Cuts, fields)
 }
 
 // loadCuts is the first step of a start, before anything is listed.
 func (s *Store) loadCuts() error {
-	r, err := s.readState(cutsFile, kindCuts)
+	r, err := s.readState(cutsFile, frame.Cuts)
 	if r == nil {
 		return err
 	}

@@ -37,7 +37,7 @@ func (s *Store) regainObject(f *file) {
 	a := &s.account
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if !s.view.Load().has(f) || !f.isCutAt(f.remoteSize) {
+	if !s.view.Load().has(f) || !f.isCutAt(f.RemoteSize) {
 		return
 	}
 	s.opts.Logger.Info("the object of a remote segment is back", "file", f.stem())

@@ -168,11 +168,12 @@ func TestTheCatalogueWorksWithoutWritingToTheDisk(t *testing.T) {
 	s := open(t, dir, Options{manual: true, Reserve: 1 << 60})
 	must(t, s.rewriteLogs())
 	m.check(t, s)
-	if after, sizeAfter := filesIn(t, filepath.Join(dir, catalogueDir)); !slices.Equal(before, after) || size != sizeAfter || s.catalogue.made != 1 {
+	_, openings := s.catalogue.Database()
+	if after, sizeAfter := filesIn(t, filepath.Join(dir, catalogueDir)); !slices.Equal(before, after) || size != sizeAfter || openings != 1 {
 		t.Fatal("the catalogue was written or made again:", before, after)
 	}
 	s.opts.Reserve = 1
-	if must(t, s.tendCatalogue()); s.catalogue.overlaid.Load() {
+	if must(t, s.tendCatalogue()); s.catalogue.IsOverlaid() {
 		t.Fatal("it has not gone back to the disk")
 	}
 	m.check(t, s)

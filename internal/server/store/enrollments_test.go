@@ -11,6 +11,8 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/store/frame"
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
 // An interruptingDisk does something once, just before one file is opened for reading.
@@ -67,18 +69,24 @@ func withIndexesOfTheFirstKind(t *testing.T, s *Store) *Store {
 	for _, f := range s.view.Load().segments {
 		out, err := s.fs.Open(s.path(f), durable.Write)
 		must(t, err)
-		w := &segmentWriter{file: &file{id: f.id, segmentInfo: f.segmentInfo}, out: out, pace: s.unpaced(), buf: make([]byte, 0, ioChunk)}
-		_, err = s.eachIndex(f, s.unpaced(), func(x *index, _ extent) error {
-			b := x.stream.Append(beginFrame(nil, f.id, kindFirstIndex))
-			b = codec.Uvarint(codec.I64(b, x.written), len(x.pieces))
-			for _, p := range x.pieces {
-				b = p.span.AppendLinked(codec.Varint(codec.Uvarint(b, p.epoch), x.written-p.received))
-				b = codec.U32(appendExtents(b, p.extents), p.sum)
+		var cluster []byte
+		_, err = s.eachIndex(f, s.unpaced(), func(x *segment.Index, _ frame.Extent) error {
+			b := x.Stream.Append(frame.Begin(nil, f.id, frame.FirstIndex))
+			b = codec.Uvarint(codec.I64(b, x.Written), len(x.Pieces))
+			for _, p := range x.Pieces {
+				b = p.Span.AppendLinked(codec.Varint(codec.Uvarint(b, p.Epoch), x.Written-p.Received))
+				b = codec.U32(frame.AppendExtents(b, p.Extents), p.Sum)
 			}
-			w.cluster = append(w.cluster, endFrame(b, 0)...)
+			cluster = append(cluster, frame.End(b, 0)...)
 			return nil
 		})
-		must(t, errors.Join(err, w.finish(), out.Close()))
+		must(t, err)
+		clusters := []frame.Extent{{Offset: f.Size, Length: int64(len(cluster))}}
+		directory := framed(f.id, frame.Directory, frame.AppendExtents(codec.I64(codec.I64(nil, f.Since), f.RemoteSize), clusters))
+		trailer := framed(f.id, frame.Trailer, codec.I64(codec.I64(nil, clusters[0].End()), int64(len(directory))))
+		used := int64(len(cluster) + len(directory) + len(trailer))
+		_, err = out.WriteAt(slices.Concat(cluster, directory, make([]byte, frame.AlignUp(used)-used), trailer), f.Size)
+		must(t, errors.Join(err, out.Close()))
 	}
 	must(t, s.Close())
 	must(t, os.RemoveAll(filepath.Join(s.dir, catalogueDir)))
@@ -100,7 +108,7 @@ func TestIndexesOfTheFirstKindAreReadAndAMergeAddsTheirEnrollments(t *testing.T)
 	namesEnrollment := func() bool {
 		checkpoints, err := s.checkpointsIn(h.stream, chain.Everything)
 		must(t, err)
-		return checkpoints[0].enrollment != nil
+		return checkpoints[0].Enrollment != nil
 	}
 	m.check(t, s)
 	if s.Losses() > 0 || namesEnrollment() {

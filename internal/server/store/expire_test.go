@@ -14,6 +14,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/store/frame"
 )
 
 func clockAt(now func() time.Time) Options { return Options{manual: true, Now: now} }
@@ -276,9 +277,9 @@ func TestAStoreWithCutsOfTheFirstLayoutIsLeftAlone(t *testing.T) {
 	const firstKindOfCuts, addedBytes, signatureBytes = 8, 1 + 32, 64
 	cut := cutOf(h, 10, 90*day)[0].Append(nil)
 	signatureAt := len(cut) - signatureBytes
-	frame := beginFrame(nil, s.opts.Owner.stamp(), firstKindOfCuts)
-	frame = append(append(frame, cut[:signatureAt-addedBytes]...), cut[signatureAt:]...)
-	must(t, os.WriteFile(filepath.Join(dir, cutsFile), endFrame(frame, 0), 0o600))
+	encoded := frame.Begin(nil, s.opts.Owner.stamp(), firstKindOfCuts)
+	encoded = append(append(encoded, cut[:signatureAt-addedBytes]...), cut[signatureAt:]...)
+	must(t, os.WriteFile(filepath.Join(dir, cutsFile), frame.End(encoded, 0), 0o600))
 
 	before := copyOf(t, dir)
 	s, err := Open(dir, clockAt(at(today)))

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/server/store/frame"
 )
 
 const (
@@ -40,12 +41,6 @@ func isLoss(err error) bool {
 // records damaged. Readers take that for a loss, but it may pass: the bytes can still be there.
 func isUnreadable(err error) bool {
 	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EUCLEAN) || errors.Is(err, syscall.EBADMSG)
-}
-
-// isShortage reports whether the process has run out of something, which is
-// no reason to doubt a file.
-func isShortage(err error) bool {
-	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
 // readAt returns what can be read of f at an offset, in buf. Bytes that are
@@ -100,22 +95,22 @@ func (s *Store) readBlocksUntil(ctx context.Context, f *file, buf []byte, offset
 		// blocks and then delete the object, which may be back by then.
 		s.loseBlocks(f, 0)
 	} else if err != nil && ctx.Err() == nil {
-		f.notGiven.Store(&extent{offset, int64(len(buf))})
+		f.notGiven.Store(&frame.Extent{Offset: offset, Length: int64(len(buf))})
 	}
 	return b, err
 }
 
 // A source gives the bytes of an extent, or as many as there are. They are
 // valid until the next call.
-type source func(*file, extent) ([]byte, error)
+type source func(*file, frame.Extent) ([]byte, error)
 
 // readBlock is the source that reads each extent by itself.
-func (s *Store) readBlock(f *file, e extent) ([]byte, error) {
-	return s.readBlocksAt(f, make([]byte, e.length), e.offset, durable.Read)
+func (s *Store) readBlock(f *file, e frame.Extent) ([]byte, error) {
+	return s.readBlocksAt(f, make([]byte, e.Length), e.Offset, durable.Read)
 }
 
-func (s *Store) readExtent(f *file, e extent) ([]byte, error) {
-	return s.readAt(f, make([]byte, e.length), e.offset, durable.Read)
+func (s *Store) readExtent(f *file, e frame.Extent) ([]byte, error) {
+	return s.readAt(f, make([]byte, e.Length), e.Offset, durable.Read)
 }
 
 // A haul reads many pieces with few long reads, through the page cache.
@@ -134,33 +129,33 @@ func (h *haul) release() {
 }
 
 type stretch struct {
-	extent
+	frame.Extent
 	bytes []byte
 }
 
 func (s *Store) fetch(ctx context.Context, into *haul, pieces []piece) error {
 	into.stretches = map[*file][]stretch{}
 	for i := range pieces {
-		for _, e := range pieces[i].extents {
-			into.stretches[pieces[i].file] = append(into.stretches[pieces[i].file], stretch{extent: e})
+		for _, e := range pieces[i].Extents {
+			into.stretches[pieces[i].file] = append(into.stretches[pieces[i].file], stretch{Extent: e})
 		}
 	}
 	var total int64
 	for f, wanted := range into.stretches {
 		into.stretches[f] = joinStretches(wanted)
 		for _, t := range into.stretches[f] {
-			total += t.length
+			total += t.Length
 		}
 	}
 	into.buf = slices.Grow(into.buf[:0], int(total))
 	free := into.buf[:total]
 	for f, stretches := range into.stretches {
 		for i, t := range stretches {
-			b, err := s.readBlocksUntil(ctx, f, free[:t.length], t.offset, durable.Read)
+			b, err := s.readBlocksUntil(ctx, f, free[:t.Length], t.Offset, durable.Read)
 			if err != nil {
 				return err
 			}
-			stretches[i].bytes, free = b, free[t.length:]
+			stretches[i].bytes, free = b, free[t.Length:]
 		}
 	}
 	return nil
@@ -168,13 +163,13 @@ func (s *Store) fetch(ctx context.Context, into *haul, pieces []piece) error {
 
 // joinStretches joins neighbours, as long as the gaps at most double what is read.
 func joinStretches(wanted []stretch) []stretch {
-	slices.SortFunc(wanted, func(a, b stretch) int { return cmp.Compare(a.offset, b.offset) })
+	slices.SortFunc(wanted, func(a, b stretch) int { return cmp.Compare(a.Offset, b.Offset) })
 	joined, slack := wanted[:1], int64(sweepSize)
 	for _, t := range wanted[1:] {
-		slack += t.length
-		if last := &joined[len(joined)-1]; t.offset-last.end() <= min(readGap, slack) {
-			slack -= t.offset - last.end()
-			last.length = max(last.end(), t.end()) - last.offset
+		slack += t.Length
+		if last := &joined[len(joined)-1]; t.Offset-last.End() <= min(readGap, slack) {
+			slack -= t.Offset - last.End()
+			last.Length = max(last.End(), t.End()) - last.Offset
 		} else {
 			joined = append(joined, t)
 		}
@@ -182,10 +177,10 @@ func joinStretches(wanted []stretch) []stretch {
 	return joined
 }
 
-func (h *haul) get(f *file, e extent) ([]byte, error) {
+func (h *haul) get(f *file, e frame.Extent) ([]byte, error) {
 	stretches := h.stretches[f]
-	i, _ := slices.BinarySearchFunc(stretches, e.offset, func(t stretch, offset int64) int { return cmp.Compare(t.offset, offset+1) })
-	return e.within(stretches[i-1].bytes, stretches[i-1].offset), nil
+	i, _ := slices.BinarySearchFunc(stretches, e.Offset, func(t stretch, offset int64) int { return cmp.Compare(t.Offset, offset+1) })
+	return e.Within(stretches[i-1].bytes, stretches[i-1].Offset), nil
 }
 
 // A pacer is told how long each piece of background I/O took, and waits
@@ -220,12 +215,12 @@ type sweep struct {
 	size, chunk int64
 	pace        pacer
 	buf         []byte
-	at          extent // what was last asked of the disk
-	bytes       []byte // what there was of it
+	at          frame.Extent // what was last asked of the disk
+	bytes       []byte       // what there was of it
 }
 
 func (s *Store) sweep(f *file, pace pacer, buf []byte) *sweep {
-	return &sweep{file: f, read: s.readAt, size: f.size, chunk: ioChunk, pace: pace, buf: buf}
+	return &sweep{file: f, read: s.readAt, size: f.Size, chunk: ioChunk, pace: pace, buf: buf}
 }
 
 // sweepBlocks sweeps the bytes that a segment's pieces point to.
@@ -233,27 +228,27 @@ func (s *Store) sweepBlocks(f *file, pace pacer) *sweep {
 	if !f.remote {
 		return s.sweep(f, pace, nil)
 	}
-	return &sweep{file: f, read: s.readBlocksAt, size: f.remoteSize, chunk: remoteChunk, pace: pace}
+	return &sweep{file: f, read: s.readBlocksAt, size: f.RemoteSize, chunk: remoteChunk, pace: pace}
 }
 
-func (w *sweep) get(e extent) ([]byte, error) {
-	if e.offset < w.at.offset || e.end() > w.at.end() {
-		start, ahead := e.offset&^(durable.Block-1), min(e.offset+max(sweepSize, w.chunk), w.size)
-		if err := w.load(extent{start, alignUp(max(e.end(), ahead)) - start}); err != nil {
+func (w *sweep) get(e frame.Extent) ([]byte, error) {
+	if e.Offset < w.at.Offset || e.End() > w.at.End() {
+		start, ahead := e.Offset&^(durable.Block-1), min(e.Offset+max(sweepSize, w.chunk), w.size)
+		if err := w.load(frame.Extent{Offset: start, Length: frame.AlignUp(max(e.End(), ahead)) - start}); err != nil {
 			return nil, err
 		}
 	}
-	return e.within(w.bytes, w.at.offset), nil
+	return e.Within(w.bytes, w.at.Offset), nil
 }
 
-func (w *sweep) load(e extent) error {
-	if int64(len(w.buf)) < e.length {
-		w.buf = durable.Aligned(int(e.length + e.length/8))
+func (w *sweep) load(e frame.Extent) error {
+	if int64(len(w.buf)) < e.Length {
+		w.buf = durable.Aligned(int(e.Length + e.Length/8))
 	}
-	w.at, w.bytes = extent{}, nil
-	for done := int64(0); done < e.length; done += w.chunk {
-		began, chunk := time.Now(), w.buf[done:min(done+w.chunk, e.length)]
-		b, err := w.read(w.file, chunk, e.offset+done, durable.Direct)
+	w.at, w.bytes = frame.Extent{}, nil
+	for done := int64(0); done < e.Length; done += w.chunk {
+		began, chunk := time.Now(), w.buf[done:min(done+w.chunk, e.Length)]
+		b, err := w.read(w.file, chunk, e.Offset+done, durable.Direct)
 		if err == nil {
 			err = w.pace(len(b), time.Since(began))
 		}

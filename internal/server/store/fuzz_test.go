@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"log/slog"
 	"testing"
 
@@ -9,7 +8,9 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/server/store/frame"
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
+	"github.com/shardwitness/shardwitness/internal/server/store/wal"
 )
 
 // bare returns a store with no files and no catalogue: enough for a decoder.
@@ -20,61 +21,20 @@ func bare(disk durable.FS) *Store {
 }
 
 func framed(id uint64, kind byte, fields []byte) []byte {
-	return endFrame(append(beginFrame(nil, id, kind), fields...), 0)
-}
-
-// FuzzFields gives every decoder of a frame or a row bytes that have passed
-// their checksum.
-func FuzzFields(f *testing.F) {
-	h, file := newHost(0), bare(nil).newFile(1, 1, 0)
-	records := h.epochs(1, 1)
-	x := index{h.stream, 5, []piece{{epoch: 1, span: spanOf(records[1]), extents: []extent{{1, 2}}}}}
-	m := summarize(x.pieces, 5)
-	f.Add(appendRecord(nil, 1, &records[0])[frameHeader+1:])
-	f.Add(appendRecord(nil, 1, &records[1])[frameHeader+1:])
-	f.Add(x.appendFrame(nil, 1)[frameHeader+1:])
-	f.Add(appendRow(nil, &m, extent{1, 2}))
-	var held chain.Holdings
-	held.Add(1, &x.pieces[0].span)
-	f.Add(savedStream{holdings: &held}.append(nil))
-	f.Add(file.appendSaved(nil))
-	fuzz.Run(f, func(t *testing.T, b []byte) {
-		for _, kind := range []byte{kindCheckpoint, kindShare} {
-			if r, err := parseRecord(kind, b); err == nil && !bytes.Equal(appendRecord(nil, 1, &r), framed(1, kind, b)) {
-				t.Fatal("a record has two encodings")
-			}
-		}
-		frame := framed(file.id, kindIndex, b)
-		if x, err := parseIndex(frame, file); err == nil {
-			m := summarize(x.pieces, x.written)
-			if m.bounds(); !bytes.Equal(x.appendFrame(nil, file.id), frame) {
-				t.Fatal("an index has two encodings")
-			}
-		}
-		r := codec.NewReader(b)
-		if p := readRow(r, 7); r.Err() == nil && !epochsOf(7).Has(p.bounds().Last) {
-			t.Fatal("a row reaches out of its chapter")
-		}
-		readSavedSegment(codec.NewReader(b))
-		r = codec.NewReader(b)
-		if saved := readSavedStream(r); r.Done() == nil {
-			saved.holdings.Add(1, &x.pieces[0].span)
-			saved.holdings.Stretches()
-		}
-	})
+	return frame.End(append(frame.Begin(nil, id, kind), fields...), 0)
 }
 
 // FuzzLog checks that whatever a scan indexes can then be read.
 func FuzzLog(f *testing.F) {
 	const id = 1 << 63
-	f.Add(groupOf(newHost(0).epochs(1, 2)).encode(id, 0))
+	f.Add(wal.GroupOf(newHost(0).epochs(1, 2)).Encode(id, 0))
 	fuzz.Run(f, func(t *testing.T, b []byte) {
 		s, log := bare(nil), &file{id: id, log: newLogIndex()}
 		s.scanLog(log, b)
-		d := decoder{store: s, source: func(_ *file, e extent) ([]byte, error) { return e.within(b, 0), nil }}
+		d := decoder{store: s, source: func(_ *file, e frame.Extent) ([]byte, error) { return e.Within(b, 0), nil }}
 		for _, x := range s.indexesOf(log) {
-			for i := range x.pieces {
-				if block, err := d.block(&x.pieces[i]); block == nil || err != nil {
+			for i := range x.Pieces {
+				if block, err := d.block(&piece{Piece: x.Pieces[i], file: log}); block == nil || err != nil {
 					t.Fatal("an indexed piece cannot be read:", err)
 				}
 			}
@@ -94,11 +54,11 @@ func FuzzSegment(f *testing.F) {
 	f.Add(sound.id, b)
 	// A segment without a trailer is searched through a window of 1 MiB.
 	fuzz.Limit{Fixed: 2 << 20}.Run(f, func(t *testing.T, id uint64, b []byte) {
-		s, segment := bare(faultfs.New()), &file{id: id}
+		s, f := bare(faultfs.New()), &file{id: id}
 		must(t, s.fs.MkdirAll("/"+segmentDir))
-		must(t, durable.WriteFile(s.fs, s.path(segment), b))
-		_, err := s.eachIndex(segment, s.unpaced(), func(x *index, at extent) error {
-			if at.end() > int64(len(b)) || x.stream == (chain.Stream{}) {
+		must(t, durable.WriteFile(s.fs, s.path(f), b))
+		_, err := s.eachIndex(f, s.unpaced(), func(x *segment.Index, at frame.Extent) error {
+			if at.End() > int64(len(b)) || x.Stream == (chain.Stream{}) {
 				t.Fatal("an index from nowhere:", at)
 			}
 			return nil

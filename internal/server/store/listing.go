@@ -3,66 +3,38 @@ package store
 import (
 	"errors"
 	"maps"
+	"path/filepath"
 	"slices"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/store/catalogue"
+	"github.com/shardwitness/shardwitness/internal/server/store/frame"
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
-const batchSize = 1 << 20
-
-// withCatalogue runs use with the catalogue's lock held. If the catalogue turns
-// out to be damaged, it has it made again, and then runs use again.
-func (s *Store) withCatalogue(use func() error) error {
-	c := s.catalogue
-	for failures := 0; ; failures++ {
-		c.mu.RLock()
-		made, shortages, err := c.made, c.shortages.Load(), c.usable()
-		if err == nil {
-			err = use()
-		}
-		c.mu.RUnlock()
-		if err == nil || failures == 2 || errors.Is(err, ErrClosed) || c.ranShort(shortages, err) {
-			return err
-		}
-		if err := s.restoreCatalogue(made, err); err != nil {
-			return err
-		}
+func (s *Store) newCatalogue() *catalogue.Catalogue {
+	o := catalogue.Options{Dir: filepath.Join(s.dir, catalogueDir), IsReadOnly: s.IsReadOnly(),
+		Cache: s.opts.CatalogueCache, Logger: s.opts.Logger, Reconcile: s.reconcile}
+	// Pebble writes from goroutines of its own. So a test that numbers the steps
+	// of a simulated disk, to fail each in turn, has its files kept in memory.
+	if !s.opts.manual || s.fs == durable.OS || s.opts.catalogueOnDisk {
+		o.Disk = s.fs
 	}
-}
-
-// restoreCatalogue replaces the catalogue that failed, unless another caller has.
-func (s *Store) restoreCatalogue(made uint64, cause error) error {
-	c := s.catalogue
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.closed {
-		return ErrClosed
-	} else if c.made != made {
-		return nil
-	}
-	if !errors.Is(cause, errNoCatalogue) {
-		s.opts.Logger.Warn("the catalogue is damaged, and is being made again", "error", cause)
-		c.damaged.Store(true)
-	}
-	return s.reconcile()
+	return catalogue.New(o)
 }
 
 // tendCatalogue reopens a catalogue that has failed, or that can go back to the disk.
 func (s *Store) tendCatalogue() error {
 	c := s.catalogue
-	hasRoomAgain := c.overlaid.Load() && s.free.Load() >= s.reserve()
-	if !c.damaged.Load() && !c.stuck.Load() && !hasRoomAgain {
+	hasRoomAgain := c.IsOverlaid() && s.free.Load() >= s.reserve()
+	if !c.HasFailed() && !hasRoomAgain {
 		return nil
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	s.measureSpace() // it fails if the folder is gone, which Pebble makes again
-	return s.reconcile()
+	return c.Renew()
 }
 
 // reconcile opens the catalogue, and brings it and the account into line with
@@ -75,28 +47,13 @@ func (s *Store) reconcile() (err error) {
 	a.loaded = false
 	a.mu.Unlock()
 
-	full := !s.hasRoomForCatalogue()
-	for range 3 {
-		shortages := c.shortages.Load()
-		err = s.reconcileOnce(full)
-		if err == nil {
-			c.complete = true
-			a.mu.Lock()
-			a.loaded = true
-			a.mu.Unlock()
-			return nil
-		}
-		if c.ranShort(shortages, err) || errors.As(err, new(unreadableSegment)) {
-			break
-		} else if errors.Is(err, syscall.ENOSPC) {
-			full = true
-			continue
-		}
-		s.opts.Logger.Warn("the catalogue is damaged, and is being made again", "error", err)
-		c.damaged.Store(true)
+	if err := c.Open(!s.hasRoomForCatalogue(), s.fillCatalogue); err != nil {
+		return err
 	}
-	c.stuck.Store(true) // so that it is tried again
-	return err
+	a.mu.Lock()
+	a.loaded = true
+	a.mu.Unlock()
+	return nil
 }
 
 // hasRoomForCatalogue reports whether the catalogue may be written to the disk. That keeps what a
@@ -104,15 +61,8 @@ func (s *Store) reconcile() (err error) {
 // before they are written, and only deleting ends a full disk.
 func (s *Store) hasRoomForCatalogue() bool { return s.free.Load() >= s.reserve()/catalogueLeaves }
 
-// An unreadableSegment is a failure to list that is not the catalogue's fault.
-type unreadableSegment struct{ error }
-
-func (e unreadableSegment) Unwrap() error { return e.error }
-
-func (s *Store) reconcileOnce(overlaid bool) error {
-	if err := s.catalogue.reopen(overlaid); err != nil {
-		return err
-	}
+// fillCatalogue lists the segments that a catalogue lacks which has just been opened.
+func (s *Store) fillCatalogue() error {
 	unlisted, err := s.loadAccount()
 	if err != nil {
 		return err
@@ -120,7 +70,7 @@ func (s *Store) reconcileOnce(overlaid bool) error {
 	for _, f := range unlisted {
 		l, err := s.list(f, true)
 		if err != nil {
-			return unreadableSegment{err}
+			return catalogue.SegmentError{Err: err}
 		}
 		s.account.mu.Lock()
 		s.count(f, l)
@@ -128,7 +78,7 @@ func (s *Store) reconcileOnce(overlaid bool) error {
 		if err := s.saveIfDue(); err != nil {
 			return err
 		}
-		if !overlaid && s.measureSpace() == nil && !s.hasRoomForCatalogue() {
+		if !s.catalogue.IsOverlaid() && s.measureSpace() == nil && !s.hasRoomForCatalogue() {
 			return syscall.ENOSPC // the rest is listed in memory
 		}
 	}
@@ -136,26 +86,8 @@ func (s *Store) reconcileOnce(overlaid bool) error {
 	if err := s.saveAccount(); err != nil {
 		return err
 	}
-	s.catalogue.save(s.elapsed())
+	s.catalogue.Save(s.elapsed())
 	return nil
-}
-
-// A savedSegment is the value of a segment's key.
-type savedSegment struct {
-	segmentInfo
-	verified int64
-	marks    []int64
-	cut      bool
-	cutTo    int64
-}
-
-// A savedStream is the value of a stream's key.
-type savedStream struct {
-	stamp    uint64 // of the owner
-	last     uint32
-	cut      *trust.Cut // or nil
-	unpurged uint32     // the holdings leave out all later epochs
-	holdings *chain.Holdings
 }
 
 // loadAccount replaces the account with the catalogue's. It leaves the segments
@@ -163,29 +95,14 @@ type savedStream struct {
 // that it does not count.
 func (s *Store) loadAccount() (unlisted []*file, err error) {
 	c, a := s.catalogue, &s.account
-	segments, streams := map[uint64]savedSegment{}, map[*stream]savedStream{}
-	stamp := s.opts.Owner.stamp()
-	var punchable map[chain.Stream]uint32
-	err = errors.Join(c.scanAll(keyPunchable, func(_, value *codec.Reader) {
-		punchable = readPunchable(value)
-	}), c.scanAll(keySegment, func(key, value *codec.Reader) {
-		segments[key.U64()] = readSavedSegment(value)
-	}), c.scanAll(keyStream, func(key, value *codec.Reader) {
-		var name chain.Stream
-		name.Read(key)
-		saved := readSavedStream(value)
-		if saved.stamp != stamp {
-			// Another server's holdings are not true here. Such a catalogue
-			// counts as damaged: it has nothing that its owner cannot make again.
-			value.Fail()
-		}
-		if key.Err() == nil && value.Err() == nil {
-			streams[s.streams.ensure(name)] = saved
-		}
-	}))
+	loaded, err := c.LoadAccount(s.opts.Owner.stamp())
 	if err != nil {
 		return nil, err
 	}
+	for name := range loaded.Streams {
+		s.streams.ensure(name)
+	}
+	segments := loaded.Segments
 
 	ordered := s.orderedStreams()
 	a.mu.Lock()
@@ -193,18 +110,18 @@ func (s *Store) loadAccount() (unlisted []*file, err error) {
 	a.changedStreams, a.changedFiles = nil, nil
 	var savedCuts []*trust.Cut
 	for _, st := range s.streams.inOrder() {
-		saved, found := streams[st]
-		st.account = streamAccount{holdings: saved.holdings}
+		saved, found := loaded.Streams[st.name]
+		st.account = streamAccount{holdings: saved.Holdings}
 		a.noteIfUnread(st)
-		raise(&st.last, saved.last)
-		if saved.cut != nil {
-			savedCuts = append(savedCuts, saved.cut)
+		raise(&st.last, saved.Last)
+		if saved.Cut != nil {
+			savedCuts = append(savedCuts, saved.Cut)
 		}
-		if st.firstKept() > saved.cut.FirstKept() {
+		if st.firstKept() > saved.Cut.FirstKept() {
 			a.streamChanged(st)
 		}
 		if found {
-			s.followPurge(st, saved.unpurged)
+			s.followPurge(st, saved.Unpurged)
 		}
 	}
 	anyIsNew := s.enforceCuts(savedCuts)
@@ -215,11 +132,11 @@ func (s *Store) loadAccount() (unlisted []*file, err error) {
 		_, f.counted = segments[f.id]
 	}
 	for _, f := range s.view.Load().segments {
-		var saved savedSegment
+		var saved *catalogue.Segment
 		saved, f.counted = segments[f.id]
 		delete(segments, f.id)
 		if f.counted {
-			f.restore(&saved)
+			f.restore(saved)
 		} else if !f.gone.Load() {
 			unlisted = append(unlisted, f)
 		}
@@ -230,37 +147,37 @@ func (s *Store) loadAccount() (unlisted []*file, err error) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(segments)) {
 		missing := &file{id: id, counted: true}
-		missing.since = segments[id].since
+		missing.Since = segments[id].Since
 		missing.retired.Store(true)
 		a.fileChanged(missing)
 		a.leaveToTrace(missing)
 		a.dropped = append(a.dropped, missing)
 	}
-	s.restorePunchable(punchable, unlisted, ordered)
+	s.restorePunchable(loaded.Punchable, unlisted, ordered)
 	return unlisted, nil
 }
 
 // restore takes over what the catalogue knows of f.
-func (f *file) restore(saved *savedSegment) {
-	f.describe(saved.segmentInfo, saved.verified, saved.verified)
-	if len(saved.marks) == 0 && !saved.cut {
+func (f *file) restore(saved *catalogue.Segment) {
+	f.describe(saved.Info, saved.Verified, saved.Verified)
+	if len(saved.Marks) == 0 && !saved.Cut {
 		return
 	}
 	f.mark(func() {
-		for _, mark := range saved.marks {
+		for _, mark := range saved.Marks {
 			f.bad[mark] = true
 		}
-		if saved.cut {
-			f.cutAt(saved.cutTo)
+		if saved.Cut {
+			f.cutAt(saved.CutTo)
 		}
 	})
 }
 
 // describe sets what is known of a segment, the first time that it is known.
 // Afterwards others read it without a lock.
-func (f *file) describe(info segmentInfo, changed, verified int64) {
+func (f *file) describe(info segment.Info, changed, verified int64) {
 	if !f.described {
-		f.described, f.segmentInfo = true, info
+		f.described, f.Info = true, info
 		f.changed.Store(changed)
 		f.verified.Store(verified)
 	}
@@ -271,8 +188,8 @@ func (f *file) describe(info segmentInfo, changed, verified int64) {
 // caller holds the catalogue's lock.
 func (s *Store) saveAccount() error {
 	c, a := s.catalogue, &s.account
-	c.saving.Lock()
-	defer c.saving.Unlock()
+	a.saving.Lock()
+	defer a.saving.Unlock()
 	a.mu.Lock()
 	for len(a.untraced) > 0 {
 		a.mu.Unlock()
@@ -281,76 +198,50 @@ func (s *Store) saveAccount() error {
 		}
 		a.mu.Lock()
 	}
-	streams := make(map[*stream]savedStream, len(a.changedStreams))
+	changes := s.takeChanges()
+	a.mu.Unlock()
+	return c.WriteAccount(changes)
+}
+
+// takeChanges returns what the catalogue lacks of the account. The caller holds the account's lock.
+func (s *Store) takeChanges() catalogue.Account {
+	a := &s.account
+	changes := catalogue.Account{Streams: make(map[chain.Stream]catalogue.Stream, len(a.changedStreams)), Segments: map[uint64]*catalogue.Segment{}}
 	stamp := s.opts.Owner.stamp()
 	for st := range a.changedStreams {
-		streams[st] = savedStream{stamp, st.last.Load(), st.cut.Load(), s.lastUnpurged(st.name), st.account.holdings}
+		changes.Streams[st.name] = catalogue.Stream{Stamp: stamp, Last: st.last.Load(), Cut: st.cut.Load(),
+			Unpurged: s.lastUnpurged(st.name), Holdings: st.account.holdings}
 	}
-	segments := map[uint64][]byte{} // nil for those that no longer count
 	for id, f := range a.changedFiles {
-		segments[id] = nil
+		changes.Segments[id] = nil
 		if f.counted && !f.gone.Load() && !f.retired.Load() {
-			segments[id] = f.appendSaved(nil)
+			changes.Segments[id] = f.saved()
 		}
+	}
+	if a.hasPunchableChanged {
+		changes.Punchable = map[chain.Stream]uint32{}
+		maps.Copy(changes.Punchable, s.punchable.Load().from)
 	}
 	clear(a.changedStreams)
 	clear(a.changedFiles)
-	punchable, hasPunchableChanged := s.punchable.Load(), a.hasPunchableChanged
 	a.hasPunchableChanged = false
-	a.mu.Unlock()
-	if len(streams)+len(segments) == 0 && !hasPunchableChanged {
-		return nil
-	}
-
-	batch := c.db.NewBatch()
-	defer batch.Close()
-	var key, value []byte
-	var err error
-	if hasPunchableChanged {
-		err = batch.Set([]byte{keyPunchable}, appendPunchable(nil, punchable), nil)
-	}
-	for st, saved := range streams {
-		key, value = st.name.Append(append(key[:0], keyStream)), saved.append(value[:0])
-		err = errors.Join(err, batch.Set(key, value, nil))
-	}
-	for id, value := range segments {
-		if value == nil {
-			err = errors.Join(err, batch.Delete(segmentKey(id), nil))
-		} else {
-			err = errors.Join(err, batch.Set(segmentKey(id), value, nil))
-		}
-	}
-	if err == nil {
-		err = batch.Commit(pebble.NoSync)
-	}
-	if err != nil {
-		c.fail(err)
-	}
-	c.unsaved.Store(true)
-	return err
+	return changes
 }
 
 // saveIfDue writes the account only when Pebble is about to write to the disk,
 // since most streams change with each of the many segments in between. The caller
 // holds the catalogue's lock.
 func (s *Store) saveIfDue() error {
-	if int64(s.elapsed()) < s.catalogue.nextSave.Load() {
+	if !s.catalogue.IsSaveDue(s.elapsed()) {
 		return s.traceLosses()
 	}
 	err := s.saveAccount()
-	s.catalogue.save(s.elapsed())
+	s.catalogue.Save(s.elapsed())
 	return err
 }
 
 // saveAccountIfOpen is for a store that closes. A failure only costs the next start time.
-func (s *Store) saveAccountIfOpen() {
-	c := s.catalogue
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	if c.usable() == nil {
-		s.saveAccount()
-	}
-}
+func (s *Store) saveAccountIfOpen() { s.catalogue.UseIfOpen(s.saveAccount) }
 
 // enter lists a new segment, and shows it to readers in place of old. Reading
 // its indexes back for that also checks that they reached the disk.
@@ -358,7 +249,7 @@ func (s *Store) enter(f *file, old []*file) error {
 	// A merge only moves records, and changes no stream's holdings.
 	addsRecords := len(old) == 0 || old[0].log != nil
 	var failure error // of the segment, not of the catalogue
-	err := s.withCatalogue(func() error {
+	err := s.catalogue.Use(func() error {
 		failure = s.listAndPublish(f, old, addsRecords)
 		return nil
 	})
@@ -384,14 +275,14 @@ func (s *Store) listAndPublish(f *file, old []*file, addsRecords bool) error {
 	s.publish(f, old, l)
 	// The segment is in force now, whatever becomes of the catalogue.
 	if err := s.saveIfDue(); err != nil {
-		s.catalogue.fail(err)
+		s.catalogue.Fail(err)
 	}
 	return nil
 }
 
 // A listing is what was learnt from a segment's indexes.
 type listing struct {
-	info     segmentInfo
+	info     segment.Info
 	changed  int64
 	verified int64
 	streams  []listedStream
@@ -412,41 +303,33 @@ func (s *Store) list(f *file, addsRecords bool) (*listing, error) {
 	if stat, err := s.fs.Stat(s.path(f)); err == nil {
 		l.changed = stat.Changed // otherwise the first check looks at the file again
 	}
-	var key, value, contents []byte
 	var endOfBlocks int64
-	batch := s.catalogue.db.NewBatch()
-	defer batch.Close()
-	d, err := s.eachIndex(f, s.unpaced(), func(x *index, at extent) error {
-		for i := range x.pieces {
-			endOfBlocks = max(endOfBlocks, x.pieces[i].extents[0].end())
+	rows := s.catalogue.List(f.id, f.tier())
+	defer rows.Close()
+	d, err := s.eachIndex(f, s.unpaced(), func(x *segment.Index, at frame.Extent) error {
+		for i := range x.Pieces {
+			endOfBlocks = max(endOfBlocks, x.Pieces[i].Extents[0].End())
 		}
-		m, st := summarize(x.pieces, x.written), s.streams.ensure(x.stream)
-		l.info.add(&m, len(x.pieces))
-		raise(&st.last, m.bounds().Last)
+		m, st := x.Summary(), s.streams.ensure(x.Stream)
+		l.info.Add(&m, len(x.Pieces))
+		raise(&st.last, m.Bounds().Last)
 		if addsRecords {
-			s.addIndex(&l, st, x, m.bounds())
+			s.addIndex(&l, st, x, m.Bounds())
 		}
-		contents = m.bounds().Append(x.stream.Append(contents))
-		key, value = rowKey(key[:0], f.tier(), x.stream, x.chapter(), f.id), appendRow(value[:0], &m, at)
-		if f.tier() == keyMerged {
-			if err := widenChapter(batch, x.stream, &m); err != nil {
-				return err
-			}
-		}
-		return errors.Join(batch.Set(key, value, nil), commitIfLarge(batch))
+		return rows.Add(x.Stream, &m, at)
 	})
 	if err != nil {
 		return nil, err
 	}
-	l.info.size, l.info.remoteSize, l.info.since = d.size, d.remoteSize, d.since
-	if f.remote && d.salvaged {
-		l.info.remoteSize = endOfBlocks // all that the indexes need of the object: see usableBytes
+	l.info.Size, l.info.RemoteSize, l.info.Since = d.Size, d.RemoteSize, d.Since
+	if f.remote && d.Salvaged {
+		l.info.RemoteSize = endOfBlocks // all that the indexes need of the object: see usableBytes
 	}
-	return &l, errors.Join(batch.Set(contentsKey(f.id), contents, nil), batch.Commit(pebble.NoSync))
+	return &l, rows.Commit()
 }
 
 // addIndex relies on a segment having each stream's indexes together.
-func (s *Store) addIndex(l *listing, st *stream, x *index, epochs chain.Range) {
+func (s *Store) addIndex(l *listing, st *stream, x *segment.Index, epochs chain.Range) {
 	if n := len(l.streams); n == 0 || l.streams[n-1].stream != st {
 		s.account.mu.RLock()
 		without := st.account.holdings
@@ -456,9 +339,9 @@ func (s *Store) addIndex(l *listing, st *stream, x *index, epochs chain.Range) {
 	listed := &l.streams[len(l.streams)-1]
 	listed.epochs = listed.epochs.Hull(epochs)
 	unpurged := s.lastUnpurged(st.name)
-	for i := range x.pieces {
-		if p := &x.pieces[i]; p.epoch <= unpurged {
-			listed.with.Add(p.epoch, &p.span)
+	for i := range x.Pieces {
+		if p := &x.Pieces[i]; p.Epoch <= unpurged {
+			listed.with.Add(p.Epoch, &p.Span)
 		}
 	}
 }
@@ -484,97 +367,27 @@ func (s *Store) count(f *file, l *listing) {
 	}
 }
 
-func commitIfLarge(batch *pebble.Batch) error {
-	if batch.Len() < batchSize {
-		return nil
-	}
-	defer batch.Reset()
-	return batch.Commit(pebble.NoSync)
-}
-
 // unlist removes the rows of a segment that has been replaced or lost. Readers
 // pass over such rows, so any that a failure or a crash leaves only take room.
 func (s *Store) unlist(f *file) {
 	c := s.catalogue
-	err := s.withCatalogue(func() error {
+	err := s.catalogue.Use(func() error {
 		// Its contents are needed until it is traced, and its key is gone.
 		if err := s.saveAccount(); err != nil {
 			return err
 		}
-		batch := c.db.NewBatch()
-		defer batch.Close()
-		var key []byte
-		_, err := c.contents(f, func(name chain.Stream, epochs chain.Range) error {
-			for _, tier := range f.possibleTiers() {
-				key = rowKey(key[:0], tier, name, chapterOf(epochs.First), f.id)
-				if err := batch.Delete(key, nil); err != nil {
-					return err
-				}
-			}
-			if err := s.dropChapterIfCut(batch, name, chapterOf(epochs.First)); err != nil {
-				return err
-			}
-			return commitIfLarge(batch)
-		})
-		return errors.Join(err, batch.Delete(contentsKey(f.id), nil), batch.Commit(pebble.NoSync))
+		return c.Unlist(f.id, f.possibleTiers(), func(name chain.Stream) uint32 { return s.Cut(name).FirstKept() })
 	})
 	if err != nil {
 		s.opts.Logger.Debug("rows of a replaced segment stay in the catalogue", "file", f.stem(), "error", err)
 	}
 }
 
-func segmentKey(id uint64) []byte { return codec.U64([]byte{keySegment}, id) }
-
-func contentsKey(id uint64) []byte { return codec.U64([]byte{keyContents}, id) }
-
-func (n *segmentInfo) add(m *summary, pieces int) {
-	if n.pieces == 0 {
-		n.oldest, n.newest = m.oldest, m.newest
-	}
-	n.pieces += uint64(pieces)
-	n.written, n.oldest, n.newest = max(n.written, m.written), min(n.oldest, m.oldest), max(n.newest, m.newest)
-}
-
-// appendSaved appends the value of a segment's key.
-func (f *file) appendSaved(b []byte) []byte {
-	b = codec.U64(codec.I64(codec.I64(b, f.size), f.remoteSize), f.pieces)
-	for _, t := range [...]int64{f.since, f.written, f.oldest, f.newest, f.verified.Load()} {
-		b = codec.I64(b, t)
-	}
+// saved returns what the catalogue keeps of a segment.
+func (f *file) saved() *catalogue.Segment {
+	saved := &catalogue.Segment{Info: f.Info, Verified: f.verified.Load()}
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	b = codec.I64(codec.Bool(b, f.cut), f.cutTo)
-	b = codec.Uvarint(b, len(f.bad))
-	for _, mark := range slices.Sorted(maps.Keys(f.bad)) {
-		b = codec.I64(b, mark)
-	}
-	return b
-}
-
-func readSavedSegment(r *codec.Reader) (saved savedSegment) {
-	saved.segmentInfo = segmentInfo{r.I64(), r.I64(), r.U64(), r.I64(), r.I64(), r.I64(), r.I64()}
-	saved.verified, saved.cut, saved.cutTo = r.I64(), r.Bool(), r.I64()
-	for range r.Count(maxFrame, 8) {
-		saved.marks = append(saved.marks, r.I64())
-	}
-	return saved
-}
-
-// append writes the cut with the holdings. They count records below it that
-// merges have since removed, so it must not fall if the cuts file is lost.
-func (saved savedStream) append(b []byte) []byte {
-	b = codec.U64(b, saved.stamp)
-	b = codec.U32(b, saved.last)
-	b = trust.AppendOptionalCut(b, saved.cut)
-	b = codec.U32(b, saved.unpurged)
-	if saved.holdings == nil {
-		return new(chain.Holdings).Append(b)
-	}
-	return saved.holdings.Append(b)
-}
-
-func readSavedStream(r *codec.Reader) savedStream {
-	saved := savedStream{stamp: r.U64(), last: r.U32(), cut: trust.ReadOptionalCut(r), unpurged: r.U32(), holdings: new(chain.Holdings)}
-	saved.holdings.Read(r)
+	saved.Marks, saved.Cut, saved.CutTo = slices.Sorted(maps.Keys(f.bad)), f.cut, f.cutTo
 	return saved
 }

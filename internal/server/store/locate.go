@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
 // Locate returns what is held of a stream, and which of its epochs touch a
@@ -21,13 +22,13 @@ func (s *Store) locate(name chain.Stream, w chain.Window) (chain.Life, error) {
 	life := chain.Life{Life: name.Life, Cut: s.Cut(name)}
 	err := s.walk(name, chain.Everything, func(parts []part, left *chain.Range) error {
 		all, err := s.sumUp(name, parts, *left)
-		held := all.held(*left)
+		held := all.Held(*left)
 		if err != nil || len(held) == 0 {
 			return err
 		}
-		box := chain.Span{FirstSeq: all.firstSeq, NextSeq: all.nextSeq, MinTime: all.minTime, MaxTime: all.maxTime}
+		box := chain.Span{FirstSeq: all.FirstSeq, NextSeq: all.NextSeq, MinTime: all.MinTime, MaxTime: all.MaxTime}
 		// No span starts later or ends earlier than this one.
-		worst := chain.Span{FirstSeq: all.nextSeq, NextSeq: all.firstSeq, MinTime: all.maxTime, MaxTime: all.minTime}
+		worst := chain.Span{FirstSeq: all.NextSeq, NextSeq: all.FirstSeq, MinTime: all.MaxTime, MaxTime: all.MinTime}
 		if w.Touches(&worst) {
 			for _, g := range held {
 				note(&life, g, true, true)
@@ -64,19 +65,19 @@ func note(life *chain.Life, epochs chain.Range, reached, touched bool) {
 		life.Start = epochs.First
 	}
 	if touched {
-		life.Touched = addRange(life.Touched, epochs)
+		life.Touched = segment.AddRange(life.Touched, epochs)
 	}
 }
 
 // sumUp joins the summaries of one chapter's parts. Those of a damaged file
 // promise too much, so there it goes by the pieces that are left.
-func (s *Store) sumUp(name chain.Stream, parts []part, epochs chain.Range) (all summary, err error) {
+func (s *Store) sumUp(name chain.Stream, parts []part, epochs chain.Range) (all segment.Summary, err error) {
 	if slices.ContainsFunc(parts, func(p part) bool { return p.file.hurt.Load() }) {
 		pieces, err := s.untidyPieces(name, parts, epochs) // a span that is there twice changes nothing
 		return summarize(pieces, 0), err
 	}
 	for i := range parts {
-		all.join(&parts[i].summary)
+		all.Join(&parts[i].Summary)
 	}
 	return all, nil
 }
@@ -92,7 +93,7 @@ func (s *Store) Before(name chain.Stream, epoch uint32) (found uint32, err error
 		first := uint32(max(int64(last)-int64(step)+1, int64(firstKept)))
 		err = s.walk(name, chain.Range{First: first, Last: last}, func(parts []part, left *chain.Range) error {
 			all, err := s.sumUp(name, parts, *left)
-			if held := all.held(*left); len(held) > 0 {
+			if held := all.Held(*left); len(held) > 0 {
 				found = held[len(held)-1].Last
 			}
 			return err

@@ -28,8 +28,8 @@ func BenchmarkLookUp(b *testing.B) {
 		must(b, s.Append(records))
 		settle(b, s)
 		if segment%savedEvery == 0 {
-			must(b, s.withCatalogue(s.saveAccount))
-			must(b, s.catalogue.db.Flush())
+			must(b, s.catalogue.Use(s.saveAccount))
+			must(b, database(s).Flush())
 		}
 	}
 	for b.Loop() {
@@ -38,5 +38,5 @@ func BenchmarkLookUp(b *testing.B) {
 			b.Fatalf("it finds %d parts, and ends with %v", len(parts), err)
 		}
 	}
-	b.ReportMetric(float64(s.catalogue.db.Metrics().ReadAmp()), "tables/seek")
+	b.ReportMetric(float64(database(s).Metrics().ReadAmp()), "tables/seek")
 }

@@ -111,7 +111,7 @@ func (s *Store) contentsOfAll(segments []*file) (all []Loss, known bool, err err
 	covered := map[chain.Stream]chain.Range{}
 	known = len(segments) <= maxTraced
 	for i := 0; known && i < len(segments); i++ {
-		known, err = s.catalogue.contents(segments[i], func(name chain.Stream, epochs chain.Range) error {
+		known, err = s.catalogue.Contents(segments[i].id, func(name chain.Stream, epochs chain.Range) error {
 			if before, ok := covered[name]; ok {
 				epochs = before.Hull(epochs)
 			}

@@ -116,7 +116,7 @@ func (m *ManyReader) plan(want Want, mayBeRemote bool) (p plan, isPlanned bool) 
 	p = plan{Want: want, pieces: slices.DeleteFunc(pieces, want.passesOver)}
 	isRemote := false
 	for i := range p.pieces {
-		p.size += p.pieces[i].size
+		p.size += p.pieces[i].Size
 		isRemote = isRemote || p.pieces[i].file.remote
 	}
 	switch {
@@ -133,7 +133,7 @@ func (m *ManyReader) plan(want Want, mayBeRemote bool) (p plan, isPlanned bool) 
 }
 
 func (w Want) passesOver(p piece) bool {
-	return !p.isCheckpoint() && !p.span.Indexes.Overlaps(w.Indexes)
+	return !p.IsCheckpoint() && !p.Span.Indexes.Overlaps(w.Indexes)
 }
 
 // fewPieces returns a stream's pieces, untidied, unless that takes more than one look-up or
@@ -146,8 +146,8 @@ func (s *Store) fewPieces(name chain.Stream, epochs chain.Range, limit int64) (p
 	}
 	var indexBytes int64
 	for i := range parts {
-		if len(parts[i].held(epochs)) > 0 {
-			indexBytes += parts[i].index.length
+		if len(parts[i].Held(epochs)) > 0 {
+			indexBytes += parts[i].index.Length
 		}
 	}
 	if indexBytes > limit {

@@ -33,7 +33,7 @@ func (s *Store) mergeSegments() error {
 // object is missing is left as it is, so that the object can be put back.
 func (s *Store) mendSegments(pace pacer) error {
 	for _, f := range s.view.Load().segments {
-		if !f.hurt.Load() || isGone(f) || f.lacksObject() || f.size+f.remoteSize > s.free.Load()-s.reserve() {
+		if !f.hurt.Load() || isGone(f) || f.lacksObject() || f.Size+f.RemoteSize > s.free.Load()-s.reserve() {
 			continue
 		} else if f.remote && !s.opts.manual && f.hurtFor() < remoteGrace {
 			continue
@@ -90,9 +90,9 @@ func (s *Store) rank(f *file) int {
 		return rankFinal
 	case f.generation == 0:
 		return rankFresh
-	case f.pieces == 0:
+	case f.Pieces == 0:
 		return rankEmpty
-	case f.generation == 1 && f.size < s.opts.SegmentSize/8:
+	case f.generation == 1 && f.Size < s.opts.SegmentSize/8:
 		return rankSmall
 	}
 	return rankFinal
@@ -114,17 +114,17 @@ func (s *Store) nextMerge(segments []*file) []*file {
 // would bring no more.
 func (s *Store) group(segments []*file, limit int64) (group []*file, complete bool) {
 	first := segments[0]
-	rank, size, since := s.rank(first), first.size, first.since
+	rank, size, since := s.rank(first), first.Size, first.Since
 	if rank == rankFinal {
 		return nil, false
 	}
 	for n := 1; n < len(segments); n++ {
 		f := segments[n]
 		if since == 0 {
-			since = f.since
+			since = f.Since
 		}
-		late := rank != rankEmpty && f.written-since > mergePeriod
-		if size += f.size; n == s.opts.FanIn || size > limit || late {
+		late := rank != rankEmpty && f.Written-since > mergePeriod
+		if size += f.Size; n == s.opts.FanIn || size > limit || late {
 			return segments[:n], true
 		} else if f.first != segments[n-1].last+1 {
 			// A log between them is still being rewritten, or files have been

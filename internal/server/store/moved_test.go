@@ -353,7 +353,7 @@ func TestASegmentThatHasLostItsDirectoryStillWatchesItsObject(t *testing.T) {
 	name := s.path(s.view.Load().segments[0])
 	d, err := s.readDirectory(s.view.Load().segments[0], s.unpaced())
 	must(t, errors.Join(err, s.Close()))
-	endOfIndexes := d.clusters[len(d.clusters)-1].end()
+	endOfIndexes := d.Clusters[len(d.Clusters)-1].End()
 	must(t, errors.Join(os.Truncate(name, endOfIndexes), os.RemoveAll(filepath.Join(dir, catalogueDir))))
 
 	expectEpochs := func(when string, want int) {

@@ -1,9 +1,14 @@
 package store
 
+import (
+	"github.com/shardwitness/shardwitness/internal/server/store/catalogue"
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
+)
+
 // MaxOpenFiles is the most files that a store keeps open: those of its readers and
 // its catalogue, and a few for the logs and the background work. Each call that
 // is reading at this moment may hold one more.
-const MaxOpenFiles = maxHandles + catalogueFiles + 32
+const MaxOpenFiles = maxHandles + catalogue.MaxOpenFiles + 32
 
 // Memory is what a store needs, for the server to leave room for.
 type Memory struct {
@@ -24,7 +29,7 @@ type Memory struct {
 func (o Options) Memory() Memory {
 	o = o.withDefaults()
 	logs := 2 * (o.LogSize + o.LogSize/8)
-	merge := int64(o.FanIn) * (sweepSize + sweepSize/8 + clusterSize)
+	merge := int64(o.FanIn) * (sweepSize + sweepSize/8 + segment.ClusterSize)
 	return Memory{
 		Fixed:           o.CatalogueCache + logs + merge, // Pebble takes its tables out of its cache
 		PerStream:       2 << 10,

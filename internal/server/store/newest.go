@@ -39,7 +39,7 @@ func (s *Store) sumUpNewest(name chain.Stream, pieces []piece) (*Newest, error) 
 	if len(pieces) == 0 {
 		return nil, nil
 	}
-	beginsWithLocalCheckpoint := pieces[0].isCheckpoint() && !isRemote(pieces[0])
+	beginsWithLocalCheckpoint := pieces[0].IsCheckpoint() && !isRemote(pieces[0])
 	if !beginsWithLocalCheckpoint {
 		return nil, nil
 	}
@@ -59,7 +59,7 @@ func (s *Store) sumUpNewest(name chain.Stream, pieces []piece) (*Newest, error) 
 
 	newest := &Newest{Outline: outline(pieces), Checkpoint: checkpoint}
 	for i := range pieces {
-		newest.Size += pieces[i].size
+		newest.Size += pieces[i].Size
 	}
 	return newest, nil
 }

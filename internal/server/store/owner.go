@@ -9,6 +9,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/store/frame"
 )
 
 // An Owner is the server that a file belongs to.
@@ -88,7 +89,7 @@ func (s *Store) setAsideIfForeign(path string) (wasForeign bool, err error) {
 		return false, err
 	}
 	stamp := codec.NewReader(b).U64()
-	_, _, size := parseFrame(b, stamp)
+	_, _, size := frame.Parse(b, stamp)
 	if size == 0 || stamp == s.opts.Owner.stamp() {
 		return false, nil
 	}

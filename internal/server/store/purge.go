@@ -12,6 +12,8 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/store/frame"
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
 // A purge (R27) takes two steps. Readers lose the purged epochs at once, and no
@@ -200,7 +202,7 @@ func (s *Store) freePurgedSegments() error {
 	}
 
 	// Where a segment has to be rewritten, the small ones make room for the large.
-	slices.SortFunc(segments, func(a, b *file) int { return cmp.Compare(a.size, b.size) })
+	slices.SortFunc(segments, func(a, b *file) int { return cmp.Compare(a.Size, b.Size) })
 	var firstErr error
 	for _, f := range segments {
 		err := s.withClaim([]*file{f}, func() error {
@@ -217,7 +219,7 @@ func (s *Store) freePurgedSegments() error {
 
 // A purgedIndex is an index of a segment that lists purged epochs.
 type purgedIndex struct {
-	at        extent
+	at        frame.Extent
 	fromEpoch uint32
 }
 
@@ -232,14 +234,14 @@ func (s *Store) findPurged(orders *purgeOrders) (map[*file][]purgedIndex, error)
 				return nil, err
 			}
 			for _, p := range parts {
-				if p.inLog == nil && len(p.held(left)) > 0 {
+				if p.inLog == nil && len(p.Held(left)) > 0 {
 					found[p.file] = append(found[p.file], purgedIndex{p.index, from})
 				}
 			}
 			if done || len(parts) == 0 {
 				break
 			}
-			left.First = epochsOf(parts[len(parts)-1].chapter).Last + 1
+			left.First = segment.EpochsOf(parts[len(parts)-1].Chapter).Last + 1
 		}
 	}
 	return found, nil
@@ -266,9 +268,9 @@ func (s *Store) freePurgedIn(f *file, indexes []purgedIndex, orders *purgeOrders
 
 	var dead int64
 	for _, e := range blocks {
-		dead += e.length
+		dead += e.Length
 	}
-	live := f.size + f.remoteSize - dead
+	live := f.Size + f.RemoteSize - dead
 	isWorthIt := 3*dead > live || !f.remote && s.Full()
 	if !isWorthIt {
 		return nil // it goes when the segment is merged or expires
@@ -281,28 +283,28 @@ func (s *Store) freePurgedIn(f *file, indexes []purgedIndex, orders *purgeOrders
 
 // purgedBlocks returns where the purged blocks lie. Neighbours are joined. Their checkpoints may
 // lift a purge, so the caller must ask isAnyLifted before it frees them.
-func (s *Store) purgedBlocks(f *file, indexes []purgedIndex) (blocks []extent, err error) {
-	slices.SortFunc(indexes, func(a, b purgedIndex) int { return cmp.Compare(a.at.offset, b.at.offset) })
+func (s *Store) purgedBlocks(f *file, indexes []purgedIndex) (blocks []frame.Extent, err error) {
+	slices.SortFunc(indexes, func(a, b purgedIndex) int { return cmp.Compare(a.at.Offset, b.at.Offset) })
 	for _, purged := range indexes {
-		frame, err := s.readExtent(f, purged.at)
+		encoded, err := s.readExtent(f, purged.at)
 		if err != nil {
 			return nil, err
 		}
-		x, err := parseIndex(frame, f)
+		x, err := segment.ParseIndex(encoded, f.id)
 		if err != nil {
 			continue // the scrub reports it, and its blocks go when the segment is mended
 		}
 		failedReads := f.failedReads.Load()
-		d := decoder{store: s, stream: x.stream, source: s.readBlock}
-		if err := s.spareOtherEnrollments(&d, x.pieces); err != nil {
+		d := decoder{store: s, stream: x.Stream, source: s.readBlock}
+		if err := s.spareOtherEnrollments(&d, appendPieces(nil, f, x.Pieces)); err != nil {
 			return nil, err
 		}
 		if f.failedReads.Load() > failedReads {
 			return nil, fmt.Errorf("%w: %s", errUnreadable, f.stem())
 		}
-		for _, p := range x.pieces {
-			if p.epoch >= purged.fromEpoch {
-				blocks = addExtent(blocks, p.extents[0])
+		for _, p := range x.Pieces {
+			if p.Epoch >= purged.fromEpoch {
+				blocks = addExtent(blocks, p.Extents[0])
 			}
 		}
 	}
@@ -310,17 +312,17 @@ func (s *Store) purgedBlocks(f *file, indexes []purgedIndex) (blocks []extent, e
 }
 
 // addExtent appends an extent, or joins it to the last if they are neighbours.
-func addExtent(extents []extent, next extent) []extent {
+func addExtent(extents []frame.Extent, next frame.Extent) []frame.Extent {
 	last := len(extents) - 1
-	if last < 0 || extents[last].end() != next.offset {
+	if last < 0 || extents[last].End() != next.Offset {
 		return append(extents, next)
 	}
-	extents[last].length += next.length
+	extents[last].Length += next.Length
 	return extents
 }
 
 // punch needs no fsync. If a crash undoes it, the next start punches again.
-func (s *Store) punch(f *file, blocks []extent) error {
+func (s *Store) punch(f *file, blocks []frame.Extent) error {
 	out, err := s.fs.Open(s.path(f), durable.Write)
 	if err != nil {
 		return err
@@ -329,7 +331,7 @@ func (s *Store) punch(f *file, blocks []extent) error {
 	pace := s.behindCommits()
 	for _, e := range blocks {
 		began := time.Now()
-		if err := durable.Punch(out, e.offset, e.length); err != nil {
+		if err := durable.Punch(out, e.Offset, e.Length); err != nil {
 			return err
 		}
 		if err := pace(0, time.Since(began)); err != nil {

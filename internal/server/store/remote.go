@@ -13,6 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/server/store/frame"
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
 // remoteChunk is how much background work asks of the remote store at once.
@@ -36,7 +38,7 @@ func (s *Store) moveWhatIsDue() error {
 	for _, f := range s.view.Load().segments {
 		s.holdRoomToMove(f)
 		isFilling := s.free.Load() < s.total.Load()/moveEarlyBelow
-		isDue := f.written < before || isFilling
+		isDue := f.Written < before || isFilling
 		if !isDue || !f.isMovable() {
 			continue
 		}
@@ -56,7 +58,7 @@ func (s *Store) moveWhatIsDue() error {
 func (f *file) isMovable() bool { return f.isLocalAndSound() && f.isVerified() }
 
 // isLocalAndSound goes by the damage that has been found so far.
-func (f *file) isLocalAndSound() bool { return !f.remote && f.pieces > 0 && !f.hurt.Load() }
+func (f *file) isLocalAndSound() bool { return !f.remote && f.Pieces > 0 && !f.hurt.Load() }
 
 // AwaitsMoves reports whether the disk is nearly full, and moving segments will end that.
 // Repair should then wait, since it can be faster than the remote store, and would take
@@ -70,7 +72,7 @@ func (s *Store) AwaitsMoves() bool {
 	for _, f := range s.view.Load().segments {
 		// After a boot none is verified. That comes by itself, and the oldest then move first.
 		if f.isLocalAndSound() {
-			movable += f.size
+			movable += f.Size
 		}
 	}
 	return movable >= lacking
@@ -82,13 +84,13 @@ func (s *Store) AwaitsMoves() bool {
 // leaves in the bucket is then removed.
 func (s *Store) move(old *file) error {
 	f, pace := s.newFile(old.first, old.last, old.generation+1), s.behindRewriting()
-	f.remote, f.remoteSize = true, old.size
+	f.remote, f.RemoteSize = true, old.Size
 	s.unwanted.Store(true)
 	if err := durable.WriteFile(s.fs, s.pathOf(f, unwantedExt), nil); err != nil {
 		return err
 	}
 	failedReads := old.failedReads.Load()
-	if err := s.bucket.put(s.ctx, f.object(), &sweepReader{in: s.sweep(old, pace, nil)}, old.size); err != nil {
+	if err := s.bucket.put(s.ctx, f.object(), &sweepReader{in: s.sweep(old, pace, nil)}, old.Size); err != nil {
 		return err
 	}
 	err := s.verifyCopy(f, old, pace)
@@ -116,7 +118,7 @@ func (f *file) inheritDamagedBlocks(original *file) {
 	original.mu.RLock()
 	defer original.mu.RUnlock()
 	for mark := range original.bad {
-		isOfBlock := mark > unknownMark
+		isOfBlock := mark > segment.UnknownMark
 		if isOfBlock {
 			f.mark(func() { f.bad[mark] = true })
 		}
@@ -135,7 +137,7 @@ type sweepReader struct {
 }
 
 func (r *sweepReader) Read(p []byte) (int, error) {
-	b, err := r.in.get(extent{r.offset, min(int64(len(p)), sweepSize)})
+	b, err := r.in.get(frame.Extent{Offset: r.offset, Length: min(int64(len(p)), sweepSize)})
 	if r.offset += int64(len(b)); err == nil && len(b) == 0 && len(p) > 0 {
 		err = io.EOF
 	}
@@ -147,16 +149,16 @@ func (r *sweepReader) Read(p []byte) (int, error) {
 func (s *Store) verifyCopy(f, old *file, pace pacer) error {
 	local := s.sweep(old, pace, nil)
 	var buffers [partsAtOnce][]byte
-	for from := int64(0); from < old.size; from += partsAtOnce * partSize {
-		var parts []extent
-		for at := from; at < old.size && len(parts) < partsAtOnce; at += partSize {
-			parts = append(parts, extent{at, min(partSize, old.size-at)})
+	for from := int64(0); from < old.Size; from += partsAtOnce * partSize {
+		var parts []frame.Extent
+		for at := from; at < old.Size && len(parts) < partsAtOnce; at += partSize {
+			parts = append(parts, frame.Extent{Offset: at, Length: min(partSize, old.Size-at)})
 		}
 		reads, ctx := errgroup.WithContext(s.ctx)
 		for i, part := range parts {
-			buffer := slices.Grow(buffers[i][:0], int(part.length))[:part.length]
+			buffer := slices.Grow(buffers[i][:0], int(part.Length))[:part.Length]
 			reads.Go(func() (err error) {
-				buffers[i], err = s.bucket.readAt(ctx, f.object(), buffer, part.offset)
+				buffers[i], err = s.bucket.readAt(ctx, f.object(), buffer, part.Offset)
 				return err
 			})
 		}
@@ -177,11 +179,9 @@ func (s *Store) verifyCopy(f, old *file, pace pacer) error {
 }
 
 // copyIndexes writes the local part of a remote segment.
-func (s *Store) copyIndexes(w *segmentWriter, old *file) error {
-	_, err := s.eachIndex(old, w.pace, func(x *index, _ extent) error {
-		w.index = *x
-		w.endChapter()
-		return w.err
+func (s *Store) copyIndexes(w *segment.Writer, old *file, pace pacer) error {
+	_, err := s.eachIndex(old, pace, func(x *segment.Index, _ frame.Extent) error {
+		return w.AddIndex(x)
 	})
 	return err
 }
@@ -193,7 +193,7 @@ func (f *file) objectEnd() int64 {
 	if f.cut {
 		return f.cutTo
 	}
-	return f.remoteSize
+	return f.RemoteSize
 }
 
 // lacksObject reports whether f is a remote segment whose object is missing.
@@ -204,11 +204,11 @@ func (f *file) lacksObject() bool { return f.remote && f.objectEnd() == 0 }
 // An object that is too long is another object. But a segment that may have lost its directory
 // knows only where its last block ends, and its own object goes on beyond that.
 func (f *file) usableBytes(objectSize int64) int64 {
-	mayLackDirectory := f.isBad(unknownMark)
-	if objectSize > f.remoteSize && !mayLackDirectory {
+	mayLackDirectory := f.isBad(segment.UnknownMark)
+	if objectSize > f.RemoteSize && !mayLackDirectory {
 		return 0
 	}
-	return min(objectSize, f.remoteSize)
+	return min(objectSize, f.RemoteSize)
 }
 
 // checkObjects brings the remote segments into line with the objects that exist.
@@ -257,7 +257,7 @@ func (s *Store) compareObjects(segments []*file) error {
 		if err != nil {
 			return err
 		}
-		if f.usableBytes(size) == f.remoteSize {
+		if f.usableBytes(size) == f.RemoteSize {
 			s.regainObject(f)
 		} else {
 			s.loseBlocks(f, f.usableBytes(size))
@@ -273,7 +273,7 @@ func (s *Store) readOldestObject(segments []*file) error {
 		if f.lacksObject() {
 			continue
 		}
-		_, err := s.readBlock(f, extent{0, 1})
+		_, err := s.readBlock(f, frame.Extent{Offset: 0, Length: 1})
 		return unlessRetired(err)
 	}
 	return nil
@@ -289,7 +289,7 @@ func (s *Store) tryObjectsInTurn(segments []*file) {
 		if f.lacksObject() {
 			continue
 		}
-		if _, err := s.readBlock(f, extent{0, 1}); err != nil {
+		if _, err := s.readBlock(f, frame.Extent{Offset: 0, Length: 1}); err != nil {
 			return
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/server/store/frame"
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
 const (
@@ -26,7 +28,7 @@ const (
 func (s *Store) scrubAndRest() error {
 	var total float64
 	for _, f := range s.view.Load().segments {
-		total += float64(f.size + f.remoteSize)
+		total += float64(f.Size + f.RemoteSize)
 	}
 	rate, began := max(minScrubRate, total/scrubPeriod.Seconds()), time.Now()
 	behind := s.behindRewriting()
@@ -46,7 +48,7 @@ func (s *Store) scrubAndRest() error {
 // The segments for which the remote store fails are tried again at the end. The next pass would
 // begin with the oldest once more, and in a large bucket the later ones might never be reached.
 func (s *Store) scrub(pace pacer) error {
-	r, err := s.readState(scrubFile, kindScrub)
+	r, err := s.readState(scrubFile, frame.Scrub)
 	if err != nil {
 		return err
 	}
@@ -72,7 +74,7 @@ func (s *Store) scrub(pace pacer) error {
 		}
 		// The place does not move during an outage, or a restart would skip all that it has put off.
 		if time.Since(noted) > time.Minute && !remoteIsFailing {
-			if err := s.writeState(scrubFile, kindScrub, codec.U64(nil, f.last)); err != nil {
+			if err := s.writeState(scrubFile, frame.Scrub, codec.U64(nil, f.last)); err != nil {
 				return err
 			}
 			done, noted = f.last, time.Now()
@@ -81,7 +83,7 @@ func (s *Store) scrub(pace pacer) error {
 	if err := s.scrubAgain(putOff, pace); err != nil || done == 0 {
 		return err
 	}
-	return s.writeState(scrubFile, kindScrub, codec.U64(nil, 0))
+	return s.writeState(scrubFile, frame.Scrub, codec.U64(nil, 0))
 }
 
 // scrubAgain gives up after some rounds, since one object that is never given out must not end all scrubbing.
@@ -125,21 +127,21 @@ func (s *Store) tryToScrub(f *file, pace pacer) (isPutOff bool, err error) {
 
 func (s *Store) scrubSegment(f *file, pace pacer) error {
 	in := s.sweepBlocks(f, pace)
-	d := decoder{store: s, source: func(_ *file, e extent) ([]byte, error) { return in.get(e) }}
-	_, err := s.eachIndex(f, pace, func(x *index, _ extent) error { return s.scrubIndex(&d, x) })
+	d := decoder{store: s, source: func(_ *file, e frame.Extent) ([]byte, error) { return in.get(e) }}
+	_, err := s.eachIndex(f, pace, func(x *segment.Index, _ frame.Extent) error { return s.scrubIndex(&d, f, x) })
 	return err
 }
 
 // scrubIndex checks the blocks that an index lists, apart from those that have expired or are purged.
-func (s *Store) scrubIndex(d *decoder, x *index) error {
-	d.stream = x.stream
-	kept := s.unexpired(x.stream)
-	for i := range x.pieces {
-		if p := &x.pieces[i]; kept.Has(p.epoch) {
-			if _, err := d.block(p); err != nil {
+func (s *Store) scrubIndex(d *decoder, f *file, x *segment.Index) error {
+	d.stream = x.Stream
+	kept := s.unexpired(x.Stream)
+	for i := range x.Pieces {
+		if p := &x.Pieces[i]; kept.Has(p.Epoch) {
+			if _, err := d.block(&piece{Piece: *p, file: f}); err != nil {
 				return err
 			}
-			s.counts.scrubbed.Add(p.size)
+			s.counts.scrubbed.Add(p.Size)
 		}
 	}
 	return nil

@@ -15,6 +15,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server/store/catalogue"
 )
 
 // A failingDisk is the real disk, but from a chosen call on, all calls that
@@ -65,7 +66,7 @@ func (d *failingDisk) SyncDir(dir string) error {
 // compaction as soon as it is opened, and has a key that nothing would make again.
 func sampleThatNeedsCompacting(t *testing.T) (dir string, m model) {
 	dir, m = sample(t)
-	options := (&catalogue{cache: defaultCatalogueCache, files: pebbleFS{disk: durable.OS}}).options()
+	options := catalogue.New(catalogue.Options{Cache: defaultCatalogueCache, Disk: durable.OS}).DatabaseOptions()
 	options.DisableAutomaticCompactions = true
 	db, err := pebble.Open(filepath.Join(dir, catalogueDir), options)
 	must(t, err)
@@ -104,11 +105,9 @@ func failAfter(t *testing.T, sound string, m model, cause syscall.Errno, calls i
 	defer s.Close()
 
 	// Put the catalogue back to where it needs compacting, and have it reopened.
-	s.catalogue.db.Close()
-	s.catalogue.db, s.catalogue.complete = nil, false
-	must(t, os.RemoveAll(s.catalogue.dir))
-	must(t, os.CopyFS(s.catalogue.dir, os.DirFS(filepath.Join(sound, catalogueDir))))
-	s.catalogue.stuck.Store(true)
+	s.catalogue.Abandon()
+	must(t, os.RemoveAll(filepath.Join(s.dir, catalogueDir)))
+	must(t, os.CopyFS(filepath.Join(s.dir, catalogueDir), os.DirFS(filepath.Join(sound, catalogueDir))))
 
 	disk.left.Store(calls)
 	s.tendCatalogue()
@@ -126,7 +125,7 @@ func failAfter(t *testing.T, sound string, m model, cause syscall.Errno, calls i
 		t.Fatalf("%v after %d calls was taken for a loss: %v", cause, calls, s.TakeLosses())
 	}
 	if cause == syscall.EMFILE {
-		_, closer, err := s.catalogue.db.Get([]byte("witness"))
+		_, closer, err := database(s).Get([]byte("witness"))
 		if err != nil {
 			t.Fatalf("a shortage after %d calls had the catalogue made again: %v", calls, err)
 		}

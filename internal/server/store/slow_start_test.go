@@ -12,6 +12,8 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/internal/server/store/catalogue"
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
 // A slowSegments is a disk on which each segment's indexes take a while to read.
@@ -35,9 +37,9 @@ type slowSegment struct {
 }
 
 func (f slowSegment) ReadAt(b []byte, offset int64) (int, error) {
-	if len(b) > trailerSize {
+	if len(b) > segment.TrailerSize {
 		if _, isKnown := f.disk.listed.LoadOrStore(f.name, true); !isKnown {
-			time.Sleep(saveEvery / 20)
+			time.Sleep(catalogue.SaveEvery / 20)
 		}
 	}
 	return f.File.ReadAt(b, offset)
@@ -63,7 +65,7 @@ func TestStartsThatAreKilledStillMakeALostCatalogueAgain(t *testing.T) {
 			var listed []string
 			for range starts {
 				slow, killed := &slowSegments{FS: disk}, make(chan *faultfs.FS, 1)
-				kill := time.AfterFunc(saveEvery*13/10, func() { killed <- slow.Kill() })
+				kill := time.AfterFunc(catalogue.SaveEvery*13/10, func() { killed <- slow.Kill() })
 				s, err := Open("/data", Options{FS: slow, manual: true, catalogueOnDisk: true, Reserve: 64 << 20})
 				inTime := kill.Stop()
 				if err == nil {

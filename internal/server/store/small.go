@@ -11,6 +11,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/gate"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/server/store/frame"
 )
 
 // smallFiles remembers what the files with fixed names should hold, so that they
@@ -21,36 +22,36 @@ type smallFiles struct {
 }
 
 type smallFile struct {
-	frame []byte
-	sound durable.Info // as it was when it was last found to hold the frame
+	encoded []byte
+	sound   durable.Info // as it was when it was last found to hold the frame
 }
 
 // remember is called with mu held.
-func (f *smallFiles) remember(name string, frame []byte) {
+func (f *smallFiles) remember(name string, encoded []byte) {
 	if f.byName == nil {
 		f.byName = map[string]*smallFile{}
 	}
-	f.byName[name] = &smallFile{frame: frame}
+	f.byName[name] = &smallFile{encoded: encoded}
 }
 
 func (s *Store) writeState(name string, kind byte, fields []byte) error {
-	frame := endFrame(append(beginFrame(nil, s.opts.Owner.stamp(), kind), fields...), 0)
+	encoded := frame.End(append(frame.Begin(nil, s.opts.Owner.stamp(), kind), fields...), 0)
 	s.small.mu.Lock()
 	defer s.small.mu.Unlock()
-	err := s.replaceSmallFile(filepath.Join(s.dir, name), frame)
+	err := s.replaceSmallFile(filepath.Join(s.dir, name), encoded)
 	if err == nil {
-		s.small.remember(name, frame)
+		s.small.remember(name, encoded)
 	}
 	return err
 }
 
 // replaceSmallFile is called with the small files' lock held.
-func (s *Store) replaceSmallFile(path string, frame []byte) error {
+func (s *Store) replaceSmallFile(path string, encoded []byte) error {
 	_, err := s.setAsideIfForeign(path)
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(s.fs, path, frame)
+	return durable.WriteFile(s.fs, path, encoded)
 }
 
 // readState returns no reader if this store has no such file, and a failed one if
@@ -69,10 +70,10 @@ func (s *Store) readState(name string, kind byte) (*codec.Reader, error) {
 	} else if err != nil && !isLoss(err) {
 		return nil, err
 	}
-	if found, _, _ := parseFrame(b, s.opts.Owner.stamp()); found == kindFirstCuts {
+	if found, _, _ := frame.Parse(b, s.opts.Owner.stamp()); found == frame.FirstCuts {
 		return nil, fmt.Errorf("%s: %w", path, errFirstCuts)
 	}
-	r := frameFields(b, s.opts.Owner.stamp(), kind)
+	r := frame.Fields(b, s.opts.Owner.stamp(), kind)
 	if r.Err() == nil && s.small.byName[name] == nil {
 		s.small.remember(name, b)
 	}
@@ -97,10 +98,10 @@ func (s *Store) checkSmallFile(path string, want *smallFile) error {
 	if err != nil && !isLoss(err) {
 		return err
 	}
-	if bytes.Equal(b, want.frame) {
+	if bytes.Equal(b, want.encoded) {
 		want.sound = found
 		return nil
 	}
 	s.opts.Logger.Warn("a file has been deleted or changed, and is being written again", "file", path)
-	return s.replaceSmallFile(path, want.frame)
+	return s.replaceSmallFile(path, want.encoded)
 }

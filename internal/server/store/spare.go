@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
 // A thief's chapter has megabytes of pieces, and liars can ask about it many times at once, and as
@@ -16,8 +17,6 @@ import (
 const (
 	manyPieces    = 2048 // a chapter that may have more is read in sections
 	sectionEpochs = 32
-	// leastPieceSize is the fewest bytes that a piece takes in an index.
-	leastPieceSize = 80
 )
 
 // spares keeps values that are not in use, until the next collection. A sync.Pool would keep
@@ -57,7 +56,7 @@ var (
 func hasManyPieces(parts []part) bool {
 	var pieces int64
 	for _, p := range parts {
-		pieces += p.index.length / leastPieceSize
+		pieces += p.index.Length / segment.LeastPieceSize
 		if p.inLog != nil {
 			p.file.log.mu.RLock()
 			pieces += int64(len(p.inLog.pieces))
@@ -70,8 +69,8 @@ func hasManyPieces(parts []part) bool {
 // bySection shows use the untidy pieces of one chapter's parts, in order, and some whole epochs at a
 // time. It must not keep their list. As with a visitor of walk, left.First moves past what is done.
 func (s *Store) bySection(name chain.Stream, parts []part, left *chain.Range, use func([]piece) error) error {
-	wanted := intersect(*left, epochsOf(parts[0].chapter))
-	width := uint32(1 << chapterBits)
+	wanted := intersect(*left, segment.EpochsOf(parts[0].Chapter))
+	width := uint32(1 << segment.ChapterBits)
 	if hasManyPieces(parts) {
 		width = sectionEpochs
 	}
@@ -102,28 +101,28 @@ func (s *Store) withPieces(name chain.Stream, parts []part, epochs chain.Range, 
 
 // appendFromLargeIndex appends the wanted pieces of an index that parsedIndexes would not keep,
 // without ever having the others in memory. It appends nothing of a damaged one.
-func (s *Store) appendFromLargeIndex(pieces []piece, p *part, isWanted func(*piece) bool) (_ []piece, isSound bool, err error) {
+func (s *Store) appendFromLargeIndex(pieces []piece, p *part, isWanted filter) (_ []piece, isSound bool, err error) {
 	buffer := spareIndexBytes.take()
 	defer spareIndexBytes.giveBack(buffer)
-	*buffer = slices.Grow((*buffer)[:0], int(p.index.length))[:p.index.length]
-	b, err := s.readAt(p.file, *buffer, p.index.offset, durable.Read)
+	*buffer = slices.Grow((*buffer)[:0], int(p.index.Length))[:p.index.Length]
+	b, err := s.readAt(p.file, *buffer, p.index.Offset, durable.Read)
 	if err != nil {
 		return nil, false, err
 	}
-	r, count, damage := new(index).beginParsing(b, p.file)
+	r, count, damage := new(segment.Index).BeginParsing(b, p.file.id)
 	if damage != nil {
 		return pieces, false, nil
 	}
 	before := len(pieces)
-	var next piece
+	var next segment.Piece
 	for range count {
-		r.next(&next)
-		if len(next.extents) > 0 && isWanted(&next) {
-			pieces = append(pieces, next)
-			next.extents = nil // they now belong to that copy
+		r.Next(&next)
+		if len(next.Extents) > 0 && isWanted(p.file, &next) {
+			pieces = append(pieces, piece{Piece: next, file: p.file})
+			next.Extents = nil // they now belong to that copy
 		}
 	}
-	if !r.isSound() {
+	if !r.IsSound() {
 		return slices.Delete(pieces, before, len(pieces)), false, nil
 	}
 	return pieces, true, nil

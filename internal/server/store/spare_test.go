@@ -57,7 +57,7 @@ func TestALargeIndexSpoilsNoPiecesOfAnEarlierOne(t *testing.T) {
 	firstPieces := func() []piece {
 		parts, _, err := s.parts(first.stream, chain.Everything, chaptersStep)
 		must(t, err)
-		if len(parts) != 1 || parts[0].index.length <= maxParsed {
+		if len(parts) != 1 || parts[0].index.Length <= maxParsed {
 			t.Fatalf("the stream has %d parts, where one with a large index was meant", len(parts))
 		}
 		pieces, err := s.untidyPieces(first.stream, parts, chain.Everything)
@@ -65,9 +65,9 @@ func TestALargeIndexSpoilsNoPiecesOfAnEarlierOne(t *testing.T) {
 		return pieces
 	}
 	kept := firstPieces()
-	where := kept[0].extents[0]
+	where := kept[0].Extents[0]
 	outlines(t, s, second.stream, chain.Everything)
-	if kept[0].extents[0] != where || !reflect.DeepEqual(kept, firstPieces()) {
+	if kept[0].Extents[0] != where || !reflect.DeepEqual(kept, firstPieces()) {
 		t.Error("listing the second stream has changed the pieces of the first")
 	}
 	known.check(t, s)

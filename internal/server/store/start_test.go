@@ -145,7 +145,7 @@ func TestACatalogueThatIsMadeAgainLeavesRoomForTheCuts(t *testing.T) {
 	dir, m := sample(t)
 	must(t, os.RemoveAll(filepath.Join(dir, catalogueDir)))
 	s := open(t, dir, Options{FS: &fillingDisk{FS: durable.OS}, manual: true, catalogueOnDisk: true})
-	if !s.catalogue.overlaid.Load() {
+	if !s.catalogue.IsOverlaid() {
 		t.Error("the catalogue goes on writing to the disk")
 	}
 	m.check(t, s)

@@ -100,7 +100,7 @@ func TestTheCatalogueReachesTheDiskWithoutAClose(t *testing.T) {
 	must(t, s.Append(newHost(0).epochs(1, 1)))
 	settle(t, s)
 	eventually(t, "the catalogue has a table on the disk", func() bool {
-		tables, _ := filepath.Glob(filepath.Join(s.catalogue.dir, "*.sst"))
+		tables, _ := filepath.Glob(filepath.Join(filepath.Join(s.dir, catalogueDir), "*.sst"))
 		return len(tables) > 0
 	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/gate"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
 // An account says what the segments hold of each stream, so that Stretches has
@@ -35,6 +36,7 @@ type account struct {
 
 	counting gate.Lock // held to add a segment's pieces to the holdings
 	tracing  gate.Lock
+	saving   gate.Lock // held to write it to the catalogue
 }
 
 // A streamAccount is one stream's part of the account, under the same lock.
@@ -174,7 +176,7 @@ func (s *Store) accountOf(st *stream) (*view, *chain.Holdings, error) {
 		if upToDate {
 			return v, held, nil
 		}
-		if err := s.withCatalogue(s.traceLosses); err != nil {
+		if err := s.catalogue.Use(s.traceLosses); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -185,8 +187,8 @@ func addLog(held *chain.Holdings, f *file, st *stream, kept chain.Range) {
 	defer f.log.mu.RUnlock()
 	for _, part := range f.log.parts[st] {
 		for i := range part.pieces {
-			if p := &part.pieces[i]; kept.Has(p.epoch) && !p.isLost() {
-				held.Add(p.epoch, &p.span)
+			if p := &part.pieces[i]; kept.Has(p.Epoch) && !f.hasLost(p) {
+				held.Add(p.Epoch, &p.Span)
 			}
 		}
 	}
@@ -239,7 +241,7 @@ func (s *Store) settleBriefly(st *stream, held *chain.Holdings, files scope) *ch
 // isBrief reports whether only a few chapters hold any of the epochs.
 func (s *Store) isBrief(st *stream, epochs chain.Range) bool {
 	epochs = intersect(epochs, s.unexpired(st.name))
-	if epochs.First > epochs.Last || chapterOf(epochs.Last)-chapterOf(epochs.First) < chaptersStep {
+	if epochs.First > epochs.Last || segment.ChapterOf(epochs.Last)-segment.ChapterOf(epochs.First) < chaptersStep {
 		return true
 	}
 	_, done, err := s.parts(st.name, epochs, chaptersStep)

@@ -6,7 +6,8 @@ import (
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/server/store/frame"
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
 // A purge punches out blocks and leaves the indexes that list them, and a move takes the holes along
@@ -62,24 +63,6 @@ func fromFirstEpoch(streams []chain.Stream) map[chain.Stream]uint32 {
 	from := map[chain.Stream]uint32{}
 	for _, name := range streams {
 		from[name] = 1
-	}
-	return from
-}
-
-func appendPunchable(b []byte, punchable *purgeOrders) []byte {
-	for _, name := range slices.SortedFunc(maps.Keys(punchable.from), chain.Stream.Compare) {
-		b = name.Append(b)
-		b = codec.U32(b, punchable.from[name])
-	}
-	return b
-}
-
-func readPunchable(r *codec.Reader) map[chain.Stream]uint32 {
-	from := map[chain.Stream]uint32{}
-	for r.Err() == nil && r.Len() > 0 {
-		var name chain.Stream
-		name.Read(r)
-		from[name] = r.U32()
 	}
 	return from
 }
@@ -145,17 +128,17 @@ func (s *Store) narrowPunchable(punchable, orders *purgeOrders) {
 // scrubIndexes checks the blocks that some indexes of a segment list.
 func (s *Store) scrubIndexes(f *file, indexes []purgedIndex, pace pacer) error {
 	in := s.sweepBlocks(f, pace)
-	d := decoder{store: s, source: func(_ *file, e extent) ([]byte, error) { return in.get(e) }}
+	d := decoder{store: s, source: func(_ *file, e frame.Extent) ([]byte, error) { return in.get(e) }}
 	for _, listed := range indexes {
-		frame, err := s.readExtent(f, listed.at)
+		encoded, err := s.readExtent(f, listed.at)
 		if err != nil {
 			return err
 		}
-		x, err := parseIndex(frame, f)
+		x, err := segment.ParseIndex(encoded, f.id)
 		if err != nil {
 			return s.scrubSegment(f, pace) // which reports that index
 		}
-		if err := s.scrubIndex(&d, x); err != nil {
+		if err := s.scrubIndex(&d, f, x); err != nil {
 			return err
 		}
 	}

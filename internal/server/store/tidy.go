@@ -73,7 +73,7 @@ func (s *Store) unlistDropped() {
 	a.dropped = nil
 	a.mu.Unlock()
 	if len(dropped) > max(maxTraced, len(s.view.Load().segments)) {
-		s.catalogue.damaged.Store(true) // it is quicker to list what is left
+		s.catalogue.Discard() // it is quicker to list what is left
 		return
 	}
 	for _, f := range dropped {

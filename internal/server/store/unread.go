@@ -7,6 +7,8 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server/store/frame"
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
 // A file that the disk has failed to read is deleted only once the store holds all that is still
@@ -22,7 +24,7 @@ import (
 // if that is whole. Otherwise nothing would say what the unread part holds.
 func (s *Store) keepUnread(f *file) error {
 	var note []byte
-	if f.log != nil && !f.isBad(unknownMark) {
+	if f.log != nil && !f.isBad(segment.UnknownMark) {
 		note = s.encodeLogIndex(f, 0)
 	}
 	if err := durable.WriteFile(s.fs, s.pathOf(f, keptExt), note); err != nil {
@@ -92,7 +94,7 @@ func (s *Store) retryKeptFile(f *file) error {
 	defer s.handles.drop(f)
 	for pass := 1; ; pass++ {
 		marks := f.marks()
-		if err := s.eachKeptIndex(f, s.takeBack); err != nil {
+		if err := s.eachKeptIndex(f, func(x *segment.Index) error { return s.takeBack(f, x) }); err != nil {
 			return err
 		}
 		if f.failedReads.Load() > 0 || f.gone.Load() {
@@ -112,9 +114,9 @@ func (s *Store) retryKeptFile(f *file) error {
 	return s.remove(s.pathOf(f, keptExt))
 }
 
-func (s *Store) eachKeptIndex(f *file, visit func(*index) error) error {
+func (s *Store) eachKeptIndex(f *file, visit func(*segment.Index) error) error {
 	if f.log == nil {
-		_, err := s.eachIndex(f, s.behindCommits(), func(x *index, _ extent) error { return visit(x) })
+		_, err := s.eachIndex(f, s.behindCommits(), func(x *segment.Index, _ frame.Extent) error { return visit(x) })
 		return err
 	}
 	note, _ := durable.ReadFile(s.fs, s.pathOf(f, keptExt)) // without it, the log is scanned
@@ -137,18 +139,18 @@ func (s *Store) eachKeptIndex(f *file, visit func(*index) error) error {
 }
 
 // takeBack appends those pieces of a kept file's index that are wanted, lacking and sound.
-func (s *Store) takeBack(x *index) error {
-	d := decoder{store: s, stream: x.stream, source: s.readBlock}
-	pieces := slices.Clone(x.pieces)
+func (s *Store) takeBack(f *file, x *segment.Index) error {
+	d := decoder{store: s, stream: x.Stream, source: s.readBlock}
+	pieces := appendPieces(nil, f, x.Pieces)
 	if err := s.spareOtherEnrollments(&d, pieces); err != nil {
 		return err
 	}
 	slices.SortFunc(pieces, comparePieces)
 	for epoch := range byEpoch(pieces) {
-		if !s.unexpired(x.stream).Has(epoch[0].epoch) {
+		if !s.unexpired(x.Stream).Has(epoch[0].Epoch) {
 			continue
 		}
-		lacking, err := s.lackingPieces(x.stream, epoch)
+		lacking, err := s.lackingPieces(x.Stream, epoch)
 		if err != nil {
 			return err
 		}
@@ -180,14 +182,14 @@ func (s *Store) appendTakenBack(records []Record) error {
 // That is nearly all, and their blocks need not be read at each attempt.
 func (s *Store) unlistedPieces(name chain.Stream, pieces []piece) ([]piece, error) {
 	listed := map[chain.Span]bool{}
-	err := s.walk(name, chain.Only(pieces[0].epoch), func(parts []part, left *chain.Range) error {
+	err := s.walk(name, chain.Only(pieces[0].Epoch), func(parts []part, left *chain.Range) error {
 		held, err := s.untidyPieces(name, parts, *left)
 		for _, p := range held {
-			listed[p.span] = true
+			listed[p.Span] = true
 		}
 		return err
 	})
-	return slices.DeleteFunc(slices.Clone(pieces), func(p piece) bool { return listed[p.span] }), err
+	return slices.DeleteFunc(slices.Clone(pieces), func(p piece) bool { return listed[p.Span] }), err
 }
 
 // lackingPieces returns those of one epoch's pieces of which the view lacks some record. It goes by
@@ -198,7 +200,7 @@ func (s *Store) lackingPieces(name chain.Stream, pieces []piece) (lacking []piec
 		return nil, err
 	}
 	before := map[chain.Hash]chain.Hash{} // for the hash of each record that is held, that of the one before
-	err = s.Read(name, chain.Only(pieces[0].epoch), chain.Everything, false, func(b Block) error {
+	err = s.Read(name, chain.Only(pieces[0].Epoch), chain.Everything, false, func(b Block) error {
 		records, err := parseBlock(b.Bytes, b.Checkpoint)
 		for _, r := range records {
 			span := r.Share.Span()
@@ -210,8 +212,8 @@ func (s *Store) lackingPieces(name chain.Stream, pieces []piece) (lacking []piec
 		return err
 	})
 	for _, p := range pieces {
-		hash, isHeld := p.span.Tip, true
-		for index := p.span.Indexes.First; index <= p.span.Indexes.Last && isHeld; index++ {
+		hash, isHeld := p.Span.Tip, true
+		for index := p.Span.Indexes.First; index <= p.Span.Indexes.Last && isHeld; index++ {
 			hash, isHeld = before[hash]
 		}
 		if !isHeld {
@@ -232,12 +234,12 @@ func (d *decoder) records(pieces []piece) (all []Record, err error) {
 		if block == nil {
 			continue
 		}
-		records, err := parseBlock(slices.Clone(block), p.isCheckpoint())
+		records, err := parseBlock(slices.Clone(block), p.IsCheckpoint())
 		if err != nil {
 			return nil, err
 		}
 		for _, r := range records {
-			r.Stream, r.Epoch, r.Received = d.stream, p.epoch, p.received
+			r.Stream, r.Epoch, r.Received = d.stream, p.Epoch, p.Received
 			all = append(all, r)
 		}
 	}

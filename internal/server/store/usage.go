@@ -2,12 +2,13 @@ package store
 
 import (
 	"errors"
-	"io"
 	"math"
 	"slices"
 	"sort"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server/store/frame"
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
 // The indexes of a full store are terabytes, so Usage reads a sample of them. A
@@ -33,7 +34,7 @@ func (s *Store) usage(exactUpTo, samples int64, charge func(bytes int) error) (m
 	segments := slices.DeleteFunc(slices.Clone(v.segments), func(f *file) bool { return f.remote })
 	var total int64
 	for _, f := range segments {
-		total += f.size
+		total += f.Size
 	}
 	if total > exactUpTo {
 		return u.bytes, u.sample(segments, total/samples)
@@ -54,12 +55,12 @@ type usageCount struct {
 	bytes  map[chain.Stream]int64
 }
 
-func (u *usageCount) add(name chain.Stream, pieces []piece, weight float64) {
+func (u *usageCount) add(name chain.Stream, pieces []segment.Piece, weight float64) {
 	kept := u.store.unexpired(name)
 	var size int64
 	for i := range pieces {
-		if kept.Has(pieces[i].epoch) {
-			size += pieces[i].size
+		if kept.Has(pieces[i].Epoch) {
+			size += pieces[i].Size
 		}
 	}
 	if size > 0 {
@@ -83,7 +84,7 @@ func (u *usageCount) addSegment(f *file) error {
 	if err != nil {
 		return err
 	}
-	for _, cluster := range d.clusters {
+	for _, cluster := range d.Clusters {
 		if err := u.addCluster(f, cluster, 1); err != nil {
 			return err
 		}
@@ -101,8 +102,8 @@ func (u *usageCount) sample(segments []*file, stride int64) error {
 	for n := int64(0); ; n++ {
 		_, within := math.Modf(float64(n) * math.Phi)
 		place := n*stride + int64(within*float64(stride))
-		for len(segments) > 0 && place >= passed+segments[0].size {
-			passed += segments[0].size
+		for len(segments) > 0 && place >= passed+segments[0].Size {
+			passed += segments[0].Size
 			segments = segments[1:]
 		}
 		if len(segments) == 0 {
@@ -120,32 +121,25 @@ func (u *usageCount) addSample(f *file, offset, stride int64) error {
 	if err != nil {
 		return err
 	}
-	i := sort.Search(len(d.clusters), func(i int) bool { return d.clusters[i].end() > offset })
-	if i == len(d.clusters) {
+	i := sort.Search(len(d.Clusters), func(i int) bool { return d.Clusters[i].End() > offset })
+	if i == len(d.Clusters) {
 		return nil // the directory itself
 	}
-	covered := d.clusters[i].end()
+	covered := d.Clusters[i].End()
 	if i > 0 {
-		covered -= d.clusters[i-1].end()
+		covered -= d.Clusters[i-1].End()
 	}
-	return u.addCluster(f, d.clusters[i], float64(stride)/float64(covered))
+	return u.addCluster(f, d.Clusters[i], float64(stride)/float64(covered))
 }
 
-func (u *usageCount) addCluster(f *file, cluster extent, weight float64) error {
-	if err := u.charge(int(cluster.length)); err != nil {
+func (u *usageCount) addCluster(f *file, cluster frame.Extent, weight float64) error {
+	if err := u.charge(int(cluster.Length)); err != nil {
 		return err
 	}
-	c := &cursor{store: u.store, file: f, directory: directory{clusters: []extent{cluster}}, room: new(index)}
-	for {
-		err := c.next()
-		if err == io.EOF {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		u.add(c.index.stream, c.index.pieces, weight)
-	}
+	return u.store.layoutOf(f).EachIndex([]frame.Extent{cluster}, func(x *segment.Index, _ frame.Extent) error {
+		u.add(x.Stream, x.Pieces, weight)
+		return nil
+	})
 }
 
 // An EpochSize says how much room an epoch takes, and where it is in its stream.
@@ -160,10 +154,10 @@ type EpochSize struct {
 func (s *Store) EpochSizes(name chain.Stream, epochs chain.Range, each func(EpochSize) error) error {
 	return s.walkPieces(name, epochs, func(pieces []piece, left *chain.Range) error {
 		return s.eachTidyEpoch(name, pieces, left, func(epoch []piece) error {
-			size := EpochSize{Epoch: epoch[0].epoch, Received: epoch[0].received, FirstSeq: epoch[0].span.FirstSeq}
+			size := EpochSize{Epoch: epoch[0].Epoch, Received: epoch[0].Received, FirstSeq: epoch[0].Span.FirstSeq}
 			for i := range epoch {
-				size.Received = min(size.Received, epoch[i].received)
-				size.Bytes += epoch[i].size
+				size.Received = min(size.Received, epoch[i].Received)
+				size.Bytes += epoch[i].Size
 			}
 			return each(size)
 		})

@@ -16,7 +16,7 @@ func (s *Store) noteVanished(unknown []*file) {
 	defer a.mu.Unlock()
 	a.vanished = 0
 	for _, missing := range a.dropped {
-		mayHaveReplacedIt := func(f *file) bool { return f.since <= missing.since }
+		mayHaveReplacedIt := func(f *file) bool { return f.Since <= missing.Since }
 		if !slices.ContainsFunc(unknown, mayHaveReplacedIt) {
 			a.vanished++
 		}

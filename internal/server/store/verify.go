@@ -1,6 +1,11 @@
 package store
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/shardwitness/shardwitness/internal/server/store/frame"
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
+)
 
 // The store vouches for a segment only if it has written or read all of its blocks,
 // and the file has not changed since. A copy of a disk may have runs of zeros behind
@@ -28,10 +33,10 @@ func (s *Store) Unverified() (bytes int64) {
 	objectsAreChecked := s.objectsAreChecked.Load()
 	for _, f := range s.view.Load().segments {
 		if !f.isVerified() {
-			bytes += f.size
+			bytes += f.Size
 		}
 		if !objectsAreChecked {
-			bytes += f.remoteSize
+			bytes += f.RemoteSize
 		}
 	}
 	return bytes
@@ -59,7 +64,7 @@ func (s *Store) verifySegment(f *file, pace pacer) error {
 	var err error
 	if f.remote {
 		// Its blocks are not on the disk that was copied.
-		_, err = s.eachIndex(f, pace, func(*index, extent) error { return nil })
+		_, err = s.eachIndex(f, pace, func(*segment.Index, frame.Extent) error { return nil })
 	} else {
 		err = s.scrubSegment(f, pace)
 	}

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -205,4 +207,9 @@ func (m model) checkRange(t testing.TB, s *Store, st chain.Stream, epochs chain.
 	if got, want := outlines(t, s, st, epochs), m.outlines(st, epochs); !reflect.DeepEqual(got, want) {
 		t.Fatalf("%v %v: outlines differ:\n got %v\nwant %v", st, epochs, got, want)
 	}
+}
+
+func database(s *Store) *pebble.DB {
+	db, _ := s.catalogue.Database()
+	return db
 }

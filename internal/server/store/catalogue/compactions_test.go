@@ -1,4 +1,4 @@
-package store
+package catalogue
 
 import (
 	"log/slog"
@@ -15,7 +15,7 @@ import (
 func TestCompactionsGoOnAfterOneWasRefused(t *testing.T) {
 	t.Parallel()
 	scheduler := &compactionScheduler{failed: func() bool { return false }}
-	options := &pebble.Options{FS: vfs.NewMem(), L0StopWritesThreshold: 1 << 20, Logger: pebbleLogger{&catalogue{logger: slog.New(slog.DiscardHandler)}}}
+	options := &pebble.Options{FS: vfs.NewMem(), L0StopWritesThreshold: 1 << 20, Logger: pebbleLogger{&Catalogue{logger: slog.New(slog.DiscardHandler)}}}
 	options.Experimental.CompactionScheduler = scheduler
 	db, err := pebble.Open("", options)
 	must(t, err)

@@ -1,4 +1,4 @@
-package store
+package wal
 
 import (
 	"encoding/binary"
@@ -6,13 +6,14 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/server/store/frame"
 	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
 )
 
 const (
 	// recordOverhead bounds a record's frame, but for its host name and its
 	// checkpoint or share data.
-	recordOverhead = frameHeader + 32 + chain.HeaderSize + 64
+	recordOverhead = frame.HeaderSize + 32 + chain.HeaderSize + 64
 	// closingSize bounds what a commit adds to its records.
 	closingSize = recordOverhead + durable.Block
 	usualRecord = 1 << 10
@@ -25,11 +26,12 @@ const (
 // it is in the cache, into the memory that the disk will read. The zero value is
 // an empty group.
 type Group struct {
-	frames  []byte     // aligned; their ids are filled in when the log is known
-	entries []logEntry // their offsets are within frames
+	frames  []byte  // aligned; their ids are filled in when the log is known
+	entries []Entry // their offsets are within frames
 }
 
-func groupOf(records []Record) *Group {
+// GroupOf returns a group with some records.
+func GroupOf(records []Record) *Group {
 	g := new(Group)
 	for i := range records {
 		g.Add(&records[i])
@@ -49,7 +51,7 @@ func (g *Group) Add(r *Record) {
 	}
 	g.grow(need)
 	g.frames = appendRecord(g.frames, 0, r)
-	g.entries = append(g.entries, entryOf(r, extent{int64(start), int64(len(g.frames) - start)}))
+	g.entries = append(g.entries, entryOf(r, frame.Extent{Offset: int64(start), Length: int64(len(g.frames) - start)}))
 	prefetch.ToWrite(g.frames[len(g.frames):min(len(g.frames)+usualRecord, cap(g.frames))])
 	prefetch.ToWrite(g.entries[len(g.entries):min(len(g.entries)+1, cap(g.entries))])
 }
@@ -69,43 +71,32 @@ func (g *Group) Absorb(other *Group) {
 	g.grow(start + len(other.frames) + closingSize)
 	g.frames, g.entries = append(g.frames, other.frames...), append(g.entries, other.entries...)
 	for i := first; i < len(g.entries); i++ {
-		g.entries[i].at.offset += int64(start)
+		g.entries[i].At.Offset += int64(start)
 	}
 	if other.frames, other.entries = other.frames[:0], other.entries[:0]; cap(other.frames) > keptPart {
 		*other = Group{}
 	}
 }
 
-// encode returns what to write to a log: the records, a closing frame, and zeros to the
+// Encode returns what to write to a log: the records, a closing frame, and zeros to the
 // end of the block, so that no later write touches a block with acknowledged bytes.
-func (g *Group) encode(id uint64, written int64) []byte {
+func (g *Group) Encode(id uint64, written int64) []byte {
 	b := g.frames
 	for i := range g.entries {
-		binary.BigEndian.PutUint64(b[g.entries[i].at.offset:], id)
+		binary.BigEndian.PutUint64(b[g.entries[i].At.Offset:], id)
 	}
-	b = endFrame(codec.I64(beginFrame(b, id, kindCommit), written), len(b))
-	padded := b[:alignUp(int64(len(b)))]
+	b = frame.End(codec.I64(frame.Begin(b, id, frame.Commit), written), len(b))
+	padded := b[:frame.AlignUp(int64(len(b)))]
 	clear(padded[len(b):])
 	return padded
 }
 
-// handOver empties g into c, once it has been written to a log at an offset.
-func (g *Group) handOver(c *commit, offset int64) {
-	c.offset, c.entries, g.entries = offset, g.entries, c.entries[:0]
-	if g.frames = g.frames[:0]; cap(g.frames) > keptGroup {
+// HandOver empties g, once it has been written, and returns its entries. It goes on in the memory of spare.
+func (g *Group) HandOver(spare []Entry) []Entry {
+	entries := g.entries
+	g.entries, g.frames = spare[:0], g.frames[:0]
+	if cap(g.frames) > keptGroup {
 		*g = Group{}
 	}
-}
-
-func appendRecordHead(b []byte, id uint64, kind byte, stream chain.Stream, epoch uint32, received int64) []byte {
-	return codec.I64(codec.U32(stream.Append(beginFrame(b, id, kind)), epoch), received)
-}
-
-func appendRecord(b []byte, id uint64, r *Record) []byte {
-	start := len(b)
-	if r.Checkpoint != nil {
-		return endFrame(r.Checkpoint.Append(appendRecordHead(b, id, kindCheckpoint, r.Stream, r.Epoch, r.Received)), start)
-	}
-	b = r.Share.SignedHeader.Append(appendRecordHead(b, id, kindShare, r.Stream, r.Epoch, r.Received))
-	return endFrame(append(b, r.Share.Data...), start)
+	return entries
 }

@@ -1,4 +1,4 @@
-package store
+package catalogue
 
 import (
 	"log/slog"
@@ -24,7 +24,7 @@ func failCatalogueAtEachStep(t *testing.T) {
 	for step, struck := 1, true; struck; step++ {
 		disk := faultfs.New()
 		disk.Fail(faultfs.Fault{Step: step, Halt: true})
-		c := &catalogue{dir: "/catalogue", cache: defaultCatalogueCache, files: pebbleFS{disk: disk}, logger: slog.New(slog.DiscardHandler)}
+		c := &Catalogue{dir: "/catalogue", cache: 128 << 20, files: pebbleFS{disk: disk}, logger: slog.New(slog.DiscardHandler)}
 		var retries atomic.Int64
 		options := c.options()
 		options.EventListener.FlushBegin = func(pebble.FlushInfo) { retries.Add(1) }
@@ -32,18 +32,25 @@ func failCatalogueAtEachStep(t *testing.T) {
 			c.db = db
 			db.Set([]byte("key"), []byte("value"), pebble.NoSync)
 			c.unsaved.Store(true)
-			c.save(0)
+			c.Save(0)
 			time.Sleep(2 * blownPause)
-			c.close()
+			c.Close()
 		}
 		if retries.Load() > mostRetries {
 			t.Errorf("after failing to %s, Pebble tried %d times to save", disk.Failed(), retries.Load())
 		}
 		struck = disk.Failed() != ""
-		c = &catalogue{dir: c.dir, cache: c.cache, files: pebbleFS{disk: disk.Crash(faultfs.Tear, uint64(step))}, logger: c.logger}
+		c = &Catalogue{dir: c.dir, cache: c.cache, files: pebbleFS{disk: disk.Crash(faultfs.Tear, uint64(step))}, logger: c.logger}
 		if err := c.reopen(false); err != nil {
 			t.Errorf("after failing to %s: %v", disk.Failed(), err)
 		}
-		c.close()
+		c.Close()
+	}
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
 	}
 }

@@ -1,0 +1,152 @@
+package catalogue
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/server/store/frame"
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
+)
+
+// A Tier is a set of rows. Those of fresh segments live for minutes, so they are
+// kept apart, and their coming and going does not churn the rest.
+type Tier byte
+
+// The tiers.
+const (
+	Merged Tier = keyMerged
+	Fresh  Tier = keyFresh
+)
+
+// A Row stands for one index of a segment.
+type Row struct {
+	segment.Summary
+	Segment uint64 // its id
+	Index   frame.Extent
+}
+
+// Find calls each with a stream's rows in some chapters, of the segments that count. It stops after
+// about limit chapters; through is the last one for which the answer is whole.
+func (c *Catalogue) Find(tiers []Tier, name chain.Stream, chapters chain.Range, limit int, counts func(id uint64) bool, each func(Row)) (through uint32, err error) {
+	through = chapters.Last
+	for _, tier := range tiers {
+		seen, last := 0, uint32(0)
+		err := c.scan(rowPrefix(nil, byte(tier), name, chapters.First), rowPrefix(nil, byte(tier), name, through+1), func(key, value *codec.Reader) bool {
+			chapter, id := key.U32(), key.U64()
+			if !counts(id) {
+				return true
+			}
+			if seen == 0 || chapter != last {
+				seen++
+			}
+			if seen > limit {
+				through = last
+				return false
+			}
+			last = chapter
+			at := frame.ReadExtent(value)
+			each(Row{Summary: segment.ReadSummary(value, chapter), Segment: id, Index: at})
+			return true
+		})
+		if err != nil {
+			return 0, err
+		}
+	}
+	return through, nil
+}
+
+// Contents calls each with the stream and the epochs of every index that a
+// segment had when it was listed. That needs nothing of the segment itself.
+func (c *Catalogue) Contents(id uint64, each func(chain.Stream, chain.Range) error) (found bool, err error) {
+	value, closer, err := c.db.Get(contentsKey(id))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer closer.Close()
+	r := codec.NewReader(value)
+	for r.Len() > 0 {
+		var name chain.Stream
+		var epochs chain.Range
+		name.Read(r)
+		epochs.Read(r)
+		if r.Err() != nil {
+			return false, r.Err()
+		}
+		if err := each(name, epochs); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// A Listing writes the rows of one segment.
+type Listing struct {
+	id                   uint64
+	tier                 Tier
+	batch                *pebble.Batch
+	key, value, contents []byte
+}
+
+// List begins a listing, which the caller must close.
+func (c *Catalogue) List(id uint64, tier Tier) *Listing {
+	return &Listing{id: id, tier: tier, batch: c.db.NewBatch()}
+}
+
+// Add writes the row of the index at some place.
+func (l *Listing) Add(name chain.Stream, m *segment.Summary, at frame.Extent) error {
+	l.contents = m.Bounds().Append(name.Append(l.contents))
+	l.key = rowKey(l.key[:0], byte(l.tier), name, m.Chapter, l.id)
+	l.value = m.Append(at.Append(l.value[:0]))
+	if l.tier == Merged {
+		if err := widenChapter(l.batch, name, m); err != nil {
+			return err
+		}
+	}
+	return errors.Join(l.batch.Set(l.key, l.value, nil), commitIfLarge(l.batch))
+}
+
+// Commit writes the last rows, and the segment's contents.
+func (l *Listing) Commit() error {
+	return errors.Join(l.batch.Set(contentsKey(l.id), l.contents, nil), l.batch.Commit(pebble.NoSync))
+}
+
+// Close frees the listing's memory.
+func (l *Listing) Close() { l.batch.Close() }
+
+// Unlist removes a segment's rows and contents, and the keys of its chapters that are cut.
+func (c *Catalogue) Unlist(id uint64, tiers []Tier, firstKept func(chain.Stream) uint32) error {
+	batch := c.db.NewBatch()
+	defer batch.Close()
+	var key []byte
+	_, err := c.Contents(id, func(name chain.Stream, epochs chain.Range) error {
+		chapter := segment.ChapterOf(epochs.First)
+		for _, tier := range tiers {
+			key = rowKey(key[:0], byte(tier), name, chapter, id)
+			if err := batch.Delete(key, nil); err != nil {
+				return err
+			}
+		}
+		if segment.EpochsOf(chapter).Last < firstKept(name) {
+			if err := batch.Delete(chapterKey(name, chapter), nil); err != nil {
+				return err
+			}
+		}
+		return commitIfLarge(batch)
+	})
+	return errors.Join(err, batch.Delete(contentsKey(id), nil), batch.Commit(pebble.NoSync))
+}
+
+const batchSize = 1 << 20
+
+func commitIfLarge(batch *pebble.Batch) error {
+	if batch.Len() < batchSize {
+		return nil
+	}
+	defer batch.Reset()
+	return batch.Commit(pebble.NoSync)
+}

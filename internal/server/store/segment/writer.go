@@ -1,0 +1,178 @@
+package segment
+
+import (
+	"errors"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/server/store/frame"
+)
+
+// A segment is blocks in order of stream and position, with the indexes of
+// the blocks so far in a cluster now and then. Clusters keep the indexes of
+// neighbouring streams in the same pages, and let a merge read them in turn.
+const (
+	ClusterSize  = 64 << 10 // bytes of indexes
+	clusterEvery = 8 << 20  // bytes of blocks
+	TrailerSize  = frame.HeaderSize + 1 + 8 + 8
+)
+
+// A Writer writes one segment, front to back.
+type Writer struct {
+	id   uint64
+	out  durable.File
+	pace func(bytes int, took time.Duration) error
+	size int64  // what has been written
+	buf  []byte // aligned; what has not been written yet
+	err  error
+
+	cluster  []byte
+	clusters []frame.Extent
+	index    Index
+
+	// The run that may still grow.
+	open   Piece
+	shares []chain.Share
+	joined []byte
+}
+
+// NewWriter returns a writer that calls pace after each write of up to chunk bytes.
+func NewWriter(id uint64, out durable.File, chunk int64, pace func(bytes int, took time.Duration) error) *Writer {
+	return &Writer{id: id, out: out, pace: pace, buf: durable.Aligned(int(frame.AlignUp(chunk)))[:0]}
+}
+
+// Size returns how many bytes have been written.
+func (w *Writer) Size() int64 { return w.size }
+
+// BeginChapter comes before the pieces of one chapter of one stream.
+func (w *Writer) BeginChapter(stream chain.Stream, written int64) {
+	w.index = Index{Stream: stream, Written: written, Pieces: w.index.Pieces[:0]}
+}
+
+// Add writes a piece, and joins short runs into long ones. Next is the piece that follows in its epoch, or nil.
+func (w *Writer) Add(p *Piece, block []byte, next *Piece) {
+	if w.extend(p, block) {
+		return
+	}
+	w.endRun()
+	if next == nil || !joinable(p, next, len(block)+int(next.Size)) {
+		w.addBlock(*p, block)
+		return
+	}
+	w.open, w.joined = *p, append(w.joined[:0], block...)
+	w.open.Extents = []frame.Extent{{Length: int64(len(block))}}
+}
+
+// EndEpoch comes after the pieces of each epoch. It returns the first failure so far.
+func (w *Writer) EndEpoch() error {
+	w.endRun()
+	return w.err
+}
+
+// EndChapter writes the index of the pieces since BeginChapter.
+func (w *Writer) EndChapter() error { return w.AddIndex(&w.index) }
+
+// AddIndex writes an index as it is. Its blocks may be in another file.
+func (w *Writer) AddIndex(x *Index) error {
+	if len(x.Pieces) == 0 {
+		return w.err
+	}
+	w.cluster = x.AppendFrame(w.cluster, w.id)
+	var last frame.Extent
+	if n := len(w.clusters); n > 0 {
+		last = w.clusters[n-1]
+	}
+	if len(w.cluster) >= ClusterSize || w.offset()-last.End() >= clusterEvery {
+		w.endCluster()
+	}
+	return w.err
+}
+
+func (w *Writer) offset() int64 { return w.size + int64(len(w.buf)) }
+
+func (w *Writer) write(b []byte) frame.Extent {
+	at := frame.Extent{Offset: w.offset(), Length: int64(len(b))}
+	for len(b) > 0 {
+		n := min(len(b), cap(w.buf)-len(w.buf))
+		if w.buf, b = append(w.buf, b[:n]...), b[n:]; len(w.buf) == cap(w.buf) {
+			w.flush()
+		}
+	}
+	return at
+}
+
+func (w *Writer) flush() {
+	if w.err == nil && len(w.buf) > 0 {
+		began := time.Now()
+		if _, w.err = w.out.WriteAt(w.buf, w.size); w.err == nil {
+			w.err = w.pace(len(w.buf), time.Since(began))
+		}
+	}
+	w.size, w.buf = w.offset(), w.buf[:0]
+}
+
+func joinable(p, next *Piece, size int) bool {
+	span := p.Span
+	return !p.IsCheckpoint() && p.Epoch == next.Epoch && size <= MaxRun && span.Join(&next.Span)
+}
+
+// extend adds a run to the open one, if it follows it and there is room.
+func (w *Writer) extend(p *Piece, block []byte) bool {
+	if len(w.joined) == 0 || !joinable(&w.open, p, len(w.joined)+len(block)) {
+		return false
+	}
+	w.open.Span.Join(&p.Span)
+	w.open.Received = max(w.open.Received, p.Received)
+	w.open.Extents = append(w.open.Extents, frame.Extent{Offset: int64(len(w.joined)), Length: int64(len(block))})
+	w.joined = append(w.joined, block...)
+	return true
+}
+
+func (w *Writer) endRun() {
+	if len(w.joined) == 0 {
+		return
+	}
+	w.shares = w.shares[:0]
+	for _, e := range w.open.Extents {
+		var err error
+		if w.shares, err = chain.ParseRun(w.shares, e.Within(w.joined, 0)); err != nil {
+			w.err = errors.Join(w.err, err)
+		}
+	}
+	if w.err == nil {
+		all := chain.AppendRun(w.joined, w.shares)
+		w.addBlock(w.open, all[len(w.joined):])
+		w.joined = all
+	}
+	w.joined = w.joined[:0]
+}
+
+func (w *Writer) addBlock(p Piece, block []byte) {
+	p.Extents, p.Sum = []frame.Extent{w.write(block)}, frame.Checksum(block)
+	if p.IsCheckpoint() && p.Enrollment == nil {
+		p.Enrollment = EnrollmentOf(block)
+	}
+	w.index.Pieces = append(w.index.Pieces, p)
+}
+
+func (w *Writer) endCluster() {
+	if len(w.cluster) > 0 {
+		w.clusters, w.cluster = append(w.clusters, w.write(w.cluster)), w.cluster[:0]
+	}
+}
+
+// Finish writes the directory, and the trailer that ends the last block.
+func (w *Writer) Finish(since, remoteSize int64) error {
+	w.endCluster()
+	b := codec.I64(codec.I64(frame.Begin(nil, w.id, frame.Directory), since), remoteSize)
+	b = frame.AppendExtents(b, w.clusters)
+	directory := w.write(frame.End(b, 0))
+	w.write(make([]byte, frame.AlignUp(w.offset()+TrailerSize)-TrailerSize-w.offset()))
+	w.write(frame.End(codec.I64(codec.I64(frame.Begin(nil, w.id, frame.Trailer), directory.Offset), directory.Length), 0))
+	if w.flush(); w.err != nil {
+		return w.err
+	}
+	return w.out.Sync()
+}
