@@ -97,39 +97,13 @@ func (w *world) checkWindow(investigator *rebuild.Investigator, whole *outcome) 
 	mayTryAgain := o.occasion == amidFaults && o.asksToTryAgain()
 	// An entry that comes after the host's clock had passed the window is listed apart (R23).
 	mayHaveStrays := asked.isByTime() && o.stream.clockJumped && o.report.Verdict != rebuild.Intact
-	if lost := o.firstLost(); lost != 0 && !mayTryAgain && !mayHaveStrays && !w.isStrayBehindACopy(o, lost) {
+	if lost := o.firstLost(); lost != 0 && !mayTryAgain && !mayHaveStrays {
 		w.violated("P1", "%v: the saved entry %d is missing", o, lost)
 	}
 	isPartOfIntact := o.occasion == afterHealing && whole.report.Verdict == rebuild.Intact && !asked.isByTime()
 	if isPartOfIntact && !o.stream.stolen && o.report.Verdict != rebuild.Intact {
 		w.violated("P2", "%v, although the whole stream is intact", o)
 	}
-}
-
-// isStrayBehindACopy reports whether a saved entry is rightly a stray, although no clock was wrong. A copy of the host
-// can add a batch without entries to an epoch that ended in a crash, with a later time. It takes no numbers, so it is no rival. Every saved entry
-// of the window from that one on must then be listed apart, and the window must not be intact (R23).
-func (w *world) isStrayBehindACopy(o *outcome, lost uint64) bool {
-	s := o.stream
-	if !s.stolen || !o.window.isByTime() || o.report.Verdict == rebuild.Intact {
-		return false
-	}
-	passesTheWindowBefore := func(it *item) bool {
-		isBefore := it.stream == s && it.nextSeq() <= lost
-		claims := time.UnixMicro(max(it.checkpoint.Time, it.header.MaxTime))
-		return isBefore && it.isSignedForByHonest && it.savedAt.IsZero() && claims.After(o.window.until)
-	}
-	if !slices.ContainsFunc(w.record.items, passesTheWindowBefore) {
-		return false
-	}
-	for seq := lost; seq <= o.savedThrough; seq++ {
-		saved, isSaved := s.saved[seq]
-		if isSaved && o.window.has(seq) && o.valid[seq] != saved && !o.apart[saved] {
-			return false
-		}
-	}
-	w.saw("a copy's later time made strays of saved entries")
-	return true
 }
 
 // judgeOverrunWindow allows many liars to hide what came after a clean stop, as judgeOverrun does.

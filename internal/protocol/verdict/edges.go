@@ -12,13 +12,16 @@ import (
 // the chain: the first proven thing that reaches the window's start, or goes beyond its end.
 
 // edges is which of a window's edges the place has crossed. Neither is crossed
-// back, unless the servers' receipts refute the time that crossed them: see takeBackEdges.
+// back, unless a later checkpoint refutes the time that crossed them: see takeBackEdges and dropLooseEdge.
 type edges struct {
 	window   chain.Window
 	entered  bool // a proven time has reached the window's start
 	passed   bool // a proven time or number has gone beyond its end
 	reopened bool // something after that claims a time inside
 	isFinal  bool // the window has an entry, or the servers saw a checkpoint after its start
+
+	// looseAt is the number before which a batch without entries has passed the end, until a checkpoint is accepted. Otherwise it is zero.
+	looseAt uint64
 }
 
 func (e *edges) seeTime(time int64) {
@@ -97,18 +100,13 @@ func (l *lifeFold) mayTakeBackEdges() bool {
 // This lets no thief into an old window. Honest servers do not date a checkpoint before a window that
 // has begun. Nor is a window that a fast clock has already put entries into ever entered again.
 func (l *lifeFold) takeBackEdges(br *proof.Branch) {
-	begun, dated := br.Receipts.UncheckedTime()
-	if dated && begun >= l.window.Since {
+	if l.wasSeenInWindow(br) {
 		l.edges.isFinal = true
 	}
+	if !l.refutesPassing(br) {
+		return
+	}
 	claimed := br.Checkpoint.Time
-	if !l.mayTakeBackEdges() || claimed >= l.window.Since {
-		return
-	}
-	witnessedAt, saved := br.Receipts.WitnessedTime()
-	if !saved || !recording.Anchors(witnessedAt, l.window.Since) {
-		return
-	}
 	l.edges.entered = false
 	l.edges.passed = false
 	l.passing = nil
@@ -116,6 +114,44 @@ func (l *lifeFold) takeBackEdges(br *proof.Branch) {
 	l.uptimes.TakeBack()
 	l.record.span.First = min(l.record.span.First, claimed)
 	l.record.span.Last = claimed
+}
+
+// wasSeenInWindow reports whether the servers saw a checkpoint only after the window's start.
+func (l *lifeFold) wasSeenInWindow(br *proof.Branch) bool {
+	begun, dated := br.Receipts.UncheckedTime()
+	return dated && begun >= l.window.Since
+}
+
+// refutesPassing is the condition of takeBackEdges.
+func (l *lifeFold) refutesPassing(br *proof.Branch) bool {
+	if !l.mayTakeBackEdges() || l.wasSeenInWindow(br) || br.Checkpoint.Time >= l.window.Since {
+		return false
+	}
+	witnessedAt, saved := br.Receipts.WitnessedTime()
+	return saved && recording.Anchors(witnessedAt, l.window.Since)
+}
+
+// hasLooseEdge reports whether the window's end was passed by a batch without entries, which no entry and no checkpoint follows yet.
+func (l *lifeFold) hasLooseEdge() bool {
+	return l.edges.looseAt == l.place.next && !l.hole.followsFork() && !l.hasExpired(l.place.position.Epoch)
+}
+
+// dropLooseEdge takes the checkpoint that holds an epoch. The window goes on if that does
+// not descend from the batches that passed its end, and does not pass it either (R23).
+//
+// A copy of the host can add such batches to an epoch that ended in a crash. They take no numbers, so they
+// are no rivals, and servers agree on them. They must not make strays of what the host has saved since.
+// The checkpoint may be the thief's instead. So the broken link stays inside the window, which is never intact.
+func (l *lifeFold) dropLooseEdge(br *proof.Branch) {
+	c := br.Checkpoint
+	if !l.hasLooseEdge() || l.place.isParentOfCheckpoint(c) || c.Time > l.window.Until {
+		return
+	}
+	liesBeforeWindow := br.Lack == proof.None && l.refutesPassing(br)
+	if !liesBeforeWindow {
+		l.edges.passed = false
+		l.edges.looseAt = 0
+	}
 }
 
 // mayResumeInside reports whether a crash or a stop, which a checkpoint ends, may reach into the window.

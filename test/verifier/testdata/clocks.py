@@ -17,7 +17,7 @@ from forge import CLUSTER_FILE, DAY, HOST, SECOND, START, Forger, credential, no
 from notation import H, L, MAC, ZEROS, listed, share_root, sized, u8, u16, u32, u64, whole
 
 MORE = 0
-INTACT, OPEN = 0, 5
+INTACT, DAMAGED, OPEN = 0, 4, 5
 
 
 def at(seconds):
@@ -69,6 +69,13 @@ class Script(Forger):
         """Seals an epoch of ten seconds, whose checkpoint the servers see at once."""
         return self.epoch(claimed).seal(claimed + 1, seen=claimed - ahead).seal(claimed + 10, end)
 
+    def add_by_copy(self, claimed: float) -> "Script":
+        """Seals a batch that the next checkpoint does not descend from."""
+        parent = self.tip.prev
+        self.seal(claimed)
+        self.tip.prev = parent
+        return self
+
     def window(self, since, until):
         self.heads[1] = len(self.epochs)
         question = ZEROS + sized(HOST) + b"".join(map(u64, [0, 2**64 - 1, at(since), at(until)]))
@@ -118,6 +125,11 @@ def cases():
         yield f"a {name} that ends at a future time without receipts", future.window(35, 38), INTACT, []
         true = Script().ordinary(0, end).epoch(600).seal(601, TURN).ordinary(602, STOP)
         yield f"a {name} without receipts that covers the window", true.window(100, 200), OPEN, kinds
+
+    copied = Script().ordinary(0, MORE).add_by_copy(60).ordinary(20).ordinary(30).ordinary(40, STOP)
+    yield "a copy's batch does not end a window", copied.window(5, 35), DAMAGED, ["clock", "gap"]
+    yield "a window that ends before the next checkpoint", copied.window(2, 15), OPEN, ["clock", "open-end"]
+    yield "a window that begins after that checkpoint", copied.window(35, 38), INTACT, []
 
 
 if __name__ == "__main__":
