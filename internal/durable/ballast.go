@@ -5,13 +5,19 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 )
 
-// ballastStep is the most that a ballast grows by in one write.
-const ballastStep = 64 << 10
+const (
+	// ballastStep is the most that a ballast grows by, or pays for, in one write.
+	ballastStep = 64 << 10
+	// BallastSlack is what a write may take beyond its bytes: the rest of its blocks, and the file
+	// system's own records of them. ZFS has blocks of up to this size by default.
+	BallastSlack = 128 << 10
+)
 
 // A Ballast holds room for a write that has to succeed on a full disk, such as one after which
 // files may be removed. It is a file of random bytes, so no file system can compress it away.
@@ -57,15 +63,20 @@ func (b *Ballast) Hold(n int64) error {
 	if b.Size() >= n {
 		return nil
 	}
-	free, _, err := b.fs.Space(filepath.Dir(b.name))
-	if err != nil {
-		return err
-	}
-	err = b.growTo(min(n, b.Size()+free))
+	err := b.takeFreeRoom(n)
 	if err == nil && b.Size() < n {
 		return &fs.PathError{Op: "write", Path: b.name, Err: syscall.ENOSPC}
 	}
 	return err
+}
+
+// takeFreeRoom grows up to a size, as far as the disk says that it can.
+func (b *Ballast) takeFreeRoom(size int64) error {
+	free, _, err := b.fs.Space(filepath.Dir(b.name))
+	if err != nil {
+		return err
+	}
+	return b.growTo(min(size, b.Size()+free))
 }
 
 func (b *Ballast) growTo(size int64) error {
@@ -112,22 +123,46 @@ func (b *Ballast) shrinkTo(size int64) error {
 	return errors.Join(err, f.Close())
 }
 
-// Spend calls write, which takes about n bytes and can be repeated. While that finds the disk full,
-// it gives up n bytes of its room, and then twice as many, and calls write again.
-func (b *Ballast) Spend(n int64, write func() error) error {
-	err := write()
+// WriteAt writes p to f, out of the ballast's room if the disk is full. It succeeds if the ballast
+// holds BallastSlack more than p takes, unless another program is quicker to take what is given up.
+//
+// A write that fails keeps the blocks that it got, and on a file system that copies on write the next try
+// cannot use them. So the ballast never gives up just enough, and never stakes more than one step on a try.
+func (b *Ballast) WriteAt(f File, p []byte, offset int64) error {
+	_, err := f.WriteAt(p, offset)
 	if !IsFull(err) || b.Size() == 0 {
 		return err
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for n = max(n, Block); IsFull(err) && b.Size() > 0; n *= 2 {
-		if err := b.shrinkTo(max(b.Size()-n, 0)); err != nil {
+	for step := range slices.Chunk(p, ballastStep) {
+		if err := b.writeStep(f, step, offset); err != nil {
 			return err
 		}
-		err = write()
+		offset += int64(len(step))
 	}
-	return err
+	return nil
+}
+
+// writeStep takes back at once what the write has left, or the slack would be spent with each step.
+func (b *Ballast) writeStep(f File, step []byte, offset int64) error {
+	held := b.Size()
+	for {
+		if err := b.shrinkTo(max(b.Size()-int64(len(step))-BallastSlack, 0)); err != nil {
+			return err
+		}
+		_, err := f.WriteAt(step, offset)
+		if err == nil {
+			break
+		}
+		if !IsFull(err) || b.Size() == 0 {
+			return err
+		}
+	}
+	if err := b.takeFreeRoom(held); !IsFull(err) {
+		return err
+	}
+	return nil
 }
 
 // Release gives up all of its room, for work that cannot be repeated.

@@ -112,19 +112,22 @@ func (e *Emitter) lastFileIsSaved() bool {
 	return last != nil && last.open && last.unsettled == 0
 }
 
-// endFile lets the spool's last file be removed like any other.
+// endFile lets the spool's last file be removed like any other, once the spool has closed it.
+// It is for the goroutine that writes the spool.
 func (e *Emitter) endFile() error {
 	e.mu.Lock()
 	last := e.lastFile()
-	wasOpen := last != nil && last.open
-	if wasOpen {
-		last.open = false
-	}
+	isOpen := last != nil && last.open
 	e.mu.Unlock()
-	if !wasOpen {
+	if !isOpen {
 		return nil
 	}
-	return e.spool.EndFile()
+	err := e.spool.EndFile()
+	e.mu.Lock()
+	last.open = false
+	e.mu.Unlock()
+	e.untidy.raise()
+	return err
 }
 
 // spareFiles chooses the files to remove.

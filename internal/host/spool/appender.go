@@ -68,10 +68,7 @@ func (a *appender) write(group []byte) error {
 
 // writeAt writes into room that was set aside, which a ballast may be holding.
 func writeAt(f durable.File, b []byte, offset int64, ballast *durable.Ballast) error {
-	return orFull(ballast.Spend(int64(len(b)), func() error {
-		_, err := f.WriteAt(b, offset)
-		return err
-	}))
+	return orFull(ballast.WriteAt(f, b, offset))
 }
 
 // prewriteAhead follows the write of a group. Now and then it prepares the room for small groups,

@@ -33,7 +33,9 @@ func (s *Spool) Room() int64 {
 }
 
 // roomBesideLog is the part of a ballast that is not for entries.
-func (s *Spool) roomBesideLog() int64 { return s.closingRoom + s.wantedForState.Load() }
+func (s *Spool) roomBesideLog() int64 {
+	return s.closingRoom + s.wantedForState.Load() + durable.BallastSlack
+}
 
 // findBallast comes before any write.
 func (s *Spool) findBallast() (err error) {
