@@ -158,7 +158,7 @@ func newEvidenceReader(from io.Reader) (*evidenceReader, error) {
 		return nil, errors.New("it is evidence of format 1, and this program reads only format 2: verify it with the release that wrote it")
 	}
 	if err != nil || string(line) != evidenceLine {
-		return nil, errors.New("it does not start as evidence does: give the file that 'rebuild --evidence' wrote")
+		return nil, errors.New("it does not start as evidence does: give the file that 'rebuild --evidence' or 'exhibit' wrote")
 	}
 	return r, nil
 }

@@ -13,3 +13,11 @@ const (
 	// readAhead bounds the bytes of evidence that are being proven at one time.
 	readAhead = 96 << 20
 )
+
+// Making an exhibit.
+const (
+	// readThrough is how many entries between two chosen ones are read, to spare a further rebuild. It is a few epochs of a usual host.
+	readThrough = 10_000
+	// wordQuestionsAtOnce bounds the connections to each server.
+	wordQuestionsAtOnce = 4
+)

@@ -157,20 +157,28 @@ def read_notes(r, count):
     return notes
 
 
+def decrypt(key: bytes, header: Header, ciphertext: bytes) -> bytes:
+    try:
+        return AESGCM(key).decrypt(ciphertext[:12], ciphertext[12:], header.bound)
+    except InvalidTag:
+        raise Refused("decrypt", "a batch does not decrypt") from None
+
+
+def read_entry(r: Reader, time_before: int) -> tuple[int, bytes, bytes]:
+    """Returns an entry's time, data and tag."""
+    length, time = r.uvar(2**20), wrap(time_before + r.svar())
+    return time, r.take(length), r.take(16)
+
+
 class Contents:
     """A decrypted batch: its entries, valid or not, its notes, and its proven close."""
 
     def __init__(self, checkpoint, ratchets, header, ciphertext):
-        try:
-            plaintext = AESGCM(ratchets.batch_key(header.index)).decrypt(ciphertext[:12], ciphertext[12:], header.bound)
-        except InvalidTag:
-            raise Refused("decrypt", "a batch does not decrypt") from None
-        r, time = Reader(plaintext), checkpoint.time
+        r, time = Reader(decrypt(ratchets.batch_key(header.index), header, ciphertext)), checkpoint.time
         self.entries, self.notes = [], Notes()
         try:
             for seq in range(header.first_seq, header.next_seq):
-                length, time = r.uvar(2**20), wrap(time + r.svar())
-                data, tag = r.take(length), r.take(16)
+                time, data, tag = read_entry(r, time)
                 sealed = tag == MAC(ratchets.entry_key(seq), b"\x01" + u64(seq) + u64(time) + data)
                 self.entries.append(Entry(seq, time, data, sealed and header.min_time <= time <= header.max_time))
             self.notes = read_notes(r, header.count)

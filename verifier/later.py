@@ -65,7 +65,7 @@ class Later:
 
 def read_text(r: Reader, high: int) -> str:
     text = r.bytes(high).decode(errors="surrogateescape")
-    require(not re.search("[\x00-\x1f\x7f-\x9f\udc80-\udcff]", text), "an origin is not printable UTF-8")
+    require(not re.search("[\x00-\x1f\x7f-\x9f\udc80-\udcff]", text), "a name is not printable UTF-8")
     return text
 
 

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""Proves a ShardWitness evidence bundle again, and writes its valid entries to standard output.
+"""Proves a ShardWitness evidence bundle or exhibit again, and writes its valid entries to standard output.
 
 Exit codes: 0 intact, 1 the bundle was refused, 2 bad usage, 3 incomplete, 4 damaged, 5 open.
-After exit code 1, discard whatever was written.
+After exit code 1, discard whatever was written. An exhibit gives 0 if all of it is proven, and otherwise 1.
 """
 
 import argparse
@@ -12,10 +12,12 @@ import os
 import re
 import sys
 from datetime import datetime, timedelta
+from typing import BinaryIO
 
 from bundle import Bundle, Dossier, Remainder, SignedEnd
 from chain import SourceNote
 from disclosure import Disclosures
+from exhibit import MAGIC as EXHIBIT_MAGIC, MAX_SIZE as MAX_EXHIBIT, Exhibit
 from later import NOTE_REACH, Routes
 from life import End, Life, settle_revoked
 from notation import QUORUM, THRESHOLD, Refused, require
@@ -294,9 +296,38 @@ def is_same_file(name, other):
         return False
 
 
+def write_report(name: str | None, report: dict) -> None:
+    if name:
+        with open(name, "w") as file:
+            print(json.dumps(report, indent=2), file=file)
+
+
+def show_exhibit(x: Exhibit, trusted: Cluster, args: argparse.Namespace, out: BinaryIO) -> int:
+    chosen = [line for line in x.lines if line.is_chosen]
+    for line in chosen:
+        out.write(FORMATS[args.format](line.host, line.life, line.entry, line.witnessed))
+    out.flush()
+    is_revoked = x.grant.link in trusted.revoked or x.grant.holder in trusted.revoked_holders
+    rekeyed = x.rekeyed_since(trusted)
+    report = {"verdict": "sealed and stored", "case": x.case, "hosts": sorted({line.host for line in chosen}),
+              "entries": len(chosen), "extra_entries": len(x.lines) - len(chosen), "investigator": x.grant.holder.decode(),
+              "made": rfc3339(x.made), "made_with": x.program, "exhibit_sha256": x.sha256.hex(),
+              "cluster": x.cluster.name.decode(), "authority": x.cluster.authority.hex()}
+    if is_revoked:
+        report["signer_revoked"] = True
+        print("The authority has revoked the key that signed this exhibit.", file=sys.stderr)
+    if rekeyed:
+        report["servers_rekeyed_since"] = rekeyed
+        print(f"The authority has since replaced the keys with which the servers {rekeyed} signed.", file=sys.stderr)
+    write_report(args.report, report)
+    print("{verdict}: {entries} entries, chosen by {investigator}, and {extra_entries} others are disclosed; "
+          "an exhibit does not show that nothing else was logged".format(**report), file=sys.stderr)
+    return 0
+
+
 def main(arguments, out):
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("evidence", help="a file from 'shardwitness rebuild --evidence'")
+    parser.add_argument("evidence", help="a file from 'shardwitness rebuild --evidence' or 'shardwitness exhibit'")
     parser.add_argument("--cluster", required=True, metavar="FILE", help="the cluster file, got from its authority")
     parser.add_argument("--format", choices=FORMATS, default="jsonl", help="how to write the entries")
     parser.add_argument("--report", metavar="FILE", help="write the verdict and the findings to FILE, as JSON")
@@ -309,13 +340,13 @@ def main(arguments, out):
         with open(args.cluster, "rb") as file:
             trusted = Cluster(file.read())
         with open(args.evidence, "rb") as file:
+            if file.peek(len(EXHIBIT_MAGIC)).startswith(EXHIBIT_MAGIC):
+                return show_exhibit(Exhibit(file.read(MAX_EXHIBIT + 1), trusted), trusted, args, out)
             bundle = Bundle(file, trusted)
             case = Case(bundle, lambda *entry: out.write(FORMATS[args.format](*entry)))
             report = case.run()
         out.flush()
-        if args.report:
-            with open(args.report, "w") as file:
-                print(json.dumps(report, indent=2), file=file)
+        write_report(args.report, report)
     except (Refused, OSError) as error:
         print(f"no verdict: {error}", file=sys.stderr)
         return 1

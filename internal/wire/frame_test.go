@@ -83,6 +83,8 @@ func samples() []wire.Message {
 		&wire.AskRivals{Bids: []wire.Bid{{Stream: stream, Position: chain.Position{Epoch: 1, Index: 2}, Checkpoint: c.Hash(), Hash: b.Fingerprint, Seq: 3}}},
 		&wire.Objection{Bid: 5},
 		&wire.AskSalvage{Checkpoints: [][]byte{checkpoint}}, &wire.Salvaged{KeyShare: disperse.Secret{1}}, &wire.Salvaged{Withheld: wire.LastWithholding},
+		&wire.AskWords{Batches: []wire.AskedBatch{{Stream: stream, Position: chain.Position{Epoch: 1, Index: 2}, Fingerprint: b.Fingerprint}}},
+		&wire.Vouched{Batch: 3, Signature: b.Signature, Word: word},
 		&wire.Listen{Key: agree.Key{1}, Nonce: agree.Nonce{2}},
 		&wire.Echoes{Nonce: agree.Nonce{2}, Echoes: agree.NewEchoer(agree.Key{1}).Append(nil, &b.Fingerprint)},
 		&wire.AskEchoes{Votes: []agree.Vote{agree.ForCheckpoint(c), agree.ForBatch(stream, 1, &b.SignedHeader)}},

@@ -300,3 +300,23 @@ func TestBundlesFromAnotherBranch(t *testing.T) {
 	d.expect(incomplete, "untouched", "db-1", "--cluster", current)
 	d.compare("purged", "unavailable")
 }
+
+func TestExhibits(t *testing.T) {
+	t.Parallel()
+	d := newDocket(t, "db", "web")
+	for _, host := range []string{"db", "web", "web"} {
+		d.emit(host, lines(900))
+	}
+	must(t, d.c.WaitReady(t.Context(), cluster.All()...))
+	file := filepath.Join(d.dir, "exhibit")
+	out := labtest.Run(t, nil, d.c.Programs.Shardwitness(), "exhibit", "--cluster", d.c.File(), "--identity", d.c.Investigator(),
+		"--out", file, "--case", `"é" <42>`, "web/1:1", "web/1:200", "web/1:900", "web/1:901", "db/1:899")
+	whole, err := os.ReadFile(file)
+	if err != nil {
+		t.Fatalf("exit %d: %s", out.Exit, out.Stderr)
+	}
+	must(t, os.WriteFile(file+"-edited", bytes.Replace(whole, []byte("<42>"), []byte("<43>"), 1), 0o600))
+	must(t, os.WriteFile(file+"-cut", whole[:len(whole)/2], 0o600))
+	d.bundles, d.exits = []string{file, file + "-edited", file + "-cut"}, []int{0, refused, refused}
+	d.compare()
+}

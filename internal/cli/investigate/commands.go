@@ -12,6 +12,7 @@ func Commands() []*cobra.Command {
 		newSearchCommand(),
 		newMergeSearchesCommand(),
 		newRebuildCommand(),
+		newExhibitCommand(),
 		newVerifyCommand(),
 		newSalvageCommand(),
 	}

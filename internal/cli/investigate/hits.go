@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -58,7 +57,7 @@ func (o *hitsOutput) produce(cmd *cobra.Command, dir string, read []string, find
 	}
 
 	var page *search.Page
-	if strings.EqualFold(filepath.Ext(o.report), ".html") {
+	if isPage(o.report) {
 		page = outcome.NewPage()
 	}
 	if err := o.writeHits(cmd, outcome, dir, page); err != nil {
@@ -81,11 +80,7 @@ func (o *hitsOutput) produce(cmd *cobra.Command, dir string, read []string, find
 
 // writeHits also adds them to the page, unless that is nil. It is no error if their reader has had enough.
 func (o *hitsOutput) writeHits(cmd *cobra.Command, outcome *search.Outcome, scratch string, page *search.Page) error {
-	encoder := new(search.Encoder)
-	appendLine := encoder.AppendText
-	if o.format == export.JSONL {
-		appendLine = encoder.AppendJSON
-	}
+	appendLine := lineFormat(o.format)
 	widenPipe(cmd.OutOrStdout())
 	out := bufio.NewWriterSize(cmd.OutOrStdout(), 1<<20)
 	err := outcome.Each(cmd.Context(), scratch, func(hit *search.Hit) error {
@@ -100,6 +95,14 @@ func (o *hitsOutput) writeHits(cmd *cobra.Command, outcome *search.Outcome, scra
 		return err
 	}
 	return nil
+}
+
+func lineFormat(format string) func([]byte, *search.Hit) []byte {
+	encoder := new(search.Encoder)
+	if format == export.JSONL {
+		return encoder.AppendJSON
+	}
+	return encoder.AppendText
 }
 
 func sayCoverage(cmd *cobra.Command, r *search.Report) {

@@ -98,8 +98,11 @@ func exitOn(verdict rebuild.Verdict) error {
 	return nil
 }
 
+// isPage reports whether a report of that name is to be a web page.
+func isPage(name string) bool { return strings.EqualFold(filepath.Ext(name), ".html") }
+
 func writeReport(to *resultFile, r *rebuild.Report) error {
-	if strings.EqualFold(filepath.Ext(to.name), ".html") {
+	if isPage(to.name) {
 		return report.WriteHTML(to, r)
 	}
 	return writeIndented(to, r)

@@ -32,7 +32,13 @@ func (o *roundOptions) flags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.IntVar(&o.jobs, "jobs", fleet.UsualJobs, "work on at most `N` hosts at a time")
 	flags.StringVar(&o.slice, "slice", "", "take only part `I/N` of the hosts, with I from 0 to N-1, to share the work among N machines")
-	flags.DurationVar(&o.patience, "patience", rebuild.DefaultPatience, "how long to wait for a server whose answer is needed")
+	patienceFlag(cmd, &o.patience)
+}
+
+var errImpatient = command.UsageError("--patience must be at least 1s")
+
+func patienceFlag(cmd *cobra.Command, patience *time.Duration) {
+	cmd.Flags().DurationVar(patience, "patience", rebuild.DefaultPatience, "how long to wait for a server whose answer is needed")
 }
 
 // round returns the round that the flags ask for. It lacks its investigator and its progress.
@@ -42,7 +48,7 @@ func (o *roundOptions) round(hosts []string) (fleet.Round, error) {
 		return round, command.UsageError("--jobs must be between 1 and %d", fleet.UsualJobs)
 	}
 	if o.patience < time.Second {
-		return round, command.UsageError("--patience must be at least 1s")
+		return round, errImpatient
 	}
 	if o.slice == "" {
 		return round, nil

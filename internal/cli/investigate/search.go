@@ -3,7 +3,6 @@ package investigate
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -125,15 +124,11 @@ func readInventory(cmd *cobra.Command, name string) ([]string, error) {
 }
 
 func readList(cmd *cobra.Command, name string) ([]string, error) {
-	from := cmd.InOrStdin()
-	if name != "-" {
-		file, err := os.Open(name)
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		from = file
+	from, err := openInput(cmd, name)
+	if err != nil {
+		return nil, err
 	}
+	defer from.Close()
 	lines, err := match.ReadList(from)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)

@@ -72,9 +72,8 @@ func (o *Opener) Open(h *Header, ciphertext, plaintext []byte, entries []Entry) 
 	c, r, now := Contents{Entries: slices.Grow(entries, int(h.Count))}, codec.NewReader(plaintext), o.origin
 	checker := seal.GetChecker()
 	for seq := h.FirstSeq; seq < h.NextSeq(); seq++ {
-		size := r.Uvarint(MaxEntry)
-		now += r.Varint()
-		data, tag := r.Take(int(size)), r.Take(len(seal.Tag{}))
+		delta, data, tag := readEntry(r)
+		now += delta
 		c.Entries = append(c.Entries, Entry{Seq: seq, Time: now, Data: data})
 		// Windows are searched by the header's times, so they must not hide an entry.
 		if h.MinTime <= now && now <= h.MaxTime {
@@ -87,6 +86,13 @@ func (o *Opener) Open(h *Header, ciphertext, plaintext []byte, entries []Entry) 
 		c.End = h.End
 	}
 	return c, nil
+}
+
+// readEntry decodes one entry of a plaintext. Delta is its time, less that of the one before.
+func readEntry(r *codec.Reader) (delta int64, data, tag []byte) {
+	size := r.Uvarint(MaxEntry)
+	delta = r.Varint()
+	return delta, r.Take(int(size)), r.Take(len(seal.Tag{}))
 }
 
 // OpenInPlace is Open with the plaintext written over the ciphertext.

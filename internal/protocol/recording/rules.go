@@ -13,7 +13,7 @@
 // an outage raises no alarm, unless the emitter was started or stopped in it: see BeganLate
 // and Watch.mayHaveEndedEarly.
 //
-// docs/evidence.md specifies all of this. Times are microseconds since 1970.
+// verifier/recording.py has the same rules. Times are microseconds since 1970.
 package recording
 
 import "math"

@@ -79,8 +79,19 @@ func (k *BatchKey) Step() { *k = derive(stepBatch, (*[32]byte)(k)) }
 
 // Cipher returns the AES-256-GCM instance for the batch at k's position.
 func (k *BatchKey) Cipher() cipher.AEAD {
-	key := derive(useBatch, (*[32]byte)(k))
-	gcm, _ := newGCM(&key)
+	key := k.CipherKey()
+	return key.Cipher()
+}
+
+// A CipherKey decrypts one batch. It does not lead back to the batch key, and so opens no other (R42).
+type CipherKey [32]byte
+
+// CipherKey returns the key for the batch at k's position.
+func (k *BatchKey) CipherKey() CipherKey { return derive(useBatch, (*[32]byte)(k)) }
+
+// Cipher returns the AES-256-GCM instance with this key.
+func (k *CipherKey) Cipher() cipher.AEAD {
+	gcm, _ := newGCM((*[32]byte)(k))
 	return gcm
 }
 

@@ -20,6 +20,6 @@
 //	recording.go          R25        when the host was not recording
 //	source.go             R25        trouble with its inputs
 //
-// docs/evidence.md specifies the same steps, and verifier/ has them in Python. Most tests of
+// verifier/ has the same steps in Python, and docs/evidence.md is a map of those. Most tests of
 // this package are in package rebuild, where each case is also repeated from its evidence.
 package verdict

@@ -83,6 +83,11 @@ def differences(first, second):
     if first.entries != second.entries:
         lines = zip(first.entries.split(b"\n"), second.entries.split(b"\n"))
         yield f"different entries: {next(((a[:400], b[:400]) for a, b in lines if a != b), None)}"
+    if "exhibit_sha256" in first.report:
+        a, b = (report | {"made": datetime.fromisoformat(report["made"]), "verified_with": ""} for report in (first.report, second.report))
+        if a != b:
+            yield f"the exhibit's report is {a} in Go and {b} in Python"
+        return
     for disclosure in first.report.get("evidence_discloses", []):
         disclosure.pop("since", None)  # only the first verifier gives the times
         disclosure.pop("until", None)
@@ -110,7 +115,7 @@ def main():
             print(f"{bundle}: {difference}", file=sys.stderr)
             agree = False
         exits.append(second.exit)
-        kinds.update({finding["kind"] for finding in second.report["findings"]} if second.report else {})
+        kinds.update({finding["kind"] for finding in second.report.get("findings", [])} if second.report else {})
     print(json.dumps({"exits": exits, "kinds": kinds}))
     return not agree
 

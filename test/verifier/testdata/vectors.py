@@ -18,8 +18,9 @@ from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from bundle import LastSaved
 from chain import TROUBLES, Checkpoint, Contents, Header, Ratchets, read_notes
+from exhibit import Exhibit, Word
 from later import CAUSES
-from notation import CODE, H, L, MAC, TIMES, Reader, Refused, climb, combine, require, share_root, sized, ten_shares, u8, u16, u32, u64, whole, wrap
+from notation import CODE, H, L, MAC, TIMES, Reader, Refused, combine, require, share_root, sized, ten_shares, u8, u16, u32, u64, whole, wrap
 from trust import Cluster, Cut, Statement, read_receipts, witnessed_time
 
 FOLDER = Path(sys.argv[1])
@@ -163,24 +164,16 @@ def statements(case, result):
 
 
 def words(case, result):
-    def read_word(r):
-        server, _, kind, _ = r.uint(1, high=9), r.time(), r.uint(1, high=2), r.take(32)
-        lowest = 0
-        ranges = r.list(lambda r: (r.uint(4), r.uint(4, high=8192)), 64)
-        for first, last in ranges:
-            require(lowest <= first <= last, "the ranges are out of order")
-            lowest = last + 1
-        if kind == 2:
-            r.take(16 + 32 * len(ranges))  # the nonce, and each range's digest
-        body = r.since(0)
-        size, leaf = r.uint(1, high=64), r.uint(1, high=63)
-        path = r.list(lambda r: r.take(32), 6)
-        return server, size, climb(size, leaf, H(L("word") + body), path), r.take(64)
+    require(whole(Word, unhex(case["bytes"])).verifies(CLUSTER), "", "signature")
 
-    server, size, root, signature = whole(read_word, unhex(case["bytes"]))
-    require(root is not None, "", "signature")
-    signed = L("words") + CLUSTER.id + u8(size) + root
-    require(CLUSTER.server_signed(server, CLUSTER.version, signature, signed), "", "signature")
+
+def exhibits(case: dict, result: dict) -> None:
+    first = json.loads((FOLDER / "exhibits.json").read_text())[0]
+    trusted = Cluster(case.get("file", first["file"]).encode())
+    x = Exhibit(unhex(first["bytes"])[:case.get("of_first", 0)] + unhex(case["bytes"]), trusted)
+    lines = [f"{host}/{life}:{e.seq} {e.time} [{e.origin.source}] [{e.origin.sender}] {e.data.decode()}"
+             for host, life, e, _, is_chosen in x.lines if is_chosen]
+    result.update(lines=lines, extra=len(x.lines) - len(lines), witnessed=x.lines[-1].witnessed, rekeyed=x.rekeyed_since(trusted))
 
 
 def cuts(case, result):
@@ -265,7 +258,7 @@ def later(case: dict, result: dict) -> None:
 
 
 def main():
-    checks = {f.__name__: f for f in (agreement, answers, batches, clusters, cuts, later, receipts, runs, secrets, statements, unwrap, words)}
+    checks = {f.__name__: f for f in (agreement, answers, batches, clusters, cuts, exhibits, later, receipts, runs, secrets, statements, unwrap, words)}
     cases = failures = 0
     for path in sorted(set(FOLDER.glob("*.json")) - {FOLDER / "cluster.json"}):
         for case in json.loads(path.read_text()):

@@ -1,0 +1,123 @@
+package exhibits
+
+import (
+	_ "embed" // the template
+	"fmt"
+	"io"
+	"iter"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/shardwitness/shardwitness/internal/investigate/report"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+//go:embed page.html
+var pageSource string
+
+var pageTemplate = report.NewTemplate(pageSource)
+
+// An epoch lasts a minute at most, and a rebuild lets a clock be wrong by two (R25).
+const (
+	epochLength = time.Minute
+	clockError  = 2 * time.Minute
+)
+
+// A page is for a lawyer. It has every chosen line in full, and none of the extra ones.
+type page struct {
+	*Report
+	entries []rebuild.ExhibitEntry
+}
+
+// WritePage writes one web page, which has no scripts and loads nothing.
+func WritePage(to io.Writer, x *rebuild.Exhibit, r *Report) error {
+	return pageTemplate.Execute(to, &page{Report: r, entries: x.Entries})
+}
+
+// HostCount is for the template, as are all the methods below.
+func (p *page) HostCount() uint64 { return uint64(len(p.Hosts)) }
+
+// HeldBy returns the time by which the servers had said of all lines that they store them.
+func (p *page) HeldBy() (latest time.Time) {
+	for i := range p.entries {
+		if held := p.entries[i].Held; held.After(latest) {
+			latest = held
+		}
+	}
+	return latest
+}
+
+// Unconfirmed counts the lines whose times the servers do not bear out.
+func (p *page) Unconfirmed() (count uint64) {
+	for l := range p.Lines() {
+		if !l.TimesAgree() {
+			count++
+		}
+	}
+	return count
+}
+
+type line struct {
+	*rebuild.ExhibitEntry
+	Number uint64 // by which a reader can cite it
+}
+
+// Lines yields the chosen entries.
+func (p *page) Lines() iter.Seq[line] {
+	return func(yield func(line) bool) {
+		var number uint64
+		for i := range p.entries {
+			if !p.entries[i].IsChosen {
+				continue
+			}
+			number++
+			if !yield(line{ExhibitEntry: &p.entries[i], Number: number}) {
+				return
+			}
+		}
+	}
+}
+
+// Place returns HOST/LIFE:SEQ.
+func (l line) Place() string { return rebuild.PlaceOf(&l.Entry).String() }
+
+// TimesAgree reports whether the host's time lies in the epoch that the servers saw begin.
+func (l line) TimesAgree() bool {
+	after := l.Time.Sub(l.Witnessed)
+	return !l.Witnessed.IsZero() && -clockError <= after && after <= epochLength+clockError
+}
+
+// A piece of an entry is text that stands for itself, and then the code of something that cannot be printed.
+// The page draws a box around the code, so that no entry can imitate another.
+type piece struct{ Text, Code string }
+
+// Pieces yields all of the entry.
+func (l line) Pieces() iter.Seq[piece] {
+	return func(yield func(piece) bool) {
+		start := 0
+		for at := 0; at < len(l.Data); {
+			code, size := codeOfFirst(l.Data[at:])
+			if code != "" {
+				if !yield(piece{Text: string(l.Data[start:at]), Code: code}) {
+					return
+				}
+				start = at + size
+			}
+			at += size
+		}
+		yield(piece{Text: string(l.Data[start:])})
+	}
+}
+
+// codeOfFirst returns the size of the first character, and its code unless it can be seen.
+func codeOfFirst(text []byte) (code string, size int) {
+	c, size := utf8.DecodeRune(text)
+	switch {
+	case c == utf8.RuneError && size == 1:
+		return fmt.Sprintf("byte %02X", text[0]), size
+	case !unicode.IsPrint(c) || unicode.In(c, unicode.Other_Default_Ignorable_Code_Point, unicode.Variation_Selector):
+		return fmt.Sprintf("%U", c), size
+	}
+	return "", size
+}

@@ -1,0 +1,71 @@
+package exhibits
+
+import (
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// Verdict is all that an exhibit can show. It is never "intact", since nothing shows that no entry is missing.
+const Verdict = "sealed and stored"
+
+// A Report says what an exhibit has proven.
+type Report struct {
+	Verdict string   `json:"verdict"`
+	Case    string   `json:"case"`
+	Hosts   []string `json:"hosts"`
+	Entries uint64   `json:"entries"`
+	Extra   uint64   `json:"extra_entries"` // which the file discloses too
+
+	Investigator string    `json:"investigator"`
+	Made         time.Time `json:"made"`
+	MadeWith     string    `json:"made_with"`
+	VerifiedWith string    `json:"verified_with"`
+	SHA256       string    `json:"exhibit_sha256"`
+	Cluster      string    `json:"cluster"`
+	Authority    string    `json:"authority"`
+
+	SignerRevoked bool  `json:"signer_revoked,omitzero"`
+	RetiredKeys   []int `json:"servers_rekeyed_since,omitempty"`
+}
+
+// NewReport takes the name and version of the program that has verified the exhibit.
+func NewReport(x *rebuild.Exhibit, program string) *Report {
+	r := &Report{
+		Verdict:       Verdict,
+		Case:          x.Case,
+		Entries:       uint64(len(x.Entries) - x.Extra()),
+		Extra:         uint64(x.Extra()),
+		Investigator:  x.Grant.Holder,
+		Made:          x.Made,
+		MadeWith:      x.Program,
+		VerifiedWith:  program,
+		SHA256:        hex.EncodeToString(x.SHA256[:]),
+		Cluster:       x.Cluster.Name,
+		Authority:     x.Cluster.Authority.String(),
+		SignerRevoked: x.SignerRevoked,
+		RetiredKeys:   slices.Collect(x.RetiredKeys.All()),
+	}
+	for i := range x.Entries {
+		if host := x.Entries[i].Host; i == 0 || host != x.Entries[i-1].Host {
+			r.Hosts = append(r.Hosts, host)
+		}
+	}
+	return r
+}
+
+// Warnings are what the authority has done since the exhibit was made, as far as that bears on it.
+func (r *Report) Warnings() (sentences []string) {
+	if r.SignerRevoked {
+		sentences = append(sentences, "The authority has revoked the key of "+r.Investigator+
+			" that signed this exhibit. The lines are still proven, but their choice, the case and the date are only that key's word.")
+	}
+	if len(r.RetiredKeys) > 0 {
+		sentences = append(sentences, fmt.Sprintf("The authority has since replaced the keys with which the servers %v signed. "+
+			"Ask it why: someone who had stolen seven such keys, and a host's, could have forged these lines.", r.RetiredKeys))
+	}
+	return sentences
+}

@@ -1,0 +1,141 @@
+"""Reads an exhibit, and makes every check that can refuse it: docs/protocol/exhibits.md."""
+
+from __future__ import annotations
+
+from typing import NamedTuple
+
+from chain import Checkpoint, Entry, Header, decrypt, read_entry, read_notes
+from later import read_text
+from notation import H, L, QUORUM, SERVERS, Reader, Refused, climb, require, share_root, signed, u8, whole
+from trust import Cluster, Grant, read_receipts, rising, witnessed_time
+
+MAGIC = b"shardwitness/2 exhibit\n"
+MAX_SIZE, MAX_ENTRIES = 2**28, 2**20
+HELD_NOW = 2
+
+
+class Word:
+    """What a server has signed about one epoch: docs/formats.md, section 6."""
+
+    def __init__(self, r: Reader) -> None:
+        start = r.at
+        self.server: int = r.uint(1, high=SERVERS - 1)
+        self.time: int = r.time()
+        self.kind: int = r.uint(1, high=HELD_NOW)
+        self.checkpoint: bytes = r.take(32)
+        self.ranges: list[tuple[int, int]] = r.list(Reader.range, 64)
+        ends = [-1] + [last for _, last in self.ranges]
+        require(all(end < first <= last <= 8192 for end, (first, last) in zip(ends, self.ranges)), "a word's ranges are out of order")
+        self.nonce: bytes = r.take(16) if self.kind == HELD_NOW else b""
+        self.digests: list[bytes] = [r.take(32) for _ in self.ranges] if self.kind == HELD_NOW else []
+        self.body: bytes = r.since(start)
+        self.size: int = r.uint(1, high=64)
+        self.leaf: int = r.uint(1, high=63)
+        self.path: list[bytes] = r.list(lambda r: r.take(32), 6)
+        self.signature: bytes = r.take(64)
+
+    def verifies(self, cluster: Cluster) -> bool:
+        """Whether it is signed with its server's newest key."""
+        root = climb(self.size, self.leaf, H(L("word") + self.body), self.path)
+        key = cluster.servers[self.server].generations[-1].sign
+        return root is not None and signed(key, self.signature, L("words") + cluster.id + u8(self.size) + root)
+
+    def is_for(self, header: Header) -> bool:
+        digest = H(L("marks") + header.fingerprint + header.name[:8])
+        return (self.kind == HELD_NOW and self.nonce == bytes(16) and self.checkpoint == header.checkpoint
+                and self.ranges == [(header.index, header.index)] and self.digests == [digest])
+
+
+class Batch(Header):
+    def __init__(self, r: Reader) -> None:
+        super().__init__(r)
+        self.ciphertext: bytes = r.take(self.size)
+        self.key: bytes = r.take(32)
+        self.words = [Word(r) for _ in range(QUORUM)]
+        self.chosen: list[int] = r.list(lambda r: r.uvar(self.count - 1), self.count)
+        require(self.chosen and rising(self.chosen), "a batch has no chosen entries, or they are out of order")
+
+    def open(self, cluster: Cluster, checkpoint: Checkpoint) -> list[Entry]:
+        require(self.signed_under(checkpoint), "the host has not signed a batch", "header-signature")
+        holders = {word.server for word in self.words if word.is_for(self) and word.verifies(cluster)}
+        require(len(holders) == QUORUM, "a batch lacks the word of seven servers", "words")
+        require(share_root(self.ciphertext) == self.root, "a ciphertext is not the one that the host signed", "root")
+        r, time = Reader(decrypt(self.key, self, self.ciphertext)), checkpoint.time
+        entries: list[Entry] = []
+        try:
+            for seq in range(self.first_seq, self.next_seq):
+                time, data, _ = read_entry(r, time)  # only the epoch's secret could check its tag
+                require(self.min_time <= time <= self.max_time, "its time is not one that its header covers")
+                entries.append(Entry(seq, time, data, True))
+        except Refused as error:
+            raise Refused("entry", f"an entry cannot be read: {error}") from None
+        try:
+            origins = read_notes(r, self.count).later.origins
+        except Refused:
+            origins = []
+        return [entry._replace(origin=origin) for entry, origin in zip(entries, origins)] or entries
+
+
+class Line(NamedTuple):
+    host: str
+    life: int
+    entry: Entry
+    witnessed: int | None
+    is_chosen: bool
+
+
+class Epoch:
+    def __init__(self, r: Reader) -> None:
+        self.checkpoint: Checkpoint = whole(Checkpoint, r.bytes(3072))
+        self.receipts = read_receipts(r)
+        self.batches: list[Batch] = r.list(Batch, 8192)
+        self.stream: tuple[bytes, int] = (self.checkpoint.enrollment.host, self.checkpoint.enrollment.life)
+        require(self.batches, "an epoch has no batch")
+
+    def open(self, cluster: Cluster, grant: Grant) -> list[Line]:
+        c, (host, life) = self.checkpoint, self.stream
+        require(grant.covers(host), "the grant does not cover a host", "grant")
+        c.verify(cluster)
+        require(c.marked, "an epoch is from before the switch to agreement", "unmarked")
+        witnessed = witnessed_time(cluster, c.receipt_version, c.hash, self.receipts)
+        require(witnessed is not None or not self.receipts, "an epoch's receipts do not save it", "not-saved")
+        lines: list[Line] = []
+        for batch in self.batches:
+            chosen = set(batch.chosen)
+            lines += [Line(host.decode(), life, entry, witnessed, place in chosen) for place, entry in enumerate(batch.open(cluster, c))]
+        return lines
+
+
+class Exhibit:
+    """An exhibit of which everything has passed."""
+
+    def __init__(self, file: bytes, trusted: Cluster) -> None:
+        require(file.startswith(MAGIC) and len(MAGIC) + 64 <= len(file) <= MAX_SIZE, "the exhibit is too short or too long")
+        body, signature = file[len(MAGIC):-64], file[-64:]
+        r = Reader(body)
+        cluster_file: bytes = r.bytes(4 << 20)
+        self.grant: Grant = whole(Grant, r.bytes())
+        self.case, self.program = read_text(r, 1024), read_text(r, 1024)
+        self.made: int = r.time()
+        self.epochs: list[Epoch] = r.list(Epoch, MAX_ENTRIES)
+        require(self.epochs and r.done(), "the exhibit is empty, or bytes are left over")
+        self.check_order()
+
+        self.cluster = Cluster(cluster_file, trusted)
+        require(self.grant.verifies(self.cluster) and self.grant.entries, "the grant is not this authority's, or is only for watching", "grant")
+        require(signed(self.grant.link, signature, L("exhibit") + H(body)), "the exhibit is not signed by its investigator", "signature")
+        self.lines = [line for epoch in self.epochs for line in epoch.open(self.cluster, self.grant)]
+        self.sha256: bytes = H(file)
+
+    def check_order(self) -> None:
+        spans = [(epoch.stream, batch.first_seq, batch.next_seq) for epoch in self.epochs for batch in epoch.batches]
+        in_order = all((stream, end) <= (later, first) for (stream, _, end), (later, first, _) in zip(spans, spans[1:]))
+        require(in_order, "batches are out of order, or share a number")
+        require(sum(end - first for _, first, end in spans) <= MAX_ENTRIES, "the exhibit opens too many entries")
+
+    def rekeyed_since(self, trusted: Cluster) -> list[int]:
+        """The servers whose words are under a key that the trusted file has retired."""
+        if self.cluster.includes(trusted.digest):
+            return []
+        holders = {word.server for epoch in self.epochs for batch in epoch.batches for word in batch.words}
+        return sorted(i for i in holders if self.cluster.servers[i].generations[-1].sign != trusted.servers[i].generations[-1].sign)
