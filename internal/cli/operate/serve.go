@@ -45,6 +45,8 @@ no other step. /readyz succeeds once it has caught up.`,
 	command.BytesFlag(cmd, &config.Limits.Memory, "memory-limit", "the memory that it may use; callers lose connections before it uses more; at least 512MiB\n"+
 		"(0 for 18GiB, or half of what the machine or its control group has if that is less)")
 	storeFlags(cmd, &config.Store)
+	cmd.Flags().BoolVar(&config.ListsAsInAFleet, "lists-as-in-a-fleet", false, "for scale models: compare with peers as seldom as for 40,000 hosts")
+	cmd.Flag("lists-as-in-a-fleet").Hidden = true
 	monitor, logger := command.MonitorFlags(cmd), command.LogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if config.Cluster, config.Identity, err = command.LoadClusterAndIdentity(config.ClusterFile, dir); err != nil {

@@ -19,6 +19,10 @@ type Summary struct {
 	WindowVerdicts map[string]uint64 `json:"window_verdicts,omitempty"`
 	HostsShared    string            `json:"hosts_shared"`
 	Relays         int               `json:"relays"`
+	// Shortcuts say where the run was easier or other than a real fleet's.
+	Shortcuts []string `json:"shortcuts,omitempty"`
+	// FullestLink is what the busiest server was sent in each second, if the run models the links.
+	FullestLink []float64 `json:"fullest_link_mb_per_s_at_fleet_size,omitempty"`
 
 	SavedMillis  Quantiles `json:"saved_ms"`
 	QuietMillis  float64   `json:"quiet_hosts_p99_ms"`
@@ -93,6 +97,10 @@ func (r *Result) Summary(windows []Window) *Summary {
 	s.RelayPeakRSS = Ratio(r.Cost.RelayPeakRSS, 1e6)
 	if r.Emitters == r.Hosts {
 		s.HostsShared = "only their processes"
+	}
+	if r.Workload.SharedChecks {
+		s.HostsShared += "; within each process: a cache of checked signatures"
+		s.Shortcuts = append(s.Shortcuts, "shared_checks: the emitters of a load process check each server's signature only once")
 	}
 	for _, n := range r.Violations {
 		s.Violations += n

@@ -54,6 +54,8 @@ type Cluster struct {
 	// Limits on each honest server that starts from now on. Zero leaves the default.
 	OpenFiles   int
 	MemoryLimit int64 // bytes
+	// ListsAsInAFleet has those servers compare their lists as seldom as a whole fleet's do.
+	ListsAsInAFleet bool
 
 	network *network
 
@@ -90,7 +92,7 @@ func CreateWith(agreement bool, dir string, addresses []string) (*Cluster, error
 	}
 	specs := make([]authority.ServerSpec, disperse.Servers)
 	err = each(All(), func(n int) (err error) {
-		specs[n] = authority.ServerSpec{Address: addresses[n], Site: SiteName(max(n-1, 0) / 3)}
+		specs[n] = authority.ServerSpec{Address: addresses[n], Site: SiteName(SiteOf(n))}
 		_, specs[n].Request, err = identity.Create(c.Identity(n), identity.Server, fmt.Sprint("server-", n))
 		return errors.Join(err, os.MkdirAll(c.Data(n), 0o700))
 	})

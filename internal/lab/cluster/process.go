@@ -51,6 +51,9 @@ func (c *Cluster) command(n int, how string) []string {
 		args = []string{c.Programs.Swlab(), "troubled", "--trouble", troubleFile}
 	default:
 		args = []string{c.Programs.Shardwitness(), "serve", "--metrics", c.MetricsAddress(n), "--pprof"}
+		if c.ListsAsInAFleet {
+			args = append(args, "--lists-as-in-a-fleet")
+		}
 	}
 	if c.MemoryLimit > 0 && how == "" {
 		args = append(args, fmt.Sprint("--memory-limit=", c.MemoryLimit))

@@ -22,6 +22,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/record"
 	"github.com/shardwitness/shardwitness/internal/lab/workload"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -87,6 +88,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	if l.Workload.HostsPerEmitter == 1 {
 		useManyThreads()
+	}
+	if l.Workload.SharedChecks {
+		chain.ShareChecks()
 	}
 	for _, i := range l.Faults {
 		if fault := l.Workload.Faults[i]; fault.Do == workload.Full {

@@ -95,6 +95,9 @@ func (c *Charge) localWorkload() *workload.Workload {
 }
 
 func (c *Charge) check(local *workload.Workload) error {
+	if local.IsSpreadOut() {
+		return errors.New("only 'swlab run' models distances and links: take round_trip_ms and link_mb_per_s_at_fleet_size out of the workload")
+	}
 	for _, n := range c.Servers {
 		if _, running := c.Cluster.PID(n); !running {
 			return fmt.Errorf("server %d is not running here: start it with 'swlab start'", n)
