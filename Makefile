@@ -62,7 +62,7 @@ bench: build
 	bin/peers $(BENCHFLAGS)
 
 # Each part compiles with other flags, so 'make -j' can run them side by side without repeating work.
-lint: lint-as-released lint-without-experiment lint-peers
+lint: lint-as-released lint-without-experiment lint-peers lint-other-systems
 
 lint-as-released:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
@@ -71,6 +71,10 @@ lint-as-released:
 
 lint-without-experiment:
 	GOEXPERIMENT= go vet ./...
+
+lint-other-systems:
+	GOOS=darwin GOARCH=arm64 $(BUILD) -o /dev/null ./cmd/shardwitness
+	GOOS=windows GOARCH=amd64 $(BUILD) -o /dev/null ./cmd/shardwitness
 
 lint-peers:
 	go vet -C tools/peers .

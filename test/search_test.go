@@ -17,6 +17,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 type searchRig struct {
@@ -237,7 +238,9 @@ func TestSearchResumesAndItsSlicesMerge(t *testing.T) {
 	r.expect(r.search("-e", "y", "--slice", "0/2", "--out", first), 1, "", "")
 
 	// A power cut has emptied one host's hits.
-	must(t, os.Truncate(filepath.Join(first, "hosts", half.lines[0].Host+".hits"), 0))
+	hitFiles, err := filepath.Glob(filepath.Join(first, "hosts", "*.hits"))
+	must(t, err)
+	must(t, os.Truncate(hitFiles[0], 0))
 	r.expect(r.run("merge-searches", second, first), 1, "", "")
 	if got := r.search("-e", "x", "--slice", "0/2", "--out", first); got.Kept != half.Hosts-1 || !bytes.Equal(got.Stdout, half.Stdout) {
 		t.Errorf("%d hosts of %d were kept: %s%s", got.Kept, half.Hosts, got.Stdout, got.Stderr)
@@ -249,4 +252,45 @@ func TestSearchResumesAndItsSlicesMerge(t *testing.T) {
 	if err := json.Unmarshal(out.Stdout, &estimate); err != nil || estimate.Hosts != 6 || estimate.Entries != 12 {
 		t.Errorf("the estimate is %s: %s", out.Stdout, out.Stderr)
 	}
+}
+
+func TestSearchTakesTheLongestNameOfAHost(t *testing.T) {
+	t.Parallel()
+	host := strings.Repeat("h", trust.MaxName)
+	r := searchRig{t, labtest.Up(t, host)}
+	r.emit(host, "x")
+	r.expect(r.search("-e", "x"), 0, "x", "")
+}
+
+func TestEveryCommandThatReadsHostsTakesGlobs(t *testing.T) {
+	t.Parallel()
+	hosts := []string{"WEB-1", "db-1", "mail-1", "web-2"}
+	r := searchRig{t, labtest.Up(t, hosts...)}
+	for _, host := range hosts {
+		r.emit(host, "of "+host)
+	}
+	expect := func(exit int, want string, args ...string) {
+		t.Helper()
+		out := runAsInvestigator(t, r.Cluster, args...)
+		said := string(out.Stdout) + string(out.Stderr)
+		if out.Exit != exit || !strings.Contains(said, want) || strings.Contains(said, "mail-1") {
+			t.Errorf("%q exits with %d, and should with %d and %q:\n%s", args, out.Exit, exit, want, said)
+		}
+	}
+	dir := t.TempDir()
+	expect(0, "3 hosts intact", "rebuild", "web-*", "db-1", "web-2", "--out", dir)
+	if written, _ := filepath.Glob(filepath.Join(dir, "hosts", "[Wdw]*", "entries.jsonl")); len(written) != 3 {
+		t.Errorf("the folder has %q", written)
+	}
+	expect(0, "of db-1", "rebuild", "db-?")
+	expect(2, "WEB-1, web-2", "rebuild", "web-*")
+	expect(2, "one host", "rebuild", "web-*", "--life", "1", "--out", t.TempDir())
+	expect(0, "2 hosts unbroken", "audit", "web-*")
+	expect(0, "WEB-1", "hosts", "web-*")
+	for _, args := range [][]string{{"rebuild"}, {"rebuild", "db-1", "--out", dir}, {"audit", "web-*"}, {"hosts"}} {
+		expect(1, `"wbe-*" matches no host`, append(args, "wbe-*")...)
+	}
+	must(t, r.Stop(0, 1, 2, 3))
+	expect(3, "some may be missing", "audit", "wbe-*", "--patience=1s")
+	expect(3, "some may be missing", "rebuild", "db-*", "--patience=1s")
 }

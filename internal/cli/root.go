@@ -15,12 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardwitness/shardwitness/internal/cli/authority"
 	"github.com/shardwitness/shardwitness/internal/cli/command"
-	"github.com/shardwitness/shardwitness/internal/cli/host"
-	"github.com/shardwitness/shardwitness/internal/cli/investigate"
-	"github.com/shardwitness/shardwitness/internal/cli/keys"
-	"github.com/shardwitness/shardwitness/internal/cli/operate"
 )
 
 func newRootCommand() *cobra.Command {
@@ -34,11 +29,7 @@ can forge it.`,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	addGroup(root, "write", "On a host:", host.Commands())
-	addGroup(root, "read", "For an investigator:", investigate.Commands())
-	addGroup(root, "operate", "For an operator:", operate.Commands())
-	addGroup(root, "identity", "On the machine that holds the keys:", keys.Commands())
-	addGroup(root, "authority", "For the offline authority:", authority.Commands())
+	addGroups(root)
 	command.ReadNumbersAsDecimal(root)
 	return root
 }

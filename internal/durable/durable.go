@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 )
 
 // ErrLocked means that another process is using a folder.
@@ -135,6 +136,25 @@ type osFS struct{}
 func (osFS) Rename(from, to string) error { return os.Rename(from, to) }
 func (osFS) Remove(name string) error     { return os.Remove(name) }
 
+// flag returns the mode as os.OpenFile takes it, apart from Direct.
+func (m Mode) flag() int {
+	switch {
+	case m&Create != 0:
+		return os.O_RDWR | os.O_CREATE | os.O_TRUNC
+	case m&Write != 0:
+		return os.O_RDWR
+	}
+	return os.O_RDONLY
+}
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
 func (o osFS) MkdirAll(dir string) error {
 	dir = filepath.Clean(dir)
 	if info, err := os.Stat(dir); err == nil && info.IsDir() {
@@ -162,6 +182,9 @@ func (osFS) List(dir string) ([]string, error) {
 }
 
 func (osFS) SyncDir(dir string) error {
+	if runtime.GOOS == "windows" { // which cannot sync a folder
+		return nil
+	}
 	f, err := os.Open(dir)
 	if err != nil {
 		return err

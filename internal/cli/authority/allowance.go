@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/authority"
 	"github.com/shardwitness/shardwitness/internal/cli/command"
+	"github.com/shardwitness/shardwitness/internal/glob"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -84,6 +85,10 @@ func newShowAllowancesCommand() *cobra.Command {
 		enrolled, err := a.Hosts()
 		if err != nil {
 			return err
+		}
+		named, err = glob.Expand(named, enrolled)
+		if err != nil {
+			return fmt.Errorf("%w among the enrolled hosts", err)
 		}
 		table := command.NewTable(cmd.OutOrStdout())
 		if len(named) > 0 {

@@ -27,7 +27,9 @@ func newAuditCommand() *cobra.Command {
 		Use:   "audit [HOST...]",
 		Short: "Check every host's chain of checkpoints, without reading its entries",
 		Long: `Audit checks, for a period, the signed checkpoints and headers of every host that
-the grant covers, or of those named. It lists the hosts and positions that need a
+the grant covers, or of those named, also by globs such as 'web-*'.
+
+It lists the hosts and positions that need a
 look: damage, crashes, wrong clocks, troubles with inputs, refused entries, and
 every time that the emitter was stopped. The open end of a host that is running is
 not listed, and nor is a last stop that is more recent than --silent-after. What has

@@ -5,7 +5,7 @@ import "github.com/spf13/cobra"
 
 // Commands returns the commands of this group.
 func Commands() []*cobra.Command {
-	return []*cobra.Command{
+	commands := []*cobra.Command{
 		newHostsCommand(),
 		newWatchCommand(),
 		newAuditCommand(),
@@ -14,6 +14,6 @@ func Commands() []*cobra.Command {
 		newRebuildCommand(),
 		newExhibitCommand(),
 		newVerifyCommand(),
-		newSalvageCommand(),
 	}
+	return append(commands, commandsOfThisSystem()...)
 }

@@ -55,10 +55,11 @@ type listedLife struct {
 func newHostsCommand() *cobra.Command {
 	var o hostsOptions
 	cmd := &cobra.Command{
-		Use:   "hosts",
+		Use:   "hosts [HOST...]",
 		Short: "List every host and life with its last sealed time, and flag the silent ones",
-		Long: `Hosts lists all that the grant covers. Each row rests on the host's own
-signature, so no server can invent one, and three cannot hide one. The states are:
+		Long: `Hosts lists all that the grant covers, or those that match names or globs such as
+'web-*'. Each row rests on the host's own signature, so no server can invent one,
+and three cannot hide one. The states are:
 
   running   it has sealed something lately
   silent    it has not, and did not stop cleanly
@@ -75,7 +76,6 @@ default that is a day for up to 4 hosts, an hour for 100, and none above 1,200.
 
 It exits with 3 if fewer than seven servers answered, with 1 if no server holds a
 host that the grant covers, and otherwise with 0.`,
-		Args: cobra.NoArgs,
 		RunE: o.run,
 	}
 	command.ClusterFlag(cmd, &o.cluster)
@@ -93,7 +93,14 @@ host that the grant covers, and otherwise with 0.`,
 	return cmd
 }
 
-func (o *hostsOptions) run(cmd *cobra.Command, _ []string) error {
+func (o *hostsOptions) run(cmd *cobra.Command, args []string) error {
+	globs, err := fleet.CompileHosts(args)
+	if err != nil {
+		return command.UsageError("%w", err)
+	}
+	if o.enrollments && len(globs) > 0 {
+		return command.UsageError("--enrollments is for all hosts: name none")
+	}
 	investigator, err := rebuild.Connect(o.cluster, o.identity)
 	if err != nil {
 		return err
@@ -119,6 +126,10 @@ func (o *hostsOptions) run(cmd *cobra.Command, _ []string) error {
 		return writeCensusEnrollments(cmd, census)
 	}
 	list := hostList{Complete: census.Complete, Lives: classify(census.Heads, began.Add(-o.silence), time.Now().Add(o.silence))}
+	if err := fleet.CheckEachMatches(globs, list.hostNames(), investigator); census.Complete && err != nil {
+		return err
+	}
+	list.Lives = slices.DeleteFunc(list.Lives, func(l listedLife) bool { return !globs.Matches(l.Host) })
 	hosts := list.hostNames()
 	if !cmd.Flags().Changed("look-back") && !investigator.OnlyWatches() {
 		o.lookBack = defaultLookBack(len(hosts))

@@ -1,6 +1,8 @@
 package investigate
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardwitness/shardwitness/internal/cli/command"
+	"github.com/shardwitness/shardwitness/internal/glob"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/investigate/export"
 	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
@@ -39,8 +42,9 @@ are not looked at, and the verdict says nothing of them.
 Evidence holds whole epochs with their secrets, so it discloses more than a range
 asks for. Rebuild says how much: read that before you hand the file on.
 
-With --out it takes many hosts, or all, and writes each into a folder of its own,
-with one summary.json and summary.html. Run the same command again to resume: hosts
+With --out it takes many hosts, globs such as 'web-*', or --all. It writes each host
+into a folder of its own, with one summary.json and summary.html.
+Run the same command again to resume: hosts
 that are done are kept, and the rest are rebuilt, as are those that were incomplete,
 had entries on their way, or have been purged since. The verdict is that of the
 worst host. With --slice, several machines share the hosts, each writing a folder
@@ -91,7 +95,7 @@ func (o *rebuildOptions) check(cmd *cobra.Command, hosts []string) error {
 		return command.UsageError("the range ends before it begins; sequence numbers start at 1")
 	case cmd.Flags().Changed("life") && req.Life == 0:
 		return command.UsageError("lives start at 1")
-	case req.Life != 0 && len(hosts) != 1:
+	case req.Life != 0 && (len(hosts) != 1 || glob.HasWildcard(hosts[0])):
 		return command.UsageError("each host counts its own lives: give --life with one host")
 	case o.all == (len(hosts) > 0):
 		return command.UsageError("name a host, or give --all, but not both")
@@ -125,8 +129,32 @@ func (o *rebuildOptions) run(cmd *cobra.Command, hosts []string) error {
 		round.Investigator = investigator
 		return o.many(cmd, round, req)
 	}
-	req.Host = hosts[0]
+	req.Host, err = onlyHost(cmd.Context(), investigator, hosts[0])
+	if err != nil {
+		return err
+	}
 	return o.one(cmd, investigator, req)
+}
+
+// onlyHost returns the host that a name stands for, or the one that a glob matches.
+func onlyHost(ctx context.Context, investigator *rebuild.Investigator, typed string) (string, error) {
+	if !glob.HasWildcard(typed) {
+		return typed, nil
+	}
+	globs, err := fleet.CompileHosts([]string{typed})
+	if err != nil {
+		return "", err
+	}
+	hosts, areAll, err := fleet.ListHosts(ctx, investigator, globs)
+	switch {
+	case err != nil:
+		return "", err
+	case len(hosts) > 1:
+		return "", command.UsageError("%q matches %s, and more than one host needs a folder: give --out", typed, fleet.FirstHosts(hosts))
+	case !areAll:
+		return "", command.ExitError{Code: rebuild.Incomplete.ExitCode(), Err: errors.New(sayUnlisted)}
+	}
+	return hosts[0], nil
 }
 
 func (o *rebuildOptions) many(cmd *cobra.Command, round fleet.Round, req rebuild.Request) error {

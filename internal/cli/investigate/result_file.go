@@ -13,8 +13,6 @@ import (
 	"strings"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/shardwitness/shardwitness/internal/cli/command"
 	"github.com/shardwitness/shardwitness/internal/durable"
 )
@@ -87,11 +85,7 @@ func (r *resultFile) open() (err error) {
 func openDirectly(name string) (*os.File, error) {
 	for _, standard := range []*os.File{os.Stdout, os.Stderr} {
 		if isOpenAs(name, standard) {
-			fd, err := unix.FcntlInt(standard.Fd(), unix.F_DUPFD_CLOEXEC, 0)
-			if err != nil {
-				return nil, err
-			}
-			return os.NewFile(uintptr(fd), name), nil
+			return duplicate(standard, name)
 		}
 	}
 	return os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
@@ -184,19 +178,6 @@ func isSamePlace(a, b string) bool {
 	return nameOfA == nameOfB && errOfA == nil && errOfB == nil && os.SameFile(infoOfA, infoOfB)
 }
 
-// createNameless returns a file in dir that can be given a name later, or nil if there can be none.
-func createNameless(dir string) *os.File {
-	file, err := os.OpenFile(dir, os.O_WRONLY|unix.O_TMPFILE, 0o600)
-	if err != nil {
-		return nil
-	}
-	if _, err := os.Stat(descriptorPath(file)); err != nil {
-		file.Close()
-		return nil
-	}
-	return file
-}
-
 func descriptorPath(file *os.File) string { return fmt.Sprintf("/proc/self/fd/%d", file.Fd()) }
 
 func (r *resultFile) newHiddenName() string {
@@ -223,7 +204,7 @@ func (r *resultFile) keep() error {
 	if r.hidden == "" {
 		signal.Ignore(syscall.SIGPIPE) // entries may still be on their way to a closed pipe
 		hidden := r.newHiddenName()
-		if err := unix.Linkat(unix.AT_FDCWD, descriptorPath(r.file), unix.AT_FDCWD, hidden, unix.AT_SYMLINK_FOLLOW); err != nil {
+		if err := giveName(r.file, hidden); err != nil {
 			return fmt.Errorf("cannot write %s: %w", r.name, err)
 		}
 		r.hidden = hidden
@@ -265,17 +246,8 @@ func (r *resultFile) syncName(path string) error {
 	return unlessUnsyncable(err)
 }
 
-func syncFileSystemOf(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return os.NewSyscallError("syncfs", unix.Syncfs(int(file.Fd())))
-}
-
 func (r *resultFile) syncFile(path string) error {
-	file, err := r.disk.Open(path, durable.Read)
+	file, err := r.disk.Open(path, modeForSync)
 	if err != nil {
 		return unlessUnsyncable(err)
 	}

@@ -5,13 +5,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
 	"github.com/shardwitness/shardwitness/internal/cli/command"
 	"github.com/shardwitness/shardwitness/internal/investigate/export"
@@ -81,14 +79,6 @@ func (o *outputOptions) produce(cmd *cobra.Command, prove proof) error {
 	}
 	sayFindings(cmd, report)
 	return exitOn(report.Verdict)
-}
-
-// widenPipe spares a pipe's two ends from waking each other every 64 kB. Where w
-// is no pipe, or the kernel refuses, nothing changes.
-func widenPipe(w io.Writer) {
-	if f, ok := w.(*os.File); ok {
-		unix.FcntlInt(f.Fd(), unix.F_SETPIPE_SZ, 1<<20)
-	}
 }
 
 func exitOn(verdict rebuild.Verdict) error {

@@ -22,7 +22,7 @@ const sayUnsaved = "some servers have listed this host, and seven hold nothing o
 // A Round goes through some hosts.
 type Round struct {
 	Investigator *rebuild.Investigator
-	Hosts        []string // none means all that the grant covers
+	Hosts        []string // names and globs; none means all that the grant covers
 	Slice        Slice    // of those
 	Jobs         int      // hosts at a time
 	// Progress is called after each host, by one goroutine at a time.
@@ -110,6 +110,7 @@ type reporter func(ctx context.Context, host string) (*rebuild.Report, error)
 
 // work is what a round does with its hosts.
 type work struct {
+	admit  func(hosts []string) error // if not nil, it may refuse the round
 	first  reporter
 	again  reporter     // for a host that was left unfinished; it may give no report
 	settle func() error // waits for whatever the reporters have left to do in the background
@@ -123,10 +124,14 @@ type work struct {
 func (r Round) run(ctx context.Context, inFolder, withReceipts []string, w work) (*Summary, error) {
 	s := NewSummary()
 	s.Slice = r.Slice
-	hosts := slices.Concat(r.Hosts, inFolder)
+	names, globs, err := r.namesAndGlobs()
+	if err != nil {
+		return nil, err
+	}
+	hosts := slices.Concat(names, inFolder)
 	seen := setOf(inFolder)
-	if len(r.Hosts) == 0 {
-		listed, areAll, err := r.Investigator.HostNames(ctx)
+	if len(names) == 0 || len(globs) > 0 {
+		listed, areAll, err := ListHosts(ctx, r.Investigator, globs)
 		if err != nil {
 			return nil, err
 		}
@@ -134,7 +139,7 @@ func (r Round) run(ctx context.Context, inFolder, withReceipts []string, w work)
 			s.Unlisted = true
 			s.Verdict = rebuild.Incomplete
 		}
-		hosts = slices.Concat(inFolder, listed, withReceipts)
+		hosts = slices.Concat(hosts, listed, globs.Filter(withReceipts))
 		seen = setOf(slices.Concat(inFolder, listed))
 	}
 	slices.Sort(hosts)
@@ -143,6 +148,11 @@ func (r Round) run(ctx context.Context, inFolder, withReceipts []string, w work)
 		return nil, NoHostsError(r.Investigator)
 	}
 	hosts = slices.DeleteFunc(hosts, func(host string) bool { return !r.Slice.Has(host) })
+	if w.admit != nil {
+		if err := w.admit(hosts); err != nil {
+			return nil, err
+		}
+	}
 
 	reports, err := r.reportOnEach(ctx, hosts, w.first)
 	if err := cmp.Or(err, w.settle()); err != nil {
@@ -153,7 +163,7 @@ func (r Round) run(ctx context.Context, inFolder, withReceipts []string, w work)
 	if err := cmp.Or(err, w.settle()); err != nil {
 		return nil, err
 	}
-	named := setOf(r.Hosts)
+	named := setOf(names)
 	for i, report := range reports {
 		switch {
 		case report != nil:

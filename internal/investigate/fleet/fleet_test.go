@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"fmt"
+	"os"
 	"sync/atomic"
 	"testing"
 
@@ -60,5 +61,23 @@ func TestManyCrashesCannotPushAHoleOutOfTheSummary(t *testing.T) {
 	summary.Add(abridge(report))
 	if summary.Reservations[rebuild.OpenEnd] != 1 {
 		t.Errorf("the summary counts %v", summary.Reservations)
+	}
+}
+
+func TestHostsThatADiskCannotTellApartAreRefused(t *testing.T) {
+	f := &folder{dir: t.TempDir()}
+	if err := os.Mkdir(f.path(hostsDir), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	twins := []string{"WEB-1", "db-1", "web-1"}
+	if err := f.checkNames(twins); err != nil {
+		t.Errorf("on a disk that tells them apart: %v", err)
+	}
+	// With this link, the folder looks as it would on a disk that ignores case.
+	if err := os.Symlink(hostsDir, f.path("HOSTS")); err != nil {
+		t.Fatal(err)
+	}
+	if f.checkNames(twins) == nil || f.checkNames(twins[:2]) != nil {
+		t.Error("it does not refuse just the names that differ only in case")
 	}
 }

@@ -80,7 +80,7 @@ func (r Round) Rebuild(ctx context.Context, dir string, order Order) (*Summary, 
 	defer syncer.Close()
 	f.shelver = &shelver{folder: f, syncer: syncer}
 
-	s, err := r.run(ctx, inFolder, receipts.hosts(), work{first: f.rebuildHost, again: f.rebuildAgain, settle: f.shelver.wait})
+	s, err := r.run(ctx, inFolder, receipts.hosts(), work{admit: f.checkNames, first: f.rebuildHost, again: f.rebuildAgain, settle: f.shelver.wait})
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +105,9 @@ func (f *folder) prepare() (hosts []string, err error) {
 	if err := durable.OS.MkdirAll(f.path(hostsDir)); err != nil {
 		return nil, err
 	}
-	return durable.OS.List(f.path(hostsDir))
+	names, err := durable.OS.List(f.path(hostsDir))
+	// No host's name begins with a dot, but the Finder leaves such files wherever it has looked.
+	return slices.DeleteFunc(names, func(name string) bool { return name[0] == '.' }), err
 }
 
 // An orderRecord is all that the files in a folder depend on, as orderFile has it.

@@ -31,7 +31,7 @@ func (s *Search) Estimate(ctx context.Context, round fleet.Round) (*Estimate, er
 	}
 	e := &Estimate{Hosts: len(scope.hosts), Unlisted: !scope.isComplete || !census.Complete}
 	for _, head := range census.Heads {
-		if s.hosts.match(head.Host) && round.Slice.Has(head.Host) {
+		if s.hosts.Matches(head.Host) && round.Slice.Has(head.Host) {
 			e.Entries += entriesWithin(head, s.question.Since, s.question.Until)
 		}
 	}

@@ -139,14 +139,20 @@ func (f *folder) begin(wanted order, settle func(*order) error) error {
 
 func (f *folder) close() { f.lock.Close() }
 
-func hostPath(dir, host, suffix string) string { return filepath.Join(dir, hostsDir, host+suffix) }
+// hostPath goes by a hash. A host's name can be too long for a file's, be reserved on Windows, or differ from another only in case.
+func hostPath(dir, host, suffix string) string {
+	sum := sha256.Sum256([]byte(host))
+	return filepath.Join(dir, hostsDir, fmt.Sprintf("%x%s", sum[:16], suffix))
+}
 
 // withEarlierHosts adds to some hosts those that have a result in the folder.
 func (f *folder) withEarlierHosts(hosts []string) ([]string, error) {
 	files, err := os.ReadDir(filepath.Join(f.dir, hostsDir))
 	for _, file := range files {
-		if host, isResult := strings.CutSuffix(file.Name(), resultSuffix); isResult {
-			hosts = append(hosts, host)
+		var result struct{ Host string }
+		path := filepath.Join(f.dir, hostsDir, file.Name())
+		if strings.HasSuffix(path, resultSuffix) && readJSON(path, &result) == nil && path == hostPath(f.dir, result.Host, resultSuffix) {
+			hosts = append(hosts, result.Host)
 		}
 	}
 	return hosts, err

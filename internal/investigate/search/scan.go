@@ -63,7 +63,7 @@ func (s *scanner) take(e rebuild.Entry) error {
 // isOfAWantedSource is true of an entry that has no sealed source, since that may have come by any.
 func (s *scanner) isOfAWantedSource(e *rebuild.Entry) bool {
 	if e.Source != s.source {
-		s.source, s.wantedSource = e.Source, s.sources.match(e.Source)
+		s.source, s.wantedSource = e.Source, s.sources.Matches(e.Source)
 		s.noteSource()
 	}
 	return e.Source == "" || s.wantedSource
@@ -71,10 +71,9 @@ func (s *scanner) isOfAWantedSource(e *rebuild.Entry) bool {
 
 // noteSource keeps which globs have met a source, so that a mistyped one does not pass for a source with no hit.
 func (s *scanner) noteSource() {
-	for i, glob := range s.sources {
-		pattern := s.question.Sources[i]
-		if s.source != "" && !slices.Contains(s.result.SourcesMet, pattern) && glob.MatchString(s.source) {
-			s.result.SourcesMet = append(s.result.SourcesMet, pattern)
+	for _, glob := range s.sources {
+		if s.source != "" && !slices.Contains(s.result.SourcesMet, glob.Text) && glob.Matches(s.source) {
+			s.result.SourcesMet = append(s.result.SourcesMet, glob.Text)
 		}
 	}
 }

@@ -3,7 +3,6 @@ package search
 import (
 	"context"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -13,32 +12,7 @@ import (
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
-// globs are patterns in which * stands for any characters and ? for one. They ignore case. None at all match everything.
-type globs []*regexp.Regexp
-
-func compileGlobs(patterns []string) (globs, error) {
-	wildcards := strings.NewReplacer(`\*`, ".*", `\?`, ".")
-	var compiled globs
-	for _, pattern := range patterns {
-		glob, err := regexp.Compile("(?is)^" + wildcards.Replace(regexp.QuoteMeta(pattern)) + "$")
-		if err != nil {
-			return nil, fmt.Errorf("the pattern %.200q: %w", pattern, err)
-		}
-		compiled = append(compiled, glob)
-	}
-	return compiled, nil
-}
-
-func (g globs) match(name string) bool {
-	return len(g) == 0 || slices.ContainsFunc(g, func(glob *regexp.Regexp) bool { return glob.MatchString(name) })
-}
-
-func checkHosts(patterns, inventory []string) error {
-	for _, pattern := range patterns {
-		if err := trust.CheckPattern(strings.ReplaceAll(pattern, "?", "*")); err != nil {
-			return err
-		}
-	}
+func checkInventory(inventory []string) error {
 	for _, host := range inventory {
 		if err := trust.CheckName(host); err != nil {
 			return fmt.Errorf("in the inventory: %w", err)
@@ -63,18 +37,14 @@ func (s *Search) findScope(ctx context.Context, round fleet.Round) (*scope, erro
 	if isComplete && len(known) == 0 {
 		return nil, fleet.NoHostsError(round.Investigator)
 	}
-	// A mistyped name must not pass for a host on which nothing was found.
-	for i, glob := range s.hosts {
-		if isComplete && !slices.ContainsFunc(known, glob.MatchString) {
-			return nil, fmt.Errorf("%q matches no host that has written, among those that the grant covers, which are %.200q: 'shardwitness hosts' lists them",
-				s.question.Hosts[i], strings.Join(round.Investigator.Patterns(), " "))
-		}
+	if err := fleet.CheckEachMatches(s.hosts, known, round.Investigator); isComplete && err != nil {
+		return nil, err
 	}
 
 	found := &scope{isComplete: isComplete}
 	for _, host := range known {
 		switch {
-		case !s.hosts.match(host) || !round.Slice.Has(host):
+		case !s.hosts.Matches(host) || !round.Slice.Has(host):
 		case round.Investigator.Covers(host):
 			found.hosts = append(found.hosts, host)
 		default:
@@ -115,7 +85,7 @@ func (s *Search) settleWindow(ctx context.Context, investigator *rebuild.Investi
 	var quietest *rebuild.Head
 	for i, head := range census.Heads {
 		isRunning := !head.Stopped && !head.Revoked && now.Sub(head.Sealed).Abs() < longestSilence
-		if isRunning && s.hosts.match(head.Host) && (quietest == nil || head.Sealed.Before(quietest.Sealed)) {
+		if isRunning && s.hosts.Matches(head.Host) && (quietest == nil || head.Sealed.Before(quietest.Sealed)) {
 			quietest = &census.Heads[i]
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/glob"
 	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
 	"github.com/shardwitness/shardwitness/internal/investigate/search/match"
 	"github.com/shardwitness/shardwitness/rebuild"
@@ -33,8 +34,8 @@ type Question struct {
 type Search struct {
 	question Question
 	matcher  *match.Matcher
-	hosts    globs
-	sources  globs
+	hosts    glob.Set
+	sources  glob.Set
 }
 
 // New checks a question.
@@ -43,11 +44,11 @@ func New(q Question) (*Search, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := checkHosts(q.Hosts, q.Inventory); err != nil {
+	if err := checkInventory(q.Inventory); err != nil {
 		return nil, err
 	}
-	hosts, hostsErr := compileGlobs(q.Hosts)
-	sources, sourcesErr := compileGlobs(q.Sources)
+	hosts, hostsErr := fleet.CompileHosts(q.Hosts)
+	sources, sourcesErr := glob.Compile(q.Sources)
 	return &Search{question: q, matcher: matcher, hosts: hosts, sources: sources}, errors.Join(hostsErr, sourcesErr)
 }
 

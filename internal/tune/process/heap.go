@@ -1,3 +1,5 @@
+//go:build linux
+
 package process
 
 import (
@@ -10,27 +12,6 @@ import (
 
 	"golang.org/x/sys/unix"
 )
-
-// The heap of a rebuild, an audit or a verification.
-const (
-	rebuildLimit = 800 << 20 // the collector works harder before 1 GiB is reached
-	rebuildHuge  = 512 << 20 // short of the limit, since the kernel refills the holes in huge pages
-	rebuildFloor = 32 << 20
-)
-
-// ballast is never touched, so it takes no memory. It spares a rebuild the ten
-// collections, each stopping every core, that a heap goes through to reach its size.
-var ballast [][]byte
-
-func ShapeRebuildHeap() {
-	if os.Getenv("GOMEMLIMIT") == "" && ballast == nil {
-		for range rebuildFloor / heapPiece {
-			ballast = append(ballast, make([]byte, heapPiece))
-		}
-		adviseHugeHeap(rebuildHuge)
-		debug.SetMemoryLimit(rebuildLimit)
-	}
-}
 
 const (
 	// emitLimit keeps an emitter within 64 MB. The program's own pages take over 20 MB of those,
@@ -66,7 +47,6 @@ func LimitEmitHeap(ctx context.Context) {
 }
 
 const (
-	heapPiece    = 8 << 20
 	hugePage     = 2 << 20
 	prepareEvery = 100 * time.Millisecond
 	// The heap is prepared this far beyond its size, and an eighth of that size more.
