@@ -90,7 +90,8 @@ func (s *StreamState) holdingInMemory(asked *agree.Vote, bill *budget.Work) (hol
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if b := s.voteEqualTo(asked); b != nil {
-		if b.isSynced.Load() {
+		// A vote from the file is vouched for even before it is synced again. The asker only copies it, which is no echo.
+		if b.isSynced.Load() || b.isLoaded {
 			return agree.HasVote, false
 		}
 		return agree.Unknown, false
