@@ -5,15 +5,15 @@
 **The problem.** The arguments for R9, R16 and R36 are about faults that come and go. Such arguments were wrong more than once, and the simulator reaches a history of twenty exact steps only by luck.
 
 **What was built.** `internal/lab/model` has one contested position, a thief, liars who come and go, new disks, repair, and messages that are late or never come. It sorts the servers, and searches every state.
-It shares no code with the servers. Each of its 22 rules can be taken out, and a test demands a violation for each, so that the model is known to be able to find one.
+It shares no code with the servers. Each of its 25 rules can be taken out, and a test demands a violation for each, so that the model is known to be able to find one.
 
     go test ./internal/lab/model -v          # prints a shortest history for each rule
     go test ./internal/lab/model -v -large
 
 | Servers | Model | States | In CI |
 |---|---|---|---|
-| 4 | Two records | 4,583 | Yes |
-| 4 | Lists are read one by one. | 28,025 | Yes |
+| 4 | Two records | 4,823 | Yes |
+| 4 | Lists are read one by one. | 28,265 | Yes |
 | 4 | Three records, one of them unmarked and stored before the upgrade | 514,034 | Yes |
 | 4 | Three records, and lists one by one | 3,461,677 | No |
 | 7 | No thief, and lists one by one | 243,041 | Yes |
@@ -23,13 +23,14 @@ It shares no code with the servers. Each of its 22 rules can be taken out, and a
 | 10 | No thief | 33,113 | Yes |
 | 10 | Two records | 19,790,326 | No |
 
-None has a violation. A first version packed each state into 16 bytes, and was hard to read. This one keeps plain structs, and reaches exactly as many states in each row.
+None has a violation. A first version packed each state into 16 bytes, and was hard to read. This one keeps plain structs, and reached exactly as many states in each row.
 
 **What it found.**
 
 - [Lists outlived their faults](bugs/lists-outlive-a-fault.md), in the rules as they were before agreement. It takes seven servers to show.
 - A refill that asks only about listed votes forgets a record that is no codeword, since everybody has stored that and repair excuses it.
 - An unmarked record that repair brings must not end the votes for its rivals.
+- A host that counts receipts of any age (R41) must drop those of a key that is retired. Seven servers could otherwise be taken over in turn, and each sign for a batch that nobody keeps.
 
 **What it leaves out.** It has no cuts, no bound on votes, and no rebuild. The first version also had a summary of the rebuild's rules without agreement, and found the known forks and wrong answers there.
 That part was dropped, since every one of those needs a rival on an honest server, which the model forbids outright.

@@ -1,5 +1,5 @@
 // Package model searches every state of one contested place in a stream, to check the
-// rules by which servers agree (R8, R9), repair (R15), refill (R16) and stop being faults (R36).
+// rules by which servers agree (R8, R9), sign (R41), repair (R15), refill (R16) and stop being faults (R36).
 // It shares no code with the servers, so it checks the rules and not their implementation.
 //
 // There are 3f+1 servers, of which f may be faults at one time. A fault is a server that has been
@@ -9,6 +9,8 @@
 // old to count, may reach anybody at any time or never. A liar says everything to everybody. That
 // covers loss, delay, partitions and selective echoes. A crash changes nothing that is synced, so it
 // is a step only where a rule about syncing is taken out. A rollback is a lost disk and some steps.
+//
+// The host may be frozen with its clocks for any time, so it counts receipts of any age.
 //
 // The model has no cuts, and no bound on votes. It has no rebuild either: a record opens only if
 // an honest server serves it, so a rebuild is safe wherever honest servers have stored no rivals.
@@ -75,6 +77,10 @@ const (
 	AgreeBeforeReceipt
 	ReceiptsAreForNames
 
+	SecureBeforeReceipt
+	SevenHaveStored
+	StolenKeysAreRetired
+
 	OneVote
 	SevenEchoes
 	EchoesAreForNames
@@ -91,7 +97,7 @@ const (
 	OnlyAnswersDeny
 	FourHaveACopiedVote
 
-	ReceiptsExpire
+	StoredWordsExpire
 	EchoesExpire
 	ListsExpire
 	FirstWait
@@ -102,9 +108,12 @@ const (
 
 var ruleNames = [ruleCount]string{
 	SyncBeforeEcho:            "R8: a vote is synced before it is echoed",
-	SyncBeforeReceipt:         "R8: a record is synced before its receipt",
-	AgreeBeforeReceipt:        "R8: a record is agreed before its receipt",
+	SyncBeforeReceipt:         "R8: a record is synced before it is said to be stored",
+	AgreeBeforeReceipt:        "R8: a record is agreed before it is said to be stored",
 	ReceiptsAreForNames:       "R11: a receipt covers the signature",
+	SecureBeforeReceipt:       "R41: a record is secured before its receipt",
+	SevenHaveStored:           "R41: that takes seven who have stored it",
+	StolenKeysAreRetired:      "R41: a receipt stops counting when its key is retired",
 	OneVote:                   "R9: no vote beside a rival",
 	SevenEchoes:               "R9: it takes seven echoes",
 	EchoesAreForNames:         "R9: an echo covers the signature",
@@ -118,7 +127,7 @@ var ruleNames = [ruleCount]string{
 	VotesBeforeStretches:      "R16: a vote that becomes a record is in one list or the other",
 	OnlyAnswersDeny:           "R16: a peer that is not heard may have it",
 	FourHaveACopiedVote:       "R16: four peers have a vote that is copied",
-	ReceiptsExpire:            "R36: receipts expire",
+	StoredWordsExpire:         "R36: the word that a record is stored expires",
 	EchoesExpire:              "R36: echoes expire",
 	ListsExpire:               "R36: lists expire",
 	FirstWait:                 "R36: the first wait",

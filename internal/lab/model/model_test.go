@@ -50,7 +50,8 @@ func TestEachRuleIsNeeded(t *testing.T) {
 	for rule := allKept + 1; rule < ruleCount; rule++ {
 		m, want := Model{Faults: 1, Without: rule}, RivalsStored
 		switch rule {
-		case SyncBeforeReceipt, AgreeBeforeReceipt, ReceiptsAreForNames, ReceiptsExpire, FirstWait:
+		case SyncBeforeReceipt, AgreeBeforeReceipt, ReceiptsAreForNames, StoredWordsExpire, FirstWait,
+			SecureBeforeReceipt, SevenHaveStored, StolenKeysAreRetired:
 			want = SavedIsLost
 		case UnmarkedRecordsEndNoRival:
 			m.ThreeRecords, m.Upgraded, m.NoSaves = true, true, true

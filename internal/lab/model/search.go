@@ -50,7 +50,7 @@ func (m *Model) canonical(w world) world {
 	servers := w.servers[:m.servers()]
 	for i := range servers {
 		if w.isSaved || m.NoSaves {
-			servers[i].oldReceipt = false
+			servers[i].oldWord, servers[i].hasSigned, servers[i].hasStolenKey = false, false, false
 		}
 		if m.NoSaves {
 			servers[i].deniedShares = 0

@@ -17,8 +17,13 @@ type server struct {
 	votes, stored records
 
 	// What it would not say now, and may still count.
-	oldEchoes  records
-	oldReceipt bool // for the host's record
+	oldEchoes records
+	oldWord   bool // that it has stored the host's record
+
+	// hasSigned says that the host may have its receipt. No time and no loss of a disk takes that back.
+	hasSigned bool
+	// hasStolenKey says that the key with which it has lied is not retired yet.
+	hasStolenKey bool
 
 	// These are only for Model.SlowLists. The last two are about the list that it has given to the reader.
 	isReader     bool
@@ -43,8 +48,8 @@ func (m *Model) mayVote(s server, record records) bool {
 	return !s.has().hasAny(rivalsOf(record)) || !m.keeps(OneVote)
 }
 
-// signs reports whether an honest server would now give a receipt that the host takes for its own record's.
-func (m *Model) signs(s server) bool {
+// saysStored reports whether an honest server would now say what others take to mean that it has stored the host's record.
+func (m *Model) saysStored(s server) bool {
 	switch {
 	case !m.keeps(AgreeBeforeReceipt):
 		return m.echoes(s).hasAny(hosts)
@@ -69,13 +74,14 @@ func (m *Model) needsVote(s server, record records) bool {
 
 // withDisk returns a server whose disk has changed. What it may have said before goes on counting.
 func (m *Model) withDisk(s server, votes, stored records) server {
-	echoed, hasSigned := s.oldEchoes|m.echoes(s), s.oldReceipt || m.signs(s)
+	echoed, saidStored := s.oldEchoes|m.echoes(s), s.oldWord || m.saysStored(s)
 	if s.phase == liar {
-		echoed, hasSigned = m.allRecords(), true
+		echoed, saidStored = m.allRecords(), true
+		s.hasStolenKey = true
 	}
 	s.votes, s.stored = votes, stored
 	s.oldEchoes = echoed &^ m.echoes(s)
-	s.oldReceipt = hasSigned && !m.signs(s)
+	s.oldWord = saidStored && !m.saysStored(s)
 	return s
 }
 
@@ -101,8 +107,11 @@ func (m *Model) afterWait(s server) server {
 	if m.keeps(EchoesExpire) {
 		s.oldEchoes = 0
 	}
-	if m.keeps(ReceiptsExpire) {
-		s.oldReceipt = false
+	if m.keeps(StolenKeysAreRetired) {
+		s.hasStolenKey = false
+	}
+	if m.keeps(StoredWordsExpire) {
+		s.oldWord = false
 	}
 	if m.keeps(ListsExpire) {
 		s.deniedVotes, s.deniedShares = 0, 0
@@ -121,7 +130,7 @@ func (s server) rank() uint64 {
 	for _, set := range [...]records{records(s.phase), s.votes, s.stored, s.oldEchoes, s.deniedVotes, s.deniedShares} {
 		rank = rank<<8 | uint64(set)
 	}
-	for _, flag := range [...]bool{s.oldReceipt, s.isReader} {
+	for _, flag := range [...]bool{s.oldWord, s.hasSigned, s.hasStolenKey, s.isReader} {
 		rank <<= 1
 		if flag {
 			rank++

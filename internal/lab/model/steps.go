@@ -4,7 +4,7 @@ package model
 type world struct {
 	servers [10]server
 	agreed  records // what any honest server has ever stored
-	isSaved bool    // the host has counted seven receipts for its record
+	isSaved bool    // the host has counted seven receipts for its record, or an honest server has secured it
 }
 
 // nobody is the number of a server that does not exist.
@@ -72,6 +72,7 @@ func (t *turn) takeAllSteps() {
 			continue
 		}
 		t.serveProbation(i, me)
+		t.sign(i, me)
 		for _, record := range t.eachRecord() {
 			t.breakSyncs(i, me, record)
 			t.copyVote(i, me, record)
@@ -87,12 +88,34 @@ func (t *turn) takeAllSteps() {
 // exists reports whether anybody can offer or serve a record that passes the checks.
 func (t *turn) exists(record records) bool { return record == hosts || !t.NoThief }
 
+// sign is R41. One honest server's count is taken for a save, which is more than the host needs.
+// In an unmarked epoch the host makes the same count itself, and must not be frozen meanwhile (R36).
+func (t *turn) sign(i int, me server) {
+	if t.from.isSaved || t.NoSaves || !t.saysStored(me) {
+		return
+	}
+	if !t.keeps(SecureBeforeReceipt) {
+		me.hasSigned = true
+		t.change(i, me, "signs for", hosts)
+		return
+	}
+	enough := t.witnesses()
+	if !t.keeps(SevenHaveStored) {
+		enough--
+	}
+	if t.countSaying(i, func(s server) bool { return t.saysStored(s) || s.oldWord }) >= enough {
+		next := t.from
+		next.isSaved = true
+		t.yield(step{server: i, does: "has its peers' words, and signs for", record: hosts}, next)
+	}
+}
+
 // hostCounts is R11.
 func (t *turn) hostCounts() {
 	if t.from.isSaved || t.NoSaves {
 		return
 	}
-	receipts := t.countSaying(nobody, func(s server) bool { return t.signs(s) || s.oldReceipt })
+	receipts := t.countSaying(nobody, func(s server) bool { return s.hasSigned || s.hasStolenKey })
 	if receipts >= t.quorum() {
 		next := t.from
 		next.isSaved = true
@@ -106,7 +129,7 @@ func (t *turn) fail(i int, me server) {
 	if me.phase == sound && faults == t.Faults {
 		return
 	}
-	t.change(i, server{phase: liar, deniedVotes: me.deniedVotes, deniedShares: me.deniedShares}, "is taken over", 0)
+	t.change(i, server{phase: liar, hasSigned: me.hasSigned, deniedVotes: me.deniedVotes, deniedShares: me.deniedShares}, "is taken over", 0)
 	t.change(i, t.withDisk(me, 0, 0).in(inFirstWait), "gets an empty disk", 0)
 }
 
