@@ -87,10 +87,14 @@ func (s *server) trySight(ctx context.Context, client *wire.Client, hosts []int)
 	if !calm || time.Now().Before(before.mayNotKnowUntil()) {
 		return false
 	}
-	seen := sighting{server: s.n, at: s.now(), owed: before.owed(time.Now()), held: map[int]*holdings.Held{}}
+	askedAt := time.Now()
+	seen := sighting{server: s.n, at: s.now(), owed: before.owed(askedAt), held: map[int]*holdings.Held{}}
 	status, err := cluster.AskStatus(ctx, client, s.n)
 	if err != nil || status.State != chain.Ready {
 		return false
+	}
+	if vouched := vouchedUntil(&status, askedAt); vouched.After(seen.owed) {
+		seen.owed = vouched
 	}
 	admitsHoles := status.BehindEntries > 0 || status.Unrepaired > 0
 	for _, host := range hosts {
@@ -111,6 +115,14 @@ func (s *server) trySight(ctx context.Context, client *wire.Client, hosts []int)
 	defer s.run.mu.Unlock()
 	s.sightings = append(s.sightings, seen)
 	return true
+}
+
+// vouchedUntil returns the time before which a server says that it holds all saves (R24), or the zero time.
+func vouchedUntil(status *wire.Status, askedAt time.Time) time.Time {
+	if status.State != chain.Ready || status.Unsettled > 0 {
+		return time.Time{}
+	}
+	return askedAt.Add(-status.ComparedAgo)
 }
 
 func saysReadyFor(ctx context.Context, client *wire.Client, server, host int) bool {
@@ -139,7 +151,8 @@ func sample(w *workload.Workload, fault int) (hosts []int) {
 // awaitNotice gives servers the time that R24 allows them to notice the last saves
 // that a fault kept from them. It returns the time before which they owe all saves.
 func (r *run) awaitNotice(ctx context.Context, loadEnded time.Time) time.Time {
-	if len(r.workload.Faults) == 0 {
+	isLarge := r.workload.Hosts >= largeFleet
+	if len(r.workload.Faults) == 0 && !isLarge {
 		return time.Now().Add(-noticeLimit)
 	}
 	r.say("giving the servers time to notice what they lack")
@@ -152,7 +165,7 @@ func (r *run) awaitNotice(ctx context.Context, loadEnded time.Time) time.Time {
 	var group errgroup.Group
 	for _, s := range r.servers {
 		group.Go(func() error {
-			err := s.sight(ctx, len(r.workload.Faults))
+			err := s.sightAtTheEnd(ctx, loadEnded)
 			if err != nil && !s.crashed() {
 				r.result.Violate(check.Progress, "server %d was still not ready for every host, %v after the last fault:\n%s", s.n, catchUpPatience, cluster.Tail(r.cluster.Log(s.n)))
 			}
@@ -161,6 +174,49 @@ func (r *run) awaitNotice(ctx context.Context, loadEnded time.Time) time.Time {
 	}
 	r.allCaughtUp = group.Wait() == nil
 	return loadEnded
+}
+
+// sightAtTheEnd is the last sighting of s, after which its files must have all that was saved.
+func (s *server) sightAtTheEnd(ctx context.Context, loadEnded time.Time) error {
+	client, err := s.cluster.Client()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	askStatus := func() (wire.Status, error) { return cluster.AskStatus(ctx, client, s.n) }
+	fleet := fleet{hosts: s.workload.Hosts, hasThieves: len(s.stolenHosts()) > 0}
+	if err := fleet.awaitComparison(ctx, loadEnded, askStatus); err != nil {
+		return err
+	}
+	return s.sight(ctx, len(s.workload.Faults))
+}
+
+// A fleet is what decides how soon a server must know that it lacks nothing.
+type fleet struct {
+	hosts      int
+	hasThieves bool // who can keep their own streams unsettled for ever
+}
+
+// awaitComparison waits until a server of a large fleet is behind in nothing, by lists that it has asked for since some time.
+//
+// Its lists are further apart than noticeLimit. Until the next ones it says "ready", as of the last, whatever it has
+// missed since (R24). A server of a small fleet gets no such wait, and so is held to noticeLimit.
+func (f fleet) awaitComparison(ctx context.Context, since time.Time, askStatus func() (wire.Status, error)) error {
+	if f.hosts < largeFleet {
+		return nil
+	}
+	for {
+		waited := time.Since(since)
+		status, err := askStatus()
+		isCaughtUp := err == nil && status.State == chain.Ready && status.BehindEntries == 0
+		isSettled := status.Unsettled == 0 || f.hasThieves
+		if isCaughtUp && isSettled && status.ComparedAgo <= waited {
+			return nil
+		}
+		if err := cluster.Sleep(ctx, sightEvery); err != nil {
+			return err
+		}
+	}
 }
 
 // checkHoldings judges the sightings, and then stops the servers and reads their files.

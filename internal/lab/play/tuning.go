@@ -13,6 +13,8 @@ const (
 	catchUpPatience = 2 * time.Minute
 	// noticeLimit is how long a running server may take to notice that it lacks something (R24).
 	noticeLimit = 10 * time.Second
+	// From largeFleet hosts on, a server rests for half of that or more between two lists of a peer.
+	largeFleet = 2500
 
 	// maxRollback bounds the age of the disk, or of the files, that a fault puts back.
 	maxRollback workload.Seconds = 10
