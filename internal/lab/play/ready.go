@@ -219,12 +219,31 @@ func (f fleet) awaitComparison(ctx context.Context, since time.Time, askStatus f
 	}
 }
 
+// sayWhoIsNotLevel lets a reader tell a server that knows of a hole in its files from one that does not.
+func (r *run) sayWhoIsNotLevel(ctx context.Context) {
+	client, err := r.cluster.Client()
+	if err != nil {
+		return
+	}
+	defer client.Close()
+	for _, n := range cluster.All() {
+		if slices.Contains(r.workload.Rebuild.Hostile, n) || slices.Contains(r.workload.Rebuild.Down, n) {
+			continue
+		}
+		status, err := cluster.AskStatus(ctx, client, n)
+		if err == nil && (status.BehindEntries > 0 || status.Unrepaired > 0) {
+			r.say("server %d says that it is %d entries behind, and could not repair %d epochs", n, status.BehindEntries, status.Unrepaired)
+		}
+	}
+}
+
 // checkHoldings judges the sightings, and then stops the servers and reads their files.
 func (r *run) checkHoldings(ctx context.Context, owed time.Time) error {
 	if check.ConditionsOf(r.workload).Overrun {
 		return nil // that many liars can make a save that nobody holds
 	}
 	r.say("comparing the servers' files with what was saved")
+	r.sayWhoIsNotLevel(ctx)
 	saves, err := holdings.ReadSaves(r.records)
 	if err := errors.Join(err, r.cluster.Stop(cluster.All()...)); err != nil {
 		return err
