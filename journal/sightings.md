@@ -43,4 +43,5 @@ A later cut is the lower of the servers' cut and the highest sighting that is ol
 - A sighting of 40,000 lives has about 8 MB, by arithmetic. The folder keeps some 18 of them, and all while any hold is published.
 - The second asking walks a whole retention. That was not measured at full size.
 
-It does not mend [dates that are too late](bugs/clock-ahead-puts-off-expiry.md), nor [the life between a re-keying and its publishing](bugs/life-between-rekeying-and-publishing.md). Both only keep too much.
+The servers later came to sign their own time into a sighting, which mends [dates that are too late](bugs/clock-ahead-puts-off-expiry.md).
+[The life between a re-keying and its publishing](bugs/life-between-rekeying-and-publishing.md) is still kept for too long.

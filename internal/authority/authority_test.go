@@ -14,7 +14,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -273,20 +272,4 @@ func BenchmarkEnrollFleet(b *testing.B) {
 		_, err := newAuthority(b, durable.OS).Enroll(requests...)
 		must(b, err)
 	}
-}
-
-// R27. The fleet that the servers are sized for writes 2M entries of 300 bytes a second.
-func TestThirtyStolenHostsMayWriteFarLessThanAFleet(t *testing.T) {
-	c, err := newAuthority(t, faultfs.New()).Cluster()
-	must(t, err)
-	const fleet = 2_000_000 * 300
-	var allowed int64
-	for i := range 30 {
-		allowed += c.Allowance(fmt.Sprint("stolen-", i)).BytesPerSecond
-	}
-	knownbug.Expect(t, "by default thirty stolen hosts may write as much as a whole fleet", func(t testing.TB) {
-		if allowed > fleet/2 {
-			t.Errorf("they may write %d MB a second, and the fleet writes %d", allowed/1e6, fleet/1_000_000)
-		}
-	})
 }

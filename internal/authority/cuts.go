@@ -52,6 +52,9 @@ func (a *Authority) PlanCuts(answers *expiry.Answers, age Age, now time.Time) (*
 	if err != nil {
 		return nil, err
 	}
+	if err := a.applySightings(plan, answers.Sighted, age, now); err != nil {
+		return nil, err
+	}
 	notes, err := a.readHoldNotes()
 	if err != nil {
 		return nil, err
@@ -65,15 +68,30 @@ func (a *Authority) PlanCuts(answers *expiry.Answers, age Age, now time.Time) (*
 		}
 	}
 	plan.Cuts = unheld
+	var unsighted []chain.Stream
+	for _, life := range plan.Unsighted {
+		if notes.coversQuietly(life.Host) {
+			plan.QuietlyHeld = append(plan.QuietlyHeld, life)
+		} else {
+			unsighted = append(unsighted, life)
+		}
+	}
+	plan.Unsighted = unsighted
+	return plan, nil
+}
 
+// applySightings is given today's answers for a sighting, or nil.
+func (a *Authority) applySightings(plan *expiry.Plan, sighted *expiry.Answers, age Age, now time.Time) error {
 	hasSightings, err := a.HasBegunSightings()
-	if err != nil {
-		return nil, err
+	if err != nil || !hasSightings || age == ByServersDates {
+		return err
 	}
-	if age == ByServersDates || !hasSightings {
-		return plan, nil
+	if sighted != nil {
+		if err := plan.RaiseTo(a.sightings, expiry.NewSighting(plan.Cluster, sighted, now)); err != nil {
+			return err
+		}
 	}
-	return plan, plan.LimitTo(a.sightings)
+	return plan.LimitTo(a.sightings)
 }
 
 // SignCuts signs a plan that was made under the current cluster file (R33).

@@ -65,6 +65,8 @@ func Ask(ctx context.Context, client *wire.Client, date time.Time, patience time
 	for _, life := range lives {
 		searches = append(searches, expiry.Searches(life, reaches[life])...)
 	}
+	// An answer without any consent still says that the date is old by that server's clock.
+	a.panel.round(ctx, func(ctx context.Context, server int, _ func()) error { return a.askConsent(ctx, server, nil) })
 	agreed := a.runSearches(ctx, searches)
 
 	asked.Faults = a.panel.faults
@@ -195,19 +197,23 @@ func (a *asker) propose(ctx context.Context, server int, proposals []expiry.Prop
 	questions.SetLimit(questionsAtOnce)
 	for some := range slices.Chunk(proposals, proposalsInAQuestion) {
 		questions.Go(func() error {
-			var m wire.Consent
-			question := &wire.AskConsent{Date: a.date, Moment: a.moment, Proposals: some}
-			if err := a.client.AskOne(ctx, server, question, &m); err != nil {
-				return err
-			}
-			heard()
-			if err := a.take(server, some, m.Answer); err != nil {
-				return fmt.Errorf("server %d: %w", server, err)
-			}
-			return nil
+			defer heard()
+			return a.askConsent(ctx, server, some)
 		})
 	}
 	return questions.Wait()
+}
+
+func (a *asker) askConsent(ctx context.Context, server int, proposals []expiry.Proposal) error {
+	var m wire.Consent
+	question := &wire.AskConsent{Date: a.date, Moment: a.moment, Proposals: proposals}
+	if err := a.client.AskOne(ctx, server, question, &m); err != nil {
+		return err
+	}
+	if err := a.take(server, proposals, m.Answer); err != nil {
+		return fmt.Errorf("server %d: %w", server, err)
+	}
+	return nil
 }
 
 // take counts a server's answer to some proposals, and keeps it for the authority.
@@ -229,7 +235,7 @@ func (a *asker) take(server int, proposals []expiry.Proposal, answer expiry.Answ
 	if err := a.tally.Count(&answer); err != nil {
 		return err
 	}
-	if len(answer.Consents) > 0 {
+	if len(answer.Consents) > 0 || len(proposals) == 0 {
 		a.signed[server] = append(a.signed[server], answer)
 	}
 	return nil

@@ -56,7 +56,7 @@ func (s *Server) answer(to *admittedConn, question wire.Frame) error {
 }
 
 func (r *response) serve(question wire.Frame) error {
-	if err := r.to.checkInForce(r.server.Cluster(), r.server.config.Now()); err != nil {
+	if err := r.to.checkInForce(r.server.Cluster(), r.server.timeFor(&r.to.caller)); err != nil {
 		return err
 	}
 	memory := memoryFor(question, &r.to.caller, r.server.ledger.StreamCount())
@@ -90,7 +90,7 @@ func memoryFor(question wire.Frame, asker *caller, streams int) int {
 	switch question.Kind {
 	case wire.KindClusterFile:
 		return price.QuestionMemory // it is parsed only if the authority has signed it
-	case wire.KindAskStatus, wire.KindAskTerm, wire.KindAskVoting, wire.KindAskParts, wire.KindAskEchoes, wire.KindAskHoldings:
+	case wire.KindAskStatus, wire.KindAskAbout, wire.KindAskTerm, wire.KindAskVoting, wire.KindAskParts, wire.KindAskEchoes, wire.KindAskHoldings:
 		return price.QuestionMemory + decoded
 	}
 	if question.Kind == wire.KindAskCuts && asker.isPeer() {

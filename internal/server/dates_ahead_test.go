@@ -1,11 +1,15 @@
 package server_test
 
 import (
+	"errors"
+	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/internal/cutting"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -56,12 +60,9 @@ func TestOneClockThatIsSetBackRevivesNoGrant(t *testing.T) {
 // R28. The same, with the clocks of five peers too. Three of those may be liars.
 func TestSixClocksThatAreSetBackReviveNoGrant(t *testing.T) {
 	onSimulatedTime(t, func(t *testing.T, b *bench) {
-		isOpened := b.opensAfterTheGrantsEnd(6)
-		knownbug.Expect(t, "a grant that has ended works again where most clocks are set back", func(t testing.TB) {
-			if isOpened {
-				t.Error("the server opens a key share under a grant that has ended")
-			}
-		})
+		if b.opensAfterTheGrantsEnd(6) {
+			t.Error("the server opens a key share under a grant that has ended")
+		}
 	})
 }
 
@@ -85,20 +86,131 @@ func (b *bench) opensAfterTheGrantsEnd(setBack int) bool {
 	return len(opened) > 0
 }
 
-// R33. The clocks of four servers were 400 days ahead while a host wrote, a hundred days ago.
-func TestClocksThatWereAheadDoNotPutOffACut(t *testing.T) {
-	b := newBench(t)
+// R28. An intruder sets all ten clocks back by a day, before a grant ends, and keeps them so.
+func TestTenClocksThatAreSetBackDoNotLengthenAGrant(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		opens, setBack := b.withAShortGrant()
+		setBack.Store(int64(oneDay))
+		time.Sleep(65 * time.Second)
+		if opens() {
+			t.Error("the server opens a key share under a grant that has ended")
+		}
+
+		b.stop(all...)
+		b.start(0)
+		if opens() {
+			t.Error("it does so after a restart, without any peer")
+		}
+
+		b.stop(0)
+		if err := b.machine.Disk().Remove(filepath.Join(b.data(0), "steady-time")); err != nil {
+			t.Fatal(err)
+		}
+		b.start(all[:5]...)
+		if opens() {
+			t.Error("it does so once it has lost its own time, although four peers have theirs")
+		}
+	})
+}
+
+// R28. The server has the same disk, clock and callers in both histories. In the first it must open, since any four rebuild.
+func TestAServerThatStartsAloneCannotTellHowLongItWasOff(t *testing.T) {
+	for name, off := range map[string]time.Duration{"for a moment": 0, "until after the grant's end": oneDay} {
+		t.Run(name, func(t *testing.T) {
+			onSimulatedTime(t, func(t *testing.T, b *bench) {
+				opens, setBack := b.withAShortGrant()
+				b.stop(all...)
+				time.Sleep(off)
+				setBack.Store(int64(off))
+				b.start(0)
+				if !opens() {
+					t.Error("the server opens no key share, although the grant is in force by all that it knows")
+				}
+
+				b.tune = nil
+				b.start(all[1:5]...)
+				b.eventually("it hears four peers", func() bool { return b.servers[0].Status().Unheard.Len() == 5 })
+				if isInForce := off == 0; opens() != isInForce {
+					t.Errorf("four peers say that the grant being in force is %t, and the server does not go by that", isInForce)
+				}
+			})
+		})
+	}
+}
+
+// withAShortGrant starts all servers, with clocks that can be set back. The function that it returns
+// reports whether server 0 opens a key share for a grant that ends in half a minute.
+func (b *bench) withAShortGrant() (opens func() bool, setBack *atomic.Int64) {
+	setBack = b.clocksThatAreBehind()
 	h := b.Enroll("web-1", 1)
 	p := &past{b: b}
-	checkpoints := p.epochs(h, 101, 100)
-	for _, i := range all[:4] {
-		for j := range p.records[i] {
-			p.records[i][j].Received += (400 * oneDay).Microseconds()
-		}
-	}
+	p.epochs(h, 2)
 	p.start(all...)
-	plan, _ := b.plan()
-	knownbug.Expect(t, "a date from a clock that was ahead puts off expiry", func(t testing.TB) {
-		wantCut(t, plan, h, checkpoints[1])
+	time.Sleep(2 * time.Second) // for the servers to find that their clocks agree
+
+	key, grant := b.Investigator("*")
+	grant.NotAfter = time.Now().Add(30 * time.Second).Truncate(time.Second)
+	if err := grant.Sign(b.Cluster, b.Authority); err != nil {
+		b.t.Fatal(err)
+	}
+	opens = func() bool {
+		client := wire.NewClientOn(b.machine, b.Cluster, wire.AsInvestigator(key, grant))
+		defer client.Close()
+		opened, _ := b.openedEpochs(client, h.Stream(), func() {})
+		return len(opened) > 0
+	}
+	if !opens() {
+		b.t.Fatal("the grant opens nothing while it is in force")
+	}
+	return opens, setBack
+}
+
+// clocksThatAreBehind gives all servers clocks that are behind by the duration in the result.
+func (b *bench) clocksThatAreBehind() *atomic.Int64 {
+	behind := new(atomic.Int64)
+	b.tune = func(_ int, c *server.Config) {
+		c.Now = func() time.Time { return time.Now().Add(-time.Duration(behind.Load())) }
+	}
+	return behind
+}
+
+// R33. The clocks of some servers were ahead while a host wrote, a hundred days ago. The weekly steps were taken a day later.
+func TestClocksThatWereAheadDoNotPutOffACut(t *testing.T) {
+	for name, wrong := range map[string]struct {
+		servers []int
+		ahead   time.Duration
+	}{"four by 400 days": {all[:4], 400 * oneDay}, "all by 30 days": {all, 30 * oneDay}} {
+		t.Run(name, func(t *testing.T) {
+			onSimulatedTime(t, func(t *testing.T, b *bench) {
+				h := b.Enroll("web-1", 1)
+				p := &past{b: b}
+				checkpoints := p.epochs(h, 101, 100)
+				for _, i := range wrong.servers {
+					for j := range p.records[i] {
+						p.records[i][j].Received += wrong.ahead.Microseconds()
+					}
+				}
+				ago := b.clocksThatAreBehind()
+				ago.Store(int64(99 * oneDay))
+				p.start(all...)
+				longAgo := b.sight(daysAgo(99))
+				ago.Store(0)
+
+				plan, _ := b.plan()
+				sightings := func(yield func(*expiry.Sighting, error) bool) { yield(longAgo, nil) }
+				if err := errors.Join(plan.RaiseTo(sightings, b.sight(daysAgo(0))), plan.LimitTo(sightings)); err != nil {
+					t.Fatal(err)
+				}
+				wantCut(t, plan, h, checkpoints[1])
+			})
+		})
+	}
+}
+
+func (b *bench) sight(taken time.Time) (seen *expiry.Sighting) {
+	b.whileAllAreReady(func() {
+		asked, _ := cutting.Ask(b.t.Context(), b.operator(), expiry.SightingDate, patience)
+		seen = expiry.NewSighting(b.Cluster, asked.Answers, taken)
 	})
+	return seen
 }

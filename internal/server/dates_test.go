@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -139,14 +140,7 @@ func TestClocksThatWereBehindGetNothingCutEarly(t *testing.T) {
 	p := &past{b: b}
 	trulyOld := p.epochs(h, 120, 110)
 	p.start(all...)
-	sight := func(taken time.Time) (seen *expiry.Sighting) {
-		b.whileAllAreReady(func() {
-			asked, _ := cutting.Ask(t.Context(), b.operator(), expiry.SightingDate, patience)
-			seen = expiry.NewSighting(b.Cluster, asked.Answers, taken)
-		})
-		return seen
-	}
-	longAgo := sight(daysAgo(105))
+	longAgo := b.sight(daysAgo(105))
 
 	b.stop(all...)
 	behind.Store(int64(100 * oneDay))
@@ -155,15 +149,15 @@ func TestClocksThatWereBehindGetNothingCutEarly(t *testing.T) {
 	b.write(h, all, slices.Concat(epoch(h, 1, chain.Turn), epoch(h, 1, chain.Turn))...)
 	youngest := h.Epoch.Checkpoint
 	behind.Store(0)
-	today := sight(daysAgo(0))
+	today := b.sight(daysAgo(0))
 	if len(today.Cuts) != 1 || today.Cuts[0].Checkpoint != youngest.Hash() {
 		t.Fatalf("today's sighting has %+v", today.Cuts)
 	}
 
 	plan, _ := b.plan()
 	wantCut(t, plan, h, youngest) // by the servers' dates alone
-	err := plan.LimitTo(func(yield func(*expiry.Sighting, error) bool) { _ = yield(longAgo, nil) && yield(today, nil) })
-	if err != nil {
+	sightings := func(yield func(*expiry.Sighting, error) bool) { _ = yield(longAgo, nil) && yield(today, nil) }
+	if err := errors.Join(plan.RaiseTo(sightings, today), plan.LimitTo(sightings)); err != nil {
 		t.Fatal(err)
 	}
 	wantCut(t, plan, h, trulyOld[1])

@@ -208,16 +208,17 @@ func (s *Server) askPeersForNews(ctx context.Context, ask func(ctx context.Conte
 }
 
 // askPeerForNews calls a peer once, and reports whether it has answered.
-// Connecting is all that it takes: a peer's Welcome has its file unless we have the same.
+// A peer's Welcome has its file unless we have the same.
 func (s *Server) askPeerForNews(ctx context.Context, peer int) bool {
 	conn, welcome, err := wire.DialFrom(ctx, s.config.Machine, s.Cluster(), peer, s.credentials)
 	if err != nil {
 		return false
 	}
-	conn.Close()
+	defer conn.Close()
 	shown, err := s.Known().Parse(welcome.Cluster)
 	if err == nil {
 		s.adopt(shown)
 	}
+	s.askSteadyTime(ctx, peer, conn)
 	return true
 }

@@ -101,6 +101,7 @@ func (r *response) consent(q *wire.AskConsent) error {
 	if !isKnown || token != q.Moment[r.server.index] {
 		return errOtherToken
 	}
+	answer.Clock = time.UnixMicro(max(r.server.now(), r.server.repairer.TimeOfMostPeers())).Add(time.Second) // as a record is dated, and rounded up
 	answer.Sign(inquiry.cluster.ID(), r.server.key)
 	return r.send(&wire.Consent{Answer: answer}, price.Signature)
 }

@@ -90,7 +90,7 @@ func (b *bench) amendBeforeStart(change func(*trust.Cluster)) {
 }
 
 func (b *bench) operator() *wire.Client {
-	client := wire.NewClient(b.Cluster, wire.AsServer(b.Servers[0].Link()))
+	client := wire.NewClientOn(b.machine, b.Cluster, wire.AsServer(b.Servers[0].Link()))
 	b.t.Cleanup(client.Close)
 	return client
 }

@@ -42,6 +42,7 @@ func samples() []wire.Message {
 		&wire.AskTerm{}, &wire.Term{Term: [16]byte{4}},
 		&wire.AskOpenVotes{}, &wire.OpenVotes{Votes: []agree.Vote{agree.ForCheckpoint(c)}},
 		&wire.AskHoldings{Votes: []agree.Vote{agree.ForBatch(stream, 1, &b.SignedHeader)}}, &wire.Holdings{Holdings: []agree.Holding{agree.Lacks, agree.HasRecord}},
+		&wire.AskAbout{}, &wire.About{SteadyTime: 5, Release: "v1.2.3"},
 		&wire.AskToken{}, &wire.Token{Token: expiry.Token{3}},
 		&wire.AskConsent{Date: date, Moment: expiry.Moment{9: {3}}, Proposals: []expiry.Proposal{proposal}},
 		&wire.Consent{Answer: expiry.Answer{Server: 9, Date: date, ClusterFile: trust.Digest{2}, Moment: expiry.MomentID{4}, Consents: []expiry.Consent{consent}}},

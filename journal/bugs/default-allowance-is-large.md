@@ -1,17 +1,22 @@
 # Thirty stolen hosts may write as much as a whole fleet
 
-Open.
+Limit. No default can slow thirty stolen hosts and spare thirty busy ones.
 
-**Kind.** Writes can stop.
+**How it shows.** The default allowance is 20 MiB a second, so thirty stolen hosts may add as much load as 40,000 honest ones bring, until they are revoked.
 
-**Effect.** The default allowance is 20 MiB a second, so thirty stolen hosts may add as much load as 40,000 honest ones bring, until they are revoked.
+**The two histories.** In one, thirty hosts that were quiet come under attack, and honestly log 17 MB a second each. In the other, thieves have their keys, and send as much junk.
+The servers get ciphertext of the same sizes at the same times, under the same keys. A rule that slows the second slows the first, and there datagrams are refused that the servers had room for.
 
-**Shown by.** `TestThirtyStolenHostsMayWriteFarLessThanAFleet`.
+**The options.** All were weighed by arithmetic, on the rates of `workloads/fleet.json`.
 
-**Cause.** The default is made for the loudest honest host, and nothing bounds the sum of the allowances.
+| Option | What it costs an honest host |
+|---|---|
+| A default of 9 MiB a second, which the old test would have passed | The loudest host writes 8.5 MB a second. Beyond its burst, an hour's backlog would take nine hours. Sixty thieves would do what thirty did. |
+| 1 MiB a second for each, and 128 MiB for all together beyond that | Thirty thieves hold the loudest host to 5 MiB a second, on servers that have room for twice the fleet. |
+| Hold back whoever is far above their usual rate | That is the host under attack, whose entries matter most. |
 
-**Why it is not simply lowered.** An honest host that goes over its allowance has its datagrams refused, which is a loss, and the fleet's rates are very uneven. A lower default trades that against a threat which takes thirty thefts.
+**The honest answer.** A server refuses nobody who is within their allowance while it has room. When its disk cannot keep up, those who bring much wait for each other, and a quiet host does not wait behind them (R26, R27).
+The test plays that on a disk of 16 MiB a second: thirty floods took 2.9 s to store, and a quiet host waited for 88 ms at most.
+A full link is [another matter](floods-share-a-full-link.md). An operator who knows the fleet does tell the histories apart, with `allowance set`.
 
-**What is left to try.** An overloaded server could hold back the hosts that are furthest above their own usual rate. The test only adds up the allowances, so such a fix needs one that plays the flood.
-
-**What to do.** Give hosts no more than they need, with `allowance set`.
+**Test.** `TestThirtyLoudHostsLoseNothingAndDoNotHoldUpAQuietOne` in `internal/server`. It replaces one that only added up thirty allowances.

@@ -85,6 +85,7 @@ type serverStatus struct {
 	HearsEchoes    []int        `json:"hears_echoes_from,omitempty"`
 	OpenVotes      uint64       `json:"open_votes"`
 	RemoteFails    bool         `json:"remote_fails"`
+	Release        string       `json:"release,omitempty"`
 	EarlierRelease bool         `json:"earlier_release"`
 	Error          string       `json:"error,omitempty"`
 }
@@ -231,6 +232,7 @@ func summarize(known trust.Known, answers []answer) clusterStatus {
 			ComparedAgo: max(a.ComparedAgo, 0).Round(time.Millisecond).Seconds(), Unheard: slices.Collect(a.Unheard.All()),
 			HoldsBackMost: holdsBackMost(&a.voting), HearsEchoes: slices.Collect(a.voting.Hears.All()),
 			OpenVotes: a.voting.OpenVotes, RemoteFails: a.voting.RemoteFails, EarlierRelease: a.isEarlierRelease,
+			Release: a.about.Release,
 		}
 		if a.err != nil {
 			s.State, s.Error = unreachable, command.Printable(strings.TrimPrefix(a.err.Error(), fmt.Sprintf("server %d: ", i)))
@@ -288,6 +290,7 @@ func (c clusterStatus) writeTable(w io.Writer) error {
 	fmt.Fprintf(table, "\n%s\n%s\n", c.Margin.describeWrites(), c.Margin.describeSaved())
 	fmt.Fprintf(table, "Asked at %s. Entries that were saved since %s may be on only seven servers.\n",
 		c.AskedAt.Format(time.RFC3339), c.SavedBefore.Format(time.RFC3339))
+	fmt.Fprint(table, c.describeReleases())
 	if !c.Agreement {
 		fmt.Fprintf(table, "\n%s\n", c.describeSwitch())
 	}

@@ -30,6 +30,7 @@ type survey struct {
 type answer struct {
 	wire.Status
 	voting           wire.Voting // zero unless the survey asks for it, and the server has agreement
+	about            wire.About  // likewise
 	isEarlierRelease bool
 	err              error
 }
@@ -111,6 +112,9 @@ func (s *survey) askServer(ctx context.Context, client *wire.Client, server int)
 		return a
 	}
 	err := client.AskOne(ctx, server, &wire.AskVoting{}, &a.voting)
+	if err == nil {
+		err = client.AskOne(ctx, server, &wire.AskAbout{}, &a.about)
+	}
 	refusal, isRefusal := errors.AsType[*wire.Error](err)
 	a.isEarlierRelease = isRefusal && refusal.Code == wire.CodeInvalid
 	if err != nil && !a.isEarlierRelease {

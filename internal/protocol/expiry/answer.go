@@ -119,6 +119,7 @@ type Answer struct {
 	ClusterFile trust.Digest
 	Moment      MomentID
 	Consents    []Consent
+	Clock       time.Time // only for SightingDate: the server's time after it had looked
 	Signature   trust.Signature
 }
 
@@ -130,6 +131,9 @@ func (a *Answer) appendBody(b []byte) []byte {
 	b = codec.Uvarint(b, len(a.Consents))
 	for i := range a.Consents {
 		b = a.Consents[i].append(b)
+	}
+	if a.Date.Equal(SightingDate) {
+		b = AppendDate(b, a.Clock)
 	}
 	return b
 }
@@ -164,6 +168,9 @@ func (a *Answer) Read(r *codec.Reader) {
 	a.Consents = make([]Consent, r.Count(MaxProposals, leastConsentSize))
 	for i := range a.Consents {
 		a.Consents[i].read(r)
+	}
+	if a.Date.Equal(SightingDate) {
+		a.Clock = ReadDate(r)
 	}
 	r.Fill(a.Signature[:])
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -22,6 +23,8 @@ type Plan struct {
 	Cuts []trust.Cut
 	// Faults names the servers of which an answer was left out.
 	Faults Faults
+	// Answered has the servers of which an answer was counted. By their clocks, Date is a retention ago.
+	Answered disperse.Set
 
 	// These are the lives that the servers would cut, and the authority does not.
 	Unsighted   []chain.Stream // for want of a sighting that is old enough
@@ -46,7 +49,9 @@ func countAnswers(cluster *trust.Cluster, date time.Time, answers *Answers) *Pla
 		answer := &answers.Signed[i]
 		if err := tally.Count(answer); err != nil {
 			plan.Faults.Note(int(answer.Server), err)
+			continue
 		}
+		plan.Answered = plan.Answered.With(int(answer.Server))
 	}
 
 	// Each life's proposals come lowest first, so a later one replaces an earlier one.
@@ -63,9 +68,7 @@ func countAnswers(cluster *trust.Cluster, date time.Time, answers *Answers) *Pla
 		}
 		highest[life] = cut
 	}
-	for _, life := range slices.SortedFunc(maps.Keys(highest), chain.Stream.Compare) {
-		plan.Cuts = append(plan.Cuts, highest[life])
-	}
+	plan.setCuts(highest)
 	return plan
 }
 

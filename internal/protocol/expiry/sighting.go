@@ -30,7 +30,7 @@ var SightingDate = time.Unix(1<<37-1, 0).UTC()
 // to delete early takes a wrong clock on the authority, and wrong dates on four honest servers too.
 type Sighting struct {
 	Taken time.Time   // by the authority's clock, or Undated
-	Cuts  []trust.Cut // unsigned
+	Cuts  []trust.Cut // unsigned, and each dated by the servers' clocks
 }
 
 // Undated is the time of the first sighting of a cluster that began without any. Nothing but the
@@ -39,11 +39,7 @@ var Undated = time.Unix(1, 0).UTC()
 
 // NewSighting counts the answers for SightingDate, as NewPlan does for a cut.
 func NewSighting(cluster *trust.Cluster, answers *Answers, taken time.Time) *Sighting {
-	plan := countAnswers(cluster, SightingDate, answers)
-	for i := range plan.Cuts {
-		plan.Cuts[i].Date = taken
-	}
-	return &Sighting{Taken: taken, Cuts: plan.Cuts}
+	return &Sighting{Taken: taken, Cuts: countAnswers(cluster, SightingDate, answers).Cuts}
 }
 
 // Sightings yields all that the authority has kept, in any order. It may be gone through more than once.

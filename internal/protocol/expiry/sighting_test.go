@@ -106,3 +106,54 @@ func TestNoChangeOfASightingsFilePasses(t *testing.T) {
 		}
 	}
 }
+
+func TestASightingRaisesACutOnlyIfAllClocksCallItOld(t *testing.T) {
+	old, young := date.Add(-time.Hour), date.Add(time.Hour)
+	type history struct {
+		taken              time.Time
+		earlyClocks, fresh int // the servers that date the sighting as old, and those that answer today
+		holds              []trust.Hold
+		isGone             bool
+	}
+	for name, c := range map[string]struct {
+		history
+		isCut bool
+	}{
+		"seven then and seven now":           {history{taken: old, earlyClocks: 7, fresh: 7}, true},
+		"the authority's clock was behind":   {history{taken: old, earlyClocks: 6, fresh: 10}, false},
+		"the authority's clock is ahead":     {history{taken: old, earlyClocks: 10, fresh: 6}, false},
+		"the servers' clocks were behind":    {history{taken: young, earlyClocks: 10, fresh: 10}, false},
+		"the authority did not date it":      {history{taken: expiry.Undated, earlyClocks: 10, fresh: 10}, false},
+		"a hold names the host":              {history{taken: old, earlyClocks: 10, fresh: 10, holds: []trust.Hold{{Name: "case", Hosts: "WEB*"}}}, false},
+		"nothing of the life is left to cut": {history{taken: old, earlyClocks: 10, fresh: 10, isGone: true}, false},
+	} {
+		w := fixture.New()
+		w.Cluster.Holds = c.holds
+		if err := w.Cluster.Sign(w.Authority); err != nil {
+			t.Fatal(err)
+		}
+		sighted := answersOf(w, 10, consentAt(5))
+		for i := range sighted.Signed {
+			answer := &sighted.Signed[i]
+			answer.Date, answer.Clock = expiry.SightingDate, young
+			if i < c.earlyClocks {
+				answer.Clock = old
+			}
+			answer.Sign(w.Cluster.ID(), w.Servers[i].Link())
+		}
+		then := expiry.NewSighting(w.Cluster, sighted, c.taken)
+		today := then
+		if c.isGone {
+			today = &expiry.Sighting{}
+		}
+		plan := planOf(t, w, answersOf(w, c.fresh))
+		err := plan.RaiseTo(func(yield func(*expiry.Sighting, error) bool) { yield(then, nil) }, today)
+		var want []trust.Cut
+		if c.isCut {
+			want = planOf(t, w, answersOf(w, 7, consentAt(5))).Cuts
+		}
+		if err != nil || !slices.Equal(plan.Cuts, want) {
+			t.Errorf("%s: the cuts are %+v (%v)", name, plan.Cuts, err)
+		}
+	}
+}

@@ -33,6 +33,7 @@ type vote struct {
 	consent   Consent
 	servers   disperse.Set
 	firstSeqs [disperse.Servers]uint64
+	clocks    []time.Time // of those servers
 }
 
 // NewTally returns a tally that has counted nothing.
@@ -53,14 +54,14 @@ func (t *Tally) Count(a *Answer) error {
 		return ErrNotSigned
 	}
 	for _, consent := range a.Consents {
-		t.countConsent(int(a.Server), consent)
+		t.countConsent(int(a.Server), consent, a.Clock)
 	}
 	return nil
 }
 
 // countConsent takes only a server's first consent to a proposal, so that a proposal has
 // ten votes at most.
-func (t *Tally) countConsent(server int, consent Consent) {
+func (t *Tally) countConsent(server int, consent Consent, clock time.Time) {
 	votes := t.votes[consent.Proposal]
 	place := len(votes)
 	for i := range votes {
@@ -77,6 +78,7 @@ func (t *Tally) countConsent(server int, consent Consent) {
 	}
 	votes[place].servers = votes[place].servers.With(server)
 	votes[place].firstSeqs[server] = consent.FirstSeq
+	votes[place].clocks = append(votes[place].clocks, clock)
 }
 
 // isSame compares two consents to one proposal.
@@ -100,6 +102,8 @@ func isSame(a, b Consent) bool {
 // ones. Three liars can make it the lowest of those, which falls short of the last saved entry if
 // that signer lacks it. But the witness among the seven holds that entry and names its number. So
 // the end is sure unless a signer names a higher one, and the cut says if one does.
+//
+// In a sighting, the cut's date is one by which seven servers had seen it, each by its own clock.
 func (t *Tally) Agreed(p Proposal) (trust.Cut, bool) {
 	v := t.winner(p)
 	if v == nil {
@@ -116,6 +120,9 @@ func (t *Tally) Agreed(p Proposal) (trust.Cut, bool) {
 		PassedOver: p.PassesOver,
 
 		ClusterFile: t.cluster.Digest(),
+	}
+	if t.date.Equal(SightingDate) {
+		cut.Date = slices.SortedFunc(slices.Values(v.clocks), time.Time.Compare)[disperse.Quorum-1]
 	}
 	cut.EndIsUnsure = slices.Max(v.firstSeqs[:]) > cut.FirstSeq
 	return cut, true

@@ -69,5 +69,23 @@ func (r *Repairer) TimeForRepair() int64 {
 	if most := r.TimeOfMostPeers(); most != unknownTime {
 		return most
 	}
-	return r.clocks.reachedBy(disperse.Needed, r.uptime())
+	return r.TimeOfFourPeers()
+}
+
+// TimeOfFourPeers returns a time that four peers' clocks have reached, and so that of an honest one.
+func (r *Repairer) TimeOfFourPeers() int64 { return r.clocks.reachedBy(disperse.Needed, r.uptime()) }
+
+// PeersNear counts the peers whose clocks show nearly the given time.
+func (r *Repairer) PeersNear(now int64, within time.Duration) (count int) {
+	times := r.clocks.latestFirst.Load()
+	if times == nil {
+		return 0
+	}
+	ownStart := now - r.uptime().Microseconds()
+	for _, atStart := range *times {
+		if ownStart-within.Microseconds() <= atStart && atStart <= ownStart+within.Microseconds() {
+			count++
+		}
+	}
+	return count
 }
