@@ -96,17 +96,11 @@ fuzz:
 		done; \
 	done
 
-# One archive for each architecture, with the units, alert rules and documents.
-VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unknown)
+# An archive, a .deb and an .rpm for each architecture. Before the first tag, the version counts the commits.
+VERSION ?= $(shell git describe --tags --match 'v*' --dirty 2>/dev/null || \
+	echo v0.0.0-$$(git rev-list --count HEAD || echo 0)-g$$(git describe --always --dirty --exclude '*' || echo 0))
 dist:
-	mkdir -p dist && rm -f dist/*
-	set -e; stage=$$(mktemp -d); trap 'rm -r $$stage' EXIT; for arch in amd64 arm64; do \
-		name=shardwitness-$(VERSION)-linux-$$arch; \
-		GOOS=linux GOARCH=$$arch $(BUILD) -o $$stage/$$name/ ./cmd/shardwitness; \
-		cp -r LICENSE deploy docs $$stage/$$name/; \
-		tar -C $$stage --sort=name --owner=0 --group=0 --mtime=@0 -czf dist/$$name.tar.gz $$name; \
-	done
-	cd dist && sha256sum *.tar.gz > SHA256SUMS
+	scripts/dist $(VERSION)
 
 # The list of known issues and the journal's indexes, from the journal's files.
 index:

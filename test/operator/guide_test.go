@@ -145,18 +145,25 @@ func (m *machine) run(block string) string {
 	return stdout.String()
 }
 
+// settingsOf returns each value that a unit gives a key.
+func settingsOf(unit, key string) (values []string) {
+	for line := range strings.SplitSeq(unit, "\n") {
+		if value, isOfKey := strings.CutPrefix(line, key+"="); isOfKey {
+			values = append(values, value)
+		}
+	}
+	return values
+}
+
 // start runs the ExecStart of an installed unit, and waits until it reports that it is ready.
 func (m *machine) start(unit string) {
 	t := m.site.t
 	text := strings.ReplaceAll(m.localize(readFile(t, m.root, "etc/systemd/system", unit+".service")), "\\\n", " ")
-	setting := func(key string) string {
-		_, rest, _ := strings.Cut(text, "\n"+key+"=")
-		value, _, _ := strings.Cut(rest, "\n")
-		return value
-	}
+	setting := func(key string) string { return strings.Join(settingsOf(text, key), " ") }
 	must(t, os.MkdirAll(filepath.Join(m.root, "var/lib", setting("StateDirectory")), 0o700))
 	credentials := t.TempDir()
-	if name, source, ok := strings.Cut(setting("LoadCredential"), ":"); ok {
+	for _, credential := range settingsOf(text, "LoadCredential") {
+		name, source, _ := strings.Cut(credential, ":")
 		must(t, os.WriteFile(filepath.Join(credentials, name), []byte(readFile(t, source)), 0o400))
 	}
 	args := strings.Fields(os.Expand(setting("ExecStart"), func(name string) string {

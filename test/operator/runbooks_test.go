@@ -22,7 +22,7 @@ const (
 	rebuild = "shardwitness rebuild --cluster /etc/shardwitness/cluster.json --identity ~/identity --format raw "
 )
 
-// deploy follows the deployment guide, for a fleet in which two hosts are real.
+// deploy follows the deployment guide up to the watcher, for a fleet in which two hosts are real.
 func deploy(t testing.TB, hosts int) *site {
 	s, guide := newSite(t), openGuide(t, "deploy.md")
 	s.follow(guide, "6. Enroll the hosts")
@@ -34,7 +34,7 @@ func deploy(t testing.TB, hosts int) *site {
 		must(t, json.NewEncoder(&requests).Encode(r))
 	}
 	must(t, os.WriteFile(filepath.Join(s.dir, "exchange/hosts/fleet.json"), []byte(requests.String()), 0o600))
-	s.follow(guide, "")
+	s.follow(guide, watchStep)
 	if files, err := os.ReadDir(filepath.Join(s.dir, "exchange/enrollments")); len(files) != hosts {
 		t.Fatalf("%d enrollments: %v", len(files), err)
 	}

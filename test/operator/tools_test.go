@@ -41,10 +41,12 @@ func TestPromtoolAcceptsTheRulesAndTheMetrics(t *testing.T) {
 	tool(t, metrics, "promtool", "check", "metrics")
 }
 
+var units = []string{"shardwitness-server.service", "shardwitness-relay.service", "shardwitness-emitter.service", "shardwitness-watch.service"}
+
 func TestSystemdAcceptsTheUnits(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	for _, name := range []string{"shardwitness-server.service", "shardwitness-relay.service", "shardwitness-emitter.service"} {
+	for _, name := range units {
 		text, unit := readFile(t, repository, "deploy/systemd", name), filepath.Join(dir, name)
 		for _, setting := range []string{"LimitCORE=0", "MemorySwapMax=0"} {
 			if !strings.Contains(text, "\n"+setting+"\n") {

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coreos/go-systemd/v22/daemon"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
@@ -189,6 +190,7 @@ func (w *watching) keepLooking(ctx context.Context, log *slog.Logger) error {
 		return err
 	}
 	defer stop()
+	daemon.SdNotify(false, daemon.SdNotifyReady)
 
 	ticks := time.NewTicker(min(watch.UsualInterval, max(w.limits.SilentAfter/4, time.Second)))
 	defer ticks.Stop()
