@@ -192,12 +192,19 @@ func (a *sharedAnswer) statements(numbers []int) error {
 	for _, number := range numbers {
 		question := a.parts[number].(*wire.AskStatement)
 		var statement *chain.Statement
+		var bill atomic.Int64
 		isReady := a.draft(func(isLate *atomic.Bool) (err error) {
-			statement, err = a.stateHoldings(question.Question, func(lives int) bool {
-				return lives <= sharedPartLives && !isLate.Load()
+			mayGoOn := func(lives int) bool { return lives <= sharedPartLives && !isLate.Load() }
+			statement, err = a.stateHoldings(question.Question, mayGoOn, func(work budget.Work) error {
+				bill.Add(int64(work))
+				if isLate.Load() {
+					return errTooLongToShare
+				}
+				return nil
 			})
 			return err
 		})
+		a.unpaid += budget.Work(bill.Load())
 		var err error
 		if isReady {
 			unsigned.add(number, statement)

@@ -117,7 +117,13 @@ const (
 	FingerprintPageMemory = 776
 )
 
-// OfStatement returns what it costs to find what is held of a host with so many lives.
+// OfEffort returns what some reading of the store costs. BenchmarkStatement, in the store, measures it.
+func OfEffort(e store.Effort) budget.Work {
+	const row, piece = 3 * budget.Microsecond / 2, budget.Microsecond / 2
+	return CatalogueRow*budget.Work(e.Keys) + row*budget.Work(e.Rows) + LookUp*budget.Work(e.Indexes) + piece*budget.Work(e.Pieces)
+}
+
+// OfStatement returns what a statement about so many lives costs, apart from its Effort.
 func OfStatement(lives int) budget.Work { return SharedLookUp * budget.Work(max(lives, 1)) }
 
 // OfShare returns what it costs to check and answer a share with so many bytes of data.

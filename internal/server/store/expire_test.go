@@ -47,7 +47,7 @@ func cutOf(h *host, firstKept uint32, age time.Duration) []trust.Cut {
 // wantCut fails unless s shows a cut at an epoch, and holds exactly what m has from there on.
 func wantCut(t *testing.T, s *Store, m model, st chain.Stream, firstKept uint32) {
 	t.Helper()
-	life, err := s.Locate(st, chain.Whole)
+	life, err := s.Locate(st, chain.Whole, freeOfCharge)
 	if err != nil || life.Cut.FirstKept() != firstKept || s.Keepable(st).First != firstKept {
 		t.Fatalf("%v: it would keep %v and has %+v, want a cut at %d (%v)", st, s.Keepable(st), life, firstKept, err)
 	}

@@ -7,20 +7,30 @@ import (
 	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
+// An Effort is what has just been read to answer a question, for which the asker pays (R26).
+type Effort struct {
+	Keys, Rows int // of chapters, and of what one file holds of a chapter
+	Indexes    int
+	Pieces     int // that those indexes can have at most
+}
+
 // Locate returns what is held of a stream, and which of its epochs touch a
 // window. It reads indexes only for the chapters at the window's edges.
-func (s *Store) Locate(name chain.Stream, w chain.Window) (chain.Life, error) {
+func (s *Store) Locate(name chain.Stream, w chain.Window, charge func(Effort) error) (chain.Life, error) {
 	for {
-		life, err := s.locate(name, w)
+		life, err := s.locate(name, w, charge)
 		if s.Cut(name) == life.Cut || err != nil {
 			return life, err
 		}
 	}
 }
 
-func (s *Store) locate(name chain.Stream, w chain.Window) (chain.Life, error) {
+func (s *Store) locate(name chain.Stream, w chain.Window, charge func(Effort) error) (chain.Life, error) {
 	life := chain.Life{Life: name.Life, Cut: s.Cut(name)}
 	err := s.walk(name, chain.Everything, func(parts []part, left *chain.Range) error {
+		if err := charge(Effort{Rows: len(parts)}); err != nil {
+			return err
+		}
 		all, err := s.sumUp(name, parts, *left)
 		held := all.Held(*left)
 		if err != nil || len(held) == 0 {
@@ -34,6 +44,9 @@ func (s *Store) locate(name chain.Stream, w chain.Window) (chain.Life, error) {
 				note(&life, g, true, true)
 			}
 		} else if w.Touches(&box) || life.Start == 0 && w.Reached(&box) {
+			if err := charge(effortOfIndexes(parts, *left)); err != nil {
+				return err
+			}
 			if err := s.locateExactly(&life, name, parts, *left, w); err != nil {
 				return err
 			}
@@ -58,6 +71,23 @@ func (s *Store) locateExactly(life *chain.Life, name chain.Stream, parts []part,
 		}
 		return nil
 	})
+}
+
+func effortOfIndexes(parts []part, epochs chain.Range) (effort Effort) {
+	for i := range parts {
+		p := &parts[i]
+		switch {
+		case !p.Bounds().Overlaps(epochs):
+		case p.inLog != nil:
+			p.file.log.mu.RLock()
+			effort.Pieces += len(p.inLog.pieces)
+			p.file.log.mu.RUnlock()
+		default:
+			effort.Indexes++
+			effort.Pieces += int(p.index.Length / segment.LeastPieceSize)
+		}
+	}
+	return effort
 }
 
 func note(life *chain.Life, epochs chain.Range, reached, touched bool) {

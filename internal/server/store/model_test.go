@@ -141,7 +141,7 @@ func (r *trial) ask(h *host) {
 			note(&want, chain.Only(o.Epoch), w.Reached(&span), w.Touches(&span))
 		}
 	}
-	if got, err := r.store.Locate(h.stream, w); err != nil || !reflect.DeepEqual(got, want) {
+	if got, err := r.store.Locate(h.stream, w, freeOfCharge); err != nil || !reflect.DeepEqual(got, want) {
 		r.Fatalf("Locate(%v) = %v, %v; want %v", w, got, err, want)
 	}
 	if got, err := r.store.Before(h.stream, a); err != nil || got != before {

@@ -66,7 +66,7 @@ func TestAPurgeFreesRoomThatNoRewriteCould(t *testing.T) {
 	options.Policy = purging(thief, 300)
 	s.SetPolicy(options.Policy)
 	left.check(t, s)
-	if life, err := s.Locate(thief, chain.Whole); err != nil || life.Epochs.Last != 299 || s.Keepable(thief).Has(300) {
+	if life, err := s.Locate(thief, chain.Whole, freeOfCharge); err != nil || life.Epochs.Last != 299 || s.Keepable(thief).Has(300) {
 		t.Errorf("the store still has or takes purged epochs: %+v (%v)", life, err)
 	}
 	must(t, s.freePurged())

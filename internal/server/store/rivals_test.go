@@ -34,7 +34,7 @@ func TestRivalsAreSortedOutOneEpochAtATime(t *testing.T) {
 		"the first block": func() {
 			s.Read(h.stream, chain.Everything, chain.Everything, true, func(Block) error { return enough })
 		},
-		"a statement": func() { s.Locate(h.stream, middle) },
+		"a statement": func() { s.Locate(h.stream, middle, freeOfCharge) },
 	} {
 		if allocated := fuzz.AllocatedBy(question); allocated > epochs*epochBytes/4 {
 			t.Errorf("%s took %d bytes, where one epoch has %d", name, allocated, epochBytes)
