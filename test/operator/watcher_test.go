@@ -23,6 +23,6 @@ func TestTheGuideEndsInAWatchedFleet(t *testing.T) {
 		}))
 	}
 	await(`shardwitness_watch_hosts{state="running"} 2`)
-	watcher.run(status + "| grep 'Servers that run release .*: [0-9]'")
+	watcher.run("shardwitness status --cluster /etc/shardwitness/cluster.json --identity ~/identity | grep 'Servers that run release .*: [0-9]'")
 	watcher.stop()
 }
