@@ -50,6 +50,10 @@ type Info struct {
 	Changed  int64  // differs after a file was written, cut or renamed, and once its file system is mounted anew; not for telling the time
 	// Stamp is Changed without regard to the mounting, so it stays the same on a disk that is carried about.
 	Stamp int64
+	// Device stands for the serial numbers of the disks under it, and is 0 if one of them has none.
+	Device int64
+	// FileSystem differs between any two that are mounted at the same time.
+	FileSystem uint64
 }
 
 // A File is an open file. After a failed Sync its contents are unknown, and

@@ -20,8 +20,11 @@ func (m *machine) stat(name string) (Info, error) {
 	if err != nil {
 		return Info{}, &os.PathError{Op: "stat", Path: name, Err: err}
 	}
-	changed := st.Ctim.Nano() ^ m.markOf(st.Dev)
-	return Info{Size: st.Size, Identity: st.Ino, Changed: changed, Stamp: st.Ctim.Nano()}, nil
+	if st.Mode&unix.S_IFMT == unix.S_IFDIR {
+		m.forgetIfUnmounted(st.Dev)
+	}
+	mark, stamp := m.markOf(st.Dev), st.Ctim.Nano()
+	return Info{Size: st.Size, Identity: st.Ino, Changed: stamp ^ mark.mounting, Stamp: stamp, Device: mark.device, FileSystem: st.Dev}, nil
 }
 
 // A Watch collects the names in one folder that anyone has changed.

@@ -27,6 +27,7 @@ func (s *Server) Voting() wire.Voting {
 		LivesOffering: uint64(census.Offering),
 		LivesHeldBack: uint64(census.TurnedAway),
 		RemoteFails:   s.store.RemoteFails(),
+		Disks:         s.disks(),
 	}
 }
 

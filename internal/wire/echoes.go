@@ -125,6 +125,7 @@ type Voting struct {
 	LivesOffering, LivesHeldBack uint64
 	// RemoteFails says that its object store does not take or remove objects, so that its disk will fill.
 	RemoteFails bool
+	Disks       []Disk
 }
 
 func (*Voting) Kind() Kind { return KindVoting }
@@ -135,6 +136,7 @@ func (m *Voting) Append(b []byte) []byte {
 	b = codec.Uvarint(b, m.OpenVotes)
 	b = codec.Uvarint(b, m.LivesOffering)
 	b = codec.Uvarint(b, m.LivesHeldBack)
+	b = appendDisks(b, m.Disks)
 	return codec.Bool(b, m.RemoteFails)
 }
 
@@ -144,5 +146,6 @@ func (m *Voting) Read(r *codec.Reader) {
 	m.OpenVotes = r.Uvarint(math.MaxUint64)
 	m.LivesOffering = r.Uvarint(math.MaxUint64)
 	m.LivesHeldBack = r.Uvarint(math.MaxUint64)
+	m.Disks = readDisks(r)
 	m.RemoteFails = r.Bool()
 }

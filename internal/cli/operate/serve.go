@@ -65,6 +65,11 @@ no other step. /readyz succeeds once it has caught up.`,
 // storeFlags takes no keys for the remote store, since arguments are public.
 func storeFlags(cmd *cobra.Command, o *store.Options) {
 	flags := cmd.Flags()
+	// With disks, a lost one costs only its own bytes, and no RAID is needed. They are off because only the operator
+	// knows where they are. Name them when the retention does not fit one disk. See journal/many-disks.md.
+	flags.StringArrayVar(&o.Disks, "disk", nil, "move finished segments to this `DIR`, and keep only their indexes under --data; give it once for each disk")
+	flags.DurationVar(&o.DiskAfter, "disk-after", 24*time.Hour, "how old a segment is when it moves to a disk although it could still be merged")
+	flags.StringArrayVar(&o.Drain, "drain", nil, "move all that is on the disk at this `DIR` to the other disks")
 	// With a remote store, old segments leave only their indexes on the local disk, which are 0.30% of a merged
 	// segment. It is off because it needs a store for each server, and that store can fail too. Turn it on when the
 	// retention does not fit the disk. Reading from a real, distant store was not measured. See

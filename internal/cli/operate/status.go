@@ -80,6 +80,7 @@ type serverStatus struct {
 	DiskFree       uint64       `json:"disk_free_bytes"`
 	DiskSize       uint64       `json:"disk_size_bytes"`
 	DiskFull       bool         `json:"disk_full"`
+	Disks          []diskStatus `json:"disks,omitempty"`
 	Writable       bool         `json:"writable"`
 	HoldsBackMost  bool         `json:"holds_back_most_hosts"`
 	HearsEchoes    []int        `json:"hears_echoes_from,omitempty"`
@@ -228,6 +229,7 @@ func summarize(known trust.Known, answers []answer) clusterStatus {
 			Address: c.Servers[i].Address, Site: c.Servers[i].Site, ClusterVersion: a.ClusterVersion,
 			Unrepaired: a.Unrepaired, Unsettled: a.Unsettled, DiskFree: a.DiskFree, DiskSize: a.DiskTotal, DiskFull: a.DiskFull,
 			Unverified: a.UnverifiedBytes, ClusterDigest: a.ClusterDigest, OnOtherBranch: a.isOnOtherBranch(known),
+			Disks:       diskStatuses(a.voting.Disks),
 			AtAllowance: a.HostsAtAllowance, HeldBack: a.HostsHeldBack, OnProbation: a.IsOnProbation,
 			ComparedAgo: max(a.ComparedAgo, 0).Round(time.Millisecond).Seconds(), Unheard: slices.Collect(a.Unheard.All()),
 			HoldsBackMost: holdsBackMost(&a.voting), HearsEchoes: slices.Collect(a.voting.Hears.All()),
@@ -282,7 +284,7 @@ func (c clusterStatus) writeTable(w io.Writer) error {
 			toGo = (time.Duration(min(*s.SecondsToGo, 1<<32)) * time.Second).String()
 		}
 		if s.DiskSize > 0 {
-			free = fmt.Sprintf("%.0f%%", 100*float64(s.DiskFree)/float64(s.DiskSize))
+			free = fmt.Sprintf("%.0f%%", 100*float64(s.DiskFree)/float64(s.DiskSize)) + s.describeFreeOnDisks()
 		}
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", s.Index, s.Site, command.Printable(s.Address), s.State, behind, asOf, toGo, free, s.notes(c.known.Own))
 	}
@@ -301,7 +303,7 @@ func (s serverStatus) notes(ours *trust.Cluster) string {
 	if s.Error != "" {
 		return s.Error
 	}
-	notes := s.notesOnWrites()
+	notes := append(s.notesOnWrites(), s.notesOnDisks()...)
 	if s.DiskFull {
 		notes = append(notes, "disk full: refusing writes (or the disk hangs, if its log says so)")
 	}

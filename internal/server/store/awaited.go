@@ -9,7 +9,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
-// An Awaited is what one epoch had in remote objects that are missing or cut short, and has
+// An Awaited is what one epoch had in objects that are missing or cut short, and has
 // not been repaired. The objects may yet come back with it.
 type Awaited struct {
 	Epoch uint32
@@ -25,9 +25,20 @@ func (s *Store) AwaitsObject(name chain.Stream) (bool, error) {
 	return awaited != nil, err
 }
 
-// LacksObjects reports whether any remote object is missing or cut short.
+// LacksObjects reports whether any object, on a disk or in the remote store, is missing or cut short.
+//
+// Every answer asks this. So the segments are looked through only after a loss, and only until none is lacking.
 func (s *Store) LacksObjects() bool {
-	return s.bucket != nil && slices.ContainsFunc(s.view.Load().segments, (*file).lacksSomeOfObject)
+	losses := s.Losses()
+	if s.objectsWholeAt.Load() == losses+1 {
+		return false
+	}
+	s.awaitLossUnderWay()
+	if slices.ContainsFunc(s.view.Load().segments, (*file).lacksSomeOfObject) {
+		return true
+	}
+	s.objectsWholeAt.Store(losses + 1)
+	return false
 }
 
 // FirstAwaited returns what is awaited of the lowest such epoch from a given one on, or nil.
@@ -37,10 +48,6 @@ func (s *Store) FirstAwaited(name chain.Stream, from uint32) (*Awaited, error) {
 
 // FirstAwaitedIn is FirstAwaited for a range of epochs.
 func (s *Store) FirstAwaitedIn(name chain.Stream, epochs chain.Range) (awaited *Awaited, err error) {
-	if s.bucket == nil {
-		return nil, nil
-	}
-	s.awaitLossUnderWay()
 	if !s.LacksObjects() {
 		return nil, nil
 	}
@@ -154,7 +161,7 @@ func (f *file) wasNeverSaved(block int64) bool {
 }
 
 func (f *file) lacksSomeOfObject() bool {
-	return f.remote && f.hurt.Load() && f.objectEnd() < f.RemoteSize
+	return f.isMoved() && f.hurt.Load() && f.objectEnd() < f.RemoteSize
 }
 
 // piecesOfMissingObjects reads the indexes that such segments still have on the local disk.

@@ -24,7 +24,7 @@ func (s *Store) findBallast() (err error) {
 // holdRoomToMove makes the ballast large enough for a segment, if the disk can spare that.
 func (s *Store) holdRoomToMove(f *file) {
 	needed := leastBallast + f.Size/ballastPartOfSegment
-	if s.bucket == nil || f.remote || needed <= s.ballast.Size() || s.free.Load() < 2*needed {
+	if s.ballast == nil || f.isMoved() || needed <= s.ballast.Size() || s.free.Load() < 2*needed {
 		return
 	}
 	if err := unlessFull(s.ballast.Hold(needed)); err != nil {

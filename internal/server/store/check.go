@@ -186,7 +186,7 @@ func (s *Store) reportedSegments(v *view) (reported []*file) {
 		names, complete := c.watch.Changes()
 		for _, name := range slices.Sorted(maps.Keys(names)) {
 			f, ext := parseName(name)
-			if f == nil || ext != segmentExt && ext != remoteExt {
+			if f == nil || ext != segmentExt && !f.isMoved() {
 				continue
 			}
 			if f.owner != s.opts.Owner {
@@ -226,7 +226,10 @@ func (s *Store) checkSegment(f *file) error {
 	} else if err != nil {
 		return err
 	}
-	if found.Size == f.Size && found.Changed == f.changed.Load() {
+	seen, _ := f.ofFile.get()
+	hasChanged := found.Changed != seen.Mounted
+	if found.Size == f.Size && !hasChanged {
+		s.see(f, &f.ofFile, found)
 		return nil
 	}
 	s.handles.drop(f)
@@ -235,14 +238,15 @@ func (s *Store) checkSegment(f *file) error {
 		return unlessRetired(err)
 	}
 	if whole {
-		f.changed.Store(found.Changed)
+		s.see(f, &f.ofFile, found)
 		return nil
 	}
-	if found.Size < f.Size && !f.remote {
+	if found.Size < f.Size && !f.isMoved() {
 		s.loseBlocks(f, found.Size)
 	}
+	s.see(f, &f.ofFile, found)
 	// Each change may have taken more than the one before.
-	if f.changed.Swap(found.Changed) != found.Changed || !f.isBad(segment.UnknownMark) {
+	if hasChanged || !f.isBad(segment.UnknownMark) {
 		s.hurt(f, lossOfAnything, "a segment has been changed", func() { f.bad[segment.UnknownMark] = true })
 	}
 	return nil

@@ -24,11 +24,20 @@ func (s *Store) loseFile(f *file) {
 // loseBlocks records that a log, or a segment's blocks, now end at size.
 func (s *Store) loseBlocks(f *file, size int64) {
 	if !f.isCutAt(size + 1) {
-		s.hurt(f, lossOfAnything, "a file has been cut short or replaced", func() { f.cutAt(size) })
+		s.hurt(f, lossOfAnything, "a file has been cut short, replaced or taken away", func() { f.cutAt(size) })
 	}
 }
 
-// regainObject undoes loseBlocks for a remote segment whose object is whole again.
+// followObject brings a moved segment into line with how much of its object is there.
+func (s *Store) followObject(f *file, usable int64) {
+	if usable < f.RemoteSize {
+		s.loseBlocks(f, usable)
+	} else if f.lacksSomeOfObject() {
+		s.regainObject(f)
+	}
+}
+
+// regainObject undoes loseBlocks for a moved segment whose object is whole again.
 // Like a loss, that has the segment's indexes read again, and the server compare anew.
 //
 // The search for a purge's holes passes over a missing object, so that is made again too.
@@ -40,7 +49,7 @@ func (s *Store) regainObject(f *file) {
 	if !s.view.Load().has(f) || !f.isCutAt(f.RemoteSize) {
 		return
 	}
-	s.opts.Logger.Info("the object of a remote segment is back", "file", f.stem())
+	s.opts.Logger.Info("the object of a moved segment is back", "file", f.stem())
 	s.losses.begin()
 	f.uncut()
 	s.searchAgain(ordered)

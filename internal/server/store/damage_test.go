@@ -60,7 +60,7 @@ func middle(size int) int { return size / 2 }
 // that it has lost, also after a restart, and be whole once that is repaired.
 func survives(t *testing.T, dir string, m model) (lost int) {
 	s := open(t, dir, Options{manual: true, FanIn: 2})
-	must(t, s.scrub(s.unpaced()))
+	must(t, s.scrub(nil, s.unpaced()))
 	held := model{}
 	for _, st := range m.streams() {
 		for tip, r := range readBack(t, s, m, st, chain.Everything) {
@@ -90,7 +90,7 @@ func survives(t *testing.T, dir string, m model) (lost int) {
 	must(t, s.mergeSegments())
 	must(t, s.Close())
 	s = open(t, dir, Options{manual: true})
-	must(t, s.scrub(s.unpaced()))
+	must(t, s.scrub(nil, s.unpaced()))
 	if m.check(t, s); s.Losses() > 0 {
 		t.Fatal("damage comes back:", s.TakeLosses())
 	}
@@ -150,7 +150,8 @@ func TestTheScrubFindsRotUnasked(t *testing.T) {
 	s := open(t, dir, Options{manual: true, Reserve: 1 << 60})
 	// Rot leaves a file's time of change alone, so nothing but the scrub has a reason to read it.
 	for _, f := range s.view.Load().segments {
-		s.vouchFor(f, f.changed.Load())
+		seen, _ := f.ofFile.get()
+		s.vouchFor(f, &f.ofFile, seen)
 	}
 	s.startBackground()
 	eventually(t, "the rot is found", func() bool { return s.Losses() > 1 })
@@ -194,7 +195,7 @@ func TestASegmentThatIsDeletedWhileOpenIsNoLongerListed(t *testing.T) {
 	for _, f := range s.view.Load().segments {
 		must(t, os.Remove(s.path(f)))
 	}
-	must(t, s.scrub(s.unpaced()))
+	must(t, s.scrub(nil, s.unpaced()))
 	if damage, after := s.Losses(), listed(); before == 0 || damage == 0 || after > 0 {
 		t.Fatalf("%d reports of damage, and %d of %d epochs are still listed", damage, after, before)
 	}

@@ -83,6 +83,9 @@ func (s *Store) readBlocksAt(f *file, buf []byte, offset int64, mode durable.Mod
 
 // readBlocksUntil is readBlocksAt, and stops waiting for the remote store when ctx ends.
 func (s *Store) readBlocksUntil(ctx context.Context, f *file, buf []byte, offset int64, mode durable.Mode) ([]byte, error) {
+	if f.onDisk {
+		return s.readFromDisk(f, buf, offset, mode)
+	}
 	if !f.remote {
 		return s.readAt(f, buf, offset, mode)
 	}
@@ -225,6 +228,9 @@ func (s *Store) sweep(f *file, pace pacer, buf []byte) *sweep {
 
 // sweepBlocks sweeps the bytes that a segment's pieces point to.
 func (s *Store) sweepBlocks(f *file, pace pacer) *sweep {
+	if f.onDisk {
+		return &sweep{file: f, read: s.readFromDisk, size: f.RemoteSize, chunk: sweepSize, pace: pace}
+	}
 	if !f.remote {
 		return s.sweep(f, pace, nil)
 	}

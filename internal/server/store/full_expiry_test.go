@@ -61,7 +61,7 @@ func TestExpiryFreesAFullDiskAlthoughOneHostIsOnHold(t *testing.T) {
 	if len(held) != int(onHold.epoch) || slices.ContainsFunc(held, func(o chain.Outline) bool { return o.Last() != 1 }) {
 		t.Error("the host that is on hold has lost something")
 	}
-	if must(t, s.scrub(s.unpaced())); s.Losses() > 0 {
+	if must(t, s.scrub(nil, s.unpaced())); s.Losses() > 0 {
 		t.Error("blocks that stay are damaged:", s.TakeLosses())
 	}
 }

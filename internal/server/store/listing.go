@@ -135,6 +135,10 @@ func (s *Store) loadAccount() (unlisted []*file, err error) {
 		var saved *catalogue.Segment
 		saved, f.counted = segments[f.id]
 		delete(segments, f.id)
+		if f.counted && f.isMoved() && saved.Cut {
+			s.losses.begin() // an older catalogue may not know that the object is back
+			defer s.disks.mustPlace.Store(true)
+		}
 		if f.counted {
 			f.restore(saved)
 		} else if !f.gone.Load() {
@@ -159,6 +163,9 @@ func (s *Store) loadAccount() (unlisted []*file, err error) {
 
 // restore takes over what the catalogue knows of f.
 func (f *file) restore(saved *catalogue.Segment) {
+	if !f.described {
+		f.ofObject.set(saved.Object, saved.Object)
+	}
 	f.describe(saved.Info, saved.Verified, saved.Verified)
 	if len(saved.Marks) == 0 && !saved.Cut {
 		return
@@ -175,11 +182,10 @@ func (f *file) restore(saved *catalogue.Segment) {
 
 // describe sets what is known of a segment, the first time that it is known.
 // Afterwards others read it without a lock.
-func (f *file) describe(info segment.Info, changed, verified int64) {
+func (f *file) describe(info segment.Info, changed, verified version) {
 	if !f.described {
 		f.described, f.Info = true, info
-		f.changed.Store(changed)
-		f.verified.Store(verified)
+		f.ofFile.set(changed, verified)
 	}
 }
 
@@ -283,8 +289,8 @@ func (s *Store) listAndPublish(f *file, old []*file, addsRecords bool) error {
 // A listing is what was learnt from a segment's indexes.
 type listing struct {
 	info     segment.Info
-	changed  int64
-	verified int64
+	changed  version
+	verified version
 	streams  []listedStream
 }
 
@@ -301,7 +307,7 @@ type listedStream struct {
 func (s *Store) list(f *file, addsRecords bool) (*listing, error) {
 	l := listing{verified: neverVerified}
 	if stat, err := s.fs.Stat(s.path(f)); err == nil {
-		l.changed = stat.Changed // otherwise the first check looks at the file again
+		l.changed = versionOf(stat) // otherwise the first check looks at the file again
 	}
 	var endOfBlocks int64
 	rows := s.catalogue.List(f.id, f.tier())
@@ -322,7 +328,7 @@ func (s *Store) list(f *file, addsRecords bool) (*listing, error) {
 		return nil, err
 	}
 	l.info.Size, l.info.RemoteSize, l.info.Since = d.Size, d.RemoteSize, d.Since
-	if f.remote && d.Salvaged {
+	if f.isMoved() && d.Salvaged {
 		l.info.RemoteSize = endOfBlocks // all that the indexes need of the object: see usableBytes
 	}
 	return &l, rows.Commit()
@@ -385,7 +391,9 @@ func (s *Store) unlist(f *file) {
 
 // saved returns what the catalogue keeps of a segment.
 func (f *file) saved() *catalogue.Segment {
-	saved := &catalogue.Segment{Info: f.Info, Verified: f.verified.Load()}
+	saved := &catalogue.Segment{Info: f.Info}
+	_, saved.Verified = f.ofFile.get()
+	_, saved.Object = f.ofObject.get()
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	saved.Marks, saved.Cut, saved.CutTo = slices.Sorted(maps.Keys(f.bad)), f.cut, f.cutTo

@@ -60,6 +60,14 @@ func (s *Store) behindRewriting() pacer {
 	}
 }
 
+// paceOn is for reading a disk, or the data folder if that is nil. Only there are commits to give way to.
+func (s *Store) paceOn(d *dataDisk) pacer {
+	if d == nil {
+		return s.behindRewriting()
+	}
+	return func(int, time.Duration) error { return s.sleep(0) }
+}
+
 func (s *Store) merge(group []*file, pace pacer) error {
 	f := s.newFile(group[0].first, group[len(group)-1].last, 0)
 	for _, g := range group {
@@ -86,7 +94,7 @@ const (
 
 func (s *Store) rank(f *file) int {
 	switch {
-	case f.remote:
+	case f.isMoved():
 		return rankFinal
 	case f.generation == 0:
 		return rankFresh

@@ -19,7 +19,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -145,7 +144,7 @@ func TestAShortFailureOfTheRemoteStoreCostsTheScrubNoSegment(t *testing.T) {
 	}
 
 	remote.state.Store(down) // until the store warns of it
-	must(t, s.scrub(s.unpaced()))
+	must(t, s.scrub(nil, s.unpaced()))
 	if found := s.Stats().Damaged; found != int64(len(objects)) {
 		t.Errorf("the pass has found the rot in %d of %d objects", found, len(objects))
 	}
@@ -305,16 +304,13 @@ func TestALostBucketIsForgottenOnceAllOfItIsRepaired(t *testing.T) {
 	must(t, os.Remove(remote.segments("server")[0]))
 	must(t, errors.Join(s.checkObjects(), s.Append(records)))
 	settle(t, s)
-	must(t, errors.Join(s.mergeSegments(), s.tidySegments(), s.expire(), s.checkObjects()))
-
-	knownbug.Expect(t, "a segment whose object is missing stays until all in it has expired", func(t testing.TB) {
-		if s.LacksObjects() {
-			t.Error("the lost segment's indexes are still there, and each start reads them again")
-		}
-	})
+	must(t, errors.Join(s.mergeSegments(), s.tidySegments(), s.expire(), s.checkObjects(), s.settleObjects()))
+	if s.LacksObjects() {
+		t.Error("the lost segment's indexes are still there, and each start reads them again")
+	}
 }
 
-// What is repaired under a mistyped name moves to the wrong place. To forget the segments whose objects seem lost would lose both copies.
+// What is repaired under a mistyped name moves to the wrong place. The originals are forgotten by then, and must be found again.
 func TestWhatIsRepairedUnderAMistypedPrefixDoesNotReplaceItsOriginal(t *testing.T) {
 	t.Parallel()
 	remote, dir, h := startS3(t), t.TempDir(), newHost(0)
@@ -330,10 +326,10 @@ func TestWhatIsRepairedUnderAMistypedPrefixDoesNotReplaceItsOriginal(t *testing.
 	s = open(t, dir, mistyped)
 	must(t, errors.Join(s.checkObjects(), s.Append(records)))
 	settle(t, s)
-	must(t, errors.Join(s.moveSegments(), s.mergeSegments(), s.tidySegments(), s.expire(), s.checkObjects(), s.Close()))
+	must(t, errors.Join(s.moveSegments(), s.mergeSegments(), s.tidySegments(), s.expire(), s.checkObjects(), s.settleObjects(), s.Close()))
 
 	s = open(t, dir, remote.options())
-	must(t, s.checkObjects())
+	must(t, errors.Join(s.checkObjects(), s.settleObjects()))
 	got, err := s.Stretches(h.stream)
 	must(t, err)
 	if !slices.Equal(got, want) {

@@ -185,7 +185,10 @@ func (s *Store) freePurgedSegments() error {
 	if len(orders.from) == 0 {
 		return nil
 	}
-	isDone := func(f *file) bool { return f.purgedUnder.Load() == orders }
+	isDone := func(f *file) bool {
+		waitsForItsDisk := f.onDisk && f.lacksObject()
+		return f.purgedUnder.Load() == orders || waitsForItsDisk
+	}
 	segments := slices.DeleteFunc(slices.Clone(s.view.Load().segments), isDone)
 	if len(segments) == 0 {
 		return nil
@@ -260,7 +263,7 @@ func (s *Store) freePurgedIn(f *file, indexes []purgedIndex, orders *purgeOrders
 		return nil // the next pass goes by the new orders
 	}
 	if !f.remote {
-		err := s.changeKnowingly(f, func() error { return s.punch(f, blocks) })
+		err := s.punch(f, blocks)
 		if !errors.Is(err, errors.ErrUnsupported) {
 			return err
 		}
@@ -323,6 +326,13 @@ func addExtent(extents []frame.Extent, next frame.Extent) []frame.Extent {
 
 // punch needs no fsync. If a crash undoes it, the next start punches again.
 func (s *Store) punch(f *file, blocks []frame.Extent) error {
+	if f.onDisk {
+		return s.punchObject(f, blocks)
+	}
+	return s.changeKnowingly(f, func() error { return s.punchFile(f, blocks) })
+}
+
+func (s *Store) punchFile(f *file, blocks []frame.Extent) error {
 	out, err := s.fs.Open(s.path(f), durable.Write)
 	if err != nil {
 		return err

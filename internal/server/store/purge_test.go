@@ -76,7 +76,7 @@ func TestAPurgeFreesRoomThatNoRewriteCould(t *testing.T) {
 
 	// The holes are no damage, now or after a start, and the log's part is not copied.
 	for range 2 {
-		must(t, s.scrub(s.behindCommits()))
+		must(t, s.scrub(nil, s.behindCommits()))
 		left.check(t, s)
 		if s.Losses() != 0 {
 			t.Fatal("the store takes the holes for a loss")

@@ -35,10 +35,11 @@ func (s *Store) moveSegments() error {
 
 func (s *Store) moveWhatIsDue() error {
 	before := s.opts.Now().Add(-cmp.Or(s.opts.Remote.After, 7*24*time.Hour)).UnixMicro()
+	areDisksFilling := s.areDisksFilling() // as they are if there are none
 	for _, f := range s.view.Load().segments {
 		s.holdRoomToMove(f)
-		isFilling := s.free.Load() < s.total.Load()/moveEarlyBelow
-		isDue := f.Written < before || isFilling
+		lacksRoom := areDisksFilling && (f.onDisk && s.usesDisks() || s.isFilling())
+		isDue := f.Written < before || lacksRoom
 		if !isDue || !f.isMovable() {
 			continue
 		}
@@ -49,9 +50,12 @@ func (s *Store) moveWhatIsDue() error {
 		if err := s.measureSpace(); err != nil {
 			return err
 		}
+		areDisksFilling = s.areDisksFilling()
 	}
 	return nil
 }
+
+func (s *Store) isFilling() bool { return s.free.Load() < s.total.Load()/moveEarlyBelow }
 
 // isMovable reports whether f is known to be sound. A move copies bytes as they are, so it
 // would take holes along unseen.
@@ -65,13 +69,13 @@ func (f *file) isLocalAndSound() bool { return !f.remote && f.Pieces > 0 && !f.h
 // the room of live writes (R17).
 func (s *Store) AwaitsMoves() bool {
 	lacking := s.total.Load()/awaitMovesBelow - s.free.Load()
-	if s.bucket == nil || lacking <= 0 {
+	if lacking <= 0 || s.bucket == nil && s.areDisksFilling() {
 		return false
 	}
 	var movable int64
 	for _, f := range s.view.Load().segments {
 		// After a boot none is verified. That comes by itself, and the oldest then move first.
-		if f.isLocalAndSound() {
+		if f.isLocalAndSound() && !f.onDisk {
 			movable += f.Size
 		}
 	}
@@ -83,21 +87,36 @@ func (s *Store) AwaitsMoves() bool {
 // that file is safe, a note says that the copy is unwanted: whatever a crash
 // leaves in the bucket is then removed.
 func (s *Store) move(old *file) error {
-	f, pace := s.newFile(old.first, old.last, old.generation+1), s.behindRewriting()
-	f.remote, f.RemoteSize = true, old.Size
+	f := s.newFile(old.first, old.last, old.generation+1)
+	f.remote, f.RemoteSize = true, old.blockBytes()
 	s.unwanted.Store(true)
 	if err := durable.WriteFile(s.fs, s.pathOf(f, unwantedExt), nil); err != nil {
 		return err
 	}
-	failedReads := old.failedReads.Load()
-	if err := s.bucket.put(s.ctx, f.object(), &sweepReader{in: s.sweep(old, pace, nil)}, old.Size); err != nil {
+	err := s.moveAs(f, old, func(pace pacer) error {
+		if err := s.bucket.put(s.ctx, f.object(), &sweepReader{in: s.sweepBlocks(old, pace)}, f.RemoteSize); err != nil {
+			return err
+		}
+		return s.verifyCopy(f, old, pace)
+	})
+	if err != nil {
 		return err
 	}
-	err := s.verifyCopy(f, old, pace)
+	return s.keepObject(f)
+}
+
+// moveAs has send write and check the object of f, and then puts f in the place of old.
+func (s *Store) moveAs(f, old *file, send func(pacer) error) error {
+	s.moving.Store(f.id, true)
+	defer s.moving.Delete(f.id)
+	failedReads := old.failedReads.Load()
+	err := send(s.paceOn(old.disk.Load()))
 	if old.failedReads.Load() > failedReads {
 		// The copy may have zeros for what was not read, and the comparison may have met the same
 		// failure. The segment moves once it has been read whole, or mended.
-		s.vouchFor(old, neverVerified)
+		if v, _ := old.on(old.disk.Load()); v != nil {
+			s.vouchFor(old, v, neverVerified)
+		}
 		return fmt.Errorf("%w: %s", errUnreadable, old.stem())
 	}
 	if err != nil {
@@ -106,10 +125,7 @@ func (s *Store) move(old *file) error {
 	if err := s.makeRoomToMove(); err != nil {
 		return err
 	}
-	if err := s.replace(f, []*file{old}, pace); err != nil {
-		return err
-	}
-	return s.keepObject(f)
+	return s.replace(f, []*file{old}, s.behindRewriting())
 }
 
 // inheritDamagedBlocks is for the copy that a move has made. It has all the blocks of the original, at
@@ -147,7 +163,7 @@ func (r *sweepReader) Read(p []byte) (int, error) {
 // verifyCopy reads all of it back. The remote store's own checksums would only
 // show what it received, not what it gives.
 func (s *Store) verifyCopy(f, old *file, pace pacer) error {
-	local := s.sweep(old, pace, nil)
+	local := s.sweepBlocks(old, pace)
 	var buffers [partsAtOnce][]byte
 	for from := int64(0); from < old.Size; from += partsAtOnce * partSize {
 		var parts []frame.Extent
@@ -196,8 +212,8 @@ func (f *file) objectEnd() int64 {
 	return f.RemoteSize
 }
 
-// lacksObject reports whether f is a remote segment whose object is missing.
-func (f *file) lacksObject() bool { return f.remote && f.objectEnd() == 0 }
+// lacksObject reports whether f is a moved segment whose object is missing.
+func (f *file) lacksObject() bool { return f.isMoved() && f.objectEnd() == 0 }
 
 // usableBytes returns how much of an object of some size can be f's blocks.
 //
@@ -234,21 +250,21 @@ func (s *Store) checkObjects() error {
 // compareObjects asks by name for each object of which the listing says something
 // new, since a listing may lag behind.
 func (s *Store) compareObjects(segments []*file) error {
-	if len(segments) == 0 {
-		return nil
-	}
-	listed := map[string]int64{}
+	listed, unknown := map[string]int64{}, map[string]int64{}
 	for _, f := range segments {
 		listed[f.object()] = 0
 	}
 	err := s.bucket.list(s.ctx, func(name string, size int64) {
 		if _, isOurs := listed[name]; isOurs {
 			listed[name] = size
+		} else if f, _ := s.parseOwnName(name); f != nil && len(unknown) < mostUnknownObjects {
+			unknown[name] = size
 		}
 	})
 	if err != nil {
 		return err
 	}
+	s.unknownObjects.Store(&unknown)
 	for _, f := range segments {
 		if f.usableBytes(listed[f.object()]) == f.objectEnd() {
 			continue
@@ -257,11 +273,7 @@ func (s *Store) compareObjects(segments []*file) error {
 		if err != nil {
 			return err
 		}
-		if f.usableBytes(size) == f.RemoteSize {
-			s.regainObject(f)
-		} else {
-			s.loseBlocks(f, f.usableBytes(size))
-		}
+		s.followObject(f, f.usableBytes(size))
 	}
 	return nil
 }

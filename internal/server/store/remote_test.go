@@ -141,7 +141,7 @@ func TestSegmentsMoveAreReadAndExpire(t *testing.T) {
 		t.Fatalf("%d bytes are still local: %+v", local, s.Stats())
 	}
 	m.check(t, s)
-	must(t, s.scrub(s.unpaced()))
+	must(t, s.scrub(nil, s.unpaced()))
 
 	must(t, s.AddCuts(cutOf(h, 11, 89*day)))
 	must(t, errors.Join(s.expire(), s.moveSegments()))
@@ -168,7 +168,7 @@ func TestAProxysPageIsAnOutageAndNoLoss(t *testing.T) {
 		if err := s.checkObjects(); !errors.Is(err, ErrRemote) {
 			t.Errorf("in state %d the check gives %v", state, err)
 		}
-		must(t, s.scrub(s.unpaced()))
+		must(t, s.scrub(nil, s.unpaced()))
 		if s.Losses() > 0 || s.Stats().Damaged > 0 {
 			t.Fatalf("state %d passes for a loss: %v", state, s.TakeLosses())
 		}
@@ -303,7 +303,7 @@ func TestRepairAwaitsTheMovesOfSegmentsThatAreNotVerifiedYet(t *testing.T) {
 		settle(t, s)
 	}
 	for _, f := range s.view.Load().segments {
-		s.vouchFor(f, neverVerified)
+		s.vouchFor(f, &f.ofFile, neverVerified)
 	}
 	if !s.AwaitsMoves() {
 		t.Fatal("repair may go on, and take the room of live writes")
@@ -357,7 +357,7 @@ func TestAFailingRemoteIsAnErrorAndNeverAbsence(t *testing.T) {
 		o.Remote.Timeout = 500 * time.Millisecond
 		s = open(t, dir, o)
 		err := s.Read(h.stream, chain.Everything, chain.Everything, true, func(Block) error { return nil })
-		must(t, s.scrub(s.unpaced()))
+		must(t, s.scrub(nil, s.unpaced()))
 		if !errors.Is(err, ErrRemote) || s.Losses() > 0 || len(outlines(t, s, h.stream, chain.Everything)) != 100 {
 			t.Fatalf("state %d: %v; %v", state, err, s.TakeLosses())
 		}
@@ -383,7 +383,7 @@ func TestAMistypedPrefixLosesNothingOnceItIsCorrected(t *testing.T) {
 	mistyped := remote.options()
 	mistyped.Remote.URL += "-mistyped"
 	s = open(t, dir, mistyped)
-	must(t, errors.Join(s.scrub(s.unpaced()), s.checkObjects(), s.mergeSegments(), s.moveSegments()))
+	must(t, errors.Join(s.scrub(nil, s.unpaced()), s.checkObjects(), s.mergeSegments(), s.moveSegments()))
 	if held := tellsTheTruth(t, s, m); len(held) > 0 {
 		t.Fatalf("it claims %d records that it cannot read", len(held))
 	}
@@ -413,7 +413,7 @@ func TestWrongOrMissingRemoteBytesAreHoles(t *testing.T) {
 
 	objects := remote.segments("server")
 	flip(t, objects[0], func(int) int { return 0 })
-	must(t, errors.Join(os.Remove(objects[1]), os.Truncate(objects[2], 0), s.scrub(s.unpaced())))
+	must(t, errors.Join(os.Remove(objects[1]), os.Truncate(objects[2], 0), s.scrub(nil, s.unpaced())))
 	if held := tellsTheTruth(t, s, m); len(m)-len(held) != 1+30+30 {
 		t.Fatalf("%d records are lost, of one block and two objects with 30 each", len(m)-len(held))
 	}

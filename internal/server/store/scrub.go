@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
@@ -24,15 +26,15 @@ const (
 	scrubRetryAfter = 10 * time.Minute
 )
 
-// scrubAndRest makes one pass over the segments, and waits for the next.
-func (s *Store) scrubAndRest() error {
+// scrubAndRest makes one pass over the segments on a disk, and waits for the next. A nil disk stands for all other segments.
+func (s *Store) scrubAndRest(d *dataDisk) error {
 	var total float64
-	for _, f := range s.view.Load().segments {
+	for _, f := range s.scrubbedWith(d) {
 		total += float64(f.Size + f.RemoteSize)
 	}
 	rate, began := max(minScrubRate, total/scrubPeriod.Seconds()), time.Now()
-	behind := s.behindRewriting()
-	err := s.scrub(func(bytes int, took time.Duration) error {
+	behind := s.paceOn(d)
+	err := s.scrub(d, func(bytes int, took time.Duration) error {
 		return errors.Join(behind(bytes, took), s.sleep(time.Duration(float64(bytes)/rate*float64(time.Second))-took))
 	})
 	if err != nil {
@@ -47,8 +49,8 @@ func (s *Store) scrubAndRest() error {
 //
 // The segments for which the remote store fails are tried again at the end. The next pass would
 // begin with the oldest once more, and in a large bucket the later ones might never be reached.
-func (s *Store) scrub(pace pacer) error {
-	r, err := s.readState(scrubFile, frame.Scrub)
+func (s *Store) scrub(d *dataDisk, pace pacer) error {
+	r, err := s.readState(scrubFileOf(d), frame.Scrub)
 	if err != nil {
 		return err
 	}
@@ -58,7 +60,7 @@ func (s *Store) scrub(pace pacer) error {
 	}
 	var putOff []*file
 	noted, remoteIsFailing := time.Now(), false
-	for _, f := range s.view.Load().segments {
+	for _, f := range s.scrubbedWith(d) {
 		if f.last <= done {
 			continue
 		}
@@ -74,7 +76,7 @@ func (s *Store) scrub(pace pacer) error {
 		}
 		// The place does not move during an outage, or a restart would skip all that it has put off.
 		if time.Since(noted) > time.Minute && !remoteIsFailing {
-			if err := s.writeState(scrubFile, frame.Scrub, codec.U64(nil, f.last)); err != nil {
+			if err := s.writeState(scrubFileOf(d), frame.Scrub, codec.U64(nil, f.last)); err != nil {
 				return err
 			}
 			done, noted = f.last, time.Now()
@@ -83,7 +85,7 @@ func (s *Store) scrub(pace pacer) error {
 	if err := s.scrubAgain(putOff, pace); err != nil || done == 0 {
 		return err
 	}
-	return s.writeState(scrubFile, frame.Scrub, codec.U64(nil, 0))
+	return s.writeState(scrubFileOf(d), frame.Scrub, codec.U64(nil, 0))
 }
 
 // scrubAgain gives up after some rounds, since one object that is never given out must not end all scrubbing.
@@ -145,4 +147,15 @@ func (s *Store) scrubIndex(d *decoder, f *file, x *segment.Index) error {
 		}
 	}
 	return nil
+}
+
+func (s *Store) scrubbedWith(d *dataDisk) []*file {
+	return slices.DeleteFunc(slices.Clone(s.view.Load().segments), func(f *file) bool { return f.disk.Load() != d })
+}
+
+func scrubFileOf(d *dataDisk) string {
+	if d == nil {
+		return scrubFile
+	}
+	return fmt.Sprintf("%s-%08x", scrubFile, frame.Checksum([]byte(d.Path())))
 }

@@ -53,7 +53,7 @@ func (s *Store) restorePunchable(saved map[chain.Stream]uint32, unlisted []*file
 	s.account.hasPunchableChanged = !maps.Equal(saved, s.punchable.Load().from) || saved == nil
 
 	isUnknown := saved == nil && len(s.view.Load().segments) > 0
-	hasMovedSince := slices.ContainsFunc(unlisted, func(f *file) bool { return f.remote })
+	hasMovedSince := slices.ContainsFunc(unlisted, func(f *file) bool { return f.isMoved() })
 	if isUnknown || hasMovedSince {
 		s.widenPunchable(fromFirstEpoch(ordered))
 	}

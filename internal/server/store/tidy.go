@@ -77,9 +77,6 @@ func (s *Store) unlistDropped() {
 		return
 	}
 	for _, f := range dropped {
-		if f.remote {
-			s.opts.Logger.Warn("the indexes of a remote segment are lost: unless their file comes back, delete its object once the server is ready", "object", f.object())
-		}
 		// An older catalogue may have named a segment that has since been put back.
 		if s.view.Load().byID[f.id] == nil && s.ctx.Err() == nil {
 			s.unlist(f)
@@ -97,7 +94,7 @@ func (s *Store) adoptStrays() (failure error) {
 	var strays []*file
 	for _, name := range names {
 		f, ext := s.parseOwnName(name)
-		readable := ext == segmentExt || ext == remoteExt && s.bucket != nil
+		readable := ext == segmentExt || ext == onDiskExt || ext == remoteExt && s.bucket != nil
 		if f != nil && readable && s.view.Load().byID[f.id] == nil && !hasNote(f, names) {
 			strays = append(strays, f)
 		}
@@ -110,6 +107,8 @@ func (s *Store) adoptStrays() (failure error) {
 }
 
 func (s *Store) adopt(f *file) error {
+	s.adopting.Lock()
+	defer s.adopting.Unlock()
 	if s.view.Load().overlaps(f) {
 		return nil
 	}
@@ -122,7 +121,9 @@ func (s *Store) adopt(f *file) error {
 		s.opts.Logger.Info("a segment has been put back", "file", f.stem())
 		// What the server has read meanwhile is as wrong now as after a loss.
 		s.losses.begin()
+		f.ofObject.set(version{}, neverVerified)
 		err = s.enter(f, nil)
+		s.placeObject(f)
 		s.losses.add(lossOfAnything)
 	}
 	if !whole || err != nil {

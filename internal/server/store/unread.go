@@ -23,6 +23,10 @@ import (
 // keepUnread writes the note on a file that is about to be replaced. That of a log has its index,
 // if that is whole. Otherwise nothing would say what the unread part holds.
 func (s *Store) keepUnread(f *file) error {
+	if f.onDisk {
+		f.isKept = true // as a stray, which needs no note
+		return nil
+	}
 	var note []byte
 	if f.log != nil && !f.isBad(segment.UnknownMark) {
 		note = s.encodeLogIndex(f, 0)

@@ -18,7 +18,7 @@ const (
 	usageSamples   = 2048
 )
 
-// Usage returns about how many bytes each stream takes on this disk, leaving out
+// Usage returns about how many bytes each stream takes on this machine's disks, leaving out
 // what has expired or is purged. It calls charge with the bytes that it reads.
 func (s *Store) Usage(charge func(bytes int) error) (map[chain.Stream]int64, error) {
 	return s.usage(usageExactUpTo, usageSamples, charge)
@@ -34,7 +34,7 @@ func (s *Store) usage(exactUpTo, samples int64, charge func(bytes int) error) (m
 	segments := slices.DeleteFunc(slices.Clone(v.segments), func(f *file) bool { return f.remote })
 	var total int64
 	for _, f := range segments {
-		total += f.Size
+		total += f.blockBytes()
 	}
 	if total > exactUpTo {
 		return u.bytes, u.sample(segments, total/samples)
@@ -102,8 +102,8 @@ func (u *usageCount) sample(segments []*file, stride int64) error {
 	for n := int64(0); ; n++ {
 		_, within := math.Modf(float64(n) * math.Phi)
 		place := n*stride + int64(within*float64(stride))
-		for len(segments) > 0 && place >= passed+segments[0].Size {
-			passed += segments[0].Size
+		for len(segments) > 0 && place >= passed+segments[0].blockBytes() {
+			passed += segments[0].blockBytes()
 			segments = segments[1:]
 		}
 		if len(segments) == 0 {
@@ -121,6 +121,8 @@ func (u *usageCount) addSample(f *file, offset, stride int64) error {
 	if err != nil {
 		return err
 	}
+	scale := float64(f.blockBytes()) / float64(f.Size) // on a disk, the indexes stand for the blocks
+	offset = int64(float64(offset) / scale)
 	i := sort.Search(len(d.Clusters), func(i int) bool { return d.Clusters[i].End() > offset })
 	if i == len(d.Clusters) {
 		return nil // the directory itself
@@ -129,7 +131,7 @@ func (u *usageCount) addSample(f *file, offset, stride int64) error {
 	if i > 0 {
 		covered -= d.Clusters[i-1].End()
 	}
-	return u.addCluster(f, d.Clusters[i], float64(stride)/float64(covered))
+	return u.addCluster(f, d.Clusters[i], float64(stride)/(scale*float64(covered)))
 }
 
 func (u *usageCount) addCluster(f *file, cluster frame.Extent, weight float64) error {

@@ -1,27 +1,96 @@
 package store
 
 import (
-	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
 
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server/store/catalogue"
 	"github.com/shardwitness/shardwitness/internal/server/store/frame"
 	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
-// The store vouches for a segment only if it has written or read all of its blocks,
-// and the file has not changed since. A copy of a disk may have runs of zeros behind
+// The store vouches for a file only if it has written or read all of its blocks, on the device
+// where it is now, and the file has not changed since. A copy of a disk may have runs of zeros behind
 // the right names, lengths and indexes, and comparing with the peers cannot show those.
-// But a copy has a new time of change, which its maker cannot set, and an image has to be
-// mounted. durable.Info.Changed shows both.
+// But copied files have new times of change, which nobody can set, and an image is on a device with
+// another serial number.
+//
+// That leaves an image which was written back onto the same device. Only its blocks tell it from a plain
+// boot. So whenever a disk has been mounted anew, the store first checks a sample of each file. If that
+// shows any damage, it reads all of that disk.
 //
 // A segment that is not verified is served like any other, since each read checks its
 // own blocks. The server only does not tell the operator that it is ready, because the
 // operator would then take the next server out.
 
-// neverVerified is the file.verified of a segment that the store has not written, and
-// of which the catalogue knows nothing.
-const neverVerified = -1
+type version = catalogue.Version
 
-func (f *file) isVerified() bool { return f.verified.Load() == f.changed.Load() }
+// neverVerified is for a file that the store has not written, and of which the catalogue knows nothing.
+var neverVerified = version{Mounted: -1}
+
+func versionOf(found durable.Info) version {
+	v := version{Mounted: found.Changed}
+	if found.Device != 0 {
+		v.Lasting = found.Stamp ^ found.Device
+	}
+	return v
+}
+
+// A vouching says whether the store vouches for one file.
+type vouching struct {
+	mu       sync.Mutex
+	seen     version // when its length was last checked
+	verified version // when all its blocks were last written or read
+}
+
+func (v *vouching) get() (seen, verified version) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.seen, v.verified
+}
+
+func (v *vouching) set(seen, verified version) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.seen, v.verified = seen, verified
+}
+
+func (v *vouching) isVerified() bool {
+	seen, verified := v.get()
+	return seen.Mounted == verified.Mounted
+}
+
+// see notes how one of f's files is now. An older release has not recorded the devices, so it adds those.
+func (s *Store) see(f *file, v *vouching, found durable.Info) {
+	now := versionOf(found)
+	v.mu.Lock()
+	v.seen = now
+	lacksDevice := v.verified.Mounted == now.Mounted && v.verified != now
+	v.mu.Unlock()
+	if lacksDevice {
+		s.vouchFor(f, v, now)
+	}
+}
+
+// vouchFor records that all damage is known that one of f's files had in some version.
+func (s *Store) vouchFor(f *file, v *vouching, read version) {
+	s.account.mu.Lock()
+	defer s.account.mu.Unlock()
+	v.mu.Lock()
+	v.verified = read
+	v.mu.Unlock()
+	s.account.fileChanged(f)
+}
+
+func (f *file) isVerified() bool { return f.ofFile.isVerified() && !f.hasUnverifiedObject() }
+
+func (f *file) hasUnverifiedObject() bool {
+	return f.onDisk && !f.lacksObject() && !f.ofObject.isVerified()
+}
 
 // Unverified returns how many bytes the store claims to hold and cannot vouch for:
 // those of the segments that it has yet to read, and all those in a remote store
@@ -30,57 +99,149 @@ func (f *file) isVerified() bool { return f.verified.Load() == f.changed.Load() 
 // A stream that verifySuspended has yet to read counts as one byte.
 func (s *Store) Unverified() (bytes int64) {
 	bytes = int64(len(s.streamsWithUnseenHoles()))
-	objectsAreChecked := s.objectsAreChecked.Load()
+	objectsAreChecked, distrusted := s.objectsAreChecked.Load(), s.distrusted.Load()
 	for _, f := range s.view.Load().segments {
-		if !f.isVerified() {
+		if !f.ofFile.isVerified() {
 			bytes += f.Size
 		}
-		if !objectsAreChecked {
+		if f.remote && !objectsAreChecked || f.hasUnverifiedObject() {
 			bytes += f.RemoteSize
 		}
+	}
+	if s.distrusted.Load() != distrusted {
+		return max(bytes, 1) // some that were counted as verified no longer are
 	}
 	return bytes
 }
 
-// verifySegments reads the segments that are not verified. Unlike the scrub it has no
+// verifySegments reads the files in the data folder that are not verified. Unlike the scrub it has no
 // rate of its own, since someone is waiting. It still gives way to commits.
-func (s *Store) verifySegments() error {
-	pace := s.behindRewriting()
+func (s *Store) verifySegments() error { return s.verifyOn(nil) }
+
+// on returns what a disk has of f, and its size. A nil disk stands for the data folder.
+func (f *file) on(d *dataDisk) (*vouching, int64) {
+	if d == nil {
+		return &f.ofFile, f.Size
+	}
+	if f.isOn(d) {
+		return &f.ofObject, f.RemoteSize
+	}
+	return nil, 0
+}
+
+// verifyOn is verifySegments for any disk.
+func (s *Store) verifyOn(d *dataDisk) error {
+	var due []*file
+	var total int64
 	for _, f := range s.view.Load().segments {
-		if f.isVerified() {
-			continue
+		v, size := f.on(d)
+		total += size
+		if v != nil && !v.isVerified() {
+			due = append(due, f)
 		}
+	}
+	pace := s.paceOn(d)
+	for _, f := range due {
 		// The claim keeps it from reading a segment while a purge punches holes in it.
-		err := s.withClaim([]*file{f}, func() error { return s.verifySegment(f, pace) })
-		if err != nil && !errors.Is(err, errRetired) {
+		err := s.withClaim([]*file{f}, func() error { return s.verify(f, d, float64(s.opts.sampled)/float64(total), pace) })
+		if err := unlessAway(unlessRetired(err)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *Store) verifySegment(f *file, pace pacer) error {
-	changed := f.changed.Load() // before the reading, so that a change during it counts
-	var err error
-	if f.remote {
-		// Its blocks are not on the disk that was copied.
-		_, err = s.eachIndex(f, pace, func(*segment.Index, frame.Extent) error { return nil })
-	} else {
-		err = s.scrubSegment(f, pace)
+// verify reads what a disk has of f. If that has only been mounted anew, it reads just a part of it.
+func (s *Store) verify(f *file, d *dataDisk, part float64, pace pacer) (err error) {
+	v, size := f.on(d)
+	if v == nil {
+		return nil
 	}
-	if err != nil {
+	seen, verified := v.get() // before the reading, so that a change during it counts
+	isSampled := seen.Lasting != 0 && seen.Lasting == verified.Lasting && part < 1
+	hasBlocks := d != nil || !f.isMoved()
+	marks := f.marks()
+	switch {
+	case isSampled:
+		err = s.sample(f, 1+int(part*float64(size)/sampleSize), hasBlocks, pace)
+	case hasBlocks:
+		err = s.scrubSegment(f, pace)
+	default:
+		_, err = s.eachIndex(f, pace, func(*segment.Index, frame.Extent) error { return nil })
+	}
+	if isSampled && f.marks() > marks {
+		s.distrust(d)
+	} else if err == nil {
+		s.vouchFor(f, v, seen)
+	}
+	return err
+}
+
+// sample checks some of a segment's clusters, and of each a stretch of the blocks that it lists.
+func (s *Store) sample(f *file, samples int, hasBlocks bool, pace pacer) error {
+	directory, err := s.findIndexes(f, pace)
+	if err != nil || len(directory.Clusters) == 0 {
 		return err
 	}
-	s.vouchFor(f, changed)
+	fetched := hauls.take()
+	defer fetched.release()
+	for range samples {
+		began := time.Now()
+		var pieces []piece
+		streams := map[int64]chain.Stream{} // by the offset of each piece
+		cluster := directory.Clusters[rand.N(len(directory.Clusters))]
+		err := s.layoutOf(f).EachIndex([]frame.Extent{cluster}, func(x *segment.Index, _ frame.Extent) error {
+			kept := s.unexpired(x.Stream)
+			for _, p := range x.Pieces {
+				if hasBlocks && kept.Has(p.Epoch) {
+					p.Extents = slices.Clone(p.Extents)
+					pieces, streams[p.Extents[0].Offset] = append(pieces, piece{Piece: p, file: f}), x.Stream
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		pieces = randomStretch(pieces)
+		if err := s.fetch(s.ctx, fetched, pieces); err != nil {
+			return err
+		}
+		for i := range pieces {
+			d := decoder{store: s, stream: streams[pieces[i].Extents[0].Offset], source: fetched.get}
+			if _, err := d.block(&pieces[i]); err != nil {
+				return err
+			}
+		}
+		if err := pace(sampleSize, time.Since(began)); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
-// vouchFor records that all damage is known that f had at a time of change.
-func (s *Store) vouchFor(f *file, changed int64) {
-	s.account.mu.Lock()
-	defer s.account.mu.Unlock()
-	f.verified.Store(changed)
-	s.account.fileChanged(f)
+// randomStretch returns neighbouring pieces of about sampleSize together. After the last comes the first.
+func randomStretch(pieces []piece) (stretch []piece) {
+	if len(pieces) == 0 {
+		return nil
+	}
+	first := rand.N(len(pieces))
+	for size := int64(0); size < sampleSize && len(stretch) < len(pieces); {
+		next := pieces[(first+len(stretch))%len(pieces)]
+		stretch, size = append(stretch, next), size+next.Size
+	}
+	return stretch
+}
+
+// distrust has all of a disk read again.
+func (s *Store) distrust(d *dataDisk) {
+	s.opts.Logger.Warn("a disk that was mounted anew has damage, and may be a bad copy: all of it is being read")
+	for _, f := range s.view.Load().segments {
+		if v, _ := f.on(d); v != nil {
+			s.vouchFor(f, v, neverVerified)
+		}
+	}
+	s.distrusted.Add(1)
 }
 
 // changeKnowingly runs a change that the store itself makes to a segment, and that is
@@ -97,9 +258,13 @@ func (s *Store) changeKnowingly(f *file, change func() error) error {
 	if err != nil {
 		return err
 	}
-	if before.Changed == f.verified.Load() {
-		f.changed.Store(after.Changed)
-		s.vouchFor(f, after.Changed)
-	}
+	s.noteOwnChange(f, &f.ofFile, before, after)
 	return nil
+}
+
+func (s *Store) noteOwnChange(f *file, v *vouching, before, after durable.Info) {
+	if _, verified := v.get(); before.Changed == verified.Mounted {
+		s.see(f, v, after)
+		s.vouchFor(f, v, versionOf(after))
+	}
 }

@@ -169,7 +169,7 @@ func TestAnImageWithHolesOnTheSameDeviceIsNotVouchedFor(t *testing.T) {
 	if s.Unverified() == 0 && s.Losses() == 0 {
 		t.Error("the store vouches for a damaged segment")
 	}
-	must(t, s.scrub(s.unpaced()))
+	must(t, s.scrub(nil, s.unpaced()))
 	if s.Losses() == 0 {
 		t.Error("the scrub has not found the damage")
 	}

@@ -52,7 +52,7 @@ func TestTheStoreDoesNotVouchForAnObjectThatIsListedAndNotGivenOut(t *testing.T)
 	wantVouching(true, "once that read succeeds")
 
 	remote.refuses.Store(&allButTheFirstByte)
-	must(t, s.scrub(s.unpaced()))
+	must(t, s.scrub(nil, s.unpaced()))
 	wantVouching(false, "after the scrub has failed")
 	remote.refuses.Store(nil)
 	wantVouching(true, "once the scrub's read succeeds")

@@ -22,10 +22,17 @@ type Account struct {
 	Punchable map[chain.Stream]uint32
 }
 
+// A Version tells the state of a file in which all its blocks were written or read from its other states.
+type Version struct {
+	Mounted int64 // stands for its time of change, and for the mounting of its file system
+	Lasting int64 // stands for that time, and for its device; 0 if that cannot be known again
+}
+
 // A Segment is the value of a segment's key.
 type Segment struct {
 	segment.Info
-	Verified int64
+	Verified Version // of its file in the data folder
+	Object   Version // the same of its object, if that is on a disk
 	Marks    []int64
 	Cut      bool
 	CutTo    int64
@@ -94,7 +101,7 @@ func (c *Catalogue) WriteAccount(changes Account) (err error) {
 
 func (saved *Segment) append(b []byte) []byte {
 	b = codec.U64(codec.I64(codec.I64(b, saved.Size), saved.RemoteSize), saved.Pieces)
-	for _, t := range [...]int64{saved.Since, saved.Written, saved.Oldest, saved.Newest, saved.Verified} {
+	for _, t := range [...]int64{saved.Since, saved.Written, saved.Oldest, saved.Newest, saved.Verified.Mounted} {
 		b = codec.I64(b, t)
 	}
 	b = codec.I64(codec.Bool(b, saved.Cut), saved.CutTo)
@@ -102,14 +109,17 @@ func (saved *Segment) append(b []byte) []byte {
 	for _, mark := range saved.Marks {
 		b = codec.I64(b, mark)
 	}
-	return b
+	return codec.I64(codec.I64(codec.I64(b, saved.Verified.Lasting), saved.Object.Mounted), saved.Object.Lasting)
 }
 
 func readSavedSegment(r *codec.Reader) (saved Segment) {
 	saved.Info = segment.Info{Size: r.I64(), RemoteSize: r.I64(), Pieces: r.U64(), Since: r.I64(), Written: r.I64(), Oldest: r.I64(), Newest: r.I64()}
-	saved.Verified, saved.Cut, saved.CutTo = r.I64(), r.Bool(), r.I64()
+	saved.Verified.Mounted, saved.Cut, saved.CutTo = r.I64(), r.Bool(), r.I64()
 	for range r.Count(frame.MaxSize, 8) {
 		saved.Marks = append(saved.Marks, r.I64())
+	}
+	if r.Len() > 0 { // an older release has written no more
+		saved.Verified.Lasting, saved.Object.Mounted, saved.Object.Lasting = r.I64(), r.I64(), r.I64()
 	}
 	return saved
 }

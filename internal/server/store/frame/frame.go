@@ -34,6 +34,7 @@ const (
 	Scrub
 	Index
 	Cuts
+	Disks
 )
 
 // ErrDamaged means that bytes fail their checksum, or are not well formed.

@@ -1,0 +1,48 @@
+package disk
+
+import "time"
+
+// A disk hangs once a call has waited for so many ticks. A process that is paused or starved misses
+// its ticks, and so does not blame the disk. A drive may take 7 s to give up on a sector.
+const (
+	tick        = time.Second
+	ticksToHang = 10
+)
+
+// call runs work on the disk, and stops waiting for it if the disk hangs. The work may then finish at any
+// later time, so it must share no memory with the caller. Until it has, all calls fail at once, which
+// bounds the threads that a disk can hold.
+func call[Result any](d *Disk, work func() (Result, error)) (none Result, _ error) {
+	if d.abandoned.Load() > 0 {
+		return none, ErrHung
+	}
+	var result Result
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		result, err = work()
+	}()
+
+	ticks := time.NewTicker(tick)
+	defer ticks.Stop()
+	for range ticksToHang {
+		select {
+		case <-done:
+			return result, err
+		case <-ticks.C:
+		}
+	}
+	d.abandoned.Add(1)
+	go func() {
+		<-done
+		d.abandoned.Add(-1)
+	}()
+	return none, ErrHung
+}
+
+// do is call for work without a result.
+func (d *Disk) do(work func() error) error {
+	_, err := call(d, func() (struct{}, error) { return struct{}{}, work() })
+	return err
+}

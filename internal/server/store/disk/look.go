@@ -1,0 +1,188 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+)
+
+const (
+	// A look lists the objects if their folder has changed, if they are few, and once in so many looks.
+	fewObjects = 256
+	listEvery  = 30
+
+	// A disk has failed if it can read none of so many objects in a row. The kernel answers all else from its cache.
+	objectsTried = 3
+
+	tmpExt = ".tmp"
+)
+
+// Look finds out how the disk is, and what is on it. It reports whether the objects are not as they were.
+// It takes an empty disk into use.
+func (d *Disk) Look() (hasChanged bool) {
+	d.changing.Lock()
+	defer d.changing.Unlock()
+	d.looks++
+	found := Health{MountPoint: d.Health().MountPoint}
+	objects, err := d.survey(&found)
+	switch {
+	case durable.IsShortage(err):
+		return false // that says nothing about the disk
+	case errors.Is(err, ErrHung):
+		found.State = Hung
+	case err != nil:
+		found.State, found.Cause = Failed, err
+	}
+	for _, info := range objects {
+		found.Held += info.Size
+	}
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	hasChanged = !maps.Equal(d.objects, objects)
+	d.health, d.objects = found, objects
+	if found.State != Sound {
+		d.writeFailure = nil // another disk may come in its place
+	}
+	return hasChanged
+}
+
+// survey returns no objects unless the disk is sound.
+func (d *Disk) survey(found *Health) (objects map[string]durable.Info, err error) {
+	folder, err := d.stat(d.folder)
+	if errors.Is(err, fs.ErrNotExist) {
+		found.State, err = d.takeIntoUse(found.MountPoint)
+		if found.State != Sound || err != nil {
+			return nil, err
+		}
+		folder, err = d.stat(d.folder)
+	}
+	if err != nil {
+		return nil, err
+	}
+
+	objects = d.objects // only the holder of changing writes it
+	if folder != d.seen || len(objects) <= fewObjects || d.looks%listEvery == 0 {
+		if objects, err = d.list(); err != nil {
+			return nil, err
+		}
+	}
+	if folder != d.seen || found.MountPoint == "" {
+		mountPoint, device, err := d.mountPoint()
+		if err != nil {
+			return nil, err
+		}
+		if device == folder.FileSystem { // or else it has just been unmounted
+			found.MountPoint = mountPoint
+		}
+	}
+	if err := d.tryToRead(objects); err != nil {
+		return nil, err
+	}
+	space, err := call(d, func() (space Health, err error) {
+		space.Free, space.Total, err = d.fs.Space(d.folder)
+		return space, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if d.Health().State == Unwritable && d.looks%listEvery == 0 {
+		d.tryToWrite()
+	}
+	d.seen = folder
+	found.State, found.Free, found.Total = Sound, space.Free, space.Total
+	return objects, nil
+}
+
+func (d *Disk) stat(path string) (durable.Info, error) {
+	return call(d, func() (durable.Info, error) { return d.fs.Stat(path) })
+}
+
+// takeIntoUse makes the owner's folder, unless the path has no disk or another server's.
+//
+// A new disk and a bare mount point are both empty. But the latter lies on a file system that is
+// mounted further up than the one on which the folder was.
+func (d *Disk) takeIntoUse(formerMountPoint string) (State, error) {
+	names, err := call(d, func() ([]string, error) { return d.fs.List(d.opts.Path) })
+	if errors.Is(err, fs.ErrNotExist) {
+		return Missing, nil
+	} else if err != nil {
+		return Failed, err
+	}
+	mountPoint, _, err := d.mountPoint()
+	switch {
+	case err != nil:
+		return Failed, err
+	case len(mountPoint) < len(formerMountPoint):
+		return Unmounted, nil
+	case slices.ContainsFunc(names, d.opts.IsOwner):
+		return Foreign, nil
+	case d.opts.IsReadOnly:
+		return Missing, nil
+	}
+	return Sound, d.do(func() error { return d.fs.MkdirAll(d.folder) })
+}
+
+// mountPoint returns the highest folder of the disk's path that is on the same file system as its end.
+func (d *Disk) mountPoint() (path string, fileSystem uint64, err error) {
+	path = d.opts.Path
+	own, err := d.stat(path)
+	for err == nil && path != filepath.Dir(path) {
+		var parent durable.Info
+		parent, err = d.stat(filepath.Dir(path))
+		if parent.FileSystem != own.FileSystem {
+			break
+		}
+		path = filepath.Dir(path)
+	}
+	return path, own.FileSystem, err
+}
+
+// list also removes what a Put has left unfinished. An object that cannot be looked at counts as missing.
+func (d *Disk) list() (map[string]durable.Info, error) {
+	names, err := call(d, func() ([]string, error) { return d.fs.List(d.folder) })
+	if err != nil {
+		return nil, err
+	}
+	objects := make(map[string]durable.Info, len(names))
+	for _, name := range names {
+		path := filepath.Join(d.folder, name)
+		if filepath.Ext(name) == tmpExt {
+			if !d.isPutting.Load() && !d.opts.IsReadOnly {
+				d.do(func() error { return d.fs.Remove(path) }) // the next listing tries again
+			}
+			continue
+		}
+		info, err := d.stat(path)
+		if errors.Is(err, ErrHung) || durable.IsShortage(err) {
+			return nil, err
+		}
+		if err == nil {
+			objects[name] = info
+		}
+	}
+	return objects, nil
+}
+
+// tryToRead reads a block of the next object in turn, past the cache.
+func (d *Disk) tryToRead(objects map[string]durable.Info) (err error) {
+	names := slices.Sorted(maps.Keys(objects))
+	for i := range min(objectsTried, len(names)) {
+		_, err = d.read(names[(d.looks+i)%len(names)], durable.Block, 0, durable.Direct)
+		if err == nil || errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+	}
+	return err
+}
+
+func (d *Disk) tryToWrite() {
+	path := filepath.Join(d.folder, "probe"+tmpExt)
+	d.NoteWrite(d.do(func() error {
+		return errors.Join(durable.WriteFile(d.fs, path, []byte{1}), d.fs.Remove(path))
+	}))
+}

@@ -1,0 +1,136 @@
+package disk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+)
+
+// chunkSize is how much Put writes at once.
+const chunkSize = 1 << 20
+
+// ReadAt returns fewer bytes than buf holds if the object ends, or with an error.
+func (d *Disk) ReadAt(name string, buf []byte, offset int64, mode durable.Mode) ([]byte, error) {
+	b, err := d.read(name, len(buf), offset, mode)
+	return buf[:copy(buf, b)], err
+}
+
+// read has memory of its own, since a read that hangs may fill that long after the caller has gone.
+func (d *Disk) read(name string, length int, offset int64, mode durable.Mode) ([]byte, error) {
+	return call(d, func() ([]byte, error) {
+		in, err := d.fs.Open(filepath.Join(d.folder, name), mode)
+		if err != nil {
+			return nil, err
+		}
+		defer in.Close()
+		b := durable.Aligned(length)
+		n, err := in.ReadAt(b, offset)
+		endsWithinBlock := mode == durable.Direct && n%durable.Block != 0
+		if errors.Is(err, io.EOF) || endsWithinBlock {
+			err = nil
+		}
+		return b[:n], err
+	})
+}
+
+// Put stores an object whose size is a multiple of durable.Block. It has its name only once it is whole and synced.
+// A chunk of zeros takes no room, so a move keeps what a purge has freed.
+func (d *Disk) Put(name string, from io.Reader, size int64) error {
+	if d.opts.IsReadOnly {
+		return errors.ErrUnsupported
+	}
+	d.changing.Lock()
+	d.isPutting.Store(true)
+	d.changing.Unlock()
+	defer d.isPutting.Store(false)
+
+	path := filepath.Join(d.folder, name)
+	out, err := call(d, func() (durable.File, error) { return d.fs.Open(path+tmpExt, durable.Create|durable.Direct) })
+	if err != nil {
+		return d.NoteWrite(err)
+	}
+	defer d.do(out.Close) // on a disk that hangs, the collector closes it
+	buf := durable.Aligned(int(min(chunkSize, size)))
+	for offset := int64(0); offset < size; offset += chunkSize {
+		chunk := buf[:min(chunkSize, size-offset)]
+		if _, err := io.ReadFull(from, chunk); err != nil {
+			return err
+		}
+		isLast := offset+chunkSize >= size
+		if !isLast && !slices.ContainsFunc(chunk, func(b byte) bool { return b != 0 }) {
+			continue
+		}
+		if _, err := call(d, func() (int, error) { return out.WriteAt(chunk, offset) }); err != nil {
+			return d.NoteWrite(err)
+		}
+	}
+	if err := d.do(out.Sync); err != nil {
+		return d.NoteWrite(err)
+	}
+	return d.change(name, func() error {
+		if err := d.fs.Rename(path+tmpExt, path); err != nil {
+			return err
+		}
+		return d.fs.SyncDir(d.folder)
+	})
+}
+
+// Remove needs no sync. If a crash undoes it, the store finds the object again.
+func (d *Disk) Remove(name string) error {
+	return d.change(name, func() error {
+		err := d.fs.Remove(filepath.Join(d.folder, name))
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+}
+
+// Punch is durable.Punch for an object. It also returns how that was just before.
+func (d *Disk) Punch(name string, offset, length int64) (before durable.Info, err error) {
+	path := filepath.Join(d.folder, name)
+	if before, err = d.stat(path); err != nil {
+		return before, err
+	}
+	return before, d.change(name, func() error {
+		out, err := d.fs.Open(path, durable.Write)
+		if err != nil {
+			return err
+		}
+		defer out.Close()
+		return durable.Punch(out, offset, length)
+	})
+}
+
+// change runs work on an object, and notes how that is afterwards.
+func (d *Disk) change(name string, work func() error) error {
+	if d.opts.IsReadOnly {
+		return errors.ErrUnsupported
+	}
+	d.changing.Lock()
+	defer d.changing.Unlock()
+	if err := d.do(work); err != nil {
+		return d.NoteWrite(err)
+	}
+	after, err := d.stat(filepath.Join(d.folder, name))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	d.note(name, after)
+	return nil
+}
+
+// NoteWrite makes the disk unwritable if a failure is its fault, and writable after a success. It returns err.
+func (d *Disk) NoteWrite(err error) error {
+	isBlameless := durable.IsShortage(err) || errors.Is(err, errors.ErrUnsupported) || errors.Is(err, fs.ErrNotExist)
+	if !isBlameless {
+		d.mu.Lock()
+		d.writeFailure = err
+		d.mu.Unlock()
+	}
+	return err
+}

@@ -1,0 +1,245 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/server/store/frame"
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
+)
+
+// This file settles the two ways in which indexes and objects can disagree, on a disk or in the bucket (R43).
+//
+// Indexes without their object stay until all that they list is held elsewhere. An object without
+// indexes is a stray. It comes of a crash, of a disk that was away, or of a data folder that was lost or
+// put back from a backup. It is a whole segment, and so says itself what it has.
+//
+// The invariant is that a stray is removed only once the store holds, verified, all that is wanted of it.
+// So forgetting a missing object loses nothing even if that was the last copy, and a cut or a purge reaches a
+// disk that was away without any note of it.
+
+// settleObjects runs when the objects have changed, and now and then.
+func (s *Store) settleObjects() error { return errors.Join(s.forgetRepaired(), s.settleStrays()) }
+
+// forgetRepaired puts an empty segment in the place of each whose object is missing, once nothing of it is awaited.
+func (s *Store) forgetRepaired() (failure error) {
+	for _, f := range s.view.Load().segments {
+		if !f.lacksObject() || f.gone.Load() {
+			continue
+		}
+		err := s.withClaim([]*file{f}, func() error {
+			isAwaited, err := s.isAnyAwaited(f)
+			if isAwaited || err != nil {
+				return err
+			}
+			return s.forget(f)
+		})
+		failure = cmp.Or(failure, err)
+	}
+	return failure
+}
+
+// isAnyAwaited begins where it has last found something, since that usually still is.
+func (s *Store) isAnyAwaited(f *file) (bool, error) {
+	last := f.lastAwaited
+	awaited, err := s.FirstAwaitedIn(last.Stream, chain.Only(last.Epoch))
+	if awaited != nil || err != nil {
+		return true, err
+	}
+	failedReads := f.failedReads.Load()
+	_, err = s.eachIndex(f, s.behindCommits(), func(x *segment.Index, _ frame.Extent) error {
+		awaited, err := s.FirstAwaitedIn(x.Stream, new(x.Summary()).Bounds())
+		if awaited != nil {
+			f.lastAwaited = EpochName{x.Stream, awaited.Epoch}
+			return errAwaited
+		}
+		return cmp.Or(err, s.sleep(0))
+	})
+	if err == errAwaited {
+		return true, nil
+	}
+	return f.failedReads.Load() > failedReads || !f.lacksObject(), err
+}
+
+// forget leaves the object alone, wherever that is. The caller has claimed f.
+func (s *Store) forget(f *file) error {
+	f.isForgotten = true
+	err := s.replace(s.newFile(f.first, f.last, f.generation+1), []*file{f}, s.behindCommits())
+	f.isForgotten = f.retired.Load()
+	return err
+}
+
+// settleStrays leaves a stray that it could not settle alone for some time.
+func (s *Store) settleStrays() (failure error) {
+	tried := map[uint64]time.Duration{}
+	defer func() { s.straysTried = tried }()
+	for _, f := range s.findStrays() {
+		if at, wasTried := s.straysTried[f.id]; wasTried && s.elapsed() < at+retryKeptEvery && !s.opts.manual {
+			tried[f.id] = at
+			continue
+		}
+		if s.view.Load().hasID(f.id) {
+			continue // another copy of it has just been taken in
+		}
+		fitsIntoGap := !s.view.Load().overlaps(f)
+		if !fitsIntoGap && s.Unverified() > 0 {
+			continue
+		}
+		tried[f.id] = s.elapsed()
+		var err error
+		if fitsIntoGap {
+			err = s.indexStray(f)
+		} else {
+			err = s.absorbStray(f)
+		}
+		if err != nil && failure == nil {
+			failure = fmt.Errorf("the object %s: %w", f.object(), err)
+		}
+		if err := s.sleep(0); err != nil {
+			return err
+		}
+	}
+	return failure
+}
+
+// findStrays returns a file before all that it replaces.
+//
+// A move ends after its segment has entered the view, and an object leaves the listing after its segment has
+// left the view. So by looking in this order, it never takes the object of a move for a stray.
+func (s *Store) findStrays() (strays []*file) {
+	consider := func(name string, size int64, d *dataDisk) {
+		f, ext := s.parseOwnName(name)
+		if f == nil || ext != segmentExt {
+			return
+		}
+		if _, isMoving := s.moving.Load(f.id); isMoving || s.view.Load().hasID(f.id) {
+			return
+		}
+		f.remote, f.onDisk, f.RemoteSize = d == nil, d != nil, size
+		f.disk.Store(d)
+		if !s.hasFileOf(f) {
+			strays = append(strays, f)
+		}
+	}
+	needed, _ := s.bytesByDisk()
+	for _, d := range s.disks.all {
+		if d.role == unlisted || d.Health().Held == needed[d] {
+			continue
+		}
+		for _, name := range d.Names() {
+			consider(name, d.Object(name).Size, d)
+		}
+	}
+	if unknown := s.unknownObjects.Swap(nil); unknown != nil {
+		for _, name := range slices.Sorted(maps.Keys(*unknown)) {
+			consider(name, (*unknown)[name], nil)
+		}
+	}
+	slices.SortStableFunc(strays, compareFiles)
+	return strays
+}
+
+// hasFileOf reports whether the data folder has an object's indexes or a note about it, so that other work will see to it.
+func (s *Store) hasFileOf(f *file) bool {
+	return slices.ContainsFunc([]string{s.path(f), s.pathOf(f, unwantedExt)}, func(path string) bool {
+		_, err := s.fs.Stat(path)
+		return !isMissing(err)
+	})
+}
+
+// eachIndexOfStray fails unless it has read all indexes in the object itself.
+func (s *Store) eachIndexOfStray(f *file, visit func(*segment.Index) error) (d segment.Directory, err error) {
+	trailer, err := s.readBlock(f, segment.Trailer(f.RemoteSize))
+	if err != nil {
+		return d, err
+	}
+	var damage error
+	object := segment.File{
+		ID:      codec.NewReader(trailer).U64(), // that of the segment of which it is a copy
+		Read:    func(e frame.Extent) ([]byte, error) { return s.readBlock(f, e) },
+		Damaged: func(int64) { damage = frame.ErrDamaged },
+	}
+	d, isSound, err := object.ReadDirectory(f.RemoteSize)
+	if !isSound {
+		return d, cmp.Or(err, frame.ErrDamaged)
+	}
+	err = object.EachIndex(d.Clusters, func(x *segment.Index, _ frame.Extent) error { return visit(x) })
+	return d, cmp.Or(err, damage)
+}
+
+// indexStray writes the indexes of an object that fits into a gap, and takes them in like a file that was put back.
+func (s *Store) indexStray(f *file) error {
+	tmp := s.path(f) + tmpExt
+	out, err := s.fs.Open(tmp, durable.Create|durable.Direct)
+	if err != nil {
+		return err
+	}
+	w := segment.NewWriter(f.id, out, ioChunk, s.behindRewriting())
+	d, err := s.eachIndexOfStray(f, w.AddIndex)
+	if err == nil {
+		err = w.Finish(d.Since, f.RemoteSize)
+	}
+	if err := errors.Join(err, out.Close()); err != nil {
+		return errors.Join(unlessAway(err), s.remove(tmp))
+	}
+	if err := s.fs.Rename(tmp, s.path(f)); err != nil {
+		return err
+	}
+	s.mayHaveStrays.Store(true) // in case that the next step fails
+	return s.adopt(f)
+}
+
+// absorbStray appends what the store lacks of an object, and then removes that.
+// As in a rewrite, bytes that are wrong for the first time are read again.
+func (s *Store) absorbStray(f *file) error {
+	for {
+		marks, losses, purges := f.marks(), s.Losses(), s.purges.Load()
+		_, err := s.eachIndexOfStray(f, func(x *segment.Index) error { return s.takeBack(f, x) })
+		// Nothing will ever say what a damaged index listed. But whatever has replaced the object had that index.
+		isDamageHarmless := errors.Is(err, frame.ErrDamaged) && s.view.Load().hasReplaced(f)
+		if err != nil && !isDamageHarmless {
+			return unlessAway(err)
+		}
+		if f.failedReads.Load() > 0 {
+			return errUnreadable
+		}
+		isAllHeld := f.marks() == marks && s.Losses() == losses && !s.isAnyLifted(purges)
+		if isAllHeld {
+			break
+		}
+	}
+	if s.Unverified() > 0 {
+		return nil
+	}
+	if err := s.syncCuts(); err != nil { // what they hide was not taken back
+		return err
+	}
+	return s.removeSegment(f)
+}
+
+func unlessAway(err error) error {
+	if errors.Is(err, errNoObject) {
+		return nil
+	}
+	return err
+}
+
+// highestOnDisks returns the highest log number that an object has. A new run must begin above it,
+// or the objects of a lost data folder would not fit in.
+func (s *Store) highestOnDisks() (highest uint64) {
+	for _, d := range s.disks.all {
+		for _, name := range d.Names() {
+			if f, _ := s.parseOwnName(name); f != nil {
+				highest = max(highest, f.last)
+			}
+		}
+	}
+	return highest
+}
