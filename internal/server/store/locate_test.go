@@ -111,7 +111,7 @@ func (l *longLife) disturb() {
 		look(l, s)
 	case 3:
 		flip(l.T, s.path(victim), l.IntN)
-		must(l, s.scrub(s.unpaced()))
+		must(l, s.scrub(nil, s.unpaced()))
 	case 4:
 		l.options.Policy = purging(h.stream, h.epoch-l.Uint32N(h.epoch/4))
 		l.restart()
