@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -90,11 +91,16 @@ func (d *dialler) connect(ctx context.Context) (lasted time.Duration, err error)
 
 func (d *dialler) attach(s *socket) {
 	f := d.fanout
+	var makesSeven bool
 	f.do(func(state *dispatcher) {
 		state.connected(d.server)
+		makesSeven = state.stats.Connected.Len() == disperse.Quorum
 		f.sockets[d.server] = s
 		s.hangUpIfStale() // the cluster file may have changed during the handshake
 	})
+	if makesSeven && f.config.OnQuorum != nil {
+		f.config.OnQuorum()
+	}
 	if d.isDown {
 		f.config.Log.Info("connected to a server", "server", d.server)
 		d.isDown = false

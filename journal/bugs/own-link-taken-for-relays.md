@@ -15,6 +15,7 @@ Open.
 **Cause.** A host judges a route only by the time to its receipts.
 
 **What is left to try.** It could look at whether its sockets drain. But a hostile relay can read slowly, so that alone must not keep a host from the servers. That has not been tried.
+To stay with relays that are no slower than the direct call [was tried, and did not help](../outages.md#a-hosts-own-link).
 
 **Test.** `TestAHostWhoseOwnLinkIsTooSlowStaysWithItsRelays` in `internal/host/outbound` is expected to fail.
 

@@ -84,8 +84,14 @@ func (o *Outbox) RelaysListed(ranked []trust.Relay, now time.Time) {
 	}
 }
 
-// Connected says that a relay has welcomed the host.
+// Connected says that a relay has welcomed the host, or on the direct route that seven servers have.
 func (o *Outbox) Connected(r *Route) {
+	if r == o.standby.route {
+		o.standby.hasReachedSeven = true
+	}
+	if r.IsDirect() {
+		return
+	}
 	r.isConnected = true
 	o.progress.relaysAnswer = o.progress.relaysAnswer || r.isFurther
 }

@@ -20,6 +20,7 @@ type crowd struct {
 	queue       []crowdOffer
 	credit      float64 // offers that the server can still store
 	steps       int
+	areFourAway bool // so a call does not reach seven servers
 
 	stored, copies int // a copy is an item that the server had already
 	isStored       map[*Item]bool
@@ -79,7 +80,9 @@ func (c *crowd) connect(i int) {
 	host := c.hosts[i]
 	order := rand.New(rand.NewPCG(uint64(i), 0)).Perm(crowdRelays)
 	for _, route := range host.opened {
-		host.box.Connected(route)
+		if !route.IsDirect() || !c.areFourAway {
+			host.box.Connected(route)
+		}
 		if route.IsDirect() {
 			c.directRoutes++
 			c.byRoute[route] = new([]crowdOffer)

@@ -11,7 +11,8 @@ import (
 //
 //  1. A host has stalled if it has fallen five seconds further behind, or for long has gained nothing.
 //  2. It then tries other relays, and calls the servers when its turn comes.
-//  3. It goes direct if the servers save an item and the relays still make no progress.
+//  3. It goes direct if the servers save an item and the relays still make no progress. After an
+//     outage they get more time: see outage.go.
 //  4. It returns once that backlog is saved and a relay saves an item in good time.
 //
 // The direct route is never preferred for being quicker. On a full link a connection of one's own
@@ -119,7 +120,7 @@ func (o *Outbox) reviewProgress(now time.Time) {
 		o.tryAnotherRelay(now)
 	}
 	if o.hasCome(o.turnToCallServers(), now) {
-		o.FallBack(now)
+		o.callServers(now)
 	}
 }
 
@@ -153,7 +154,11 @@ func (o *Outbox) turnToCallServers() time.Time {
 	if !o.progress.relaysAnswer {
 		spread = min(spread, spreadWithoutRelays)
 	}
-	return o.stallsAt().Add(furtherRelayTrial + time.Duration(o.progress.turn*float64(spread)))
+	from := o.stallsAt()
+	if o.excusedUntil().After(from) {
+		from = o.excusedUntil()
+	}
+	return from.Add(furtherRelayTrial + time.Duration(o.progress.turn*float64(spread)))
 }
 
 // fleetSpread returns over how long a time the fleet's calls to the servers have to be spread.
@@ -164,16 +169,24 @@ func (o *Outbox) fleetSpread() time.Duration {
 // A standby is the direct route while it is being tried. It has no place in the comparison of
 // the relays. It carries one offer, to show whether the servers are up, and challenges (R36).
 type standby struct {
-	route          *Route // nil if the direct route is not being tried
-	relaysHaveCome bool   // since it was opened, a relay has brought receipts for the oldest item
+	route           *Route // nil if the direct route is not being tried
+	relaysHaveCome  bool   // since it was opened, a relay has brought receipts for the oldest item
+	hasReachedSeven bool
+	isLastResort    bool // see FallBack
 }
 
 // IsTryingServers reports whether the direct route is a standby.
 func (o *Outbox) IsTryingServers() bool { return o.standby.route != nil }
 
-// FallBack opens the direct route as a standby, unless it is in use, or nothing is waiting. It
-// is an event for a host that is about to give up, and so cannot wait for its turn.
+// FallBack is for a host that is about to give up. It calls the servers without waiting for
+// its turn, and stays with that call.
 func (o *Outbox) FallBack(now time.Time) {
+	o.callServers(now)
+	o.standby.isLastResort = o.IsTryingServers()
+}
+
+// callServers opens the direct route as a standby, unless it is in use, or nothing is waiting.
+func (o *Outbox) callServers(now time.Time) {
 	if len(o.choice.relays) == 0 || o.hosts[0].released == 0 || o.isInUse(trust.Relay{}) {
 		return
 	}
@@ -204,8 +217,14 @@ func (o *Outbox) reviewStandby(now time.Time) {
 	switch {
 	case !hasRelays || o.standby.relaysHaveCome && hasProgressed:
 		o.closeRoute(r, now)
+	case r.savedAt.IsZero() && o.isCallInVain(now):
+		o.endVainCall(now)
+		o.hasCome(o.turnToCallServers(), now)
 	case r.savedAt.IsZero():
 		o.offerOldest(r, now)
+	case now.Before(o.excusedUntil()) && !o.standby.isLastResort:
+		o.closeRoute(r, now)
+		o.hasCome(o.excusedUntil(), now)
 	case o.hasCome(r.savedAt.Add(grace), now):
 		o.goDirect(now)
 	}

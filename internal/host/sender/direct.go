@@ -36,6 +36,7 @@ func newDirectLink(l *link) *directLink {
 	d := &directLink{link: l, hosts: make([]directHost, config.HostCount)}
 	own := fanout.Config{Carrier: d, Machine: config.Machine, Log: config.Log, DialSpread: l.route.DialSpread}
 	own.OnReturned = l.takeReturn
+	own.OnQuorum = func() { l.sender.Do(func(o *outbound.Outbox) { o.Connected(l.route) }) }
 	if config.OnChecked != nil {
 		own.OnChecked = func(server int, frame []byte, hashes []chain.Hash) { config.OnChecked("", server, frame, hashes) }
 	}

@@ -226,7 +226,6 @@ func (s *Sender) TryServers() {
 	direct := s.fanout()
 	if direct != nil {
 		direct.DialNow()
-		return
 	}
 	s.Do(func(o *outbound.Outbox) { o.FallBack(time.Now()) })
 }

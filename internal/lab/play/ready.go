@@ -151,7 +151,7 @@ func sample(w *workload.Workload, fault int) (hosts []int) {
 // awaitNotice gives servers the time that R24 allows them to notice the last saves
 // that a fault kept from them. It returns the time before which they owe all saves.
 func (r *run) awaitNotice(ctx context.Context, loadEnded time.Time) time.Time {
-	isLarge := r.workload.Hosts >= largeFleet
+	isLarge := r.listedHosts() >= largeFleet
 	if len(r.workload.Faults) == 0 && !isLarge {
 		return time.Now().Add(-noticeLimit)
 	}
@@ -184,7 +184,7 @@ func (s *server) sightAtTheEnd(ctx context.Context, loadEnded time.Time) error {
 	}
 	defer client.Close()
 	askStatus := func() (wire.Status, error) { return cluster.AskStatus(ctx, client, s.n) }
-	fleet := fleet{hosts: s.workload.Hosts, hasThieves: len(s.stolenHosts()) > 0}
+	fleet := fleet{hosts: s.listedHosts(), hasThieves: len(s.stolenHosts()) > 0}
 	if err := fleet.awaitComparison(ctx, loadEnded, askStatus); err != nil {
 		return err
 	}

@@ -41,6 +41,7 @@ func TestATokenEndsWithAPauseOrALossBeforeRunHasNoticed(t *testing.T) {
 
 	pause := func() catchup.Event {
 		o.lastStep = o.lastStep.Add(-2 * pausedAfter)
+		r.pulse.last.Load().at = o.lastStep
 		o.publish(0)
 		return catchup.Tick{}
 	}

@@ -1,0 +1,102 @@
+package outbound
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// R32. Every host's turn to call the servers comes during the outage. The servers are slow
+// when they return, since they have to open every stream again. All times are simulated.
+func TestAFleetStaysOnItsRelaysThroughALongOutage(t *testing.T) {
+	t.Parallel()
+	t.Run("four servers are away", func(t *testing.T) { testLongOutage(t, true) })
+	t.Run("they answer calls and save nothing", func(t *testing.T) { testLongOutage(t, false) })
+}
+
+func testLongOutage(t *testing.T, areFourAway bool) {
+	t.Parallel()
+	const outage, slowReturn = 100 * time.Second, 20 * time.Second
+	c := newCrowd(t)
+	c.write(5*time.Second, 2)
+	c.areFourAway = areFourAway
+	c.write(outage, 0)
+	c.areFourAway = false
+
+	mostCalling, mostDirect := 0, 0
+	for at := time.Duration(0); at < outage+3*slowReturn; at += time.Second {
+		if at < slowReturn {
+			c.write(time.Second, 0.3)
+		} else {
+			c.write(time.Second, 2)
+		}
+		calling, direct := 0, 0
+		for _, host := range c.hosts {
+			if host.box.IsTryingServers() {
+				calling++
+			}
+			if host.box.IsDirect() {
+				direct++
+			}
+		}
+		mostCalling, mostDirect = max(mostCalling, calling), max(mostDirect, direct)
+	}
+	t.Logf("%d calls, at most %d at once; at most %d hosts went direct; %d of %d offers were copies", c.directRoutes, mostCalling, mostDirect, c.copies, c.stored)
+	if mostDirect > crowdHosts/20 || mostCalling > crowdHosts/10 {
+		t.Errorf("after the outage %d hosts were direct at once, and %d were calling the servers", mostDirect, mostCalling)
+	}
+	if wait := c.longestWait(); wait > time.Second {
+		t.Errorf("a batch has still waited for %v", wait)
+	}
+}
+
+// R32. All relays are hostile, and go on saving nothing when an outage has ended.
+func TestHostileRelaysCannotDrawOutAnOutageBeyondTheStatedTime(t *testing.T) {
+	t.Parallel()
+	for _, outage := range []time.Duration{20 * time.Second, 70 * time.Second, 10 * time.Minute} {
+		for _, save := range []time.Duration{quick, 40 * time.Second} {
+			t.Run(fmt.Sprint(outage, " ", save), func(t *testing.T) {
+				t.Parallel()
+				n := newNetwork(t, 4)
+				n.box.progress.turn = 1
+				back := n.now.Add(outage)
+				n.takes = func(route string, _ *Item) time.Duration {
+					if route != direct {
+						return never
+					}
+					return max(back.Sub(n.now), 0) + save
+				}
+				n.writeOne(true)
+				n.run(outage)
+
+				// One call shows that the outage is over, and slow servers need some before it.
+				calls := 1 + save/longestTrial
+				forACall := longestExcuse + furtherRelayTrial + n.box.fleetSpread() + save
+				for !n.box.IsDirect() {
+					if n.now.Sub(back) > (calls+1)*forACall+time.Second {
+						t.Fatalf("it has not gone direct %v after the outage", n.now.Sub(back))
+					}
+					n.writeOne(false)
+					n.run(time.Second)
+				}
+			})
+		}
+	}
+}
+
+func TestAHostThatIsAboutToGiveUpExcusesNoRelay(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4)
+	back := n.now.Add(time.Minute)
+	n.takes = func(route string, _ *Item) time.Duration {
+		if route != direct {
+			return never
+		}
+		return max(back.Sub(n.now), 0) + quick
+	}
+	n.write(30 * time.Second)
+	n.box.FallBack(n.now)
+	n.review()
+	n.write(31 * time.Second)
+	n.expectMain(direct)
+}
