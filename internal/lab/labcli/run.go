@@ -28,6 +28,9 @@ was broken.`,
 	// disk. Turn it on to run further commands against it. The gain was not measured. It is used in
 	// journal/fleet-tools.md.
 	flags.BoolVar(&o.Keep, "keep", false, "leave the cluster's folder, for 'swlab up'")
+	// This ends a run of the scale model in a third of the time. It is off because a figure counts only if every entry
+	// comes back. Turn it on to compare many settings. See journal/scale-model.md.
+	flags.BoolVar(&o.TimesOnly, "times-only", false, "end with the load: await no catching up, and rebuild nothing")
 	flags.IntVar(&o.Processes, "processes", 0, "divide the hosts among this many load processes (default: by the rate)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		w, err := loadWorkload(args[0])
