@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -351,13 +350,7 @@ func TestAServerThatHoldsTheOldEpochsWhichItsPeersAwaitStaysInTheMargin(t *testi
 	b.start(all...)
 	b.levelButForObjects(all...)
 
-	knownbug.Expect(t, "what a peer awaits is compared only with what is in memory", func(t testing.TB) {
-		for end := time.Now().Add(5 * time.Second); b.servers[9].Status().Unsettled > 0; time.Sleep(10 * time.Millisecond) {
-			if time.Now().After(end) {
-				t.Fatal("the server holds everything, and says that it may lack something saved")
-			}
-		}
-	})
+	b.eventually("a server that holds everything says so", func() bool { return b.servers[9].Status().Unsettled == 0 })
 }
 
 // R24. Nobody asks about the host. The servers find out by themselves that its last epoch was never saved.

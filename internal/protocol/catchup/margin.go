@@ -145,23 +145,49 @@ type Awaited struct {
 // So for the margin a peer's doubts include what it awaits, and one that cannot say what that is counts
 // as not heard. Nothing is fetched for such doubts. A liar gains no more by them than by silence.
 func (t *Tracker) mayLackAwaited(listers disperse.Set) bool {
-	var known disperse.Set
+	known := t.knowingWhatTheyAwait(listers)
+	if known != listers && (known.Len() < Witnesses || t.mayLackAnySaved(known)) {
+		return true
+	}
+	for range t.lackingAwaited(known) {
+		return true
+	}
+	return false
+}
+
+func (t *Tracker) knowingWhatTheyAwait(listers disperse.Set) (known disperse.Set) {
 	for peer := range listers.All() {
 		if !t.peers[peer].inObjects.IsUnknown {
 			known = known.With(peer)
 		}
 	}
-	if known != listers && (known.Len() < Witnesses || t.mayLackAnySaved(known)) {
-		return true
-	}
-	for peer := range known.All() {
-		for stream := range t.peers[peer].inObjects.Doubts {
-			if t.couldFourHoldOrAwait(stream, known) {
-				return true
+	return known
+}
+
+// lackingAwaited yields the awaited streams of which four peers could put one epoch in doubt, some more than once.
+func (t *Tracker) lackingAwaited(listers disperse.Set) iter.Seq[chain.Stream] {
+	return func(yield func(chain.Stream) bool) {
+		for peer := range listers.All() {
+			for stream := range t.peers[peer].inObjects.Doubts {
+				if t.couldFourHoldOrAwait(stream, listers) && !yield(stream) {
+					return
+				}
 			}
 		}
 	}
-	return false
+}
+
+// awaitedToLookUp returns the streams that are worth a read of the disk, to see whether it has what the peers await.
+func (t *Tracker) awaitedToLookUp(listers disperse.Set) map[chain.Stream]bool {
+	known := t.knowingWhatTheyAwait(listers)
+	if known.Len() < Witnesses {
+		return nil
+	}
+	streams := map[chain.Stream]bool{}
+	for stream := range t.lackingAwaited(known) {
+		streams[stream] = true
+	}
+	return streams
 }
 
 // couldFourHoldOrAwait reports whether four peers could put one epoch of a stream in doubt, if their

@@ -139,6 +139,9 @@ func TestWhatThePeersAwaitCountsAgainstTheMargin(t *testing.T) {
 		if isOut := v.Unsettled > 0 || v.MayLackAwaited; isOut != (couldHave >= disperse.Needed) || v.State != chain.Ready {
 			t.Fatalf("in mix %d, %d peers could have the epoch, and it says %+v", mix, couldHave, v)
 		}
+		if v.MayLackAwaitedOf(web) && couldHave < disperse.Needed {
+			t.Fatalf("in mix %d, %d peers make it read its disk", mix, couldHave)
+		}
 	}
 }
 

@@ -32,6 +32,7 @@ type View struct {
 	frontier         map[chain.Stream]head
 	lackingHosts     map[string]bool
 	unsettledStreams []chain.Stream
+	awaitedToLookUp  map[chain.Stream]bool
 }
 
 // View returns the tracker's conclusions.
@@ -51,6 +52,9 @@ func (t *Tracker) View() *View {
 		mayHaveForgotten: t.mayHaveForgotten,
 		frontier:         maps.Clone(t.frontier),
 		lackingHosts:     map[string]bool{},
+	}
+	if v.MayLackAwaited {
+		v.awaitedToLookUp = t.awaitedToLookUp(listers)
 	}
 	v.BehindEntries = max(v.BehindEntries, t.behindBefore)
 	v.unsettledStreams = slices.Collect(t.unsettledStreams(listers))
@@ -99,6 +103,9 @@ func (t *Tracker) State() chain.State {
 
 // UnsettledStreams yields the streams that Unsettled counts, in no order. While too few lists count, there may be more.
 func (v *View) UnsettledStreams() iter.Seq[chain.Stream] { return slices.Values(v.unsettledStreams) }
+
+// MayLackAwaitedOf reports whether a stream is a reason for MayLackAwaited. Three liars alone cannot make it one.
+func (v *View) MayLackAwaitedOf(stream chain.Stream) bool { return v.awaitedToLookUp[stream] }
 
 // noteLacking is for StateFor, which has no need of it unless the server is ready.
 func (v *View) noteLacking(stream chain.Stream) {

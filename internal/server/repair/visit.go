@@ -117,7 +117,7 @@ func (v *visit) compare() ([]chain.Stretch, error) {
 	}
 	hasFourDoubters := v.pass.Doubters(chain.Everything).Len() >= disperse.Needed
 	if hasFourDoubters {
-		v.letReadTheDisk(own)
+		v.repairer.letReadTheDisk(v.stream, own)
 	}
 	v.pass.Compare(own)
 	holder.PayForComparing(len(own.Stretches) + disperse.Servers)
@@ -125,13 +125,13 @@ func (v *visit) compare() ([]chain.Stretch, error) {
 }
 
 // letReadTheDisk makes a comparison exact where memory does not suffice.
-func (v *visit) letReadTheDisk(own *catchup.Holdings) {
-	holder := v.repairer.holder
+func (r *Repairer) letReadTheDisk(stream chain.Stream, own *catchup.Holdings) {
+	holder := r.holder
 	own.Holds = func(epoch uint32, span *chain.Span) bool {
-		if holder.Remembers(v.stream, epoch, span) {
+		if holder.Remembers(stream, epoch, span) {
 			return true
 		}
-		lacking, err := holder.Lacking(v.stream, &chain.Outline{Epoch: epoch, Spans: []chain.Span{*span}})
+		lacking, err := holder.Lacking(stream, &chain.Outline{Epoch: epoch, Spans: []chain.Span{*span}})
 		return err == nil && len(lacking.Possible) == 0
 	}
 }
