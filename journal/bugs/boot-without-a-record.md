@@ -7,7 +7,7 @@ These two histories leave the same journal files and the same spool:
 1. The machine is shut down, and is started again.
 2. In between it is started once more, journald keeps its records in memory, and the emitter does not run.
 
-So a finding for the second would be one for every honest restart. The time for which the emitter was down is on record in both. Where the disk has some records of the boot, [the loss is an open bug](journal-memory-removed-before-a-flush.md).
+So a finding for the second would be one for every honest restart. The time for which the emitter was down is on record in both. Where the disk has some records of the boot, [a missing end is sealed](journal-memory-removed-before-a-flush.md).
 
 **Test.** `TestABootThatLeftNoRecordCannotBeToldFromNone` plays both histories with files of its own making, and expects the same stream of each.
 

@@ -1,16 +1,17 @@
-# Journal records that leave the memory unseen can go without a finding
+# Journal records that left the memory unseen went without a finding
 
-Open.
+Fixed.
 
-**Kind.** Lines can be lost before they are sealed.
+**Found by** a reading of the journal's reader.
 
-**Effect.** While the emitter is down, journald may keep records in a series in memory that the emitter has never seen. If a boot takes them, or with systemd 256 and later if they are removed before the flush, no `source` finding says so.
+**How it showed.** While the emitter was down, journald kept records in a series in memory. A boot took them, or with systemd 256 and later they were removed before the flush. No number skipped, so nothing was sealed.
 
-**Shown by.** No test yet.
+**Fix.** journald logs its own start and stop. A boot whose records on the disk lack either is now sealed as `lost`, unless its series in memory was being read. That covers a
+power cut while the emitter is down too. A host with a separate `/var` gets the note at each boot, and does lose the records of each shutdown.
 
-**Found by** a reading of the journal's reader. It was not reproduced.
+**Options that lost.** We hoped for a record in which journald says that it gives up the disk. The recordings of 252 and 257 have none.
+A note for every flush whose originals were not seen would come at every boot, since the emitter starts after the flush.
 
-**Cause.** Only a later record's number shows such a loss. A boot forgets the numbers that were given out in memory, and newer versions number flushed copies from the disk's last number, so nothing skips.
+**What remains** is [a removal that leaves both ends of the boot](removal-from-memory-within-a-boot.md).
 
-**What to try.** [A boot that leaves no record at all](boot-without-a-record.md) is a limit. For the rest, no two histories with the same files have been shown. Copies that lack journald's own first record may show a removal,
-and a boot whose last records on the disk say that journald gives up the disk may show a stay in memory. Neither was tried, and both need recordings of a real journald.
+**Test.** `TestABootThatLacksEitherEndOnTheDiskIsNoted`, with files of its own making. The recorded journals of four versions still give no note.

@@ -11,6 +11,7 @@
 //	reader.go                       a round of reading, and a record's way into the stream
 //	order.go                        whose turn it is
 //	gaps.go                         records that were removed before they were read
+//	boots.go                        records that were only ever in memory
 //	copies.go                       records that are in two series
 //	earlier.go                      the positions of format 2's first release
 //	json.go                         what an entry looks like

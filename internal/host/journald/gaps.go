@@ -129,7 +129,7 @@ func (r *Reader) countAfter(s *series) uint64 {
 	if next.number >= count || s.last().number == 0 {
 		return next.number
 	}
-	if said := r.saidByJournald(next); said == "Journal started" || flushReport.MatchString(said) {
+	if said := r.saidByJournald(next); said == saysStarted || flushReport.MatchString(said) {
 		return next.number
 	}
 	return count
@@ -174,13 +174,28 @@ func (r *Reader) flushedBefore(report record) (copied uint64) {
 }
 
 // saidByJournald returns the message of a record that is journald's own, or else nothing.
-func (r *Reader) saidByJournald(about record) (message string) {
+func (r *Reader) saidByJournald(about record) string {
+	_, said := r.originOf(about)
+	return said
+}
+
+// Two of the ways by which journald gets a record.
+const (
+	fromJournald = "driver"
+	fromKernel   = "kernel"
+)
+
+// originOf returns how journald got a record, and its message if it is journald's own.
+func (r *Reader) originOf(about record) (transport, said string) {
 	seal.Erasing(func() {
 		defer r.fields.wipe()
-		// No client can choose a field whose name begins with an underscore.
-		if r.fields.load(about) == nil && string(r.fields.first("_TRANSPORT")) == "driver" {
-			message = string(r.fields.first("MESSAGE"))
+		if r.fields.load(about) != nil {
+			return
+		}
+		transport = string(r.fields.first("_TRANSPORT")) // no client can choose a field whose name begins with an underscore
+		if transport == fromJournald {
+			said = string(r.fields.first("MESSAGE"))
 		}
 	})
-	return message
+	return transport, said
 }

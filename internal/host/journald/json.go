@@ -3,6 +3,7 @@ package journald
 import (
 	"bytes"
 	"encoding/hex"
+	"slices"
 	"strconv"
 	"unicode/utf8"
 
@@ -17,15 +18,24 @@ import (
 const readableCopies = "__TEXT"
 
 // appendEntry appends the JSON of r, whose fields are loaded. The result may be too large for an entry.
-func (fs *fields) appendEntry(b []byte, r record) []byte {
+//
+// Escapes and copies take room, and whoever chooses a message can pad it until they do not fit. The record is
+// then still worth having, first with shorter copies and at last without any, so that grep misses its text.
+func (fs *fields) appendEntry(b []byte, r record) (_ []byte, isReadable bool) {
 	b = fs.appendMembers(appendAddress(b, r), utf8.Valid)
-	b = append(fs.appendReadableCopies(b), '}')
+	b = append(fs.appendReadableCopies(b, utf8.Valid, mended), '}')
 	if len(b) <= chain.MaxEntry {
-		return b
+		return b, true
 	}
-	// Escapes and copies take room. A record that fits only without them is still worth having.
 	clear(b)
-	return append(fs.appendMembers(appendAddress(b[:0], r), isPlainText), '}')
+	b = fs.appendMembers(appendAddress(b[:0], r), isPlainText)
+	members := len(b)
+	b = append(fs.appendReadableCopies(b, isPlainText, squeezed), '}')
+	if len(b) <= chain.MaxEntry {
+		return b, true
+	}
+	clear(b[members:])
+	return append(b[:members], '}'), false
 }
 
 // appendAddress begins an object with the members that say where and when r was written.
@@ -76,20 +86,33 @@ func (fs *fields) hasName(among []field, name []byte) bool {
 	return false
 }
 
-// appendReadableCopies lists the fields that are not UTF-8 as NAME=value, with U+FFFD for what is wrong.
-func (fs *fields) appendReadableCopies(b []byte) []byte {
+// appendReadableCopies lists the fields that are no strings as NAME=value.
+func (fs *fields) appendReadableCopies(b []byte, isString func([]byte) bool, copyOf func([]byte) []byte) []byte {
 	before := `,"` + readableCopies + `":[`
 	after := ""
 	for _, f := range fs.list {
-		if utf8.Valid(fs.value(f)) {
+		if isString(fs.value(f)) {
 			continue
 		}
-		readable := bytes.ToValidUTF8(fs.text[f.start:f.end], []byte("\ufffd"))
+		readable := copyOf(fs.text[f.start:f.end])
 		b = appendString(append(b, before...), readable)
 		clear(readable)
 		before, after = ",", "]"
 	}
 	return append(b, after...)
+}
+
+// mended returns a copy of text with U+FFFD for what is not UTF-8.
+func mended(text []byte) []byte { return bytes.ToValidUTF8(text, []byte("\ufffd")) }
+
+// squeezed returns a copy of text with one space for each run of control characters and of bytes that are not UTF-8.
+func squeezed(text []byte) []byte {
+	valid := bytes.ToValidUTF8(text, []byte{0})
+	short := slices.CompactFunc(valid, func(a, b byte) bool { return a < ' ' && b < ' ' }) // which wipes the rest
+	for i, c := range short {
+		short[i] = max(c, ' ')
+	}
+	return short
 }
 
 func isPlainText(value []byte) bool {

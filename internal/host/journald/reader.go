@@ -235,6 +235,7 @@ func (r *Reader) take(ctx context.Context, s *series) error {
 		r.noteGoneUnlessSeamless(s)
 	}
 	r.noteDamage(s)
+	r.noteEndsOfBoots(s)
 	if memory, isLast := s.flushedFrom(); memory != nil {
 		if isLast && !memory.isClosed {
 			memory.isClosed, memory.isSaved = true, false
@@ -251,7 +252,7 @@ func (r *Reader) take(ctx context.Context, s *series) error {
 	next := s.next
 	var entry Entry
 	var machine string
-	var namesMachine bool
+	var namesMachine, isReadable bool
 	var refusal error
 	seal.Erasing(func() {
 		defer r.fields.wipe()
@@ -259,7 +260,7 @@ func (r *Reader) take(ctx context.Context, s *series) error {
 		if refusal != nil {
 			return
 		}
-		r.json = r.fields.appendEntry(r.json[:0], next)
+		r.json, isReadable = r.fields.appendEntry(r.json[:0], next)
 		entry = Entry{JSON: r.json, Facility: r.fields.number("SYSLOG_FACILITY"), Severity: r.fields.number("PRIORITY"), User: -1}
 		if s.isUpload() {
 			machine, namesMachine = r.fields.machineKey(next)
@@ -275,6 +276,9 @@ func (r *Reader) take(ctx context.Context, s *series) error {
 		refusal = errTooLarge
 	}
 
+	if refusal == nil && !isReadable {
+		r.stream.Note(chain.SourceDropped, 0, "a record has no room for a readable copy of its text, so a search does not find that")
+	}
 	r.noteGap(s)
 	// What has changed in other series must be kept first, since a start would not come here again.
 	if err := r.saveOthers(ctx, s); err != nil {

@@ -1,32 +1,31 @@
 package journald
 
 import (
+	"regexp"
 	"strings"
 	"testing"
-
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 )
 
 // Whoever chooses a part of a message pads it with control characters, whose escapes take six bytes each.
 func TestPaddingCannotHideAMessageFromGrep(t *testing.T) {
 	const text = "the intruder logs in"
-	read := func(padding int) *spool {
+	read := func(padding string) *spool {
 		f, s := newFolder(t), newSpool()
-		message := "MESSAGE=" + text + strings.Repeat("\x01", padding)
+		message := "MESSAGE=" + text + padding
 		f.write("system.journal", madeFile{records: []madeRecord{{number: 1, boot: 1, second: 1, fields: []string{message}}}})
 		s.run(t, f.folders())
 		return s
 	}
 	hasText := func(s *spool) bool { return strings.Contains(strings.Join(s.entries, "\n"), text) }
-	if !hasText(read(170_000)) {
-		t.Fatal("a message whose escapes fit into an entry is not found")
-	}
-	s := read(180_000)
-	knownbug.Expect(t, "a long journal message can hide from grep", func(t testing.TB) {
-		if !hasText(s) && s.refused == 0 && len(s.notes) == 0 {
-			t.Errorf("none of %d entries has the text, and nothing says so", len(s.entries))
+	for _, padding := range []int{170_000, 180_000, 500_000} {
+		if s := read(strings.Repeat("\x01", padding)); !hasText(s) || len(s.notes) > 0 {
+			t.Errorf("with %d bytes of padding, the text is not found, or the notes are %q", padding, s.notes)
 		}
-	})
+	}
+	// No copy of this fits beside its bytes.
+	if s := read(strings.Repeat("a\x01", 200_000)); len(s.entries) != 1 || len(s.notes) != 1 {
+		t.Errorf("there are %d entries, and the notes %q", len(s.entries), s.notes)
+	}
 }
 
 // R25, and a limit of the threat model. The emitter does not run during a boot whose records stay in memory.
@@ -45,5 +44,68 @@ func TestABootThatLeftNoRecordCannotBeToldFromNone(t *testing.T) {
 		disk.write("system.journal", before.add(3, 2, 4))
 		s.run(t, folders)
 		s.expect(t, name, numbered(0, 4))
+	}
+}
+
+const fromAClient = "_TRANSPORT=stdout"
+
+// says appends a record of journald's own.
+func (m madeFile) says(boot, second int, message string) madeFile {
+	m = m.add(boot, second, second+1)
+	m.records[len(m.records)-1].fields = []string{"MESSAGE=" + message, "_TRANSPORT=" + fromJournald}
+	return m
+}
+
+// R25. The emitter is down while journald has records in memory, and no number skips afterwards, as with systemd 257.
+func TestABootThatLacksEitherEndOnTheDiskIsNoted(t *testing.T) {
+	read := madeFile{}.says(1, 0, saysStarted).add(1, 1, 3, fromAClient)
+	stopped := read.says(1, 3, saysStopped)
+	kernelFirst := stopped.add(2, 4, 5, "_TRANSPORT="+fromKernel)
+	const flushed = "Time spent on flushing to /var/log/journal is 1ms for 1 entries."
+	for name, c := range map[string]struct {
+		before madeFile
+		notes  []string
+	}{
+		"whole":                       {stopped.says(2, 4, saysStarted), nil},
+		"the kernel's come first":     {kernelFirst.says(2, 5, saysStarted), nil},
+		"a boot takes the memory":     {read.says(2, 4, saysStarted), []string{lost(0)}},
+		"removed before the flush":    {stopped, []string{lost(0)}},
+		"only the kernel's were left": {kernelFirst.says(2, 5, flushed).says(2, 6, saysStarted), []string{lost(0)}},
+	} {
+		f, s := newFolder(t), newSpool()
+		f.write("system.journal", read)
+		s.run(t, f.folders())
+		f.write("system.journal", c.before.add(2, 10, 12, fromAClient))
+		for s.killAfter = 1; s.run(t, f.folders()); s.killAfter = 1 {
+		}
+		first := newSpool()
+		first.run(t, f.folders())
+		s.expect(t, name, first.messages(t), c.notes...)
+		if len(first.notes) > 0 {
+			t.Errorf("%s: a first start has the notes %q", name, first.notes)
+		}
+	}
+}
+
+// R25, and a limit of the threat model. In the middle of a boot, while the emitter is down, journald keeps
+// records in memory and flushes them again. systemd 257 numbers the copies from the last on the disk.
+func TestARemovalFromMemoryInTheMiddleOfABootCannotBeToldFromNone(t *testing.T) {
+	moments := unpack(t, "systemd-257")
+	onDisk, inMemory, flushed := moments[2], moments[4], moments[5]
+	numbersOf := func(m moment) (numbers []string) {
+		s := newSpool()
+		s.run(t, onDisk.folders())
+		s.entries = nil
+		s.run(t, m.folders())
+		if len(s.notes) > 0 {
+			t.Errorf("%v: the notes are %q", m, s.notes)
+		}
+		for _, entry := range s.entries {
+			numbers = append(numbers, regexp.MustCompile(`"__SEQNUM":"(\d+)"`).FindStringSubmatch(entry)[1])
+		}
+		return numbers
+	}
+	if originals, copies := numbersOf(inMemory), numbersOf(flushed); originals[0] != "23" || copies[0] != "14" {
+		t.Errorf("the copies have the numbers %v, and may tell of those of the originals, %v", copies, originals)
 	}
 }
