@@ -140,10 +140,13 @@ func logsComeWhileTheEmitterIsDown(r *emitRig) {
 	r.stop()
 	r.expectBySource(map[string][]string{"logs/a.log": l.lines[:2], "logs/b.log": l.lines[2:3], "logs/c.log": l.lines[3:]})
 	_, report := r.rebuilt(0)
-	findings := r.sourceFindings(report)
-	if len(findings) != 1 || findings[0].Trouble != rebuild.SourceLost || findings[0].Source != "follow "+r.path("logs/b.log") {
-		r.Errorf("the source findings are %+v", findings)
+	var found []string
+	for _, f := range r.sourceFindings(report) {
+		found = append(found, fmt.Sprint(f.Trouble, " of ", f.Source))
 	}
+	slices.Sort(found)
+	// Yet another log may have come and gone, so the pattern has a note too.
+	r.same(found, []string{"lost of follow " + r.path("logs/*.log"), "lost of follow " + r.path("logs/b.log")})
 }
 
 func patternTakesOverFromAList(r *emitRig) {

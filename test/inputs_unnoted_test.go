@@ -7,34 +7,51 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"time"
 )
-
-// expectKnownLoss marks a bug by which the stream has neither a line nor a source finding.
-func (r *emitRig) expectKnownLoss(bug, line string) {
-	r.Helper()
-	got, report := r.rebuilt(0)
-	findings := r.sourceFindings(report)
-	knownbug.Expect(r, bug, func(t testing.TB) {
-		if !slices.Contains(got, line) && len(findings) == 0 {
-			t.Errorf("the stream lacks %q, and has no source finding", line)
-		}
-	})
-}
 
 // R25. A program begins its log anew with the same banner. The line that is lost is still in the file.
 func TestALogThatIsRewrittenBetweenTheSameEndsIsReadOrNoted(t *testing.T) {
 	banner := strings.Repeat("#", 1<<10)
-	runOnHosts(t, map[string]func(*emitRig){"web-1": func(r *emitRig) {
-		r.appendTo("app.log", asLines([]string{banner, "alice logs in", "ready"}))
-		r.start("--follow", r.path("app.log"))
-		r.untilSaved(3)
-		r.betweenTwoLooks(func() { r.overwrite("app.log", asLines([]string{banner, "trudy logs in", "ready", "more"})) })
-		r.untilRebuilt("more")
-		r.stop()
-		r.expectKnownLoss("a log that is rewritten between the same ends leaves no finding", "trudy logs in")
-	}})
+	before, after := []string{banner, "alice logs in", "ready"}, []string{banner, "trudy logs in", "ready", "more"}
+	runOnHosts(t, map[string]func(*emitRig){
+		"running": func(r *emitRig) {
+			r.appendTo("app.log", asLines(before))
+			r.start("--follow", r.path("app.log"))
+			r.untilSaved(3)
+			r.betweenTwoLooks(func() { r.overwrite("app.log", asLines(after)) })
+			r.untilRebuilt("trudy logs in\nready\nmore")
+			r.stop()
+			_, report := r.rebuilt(0)
+			if len(r.sourceFindings(report)) == 0 {
+				r.Error("lines are repeated without a finding")
+			}
+		},
+		"stopped-at-once": func(r *emitRig) {
+			r.appendTo("app.log", asLines(before))
+			r.start("--follow", r.path("app.log"))
+			r.untilSaved(3)
+			r.betweenTwoLooks(func() { r.overwrite("app.log", asLines(after)) })
+			r.untilRebuilt("more")
+			r.stop()
+			got, report := r.rebuilt(0)
+			if !slices.Contains(got, "trudy logs in") && len(r.sourceFindings(report)) == 0 {
+				r.Error("the stream has neither the line nor a source finding")
+			}
+		},
+		"down": func(r *emitRig) {
+			r.appendTo("app.log", asLines(before))
+			r.start("--follow", r.path("app.log"))
+			r.untilSaved(3)
+			r.stop()
+			r.overwrite("app.log", asLines(after))
+			r.start("--follow", r.path("app.log"))
+			r.untilRebuilt("more")
+			r.stop()
+			_, report := r.rebuilt(0)
+			r.expectTroubles(report, "cut at 4")
+		},
+	})
 }
 
 // R25. The folder's time shows that something has come or gone.
@@ -51,6 +68,41 @@ func TestAPatternsLogThatCameAndWentDuringAStopIsNoted(t *testing.T) {
 		r.start("--follow", r.path("logs/*.log"))
 		r.untilSaved(1)
 		r.stop()
-		r.expectKnownLoss("a pattern's log that comes and goes during a stop leaves no finding", "the job runs")
+		_, report := r.rebuilt(0)
+		findings := r.sourceFindings(report)
+		if len(findings) != 1 || findings[0].Source != "follow "+r.path("logs/*.log") {
+			r.Errorf("the source findings are %+v", findings)
+		}
 	}})
 }
+
+// R38. A start does not read a rotated file that is at rest, so it has no sum of that text when the file grows after all.
+func TestARotatedFileThatGrowsAfterAStartIsNotedOnlyIfItWasRewritten(t *testing.T) {
+	banner := strings.Repeat("#", 1<<10)
+	grows := func(name string, troubles ...string) func(*emitRig) {
+		return func(r *emitRig) {
+			r.appendTo("app.log", asLines([]string{banner, "alice logs in", banner}))
+			must(r, os.Chtimes(r.path("app.log"), longAgo, longAgo))
+			r.start("--follow", r.path("app.log"))
+			r.untilSaved(3)
+			must(r, os.Rename(r.path("app.log"), r.path("app.log.1")))
+			r.appendTo("app.log", "new\n")
+			r.untilSaved(4)
+			r.stop()
+			r.start("--follow", r.path("app.log"))
+			r.appendTo("app.log", "newer\n")
+			r.untilSaved(1)
+			r.betweenTwoLooks(func() { r.overwrite("app.log.1", asLines([]string{banner, name + " logs in", banner, "late"})) })
+			r.untilSaved(2)
+			r.stop()
+			r.appendTo("app.log.1", "later\n")
+			r.start("--follow", r.path("app.log"))
+			r.untilSaved(1)
+			r.stop()
+			r.expectTroubles(r.expect(banner, "alice logs in", banner, "new", "newer", "late", "later"), troubles...)
+		}
+	}
+	runOnHosts(t, map[string]func(*emitRig){"appended": grows("alice"), "rewritten": grows("trudy", "cut at 6")})
+}
+
+var longAgo = time.Unix(1e9, 0)

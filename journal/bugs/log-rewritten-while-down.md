@@ -12,6 +12,6 @@ Fixed.
 
 **Options that lost.** A checksum in the spool would let the start read the log again, and so save the lines. But even a short one lets a thief rule out guesses at a line that is gone. A `cut` after every kill with a changed file would be a false finding for each busy log, and does nothing for a clean stop. A hash of the whole text would have to step over holes, and a start would have to read the rotated files that it now skips. The digest takes the same two samples as a running follower does.
 
-**Cost.** About 20 bytes for each file that moves in a batch. The lines are still skipped, and the finding needs both batches in the rebuild.
+**Cost.** About 20 bytes for each file that moves in a batch. [The lines are still skipped](rewritten-lines-are-not-read.md). The digest [later came to cover the whole text](rewritten-between-the-same-ends.md).
 
 **Tests.** `TestALogThatIsRewrittenWhileTheEmitterIsDownIsNoted`, `TestALogThatHasOnlyGrownIsNeverTakenForRewritten` and `TestBothVerifiersFindALogThatWasRewritten`.

@@ -1,15 +1,17 @@
-# A log that is rewritten between the same ends leaves no finding
+# A log that was rewritten between the same ends left no finding
 
-Open.
-
-**Kind.** Lines can be lost before they are sealed.
-
-**Effect.** If a followed log is rewritten and grows, with the same first KiB and the same last line read at the same place, the new lines before that place are never read, and no finding says so. Send what matters by syslog or the journal, or use `chattr +a`.
-
-**Shown by.** `TestALogThatIsRewrittenBetweenTheSameEndsIsReadOrNoted`.
+Fixed.
 
 **Found by** a reading of the follower.
 
-**Cause.** A `place` knows a file's text only by two samples. This is no impossibility: the file differs from one that was only appended to, and still has the lost lines.
+**Cause.** A follower knew a file's text only by its first KiB and the last line read. A new text that had both in the same places passed for the old.
 
-**What to try.** A checksum of all that was read can be kept in memory and sealed in bookmarks. To compare it takes another reading of the file, so that has to be paced, and its note would come late. It must not go into a position, where a thief could test guesses against it.
+**Fix.** It now keeps a checksum of all that it has read, and reads that again whenever the file has grown. If the sums differ it seals `cut` and reads the file from its start.
+Bookmarks have the same sum, so a rebuild finds such a rewriting during a stop, or one that the second reading had not reached.
+
+**Options that lost.** A whole second reading at each look is quadratic. So all logs share 1 MiB a second: a small one is checked at once, and one of a gigabyte in 17 minutes.
+A sum over every byte would have to read holes of terabytes, so NULs and the excess of a long line do not count.
+
+**What remains.** A log is checked for 64 MiB more before it is closed for good. If a larger one is removed sooner, such lines are like those that are cut off between two looks.
+
+**Test.** `TestALogThatIsRewrittenBetweenTheSameEndsIsReadOrNoted`.

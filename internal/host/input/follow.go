@@ -26,8 +26,8 @@ import (
 //     it moves a position. So a crash in between repeats the note, and does not lose it.
 //
 // This file has its main loop. rotation.go and moved.go find its files, succession.go decides which
-// it opens, and owners.go keeps it from those of other followers. read.go reads them, copies.go and
-// unseen.go deal with truncation, left.go closes them, and resume.go is for a start.
+// it opens, and owners.go keeps it from those of other followers. read.go reads them, copies.go,
+// unseen.go and recheck.go deal with truncation, left.go closes them, and resume.go is for a start.
 
 const (
 	// followInterval is how often the log's name is looked at.
@@ -78,6 +78,7 @@ type follower struct {
 	namelessSince time.Time // while the name is another's, or a member's name is free
 
 	leftReadAt    time.Time
+	recheckedAt   time.Time
 	troubledSince time.Time
 	complaint     string
 }
@@ -103,6 +104,7 @@ type logFile struct {
 	isMissed     bool      // a note says that it is no longer in the folder
 	blindUntil   int64     // up to this time of the file, it may have been emptied without its text showing that
 	seen         stamp
+	check        recheck
 	lag          lag
 	leftFile
 
@@ -212,6 +214,7 @@ func (f *follower) step(stop context.Context) (trouble, failed error) {
 	f.watchWaitingFiles()
 	handedOver := f.linesRead()
 	readTrouble, failed := f.readRound(interval)
+	f.recheckFiles(time.Now())
 	for _, l := range f.files {
 		l.lag.update(&f.out.signs, l.searched, l.size, time.Now())
 	}

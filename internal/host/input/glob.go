@@ -48,7 +48,7 @@ func (g glob) root() string {
 }
 
 // expand returns the paths that match at present, and why there may be more. filepath.Glob would not say that.
-// It also returns the folders in which it has looked for them.
+// It also returns the folders in which it has looked for them, at any depth.
 func (g glob) expand(c *folders) (paths, searched []string, trouble error) {
 	paths = []string{g.root()}
 	rest := strings.TrimPrefix(strings.TrimPrefix(string(g), g.root()), "/")
@@ -70,7 +70,8 @@ func (g glob) expand(c *folders) (paths, searched []string, trouble error) {
 				break
 			}
 		}
-		paths, searched = next, paths
+		searched = append(searched, paths...)
+		paths = next
 	}
 	return slices.DeleteFunc(paths, func(path string) bool { return slices.Contains(packedEndings, filepath.Ext(path)) }), searched, trouble
 }

@@ -42,7 +42,7 @@ func (f *follower) leave(l *logFile, now time.Time) {
 		l.isLeft, l.activeAt = true, now
 	}
 	// File times are coarse, so only a time that is well past shows a later write by changing.
-	l.isAtRest = l.at.offset == l.size && now.Sub(time.Unix(0, l.modified)) >= rotationQuiet && !l.hasGrown()
+	l.isAtRest = l.at.offset == l.size && now.Sub(time.Unix(0, l.modified)) >= rotationQuiet && !l.hasGrown() && l.isChecked()
 }
 
 // watchLeft takes what l is like at the start of a round.
@@ -95,6 +95,12 @@ func (f *follower) makeRoom() bool {
 // otherwise remove the true log while its daemon is quiet, or push it out with a run of decoys.
 func (f *follower) giveUp(l *logFile) {
 	hasUnread := l.at.offset < l.size || l.hasGrown()
+	if !l.isChecked() {
+		l.readAgain(f.out.abort, lastRecheck) // the file is given up whatever comes of it
+	}
+	if l.hasFailedItsCheck() {
+		f.note(emitter.SourceCut, "a file that is no longer read was rewritten")
+	}
 	isGone := closeForGood(l.file)
 	if hasUnread || !isGone {
 		f.note(emitter.SourceLost, "a rotated file is no longer read, although a writer may still add to it")

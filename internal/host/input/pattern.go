@@ -29,7 +29,11 @@ type pattern struct {
 	// since is a time by which each log that matched had a member. What was rotated
 	// since then is read, although its log was not known yet. It is zero at the first start.
 	since time.Time
-	group *errgroup.Group
+	// folderTimes is the sum of the times of the folders that were searched. It changes when a name comes or goes.
+	folderTimes, savedFolderTimes int64
+	savedAt                       time.Time
+	hasLooked                     bool
+	group                         *errgroup.Group
 
 	mu         sync.Mutex
 	members    map[string]bool // by path
@@ -49,7 +53,10 @@ func (p *pattern) run(stop context.Context, out *sink) error {
 	p.out, p.members = out, map[string]bool{}
 	p.group, stop = errgroup.WithContext(stop)
 	if position := out.host.Position(p.source()); position != nil {
-		p.since = time.Unix(0, codec.NewReader(position).I64())
+		r := codec.NewReader(position)
+		p.since = time.Unix(0, r.I64())
+		p.savedFolderTimes = r.I64()
+		p.folderTimes = p.savedFolderTimes
 	}
 	if err := p.resumeMembers(stop); err != nil {
 		return err
@@ -57,13 +64,17 @@ func (p *pattern) run(stop context.Context, out *sink) error {
 	for isSaved := !p.since.IsZero(); ; {
 		trouble := p.look(stop)
 		out.signs.showLife()
-		if trouble == nil && (!isSaved || p.takeRetirement()) {
+		if trouble == nil && (!isSaved || p.takeRetirement() || p.hasUnsavedChange()) {
 			isSaved = p.saveSince(false) == nil
 		}
 		p.reportTrouble(trouble)
 		if !pause(stop, patternInterval) {
 			break
 		}
+	}
+	if p.hasLooked {
+		_, searched, _ := p.glob.expand(p.folders) // the last look has reported any trouble
+		p.watchFolders(searched)
 	}
 	p.saveSince(true) // if that fails, the last will do
 
@@ -115,6 +126,7 @@ func (p *pattern) resumeMembers(stop context.Context) error {
 func (p *pattern) look(stop context.Context) error {
 	began := time.Now()
 	paths, searched, trouble := p.glob.expand(p.folders)
+	p.watchFolders(searched)
 	if p.since.IsZero() && len(paths) == 0 {
 		p.out.log.Warn("no file matches the pattern yet")
 	}
@@ -131,6 +143,29 @@ func (p *pattern) look(stop context.Context) error {
 		p.since = began
 	}
 	return trouble
+}
+
+// watchFolders seals a note if a name has come or gone while the emitter was down. Nothing tells a log that
+// was made and removed meanwhile from any other change of a folder.
+func (p *pattern) watchFolders(searched []string) {
+	p.folderTimes = 0
+	for _, folder := range searched {
+		info, err := os.Stat(folder) // expand has reported any trouble
+		if err == nil && info.IsDir() {
+			p.folderTimes += info.ModTime().UnixNano()
+		}
+	}
+	isFirstSinceAStop := !p.hasLooked && !p.since.IsZero()
+	if isFirstSinceAStop && p.folderTimes != p.savedFolderTimes {
+		p.out.warn("files have come or gone in the pattern's folders while the emitter was down: any log that did both is lost")
+		p.out.input.Report(emitter.SourceLost, 0)
+	}
+	p.hasLooked = true
+}
+
+// hasUnsavedChange reports whether the position is due, so that a start after a kill does not doubt a change that this run has seen.
+func (p *pattern) hasUnsavedChange() bool {
+	return p.folderTimes != p.savedFolderTimes && time.Since(p.savedAt) >= lookEvery
 }
 
 // rotatedUnseen returns the logs that were made and rotated since the last look. They may have no file with their name.
@@ -250,7 +285,12 @@ func (p *pattern) saveSince(isStopping bool) error {
 	if p.since.IsZero() {
 		return nil
 	}
-	return p.out.setPosition(moveTo(p.source(), codec.I64(nil, p.since.UnixNano())), isStopping)
+	position := codec.I64(codec.I64(nil, p.since.UnixNano()), p.folderTimes)
+	err := p.out.setPosition(moveTo(p.source(), position), isStopping)
+	if err == nil {
+		p.savedFolderTimes, p.savedAt = p.folderTimes, time.Now()
+	}
+	return err
 }
 
 func (p *pattern) reportTrouble(trouble error) {

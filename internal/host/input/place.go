@@ -25,7 +25,8 @@ type place struct {
 	lines      int64 // newlines between the two
 	unended    bool  // the last line had none
 	head, tail sample
-	lastLine   uint32 // the checksum of as much of that as a sample takes
+	text       textSum // of all between start and offset
+	lacksSum   bool    // that text was passed over unread
 }
 
 type sample struct{ size, sum uint32 }
@@ -44,24 +45,8 @@ func (p place) sampledFrom(f *os.File) (_ place, err error) {
 	if err == nil {
 		p.tail, err = sampleOf(f, p.offset-size, size)
 	}
-	if err == nil {
-		p.lastLine, err = lastLineOf(f, max(p.start, p.offset-size), p.offset)
-	}
 	return p, err
 }
-
-// lastLineOf returns the checksum of the last line between two offsets, which are at most a sample apart.
-func lastLineOf(f *os.File, from, to int64) (sum uint32, err error) {
-	var buf [sampleSize]byte
-	defer clear(buf[:])
-	text := buf[:to-from]
-	_, err = f.ReadAt(text, from)
-	withoutEnd := text[:max(len(text)-1, 0)]
-	return crc32.ChecksumIEEE(text[bytes.LastIndexByte(withoutEnd, '\n')+1:]), err
-}
-
-// digest is the same whether the lines up to p were read one by one, or p was sampled.
-func (p place) digest() uint64 { return uint64(p.head.sum)<<32 | uint64(p.lastLine) }
 
 // after returns the place that follows the next line, which is given with its newline.
 func (p place) after(line []byte) place {
@@ -71,7 +56,7 @@ func (p place) after(line []byte) place {
 	}
 	tail := line[max(0, len(line)-sampleSize):]
 	p.tail = sample{uint32(len(tail)), crc32.ChecksumIEEE(tail)}
-	p.lastLine = p.tail.sum
+	p.text.add(line)
 	p.offset += int64(len(line))
 	p.unended = line[len(line)-1] != '\n'
 	if !p.unended {
@@ -97,12 +82,14 @@ func beginsWith(f, other *os.File, size int64) bool {
 }
 
 // passLines reads f from offset until it has passed the wanted number of newlines, or
-// has reached limit or the file's end, or ctx has ended. It returns how far it got.
-func passLines(ctx context.Context, f *os.File, offset, wanted, limit int64) (reached, lines int64, err error) {
+// has reached limit or the file's end, or ctx has ended. It returns how far it got, and adds what it has passed to text.
+func passLines(ctx context.Context, f *os.File, offset, wanted, limit int64, text *textSum) (reached, lines int64, err error) {
 	buf := make([]byte, min(max(limit-offset, 0), 256<<10))
 	defer clear(buf)
 	for lines < wanted && offset < limit && err == nil {
-		offset = min(skipHole(f, offset), limit)
+		afterHole := min(skipHole(f, offset), limit)
+		text.inLine += afterHole - offset
+		offset = afterHole
 		var n int
 		n, err = f.ReadAt(buf[:min(int64(len(buf)), limit-offset)], offset)
 		seal.Erasing(func() { // a search leaves text in registers
@@ -113,6 +100,7 @@ func passLines(ctx context.Context, f *os.File, offset, wanted, limit int64) (re
 					length++
 					lines++
 				}
+				text.add(rest[:length])
 				rest, offset = rest[length:], offset+int64(length)
 			}
 		})

@@ -74,12 +74,12 @@ func (l *logFile) positionAt(at place, exact bool) position {
 	return p
 }
 
-// moveTo returns a position of l with the bookmark of its place. That has the checksums which a
+// moveTo returns a position of l with the bookmark of its place. That has the checksum which a
 // position must not have, and is sealed, so a rebuild can make the check that a start cannot (R38).
 func (l *logFile) moveTo(p position, at place) *batching.Move {
 	move := moveTo(l.slot, p.encode())
-	if at.offset > 0 {
-		move.Bookmark = chain.Bookmark{File: l.bookmarkID(), Lines: uint64(at.lines), Digest: at.digest()}
+	if at.offset > 0 && !at.lacksSum {
+		move.Bookmark = chain.Bookmark{File: l.bookmarkID(), Lines: uint64(at.lines), Digest: uint64(at.text.sum)}
 	}
 	return move
 }
@@ -190,12 +190,13 @@ func (p position) find(ctx context.Context, f *os.File) (_ place, fits bool, _ e
 
 	// A start would otherwise read all rotated files once more.
 	isUnchanged := p.isAtRest && info.ModTime().UnixNano() == p.modified && p.allows(info.Size())
+	found.lacksSum = isUnchanged && found.offset > found.start
 	if !isUnchanged {
 		wanted := p.lines
 		if p.unended {
 			wanted++ // there is no such newline, so the count goes on to the size
 		}
-		found.offset, found.lines, err = passLines(ctx, f, p.start, wanted, p.size)
+		found.offset, found.lines, err = passLines(ctx, f, p.start, wanted, p.size, &found.text)
 		isUnfinished := found.lines < wanted && found.offset < min(p.size, info.Size())
 		if isUnfinished && ctx.Err() != nil {
 			return place{}, false, errStopped

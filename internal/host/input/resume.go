@@ -211,6 +211,7 @@ func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []v
 			at, fits = place{}, false
 		}
 		l.at, l.size, l.searched = at, at.offset, at.offset
+		l.setChecked()
 		if fits && stored[i].sole == nil {
 			l.saved = l.positionAt(at, false) // an exact position stays for as long as it is true
 			l.resumeAt(stored[i].position, f.name())
@@ -270,7 +271,7 @@ func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []v
 // resumeAt has the text sealed that a start has found before a position. Any other text with as many
 // lines of about the same length fits that too, and only a rebuild can tell that it was never read.
 func (l *logFile) resumeAt(p position, input string) {
-	if l.at.offset > 0 {
+	if l.at.offset > 0 && !l.at.lacksSum {
 		l.resumed = l.moveTo(p, l.at)
 		l.resumed.Bookmark.Resumed = chain.SourceName(input)
 	}

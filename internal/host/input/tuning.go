@@ -36,6 +36,16 @@ const (
 	mostSearchedNames = 20_000
 )
 
+// How fast followed files are read a second time, in bytes (see recheck.go).
+const (
+	// recheckRate is for a second, and for all logs together. A large log that keeps growing is read
+	// again without end, perhaps from its disk.
+	recheckRate      = 1 << 20
+	leastRecheckRate = 16 << 10 // of one log
+	// lastRecheck is read at once before a file is closed for good.
+	lastRecheck = 64 << 20
+)
+
 // maxConnections bounds the connections of one listener. More wait their turn.
 const maxConnections = 256
 
