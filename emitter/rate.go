@@ -2,7 +2,8 @@ package emitter
 
 import "github.com/shardwitness/shardwitness/internal/host/batching"
 
-// DefaultInputRate is the bytes a second of an input for which none is declared.
+// DefaultInputRate is the bytes a second of an input for which none is declared, unless
+// the servers have lately kept up with more of it.
 const DefaultInputRate = batching.DefaultInputRate
 
 // DeclareRate sets the bytes a second that in may bring however far behind its host is, as in an

@@ -54,7 +54,7 @@ func (in *Input) SenderCame() (left func()) { return in.inner().SenderCame() }
 func (in *Input) Missing() { in.inner().Missing() }
 
 // Part returns a new input for a part of in, such as one of the files that match a pattern. It
-// has its own name in entries and findings, and its entries also end a silence of in.
+// has its own name in entries and findings, and its entries also end a silence of in. All parts share the rate of in.
 func (in *Input) Part(name string) *Input { return (*Input)(in.inner().Part(name)) }
 
 // Remove seals what in has reported, and has the host forget it. It must not be used again.

@@ -1,4 +1,4 @@
-# Each input declares its rate, and nothing is guessed from its history
+# Each input declares its rate, or has the one that it has proven
 
 **Part.** Saving.
 
@@ -39,3 +39,21 @@ The tests of steady inputs kept their loads and limits, and now declare their tr
 | `TestARunThatBeginsInAnOutageKnowsTheHabitsOfTheLast` | `TestOnlyItsDeclaredRateTellsABusyInputFromAFlood` |
 | `TestASteadyInputKeepsItsHabitThroughALongOutage` | `TestASteadyInputLosesNothingInTwoLongOutages` |
 | `TestAFloodOfARunThatBeganInAnOutageGetsNoHabitFromIt` | `TestTheBacklogOfAFloodThatBeganInAnOutageShrinks` |
+
+## The price was too high
+
+A host that had lost no datagram in an outage with e74b3cf8 now lost most of them, with its buffer nearly empty. A warning is no fix for that. So an input
+without a declared rate has the highest that it has lately *proven*: bytes that were both accepted and saved within one trial of 2 to 60 s, in which it was never held back.
+That is a fact, and not an estimate of the link or of an outage. It cannot exceed what the link has carried, so all the tests of floods pass unchanged.
+
+These were worked out, and not built:
+
+- **A higher default.** Above 258 KiB a second, the flood on a link of 200 KiB a second passes its limit of 40 MiB.
+- **No limit for datagrams while nothing is saved.** A flood then puts 90 MiB ahead of the next login.
+- **Twice or three times the proven rate,** as e74b3cf8 had it. An intruder proves nine tenths of the link, and then outruns it for good without any outage.
+
+A run that begins in an outage has proven nothing, and has the default. An input that grows louder in an outage has only its 5 MiB for that.
+`TestABusyInputThatTheServersKeptUpWithLosesNothingInAnOutage` fills three quarters of the buffer at up to 4 MiB a second without a refusal.
+
+Each file of a pattern had the whole rate, so twenty could put 100 MiB ahead of the rest. They now share it. A file that keeps to an equal share,
+with a burst of 5 KiB, passes while another floods (`TestThePartsOfAnInputHaveOneRateTogether`).

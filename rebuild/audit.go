@@ -33,6 +33,9 @@ func (v *Investigator) Audit(ctx context.Context, host string, since, until time
 	if err == nil && !isRebuilt && report.Verdict == Intact {
 		err = v.checkEdges(ctx, report, Request{Host: host, Since: since, Until: until, SkipWitnessed: true})
 	}
+	if err == nil {
+		err = v.checkRestarts(ctx, report, since, until)
+	}
 	return asAudit(report, err)
 }
 

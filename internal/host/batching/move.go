@@ -3,6 +3,7 @@ package batching
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/host/spool"
@@ -67,3 +68,39 @@ func (b *openBatch) addBookmark(mark chain.Bookmark) {
 }
 
 func (b *openBatch) hasMostBookmarks() bool { return len(b.bookmarks) == chain.MaxBookmarks }
+
+// standingBookmarks has the last bookmark of each source. Each epoch seals them again, so that a rebuild
+// need not go far back for the one to which it compares what a start has found (R38).
+type standingBookmarks struct {
+	bySource map[string]chain.Bookmark
+	epoch    uint32
+	owed     []string // the sources whose bookmarks are still to be sealed again
+}
+
+func (s *standingBookmarks) take(at *Move) {
+	if at.Bookmark == (chain.Bookmark{}) {
+		delete(s.bySource, at.Name)
+		return
+	}
+	if s.bySource == nil {
+		s.bySource = map[string]chain.Bookmark{}
+	}
+	s.bySource[at.Name] = chain.Bookmark{File: at.Bookmark.File, Lines: at.Bookmark.Lines, Digest: at.Bookmark.Digest}
+}
+
+// loadBookmarks adds as many of those that are owed as the open batch and the disk have room for.
+// The caller holds h.mu, and is about to cut the batch.
+func (h *Host) loadBookmarks() {
+	s := &h.bookmarks
+	if epoch := h.epoch.checkpoint.Epoch; s.epoch != epoch && len(s.owed) == 0 {
+		s.epoch, s.owed = epoch, slices.Sorted(maps.Keys(s.bySource))
+	}
+	for ; len(s.owed) > 0 && !h.open.hasMostBookmarks(); s.owed = s.owed[1:] {
+		mark := s.bySource[s.owed[0]]
+		promised := !h.stopping && h.promiseRoom(int64(mark.Size()), chain.More) // the closing room is not for these
+		if !promised {
+			return
+		}
+		h.open.addBookmark(mark)
+	}
+}

@@ -149,7 +149,10 @@ func (in *Input) SenderCame() (left func()) {
 // Part returns a new input whose entries also end a silence of in.
 func (in *Input) Part(name string) *Input {
 	part := in.host.Input(name)
+	in.host.mu.Lock()
+	defer in.host.mu.Unlock()
 	part.whole = in.whole
+	in.whole.pace.parts++
 	return part
 }
 
@@ -158,6 +161,9 @@ func (in *Input) Remove() {
 	h := in.host
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if in != in.whole && !in.isRemoved {
+		in.whole.pace.parts--
+	}
 	in.isRemoved = true
 	h.inputs = slices.DeleteFunc(h.inputs, func(other *Input) bool { return other == in })
 	for trouble := chain.SourceCut; trouble <= chain.SourceSlowed; trouble++ {

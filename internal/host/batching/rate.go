@@ -15,6 +15,9 @@ import (
 //
 // Two things follow, in an outage, after one and on any link. An input that keeps to its rate is never
 // held back here. And in any time an input adds no more to the backlog than its rate and mostExcess.
+//
+// Where nothing is declared, the rate is DefaultInputRate, or a higher one that the servers have kept up with.
+// The parts of an input, such as the files of a pattern, have one rate together.
 
 // errOverDeclaredRate is why an entry of such an input is not accepted.
 // Callers of the package see it as ErrBackpressure.
@@ -62,33 +65,59 @@ func (b *ownBacklog) settle(settled int64) {
 	}
 }
 
-// A pace is how an input stands against its declared rate.
-type pace struct {
-	declared int64 // bytes a second; zero for DefaultInputRate
-	backlog  ownBacklog
-	unsaved  excess
-	all      excess // saved or not, as it would be in an outage
-	warnedAt time.Time
+// A provenRate is the most bytes a second that an input has lately had saved, without being held back.
+//
+// It counts bytes that were both accepted and saved within one trial. So it is never more than the way to the
+// servers has carried, and an input that is held to it cannot make a backlog grow while they are up.
+type provenRate struct {
+	rate     int64
+	since    time.Time // when the trial began
+	accepted int64     // since then
 }
 
-// DeclareRate sets the bytes a second that in may bring however far behind its host is.
-// Each Part of in may bring as much.
+func (p *provenRate) beginTrial(now time.Time) { p.since, p.accepted = now, 0 }
+
+func (p *provenRate) update(now time.Time, unsaved int64) {
+	lasted := now.Sub(p.since)
+	if lasted >= longestTrial && unsaved <= p.rate { // an outage makes it forget nothing
+		p.rate /= 2
+	}
+	if lasted >= shortestTrial {
+		p.rate = max(p.rate, int64(float64(p.accepted-unsaved)/lasted.Seconds()))
+	}
+	if lasted >= longestTrial || lasted < 0 {
+		p.beginTrial(now)
+	}
+}
+
+// A pace is how an input stands against its rate.
+type pace struct {
+	declared int64 // bytes a second, or zero
+	proven   provenRate
+	backlog  ownBacklog
+	unsaved  excess
+	all      excess // saved or not, as it would be in a run that begins in an outage
+	warnedAt time.Time
+	parts    int64
+}
+
+// assuredRate is that of an input which has proven nothing.
+func (p *pace) assuredRate() int64 { return cmp.Or(p.declared, DefaultInputRate) }
+
+func (p *pace) rate() int64 { return cmp.Or(p.declared, max(DefaultInputRate, p.proven.rate)) }
+
+// DeclareRate sets the bytes a second that in and its parts may bring, however far behind its host is.
 func (in *Input) DeclareRate(bytesPerSecond int64) {
 	in.host.mu.Lock()
 	defer in.host.mu.Unlock()
-	in.pace.declared = max(bytesPerSecond, 0)
+	in.whole.pace.declared = max(bytesPerSecond, 0)
 }
 
-// rate returns the declared rate. The caller holds h.mu.
-func (in *Input) rate() int64 {
-	return cmp.Or(in.pace.declared, in.whole.pace.declared, DefaultInputRate)
-}
-
-// unsavedBytes returns what in has in the buffer, or up to one piece more. The caller holds h.mu.
+// unsavedBytes returns what all parts of in have in the buffer, or up to one piece more. The caller holds h.mu.
 func (in *Input) unsavedBytes() int64 {
-	h := in.host
-	in.pace.backlog.settle(h.settledBytes.Load())
-	return min(in.pace.backlog.bytes, h.unsavedBytes.Load())
+	h, backlog := in.host, &in.whole.pace.backlog
+	backlog.settle(h.settledBytes.Load())
+	return min(backlog.bytes, h.unsavedBytes.Load())
 }
 
 // delaysOthers reports whether in has to leave the way to the servers to the host's other inputs.
@@ -98,29 +127,48 @@ func (in *Input) delaysOthers(now time.Time, patient bool) bool {
 	if len(in.host.inputs) < 2 {
 		return false
 	}
-	in.pace.unsaved.drain(now, in.rate(), unsaved)
-	in.pace.all.drain(now, in.rate(), mostExcess)
-	if !patient && in.pace.all.bytes >= mostExcess {
-		in.warnOfItsRate(now)
+	p := &in.whole.pace
+	p.proven.update(now, unsaved)
+	p.unsaved.drain(now, p.rate(), unsaved)
+	p.all.drain(now, p.assuredRate(), mostExcess)
+	if !patient && p.all.bytes >= mostExcess {
+		in.whole.warnOfItsRate(now)
 	}
-	return in.pace.unsaved.bytes >= mostExcess
+	isOver := p.unsaved.bytes >= mostExcess
+	if isOver {
+		p.proven.beginTrial(now)
+	}
+	return isOver
 }
 
-// warnOfItsRate tells the operator, while the servers may still be up, that an outage would cost entries.
+// keepsToItsShare reports whether in is a part that stays within an equal share of the rate, even with an entry
+// of the given cost. Another part's flood must not hold such a one back. The caller holds h.mu.
+func (in *Input) keepsToItsShare(now time.Time, cost int64) bool {
+	if in == in.whole {
+		return false
+	}
+	p := &in.whole.pace
+	in.beyondShare.drain(now, p.rate()/max(p.parts, 1), burstOfAPart)
+	return int64(in.beyondShare.bytes)+cost <= burstOfAPart
+}
+
+// warnOfItsRate tells the operator, while the servers may still be up, that an outage could cost entries.
 func (in *Input) warnOfItsRate(now time.Time) {
 	if !in.pace.warnedAt.IsZero() && now.Sub(in.pace.warnedAt) < warnOfRateEvery {
 		return
 	}
 	in.pace.warnedAt = now
 	// Sealing does not wait for the log.
-	go in.host.e.log.Warn("an input that cannot wait is over its declared rate, and loses entries whenever saves fall behind: if its traffic is wanted, raise --input-rate",
-		"host", in.host.Name(), "input", in.name, "declared_bytes_per_second", in.rate())
+	go in.host.e.log.Warn("an input that cannot wait is over its declared rate, and can lose entries when saves fall behind: if its traffic is wanted, raise --input-rate",
+		"host", in.host.Name(), "input", in.name, "declared_bytes_per_second", in.pace.assuredRate())
 }
 
 // addToPace charges an entry that has its room in the buffer already. The caller holds h.mu.
 func (in *Input) addToPace(cost int64) {
-	h := in.host
-	in.pace.backlog.add(cost, h.unsavedBytes.Load()+h.settledBytes.Load())
-	in.pace.unsaved.bytes += float64(cost)
-	in.pace.all.bytes += float64(cost)
+	h, p := in.host, &in.whole.pace
+	p.backlog.add(cost, h.unsavedBytes.Load()+h.settledBytes.Load())
+	p.proven.accepted += cost
+	p.unsaved.bytes += float64(cost)
+	p.all.bytes += float64(cost)
+	in.beyondShare.bytes += float64(cost)
 }

@@ -290,3 +290,30 @@ func TestAFloodIsHeldBackOnALinkBelowTheDefaultRate(t *testing.T) {
 		t.Errorf("%d MiB are unsaved", unsaved>>20)
 	}
 }
+
+// P5. Nobody has declared a rate, and the input is far above the default. The servers have kept up with it.
+func TestABusyInputThatTheServersKeptUpWithLosesNothingInAnOutage(t *testing.T) {
+	for _, rate := range []int64{256 << 10, 1 << 20, 4 << 20} {
+		h := newDatagramHost(0)
+		outage := time.Duration(DefaultBuffer*3/4/rate) * time.Second
+		refused := h.run(10*time.Second, rate, 2*rate)
+		for range 2 {
+			refused += h.run(outage, rate, 0) + h.run(outage, rate, 2*rate)
+		}
+		if refused > 0 {
+			t.Errorf("at %d bytes a second, %d datagrams are refused", rate, refused)
+		}
+	}
+}
+
+// R27.
+func TestARateThatWasProvenLongAgoLetsNoFloodThrough(t *testing.T) {
+	const quiet, flood = 32 << 10, 4 << 20
+	h := newDatagramHost(0)
+	h.run(time.Minute, flood, 2*flood)
+	h.run(10*time.Minute, quiet, flood)
+	h.run(time.Minute, flood, 0)
+	if unsaved := h.unsavedBytes.Load(); unsaved > 61*DefaultInputRate+5<<20 {
+		t.Errorf("%d MiB are unsaved", unsaved>>20)
+	}
+}

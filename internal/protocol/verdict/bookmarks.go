@@ -1,6 +1,8 @@
 package verdict
 
 import (
+	"strings"
+
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
 )
@@ -40,3 +42,6 @@ func (l *lifeFold) takeBookmarks(b *proof.Batch, isInside bool) {
 		}
 	}
 }
+
+// IsOfARewrittenFile reports whether f comes from a comparison of bookmarks.
+func (f *Finding) IsOfARewrittenFile() bool { return strings.HasPrefix(f.Detail, sayRewritten) }

@@ -1,0 +1,13 @@
+# An audit or a short window missed a log that was rewritten during a stop
+
+Fixed.
+
+**Found by** a review of [the earlier fix](log-rewritten-while-down.md).
+
+**Cause.** The finding compares two sealed bookmarks. An audit opened neither. After a kill, the first could also lie days before any window.
+
+**Fix.** Each epoch seals all bookmarks again, for about 20 bytes a file. An audit rebuilds from two minutes before each restart until 30 s after it. A follower that takes longer to find its place seals a note, which headers show.
+
+**Option that lost.** A start could mark its header as troubled whenever a log has changed. Every audit would then blame every restart of a busy host.
+
+**Test.** `TestAnAuditAndAShortWindowFindALogThatWasRewritten`.
