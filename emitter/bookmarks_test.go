@@ -35,7 +35,10 @@ func TestAnAuditAndAShortWindowFindALogThatWasRewritten(t *testing.T) {
 			seal(e, chain.Bookmark{File: 1, Lines: 5, Digest: 2, Resumed: "follow app.log"})
 			check(t, e.Close(w.ctx))
 
-			for _, report := range []*rebuild.Report{w.audit(), w.window(ended.Add(-2*time.Minute), time.Time{})} {
+			v := must(rebuild.ConnectOn(testMachine{}, w.File(), w.Investigator()))(t)
+			defer v.Close()
+			audit := must(v.Audit(w.ctx, "a", ended.Add(-time.Hour), time.Time{}))(t)
+			for _, report := range []*rebuild.Report{audit, w.window(ended.Add(-2*time.Minute), time.Time{})} {
 				if !slices.ContainsFunc(report.Findings, func(f rebuild.Finding) bool { return f.Source == "follow app.log" }) {
 					t.Errorf("the findings are %+v", report.Findings)
 				}

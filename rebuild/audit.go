@@ -13,7 +13,7 @@ import (
 const auditCaveat = "An audit checks checkpoints and signed headers, and takes four servers' word that they hold the shares. " +
 	"Of an uneventful epoch that seven servers outline alike, and whose end the next checkpoint names, it reads only the checkpoint. " +
 	"Only a rebuild finds shares or key shares that were spoiled, entries whose tags fail, " +
-	"and the receipts that decide a fork. " +
+	"and the receipts that decide a fork. Only an audit of a period finds a log that was rewritten during a stop. " +
 	"Before it says unbroken, an audit rebuilds the period's first and last moment, and any part in which headers or receipts give a sign of a delay or of a wrong clock."
 
 const sayReceiptsAwaited = "too few servers supplied the epochs whose receipts could show when a life was revoked: try again when more are up"
@@ -33,7 +33,8 @@ func (v *Investigator) Audit(ctx context.Context, host string, since, until time
 	if err == nil && !isRebuilt && report.Verdict == Intact {
 		err = v.checkEdges(ctx, report, Request{Host: host, Since: since, Until: until, SkipWitnessed: true})
 	}
-	if err == nil {
+	mayOpenEpochs := !since.IsZero() || !until.IsZero()
+	if err == nil && mayOpenEpochs {
 		err = v.checkRestarts(ctx, report, since, until)
 	}
 	return asAudit(report, err)
