@@ -271,6 +271,7 @@ type Split struct {
 	// memory. FanIn is how many segments are merged at once, each through a buffer.
 	Backlog int64
 	FanIn   int
+	Moves   int // segments on their way to the remote store
 	// Repair is the part that repair may have of what it would use on a large machine.
 	Repair float64
 }
@@ -289,6 +290,7 @@ func Divide(limits Limits) Split {
 		Cache:             min(128<<20, bytes/32),
 		Backlog:           min(4<<30, bytes/2),
 		FanIn:             int(min(64, bytes/(32<<20))),
+		Moves:             int(min(4, 1+bytes/(2<<30))),
 		Log:               min(256<<20, bytes/16),
 	}
 	const repairMemory = 512 << 20

@@ -78,6 +78,9 @@ func storeFlags(cmd *cobra.Command, o *store.Options) {
 		"its keys come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_SHARED_CREDENTIALS_FILE")
 	flags.StringVar(&o.Remote.Region, "remote-region", "", "the remote store's `REGION` (default that in an address of Amazon's, or else us-east-1)")
 	flags.DurationVar(&o.Remote.After, "remote-after", 7*24*time.Hour, "how old a segment is when it moves")
+	// A rate bounds what a cloud charges for the scrub's traffic. It is off because a low one finds rot later than in 30 days.
+	// Set it if that traffic costs money. See journal/remote-tier.md.
+	command.BytesFlag(cmd, &o.Remote.ScrubRate, "remote-scrub-rate", "read the remote store for rot at this many bytes a second; 0 reads all of it every 30 days")
 	command.BytesFlag(cmd, &o.Reserve, "reserve", "refuse writes when the disk has less than this free; 0 is 1GiB, or less on a small disk")
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+	"golang.org/x/sync/errgroup"
 )
 
 // ErrRemote means that the remote store gave no usable answer. That says
@@ -56,6 +57,9 @@ type Remote struct {
 
 	After   time.Duration // a segment moves once it is this old (7 days)
 	Timeout time.Duration // for one request (30 s); an upload gets as long for each part
+
+	Moves     int   // segments that move at once (1); each takes 64 MiB of memory, and adds 16 to the scrub's
+	ScrubRate int64 // bytes a second; by default the bucket is scrubbed with the data folder, in 30 days
 }
 
 // One connection to a cloud's store carries under 100 MB/s, and a server at full load must move 240 MB/s
@@ -69,6 +73,7 @@ type bucket struct {
 	client       minio.Core
 	name, prefix string
 	timeout      time.Duration
+	moves        int
 
 	checkpointReads chan struct{} // has an item for each that Store.Checkpoints has under way
 }
@@ -87,7 +92,7 @@ func openBucket(r Remote) (*bucket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("bad remote store: %w", err)
 	}
-	b := &bucket{client: *client, timeout: cmp.Or(r.Timeout, 30*time.Second)}
+	b := &bucket{client: *client, timeout: cmp.Or(r.Timeout, 30*time.Second), moves: max(r.Moves, 1)}
 	b.checkpointReads = make(chan struct{}, remoteCheckpointsAtOnce)
 	b.name, b.prefix, _ = strings.Cut(strings.Trim(u.Path, "/"), "/")
 	return b, nil
@@ -110,9 +115,28 @@ func remoteError(err error) error {
 
 // readAt returns fewer bytes than buf holds only if the store says that there are no more.
 func (b *bucket) readAt(ctx context.Context, name string, buf []byte, offset int64) ([]byte, error) {
-	if len(buf) == 0 {
-		return buf, nil
+	parts := slices.Collect(slices.Chunk(buf, partSize))
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(partsAtOnce)
+	for i := range parts {
+		reads.Go(func() (err error) {
+			parts[i], err = b.readPart(ctx, name, parts[i], offset+int64(i)*partSize)
+			return err
+		})
 	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	for i, part := range parts {
+		if len(part) < partSize {
+			return buf[:i*partSize+len(part)], nil
+		}
+	}
+	return buf, nil
+}
+
+// readPart is readAt in one request.
+func (b *bucket) readPart(ctx context.Context, name string, buf []byte, offset int64) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, b.timeout)
 	defer cancel()
 	var o minio.GetObjectOptions

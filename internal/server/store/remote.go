@@ -10,8 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/server/store/frame"
 	"github.com/shardwitness/shardwitness/internal/server/store/segment"
@@ -33,9 +31,17 @@ func (s *Store) moveSegments() error {
 	return err
 }
 
-func (s *Store) moveWhatIsDue() error {
+// moveWhatIsDue has several moves under way. One then reads back while another sends, and each
+// can have a disk of its own. After a failure it begins no more.
+func (s *Store) moveWhatIsDue() (failure error) {
 	before := s.opts.Now().Add(-cmp.Or(s.opts.Remote.After, 7*24*time.Hour)).UnixMicro()
 	areDisksFilling := s.areDisksFilling() // as they are if there are none
+	ended, underWay := make(chan error), 0
+	awaitOne := func() {
+		failure = cmp.Or(failure, <-ended, s.measureSpace())
+		underWay--
+		areDisksFilling = s.areDisksFilling()
+	}
 	for _, f := range s.view.Load().segments {
 		s.holdRoomToMove(f)
 		lacksRoom := areDisksFilling && (f.onDisk && s.usesDisks() || s.isFilling())
@@ -43,16 +49,19 @@ func (s *Store) moveWhatIsDue() error {
 		if !isDue || !f.isMovable() {
 			continue
 		}
-		move := func() error { return s.move(f) }
-		if err := s.withClaim([]*file{f}, move); err != nil {
-			return err
+		underWay++
+		go func() { ended <- s.withClaim([]*file{f}, func() error { return s.move(f) }) }()
+		if underWay == s.bucket.moves {
+			awaitOne()
 		}
-		if err := s.measureSpace(); err != nil {
-			return err
+		if failure != nil {
+			break
 		}
-		areDisksFilling = s.areDisksFilling()
 	}
-	return nil
+	for underWay > 0 {
+		awaitOne()
+	}
+	return failure
 }
 
 func (s *Store) isFilling() bool { return s.free.Load() < s.total.Load()/moveEarlyBelow }
@@ -164,35 +173,32 @@ func (r *sweepReader) Read(p []byte) (int, error) {
 // show what it received, not what it gives.
 func (s *Store) verifyCopy(f, old *file, pace pacer) error {
 	local := s.sweepBlocks(old, pace)
-	var buffers [partsAtOnce][]byte
-	for from := int64(0); from < old.Size; from += partsAtOnce * partSize {
-		var parts []frame.Extent
-		for at := from; at < old.Size && len(parts) < partsAtOnce; at += partSize {
-			parts = append(parts, frame.Extent{Offset: at, Length: min(partSize, old.Size-at)})
-		}
-		reads, ctx := errgroup.WithContext(s.ctx)
-		for i, part := range parts {
-			buffer := slices.Grow(buffers[i][:0], int(part.Length))[:part.Length]
-			reads.Go(func() (err error) {
-				buffers[i], err = s.bucket.readAt(ctx, f.object(), buffer, part.Offset)
-				return err
-			})
-		}
-		if err := reads.Wait(); err != nil {
+	buffer := make([]byte, min(partsAtOnce*partSize, f.RemoteSize))
+	for from := int64(0); from < f.RemoteSize; from += int64(len(buffer)) {
+		wanted := buffer[:min(int64(len(buffer)), f.RemoteSize-from)]
+		got, err := s.bucket.readAt(s.ctx, f.object(), wanted, from)
+		if err != nil {
 			return err
 		}
-		for i, part := range parts {
-			want, err := local.get(part)
+		if len(got) < len(wanted) {
+			return errCopyDiffers
+		}
+		at := from
+		for part := range slices.Chunk(got, partSize) {
+			sent, err := local.get(frame.Extent{Offset: at, Length: int64(len(part))})
 			if err != nil {
 				return err
 			}
-			if !bytes.Equal(buffers[i], want) {
-				return remoteError(errors.New("a segment does not read back as it was sent"))
+			if !bytes.Equal(part, sent) {
+				return errCopyDiffers
 			}
+			at += partSize
 		}
 	}
 	return nil
 }
+
+var errCopyDiffers = remoteError(errors.New("a segment does not read back as it was sent"))
 
 // copyIndexes writes the local part of a remote segment.
 func (s *Store) copyIndexes(w *segment.Writer, old *file, pace pacer) error {

@@ -4,10 +4,12 @@ package store
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -209,9 +211,19 @@ func TestTheBytesOfAMoveGoSideBySide(t *testing.T) {
 	m.check(t, s)
 }
 
-// BenchmarkMove is for a store that takes 30 ms to answer, and carries 90 MB/s on each connection.
+var (
+	benchS3    = flag.String("s3", "", "the address of an S3 server for BenchmarkMove, with the keys of startS3; by default it starts one")
+	benchMoves = flag.Int("moves", 4, "Remote.Moves in BenchmarkMove")
+)
+
+// BenchmarkMove is for a store that takes 30 ms to answer, and carries 90 MB/s on each connection. Run it with -benchtime 1x.
 func BenchmarkMove(b *testing.B) {
-	remote := startS3(b)
+	var remote *s3
+	if *benchS3 == "" {
+		remote = startS3(b)
+	} else {
+		remote = proxyTo(b, *benchS3)
+	}
 	remote.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
 		bytes := max(r.ContentLength, 0)
 		var first, last int64
@@ -221,13 +233,97 @@ func BenchmarkMove(b *testing.B) {
 		time.Sleep(30*time.Millisecond + time.Duration(bytes)*time.Second/90e6)
 		return false
 	})
+	remote.remote.Moves = *benchMoves
 	s, h := open(b, b.TempDir(), remote.options()), newHost(0)
 	for b.Loop() {
 		b.StopTimer()
-		appendSegment(b, s, h, 256)
+		for range 4 {
+			appendSegment(b, s, h, 256)
+		}
 		b.SetBytes(s.Stats().FreshBytes)
 		b.StartTimer()
 		must(b, s.moveSegments())
+	}
+	began := time.Now()
+	must(b, s.scrub(nil, s.unpaced()))
+	b.ReportMetric(float64(s.Stats().RemoteBytes)/1e6/time.Since(began).Seconds(), "scrub-MB/s")
+	if s.Losses() > 0 {
+		b.Error(s.TakeLosses())
+	}
+}
+
+func TestSeveralSegmentsMoveAtOnceAndAFailureCostsNone(t *testing.T) {
+	t.Parallel()
+	remote := startS3(t)
+	remote.remote.Moves = 4
+	s := open(t, t.TempDir(), remote.options())
+	m := history(t, s, newHost(0))
+	settle(t, s)
+	var puts atomic.Int32
+	fourBegun := make(chan struct{})
+	remote.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method != http.MethodPut {
+			return false
+		}
+		if puts.Add(1) == 4 {
+			close(fourBegun)
+			w.WriteHeader(http.StatusForbidden)
+			return true
+		}
+		select {
+		case <-fourBegun:
+		case <-t.Context().Done():
+		}
+		return false
+	})
+	if err := s.moveSegments(); !errors.Is(err, ErrRemote) || len(remote.segments("server")) < 3 {
+		t.Fatalf("%d have moved (%v)", len(remote.segments("server")), err)
+	}
+	must(t, s.moveSegments())
+	m.check(t, s)
+	if got, want := len(remote.segments("server")), len(s.view.Load().segments); got != want || s.Losses() > 0 {
+		t.Errorf("%d objects for %d segments: %v", got, want, s.TakeLosses())
+	}
+}
+
+// The size of such a segment's own file is only that of its indexes.
+func TestAllOfASegmentFromADiskIsReadBack(t *testing.T) {
+	t.Parallel()
+	r, remote := newRack(t), startS3(t)
+	r.write(1)
+	r.options.Remote = remote.remote
+	r.restart()
+	r.tend()
+	var spoil sync.Once
+	remote.intercept(func(_ http.ResponseWriter, request *http.Request) bool {
+		if request.Header.Get("Range") != "" {
+			spoil.Do(func() { flip(t, remote.segments("server")[0], middle) })
+		}
+		return false
+	})
+	if err := r.store.moveSegments(); !errors.Is(err, ErrRemote) {
+		t.Errorf("a copy that is wrong in the middle gives %v", err)
+	}
+	r.model.check(t, r.store)
+}
+
+func TestTheBucketIsScrubbedAtItsOwnRate(t *testing.T) {
+	t.Parallel()
+	remote, h := startS3(t), newHost(0)
+	const rate = 1 << 20
+	remote.remote.ScrubRate = rate
+	s := open(t, t.TempDir(), remote.options())
+	must(t, s.Append(append(h.epochs(1, 0), h.share(4096))))
+	settle(t, s)
+	must(t, s.moveSegments())
+	flip(t, remote.segments("server")[0], middle)
+	if must(t, s.scrub(nil, s.unpaced())); s.Losses() > 0 {
+		t.Fatal("the scrub of the data folder reads the bucket too")
+	}
+	began := time.Now()
+	must(t, s.scrubBucket())
+	if took := time.Since(began); s.Losses() == 0 || took < (256<<10)*time.Second/rate {
+		t.Errorf("it has found %d losses in %s", s.Losses(), took)
 	}
 }
 

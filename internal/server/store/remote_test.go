@@ -61,7 +61,14 @@ func startS3(t testing.TB) *s3 {
 	must(t, server.Start())
 	t.Cleanup(func() { server.Process.Kill(); server.Wait() })
 
-	s := &s3{objects: filepath.Join(root, "logs")}
+	s := proxyTo(t, address)
+	s.objects = filepath.Join(root, "logs")
+	return s
+}
+
+// proxyTo makes a bucket on the S3 server at an address.
+func proxyTo(t testing.TB, address string) *s3 {
+	s := new(s3)
 	proxy := httptest.NewServer(s.proxy(address))
 	t.Cleanup(proxy.Close)
 	s.remote = Remote{URL: proxy.URL + "/logs/server", AccessKey: "tester", SecretKey: "not-a-secret", After: -time.Hour}

@@ -33,24 +33,39 @@ func (s *Store) scrubAndRest(d *dataDisk) error {
 		total += float64(f.Size + f.RemoteSize)
 	}
 	rate, began := max(minScrubRate, total/scrubPeriod.Seconds()), time.Now()
-	behind := s.paceOn(d)
-	err := s.scrub(d, func(bytes int, took time.Duration) error {
-		return errors.Join(behind(bytes, took), s.sleep(time.Duration(float64(bytes)/rate*float64(time.Second))-took))
-	})
-	if err != nil {
+	if err := s.scrub(d, s.atRate(rate, s.paceOn(d))); err != nil {
 		return err
 	}
 	rest := time.Duration(min(total/restingRate, (24*time.Hour).Seconds()) * float64(time.Second))
 	return s.sleep(rest - time.Since(began))
 }
 
-// scrub checks every block of every segment. A long pass notes its place, so that restarts do
+// scrubBucket makes one pass over the remote segments, if they have a rate of their own. However low that is,
+// it must not hold up the pass over the data folder.
+func (s *Store) scrubBucket() error {
+	segments := slices.DeleteFunc(slices.Clone(s.view.Load().segments), func(f *file) bool { return !s.hasOwnScrub(f) })
+	return s.scrubSegments(segments, scrubFile+"-remote", s.atRate(float64(s.opts.Remote.ScrubRate), s.paceOn(nil)))
+}
+
+func (s *Store) hasOwnScrub(f *file) bool { return f.remote && s.opts.Remote.ScrubRate > 0 }
+
+func (s *Store) atRate(bytesPerSecond float64, behind pacer) pacer {
+	return func(bytes int, took time.Duration) error {
+		return errors.Join(behind(bytes, took), s.sleep(time.Duration(float64(bytes)/bytesPerSecond*float64(time.Second))-took))
+	}
+}
+
+func (s *Store) scrub(d *dataDisk, pace pacer) error {
+	return s.scrubSegments(s.scrubbedWith(d), scrubFileOf(d), pace)
+}
+
+// scrubSegments checks every block of them. A long pass notes its place, so that restarts do
 // not keep it from reaching the end.
 //
 // The segments for which the remote store fails are tried again at the end. The next pass would
 // begin with the oldest once more, and in a large bucket the later ones might never be reached.
-func (s *Store) scrub(d *dataDisk, pace pacer) error {
-	r, err := s.readState(scrubFileOf(d), frame.Scrub)
+func (s *Store) scrubSegments(segments []*file, placeFile string, pace pacer) error {
+	r, err := s.readState(placeFile, frame.Scrub)
 	if err != nil {
 		return err
 	}
@@ -60,7 +75,7 @@ func (s *Store) scrub(d *dataDisk, pace pacer) error {
 	}
 	var putOff []*file
 	noted, remoteIsFailing := time.Now(), false
-	for _, f := range s.scrubbedWith(d) {
+	for _, f := range segments {
 		if f.last <= done {
 			continue
 		}
@@ -76,7 +91,7 @@ func (s *Store) scrub(d *dataDisk, pace pacer) error {
 		}
 		// The place does not move during an outage, or a restart would skip all that it has put off.
 		if time.Since(noted) > time.Minute && !remoteIsFailing {
-			if err := s.writeState(scrubFileOf(d), frame.Scrub, codec.U64(nil, f.last)); err != nil {
+			if err := s.writeState(placeFile, frame.Scrub, codec.U64(nil, f.last)); err != nil {
 				return err
 			}
 			done, noted = f.last, time.Now()
@@ -85,7 +100,7 @@ func (s *Store) scrub(d *dataDisk, pace pacer) error {
 	if err := s.scrubAgain(putOff, pace); err != nil || done == 0 {
 		return err
 	}
-	return s.writeState(scrubFileOf(d), frame.Scrub, codec.U64(nil, 0))
+	return s.writeState(placeFile, frame.Scrub, codec.U64(nil, 0))
 }
 
 // scrubAgain gives up after some rounds, since one object that is never given out must not end all scrubbing.
@@ -129,6 +144,9 @@ func (s *Store) tryToScrub(f *file, pace pacer) (isPutOff bool, err error) {
 
 func (s *Store) scrubSegment(f *file, pace pacer) error {
 	in := s.sweepBlocks(f, pace)
+	if f.remote {
+		in.chunk = 2 * partSize * int64(s.bucket.moves) // a petabyte in 30 days takes several connections
+	}
 	d := decoder{store: s, source: func(_ *file, e frame.Extent) ([]byte, error) { return in.get(e) }}
 	_, err := s.eachIndex(f, pace, func(x *segment.Index, _ frame.Extent) error { return s.scrubIndex(&d, f, x) })
 	return err
@@ -150,7 +168,7 @@ func (s *Store) scrubIndex(d *decoder, f *file, x *segment.Index) error {
 }
 
 func (s *Store) scrubbedWith(d *dataDisk) []*file {
-	return slices.DeleteFunc(slices.Clone(s.view.Load().segments), func(f *file) bool { return f.disk.Load() != d })
+	return slices.DeleteFunc(slices.Clone(s.view.Load().segments), func(f *file) bool { return f.disk.Load() != d || s.hasOwnScrub(f) })
 }
 
 func scrubFileOf(d *dataDisk) string {
