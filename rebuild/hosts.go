@@ -64,10 +64,16 @@ func (v *Investigator) Patterns() []string {
 // so no number of servers can invent a host or make it look alive. It asks for no
 // key shares.
 func (v *Investigator) Hosts(ctx context.Context) (*Census, error) {
+	return v.SomeHosts(ctx, func(string) bool { return true })
+}
+
+// SomeHosts is Hosts for those that are wanted. It spares checking the signatures of all others.
+func (v *Investigator) SomeHosts(ctx context.Context, isWanted func(host string) bool) (*Census, error) {
+	belongs := func(host string) bool { return v.grant.Covers(host) && isWanted(host) }
 	if err := v.grant.InForce(v.client.Cluster(), time.Now()); err != nil {
 		return nil, err
 	}
-	ends, heard, err := v.gatherer().ListStreams(ctx, v.grant.Covers)
+	ends, heard, err := v.gatherer().ListStreams(ctx, belongs)
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +98,7 @@ func (v *Investigator) Hosts(ctx context.Context) (*Census, error) {
 		})
 	}
 	for _, order := range files.Purges() {
-		if v.grant.Covers(order.Host) {
+		if belongs(order.Host) {
 			census.markPurged(order)
 		}
 	}

@@ -173,7 +173,7 @@ func TestSearchNamesWhatItCouldNotSee(t *testing.T) {
 	r.expect(r.search("-e", "x", "--hosts", "db-1", "--until", inTheStop), 5, "x before, x backlog (late)", "db-1 stopped, db-1 open-end")
 
 	inventory := filepath.Join(t.TempDir(), "inventory")
-	must(t, os.WriteFile(inventory, []byte("# the web\r\nweb-1\r\nweb-3\r\n"), 0o600))
+	must(t, os.WriteFile(inventory, []byte("# the web\r\nweb-1\r\nweb-3 # new\r\n"), 0o600))
 	r.expect(r.search("-e", "two", "--hosts", "web-1,web-3", "--inventory", inventory), 5, "x two", "web-3 open-end")
 
 	r.expect(r.search("-e", "x", "--hosts", "web-*,mail-*"), 1, "", "")
@@ -249,7 +249,7 @@ func TestSearchResumesAndItsSlicesMerge(t *testing.T) {
 
 	var estimate search.Estimate
 	out := labtest.Run(t, nil, "env", "SHARDWITNESS_CLUSTER="+r.File(), "SHARDWITNESS_IDENTITY="+r.Investigator(), r.Programs.Shardwitness(), "search", "--estimate")
-	if err := json.Unmarshal(out.Stdout, &estimate); err != nil || estimate.Hosts != 6 || estimate.Entries != 12 {
+	if err := json.Unmarshal(out.Stdout, &estimate); err != nil || estimate.Hosts != 6 || estimate.Entries != 12 || estimate.Epochs < 6 {
 		t.Errorf("the estimate is %s: %s", out.Stdout, out.Stderr)
 	}
 }

@@ -27,17 +27,49 @@ func (s *site) newWatcher(t *testing.T, liars disperse.Set, story *hostile.Story
 
 // claiming returns the story that some hosts have just sent something far ahead, which ends in some way.
 func claiming(end chain.End, life uint32, hosts []string) *hostile.Story {
+	return claimingAt(0, end, life, hosts)
+}
+
+// claimingAt is claiming, with a date of arrival that is so far ahead.
+func claimingAt(ahead time.Duration, end chain.End, life uint32, hosts []string) *hostile.Story {
 	return &hostile.Story{Instead: func(_ int, question wire.Message) (answer []wire.Message) {
 		if _, isList := question.(*wire.AskHeads); !isList {
 			return nil
 		}
 		now := time.Now()
 		span := chain.Span{Indexes: chain.Range{Last: 1}, FirstSeq: 1, NextSeq: uint64(now.Unix()), End: end}
-		outline := chain.Outline{Epoch: uint32(now.Unix()), Received: now.UnixMicro(), Spans: []chain.Span{span}}
+		outline := chain.Outline{Epoch: uint32(now.Unix()), Received: now.Add(ahead).UnixMicro(), Spans: []chain.Span{span}}
 		for _, host := range hosts {
 			answer = append(answer, &wire.Listed{Stream: chain.Stream{Host: host, Life: life}, Outline: outline})
 		}
 		return append(answer, &wire.Mark{State: chain.Ready})
+	}}
+}
+
+// answering returns the story that has one answer to every question.
+func answering(answer wire.Message) *hostile.Story {
+	return &hostile.Story{Instead: func(int, wire.Message) []wire.Message { return []wire.Message{answer} }}
+}
+
+// datingEarlierEpochs returns the story that each epoch which is asked for ends with entry 1, and came at a time so far ahead.
+func datingEarlierEpochs(ahead time.Duration) *hostile.Story {
+	return &hostile.Story{Instead: func(_ int, question wire.Message) []wire.Message {
+		asked, isForOutlines := question.(*wire.AskOutlines)
+		if !isForOutlines {
+			return nil
+		}
+		outline := chain.Outline{Epoch: asked.Epochs.First, Received: time.Now().Add(ahead).UnixMicro(), Spans: []chain.Span{{FirstSeq: 2, NextSeq: 2}}}
+		return []wire.Message{&wire.Listed{Stream: asked.Stream, Outline: outline}}
+	}}
+}
+
+// showingCheckpoint returns the story that one checkpoint is every host's.
+func showingCheckpoint(c *chain.Checkpoint) *hostile.Story {
+	return &hostile.Story{Instead: func(_ int, question wire.Message) []wire.Message {
+		if question.Kind() != wire.KindFetch {
+			return nil
+		}
+		return []wire.Message{&wire.HeldCheckpoint{Checkpoint: c.Append(nil)}}
 	}}
 }
 
@@ -61,13 +93,31 @@ func TestThreeLiarsNeitherRaiseNorSilenceAnAlert(t *testing.T) {
 		killed.epoch(t, 1, chain.More)
 		killed.save(t)
 
+		revoked := s.host("revoked")
+		relabelled := *killed.Epoch.Checkpoint
+		relabelled.Enrollment.Link = revoked.link()
+
 		named := append([]string{"invented", killed.Stream().Host}, inventory...)
 		stories := map[string]*hostile.Story{
 			"the truth": nil, "down": down, "nothing is held": claiming(chain.More, 1, nil),
 			"all are busy": claiming(chain.More, 1, named), "all have stopped": claiming(chain.Stop, 1, named),
 			"all have a new life": claiming(chain.More, 2, named),
 			"silence":             {Manner: hostile.Always(hostile.Silent)}, "a byte a second": {Manner: hostile.Always(hostile.Slow)},
-			"truncate": s.named(t, "truncate", 0), "invent": s.named(t, "invent", 0),
+			"noise":                            {Manner: hostile.Always(hostile.Noise)},
+			"an endless list":                  {Manner: hostile.Always(hostile.Babble)},
+			"the same list for ever":           {Manner: hostile.Always(hostile.Repeat)},
+			"a huge frame that never ends":     {Manner: hostile.Always(hostile.Bloat)},
+			"the grant is refused":             answering(&wire.Error{Code: wire.CodeDenied}),
+			"they are starting":                answering(&wire.Mark{State: chain.Starting}),
+			"all came a day ago":               claimingAt(-24*time.Hour, chain.More, 1, named),
+			"all comes tomorrow":               claimingAt(24*time.Hour, chain.More, 1, named),
+			"the last entry is ancient":        datingEarlierEpochs(-24 * time.Hour),
+			"the last entry has just come":     datingEarlierEpochs(0),
+			"all have a revoked key":           showingCheckpoint(revoked.begin().checkpoint),
+			"the killed one has a revoked key": showingCheckpoint(&relabelled),
+		}
+		for _, how := range hostile.Hows {
+			stories[how] = s.named(t, how, 0)
 		}
 		watchers := map[string]*watch.Watcher{}
 		for name, story := range stories {
@@ -110,7 +160,7 @@ func TestThreeLiarsNeitherRaiseNorSilenceAnAlert(t *testing.T) {
 		pass(6)
 		expect("running quiet silent stopped never-seen")
 		writers["idle"].save(t, 2, 2)
-		s.amend(t, everyone, func(c *trust.Cluster) { c.Revoked = append(c.Revoked, keys["stopping"]) })
+		s.amend(t, everyone, func(c *trust.Cluster) { c.Revoked = append(c.Revoked, keys["stopping"], revoked.link()) })
 		expect("running running silent retired never-seen")
 
 		if _, err := s.newWatcher(t, servers(0, 1, 2, 3), down).Look(t.Context(), nil); !errors.Is(err, watch.ErrTooFew) {

@@ -112,25 +112,24 @@ func (o *hostsOptions) run(cmd *cobra.Command, args []string) error {
 		return errors.New("--enrollments needs a grant for all hosts: ask the authority for one with --hosts '*'")
 	}
 	began := time.Now()
-	census, err := investigator.Hosts(cmd.Context())
+	census, err := investigator.SomeHosts(cmd.Context(), globs.Matches)
 	if err != nil {
 		return err
 	}
 	if census.Branched {
 		command.Say(cmd, "a server has another branch of the cluster file, and does not count as having listed its hosts: see 'shardwitness status'")
 	}
-	if census.Complete && len(census.Heads) == 0 {
+	if census.Complete && len(census.Heads) == 0 && len(globs) == 0 {
 		return fleet.NoHostsError(investigator)
 	}
 	if o.enrollments {
 		return writeCensusEnrollments(cmd, census)
 	}
 	list := hostList{Complete: census.Complete, Lives: classify(census.Heads, began.Add(-o.silence), time.Now().Add(o.silence))}
-	if err := fleet.CheckEachMatches(globs, list.hostNames(), investigator); census.Complete && err != nil {
+	hosts := list.hostNames()
+	if err := fleet.CheckEachMatches(globs, hosts, investigator); census.Complete && err != nil {
 		return err
 	}
-	list.Lives = slices.DeleteFunc(list.Lives, func(l listedLife) bool { return !globs.Matches(l.Host) })
-	hosts := list.hostNames()
 	if !cmd.Flags().Changed("look-back") && !investigator.OnlyWatches() {
 		o.lookBack = defaultLookBack(len(hosts))
 	}

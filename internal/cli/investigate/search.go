@@ -64,6 +64,8 @@ merge-searches joins their folders.
 	flags.BoolVarP(&q.IgnoreCase, "ignore-case", "i", false, "match letters in any case")
 	flags.BoolVarP(&q.WholeWords, "words", "w", false, "match only where no letter, digit or underscore touches the match")
 	flags.BoolVarP(&q.AreExpressions, "regexp", "E", false, "take the patterns as regular expressions")
+	flags.BoolP("fixed-strings", "F", false, "take the patterns as fixed text, as is the default")
+	cmd.MarkFlagsMutuallyExclusive("regexp", "fixed-strings")
 	flags.IntVarP(&q.Context, "context", "C", 0, "also write `N` entries of the same host before and after each hit")
 	flags.StringSliceVar(&q.Hosts, "hosts", nil, "search only the hosts that match these `GLOBS`")
 	flags.StringArrayVar(&q.Sources, "source", nil, "search only entries whose source matches `GLOB`; may be repeated")
@@ -120,7 +122,13 @@ func hasLineEnd(pattern string) bool { return strings.ContainsAny(pattern, "\r\n
 
 func readInventory(cmd *cobra.Command, name string) ([]string, error) {
 	lines, err := readList(cmd, name)
-	return slices.DeleteFunc(lines, func(line string) bool { return line[0] == '#' }), err
+	var hosts []string
+	for _, line := range lines {
+		if host, _, _ := strings.Cut(line, "#"); host != "" {
+			hosts = append(hosts, strings.TrimSpace(host))
+		}
+	}
+	return hosts, err
 }
 
 func readList(cmd *cobra.Command, name string) ([]string, error) {

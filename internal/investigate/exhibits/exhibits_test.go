@@ -1,6 +1,8 @@
 package exhibits
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"html"
 	"regexp"
@@ -10,6 +12,8 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/shardwitness/shardwitness/internal/investigate/search"
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
@@ -30,6 +34,7 @@ func TestListsAsPeopleSaveThem(t *testing.T) {
 		`{"host":"web-1","seq":7}`:                         "line 1",
 		`{"host":"../x","life":1,"seq":7}`:                 "line 1",
 		"{\n\"host\": \"web-1\"":                           "line 1",
+		"web-1/1:7 web-1/1:8":                              "line 1",
 		"web-1/1:0":                                        "line 1",
 		"web-1/1:7-9":                                      "line 1",
 		"web-1/4294967297:7":                               "line 1",
@@ -97,4 +102,25 @@ func TestAnExhibitsPageShowsOnlyWhatWasChosenAndNamesItsDoubts(t *testing.T) {
 			t.Errorf("%q is on the page %d times, want %d", text, got, want)
 		}
 	}
+}
+
+// Whatever search writes of an entry, in either format, passes for that entry and for no longer one.
+func FuzzListedText(f *testing.F) {
+	for _, text := range []string{"", "password=x", "a  [b]  c \t", "\xff\xe2\x80 \u202e\u00a0", "one\r\ntwo\U000e0041\\"} {
+		f.Add(text)
+	}
+	// A byte can take six when it is escaped, and each line is copied several times.
+	fuzz.Limit{PerByte: 200, Fixed: 1 << 20}.Run(f, func(t *testing.T, text string) {
+		x := exhibitOf(text)
+		hit, encoder := &search.Hit{Entry: x.Entries[0].Entry, IsAfterStop: true}, new(search.Encoder)
+		for _, line := range [][]byte{encoder.AppendJSON(nil, hit), encoder.AppendText(nil, hit)} {
+			var c Choice
+			if err := cmp.Or(c.AddList(bytes.NewReader(line)), c.CheckTexts(x)); err != nil {
+				t.Errorf("%q: %v", line, err)
+			}
+			if c.CheckTexts(exhibitOf(text+" hunter2")) == nil {
+				t.Errorf("%q passes for an entry that has more", line)
+			}
+		}
+	})
 }

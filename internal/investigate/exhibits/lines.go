@@ -10,12 +10,15 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strconv"
+	"unicode"
 
 	"golang.org/x/text/encoding"
-	"golang.org/x/text/encoding/unicode"
+	encodings "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"github.com/shardwitness/shardwitness/internal/investigate/export"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/exhibit"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -28,12 +31,18 @@ const longestLine = 8 * chain.MaxEntry
 // A Choice is the lines that are to be exhibited. The zero value has none.
 type Choice struct {
 	Places []rebuild.Place
-	texts  map[rebuild.Place][sha256.Size]byte // what a list says that some of them are
+	texts  map[rebuild.Place]listedText
+}
+
+// A listedText is what a list says that a line is.
+type listedText struct {
+	isJSON bool
+	digest [sha256.Size]byte
 }
 
 var (
 	placePattern = regexp.MustCompile(`^([^/]+)/([0-9]+):([0-9]+)$`)
-	// A line of text is a place, or a time and a place with anything after them, as search writes it.
+	// A line of text is a place. As search writes it, a time comes before that, and marks, a source and the entry after it.
 	textLinePattern = regexp.MustCompile(`^(?:[0-9T:.-]+Z\s+)?(\S+)`)
 )
 
@@ -61,7 +70,7 @@ func (c *Choice) Add(text string) error {
 // AddList takes every line of a file that search or rebuild has written, as JSON or as text.
 // A byte order mark may say that it is UTF-16, which is how PowerShell saves a program's output.
 func (c *Choice) AddList(file io.Reader) error {
-	lines := bufio.NewScanner(transform.NewReader(file, unicode.BOMOverride(encoding.Nop.NewDecoder())))
+	lines := bufio.NewScanner(transform.NewReader(file, encodings.BOMOverride(encoding.Nop.NewDecoder())))
 	lines.Buffer(nil, longestLine)
 	for number := 1; lines.Scan(); number++ {
 		var err error
@@ -70,13 +79,26 @@ func (c *Choice) AddList(file io.Reader) error {
 		case line[0] == '{':
 			err = c.addObject(line)
 		default:
-			err = c.Add(string(textLinePattern.FindSubmatch(line)[1]))
+			err = c.addText(line)
 		}
 		if err != nil {
 			return fmt.Errorf("line %d: %w", number, err)
 		}
 	}
 	return lines.Err()
+}
+
+func (c *Choice) addText(line []byte) error {
+	found := textLinePattern.FindSubmatch(line)
+	rest := line[len(found[0]):]
+	if err := c.Add(string(found[1])); err != nil || len(rest) == 0 {
+		return err
+	}
+	_, sourceAndEntry, isOfSearch := bytes.Cut(rest, []byte("  ["))
+	if !isOfSearch {
+		return errors.New("it is neither one HOST/LIFE:SEQ, nor a whole line of search's output")
+	}
+	return c.expect(listedText{digest: sha256.Sum256(sourceAndEntry)})
 }
 
 func (c *Choice) addObject(line []byte) error {
@@ -94,10 +116,15 @@ func (c *Choice) addObject(line []byte) error {
 	if err := c.Add(fmt.Sprintf("%s/%s:%s", hit.Host, hit.Life, hit.Seq)); err != nil || hit.Message == nil {
 		return err
 	}
+	return c.expect(listedText{isJSON: true, digest: sha256.Sum256([]byte(*hit.Message))})
+}
+
+// expect notes the text of the line that was added last.
+func (c *Choice) expect(text listedText) error {
 	if c.texts == nil {
-		c.texts = map[rebuild.Place][sha256.Size]byte{}
+		c.texts = map[rebuild.Place]listedText{}
 	}
-	place, text := c.Places[len(c.Places)-1], sha256.Sum256([]byte(*hit.Message))
+	place := c.Places[len(c.Places)-1]
 	if earlier, isListed := c.texts[place]; isListed && earlier != text {
 		return fmt.Errorf("%s is listed twice, with different messages", place)
 	}
@@ -112,13 +139,18 @@ func (c *Choice) CheckTexts(x *rebuild.Exhibit) error {
 		e := &x.Entries[i]
 		place := rebuild.PlaceOf(&e.Entry)
 		listed, isListed := c.texts[place]
-		if !isListed {
-			continue
-		}
-		asInJSON := string(bytes.Runes(e.Data)) // with U+FFFD for each byte that is not UTF-8
-		if listed != sha256.Sum256([]byte(asInJSON)) {
+		if isListed && !listed.isThatOf(&e.Entry) {
 			return fmt.Errorf("the list gives %s another message than the host sealed, and an exhibit can only show an entry whole and unchanged", place)
 		}
 	}
 	return nil
+}
+
+func (t listedText) isThatOf(e *rebuild.Entry) bool {
+	if t.isJSON {
+		message := string(bytes.Runes(e.Data)) // with U+FFFD for each byte that is not UTF-8
+		return t.digest == sha256.Sum256([]byte(message))
+	}
+	text := export.AppendReadable(nil, slices.Concat([]byte(e.Source+"]  "), e.Data))
+	return t.digest == sha256.Sum256(bytes.TrimRightFunc(text, unicode.IsSpace))
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"time"
 	"unicode"
 	"unicode/utf8"
@@ -27,12 +28,22 @@ const (
 // A page is for a lawyer. It has every chosen line in full, and none of the extra ones.
 type page struct {
 	*Report
-	entries []rebuild.ExhibitEntry
+	Lines []line // by their times
 }
 
 // WritePage writes one web page, which has no scripts and loads nothing.
 func WritePage(to io.Writer, x *rebuild.Exhibit, r *Report) error {
-	return pageTemplate.Execute(to, &page{Report: r, entries: x.Entries})
+	p := &page{Report: r}
+	for i := range x.Entries {
+		if x.Entries[i].IsChosen {
+			p.Lines = append(p.Lines, line{ExhibitEntry: &x.Entries[i]})
+		}
+	}
+	slices.SortStableFunc(p.Lines, func(a, b line) int { return a.Time.Compare(b.Time) })
+	for i := range p.Lines {
+		p.Lines[i].Number = i + 1
+	}
+	return pageTemplate.Execute(to, p)
 }
 
 // HostCount is for the template, as are all the methods below.
@@ -40,9 +51,9 @@ func (p *page) HostCount() uint64 { return uint64(len(p.Hosts)) }
 
 // HeldBy returns the time by which the servers had said of all lines that they store them.
 func (p *page) HeldBy() (latest time.Time) {
-	for i := range p.entries {
-		if held := p.entries[i].Held; held.After(latest) {
-			latest = held
+	for _, l := range p.Lines {
+		if l.Held.After(latest) {
+			latest = l.Held
 		}
 	}
 	return latest
@@ -50,7 +61,7 @@ func (p *page) HeldBy() (latest time.Time) {
 
 // Unconfirmed counts the lines whose times the servers do not bear out.
 func (p *page) Unconfirmed() (count uint64) {
-	for l := range p.Lines() {
+	for _, l := range p.Lines {
 		if !l.TimesAgree() {
 			count++
 		}
@@ -60,23 +71,7 @@ func (p *page) Unconfirmed() (count uint64) {
 
 type line struct {
 	*rebuild.ExhibitEntry
-	Number uint64 // by which a reader can cite it
-}
-
-// Lines yields the chosen entries.
-func (p *page) Lines() iter.Seq[line] {
-	return func(yield func(line) bool) {
-		var number uint64
-		for i := range p.entries {
-			if !p.entries[i].IsChosen {
-				continue
-			}
-			number++
-			if !yield(line{ExhibitEntry: &p.entries[i], Number: number}) {
-				return
-			}
-		}
-	}
+	Number int // by which a reader can cite it
 }
 
 // Place returns HOST/LIFE:SEQ.

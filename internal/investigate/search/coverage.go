@@ -16,7 +16,6 @@ const (
 	sayNeverWrote   = "seven servers hold nothing of this host: it has never saved anything"
 	sayOutsideGrant = "the grant does not cover this host"
 	sayUnlisted     = "fewer than seven servers listed their hosts, so there may be more: try again when more are up"
-	sayStillStopped = "the emitter was stopped, and has not run since"
 )
 
 // A BlindSpot is a time in which something may have happened on a host, and left no proven entry.
@@ -102,11 +101,19 @@ func (h *hostResult) judge(report *rebuild.Report, o *order) {
 		h.noteBacklog(f)
 	}
 	h.IsFinal = !report.AwaitsItsHost() && (report.Verdict != rebuild.Open || o.Until.IsZero())
+	h.noteLastStop(report, o)
+}
 
-	// A rebuild to the end of a stream has no finding for a stop that goes on. But a window that reaches up to now has a hole there.
-	stoppedSince := report.NotRecording.StoppedSince
-	if !o.Since.IsZero() && o.Until.IsZero() && !stoppedSince.IsZero() && report.Rebuilt.Sub(stoppedSince) > longestSilence {
-		h.BlindSpots = append(h.BlindSpots, BlindSpot{Host: h.Host, Kind: rebuild.Stopped, Since: stoppedSince, Until: report.Rebuilt, Detail: sayStillStopped})
+// noteLastStop is for a window that reaches up to now. A rebuild has no finding for a clean stop inside
+// that, if nothing follows it. But a host whose emitter an intruder has stopped must not pass for covered.
+func (h *hostResult) noteLastStop(report *rebuild.Report, o *order) {
+	isFindingAlready := !report.NotRecording.StoppedSince.IsZero()
+	if o.Since.IsZero() || !o.Until.IsZero() || isFindingAlready || len(report.Lives) == 0 {
+		return
+	}
+	last := report.Lives[len(report.Lives)-1]
+	if last.Stopped && report.Rebuilt.Sub(last.StoppedAt).Abs() > longestSilence {
+		h.BlindSpots = append(h.BlindSpots, spotOf(last.LastStop(report.Rebuilt), report))
 	}
 }
 

@@ -3,6 +3,7 @@ package search
 import (
 	"cmp"
 	"context"
+	"math"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
@@ -12,6 +13,7 @@ import (
 // An Estimate says roughly what a search would cost.
 type Estimate struct {
 	Hosts       int     `json:"hosts"`
+	Epochs      uint64  `json:"epochs"`
 	Entries     uint64  `json:"entries"`
 	Bytes       uint64  `json:"bytes"` // to be fetched
 	CoreSeconds float64 `json:"core_seconds"`
@@ -25,28 +27,24 @@ func (s *Search) Estimate(ctx context.Context, round fleet.Round) (*Estimate, er
 	if err != nil {
 		return nil, err
 	}
-	census, err := round.Investigator.Hosts(ctx)
+	census, err := round.Investigator.SomeHosts(ctx, func(host string) bool { return round.Slice.Has(host) && s.hosts.Matches(host) })
 	if err != nil {
 		return nil, err
 	}
 	e := &Estimate{Hosts: len(scope.hosts), Unlisted: !scope.isComplete || !census.Complete}
 	for _, head := range census.Heads {
-		if s.hosts.Matches(head.Host) && round.Slice.Has(head.Host) {
-			e.Entries += entriesWithin(head, s.question.Since, s.question.Until)
-		}
+		epochs := epochsWithin(head, s.question.Since, s.question.Until)
+		e.Epochs += uint64(math.Ceil(epochs))
+		e.Entries += uint64(float64(head.LastSeq) * epochs / float64(max(head.Epoch, 1)))
 	}
-	e.Bytes = e.Entries * usualEntry
-	e.CoreSeconds = float64(e.Entries) / provenInACoresSecond
+	e.Bytes = e.Entries*usualEntry + e.Epochs*bytesOfAnEpoch
+	e.CoreSeconds = float64(e.Entries)/provenInACoresSecond + float64(e.Epochs)*workForAnEpoch.Seconds() + float64(e.Hosts)*workForAHost.Seconds()
 	return e, nil
 }
 
-func entriesWithin(head rebuild.Head, since, until time.Time) uint64 {
-	if head.Epoch == 0 {
-		return 0
-	}
-	minutes := float64(head.Epoch)
+func epochsWithin(head rebuild.Head, since, until time.Time) float64 {
 	// Both are in minutes before the last seal.
-	from := min(minutes, head.Sealed.Sub(since).Minutes())
+	from := min(float64(head.Epoch), head.Sealed.Sub(since).Minutes())
 	to := max(0, head.Sealed.Sub(cmp.Or(until, head.Sealed)).Minutes())
-	return uint64(float64(head.LastSeq) * max(0, from-to) / minutes)
+	return max(0, from-to)
 }

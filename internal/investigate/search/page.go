@@ -72,8 +72,7 @@ func (o *Outcome) NewPage() *Page {
 		}
 	}
 	p.Quiet = uint64(len(o.hosts) - len(notable))
-	slices.SortStableFunc(notable, func(a, b *hostResult) int { return cmp.Compare(weightOf(b), weightOf(a)) })
-	shown := notable[:min(len(notable), rowsOnPage)]
+	shown := chooseRows(notable)
 	p.Unshown = uint64(len(notable) - len(shown))
 	for _, host := range shown {
 		p.addRow(host)
@@ -82,14 +81,20 @@ func (o *Outcome) NewPage() *Page {
 	return p
 }
 
-// weightOf puts hosts with hits first, and then those with the worst verdicts.
-func weightOf(host *hostResult) int {
+// chooseRows puts the hosts with the most hits first, and then those with the worst verdicts. Where they do not
+// all fit, each group has half of the rows, so that a common text cannot push a damaged host off the page.
+func chooseRows(hosts []*hostResult) []*hostResult {
 	bestFirst := []rebuild.Verdict{rebuild.Intact, rebuild.Open, rebuild.Incomplete, rebuild.Damaged}
-	weight := slices.Index(bestFirst, host.Verdict)
-	if host.Hits > 0 {
-		weight += len(bestFirst)
+	worstFirst := func(a, b *hostResult) int {
+		byVerdict := cmp.Compare(slices.Index(bestFirst, b.Verdict), slices.Index(bestFirst, a.Verdict))
+		return cmp.Or(byVerdict, cmp.Compare(len(b.BlindSpots), len(a.BlindSpots)))
 	}
-	return weight
+	slices.SortStableFunc(hosts, func(a, b *hostResult) int { return cmp.Or(cmp.Compare(b.Hits, a.Hits), worstFirst(a, b)) })
+	if len(hosts) <= rowsOnPage {
+		return hosts
+	}
+	slices.SortStableFunc(hosts[rowsOnPage/2:], worstFirst)
+	return hosts[:rowsOnPage]
 }
 
 // axis covers the window, and all that was read beyond it.
@@ -100,6 +105,9 @@ func (o *Outcome) axis() span {
 			times = append(times, host.Seen.Since)
 		}
 		times = append(times, host.Seen.Until)
+		if o.Report.Until.IsZero() && len(host.BlindSpots) > 0 {
+			times = append(times, host.BlindSpots[len(host.BlindSpots)-1].Until) // such as a stop that goes on
+		}
 	}
 	times = slices.DeleteFunc(times, time.Time.IsZero)
 	if len(times) == 0 {

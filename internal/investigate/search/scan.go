@@ -3,6 +3,7 @@ package search
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/shardwitness/shardwitness/rebuild"
@@ -63,16 +64,23 @@ func (s *scanner) take(e rebuild.Entry) error {
 // isOfAWantedSource is true of an entry that has no sealed source, since that may have come by any.
 func (s *scanner) isOfAWantedSource(e *rebuild.Entry) bool {
 	if e.Source != s.source {
-		s.source, s.wantedSource = e.Source, s.sources.Matches(e.Source)
-		s.noteSource()
+		s.takeSource(e.Source)
 	}
 	return e.Source == "" || s.wantedSource
 }
 
-// noteSource keeps which globs have met a source, so that a mistyped one does not pass for a source with no hit.
-func (s *scanner) noteSource() {
+// takeSource decides whether a source is wanted. A glob may leave out its kind, as in "/var/log/auth.log", or be only that, as in "relp".
+// It keeps which globs have met a source, so that a mistyped one does not pass for a source with no hit.
+func (s *scanner) takeSource(source string) {
+	s.source = source
+	s.wantedSource = len(s.sources) == 0
+	kind, name, _ := strings.Cut(source, " ")
 	for _, glob := range s.sources {
-		if s.source != "" && !slices.Contains(s.result.SourcesMet, glob.Text) && glob.Matches(s.source) {
+		if source == "" || !slices.ContainsFunc([]string{source, kind, name}, glob.Matches) {
+			continue
+		}
+		s.wantedSource = true
+		if !slices.Contains(s.result.SourcesMet, glob.Text) {
 			s.result.SourcesMet = append(s.result.SourcesMet, glob.Text)
 		}
 	}

@@ -77,7 +77,7 @@ func (s *Search) settleWindow(ctx context.Context, investigator *rebuild.Investi
 	if o.Since.IsZero() || !o.Until.IsZero() {
 		return nil
 	}
-	census, err := investigator.Hosts(ctx)
+	census, err := investigator.SomeHosts(ctx, s.hosts.Matches)
 	if err != nil {
 		return err
 	}
@@ -85,7 +85,7 @@ func (s *Search) settleWindow(ctx context.Context, investigator *rebuild.Investi
 	var quietest *rebuild.Head
 	for i, head := range census.Heads {
 		isRunning := !head.Stopped && !head.Revoked && now.Sub(head.Sealed).Abs() < longestSilence
-		if isRunning && s.hosts.Matches(head.Host) && (quietest == nil || head.Sealed.Before(quietest.Sealed)) {
+		if isRunning && (quietest == nil || head.Sealed.Before(quietest.Sealed)) {
 			quietest = &census.Heads[i]
 		}
 	}

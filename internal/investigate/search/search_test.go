@@ -138,3 +138,39 @@ func FuzzHit(f *testing.F) {
 		}
 	})
 }
+
+func TestACommonTextDoesNotPushADamagedHostOffThePage(t *testing.T) {
+	p := new(part)
+	for i := range 1000 {
+		p.Hosts = append(p.Hosts, &hostResult{Host: fmt.Sprint("host-", i), Verdict: rebuild.Intact, Hits: uint64(1 + i)})
+	}
+	p.Hosts = append(p.Hosts, unseen("wiped", rebuild.Gap, "its entries are gone", &p.Order))
+	page := newOutcome(p).NewPage()
+	if page.Rows[0].Host != "host-999" || page.rowOf["wiped"] == nil || len(page.Spots) != 1 {
+		t.Errorf("the page begins with %s, and has the blind spots %v", page.Rows[0].Host, page.Spots)
+	}
+}
+
+// Where no host is running, a window with only a beginning gets no end, and a rebuild then calls each host intact.
+func TestAHostThatWasStoppedInsideAWindowWithoutEndIsNotCovered(t *testing.T) {
+	stop := began.Add(time.Hour)
+	for ago, spots := range map[time.Duration]int{time.Second: 0, time.Hour: 1} {
+		report := &rebuild.Report{Host: "db-2", Verdict: rebuild.Intact, Since: began, Rebuilt: stop.Add(ago), Lives: []rebuild.Life{{Life: 1, Stopped: true, StoppedAt: stop}}}
+		result := &hostResult{Host: report.Host}
+		result.judge(report, &order{Since: began})
+		if got := result.BlindSpots; len(got) != spots || spots > 0 && (got[0].Kind != rebuild.Stopped || got[0].Since != stop || got[0].Until != report.Rebuilt) {
+			t.Errorf("%v after the stop, the blind spots are %+v", ago, got)
+		}
+	}
+}
+
+func TestASourceIsFoundAsPeopleNameIt(t *testing.T) {
+	for typed, want := range map[string]bool{"follow /var/log/*": true, "/var/log/auth.log": true, "follow": true, "/var/log/syslog": false, "relp": false} {
+		search, err := New(Question{Sources: []string{typed}})
+		check(t, err)
+		s := &scanner{Search: search, result: new(hostResult)}
+		if got := s.isOfAWantedSource(&rebuild.Entry{Source: "follow /var/log/auth.log"}); got != want || (len(s.result.SourcesMet) == 1) != want {
+			t.Errorf("%q gives %t, and has met %q", typed, got, s.result.SourcesMet)
+		}
+	}
+}

@@ -40,4 +40,9 @@ const (
 const (
 	usualEntry           = 300 // bytes
 	provenInACoresSecond = 150_000
+
+	// An idle host costs these too.
+	bytesOfAnEpoch = 16 << 10
+	workForAnEpoch = time.Millisecond
+	workForAHost   = 2 * time.Millisecond
 )

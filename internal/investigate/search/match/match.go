@@ -39,7 +39,7 @@ func New(o Options) (*Matcher, error) {
 		case pattern == "":
 			return nil, errors.New("a pattern is empty: to see every entry, give no pattern at all")
 		case o.AreExpressions:
-			if _, err := regexp.Compile(pattern); err != nil {
+			if err := checkExpression(pattern); err != nil {
 				return nil, fmt.Errorf("the pattern %.200q: %w", pattern, err)
 			}
 			expressions = append(expressions, closeQuotation(pattern))
@@ -75,6 +75,19 @@ func (m *Matcher) Matches(entry []byte) bool {
 		return false
 	}
 	return m.expression.Match(entry)
+}
+
+// onlyInGrep finds \<, \> and {,N}, unless a backslash takes their meaning away.
+var onlyInGrep = regexp.MustCompile(`(?:^|[^\\])(?:\\\\)*(\\[<>]|\{,[0-9]+\})`)
+
+// checkExpression also refuses what is an operator to grep, and plain text to Go. Such a
+// pattern would match nothing, and the search would pass for a proof that nothing does.
+func checkExpression(pattern string) error {
+	if found := onlyInGrep.FindStringSubmatch(pattern); found != nil {
+		return fmt.Errorf(`%s would not mean what it does to grep: write \b for a word's edge, {0,N} for up to N, and < or > for themselves`, found[1])
+	}
+	_, err := regexp.Compile(pattern)
+	return err
 }
 
 // join makes one expression of many. An entry can have several lines, and ^ and $ match at each.

@@ -43,6 +43,9 @@ func TestWhatMatches(t *testing.T) {
 func TestBadPatternsAreRefused(t *testing.T) {
 	for _, o := range []Options{
 		{Patterns: []string{"a", ""}},
+		{Patterns: []string{`\<root`}, AreExpressions: true},
+		{Patterns: []string{`root\\\>`}, AreExpressions: true},
+		{Patterns: []string{`ro{,2}t`}, AreExpressions: true},
 		{Patterns: []string{"a)(b"}, AreExpressions: true},
 		{Patterns: []string{strings.Repeat("a", MaxExpressions+1)}, AreExpressions: true},
 	} {
