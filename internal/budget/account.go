@@ -23,6 +23,8 @@ type Account struct {
 
 	lives  atomic.Int64 // that it carries; changed under Budget.mu, since it ranks by them
 	queued atomic.Int64 // bytes that wait for a commit
+	// lastSpent is a recent copy of spent, which the tabs read for each share.
+	lastSpent atomic.Int64
 
 	// A caller waits in each line once, however many connections it has.
 	showing     Turn // a pass
@@ -113,6 +115,7 @@ func (a *Account) balance() Work {
 	terms := a.class.terms()
 	lives := Work(a.countedLives())
 	a.spent.drain(a.budget.uptime(), float64(terms.rate+lives*ratePerLife))
+	a.lastSpent.Store(int64(a.spent.used))
 	return terms.burst + lives*burstPerLife - Work(a.spent.used)
 }
 

@@ -24,11 +24,9 @@ func TestManyStreamsThatFloodLeaveTheirCarrierTheTimeOfTheOthers(t *testing.T) {
 			t.Fatal(err)
 		}
 		waited := time.Since(began)
-		knownbug.Expect(t, "many stolen hosts use up their relay's time at a server", func(t testing.TB) {
-			if waited > 120*time.Millisecond {
-				t.Errorf("the other hosts' offers have waited for %v", waited)
-			}
-		})
+		if waited > 120*time.Millisecond {
+			t.Errorf("the other hosts' offers have waited for %v", waited)
+		}
 	})
 }
 

@@ -12,6 +12,9 @@ import (
 // A stream that has used more than a host's own time settles its tab in the hosts' line,
 // and the key gets that back. So one stream costs its key no more than a host's time,
 // however much it brings.
+//
+// Hundreds of streams could still use up a relay's time. So once less than half of that is left, each
+// stream's own time shrinks with it. Any number of floods then leave some, and those that use least keep theirs.
 type Tab struct {
 	account *Account
 
@@ -27,21 +30,32 @@ func (a *Account) NewTab() *Tab { return &Tab{account: a} }
 func (t *Tab) Add(now time.Duration, work Work) (debt Work) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.spent.drain(now, float64(tabRate))
+	own := t.drain(now)
 	t.spent.used = max(0, t.spent.used+float64(work))
-	return max(0, Work(t.spent.used)-tabBurst)
+	return max(0, Work(t.spent.used)-own)
 }
 
 // TryAdd is Add, but only if the stream has no debt. It reports whether that was so.
 func (t *Tab) TryAdd(now time.Duration, work Work) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.spent.drain(now, float64(tabRate))
-	if Work(t.spent.used) > tabBurst {
+	own := t.drain(now)
+	if Work(t.spent.used) > own {
 		return false
 	}
 	t.spent.used += float64(work)
 	return true
+}
+
+// drain brings the tab up to date, and returns how much may be on it. The caller holds t.mu.
+func (t *Tab) drain(now time.Duration) (own Work) {
+	part := 1.0
+	if t.account.class == Relay {
+		left := 1 - float64(t.account.lastSpent.Load())/float64(relayBurst)
+		part = min(max(2*left, 0), 1)
+	}
+	t.spent.drain(now, part*float64(tabRate))
+	return Work(part * float64(tabBurst))
 }
 
 // Debt returns how far the stream is beyond its own time.

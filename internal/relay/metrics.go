@@ -44,7 +44,7 @@ func (r *Relay) Stats() Stats {
 	return Stats{
 		Stats:              r.fanout.Stats(),
 		Hosts:              r.sessions.count(),
-		Memory:             r.memory.used.Load(),
+		Memory:             r.room.Used(),
 		OtherBranches:      len(r.known.Load().Others),
 		Batches:            r.counters.batches.Load(),
 		Entries:            r.counters.entries.Load(),

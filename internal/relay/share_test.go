@@ -7,7 +7,6 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/fanout"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -23,7 +22,7 @@ type crowdedRelay struct {
 // newCrowdedRelay returns one with so many hosts, which have been idle for a minute.
 func newCrowdedRelay(t *testing.T, hosts int) (*crowdedRelay, []*session) {
 	r := &crowdedRelay{Relay: &Relay{opened: time.Now(), fanout: fanout.New(fanout.Config{})}, t: t}
-	r.memory.limit = budget.MinMemory / memoryPerRequestMemory
+	r.roomSize = budget.MinMemory / memoryPerRequestMemory
 	r.sessions.byKey = map[trust.Key]*session{}
 	var sessions []*session
 	for host := range hosts {
@@ -39,8 +38,7 @@ func (r *crowdedRelay) connect(host int) *session {
 	if earlier := r.sessions.byKey[key]; earlier != nil {
 		earlier.closeRequests()
 	}
-	s := r.newSession(nil, nil, nil)
-	s.stream = r.fanout.Open(s)
+	s := r.newSession(nil, nil, &trust.Enrollment{Link: key})
 	r.sessions.byKey[key] = s
 	return s
 }
@@ -94,7 +92,7 @@ func TestManyStolenHostsLeaveAnotherRoomForTheLargestBatch(t *testing.T) {
 							if c.callAgain {
 								hosts[thief] = r.connect(thief)
 							}
-							if hosts[thief].held.Load() == 0 {
+							if len(hosts[thief].open) == 0 {
 								r.offer(hosts[thief], c.size)
 							}
 						}
@@ -110,8 +108,8 @@ func TestManyStolenHostsLeaveAnotherRoomForTheLargestBatch(t *testing.T) {
 						t.Fatalf("batch %d is driven out before it is saved", batch)
 					}
 				}
-				if used := r.memory.used.Load(); used > r.memory.limit {
-					t.Errorf("the requests take %d bytes of %d", used, r.memory.limit)
+				if used := r.room.Used(); used > r.roomSize {
+					t.Errorf("the requests take %d bytes of %d", used, r.roomSize)
 				}
 			})
 		})
@@ -119,17 +117,18 @@ func TestManyStolenHostsLeaveAnotherRoomForTheLargestBatch(t *testing.T) {
 }
 
 // R26. The thieves have only just taken the room, or the relay has not had the time to tell them from the host.
+// In two cases honest hosts would look just the same. The host then has room as soon as its next small batch is saved.
 func TestAHostThatHasNothingOpenGetsRoomAtOnce(t *testing.T) {
 	const thieves, idleHosts = 100, 400
 	for name, c := range map[string]struct {
-		after                      time.Duration
-		othersSave, isNew, isKnown bool
+		after                         time.Duration
+		othersSave, isNew, looksAlike bool
 	}{
 		"a moment after the thieves": {after: 10 * time.Millisecond, othersSave: true},
 		"a second after them":        {after: time.Second, othersSave: true},
-		"in the same instant":        {othersSave: true, isKnown: true},
-		"while nothing is saved":     {after: 20 * time.Second, isKnown: true},
-		"on a new connection":        {after: 20 * time.Second, othersSave: true, isNew: true, isKnown: true},
+		"in the same instant":        {othersSave: true, looksAlike: true},
+		"while nothing is saved":     {after: 20 * time.Second, looksAlike: true},
+		"on a new connection":        {after: 20 * time.Second, othersSave: true, isNew: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -146,15 +145,16 @@ func TestAHostThatHasNothingOpenGetsRoomAtOnce(t *testing.T) {
 				if c.isNew {
 					honest = r.connect(thieves)
 				}
-				check := func(t testing.TB) {
-					if !r.offer(honest, chain.MaxEntry) {
-						t.Error("a host that has nothing open is turned away")
+				if c.looksAlike {
+					if r.offer(honest, chain.MaxEntry) {
+						t.Fatal("it drives out a host that may be as honest")
 					}
+					r.offer(honest, 100)
+					time.Sleep(50 * time.Millisecond)
+					r.save(honest)
 				}
-				if c.isKnown {
-					knownbug.Expect(t, "many stolen hosts leave a host that looks like them no room at a relay for the largest batch", check)
-				} else {
-					check(t)
+				if !r.offer(honest, chain.MaxEntry) {
+					t.Error("a host that has nothing open is turned away")
 				}
 			})
 		})
@@ -171,7 +171,7 @@ func TestAnIdleThiefCannotAimAtAHostWhileOthersKeepTheRoom(t *testing.T) {
 		idleThief, honest, neighbour := hosts[0], hosts[thieves], hosts[thieves+1]
 		keepTheRoom := func() {
 			for _, thief := range hosts[1:thieves] {
-				if thief.held.Load() == 0 {
+				if len(thief.open) == 0 {
 					r.offer(thief, smaller)
 				}
 			}

@@ -113,9 +113,7 @@ func TestTwoStreamsThatFloodLeaveAnotherRoomForALargeBatch(t *testing.T) {
 
 	id := c.offer(checkpoint, h.Batch(chain.More, make([]byte, 1<<20)))[1]
 	c.ping()
-	knownbug.Expect(t, "two streams that flood take all the room in which another's large batch could wait", func(t testing.TB) {
-		if refusal := c.refusals[id]; refusal != nil {
-			t.Errorf("the batch is refused: %s", refusal.Reason.Text)
-		}
-	})
+	if refusal := c.refusals[id]; refusal != nil {
+		t.Errorf("the batch is refused: %s", refusal.Reason.Text)
+	}
 }

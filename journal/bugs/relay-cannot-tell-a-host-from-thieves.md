@@ -1,23 +1,17 @@
 # A crowded relay turns away the largest batch of a host that looks like the thieves
 
-Open.
+Limit. What could be mended has been.
 
-**Kind.** Writes can stop.
+**How it showed.** Some dozens of stolen hosts each held one large batch at the smallest relay. A host that had nothing open [got room for as large a batch](many-thieves-fill-a-relay.md) from a hundredth of a second later on. It got none
+in the same instant, nor just after it had connected, nor while the relay had no quick saves.
 
-**Effect.** Dozens of stolen hosts can make a small relay turn away the largest batch of a host that has only just connected, or of any host while no save is quick.
+**Cause.** A new connection was given a thief's history, or thieves would have gained by calling again.
 
-**Breaks.** 14.
+**Fix.** The history is now [kept by key](../sharing.md), and outlasts a connection.
 
-**Shown by.** `TestAHostThatHasNothingOpenGetsRoomAtOnce`.
+**What remains.** In the same instant, the thieves have done just what as many honest hosts would. While nothing is saved, they look like honest hosts behind overloaded servers. If a newcomer drove those out, none might last until a save, which
+`TestHostsWithEqualBatchesKeepTheirRoomWhileSavesAreSlow` forbids. So the host has room once the relay has saved anything quickly, such as its own next small batch. Until then it offers the batch again, and goes direct if it stalls (R32).
 
-**How it shows.** Some dozens of stolen hosts each hold one large batch at the smallest relay. A host that has nothing open [gets room for as large a batch](many-thieves-fill-a-relay.md) from a hundredth of a second later on. It gets none
-in the same instant, nor just after it has connected, nor while the relay has no quick saves. It offers the batch again, and goes direct once it has stalled (R32). Nothing is lost.
-
-**Cause.** In the first case its history is the same as each thief's. In the second it is given a thief's history, or thieves would gain by calling again. In the third, the thieves look like honest hosts behind overloaded servers.
-
-**What is left to try.** To let each newcomer drive out an equal would pass the test. But honest hosts would then drive each other out in an overload, and none might last until a save, which `TestHostsWithEqualBatchesKeepTheirRoomWhileSavesAreSlow` forbids.
-A history that is kept by key, and outlasts a connection, could mend the second case for a host that has called before. That has not been built.
-
-**Test.** Three cases of `TestAHostThatHasNothingOpenGetsRoomAtOnce` in `internal/relay` are expected to fail.
+**Test.** `TestAHostThatHasNothingOpenGetsRoomAtOnce` in `internal/relay`.
 
 **Found by** a reviewer of the tests, who saw that the test of the earlier fix waits for 20 s.
