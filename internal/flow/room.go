@@ -1,9 +1,5 @@
-// Package flow shares out memory among hosts, of which any number may be stolen (R26). A relay uses it for
-// its open requests, and a server for what waits on one connection. It has no clock, timer or goroutine.
-//
-// Each host has some room of its own, which nobody can take. The rest goes to whoever asks first. When that is
-// full, a host takes room from the one that has lately used most. Waiting would not do, since a thief can
-// see to it that what he holds is never done with. Nothing is lost by giving way: the host still has its batch.
+// Package flow shares out what hosts have in common at a relay, or on one connection to a server. Any
+// number of those hosts may be stolen (R26). It has no clock, timer or goroutine.
 package flow
 
 import (
@@ -17,6 +13,10 @@ const halfLife = 5 * time.Second
 
 // A Room is memory that the holders of some keys share. It is safe for concurrent use. Times are those of any
 // one steady clock. The zero Room is empty.
+//
+// Each key has some room of its own, which nobody can take. The rest goes to whoever asks first. When that is
+// full, a key takes room from the one that has lately used most. Waiting would not do, since a thief can
+// see to it that what he holds is never done with. Nothing is lost by giving way: the host still has its batch.
 type Room[K comparable] struct {
 	mu   sync.Mutex
 	used int64

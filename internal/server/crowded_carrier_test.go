@@ -9,7 +9,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -90,20 +89,17 @@ func TestSixteenStreamsThatWaitForTheDiskDoNotHoldUpAnothersCheckpoint(t *testin
 	for end := time.Now().Add(2 * time.Second); !c.isAnswered(id) && time.Now().Before(end); c.ping() {
 		time.Sleep(50 * time.Millisecond)
 	}
-	knownbug.Expect(t, "sixteen streams that wait for the disk hold up the checkpoints of all others on their connection", func(t testing.TB) {
-		if !c.isAnswered(id) {
-			t.Error("the checkpoint has not been looked at")
-		}
-	})
+	if !c.isAnswered(id) {
+		t.Error("the checkpoint has not been looked at")
+	}
 }
 
-// R26. The honest host's large batch has to wait behind its checkpoint. That mostly takes only a moment, so
-// sixteen thieves make sure of it here. Only two of them flood.
+// R26. A host's large batch has to wait behind an earlier offer of its own. That mostly takes only a
+// moment, so here that offer waits for the disk. Two other hosts flood.
 func TestTwoStreamsThatFloodLeaveAnotherRoomForALargeBatch(t *testing.T) {
 	b := newBench(t)
-	h := b.Enroll("web-1", 1)
-	checkpoint := h.Begin()
-	c, thieves := b.behindThieves(16, checkpoint)
+	c, thieves := b.behindThieves(16, b.Enroll("web-1", 1).Begin())
+	h := thieves[2]
 	for _, thief := range thieves[:2] {
 		for range 8 {
 			c.offer(thief.Batch(chain.More, make([]byte, 1000<<10)))
@@ -111,7 +107,7 @@ func TestTwoStreamsThatFloodLeaveAnotherRoomForALargeBatch(t *testing.T) {
 	}
 	c.ping()
 
-	id := c.offer(checkpoint, h.Batch(chain.More, make([]byte, 1<<20)))[1]
+	id := c.offer(h.Batch(chain.More, make([]byte, 1<<20)))[0]
 	c.ping()
 	if refusal := c.refusals[id]; refusal != nil {
 		t.Errorf("the batch is refused: %s", refusal.Reason.Text)
