@@ -1,6 +1,7 @@
 package emitter_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,18 +13,22 @@ import (
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
-// R38. A log has been quiet for minutes when the emitter ends, and the next start finds other text in it.
+// R38. Many logs have been quiet for minutes when the emitter ends, and the next start finds other text in some.
 func TestAnAuditAndAShortWindowFindALogThatWasRewritten(t *testing.T) {
 	for name, isKilled := range map[string]bool{"stopped": false, "killed": true} {
 		runOnFakeClock(t, name, func(t *testing.T) {
 			w := up(t, "a")
-			seal := func(e *emitter.Emitter, mark chain.Bookmark) {
-				at := &batching.Move{Source: spool.Source{Name: "file", Position: []byte{1}}, Bookmark: mark}
-				check(t, (*batching.Host)(e.Hosts()[0]).Move(at, 0))
+			const files, rewrittenEvery = 3000, 250
+			seal := func(e *emitter.Emitter, every int, digest uint64, resumed string) {
+				for n := 0; n < files; n += every {
+					mark := chain.Bookmark{File: uint64(n), Lines: 5, Digest: digest, Resumed: resumed}
+					at := &batching.Move{Source: spool.Source{Name: fmt.Sprintf("%04d", n), Position: []byte{1}}, Bookmark: mark}
+					eventually(t, "the position has room", func() bool { return (*batching.Host)(e.Hosts()[0]).Move(at, 0) == nil })
+				}
 				w.save(e.Hosts()[0], nil)
 			}
 			e := w.open(w.config("a"))
-			seal(e, chain.Bookmark{File: 1, Lines: 5, Digest: 1})
+			seal(e, 1, 1, "")
 			time.Sleep(4 * time.Minute)
 			ended := time.Now()
 			if isKilled {
@@ -32,15 +37,16 @@ func TestAnAuditAndAShortWindowFindALogThatWasRewritten(t *testing.T) {
 				check(t, e.Close(w.ctx))
 			}
 			e = w.open(w.config("a"))
-			seal(e, chain.Bookmark{File: 1, Lines: 5, Digest: 2, Resumed: "follow app.log"})
+			seal(e, rewrittenEvery, 2, "follow app.log")
 			check(t, e.Close(w.ctx))
 
 			v := must(rebuild.ConnectOn(testMachine{}, w.File(), w.Investigator()))(t)
 			defer v.Close()
 			audit := must(v.Audit(w.ctx, "a", ended.Add(-time.Hour), time.Time{}))(t)
 			for _, report := range []*rebuild.Report{audit, w.window(ended.Add(-2*time.Minute), time.Time{})} {
-				if !slices.ContainsFunc(report.Findings, func(f rebuild.Finding) bool { return f.Source == "follow app.log" }) {
-					t.Errorf("the findings are %+v", report.Findings)
+				found := slices.DeleteFunc(report.Findings, func(f rebuild.Finding) bool { return f.Source != "follow app.log" })
+				if len(found) != files/rewrittenEvery {
+					t.Errorf("%d of %d logs are found", len(found), files/rewrittenEvery)
 				}
 			}
 		})

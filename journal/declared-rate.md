@@ -52,6 +52,9 @@ These were worked out, and not built:
 - **No limit for datagrams while nothing is saved.** A flood then puts 90 MiB ahead of the next login.
 - **Twice or three times the proven rate,** as e74b3cf8 had it. An intruder proves nine tenths of the link, and then outruns it for good without any outage.
 
+We first lowered the proven rate only while there was no backlog. A review showed that a flood then keeps it for good once the link narrows. Now three minutes in a row in
+which something is saved, but less than the rate, leave the input half of what was saved (`TestAFloodDoesNotKeepARateThatTheLinkHasLost`). Until then such a flood can fill its part of the buffer.
+
 A run that begins in an outage has proven nothing, and has the default. An input that grows louder in an outage has only its 5 MiB for that.
 `TestABusyInputThatTheServersKeptUpWithLosesNothingInAnOutage` fills three quarters of the buffer at up to 4 MiB a second without a refusal.
 

@@ -62,8 +62,11 @@ func TestAPatternsLogThatCameAndWentDuringAStopIsNoted(t *testing.T) {
 		r.start("--follow", r.path("logs/*.log"))
 		r.untilSaved(1)
 		r.stop()
+		folder, err := os.Stat(r.path("logs"))
+		must(r, err)
 		r.appendTo("logs/job.log", "the job runs\n")
 		must(r, os.Remove(r.path("logs/job.log")))
+		must(r, os.Chtimes(r.path("logs"), folder.ModTime(), folder.ModTime())) // as rsync does
 		r.appendTo("logs/app.log", "after\n")
 		r.start("--follow", r.path("logs/*.log"))
 		r.untilSaved(1)

@@ -90,7 +90,7 @@ func (s *standingBookmarks) take(at *Move) {
 
 // loadBookmarks adds as many of those that are owed as the open batch and the disk have room for.
 // The caller holds h.mu, and is about to cut the batch.
-func (h *Host) loadBookmarks() {
+func (h *Host) loadBookmarks() (needsAnotherBatch bool) {
 	s := &h.bookmarks
 	if epoch := h.epoch.checkpoint.Epoch; s.epoch != epoch && len(s.owed) == 0 {
 		s.epoch, s.owed = epoch, slices.Sorted(maps.Keys(s.bySource))
@@ -99,8 +99,9 @@ func (h *Host) loadBookmarks() {
 		mark := s.bySource[s.owed[0]]
 		promised := !h.stopping && h.promiseRoom(int64(mark.Size()), chain.More) // the closing room is not for these
 		if !promised {
-			return
+			return false
 		}
 		h.open.addBookmark(mark)
 	}
+	return len(s.owed) > 0
 }

@@ -65,31 +65,6 @@ func (b *ownBacklog) settle(settled int64) {
 	}
 }
 
-// A provenRate is the most bytes a second that an input has lately had saved, without being held back.
-//
-// It counts bytes that were both accepted and saved within one trial. So it is never more than the way to the
-// servers has carried, and an input that is held to it cannot make a backlog grow while they are up.
-type provenRate struct {
-	rate     int64
-	since    time.Time // when the trial began
-	accepted int64     // since then
-}
-
-func (p *provenRate) beginTrial(now time.Time) { p.since, p.accepted = now, 0 }
-
-func (p *provenRate) update(now time.Time, unsaved int64) {
-	lasted := now.Sub(p.since)
-	if lasted >= longestTrial && unsaved <= p.rate { // an outage makes it forget nothing
-		p.rate /= 2
-	}
-	if lasted >= shortestTrial {
-		p.rate = max(p.rate, int64(float64(p.accepted-unsaved)/lasted.Seconds()))
-	}
-	if lasted >= longestTrial || lasted < 0 {
-		p.beginTrial(now)
-	}
-}
-
 // A pace is how an input stands against its rate.
 type pace struct {
 	declared int64 // bytes a second, or zero

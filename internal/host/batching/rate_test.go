@@ -317,3 +317,14 @@ func TestARateThatWasProvenLongAgoLetsNoFloodThrough(t *testing.T) {
 		t.Errorf("%d MiB are unsaved", unsaved>>20)
 	}
 }
+
+// R27.
+func TestAFloodDoesNotKeepARateThatTheLinkHasLost(t *testing.T) {
+	const flood = 4 << 20
+	h := newDatagramHost(0)
+	h.run(10*time.Second, flood, 2*flood)
+	h.run(30*time.Minute, flood, 1<<20)
+	if unsaved := h.unsavedBytes.Load(); unsaved > 20<<20 {
+		t.Errorf("%d MiB are unsaved after half an hour", unsaved>>20)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -152,7 +153,7 @@ func (p *pattern) watchFolders(searched []string) {
 	for _, folder := range searched {
 		info, err := os.Stat(folder) // expand has reported any trouble
 		if err == nil && info.IsDir() {
-			p.folderTimes += info.ModTime().UnixNano()
+			p.folderTimes += info.Sys().(*syscall.Stat_t).Ctim.Nano() // tar and rsync put the other time back
 		}
 	}
 	isFirstSinceAStop := !p.hasLooked && !p.since.IsZero()
