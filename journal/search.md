@@ -58,4 +58,25 @@ Eight hosts had 1,363,200 real log lines of 232 bytes, in large batches, on ten 
 | The same, after a dictionary of the texts that it needs | 3.2 | 451 MiB |
 | `-E '[0-9]{40}'`, which needs none | 10.9 | 463 MiB |
 
-No search of 40,000 hosts has been run. The page was made for that many from invented results.
+## 40,000 hosts
+
+Each host had about five entries of 200 bytes in one or two epochs, and 4,400 of them later some more. Ten servers and the search shared eleven cores of a machine whose load was about 100.
+The hosts' folders were in memory, and 2,000 hosts shared an emitter. These are single runs. They say nothing of hosts with days of data.
+
+| | Seconds | Processor seconds | Peak memory |
+|---|---|---|---|
+| The whole timeline, of 199,386 entries, with its page of 200 kB | 55 | 140 | 649 MiB |
+| 100,013 indicators with `-C 100`, past three liars of mixed kinds | 51 | 164 | 760 MiB |
+
+A search of 8,000 of them was killed and resumed, and gave the same lines as the whole one. On 11,972 public log lines in a small cluster, 17 kinds of pattern gave the same lines as `grep`.
+
+That run and a trial investigation found these faults, none of which the tests had shown:
+
+| Fault | Change |
+|---|---|
+| All hosts had stopped minutes before, and `--since 1h` called all of them covered in full. | [A blind spot](bugs/search-covers-a-stopped-host.md). |
+| `--source /var/log/auth.log`, and `-E '\<root\>'`, gave no hit and exit code 0. | The first now matches, and the second is refused. |
+| The estimate was 2 processor seconds, for 140. It counted only entries. | It adds 2 ms for a host and 1 ms for an epoch. For two groups of 4,000 hosts, with 4,798 and 37,061 epochs, it then gave 13 and 46, for 12 and 37. |
+| `--estimate` and `--since` took a census of the fleet, even for one host. That census costs 30 processor seconds. | Only the wanted hosts are checked. One host's search took 1.9. |
+| Hosts with hits took all of the page's rows, so a damaged host without one was not named. A hundred indicators filled its first screen. | Half of the rows go by verdict, and it shows five patterns. |
+| With invented results of 63 blind spots for each host, merging and reporting took 6,147 MiB. | The hosts share a bound, which leaves nine each. That took 798 MiB. Streaming the report would keep them all, and was not built. |

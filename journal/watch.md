@@ -14,8 +14,24 @@
 
 ## Cost
 
-With 8,000 stopped hosts and ten servers on a busy machine, three looks took 0.19 to 0.34 s each. Each server used 0.10 s of CPU for the first and under 0.03 s for the others, and the watcher under 0.3 s.
-In proportion, 40,000 hosts would take 0.5% to 2.5% of a core on each server. That was not measured, nor was a fleet that is writing, nor a first look at many idle hosts, which reads an earlier epoch of each.
+Ten servers held 40,000 hosts, on eleven cores of a machine whose load was about 100. Only 4,400 of the hosts were running, in two emitters with their folders in memory, since the cores could not turn more epochs.
+The others had stopped. These are single runs.
+
+| | |
+|---|---|
+| One look, on each server | 0.08 to 0.26 processor seconds, which is 0.4% to 1.3% of a core |
+| The first look after the servers' restart | 0.53 to 0.77 |
+| A look that also fetches 4,096 dark hosts' enrollments | 0.28 to 0.46 |
+| Each server's share of a core before, during and after three minutes of watching | 24.4%, 24.8% and 24.2% |
+| The watcher | 5% of a core, and 232 MiB |
+| 400 killed hosts were called silent | 2 to 22 s after `--silent-after`, and no running host was |
+| One look past three liars of mixed kinds | 3.1 s, against 0.6 to 1.3 s without |
+
+A fleet in which all 40,000 are writing was not measured.
+
+## Liars
+
+The test has a watcher for each of 30 stories, from false positions and dates to endless lists and another host's revoked enrollment. None changed a state.
 
 ## Not done
 

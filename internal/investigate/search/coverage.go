@@ -65,6 +65,12 @@ type hostResult struct {
 	HitsSum uint32 `json:"hits_crc32c,omitzero"`
 
 	hitsPath string
+	among    int // how many hosts the search has
+}
+
+// spotsOfAKind returns how many a host may list. In months of a fleet, every host has dozens of stops.
+func spotsOfAKind(among int) int {
+	return min(max(sharedSpotsOfAKind/max(among, 1), leastSpotsOfAKind), maxSpotsOfAKind)
 }
 
 func (h *hostResult) count(e *rebuild.Entry) {
@@ -144,6 +150,9 @@ func (h *hostResult) conclude(o *order) {
 	if h.LacksServers {
 		h.IsFinal = false
 	}
+	if h.Hits == 0 {
+		h.Backlogs = nil // from here on they only mark hits
+	}
 }
 
 func (h *hostResult) addSpots(report *rebuild.Report, isWanted func(rebuild.Kind) bool) {
@@ -153,7 +162,7 @@ func (h *hostResult) addSpots(report *rebuild.Report, isWanted func(rebuild.Kind
 	for _, f := range report.Findings {
 		switch {
 		case !isWanted(f.Kind):
-		case listed[f.Kind] == maxSpotsOfAKind:
+		case listed[f.Kind] == spotsOfAKind(h.among):
 			notListed[f.Kind]++
 		default:
 			listed[f.Kind]++

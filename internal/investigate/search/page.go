@@ -65,6 +65,7 @@ type line struct {
 // NewPage returns the outcome's page, to which each hit has yet to be added.
 func (o *Outcome) NewPage() *Page {
 	p := &Page{Report: o.Report, Axis: o.axis(), rowOf: map[string]*row{}}
+	p.Asked.Patterns = p.Asked.Patterns[:min(len(p.Asked.Patterns), patternsOnPage)]
 	var notable []*hostResult
 	for _, host := range o.hosts {
 		if host.Hits > 0 || len(host.BlindSpots) > 0 || host.Verdict != rebuild.Intact {

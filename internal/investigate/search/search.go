@@ -58,6 +58,7 @@ type run struct {
 	investigator *rebuild.Investigator
 	folder       *folder
 	contextRoom  *room
+	hostCount    int // roughly, in all slices, since those may be merged
 
 	mu      sync.Mutex
 	results map[string]*hostResult
@@ -78,6 +79,7 @@ func (s *Search) Run(ctx context.Context, round fleet.Round, dir string) (*Outco
 	defer folder.close()
 
 	r := &run{Search: s, investigator: round.Investigator, folder: folder, contextRoom: new(room), results: map[string]*hostResult{}}
+	r.hostCount = len(scope.hosts) * int(max(round.Slice.Of, 1))
 	part := &part{Order: folder.order, Unlisted: !scope.isComplete, Grant: round.Investigator.Patterns()}
 	// A host that was listed before counts, whatever the servers say now.
 	round.Hosts, err = folder.withEarlierHosts(scope.hosts)
@@ -136,7 +138,7 @@ func (r *run) searchAndKeep(ctx context.Context, host string, earlier *hostResul
 
 func (r *run) searchHost(ctx context.Context, host string, hits *hitsFile) (*hostResult, error) {
 	o := &r.folder.order
-	result := &hostResult{Host: host}
+	result := &hostResult{Host: host, among: r.hostCount}
 	scanner := &scanner{Search: r.Search, result: result, hits: hits, room: r.contextRoom}
 	defer scanner.forgetContext()
 

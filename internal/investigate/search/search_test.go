@@ -174,3 +174,15 @@ func TestASourceIsFoundAsPeopleNameIt(t *testing.T) {
 		}
 	}
 }
+
+func TestTheHostsOfAFleetShareABoundOnBlindSpots(t *testing.T) {
+	report := &rebuild.Report{Findings: append(slices.Repeat([]rebuild.Finding{{Kind: rebuild.Stopped}}, 30), rebuild.Finding{Kind: rebuild.Gap})}
+	for among, stops := range map[int]int{1: 20, 40_000: 2} {
+		result := &hostResult{among: among}
+		result.judge(report, new(order))
+		got := result.BlindSpots
+		if len(got) != stops+2 || got[stops].Kind != rebuild.Gap || !strings.HasPrefix(got[stops+1].Detail, fmt.Sprint(30-stops, " more")) {
+			t.Errorf("among %d hosts, the blind spots are %+v", among, got)
+		}
+	}
+}

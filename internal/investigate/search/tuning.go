@@ -18,9 +18,11 @@ const (
 	MaxContext = 100
 	// contextRoom is for the entries that all hosts keep in case a hit follows.
 	contextRoom = 128 << 20
-	// maxSpotsOfAKind are listed for one host. The rest are summed up in one more.
-	maxSpotsOfAKind = 20
-	maxBacklogs     = 100
+	// All hosts share sharedSpotsOfAKind, and each may list between the least and the most. The rest are summed up in one more.
+	sharedSpotsOfAKind = 80_000
+	leastSpotsOfAKind  = 2
+	maxSpotsOfAKind    = 20
+	maxBacklogs        = 100
 	// mergedAtOnce files of hits are open together, each with one entry in memory.
 	mergedAtOnce = 128
 	fileBuffer   = 16 << 10
@@ -30,10 +32,11 @@ const (
 
 // Bounds on the page. Standard output and the JSON report have all the rest.
 const (
-	rowsOnPage  = 100
-	linesOnPage = 500
-	lineOnPage  = 2000 // bytes
-	barColumns  = 200
+	patternsOnPage = 5
+	rowsOnPage     = 100
+	linesOnPage    = 500
+	lineOnPage     = 2000 // bytes
+	barColumns     = 200
 )
 
 // What an estimate assumes. The rate is for batches of about five entries, and larger ones go up to three times as fast.
