@@ -184,6 +184,7 @@ func (o *Outbox) reviewRoutes(now time.Time) {
 		o.endDroppingRoutes(now)
 		o.reviewProgress(now)
 		o.improveSpare(now)
+		o.tryAThirdRelay(now)
 	}
 	o.reviewStandby(now)
 
@@ -285,6 +286,22 @@ func (o *Outbox) improveSpare(now time.Time) {
 	spareIsPoor := o.spare.wasSlow && c.isTroubled(o.spare.Relay, now)
 	if isPreferred || spareIsPoor {
 		o.closeRoute(o.spare, now)
+	}
+}
+
+// tryAThirdRelay replaces the spare once both relays have been late for long. Two hostile ones could
+// otherwise hold every batch for seconds, and still keep pace. If the servers are the cause, this costs
+// them a checkpoint as often as a stalled host's trials do.
+func (o *Outbox) tryAThirdRelay(now time.Time) {
+	if o.main == nil || o.spare == nil || o.IsDirect() {
+		return
+	}
+	bothAreLate := min(o.main.lastTook, o.spare.lastTook) > goodTime
+	if !bothAreLate || o.spare.savedAt.Sub(o.spare.slowSince) < longestTrial {
+		return
+	}
+	if third, found := o.bestUnused(now); found && !o.choice.isTroubled(third, now) {
+		o.Ended(o.spare, now)
 	}
 }
 

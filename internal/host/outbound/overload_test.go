@@ -175,6 +175,7 @@ func TestAFleetRecoversFromAServerThatWasTooSlow(t *testing.T) {
 		// This is the time that the backlog would take if no batch ever went twice.
 		least := time.Duration(float64(overload) * (1 - capacity) / (capacityAfterwards - 1))
 		c.write(least+20*time.Second, capacityAfterwards)
+		t.Logf("capacity %v: %d of %d offers were copies, and there were %d calls", capacity, c.copies, c.stored, c.directRoutes)
 		if wait := c.longestWait(); wait > time.Second {
 			t.Errorf("after a capacity of %v, a batch has still waited for %v", capacity, wait)
 		}

@@ -17,9 +17,7 @@ func TestTwoHostileRelaysCannotHoldEveryBatchForSeconds(t *testing.T) {
 	n.write(time.Minute)
 	n.worst = 0
 	n.write(time.Minute)
-	knownbug.Expect(t, "two hostile relays can hold every batch for seconds without losing the host", func(t testing.TB) {
-		n.checkWaits(t, goodTime)
-	})
+	n.checkWaits(t, goodTime)
 }
 
 // R32. An overload ends just after the spare has begun a long rest. The main relay goes on being as slow as the servers were.

@@ -171,7 +171,8 @@ func TestAHostKeepsPaceByRelaysWhoseSavesAreAllLate(t *testing.T) {
 			n.takes = func(string, *Item) time.Duration { return took }
 			n.write(2 * time.Minute)
 			n.expectNoWaitOver(3 * took)
-			if len(n.opened) != 2 {
+			// Two hostile relays would look the same, so it tries each of the others once.
+			if len(n.opened) > len(n.relays) || slices.ContainsFunc(n.opened, (*Route).IsDirect) {
 				t.Errorf("it has opened %d routes", len(n.opened))
 			}
 		})
