@@ -35,6 +35,10 @@ func (b *bench) validEntries(h *fixture.Host) (map[uint64]string, *rebuild.Repor
 }
 
 func (b *bench) validEntriesGiven(h *fixture.Host, receiptsFile []byte) (map[uint64]string, *rebuild.Report) {
+	return b.rebuild(rebuild.Request{Host: h.Enrollment.Host, Receipts: receiptsFile})
+}
+
+func (b *bench) rebuild(request rebuild.Request) (map[uint64]string, *rebuild.Report) {
 	check := func(err error) {
 		if err != nil {
 			b.t.Fatal(err)
@@ -51,7 +55,7 @@ func (b *bench) validEntriesGiven(h *fixture.Host, receiptsFile []byte) (map[uin
 	check(err)
 	defer investigator.Close()
 	entries := map[uint64]string{}
-	report, err := investigator.Rebuild(b.t.Context(), rebuild.Request{Host: h.Enrollment.Host, Receipts: receiptsFile}, func(e rebuild.Entry) error {
+	report, err := investigator.Rebuild(b.t.Context(), request, func(e rebuild.Entry) error {
 		entries[e.Seq] = string(e.Data)
 		return nil
 	})

@@ -19,6 +19,8 @@ The run passed if repair happened to end before the rebuild did. Nobody asked th
 | 16,000 | 4 s | It had just compared anew, by luck. | It had said "behind in nothing" but for eight streams, and then found 12,958. With no liar it took 7 s. The run passed. |
 | 6,000, with lists 36 s apart | 4 s | Its comparison was 25 s old. | It found 8,424 entries during the rebuild, and still said that it lacked five when it was stopped. **The lab reported just those five as a `false-ready`.** |
 
+A whole run with nothing planted, on a crowded machine, showed how much a server can miss in this way. Server 5 found that it was 236,819 entries behind 47 s after its return, and its comparison grew 58 s old.
+
 So the server's own words were true in each. That the first failure had this cause is inferred, since its logs were not kept. We also read the commits, the turning of logs and the comparison for a way in which memory
 could hold what the files lack, and found none.
 

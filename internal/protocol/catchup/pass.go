@@ -37,6 +37,9 @@ type Pass struct {
 	pageWidth   uint32
 	failedTries int // at the present page
 	idlePages   int // since the last page that brought something
+
+	// lookedForLosses is the epochs that NextLostPage is done with.
+	lookedForLosses Ranges
 }
 
 func newPass(stream chain.Stream, claims [disperse.Servers]*Claim, listers disperse.Set) *Pass {
@@ -87,6 +90,38 @@ func (p *Pass) NextPage(own []chain.Stretch) (chain.Range, bool) {
 		}
 	}
 	return page, true
+}
+
+// NextLostPage returns the next few wanted epochs that the server's own indexes show as lost, if there are any.
+// It is given a search for the first such epoch in a range.
+//
+// A lost disk leaves a thousand holes in each stream, and all that lies between them is in doubt. Once
+// the holes are filled, the chain proves the rest, and no peer has to be asked about it.
+func (p *Pass) NextLostPage(firstLost func(chain.Range) (uint32, bool)) (chain.Range, bool) {
+	for _, wanted := range AtLeast(disperse.Needed, p.doubts[:]...).Without(p.lookedForLosses) {
+		first, found := firstLost(wanted)
+		if !found {
+			p.lookedForLosses = p.lookedForLosses.With(wanted)
+			continue
+		}
+		width := uint32(1)
+		for ; width < PageEpochs && width <= wanted.Last-first; width *= 2 {
+			if _, goesOn := firstLost(chain.Only(first + width)); !goesOn {
+				break
+			}
+		}
+		return chain.Range{First: first, Last: first + min(width-1, wanted.Last-first)}, true
+	}
+	return chain.Range{}, false
+}
+
+// EndLostPage records a try at such a page. It counts as no try of the pass, which still goes through whatever
+// is left, oldest first. One that brings nothing is the last, so these pages put that off only while they gain.
+func (p *Pass) EndLostPage(page Page) {
+	p.lookedForLosses = Ranges{chain.Everything}
+	if page.Fetched {
+		p.lookedForLosses = Ranges{{Last: page.Epochs.Last}}
+	}
 }
 
 // probe returns where to begin among doubted epochs that lie in an unbroken chain of

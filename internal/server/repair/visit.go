@@ -94,9 +94,18 @@ func (v *visit) run(ctx context.Context) (catchup.Outcome, error) {
 		return catchup.LeftToHost, nil
 	}
 
-	if err := v.doPage(ctx, page); err != nil {
+	lost, isKnownAsLost := v.pass.NextLostPage(func(epochs chain.Range) (uint32, bool) {
+		return v.repairer.holder.FirstLost(v.stream, epochs)
+	})
+	endPage := v.pass.EndPage
+	if isKnownAsLost {
+		page, endPage = lost, v.pass.EndLostPage
+	}
+	result, err := v.doPage(ctx, page)
+	if err != nil {
 		return 0, err
 	}
+	endPage(result)
 	own, err = v.compare()
 	if err != nil {
 		return 0, err
@@ -136,24 +145,24 @@ func (r *Repairer) letReadTheDisk(stream chain.Stream, own *catchup.Holdings) {
 	}
 }
 
-func (v *visit) doPage(ctx context.Context, page chain.Range) error {
+func (v *visit) doPage(ctx context.Context, page chain.Range) (catchup.Page, error) {
 	holder := v.repairer.holder
 	if err := holder.CheckRoom(v.stream, v.order.Refill.Overlaps(page)); err != nil {
-		return err
+		return catchup.Page{}, err
 	}
 	outlines, release, err := v.askOutlines(ctx, page)
 	if err != nil {
-		return err
+		return catchup.Page{}, err
 	}
 	defer release()
 	fetches := v.planFetches(outlines)
 	if err := v.runFetches(ctx, fetches); err != nil {
-		return err
+		return catchup.Page{}, err
 	}
 
 	own, err := holder.Stretches(v.stream)
 	if err != nil {
-		return err
+		return catchup.Page{}, err
 	}
 	result := catchup.Page{
 		Epochs:       outlines.page,
@@ -180,14 +189,13 @@ func (v *visit) doPage(ctx context.Context, page chain.Range) error {
 	// What has failed for good is excused (R24), so it must not be forgotten that it was agreed.
 	if result.IsConclusive && v.unbrought != nil {
 		if err := v.repairer.copyVotesOf(v.stream, v.unbrought); err != nil {
-			return err
+			return catchup.Page{}, err
 		}
 	}
 	for peer := range outlines.answered.All() {
 		v.pass.ClearAbsent(peer, outlines.absent(peer))
 	}
-	v.pass.EndPage(result)
-	return nil
+	return result, nil
 }
 
 // planFetches sorts the peers' outlines by epoch, oldest first.
