@@ -148,6 +148,7 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 	}
 	s.watchPresence(e.Hosts()[0], sinks)
 	s.reportPositionsLeftBehind(e.Hosts()[0], sinks)
+	s.lookAtPatternsFolders(stop)
 	for name, a := range s.adapters {
 		out := sinks[name]
 		out.log.Info("reading")

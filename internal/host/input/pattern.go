@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,12 +28,9 @@ type pattern struct {
 
 	// since is a time by which each log that matched had a member. What was rotated
 	// since then is read, although its log was not known yet. It is zero at the first start.
-	since time.Time
-	// folderTimes is the sum of the times of the folders that were searched. It changes when a name comes or goes.
-	folderTimes, savedFolderTimes int64
-	savedAt                       time.Time
-	hasLooked                     bool
-	group                         *errgroup.Group
+	since   time.Time
+	changes folderChanges
+	group   *errgroup.Group
 
 	mu         sync.Mutex
 	members    map[string]bool // by path
@@ -56,8 +52,8 @@ func (p *pattern) run(stop context.Context, out *sink) error {
 	if position := out.host.Position(p.source()); position != nil {
 		r := codec.NewReader(position)
 		p.since = time.Unix(0, r.I64())
-		p.savedFolderTimes = r.I64()
-		p.folderTimes = p.savedFolderTimes
+		p.changes.saved = r.I64()
+		p.changes.last = p.changes.saved
 	}
 	if err := p.resumeMembers(stop); err != nil {
 		return err
@@ -65,7 +61,7 @@ func (p *pattern) run(stop context.Context, out *sink) error {
 	for isSaved := !p.since.IsZero(); ; {
 		trouble := p.look(stop)
 		out.signs.showLife()
-		if trouble == nil && (!isSaved || p.takeRetirement() || p.hasUnsavedChange()) {
+		if trouble == nil && (!isSaved || p.takeRetirement() || p.changes.areDue()) {
 			isSaved = p.saveSince(false) == nil
 		}
 		p.reportTrouble(trouble)
@@ -73,7 +69,7 @@ func (p *pattern) run(stop context.Context, out *sink) error {
 			break
 		}
 	}
-	if p.hasLooked {
+	if p.changes.hasLooked {
 		_, searched, _ := p.glob.expand(p.folders) // the last look has reported any trouble
 		p.watchFolders(searched)
 	}
@@ -144,29 +140,6 @@ func (p *pattern) look(stop context.Context) error {
 		p.since = began
 	}
 	return trouble
-}
-
-// watchFolders seals a note if a name has come or gone while the emitter was down. Nothing tells a log that
-// was made and removed meanwhile from any other change of a folder.
-func (p *pattern) watchFolders(searched []string) {
-	p.folderTimes = 0
-	for _, folder := range searched {
-		info, err := os.Stat(folder) // expand has reported any trouble
-		if err == nil && info.IsDir() {
-			p.folderTimes += info.Sys().(*syscall.Stat_t).Ctim.Nano() // tar and rsync put the other time back
-		}
-	}
-	isFirstSinceAStop := !p.hasLooked && !p.since.IsZero()
-	if isFirstSinceAStop && p.folderTimes != p.savedFolderTimes {
-		p.out.warn("files have come or gone in the pattern's folders while the emitter was down: any log that did both is lost")
-		p.out.input.Report(emitter.SourceLost, 0)
-	}
-	p.hasLooked = true
-}
-
-// hasUnsavedChange reports whether the position is due, so that a start after a kill does not doubt a change that this run has seen.
-func (p *pattern) hasUnsavedChange() bool {
-	return p.folderTimes != p.savedFolderTimes && time.Since(p.savedAt) >= lookEvery
 }
 
 // rotatedUnseen returns the logs that were made and rotated since the last look. They may have no file with their name.
@@ -286,10 +259,10 @@ func (p *pattern) saveSince(isStopping bool) error {
 	if p.since.IsZero() {
 		return nil
 	}
-	position := codec.I64(codec.I64(nil, p.since.UnixNano()), p.folderTimes)
+	position := codec.I64(codec.I64(nil, p.since.UnixNano()), p.changes.last)
 	err := p.out.setPosition(moveTo(p.source(), position), isStopping)
 	if err == nil {
-		p.savedFolderTimes, p.savedAt = p.folderTimes, time.Now()
+		p.changes.saved, p.changes.savedAt = p.changes.last, time.Now()
 	}
 	return err
 }
