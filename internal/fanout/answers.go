@@ -110,10 +110,30 @@ func (d *dispatcher) countReceipt(r *request, receipt quorum.Receipt, now time.T
 	}
 	r.receipts = append(r.receipts, receipt)
 	if r.tally.Saved() {
+		d.dropRetiredReceipts(r, receipt)
+	}
+	if r.tally.Saved() {
 		d.stats.Saved++
 		d.lastSave = now
 		d.lastSaveTook = now.Sub(r.offered)
 		d.end(r)
+	}
+}
+
+// dropRetiredReceipts has an offer made again to the signers that have got new keys since (R41). Receipts
+// do not expire, so seven servers that were taken over in turn could otherwise make up all seven.
+func (d *dispatcher) dropRetiredReceipts(r *request, newest quorum.Receipt) {
+	all := r.receipts
+	r.receipts = r.receipts[:0]
+	r.tally = quorum.Tally{}
+	for _, receipt := range all {
+		l := &d.links[receipt.Server()]
+		if !receipt.IsRetiredBy(newest) {
+			r.tally.Count(r.hash, receipt)
+			r.receipts = append(r.receipts, receipt)
+		} else if l.connection != nil && !r.owedAgain.Has(l.server) {
+			d.enqueue(l, r)
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -57,5 +58,32 @@ func TestAnOverdueOfferIsMadeAgainToThoseThatHaveSigned(t *testing.T) {
 	r.serve(7)
 	if ended := r.endings(); len(ended) != 2 || len(ended[1].receipts) != 7 {
 		t.Fatalf("%d offers have ended", len(ended))
+	}
+}
+
+// R41. Server 0 signs, and is then found to be in other hands.
+func TestAReceiptStopsCountingOnceItsKeyIsRetired(t *testing.T) {
+	r := newRig(t)
+	r.newHost("a").offerCheckpoint()
+	r.serve(1)
+
+	other := fixture.New()
+	newKeys := other.Cluster.Servers[0].Current()
+	next := r.world.Cluster.Successor()
+	newKeys.Since = next.Version
+	next.Servers[0].Keys = append(next.Servers[0].Keys, newKeys)
+	if err := next.Sign(r.world.Authority); err != nil {
+		t.Fatal(err)
+	}
+	r.world.Cluster = next
+	r.world.Servers[0] = other.Servers[0]
+
+	r.serve(7)
+	if len(r.endings()) != 0 {
+		t.Fatal("a receipt under a retired key has counted")
+	}
+	r.serve(1)
+	if ended := r.endings(); len(ended) != 1 || len(ended[0].receipts) != 7 {
+		t.Fatal("the server is not offered the item again under its new key")
 	}
 }

@@ -3,10 +3,11 @@ package server
 import (
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/server/commit"
-	"github.com/shardwitness/shardwitness/internal/server/ledger"
 	"github.com/shardwitness/shardwitness/internal/server/price"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -77,26 +78,27 @@ func (r *response) standings(q *wire.AskEchoes) error {
 	r.isPressing = true
 	answer := wire.Standings{Standings: make([]agree.Standing, len(q.Votes))}
 	work := price.Standing * budget.Work(len(q.Votes))
-	var slow []int
-	for i := range q.Votes {
-		var err error
-		answer.Standings[i], err = s.ledger.Standing(&q.Votes[i], false, &work)
-		if err == ledger.ErrWouldWait {
-			slow = append(slow, i)
-		}
-	}
-	// What cannot be read is not echoed.
-	allowance := s.slowStandings[peer]
-	began := time.Now()
-	for _, i := range slow {
-		if allowance.Tokens() <= 0 || time.Since(began) > slowStandingsFor {
+	rest := s.ledger.StandingsAtOnce(q, answer.Standings, &work)
+	allowance := readAllowance{ofPeer: s.slowStandings[peer], until: time.Now().Add(slowStandingsFor)}
+	for _, ofStream := range rest {
+		if time.Now().After(allowance.until) {
 			break
 		}
-		var bill budget.Work
-		answer.Standings[i], _ = s.ledger.Standing(&q.Votes[i], true, &bill)
-		allowance.ReserveN(time.Now(), min(int(bill), allowance.Burst()))
+		s.ledger.StandingsOfStream(q, ofStream, answer.Standings, allowance)
 	}
 	return r.send(&answer, work)
+}
+
+// A readAllowance is what one question about late echoes may read from the disk.
+type readAllowance struct {
+	ofPeer *rate.Limiter
+	until  time.Time
+}
+
+func (a readAllowance) MayRead() bool { return a.ofPeer.Tokens() > 0 && time.Now().Before(a.until) }
+
+func (a readAllowance) Spend(work budget.Work) {
+	a.ofPeer.ReserveN(time.Now(), min(int(work), a.ofPeer.Burst()))
 }
 
 // putOff refuses a request that has waited for agreement.

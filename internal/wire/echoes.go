@@ -38,27 +38,51 @@ func (m *Listen) Read(r *codec.Reader) {
 	r.Fill(m.Nonce[:])
 }
 
-// MaxEchoes bounds the echoes in one frame, and MaxEchoesFrame is the body of such a frame.
+// MaxEchoes bounds the echoes in one frame, and also its numbers of stored records. MaxEchoesFrame bounds its body.
 const (
 	MaxEchoes      = 4096
-	MaxEchoesFrame = len(agree.Nonce{}) + MaxEchoes*agree.EchoSize
+	MaxEchoesFrame = len(agree.Nonce{}) + 4 + 2 + MaxEchoes*(maxRunSize+agree.EchoSize)
+	maxRunSize     = 5 + 2
 )
 
-// Echoes says that their server has synced a vote or a record for each of some names, and has no rival.
-type Echoes struct {
-	Nonce  agree.Nonce
-	Echoes []byte // each written by agree.Echoer.Append
-}
+// Echoes is all that is said on an echo link. The numbers of stored records are sent as runs, since most are consecutive.
+type Echoes agree.Frame
 
 func (*Echoes) Kind() Kind { return KindEchoes }
 
 func (m *Echoes) Append(b []byte) []byte {
 	b = append(b, m.Nonce[:]...)
+	b = codec.U32(b, m.First)
+	b = codec.Uvarint(b, len(m.Stored))
+	next := uint32(0)
+	for rest := m.Stored; len(rest) > 0; {
+		run := 1
+		for run < len(rest) && rest[run] == rest[0]+uint32(run) {
+			run++
+		}
+		b = codec.Uvarint(b, rest[0]-next)
+		b = codec.Uvarint(b, run-1)
+		next = rest[0] + uint32(run)
+		rest = rest[run:]
+	}
 	return append(b, m.Echoes...)
 }
 
+// Read uses the memory of m.Stored again.
 func (m *Echoes) Read(r *codec.Reader) {
 	r.Fill(m.Nonce[:])
+	m.First = r.U32()
+	m.Stored = m.Stored[:0]
+	next := uint32(0)
+	for left := r.Uvarint(MaxEchoes); left > 0 && r.Err() == nil; {
+		next += uint32(r.Uvarint(math.MaxUint32))
+		run := 1 + r.Uvarint(left-1)
+		for range run {
+			m.Stored = append(m.Stored, next)
+			next++
+		}
+		left -= run
+	}
 	m.Echoes = r.Rest()
 	if len(m.Echoes)%agree.EchoSize != 0 || len(m.Echoes) > MaxEchoes*agree.EchoSize {
 		r.Fail()
@@ -69,7 +93,15 @@ func (m *Echoes) Read(r *codec.Reader) {
 const MaxAskedEchoes = 2048
 
 // AskEchoes is a server's question about records whose echoes are late. It is answered by one Standings.
-type AskEchoes struct{ Votes []agree.Vote }
+type AskEchoes struct {
+	Votes []agree.Vote
+	// Marked says which of the first so many votes are of marked epochs. A peer that holds such a record
+	// need not search its disk for rivals. An asker that lies about it misleads only itself.
+	Marked []bool
+}
+
+// IsMarked reports whether the vote at an index is said to be of a marked epoch.
+func (m *AskEchoes) IsMarked(i int) bool { return i < len(m.Marked) && m.Marked[i] }
 
 func (*AskEchoes) Kind() Kind { return KindAskEchoes }
 
@@ -78,6 +110,10 @@ func (m *AskEchoes) Append(b []byte) []byte {
 	for i := range m.Votes {
 		b = m.Votes[i].Append(b)
 	}
+	b = codec.Uvarint(b, len(m.Marked))
+	for _, isMarked := range m.Marked {
+		b = codec.Bool(b, isMarked)
+	}
 	return b
 }
 
@@ -85,6 +121,10 @@ func (m *AskEchoes) Read(r *codec.Reader) {
 	m.Votes = make([]agree.Vote, r.Count(MaxAskedEchoes, agree.MinVoteSize))
 	for i := range m.Votes {
 		m.Votes[i].Read(r)
+	}
+	m.Marked = nil
+	for range r.Count(len(m.Votes), 1) {
+		m.Marked = append(m.Marked, r.Bool())
 	}
 }
 

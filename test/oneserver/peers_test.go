@@ -17,6 +17,7 @@ import (
 
 // This file plays the nine peers' part in agreement. Server i and relay i are in site i%3. Each peer echoes
 // whatever the relays offer, as late as its distance from the relay and from server 0 would make it.
+// It says that it has stored each record once the last echo that it needs has come, and it has committed.
 
 var (
 	agreement = flag.Bool("agreement", true, "the servers agree before they store")
@@ -29,6 +30,8 @@ const (
 	crossing  = 15 * time.Millisecond
 	peersSync = time.Millisecond
 	peersBeat = 4 * time.Millisecond
+	// untilStored is from a peer's echo until it has stored the record: a crossing for the others' echoes, and a commit.
+	untilStored = crossing + peersBeat/2 + peersSync
 )
 
 func distance(site, other int) time.Duration {
@@ -124,6 +127,8 @@ func (l *echoLink) sendEchoes(ctx context.Context, conn *wire.Conn, peer int, ec
 	defer beats.Stop()
 	var echoes []byte
 	var quoted agree.Nonce
+	var nextEcho uint32
+	var unstored []sentEchoes
 	for ctx.Err() == nil {
 		<-beats.C
 		nonce, due := l.takeDue(peer % sites)
@@ -144,10 +149,25 @@ func (l *echoLink) sendEchoes(ctx context.Context, conn *wire.Conn, peer int, ec
 			quoted = nonce
 		}
 		for some := range slices.Chunk(echoes, wire.MaxEchoes*agree.EchoSize) {
-			conn.Queue(&wire.Echoes{Nonce: nonce, Echoes: some})
+			conn.Queue(&wire.Echoes{Nonce: nonce, First: nextEcho, Echoes: some})
+			sent := sentEchoes{at: time.Now()}
+			for range len(some) / agree.EchoSize {
+				sent.numbers = append(sent.numbers, nextEcho)
+				nextEcho++
+			}
+			unstored = append(unstored, sent)
+		}
+		for len(unstored) > 0 && time.Since(unstored[0].at) > untilStored {
+			conn.Queue(&wire.Echoes{Nonce: nonce, Stored: unstored[0].numbers})
+			unstored = unstored[1:]
 		}
 		conn.Flush()
 	}
+}
+
+type sentEchoes struct {
+	at      time.Time
+	numbers []uint32
 }
 
 // takeDue returns what a peer's echoes would have reached the server by now. The relays send to
@@ -182,7 +202,7 @@ func (f *fleet) listen(ctx context.Context, peer int) {
 	}
 }
 
-// standings answers a question about late echoes as a peer that has voted for everything.
+// standings answers a question about late echoes as a peer that has stored everything.
 func standings(peer int, question wire.Frame) wire.Message {
 	var asked wire.AskEchoes
 	must(question.Decode(&asked))
@@ -190,7 +210,7 @@ func standings(peer int, question wire.Frame) wire.Message {
 		askedAbout.Add(int64(len(asked.Votes)))
 	}
 	time.Sleep(2 * distance(peer%sites, 0))
-	standing := agree.Voted
+	standing := agree.Stored
 	if peer <= max(*silent, *lying) {
 		standing = agree.Silent
 	}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
@@ -66,7 +65,7 @@ func TestABatchOnThreeServersIsAtRiskWhileAFourthIsDown(t *testing.T) {
 	}
 }
 
-// R36. Four honest servers sign for a batch, and its host is then frozen together with its clocks. One of
+// R41. Four honest servers store a batch, and its host is then frozen together with its clocks. One of
 // the four is replaced by the runbook. Three liars can sign at any later time, and the host cannot tell how late.
 // So a batch that four honest servers have signed for would have to stay on four.
 func TestAFrozenHostsReceiptsDoNotOutliveTheirDisks(t *testing.T) {
@@ -87,11 +86,9 @@ func TestAFrozenHostsReceiptsDoNotOutliveTheirDisks(t *testing.T) {
 		s.awaitWhole(everyone)
 
 		holders := s.holders(h, batch)
-		knownbug.Expect(t, "a host that is frozen with its clocks can count stale receipts", func(t testing.TB) {
-			canBeCounted := signers.Len()+disperse.Liars >= disperse.Quorum
-			if canBeCounted && holders.Len() < disperse.Needed {
-				t.Errorf("the servers %010b have signed, all are whole, and the batch is on %010b", signers, holders)
-			}
-		})
+		canBeCounted := signers.Len()+disperse.Liars >= disperse.Quorum
+		if canBeCounted && holders.Len() < disperse.Needed {
+			t.Errorf("the servers %010b have signed, all are whole, and the batch is on %010b", signers, holders)
+		}
 	})
 }

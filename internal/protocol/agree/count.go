@@ -17,14 +17,14 @@ import (
 //
 // Whatever a Count forgets only costs time, since a vote that it has not decided is handed on as late. And no peer
 // can make it forget another's echoes, or a vote: each has rings of its own.
-type Count[B any] struct {
+type Count[B comparable] struct {
 	room    int
 	links   [disperse.Servers]link
 	tallies ring[tally[B]]
 	// unexamined is how many of the newest tallies TakeLate has yet to look at.
 	unexamined uint32
 
-	agreed, late []B
+	agreed, secured, late []B
 }
 
 // A link is what a Count knows of one peer.
@@ -39,6 +39,8 @@ type link struct {
 	wasted   float64
 	wastedAt time.Duration
 
+	numbered numberedEchoes
+
 	heardAt time.Duration // when the newest nonce was made that it has quoted
 	isHeard bool
 }
@@ -50,14 +52,21 @@ type madeNonce struct {
 
 // An earlyEcho has found no tally.
 type earlyEcho struct {
-	tag     uint64
-	nonceAt time.Duration
+	tag         uint64
+	number      uint32
+	countsUntil coarseTime // zero once it has found its vote
 }
 
-// usedUp is the time of an early echo that has found its vote.
-const usedUp = -admittedFor
+func (e *earlyEcho) counts(now time.Duration) bool { return now < e.countsUntil.duration() }
 
-func (e *earlyEcho) counts(now time.Duration) bool { return now-e.nonceAt < admittedFor }
+// A coarseTime takes half the memory of a time.Duration. It is rounded down, which only makes an echo seem older.
+type coarseTime uint32
+
+const coarseUnit = 1 << 27 * time.Nanosecond // about an eighth of a second, which lasts for 18 years
+
+func coarse(t time.Duration) coarseTime { return coarseTime(t / coarseUnit) }
+
+func (t coarseTime) duration() time.Duration { return time.Duration(t) * coarseUnit }
 
 type tally[B any] struct {
 	name     chain.Hash
@@ -65,16 +74,28 @@ type tally[B any] struct {
 	ballot   B
 	echoed   disperse.Set
 	isAgreed bool
+
+	// stored has the peers that have said so, all of them after storedSince.
+	stored       disperse.Set
+	isStoredHere bool
+	isSecured    bool
+	storedSince  time.Duration
+}
+
+// isNeeded reports whether the tally is worth a larger ring.
+func (t *tally[B]) isNeeded(now time.Duration) bool {
+	return t.isOpen(now) || t.isAgreed && !t.isSecured && now-t.openedAt < storedCountsFor
 }
 
 func (t *tally[B]) isOpen(now time.Duration) bool { return !t.isAgreed && now-t.openedAt < talliedFor }
 
 // NewCount returns a Count with room for so many early echoes of each peer, and so many tallies. The salt must be random.
-func NewCount[B any](room int, salt uint64) *Count[B] {
+func NewCount[B comparable](room int, salt uint64) *Count[B] {
 	c := &Count[B]{room: room, tallies: newRing[tally[B]](salt)}
 	for peer := range c.links {
 		c.links[peer].recent = newRing[earlyEcho](salt)
 		c.links[peer].overdue = newRing[earlyEcho](salt)
+		c.links[peer].numbered = make(numberedEchoes, 1)
 	}
 	return c
 }
@@ -84,6 +105,7 @@ func (c *Count[B]) Connect(peer int, key Key) {
 	l := &c.links[peer]
 	l.echoer = NewEchoer(key)
 	l.nonces = nil
+	clear(l.numbered) // a peer that has started again uses its numbers again
 }
 
 // NoteNonce is called before a new nonce is sent to a peer that is connected.
@@ -105,7 +127,9 @@ func (c *Count[B]) Hears(now time.Duration) (peers disperse.Set) {
 }
 
 // Open begins a tally for each of some votes, which must be synced. Their names are in the same order.
-func (c *Count[B]) Open(ballots []B, names []chain.Hash, now time.Duration) {
+// It returns the number of the first tally, and the others follow that.
+func (c *Count[B]) Open(ballots []B, names []chain.Hash, now time.Duration) (firstTally uint32) {
+	firstTally = c.tallies.newest + 1
 	var space [warmAtOnce]uint32
 	for first := 0; first < len(names); first += warmAtOnce {
 		some := names[first:min(first+warmAtOnce, len(names))]
@@ -126,6 +150,7 @@ func (c *Count[B]) Open(ballots []B, names []chain.Hash, now time.Duration) {
 			c.open(ballots[first+i], &some[i], now)
 		}
 	}
+	return firstTally
 }
 
 func (c *Count[B]) open(ballot B, name *chain.Hash, now time.Duration) {
@@ -135,19 +160,23 @@ func (c *Count[B]) open(ballot B, name *chain.Hash, now time.Duration) {
 	c.unexamined++
 	for peer := range c.links {
 		l := &c.links[peer]
-		if l.useEarlyEcho(&l.recent, name, now) {
-			c.credit(t, peer)
-		} else if l.useEarlyEcho(&l.overdue, name, now) {
-			c.credit(t, peer)
+		echo := l.useEarlyEcho(&l.recent, name, now)
+		if echo == nil {
+			echo = l.useEarlyEcho(&l.overdue, name, now)
+			if echo == nil {
+				continue
+			}
 			l.wasted = max(0, l.wasted-1)
 		}
+		c.credit(t, peer)
+		c.matchNumber(peer, echo.number, c.tallies.newest, now)
 	}
 }
 
 // makeRoomForTally grows the ring before it pushes out an open tally. If it cannot, that vote is late.
 func (c *Count[B]) makeRoomForTally(now time.Duration) {
 	oldest := c.tallies.nextToGo()
-	if oldest == nil || oldest.item.isOpen(now) && c.tallies.growWithin(c.room) {
+	if oldest == nil || oldest.item.isNeeded(now) && c.tallies.growWithin(c.room) {
 		return
 	}
 	if c.unexamined == c.tallies.count {
@@ -155,14 +184,14 @@ func (c *Count[B]) makeRoomForTally(now time.Duration) {
 	}
 }
 
-func (l *link) useEarlyEcho(early *ring[earlyEcho], name *chain.Hash, now time.Duration) (isFound bool) {
-	for echo := range early.withLocator(locatorOf(name)) {
+func (l *link) useEarlyEcho(early *ring[earlyEcho], name *chain.Hash, now time.Duration) *earlyEcho {
+	for _, echo := range early.withLocator(locatorOf(name)) {
 		if echo.counts(now) && echo.tag == l.echoer.tag(name) {
-			echo.nonceAt = usedUp
-			return true
+			echo.countsUntil = 0
+			return echo
 		}
 	}
-	return false
+	return nil
 }
 
 func (c *Count[B]) credit(t *tally[B], peer int) {
@@ -171,15 +200,13 @@ func (c *Count[B]) credit(t *tally[B], peer int) {
 		return
 	}
 	c.agreed = append(c.agreed, t.ballot)
-	var none B
-	t.ballot = none
 	t.isAgreed = true
 }
 
 // Hear counts a frame of a peer's echoes, unless the nonce that it quotes is unknown or old.
-func (c *Count[B]) Hear(peer int, nonce Nonce, echoes []byte, now time.Duration) {
+func (c *Count[B]) Hear(peer int, frame *Frame, now time.Duration) {
 	l := &c.links[peer]
-	known := slices.IndexFunc(l.nonces, func(made madeNonce) bool { return made.nonce == nonce })
+	known := slices.IndexFunc(l.nonces, func(made madeNonce) bool { return made.nonce == frame.Nonce })
 	if known < 0 || now-l.nonces[known].at >= admittedFor {
 		return
 	}
@@ -191,7 +218,8 @@ func (c *Count[B]) Hear(peer int, nonce Nonce, echoes []byte, now time.Duration)
 	l.wastedAt = now
 
 	var space [warmAtOnce]uint32
-	for some := range slices.Chunk(echoes, warmAtOnce*EchoSize) {
+	number := frame.First
+	for some := range slices.Chunk(frame.Echoes, warmAtOnce*EchoSize) {
 		locators := space[:len(some)/EchoSize]
 		for i := range locators {
 			locators[i] = binary.BigEndian.Uint32(some[i*EchoSize:])
@@ -200,19 +228,23 @@ func (c *Count[B]) Hear(peer int, nonce Nonce, echoes []byte, now time.Duration)
 		l.recent.warmHeads(locators)
 		c.tallies.warmItems(locators)
 		for i, locator := range locators {
-			echo := earlyEcho{tag: binary.BigEndian.Uint64(some[i*EchoSize+locatorSize:]), nonceAt: nonceAt}
+			echo := earlyEcho{tag: binary.BigEndian.Uint64(some[i*EchoSize+locatorSize:]), number: number, countsUntil: coarse(nonceAt + admittedFor)}
+			l.numbered.add(number, nonceAt, now, c.room)
 			c.hear(peer, locator, echo, now)
+			number++
 		}
 	}
+	c.hearStored(peer, frame.Stored, nonceAt, now)
 }
 
 // hear credits an echo to the tally whose name it fits, and otherwise keeps it.
 func (c *Count[B]) hear(peer int, locator uint32, echo earlyEcho, now time.Duration) {
 	l := &c.links[peer]
-	for t := range c.tallies.withLocator(locator) {
+	for serial, t := range c.tallies.withLocator(locator) {
 		isAwaited := !t.echoed.Has(peer) && (t.isAgreed || t.isOpen(now))
 		if isAwaited && echo.tag == l.echoer.tag(&t.name) {
 			c.credit(t, peer)
+			c.matchNumber(peer, echo.number, serial, now)
 			return
 		}
 	}
@@ -240,11 +272,11 @@ func (c *Count[B]) TakeAgreed() []B {
 	return agreed
 }
 
-// TakeLate returns the votes that have had too few echoes for a while, each once. They may still be agreed here.
+// TakeLate returns the votes that are not secured after a while, each once. They may still be agreed or secured here.
 func (c *Count[B]) TakeLate(now time.Duration) []B {
 	for c.unexamined > 0 {
 		oldest := &c.tallies.at(c.tallies.newest - c.unexamined + 1).item
-		if !oldest.isAgreed && now-oldest.openedAt < lateAfter {
+		if !oldest.isSecured && now-oldest.openedAt < lateAfter {
 			break
 		}
 		c.examine(oldest)
@@ -256,7 +288,7 @@ func (c *Count[B]) TakeLate(now time.Duration) []B {
 
 func (c *Count[B]) examine(oldest *tally[B]) {
 	c.unexamined--
-	if !oldest.isAgreed {
+	if !oldest.isSecured {
 		c.late = append(c.late, oldest.ballot)
 	}
 }

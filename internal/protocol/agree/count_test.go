@@ -20,6 +20,7 @@ type counter struct {
 	*Count[chain.Hash]
 	now     time.Duration
 	echoers [disperse.Servers]*Echoer
+	echoed  [disperse.Servers]uint32 // the number of each peer's next echo
 	nonce   Nonce
 	agreed  []chain.Hash
 }
@@ -47,7 +48,8 @@ func (c *counter) vote(names ...chain.Hash) {
 }
 
 func (c *counter) hearRaw(peer int, echoes []byte) {
-	c.Hear(peer, c.nonce, echoes, c.now)
+	c.Hear(peer, &Frame{Nonce: c.nonce, First: c.echoed[peer], Echoes: echoes}, c.now)
+	c.echoed[peer] += uint32(len(echoes) / EchoSize)
 	c.agreed = append(c.agreed, c.TakeAgreed()...)
 }
 
@@ -112,7 +114,7 @@ func TestAnEchoCountsOnlyForItsNameAndItsLink(t *testing.T) {
 	c.echo(7, 7, name)
 	c.echo(6, 6, sameLocator)
 	c.hearRaw(8, c.echoers[1].Append(nil, &name))
-	c.Hear(9, Nonce{99}, c.echoers[9].Append(nil, &name), c.now)
+	c.Hear(9, &Frame{Nonce: Nonce{99}, Echoes: c.echoers[9].Append(nil, &name)}, c.now)
 	c.agreed = append(c.agreed, c.TakeAgreed()...)
 	c.expect(t)
 
@@ -211,7 +213,7 @@ func TestAFloodReachesOnlyTheSmallRingAndALagDoesNot(t *testing.T) {
 	}
 }
 
-func TestEachVoteIsAgreedOrLate(t *testing.T) {
+func TestEachVoteIsSecuredOrLate(t *testing.T) {
 	names := someNames(1000)
 	c := newCounter(256)
 	c.tallies.newest = math.MaxUint32 - 500 // so that the serial numbers wrap around
@@ -220,6 +222,8 @@ func TestEachVoteIsAgreedOrLate(t *testing.T) {
 		c.vote(name)
 		if i%3 > 0 {
 			c.echo(1, 6, name)
+			c.storeLastEchoed(1, 6)
+			c.NoteStored(c.tallies.newest, name, c.now)
 		}
 		c.now += 100 * time.Microsecond
 		late = append(late, c.TakeLate(c.now)...)
@@ -233,8 +237,8 @@ func TestEachVoteIsAgreedOrLate(t *testing.T) {
 			t.Fatalf("for vote %d, late is %v", i, isLate)
 		}
 	}
-	if len(late)+len(c.agreed) != len(names) || !c.IsIdle() {
-		t.Errorf("of %d votes, %d are late and %d agreed", len(names), len(late), len(c.agreed))
+	if secured := c.TakeSecured(); len(late)+len(secured) != len(names) || !slices.Equal(secured, c.agreed) || !c.IsIdle() {
+		t.Errorf("of %d votes, %d are late, %d agreed and %d secured", len(names), len(late), len(c.agreed), len(secured))
 	}
 }
 

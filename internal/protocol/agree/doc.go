@@ -19,6 +19,15 @@
 //
 // The word of four adds nothing. One of the four is honest, and has stored the record only because it was agreed.
 // That last step holds only for marked epochs, since other records may date from before the switch (R37).
+//
+// # Receipts
+//
+// A marked record is secured at a server that has synced it, and has the fresh word of six peers that they have too.
+// Only then does the server sign for it (R41). So one honest receipt, however old, shows that the record cannot be lost.
+//
+// Let those seven be counted at time s. From then on, each is one of the three faults or holds the record. That is so
+// at s, as it is for echoes. One that loses the record compares its files with its peers' only after s (R36). It is a fault
+// itself then, so four of the other six are sound, and it has the record again before its probation ends (R24).
 package agree
 
 import (

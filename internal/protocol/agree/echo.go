@@ -25,6 +25,17 @@ type Key [16]byte
 // that their server had when it found the votes synced and unrivalled. They are thus younger than that nonce.
 type Nonce [8]byte
 
+// A Frame is what a server says at one time to a peer that listens.
+type Frame struct {
+	Nonce Nonce
+	// Echoes say that the server has synced a vote or a record for each of some names, and has no rival.
+	// Each is written by Echoer.Append. A server numbers its echoes, and these count from First.
+	First  uint32
+	Echoes []byte
+	// Stored has the numbers of echoes whose records the server has synced since, in ascending order (R41).
+	Stored []uint32
+}
+
 // An Echoer makes the echoes of one link. It is not safe for concurrent use.
 type Echoer struct {
 	cipher cipher.Block
@@ -66,7 +77,9 @@ const (
 	Silent Standing = iota
 	// Voted is an echo.
 	Voted
-	// Stored is an echo too, and also the peer's word that it has stored the record.
+	// Queued is an echo too, and also the peer's word that the record is on its way to the disk.
+	Queued
+	// Stored is all of that, and says that the record and its checkpoint are synced.
 	Stored
 )
 

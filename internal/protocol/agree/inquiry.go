@@ -7,12 +7,16 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 )
 
-// A Ballot is a record that a server has been offered, and would store if it were agreed.
+// A Ballot is a record that a server has been offered, and has yet to store or to sign for.
 type Ballot interface {
+	comparable
 	// IsWaiting reports whether its offer is still there.
 	IsWaiting() bool
 	// IsVoted reports whether the server has a synced vote for it. If not, only the word of four will do.
 	IsVoted() bool
+	// IsQueued reports whether the record is at least on its way to the disk, and IsStored whether it is synced.
+	IsQueued() bool
+	IsStored() bool
 }
 
 // An Inquirer says when to ask the peers about ballots that echoes have not decided, and when to give up.
@@ -22,6 +26,7 @@ type Ballot interface {
 // the stall. So questions have a budget. It gets back those that decide an offer which still waits. Where
 // servers are offered a record many seconds apart, no echo counts any more, and asking is the only way on.
 type Inquirer[B Ballot] struct {
+	late map[B]*lateBallot[B]
 	// Each of these is in the order of its times.
 	unasked, asked, expiring []dueBallot[B]
 
@@ -29,22 +34,56 @@ type Inquirer[B Ballot] struct {
 	budgetAt time.Duration
 }
 
-type dueBallot[B Ballot] struct {
+// A lateBallot has each peer's newest answer, apart from silence. Each counts for a short time from its own asking (R36).
+type lateBallot[B Ballot] struct {
 	ballot    B
-	dueAt     time.Duration
 	expiresAt time.Duration
+	askedAt   [disperse.Servers]time.Duration
+	standings [disperse.Servers]Standing
+
+	isAgreed, isSecured, isOver bool
+}
+
+type dueBallot[B Ballot] struct {
+	late  *lateBallot[B]
+	dueAt time.Duration
 }
 
 // NewInquirer returns an Inquirer with its whole budget.
-func NewInquirer[B Ballot]() *Inquirer[B] { return &Inquirer[B]{budget: questionsPerSecond} }
+func NewInquirer[B Ballot]() *Inquirer[B] {
+	return &Inquirer[B]{late: map[B]*lateBallot[B]{}, budget: questionsPerSecond}
+}
 
 // Add has a ballot asked about as soon as the budget allows, and again until it expires.
+// One that is being asked about already keeps its answers, and has its whole time again.
 func (q *Inquirer[B]) Add(ballot B, now time.Duration) {
-	due := dueBallot[B]{ballot: ballot, dueAt: now, expiresAt: now + OfferWaits}
-	q.unasked = append(q.unasked, due)
-	due.dueAt = due.expiresAt
-	q.expiring = append(q.expiring, due)
+	late := q.late[ballot]
+	if late == nil {
+		late = &lateBallot[B]{ballot: ballot}
+		q.late[ballot] = late
+		q.unasked = append(q.unasked, dueBallot[B]{late: late, dueAt: now})
+	}
+	late.isAgreed = false // a new offer needs a new decision
+	late.expiresAt = now + OfferWaits
+	q.expiring = append(q.expiring, dueBallot[B]{late: late, dueAt: late.expiresAt})
 }
+
+// AddStored is Add for a ballot whose record has just been synced. It reports whether the answers so far secure that.
+func (q *Inquirer[B]) AddStored(ballot B, now time.Duration) (isSecured bool) {
+	q.Add(ballot, now)
+	late := q.late[ballot]
+	late.isSecured = late.isStoredBySeven(now)
+	return late.isSecured
+}
+
+func (q *Inquirer[B]) end(late *lateBallot[B]) {
+	if !late.isOver {
+		late.isOver = true
+		delete(q.late, late.ballot)
+	}
+}
+
+func (l *lateBallot[B]) isWaiting() bool { return !l.isOver && l.ballot.IsWaiting() }
 
 // IsIdle reports whether nothing will be due before more is added.
 func (q *Inquirer[B]) IsIdle() bool { return len(q.expiring)+len(q.unasked)+len(q.asked) == 0 }
@@ -52,16 +91,27 @@ func (q *Inquirer[B]) IsIdle() bool { return len(q.expiring)+len(q.unasked)+len(
 // TakeExpired returns the ballots whose offers are to be put off.
 func (q *Inquirer[B]) TakeExpired(now time.Duration) (expired []B) {
 	for len(q.expiring) > 0 {
-		isWaiting := q.expiring[0].ballot.IsWaiting()
-		if isWaiting && now < q.expiring[0].dueAt {
-			break
+		late := q.expiring[0].late
+		switch {
+		case q.expiring[0].dueAt != late.expiresAt: // it is in the queue again, further back
+		case !late.isWaiting():
+			q.end(late)
+		case now < late.expiresAt:
+			return expired
+		default:
+			expired = append(expired, late.ballot)
+			q.end(late)
 		}
-		first := takeFirst(&q.expiring)
-		if isWaiting {
-			expired = append(expired, first.ballot)
-		}
+		dropFirst(&q.expiring)
 	}
 	return expired
+}
+
+// An Inquiry is one question to all peers.
+type Inquiry[B Ballot] struct {
+	Ballots []B
+	late    []*lateBallot[B]
+	askedAt time.Duration
 }
 
 // NextInquiry returns at most so many ballots to ask all peers about, or nil. Those that
@@ -71,80 +121,84 @@ func (q *Inquirer[B]) NextInquiry(most int, now time.Duration) *Inquiry[B] {
 	q.budgetAt = now
 	most = min(most, int(q.budget))
 
-	due := takeDue(nil, &q.unasked, most, now)
-	due = takeDue(due, &q.asked, most, now)
+	due := q.takeDue(nil, &q.unasked, most, now)
+	due = q.takeDue(due, &q.asked, most, now)
 	if len(due) == 0 {
 		return nil
 	}
 	q.budget -= float64(len(due))
-	inquiry := &Inquiry[B]{askedAt: now, answers: make([]answers, len(due))}
-	for _, d := range due {
-		inquiry.Ballots = append(inquiry.Ballots, d.ballot)
-		d.dueAt = now + askAgainAfter
-		q.asked = append(q.asked, d)
+	inquiry := &Inquiry[B]{late: due, askedAt: now}
+	for _, late := range due {
+		inquiry.Ballots = append(inquiry.Ballots, late.ballot)
+		q.asked = append(q.asked, dueBallot[B]{late: late, dueAt: now + askAgainAfter})
 	}
 	return inquiry
 }
 
 // takeDue moves from the front of a queue what is due, until there are so many. It drops what no longer waits.
-func takeDue[B Ballot](taken []dueBallot[B], queue *[]dueBallot[B], most int, now time.Duration) []dueBallot[B] {
+func (q *Inquirer[B]) takeDue(taken []*lateBallot[B], queue *[]dueBallot[B], most int, now time.Duration) []*lateBallot[B] {
 	for len(*queue) > 0 {
 		first := (*queue)[0]
-		isOver := now >= first.expiresAt || !first.ballot.IsWaiting()
-		if !isOver && (now < first.dueAt || len(taken) >= most) {
-			break
+		switch {
+		case !first.late.isWaiting():
+			q.end(first.late)
+		case now < first.dueAt || len(taken) >= most:
+			return taken
+		default:
+			taken = append(taken, first.late)
 		}
-		takeFirst(queue)
-		if !isOver {
-			taken = append(taken, first)
-		}
+		dropFirst(queue)
 	}
 	return taken
 }
 
-func takeFirst[T any](queue *[]T) T {
-	first := (*queue)[0]
+func dropFirst[T any](queue *[]T) {
 	clear((*queue)[:1])
 	*queue = (*queue)[1:]
-	return first
 }
 
-// An Inquiry is one question to all peers. Its answers count only with each other, and only for a short time (R36).
-type Inquiry[B Ballot] struct {
-	Ballots []B
-	askedAt time.Duration
-	answers []answers
-}
-
-type answers struct {
-	echoed, stored disperse.Set
-	isAgreed       bool
-}
-
-// IsFresh reports whether answers to the inquiry still count.
-func (i *Inquiry[B]) IsFresh(now time.Duration) bool { return now-i.askedAt < quorum.PeerFreshFor }
-
-// TakeAnswer counts a peer's answer to an inquiry, and returns the ballots that it makes agreed.
-func (q *Inquirer[B]) TakeAnswer(inquiry *Inquiry[B], peer int, standings []Standing, now time.Duration) (agreed []B) {
-	if !inquiry.IsFresh(now) || len(standings) != len(inquiry.Ballots) {
-		return nil
+// TakeAnswer counts a peer's answer to an inquiry, and returns the ballots that it makes agreed, and those that it secures.
+func (q *Inquirer[B]) TakeAnswer(inquiry *Inquiry[B], peer int, standings []Standing, now time.Duration) (agreed, secured []B) {
+	if len(standings) != len(inquiry.late) {
+		return nil, nil
 	}
-	for i, standing := range standings {
-		a := &inquiry.answers[i]
-		if standing == Silent || a.isAgreed {
+	for i, late := range inquiry.late {
+		if standings[i] == Silent || inquiry.askedAt < late.askedAt[peer] || late.isSecured || !late.isWaiting() {
 			continue
 		}
-		a.echoed = a.echoed.With(peer)
-		if standing == Stored {
-			a.stored = a.stored.With(peer)
-		}
-		isVouchedFor := a.stored.Len() >= peersToVouch
-		hasQuorum := a.echoed.Len() >= peersToEcho && inquiry.Ballots[i].IsVoted()
-		a.isAgreed = isVouchedFor || hasQuorum
-		if a.isAgreed && inquiry.Ballots[i].IsWaiting() {
-			agreed = append(agreed, inquiry.Ballots[i])
+		late.standings[peer] = standings[i]
+		late.askedAt[peer] = inquiry.askedAt
+		switch {
+		case late.isStoredBySeven(now):
+			late.isSecured = true
+			secured = append(secured, late.ballot)
+			q.budget++
+		case !late.isAgreed && !late.ballot.IsQueued() && late.mayBeStored(now):
+			late.isAgreed = true
+			agreed = append(agreed, late.ballot)
 			q.budget++
 		}
 	}
-	return agreed
+	return agreed, secured
+}
+
+// peersSaying counts the fresh answers that say at least so much.
+func (l *lateBallot[B]) peersSaying(least Standing, now time.Duration) (count int) {
+	for peer, standing := range l.standings {
+		if standing >= least && now-l.askedAt[peer] < quorum.PeerFreshFor {
+			count++
+		}
+	}
+	return count
+}
+
+// mayBeStored is R9.
+func (l *lateBallot[B]) mayBeStored(now time.Duration) bool {
+	isVouchedFor := l.peersSaying(Queued, now) >= peersToVouch
+	return isVouchedFor || l.peersSaying(Voted, now) >= peersToEcho && l.ballot.IsVoted()
+}
+
+// isStoredBySeven is R41.
+func (l *lateBallot[B]) isStoredBySeven(now time.Duration) bool {
+	return l.peersSaying(Stored, now) >= peersToEcho && l.ballot.IsStored()
 }

@@ -9,10 +9,14 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 )
 
-type ballot struct{ isOver, isUnvoted bool }
+type ballot struct{ isOver, isUnvoted, isStored bool }
 
 func (b *ballot) IsWaiting() bool { return !b.isOver }
 func (b *ballot) IsVoted() bool   { return !b.isUnvoted }
+func (b *ballot) IsQueued() bool  { return b.isStored }
+func (b *ballot) IsStored() bool  { return b.isStored }
+
+func onlyAgreed(agreed, _ []*ballot) []*ballot { return agreed }
 
 func TestAnswersAgreeBySixEchoesOrTheWordOfFour(t *testing.T) {
 	for _, isUnvoted := range []bool{false, true} {
@@ -30,7 +34,7 @@ func TestAnswersAgreeBySixEchoesOrTheWordOfFour(t *testing.T) {
 						standing = Voted
 					}
 					for range 2 {
-						agreed += len(q.TakeAnswer(inquiry, peer, []Standing{standing}, 0))
+						agreed += len(onlyAgreed(q.TakeAnswer(inquiry, peer, []Standing{standing}, 0)))
 					}
 				}
 				want := 0
@@ -52,10 +56,10 @@ func TestOldAndMisshapenAnswersCountForNothing(t *testing.T) {
 	for peer := 1; peer <= 3; peer++ {
 		q.TakeAnswer(inquiry, peer, []Standing{Stored}, 0)
 	}
-	if len(q.TakeAnswer(inquiry, 4, []Standing{Stored, Stored}, 0)) > 0 {
+	if len(onlyAgreed(q.TakeAnswer(inquiry, 4, []Standing{Stored, Stored}, 0))) > 0 {
 		t.Error("an answer to another question has counted")
 	}
-	if len(q.TakeAnswer(inquiry, 4, []Standing{Stored}, quorum.PeerFreshFor)) > 0 {
+	if len(onlyAgreed(q.TakeAnswer(inquiry, 4, []Standing{Stored}, quorum.PeerFreshFor))) > 0 {
 		t.Error("an old answer has counted")
 	}
 }
@@ -69,7 +73,7 @@ func askFor(q *Inquirer[*ballot], from, until time.Duration, answer Standing) (a
 		}
 		asked += len(inquiry.Ballots)
 		for peer := 1; peer <= 6; peer++ {
-			for _, b := range q.TakeAnswer(inquiry, peer, slices.Repeat([]Standing{answer}, len(inquiry.Ballots)), now) {
+			for _, b := range onlyAgreed(q.TakeAnswer(inquiry, peer, slices.Repeat([]Standing{answer}, len(inquiry.Ballots)), now)) {
 				b.isOver = true
 			}
 		}

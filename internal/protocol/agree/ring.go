@@ -81,13 +81,13 @@ func (r *ring[T]) add(locator uint32) *T {
 	return &p.item
 }
 
-// withLocator yields the items with a locator, newest first. It gives up in a bucket that is too long.
-func (r *ring[T]) withLocator(locator uint32) iter.Seq[*T] {
-	return func(yield func(*T) bool) {
+// withLocator yields the items with a locator and their serial numbers, newest first. It gives up in a bucket that is too long.
+func (r *ring[T]) withLocator(locator uint32) iter.Seq2[uint32, *T] {
+	return func(yield func(uint32, *T) bool) {
 		serial := *r.head(locator)
 		for steps := 0; steps < longestBucket && r.has(serial); steps++ {
 			p := r.at(serial)
-			if p.locator == locator && !yield(&p.item) {
+			if p.locator == locator && !yield(serial, &p.item) {
 				return
 			}
 			serial = p.older

@@ -14,11 +14,14 @@ const (
 	talliedFor   = quorum.PeerFreshFor - EchoedWithin - admittedFor
 )
 
+// storedCountsFor is how long after its nonce a peer's word counts that it has stored a record (R41).
+const storedCountsFor = quorum.PeerFreshFor - EchoedWithin
+
 // The rest is tuning, and not part of the protocol.
 
 // Questions.
 const (
-	// lateAfter is how long a vote waits for echoes before the peers are asked.
+	// lateAfter is how long a vote waits to be secured before the peers are asked.
 	lateAfter     = 250 * time.Millisecond
 	askAgainAfter = 400 * time.Millisecond
 	// questionsPerSecond counts ballots. A second's worth may be asked at once.

@@ -20,6 +20,8 @@ type Outbox struct {
 	answers      *answerList
 	answersGroup uint64 // the group that answers belongs to
 
+	secured *answerList // of those that wait for SignSoon's next signature; guarded by their lock
+
 	mu           sync.Mutex
 	conn         *wire.Conn
 	knownVersion uint32 // of the newest cluster file that the carrier has been sent

@@ -33,6 +33,8 @@ const (
 
 // Answers.
 const (
+	// signEvery spaces the signatures for secured records, each of which costs every carrier a packet and a check.
+	signEvery = 4 * time.Millisecond
 	// maxReusedAnswers is the most answers for which an emptied list keeps room.
 	maxReusedAnswers = 1 << 10
 	// flushAtOnce is how many emitters one goroutine writes to after a commit.

@@ -13,16 +13,24 @@ import (
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-// This file stores what is agreed, and puts off what is not agreed in time.
+// This file stores what is agreed, has what is secured signed for, and puts off what is neither in time.
 //
 // One goroutine does that for all streams, and so may wait for none of them. A decision that
 // cannot be carried out at once goes to a goroutine of its stream's own, with all that follow it.
 
 // A decision is what has become of a ballot's offer.
 type decision struct {
-	ballot   *Ballot
-	isAgreed bool // or else it has waited too long
+	ballot *Ballot
+	state  state
 }
+
+type state uint8
+
+const (
+	expired state = iota
+	agreed
+	secured
+)
 
 // decisions are on their way to RunStoring.
 type decisions struct {
@@ -38,20 +46,23 @@ type decisionsAside struct {
 	pending []decision
 }
 
-// NoteAgreed has some records stored, and their offers answered. It never waits.
-func (l *Ledger) NoteAgreed(ballots []*Ballot) { l.decide(ballots, true) }
+// NoteAgreed has some records stored. It never waits.
+func (l *Ledger) NoteAgreed(ballots []*Ballot) { l.decide(ballots, agreed) }
+
+// NoteSecured has the receipts signed that are owed for some records. It never waits.
+func (l *Ledger) NoteSecured(ballots []*Ballot) { l.decide(ballots, secured) }
 
 // NoteExpired has some offers put off. Their votes stay. It never waits.
-func (l *Ledger) NoteExpired(ballots []*Ballot) { l.decide(ballots, false) }
+func (l *Ledger) NoteExpired(ballots []*Ballot) { l.decide(ballots, expired) }
 
-func (l *Ledger) decide(ballots []*Ballot, isAgreed bool) {
+func (l *Ledger) decide(ballots []*Ballot, reached state) {
 	if len(ballots) == 0 {
 		return
 	}
 	l.backlog.add(len(ballots))
 	l.decisions.mu.Lock()
 	for _, b := range ballots {
-		l.decisions.pending = append(l.decisions.pending, decision{ballot: b, isAgreed: isAgreed})
+		l.decisions.pending = append(l.decisions.pending, decision{ballot: b, state: reached})
 	}
 	l.decisions.mu.Unlock()
 	signal(l.decisions.wake)
@@ -59,13 +70,13 @@ func (l *Ledger) decide(ballots []*Ballot, isAgreed bool) {
 
 // resumeAgreedBatches is called when an epoch's checkpoint has been stored.
 func (s *StreamState) resumeAgreedBatches(epoch uint32) {
-	var agreed []*Ballot
+	var batches []*Ballot
 	for _, b := range s.ballots {
 		if b.vote.Position.Epoch == epoch && b.offer != nil && b.offer.isAgreed {
-			agreed = append(agreed, b)
+			batches = append(batches, b)
 		}
 	}
-	s.ledger.NoteAgreed(agreed)
+	s.ledger.NoteAgreed(batches)
 }
 
 // A storing is the circumstances of some decisions that are carried out together.
@@ -120,20 +131,23 @@ func warm(some []decision) {
 		prefetch.Value(d.ballot.stream)
 	}
 	for _, d := range some {
-		d.ballot.peekAtOffer(prefetch.Value)
+		d.ballot.peek(prefetch.Value, prefetch.Value)
 	}
 	for _, d := range some {
-		d.ballot.peekAtOffer((*waitingOffer).warm)
+		d.ballot.peek((*waitingOffer).warm, (*owedReceipts).warm)
 	}
 }
 
-// peekAtOffer does nothing if the ballot has no offer, or if its stream is locked.
-func (b *Ballot) peekAtOffer(peek func(*waitingOffer)) {
+// peek does nothing if nothing of the ballot waits, or if its stream is locked.
+func (b *Ballot) peek(atOffer func(*waitingOffer), atOwed func(*owedReceipts)) {
 	if !b.stream.mu.TryLock() {
 		return
 	}
 	if b.offer != nil {
-		peek(b.offer)
+		atOffer(b.offer)
+	}
+	if b.owed != nil {
+		atOwed(b.owed)
 	}
 	b.stream.mu.Unlock()
 }
@@ -203,11 +217,15 @@ func (s *StreamState) carryOutPatiently(ctx context.Context, d decision) {
 func (s *StreamState) carryOut(d decision, room int64, now *storing) error {
 	b := d.ballot
 	defer func() { s.giveRoomBack(&room, s.lastGroup) }()
+	if b.owed != nil {
+		s.settleOwed(d, now)
+		return nil
+	}
 	w := b.offer
 	if w == nil {
 		return nil // it has been stored or put off meanwhile
 	}
-	if !d.isAgreed {
+	if d.state != agreed {
 		s.giveUp(b, errNotAgreed)
 		return nil
 	}
@@ -248,6 +266,8 @@ func (s *StreamState) store(b *Ballot, now time.Duration) {
 	var first *commit.Answer
 	if w.answers[0].onceStored == nil {
 		first = &w.answers[0].Answer
+	}
+	if first != nil && !first.NeedsSecuring {
 		w.answers = w.answers[1:]
 	}
 	s.movedAt = now

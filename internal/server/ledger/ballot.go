@@ -14,7 +14,8 @@ import (
 // own record, a marked rival, a cut or a purge. Each takes the vote's place under the stream's lock,
 // and the file of votes keeps the vote until that successor is durable.
 
-// A Ballot is a record that the server has not stored: its vote for that, and the offer, while one waits.
+// A Ballot is a record that the server has not stored: its vote for that, and the offer, while one waits. Once
+// the record is stored, the ballot only carries the receipts that are owed for it (secured.go).
 // Its stream's lock guards whatever can change and is not atomic.
 type Ballot struct {
 	vote   agree.Vote
@@ -22,19 +23,30 @@ type Ballot struct {
 	origin origin
 	// isLoaded says that it was in the file at the start. A crash may have kept it from being synced, so it is written again.
 	isLoaded bool
-	// isKnownAsMarked only saves a read of the disk at the next start.
+	// isKnownAsMarked only saves reads of the disk, at the next start and at the peers.
 	isKnownAsMarked bool
 	// isBeyondLimit says that it was cast although its life had as many open votes as it may.
 	isBeyondLimit bool
 
 	// wasChecked says that an offer of the record has passed R8's checks here. Only then is the vote echoed.
 	wasChecked bool
-	offer      *waitingOffer
+	// Echo belongs to package voting.
+	Echo  Echo
+	offer *waitingOffer
+	owed  *owedReceipts
 
-	isWaiting atomic.Bool // whether there is an offer
+	isWaiting atomic.Bool // whether there is an offer, or receipts are owed
 	isSynced  atomic.Bool
 	// settledIn is one more than the commit that makes its successor durable, or zero while it is open.
 	settledIn atomic.Uint64
+	// storedIn is the same if that successor is its own record.
+	storedIn atomic.Uint64
+}
+
+// An Echo has the numbers of a ballot's last echo and of its last tally.
+type Echo struct {
+	Number, Tally uint32
+	IsSent        bool
 }
 
 // An origin says how a server has come by a ballot.
@@ -50,11 +62,22 @@ const (
 // Vote returns what the ballot is for. It must not be changed.
 func (b *Ballot) Vote() *agree.Vote { return &b.vote }
 
-// IsWaiting reports whether an offer waits for the record to be agreed. None does once the server has a rival.
+// IsWaiting reports whether an offer waits for the record to be agreed or secured. None does once the server has a rival.
 func (b *Ballot) IsWaiting() bool { return b.isWaiting.Load() }
 
 // IsVoted reports whether the server has a synced vote for the record.
 func (b *Ballot) IsVoted() bool { return b.isSynced.Load() }
+
+// IsQueued reports whether the record is stored, or on its way to the disk.
+func (b *Ballot) IsQueued() bool { return b.storedIn.Load() > 0 }
+
+// IsStored reports whether the record is synced.
+func (b *Ballot) IsStored() bool {
+	return b.IsQueued() && b.stream.ledger.committer.IsDurable(b.storedIn.Load()-1)
+}
+
+// IsKnownAsMarked reports whether the record was known to be of a marked epoch when the ballot was made.
+func (b *Ballot) IsKnownAsMarked() bool { return b.isKnownAsMarked }
 
 func (b *Ballot) isVote() bool { return b.origin != unvoted }
 
@@ -133,6 +156,7 @@ func (s *StreamState) settleBy(stored *agree.Vote, isMarked bool) {
 	s.endBallots(func(b *Ballot) bool {
 		if b.vote.Name == stored.Name {
 			s.answerOffer(b)
+			s.ledger.syncing.add(b, s.lastGroup)
 			return true
 		}
 		if !agree.Rivals(&b.vote, stored) {

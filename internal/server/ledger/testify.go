@@ -4,53 +4,112 @@ import (
 	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 // This file answers the peers' questions about records. The asker chooses every field of the vote.
 
-// Standing answers a peer whose echoes are late (R9). Like an echo, it is given only for what is synced, has been
-// checked here and has no rival here. Unless it may wait, it neither reads the disk nor waits for the stream's
-// lock, and returns ErrWouldWait if it would have to.
-func (l *Ledger) Standing(asked *agree.Vote, mayWait bool, bill *budget.Work) (agree.Standing, error) {
-	s := l.find(asked.Stream)
-	if s == nil {
-		return agree.Silent, nil
+// StandingsAtOnce answers a peer whose echoes are late (R9), as far as that takes neither the disk nor a wait
+// for a stream's lock. It returns the indexes of the other votes, by stream.
+func (l *Ledger) StandingsAtOnce(q *wire.AskEchoes, answer []agree.Standing, bill *budget.Work) (rest [][]int) {
+	placeInRest := map[*StreamState]int{}
+	for i := range q.Votes {
+		s := l.find(q.Votes[i].Stream)
+		if s == nil {
+			continue
+		}
+		err := ErrWouldWait
+		if s.mu.TryLock() {
+			answer[i], err = s.standing(&q.Votes[i], q.IsMarked(i), false, bill)
+			s.mu.Unlock()
+		}
+		if err != ErrWouldWait {
+			continue
+		}
+		place, isListed := placeInRest[s]
+		if !isListed {
+			place = len(rest)
+			placeInRest[s] = place
+			rest = append(rest, nil)
+		}
+		rest[place] = append(rest[place], i)
 	}
-	if mayWait {
-		s.mu.Lock()
-	} else if !s.mu.TryLock() {
-		return agree.Silent, ErrWouldWait
-	}
-	defer s.mu.Unlock()
+	return rest
+}
 
-	epoch := asked.Position.Epoch
+// StandingsOfStream answers for one stream of that rest. It takes the lock once, since the wait for a busy
+// stream's can be long. All that memory shows is then answered, whatever is left of the allowance.
+func (l *Ledger) StandingsOfStream(q *wire.AskEchoes, indexes []int, answer []agree.Standing, allowance ReadAllowance) {
+	s := l.Stream(q.Votes[indexes[0]].Stream)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, i := range indexes {
+		var bill budget.Work
+		answer[i], _ = s.standing(&q.Votes[i], q.IsMarked(i), allowance.MayRead(), &bill) // what cannot be read is not echoed
+		allowance.Spend(bill)
+	}
+}
+
+// A ReadAllowance bounds what a question may read from the disk.
+type ReadAllowance interface {
+	MayRead() bool
+	Spend(budget.Work)
+}
+
+// standing, like an echo, is given only for what is synced, has been checked here and has no rival here.
+// Unless it may read the disk, it returns ErrWouldWait if it would have to.
+func (s *StreamState) standing(asked *agree.Vote, isMarked, mayRead bool, bill *budget.Work) (agree.Standing, error) {
+	epoch, index := asked.Position.Epoch, asked.Position.Index
 	b := s.ballotNamed(&asked.Name)
 	isVoted := b != nil && b.vote == *asked && b.wasChecked && b.isSynced.Load()
 	if !isVoted && epoch > s.highestEpoch || s.checkCut(epoch, nil) != nil {
 		return agree.Silent, nil
 	}
-	e := s.loaded[epoch]
-	if !mayWait && (e == nil || !s.isComparedInMemory(e, asked)) {
+	if !mayRead && s.loaded[epoch] == nil {
 		return agree.Silent, ErrWouldWait
 	}
 	e, err := s.load(epoch, bill) // a backlog brings many questions about one epoch
-	if err != nil || e.isStale || s.voteAgainst(asked) != nil {
+	if err != nil || e.isStale {
 		return agree.Silent, err
 	}
-	isTaken := e.candidates(asked.Position.Index) > 0
+	isTaken := e.candidates(index) > 0
 	if !isVoted && !isTaken {
 		return agree.Silent, nil
 	}
-	found, err := s.findRival(e, asked, bill)
+	if isUnread := index > 0 && e.fingerprints.count(index) < e.candidates(index); isUnread {
+		if !mayRead {
+			return agree.Silent, ErrWouldWait
+		}
+		if err := s.readFingerprints(e, chain.Range{First: index, Last: index + headersReadAhead}, bill); err != nil {
+			return agree.Silent, err
+		}
+	}
+
+	var rival *obstacle
 	switch {
-	case found != nil || err != nil:
+	case isMarked && e.outline.Holds(asked.Checkpoint, index):
+		// A marked record is held only if it is agreed, so it is enough to compare the names.
+		rival, err = s.rivalAtPosition(e, asked, bill)
+	case s.voteAgainst(asked) != nil:
+		return agree.Silent, nil
+	case !mayRead && !s.isComparedInMemory(e, asked):
+		return agree.Silent, ErrWouldWait
+	default:
+		rival, err = s.findRival(e, asked, bill)
+	}
+
+	lastDurable := s.ledger.committer.LastDurable()
+	switch {
+	case rival != nil || err != nil:
 		return agree.Silent, err
 	case !isTaken:
 		return agree.Voted, nil
-	case !l.committer.IsDurable(e.lastUnvotedGroup):
+	case index < e.unsynced.durableBelow(lastDurable) && e.outline.Holds(asked.Checkpoint, 0):
+		return agree.Stored, nil
+	case e.lastUnvotedGroup > lastDurable:
 		return agree.Silent, nil // a crash could leave neither the record nor a vote
 	}
-	return agree.Stored, nil
+	return agree.Queued, nil
 }
 
 // Has answers a peer that is copying its votes back (R16). It compares every field, or a liar

@@ -38,7 +38,9 @@ const (
 	// maxVotesBeyondLimit allows one for each epoch that a host may have unsaved, and as many again.
 	maxVotesBeyondLimit = 2 * chain.MaxUnsavedEpochs
 	maxUnvoted          = 256
-	ballotMemory        = 256
+	// maxUnsecured bounds a life's stored records whose receipts wait for the peers.
+	maxUnsecured = 1024
+	ballotMemory = 256
 	// An offer's memory is used again if its share has at most 2^reusedShareBits bytes.
 	reusedShareBits = 16
 
@@ -65,6 +67,9 @@ const (
 	// After that, the outlines of so many epochs stay, unless they have more spans.
 	maxRecentOutlines = 3
 	maxRecentSpans    = 4
+
+	// headersReadAhead is how many more headers a peer's question has read, since it will ask about those next.
+	headersReadAhead = 255
 
 	// leastWorthFreeing is the memory below which a stream has nothing worth letting go of.
 	leastWorthFreeing = 4 << 10

@@ -39,9 +39,18 @@ type waitingOffer struct {
 	answers      []waitingAnswer
 	firstAnswers [1]waitingAnswer
 
-	carrier        *budget.Account
+	carrier *budget.Account
+	writer  writer
+}
+
+// A writer is the host that has signed an offer.
+type writer struct {
 	enrollment     *trust.Enrollment
 	clusterVersion uint32 // under which that was found in force
+}
+
+func (w writer) isRevoked(cluster *trust.Cluster) bool {
+	return w.clusterVersion != cluster.Version && w.enrollment.IsRevoked(cluster)
 }
 
 // A waitingAnswer is owed to one request. If onceStored is set, that sees to it.
@@ -103,6 +112,9 @@ func waitingMemory(record *store.Record) int64 {
 // hasRoomToWait reports whether an offer may be kept in memory. A life may take only a part of the room
 // that is still free. So however many thieves leave offers that are never agreed, some is left for a life that has less.
 func (s *StreamState) hasRoomToWait(offer *Offer) bool {
+	if len(s.unsecured) >= maxUnsecured {
+		return false
+	}
 	free := s.ledger.waitingRoom - s.ledger.waitingBytes.Load()
 	return waitingMemory(&offer.Record) <= free && s.waitingBytes < min(maxWaitingOfLife, free/waitingPartOfLife)
 }
@@ -117,15 +129,12 @@ func (s *StreamState) beginWaiting(b *Ballot, e *EpochState, offer *Offer, answe
 	w.isMarked = offer.IsMarked
 	w.answers = append(w.firstAnswers[:0], answer)
 	w.carrier = burst.Carrier
-	w.enrollment = offer.Enrollment
-	w.clusterVersion = burst.Cluster.Version
+	w.writer = writer{enrollment: offer.Enrollment, clusterVersion: burst.Cluster.Version}
 
 	if s.waitingBytes == 0 {
 		s.movedAt = burst.Uptime
 	}
-	memory := waitingMemory(&w.record)
-	s.waitingBytes += memory
-	s.ledger.waitingBytes.Add(memory)
+	s.addWaitingBytes(waitingMemory(&w.record))
 	e.waitingOffers++
 	b.offer = w
 	b.isWaiting.Store(true)
@@ -147,7 +156,7 @@ func (s *StreamState) addAnswer(w *waitingOffer, answer waitingAnswer) {
 // helped that rival to be agreed, so the server must not help to save it (R37).
 func (s *StreamState) mayAnswer(b *Ballot, cluster *trust.Cluster) bool {
 	w := b.offer
-	isRevoked := w.clusterVersion != cluster.Version && w.enrollment.IsRevoked(cluster)
+	isRevoked := w.writer.isRevoked(cluster)
 	isCut := s.checkCut(b.vote.Position.Epoch, w.record.Checkpoint) != nil
 	isContested := !w.isMarked && s.voteAgainst(&b.vote) != nil
 	return !isRevoked && !isCut && !isContested
@@ -164,9 +173,12 @@ func (s *StreamState) answerOffer(b *Ballot) {
 	}
 	for i := range b.offer.answers {
 		answer := &b.offer.answers[i]
-		if answer.onceStored != nil {
+		switch {
+		case answer.onceStored != nil:
 			answer.onceStored()
-		} else {
+		case answer.NeedsSecuring:
+			s.owe(b, b.offer.epoch, b.offer.writer, &answer.Answer)
+		default:
 			s.ledger.committer.Add(nil, &answer.Answer)
 		}
 	}
@@ -197,16 +209,19 @@ func (s *StreamState) dropOffer(b *Ballot, reason *wire.Error) {
 func (s *StreamState) endWaiting(b *Ballot) {
 	w := b.offer
 	b.offer = nil
-	b.isWaiting.Store(false)
+	b.isWaiting.Store(b.owed != nil)
 	w.epoch.waitingOffers--
-	memory := waitingMemory(&w.record)
-	s.waitingBytes -= memory
-	s.ledger.waitingBytes.Add(-memory)
-	if s.roomFreed != nil {
+	s.addWaitingBytes(-waitingMemory(&w.record))
+	w.release()
+}
+
+func (s *StreamState) addWaitingBytes(bytes int64) {
+	s.waitingBytes += bytes
+	s.ledger.waitingBytes.Add(bytes)
+	if bytes < 0 && s.roomFreed != nil {
 		close(s.roomFreed)
 		s.roomFreed = nil
 	}
-	w.release()
 }
 
 // giveUp puts off a ballot's offer. Its vote stays.

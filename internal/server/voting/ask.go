@@ -37,6 +37,7 @@ func (v *Voter) askAboutLate(ctx context.Context) {
 			q := question{inquiry: inquiry, message: new(wire.AskEchoes)}
 			for _, b := range inquiry.Ballots {
 				q.message.Votes = append(q.message.Votes, *b.Vote())
+				q.message.Marked = append(q.message.Marked, b.IsKnownAsMarked())
 			}
 			v.asked.Add(uint64(len(inquiry.Ballots)))
 			for peer := range v.peers.All() {
@@ -58,8 +59,8 @@ func (v *Voter) takeDue() (inquiry *agree.Inquiry[*ledger.Ballot], isIdle bool) 
 	defer v.mu.Unlock()
 	now := v.clock.now()
 	for _, late := range v.count.TakeLate(now) {
-		if !late.isAskedAbout && late.ballot.IsWaiting() {
-			v.inquirer.Add(late.ballot, now)
+		if late.IsWaiting() {
+			v.inquirer.Add(late, now)
 		}
 	}
 	v.ledger.NoteExpired(v.inquirer.TakeExpired(now))
@@ -102,7 +103,9 @@ func (v *Voter) ask(ctx context.Context, peer int, queue <-chan question) {
 			continue
 		}
 		v.mu.Lock()
-		v.ledger.NoteAgreed(v.inquirer.TakeAnswer(q.inquiry, peer, answer.Standings, v.clock.now()))
+		agreed, secured := v.inquirer.TakeAnswer(q.inquiry, peer, answer.Standings, v.clock.now())
+		v.ledger.NoteAgreed(agreed)
+		v.ledger.NoteSecured(secured)
 		v.mu.Unlock()
 	}
 }

@@ -43,35 +43,43 @@ type node struct {
 	halt func() error
 }
 
-// A gatedDisk can hold up the syncs of the file of votes.
+// A gatedDisk can hold up the syncs of the file of votes, or of all other files.
 type gatedDisk struct {
 	*faultfs.FS
-	gate atomic.Pointer[chan struct{}]
+	votes, records gate
 }
+
+type gate = atomic.Pointer[chan struct{}]
 
 func (d *gatedDisk) Open(name string, mode durable.Mode) (durable.File, error) {
 	file, err := d.FS.Open(name, mode)
-	if err != nil || !strings.HasPrefix(filepath.Base(name), "votes") {
-		return file, err
+	if err != nil {
+		return nil, err
 	}
-	return gatedFile{File: file, disk: d}, nil
+	if strings.HasPrefix(filepath.Base(name), "votes") {
+		return gatedFile{File: file, gate: &d.votes}, nil
+	}
+	return gatedFile{File: file, gate: &d.records}, nil
 }
 
 type gatedFile struct {
 	durable.File
-	disk *gatedDisk
+	gate *gate
 }
 
 func (f gatedFile) Sync() error {
-	if gate := f.disk.gate.Load(); gate != nil {
+	if gate := f.gate.Load(); gate != nil {
 		<-*gate
 	}
 	return f.File.Sync()
 }
 
-func (c *cluster) holdSyncs(i int) (release func()) {
+func (c *cluster) holdSyncs(i int) (release func())   { return c.hold(&c.nodes[i].disk.votes) }
+func (c *cluster) holdCommits(i int) (release func()) { return c.hold(&c.nodes[i].disk.records) }
+
+func (c *cluster) hold(syncs *gate) (release func()) {
 	gate := make(chan struct{})
-	c.nodes[i].disk.gate.Store(&gate)
+	syncs.Store(&gate)
 	release = sync.OnceFunc(func() { close(gate) })
 	c.t.Cleanup(release)
 	return release

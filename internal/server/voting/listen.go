@@ -92,12 +92,12 @@ func (v *Voter) hearEchoes(ctx context.Context, conn *wire.Conn, peer int, limit
 		if err := conn.Expect(&m); err != nil {
 			return err
 		}
-		if err := limit.WaitN(ctx, max(echoesForFrame, len(m.Echoes)/agree.EchoSize)); err != nil {
+		if err := limit.WaitN(ctx, max(echoesForFrame, len(m.Echoes)/agree.EchoSize+len(m.Stored)/storedForEcho)); err != nil {
 			return err
 		}
 		v.mu.Lock()
-		v.count.Hear(peer, m.Nonce, m.Echoes, v.clock.now())
-		v.passOnAgreed()
+		v.count.Hear(peer, (*agree.Frame)(&m), v.clock.now())
+		v.passOnDecided()
 		v.mu.Unlock()
 	}
 }

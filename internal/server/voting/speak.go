@@ -3,7 +3,6 @@ package voting
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -18,8 +17,9 @@ import (
 
 // speakers has the one link on which each peer listens, or nil.
 type speakers struct {
-	mu sync.Mutex
-	to [disperse.Servers]*speaker
+	mu       sync.Mutex
+	to       [disperse.Servers]*speaker
+	nextEcho uint32
 }
 
 type speaker struct {
@@ -31,22 +31,30 @@ type speaker struct {
 // An utterance has the nonce from when it was queued. However long it waits, its echoes will not pass for younger.
 type utterance struct {
 	nonce agree.Nonce
-	names []chain.Hash // shared by all links
+	first uint32 // the number of the first name's echo
+	// These are shared by all links. It has one of them at most.
+	names  []chain.Hash
+	stored []uint32
 }
 
-func (s *speakers) send(names []chain.Hash) {
+// send numbers the echoes of an utterance, and queues it for each link.
+func (s *speakers) send(said utterance) (first uint32) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	said.first = s.nextEcho
+	s.nextEcho += uint32(len(said.names))
 	for _, to := range s.to {
 		if to != nil {
-			to.say(names)
+			to.say(said)
 		}
 	}
+	return said.first
 }
 
-func (s *speaker) say(names []chain.Hash) {
+func (s *speaker) say(said utterance) {
+	said.nonce = s.nonce
 	select {
-	case s.queue <- utterance{nonce: s.nonce, names: names}:
+	case s.queue <- said:
 	default:
 	}
 }
@@ -60,7 +68,7 @@ func (s *speakers) add(peer int, to *speaker) {
 		older.hangUp(errReplaced)
 	}
 	s.to[peer] = to
-	to.say(nil)
+	to.say(utterance{})
 }
 
 func (s *speakers) remove(peer int, to *speaker) {
@@ -75,7 +83,7 @@ func (s *speakers) answerNonce(to *speaker, nonce agree.Nonce) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	to.nonce = nonce
-	to.say(nil)
+	to.say(utterance{})
 }
 
 // Speak serves a peer that has sent its first Listen, until the connection or ctx ends. Next waits
@@ -112,25 +120,35 @@ func (s *speaker) sendEchoes(ctx context.Context, conn *wire.Conn, echoer *agree
 		case said = <-s.queue:
 		}
 		conn.SetWriteDeadline(time.Now().Add(linkPatience))
-		frames := slices.Collect(slices.Chunk(said.names, wire.MaxEchoes))
-		if len(frames) == 0 {
-			frames = append(frames, nil)
-		}
-		for _, names := range frames {
-			m.Nonce = said.nonce
-			m.Echoes = m.Echoes[:0]
-			for i := range names {
-				m.Echoes = echoer.Append(m.Echoes, &names[i])
-			}
-			if err := conn.Queue(&m); err != nil {
-				return err
-			}
+		if err := said.queueOn(conn, echoer, &m); err != nil {
+			return err
 		}
 		if len(s.queue) > 0 {
 			continue
 		}
 		if err := conn.Flush(); err != nil {
 			return err
+		}
+	}
+}
+
+// queueOn writes an utterance as one frame or more. It uses the memory of m for those.
+func (u utterance) queueOn(conn *wire.Conn, echoer *agree.Echoer, m *wire.Echoes) error {
+	for {
+		names := u.names[:min(len(u.names), wire.MaxEchoes)]
+		stored := u.stored[:min(len(u.stored), wire.MaxEchoes)]
+		*m = wire.Echoes{Nonce: u.nonce, First: u.first, Echoes: m.Echoes[:0], Stored: stored}
+		for i := range names {
+			m.Echoes = echoer.Append(m.Echoes, &names[i])
+		}
+		if err := conn.Queue(m); err != nil {
+			return err
+		}
+		u.first += uint32(len(names))
+		u.names = u.names[len(names):]
+		u.stored = u.stored[len(stored):]
+		if len(u.names)+len(u.stored) == 0 {
+			return nil
 		}
 	}
 }

@@ -24,7 +24,7 @@ type syncer struct {
 	writes    uint64
 	hasFailed bool // the last of those
 	encoded   []byte
-	tallied   []tallied
+	tallied   []*ledger.Ballot
 }
 
 // syncVotes syncs one group of votes after another, until ctx ends or the disk fails.
@@ -150,16 +150,19 @@ func (v *Voter) echoAndCount(s *syncer) {
 	for _, p := range s.proposals {
 		if p.Ballot.IsWaiting() && p.Ballot.IsVoted() {
 			names = append(names, p.Ballot.Vote().Name)
-			s.tallied = append(s.tallied, tallied{ballot: p.Ballot, isAskedAbout: p.IsOverdue})
+			s.tallied = append(s.tallied, p.Ballot)
 		}
 	}
-	v.echo(names, foundAt)
+	firstEcho, isSent := v.echo(names, foundAt)
 
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	now := v.clock.now()
-	v.count.Open(s.tallied, names, now)
-	v.passOnAgreed()
+	firstTally := v.count.Open(s.tallied, names, now)
+	for i, b := range s.tallied {
+		b.Echo = ledger.Echo{Number: firstEcho + uint32(i), Tally: firstTally + uint32(i), IsSent: isSent}
+	}
+	v.passOnDecided()
 	for _, p := range s.proposals {
 		if p.IsOverdue {
 			v.inquirer.Add(p.Ballot, now)
@@ -168,8 +171,8 @@ func (v *Voter) echoAndCount(s *syncer) {
 	signal(v.asking)
 }
 
-// echoStored echoes the records that the server stores without agreement, for the peers that know of the switch already.
-func (v *Voter) echoStored(ctx context.Context) {
+// echoUnagreed echoes the records that the server stores without agreement, for the peers that know of the switch already.
+func (v *Voter) echoUnagreed(ctx context.Context) {
 	for {
 		stored, err := v.ledger.AwaitStoredNames(ctx)
 		if err != nil {
@@ -180,8 +183,9 @@ func (v *Voter) echoStored(ctx context.Context) {
 }
 
 // echo sends names that were found unrivalled at an uptime, unless that is too long ago.
-func (v *Voter) echo(names []chain.Hash, foundAt time.Duration) {
-	if len(names) > 0 && v.config.Uptime()-foundAt < agree.EchoedWithin {
-		v.speakers.send(names)
+func (v *Voter) echo(names []chain.Hash, foundAt time.Duration) (first uint32, isSent bool) {
+	if len(names) == 0 || v.config.Uptime()-foundAt >= agree.EchoedWithin {
+		return 0, false
 	}
+	return v.speakers.send(utterance{names: names}), true
 }

@@ -41,14 +41,15 @@ const (
 	// leastLeap is the least by which the wall clock must outrun the other for that to count.
 	leastLeap = time.Second
 
-	// maxQueuedUtterances is about two seconds of groups.
-	maxQueuedUtterances = 512
+	// maxQueuedUtterances is about two seconds of groups and commits.
+	maxQueuedUtterances = 1024
 	// A peer's echoes are read at no more than over twice the fleet's peak. Each frame counts for some.
 	maxEchoesPerSecond = 1 << 20
 	echoesForFrame     = 512
+	storedForEcho      = 8 // numbers of stored records
 	// maxEchoesOfPeer is the room for a peer's early echoes, which lasts for over a second of that peak.
 	maxEchoesOfPeer = 1 << 19
-	echoMemory      = 40
+	echoMemory      = 64
 )
 
 // Questions.

@@ -6,7 +6,8 @@
 //     each peer keeps one to it (speak.go).
 //   - Where echoes are late, the peers are asked (ask.go).
 //
-// What is agreed goes back to the ledger, which stores it.
+// What is agreed goes back to the ledger, which stores it. The peers are then told so on the same
+// links (stored.go), and the ledger has the receipts signed once six have said the same (R41).
 package voting
 
 import (
@@ -67,16 +68,8 @@ type Voter struct {
 
 	mu       sync.Mutex
 	clock    clock
-	count    *agree.Count[tallied]
+	count    *agree.Count[*ledger.Ballot]
 	inquirer *agree.Inquirer[*ledger.Ballot]
-	agreed   []*ledger.Ballot // only to save allocations
-}
-
-// A tallied ballot is one whose echoes are being counted.
-type tallied struct {
-	ballot *ledger.Ballot
-	// isAskedAbout means that the inquirer has it already.
-	isAskedAbout bool
 }
 
 // Open reads the file of votes into the ledger, which must not have been offered anything yet.
@@ -95,7 +88,7 @@ func Open(config Config) (*Voter, error) {
 		file:     f,
 		asking:   make(chan struct{}, 1),
 		clock:    clock{lastRead: time.Now()},
-		count:    agree.NewCount[tallied](room, binary.BigEndian.Uint64(salt[:])),
+		count:    agree.NewCount[*ledger.Ballot](room, binary.BigEndian.Uint64(salt[:])),
 		inquirer: agree.NewInquirer[*ledger.Ballot](),
 	}
 	for peer := range v.peers.All() {
@@ -109,7 +102,8 @@ func (v *Voter) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { v.ledger.RunStoring(ctx) })
-	running.Go(func() { v.echoStored(ctx) })
+	running.Go(func() { v.echoUnagreed(ctx) })
+	running.Go(func() { v.sayWhatIsStored(ctx) })
 	running.Go(func() { v.askAboutLate(ctx) })
 	for peer := range v.peers.All() {
 		running.Go(func() { v.keepListening(ctx, peer) })
@@ -132,14 +126,10 @@ func (v *Voter) Asked() uint64 { return v.asked.Load() }
 // Writing returns the number of the write to the file of votes that is under way, or zero if none is.
 func (v *Voter) Writing() uint64 { return v.writing.Load() }
 
-// passOnAgreed hands the ledger what the count has just found agreed. The caller holds mu.
-func (v *Voter) passOnAgreed() {
-	for _, t := range v.count.TakeAgreed() {
-		v.agreed = append(v.agreed, t.ballot)
-	}
-	v.ledger.NoteAgreed(v.agreed)
-	clear(v.agreed)
-	v.agreed = v.agreed[:0]
+// passOnDecided hands the ledger what the count has just found agreed or secured. The caller holds mu.
+func (v *Voter) passOnDecided() {
+	v.ledger.NoteAgreed(v.count.TakeAgreed())
+	v.ledger.NoteSecured(v.count.TakeSecured())
 }
 
 // A clock says how old an echo may be. The monotonic clock stands still while a machine is suspended,

@@ -62,7 +62,12 @@ func TestAVoteOutlastsItsOfferAndIsStillEchoed(t *testing.T) {
 		six.offer(wire.Live, checkpoint, c.rivalOf(checkpoint, batch))
 		six.expect(t, byEchoes, "receipt:1 rival:1")
 		all[6:7].offer(wire.Live, nil, batch)
-		all[6:7].expect(t, byQuestions, "receipt:1")
+		all[6:7].expect(t, byQuestions, "")
+		if standing := c.standing(6, agree.ForBatch(host.Stream(), 1, &batch.SignedHeader)); standing != agree.Stored {
+			t.Fatalf("the six votes have not let the seventh server store the batch: its standing is %d", standing)
+		}
+		six.offer(wire.Live, nil, batch)
+		append(six, all[6]).expect(t, byQuestions, "receipt:1")
 	})
 }
 
@@ -222,6 +227,7 @@ func TestRepairAnswersNoOfferOfARevokedHost(t *testing.T) {
 }
 
 // R9. An overloaded host reaches each server only after the one before has put its offers off, and its second round is no better.
+// The first servers of that round store, but know of too few copies to sign (R41).
 func TestOffersThatNeverOverlapAreAgreedByTheSecondRound(t *testing.T) {
 	onCluster(t, nil, func(t *testing.T, c *cluster) {
 		host := c.Enroll("web-1", 1)
@@ -232,10 +238,56 @@ func TestOffersThatNeverOverlapAreAgreedByTheSecondRound(t *testing.T) {
 			seven[i:i+1].offer(wire.Live, checkpoint, made...)
 			seven[i:i+1].expect(t, pastExpiry, "later:4")
 		}
+		last := agree.ForBatch(host.Stream(), 1, &made[2].SignedHeader)
+		for i := 6; i > 3; i-- { // repair spreads what four have
+			seven[i:i+1].offer(wire.Live, checkpoint, made...)
+			time.Sleep(time.Second)
+			if standing := c.standing(i, last); standing != agree.Stored {
+				t.Fatalf("the standing at server %d is %d", i, standing)
+			}
+			seven[i:i+1].expect(t, pastExpiry, "later:4")
+		}
+		seven[3:4].offer(wire.Live, checkpoint, made...)
+		seven[3:4].expect(t, agree.OfferWaits, "receipt:4")
 		for i := 6; i >= 0; i-- {
 			seven[i:i+1].offer(wire.Live, checkpoint, made...)
 			seven[i:i+1].expect(t, time.Second, "receipt:4")
 			time.Sleep(agree.OfferWaits)
 		}
+	})
+}
+
+// R41. The batch is agreed everywhere, but the seventh server cannot sync it yet.
+func TestNoServerSignsBeforeSevenHaveSyncedTheRecord(t *testing.T) {
+	onCluster(t, nil, func(t *testing.T, c *cluster) {
+		for i := 7; i <= 9; i++ {
+			c.check(c.nodes[i].halt())
+		}
+		host := c.Enroll("web-1", 1)
+		checkpoint := host.Begin()
+		made := batches(host, 1, 100)
+		seven := c.dial(host, 0, 6)
+		seven.offer(wire.Live, checkpoint)
+		seven.expect(t, byEchoes, "receipt:1")
+
+		release := c.holdCommits(6)
+		seven.offer(wire.Live, nil, made...)
+		seven.expect(t, byQuestions, "")
+		seven.offer(wire.Live, nil, made...)
+		seven[:6].expect(t, pastExpiry, "later:2")
+
+		// To hold the batch is not enough for an offer that comes again, with or without a restart.
+		c.cutPower(0)
+		six := c.dial(host, 0, 5)
+		six.offer(wire.Live, checkpoint, made...)
+		six.expect(t, 2*byQuestions, "receipt:1")
+		release()
+		six.expect(t, byQuestions, "receipt:1")
+		seven[6:].expect(t, 0, "receipt:2")
+
+		// What is secured once stays so, even with four servers away.
+		c.check(c.nodes[6].halt())
+		six.offer(wire.Live, nil, made...)
+		six.expect(t, byEchoes, "receipt:1")
 	})
 }

@@ -32,6 +32,9 @@ func (h *hostQueue) receiptsSuffice(it *Item, now time.Time) bool {
 	if !it.InSpool {
 		return true // an earlier run has saved it
 	}
+	if it.Checkpoint.Marked {
+		return true // an honest server signs only for what cannot be lost (R41)
+	}
 	mayHaveLeftEarlier := it.Checkpoint.Epoch <= h.resumedAfter
 	return !mayHaveLeftEarlier && isFresh(it.firstOfferedAt, now)
 }

@@ -1,0 +1,150 @@
+package agree
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+)
+
+// storeLastEchoed has the peers from first to last say that they have stored what they last echoed.
+func (c *counter) storeLastEchoed(first, last int) {
+	for peer := first; peer <= last; peer++ {
+		c.Hear(peer, &Frame{Nonce: c.nonce, Stored: []uint32{c.echoed[peer] - 1}}, c.now)
+	}
+}
+
+// R41. Any of the peers may have stored the record before this server is even offered it.
+func TestSixPeersAndAnOwnCopySecureInAnyOrder(t *testing.T) {
+	name := someNames(1)[0]
+	for early := range disperse.Everyone + 1 {
+		c := newCounter(smallestRing)
+		stored := early.Without(0)
+		for peer := range stored.All() {
+			c.echo(peer, peer, name)
+			c.storeLastEchoed(peer, peer)
+		}
+		c.vote(name)
+		for peer := range (disperse.Everyone &^ stored).Without(0).All() {
+			c.echo(peer, peer, name)
+		}
+		order := []int{1, 2, 3, 4, 5, 6, 7, 8, 9, 0}
+		if early.Has(0) {
+			slices.Reverse(order)
+		}
+		secured := 0
+		for _, server := range order {
+			if server == 0 {
+				c.NoteStored(c.tallies.newest, name, c.now)
+			} else {
+				c.storeLastEchoed(server, server)
+			}
+			stored = stored.With(server)
+			secured += len(c.TakeSecured())
+			if areEnough := stored.Has(0) && stored.Len() >= disperse.Quorum; areEnough != (secured == 1) {
+				t.Fatalf("the servers %010b have stored it, and it was secured %d times", stored, secured)
+			}
+		}
+	}
+}
+
+func TestAWordCountsOnlyForTheEchoThatItNumbers(t *testing.T) {
+	names := someNames(2)
+	c := newCounter(smallestRing)
+	c.vote(names[1], names[0])
+	c.NoteStored(c.tallies.newest, names[0], c.now)
+	c.echo(1, 9, names[0])
+	c.storeLastEchoed(1, 5)
+
+	c.echo(6, 6, names[1])
+	c.storeLastEchoed(6, 6)
+	c.Hear(7, &Frame{Nonce: Nonce{99}, Stored: []uint32{0}}, c.now)
+	c.Hear(7, &Frame{Nonce: c.nonce, Stored: []uint32{smallestRing}}, c.now)
+	c.Connect(8, Key{88}) // it has started again, and its first echo was for something else
+	c.renewNonce()
+	c.storeLastEchoed(8, 8)
+	if len(c.TakeSecured()) > 0 {
+		t.Fatal("a record is secured that six servers have stored")
+	}
+	c.storeLastEchoed(9, 9)
+	if secured := c.TakeSecured(); !slices.Equal(secured, names[:1]) {
+		t.Errorf("%d are secured", len(secured))
+	}
+}
+
+// R36. One peer's word waits on its way, for the other peers, or for this server's own disk.
+func TestNoWordOnAStoredRecordCountsForLong(t *testing.T) {
+	name := someNames(1)[0]
+	const step = 500 * time.Millisecond
+	var longest time.Duration
+	for inTransit := time.Duration(0); inTransit <= quorum.PeerFreshFor; inTransit += step {
+		for forOthers := time.Duration(0); forOthers <= quorum.PeerFreshFor; forOthers += step {
+			for forDisk := time.Duration(0); forDisk <= quorum.PeerFreshFor; forDisk += step {
+				c := newCounter(smallestRing)
+				c.vote(name)
+				c.echo(1, 6, name)
+				c.now += inTransit
+				c.storeLastEchoed(1, 1)
+				c.now += forOthers
+				c.renewNonce()
+				c.storeLastEchoed(2, 6)
+				c.now += forDisk
+				c.NoteStored(c.tallies.newest, name, c.now)
+				if len(c.TakeSecured()) > 0 {
+					longest = max(longest, c.now)
+				}
+			}
+		}
+	}
+	if longest == 0 || EchoedWithin+longest >= quorum.PeerFreshFor {
+		t.Errorf("a word has counted until %v after its nonce", longest)
+	}
+}
+
+// R41.
+func TestAnswersSecureOnlyWhatSevenHaveSynced(t *testing.T) {
+	for stored := range disperse.Servers {
+		for _, ownSyncTakes := range []time.Duration{0, time.Second, quorum.PeerFreshFor} {
+			q := NewInquirer[*ballot]()
+			b := &ballot{isStored: ownSyncTakes == 0}
+			q.Add(b, 0)
+			inquiry := q.NextInquiry(1, 0)
+			isSecured := false
+			for peer := 1; peer < disperse.Servers; peer++ {
+				standing := Queued
+				if peer <= stored {
+					standing = Stored
+				}
+				_, secured := q.TakeAnswer(inquiry, peer, []Standing{standing}, 0)
+				isSecured = isSecured || len(secured) > 0
+			}
+			if !b.isStored {
+				b.isStored = true
+				isSecured = isSecured || q.AddStored(b, ownSyncTakes)
+			}
+			if isSecured != (stored >= 6 && ownSyncTakes < quorum.PeerFreshFor) {
+				t.Errorf("with %d peers, and a sync of %v, secured is %v", stored, ownSyncTakes, isSecured)
+			}
+		}
+	}
+}
+
+// Starved peers answer in turn, and each is silent the next time.
+func TestAnswersToDifferentAskingsCountTogetherWhileTheyAreFresh(t *testing.T) {
+	for apart, want := range map[time.Duration]int{askAgainAfter: 1, quorum.PeerFreshFor / 5: 0} {
+		q := NewInquirer[*ballot]()
+		q.Add(new(ballot), 0)
+		agreed := 0
+		for peer := 1; peer <= 6; peer++ {
+			now := time.Duration(peer-1) * apart
+			inquiry := q.NextInquiry(1, now)
+			q.TakeAnswer(inquiry, peer-1, []Standing{Silent}, now)
+			agreed += len(onlyAgreed(q.TakeAnswer(inquiry, peer, []Standing{Voted}, now)))
+		}
+		if agreed != want {
+			t.Errorf("six answers that are %v apart have agreed %d times", apart, agreed)
+		}
+	}
+}

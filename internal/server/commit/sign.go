@@ -1,0 +1,142 @@
+package commit
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// securedAnswers are receipts that wait only for a signature.
+type securedAnswers struct {
+	wake chan struct{}
+
+	mu    sync.Mutex
+	lists []*answerList
+}
+
+// SignSoon has a receipt signed and sent for a record that is durable and secured (R41). It never waits, and
+// the receipt waits for no disk.
+func (c *Committer) SignSoon(answer *Answer) {
+	secured, to := &c.secured, answer.To
+	secured.mu.Lock()
+	defer secured.mu.Unlock()
+	if len(secured.lists) == 0 {
+		secured.wake <- struct{}{} // the last element was taken before the lists were
+	}
+	if to.secured == nil || len(to.secured.hashes) == chain.MaxCommit {
+		to.secured = appendList(&secured.lists, to)
+	}
+	to.secured.addReceipt(answer)
+}
+
+// take returns the lists, in exchange for some that have been emptied.
+func (a *securedAnswers) take(emptied []*answerList) []*answerList {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	taken := a.lists
+	a.lists = emptied[:0]
+	for _, list := range taken {
+		list.to.secured = nil
+	}
+	return taken
+}
+
+// signSecured signs what SignSoon is given, until ctx ends.
+func (c *Committer) signSecured(ctx context.Context) {
+	signer := c.newSigner()
+	var lists []*answerList
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.secured.wake:
+		}
+		began := time.Now()
+		lists = c.secured.take(lists)
+		signer.signAndAnswer(lists, uint8(c.lastLoad.Load()), 0)
+		for _, list := range lists {
+			list.empty()
+		}
+		time.Sleep(signEvery - time.Since(began))
+	}
+}
+
+// A signer turns lists of answers into receipts. It belongs to one goroutine.
+type signer struct {
+	config *Config
+	words  *wordSigner
+	leaves []chain.Hash
+	tree   merkle.Tree
+}
+
+func (c *Committer) newSigner() signer { return signer{config: &c.config, words: &c.words} }
+
+// signAndAnswer signs one tree for as many lists as it can hold (R10), until all are answered.
+func (s *signer) signAndAnswer(lists []*answerList, load uint8, keptDelay time.Duration) {
+	for len(lists) > 0 {
+		count := s.collectLeaves(lists)
+		cluster := s.config.Cluster() // before the clock is read, so that the file was in force by that time
+		ack := wire.Ack{Commit: s.signLeaves(cluster, load)}
+		toFlush := make([]*Outbox, 0, count)
+		for _, list := range lists[:count] {
+			if len(list.receiptIDs) > 0 {
+				first := int(ack.First)
+				ack.IDs = list.receiptIDs
+				ack.Proof = s.tree.AppendProof(ack.Proof[:0], first, first+len(list.receiptIDs))
+				list.to.queueFile(cluster) // a host counts the receipts only if it knows that file's keys (R30)
+				list.to.Queue(&ack)
+				ack.First += uint32(len(list.receiptIDs))
+				toFlush = append(toFlush, list.to)
+			}
+			for _, held := range list.words {
+				s.words.add(list.to, held)
+			}
+			if len(list.keptIDs) > 0 {
+				sendKept(list.to, list.keptIDs, keptDelay)
+			}
+		}
+		flushAll(toFlush)
+		lists = lists[count:]
+	}
+}
+
+// collectLeaves takes the hashes of as many lists as fit into one tree, and says how many.
+func (s *signer) collectLeaves(lists []*answerList) (count int) {
+	s.leaves = s.leaves[:0]
+	for _, list := range lists {
+		if len(s.leaves)+len(list.hashes) > chain.MaxCommit {
+			break
+		}
+		s.leaves = append(s.leaves, list.hashes...)
+		count++
+	}
+	return count
+}
+
+// signLeaves builds the tree over the leaves, if there are any, and signs its root.
+func (s *signer) signLeaves(cluster *trust.Cluster, load uint8) chain.Commit {
+	signed := chain.Commit{
+		ClusterVersion: cluster.Version,
+		Server:         uint8(s.config.Server),
+		Time:           s.config.Now().UnixMicro(),
+		Size:           uint32(len(s.leaves)),
+		Load:           load,
+		Keys:           cluster.KeysDigest(),
+	}
+	if len(s.leaves) > 0 {
+		s.tree.Rebuild(s.leaves)
+		signed.Sign(cluster.ID(), s.tree.Root(), s.config.Key)
+	}
+	return signed
+}
+
+// sendKept answers backfill. An emitter sends more only once it hears this, so the
+// delay is what keeps backfill behind live writes (R17).
+func sendKept(to *Outbox, ids []uint64, delay time.Duration) {
+	time.AfterFunc(delay, func() { to.Send(&wire.Kept{IDs: ids}) })
+}

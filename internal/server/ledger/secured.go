@@ -1,0 +1,194 @@
+package ledger
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/shardwitness/shardwitness/internal/server/commit"
+	"github.com/shardwitness/shardwitness/internal/server/price"
+	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// This file holds back the receipts for a marked record until seven servers have stored it (R41). However the
+// record has come, a receipt has two ways out: settleOwed, and answerRepeat for what that has found secured before.
+
+var errNotSecured = &wire.Error{Code: wire.CodeLater, Text: "fewer than seven servers have stored this"}
+
+// owedReceipts are those for one record that is stored or queued. The stream's lock guards them.
+type owedReceipts struct {
+	epoch        *EpochState
+	writer       writer
+	answers      []commit.Answer
+	firstAnswers [1]commit.Answer
+}
+
+var spareOwed = sync.Pool{New: func() any { return new(owedReceipts) }}
+
+func (o *owedReceipts) warm() { prefetch.Value(o.epoch) }
+
+// owe adds a receipt to those that wait until a ballot's record is secured. As in addAnswer, the oldest makes room.
+func (s *StreamState) owe(b *Ballot, e *EpochState, from writer, answer *commit.Answer) {
+	if b.owed == nil {
+		b.owed = spareOwed.Get().(*owedReceipts)
+		*b.owed = owedReceipts{epoch: e, writer: from, answers: b.owed.firstAnswers[:0]}
+		b.isWaiting.Store(true)
+		e.waitingOffers++
+		s.unsecured = append(s.unsecured, b)
+		s.addWaitingBytes(price.RequestMemory)
+	}
+	o := b.owed
+	if len(o.answers) == maxAnswersOfOffer {
+		s.ledger.putOff(&o.answers[0], errRepeated)
+		o.answers = o.answers[1:]
+	}
+	o.answers = append(o.answers, *answer)
+}
+
+// answerRepeat is for an offer of a record that is held. Holding it shows only that it was agreed. So unless
+// memory says that it is secured, the peers are asked. The error may be a *Crowded.
+func (s *StreamState) answerRepeat(e *EpochState, offer *Offer, burst *Burst) error {
+	answer := offer.Answer
+	if e.secured.has(offer.Vote.Position.Index) {
+		answer.NeedsSecuring = false
+	}
+	if !answer.NeedsSecuring {
+		s.ledger.committer.Add(nil, &answer)
+		return nil
+	}
+
+	from := writer{enrollment: offer.Enrollment, clusterVersion: burst.Cluster.Version}
+	for _, b := range s.unsecured {
+		if b.vote.Name == offer.Vote.Name && b.owed.epoch == e {
+			s.owe(b, e, from, &answer)
+			return nil
+		}
+	}
+	if !s.hasRoomToWait(offer) {
+		return s.crowding(burst.Uptime)
+	}
+	if s.waitingBytes == 0 {
+		s.movedAt = burst.Uptime
+	}
+	b := &Ballot{vote: offer.Vote, stream: s, origin: unvoted, isKnownAsMarked: true}
+	b.vote.Stream = s.id
+	s.owe(b, e, from, &answer)
+	s.ledger.syncing.add(b, e.lastGroup)
+	return nil
+}
+
+// settleOwed carries out a decision about a ballot whose record is stored or queued.
+func (s *StreamState) settleOwed(d decision, now *storing) {
+	b, o := d.ballot, d.ballot.owed
+	switch {
+	case d.state == agreed:
+	case !b.IsStored():
+		// It has expired while it waited for this server's own disk. Its time begins again once it is synced.
+	case d.state == expired:
+		s.putOffOwed(b, errNotSecured)
+	case o.epoch.isStale || o.epoch.IsUnloaded():
+		s.putOffOwed(b, ErrNeedCheckpoint) // the disk may have lost it
+	case o.writer.isRevoked(now.cluster) || s.checkCut(b.vote.Position.Epoch, nil) != nil:
+		s.putOffOwed(b, errOvertaken)
+	default:
+		o.epoch.secured.add(b.vote.Position.Index)
+		for i := range o.answers {
+			s.ledger.committer.SignSoon(&o.answers[i])
+		}
+		s.movedAt = now.uptime
+		s.endOwing(b)
+	}
+}
+
+func (s *StreamState) putOffOwed(b *Ballot, reason *wire.Error) {
+	for i := range b.owed.answers {
+		s.ledger.putOff(&b.owed.answers[i], reason)
+	}
+	s.endOwing(b)
+}
+
+func (s *StreamState) endOwing(b *Ballot) {
+	o := b.owed
+	b.owed = nil
+	b.isWaiting.Store(false)
+	o.epoch.waitingOffers--
+	at := slices.Index(s.unsecured, b)
+	s.unsecured = slices.Delete(s.unsecured, at, at+1)
+	s.addWaitingBytes(-price.RequestMemory)
+	*o = owedReceipts{}
+	spareOwed.Put(o)
+}
+
+// An indexSet has a bit for each index of an epoch.
+type indexSet []uint64
+
+func (s indexSet) has(index uint32) bool {
+	return int(index/64) < len(s) && s[index/64]&(1<<(index%64)) != 0
+}
+
+func (s *indexSet) add(index uint32) {
+	for int(index/64) >= len(*s) {
+		*s = append(*s, 0)
+	}
+	(*s)[index/64] |= 1 << (index % 64)
+}
+
+// syncingBallots are those whose records are on their way to the disk.
+type syncingBallots struct {
+	wake chan struct{} // has an element if there are any, unless AwaitStored is seeing to them
+
+	mu      sync.Mutex
+	ballots []syncingBallot
+}
+
+type syncingBallot struct {
+	ballot *Ballot
+	group  uint64
+}
+
+// add takes a ballot whose record, and its checkpoint, are durable with the given commit.
+func (s *syncingBallots) add(b *Ballot, group uint64) {
+	b.storedIn.Store(group + 1)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.ballots) == 0 {
+		signal(s.wake)
+	}
+	s.ballots = append(s.ballots, syncingBallot{ballot: b, group: group})
+}
+
+// AwaitStored appends the ballots whose records have been synced since the last call, and waits if there are none.
+// Only one goroutine may call it.
+func (l *Ledger) AwaitStored(ctx context.Context, stored []*Ballot) ([]*Ballot, error) {
+	s := &l.syncing
+	select {
+	case <-s.wake:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	s.mu.Lock()
+	oldest := s.ballots[0].group
+	s.mu.Unlock()
+	if err := l.committer.AwaitDurable(oldest); err != nil {
+		return nil, err
+	}
+
+	lastDurable := l.committer.LastDurable()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	left := s.ballots[:0]
+	for _, next := range s.ballots {
+		if next.group <= lastDurable {
+			stored = append(stored, next.ballot)
+		} else {
+			left = append(left, next)
+		}
+	}
+	clear(s.ballots[len(left):])
+	s.ballots = left
+	if len(left) > 0 {
+		signal(s.wake)
+	}
+	return stored, nil
+}
