@@ -305,9 +305,7 @@ func (o *Outbox) Held(r *Route, id uint64, words []chain.Word, now time.Time) {
 		o.takeWords(&o.hosts[q.Host], words, now)
 	}
 	c := o.answered(r, id, Challenge)
-	if c != nil && c.probe != nil {
-		o.takeProbesAnswer(c, words, now)
-	} else if c != nil {
+	if c != nil {
 		o.takeFreshWords(c, words, now)
 	}
 }

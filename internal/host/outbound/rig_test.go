@@ -31,12 +31,19 @@ func hashOf(number int) (hash chain.Hash) {
 	return hash
 }
 
-// commits has one real commit of each server, over every hash that a rig makes.
-var commits = sync.OnceValue(func() (checked [disperse.Servers]*quorum.Checked) {
+// These have one real commit of each server, over every hash that a rig makes, or over the names for those.
+var (
+	commitsOfHashes = sync.OnceValue(func() [disperse.Servers]*quorum.Checked { return signAll(false) })
+	commitsOfNames  = sync.OnceValue(func() [disperse.Servers]*quorum.Checked { return signAll(true) })
+)
+
+func signAll(isMarked bool) (checked [disperse.Servers]*quorum.Checked) {
 	world := fixture.New()
 	hashes := make([]chain.Hash, mostItems)
 	for number := range hashes {
-		hashes[number] = hashOf(number)
+		var header chain.SignedHeader
+		header.Fingerprint = hashOf(number)
+		hashes[number] = header.ReceiptHash(isMarked)
 	}
 	root := merkle.Build(hashes).Root()
 	for server := range checked {
@@ -45,10 +52,14 @@ var commits = sync.OnceValue(func() (checked [disperse.Servers]*quorum.Checked) 
 		checked[server], _ = quorum.Check(world.Cluster, server, quorum.SignedCommit{Commit: commit}, hashes)
 	}
 	return checked
-})
+}
 
 func receiptsFor(it *Item, signers disperse.Set) (receipts []quorum.Receipt) {
 	number := int(binary.BigEndian.Uint64(it.Header.Fingerprint[:]))
+	commits := commitsOfHashes
+	if it.Checkpoint.Marked && !it.IsCheckpoint() {
+		commits = commitsOfNames
+	}
 	for server := range signers.All() {
 		receipts = append(receipts, commits()[server].Receipt(number))
 	}
@@ -61,6 +72,8 @@ type rig struct {
 	box      *Outbox
 	now      time.Time
 	reviewAt time.Time
+
+	isUnmarked bool // the epochs that it opens
 
 	hosts   []rigHost
 	made    int // items, from which their fingerprints are made
@@ -91,6 +104,13 @@ func newRig(t *testing.T, hosts, relays int) *rig {
 	}
 	r.box.RelaysListed(r.relays, r.now)
 	r.review()
+	return r
+}
+
+// newUnmarkedRig is newRig for a cluster that has yet to be switched to agreement.
+func newUnmarkedRig(t *testing.T, hosts, relays int) *rig {
+	r := newRig(t, hosts, relays)
+	r.isUnmarked = true
 	return r
 }
 
@@ -130,7 +150,7 @@ func (r *rig) newHash() chain.Hash {
 // checkpoint spools a checkpoint whose key is not erased yet, unless it is of epoch 1.
 func (r *rig) checkpoint(host int, epoch uint32) *Item {
 	h := &r.hosts[host]
-	h.checkpoint = &Checkpoint{Epoch: epoch, Hash: r.newHash(), Encoded: make([]byte, 2000)}
+	h.checkpoint = &Checkpoint{Epoch: epoch, Hash: r.newHash(), Marked: !r.isUnmarked, Encoded: make([]byte, 2000)}
 	h.index = 0
 	it := &Item{Host: host, Checkpoint: h.checkpoint}
 	it.Header.Fingerprint = h.checkpoint.Hash
@@ -208,8 +228,7 @@ func (r *rig) vouch(route *Route, challenge Request) {
 	}
 	var last *Item
 	for _, it := range r.box.hosts[challenge.Host].unsettled {
-		isProbe := len(challenge.Items) == 0
-		if it.Checkpoint != challenge.Checkpoint || isProbe {
+		if it.Checkpoint != challenge.Checkpoint {
 			continue
 		}
 		if !r.signed[it] {

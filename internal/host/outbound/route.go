@@ -91,7 +91,6 @@ type request struct {
 	queued      int64         // of an offer: the bytes that its host had open on the route, with its own
 	queuedSince time.Time     // of an offer: when the route's oldest open one was made
 	inquiry     *inquiry      // of a challenge
-	probe       *probe        // of one that belongs to no inquiry
 }
 
 func (q *request) isOpen() bool { return !q.isClosed && q.route.open != nil }
@@ -157,31 +156,6 @@ func (o *Outbox) closeRequest(q *request) {
 		r.resendings[q.Server].writtenBytes -= q.size
 		o.wake(r)
 	}
-}
-
-func (r *Route) countChallenge(q *request, change int) {
-	if q.Kind != Challenge {
-		return
-	}
-	for server := range q.Servers.All() {
-		r.openChallenges[server] += change
-	}
-}
-
-// roomForChallenges returns the servers that have fewer than so many open, or none unless seven have.
-//
-// A word counts only if it comes in time. If thousands of hosts challenged the servers at once, all
-// words would come too late, and the hosts would ask again for ever. So some are served, and the rest wait here.
-func (r *Route) roomForChallenges(most int) (servers disperse.Set) {
-	for server, open := range r.openChallenges {
-		if open < most {
-			servers = servers.With(server)
-		}
-	}
-	if servers.Len() < disperse.Quorum {
-		return 0
-	}
-	return servers
 }
 
 // answered closes the request that an answer names. It returns nil if no such request has been

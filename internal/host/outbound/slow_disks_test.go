@@ -90,18 +90,24 @@ func TestAHostKeepsPaceAlthoughTheDisksAreSlow(t *testing.T) {
 	}
 }
 
-// R36. The link carries a quarter of what the host writes, so a probe must not pass it off as clear.
+// The link carries a quarter of what the host writes. In an unmarked epoch its challenges must still come back
+// in time (R36). In a marked one the queue may be twice as long as the save of one batch alone.
 func TestSlowDisksDoNotMakeAHostOverfillANarrowLink(t *testing.T) {
 	t.Parallel()
 	for _, sync := range []time.Duration{time.Second, 3 * time.Second, 10 * time.Second} {
-		t.Run(fmt.Sprint(sync), func(t *testing.T) {
-			t.Parallel()
-			d := newSlowDisks(t, 0, sync, 20<<10)
-			d.box.main.feeds[0] = feed{}
-			d.write(10, 40<<10)
-			if d.longestQueue > quorum.FreshFor-challengeAgainAfter {
-				t.Errorf("the link had a queue of %v", d.longestQueue)
-			}
-		})
+		alone := 2100*time.Millisecond + 3*sync
+		for isUnmarked, limit := range map[bool]time.Duration{true: quorum.FreshFor - challengeAgainAfter, false: 2 * alone} {
+			t.Run(fmt.Sprint(sync, " unmarked ", isUnmarked), func(t *testing.T) {
+				t.Parallel()
+				d := newSlowDisks(t, 0, sync, 20<<10)
+				d.isUnmarked = isUnmarked
+				d.hosts[0].checkpoint.Marked = !isUnmarked
+				d.box.main.feeds[0] = feed{}
+				d.write(10, 40<<10)
+				if d.longestQueue > limit {
+					t.Errorf("the link had a queue of %v", d.longestQueue)
+				}
+			})
+		}
 	}
 }

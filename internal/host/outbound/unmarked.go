@@ -10,7 +10,8 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 )
 
-// This file is the host's half of R36: a receipt must not outlive the disk that gave it.
+// This file is only for unmarked epochs (R37), whose servers sign as soon as they have stored a record. It is
+// the host's half of R36: such a receipt must not outlive the disk that gave it.
 //
 // An item is saved only while seven servers have shown, within quorum.FreshFor, that they hold it.
 // Nobody can know its fingerprint before it is first offered, so receipts that follow soon on
@@ -295,7 +296,6 @@ func (o *Outbox) takeFreshWords(c *request, words []chain.Word, now time.Time) {
 		}
 	}
 	if savedSome {
-		c.route.feeds[c.Host].probing.noteWords(now.Sub(c.since), now)
 		o.settleInOrder(h, now)
 	}
 	if savedSome || wasCrowdedOut {
@@ -341,3 +341,28 @@ func ownRanges(c *request, word *chain.Word) (own []chain.Range) {
 }
 
 func byPosition(it *Item, p chain.Position) int { return it.Position().Compare(p) }
+
+func (r *Route) countChallenge(q *request, change int) {
+	if q.Kind != Challenge {
+		return
+	}
+	for server := range q.Servers.All() {
+		r.openChallenges[server] += change
+	}
+}
+
+// roomForChallenges returns the servers that have fewer than so many open, or none unless seven have.
+//
+// A word counts only if it comes in time. If thousands of hosts challenged the servers at once, all
+// words would come too late, and the hosts would ask again for ever. So some are served, and the rest wait here.
+func (r *Route) roomForChallenges(most int) (servers disperse.Set) {
+	for server, open := range r.openChallenges {
+		if open < most {
+			servers = servers.With(server)
+		}
+	}
+	if servers.Len() < disperse.Quorum {
+		return 0
+	}
+	return servers
+}

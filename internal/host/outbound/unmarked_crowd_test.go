@@ -11,7 +11,7 @@ import (
 
 // withStaleHosts returns a rig whose hosts each have an item that has just got its receipts too late.
 func withStaleHosts(t *testing.T, hosts int) *rig {
-	r := newRig(t, hosts, 0)
+	r := newUnmarkedRig(t, hosts, 0)
 	r.box.Connected(r.box.main)
 	for host := range hosts {
 		r.open(host, 2)

@@ -13,7 +13,7 @@ import (
 // withStaleBatch returns a rig whose routes are connected, and a batch whose receipts have just
 // come too late by the main route.
 func withStaleBatch(t *testing.T, relays int) (*rig, *Item) {
-	r := newRig(t, 1, relays)
+	r := newUnmarkedRig(t, 1, relays)
 	for route := range r.box.routes() {
 		r.box.Connected(route)
 	}
@@ -48,7 +48,7 @@ func (r *rig) answer(route *Route, requests []Request, servers disperse.Set, las
 func TestReceiptsSufficeOnlySoonAfterTheFirstOffer(t *testing.T) {
 	t.Parallel()
 	for took, isSaved := range map[time.Duration]bool{quorum.FreshFor - time.Millisecond: true, quorum.FreshFor: false} {
-		r := newRig(t, 1, 0)
+		r := newUnmarkedRig(t, 1, 0)
 		r.open(0, 2)
 		offer := r.requests(r.box.main)[0]
 
@@ -67,7 +67,7 @@ func TestReceiptsSufficeOnlySoonAfterTheFirstOffer(t *testing.T) {
 // R36. Nothing says when an earlier run let it out.
 func TestWhatAnEarlierRunLeftIsSavedOnlyBySevenWords(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1, 0)
+	r := newUnmarkedRig(t, 1, 0)
 	items := []*Item{r.checkpoint(0, 1), r.batch(0, 1000), r.batch(0, 1000)}
 	r.save(r.box.main, r.requests(r.box.main)...)
 	challenges := r.requests(r.box.main)
@@ -194,7 +194,7 @@ func TestOffersMakeWayForChallengesThatCameTooLate(t *testing.T) {
 func TestARouteIsGivenOnlyWhatItCanCarryInTime(t *testing.T) {
 	t.Parallel()
 	const size, eachTakes = 16 << 10, 500 * time.Millisecond
-	r := newRig(t, 1, 0)
+	r := newUnmarkedRig(t, 1, 0)
 	r.open(0, 2)
 	for range 200 {
 		r.batch(0, size)
@@ -236,7 +236,7 @@ func TestSlowWordsThatAreOutOfStepStillSave(t *testing.T) {
 func TestTheStopsOfABacklogAreSavedWithoutAPause(t *testing.T) {
 	t.Parallel()
 	const runs = 20
-	r := newRig(t, 1, 0)
+	r := newUnmarkedRig(t, 1, 0)
 	r.box.Resumed(0, runs)
 	var items []*Item
 	for epoch := range uint32(runs) {

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 )
 
@@ -25,7 +24,7 @@ type slowUplink struct {
 
 // withBacklogOnSlowUplink returns one whose host has yet to save so many batches of an earlier run.
 func withBacklogOnSlowUplink(t *testing.T, bytesPerSecond int64, batches int) *slowUplink {
-	l := &slowUplink{rig: newRig(t, 1, 0), bytesPerSecond: bytesPerSecond}
+	l := &slowUplink{rig: newUnmarkedRig(t, 1, 0), bytesPerSecond: bytesPerSecond}
 	l.lastSave = l.now
 	l.checkpoint(0, 1)
 	for range batches {
@@ -181,9 +180,7 @@ func TestAHostWithLargeBatchesKeepsPaceAlthoughSavesAreLate(t *testing.T) {
 func TestAHostWithLargeBatchesKeepsPaceAlthoughEverySaveTakesFiveSeconds(t *testing.T) {
 	t.Parallel()
 	n := writeLargeBatches(t, 40<<10, 40*time.Second, 5*time.Second)
-	knownbug.Expect(t, "after an outage, a backlog of large batches grows while every save takes five seconds", func(t testing.TB) {
-		n.checkWaits(t, 2*time.Minute)
-	})
+	n.checkWaits(t, 2*time.Minute)
 }
 
 func TestAHostKeepsPaceAlthoughEverySaveTakesNineSeconds(t *testing.T) {
@@ -191,9 +188,7 @@ func TestAHostKeepsPaceAlthoughEverySaveTakesNineSeconds(t *testing.T) {
 	n := newNetwork(t, 0)
 	n.setTimes(map[string]time.Duration{direct: 9 * time.Second})
 	n.write(5 * time.Minute)
-	knownbug.Expect(t, "a host's backlog grows while every save takes nine seconds", func(t testing.TB) {
-		n.checkWaits(t, 2*time.Minute)
-	})
+	n.checkWaits(t, 2*time.Minute)
 }
 
 // R32. All saves are late, and the host has gone direct with a backlog. Then that route alone fails.
@@ -215,4 +210,15 @@ func TestAHostLeavesADirectRouteThatFailsForARelayThatIsLate(t *testing.T) {
 			}
 		})
 	}
+}
+
+// R41. Neither late receipts nor those for what an earlier run has left need any word.
+func TestReceiptsOfAnyAgeSaveAMarkedItem(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 0)
+	items := []*Item{r.checkpoint(0, 1), r.batch(0, 1000), r.open(0, 2), r.batch(0, 1000)}
+	offers := r.requests(r.box.main)
+	r.pass(time.Hour)
+	r.save(r.box.main, offers...)
+	r.expectSaved(items...)
 }
