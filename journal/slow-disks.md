@@ -17,6 +17,8 @@ nothing is remembered of one that leaves within half a second. A client that cha
 
 ## The window
 
+[R41](secured-receipts.md) has since replaced the probes of this section. Commit d01c7c21 has them.
+
 A host kept open only what a route had saved in 8 s, so that its challenges would come back within R36's ten. It took every late save for a full link.
 
 - **Thirty seconds for R36** passes the old tests, and moves the cliff. It adds 30 s to every probation.

@@ -1,8 +1,7 @@
 # While every message takes over eight seconds, a host's backlog grows
 
-Open for a route that delays even the smallest message. Fixed for [slow disks](../slow-disks.md), and for HTTP and OTLP clients.
-
-**Kind.** Writes can stop.
+Fixed. [Receipts of a marked epoch do not expire](../secured-receipts.md), so its window has no cap of eight seconds. The rest of this entry is from before that, and still describes
+a cluster that has not switched to agreement. A route still has at most 4 MiB open, or 128 batches at a relay.
 
 **Effect.** While even a small message takes over eight seconds to the servers and back, or over four with large batches, a host's backlog can grow. So it can if it writes more than about 2 MiB in the time of one save.
 
@@ -53,6 +52,6 @@ With 3 s, `status` stayed quick, and the RELP requests that were answered took 8
 We left the 5 s alone. OpenTelemetry's exporters give up after 10 s and send again, so a longer wait would put more copies into the spool, and would still not cover such saves.
 
 **Tests.** `TestAHostWithLargeBatchesKeepsPaceAlthoughSavesAreLate`, `TestAHostDoesNotOverfillTheSlowestLinksAgainAndAgain`, `TestAHostKeepsPaceAlthoughEverySaveTakesSixSeconds` and `TestAHostLeavesADirectRouteThatFailsForARelayThatIsLate`. `TestAHostKeepsPaceAlthoughEverySaveTakesNineSeconds` and
-`TestAHostWithLargeBatchesKeepsPaceAlthoughEverySaveTakesFiveSeconds` are expected to fail.
+`TestAHostWithLargeBatchesKeepsPaceAlthoughEverySaveTakesFiveSeconds` failed until R41.
 
 **Found by** someone whom this entry did not record when it was written.
