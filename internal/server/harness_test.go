@@ -84,7 +84,7 @@ func underBothRules(t *testing.T, test func(*testing.T, *bench)) {
 	t.Run("unmarked", func(t *testing.T) { test(t, newBench(t).withoutAgreement()) })
 }
 
-// echoFor has the peers of a server echo whatever it votes for from now on, whether or not they run.
+// echoFor has the peers of a server echo and store whatever it votes for from now on, whether or not they run.
 // So a test can offer a record to one server, and get its receipt. The tests of real echoes have no bench.
 func (b *bench) echoFor(server int) {
 	b.echoing[server].once.Do(func() { close(b.echoing[server].begun) })

@@ -120,6 +120,17 @@ func (s *StreamState) endOwing(b *Ballot) {
 	spareOwed.Put(o)
 }
 
+// Unsecured returns the stored records whose receipts wait for the peers. It leaves out streams that are locked.
+func (l *Ledger) Unsecured() (ballots []*Ballot) {
+	for _, s := range l.all() {
+		if s.mu.TryLock() {
+			ballots = append(ballots, s.unsecured...)
+			s.mu.Unlock()
+		}
+	}
+	return slices.DeleteFunc(ballots, func(b *Ballot) bool { return !b.IsStored() })
+}
+
 // An indexSet has a bit for each index of an epoch.
 type indexSet []uint64
 
