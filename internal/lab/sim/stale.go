@@ -28,11 +28,15 @@ func (w *world) outliveDisk() {
 		isSignedByItAlone := func(it *item) bool {
 			return it.written.After(began) && w.signersOf(it) == disperse.Set(0).With(n.index)
 		}
-		if !w.await(quorum.FreshFor/2, func() bool { return slices.ContainsFunc(w.record.items, isSignedByItAlone) }) {
+		hasSigned := w.await(quorum.FreshFor/2, func() bool { return slices.ContainsFunc(w.record.items, isSignedByItAlone) })
+		// With agreement it should only have stored what was written meanwhile (R41).
+		isNew := func(it *item) bool { return it.written.After(began) }
+		mayHaveStored := w.cluster.Agreement && slices.ContainsFunc(w.record.items, isNew)
+		if !hasSigned && !mayHaveStored {
 			reachSix()
 			return
 		}
-		f.announce("%s alone has signed for something, and starts with an empty disk", n.name)
+		f.announce("%s alone could store something, and starts with an empty disk", n.name)
 		defer w.cutOffFromHosts([]*node{n})()
 		n.kill()
 		n.noteLoss()
