@@ -2,7 +2,7 @@
 
 **Part.** Saving.
 
-**Subject.** Why starved servers put off a long backlog of one host, which is not mended.
+**Subject.** Why starved servers put off a long backlog of one host.
 
 ## How it showed
 
@@ -23,9 +23,9 @@ Under the race detector, beside other tests, all three traced runs had offers ex
 
 That the lock is why the answers were silent is read from the code, and was not measured.
 
-## What was done, and what to try
+## What was done
 
-The product is unchanged. The test's case with agreement now runs on the fake clock, with the same offers and checks, so it no longer shows this. Its subject is what a rebuild makes of unsigned headers.
+At first the product was left unchanged, and the test's case with agreement moved to the fake clock, with the same offers and checks. Its subject is what a rebuild makes of unsigned headers.
 
-A peer should answer all of one stream's batches under one taking of the lock. Answers to different askings could also count together while each is fresh. To see the fault again, give that case `marked.ownSite`,
-and run it under the race detector on a busy machine.
+Both causes are now removed. A peer answers all that memory shows of one stream under one taking of the lock: `TestAQuestionAboutABusyStreamIsAnsweredInOneTurn`. It still lets go after each read of the disk,
+or a liar's questions could hold up a host's writes for 100 ms at a time. And each peer's newest answer counts for as long as it is fresh: `TestAnswersToDifferentAskingsCountTogetherWhileTheyAreFresh`.

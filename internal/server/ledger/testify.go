@@ -37,8 +37,8 @@ func (l *Ledger) StandingsAtOnce(q *wire.AskEchoes, answer []agree.Standing, bil
 	return rest
 }
 
-// StandingsOfStream answers for one stream of that rest. It takes the lock once, since the wait for a busy
-// stream's can be long. All that memory shows is then answered, whatever is left of the allowance.
+// StandingsOfStream answers for one stream of that rest. The wait for a busy stream's lock can be long.
+// So all that memory shows is answered under one taking of it, whatever is left of the allowance.
 func (l *Ledger) StandingsOfStream(q *wire.AskEchoes, indexes []int, answer []agree.Standing, allowance ReadAllowance) {
 	s := l.Stream(q.Votes[indexes[0]].Stream)
 	s.mu.Lock()
@@ -46,7 +46,11 @@ func (l *Ledger) StandingsOfStream(q *wire.AskEchoes, indexes []int, answer []ag
 	for _, i := range indexes {
 		var bill budget.Work
 		answer[i], _ = s.standing(&q.Votes[i], q.IsMarked(i), allowance.MayRead(), &bill) // what cannot be read is not echoed
-		allowance.Spend(bill)
+		if bill > 0 {
+			allowance.Spend(bill)
+			s.mu.Unlock() // so that a liar's many reads do not hold up the stream's writes all at once
+			s.mu.Lock()
+		}
 	}
 }
 

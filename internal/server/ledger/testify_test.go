@@ -18,7 +18,7 @@ func TestAVoteFromTheFileIsVouchedForAsSoonAsItIsListed(t *testing.T) {
 	if holding := b.Has(&filed.vote, &bill); holding != agree.HasVote {
 		t.Errorf("a peer that is refilled is told %v", holding)
 	}
-	if standing, err := b.Standing(&filed.vote, true, &bill); standing != agree.Silent || err != nil {
+	if standing, err := b.Stream(filed.vote.Stream).standing(&filed.vote, true, true, &bill); standing != agree.Silent || err != nil {
 		t.Errorf("it is echoed before it is synced again: %v, %v", standing, err)
 	}
 }
