@@ -77,10 +77,13 @@ func (s *Store) unlistDropped() {
 		return
 	}
 	for _, f := range dropped {
-		// An older catalogue may have named a segment that has since been put back.
+		// An older catalogue may have named a segment that has since been put back. One that
+		// came back during the removal would have the same id, and lose its new rows.
+		s.adopting.Lock()
 		if s.view.Load().byID[f.id] == nil && s.ctx.Err() == nil {
 			s.unlist(f)
 		}
+		s.adopting.Unlock()
 	}
 }
 
