@@ -28,7 +28,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | Saving | |
 |---|---|
 | [baseline.md](baseline.md) | The version that all others are measured against |
-| [declared-rate.md](declared-rate.md) | Each input declares its rate, and nothing is guessed from its history |
+| [declared-rate.md](declared-rate.md) | Each input declares its rate, or has the one that it has proven |
 | [emitter-cost.md](emitter-cost.md) | Busy, idle and quiet emitters, and servers that come back |
 | [emitter.md](emitter.md) | The spool, erasing keys, and speed |
 | [fifth-of-the-fleet.md](fifth-of-the-fleet.md) | The linger, relays on the servers' machines, and 40,000 idle emitters, on real machines |
@@ -42,17 +42,20 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [linger.md](linger.md) | How long a batch waits |
 | [one-machine.md](one-machine.md) | Where the write path's CPU goes |
 | [one-owner-for-sending.md](one-owner-for-sending.md) | The emitter's sending as a state machine, and receipts checked by the standard library |
+| [outages.md](outages.md) | Keeping a fleet on its relays through an outage |
 | [overload.md](overload.md) | Why hosts sent copies when a server was too slow, and what stopped them |
 | [real-machines.md](real-machines.md) | 40,000 hosts, three sites, and the knee |
 | [relays-in-the-lab.md](relays-in-the-lab.md) | Why a revoked relay is not listed, hostile relays that wrap the real one, and what a whole emitter costs |
 | [relays.md](relays.md) | Relays: one fanout for them and for emitters, and words in place of ten receipts |
 | [routes.md](routes.md) | How a host chooses among relays, hedges, goes direct and keeps its margin |
+| [secured-receipts.md](secured-receipts.md) | Why a save takes a second round among the servers, what that costs, and what it let the host drop |
 | [server-cost.md](server-cost.md) | A cold server's first checkpoints, words, the bytes of an offer, and why the servers' CPU on peak misses its target |
+| [sharing.md](sharing.md) | How hosts share a relay and its connections |
 | [slow-disks.md](slow-disks.md) | Slow disks cost time, and neither copies nor a growing backlog |
 | [small-machines.md](small-machines.md) | The fleet on 237 machines: overload, faults at half the rate, an absence, and restarts |
 | [spools-on-one-disk.md](spools-on-one-disk.md) | Why a thousand whole emitters on one machine were slow, and what a spool's sync costs |
 | [stalls.md](stalls.md) | What a host does when its saves stall |
-| [starved-agreement.md](starved-agreement.md) | Why starved servers put off a long backlog of one host, which is not mended |
+| [starved-agreement.md](starved-agreement.md) | Why starved servers put off a long backlog of one host |
 | [tricks.md](tricks.md) | What each trick on the runtime is worth, and which stay |
 
 | Keeping | |
@@ -88,6 +91,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 
 | Rebuilding | |
 |---|---|
+| [exhibits.md](exhibits.md) | Proving single lines without giving away their epochs' secrets |
 | [filling-eight-cores.md](filling-eight-cores.md) | Tuning the fleet's rebuild, and what did not make one host faster |
 | [fleet-tools.md](fleet-tools.md) | Listing and auditing 40,000 hosts |
 | [history.md](history.md) | Ninety days of one host |
@@ -124,6 +128,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [promise-check-after-agreement.md](promise-check-after-agreement.md) | The promise check after agreement |
 | [race.md](race.md) | Why the race detector made clusters crawl |
 | [review.md](review.md) | A review of the cryptography and the quorum rules |
+| [scale-model.md](scale-model.md) | A scale model of the fleet |
 | [second-verifier.md](second-verifier.md) | A verifier from the documents alone |
 | [siege.md](siege.md) | The siege on machines of its own, and the three things that an attacker could still set off |
 | [simulator.md](simulator.md) | Real programs in one bubble, repeating bit for bit |

@@ -6,50 +6,38 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 
 | Open, in whole or in part | |
 |---|---|
-| [clock-ahead-puts-off-expiry.md](clock-ahead-puts-off-expiry.md) | Four clocks that were ahead put off a life's expiry |
-| [default-allowance-is-large.md](default-allowance-is-large.md) | Thirty stolen hosts may write as much as a whole fleet |
-| [empty-batch-ends-a-window.md](empty-batch-ends-a-window.md) | A copy's empty batch with a late time ends a window |
-| [ended-grant-and-clocks-set-back.md](ended-grant-and-clocks-set-back.md) | An ended grant works again where most clocks are set back |
 | [floods-share-a-full-link.md](floods-share-a-full-link.md) | A flood gets a quarter of a link that the other hosts alone would fill |
-| [frozen-host-counts-stale-receipts.md](frozen-host-counts-stale-receipts.md) | A host that is frozen with its clocks can count stale receipts |
 | [future-time-keeps-later-periods-open.md](future-time-keeps-later-periods-open.md) | One entry with a future time keeps later periods open after its life has ended |
-| [handshakes-keep-hosts-from-a-relay.md](handshakes-keep-hosts-from-a-relay.md) | Handshakes from thousands of addresses keep new hosts from a relay |
 | [held-back-life-is-not-repaired.md](held-back-life-is-not-repaired.md) | A server whose disk is nearly full stays behind on a life that it holds back |
-| [journal-memory-removed-before-a-flush.md](journal-memory-removed-before-a-flush.md) | Journal records that leave the memory unseen can go without a finding |
 | [killed-starts.md](killed-starts.md) | On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew |
 | [large-fetches-wait-in-line.md](large-fetches-wait-in-line.md) | Large fetches of many stolen hosts delay those of other hosts |
 | [last-room-of-the-cluster-file.md](last-room-of-the-cluster-file.md) | The cluster file's last room can be used up |
-| [late-saves-grow-a-backlog.md](late-saves-grow-a-backlog.md) | While every message takes over eight seconds, a host's backlog grows |
 | [liar-keeps-a-revoked-life-open.md](liar-keeps-a-revoked-life-open.md) | One liar keeps later windows open for a life that crashed and was revoked |
 | [liars-keep-servers-unsettled.md](liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
 | [life-between-rekeying-and-publishing.md](life-between-rekeying-and-publishing.md) | A life that ends between a re-keying and its publishing is not cut up to the date |
 | [life-number-given-out-again.md](life-number-given-out-again.md) | A restored authority can give a life's number out again |
-| [lost-bucket-is-not-forgotten.md](lost-bucket-is-not-forgotten.md) | A server that has lost its bucket keeps the indexes of what was in it |
-| [many-thieves-behind-a-relay.md](many-thieves-behind-a-relay.md) | Many stolen hosts behind one relay can slow its other hosts |
 | [own-link-taken-for-relays.md](own-link-taken-for-relays.md) | A host takes its own slow link for hostile relays |
-| [padded-message-hides-from-grep.md](padded-message-hides-from-grep.md) | A long journal message can hide from grep |
-| [patterns-log-comes-and-goes.md](patterns-log-comes-and-goes.md) | A pattern's log that comes and goes during a stop leaves no finding |
-| [relay-cannot-tell-a-host-from-thieves.md](relay-cannot-tell-a-host-from-thieves.md) | A crowded relay turns away the largest batch of a host that looks like the thieves |
 | [relay-draws-out-an-overload.md](relay-draws-out-an-overload.md) | After a long overload, a hostile main relay can stay slow for up to 30 s |
 | [relays-clocks-slow-repair.md](relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
 | [relays-keep-three-servers-unsettled.md](relays-keep-three-servers-unsettled.md) | Relays that deliver to seven servers keep the others unsettled under load |
 | [relays-that-save-a-little.md](relays-that-save-a-little.md) | Relays that all save a little hold a batch for minutes |
 | [revoked-key-keeps-windows-open.md](revoked-key-keeps-windows-open.md) | A crashed life that is revoked by its key keeps later windows open |
-| [rewritten-between-the-same-ends.md](rewritten-between-the-same-ends.md) | A log that is rewritten between the same ends leaves no finding |
 | [slow-liars-hold-an-audit.md](slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
 | [thiefs-batches-keep-servers-behind.md](thiefs-batches-keep-servers-behind.md) | A thief's unsigned batches keep servers behind |
-| [two-relays-hold-batches.md](two-relays-hold-batches.md) | Two hostile relays can hold every batch for seconds |
 | [unsaved-batch-is-incomplete.md](unsaved-batch-is-incomplete.md) | An unsaved batch makes a rebuild `incomplete` with seven honest servers ready |
-| [whole-servers-doubt-what-peers-await.md](whole-servers-doubt-what-peers-await.md) | Servers that hold everything can doubt what their peers await |
 
 | Limits of what can be known | |
 |---|---|
 | [boot-without-a-record.md](boot-without-a-record.md) | A boot whose journal stayed in memory, and that the emitter never saw, leaves no finding |
+| [default-allowance-is-large.md](default-allowance-is-large.md) | Thirty stolen hosts may write as much as a whole fleet |
 | [hung-relays-stop-a-running-host.md](hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
 | [join-revokes-a-current-life.md](join-revokes-a-current-life.md) | A join revokes a host's current life |
 | [line-cut-off-unseen.md](line-cut-off-unseen.md) | A line that is cut off before the emitter has seen it leaves no finding |
 | [missed-revocation.md](missed-revocation.md) | Four servers that have missed a revocation still open key shares |
 | [refusals-lost-in-a-power-cut.md](refusals-lost-in-a-power-cut.md) | On a full disk, a count of refused entries can still be lost |
+| [relay-cannot-tell-a-host-from-thieves.md](relay-cannot-tell-a-host-from-thieves.md) | A crowded relay turns away the largest batch of a host that looks like the thieves |
+| [removal-from-memory-within-a-boot.md](removal-from-memory-within-a-boot.md) | With systemd 256 and later, a removal from memory in the middle of a boot leaves no finding |
+| [rewritten-lines-are-not-read.md](rewritten-lines-are-not-read.md) | Lines that fit the position of a log that was rewritten during a stop are not read |
 | [signed-ends-can-be-misused.md](signed-ends-can-be-misused.md) | Liars can misuse the question for a signed end |
 
 | Fixed | |
@@ -61,6 +49,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [audit-drops-refusals.md](audit-drops-refusals.md) | An audit that had to rebuild a host left its refusals out of the list |
 | [audit-misses-a-delay-at-the-end.md](audit-misses-a-delay-at-the-end.md) | An audit called a period intact although a full disk held the log back at its end |
 | [audit-misses-a-jump-of-the-clock.md](audit-misses-a-jump-of-the-clock.md) | An audit called a period intact although the clock had jumped over its end |
+| [audit-misses-a-rewritten-log.md](audit-misses-a-rewritten-log.md) | An audit or a short window missed a log that was rewritten during a stop |
 | [audit-misses-a-wrong-clock.md](audit-misses-a-wrong-clock.md) | An audit called a period intact although a wrong clock had moved its edge |
 | [audit-said-intact.md](audit-said-intact.md) | An audit said intact of entries that it had not opened |
 | [audit-skims-the-proof-of-a-loss.md](audit-skims-the-proof-of-a-loss.md) | An audit calls a loss an open end because it skims the epoch that proves it |
@@ -69,6 +58,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [awaited-rival-unreported.md](awaited-rival-unreported.md) | A thief's entries were called intact while the host's were awaited |
 | [awaiting-servers-ask-for-ever.md](awaiting-servers-ask-for-ever.md) | Servers that await the same batch ask each other for ever |
 | [backlog-before-first-save.md](backlog-before-first-save.md) | A flood's backlog had no bound until a run's first save |
+| [ballast-gave-just-enough.md](ballast-gave-just-enough.md) | A ballast gave up just enough room, and accepted entries were lost |
 | [behind-in-nothing-while-unsettled.md](behind-in-nothing-while-unsettled.md) | `status` showed "ready" and 0 behind for a server that lacked a saved batch |
 | [braces-cost-the-authority.md](braces-cost-the-authority.md) | A request of nothing but braces cost the authority thousands of times its size |
 | [brief-reads-end-a-slow-one.md](brief-reads-end-a-slow-one.md) | Three stolen grants could end every slow read of an honest one |
@@ -78,6 +68,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [census-with-a-contested-cut.md](census-with-a-contested-cut.md) | One liar could have `hosts` call a life on hold expired |
 | [census-with-missing-objects.md](census-with-missing-objects.md) | `hosts` can show an earlier last entry than was saved, if objects are missing |
 | [challenges-of-many-hosts-collapse.md](challenges-of-many-hosts-collapse.md) | An emitter of thousands of hosts that fell 10 s behind never saved again |
+| [clock-ahead-puts-off-expiry.md](clock-ahead-puts-off-expiry.md) | Four clocks that were ahead put off a life's expiry |
 | [clock-ahead-stops-moves.md](clock-ahead-stops-moves.md) | A clock that was ahead for one commit keeps all later segments from moving |
 | [cluster-file-fills.md](cluster-file-fills.md) | Revocations can fill the cluster file, and then no breach can be answered |
 | [collapse-outlasts-fault.md](collapse-outlasts-fault.md) | A collapse of writes could outlast its cause |
@@ -101,8 +92,10 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [doubted-epoch-keeps-a-life.md](doubted-epoch-keeps-a-life.md) | One liar kept a dead host's whole life from being cut |
 | [earlier-format-is-called-damage.md](earlier-format-is-called-damage.md) | A spool of format 1 was called damaged, and its credential another's |
 | [emit-limit-without-margin.md](emit-limit-without-margin.md) | An emitter's limit on its heap left no margin within 64 MB |
+| [empty-batch-ends-a-window.md](empty-batch-ends-a-window.md) | A copy's empty batch with a late time ends a window |
 | [empty-slice.md](empty-slice.md) | A slice without hosts was an error |
 | [end-of-a-whole-cut.md](end-of-a-whole-cut.md) | Three liars could make the cut of a whole life name too low an end |
+| [ended-grant-and-clocks-set-back.md](ended-grant-and-clocks-set-back.md) | An ended grant worked again where most clocks were set back |
 | [enrollment-ends.md](enrollment-ends.md) | A host whose enrollment ends while it runs never writes again |
 | [expiry-on-a-full-disk.md](expiry-on-a-full-disk.md) | Expiry cannot free a full disk if more than 3% of the old data must stay |
 | [failed-hole-asks-for-all.md](failed-hole-asks-for-all.md) | A failed fetch of a hole asked for the whole epoch |
@@ -130,11 +123,13 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [fork-at-higher-numbers-cleared-the-way.md](fork-at-higher-numbers-cleared-the-way.md) | A fork at higher numbers made an insertion of the host's next epoch, and a thief's was valid |
 | [fork-at-higher-numbers-made-a-gap.md](fork-at-higher-numbers-made-a-gap.md) | A thief's batch at higher numbers made a gap of what all servers held |
 | [four-clocks-date-a-repair.md](four-clocks-date-a-repair.md) | Three liars and one wrong clock dated a repaired epoch in the future |
+| [frozen-host-counts-stale-receipts.md](frozen-host-counts-stale-receipts.md) | A host that is frozen with its clocks can count stale receipts |
 | [full-disk-cannot-move.md](full-disk-cannot-move.md) | A server's disk without a free byte cannot free itself by moves |
 | [future-time-empties-later-windows.md](future-time-empties-later-windows.md) | One entry with a future time emptied every later window of time |
 | [gives-up-after-servers-return.md](gives-up-after-servers-return.md) | `emit` gave up although the servers had returned |
 | [grep-misses-journal-text.md](grep-misses-journal-text.md) | One control character hid a journal message from grep |
 | [habit-lost-in-a-long-outage.md](habit-lost-in-a-long-outage.md) | After a long outage, a steady input passed for a flood in the next one |
+| [handshakes-keep-hosts-from-a-relay.md](handshakes-keep-hosts-from-a-relay.md) | Handshakes from thousands of addresses keep new hosts from a relay |
 | [hang-ups-behind-a-buffer.md](hang-ups-behind-a-buffer.md) | A host still hung up on a slow link whose bytes it could not see move |
 | [hanging-disk-counts-in-the-margin.md](hanging-disk-counts-in-the-margin.md) | A server whose disk hung counted towards the margin of writes |
 | [hold-misses-another-case.md](hold-misses-another-case.md) | A hold on `web-*` left out `WEB-2` |
@@ -162,6 +157,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [journal-after-the-clock-is-set-back.md](journal-after-the-clock-is-set-back.md) | The journal is repeated or skipped after the clock is set back |
 | [journal-flush-repeats-records.md](journal-flush-repeats-records.md) | A flush of the journal repeats records |
 | [journal-goes-deaf.md](journal-goes-deaf.md) | `--journal` can miss records with no finding |
+| [journal-memory-removed-before-a-flush.md](journal-memory-removed-before-a-flush.md) | Journal records that left the memory unseen went without a finding |
 | [journal-namespaces-unread.md](journal-namespaces-unread.md) | Journal namespaces were never read, and nothing said so |
 | [journal-of-newer-systemd.md](journal-of-newer-systemd.md) | With systemd 254 and later, boots and flushes gave false findings and repeats |
 | [journal-record-uploaded-again.md](journal-record-uploaded-again.md) | A journal record that was uploaded again could be repeated without a finding |
@@ -170,6 +166,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [kept-file-is-read-once.md](kept-file-is-read-once.md) | One wrong read of a kept file has it deleted |
 | [key-in-two-roles.md](key-in-two-roles.md) | A key with two roles could stop all writes |
 | [kill-forgets-margin.md](kill-forgets-margin.md) | A killed emitter forgot what it owed to the last three servers |
+| [lab-judged-an-old-comparison.md](lab-judged-an-old-comparison.md) | The lab took "ready" for newer than the server had said |
 | [lane-spins-without-linger.md](lane-spins-without-linger.md) | A fetcher spins when all jobs but one have ended |
 | [large-batch-on-a-narrow-link.md](large-batch-on-a-narrow-link.md) | The largest batches are never repaired over a very narrow link |
 | [large-epoch-on-a-narrow-link.md](large-epoch-on-a-narrow-link.md) | A large epoch is never repaired over a very narrow link |
@@ -177,6 +174,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [large-rivals.md](large-rivals.md) | A copy's large rivals take the host's saved batches out of a rebuild |
 | [late-burst-in-an-outage.md](late-burst-in-an-outage.md) | A burst late in an outage is taken for a flood |
 | [late-receipts-hide-a-freeze.md](late-receipts-hide-a-freeze.md) | Receipts from after a freeze could hide it behind a fast clock |
+| [late-saves-grow-a-backlog.md](late-saves-grow-a-backlog.md) | While every message takes over eight seconds, a host's backlog grows |
 | [late-saves-starve-a-host.md](late-saves-starve-a-host.md) | A host fell ever further behind while each save took three seconds |
 | [later-epoch-takes-a-forks-numbers.md](later-epoch-takes-a-forks-numbers.md) | A thief's later epoch was valid at the numbers of a fork |
 | [later-receipts-file-settles-nothing.md](later-receipts-file-settles-nothing.md) | A receipts file settled only the rivals of its own epoch |
@@ -202,7 +200,9 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [longer-rival-hides-an-awaited-batch.md](longer-rival-hides-an-awaited-batch.md) | A rival that starts inside an awaited batch has it called a gap |
 | [loss-after-a-statement-counts-as-denial.md](loss-after-a-statement-counts-as-denial.md) | The first rebuild after a loss took it for the denial of a ready server |
 | [lost-bucket-is-awaited.md](lost-bucket-is-awaited.md) | A batch that was never saved, in a lost bucket, keeps a server's statements about its host from counting |
+| [lost-bucket-is-not-forgotten.md](lost-bucket-is-not-forgotten.md) | A server that has lost its bucket keeps the indexes of what was in it |
 | [many-grants-take-memory.md](many-grants-take-memory.md) | Many stolen grants could take a server past its memory limit |
+| [many-thieves-behind-a-relay.md](many-thieves-behind-a-relay.md) | Many stolen hosts behind one relay can slow its other hosts |
 | [many-thieves-delay-repair.md](many-thieves-delay-repair.md) | Many stolen hosts and one liar delay the repair of other hosts |
 | [many-thieves-fill-a-relay.md](many-thieves-fill-a-relay.md) | Many stolen hosts made a relay turn away others' largest batches |
 | [margin-with-missing-objects.md](margin-with-missing-objects.md) | Servers that await their objects count towards the margin |
@@ -228,7 +228,9 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [orphan-rule-cleared-the-way-for-a-thief.md](orphan-rule-cleared-the-way-for-a-thief.md) | With four servers away, the host's checkpoint was taken for an orphan, and a thief's epoch was valid |
 | [other-branch-counts-for-writes.md](other-branch-counts-for-writes.md) | Servers on another branch counted towards the margin of writes |
 | [outage-beyond-the-window.md](outage-beyond-the-window.md) | An outage during a search beyond the window was not reported |
+| [padded-message-hides-from-grep.md](padded-message-hides-from-grep.md) | A long journal message could hide from grep |
 | [passing-read-error.md](passing-read-error.md) | One passing EIO deletes a sound file |
+| [patterns-log-comes-and-goes.md](patterns-log-comes-and-goes.md) | A pattern's log that came and went during a stop left no finding |
 | [paused-machine-was-intact.md](paused-machine-was-intact.md) | A window that ended in a pause of the machine, or in a misdated stop, was intact |
 | [peer-check.md](peer-check.md) | A thief blinds or ends a server's peer checks, and three liars stall them |
 | [position-spooled-before-its-note.md](position-spooled-before-its-note.md) | A position was spooled past a loss before its note was |
@@ -293,6 +295,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [retired-keys-in-a-window.md](retired-keys-in-a-window.md) | In a window, retired keys forge a date or a fork |
 | [revocation-hides-a-lost-tail.md](revocation-hides-a-lost-tail.md) | A revocation made a window intact although its entries were lost |
 | [revocation-makes-a-gap.md](revocation-makes-a-gap.md) | A revocation makes an honest host `damaged` |
+| [rewritten-between-the-same-ends.md](rewritten-between-the-same-ends.md) | A log that was rewritten between the same ends left no finding |
 | [rival-hides-an-awaited-batch.md](rival-hides-an-awaited-batch.md) | A rival that nobody held had an awaited batch called a gap |
 | [rival-of-the-files-batch-cleared-the-way.md](rival-of-the-files-batch-cleared-the-way.md) | A rival of the batch in the host's receipts file cleared the way for a thief's epoch |
 | [rival-valid-while-all-holders-are-away.md](rival-valid-while-all-holders-are-away.md) | A thief's epoch is valid while every honest holder of the host's is away |
@@ -308,7 +311,9 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [running-host-is-incomplete.md](running-host-is-incomplete.md) | An honest running host was `incomplete` for one rebuild |
 | [schedule-near-its-limit.md](schedule-near-its-limit.md) | One schedule of the simulator came near its limit |
 | [scrub-skips-the-bucket.md](scrub-skips-the-bucket.md) | One failed request makes the scrub skip the rest of a bucket |
+| [search-covers-a-stopped-host.md](search-covers-a-stopped-host.md) | A search calls a host covered whose emitter was stopped inside the window |
 | [segment-put-back.md](segment-put-back.md) | A segment that is put back leaves the ledger stale, and a rival gets a receipt |
+| [segment-that-came-back-lost-its-rows.md](segment-that-came-back-lost-its-rows.md) | A segment that came back lost its rows |
 | [short-freezes.md](short-freezes.md) | Freezes of under two seconds could be repeated unseen |
 | [short-lines-fail-the-fuzzers.md](short-lines-fail-the-fuzzers.md) | Very short lines failed the fuzzers of the framings |
 | [signed-end-misses-a-long-tail.md](signed-end-misses-a-long-tail.md) | A lost tail is `open` if its last run is long, or if its last epochs were never saved |
@@ -362,6 +367,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [thieves-fill-a-relay.md](thieves-fill-a-relay.md) | A few stolen hosts made a relay turn away others' large batches |
 | [too-many-cut-findings.md](too-many-cut-findings.md) | One truncation, or a full disk, gave too many `cut` findings |
 | [truncation-behind-a-backlog.md](truncation-behind-a-backlog.md) | Lines that were cut off behind a backlog left no finding |
+| [two-relays-hold-batches.md](two-relays-hold-batches.md) | Two hostile relays can hold every batch for seconds |
 | [unfinished-join.md](unfinished-join.md) | A join that stopped halfway left a restored authority believing that it was whole |
 | [unfinished-results.md](unfinished-results.md) | A run that failed replaced earlier results, or left secrets in a hidden file |
 | [unit-hides-unsaved-entries.md](unit-hides-unsaved-entries.md) | The emitter's unit called a stop with unsaved entries a success |
@@ -372,12 +378,15 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [unreadable-list.md](unreadable-list.md) | One stolen host makes an honest server's whole list unreadable to its peers |
 | [unusable-log-stops-start.md](unusable-log-stops-start.md) | One unusable log kept the emitter from starting |
 | [upgrade-loses-everything.md](upgrade-loses-everything.md) | An upgrade started without a word, and lost every saved entry |
+| [upload-from-a-disk-was-not-read-back.md](upload-from-a-disk-was-not-read-back.md) | An upload from a disk was not read back |
 | [users-records-look-dropped.md](users-records-look-dropped.md) | Any user's journal records make false `dropped` findings |
 | [vague-list-lowers-the-frontier.md](vague-list-lowers-the-frontier.md) | One holder's vague list took a saved batch out of the peer checks |
 | [verifiers-disagree.md](verifiers-disagree.md) | The two verifiers disagreed on a few forged bundles |
+| [vote-unknown-just-after-a-start.md](vote-unknown-just-after-a-start.md) | A server that had just started did not know its own votes |
 | [wait-for-a-host-with-nothing.md](wait-for-a-host-with-nothing.md) | A server waited for a host that had nothing to resend |
 | [wait-for-signed-ends.md](wait-for-signed-ends.md) | Liars could hold up a run by the wait for signed ends, for every host anew |
 | [wait-on-old-lists.md](wait-on-old-lists.md) | `status --wait` succeeded on lists that were older than a saved batch |
+| [whole-servers-doubt-what-peers-await.md](whole-servers-doubt-what-peers-await.md) | Servers that hold everything can doubt what their peers await |
 | [window-begins-in-what-is-unsaved.md](window-begins-in-what-is-unsaved.md) | One liar makes a window of an honest host `damaged` |
 | [window-without-room.md](window-without-room.md) | A window in which every entry was refused was intact |
 | [word-for-a-batch-with-a-rival.md](word-for-a-batch-with-a-rival.md) | A server's word spoke for a batch whose rival it also held |
