@@ -126,6 +126,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The remote store fails to take or to remove objects.
+      - alert: ShardWitnessDataDiskInTrouble
+        expr: max_over_time(shardwitness_server_data_disks_in_trouble[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: One of the server's disks is away, cannot be written, or is not named.
+      - alert: ShardWitnessDataDisksFilling
+        expr: shardwitness_server_data_disks_used_ratio > 0.9
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: The server's disks together have under 10% left.
       - alert: ShardWitnessDiskFull
         expr: shardwitness_server_disk_full == 1
         labels: {severity: critical}

@@ -376,6 +376,25 @@ tests:
           - exp_labels: {severity: warning, instance: "0"}
             exp_annotations: {summary: "The remote store does not answer, or files have been changed and are being read again."}
 
+  - name: one server loses a disk and fills the others, and another's disk hangs for a moment
+    interval: 1m
+    input_series:
+      - {series: 'shardwitness_server_data_disks_in_trouble{instance="0"}', values: '1x40'}
+      - {series: 'shardwitness_server_data_disks_in_trouble{instance="1"}', values: '0x38 1 0'}
+      - {series: 'shardwitness_server_data_disks_used_ratio{instance="0"}', values: '0.92x40'}
+      - {series: 'shardwitness_server_data_disks_used_ratio{instance="1"}', values: '0.88x40'}
+    alert_rule_test:
+      - eval_time: 40m
+        alertname: ShardWitnessDataDiskInTrouble
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: "0"}
+            exp_annotations: {summary: "One of the server's disks is away, cannot be written, or is not named."}
+      - eval_time: 40m
+        alertname: ShardWitnessDataDisksFilling
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: "0"}
+            exp_annotations: {summary: "The server's disks together have under 10% left."}
+
   - name: a remote store fails for good, and another for a moment
     interval: 1m
     input_series:

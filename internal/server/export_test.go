@@ -39,6 +39,9 @@ func (s *Server) DamagedFiles() int64 { return s.store.Stats().Damaged }
 // RepairedEntries returns how many entries repair has stored, whether or not the store shows them.
 func (s *Server) RepairedEntries() uint64 { return s.counters.repairedEntries.Load() }
 
+// StoredEntries returns how many entries the server has stored since its start.
+func (s *Server) StoredEntries() uint64 { return s.counters.entries.Load() }
+
 // KeepRepaired ends a fetch that has brought a checkpoint, and returns how many records were stored.
 func (s *Server) KeepRepaired(c *chain.Checkpoint) (int, error) {
 	kept, err := newHolder(s).Keep(repair.Rebuilt{Checkpoint: c})

@@ -12,6 +12,8 @@ That replaces the [naming of devices](image-on-another-device.md) by serial numb
 **Cost.** After each boot a server reads its whole local store, about 20 minutes for each terabyte at 800 MB a second. It serves, writes and testifies meanwhile, but `status` does not call it ready,
 and a segment moves to the remote store only once it has been read. On a file system other than ext4 and XFS that is so after each start.
 
+**Since then.** That cost was 17 days for a full server. A disk that keeps its serial number is now [sampled after a boot](../boots.md), and read whole only if it is small or a sample shows damage.
+
 **What is not covered.** Wrong bytes that appear under a mounted file system, as when a machine is resumed with its memory from a damaged snapshot, and a remote object with the right length and wrong bytes.
 Those cannot be told from rot, and are found by a read or by the scrub.
 

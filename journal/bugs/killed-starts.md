@@ -1,14 +1,6 @@
 # On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew
 
-Open.
-
-**Kind.** Servers, repair and rebuilds can stall.
-
-**Effect.** On a disk with no room at all, a start that is killed while it makes a lost catalogue again begins anew.
-
-**Breaks.** 44.
-
-**Shown by.** `TestStartsThatAreKilledStillMakeALostCatalogueAgain`.
+Limit.
 
 **How it showed.** Three starts that were each killed after 13 s all listed the same 26 of 40 segments. With room, the second start finished. systemd killed a start after 90 s.
 
@@ -22,8 +14,8 @@ Under another supervisor, give a start all the time that it needs, or free some 
 
 **Cost.** systemd no longer ends a start that hangs.
 
-**Test.** `TestTheServersUnitGivesAStartAllTheTimeThatItNeeds`, `TestACatalogueThatIsMadeAgainLeavesRoomForTheCuts`, and `TestStartsThatAreKilledStillMakeALostCatalogueAgain` (tag `slow`),
-whose case with no room at all is expected to fail, in `internal/server/store`.
+**Test.** `TestTheServersUnitGivesAStartAllTheTimeThatItNeeds`, `TestACatalogueThatIsMadeAgainLeavesRoomForTheCuts`, `TestStartsThatAreKilledStillMakeALostCatalogueAgain`,
+and for the limit `TestWithNoRoomAtAllAKilledStartCostsOnlyItsTime`, in `internal/server/store`.
 
 **Found by** the independent review of 258f806, as far as its tests show: it wrote at least one of them.
 

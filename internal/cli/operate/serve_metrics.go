@@ -39,13 +39,16 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("writable", "1 while it counts towards the margin of writes.", command.OneIf(isWritable(&s, &voting)), nil)
 	gauge("awaits_switch", "1 while its cluster has yet to be switched to agreement.", command.OneIf(!voting.Waits), nil)
 	gauge("disk_full", "1 while it refuses writes for lack of room, or its disk hangs.", command.OneIf(s.DiskFull), nil)
+	var inTrouble float64
 	for _, d := range voting.Disks {
 		disk := prometheus.Labels{"disk": strings.ToValidUTF8(d.Path, "?")}
-		gauge("data_disk_needs_operator", "1 while a disk is away, cannot be written, or is needed and not named.", command.OneIf(d.NeedsOperator), disk)
+		inTrouble += command.OneIf(d.NeedsOperator)
 		gauge("data_disk_state", "1, for the state that a disk is in.", 1, prometheus.Labels{"disk": disk["disk"], "state": d.State})
 		gauge("data_disk_free_bytes", "Room left on a disk.", float64(d.Free), disk)
 		gauge("data_disk_size_bytes", "The size of a disk.", float64(d.Total), disk)
 		gauge("data_disk_held_bytes", "Bytes in this server's segments on a disk.", float64(d.Held), disk)
 		gauge("data_disk_lost_bytes", "Bytes in segments that a disk has lost since the start, and that are not wholly repaired.", float64(d.Lost), disk)
 	}
+	gauge("data_disks_in_trouble", "Disks that are away, cannot be written, or are needed and not named.", inTrouble, nil)
+	gauge("data_disks_used_ratio", "How full the disks that take segments are together. It is 0 without any.", usedOfDisks(diskStatuses(voting.Disks)), nil)
 }

@@ -27,19 +27,27 @@ func diskStatuses(disks []wire.Disk) (all []diskStatus) {
 	return all
 }
 
-// describeFreeOnDisks is added to what is free in the data folder.
-func (s serverStatus) describeFreeOnDisks() string {
+// usedOfDisks returns how full the disks that take segments are together. If a server has disks and none does, they count as full.
+func usedOfDisks(disks []diskStatus) float64 {
 	var free, total float64
-	for _, d := range s.Disks {
+	for _, d := range disks {
 		if d.State == "ok" || d.State == "full" {
 			free += float64(d.Free)
 			total += float64(d.Total)
 		}
 	}
 	if total == 0 {
+		return command.OneIf(len(disks) > 0)
+	}
+	return 1 - free/total
+}
+
+// describeFreeOnDisks is added to what is free in the data folder.
+func (s serverStatus) describeFreeOnDisks() string {
+	if len(s.Disks) == 0 {
 		return ""
 	}
-	return fmt.Sprintf(", disks %.0f%%", 100*free/total)
+	return fmt.Sprintf(", disks %.0f%%", 100*(1-usedOfDisks(s.Disks)))
 }
 
 func (s serverStatus) notesOnDisks() (notes []string) {

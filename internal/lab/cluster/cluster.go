@@ -54,6 +54,7 @@ type Cluster struct {
 	// Limits on each honest server that starts from now on. Zero leaves the default.
 	OpenFiles   int
 	MemoryLimit int64 // bytes
+	Disks       int   // how many each has
 	// ListsAsInAFleet has those servers compare their lists as seldom as a whole fleet's do.
 	ListsAsInAFleet bool
 

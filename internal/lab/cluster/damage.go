@@ -32,6 +32,8 @@ func (c *Cluster) Damage(n int, how, snapshot string, random *rand.Rand) (done [
 	switch how {
 	case DeleteStore:
 		err = d.deleteStore()
+	case EmptyDisk:
+		err = d.emptyDisk()
 	case DeleteNewest:
 		err = d.deleteNewest()
 	default:

@@ -51,6 +51,7 @@ func (c *Cluster) command(n int, how string) []string {
 		args = []string{c.Programs.Swlab(), "troubled", "--trouble", troubleFile}
 	default:
 		args = []string{c.Programs.Shardwitness(), "serve", "--metrics", c.MetricsAddress(n), "--pprof"}
+		args = append(args, c.diskFlags(n)...)
 		if c.ListsAsInAFleet {
 			args = append(args, "--lists-as-in-a-fleet")
 		}

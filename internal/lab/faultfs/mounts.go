@@ -24,6 +24,10 @@ const (
 	Full
 )
 
+func (t Trouble) String() string {
+	return [...]string{"sound", "dead", "hanging", "unmounted", "read-only", "full"}[t]
+}
+
 // Mounts makes some folders of a file system behave like disks of their own. A trouble does not
 // reach the files that are open when it begins.
 type Mounts struct {

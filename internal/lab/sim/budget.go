@@ -22,6 +22,7 @@ type losses struct {
 	whileRunning time.Time // the last that came without a stop
 	ofShares     time.Time // the last that can have taken a share or a checkpoint
 	unfilled     bool
+	isOngoing    bool // a disk is away, although the simulator still sees its files
 }
 
 // filesKeptInMemory hold no share and no checkpoint. A running server writes each again within a second, if it
@@ -47,7 +48,7 @@ func (l *losses) mayHaveTaken(it *item) bool {
 
 // isRecentWhileRunning reports whether the server may not yet know of a loss.
 func (l *losses) isRecentWhileRunning() bool {
-	return !l.whileRunning.IsZero() && time.Since(l.whileRunning) <= noticeTime
+	return l.isOngoing || !l.whileRunning.IsZero() && time.Since(l.whileRunning) <= noticeTime
 }
 
 // mayHaveSwallowed reports whether an item may have been written to a file that

@@ -392,7 +392,7 @@ func addEmptySegments(t testing.TB, s *Store, n int) {
 		w := segment.NewWriter(f.id, unsynced{out}, durable.Block, s.unpaced())
 		must(t, w.Finish(0, 0))
 		must(t, out.Close())
-		l, err := s.list(f, true)
+		l, err := s.list(f, true, 1)
 		must(t, err)
 		s.count(f, l)
 	}

@@ -23,6 +23,7 @@ type dataDisk struct {
 	*disk.Disk
 	role        diskRole
 	isTaking    atomic.Bool   // a move to it is under way
+	unremovable sync.Map      // the names of unwanted objects that it has failed to remove
 	unverified  chan struct{} // wakes the reading of its objects
 	isForgotten bool          // it is left out of the roster
 	reported    disk.State    // the last that was logged; only its looks use this
@@ -188,8 +189,8 @@ func (s *Store) punchObject(f *file, blocks []frame.Extent) error {
 func (s *Store) removeFromDisks(f *file) {
 	name := f.object()
 	for _, d := range s.disks.all {
-		if d.Object(name).Size > 0 {
-			d.Remove(name) // a failure shows in the disk's health
+		if d.Object(name).Size > 0 && d.Remove(name) != nil {
+			d.unremovable.Store(name, true) // the failure shows in the disk's health
 		}
 	}
 }
@@ -197,7 +198,7 @@ func (s *Store) removeFromDisks(f *file) {
 // A DiskStatus describes one disk for the operator.
 type DiskStatus struct {
 	Path string
-	// State is a disk.State or, of a sound disk, "full", "draining", "drained" or "unlisted".
+	// State is a disk.State or, of a sound disk, "full", "draining", "drained", "unlisted" or "duplicate".
 	State       string
 	Free, Total int64
 	// Held is the bytes of the objects on it, and Lost of those that it has lost since the start and that are still awaited.
@@ -220,8 +221,10 @@ func (s *Store) Disks() (all []DiskStatus) {
 		status := DiskStatus{Path: d.Path(), State: string(health.State), Free: max(health.Free, 0), Total: health.Total, Held: health.Held, Lost: lost[d]}
 		mayHaveWhatIsLost := health.State != disk.Sound && lost[d]+lost[nil] > 0
 		switch {
-		case d.role == unlisted && needed[d] == 0 && !mayHaveWhatIsLost:
+		case d.role == unlisted && (health.Held == 0 && !mayHaveWhatIsLost || s.isDuplicate(d)):
 			continue
+		case s.isDuplicate(d):
+			status.State = "duplicate"
 		case health.State != disk.Sound:
 		case d.role == unlisted:
 			status.State = "unlisted"
@@ -231,12 +234,28 @@ func (s *Store) Disks() (all []DiskStatus) {
 			status.State = "full"
 		}
 		isReadable := health.State == disk.Sound || health.State == disk.Unwritable
-		if d.role == draining && isReadable && needed[d] == 0 {
+		if d.role == draining && isReadable && needed[d] == 0 && !s.mayHaveWantedObject(d) {
 			status.State = "drained"
 		}
 		all = append(all, status)
 	}
 	return all
+}
+
+// isDuplicate reports whether an earlier path leads to the same disk.
+func (s *Store) isDuplicate(d *dataDisk) bool {
+	folder := d.Health().Folder
+	isSame := func(other *dataDisk) bool { return other.Health().Folder == folder }
+	return folder != [2]uint64{} && slices.ContainsFunc(s.disks.all[:slices.Index(s.disks.all, d)], isSame)
+}
+
+// mayHaveWantedObject also counts the strays that are not settled yet.
+func (s *Store) mayHaveWantedObject(d *dataDisk) bool {
+	return slices.ContainsFunc(d.Names(), func(name string) bool {
+		_, isUnwanted := d.unremovable.Load(name)
+		f, _ := s.parseOwnName(name)
+		return f != nil && !isUnwanted
+	})
 }
 
 // roomOn leaves a disk the same reserve as the data folder.

@@ -517,3 +517,27 @@ func TestFailingEveryStepOfDealingAndDrainingLosesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestADiskIsNeverCalledDrainedOrForgottenWhileItHasSomething(t *testing.T) {
+	t.Parallel()
+	r := newFilledRack(t)
+	alias := r.disks[0] + ".link"
+	must(t, os.Symlink(r.disks[0], alias))
+	r.options.FS, r.options.Drain = r.mounts.FS, []string{alias}
+	r.restart()
+	r.tend()
+	r.expectStates("ok", "ok", "ok", "duplicate")
+
+	// Without their indexes, its objects are strays.
+	must(t, errors.Join(r.store.Close(), os.RemoveAll(filepath.Join(r.dir, segmentDir))))
+	r.options.Disks, r.options.Drain = r.disks[1:], nil
+	r.restart()
+	r.expectStates("ok", "ok", "unlisted")
+	r.options.Drain = r.disks[:1]
+	r.restart()
+	r.expectStates("ok", "ok", "draining")
+	r.tend()
+	r.expectStates("ok", "ok", "drained")
+	r.expectObjects(0, 3, 3)
+	r.expectWhole()
+}

@@ -4,14 +4,15 @@ import (
 	"errors"
 	"maps"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server/store/catalogue"
-	"github.com/shardwitness/shardwitness/internal/server/store/frame"
 	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
@@ -67,8 +68,15 @@ func (s *Store) fillCatalogue() error {
 	if err != nil {
 		return err
 	}
-	for _, f := range unlisted {
-		l, err := s.list(f, true)
+	began, told := s.elapsed(), s.elapsed()
+	for done, f := range unlisted {
+		if now := s.elapsed(); now-told >= catalogue.SaveEvery && done > 0 {
+			toGo := (now - began) / time.Duration(done) * time.Duration(len(unlisted)-done)
+			s.opts.Logger.Info("listing segments in the catalogue", "done", done, "of", len(unlisted), "to_go", toGo.Round(time.Second).String())
+			told = now
+		}
+		s.catalogue.LetPebbleCatchUp()
+		l, err := s.list(f, true, runtime.GOMAXPROCS(0))
 		if err != nil {
 			return catalogue.SegmentError{Err: err}
 		}
@@ -267,7 +275,7 @@ func (s *Store) listAndPublish(f *file, old []*file, addsRecords bool) error {
 		s.account.counting.Lock()
 		defer s.account.counting.Unlock()
 	}
-	l, err := s.list(f, addsRecords)
+	l, err := s.list(f, addsRecords, 1)
 	if err != nil {
 		return err
 	}
@@ -284,72 +292,6 @@ func (s *Store) listAndPublish(f *file, old []*file, addsRecords bool) error {
 		s.catalogue.Fail(err)
 	}
 	return nil
-}
-
-// A listing is what was learnt from a segment's indexes.
-type listing struct {
-	info     segment.Info
-	changed  version
-	verified version
-	streams  []listedStream
-}
-
-// A listedStream is a stream's holdings without and with a segment.
-type listedStream struct {
-	*stream
-	without, with *chain.Holdings
-	epochs        chain.Range // of the segment
-}
-
-// list writes a segment's rows and its contents. If the segment's records are
-// new to the account, it also works out the streams' holdings with them. The
-// caller holds the catalogue's lock.
-func (s *Store) list(f *file, addsRecords bool) (*listing, error) {
-	l := listing{verified: neverVerified}
-	if stat, err := s.fs.Stat(s.path(f)); err == nil {
-		l.changed = versionOf(stat) // otherwise the first check looks at the file again
-	}
-	var endOfBlocks int64
-	rows := s.catalogue.List(f.id, f.tier())
-	defer rows.Close()
-	d, err := s.eachIndex(f, s.unpaced(), func(x *segment.Index, at frame.Extent) error {
-		for i := range x.Pieces {
-			endOfBlocks = max(endOfBlocks, x.Pieces[i].Extents[0].End())
-		}
-		m, st := x.Summary(), s.streams.ensure(x.Stream)
-		l.info.Add(&m, len(x.Pieces))
-		raise(&st.last, m.Bounds().Last)
-		if addsRecords {
-			s.addIndex(&l, st, x, m.Bounds())
-		}
-		return rows.Add(x.Stream, &m, at)
-	})
-	if err != nil {
-		return nil, err
-	}
-	l.info.Size, l.info.RemoteSize, l.info.Since = d.Size, d.RemoteSize, d.Since
-	if f.isMoved() && d.Salvaged {
-		l.info.RemoteSize = endOfBlocks // all that the indexes need of the object: see usableBytes
-	}
-	return &l, rows.Commit()
-}
-
-// addIndex relies on a segment having each stream's indexes together.
-func (s *Store) addIndex(l *listing, st *stream, x *segment.Index, epochs chain.Range) {
-	if n := len(l.streams); n == 0 || l.streams[n-1].stream != st {
-		s.account.mu.RLock()
-		without := st.account.holdings
-		s.account.mu.RUnlock()
-		l.streams = append(l.streams, listedStream{st, without, cloneOf(without), epochs})
-	}
-	listed := &l.streams[len(l.streams)-1]
-	listed.epochs = listed.epochs.Hull(epochs)
-	unpurged := s.lastUnpurged(st.name)
-	for i := range x.Pieces {
-		if p := &x.Pieces[i]; p.Epoch <= unpurged {
-			listed.with.Add(p.Epoch, &p.Span)
-		}
-	}
 }
 
 // count takes a listed segment into the account. The caller holds its lock.

@@ -125,7 +125,7 @@ func (d *diskOfImages) Stat(name string) (durable.Info, error) {
 
 // newMachine makes up the sys and proc of a machine that has dir on ext4, on a disk with a serial number.
 // It returns their root, and what starts that machine anew.
-func newMachine(t *testing.T, dir string) (root string, boot func()) {
+func newMachine(t testing.TB, dir string) (root string, boot func()) {
 	root = t.TempDir()
 	var st unix.Stat_t
 	must(t, unix.Stat(dir, &st))

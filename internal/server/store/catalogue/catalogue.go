@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -51,14 +52,15 @@ type Catalogue struct {
 
 	isReadOnly bool // that file system is
 
-	mu       gate.RWLock // held exclusively to close or replace db
-	db       *pebble.DB
-	made     uint64      // how many there have been
-	complete bool        // it has been reconciled with the segments
-	closed   bool        // for good
-	overlaid atomic.Bool // its changes stay in memory, since the disk is full
-	damaged  atomic.Bool // it must be made again
-	stuck    atomic.Bool // it can be read, but must be reopened to be written
+	mu          gate.RWLock // held exclusively to close or replace db
+	db          *pebble.DB
+	compactions *compactionScheduler // of db
+	made        uint64               // how many there have been
+	complete    bool                 // it has been reconciled with the segments
+	closed      bool                 // for good
+	overlaid    atomic.Bool          // its changes stay in memory, since the disk is full
+	damaged     atomic.Bool          // it must be made again
+	stuck       atomic.Bool          // it can be read, but must be reopened to be written
 
 	unsaved  atomic.Bool  // some of the account is only in Pebble's memory
 	nextSave atomic.Int64 // on the caller's clock
@@ -152,7 +154,9 @@ func (c *Catalogue) Open(isDiskFull bool, fill func() error) (err error) {
 		shortages := c.shortages.Load()
 		err = c.reopen(isDiskFull)
 		if err == nil {
+			c.compactions.extra.Store(int64(runtime.GOMAXPROCS(0) / 2)) // everyone is waiting for this
 			err = fill()
+			c.compactions.extra.Store(0)
 		}
 		if err == nil {
 			c.complete = true
@@ -252,6 +256,7 @@ func (c *Catalogue) reopen(overlaid bool) (err error) {
 	options.Experimental.CompactionScheduler = compactions
 	c.db, err = pebble.Open(c.dir, options)
 	if err == nil {
+		c.compactions = compactions
 		compactions.start()
 	}
 	return err

@@ -2,11 +2,12 @@ package catalogue
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// A compactionScheduler lets Pebble run one compaction at a time, and only
+// A compactionScheduler lets Pebble run only so many compactions at a time, and only
 // while its database is open and has not failed.
 //
 // Pebble's own scheduler starts inside Open. If Open then fails, as it does when
@@ -14,11 +15,12 @@ import (
 // compaction in the database that has been torn down, which panics.
 type compactionScheduler struct {
 	failed func() bool
+	extra  atomic.Int64 // how many may run beside the first
 
 	mu       sync.Mutex
 	db       pebble.DBForCompaction
 	open     bool
-	running  bool
+	running  int64
 	wanted   bool           // Pebble waits for an offer, and will not ask
 	offering sync.WaitGroup // calls into the database
 }
@@ -54,7 +56,7 @@ func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle)
 		s.wanted = true
 		return false, nil
 	}
-	s.running = true
+	s.running++
 	return true, s
 }
 
@@ -64,7 +66,9 @@ func (s *compactionScheduler) Done() {
 	s.offerTurns()
 }
 
-func (s *compactionScheduler) isFree() bool { return s.open && !s.running && !s.failed() }
+func (s *compactionScheduler) isFree() bool {
+	return s.open && s.running <= s.extra.Load() && !s.failed()
+}
 
 func (s *compactionScheduler) offerTurns() {
 	for s.beginOffer() {
@@ -92,7 +96,8 @@ func (s *compactionScheduler) beginOffer() bool {
 	if !s.wanted || !s.isFree() {
 		return false
 	}
-	s.wanted, s.running = false, true
+	s.wanted = false
+	s.running++
 	s.offering.Add(1)
 	return true
 }
@@ -100,7 +105,7 @@ func (s *compactionScheduler) beginOffer() bool {
 func (s *compactionScheduler) endTurn() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.running = false
+	s.running--
 }
 
 // The rest is for schedulers that weigh one compaction against another.

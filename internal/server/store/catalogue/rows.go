@@ -2,6 +2,7 @@ package catalogue
 
 import (
 	"errors"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -84,7 +85,7 @@ func (c *Catalogue) Contents(id uint64, each func(chain.Stream, chain.Range) err
 	return true, nil
 }
 
-// A Listing writes the rows of one segment.
+// A Listing writes rows of one segment.
 type Listing struct {
 	id                   uint64
 	tier                 Tier
@@ -110,9 +111,31 @@ func (l *Listing) Add(name chain.Stream, m *segment.Summary, at frame.Extent) er
 	return errors.Join(l.batch.Set(l.key, l.value, nil), commitIfLarge(l.batch))
 }
 
-// Commit writes the last rows, and the segment's contents.
-func (l *Listing) Commit() error {
-	return errors.Join(l.batch.Set(contentsKey(l.id), l.contents, nil), l.batch.Commit(pebble.NoSync))
+// Commit writes the last rows.
+func (l *Listing) Commit() error { return l.batch.Commit(pebble.NoSync) }
+
+// WriteContents ends the listings that have written all rows of one segment.
+func (c *Catalogue) WriteContents(listings []*Listing) error {
+	var contents []byte
+	for _, l := range listings {
+		contents = append(contents, l.contents...)
+	}
+	return c.db.Set(contentsKey(listings[0].id), contents, pebble.NoSync)
+}
+
+// LetPebbleCatchUp is for a caller who lists many segments. No write waits for a flush or a compaction, so
+// that one could otherwise fill the memory, or leave thousands of tables for each look-up to seek in.
+func (c *Catalogue) LetPebbleCatchUp() {
+	const mostTablesToSeek = 32
+	for !c.HasFailed() {
+		work := c.db.Metrics()
+		isFlushBehind := work.MemTable.Size > uint64(c.cache) && work.Flush.NumInProgress > 0
+		isCompactionBehind := work.ReadAmp() > mostTablesToSeek && work.Compact.NumInProgress > 0
+		if !isFlushBehind && !isCompactionBehind {
+			return
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
 }
 
 // Close frees the listing's memory.

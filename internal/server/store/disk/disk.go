@@ -51,7 +51,8 @@ type Health struct {
 	State       State
 	Cause       error // of Failed and Unwritable
 	Free, Total int64
-	Held        int64 // bytes in objects
+	Folder      [2]uint64 // the same for two paths to one folder; zero if that cannot be told
+	Held        int64     // bytes in objects
 	// MountPoint is that of the file system on which the owner's folder was last seen.
 	MountPoint string
 }

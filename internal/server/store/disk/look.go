@@ -94,6 +94,9 @@ func (d *Disk) survey(found *Health) (objects map[string]durable.Info, err error
 		d.tryToWrite()
 	}
 	d.seen = folder
+	if folder.Identity != 0 {
+		found.Folder = [2]uint64{folder.FileSystem, folder.Identity}
+	}
 	found.State, found.Free, found.Total = Sound, space.Free, space.Total
 	return objects, nil
 }

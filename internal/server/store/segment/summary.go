@@ -137,11 +137,14 @@ type Info struct {
 	Oldest, Newest   int64 // when they were received
 }
 
-// Add takes in one index, which has so many pieces.
-func (n *Info) Add(m *Summary, pieces int) {
-	if n.Pieces == 0 {
-		n.Oldest, n.Newest = m.Oldest, m.Newest
+// Join takes in the pieces of another part of the segment.
+func (n *Info) Join(part Info) {
+	if part.Pieces == 0 {
+		return
 	}
-	n.Pieces += uint64(pieces)
-	n.Written, n.Oldest, n.Newest = max(n.Written, m.Written), min(n.Oldest, m.Oldest), max(n.Newest, m.Newest)
+	if n.Pieces == 0 {
+		n.Oldest, n.Newest = part.Oldest, part.Newest
+	}
+	n.Pieces += part.Pieces
+	n.Written, n.Oldest, n.Newest = max(n.Written, part.Written), min(n.Oldest, part.Oldest), max(n.Newest, part.Newest)
 }
