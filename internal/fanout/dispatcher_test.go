@@ -155,7 +155,7 @@ func TestEveryAnswerHasToCloseSomethingOpen(t *testing.T) {
 		"a word on another checkpoint":      say(asked, func(w *chain.Word) { w.Checkpoint[0]++ }),
 		"a word of another kind":            say(asked, func(w *chain.Word) { w.Kind = chain.WordOverAllowance }),
 		"a refusal of nothing":              func(h *rigHost) error { return h.rig.d.refused(0, 9, wire.CodeLater, h.rig.now) },
-		"the echo of a ping that never was": func(h *rigHost) error { return h.rig.d.echoed(0) },
+		"the echo of a ping that never was": func(h *rigHost) error { return h.rig.d.echoed(0, h.rig.now) },
 	}
 	for name, lie := range lies {
 		r := newRig(t)
@@ -712,7 +712,7 @@ func TestASilentServerIsPingedAndThenGivenUp(t *testing.T) {
 			t.Fatalf("servers %v were given up early", dead)
 		}
 		if r.d.links[8].connection.liveness.awaitsEcho {
-			r.d.echoed(8)
+			r.d.echoed(8, r.now)
 		}
 		dead = r.d.tick(r.now)
 	}

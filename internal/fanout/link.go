@@ -49,6 +49,7 @@ type connection struct {
 	acknowledged    []sent // what the acknowledgment in hand names
 
 	liveness liveness
+	gauge    gauge
 }
 
 // dialling says that an attempt to connect to a server begins.

@@ -43,13 +43,14 @@ func (d *dispatcher) delivered(server int, bytes int64) {
 }
 
 // echoed takes the echo of a ping.
-func (d *dispatcher) echoed(server int) error {
+func (d *dispatcher) echoed(server int, now time.Time) error {
 	l := &d.links[server].connection.liveness
-	if !l.awaitsEcho {
+	if !l.awaitsEcho || l.owesPing {
 		return fmt.Errorf("%w: it echoes a ping that was not sent", errProtocol)
 	}
 	l.heard = true
 	l.awaitsEcho = false
+	d.links[server].connection.gauge.echoed(now)
 	return nil
 }
 

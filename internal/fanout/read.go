@@ -111,7 +111,7 @@ func (s *socket) takeEcho(frame wire.Frame) error {
 	if err != nil {
 		return err
 	}
-	s.fanout.do(func(d *dispatcher) { err = d.echoed(s.server) })
+	s.fanout.do(func(d *dispatcher) { err = d.echoed(s.server, time.Now()) })
 	return err
 }
 

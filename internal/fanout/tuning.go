@@ -87,6 +87,13 @@ const (
 	mostTicksForAQueue = 8
 )
 
+// How the links are timed.
+const (
+	gaugeEvery        = 20 * time.Millisecond
+	longestEchoStands = time.Second
+	forgetOneIn       = 2000 // a link's least time grows by this part of the time that passes
+)
+
 // When a server is dialled again.
 const (
 	redialSoon = 50 * time.Millisecond // on average, while the server is needed

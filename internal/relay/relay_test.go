@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
@@ -263,4 +264,23 @@ func TestARelayThatIsStoppedSendsItsHostsAway(t *testing.T) {
 	if err := b.served(); err != nil {
 		t.Error(err)
 	}
+}
+
+// R32.
+func TestAHedgeIsDeclinedUnlessTheRelayCouldSaveItInTime(t *testing.T) {
+	b := newBench(t, 0)
+	c := b.call("web-1")
+	c.offerCheckpoint(c.Begin())
+	batch := c.Batch(chain.More, []byte("an entry"))
+	hedge := func(longestQueue time.Duration) {
+		offer := wire.RelayBatch{ID: c.nextID(), Header: batch.SignedHeader, Tickets: batch.Tickets, Ciphertext: batch.Codeword.Ciphertext()}
+		c.send(&wire.Hedge{LongestQueue: longestQueue, Batch: offer})
+	}
+	hedge(50 * time.Second)
+	c.expect(&wire.Declined{})
+
+	b.start(0, 1, 2, 3, 4, 5, 6)
+	c.expect(&wire.Saved{}) // the checkpoint
+	hedge(50 * time.Second)
+	c.expect(&wire.Saved{})
 }

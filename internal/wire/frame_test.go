@@ -62,6 +62,7 @@ func samples() []wire.Message {
 		&wire.Saved{ID: 301, Receipts: []chain.Receipt{{Commit: commit, Leaf: 2, Path: path}}},
 		&wire.RelayRefusal{Server: 9, Refusal: wire.Refusal{ID: 301, Reason: wire.Error{Code: wire.CodeOverAllowance}, Rival: rival, Word: &word}},
 		&wire.Failed{ID: 301, Text: "given up"}, &wire.RelayHeld{ID: 302, Words: []chain.Word{word, word}},
+		&wire.Hedge{LongestQueue: 20e6, Batch: wire.RelayBatch{ID: 304, Header: bare, Ciphertext: b.Codeword.Ciphertext()}}, &wire.Declined{ID: 304, Queue: 300e6},
 		&wire.Resent{ID: 303, TookAll: true}, &wire.Leave{}, &wire.Returned{Server: 9},
 		&wire.Ack{Commit: commit, First: 2, IDs: []uint64{7, 1<<64 - 1, 3}, Proof: path},
 		&wire.Kept{IDs: []uint64{4, 5}},

@@ -27,6 +27,9 @@ type network struct {
 	pending []pendingOffer
 	offered map[string]int // batches, by the route's name
 	worst   time.Duration  // from a batch's spooling until it was settled
+
+	queue    time.Duration // as the relays see it
+	declined int
 }
 
 type pendingOffer struct {
@@ -93,6 +96,12 @@ func (n *network) exchange() {
 				it = n.box.Oldest(0)
 			}
 			if it == nil {
+				continue
+			}
+			if request.LongestQueue > 0 && n.queue > request.LongestQueue {
+				n.declined++
+				n.box.Declined(route, request.ID, n.queue, n.now)
+				n.review()
 				continue
 			}
 			if request.Kind == Offer && !it.IsCheckpoint() {

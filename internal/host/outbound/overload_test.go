@@ -31,6 +31,7 @@ type crowdOffer struct {
 	host  *rig
 	route *Route
 	offer Request
+	since time.Time
 }
 
 const (
@@ -98,9 +99,16 @@ func (c *crowd) send(host *rig) {
 	for _, route := range slices.Collect(host.box.routes()) {
 		waiting := c.byRoute[route]
 		for _, request := range host.requests(route) {
-			next := crowdOffer{host: host, route: route, offer: request}
+			next := crowdOffer{host: host, route: route, offer: request, since: host.now}
 			first := slices.IndexFunc(*waiting, func(o crowdOffer) bool { return o.route == route })
+			var queue time.Duration // as a relay sees it
+			if len(c.queue) > 0 {
+				queue = host.now.Sub(c.queue[0].since)
+			}
 			switch {
+			case request.LongestQueue > 0 && queue > request.LongestQueue:
+				host.box.Declined(route, request.ID, queue, host.now)
+				host.review()
 			case request.Kind == Challenge && !request.Servers.Has(slowServer):
 				host.vouch(route, request)
 			case request.Kind == Challenge && first >= 0: // it goes ahead of its own host's offers

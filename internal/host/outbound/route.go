@@ -56,6 +56,10 @@ type Route struct {
 	wasSlow   bool      // with its last answer
 	slowSince time.Time // when the first of the slow answers in a row came
 	restUntil time.Time
+
+	// These are zero unless it has declined a hedge since its last save.
+	declinedUntil time.Time
+	claimedQueue  time.Duration
 }
 
 // IsDirect reports whether the route goes to the servers without a relay.

@@ -35,9 +35,7 @@ func TestAHostileRelayCannotDrawOutALongOverload(t *testing.T) {
 	n.write(slow + longestRest + time.Second)
 	n.worst = 0
 	n.write(5 * time.Second)
-	knownbug.Expect(t, "after a long overload, a hostile main relay can stay slow while the spare rests", func(t testing.TB) {
-		n.checkWaits(t, HedgeAfter+quick)
-	})
+	n.checkWaits(t, HedgeAfter+quick)
 }
 
 // R32. All routes are honest, and share the host's own link, which carries four fifths of what the host writes.

@@ -43,7 +43,7 @@ func (f *Front) lies(how string, caller *wire.Caller, call uint64) lies {
 func drop(frame wire.Frame, chance float64, random *rand.Rand) []wire.Message {
 	var batch wire.RelayBatch
 	isUrgent := frame.Kind == wire.KindRelayBatch && frame.Decode(&batch) == nil && batch.Priority == wire.Urgent
-	isRequest := frame.Kind == wire.KindRelayBatch || frame.Kind == wire.KindResend || frame.Kind == wire.KindRelayAskHeld
+	isRequest := frame.Kind == wire.KindRelayBatch || frame.Kind == wire.KindHedge || frame.Kind == wire.KindResend || frame.Kind == wire.KindRelayAskHeld
 	if isUrgent || isRequest && random.Float64() < chance {
 		return nil
 	}

@@ -1,0 +1,82 @@
+package fanout
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+)
+
+// This file tells a relay how long offers queue on their way to the servers, so that it can decline
+// a hedge which would only wait in the same queue (R32).
+//
+// It times pings, which wait behind the offers on a link and in a server's sockets. It does not time
+// saves, since a stolen host can make its own as slow as it likes.
+
+// NoQuorum is the Queue of a Fanout that has fewer than seven connections.
+const NoQuorum = time.Minute
+
+// A gauge times the pings of one connection, of which one is under way at a time.
+type gauge struct {
+	pingedAt time.Time
+	echoedAt time.Time
+	took     time.Duration // of the last that was echoed
+	least    time.Duration // about the distance
+}
+
+func (g *gauge) isAwaited() bool { return g.pingedAt.After(g.echoedAt) }
+
+func (g *gauge) echoed(now time.Time) {
+	g.took = now.Sub(g.pingedAt)
+	// A route can become longer for good, so the least time is slowly forgotten.
+	g.least = min(g.took, g.least+now.Sub(g.echoedAt)/forgetOneIn)
+	g.echoedAt = now
+}
+
+// delay returns about how long a ping would take now. An echo stands until the next could have come.
+// A relay that declines all that it is offered sends no pings, and must not go by that echo for ever.
+func (g *gauge) delay(now time.Time) time.Duration {
+	delay := g.least
+	if now.Sub(g.echoedAt) <= min(g.took, longestEchoStands)+gaugeEvery {
+		delay = g.took
+	}
+	if g.isAwaited() {
+		delay = max(delay, now.Sub(g.pingedAt))
+	}
+	return delay
+}
+
+// addGaugesPing has a round that is written anyway carry a ping, if one is due.
+func (c *connection) addGaugesPing(next *round) {
+	isDue := !c.liveness.awaitsEcho && next.at.Sub(c.gauge.pingedAt) >= gaugeEvery
+	if isDue && len(next.messages) > 0 {
+		c.liveness.awaitsEcho = true
+		next.ping = true
+	}
+}
+
+// queue returns how much longer than its distance the seventh quickest server takes. A save needs no
+// slower one, and three liars cannot raise that above an honest server's time.
+func (d *dispatcher) queue(now time.Time) time.Duration {
+	if d.stats.Connected.Len() < disperse.Quorum {
+		return NoQuorum
+	}
+	delays := make([]time.Duration, 0, disperse.Servers)
+	distances := make([]time.Duration, 0, disperse.Servers)
+	for server := range d.stats.Connected.All() {
+		g := &d.links[server].connection.gauge
+		delays = append(delays, g.delay(now))
+		distances = append(distances, g.least)
+	}
+	slices.Sort(delays)
+	slices.Sort(distances)
+	return delays[disperse.Quorum-1] - distances[disperse.Quorum-1]
+}
+
+// Queue returns how much longer than usual an offer would now wait before seven servers have read it.
+// It needs Config.TimesLinks.
+func (f *Fanout) Queue() time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.dispatcher.queue(time.Now())
+}

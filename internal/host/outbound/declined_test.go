@@ -1,0 +1,75 @@
+package outbound
+
+import (
+	"testing"
+	"time"
+)
+
+// withAQueue returns a network whose servers' links have a queue, which every relay sees. A hostile r0 saves nothing.
+func withAQueue(t *testing.T, queue time.Duration, isMainHostile bool) *network {
+	t.Parallel()
+	n := newNetwork(t, 2)
+	n.queue = queue
+	n.takes = func(route string, _ *Item) time.Duration {
+		if route == "r0" && isMainHostile {
+			return never
+		}
+		return n.queue + quick
+	}
+	return n
+}
+
+// R32.
+func TestNothingGoesTwiceOverAFullLink(t *testing.T) {
+	n := withAQueue(t, 150*time.Millisecond, false)
+	n.write(30 * time.Second)
+	if n.offered["r1"] > 0 || n.declined == 0 || n.declined > n.offered["r0"]/2 {
+		t.Errorf("the batches went by %v, and %d were declined", n.offered, n.declined)
+	}
+}
+
+// R32.
+func TestAHostileRelayCannotHoldAnAlarmBackOnAFullLink(t *testing.T) {
+	const queue = 60 * time.Millisecond
+	n := withAQueue(t, queue, true)
+	n.writeOne(false)
+	n.run(HedgeAfter + 10*time.Millisecond)
+	if n.declined != 1 {
+		t.Fatalf("%d hedges were declined", n.declined)
+	}
+	n.writeOne(true)
+	n.run(queue + quick + 4*time.Millisecond)
+	if n.box.Oldest(0) != nil {
+		t.Error("the alarm is not saved as soon as the spare could")
+	}
+}
+
+// R32.
+func TestAHostileRelayCostsAHedgeAndTwoQueuesOnAFullLink(t *testing.T) {
+	const queue = 60 * time.Millisecond
+	n := withAQueue(t, queue, true)
+	n.writeOne(false)
+	n.run(time.Second)
+	n.expectNoWaitOver(HedgeAfter + 2*queue + queue + quick)
+	n.write(2 * time.Second)
+	n.expectMain("r1")
+}
+
+// R32. The spare claims a queue that is not there, also for what it may not decline.
+func TestASpareThatDeclinesEverythingIsGivenUp(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 3)
+	spare := n.box.spare
+	n.writeOne(true)
+	for range (stalledAfter + time.Second) / (2 * time.Millisecond) {
+		for _, request := range n.requests(spare) {
+			n.box.Declined(spare, request.ID, time.Minute, n.now)
+			n.review()
+		}
+		n.run(2 * time.Millisecond)
+	}
+	n.expectNoWaitOver(quick)
+	if !spare.isClosed {
+		t.Error("it is still the spare")
+	}
+}
