@@ -271,6 +271,13 @@ func (c *Client) put(server int, conn *Conn, cluster *trust.Cluster) {
 	c.idle[server] = append(c.idle[server], conn)
 }
 
+// DropIdle hangs up the idle connections, for a caller who knows that some are dead.
+func (c *Client) DropIdle() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.dropIdle()
+}
+
 func (c *Client) dropIdle() {
 	for i, conns := range c.idle {
 		for _, conn := range conns {

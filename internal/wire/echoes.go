@@ -16,6 +16,7 @@ const (
 	KindStandings
 	KindAskVoting
 	KindVoting
+	KindDetour
 )
 
 // Listen turns a server's connection to a peer into an echo link, on which that peer sends only Echoes.
@@ -147,6 +148,14 @@ func (m *Standings) Read(r *codec.Reader) {
 		m.Standings[i] = agree.Standing(r.U8(uint8(agree.Stored)))
 	}
 }
+
+// Detour asks a peer to call another server for the asker. After the peer's Done, the connection carries
+// the bytes of that call both ways, without frames.
+type Detour struct{ Server uint8 }
+
+func (*Detour) Kind() Kind               { return KindDetour }
+func (m *Detour) Append(b []byte) []byte { return append(b, m.Server) }
+func (m *Detour) Read(r *codec.Reader)   { m.Server = r.U8(disperse.Servers - 1) }
 
 // AskVoting is answered by Voting. A server of a release without agreement refuses it as invalid.
 type AskVoting struct{ empty }

@@ -126,6 +126,12 @@ func (c *Count[B]) Hears(now time.Duration) (peers disperse.Set) {
 	return peers
 }
 
+// HasQuotedLastNonce is for a peer that has been sent a nonce on its present link.
+func (c *Count[B]) HasQuotedLastNonce(peer int) bool {
+	l := &c.links[peer]
+	return l.isHeard && l.heardAt == l.nonces[len(l.nonces)-1].at
+}
+
 // Open begins a tally for each of some votes, which must be synced. Their names are in the same order.
 // It returns the number of the first tally, and the others follow that.
 func (c *Count[B]) Open(ballots []B, names []chain.Hash, now time.Duration) (firstTally uint32) {

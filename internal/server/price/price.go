@@ -169,3 +169,9 @@ func Allowance(record *store.Record) int64 {
 
 // Disk returns what a record takes on this server's disk.
 func Disk(record *store.Record) int64 { return Allowance(record) / disperse.Needed }
+
+// What a peer pays to have its call passed on to another server: once, and for each read beside its bytes.
+const (
+	Detour     = 200 * budget.Microsecond
+	DetourRead = 4 * budget.Microsecond
+)

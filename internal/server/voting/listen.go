@@ -34,7 +34,7 @@ var errRekeyed = errors.New("the cluster file has other keys for that server now
 func (v *Voter) listen(ctx context.Context, peer int, limit *rate.Limiter) error {
 	cluster := v.config.Client.Cluster()
 	dialing, stopDialing := context.WithTimeout(ctx, linkPatience)
-	conn, _, err := wire.DialWithLimit(dialing, v.config.Machine, cluster, peer, v.config.Credentials, wire.MaxWelcome)
+	conn, _, err := wire.DialWithLimit(dialing, v.config.Router, cluster, peer, v.config.Credentials, wire.MaxWelcome)
 	stopDialing()
 	if err != nil {
 		return err
@@ -71,8 +71,19 @@ func (v *Voter) sendNonces(ctx context.Context, conn *wire.Conn, peer int, reach
 			return nil
 		case <-tick.C:
 		}
+		if v.config.Router.IsDetoured(peer) && !v.hasQuotedLastNonce(peer) {
+			return errSlowDetour
+		}
 	}
 	return errRekeyed
+}
+
+var errSlowDetour = errors.New("echoes come late through a third site, so another server there will be tried")
+
+func (v *Voter) hasQuotedLastNonce(peer int) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.count.HasQuotedLastNonce(peer)
 }
 
 func (v *Voter) newNonce(peer int) (nonce agree.Nonce) {

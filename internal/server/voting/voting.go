@@ -21,9 +21,9 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
-	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/server/detour"
 	"github.com/shardwitness/shardwitness/internal/server/ledger"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -43,7 +43,7 @@ type Config struct {
 
 	// Client asks the peers, and has the cluster file by which links are made.
 	Client      *wire.Client
-	Machine     machine.Machine
+	Router      *detour.Router
 	Credentials *wire.Credentials
 	// Memory is for the echoes of all peers together.
 	Memory int64
