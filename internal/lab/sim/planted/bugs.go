@@ -62,8 +62,8 @@ var inTheIntake = []Bug{
 		`b.pending.decide(true)`}}},
 	{"receipt-before-sync", "a server signs while its commit is still being written", []Edit{{
 		`if err := c.writeAndSync(ctx, &g.records); err != nil {`,
-		`c.signAndAnswer(g.answers, 0, 0); if err := c.writeAndSync(ctx, &g.records); err != nil {`}, {
-		`c.signAndAnswer(g.answers, load, pacer.KeptDelay(now, g.backfillBytes))`,
+		`c.signer.signAndAnswer(g.answers, 0, 0); c.markDurable(g.number); if err := c.writeAndSync(ctx, &g.records); err != nil {`}, {
+		`c.signer.signAndAnswer(g.answers, load, pacer.KeptDelay(now, g.backfillBytes))`,
 		`_, _ = load, pacer`}}},
 	{"second-writer-wins", "a server takes a second checkpoint for one epoch", []Edit{{
 		`if inTheWay != nil { return Outcome{}, inTheWay, nil }`,
