@@ -39,4 +39,6 @@ In `workloads/lost-disks.json`, the p99 was 106 ms before the faults and 109 ms 
 
 No real spinning disk, hot swap or unmounting was tried. The tests use folders, and a file system that fails on request.
 
-A loss still puts in doubt all epochs between a stream's first and last lost segment, and all their indexes are read again. For one of sixty disks at full size that is an estimated 30 core-hours.
+Nor was the loss of a disk played with a whole fleet's streams. It puts nearly all epochs in doubt, and their indexes are read again. `BenchmarkLostDisk` measures 2.2 CPU seconds for a stream of 90 days, which is 25 core-hours for the fleet.
+So there is now one reader for each 1,024 streams, up to half the cores. Listing what is awaited took 2.3 s more for a stream, and takes 0.14 s since it reads only the neighbours of what is missing.
+Until the repair ends, every stream has 128 stretches in memory and in its server's lists.

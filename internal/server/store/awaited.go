@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
 // An Awaited is what one epoch had in objects that are missing or cut short, and has
@@ -56,7 +57,7 @@ func (s *Store) FirstAwaitedIn(name chain.Stream, epochs chain.Range) (awaited *
 		if err != nil || len(missing) == 0 {
 			return err
 		}
-		held, err := s.untidyPieces(name, parts, *left)
+		held, err := s.untidyPieces(name, besideMissing(parts), *left)
 		if err != nil {
 			return err
 		}
@@ -84,7 +85,7 @@ func (s *Store) AwaitedStretches(name chain.Stream) ([]chain.Stretch, error) {
 		if err != nil || len(missing) == 0 {
 			return err
 		}
-		held, err := s.untidyPieces(name, parts, *left)
+		held, err := s.untidyPieces(name, besideMissing(parts), *left)
 		if err != nil {
 			return err
 		}
@@ -106,6 +107,23 @@ func (s *Store) AwaitedStretches(name chain.Stream) ([]chain.Stretch, error) {
 		return nil
 	})
 	return wouldHold.Stretches(), err
+}
+
+// besideMissing returns those of a chapter's parts that may share an epoch with a missing object.
+// When one disk of sixty is lost, that is few.
+func besideMissing(parts []part) (beside []part) {
+	var missing segment.Summary
+	for i := range parts {
+		if parts[i].file.lacksSomeOfObject() {
+			missing.Join(&parts[i].Summary)
+		}
+	}
+	for _, p := range parts {
+		if len(missing.Held(p.Bounds())) > 0 {
+			beside = append(beside, p)
+		}
+	}
+	return beside
 }
 
 // errAwaited ends the walk of FirstAwaited.

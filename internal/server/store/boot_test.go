@@ -283,3 +283,27 @@ func BenchmarkRemake(b *testing.B) {
 		must(b, errors.Join(s.Close(), os.RemoveAll(filepath.Join(dir, catalogueDir))))
 	}
 }
+
+// BenchmarkLostDisk times what one of sixty disks costs each stream with 90 days, apart from the repair itself.
+func BenchmarkLostDisk(b *testing.B) {
+	const streams = 4
+	dir, options := b.TempDir(), Options{manual: true}
+	for range 60 {
+		options.Disks = append(options.Disks, b.TempDir())
+	}
+	plant(b, open(b, dir, options), 85_000, streams, 8, 1)
+	s := open(b, dir, options)
+	must(b, errors.Join(os.RemoveAll(options.Disks[0]), s.lookAtDisk(s.disks.all[0]), s.checkFiles()))
+	report := func(unit string, began time.Duration) {
+		b.ReportMetric((cpuTime()-began).Seconds()/streams, unit)
+	}
+	began := cpuTime()
+	must(b, s.readUnread())
+	report("doubts-cpu-s/stream", began)
+	began = cpuTime()
+	for _, name := range s.Streams("") {
+		_, err := s.AwaitedStretches(name)
+		must(b, err)
+	}
+	report("awaited-cpu-s/stream", began)
+}

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"maps"
 	"math"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shardwitness/shardwitness/internal/gate"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -320,13 +323,23 @@ func (s *Store) linkedOutlines(st *stream, epochs chain.Range, files scope, each
 
 // readUnread ends the doubts that were too large for Stretches, and works out
 // the digests that are not known. It leaves most of its time to others.
-func (s *Store) readUnread() (failure error) {
+func (s *Store) readUnread() error {
 	a := &s.account
 	a.mu.RLock()
 	streams := slices.Collect(maps.Keys(a.unread))
 	a.mu.RUnlock()
 	slices.SortFunc(streams, func(a, b *stream) int { return a.name.Compare(b.name) })
 
+	// A lost disk puts every stream in doubt, and one reader would need days for a fleet.
+	readers := min(1+len(streams)/streamsOfAReader, max(1, runtime.GOMAXPROCS(0)/2))
+	var reading errgroup.Group
+	for some := range slices.Chunk(streams, 1+len(streams)/readers) {
+		reading.Go(func() error { return s.readEachAgain(some) })
+	}
+	return reading.Wait()
+}
+
+func (s *Store) readEachAgain(streams []*stream) (failure error) {
 	var owed time.Duration // timers are coarse, so short rests are saved up
 	for _, st := range streams {
 		began := s.elapsed()
