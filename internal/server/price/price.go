@@ -120,7 +120,8 @@ const (
 // OfEffort returns what some reading of the store costs. BenchmarkStatement, in the store, measures it.
 func OfEffort(e store.Effort) budget.Work {
 	const row, piece = 3 * budget.Microsecond / 2, budget.Microsecond / 2
-	return CatalogueRow*budget.Work(e.Keys) + row*budget.Work(e.Rows) + LookUp*budget.Work(e.Indexes) + piece*budget.Work(e.Pieces)
+	return CatalogueRow*budget.Work(e.Keys) + row*budget.Work(e.Rows) + LookUp*budget.Work(e.Indexes) +
+		SharedLookUp*budget.Work(e.Chapters) + piece*budget.Work(e.Pieces)
 }
 
 // OfStatement returns what a statement about so many lives costs, apart from its Effort.

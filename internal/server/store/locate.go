@@ -4,73 +4,216 @@ import (
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server/store/catalogue"
 	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
 // An Effort is what has just been read to answer a question, for which the asker pays (R26).
 type Effort struct {
-	Keys, Rows int // of chapters, and of what one file holds of a chapter
-	Indexes    int
-	Pieces     int // that those indexes can have at most
+	Keys     int // of chapters
+	Chapters int // whose rows were looked up
+	Rows     int
+	Indexes  int
+	Pieces   int // that those indexes can have at most
 }
 
-// Locate returns what is held of a stream, and which of its epochs touch a
-// window. It reads indexes only for the chapters at the window's edges.
+// Locate returns what is held of a stream, and which of its epochs touch a window (R18).
+//
+// It gives the answer that the indexes would, and reads as few as it can. A chapter's key bounds its
+// rows, and a row bounds its index. Where bounds settle the question, nothing below them is read.
+// So it reads rows at the two ends of the life and of the window, and indexes only at the latter.
 func (s *Store) Locate(name chain.Stream, w chain.Window, charge func(Effort) error) (chain.Life, error) {
 	for {
-		life, err := s.locate(name, w, charge)
-		if s.Cut(name) == life.Cut || err != nil {
-			return life, err
+		l := locator{store: s, name: name, window: w, charge: charge, life: chain.Life{Life: name.Life, Cut: s.Cut(name)}}
+		err := l.run()
+		if s.Cut(name) == l.life.Cut || err != nil {
+			l.life.Touched = joinClosest(l.life.Touched, chain.MaxRanges)
+			return l.life, err
 		}
 	}
 }
 
-func (s *Store) locate(name chain.Stream, w chain.Window, charge func(Effort) error) (chain.Life, error) {
-	life := chain.Life{Life: name.Life, Cut: s.Cut(name)}
-	err := s.walk(name, chain.Everything, func(parts []part, left *chain.Range) error {
-		if err := charge(Effort{Rows: len(parts)}); err != nil {
-			return err
-		}
-		all, err := s.sumUp(name, parts, *left)
-		held := all.Held(*left)
-		if err != nil || len(held) == 0 {
-			return err
-		}
-		box := chain.Span{FirstSeq: all.FirstSeq, NextSeq: all.NextSeq, MinTime: all.MinTime, MaxTime: all.MaxTime}
-		// No span starts later or ends earlier than this one.
-		worst := chain.Span{FirstSeq: all.NextSeq, NextSeq: all.FirstSeq, MinTime: all.MaxTime, MaxTime: all.MinTime}
-		if w.Touches(&worst) {
-			for _, g := range held {
-				note(&life, g, true, true)
-			}
-		} else if w.Touches(&box) || life.Start == 0 && w.Reached(&box) {
-			if err := charge(effortOfIndexes(parts, *left)); err != nil {
-				return err
-			}
-			if err := s.locateExactly(&life, name, parts, *left, w); err != nil {
-				return err
-			}
-		}
-		if life.Epochs.First == 0 {
-			life.Epochs.First = held[0].First
-		}
-		life.Epochs.Last = held[len(held)-1].Last
-		return nil
-	})
-	life.Touched = joinClosest(life.Touched, chain.MaxRanges)
-	return life, err
+// A locator is the state of one call of Locate. It goes through the epochs in order.
+type locator struct {
+	store  *Store
+	name   chain.Stream
+	window chain.Window
+	charge func(Effort) error
+
+	life      chain.Life
+	left      chain.Range
+	stretches []chain.Stretch // nil until the first key is read
 }
 
-func (s *Store) locateExactly(life *chain.Life, name chain.Stream, parts []part, epochs chain.Range, w chain.Window) error {
-	return s.bySection(name, parts, &epochs, func(pieces []piece) error { // a span that is there twice changes nothing
+func (l *locator) run() error {
+	l.left = l.store.unexpired(l.name)
+	for {
+		err := l.store.walk(l.name, l.left, l.takeChapter)
+		if err != errChapterRead {
+			return err
+		}
+		if err := l.passSettledChapters(); err != nil {
+			return err
+		}
+	}
+}
+
+// A judgement is true of all spans within some bounds.
+type judgement struct{ isReached, isTouched bool }
+
+// judge reports whether all spans within some bounds would add the same to the answer.
+func (l *locator) judge(bounds *chain.Span) (_ judgement, isSettled bool) {
+	// No span within them starts later or ends earlier than this one.
+	worst := chain.Span{FirstSeq: bounds.NextSeq, NextSeq: bounds.FirstSeq, MinTime: bounds.MaxTime, MaxTime: bounds.MinTime}
+	all := judgement{isReached: l.window.Reached(&worst), isTouched: l.window.Touches(&worst)}
+	some := judgement{isReached: l.window.Reached(bounds), isTouched: l.window.Touches(bounds)}
+	isStartFound := l.life.Start != 0
+	return all, all.isTouched == some.isTouched && (isStartFound || all.isReached == some.isReached)
+}
+
+func (l *locator) noteHeld(epochs chain.Range, j judgement) {
+	if l.life.Epochs.First == 0 {
+		l.life.Epochs.First = epochs.First
+	}
+	l.life.Epochs.Last = epochs.Last
+	note(&l.life, epochs, j.isReached, j.isTouched)
+}
+
+// passSettledChapters goes by keys alone for as long as they settle their chapters. It asks for
+// ever more at a time, so that few are read in vain.
+func (l *locator) passSettledChapters() (err error) {
+	for step := uint32(1); ; step *= 8 {
+		first, last := segment.ChapterOf(l.left.First), segment.ChapterOf(l.left.Last)
+		if first >= last {
+			return nil
+		}
+		if l.stretches == nil {
+			l.stretches, err = l.store.Stretches(l.name)
+			if err != nil {
+				return err
+			}
+		}
+		chapters, err := l.store.datedChapters(l.name, chain.Range{First: first, Last: min(first+step, last) - 1}, l.isHeldWhole)
+		if err != nil {
+			return err
+		}
+		if err := l.charge(Effort{Keys: len(chapters)}); err != nil {
+			return err
+		}
+		for _, c := range chapters {
+			j, isSettled := l.judge(&chain.Span{FirstSeq: c.FirstSeq, NextSeq: c.NextSeq, MinTime: c.Times.FirstSealed, MaxTime: c.Times.LastSealed})
+			if !isSettled {
+				return nil
+			}
+			epochs := segment.EpochsOf(c.Chapter)
+			l.noteHeld(epochs, j)
+			l.left.First = epochs.Last + 1
+		}
+		if len(chapters) < int(step) {
+			return nil
+		}
+	}
+}
+
+// isHeldWhole goes by the stretches. A key is never narrowed, so it cannot say what is still held.
+func (l *locator) isHeldWhole(c catalogue.DatedChapter) bool {
+	epochs := segment.EpochsOf(c.Chapter)
+	return slices.ContainsFunc(l.stretches, func(stretch chain.Stretch) bool {
+		return stretch.Whole && intersect(stretch.Epochs, epochs) == epochs
+	})
+}
+
+// takeChapter goes by one chapter's rows, and by indexes from the first to the last epoch that those
+// do not settle. It returns errChapterRead if there may be more.
+func (l *locator) takeChapter(parts []part, left *chain.Range) error {
+	if err := l.charge(Effort{Chapters: 1, Rows: len(parts)}); err != nil {
+		return err
+	}
+	epochs := boundsOfEpochs(parts, *left)
+	epochs = l.passSettledEpochs(epochs)
+	if len(epochs) > 0 {
+		end := len(epochs)
+		for end > 1 && l.isSettled(&epochs[end-1]) {
+			end--
+		}
+		unread := chain.Range{First: epochs[0].epoch, Last: epochs[end-1].epoch}
+		err := l.takeIndexes(parts, &unread)
+		left.First = unread.First
+		if err != nil {
+			return err
+		}
+		l.passSettledEpochs(epochs[end:])
+	}
+
+	last := segment.EpochsOf(parts[0].Chapter).Last
+	if last >= min(l.left.Last, l.store.lastStored(l.name)) {
+		return nil
+	}
+	l.left.First = last + 1
+	return errChapterRead
+}
+
+// isSettled is false for an epoch in a damaged file, whose row may promise too much.
+func (l *locator) isSettled(e *boundedEpoch) bool {
+	_, isSettled := l.judge(e.span())
+	return isSettled && !e.isHurt
+}
+
+func (l *locator) passSettledEpochs(epochs []boundedEpoch) (rest []boundedEpoch) {
+	for len(epochs) > 0 && l.isSettled(&epochs[0]) {
+		j, _ := l.judge(epochs[0].span())
+		l.noteHeld(chain.Only(epochs[0].epoch), j)
+		epochs = epochs[1:]
+	}
+	return epochs
+}
+
+func (l *locator) takeIndexes(parts []part, unread *chain.Range) error {
+	if err := l.charge(effortOfIndexes(parts, *unread)); err != nil {
+		return err
+	}
+	return l.store.bySection(l.name, parts, unread, func(pieces []piece) error { // a span that is there twice changes nothing
 		for epoch := range byEpoch(pieces) {
 			o := outline(epoch)
 			for i := range o.Spans {
-				note(life, chain.Only(o.Epoch), w.Reached(&o.Spans[i]), w.Touches(&o.Spans[i]))
+				l.noteHeld(chain.Only(o.Epoch), judgement{isReached: l.window.Reached(&o.Spans[i]), isTouched: l.window.Touches(&o.Spans[i])})
 			}
 		}
 		return nil
 	})
+}
+
+// A boundedEpoch has the bounds of all rows that have some of an epoch. One row's would not do,
+// since a span can go on in another file, and a window can lie between the two pieces.
+type boundedEpoch struct {
+	epoch             uint32
+	firstSeq, nextSeq uint64
+	minTime, maxTime  int64
+	isHeld, isHurt    bool
+}
+
+func (e *boundedEpoch) span() *chain.Span {
+	return &chain.Span{FirstSeq: e.firstSeq, NextSeq: e.nextSeq, MinTime: e.minTime, MaxTime: e.maxTime}
+}
+
+// boundsOfEpochs returns, in order, the wanted epochs that some parts of one chapter have.
+func boundsOfEpochs(parts []part, wanted chain.Range) []boundedEpoch {
+	var all [1 << segment.ChapterBits]boundedEpoch
+	for i := range parts {
+		p := &parts[i]
+		for _, held := range p.Held(wanted) {
+			for epoch := held.First; epoch <= held.Last; epoch++ {
+				e := &all[epoch%uint32(len(all))]
+				if !e.isHeld {
+					*e = boundedEpoch{epoch: epoch, firstSeq: p.FirstSeq, minTime: p.MinTime, maxTime: p.MaxTime, isHeld: true}
+				}
+				e.firstSeq, e.nextSeq = min(e.firstSeq, p.FirstSeq), max(e.nextSeq, p.NextSeq)
+				e.minTime, e.maxTime = min(e.minTime, p.MinTime), max(e.maxTime, p.MaxTime)
+				e.isHurt = e.isHurt || p.file.hurt.Load()
+			}
+		}
+	}
+	return slices.Clone(slices.DeleteFunc(all[:], func(e boundedEpoch) bool { return !e.isHeld }))
 }
 
 func effortOfIndexes(parts []part, epochs chain.Range) (effort Effort) {

@@ -17,7 +17,7 @@ func freeOfCharge(Effort) error { return nil }
 
 func effortOf(t testing.TB, s *Store, name chain.Stream, w chain.Window) (sum Effort) {
 	_, err := s.Locate(name, w, func(e Effort) error {
-		sum = Effort{Keys: sum.Keys + e.Keys, Rows: sum.Rows + e.Rows, Indexes: sum.Indexes + e.Indexes, Pieces: sum.Pieces + e.Pieces}
+		sum = Effort{Keys: sum.Keys + e.Keys, Chapters: sum.Chapters + e.Chapters, Rows: sum.Rows + e.Rows, Indexes: sum.Indexes + e.Indexes, Pieces: sum.Pieces + e.Pieces}
 		return nil
 	})
 	must(t, err)
@@ -38,6 +38,33 @@ func TestAStatementChargesForWhatItReads(t *testing.T) {
 	}
 	if _, err := s.Locate(h.stream, lately, func(Effort) error { return os.ErrClosed }); err != os.ErrClosed {
 		t.Errorf("for an asker who does not pay, it ends with %v", err)
+	}
+}
+
+func TestAStatementReadsOnlyAtTheEdges(t *testing.T) {
+	t.Parallel()
+	s, h := open(t, t.TempDir(), Options{manual: true}), newHost(0)
+	writeChapters(t, s, h, 4)
+	byTime, byNumber := chain.Whole, chain.Whole
+	byTime.Since, byNumber.From = h.now-20_000, h.last.FirstSeq-20
+	writeChapters(t, s, h, 4)
+	for _, w := range []chain.Window{chain.Whole, byTime, byNumber} {
+		if effort := effortOf(t, s, h.stream, w); effort.Chapters > 3 || effort.Indexes > 1 {
+			t.Errorf("the window %v takes %+v", w, effort)
+		}
+	}
+}
+
+func TestAWindowBetweenTwoFilesTouchesTheSpanThatGoesAcross(t *testing.T) {
+	t.Parallel()
+	s, h := open(t, t.TempDir(), Options{manual: true}), newHost(0)
+	must(t, s.Append(h.epochs(3, 1)))
+	settle(t, s)
+	pause := chain.Whole
+	pause.Since, pause.Until = h.now+100, h.now+200
+	must(t, s.Append([]Record{h.share(1)}))
+	if life, err := s.Locate(h.stream, pause, freeOfCharge); err != nil || !reflect.DeepEqual(life.Touched, []chain.Range{chain.Only(3)}) {
+		t.Errorf("it finds %+v (%v)", life, err)
 	}
 }
 

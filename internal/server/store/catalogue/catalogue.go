@@ -275,7 +275,7 @@ func (c *Catalogue) options() *pebble.Options {
 		FS: c.fusedFiles(), DisableWAL: true, MemTableSize: uint64(c.cache / memTablesInCache), CacheSize: c.cache, MaxOpenFiles: MaxOpenFiles,
 		// A write must not wait for a flush, which on a full disk never ends.
 		MemTableStopWritesThreshold: 1 << 10, L0StopWritesThreshold: 1 << 20,
-		FormatMajorVersion: pebble.FormatNewest, Logger: pebbleLogger{c}, Merger: timesMerger,
+		FormatMajorVersion: pebble.FormatNewest, Logger: pebbleLogger{c}, Merger: boundsMerger,
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(pebble.DataCorruptionInfo) { c.damaged.Store(true) },
 			BackgroundError: c.Fail,
