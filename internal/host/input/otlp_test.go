@@ -238,8 +238,19 @@ func BenchmarkOTLPProtobuf(b *testing.B) {
 	}
 	const records = 1000
 	body := export("shop", slices.Repeat([]*logs.LogRecord{record}, records)...)
+	benchmarkOTLP(b, readProtobuf, body, records)
+}
+
+func BenchmarkOTLPJSON(b *testing.B) {
+	const records = 1000
+	record := `{"timeUnixNano":"1152921504606846976","body":{"stringValue":"` + largest[:300] + `"},"attributes":[{"key":"log.file.name","value":{"stringValue":"app.log"}}]}`
+	body := `{"resourceLogs":[{"scopeLogs":[{"logRecords":[` + strings.Repeat(record+",", records-1) + record + `]}]}]}`
+	benchmarkOTLP(b, readJSON, []byte(body), records)
+}
+
+func benchmarkOTLP(b *testing.B, read otlpEncoding, body []byte, records int) {
 	for b.Loop() {
-		s := otlpSplitter{read: readProtobuf, rule: new(Rule)}
+		s := otlpSplitter{read: read, rule: new(Rule)}
 		seal.Erasing(func() { s.split(body, 0) })
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*records), "ns/record")
