@@ -35,4 +35,23 @@ The lines were random hexadecimal with log-normal lengths, 290 bytes on average.
 | OTLP in JSON | 92 ms | 51,000 | 34.2 µs |
 
 Ten lines wait mostly for the linger, and in a file or a journal for the next look too. A journal's entry is several times as long as its line, and its profile is flat.
-OTLP is the worst gap. It allocates for each record, and in JSON it walks each string byte by byte at every level.
+OTLP was the worst gap. It allocated for each record, and in JSON it walked each string byte by byte at every level.
+
+## Faster OTLP
+
+Four changes were added one by one. These are the medians of five alternating runs of the splitter's benchmarks, in µs of processor time for a record. Single runs differ by up to half.
+
+| | Before | Strings are skipped by a search for their quote | One buffer for all records | Plain text is copied in runs | The lines have their room at once |
+|---|---|---|---|---|---|
+| protobuf | 4.0 | 3.6, with no change of its own | 4.0 | 3.0 | 2.5 |
+| JSON | 7.9 | 5.9 | 6.2 | 6.1 | 6.2 |
+
+By those figures we nearly dropped the one buffer. But `emit` collects garbage far more often than a benchmark does. Three alternating whole runs of 200,000 records, on the same busy machine, gave:
+
+| | protobuf, thousands a second | µs for each | JSON, thousands a second | µs for each |
+|---|---|---|---|---|
+| Before | 47, 46, 56 | 30.6, 29.2, 24.5 | 41, 43, 42 | 32.9, 31.6, 32.1 |
+| All but the one buffer | 47, 56, 53 | 26.2, 24.8, 24.9 | 48, 53, 47 | 27.9, 28.4, 28.7 |
+| All four | 68, 77, 71 | 21.1, 21.6, 19.6 | 51, 55, 57 | 28.8, 24.9, 26.1 |
+
+What is left is a hash of each request's lines, the standard library's two passes over JSON, and that a listener splits one request at a time, which bounds its memory.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"mime"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -30,8 +31,8 @@ const recordLevel = len(otlpLists)
 
 // An otlpEncoding reads one level of a request. It returns the level's own
 // fields as members of a JSON object, each followed by a comma, and a function
-// that visits the list that it holds.
-type otlpEncoding func(raw []byte, level int) (members []byte, list func(visit func([]byte) error) error, err error)
+// that visits the list that it holds. The members go into room, which is empty, if they fit.
+type otlpEncoding func(room, raw []byte, level int) (members []byte, list func(visit func([]byte) error) error, err error)
 
 // otlp makes each log record an entry: one line of OTLP/JSON, which is itself an
 // export request, with that record under its resource and scope.
@@ -111,6 +112,7 @@ type otlpSplitter struct {
 	read otlpEncoding
 	rule *Rule
 	line []byte // the levels that are open, so that a resource is written once for all its scopes
+	room []byte // for the members of each level in turn
 	posted
 }
 
@@ -123,10 +125,12 @@ func (s *otlpSplitter) seen() int { return len(s.lines) + s.left.entries }
 // or counted (P1). A level that has no record under it therefore gets a line of its own: one of its
 // members may be a list of records, under a name that is older or newer than this program.
 func (s *otlpSplitter) split(raw []byte, level int) error {
-	members, list, err := s.read(raw, level)
-	defer clear(members)
+	members, list, err := s.read(s.room, raw, level)
 	if err != nil {
 		return err
+	}
+	if level == 0 { // the lines of a usual request then need no copying
+		s.lines = make([]byte, 0, 2*min(len(raw), smallBody))
 	}
 	above := len(s.line)
 	defer func() {
@@ -134,6 +138,8 @@ func (s *otlpSplitter) split(raw []byte, level int) error {
 		s.line = s.line[:above]
 	}()
 	s.line = append(append(s.line, '{'), members...)
+	clear(members)
+	s.room = members[:0]
 	if level < recordLevel {
 		s.line = fmt.Appendf(s.line, `"%s":[`, otlpLists[level])
 		seenBefore := s.seen()
@@ -178,17 +184,19 @@ func (s *otlpSplitter) addLine(openLevels int) {
 
 // readJSON keeps every member as the client wrote it, less the white space
 // between tokens. Ids stay in hex, and members that a later OTLP adds survive.
-func readJSON(raw []byte, level int) ([]byte, func(func([]byte) error) error, error) {
+func readJSON(room, raw []byte, level int) ([]byte, func(func([]byte) error) error, error) {
 	if level == 0 && !json.Valid(raw) {
 		return nil, nil, errors.New("its body is not JSON")
 	}
 	if !bytes.HasPrefix(bytes.TrimSpace(raw), []byte("{")) {
 		return nil, nil, errors.New("its body is not an OTLP export request: expected an object")
 	}
-	var members bytes.Buffer
+	members := bytes.NewBuffer(room)
 	if level == recordLevel {
-		json.Compact(&members, raw)
-		return append(members.Bytes()[1:members.Len()-1], ','), nil, nil
+		json.Compact(members, raw)
+		object := members.Bytes()
+		object[len(object)-1] = ','
+		return slices.Delete(object, 0, len("{")), nil, nil
 	}
 	var items []byte
 	for rest := bytes.TrimSpace(raw)[len("{"):]; ; {
@@ -206,7 +214,7 @@ func readJSON(raw []byte, level int) ([]byte, func(func([]byte) error) error, er
 		if !strings.EqualFold(strings.ReplaceAll(name, "_", ""), otlpLists[level]) {
 			members.Write(key)
 			members.WriteByte(':')
-			json.Compact(&members, value)
+			json.Compact(members, value)
 			members.WriteByte(',')
 		} else if items != nil || value[0] != '[' && value[0] != 'n' {
 			return nil, nil, fmt.Errorf("%s must be one array", otlpLists[level])
@@ -243,15 +251,12 @@ func eachItem(array []byte, visit func([]byte) error) error {
 func cutJSON(inside []byte) (next, rest []byte) {
 	const between = ",: \t\r\n"
 	inside = bytes.TrimLeft(inside, between)
-	depth, isInString := 0, false
+	depth := 0
 	for i := 0; i < len(inside); i++ {
 		c := inside[i]
 		switch {
-		case isInString && c == '\\':
-			i++
 		case c == '"':
-			isInString = !isInString
-		case isInString:
+			i = closingQuote(inside, i)
 		case c == '{' || c == '[':
 			depth++
 		case depth > 0 && (c == '}' || c == ']'):
@@ -261,4 +266,16 @@ func cutJSON(inside []byte) (next, rest []byte) {
 		}
 	}
 	return inside, nil
+}
+
+// closingQuote returns where the string ends that begins at a given quote. Most of a request is strings.
+func closingQuote(text []byte, quote int) int {
+	for {
+		piece, _, isFound := bytes.Cut(text[quote+1:], []byte(`"`))
+		quote += 1 + len(piece)
+		backslashes := len(piece) - len(bytes.TrimRight(piece, `\`))
+		if !isFound || backslashes%2 == 0 {
+			return quote
+		}
+	}
 }

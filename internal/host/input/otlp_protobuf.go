@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -42,10 +43,10 @@ var protobufLevels = [...]struct {
 }
 
 // readProtobuf is an otlpEncoding.
-func readProtobuf(raw []byte, level int) ([]byte, func(func([]byte) error) error, error) {
+func readProtobuf(room, raw []byte, level int) ([]byte, func(func([]byte) error) error, error) {
 	message, list := protobufLevels[level].message, protobufLevels[level].list
 	if level == recordLevel {
-		return protobufMembers(raw, message), nil, nil
+		return protobufMembers(room, raw, message), nil, nil
 	}
 	var own []byte
 	defer func() { clear(own) }()
@@ -54,7 +55,7 @@ func readProtobuf(raw []byte, level int) ([]byte, func(func([]byte) error) error
 		return nil, nil, err
 	}
 	visitList := func(visit func([]byte) error) error { return eachField(raw, list, func([]byte) {}, visit) }
-	return protobufMembers(own, message), visitList, nil
+	return protobufMembers(room, own, message), visitList, nil
 }
 
 // eachField gives the contents of the fields numbered list to item, and every other field, whole, to other.
@@ -113,11 +114,11 @@ func nextField(raw []byte) (field wireField, size int) {
 // If JSON cannot hold all of the message (a field newer than this program, a string that is not
 // UTF-8), its original bytes go beside them, in base64, as "protobuf". Any text that is only in
 // base64 is added as "text". Where those copies leave no room, the shortest exact form is taken.
-func protobufMembers(raw []byte, message protoreflect.MessageDescriptor) []byte {
+func protobufMembers(room, raw []byte, message protoreflect.MessageDescriptor) []byte {
 	if len(raw) > chain.MaxEntry {
 		return make([]byte, chain.MaxEntry+1) // no form of it fits, so none is made
 	}
-	w := protobufWriter{out: make([]byte, 0, 2*len(raw)+256)}
+	w := protobufWriter{out: slices.Grow(room, 2*len(raw)+256)}
 	w.members(raw, message, maxNesting)
 	if w.isInexact {
 		w.out = appendOriginal(w.out, raw)
@@ -283,6 +284,10 @@ func appendQuoted(out, text []byte) []byte {
 	const escaped, escapes = "\"\\\b\f\n\r\t", `"\bfnrt`
 	out = append(out, '"')
 	for len(text) > 0 {
+		if plain := plainPrefix(text); len(plain) > 0 {
+			out, text = append(out, plain...), text[len(plain):]
+			continue
+		}
 		r, size := utf8.DecodeRune(text)
 		text = text[size:]
 		if r >= ' ' && r != '"' && r != '\\' {
@@ -294,6 +299,16 @@ func appendQuoted(out, text []byte) []byte {
 		}
 	}
 	return append(out, '"')
+}
+
+// plainPrefix returns the ASCII at the start of text that needs no escape.
+func plainPrefix(text []byte) []byte {
+	for i, c := range text {
+		if c < ' ' || c >= utf8.RuneSelf || c == '"' || c == '\\' {
+			return text[:i]
+		}
+	}
+	return text
 }
 
 // appendPrintable adds a line for each run of printable characters in raw, as strings(1) finds them.

@@ -201,7 +201,7 @@ func FuzzOTLPRecordAgainstTheLibrary(f *testing.F) {
 		TimeUnixNano: 1<<64 - 1, ObservedTimeUnixNano: 1, SeverityNumber: -1, SeverityText: "x", DroppedAttributesCount: 1 << 31, Flags: 1, EventName: "e",
 		Body: &common.AnyValue{Value: &common.AnyValue_ArrayValue{ArrayValue: &common.ArrayValue{Values: values}}},
 	})
-	if members := protobufMembers(seed, protobufLevels[recordLevel].message); bytes.Contains(members, []byte(`"protobuf"`)) {
+	if members := protobufMembers(nil, seed, protobufLevels[recordLevel].message); bytes.Contains(members, []byte(`"protobuf"`)) {
 		f.Fatalf("an ordinary record has its original bytes added: %s", members)
 	}
 	f.Add(seed)
