@@ -26,8 +26,9 @@ A dead disk still lists its files from the kernel's cache, so each look also rea
 
 ## What went wrong
 
-- The check of an upload went by the size of the local file, which for a segment on a disk is only its indexes. So 99.7% was not read back before the disk's copy went. A reviewer found it (`TestAllOfASegmentFromADiskIsReadBack`).
-- "Drained" went by the segments in force. It was said of a disk with strays, and of a second path to a disk in use. A reviewer found those too.
+- The check of an upload went by the size of the local file, which for a segment on a disk is only its indexes. So 99.7% was not read back before the disk's copy went. A second reading found it (`TestAllOfASegmentFromADiskIsReadBack`).
+- "Drained" went by the segments in force. It was said of a disk with strays, and of a second path to a disk in use. A second reading found those too.
+- Forgetting a repaired segment counted as a loss, so the server compared anew for each one. A run of the real program showed it in the log.
 - The first run of the lab's fault passed although no server had a disk. That fault now fails if it finds nothing to take.
 
 ## Figures

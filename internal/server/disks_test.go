@@ -64,16 +64,21 @@ func TestALostDiskIsRepairedAtTheCostOfItsOwnBytesWhileWritesGoOn(t *testing.T) 
 
 				mounts.Set(diskPath(0, 1), trouble)
 				defer mounts.Set(diskPath(0, 1), faultfs.None)
-				later, began := epoch(h, 5, chain.Turn), time.Now()
-				b.write(h, all, later...)
-				if took := time.Since(began); took > time.Second {
-					t.Errorf("the writes took %v", took)
+				writeMore := func() {
+					more, began := epoch(h, 5, chain.Turn), time.Now()
+					b.write(h, all, more...)
+					if took := time.Since(began); took > time.Second {
+						t.Errorf("the writes took %v", took)
+					}
+					items = append(items, more...)
 				}
+				writeMore()
 				b.eventually("it has noticed", func() bool { return b.servers[0].Voting().Disks[1].State == state })
+				writeMore()
 				b.eventually("it has repaired and forgotten the disk", func() bool {
 					return b.servers[0].RepairedEntries() > repairedBefore && b.isWhole(0) && b.servers[0].Voting().Disks[1].Lost == 0
 				})
-				if missing := b.missing(0, h.Stream(), append(items, later...)); missing > 0 {
+				if missing := b.missing(0, h.Stream(), items); missing > 0 {
 					t.Errorf("it says that it is whole, and lacks %d records", missing)
 				}
 				if repaired := b.servers[0].RepairedEntries() - repairedBefore; float64(repaired) > 1.1*float64(entries)/disksOfAServer {

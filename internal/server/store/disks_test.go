@@ -285,8 +285,11 @@ func TestAReplacedDiskIsUsedAndWhatItHadIsForgottenOnceItIsRepaired(t *testing.T
 		t.Fatal("it has forgotten a record that is not repaired")
 	}
 	r.append(lacking[len(lacking)-1:])
+	losses := r.store.Losses()
 	r.tend()
-	r.expectWhole()
+	if r.expectWhole(); r.store.Losses() != losses {
+		t.Error("forgetting counts as a loss, and so has the server compare anew for each segment")
+	}
 
 	// The old disk comes back in the place of the new one, which has nearly all that was repaired.
 	r.expectObjects(3, 1, 2)
