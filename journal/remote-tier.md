@@ -51,7 +51,23 @@ Under Object Lock the probe's own version cannot go either, so that one refusal 
 | Eight of 8 MiB, both up and back | 135, 120, 103 |
 
 **That misses the 240 MB/s of a server at full load.** The proxy's delays alone would allow 270, so the rest is the local S3 server's work, the checksums, and the steps that do not overlap. That was not profiled.
-The next step would be to read one segment back while the next goes up, which takes twice the 64 MiB of memory. The scrub's rate cannot be set yet.
+
+## Segments side by side
+
+Up to four segments now move at once, by the server's memory, at 64 MiB each. We had planned only to overlap one segment's reading back with the next one's upload. Several moves do that too, and
+also let each read from a spinning disk of its own. The scrub had asked for one range of 8 MiB at a time, and now asks for up to eight. The benchmark has four segments of 256 MiB.
+
+| MB/s, three runs in turn | One at a time | Four |
+|---|---|---|
+| versitygw, 16 idle cores: moving (635a0af0, with one segment, and 03f3396e) | 132, 135, 136 | 313, 405, 410 |
+| the same: scrubbing | | 329, 335, 344 |
+| SeaweedFS 4.18, 11 shared cores at a load of 70 to 180: moving | 62, 51, 51 | 64, **failed**, 99 |
+| the same: scrubbing | 45, 43, 45 | 272, none, 265 |
+
+So moves meet the 240 MB/s against versitygw. SeaweedFS shared the starved cores, so its figures show little more than that it works. In the failed run it answered "internal error" for a reason that we did not find.
+A server tries such a move again. A full bucket needs 450 MB/s for a scrub in 30 days, so at this distance its pass would take 40.
+
+A cloud charges for that traffic. With `--remote-scrub-rate` the bucket gets a pass of its own, so that a low rate does not hold up the scrub of the data folder.
 
 ## How it is tested
 
@@ -61,4 +77,4 @@ of a move in turn. Building versitygw took 3.5 CPU-minutes, which is why these t
 ## Not done
 
 Nothing was measured against a real, distant S3 store. A read fetches 1 MiB at a time and one range after another, so a single reader will be bound by
-round trips. A server with an empty disk is refilled by its peers, and does not adopt its old objects.
+round trips.

@@ -42,6 +42,7 @@ type locator struct {
 
 	life      chain.Life
 	left      chain.Range
+	skippedTo uint32          // the end of the last chapter that was passed without knowing what is held of it
 	stretches []chain.Stretch // nil until the first key is read
 }
 
@@ -49,6 +50,11 @@ func (l *locator) run() error {
 	l.left = l.store.unexpired(l.name)
 	for {
 		err := l.store.walk(l.name, l.left, l.takeChapter)
+		if err == nil && l.skippedTo > l.life.Epochs.Last {
+			last, err := l.store.Before(l.name, l.skippedTo+1)
+			l.life.Epochs.Last = max(l.life.Epochs.Last, last)
+			return err
+		}
 		if err != errChapterRead {
 			return err
 		}
@@ -83,7 +89,7 @@ func (l *locator) noteHeld(epochs chain.Range, j judgement) {
 // ever more at a time, so that few are read in vain.
 func (l *locator) passSettledChapters() (err error) {
 	for step := uint32(1); ; step *= 8 {
-		first, last := segment.ChapterOf(l.left.First), segment.ChapterOf(l.left.Last)
+		first, last := segment.ChapterOf(l.left.First), segment.ChapterOf(l.lastEpoch())
 		if first >= last {
 			return nil
 		}
@@ -93,7 +99,8 @@ func (l *locator) passSettledChapters() (err error) {
 				return err
 			}
 		}
-		chapters, err := l.store.datedChapters(l.name, chain.Range{First: first, Last: min(first+step, last) - 1}, l.isHeldWhole)
+		next := chain.Range{First: first, Last: min(first+step, last) - 1}
+		chapters, err := l.store.datedChapters(l.name, next, func(catalogue.DatedChapter) bool { return true })
 		if err != nil {
 			return err
 		}
@@ -101,13 +108,9 @@ func (l *locator) passSettledChapters() (err error) {
 			return err
 		}
 		for _, c := range chapters {
-			j, isSettled := l.judge(&chain.Span{FirstSeq: c.FirstSeq, NextSeq: c.NextSeq, MinTime: c.Times.FirstSealed, MaxTime: c.Times.LastSealed})
-			if !isSettled {
+			if !l.passChapter(&c) {
 				return nil
 			}
-			epochs := segment.EpochsOf(c.Chapter)
-			l.noteHeld(epochs, j)
-			l.left.First = epochs.Last + 1
 		}
 		if len(chapters) < int(step) {
 			return nil
@@ -115,9 +118,28 @@ func (l *locator) passSettledChapters() (err error) {
 	}
 }
 
-// isHeldWhole goes by the stretches. A key is never narrowed, so it cannot say what is still held.
-func (l *locator) isHeldWhole(c catalogue.DatedChapter) bool {
+func (l *locator) lastEpoch() uint32 { return min(l.left.Last, l.store.lastStored(l.name)) }
+
+// passChapter reports whether a chapter's key was enough. A chapter with holes can only be skipped, if none of
+// its epochs would add to the answer. While a disk is lost, every chapter has holes.
+func (l *locator) passChapter(c *catalogue.DatedChapter) bool {
+	j, isSettled := l.judge(&chain.Span{FirstSeq: c.FirstSeq, NextSeq: c.NextSeq, MinTime: c.Times.FirstSealed, MaxTime: c.Times.LastSealed})
+	wouldAdd := j.isTouched || j.isReached && l.life.Start == 0 || l.life.Epochs.First == 0
 	epochs := segment.EpochsOf(c.Chapter)
+	switch {
+	case isSettled && l.isHeldWhole(epochs):
+		l.noteHeld(epochs, j)
+	case isSettled && !wouldAdd:
+		l.skippedTo = epochs.Last
+	default:
+		return false
+	}
+	l.left.First = epochs.Last + 1
+	return true
+}
+
+// isHeldWhole goes by the stretches. A key is never narrowed, so it cannot say what is still held.
+func (l *locator) isHeldWhole(epochs chain.Range) bool {
 	return slices.ContainsFunc(l.stretches, func(stretch chain.Stretch) bool {
 		return stretch.Whole && intersect(stretch.Epochs, epochs) == epochs
 	})
@@ -129,6 +151,8 @@ func (l *locator) takeChapter(parts []part, left *chain.Range) error {
 	if err := l.charge(Effort{Chapters: 1, Rows: len(parts)}); err != nil {
 		return err
 	}
+	last := segment.EpochsOf(parts[0].Chapter).Last
+	parts = withoutMissingObjects(parts)
 	epochs := boundsOfEpochs(parts, *left)
 	epochs = l.passSettledEpochs(epochs)
 	if len(epochs) > 0 {
@@ -145,8 +169,7 @@ func (l *locator) takeChapter(parts []part, left *chain.Range) error {
 		l.passSettledEpochs(epochs[end:])
 	}
 
-	last := segment.EpochsOf(parts[0].Chapter).Last
-	if last >= min(l.left.Last, l.store.lastStored(l.name)) {
+	if last >= l.lastEpoch() {
 		return nil
 	}
 	l.left.First = last + 1
@@ -242,9 +265,15 @@ func note(life *chain.Life, epochs chain.Range, reached, touched bool) {
 	}
 }
 
+// withoutMissingObjects leaves out the parts that are known to hold nothing, without reading their indexes.
+func withoutMissingObjects(parts []part) []part {
+	return slices.DeleteFunc(slices.Clone(parts), func(p part) bool { return p.file.lacksObject() })
+}
+
 // sumUp joins the summaries of one chapter's parts. Those of a damaged file
 // promise too much, so there it goes by the pieces that are left.
 func (s *Store) sumUp(name chain.Stream, parts []part, epochs chain.Range) (all segment.Summary, err error) {
+	parts = withoutMissingObjects(parts)
 	if slices.ContainsFunc(parts, func(p part) bool { return p.file.hurt.Load() }) {
 		pieces, err := s.untidyPieces(name, parts, epochs) // a span that is there twice changes nothing
 		return summarize(pieces, 0), err

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
@@ -51,6 +52,25 @@ func TestAStatementReadsOnlyAtTheEdges(t *testing.T) {
 	for _, w := range []chain.Window{chain.Whole, byTime, byNumber} {
 		if effort := effortOf(t, s, h.stream, w); effort.Chapters > 3 || effort.Indexes > 1 {
 			t.Errorf("the window %v takes %+v", w, effort)
+		}
+	}
+}
+
+func TestALostDiskMakesAStatementNeitherWrongNorSlow(t *testing.T) {
+	t.Parallel()
+	r := newRack(t)
+	for range 12 {
+		r.append(r.host.epochs(epochsInChapter/2, 1))
+	}
+	lately := chain.Whole
+	lately.Since = r.host.now - 20_000
+	l := &longLife{T: t, Rand: rand.New(rand.NewPCG(1, 2)), store: r.store, host: r.host}
+	for _, d := range r.store.disks.all[1:] {
+		r.mounts.Set(d.Path(), faultfs.Unmounted)
+		must(t, r.store.lookAtDisk(d))
+		l.compare()
+		if effort := effortOf(t, r.store, r.host.stream, lately); !r.store.LacksObjects() || effort.Chapters > 4 || effort.Indexes > 1 {
+			t.Errorf("without %s it takes %+v", d.Path(), effort)
 		}
 	}
 }
