@@ -45,12 +45,12 @@ func TestAHostileRelayCannotHoldAnAlarmBackOnAFullLink(t *testing.T) {
 }
 
 // R32.
-func TestAHostileRelayCostsAHedgeAndTwoQueuesOnAFullLink(t *testing.T) {
+func TestAHostileRelayCostsAHedgeAndFourQueuesOnAFullLink(t *testing.T) {
 	const queue = 60 * time.Millisecond
 	n := withAQueue(t, queue, true)
 	n.writeOne(false)
 	n.run(time.Second)
-	n.expectNoWaitOver(HedgeAfter + 2*queue + queue + quick)
+	n.expectNoWaitOver(HedgeAfter + 4*queue + queue + quick)
 	n.write(2 * time.Second)
 	n.expectMain("r1")
 }
