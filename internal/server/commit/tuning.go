@@ -67,6 +67,12 @@ const (
 	easyWait = 15 * time.Millisecond
 	hardWait = 45 * time.Millisecond
 
+	// While the queue in front of the server is twice easyQueue, the load climbs all the way in
+	// linkLoadClimbsIn. A longer queue is that much quicker.
+	easyQueue        = 10 * time.Millisecond
+	linkLoadClimbsIn = 200 * time.Millisecond
+	linkLoadSinksIn  = 3 * time.Second
+
 	// Above this share of the processors, offers wait for one although commits are
 	// still quick. The kernel and the network need much of the rest.
 	strainedShare  = 0.65

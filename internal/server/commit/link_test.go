@@ -1,0 +1,28 @@
+package commit
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAQueueOnTheLinkRaisesTheLoadQuicklyAndForAWhile(t *testing.T) {
+	var meter linkMeter
+	var now time.Duration
+	expect := func(length, queue time.Duration, least, most uint8) {
+		t.Helper()
+		var load uint8
+		for range length / commitEvery {
+			now += commitEvery
+			load = meter.observe(now, queue)
+		}
+		if load < least || load > most {
+			t.Errorf("after a queue of %v for %v, the load is %d", queue, length, load)
+		}
+	}
+	expect(time.Minute, 8*time.Millisecond, 0, 0)
+	now += time.Minute // one late frame after a silence is no load
+	expect(commitEvery, 20*time.Millisecond, 0, 20)
+	expect(120*time.Millisecond, 30*time.Millisecond, 255, 255)
+	expect(300*time.Millisecond, 0, 200, 250)
+	expect(5*time.Second, 0, 0, 0)
+}
