@@ -9,8 +9,8 @@ import (
 
 // A dictionary finds any of many fixed texts, in a time that hardly depends on their number.
 //
-// At each place of an entry it looks up the next few bytes in a sieve of bits. Only if some text
-// may begin like that does it look up what follows, at each length that such a text has.
+// It looks up a few bytes of an entry, a sample, in a sieve of bits. Only if some text may have those near
+// its beginning does it look up what lies around them. The longer all texts are, the fewer places need a sample.
 // An automaton would need some hundred bytes of memory for each byte of text, and this needs about two.
 type dictionary struct {
 	texts      map[string]struct{}
@@ -19,66 +19,81 @@ type dictionary struct {
 	wholeWords bool
 }
 
-// A sieve is for the texts whose beginnings are taken at one width.
+// A sieve is for the texts whose samples are taken at one width.
 type sieve struct {
-	mask    uint64           // keeps that many bytes of a word
-	lengths map[uint64][]int // of the texts with each beginning
+	mask uint64 // keeps that many bytes of a word
+	// Each text is sampled at its first stride places. So wherever it lies in an entry, one of those is at a multiple of stride.
+	stride  int
+	extents map[uint64][]extent // of the texts with each sample
 	bits    []uint64
 	shift   int // takes a hash down to the number of a bit
 }
 
+// An extent says that a text of some length begins so many bytes before a sample.
+type extent struct{ before, length int32 }
+
 const (
 	wordSize = 8
-	// bitsForABeginning lets about one place in 256 pass a sieve in vain.
-	bitsForABeginning = 256
-	mostBits          = 1 << 26
+	// bitsForASample lets about one place in 256 pass a sieve in vain.
+	bitsForASample = 256
+	longestStride  = 8
+	// mostSamples bounds the memory that a longer stride may take.
+	mostSamples = 1 << 18
+	mostBits    = 1 << 26
 )
 
 func newDictionary(texts []string, ignoreCase, wholeWords bool) *dictionary {
 	d := &dictionary{texts: map[string]struct{}{}, ignoreCase: ignoreCase, wholeWords: wholeWords}
+	var byWidth [wordSize + 1][]string
 	for _, text := range texts {
-		padded := d.prepare(nil, []byte(text))
-		d.texts[string(padded[:len(text)])] = struct{}{}
-		s := d.sieveFor(len(text))
-		beginning := binary.LittleEndian.Uint64(padded) & s.mask
-		if !slices.Contains(s.lengths[beginning], len(text)) {
-			s.lengths[beginning] = append(s.lengths[beginning], len(text))
-		}
+		prepared := string(d.prepare(nil, []byte(text))[:len(text)])
+		d.texts[prepared] = struct{}{}
+		width := 1 << (bits.Len(uint(min(len(text), wordSize))) - 1) // one, two, four or eight bytes
+		byWidth[width] = append(byWidth[width], prepared)
 	}
-	for _, s := range d.sieves {
-		s.fill()
+	for width, texts := range byWidth {
+		if len(texts) > 0 {
+			d.sieves = append(d.sieves, newSieve(width, texts))
+		}
 	}
 	return d
 }
 
-// sieveFor returns the sieve of the widest beginning that a text has: one, two, four or eight bytes.
-func (d *dictionary) sieveFor(length int) *sieve {
-	width := 1 << (bits.Len(uint(min(length, wordSize))) - 1)
-	mask := ^uint64(0) >> (8 * (wordSize - width))
-	for _, s := range d.sieves {
-		if s.mask == mask {
-			return s
+func newSieve(width int, texts []string) *sieve {
+	s := &sieve{mask: ^uint64(0) >> (8 * (wordSize - width)), extents: map[uint64][]extent{}}
+	s.stride = min(longestStride, max(mostSamples/len(texts), 1))
+	for _, text := range texts {
+		s.stride = min(s.stride, len(text)-width+1)
+	}
+	for _, text := range texts {
+		for at := range s.stride {
+			var word [wordSize]byte
+			copy(word[:width], text[at:])
+			sample := binary.LittleEndian.Uint64(word[:])
+			its := extent{before: int32(at), length: int32(len(text))}
+			if !slices.Contains(s.extents[sample], its) {
+				s.extents[sample] = append(s.extents[sample], its)
+			}
 		}
 	}
-	s := &sieve{mask: mask, lengths: map[uint64][]int{}}
-	d.sieves = append(d.sieves, s)
+	s.fill()
 	return s
 }
 
 func (s *sieve) fill() {
-	wanted := min(max(len(s.lengths), 64)*bitsForABeginning, mostBits)
+	wanted := min(max(len(s.extents), 64)*bitsForASample, mostBits)
 	order := bits.Len(uint(wanted - 1))
 	s.bits = make([]uint64, 1<<order/64)
 	s.shift = 64 - order
-	for beginning := range s.lengths {
-		bit := s.bitOf(beginning)
+	for sample := range s.extents {
+		bit := s.bitOf(sample)
 		s.bits[bit/64] |= 1 << (bit % 64)
 	}
 }
 
 // bitOf is Fibonacci hashing.
-func (s *sieve) bitOf(beginning uint64) uint64 {
-	return beginning * 0x9e3779b97f4a7c15 >> (s.shift & 63)
+func (s *sieve) bitOf(sample uint64) uint64 {
+	return sample * 0x9e3779b97f4a7c15 >> (s.shift & 63)
 }
 
 // prepare appends a text as it is compared, and then a word of zeros, so that a word can be read at each of its places.
@@ -118,31 +133,33 @@ func (d *dictionary) isIn(entry []byte) bool {
 
 func (d *dictionary) passes(s *sieve, padded []byte) bool {
 	entry := padded[:len(padded)-wordSize]
-	for at := range entry {
-		beginning := binary.LittleEndian.Uint64(padded[at:at+wordSize]) & s.mask
-		bit := s.bitOf(beginning)
-		if s.bits[bit/64]>>(bit%64)&1 == 1 && d.beginsAt(entry, at, s.lengths[beginning]) {
+	for at := 0; at < len(entry); at += s.stride {
+		sample := binary.LittleEndian.Uint64(padded[at:at+wordSize]) & s.mask
+		bit := s.bitOf(sample)
+		if s.bits[bit/64]>>(bit%64)&1 == 1 && d.liesAround(entry, at, s.extents[sample]) {
 			return true
 		}
 	}
 	return false
 }
 
-// beginsAt reports whether a text of one of the lengths begins at a place.
-func (d *dictionary) beginsAt(entry []byte, at int, lengths []int) bool {
-	if d.wholeWords && at > 0 && isOfAWord(entry[at-1]) {
-		return false
-	}
-	for _, length := range lengths {
-		end := at + length
-		if end > len(entry) || d.wholeWords && end < len(entry) && isOfAWord(entry[end]) {
+// liesAround reports whether a text has one of some extents around a place.
+func (d *dictionary) liesAround(entry []byte, at int, extents []extent) bool {
+	for _, e := range extents {
+		start := at - int(e.before)
+		end := start + int(e.length)
+		if start < 0 || end > len(entry) || d.wholeWords && touchesAWord(entry, start, end) {
 			continue
 		}
-		if _, isText := d.texts[string(entry[at:end])]; isText {
+		if _, isText := d.texts[string(entry[start:end])]; isText {
 			return true
 		}
 	}
 	return false
+}
+
+func touchesAWord(entry []byte, start, end int) bool {
+	return start > 0 && isOfAWord(entry[start-1]) || end < len(entry) && isOfAWord(entry[end])
 }
 
 func isOfAWord(c byte) bool {

@@ -114,6 +114,27 @@ func TestFixedPatternsMatchByTheirDefinition(t *testing.T) {
 	}
 }
 
+// A dictionary of long texts looks only at every few places.
+func TestALongTextIsFoundAtEveryPlace(t *testing.T) {
+	const letters = "abcdefghijklmnopqrstuvwxyz"
+	for length := 1; length <= 20; length++ {
+		text := letters[:length]
+		m, err := New(Options{Patterns: []string{text, "0" + letters}, IgnoreCase: true, WholeWords: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for before := range 20 {
+			for after := range 10 {
+				for middle, want := range map[string]bool{strings.ToUpper(text): true, "0" + letters: true, text[1:]: false, text[:length-1]: false, "x" + text: false, text + "_": false} {
+					if entry := strings.Repeat(" ", before) + middle + strings.Repeat(" ", after); m.Matches([]byte(entry)) != want {
+						t.Fatalf("%q in %q: want %t", text, entry, want)
+					}
+				}
+			}
+		}
+	}
+}
+
 func TestThePrefilterPassesAllThatAnExpressionMatches(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	draw := func(from []string, most int) (text string) {
