@@ -165,6 +165,7 @@ func (f *folder) write(ctx context.Context, host string) (*rebuild.Report, error
 	req.Host = host
 	req.Receipts = f.receipts.fileOf(host)
 	req.SkipFalseReceipts = true
+	req.SkipWitnessed = f.Format == export.Raw
 	if f.Evidence {
 		req.Evidence = files.create(evidenceFile)
 	}
@@ -174,6 +175,7 @@ func (f *folder) write(ctx context.Context, host string) (*rebuild.Report, error
 		if apart == nil {
 			apart = io.MultiWriter(apartHash, files.create(apartFile))
 		}
+		e.FindWitnessed()
 		apart.Write(export.AppendApart(nil, e, why)) // flush reports a failure
 	}
 	options := export.Options{Format: f.Format, Hash: true, Among: f.investigator.Among, Room: f.room}

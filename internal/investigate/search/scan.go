@@ -54,7 +54,7 @@ func (s *scanner) take(e rebuild.Entry) error {
 		return s.writeHit(&e)
 	case s.stillDue > 0:
 		s.stillDue--
-		return s.hits.write(&Hit{Entry: e, IsContext: true})
+		return s.write(&Hit{Entry: e, IsContext: true})
 	case s.question.Context > 0:
 		s.remember(e)
 	}
@@ -92,14 +92,20 @@ func (s *scanner) writeHit(e *rebuild.Entry) error {
 			s.result.ContextLeftOut++
 			continue
 		}
-		if err := s.hits.write(&Hit{Entry: neighbour, IsContext: true}); err != nil {
+		if err := s.write(&Hit{Entry: neighbour, IsContext: true}); err != nil {
 			return err
 		}
 	}
 	s.result.Hits++
 	s.forgetContext()
 	s.stillDue = s.question.Context
-	return s.hits.write(&Hit{Entry: *e})
+	return s.write(&Hit{Entry: *e})
+}
+
+// write checks the receipts of a hit's epoch. Most epochs have no hit, and are spared that.
+func (s *scanner) write(hit *Hit) error {
+	hit.FindWitnessed()
+	return s.hits.write(hit)
 }
 
 // remember keeps an entry in the place of the oldest. One that finds no room keeps its place, without its number.

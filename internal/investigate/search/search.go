@@ -142,7 +142,7 @@ func (r *run) searchHost(ctx context.Context, host string, hits *hitsFile) (*hos
 	scanner := &scanner{Search: r.Search, result: result, hits: hits, room: r.contextRoom}
 	defer scanner.forgetContext()
 
-	request := rebuild.Request{Host: host, Since: o.Since, Until: o.Until, Apart: scanner.takeApart}
+	request := rebuild.Request{Host: host, Since: o.Since, Until: o.Until, Apart: scanner.takeApart, SkipWitnessed: true}
 	report, err := r.investigator.Rebuild(ctx, request, scanner.take)
 	if errors.Is(err, rebuild.ErrUnknownHost) {
 		return unseen(host, rebuild.OpenEnd, sayNeverWrote, o), nil

@@ -76,7 +76,9 @@ func (l *lifeFold) takeEntry(e *chain.Entry, out *Entry, receipts *proof.Receipt
 // entryTemplate returns what all entries of a branch have in common.
 func (l *lifeFold) entryTemplate(br *proof.Branch) Entry {
 	template := Entry{Host: l.params.Question.Host, Life: l.number}
-	if !l.options.SkipWitnessed {
+	if l.options.SkipWitnessed {
+		template.unchecked = br.Receipts
+	} else {
 		template.Witnessed = witnessed(br.Receipts)
 	}
 	return template

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/proof"
 	"github.com/shardwitness/shardwitness/internal/protocol/recording"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
@@ -69,6 +70,16 @@ type Entry struct {
 	// the other end. They are a route, and not an author (R38). Either may be empty.
 	Source, Sender string
 	Data           []byte // valid only during the call that passes it
+
+	unchecked *proof.Receipts // only if Witnessed was skipped
+}
+
+// FindWitnessed sets Witnessed after all, in an entry for which that was skipped. It costs
+// seven signatures for each epoch, and may be called only by the goroutine that was passed the entry.
+func (e *Entry) FindWitnessed() {
+	if e.unchecked != nil {
+		e.Witnessed = witnessed(e.unchecked)
+	}
 }
 
 // TimeOf converts a host's claim, in microseconds. A thief can claim any time, so the
