@@ -7,7 +7,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
-	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
 )
 
 // This file takes in what servers offer. prove.go checks it, answers.go says whom to ask
@@ -209,9 +208,6 @@ func (a *Assembly) takeRoom(bytes int) bool {
 
 // fingerprint hashes a header unless another server has offered the very same.
 func (a *Assembly) fingerprint(h *chain.Header) chain.Hash {
-	if ahead := int(h.Index) + candidatesAhead; ahead < len(a.byIndex) && a.byIndex[ahead] != nil {
-		prefetch.Value(a.byIndex[ahead])
-	}
 	if int(h.Index) < len(a.byIndex) {
 		for c := a.byIndex[h.Index]; c != nil; c = c.nextRival {
 			if c.Header == *h {
