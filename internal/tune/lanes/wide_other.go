@@ -4,4 +4,6 @@ package lanes
 
 var hasWide = false
 
-func compress(*wideState, *[width]*[block]byte, uint16) { panic("lanes: this processor has no AVX-512") }
+func compress(*wideState, *[width]*[block]byte, uint16) {
+	panic("lanes: this processor has no AVX-512")
+}
