@@ -127,8 +127,8 @@ var aboutThePast = []Bug{
 
 var inTheStore = []Bug{
 	{"log-not-synced", "a commit is written and never synced", []Edit{{
-		`return err } return w.out.Sync() } // parseRecord`,
-		"return err }\nreturn nil }\n// parseRecord"}}},
+		`return err } return w.out.Sync() } // logSize`,
+		"return err }\nreturn nil }\n// logSize"}}},
 	{"log-name-not-synced", "a new log's name is not synced", []Edit{{
 		`err = s.fs.SyncDir(filepath.Join(s.dir, logDir))`,
 		`_ = filepath.Join(s.dir, logDir)`}}},
