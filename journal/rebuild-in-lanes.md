@@ -1,0 +1,48 @@
+# A rebuild's work for each entry
+
+**Part.** Rebuilding.
+
+**Subject.** Sixteen hashes at once, and what else made `search` and `rebuild --all` cheaper.
+
+## The problem
+
+The aim was 1.7 times as many entries for each processor second. **It was missed.** The changes below give about 1.3 for `search`, and 1.2 for `rebuild --all`.
+
+## What each change gained
+
+200 hosts had written 4,751,497 entries of `workloads/fleet.json`, in eight minutes. Ten servers and the reader shared eleven cores of an AMD EPYC, on a machine whose load was about 100.
+The search was for one address, and the rebuild wrote raw entries to memory. The figures are the reader's processor seconds, with a profiler on, in three alternating runs. Each row includes those above it.
+
+| | `search` | `rebuild --all` |
+|---|---|---|
+| Before | 18.8, 19.4, 20.6 | 18.6, 19.1, 19.6 |
+| SHA-256 in sixteen lanes | 16.8, 17.4, 18.1 | 16.4, 16.9, 17.5 |
+| Groups of 32 batches in place of 8, whose tags are checked together | 16.7, 16.8, 17.8 | 14.9, 15.8, 17.0 |
+| The matcher samples every few places | 14.9, 15.4, 15.6 | 16.3, 16.7, 16.7 |
+| Receipts are checked only where a witnessed time is written | 12.2, 15.2, 15.5 | 15.5, 16.0, 16.8 |
+
+A rebuild does not use the matcher, so that row shows the noise: about 1 s. The kernel's part alone varied from 0.8 to 3.2 s. The timeline of twenty of the hosts was the same before and after, byte for byte.
+
+Prefetching the candidates of a run, and the room for plaintext, gained nothing in two runs. That is commit e83a5c66.
+
+## The lanes
+
+Go's `simd/archsimd` would need no assembly, but it needs an experiment that `go install` leaves off. So the compression is assembly, written from the standard, and the older way of taking turns at `crypto/sha256` stays for other processors.
+
+Entries differ much in length, so a lane takes the next message as soon as its own has ended. Where fewer than six lanes would be busy on average, the messages take turns instead.
+Ten shares of 449 bytes, which is what a host hashes for one batch, took 2.3 µs in lanes and 3.6 µs in turns, in one run. No other processor was measured, nor the effect on a whole server.
+
+## What is left
+
+These are parts of the search's profile after the changes.
+
+| | | What might help |
+|---|---|---|
+| The lanes | 26% | A third of it is dealing the messages out, in Go. |
+| Receiving, with TLS | 11% | Headers from one server would save about a sixth of the bytes. That needs a new kind of fetch, and was not built. |
+| Taking in four servers' runs | 9% | The same. |
+| Making each batch's cipher | 7% | Most is allocation, which the standard library does not let a caller avoid. |
+| Signatures | 7% | Half are the receipts at the ends of stretches, which longer streams would dilute. |
+| The ratchets | 5% | Each step waits for the last, so only several epochs at once could fill lanes. |
+
+A rebuild also hashes and writes its output, one block after another.
