@@ -45,7 +45,7 @@ func (f *Fetcher) newCall(request Request, linger time.Duration) *call {
 		linger:      linger,
 		longestWait: time.Duration(1+f.config.Renewals) * linger,
 		ended:       make(chan struct{}),
-		isAlone:     request.Size > largePart,
+		isAlone:     request.IsAlone || request.Size > largePart,
 	}
 }
 

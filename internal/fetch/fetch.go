@@ -74,6 +74,8 @@ type Request struct {
 	Part   wire.Part
 	// Size is how many bytes the answer is expected to have, or zero if that is not known.
 	Size int
+	// IsAlone gives the part a question of its own, however small it is.
+	IsAlone bool
 	// Each is given the part's own frames, in order, and is never called once the request has
 	// ended. Other parts wait while it runs, so it must be quick. An error from it ends the
 	// request; wire.ErrEnough does so without an error. It has to bound what it accepts.

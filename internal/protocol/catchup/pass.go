@@ -150,6 +150,9 @@ func (p *Pass) Doubters(epochs chain.Range) disperse.Set {
 	return peers
 }
 
+// Listers returns the peers whose whole lists the pass began with.
+func (p *Pass) Listers() disperse.Set { return p.listers }
+
 // HasHoles reports whether a doubter's list shows holes or rivals in some epochs.
 func (p *Pass) HasHoles(peer int, epochs chain.Range) bool {
 	return slices.ContainsFunc(p.claims[peer].Stretches, func(s chain.Stretch) bool {

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -95,7 +96,9 @@ func ParseRunWith(dst []Share, run []byte, sum func(*Header) Hash) ([]Share, err
 	r.Fill(next.Checkpoint[:])
 	r.Fill(next.Prev[:])
 	next.Index, next.FirstSeq = uint32(r.Uvarint(MaxEpochBatches)), r.Uvarint(MaxSeq)
-	for range r.Count(MaxEpochBatches, minRunHeader) {
+	count := r.Count(MaxEpochBatches, minRunHeader)
+	dst = slices.Grow(dst, count)
+	for range count {
 		next.ReadPacked(r, next.MaxTime)
 		r.Fill(next.Root[:])
 		r.Fill(next.Signature[:])

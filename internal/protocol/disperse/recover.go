@@ -33,9 +33,10 @@ type Target struct {
 	Size   int
 	Shares *[Servers][]byte
 
-	Found bool
-	Wrong Set // the servers whose shares differ from what was found
-	at    int // its place in each row
+	Found  bool
+	Wrong  Set // the servers whose shares differ from what was found
+	at     int // its place in each row
+	number int // among the targets that were tried together
 }
 
 // usable returns the servers whose shares have the right length.
@@ -97,6 +98,11 @@ func (d *Decoder) row(server int) []byte {
 // Share returns one server's share of t, until the next Search or Guess.
 func (d *Decoder) Share(t *Target, server int) []byte { return d.row(server)[t.at:][:t.Size/Needed] }
 
+// AppendPath appends the Merkle path of that share.
+func (d *Decoder) AppendPath(path []merkle.Hash, t *Target, server int) []merkle.Hash {
+	return d.trees[t.number].appendPath(path, server, t.Size)
+}
+
 // try makes for each target the one codeword that agrees with the chosen four
 // shares, and compares its root.
 func (d *Decoder) try(targets []Target, four Set) {
@@ -112,6 +118,7 @@ func (d *Decoder) try(targets []Target, four Set) {
 	hashUp(h, d.trees)
 	for n := range targets {
 		t := &targets[n]
+		t.number = n
 		t.Found, t.Wrong = d.trees[n][rootNode] == t.Root, 0
 		for i, s := range t.Shares {
 			isSpare := s != nil && !four.Has(i)

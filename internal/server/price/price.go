@@ -82,6 +82,9 @@ const (
 	RepairedEpoch = 140 * budget.Microsecond
 	// RepairedByte is what one byte of a peer's answer adds to receiving, decoding and storing.
 	RepairedByte budget.Work = 6
+	// MadeByte is gathering, decoding and sending one byte of a piece for a peer, and CheckedByte is what that peer is left to do (R44).
+	MadeByte    budget.Work = 2
+	CheckedByte budget.Work = 2
 )
 
 // Memory, in bytes.

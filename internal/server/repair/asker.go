@@ -13,6 +13,7 @@ import (
 // answers one at a time.
 type asker struct {
 	repairer *Repairer
+	workload *workload // to which its waits do not count
 	part     wire.Part
 	size     int // that an answer is expected to have
 	patience time.Duration
@@ -37,13 +38,21 @@ type endedAnswer struct {
 }
 
 func (v *visit) newAsker(ctx context.Context, part wire.Part, size int) *asker {
+	a := v.repairer.newAsker(ctx, v.repairer.fetcher, part, size)
+	a.workload, a.patience = &v.repairer.workload, v.patience()
+	return a
+}
+
+// newAsker returns one that belongs to no visit.
+func (r *Repairer) newAsker(ctx context.Context, through *fetch.Fetcher, part wire.Part, size int) *asker {
 	a := &asker{
-		repairer: v.repairer,
+		repairer: r,
+		workload: new(workload),
 		part:     part,
 		size:     size,
-		patience: v.patience(),
+		patience: firstPatience,
 		began:    time.Now(),
-		hedge:    v.repairer.fetcher.NewHedge(),
+		hedge:    through.NewHedge(),
 		ended:    make(chan endedAnswer, disperse.Servers),
 	}
 	a.ctx, a.cancel = context.WithCancel(ctx)
@@ -90,8 +99,8 @@ func (a *asker) next() (development, int) {
 	if len(a.ended) > 0 {
 		return a.note(<-a.ended)
 	}
-	a.repairer.workload.stop()
-	defer a.repairer.workload.start()
+	a.workload.stop()
+	defer a.workload.start()
 	for {
 		select {
 		case end := <-a.ended:

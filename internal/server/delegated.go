@@ -1,0 +1,163 @@
+package server
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/server/price"
+	"github.com/shardwitness/shardwitness/internal/server/store"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// This file is the server's part in a peer's delegated repair (R44).
+
+func (r *response) checkMayDelegate(q *wire.Fetch) error {
+	if !r.to.isPeer() {
+		return errPeersOnly
+	}
+	isWellFormed := q.Want == wire.Made || q.Want == wire.Headers|wire.Sum
+	if !isWellFormed || q.Epochs.First != q.Epochs.Last {
+		return refusef(wire.CodeInvalid, "a piece is of one epoch, and nothing else comes with it")
+	}
+	return nil
+}
+
+// sendPieceSum tells a peer the sum of the piece that begins at the first index of its question.
+func (r *response) sendPieceSum(q *wire.Fetch, read func(each func(store.Block) error) error) error {
+	piece, err := r.readPiece(q, read)
+	if err != nil || len(piece.shares) == 0 {
+		return err
+	}
+	return r.send(&wire.PieceSum{PieceSum: chain.SumOfPiece(piece.shares)}, 0)
+}
+
+var (
+	errCannotMake = refusef(wire.CodeLater, "this server makes no shares for others just now")
+	errNoPiece    = refusef(wire.CodeLater, "this server does not hold that batch")
+)
+
+// sendMadePiece gives a peer its own shares of that piece. The peer pays before the others are asked for anything (R26).
+func (r *response) sendMadePiece(q *wire.Fetch) error {
+	s, ctx := r.server, r.to.meter.Context()
+	taker := s.Cluster().IndexOf(r.to.key)
+	if taker < 0 || s.repairer.State() != chain.Ready {
+		return errCannotMake
+	}
+	endMaking, err := s.repairer.BeginMaking(ctx, taker)
+	if err != nil {
+		return err
+	}
+	defer endMaking()
+
+	piece, err := r.readPieceToMake(q)
+	if err != nil {
+		return err
+	}
+	if len(piece.shares) == 0 {
+		return errNoPiece
+	}
+	if err := r.holdMemory(disperse.Servers * piece.size); err != nil {
+		return err
+	}
+	if err := r.charge(price.MadeByte * budget.Work(piece.size)); err != nil {
+		return err
+	}
+	made, err := s.repairer.Make(ctx, taker, q, piece.shares)
+	if err != nil {
+		return refusef(wire.CodeLater, "%v", err)
+	}
+	made.Checkpoint = piece.checkpoint
+	return r.send(made, 0)
+}
+
+// readPieceToMake has one of the peer's places only while it reads.
+func (r *response) readPieceToMake(q *wire.Fetch) (*heldPiece, error) {
+	endRead, err := r.beginRead(budget.LongRead, q.About())
+	if err != nil {
+		return nil, err
+	}
+	defer endRead()
+	r.unpaid += price.Fetch
+	r.chargeForFragments(q.Stream)
+	return r.readPiece(q, func(each func(store.Block) error) error {
+		return r.server.store.Read(q.Stream, q.Epochs, q.Indexes, true, func(block store.Block) error {
+			block.Bytes = slices.Clone(block.Bytes)
+			return each(block)
+		})
+	})
+}
+
+// A heldPiece is this server's own shares of a piece.
+type heldPiece struct {
+	checkpoint []byte // a marked one
+	hash       chain.Hash
+	shares     []chain.Share // their data points into the blocks
+	size       int
+}
+
+var errPieceEnds = errors.New("the piece ends here")
+
+// readPiece returns the longest piece that begins at the first index of a question, and ends within its indexes.
+func (r *response) readPiece(q *wire.Fetch, read func(each func(store.Block) error) error) (*heldPiece, error) {
+	piece := new(heldPiece)
+	err := read(func(block store.Block) error {
+		batches := budget.Work(block.Indexes.Last - block.Indexes.First + 1)
+		if err := r.charge(budget.Work(len(block.Bytes)) + price.ParsedHeader*batches); err != nil {
+			return err
+		}
+		if block.Checkpoint {
+			return piece.addCheckpoint(block.Bytes)
+		}
+		return piece.addRun(block, q.Indexes)
+	})
+	if errors.Is(err, errPieceEnds) {
+		return piece, nil
+	}
+	return piece, err
+}
+
+func (p *heldPiece) addCheckpoint(encoded []byte) error {
+	checkpoint, err := chain.ParseCheckpoint(encoded)
+	if err == nil && checkpoint.Marked {
+		p.checkpoint, p.hash = encoded, checkpoint.Hash()
+	}
+	return err
+}
+
+func (p *heldPiece) addRun(block store.Block, indexes chain.Range) error {
+	if p.checkpoint == nil {
+		return errPieceEnds
+	}
+	batches := int(block.Indexes.Last - block.Indexes.First + 1)
+	all, err := chain.ParseRun(slices.Grow(p.shares, batches), block.Bytes)
+	if err != nil {
+		return err
+	}
+	parsed := all[len(p.shares):]
+	p.shares = all[:len(p.shares)]
+	for i := range parsed {
+		share := &parsed[i]
+		if share.Index < indexes.First {
+			continue
+		}
+		if !p.goesOnWith(share, indexes) {
+			return errPieceEnds
+		}
+		p.size += share.SizeInPiece()
+		p.shares = append(p.shares, *share)
+	}
+	return nil
+}
+
+func (p *heldPiece) goesOnWith(share *chain.Share, indexes chain.Range) bool {
+	if share.Index > indexes.Last || p.size+share.SizeInPiece() > chain.MaxPieceSize {
+		return false
+	}
+	if len(p.shares) == 0 {
+		return share.Index == indexes.First && share.Checkpoint == p.hash
+	}
+	return share.Follows(&p.shares[len(p.shares)-1].SignedHeader)
+}

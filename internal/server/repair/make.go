@@ -1,0 +1,158 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// This file makes a peer's shares for it, from this server's own and those of three others (R44).
+
+// BeginMaking waits until one more piece may be made for a peer.
+func (r *Repairer) BeginMaking(ctx context.Context, taker int) (end func(), err error) {
+	if err := r.making[taker].Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	return func() { r.making[taker].Release(1) }, nil
+}
+
+var errTooFewShares = errors.New("too few peers have served their shares of that piece")
+
+// Make returns a peer's shares of a piece, without the checkpoint. It is given this server's own, and overwrites those.
+func (r *Repairer) Make(ctx context.Context, taker int, q *wire.Fetch, own []chain.Share) (*wire.MadePiece, error) {
+	indexes := chain.Range{First: own[0].Index, Last: own[len(own)-1].Index}
+	part := &wire.Fetch{
+		Stream:  q.Stream,
+		Epochs:  q.Epochs,
+		Indexes: indexes,
+		Want:    wire.Headers | wire.Data,
+		Except:  batchesOutside(catchup.Ranges{indexes}),
+	}
+	m := newMaking(r.index, taker, own)
+	var answers [disperse.Servers]frameKeeper
+	keepFrame := func(peer int, frame wire.Frame) error { return answers[peer].take(frame, m.size+leastRoom) }
+	asker := r.newAsker(ctx, r.gatherer, part, m.size)
+	defer asker.close()
+
+	holders := q.Holders & r.peers.Without(taker)
+	for _, peer := range r.gatherer.Rank(holders) {
+		if asker.asked.Len() < disperse.Needed-1 {
+			asker.ask(disperse.Set(0).With(peer), keepFrame)
+		}
+	}
+	var served disperse.Set
+	for {
+		what, peer := asker.next()
+		if what == exhausted {
+			return nil, errTooFewShares
+		}
+		if what == answered {
+			served = served.With(peer)
+			isWhole := m.add(peer, answers[peer].frames)
+			if isWhole && served.Len() < disperse.Needed-1 {
+				continue
+			}
+			isMade := m.advance()
+			r.gatherer.Suspect(m.suspects)
+			if isMade {
+				return &wire.MadePiece{Paths: m.paths, Run: chain.AppendRun(make([]byte, 0, m.size), m.shares)}, nil
+			}
+		}
+		asker.ask(holders, keepFrame)
+	}
+}
+
+// A making turns one server's shares of a piece into another's, from the first on. It does no I/O.
+type making struct {
+	taker    int
+	size     int
+	served   [][disperse.Servers][]byte // of each batch
+	suspects disperse.Set
+
+	shares []chain.Share // the taker's as far as they are made
+	made   int
+	data   []byte
+	paths  []chain.Hash
+}
+
+func newMaking(maker, taker int, own []chain.Share) *making {
+	m := &making{taker: taker, shares: own, served: make([][disperse.Servers][]byte, len(own))}
+	dataSize := 0
+	for i := range own {
+		m.served[i][maker] = own[i].Data
+		m.size += own[i].SizeInPiece()
+		dataSize += len(own[i].Data)
+	}
+	m.data = make([]byte, 0, dataSize)
+	m.paths = make([]chain.Hash, 0, disperse.MaxPath*len(own))
+	return m
+}
+
+// add takes a peer's answer, and reports whether that has a share of each batch. Its headers are
+// not even hashed, since the shares are checked against the roots in this server's own.
+func (m *making) add(peer int, frames []wire.Frame) (isWhole bool) {
+	scratch := parsedRuns.Get().(*[]chain.Share)
+	defer parsedRuns.Put(scratch)
+	for _, frame := range frames {
+		var held wire.HeldRun
+		if frame.Decode(&held) != nil {
+			break
+		}
+		parsed, _ := chain.ParseRunWith((*scratch)[:0], held.Run, func(*chain.Header) chain.Hash { return chain.Hash{} })
+		for i := range parsed {
+			place := int(parsed[i].Index) - int(m.shares[0].Index)
+			if 0 <= place && place < len(m.served) {
+				m.served[place][peer] = parsed[i].Data
+			}
+		}
+		clear(parsed)
+		*scratch = parsed
+	}
+	isWhole = !slices.ContainsFunc(m.served, func(shares [disperse.Servers][]byte) bool { return shares[peer] == nil })
+	if !isWhole {
+		m.suspects = m.suspects.With(peer)
+	}
+	return isWhole
+}
+
+// advance makes shares until it meets a batch that does not decode, and reports whether all are made.
+// So a thief's junk costs one search for each answer, and not one for each batch.
+func (m *making) advance() (isMade bool) {
+	decoder := decoders.Get().(*disperse.Decoder)
+	defer decoders.Put(decoder)
+	var room [decodeTogether]disperse.Target
+	for m.made < len(m.shares) {
+		targets := room[:min(len(room), len(m.shares)-m.made)]
+		for i := range targets {
+			header := &m.shares[m.made+i]
+			targets[i] = disperse.Target{Root: header.Root, Size: int(header.Size), Shares: &m.served[m.made+i]}
+		}
+		decoder.Guess(targets, m.suspects)
+		for len(targets) > 0 && targets[0].Found {
+			m.takeNext(decoder, &targets[0])
+			targets = targets[1:]
+		}
+		if len(targets) == 0 {
+			continue
+		}
+		if !decoder.Search(&targets[0], m.suspects) {
+			return false
+		}
+		m.takeNext(decoder, &targets[0])
+	}
+	return true
+}
+
+func (m *making) takeNext(decoder *disperse.Decoder, decoded *disperse.Target) {
+	start := len(m.data)
+	m.data = append(m.data, decoder.Share(decoded, m.taker)...)
+	m.paths = decoder.AppendPath(m.paths, decoded, m.taker)
+	m.shares[m.made].Data = m.data[start:]
+	m.made++
+	m.suspects |= decoded.Wrong
+}
