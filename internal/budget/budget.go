@@ -64,7 +64,8 @@ type Budget struct {
 	uptime       func() time.Duration
 	split        Split
 	pacer        *Pacer
-	rebuildPacer *Pacer              // for investigators: see Observe
+	rebuildPacer *Pacer // for investigators: see Observe
+	usualCommit  usualCommit
 	bulk         *semaphore.Weighted // room in the next commit for those who bring much
 	spareReads   places              // for investigators: see BeginRead
 	grantReads   grantReads
@@ -123,6 +124,7 @@ func (b *Budget) Pacer() *Pacer { return b.pacer }
 // way into this server, and a rebuild's answers go out. So rebuilds give way only to what the
 // server has seen for itself.
 func (b *Budget) Observe(now time.Duration, live int, forDisk, inTransit time.Duration, spare float64) {
+	forDisk = b.usualCommit.judge(now, forDisk)
 	b.pacer.Observe(now, live, forDisk+inTransit, spare)
 	b.rebuildPacer.Observe(now, live, forDisk, spare)
 }

@@ -96,6 +96,7 @@ func TestOnlyWhatAServerSeesForItselfSlowsARebuild(t *testing.T) {
 				const cores = 8
 				uptime := startClock()
 				b := New(Limits{OpenFiles: 20_000, Memory: MinMemory, Cores: cores}, uptime)
+				b.usualCommit.best = slowCommit / 5
 				var committer sync.WaitGroup
 				defer committer.Wait()
 				const lasts = 10 * time.Second

@@ -197,9 +197,15 @@ const (
 	coresPerLeastCore = 64
 	// slowCommit is the wait for a commit above which everything else steps back.
 	slowCommit = 25 * time.Millisecond
-	paceEvery  = 50 * time.Millisecond
-	speedUp    = 1.2 // in each paceEvery
-	slowDown   = 0.7
+	// On a slower disk it is slowTimesUsual times the usual wait, up to alwaysSlowCommit. A commit
+	// may have to wait for the sync before its own, so that has to be over two.
+	slowTimesUsual      = 2.5
+	alwaysSlowCommit    = 150 * time.Millisecond
+	secondsToForgetBest = 1000
+
+	paceEvery = 50 * time.Millisecond
+	speedUp   = 1.2 // in each paceEvery
+	slowDown  = 0.7
 	// Without a live write for this long, nothing has to wait.
 	liveLull   = 300 * time.Millisecond
 	liveMemory = time.Second
