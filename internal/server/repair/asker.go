@@ -21,6 +21,7 @@ type asker struct {
 	// waitsForFour keeps it from giving up while more peers are awaited than can lie. The link is then what
 	// is slow. A visit's patience cannot grow to suit such a link, since each round begins with the least.
 	waitsForFour bool
+	isAlone      bool // as in fetch.Request
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -69,7 +70,7 @@ func (a *asker) ask(peers disperse.Set, each func(peer int, frame wire.Frame) er
 	for peer := range peers.All() {
 		go func() {
 			var cut latestCut
-			request := fetch.Request{Server: peer, Part: a.part, Size: a.size}
+			request := fetch.Request{Server: peer, Part: a.part, Size: a.size, IsAlone: a.isAlone}
 			request.Each = cut.setAsideFrom(func(frame wire.Frame) error { return each(peer, frame) })
 			err := a.hedge.Ask(a.ctx, request)
 			if err == nil {

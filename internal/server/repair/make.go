@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -21,11 +22,52 @@ func (r *Repairer) BeginMaking(ctx context.Context, taker int) (end func(), err 
 	return func() { r.making[taker].Release(1) }, nil
 }
 
-var errTooFewShares = errors.New("too few peers have served their shares of that piece")
+var (
+	errTooFewShares = errors.New("too few peers have served their shares of that piece")
+	errSlowLink     = errors.New("this server cannot gather shares without holding up live writes")
+)
+
+// othersNeeded is how many shares a maker needs beside its own.
+const othersNeeded = disperse.Needed - 1
 
 // Make returns a peer's shares of a piece, without the checkpoint. It is given this server's own, and overwrites those.
-func (r *Repairer) Make(ctx context.Context, taker int, q *wire.Fetch, own []chain.Share) (*wire.MadePiece, error) {
-	indexes := chain.Range{First: own[0].Index, Last: own[len(own)-1].Index}
+func (r *Repairer) Make(ctx context.Context, taker int, q *wire.Fetch, shares []chain.Share) (*wire.MadePiece, error) {
+	_, size := leadingShares(shares, chain.MaxPieceSize)
+	made := &wire.MadePiece{Paths: make([]chain.Hash, 0, disperse.MaxPath*len(shares))}
+	for left, sizeLeft := shares, size; len(left) > 0; {
+		part, err := r.gathering.enter(ctx, othersNeeded*sizeLeft)
+		if err != nil {
+			return nil, err
+		}
+		count, bytes := leadingShares(left, part.bytes/othersNeeded)
+		m := newMaking(r.index, taker, left[:count], made.Paths)
+		took, err := r.gather(ctx, q, m, bytes)
+		isWorthwhile := r.gathering.leave(part, took)
+		if err != nil {
+			return nil, err
+		}
+		if !isWorthwhile {
+			return nil, errSlowLink
+		}
+		made.Paths = m.paths
+		left, sizeLeft = left[count:], sizeLeft-bytes
+	}
+	made.Run = chain.AppendRun(make([]byte, 0, size), shares)
+	return made, nil
+}
+
+// leadingShares returns how many of some shares it takes to reach so many bytes, or all, and their size.
+func leadingShares(shares []chain.Share, bytes int) (count, size int) {
+	for ; count < len(shares) && size < bytes; count++ {
+		size += shares[count].SizeInPiece()
+	}
+	return count, size
+}
+
+// gather asks the three best holders for their shares, and all others if those do not suffice.
+// It returns how much longer than a ping that has taken.
+func (r *Repairer) gather(ctx context.Context, q *wire.Fetch, m *making, size int) (took time.Duration, err error) {
+	indexes := chain.Range{First: m.shares[0].Index, Last: m.shares[len(m.shares)-1].Index}
 	part := &wire.Fetch{
 		Stream:  q.Stream,
 		Epochs:  q.Epochs,
@@ -33,15 +75,15 @@ func (r *Repairer) Make(ctx context.Context, taker int, q *wire.Fetch, own []cha
 		Want:    wire.Headers | wire.Data,
 		Except:  batchesOutside(catchup.Ranges{indexes}),
 	}
-	m := newMaking(r.index, taker, own)
 	var answers [disperse.Servers]frameKeeper
-	keepFrame := func(peer int, frame wire.Frame) error { return answers[peer].take(frame, m.size+leastRoom) }
-	asker := r.newAsker(ctx, r.gatherer, part, m.size)
+	keepFrame := func(peer int, frame wire.Frame) error { return answers[peer].take(frame, size+leastRoom) }
+	asker := r.newAsker(ctx, r.gatherer, part, size)
 	defer asker.close()
+	asker.isAlone = true
 
-	holders := q.Holders & r.peers.Without(taker)
+	holders := q.Holders & r.peers.Without(m.taker)
 	for _, peer := range r.gatherer.Rank(holders) {
-		if asker.asked.Len() < disperse.Needed-1 {
+		if asker.asked.Len() < othersNeeded {
 			asker.ask(disperse.Set(0).With(peer), keepFrame)
 		}
 	}
@@ -49,28 +91,28 @@ func (r *Repairer) Make(ctx context.Context, taker int, q *wire.Fetch, own []cha
 	for {
 		what, peer := asker.next()
 		if what == exhausted {
-			return nil, errTooFewShares
+			return makersPatience, errTooFewShares
 		}
 		if what == answered {
 			served = served.With(peer)
+			took = time.Since(asker.began) - r.throttle.distanceTo(served)
 			isWhole := m.add(peer, answers[peer].frames)
-			if isWhole && served.Len() < disperse.Needed-1 {
+			if isWhole && served.Len() < othersNeeded {
 				continue
 			}
 			isMade := m.advance()
 			r.gatherer.Suspect(m.suspects)
 			if isMade {
-				return &wire.MadePiece{Paths: m.paths, Run: chain.AppendRun(make([]byte, 0, m.size), m.shares)}, nil
+				return took, nil
 			}
 		}
 		asker.ask(holders, keepFrame)
 	}
 }
 
-// A making turns one server's shares of a piece into another's, from the first on. It does no I/O.
+// A making turns one server's shares of some batches into another's, from the first on. It does no I/O.
 type making struct {
 	taker    int
-	size     int
 	served   [][disperse.Servers][]byte // of each batch
 	suspects disperse.Set
 
@@ -80,16 +122,14 @@ type making struct {
 	paths  []chain.Hash
 }
 
-func newMaking(maker, taker int, own []chain.Share) *making {
-	m := &making{taker: taker, shares: own, served: make([][disperse.Servers][]byte, len(own))}
+func newMaking(maker, taker int, own []chain.Share, pathsBefore []chain.Hash) *making {
+	m := &making{taker: taker, shares: own, paths: pathsBefore, served: make([][disperse.Servers][]byte, len(own))}
 	dataSize := 0
 	for i := range own {
 		m.served[i][maker] = own[i].Data
-		m.size += own[i].SizeInPiece()
 		dataSize += len(own[i].Data)
 	}
 	m.data = make([]byte, 0, dataSize)
-	m.paths = make([]chain.Hash, 0, disperse.MaxPath*len(own))
 	return m
 }
 

@@ -1,16 +1,14 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/shardwitness/shardwitness/internal/fetch"
-	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -21,11 +19,13 @@ import (
 // each other could otherwise fill a lane with questions that wait for those behind them.
 type makers struct {
 	fetcher *fetch.Fetcher
-	places  *semaphore.Weighted // as many as six makers have, so that three slow ones are hardly asked
-	atOnce  int                 // for each maker
+	queue   waitingLine
+	atOnce  int // the most for each maker
 
-	mu              sync.Mutex
-	open            [disperse.Servers]int
+	mu   sync.Mutex
+	open [disperse.Servers]int
+	// earned is how many pieces each may have beyond one. It has to be quick for those, so a slow liar holds up only one.
+	earned          [disperse.Servers]int
 	passedOverUntil [disperse.Servers]time.Time
 }
 
@@ -33,7 +33,7 @@ func newMakers(c Config) *makers {
 	atOnce := c.scaled(madeAtOnce)
 	return &makers{
 		fetcher: fetch.New(c.Client, fetch.Config{Patience: makersPatience, LargeAtOnce: atOnce}),
-		places:  semaphore.NewWeighted(int64(catchup.Witnesses * atOnce)),
+		queue:   newWaitingLine(),
 		atOnce:  atOnce,
 	}
 }
@@ -44,38 +44,50 @@ var errNoMaker = errors.New("every holder has lately failed to make a piece")
 func (m *makers) ask(ctx context.Context, w *workload, part *wire.Fetch, each func(wire.Frame) error) (maker int, err error) {
 	w.stop()
 	defer w.start()
-	if err := m.places.Acquire(ctx, 1); err != nil {
+	var noMaker error
+	err = m.queue.await(ctx, func() bool {
+		maker, noMaker = m.choose(part.Holders)
+		return noMaker != errMakersAreBusy
+	})
+	if err := cmp.Or(err, noMaker); err != nil {
 		return 0, err
 	}
-	defer m.places.Release(1)
-	maker, found := m.choose(part.Holders)
-	if !found {
-		return 0, errNoMaker
-	}
-	defer m.release(maker)
-
-	return maker, m.fetcher.Ask(ctx, fetch.Request{Server: maker, Part: part, IsAlone: true, Each: each})
+	began := time.Now()
+	err = m.fetcher.Ask(ctx, fetch.Request{Server: maker, Part: part, IsAlone: true, Each: each})
+	m.release(maker, err == nil && time.Since(began) < makersPatience/4)
+	return maker, err
 }
 
-// choose returns the quickest of some holders that has room for a piece, or else the one that has the fewest.
-func (m *makers) choose(holders disperse.Set) (maker int, found bool) {
+var errMakersAreBusy = errors.New("no maker has room for a piece")
+
+// choose returns the quickest of some holders that has room for a piece.
+func (m *makers) choose(holders disperse.Set) (maker int, err error) {
 	ranked := m.fetcher.Rank(holders &^ m.fetcher.Silent())
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	ranked = slices.DeleteFunc(ranked, func(peer int) bool { return time.Now().Before(m.passedOverUntil[peer]) })
 	if len(ranked) == 0 {
-		return 0, false
+		return 0, errNoMaker
 	}
-	waitingAt := func(peer int) int { return max(0, m.open[peer]+1-m.atOnce) }
-	maker = slices.MinFunc(ranked, func(a, b int) int { return waitingAt(a) - waitingAt(b) })
-	m.open[maker]++
-	return maker, true
+	for _, peer := range ranked {
+		if m.open[peer] <= m.earned[peer] {
+			m.open[peer]++
+			return peer, nil
+		}
+	}
+	return 0, errMakersAreBusy
 }
 
-func (m *makers) release(maker int) {
+func (m *makers) release(maker int, wasQuick bool) {
+	defer m.queue.wake()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.open[maker]--
+	if wasQuick {
+		m.earned[maker] = min(m.earned[maker]+1, m.atOnce-1)
+	} else {
+		m.earned[maker] /= 2
+	}
 }
 
 // passOver is for a maker that has failed. One that fails at once would otherwise always have room, and be given every piece.

@@ -162,6 +162,22 @@ func (t *throttle) largestFetch() int {
 	return int(t.limit) / disperse.Needed
 }
 
+// distanceTo returns the quickest ping of the farthest of some peers. Three liars cannot make that longer than an honest peer's.
+func (t *throttle) distanceTo(peers disperse.Set) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var all [disperse.Servers]time.Duration
+	var farthest time.Duration
+	for peer, ping := range t.pings {
+		all[peer] = ping.quickest
+		if peers.Has(peer) {
+			farthest = max(farthest, ping.quickest)
+		}
+	}
+	slices.Sort(all[:])
+	return min(farthest, all[disperse.Servers-1-disperse.Liars])
+}
+
 // queue returns how long the fourth slowest peer takes over a ping, beyond its distance. The mutex is held.
 func (t *throttle) queue() time.Duration {
 	var times []time.Duration
