@@ -81,10 +81,10 @@ func newRigAllowing(t *testing.T, openFiles int, stolenRate int64) *rig {
 		r.peers = append(r.peers, wire.AsServer(r.identity(r.cluster.Identity(n)).Link()))
 	}
 	r.startTarget(openFiles)
-	// The attacker and the bystander make their offers to the target alone. Four peers vouch for those, so that it stores them.
-	last := len(others) - 1
-	r.must(r.cluster.Start(r.patient(), others[:last]...))
-	r.must(r.cluster.StartHostile(r.patient(), hostile.Vouch, others[last]))
+	// The attacker and the bystander make their offers to the target alone. Six peers vouch for those, so that it stores them and signs.
+	const truthful = 3
+	r.must(r.cluster.Start(r.patient(), others[:truthful]...))
+	r.must(r.cluster.StartHostile(r.patient(), hostile.Vouch, others[truthful:]...))
 	r.must(r.cluster.StartHostile(r.patient(), hostile.OnlyVouch, silent...))
 	r.must(r.cluster.WaitReady(r.patient(), append([]int{target}, others...)...))
 	return r
