@@ -64,7 +64,7 @@ also let each read from a spinning disk of its own. The scrub had asked for one 
 | SeaweedFS 4.18, 11 shared cores at a load of 70 to 180: moving | 62, 51, 51 | 64, **failed**, 99 |
 | the same: scrubbing | 45, 43, 45 | 272, none, 265 |
 
-So moves meet the 240 MB/s against versitygw. SeaweedFS shared the starved cores, so its figures show little more than that it works. In the failed run it answered "internal error" for a reason that we did not find.
+So moves meet the 240 MB/s against versitygw. SeaweedFS shared the starved cores, so its figures show little more than that it works. In the failed run it answered "internal error". A later run logged that its own assigning of volumes had failed, which is the likely cause.
 A server tries such a move again. A full bucket needs 450 MB/s for a scrub in 30 days, so at this distance its pass would take 40.
 
 A cloud charges for that traffic. With `--remote-scrub-rate` the bucket gets a pass of its own, so that a low rate does not hold up the scrub of the data folder.

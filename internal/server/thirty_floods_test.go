@@ -44,11 +44,15 @@ func TestThirtyLoudHostsLoseNothingAndDoNotHoldUpAQuietOne(t *testing.T) {
 		quietLine := b.dial(quiet, 0)
 		quietLine.takes(quiet.Begin())
 
+		// To prepare a flood takes a commit, so none begins before all are ready.
+		var prepared []func()
+		for i := range 30 {
+			prepared = append(prepared, b.prepareFlood(fmt.Sprint("loud-", i)))
+		}
 		began := time.Now()
 		var floods sync.WaitGroup
 		var unfinished atomic.Int32
-		for i := range 30 {
-			flood := b.prepareFlood(fmt.Sprint("loud-", i))
+		for _, flood := range prepared {
 			unfinished.Add(1)
 			floods.Go(func() {
 				defer unfinished.Add(-1)

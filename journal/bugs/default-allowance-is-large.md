@@ -16,7 +16,8 @@ The servers get ciphertext of the same sizes at the same times, under the same k
 | Hold back whoever is far above their usual rate | That is the host under attack, whose entries matter most. |
 
 **The honest answer.** A server refuses nobody who is within their allowance while it has room. When its disk cannot keep up, those who bring much wait for each other, and a quiet host does not wait behind them (R26, R27).
-The test plays that on a disk of 16 MiB a second: thirty floods took 2.9 s to store, and a quiet host waited for 88 ms at most.
+The test plays that on a disk of 16 MiB a second: thirty floods took 2.8 s to store, and a quiet host waited for 230 ms at most. Without the shared room in a commit it waited for 2.8 s.
+The test's first version passed either way: it began each flood before preparing the next, so they ran one after another.
 A full link is [another matter](floods-share-a-full-link.md). An operator who knows the fleet does tell the histories apart, with `allowance set`.
 
 **Test.** `TestThirtyLoudHostsLoseNothingAndDoNotHoldUpAQuietOne` in `internal/server`. It replaces one that only added up thirty allowances.
