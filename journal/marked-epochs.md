@@ -55,6 +55,22 @@ Signed ends go through the filter too. The old rules forgot a thief's signed end
 
 We also considered dropping the rivals while gathering, so that the verifiers need no filter. But a signed rival is the only proof that a host's keys were copied, and the evidence should keep it.
 
+## Rivals from before the switch
+
+A thief who copied a host before the switch can leave unmarked rivals on one honest server, also for epochs far ahead. With three liars they open, so the filter leaves them.
+The old rules then let them fork or withhold marked epochs, for as long as the life lasted. They no longer can in three cases: a rival checkpoint of a marked epoch, a batch that runs into the next
+epoch's marked checkpoint, and a checkpoint that takes the numbers of a marked batch. `rebuild/switch_test.go` has them.
+
+The simplest rule would have the filter drop every unmarked rival. That is sound with three faults. But a thief and four servers could then replace the last unmarked epoch of any host, where they get
+an insertion today. So a marked checkpoint beats a rival that opens only if it has sealed receipts, which takes seven. A host seals those before it reports a save.
+
+One case stays. An unmarked epoch has a fork, the next is unmarked too, and the fork's numbers reach a marked epoch after that. Two histories give those records:
+
+1. The host crashes in epoch 1, and saves epochs 2 and 3. The thief gives one honest server a long batch of epoch 1.
+2. The host saves the long batch. The thief has epoch 2 signed, with one receipt that has outlived its disk, and repair spreads it. After the switch his marked epoch 3 is agreed, since servers compare it with epoch 2.
+
+To call epoch 3 valid would put a thief's entries at saved numbers in the second. So it is part of the fork, and is exported apart.
+
 ## Checks
 
 - 1,500 random histories had two thieves, three liars and up to three honest servers away. Each gave back all that the host had saved, and the same from its evidence. Without the filter the test fails within its first few histories.

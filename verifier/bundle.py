@@ -126,14 +126,20 @@ class Branch:
 
     def runs_into_successor(self, b):
         """Whether a batch takes numbers from the saved checkpoint of the next epoch (R21)."""
-        return self.successor is not None and not self.heir_is_awaited and b.next_seq > self.successor.first_seq
+        if self.successor is None or self.heir_is_awaited:
+            return False
+        is_agreed_against_it = self.checkpoint.marked and b.opens and not self.successor.marked
+        return b.next_seq > self.successor.first_seq and not is_agreed_against_it
 
     def runs_into_awaited_heir(self, b):
         return self.heir_is_awaited and not self.checkpoint.marked and b.next_seq > self.successor.first_seq
 
     def overrules(self, b):
         """Whether it does, and is known not to have been saved. The successor's receipts alone may be stale (R36)."""
-        return self.runs_into_successor(b) and bool(self.heir or not (b.sound or b.lack == AWAITED))
+        if not self.runs_into_successor(b):
+            return False
+        is_agreed_against = self.successor.marked and not self.checkpoint.marked
+        return bool(self.heir or is_agreed_against or not (b.sound or b.lack == AWAITED))
 
     def check_headers(self):
         followers = {}  # the headers that have passed, by their prev

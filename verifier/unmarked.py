@@ -1,6 +1,6 @@
 """Who holds a position where agreement does not decide: docs/protocol/unmarked.md, and docs/evidence.md, section 4."""
 
-from bundle import AWAITED
+from bundle import AWAITED, Dossier
 from notation import QUORUM
 
 
@@ -9,14 +9,24 @@ class Contests:
 
     # Rival checkpoints (R21).
 
+    def unbeatable(self, d: Dossier) -> bytes | None:
+        """The checkpoint that no receipts of a rival can beat: a cut's (R33), or one that is agreed and has sealed receipts."""
+        if d.epoch == self.kept:
+            return self.cut.checkpoint
+        agreed = [br for br in d.branches if br.checkpoint.marked and not br.lack]
+        if len(d.branches) > 1 and len(agreed) == 1 and agreed[0].witnessed is not None:
+            return agreed[0].hash
+        return None
+
     def choose(self, d):
         """Returns the branch that stands, if exactly one does, and reports the others."""
         named = {r.header.checkpoint for r in self.ahead() if r.checkpoint.epoch == d.epoch}
         sealed = [br for br in d.branches if br.witnessed is not None]
         chosen = [br for br in sealed if br.hash in named or br.heir]  # a thief may have counted a stale receipt (R36)
         saved = named | {br.hash for br in chosen or sealed}
-        if d.epoch == self.kept:
-            saved = {self.cut.checkpoint}  # it beats every rival (R33)
+        winner = self.unbeatable(d)
+        if winner:
+            saved = {winner}
         parents, self.barred = self.barred, {}
         unaccepted = self.hole_start or self.next  # the numbers before a fork are nobody's
         standing, forks, awaits_rival = [], [], False
@@ -26,7 +36,7 @@ class Contests:
             too_far = len(d.branches) > 1 and self.position[0] and c.first_seq > self.epoch_start + (d.epoch - self.position[0]) * 2**20
             reuses = c.first_seq < max(unaccepted, self.reserved)
             loses = br.hash not in saved and (saved or parent == "inserted")
-            awaited = (d.epoch != self.kept and br.witnessed is None
+            awaited = (not winner and br.witnessed is None
                        and (d.receipts_awaited or any(part.lack == AWAITED for part in [br, *br.batches])))
             if reuses:  # what has reserved its numbers may be a thief's
                 is_saved = br in sealed or br.hash in named
@@ -35,7 +45,7 @@ class Contests:
                 competes = loses and awaited and not too_far
             # A host saves in order, so it has reported nothing under a checkpoint whose parent none of seven ready servers shows.
             is_orphan = 0 < self.position[0] == d.epoch - 1 and c.prev_checkpoint != self.checkpoint and not parent and self.ready >= QUORUM
-            if competes and not is_orphan and d.epoch != self.kept and (br.hash in named or br.heir or not chosen):
+            if competes and not is_orphan and not winner and (br.hash in named or br.heir or not chosen):
                 awaits_rival = True
                 self.awaited_rival(c.first_seq)
                 self.withhold(br, br.batches)

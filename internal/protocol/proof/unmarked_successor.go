@@ -94,8 +94,15 @@ func (br *Branch) hasRivalBatches() bool {
 //
 // After a crash an epoch has no close, so a copy of the host's memory can add to it at
 // any time. Without this rule, that would displace all that the host has saved since.
+//
+// An unmarked successor counts for nothing against a batch that is agreed, since its receipts must be stale.
 func (br *Branch) RunsIntoSuccessor(b *Batch) bool {
-	return br.successor != nil && br.successor.role != awaitedHeir && takesNumbersOf(b, br.successor.checkpoint)
+	if br.successor == nil || br.successor.role == awaitedHeir {
+		return false
+	}
+	next := br.successor.checkpoint
+	isAgreedAgainstIt := br.Checkpoint.Marked && b.Opens() && !next.Marked
+	return takesNumbersOf(b, next) && !isAgreedAgainstIt
 }
 
 // StartOfFork returns the first number of a fork whose lowest batch is b. A successor that b runs
@@ -109,11 +116,15 @@ func (br *Branch) StartOfFork(b *Batch) uint64 {
 
 // Overrules reports whether b runs into br's successor, and is known not to have been saved.
 //
-// That is so if the successor is the host's own, or if b fails the checks that a saved batch always passes.
-// Otherwise the successor may be a thief's, with a stale receipt, and b the host's.
+// That is so if the successor is the host's own, if it is agreed and b is not, or if b fails the checks that
+// a saved batch always passes. Otherwise the successor may be a thief's, with a stale receipt, and b the host's.
 func (br *Branch) Overrules(b *Batch) bool {
+	if !br.RunsIntoSuccessor(b) {
+		return false
+	}
+	isAgreedAgainst := br.successor.checkpoint.Marked && !br.Checkpoint.Marked
 	mayHaveBeenSaved := b.Passed() || b.Lack == Awaited
-	return br.RunsIntoSuccessor(b) && (br.successor.role == savedHeir || !mayHaveBeenSaved)
+	return br.successor.role == savedHeir || isAgreedAgainst || !mayHaveBeenSaved
 }
 
 func takesNumbersOf(b *Batch, c *chain.Checkpoint) bool {

@@ -35,7 +35,7 @@ func (l *lifeFold) isOrphan(c *chain.Checkpoint, tainted map[chain.Hash]Kind) bo
 // A claim to numbers that have been accepted does not count, since they may be from before the theft. Nor does one
 // that would lose to the receipts file whatever came, or silent liars could keep the file from ever deciding.
 func (l *lifeFold) mayYetCompete(e *proof.SignedEpoch, br *proof.Branch, why string) bool {
-	if e.Epoch == l.cut.FirstKept() || why == sayTooFar || l.fileChoosesAgainst(e, br) {
+	if l.isSettled(e) || why == sayTooFar || l.fileChoosesAgainst(e, br) {
 		return false
 	}
 	if why != sayReused {

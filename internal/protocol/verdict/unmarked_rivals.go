@@ -66,12 +66,9 @@ func (c *branchChoice) outcomeOf(br *proof.Branch) (kind Kind, why string) {
 // savedCheckpoints returns those of an epoch's checkpoints that the host's receipts file or
 // the sealed receipts show as saved. One that nothing stands against needs no receipts, and
 // they are not checked then.
-//
-// A cut stands for receipts, and beats any others. Seven servers have said that they hold
-// its checkpoint and no rival, so no rival can have seven true receipts (R33).
 func (l *lifeFold) savedCheckpoints(e *proof.SignedEpoch) map[chain.Hash]bool {
-	if e.Epoch == l.cut.FirstKept() {
-		return map[chain.Hash]bool{l.cut.Checkpoint: true}
+	if winner, isSettled := l.unbeatable(e); isSettled {
+		return map[chain.Hash]bool{winner: true}
 	}
 	saved := l.namedByFile(e.Epoch)
 	isContested := len(e.Branches) > 1 || len(saved) > 0 || len(l.tainted) > 0
@@ -82,6 +79,27 @@ func (l *lifeFold) savedCheckpoints(e *proof.SignedEpoch) map[chain.Hash]bool {
 		saved[br.Hash] = true
 	}
 	return saved
+}
+
+// unbeatable returns the checkpoint of e that no receipts of a rival can beat, if there is one.
+//
+// That is one which a cut names, since seven servers have said that they hold it and no rival (R33).
+// Or else it is one which is agreed and has sealed receipts. To be agreed would be enough with three
+// faults. With the receipts, a thief needs seven servers and not four to displace what opens.
+func (l *lifeFold) unbeatable(e *proof.SignedEpoch) (winner chain.Hash, isSettled bool) {
+	if e.Epoch == l.cut.FirstKept() {
+		return l.cut.Checkpoint, true
+	}
+	agreed := e.AgreedBranch()
+	if len(e.Branches) > 1 && agreed != nil && agreed.Receipts.Saved() {
+		return agreed.Hash, true
+	}
+	return chain.Hash{}, false
+}
+
+func (l *lifeFold) isSettled(e *proof.SignedEpoch) bool {
+	_, isSettled := l.unbeatable(e)
+	return isSettled
 }
 
 // namedByFile returns those of an epoch's checkpoints under which the receipts file names a batch.
@@ -126,7 +144,7 @@ func withSealedReceipts(branches []*proof.Branch, namedByFile map[chain.Hash]boo
 // fileDecidesBetweenBranches reports whether one of e's checkpoints loses only because of the receipts file.
 // It is asked before the file's numbers are reserved.
 func (l *lifeFold) fileDecidesBetweenBranches(e *proof.SignedEpoch) bool {
-	if len(l.lastSaved) == 0 || e.Epoch == l.cut.FirstKept() {
+	if len(l.lastSaved) == 0 || l.isSettled(e) {
 		return false
 	}
 	saved := l.savedCheckpoints(e)
@@ -171,7 +189,7 @@ func (l *lifeFold) chooseBranch(e *proof.SignedEpoch) *proof.Branch {
 			l.awaitCheckpoint(br)
 		case kind == Inserted:
 			l.reportInsertedBranch(br, why)
-			if e.Epoch != l.cut.FirstKept() && e.MayYetProveSaved(br) {
+			if !l.isSettled(e) && e.MayYetProveSaved(br) {
 				l.awaitInserted(br)
 			}
 		case kind == Fork:
