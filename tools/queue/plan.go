@@ -20,7 +20,7 @@ var crowded = []string{
 }
 
 // onlyComputes matches the long tests that have no deadline on the real clock, and so run in the background.
-var onlyComputes = regexp.MustCompile(`^(internal/protocol/\w+:|internal/host/outbound:|internal/investigate/export:|internal/lab/sim:TestSchedules$)`)
+var onlyComputes = regexp.MustCompile(`^(internal/protocol/\w+:|internal/host/outbound:|internal/investigate/export:|internal/lab/sim:Test(Schedules|RacingSchedule\d+)$)`)
 
 // Most tests of these packages only drive the two programs, in which their race detector sees nothing.
 var driveThePrograms = []string{"test", "test/callers", "test/operator"}

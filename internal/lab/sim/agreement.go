@@ -55,12 +55,37 @@ func (w *world) switchToAgreement() {
 	w.putInForce(next)
 }
 
+// isUnderAgreement reports whether all that c's hosts save from now on is marked, and no honest server stores a rival of it.
+func (c *carrier) isUnderAgreement() bool {
+	w := c.world
+	if !w.plan.switchesToAgreement {
+		return w.plan.beginsWithAgreement
+	}
+	mayLackSwitch := func(n *node) bool { return n.lie == "" && !(n.isOpen() && n.server.Cluster().Agreement) }
+	lacksMarkedSave := func(wr *writer) bool {
+		return !slices.ContainsFunc(w.record.saved, func(it *item) bool { return it.stream == wr.stream && it.checkpoint.Marked })
+	}
+	mayGetOldFile := w.isRestoring || c.nextClusterFile != nil
+	return !mayGetOldFile && !slices.ContainsFunc(w.nodes, mayLackSwitch) && !slices.ContainsFunc(c.writers, lacksMarkedSave)
+}
+
+// isBeforeSwitch reports whether a rival of what c's hosts save next would be one from before agreement.
+// Nothing is promised of such entries, and the judge excuses no loss. So a schedule that switches has none.
+func (c *carrier) isBeforeSwitch() bool {
+	return c.world.plan.switchesToAgreement && !c.isUnderAgreement()
+}
+
+// awaitSwitch holds back a thief or a clone who would sign such a rival. It reports false if he has to give up.
+func (c *carrier) awaitSwitch() bool {
+	return c.world.await(c.world.plan.length, func() bool { return !c.isBeforeSwitch() }) && !c.isDestroyed
+}
+
 // haveLiarsServe has all liars sign for a thief's branch, and serve it in place of the truth.
 // A robber has them tell a story of his own.
 func (t *thief) haveLiarsServe(b branch) {
 	w := t.world
 	hasFlaw := slices.ContainsFunc(b, func(f forgery) bool { return f.flaw != "" })
-	if w.plan.beginsWithAgreement && !w.plan.hasRobbery && len(b) > 0 && !hasFlaw {
+	if w.plan.hasAgreement() && !w.plan.hasRobbery && len(b) > 0 && !hasFlaw {
 		w.saw("liars served a thief's branch")
 		w.shareLoot(t.stream, []branch{b})
 	}

@@ -34,6 +34,7 @@ type carrier struct {
 	claimed bool             // by a fault that stops or starts it
 
 	keepsEpochsOpen bool // its hosts do not turn an epoch before its time
+	isDestroyed     bool // it never starts again
 
 	rekeying rekeying // in this run
 
@@ -80,11 +81,20 @@ func (w *world) newCarrier(hosts int) *carrier {
 func (c *carrier) clone() *carrier {
 	copied := &carrier{computer: c.world.newComputer(fmt.Sprint("clone-", len(c.world.carriers)))}
 	copied.replaceDisk(c.disk.Image(faultfs.KeepAll, 0))
+	c.markStolen()
 	for _, original := range c.writers {
-		original.stream.markStolen()
 		copied.writers = append(copied.writers, &writer{stream: original.stream, accepted: maps.Clone(original.accepted), saved: original.saved})
 	}
 	return copied
+}
+
+// markStolen notes that someone else is about to have the keys of c's hosts.
+func (c *carrier) markStolen() {
+	for _, wr := range c.writers {
+		if s := wr.stream; !s.stolen {
+			s.stolen, s.safeThrough, s.isStolenUnmarked = true, s.savedThrough, !c.isUnderAgreement()
+		}
+	}
 }
 
 // isStolen reports whether someone else has the keys of c's hosts.
@@ -99,6 +109,9 @@ func (c *carrier) noteCrash() {
 
 // start runs an emitter, and starts it again should its disk make it give up.
 func (c *carrier) start() {
+	if c.isDestroyed {
+		return
+	}
 	c.findCrashes()
 	w, p := c.world, c.startProcess()
 	c.emitter, c.closing = nil, false

@@ -420,10 +420,10 @@ func (f *fault) floodHost() {
 
 // cloneHost starts a second emitter from a copy of a disk, while the first goes on.
 func (f *fault) cloneHost() {
-	if f.hasStruck(maxClones) {
+	original := f.carriers[0] // the others' hosts stay untouched, and are held to more
+	if !original.awaitSwitch() || f.hasStruck(maxClones) {
 		return
 	}
-	original := f.carriers[0] // the others' hosts stay untouched, and are held to more
 	clone := original.clone()
 	f.announce("%s is copied, and %s starts from the copy in %v", original.name, clone.name, f.lasts)
 	clone.claimed = true
@@ -438,6 +438,9 @@ func (f *fault) robHost() {
 		return
 	}
 	victim, plot := f.carriers[0], pick(f.dice, schemes...)
+	if plot.meetsTheHost && !victim.awaitSwitch() || f.hasStruck(maxThieves) {
+		return
+	}
 	t := f.newThief(victim, pick(f.dice, victim.writers...).stream)
 	f.announce("%s has the keys of %s from epoch %d on, and %s", t.process.computer.name, t.stream.name, t.keys.Next(), plot.name)
 	t.work(f.thieving, plot)

@@ -63,13 +63,17 @@ func without() []string {
 func newRunner() *Runner {
 	program, err := os.Executable()
 	check(err)
+	return newRunnerOf(program, exactReplay)
+}
+
+func newRunnerOf(program string, isExact bool) *Runner {
 	command := func(seed uint64) []string {
 		return []string{
 			program, "-test.run=^TestOneSchedule$", fmt.Sprint("-child=", seed), "-without=" + *withoutFlag,
 			fmt.Sprint("-logs=", *logsFlag), fmt.Sprint("-everything=", *everythingFlag),
 		}
 	}
-	return &Runner{Command: command, Exact: exactReplay, Workers: max(*workersFlag, 1), Patience: *patienceFlag}
+	return &Runner{Command: command, Exact: isExact, Workers: max(*workersFlag, 1), Patience: *patienceFlag}
 }
 
 func playSeeds() (exitCode int) {

@@ -157,6 +157,8 @@ type stream struct {
 	// entries up to safeThrough were saved, and nothing may ever displace those (P4).
 	stolen      bool
 	safeThrough uint64
+	// isStolenUnmarked says that this was before the host was under agreement.
+	isStolenUnmarked bool
 
 	crashes []*crash // that its emitters have found at their starts
 
@@ -165,13 +167,6 @@ type stream struct {
 
 	cuts      []*signedCut
 	published uint32 // the epoch of the highest cut that seven servers have taken
-}
-
-// markStolen notes that someone else is about to have the stream's keys.
-func (s *stream) markStolen() {
-	if !s.stolen {
-		s.stolen, s.safeThrough = true, s.savedThrough
-	}
 }
 
 // lastWritten returns the highest sequence number that the host or a clone has used.

@@ -1,4 +1,4 @@
-//go:build integration
+//go:build integration && !race
 
 package sim
 
@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-// This test has the tag because it compiles the whole standard library once more.
+// This test has the tag because it compiles the whole standard library once more. What it builds has no race detector.
 func TestMakeSimRepeatsBitForBit(t *testing.T) {
 	t.Parallel()
 	lastLine := func(variables ...string) string {

@@ -32,7 +32,11 @@ func (w *world) beginRestore(backup *trust.Cluster) {
 	for _, n := range w.nodes {
 		w.spawn(&w.running, func() { w.watchClusterFile(n) })
 	}
-	w.spawn(&w.faulting, func() { w.restoreAuthority(d, backup) })
+	w.isRestoring = true
+	w.spawn(&w.faulting, func() {
+		w.restoreAuthority(d, backup)
+		w.isRestoring = false
+	})
 }
 
 // restoreAuthority ends once the join is signed.

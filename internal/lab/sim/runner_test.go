@@ -31,3 +31,16 @@ func TestAScheduleThatSpinsOrSleepsIsHung(t *testing.T) {
 		})
 	}
 }
+
+func TestParseSeeds(t *testing.T) {
+	for text, want := range map[string][2]uint64{"7": {7, 7}, "1-200": {1, 200}} {
+		if first, last, err := ParseSeeds(text); err != nil || [2]uint64{first, last} != want {
+			t.Errorf("%q gives %d to %d, and the error %v", text, first, last, err)
+		}
+	}
+	for _, text := range []string{"", "-3", "5-", "9-8", "1-2-3"} {
+		if _, _, err := ParseSeeds(text); err == nil {
+			t.Errorf("%q was taken", text)
+		}
+	}
+}

@@ -18,6 +18,7 @@ import (
 )
 
 var (
+	output  = flag.String("o", filepath.Join("bin", "sim"), "where to put the simulator")
 	bugs    = flag.String("planted", "", "hunt the planted bugs whose names match this pattern")
 	seeds   = flag.String("seeds", "1-1000", "the schedules in which each planted bug must be caught")
 	without = flag.String("without", "", "leave out these kinds of fault, to show that the others catch a bug too")
@@ -26,7 +27,7 @@ var (
 
 func main() {
 	flag.Parse()
-	err := build(filepath.Join("bin", "sim"), nil)
+	err := build(*output, nil)
 	if err == nil && *bugs != "" {
 		err = huntAll()
 	}
@@ -99,7 +100,7 @@ var failure = regexp.MustCompile(`(?m)^seed (\d+) FAILED .*`)
 // hunt plays schedules with a bug until one fails. That counts only if the same
 // schedule passes without the bug.
 func hunt(bug *planted.Bug) (catch string, err error) {
-	program := filepath.Join("bin", "sim-planted")
+	program := *output + "-planted"
 	if err := build(program, bug); err != nil {
 		return "", err
 	}
@@ -107,12 +108,12 @@ func hunt(bug *planted.Bug) (catch string, err error) {
 	if bug.IsOfUnmarkedEpochs() {
 		leftOut += ",agreement"
 	}
-	output, _ := exec.Command(program, "-seeds", *seeds, "-without", leftOut, "-workers", fmt.Sprint(*workers), "-until-failure", "-patience=1m").Output() // it fails if all goes well
-	found := failure.FindStringSubmatch(string(output))
+	printed, _ := exec.Command(program, "-seeds", *seeds, "-without", leftOut, "-workers", fmt.Sprint(*workers), "-until-failure", "-patience=1m").Output() // it fails if all goes well
+	found := failure.FindStringSubmatch(string(printed))
 	if found == nil {
 		return "", fmt.Errorf("the schedules %s all passed", *seeds)
 	}
-	if exec.Command(filepath.Join("bin", "sim"), "-seeds", found[1], "-without", leftOut).Run() != nil {
+	if exec.Command(*output, "-seeds", found[1], "-without", leftOut).Run() != nil {
 		return "", fmt.Errorf("seed %s fails in bin/sim too, without the bug", found[1])
 	}
 	return found[0], nil

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -127,7 +128,7 @@ func Runtime() (Files, error) {
 	if strings.HasPrefix(root, moduleCache+string(filepath.Separator)) {
 		return nil, fmt.Errorf("go has downloaded %s into its module cache, where it allows no overlay: install that version", version)
 	}
-	return apply(filepath.Join(root, "src"), changes)
+	return apply(filepath.Join(root, "src"), slices.Concat(changes, signatureChanges))
 }
 
 func apply(source string, changes []change) (Files, error) {
