@@ -12,7 +12,7 @@ const (
 	commitEvery = 4 * time.Millisecond
 	// A group of less than smallGroup bytes is mostly that cost, so those are
 	// spaced further, unless an offer is urgent. A server with so little to do has the time.
-	smallGroup      = 512 << 10
+	smallGroup      = 4 << 10
 	smallGroupEvery = 12 * time.Millisecond
 
 	// These many bytes may wait for a commit: from one caller, and of backfill.

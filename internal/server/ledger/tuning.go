@@ -48,7 +48,7 @@ const (
 	streamsLoadedAtOnce = 16
 
 	// smallVoteGroup is the number of votes from which a sync is not put off for more.
-	smallVoteGroup = 256
+	smallVoteGroup = 4
 	// Carriers wait while maxBacklog offers wait for this server's own work.
 	maxBacklog = 16 << 10
 	// From sharedOutFrom decisions on, so many goroutines carry them out. One is too slow for the fleet's peak.
