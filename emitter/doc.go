@@ -25,7 +25,7 @@ import (
 const (
 	MaxEntry      = chain.MaxEntry         // 1 MiB
 	DefaultBuffer = batching.DefaultBuffer // 256 MiB
-	DefaultLinger = batching.DefaultLinger // 80 ms
+	DefaultLinger = batching.DefaultLinger // 64 ms
 	LongestLinger = batching.LongestLinger // 170 ms, which the default grows to under load
 	EpochLength   = batching.EpochLength   // a minute
 )
