@@ -29,6 +29,7 @@ import (
 
 const (
 	watchEvery          = 100 * time.Millisecond
+	lastSavesTake       = 500 * time.Millisecond
 	wholeEmitterThreads = 64 // see useManyThreads
 
 	// See lookAtEmitters.
@@ -112,6 +113,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer stopWatching()
 	if err := l.generate(ctx, begin, hosts); err != nil {
 		return err
+	}
+	if l.Workload.IsSpreadOut() && l.StopAt == 0 {
+		cluster.Sleep(ctx, lastSavesTake) // a fleet does not stop all at once, and that must not delay the last entries
 	}
 	err = l.close(ctx)
 	if err == nil || errors.Is(err, emitter.ErrUnsaved) {
