@@ -29,7 +29,7 @@ const (
 // ToAll returns the Votes field of a story that tells all peers the same.
 func ToAll(lie VoteLie) func(peer int) VoteLie { return func(int) VoteLie { return lie } }
 
-// Vouch and OnlyVouch name two lies that are not among Hows. Four servers that tell them have another store whatever
+// Vouch and OnlyVouch name two lies that are not among Hows. Six servers that tell them have another sign for whatever
 // it alone is offered, so that a test can load one server. The first is otherwise truthful, and the second does nothing else.
 const (
 	Vouch     = "vouch"
