@@ -59,6 +59,9 @@ These are single runs of the scale model with 100 hosts and links of 1,100 MB/s 
 | Whole pieces at once | 28 | **791** |
 | A maker asks for what its link has brought in 12 ms. | 25 | 219 |
 
+With three servers emptied at once, on a machine so starved that the p99 was 300 to 800 ms without a fault, it gained little: they were level after 63 s against 71, with a p99 of 1,065 ms against 963.
+For half of that time no link was full, so makers that never see a quick answer stay too timid. That run should be repeated on a quiet machine.
+
 We also thought of using only two makers, whom a quorum can spare, but it cannot while three servers are out. A limit in proportion to the live load would make a small cluster with wide links crawl.
 A limit that falls whenever answers are slow would take a busy processor for a narrow link. Small requests are dear for the peers, which read the whole run for each, so a maker that cannot get beyond the least limit declines.
 

@@ -235,7 +235,10 @@ func TestThreeLiarsCannotTurnDelegationOff(t *testing.T) {
 					if question.Kind() != wire.KindFetch {
 						return nil
 					}
-					time.Sleep(delay)
+					select {
+					case <-time.After(delay):
+					case <-t.Context().Done():
+					}
 					return []wire.Message{}
 				}}
 				b.stories = map[int]*hostile.Story{0: story, 1: story, 2: story}
