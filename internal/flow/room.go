@@ -4,12 +4,16 @@ package flow
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 )
 
 // halfLife is the time after which what a host has held counts for half as much.
 const halfLife = 5 * time.Second
+
+// mostPassedOver bounds the searches that one refused claim can cause.
+const mostPassedOver = 16
 
 // A Room is memory that the holders of some keys share. It is safe for concurrent use. Times are those of any
 // one steady clock. The zero Room is empty.
@@ -61,23 +65,25 @@ func (r *Room[K]) Used() int64 {
 // Take reports whether a key may hold so many more bytes, and if so counts them.
 //
 // It may call giveWay for other keys. That should drop the newest thing which the key holds, Release it,
-// and return its size. It returns zero if nothing can be dropped.
+// and return its size. If nothing can be dropped it returns zero, and that key is passed over.
 func (r *Room[K]) Take(key K, bytes int64, terms Terms, now time.Duration, giveWay func(K) int64) bool {
-	for lacking := bytes; ; {
-		isTaken, loser := r.takeOrChoose(key, bytes, lacking <= 0, terms, now)
+	var passedOver []K
+	for lacking := bytes; len(passedOver) <= mostPassedOver; {
+		isTaken, loser := r.takeOrChoose(key, bytes, lacking <= 0, passedOver, terms, now)
 		if loser == nil {
 			return isTaken
 		}
 		freed := giveWay(loser.key)
 		if freed == 0 {
-			return false
+			passedOver = append(passedOver, loser.key)
 		}
 		lacking -= freed
 	}
+	return false
 }
 
 // takeOrChoose counts the bytes if there is room, or if others have made it. Otherwise it returns who has to, if anyone.
-func (r *Room[K]) takeOrChoose(key K, bytes int64, wasMade bool, terms Terms, now time.Duration) (isTaken bool, loser *use[K]) {
+func (r *Room[K]) takeOrChoose(key K, bytes int64, wasMade bool, passedOver []K, terms Terms, now time.Duration) (isTaken bool, loser *use[K]) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	u := r.useOf(key)
@@ -90,7 +96,7 @@ func (r *Room[K]) takeOrChoose(key K, bytes int64, wasMade bool, terms Terms, no
 		return true, nil
 	}
 	c := claim{wouldHold: wouldHold, lately: u.lately(now), mayPassEquals: terms.IsMoving && u.held <= terms.Own}
-	return false, r.givingWayTo(c, terms, now)
+	return false, r.givingWayTo(c, passedOver, terms, now)
 }
 
 // Release gives back bytes that were taken.
@@ -162,11 +168,11 @@ func (c claim) prevailsOver(held int64, lately float64) bool {
 //
 // A thief can size his claim so that it prevails over one honest host alone. So while things are
 // moving, a key that has lately held over twice as much as that one gives way in its place.
-func (r *Room[K]) givingWayTo(c claim, terms Terms, now time.Duration) *use[K] {
+func (r *Room[K]) givingWayTo(c claim, passedOver []K, terms Terms, now time.Duration) *use[K] {
 	var beaten, greediest *use[K]
 	mostOfBeaten, most := -1.0, -1.0
 	for _, u := range r.holding {
-		if u.held <= terms.Own {
+		if u.held <= terms.Own || slices.Contains(passedOver, u.key) {
 			continue
 		}
 		lately := u.lately(now)
