@@ -3,6 +3,8 @@ package outbound
 import (
 	"testing"
 	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 )
 
 // withAQueue returns a network whose servers' links have a queue, which every relay sees. A hostile r0 saves nothing.
@@ -72,4 +74,36 @@ func TestASpareThatDeclinesEverythingIsGivenUp(t *testing.T) {
 	if !spare.isClosed {
 		t.Error("it is still the spare")
 	}
+}
+
+const aLittleSlow = HedgeAfter + 20*time.Millisecond
+
+// alarmByASlowSpare has a hostile main relay swallow two batches of the given size, and then an alarm.
+func alarmByASlowSpare(t *testing.T, size uint32) *network {
+	t.Parallel()
+	const slow = aLittleSlow
+	n := newNetwork(t, 2)
+	n.setTimes(map[string]time.Duration{"r0": slow, "r1": slow})
+	n.writeOne(true)
+	n.run(2 * slow)
+
+	n.setTimes(map[string]time.Duration{"r0": never, "r1": slow})
+	n.batch(0, size)
+	n.batch(0, size)
+	n.writeOne(true)
+	n.run(5 * time.Second)
+	return n
+}
+
+// R32.
+func TestAHostileRelayCannotHoldAnAlarmBackWhileTheSpareIsSlow(t *testing.T) {
+	alarmByASlowSpare(t, 1536).expectNoWaitOver(aLittleSlow)
+}
+
+// R32.
+func TestAHostileRelayCannotHoldALoudHostsAlarmBackWhileTheSpareIsSlow(t *testing.T) {
+	n := alarmByASlowSpare(t, 32<<10)
+	knownbug.Expect(t, "a hostile relay can hold a loud host's alarm for seconds while honest saves are slow", func(t testing.TB) {
+		n.checkWaits(t, aLittleSlow)
+	})
 }

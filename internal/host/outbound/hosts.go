@@ -20,6 +20,7 @@ type hostQueue struct {
 	erasedThrough uint32 // the host's disk has no checkpoint key of this epoch or an earlier one
 	resumedAfter  uint32 // the last epoch that an earlier run wrote
 	byBothBelow   uint64 // items with a lower serial go by both routes at once
+	hurriedBelow  uint64 // and those with a lower serial than this do so even if the spare is slow
 	pace          Pace
 	stopped       bool
 
@@ -112,6 +113,9 @@ func (o *Outbox) release(h *hostQueue, now time.Time) {
 		h.released++
 		if goesByBothRoutes(it) {
 			h.byBothBelow = h.nextToRelease()
+		}
+		if it.Urgent && h.unsettledBytes <= mostBytesHurried {
+			h.hurriedBelow = h.nextToRelease()
 		}
 		if it.Urgent && o.spare != nil {
 			o.spare.restUntil = now // or the main relay could keep an alarm for that long (R32)
