@@ -10,9 +10,9 @@ import "time"
 
 // longestQueueFor returns Request.LongestQueue for an offer.
 //
-// An alarm with little before it may never be declined. Nor may anything that the main route cannot be counted on for.
+// An alarm, and all before it, may never be declined. Nor may anything that the main route cannot be counted on for.
 func (o *Outbox) longestQueueFor(r *Route, it *Item, now time.Time) time.Duration {
-	if r != o.spare || it.IsCheckpoint() || it.serial < o.hosts[0].hurriedBelow {
+	if r != o.spare || it.serial < o.hosts[0].byBothBelow {
 		return 0
 	}
 	if o.mainHasFailed(now) || o.main.givenUp != nil || o.IsDirect() || o.hasStalled(now) {
