@@ -29,6 +29,8 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 |---|---|
 | [baseline.md](baseline.md) | The version that all others are measured against |
 | [declared-rate.md](declared-rate.md) | Each input declares its rate, or has the one that it has proven |
+| [declined-hedges.md](declined-hedges.md) | A spare declines hedges |
+| [detours.md](detours.md) | How servers agree while the link between two sites is cut |
 | [emitter-cost.md](emitter-cost.md) | Busy, idle and quiet emitters, and servers that come back |
 | [emitter.md](emitter.md) | The spool, erasing keys, and speed |
 | [fifth-of-the-fleet.md](fifth-of-the-fleet.md) | The linger, relays on the servers' machines, and 40,000 idle emitters, on real machines |
@@ -37,6 +39,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [full-disks-and-bad-bits.md](full-disks-and-bad-bits.md) | Freeing a full disk takes no room, and damage to what is saved ends no life |
 | [full-link.md](full-link.md) | Seeing a queue below the sockets, sending fewer packets, and a server that returns to a busy fleet |
 | [host.md](host.md) | Room on the disk, positions that confirm no guess, slowing the loudest input, and hostile servers |
+| [input-speeds.md](input-speeds.md) | The speed of each input, and OpenTelemetry's Collector under faults |
 | [inputs.md](inputs.md) | Keep the bytes, answer only once saved |
 | [journal-files.md](journal-files.md) | The emitter reads the journal's files itself, with a position for each series |
 | [linger.md](linger.md) | How long a batch waits |
@@ -60,19 +63,24 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 
 | Keeping | |
 |---|---|
+| [boots.md](boots.md) | What a server reads before it is ready again, and the making of a lost catalogue |
 | [budgets.md](budgets.md) | Every caller pays: connections, memory, processor time and disk |
 | [catching-up.md](catching-up.md) | Why two steps are enough, and how holes were first found |
 | [contested-cuts.md](contested-cuts.md) | Contested cuts: refusing is not erasing |
 | [cuts.md](cuts.md) | Why only the authority orders deletion, and what it takes to ask |
+| [delegated-repair.md](delegated-repair.md) | Why a peer decodes for a server that is repaired, and what else held repair back |
 | [expiry.md](expiry.md) | Deleting by a clock that cannot be trusted |
 | [floors.md](floors.md) | Why no server deleted before seven had closed, until cuts replaced that |
 | [keeping-cuts.md](keeping-cuts.md) | How a server is sure to have the cuts before its word counts |
 | [lost-files.md](lost-files.md) | A store that says what its files really hold |
+| [many-disks.md](many-disks.md) | Sixty plain disks, of which a lost one costs only its own bytes |
 | [narrow-link.md](narrow-link.md) | Repair that queued its own pings out of time, and a throttle that goes by them |
+| [one-signature-a-piece.md](one-signature-a-piece.md) | Why segments still keep every batch's signature, and a design for keeping fewer |
 | [one-stream-one-queue.md](one-stream-one-queue.md) | One bad host among a thousand on a connection, and slots |
 | [one-test-for-rivals.md](one-test-for-rivals.md) | One rule where there were three, and a lock that waits for no commit |
 | [operating.md](operating.md) | What an operator touches |
 | [pacing.md](pacing.md) | Giving way to live writes |
+| [packages.md](packages.md) | What `make dist` makes, and what a package does not do |
 | [purges.md](purges.md) | Getting back the room that a flood has taken |
 | [quiet-holds.md](quiet-holds.md) | Holds that tell an intruder nothing |
 | [reading-after-cuts.md](reading-after-cuts.md) | How a rebuild comes to have a cut, and what it does with it |
@@ -85,6 +93,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [second-merge.md](second-merge.md) | Large segments, and the catalogue's size |
 | [sightings.md](sightings.md) | Sightings: the authority knows by its own clock how old an epoch is |
 | [starved-tests.md](starved-tests.md) | What five tests that failed on a starved machine were telling us |
+| [statements.md](statements.md) | Finding a window in 90 days of one host |
 | [store.md](store.md) | A log, rewritten into host-major segments |
 | [sweep.md](sweep.md) | Catching up with 40,000 hosts: one sweep, and two words for a stream |
 | [write-once.md](write-once.md) | Writing twice against writing once |
@@ -95,6 +104,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [filling-eight-cores.md](filling-eight-cores.md) | Tuning the fleet's rebuild, and what did not make one host faster |
 | [fleet-tools.md](fleet-tools.md) | Listing and auditing 40,000 hosts |
 | [history.md](history.md) | Ninety days of one host |
+| [liars-and-a-rebuilds-time.md](liars-and-a-rebuilds-time.md) | Each rule by which a rebuild bounds the time and the memory that liars can take, and what none of them bounds |
 | [liars-and-writes.md](liars-and-writes.md) | Hostile against killed, like for like |
 | [lost-or-on-its-way.md](lost-or-on-its-way.md) | When a hole is damage, and when the host may still fill it |
 | [many-hosts-at-once.md](many-hosts-at-once.md) | Rebuilding a thousand hosts side by side: memory, doubt, syncs, and the audit that skims |
@@ -104,6 +114,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [parts.md](parts.md) | Questions of many parts, and one fetcher that asks them |
 | [rebuild-all-cores.md](rebuild-all-cores.md) | What the servers cost a long rebuild |
 | [rebuild-at-a-distance.md](rebuild-at-a-distance.md) | How much a rebuild keeps in flight, and what JSON shows of a binary entry |
+| [rebuild-in-lanes.md](rebuild-in-lanes.md) | Sixteen hashes at once, and what else made `search` and `rebuild --all` cheaper |
 | [rebuild-speed.md](rebuild-speed.md) | Where its time goes |
 | [rebuild.md](rebuild.md) | Gather, prove, fold, and the packages that they became |
 | [salvage.md](salvage.md) | Salvaging a spool that can never be saved |
