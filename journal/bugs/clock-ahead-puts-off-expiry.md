@@ -13,7 +13,8 @@ A sighting that was taken under wrong clocks counts for nothing here, and the ne
 **The other options.** A server could disbelieve a date in its own future. That is three lines, but a clock that was 30 days ahead leaves no such date by the time that it matters.
 It could also take an old checkpoint as proof for the epochs before it, but that does nothing for a life's last epochs.
 
-**What it leaves.** A sighting ignores holds, so a life that a hold names is still cut only by the servers' dates, until the hold is released.
+**What it leaves.** The cut comes a retention after the first sighting under right clocks. An older cluster's first sighting does not count, and `--by-servers-dates` uses none.
+A sighting ignores holds, so a life that a hold names is still cut only by the servers' dates, until the hold is released.
 
 **Tests.** `TestASightingRaisesACutOnlyIfAllClocksCallItOld` in `internal/protocol/expiry`, and `TestClocksThatWereAheadDoNotPutOffACut` in `internal/server`.
 The second had no sighting, without which the authority cuts nothing anyway. It now takes one, wants the same cut, and also has all ten clocks ahead.

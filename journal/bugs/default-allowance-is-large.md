@@ -1,6 +1,6 @@
 # Thirty stolen hosts may write as much as a whole fleet
 
-Limit. No default can slow thirty stolen hosts and spare thirty busy ones.
+Limit. No default can slow thirty stolen hosts and spare thirty busy ones. Where the default lies between the two is our choice.
 
 **How it shows.** The default allowance is 20 MiB a second, so thirty stolen hosts may add as much load as 40,000 honest ones bring, until they are revoked.
 
