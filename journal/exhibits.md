@@ -27,6 +27,8 @@ A rebuild checks only the last signature of a chain, so it may hold a liar's wor
 AES-GCM does not commit to its key, so a thief can make a batch of his own that opens in two ways. A commitment in the plaintext would not help, since the false reading would pose as an older batch that has none.
 We accepted that, and the page says it.
 
+A model that had not written the code found two omissions: retired keys could date a line without a warning, and a revoked life was not named. The report now has both.
+
 A list of hits whose text was edited is refused. We first checked only JSON lists, and search's default output is text.
 
 `--max-extra` has no default. After a stop one batch can have thousands of entries, and a file discloses nothing until it is handed on.

@@ -6,7 +6,7 @@
 
 ## The problem
 
-The aim was 1.7 times as many entries for each processor second. **It was missed.** The changes below give about 1.3 for `search`, and 1.2 for `rebuild --all`.
+The aim was 1.7 times as many entries for each processor second. **It was missed.** With AVX-512 the changes below give about 1.3 for `search`, and 1.2 for `rebuild --all`. Without it they give 1.07, and nothing.
 
 ## What each change gained
 
@@ -22,6 +22,13 @@ The search was for one address, and the rebuild wrote raw entries to memory. The
 | Receipts are checked only where a witnessed time is written | 12.2, 15.2, 15.5 | 15.5, 16.0, 16.8 |
 
 A rebuild does not use the matcher, so that row shows the noise: about 1 s. The kernel's part alone varied from 0.8 to 3.2 s. The timeline of twenty of the hosts was the same before and after, byte for byte.
+
+A quiet machine of 32 cores, which lacks AVX-512, ran bf29bbf9 and e2193290 alternately. It had 5,498,442 entries, written five times as fast with a linger of 20 ms.
+
+| | `search` | `rebuild --all`, to a disk |
+|---|---|---|
+| Before | 23.4, 23.9, 25.1 | 24.4, 24.5, 26.6 |
+| After | 21.6, 22.3, 24.0 | 25.4, 25.9, 26.5 |
 
 Prefetching the candidates of a run, and the room for plaintext, gained nothing in two runs. That is commit e83a5c66.
 

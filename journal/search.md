@@ -76,6 +76,7 @@ That run and a trial investigation found these faults, none of which the tests h
 |---|---|
 | All hosts had stopped minutes before, and `--since 1h` called all of them covered in full. | [A blind spot](bugs/search-covers-a-stopped-host.md). |
 | `--source /var/log/auth.log`, and `-E '\<root\>'`, gave no hit and exit code 0. | The first now matches, and the second is refused. |
+| If `--until` fell while one input was held back, the others' later hits came without a mark. The independent check of the promises found that. | All that is read beyond the window for a backlog is marked. |
 | The estimate was 2 processor seconds, for 140. It counted only entries. | It adds 2 ms for a host and 1 ms for an epoch. For two groups of 4,000 hosts, with 4,798 and 37,061 epochs, it then gave 13 and 46, for 12 and 37. |
 | `--estimate` and `--since` took a census of the fleet, even for one host. That census costs 30 processor seconds. | Only the wanted hosts are checked. One host's search took 1.9. |
 | Hosts with hits took all of the page's rows, so a damaged host without one was not named. A hundred indicators filled its first screen. | Half of the rows go by verdict, and it shows five patterns. |

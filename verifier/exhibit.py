@@ -6,12 +6,13 @@ from typing import NamedTuple
 
 from chain import Checkpoint, Entry, Header, decrypt, read_entry, read_notes
 from later import read_text
-from notation import H, L, QUORUM, SERVERS, Reader, Refused, climb, require, share_root, signed, u8, whole
+from notation import H, L, QUORUM, SERVERS, THRESHOLD, Reader, Refused, climb, require, share_root, signed, u8, whole
 from trust import Cluster, Grant, read_receipts, rising, witnessed_time
 
 MAGIC = b"shardwitness/2 exhibit\n"
 MAX_SIZE, MAX_ENTRIES = 2**28, 2**20
 HELD_NOW = 2
+CLOCK_ERROR = 120_000_000
 
 
 class Word:
@@ -105,6 +106,19 @@ class Epoch:
             lines += [Line(host.decode(), life, entry, witnessed, place in chosen) for place, entry in enumerate(batch.open(cluster, c))]
         return lines
 
+    def date_is_in_doubt(self, cluster: Cluster, newest: Cluster) -> bool:
+        """Whether it has a witnessed time that fewer than four servers bear out under their present keys."""
+        c = self.checkpoint
+        witnessed = witnessed_time(cluster, c.receipt_version, c.hash, self.receipts)
+        if witnessed is None:
+            return False
+        near = {r.server for r in self.receipts if abs(r.time - witnessed) <= CLOCK_ERROR and r.covers(newest, newest.version, c.hash)}
+        return len(near) < THRESHOLD
+
+    def is_revoked(self, newest: Cluster) -> bool:
+        is_purged = any((order.host, order.life) == self.stream for order in newest.purges)
+        return is_purged or newest.revoked_since(*self.stream, self.checkpoint.enrollment) is not None
+
 
 class Exhibit:
     """An exhibit of which everything has passed."""
@@ -126,6 +140,12 @@ class Exhibit:
         require(signed(self.grant.link, signature, L("exhibit") + H(body)), "the exhibit is not signed by its investigator", "signature")
         self.lines = [line for epoch in self.epochs for line in epoch.open(self.cluster, self.grant)]
         self.sha256: bytes = H(file)
+
+        newest = self.cluster if self.cluster.includes(trusted.digest) else trusted
+        revoked = sorted({epoch.stream for epoch in self.epochs if epoch.is_revoked(newest)})
+        self.revoked_lives = [f"{host.decode()}/{life}" for host, life in revoked]
+        in_doubt = [epoch for epoch in self.epochs if epoch.date_is_in_doubt(self.cluster, newest)]
+        self.dates_in_doubt = sum(len(batch.chosen) for epoch in in_doubt for batch in epoch.batches)
 
     def check_order(self) -> None:
         spans = [(epoch.stream, batch.first_seq, batch.next_seq) for epoch in self.epochs for batch in epoch.batches]

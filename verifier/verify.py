@@ -319,6 +319,12 @@ def show_exhibit(x: Exhibit, trusted: Cluster, args: argparse.Namespace, out: Bi
     if rekeyed:
         report["servers_rekeyed_since"] = rekeyed
         print(f"The authority has since replaced the keys with which the servers {rekeyed} signed.", file=sys.stderr)
+    if x.revoked_lives:
+        report["lives_revoked"] = x.revoked_lives
+        print(f"The authority has revoked the keys of {', '.join(x.revoked_lives)}.", file=sys.stderr)
+    if x.dates_in_doubt:
+        report["witnessed_times_in_doubt"] = x.dates_in_doubt
+        print(f"For {x.dates_in_doubt} of the lines, the servers' present keys do not bear out the witnessed time.", file=sys.stderr)
     write_report(args.report, report)
     print("{verdict}: {entries} entries, chosen by {investigator}, and {extra_entries} others are disclosed; "
           "an exhibit does not show that nothing else was logged".format(**report), file=sys.stderr)

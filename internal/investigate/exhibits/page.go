@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/shardwitness/shardwitness/internal/investigate/report"
+	"github.com/shardwitness/shardwitness/internal/protocol/exhibit"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -19,11 +20,8 @@ var pageSource string
 
 var pageTemplate = report.NewTemplate(pageSource)
 
-// An epoch lasts a minute at most, and a rebuild lets a clock be wrong by two (R25).
-const (
-	epochLength = time.Minute
-	clockError  = 2 * time.Minute
-)
+// epochLength is the longest that an epoch with entries lasts.
+const epochLength = time.Minute
 
 // A page is for a lawyer. It has every chosen line in full, and none of the extra ones.
 type page struct {
@@ -80,7 +78,8 @@ func (l line) Place() string { return rebuild.PlaceOf(&l.Entry).String() }
 // TimesAgree reports whether the host's time lies in the epoch that the servers saw begin.
 func (l line) TimesAgree() bool {
 	after := l.Time.Sub(l.Witnessed)
-	return !l.Witnessed.IsZero() && -clockError <= after && after <= epochLength+clockError
+	isDated := !l.Witnessed.IsZero() && !l.DateIsInDoubt
+	return isDated && -exhibit.ClockError <= after && after <= epochLength+exhibit.ClockError
 }
 
 // A piece of an entry is text that stands for itself, and then the code of something that cannot be printed.

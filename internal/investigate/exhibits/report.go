@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardwitness/shardwitness/rebuild"
@@ -28,8 +29,10 @@ type Report struct {
 	Cluster      string    `json:"cluster"`
 	Authority    string    `json:"authority"`
 
-	SignerRevoked bool  `json:"signer_revoked,omitzero"`
-	RetiredKeys   []int `json:"servers_rekeyed_since,omitempty"`
+	SignerRevoked bool     `json:"signer_revoked,omitzero"`
+	RetiredKeys   []int    `json:"servers_rekeyed_since,omitempty"`
+	RevokedLives  []string `json:"lives_revoked,omitempty"`
+	DatesInDoubt  uint64   `json:"witnessed_times_in_doubt,omitzero"`
 }
 
 // NewReport takes the name and version of the program that has verified the exhibit.
@@ -49,7 +52,13 @@ func NewReport(x *rebuild.Exhibit, program string) *Report {
 		SignerRevoked: x.SignerRevoked,
 		RetiredKeys:   slices.Collect(x.RetiredKeys.All()),
 	}
+	for _, life := range x.RevokedLives {
+		r.RevokedLives = append(r.RevokedLives, fmt.Sprintf("%s/%d", life.Host, life.Life))
+	}
 	for i := range x.Entries {
+		if x.Entries[i].IsChosen && x.Entries[i].DateIsInDoubt {
+			r.DatesInDoubt++
+		}
 		if host := x.Entries[i].Host; i == 0 || host != x.Entries[i-1].Host {
 			r.Hosts = append(r.Hosts, host)
 		}
@@ -66,6 +75,13 @@ func (r *Report) Warnings() (sentences []string) {
 	if len(r.RetiredKeys) > 0 {
 		sentences = append(sentences, fmt.Sprintf("The authority has since replaced the keys with which the servers %v signed. "+
 			"Ask it why: someone who had stolen seven such keys, and a host's, could have forged these lines.", r.RetiredKeys))
+	}
+	if len(r.RevokedLives) > 0 {
+		sentences = append(sentences, fmt.Sprintf("The authority has revoked the keys of %s. "+
+			"Ask it whether they were stolen, and when: lines from after a theft may be the thief's.", strings.Join(r.RevokedLives, ", ")))
+	}
+	if r.DatesInDoubt > 0 {
+		sentences = append(sentences, fmt.Sprintf("For %d of the lines, fewer than four servers bear out the witnessed time with keys that are still theirs.", r.DatesInDoubt))
 	}
 	return sentences
 }

@@ -104,7 +104,7 @@ func (h *hostResult) judge(report *rebuild.Report, o *order) {
 	h.Verdict = report.Verdict
 	h.addSpots(report, func(kind rebuild.Kind) bool { return hides(kind, o) })
 	for _, f := range report.Findings {
-		h.noteBacklog(f)
+		h.noteBacklog(f, o)
 	}
 	h.IsFinal = !report.AwaitsItsHost() && (report.Verdict != rebuild.Open || o.Until.IsZero())
 	h.noteLastStop(report, o)
@@ -204,11 +204,15 @@ func nextProven(f rebuild.Finding, report *rebuild.Report) time.Time {
 
 // noteBacklog is for a time in which the host, or one of its inputs, was not recording. Senders and files
 // keep what was logged meanwhile, and it is sealed, with a later time, once the host is back.
-func (h *hostResult) noteBacklog(f rebuild.Finding) {
+func (h *hostResult) noteBacklog(f rebuild.Finding, o *order) {
 	if f.Since.IsZero() || f.Until.IsZero() || f.Ongoing {
 		return
 	}
 	backlog := span{Since: f.Until, Until: f.Until.Add(max(leastBacklog, f.Until.Sub(f.Since)))}
+	// Other inputs go on while one is held back. What is read beyond the window must not pass for a hit inside it.
+	if !o.Until.IsZero() && o.Until.Before(backlog.Since) {
+		backlog.Since = o.Until.Add(time.Microsecond)
+	}
 	last := len(h.Backlogs) - 1
 	if last >= 0 && (h.Backlogs[last].has(backlog.Since) || last+1 == maxBacklogs) {
 		h.Backlogs[last].Until = later(h.Backlogs[last].Until, backlog.Until)

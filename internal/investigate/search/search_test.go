@@ -186,3 +186,13 @@ func TestTheHostsOfAFleetShareABoundOnBlindSpots(t *testing.T) {
 		}
 	}
 }
+
+func TestAllThatIsReadBeyondAWindowForABacklogIsMarked(t *testing.T) {
+	o := &order{Until: began.Add(time.Minute)}
+	result := new(hostResult)
+	result.judge(&rebuild.Report{Findings: []rebuild.Finding{{Kind: rebuild.Source, Since: began, Until: began.Add(2 * time.Minute)}}}, o)
+	marked := result.Backlogs[0]
+	if marked.has(o.Until) || !marked.has(o.Until.Add(time.Microsecond)) || !marked.has(result.readsOnUntil(o)) {
+		t.Errorf("the window ends at %v, and hits are marked in %v", o.Until, marked)
+	}
+}

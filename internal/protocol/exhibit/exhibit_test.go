@@ -120,12 +120,14 @@ func (d *draft) twoEntries(after int64) (plaintext []byte) {
 	return plaintext
 }
 
-// rekey has the authority replace the key of server 2.
-func (d *draft) rekey() *trust.Cluster {
+// rekey has the authority replace the keys of some servers.
+func (d *draft) rekey(servers ...int) *trust.Cluster {
 	next := d.world.Cluster.Successor()
-	keys := fixture.New().Cluster.Servers[2].Current()
-	keys.Since = next.Version
-	next.Servers[2].Keys = append(next.Servers[2].Keys, keys)
+	for _, server := range servers {
+		keys := fixture.New().Cluster.Servers[server].Current()
+		keys.Since = next.Version
+		next.Servers[server].Keys = append(next.Servers[server].Keys, keys)
+	}
 	must(d.t, next.Sign(d.world.Authority))
 	return next
 }
@@ -142,7 +144,13 @@ var cases = []struct {
 	{"three batches", "ok", func(d *draft) {
 		d.epoch.Batches = []*Batch{d.show(d.sealed[0], 0), d.show(d.sealed[1], 0, 1), d.show(d.sealed[2], 0)}
 	}},
-	{"a server was re-keyed since", "ok", func(d *draft) { d.trusted = d.rekey() }},
+	{"a server was re-keyed since", "ok", func(d *draft) { d.trusted = d.rekey(2) }},
+	{"four servers were re-keyed since, whose old keys could set the date", "ok", func(d *draft) { d.trusted = d.rekey(0, 1, 2, 3) }},
+	{"the host was revoked since", "ok", func(d *draft) {
+		d.trusted = d.world.Cluster.Successor()
+		d.trusted.Revoked = []trust.Key{d.host.Enrollment.Link}
+		must(d.t, d.trusted.Sign(d.world.Authority))
+	}},
 	{"the header key with seven servers' keys, which is beyond the promise", "ok", func(d *draft) {
 		d.rewrite(append(d.twoEntries(0), 0, 5, 8, 1, 1, 'f', 1, 'u', 1, 0, 2))
 		d.vouch(d.batch, disperse.Quorum)
@@ -162,7 +170,7 @@ var cases = []struct {
 	{"a word that names no fingerprint", "words", func(d *draft) { d.changeWord(func(w *chain.Word) { w.Kind = chain.WordHeld }) }},
 	{"a word in answer to a host", "words", func(d *draft) { d.changeWord(func(w *chain.Word) { w.Nonce[0] = 1 }) }},
 	{"a word for the next batch", "words", func(d *draft) { d.batch.Words[6] = d.show(d.sealed[2]).Words[6] }},
-	{"a word under a key that the exhibit's own file has retired", "words", func(d *draft) { d.ClusterFile = d.rekey().Marshal() }},
+	{"a word under a key that the exhibit's own file has retired", "words", func(d *draft) { d.ClusterFile = d.rekey(2).Marshal() }},
 	{"all servers without the header key", "header-signature", func(d *draft) {
 		d.rewrite(d.twoEntries(0))
 		d.batch.Signature = d.sealed[1].Signature
@@ -228,6 +236,8 @@ type result struct {
 	Extra     int      `json:"extra,omitzero"`
 	Witnessed int64    `json:"witnessed,omitzero"`
 	Rekeyed   []int    `json:"rekeyed,omitempty"`
+	Revoked   int      `json:"revoked,omitzero"`
+	InDoubt   bool     `json:"in_doubt,omitzero"`
 }
 
 var steps = map[error]string{
@@ -246,7 +256,7 @@ func outcome(trusted *trust.Cluster, file []byte) (step string, got result) {
 	if err != nil {
 		return err.Error(), got
 	}
-	got = result{Extra: p.Extra(), Rekeyed: slices.Collect(p.RetiredKeys.All())}
+	got = result{Extra: p.Extra(), Rekeyed: slices.Collect(p.RetiredKeys.All()), Revoked: len(p.RevokedLives), InDoubt: p.Entries[0].DateIsInDoubt}
 	for _, e := range p.Entries {
 		if e.IsChosen {
 			got.Lines = append(got.Lines, fmt.Sprintf("%s/%d:%d %d [%s] [%s] %s", e.Host, e.Life, e.Seq, e.Time.UnixMicro(), e.Source, e.Sender, e.Data))
@@ -343,13 +353,30 @@ func TestAnExhibitOpensOneBatchAndHasNoKeyToAnother(t *testing.T) {
 
 func TestWhatTheAuthorityHasDoneSinceIsNamed(t *testing.T) {
 	d := newDraft(t)
-	newer := d.rekey().Successor()
-	newer.Revoked = []trust.Key{d.Grant.Link}
+	newer := d.rekey(2).Successor()
+	newer.Revoked = []trust.Key{d.Grant.Link, d.host.Enrollment.Link}
 	must(t, newer.Sign(d.world.Authority))
 	p, err := Verify(newer, d.file())
 	must(t, err)
-	if !p.SignerRevoked || p.RetiredKeys != disperse.Set(0).With(2) {
-		t.Errorf("revoked: %t; retired: %010b", p.SignerRevoked, p.RetiredKeys)
+	if !p.SignerRevoked || p.RetiredKeys != disperse.Set(0).With(2) || len(p.RevokedLives) != 1 {
+		t.Errorf("signer revoked: %t; retired: %010b; lives revoked: %v", p.SignerRevoked, p.RetiredKeys, p.RevokedLives)
+	}
+}
+
+// Three retired keys and one liar can move the fourth earliest receipt.
+func TestADateThatRetiredKeysHaveSetIsInDoubt(t *testing.T) {
+	d := newDraft(t)
+	rekeyed := d.rekey(0, 1, 2)
+	if step, got := outcome(rekeyed, d.file()); step != "ok" || got.InDoubt {
+		t.Errorf("with true receipts: %s, %+v", step, got)
+	}
+	for server := range 4 {
+		receipt := &d.epoch.Receipts[server]
+		receipt.Time -= 3600e6
+		receipt.Sign(d.world.Cluster.ID(), d.epoch.Checkpoint.Hash(), d.world.Servers[server].Link())
+	}
+	if step, got := outcome(rekeyed, d.file()); step != "ok" || !got.InDoubt {
+		t.Errorf("with backdated ones: %s, %+v", step, got)
 	}
 }
 

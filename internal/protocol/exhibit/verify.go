@@ -11,6 +11,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
 )
@@ -40,6 +41,7 @@ type Proven struct {
 	// These go by the verifier's own cluster file.
 	SignerRevoked bool
 	RetiredKeys   disperse.Set // the servers whose words are under a key that has been retired since
+	RevokedLives  []trust.LifeName
 }
 
 // An Entry was sealed with its host's keys, and stored by seven servers.
@@ -48,6 +50,8 @@ type Entry struct {
 	IsChosen bool
 	HeldBy   disperse.Set
 	Held     time.Time // the fourth earliest time of their words
+	// DateIsInDoubt means that the receipts under the servers' present keys do not bear Witnessed out.
+	DateIsInDoubt bool
 }
 
 // Extra counts the entries that are disclosed only because they share a batch with a chosen one.
@@ -92,28 +96,33 @@ func Verify(trusted *trust.Cluster, file []byte) (*Proven, error) {
 		SHA256:        sha256.Sum256(file),
 		SignerRevoked: x.Grant.IsRevoked(trusted),
 	}
+	newest := trusted
+	if cluster.Includes(trusted.Digest()) {
+		newest = cluster
+	}
 	var known *chain.Checkpoint
 	for _, epoch := range x.Epochs {
 		c := epoch.Checkpoint
-		if err := p.addEpoch(epoch, known); err != nil {
+		if err := p.addEpoch(epoch, known, newest); err != nil {
 			return nil, fmt.Errorf("%s, life %d, epoch %d: %w", c.Enrollment.Host, c.Enrollment.Life, c.Epoch, err)
 		}
 		known = c
+		if c.Enrollment.IsRevoked(newest) {
+			p.RevokedLives = append(p.RevokedLives, c.Enrollment.LifeName())
+		}
 	}
-	retired := retiredSince(cluster, trusted)
+	p.RevokedLives = slices.Compact(p.RevokedLives)
+	retired := retiredSince(cluster, newest)
 	for i := range p.Entries {
 		p.RetiredKeys |= p.Entries[i].HeldBy & retired
 	}
 	return p, nil
 }
 
-// retiredSince returns the servers whose newest key in an exhibit's cluster file is no longer theirs in the trusted one.
-func retiredSince(then, trusted *trust.Cluster) (retired disperse.Set) {
-	if then.Includes(trusted.Digest()) {
-		return 0
-	}
+// retiredSince returns the servers whose newest key in an exhibit's cluster file is no longer theirs in the newest one.
+func retiredSince(then, newest *trust.Cluster) (retired disperse.Set) {
 	for server := range disperse.Servers {
-		if then.Servers[server].Current().Sign != trusted.Servers[server].Current().Sign {
+		if then.Servers[server].Current().Sign != newest.Servers[server].Current().Sign {
 			retired = retired.With(server)
 		}
 	}
@@ -121,7 +130,7 @@ func retiredSince(then, trusted *trust.Cluster) (retired disperse.Set) {
 }
 
 // addEpoch checks a checkpoint and its batches. Known is a checkpoint that has passed, or nil.
-func (p *Proven) addEpoch(epoch *Epoch, known *chain.Checkpoint) error {
+func (p *Proven) addEpoch(epoch *Epoch, known *chain.Checkpoint, newest *trust.Cluster) error {
 	c := epoch.Checkpoint
 	if !p.Grant.Covers(c.Enrollment.Host) {
 		return ErrGrant
@@ -139,6 +148,7 @@ func (p *Proven) addEpoch(epoch *Epoch, known *chain.Checkpoint) error {
 			return ErrReceipts
 		}
 		template.Witnessed = verdict.TimeOf(witnessed)
+		template.DateIsInDoubt = !epoch.presentKeysBearOut(template.Witnessed, newest)
 	}
 	for _, batch := range epoch.Batches {
 		if err := p.addBatch(c, batch, template); err != nil {
@@ -146,6 +156,28 @@ func (p *Proven) addEpoch(epoch *Epoch, known *chain.Checkpoint) error {
 		}
 	}
 	return nil
+}
+
+// ClockError is by how much two honest clocks may differ (R25).
+const ClockError = 2 * time.Minute
+
+// presentKeysBearOut reports whether four servers have dated the checkpoint near a time, under keys that are still theirs.
+//
+// A thief chooses which cluster file his checkpoint names, and so could backdate it with keys that were retired
+// for being stolen. A rebuild rules that out by the life's earlier checkpoints, and an exhibit has none.
+func (epoch *Epoch) presentKeysBearOut(witnessed time.Time, newest *trust.Cluster) bool {
+	hash := epoch.Checkpoint.Hash()
+	var servers disperse.Set
+	for _, receipt := range epoch.Receipts {
+		isNear := verdict.TimeOf(receipt.Time).Sub(witnessed).Abs() <= ClockError
+		if isNear && receipt.Covers(newest, newest.Version, hash) {
+			servers = servers.With(int(receipt.Server))
+		}
+		if quorum.Believed(servers) {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *Proven) addBatch(c *chain.Checkpoint, batch *Batch, entry Entry) (err error) {
