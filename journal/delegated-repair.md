@@ -65,6 +65,13 @@ For half of that time no link was full, so makers that never see a quick answer 
 We also thought of using only two makers, whom a quorum can spare, but it cannot while three servers are out. A limit in proportion to the live load would make a small cluster with wide links crawl.
 A limit that falls whenever answers are slow would take a busy processor for a narrow link. Small requests are dear for the peers, which read the whole run for each, so a maker that cannot get beyond the least limit declines.
 
+## A lost disk
+
+The surviving indexes name the lost epochs, and a pass goes to those first. Those pages count as no try, since a thief's junk among them could otherwise excuse an older hole that was never tried.
+
+A statement counts unless something awaited touches its window, or would move its start or the life's ends. We first claimed that it is then the very statement from before the loss. An independent check of 4,345 windows found 216
+that lay between a held and a lost piece of one epoch, and were no longer touched. No entry is there. The test walks all of a stream's rows, about 90 ms at 90 days, where the chapters' keys could settle most.
+
 ## Not measured
 
 We have not run a stall of ten minutes, one real server at four million entries a second, or any real link or disk. Outlines still have no sizes, so a hole of few and large entries is not delegated,

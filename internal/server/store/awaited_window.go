@@ -6,10 +6,10 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
-// AwaitsFor reports whether something is awaited that could change what Locate has said of a window.
+// AwaitsFor reports whether something is awaited that Locate's answer for a window would have to show.
 //
-// If nothing is, the statement is the very one that the server would have made just before the loss. A
-// rebuild has to allow for a loss after a statement anyway, and hears of it with the epochs concerned (R24).
+// If nothing is, the statement has the life's true ends, and every epoch with a record that touches the window. A rebuild
+// has to allow for a loss after a statement anyway, so it hears of any other when it asks about those epochs (R24).
 func (s *Store) AwaitsFor(name chain.Stream, life *chain.Life, w chain.Window, charge func(Effort) error) (bool, error) {
 	if !s.LacksObjects() {
 		return false, nil
