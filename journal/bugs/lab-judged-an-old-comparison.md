@@ -29,3 +29,4 @@ In two ways the check is stricter than before. Each sighting holds a server to t
 The lab also prints what a server admits to lacking just before its files are read.
 
 **Tests.** `TestALargeFleetsServersAreJudgedOnlyOnceTheyHaveComparedAnew` and `TestAServerIsHeldToTheAgeThatItGivesForItsComparison` in `internal/lab/play`. The third run above passes with the fix.
+The lab now gives a large fleet two minutes, so `TestALargeFleetsComparisonIsNeverOlderThanHalfAMinute` in `internal/server` holds the 30 s on a fake clock.
