@@ -68,7 +68,11 @@ func (j *job) run(ctx context.Context) result {
 
 	command := j.command
 	if j.isBackground {
-		command = append([]string{"nice", "-n", "19"}, command...)
+		niceness := "19"
+		if j.then != nil {
+			niceness = "10" // others wait for it
+		}
+		command = append([]string{"nice", "-n", niceness}, command...)
 	}
 	cmd := exec.CommandContext(ctx, command[0], command[1:]...)
 	cmd.Dir = j.dir
