@@ -31,3 +31,6 @@ On eleven shared cores the store served after 21 s and vouched for all after 52 
 
 The order of a stream's pieces matters to its holdings, so segments cannot simply be listed side by side. Collecting the pieces of 32 segments first would take over a gigabyte. So each segment is divided by its streams, which needs no memory,
 and keeps the saving of progress as it was. Pebble may run more compactions meanwhile, and the listing waits if it falls behind.
+
+`BenchmarkRemake` lists 60 segments of 40,000 streams. In three alternating runs on a quiet machine, a row took 10.1, 11.3 and 11.2 µs on one core, and 1.9, 1.8 and 2.1 on 32.
+That is 5.7 times as fast, with twice the processor time, and only about twelve cores are busy. We have not looked for the serial part. By extrapolation a full server's 3.4 billion rows take two hours, and compaction at that size is unmeasured.

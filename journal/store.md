@@ -79,3 +79,15 @@ catalogue's rows would save it, but would about triple what the catalogue writes
 - Rows of a segment that was replaced just before a crash stay in the catalogue. They only take room.
 - Log, rewrite and merge write each byte three times. The benchmark is too short to include the merge, so it shows that
   rewriting keeps up, not that all three do.
+
+## Does rewriting stall a server at the peak?
+
+We suspected rewriting, the reading back of each log, and the buffers that a group drops. Before changing any, we measured the most that all three could gain: a server that never rewrites and keeps all buffers, against the usual one at 5f75972b.
+`BenchmarkFleet` ran with `-hosts 24000 -times 2 -silent 3 -for 10s`, which is 252,000 shares a second, on eight cores of a quiet machine, with the store in memory. The runs alternated.
+
+| | p99 to a receipt, ms | µs a share |
+|---|---|---|
+| As it is | 236, 63, 75 | 24.0, 19.8, 20.5 |
+| No rewriting, and all buffers kept | 110, 62, 78 | 19.5, 17.0, 19.3 |
+
+The medians of the p99 are the same, and stalls remain without the store's work. The worst run did have it, so three runs do not rule out a rarer stall. We changed nothing. A real disk, and the whole fleet's doubling, were not measured.
