@@ -18,8 +18,10 @@ import (
 
 // leaveUnsavedBatch returns a cluster whose host web-1 has saved ten entries, and has then ended for
 // good with ten more that reached only the holders. The other servers are still down.
+// The cluster has no agreement, or so few servers would store nothing.
 func leaveUnsavedBatch(t *testing.T, holders ...int) (c *cluster.Cluster, others []int) {
-	c = labtest.Up(t, "web-1")
+	c = labtest.CreateWith(t, false, "web-1")
+	must(t, c.Up(t.Context()))
 	if out := labtest.Emit(t, c, "web-1", strings.NewReader(asLines(numberedEntries(0, 10))), "--timeout", "3m"); out.Exit != 0 {
 		t.Fatalf("emit: exit %d\n%s", out.Exit, out.Stderr)
 	}
