@@ -15,7 +15,7 @@ import (
 
 // This file stores what is agreed, has what is secured signed for, and puts off what is neither in time.
 //
-// A few goroutines do that for all streams, and so may wait for none of them. A decision that
+// One goroutine does that for all streams, and so may wait for none of them. A decision that
 // cannot be carried out at once goes to a goroutine of its stream's own, with all that follow it.
 
 // A decision is what has become of a ballot's offer.
@@ -95,7 +95,6 @@ func (l *Ledger) RunStoring(ctx context.Context) {
 	var patient sync.WaitGroup
 	defer patient.Wait()
 	var taken []decision
-	var lanes [storingLanes][]decision
 	for {
 		select {
 		case <-ctx.Done():
@@ -106,48 +105,20 @@ func (l *Ledger) RunStoring(ctx context.Context) {
 		taken, l.decisions.pending = l.decisions.pending, taken[:0]
 		l.decisions.mu.Unlock()
 
-		if len(taken) < sharedOutFrom {
-			l.carryOutInTurn(ctx, taken, &patient)
-		} else {
-			l.carryOutInLanes(ctx, taken, &lanes, &patient)
-		}
-		clear(taken)
-	}
-}
-
-// carryOutInLanes shares some decisions out among several processors. Those of one epoch stay in order.
-func (l *Ledger) carryOutInLanes(ctx context.Context, taken []decision, lanes *[storingLanes][]decision, patient *sync.WaitGroup) {
-	for i, d := range taken {
-		if ahead := i + warmedAtOnce; ahead < len(taken) {
-			prefetch.Value(&taken[ahead].ballot.vote.Checkpoint[0])
-		}
-		lane := &lanes[d.ballot.vote.Checkpoint[0]%storingLanes]
-		*lane = append(*lane, d)
-	}
-	var working sync.WaitGroup
-	for i, lane := range lanes {
-		working.Go(func() {
-			l.carryOutInTurn(ctx, lane, patient)
-			clear(lane)
-		})
-		lanes[i] = lane[:0]
-	}
-	working.Wait()
-}
-
-func (l *Ledger) carryOutInTurn(ctx context.Context, taken []decision, patient *sync.WaitGroup) {
-	for part := range slices.Chunk(taken, storedAtOnce) {
-		now := l.newStoring()
-		for some := range slices.Chunk(part, warmedAtOnce) {
-			warm(some)
-			for _, d := range some {
-				s := d.ballot.stream
-				if !s.carryOutAtOnce(d, now) && s.setAside(d) {
-					patient.Go(func() { s.carryOutSetAside(ctx) })
+		for part := range slices.Chunk(taken, storedAtOnce) {
+			now := l.newStoring()
+			for some := range slices.Chunk(part, warmedAtOnce) {
+				warm(some)
+				for _, d := range some {
+					s := d.ballot.stream
+					if !s.carryOutAtOnce(d, now) && s.setAside(d) {
+						patient.Go(func() { s.carryOutSetAside(ctx) })
+					}
 				}
 			}
+			l.backlog.add(-len(part))
 		}
-		l.backlog.add(-len(part))
+		clear(taken)
 	}
 }
 

@@ -51,9 +51,6 @@ const (
 	smallVoteGroup = 4
 	// Carriers wait while maxBacklog offers wait for this server's own work.
 	maxBacklog = 16 << 10
-	// From sharedOutFrom decisions on, so many goroutines carry them out. One is too slow for the fleet's peak.
-	storingLanes  = 4
-	sharedOutFrom = 256
 	// So many decisions share one look at the clock and the disk, and so many wait for memory side by side.
 	storedAtOnce = 512
 	warmedAtOnce = 8
