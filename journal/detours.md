@@ -16,4 +16,4 @@ The first sketch tried a detour after each failed call. A server that is merely 
 and begins only if a server of the third site says that it hears that site.
 
 **What is left.** A link that is cut between only some servers of two sites gets no detour. A lying helper can delay echoes by just under a second. Repair through a helper is paid from the same account
-as the echoes, and may delay them. None of this has been measured under a fleet's load.
+as the echoes, and may delay them. A helper's own socket to the far server is charged to no account, so each peer can take up to twice its number of files. None of this has been measured under a fleet's load.

@@ -35,6 +35,8 @@ Receipts have a signer of their own. Putting them into the next commit would hav
 
 Offers that reach the servers more than ten seconds apart can need a third round, where two did: the first servers to store know of too few copies.
 Before the switch to agreement, slow disks let a backlog grow again, as in release e74b3cf8, since the probes are gone.
+With slow disks behind a narrow link, a host now queues more on that link: 8, 12 and 54 s at syncs of 1, 3 and 10 s, where it kept to 8 s. On links of 4 and 5 KiB a second it queues 16 and 13 s, where it kept under 10.
+Saves are in order, so no entry waits longer for that, but other users of the link may.
 
 One server on eight cores, with its store in memory and three peers silent, took the fleet's doubling of 424,000 shares a second. Builds were timed alternately, three times each:
 

@@ -23,14 +23,21 @@ type slowUplink struct {
 }
 
 // withBacklogOnSlowUplink returns one whose host has yet to save so many batches of an earlier run.
-func withBacklogOnSlowUplink(t *testing.T, bytesPerSecond int64, batches int) *slowUplink {
-	l := &slowUplink{rig: newUnmarkedRig(t, 1, 0), bytesPerSecond: bytesPerSecond}
+func withBacklogOnSlowUplink(t *testing.T, isMarked bool, bytesPerSecond int64, batches int) *slowUplink {
+	l := &slowUplink{rig: newRig(t, 1, 0), bytesPerSecond: bytesPerSecond}
+	l.isUnmarked = !isMarked
 	l.lastSave = l.now
 	l.checkpoint(0, 1)
 	for range batches {
 		l.batch(0, 8<<10)
 	}
 	return l
+}
+
+func markedAndUnmarked(t *testing.T, test func(t *testing.T, isMarked bool)) {
+	t.Parallel()
+	t.Run("marked", func(t *testing.T) { test(t, true) })
+	t.Run("unmarked", func(t *testing.T) { test(t, false) })
 }
 
 func (l *slowUplink) run(d time.Duration, serversAnswer bool) {
@@ -78,12 +85,16 @@ func (l *slowUplink) answerWhatHasCome() {
 // R36. While the servers pause, the link runs empty. The first offer after that is answered at
 // once, although a whole window was open when it was made. That does not show a quick link.
 func TestAPauseOfTheServersDoesNotMakeAHostFillASlowLink(t *testing.T) {
+	markedAndUnmarked(t, testAPauseOfTheServersDoesNotMakeAHostFillASlowLink)
+}
+
+func testAPauseOfTheServersDoesNotMakeAHostFillASlowLink(t *testing.T, isMarked bool) {
 	t.Parallel()
 	for _, before := range []time.Duration{0, 20 * time.Second} {
 		for pause := time.Second; pause < quorum.FreshFor; pause += time.Second {
 			t.Run(fmt.Sprint("after ", before, " for ", pause), func(t *testing.T) {
 				t.Parallel()
-				l := withBacklogOnSlowUplink(t, 48<<10, 500)
+				l := withBacklogOnSlowUplink(t, isMarked, 48<<10, 500)
 				l.run(before, true)
 				l.run(pause, false)
 				l.run(2*time.Minute, true)
@@ -104,16 +115,25 @@ func TestAPauseOfTheServersDoesNotMakeAHostFillASlowLink(t *testing.T) {
 // R36. On these links even the least window takes longer than a queue may be. That looks like the
 // route's own delay, but must not bring the first window back, which takes twice as long.
 func TestAHostDoesNotOverfillTheSlowestLinksAgainAndAgain(t *testing.T) {
+	markedAndUnmarked(t, testAHostDoesNotOverfillTheSlowestLinksAgainAndAgain)
+}
+
+func testAHostDoesNotOverfillTheSlowestLinksAgainAndAgain(t *testing.T, isMarked bool) {
 	t.Parallel()
 	for _, bytesPerSecond := range []int64{slowestLink, 5 << 10} {
 		t.Run(fmt.Sprint(bytesPerSecond, " bytes a second"), func(t *testing.T) {
 			t.Parallel()
-			l := withBacklogOnSlowUplink(t, bytesPerSecond, 500)
+			l := withBacklogOnSlowUplink(t, isMarked, bytesPerSecond, 500)
 			l.run(time.Minute, true) // in which the first window drains
 			l.longestQueue = 0
 			l.longestGap = 0
 			l.run(3*time.Minute, true)
-			if l.longestQueue >= quorum.FreshFor || l.longestGap >= quorum.FreshFor {
+			limit := quorum.FreshFor
+			if isMarked {
+				// No challenge waits behind this queue, and only a doubling shows that the delay is not the route's own.
+				limit = 2 * leastWindow * time.Second / time.Duration(bytesPerSecond)
+			}
+			if l.longestQueue >= limit || l.longestGap >= quorum.FreshFor {
 				t.Errorf("the link had a queue of %v, and nothing was saved for %v", l.longestQueue, l.longestGap)
 			}
 		})
