@@ -22,7 +22,10 @@ type Ring struct {
 
 	mu      sync.Mutex
 	members [disperse.Servers]*identity.Identity
+	secrets map[chain.Hash]disperse.Secret // that it has recovered lately, by checkpoint
 }
+
+const maxKeptSecrets = 4096
 
 // Add makes a server a member.
 func (r *Ring) Add(server int, id *identity.Identity) {
@@ -99,9 +102,14 @@ func (r *Ring) refresh(server int) {
 
 // Secret recovers an epoch secret with the members' keys, if there are four.
 func (r *Ring) Secret(c *chain.Checkpoint) (disperse.Secret, bool) {
+	hash := c.Hash()
 	r.mu.Lock()
 	members := r.members
+	secret, isKnown := r.secrets[hash]
 	r.mu.Unlock()
+	if isKnown {
+		return secret, true
+	}
 	var shares [disperse.Servers]disperse.Secret
 	var opened disperse.Set
 	for i, id := range members {
@@ -114,5 +122,18 @@ func (r *Ring) Secret(c *chain.Checkpoint) (disperse.Secret, bool) {
 			}
 		}
 	}
-	return c.Secret(&shares, opened)
+	secret, isKnown = c.Secret(&shares, opened)
+	if isKnown {
+		r.keepSecret(hash, secret)
+	}
+	return secret, isKnown
+}
+
+func (r *Ring) keepSecret(checkpoint chain.Hash, secret disperse.Secret) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.secrets == nil || len(r.secrets) == maxKeptSecrets {
+		r.secrets = map[chain.Hash]disperse.Secret{}
+	}
+	r.secrets[checkpoint] = secret
 }

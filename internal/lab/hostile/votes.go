@@ -24,6 +24,10 @@ const (
 	GarbleEchoes
 	// FloodEchoes buries its echoes among invented ones, of which many begin as a true one does.
 	FloodEchoes
+	// ClaimAtOnce is ClaimAll, and also calls each record stored in the frame that echoes it (R41).
+	ClaimAtOnce
+	// DenyStoring votes for everything, and admits to having stored nothing.
+	DenyStoring
 )
 
 // ToAll returns the Votes field of a story that tells all peers the same.
@@ -51,6 +55,14 @@ func helpingSome(peer int) VoteLie {
 		return ClaimAll
 	}
 	return DenyVotes
+}
+
+// StoringForSome has every other peer sign as early as it can, and the rest as late (R41).
+func StoringForSome(peer int) VoteLie {
+	if peer%2 == 0 {
+		return ClaimAtOnce
+	}
+	return DenyStoring
 }
 
 // byTurns tells each lie for a second, and each peer another.
@@ -99,7 +111,9 @@ func (s *session) serveLink(listen wire.Frame) error {
 		case Noise, Bloat:
 			return s.sendJunk(manner, &wire.Listen{})
 		}
-		echoes.Echoes = s.forgeEchoes(s.voteLie(story), echoes.Echoes)
+		lie := s.voteLie(story)
+		echoes.Stored = forgeStored(lie, &echoes)
+		echoes.Echoes = s.forgeEchoes(lie, echoes.Echoes)
 		if err := s.conn.Send(&echoes); err != nil {
 			return err
 		}
@@ -143,6 +157,20 @@ func (s *session) forgeEchoes(lie VoteLie, truth []byte) []byte {
 	return truth
 }
 
+// forgeStored returns the numbers of the echoes that a frame is to call stored.
+func forgeStored(lie VoteLie, truth *wire.Echoes) (numbers []uint32) {
+	switch lie {
+	case DenyStoring:
+		return nil
+	case ClaimAtOnce:
+		for i := range uint32(len(truth.Echoes) / agree.EchoSize) {
+			numbers = append(numbers, truth.First+i)
+		}
+		return numbers
+	}
+	return truth.Stored
+}
+
 // inventEchoes returns so many random echoes. Every other one has the locator of one of the true ones.
 func inventEchoes(count int, truth [][]byte) []byte {
 	const locatorSize = 4
@@ -160,7 +188,9 @@ func (q *inquiry) tellStandings(story *Story, question *wire.AskEchoes) error {
 	switch q.voteLie(story) {
 	case DenyVotes:
 		return q.out.Queue(&wire.Standings{Standings: slices.Repeat([]agree.Standing{agree.Silent}, count)})
-	case ClaimAll:
+	case DenyStoring:
+		return q.out.Queue(&wire.Standings{Standings: slices.Repeat([]agree.Standing{agree.Voted}, count)})
+	case ClaimAll, ClaimAtOnce:
 		return q.out.Queue(&wire.Standings{Standings: slices.Repeat([]agree.Standing{agree.Stored}, count)})
 	case GarbleEchoes:
 		return q.out.Queue(&wire.Standings{Standings: slices.Repeat([]agree.Standing{agree.Stored}, count/2)})

@@ -24,9 +24,12 @@ func (n *node) script() hostile.Script {
 		own, err = hostile.Named(n.lie, &w.ring, n.index)
 		check(err)
 	}
+	if w.plan.liesAboutStoring {
+		own.Votes = hostile.StoringForSome
+	}
 	// Once there is a thief to help, it vouches for every record, and so for both of any two rivals.
 	helping := new(*own)
-	helping.Votes = hostile.ToAll(hostile.ClaimAll)
+	helping.Votes = hostile.ToAll(hostile.ClaimAtOnce)
 	return func(_ *wire.Caller, host string) *hostile.Story {
 		shared := w.loot.Load()
 		if shared != nil && shared.host == host {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -11,6 +12,9 @@ const (
 	// switchFault is a cluster that begins without agreement, and is switched to it amid the faults.
 	// Its servers, relays and hosts learn of that at different moments (R37).
 	switchFault = "switch"
+
+	// earlyMarksFault is a thief who marks two rivals before the switch, in the hope that both are stored at once.
+	earlyMarksFault = "early-marks"
 
 	// withoutAgreement is no fault, but can be left out like one. No cluster then ever has agreement.
 	withoutAgreement = "agreement"
@@ -47,12 +51,28 @@ func (w *world) strikeAgainstAgreement(length time.Duration) {
 // switchToAgreement is the last step of an upgrade.
 func (w *world) switchToAgreement() {
 	w.sleep(w.agreementDice.between(0, w.plan.length/2))
+	if w.plan.hasEarlyMarks {
+		w.offerEarlyMarks()
+	}
 	next := w.cluster.Successor()
 	next.SwitchToAgreement()
 	check(next.Sign(w.authority))
 	w.result.Faults[switchFault]++
 	w.tell("%s: version %d of the cluster file has agreement", switchFault, next.Version)
 	w.putInForce(next)
+}
+
+func (w *world) offerEarlyMarks() {
+	t := w.newLastThief()
+	t.flipsMarks = true
+	first, later := t.forkEpoch()
+	f := &fault{world: w, kind: earlyMarksFault}
+	f.announce("%v and its rival %v are marked before the switch", first[0].item, later[0].item)
+	for _, n := range w.nodes {
+		offered := pick(w.agreementDice, first, later)
+		w.spawn(&w.running, func() { t.offer(context.Background(), n, offered, time.Now().Add(plantingTime)) })
+	}
+	w.sleep(plantingTime)
 }
 
 // isUnderAgreement reports whether all that c's hosts save from now on is marked, and no honest server stores a rival of it.

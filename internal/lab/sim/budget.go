@@ -143,6 +143,9 @@ func (w *world) watchRefills(n *node) {
 				if !n.losses.mayHaveTaken(it) {
 					w.violated("P1", "%s says that it is whole, and lacks %v, which it has signed for and no loss can have taken", n.name, it)
 				}
+				if it.securedBy.Has(n.index) && !n.mayLack(it) {
+					w.violated("R41", "%s says that it is whole, and lacks %v, for which a host may still count its receipt", n.name, it)
+				}
 				it.lapsed = it.lapsed.With(n.index)
 				w.saw("a receipt outlived its disk")
 			}

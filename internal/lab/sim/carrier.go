@@ -35,6 +35,7 @@ type carrier struct {
 
 	keepsEpochsOpen bool // its hosts do not turn an epoch before its time
 	isDestroyed     bool // it never starts again
+	isFrozen        bool
 
 	rekeying rekeying // in this run
 
@@ -217,6 +218,9 @@ func (c *carrier) write(p *process, wr *writer, host *emitter.Host) {
 		w.sleep(dice.between(0, 2*w.plan.entryEvery))
 		if !p.isAlive() || c.closing {
 			return
+		}
+		if c.isFrozen {
+			continue
 		}
 		size := dice.below(400)
 		if dice.oneIn(40) {

@@ -62,6 +62,11 @@ func (w *world) checkPastIsUntouched() {
 			w.violated("convergence", "%s does not serve %s: %v", n.name, r.stream.name, err)
 		}
 		for _, share := range held {
+			later := w.record.byHash[share.Fingerprint]
+			isSavedAndMarked := later != nil && later.checkpoint.Marked && !later.savedAt.IsZero()
+			if isSavedAndMarked && share.Signature != later.signature {
+				w.violated("R11", "%s holds a robber's unsigned copy of the saved %v", n.name, later)
+			}
 			if share.Checkpoint != r.opening.hash || share.Index > r.lastIndex() {
 				continue
 			}

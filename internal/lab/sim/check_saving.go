@@ -18,6 +18,7 @@ func (w *world) noteReceipt(n *node, it *item) {
 			w.violated("R8", "%s gave a receipt for %v, although %s", n.name, it, it.flaw)
 		}
 		w.checkSynced(n, it)
+		w.checkSecured(n, it)
 		w.checkSignatureIsHeld(n, it)
 		w.checkNoRivalIsSignedFor(n, it)
 	}
@@ -52,6 +53,29 @@ func (w *world) checkSynced(n *node, it *item) {
 		n.losses.unfilled = true
 	default:
 		w.violated("R8", "%s gave a receipt for %v, which a power cut would take from it", n.name, it)
+	}
+}
+
+// checkSecured is R41: a server signs for a marked record only once seven have synced it.
+// Any that lies, or has had a loss since the record was written, may have said so too.
+func (w *world) checkSecured(n *node, it *item) {
+	if !it.checkpoint.Marked {
+		return
+	}
+	isFirst := it.securedBy == 0
+	it.securedBy = it.securedBy.With(n.index)
+	if !isFirst {
+		return
+	}
+	mayHaveStored := 0
+	for _, peer := range w.nodes {
+		mayHaveLostIt := !peer.losses.last.Before(it.written) || peer.losses.mayHaveSwallowed(it)
+		if peer.lie != "" || mayHaveLostIt || peer.accountsFor(it) {
+			mayHaveStored++
+		}
+	}
+	if mayHaveStored < disperse.Quorum {
+		w.violated("R41", "%s gave a receipt for %v, which only %d servers can have stored", n.name, it, mayHaveStored)
 	}
 }
 

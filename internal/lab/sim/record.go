@@ -43,6 +43,8 @@ type item struct {
 	needsAgreement bool
 	// isSignedForByHonest says that some server has given a receipt for it while it did not lie.
 	isSignedForByHonest bool
+	// securedBy has those servers, if it is marked. Their receipts never lapse (R41).
+	securedBy disperse.Set
 
 	receipts [disperse.Servers]time.Time // when each server's first was seen
 	quorumAt time.Time                   // when the seventh was

@@ -35,6 +35,12 @@ var inAgreement = []Bug{
 	{"receipt-for-a-fingerprint", "a receipt in a marked epoch leaves the signature out, at hosts and servers alike", []Edit{{
 		`func (s *SignedHeader) Name() Hash {`,
 		`func (s *SignedHeader) Name() Hash { if true { return s.Fingerprint };`}}},
+	{"secured-alone", "a server signs for a marked record as soon as it has synced it", []Edit{{
+		`areSeven := t.isStoredHere && t.stored.Len() >= peersToEcho`,
+		`areSeven := t.isStoredHere; t.storedSince = now`}}},
+	{"secured-by-six", "a server signs for a marked record that it and five peers have synced", []Edit{{
+		`t.stored.Len() >= peersToEcho`,
+		`t.stored.Len() >= peersToEcho-1`}}},
 	{"nothing-is-ruled-out", "a rebuild waits for the rivals of a marked record that opens", []Edit{{
 		`if len(l.signedEnds) == 0 && !slices.ContainsFunc(e.Branches, hasUnopened) {`,
 		`if true || !slices.ContainsFunc(e.Branches, hasUnopened) {`}}},
