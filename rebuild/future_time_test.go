@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
 )
@@ -53,23 +52,22 @@ func TestAFutureTimeDoesNotKeepLaterAuditsOpen(t *testing.T) {
 }
 
 func TestAFutureTimeInALifeThatHasEndedDoesNotKeepLaterWindowsOpen(t *testing.T) {
-	windowAfter := func(lead int64) *outcome {
+	windowAfter := func(lead int64, obeyedBy int) *outcome {
 		old := newScript(fixture.New(), "web-1").dated(chain.More)
 		old.wait(lead)
 		old.batch(3, chain.More).wait(-lead)
 		old.batch(3, chain.Stop).revoke(t, firstLife)
-		young := old.nextLife(old.Now + minute).obeyedBy(7).dated(chain.Turn).dated(chain.Turn)
+		young := old.nextLife(old.Now + minute).obeyedBy(obeyedBy).dated(chain.Turn).dated(chain.Turn)
 		since := young.Now + 1
 		until := young.dated(chain.Turn).Now
 		return old.runLives(t, times(since, until), young.dated(chain.Turn).dated(chain.Stop))
 	}
 	const want = "intact; valid 13-18"
-	windowAfter(0).is(t, want)
-	o := windowAfter(24 * hour)
-
-	knownbug.Expect(t, "only a later checkpoint of the same life refutes a future time", func(t testing.TB) {
-		o.is(t, want)
-	})
+	windowAfter(0, 7).is(t, want)
+	windowAfter(24*hour, 7).is(t, want)
+	if o := windowAfter(24*hour, 6); o.Verdict != Open {
+		t.Errorf("the old life could still save in the window, which is %v", o)
+	}
 }
 
 // In each case the clock has passed a window, and is then put back to before it for one epoch.

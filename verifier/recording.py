@@ -258,10 +258,13 @@ class Watch:
             self.doubt("open-end", self.displaced)
         if self.delayed:
             self.doubt("open-end", self.delayed)
+        is_unconfirmed = self.edge and (self.edge.overran or self.edge.suspect)
+        if self.early or is_unconfirmed or uptimes.early:
+            self.life.hold_back_if_revoked()
         if self.early:
             self.doubt("open-end", self.early)
             self.doubt("clock", self.early)
-        elif self.edge and (self.edge.overran or self.edge.suspect):
+        elif is_unconfirmed:
             self.doubt("open-end", self.edge.place)
         elif uptimes.early:
             self.doubt("open-end", uptimes.early)
@@ -269,6 +272,7 @@ class Watch:
             self.unwitnessed = self.unwitnessed or self.unheard
         else:
             self.unwitnessed = self.unwitnessed or self.unheard or uptimes.unproven
+        self.life.holds_back = False
         if self.has_until and self.stopped_at is not None and clamp(self.stopped_at) < self.until:
             self.absent = self.life.next
         self.absent = self.absent or self.unwitnessed

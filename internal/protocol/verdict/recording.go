@@ -33,6 +33,7 @@ type lifeRecord struct {
 	revokedSince uint32
 	heldBack     []Finding
 	ifRefused    *Finding // takes their place otherwise, unless it is nil
+	hasPassed    bool     // they are about a time beyond the window, and not about its end
 }
 
 // joinOf says how a checkpoint follows the place, which it adjoins or not.
@@ -264,11 +265,7 @@ func (l *lifeFold) reportDoubts(stoppedForGood bool) {
 	}
 	l.outcome.reportDoubt(l.window, l.number, OpenEnd, doubts.Displaced, sayDisplaced)
 	l.outcome.reportDoubt(l.window, l.number, OpenEnd, doubts.Delayed, sayDelayed)
-	l.outcome.reportDoubt(l.window, l.number, OpenEnd, doubts.Early, sayEndsEarly)
-	l.outcome.reportDoubt(l.window, l.number, Clock, doubts.Early, sayJumpsAhead)
-	if !l.options.HeadersOnly {
-		l.outcome.reportDoubt(l.window, l.number, OpenEnd, doubts.Unconfirmed, sayUnconfirmed)
-	}
+	l.reportDoubtsOfPassing(doubts)
 	if from, isNeeded := l.signs.RebuildFrom(); isNeeded {
 		l.outcome.rebuildFrom = append(l.outcome.rebuildFrom, from)
 	}
@@ -279,6 +276,30 @@ func (l *lifeFold) reportDoubts(stoppedForGood bool) {
 		l.record.absent = doubts.Unwitnessed
 		l.record.isUnsure = true
 	}
+}
+
+// reportDoubtsOfPassing reports that the clock may have passed the window's end too soon.
+// It holds that back if another life may yet show that this one was revoked before the window.
+func (l *lifeFold) reportDoubtsOfPassing(doubts recording.Doubts) {
+	if doubts.Early == 0 && doubts.Unconfirmed == 0 {
+		return
+	}
+	if since, mayBe := l.mayHavePassedBeforeRevocation(); mayBe {
+		l.record.revokedSince = since
+		l.record.hasPassed = true
+		l.holdsBack = true
+	}
+	report := func(kind Kind, before uint64, detail string) {
+		if before != 0 {
+			l.report(Finding{Kind: kind, Life: l.number, First: max(before, l.window.From), Detail: detail})
+		}
+	}
+	report(OpenEnd, doubts.Early, sayEndsEarly)
+	report(Clock, doubts.Early, sayJumpsAhead)
+	if !l.options.HeadersOnly {
+		report(OpenEnd, doubts.Unconfirmed, sayUnconfirmed)
+	}
+	l.holdsBack = false
 }
 
 // reportBroken reports a break that only the host's word puts before the window. If the

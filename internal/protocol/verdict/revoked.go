@@ -47,6 +47,16 @@ func (l *lifeFold) revokedWithTailBeforeWindow() (since uint32, isSo bool) {
 	return since, isRevoked && endsBeforeWindow && len(l.purges) == 0
 }
 
+// mayHavePassedBeforeRevocation is revokedWithTailBeforeWindow for a life whose clock has passed the window, with no later checkpoint to refute that (R23).
+// If the servers had the order before the window, all that the life has saved was sealed before it, and that time was false.
+//
+// Nobody has looked at its tail, since that lies beyond the edge. So nothing may be known of one.
+func (l *lifeFold) mayHavePassedBeforeRevocation() (since uint32, mayBe bool) {
+	since, isRevoked := l.params.Cluster.RevokedSince(l.params.Question.Host, l.number, l.record.enrollment)
+	hasTail := len(l.hole.pieces) > 0 || l.hole.followsFork() || len(l.signedEnds) > 0 || len(l.lastSavedAhead()) > 0
+	return since, isRevoked && l.mayTakeBackEdges() && !hasTail && len(l.purges) == 0
+}
+
 // mayBeSignedAfterRevocation is revokedWithTailBeforeWindow for a tail that only some signed ends make damage.
 // If no checkpoint of the life was accepted, they show its enrollment. The one that the fewest orders stop counts.
 func (l *lifeFold) mayBeSignedAfterRevocation(savedEnds []signedEnd) (since uint32, mayBe bool) {
@@ -153,6 +163,9 @@ func (o *outcome) settleRevoked(records []lifeRecord, known []uint32) (left []li
 	for _, record := range records {
 		if record.revokedSince != 0 && (obeyed.stops(&record) || slices.Contains(known, record.number)) {
 			o.revocations.Before = append(o.revocations.Before, record.number)
+			if record.hasPassed {
+				o.misdated = append(o.misdated, record.number)
+			}
 			if record.ifRefused != nil {
 				o.findings.add(*record.ifRefused)
 			}
