@@ -183,3 +183,33 @@ missing numbers: it needs a dormant thief who has reached four servers with a fa
 
 Seed 822553 was the one failure in 3,000 new schedules, and the fault was the checker's. An emitter was killed with a batch written and not synced. The checker noted the crash after that batch, as the next run began.
 That run lost its power before it had synced anything, so the batch was gone, unsaved and never sent. The rebuild rightly put the open end before it. A crash's place now becomes final only when a run has synced its spool.
+
+## A robbery
+
+A thief needs several things to go wrong in the right order before he can reach the past. So he arranges them himself, amid the plan's other faults.
+
+1. He takes over up to three servers. One to three honest ones are cut off from everybody but him, while the host saves 24 batches in one epoch.
+2. He copies the emitter's own keys: the tree, and the entry, batch, header and ticket keys of the open epoch. In half of the robberies the host runs on.
+3. He offers one kind of forgery to all ten, with the best tickets that those keys make: decoys with high numbers, unsigned copies, other headers for the
+   host's ciphertexts, rivals that claim a stop, or entries of his own after the host's. From now on all liars sign for whatever he offers, and serve it in place of the truth.
+4. If the host runs on, he gives one server an unsigned copy of its next batch, and then the true one.
+5. He opens the next epoch at a saved number, seals the receipts that he gets for that, and adds entries. Sometimes he does so in the epoch after too.
+6. Before and after that, up to three disks are replaced, and he races repair to each with all that he has.
+
+## The planted bugs before agreement
+
+At 11a734a2, 33 were run, and 31 of them were caught. The seeds change with nearly any change of the product.
+
+| Bugs | At 11a734a2 |
+|---|---|
+| The last 28 of the list, from `past-is-replaced` on, but for the five of them that are named below | All 23 were caught by seed 10. |
+| `old-keys-forgotten`, `key-share-not-checked`, `repeat-with-another-signature` | Caught by the seeds 19, 23 and 24. |
+| `believes-any-rival`, `relay-believed`, `two-witnesses`, `loss-not-noticed` | Caught by the seeds 29, 31, 34 and 65. |
+| `rekeying-hidden` | Caught only by seed 247. It needs a re-keying, and a relay that hides the file and leaves the receipts as they are. |
+| `cut-passes-missing-numbers` | **Not caught** by the seeds 1 to 296, where the run was stopped. It needs a dormant thief who has reached four servers, and once took 371. |
+| `window-begins-late` | **Not caught** by the seeds 1 to 100. No more were played to their end. |
+| The other 19, which are among the first 24 | Not run. They were caught within 12 seeds at a slightly earlier commit, which was not noted. |
+
+`window-begins-late` may never be caught, for two reasons. A window seldom begins at the last entry of an epoch: a probe in the store saw that in one of the first 16 schedules, and there seven servers lied.
+And by a reading of `gather/walk.go`, the bug loses no entry, since a rebuild begins an epoch before the one that the servers name, and goes further back if that is too late. A form of the bug that also took out
+those two defences passed the first 16 seeds too, and was not kept. So the simulator has not been shown to notice a window by number that begins late.

@@ -26,11 +26,10 @@ func (w *world) freezeHost() {
 		defer w.holdReceipts(others[disperse.Quorum-1:])()
 
 		hasOnlyItsReceipt := func(it *item) bool { return it.checkedByHost == disperse.Set(0).With(n.index) }
-		if !w.await(quorum.FreshFor/2, func() bool { return slices.ContainsFunc(c.spooledItems, hasOnlyItsReceipt) }) {
-			hearSix()
-			return
+		if w.await(quorum.FreshFor/2, func() bool { return slices.ContainsFunc(c.spooledItems, hasOnlyItsReceipt) }) {
+			w.saw("a host froze with one receipt") // a relay keeps it until it has seven
 		}
-		f.announce("%s freezes with a receipt of %s, which starts with an empty disk", c.name, n.name)
+		f.announce("%s freezes, and its signer %s starts with an empty disk", c.name, n.name)
 		thaw := c.freeze()
 		defer w.cutOffFromHosts([]*node{n})()
 		n.kill()
