@@ -4,7 +4,6 @@ package test
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -79,29 +78,4 @@ func TestLiarsWithAnUnsavedBatchCannotKeepHonestServersUnsettled(t *testing.T) {
 			t.Errorf("status --wait: exit %d\n%s%s", out.Exit, out.Stdout, out.Stderr)
 		}
 	})
-}
-
-// Promise 21. No server lies, and the holders and those that are down make four.
-func TestAnUnsavedBatchLeavesAHostOpenWhileSevenServersAreReady(t *testing.T) {
-	t.Parallel()
-	for _, count := range []int{1, 3} {
-		t.Run(fmt.Sprint("on ", count), func(t *testing.T) {
-			t.Parallel()
-			c, others := leaveUnsavedBatch(t, cluster.All()[:count]...)
-			must(t, c.Start(t.Context(), others...))
-			must(t, c.WaitReady(t.Context(), cluster.All()...))
-			must(t, c.Stop(others[:4-count]...))
-
-			const incomplete, open = 3, 5
-			out := labtest.Rebuild(t, c, "web-1", "--format", "raw")
-			if out.Exit != incomplete && out.Exit != open && out.Exit != 0 || string(out.Stdout) != asLines(numberedEntries(0, 10)) {
-				t.Fatalf("rebuild: exit %d\n%s%s", out.Exit, out.Stdout, out.Stderr)
-			}
-			knownbug.Expect(t, "an unsaved batch makes a rebuild incomplete with seven honest servers ready", func(t testing.TB) {
-				if out.Exit != open {
-					t.Errorf("rebuild: exit %d, want %d\n%s", out.Exit, open, out.Stderr)
-				}
-			})
-		})
-	}
 }

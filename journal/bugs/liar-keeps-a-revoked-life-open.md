@@ -30,6 +30,9 @@ No rule of the verdict can mend it. Of six receipts that name the order, three m
 So the new life has to seal other receipts. Two more ways were examined, and not built. The host could seal the best seven of all ten, but a relay shows it only those that the relay chooses.
 Or the host could count no receipt that names a file from before such an order. It would then save nothing while four honest servers lack that file, and three liars who have been given it alone could bring that about.
 
+**What is left to try.** Since agreement, a server hears its peers all the time. It could sign, beside its own version, the highest that six peers have told it they obey. One honest receipt would then show seven servers,
+so four of the seven receipts would be enough. That changes the bytes of every receipt, and was not built.
+
 **Tests.** `TestOneLiarDoesNotKeepAWindowOpenForARevokedLife` in `rebuild`, `TestANewLifeWaitsForTheRevocationOfTheOld` in `internal/server`, and `TestANewLifeSavesOnceItsHostsRevocationIsPublished` in `test`.
 `TestOneLiarDoesNotKeepAWindowOpenForALifeThatIsRevokedByItsNumber` in `rebuild`. `TestOneLiarDoesNotKeepAWindowOpenForALifeThatIsRevokedAfterTheNextBegan` is expected to fail.
 
