@@ -438,7 +438,14 @@ func (f *fault) robHost() {
 		return
 	}
 	victim, plot := f.carriers[0], pick(f.dice, schemes...)
-	if plot.meetsTheHost && !victim.awaitSwitch() || f.hasStruck(maxThieves) {
+	if plot.meetsTheHost && f.plan.robsBeforeSwitch && victim.isBeforeSwitch() && !victim.claimed {
+		f.saw("a thief destroyed a host before the switch")
+		victim.isDestroyed = true
+		victim.noteCrash()
+		victim.kill()
+	}
+	mustWait := plot.meetsTheHost && !victim.isDestroyed
+	if mustWait && !victim.awaitSwitch() || f.hasStruck(maxThieves) {
 		return
 	}
 	t := f.newThief(victim, pick(f.dice, victim.writers...).stream)
