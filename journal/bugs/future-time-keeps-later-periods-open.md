@@ -16,6 +16,8 @@ An audit used to call later periods `open` even if the life ran on. [That is fix
 We had feared a false `intact`, since nobody looks at the tail of a life that has passed the window. So the rule takes back only those doubts, and only if the window has no entry of that life and nothing is known of a tail.
 Strays stay. A life that is refuted no longer counts as recording, so another must prove the window's end.
 
+The first form also ignored that life's receipts. A comparison with old verdicts showed that this turned an earlier life from `open` to `truncated`, so they count again.
+
 The sealed uptime could also refute the time. But it is the host's own word, and may only add doubt (R38). A life that has ended and is not revoked can start again, so its windows rightly stay `open`.
 
 **Test.** `TestAFutureTimeInALifeThatHasEndedDoesNotKeepLaterWindowsOpen` in `rebuild`.

@@ -151,16 +151,23 @@ func (l *lifeFold) noteObedience(br *proof.Branch) {
 // settleRevoked reports what was held back of each life that is not shown to have been
 // revoked before the window. Known is as Options.RevokedBefore. It returns all lives but those that are.
 //
-// A life that is in question shows nothing of the others. So one is always left to
-// answer for whether the host was recording.
+// A life without an end shows nothing of the others, and one with a false time nothing
+// of its like. So one is always left to answer for whether the host was recording.
 func (o *outcome) settleRevoked(records []lifeRecord, known []uint32) (left []lifeRecord) {
-	var obeyed obedience
+	var byUnquestioned, byEnded obedience
 	for _, record := range records {
 		if record.revokedSince == 0 {
-			obeyed.add(record.obeyed)
+			byUnquestioned.add(record.obeyed)
+		}
+		if record.revokedSince == 0 || record.hasPassed {
+			byEnded.add(record.obeyed)
 		}
 	}
 	for _, record := range records {
+		obeyed := byEnded
+		if record.hasPassed {
+			obeyed = byUnquestioned
+		}
 		if record.revokedSince != 0 && (obeyed.stops(&record) || slices.Contains(known, record.number)) {
 			o.revocations.Before = append(o.revocations.Before, record.number)
 			if record.hasPassed {
