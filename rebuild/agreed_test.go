@@ -224,7 +224,7 @@ func (s *script) writeAnything(dice *rand.Rand) {
 func TestAnUnsavedBatchIsAwaitedOnlyWhileSilentServersCouldHaveIt(t *testing.T) {
 	world := markedHost(t).World
 	for _, c := range []struct{ holders, down disperse.Set }{{0b0001, 0b1110}, {0b0111, 0b1000}} {
-		own := newScript(world, "web-1").dated(chain.Turn).begin().batch(3, chain.More)
+		own := newScript(world, "web-1").dated(chain.Turn).begin().ahead(0, chain.More)
 		own.epochs[1].lacking = disperse.Everyone &^ c.holders
 		besideLiars(own, c.down).ask(t, chain.Whole, false).is(t, "incomplete; valid 1-6; unavailable 7-9")
 		besideLiars(own, c.down&^oneAway).ask(t, chain.Whole, false).is(t, "open; valid 1-6; open-end 7")

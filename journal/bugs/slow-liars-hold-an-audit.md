@@ -35,3 +35,6 @@ To ask side by side would divide the time by only two to four, since no more que
 `TestLiarsWhoNeverRunOutOfTimeAreHeardOutOnlyOnce`, `TestAFourthHolderThatStallsOnceLosesNothing` and `TestAServerThatWasHeardOutInVainStillCountsInASecondTry` in `internal/investigate/gather`.
 
 **Found by** someone whom this entry did not record when it was written.
+
+**Beside only four honest servers.** Only the liars can then make up the seven of R18, so each is waited for until it has used up its allowance for the run. On a simulated clock, twelve small hosts in turn took 20 s beside `garbage`, 66 s beside `mixed`
+and 83 s beside `slow`, nearly all of it on the first hosts. Liars who answer promptly cost nothing. `TestLiarsBesideFourServersCostARunABoundedTime` holds the last to ten times the patience. A shorter wait would call hosts `incomplete` behind slow honest servers, and was not tried.

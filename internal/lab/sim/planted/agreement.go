@@ -43,7 +43,9 @@ var inAgreement = []Bug{
 		`t.stored.Len() >= peersToEcho-1`}}},
 	{"nothing-is-ruled-out", "a rebuild waits for the rivals of a marked record that opens", []Edit{{
 		`if len(l.signedEnds) == 0 && !slices.ContainsFunc(e.Branches, hasUnopened) {`,
-		`if true || !slices.ContainsFunc(e.Branches, hasUnopened) {`}}},
+		`if true || !slices.ContainsFunc(e.Branches, hasUnopened) {`}, {
+		`if len(e.Branches) > 1 && agreed != nil && agreed.Receipts.Saved() {`,
+		`if false {`}}},
 }
 
 // onlyWithoutAgreement names the bugs in rules that agreement has replaced, or backs up.

@@ -1,0 +1,33 @@
+# A simulator that does not fail by chance
+
+**Part.** Doubting.
+
+**Subject.** How the schedules among the tests came to repeat, and what they now reach.
+
+## The problem
+
+The tests played 200 schedules on stock Go, where no two runs are alike. One in five switches to agreement, and could meet what a thief may do to unmarked epochs. The judge excuses none of that.
+It is rare: 240 such schedules in a row passed. But a failure could not be replayed.
+
+| Option | Outcome |
+|---|---|
+| The judge excuses what is saved after an early theft. | It would be weaker than it was. Not built. |
+| The tests play on the runtime that repeats. | Chosen. A mutex whose holder sleeps stops the clock there too. Ten schedules under the race detector stay on stock Go, each as a test of its own. |
+| Clones, and thieves who meet the host, wait for the switch. | Chosen. The host is then judged as strictly as with agreement from the start. |
+| In half of those schedules, such a thief strikes at once and destroys the host. | Added after a review found that no thief attacked an unmarked past any more. |
+
+No schedule now has a host that saves beside a rival and then lives through the switch. `test/attack/switch_test.go` and `rebuild/switch_test.go` have single cases of that.
+
+## Cost
+
+A profile of four schedules was flat: 21% for handshakes, 14% for checking signatures, and 6% for the judge's search of the disks. The simulator's copy of Go now remembers the signatures that it has made or checked.
+Seed 1092 took 82 s, of which 38 went into liars opening the same key shares again. They now keep the secrets. Neither gain was timed by itself. With more thieves in them, 200 schedules still take about 1,300 processor seconds on a busy machine.
+
+## Planted bugs
+
+| Bug | What reaches it | Result |
+|---|---|---|
+| `secured-alone`, `secured-by-six` | At a marked record's first honest receipt, seven servers must have been able to store it (R41). | Caught by seed 1. |
+| `marked-before-the-switch` | The fault `early-marks`. | Caught by seed 9. |
+| `nothing-is-ruled-out` | After healing, liars show a rival while honest servers are away. | It passed 80 seeds while it took out only the filter, since a checkpoint's receipts now back that up. It now takes out both. |
+| `receipt-for-a-fingerprint` | No server may serve a saved, marked batch with a robber's signature. | Caught by seed 73. |
