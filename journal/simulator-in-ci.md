@@ -18,6 +18,8 @@ It is rare: 240 such schedules in a row passed. But a failure could not be repla
 
 No schedule now has a host that saves beside a rival and then lives through the switch. `test/attack/switch_test.go` and `rebuild/switch_test.go` have single cases of that.
 
+The test also demands that some events happen at all, and two of those came only twice in 200 schedules. Any change to the product could have drawn none. So it plays on, to at most 800, until it has seen each.
+
 ## Cost
 
 A profile of four schedules was flat: 21% for handshakes, 14% for checking signatures, and 6% for the judge's search of the disks. The simulator's copy of Go now remembers the signatures that it has made or checked.
@@ -29,5 +31,5 @@ Seed 1092 took 82 s, of which 38 went into liars opening the same key shares aga
 |---|---|---|
 | `secured-alone`, `secured-by-six` | At a marked record's first honest receipt, seven servers must have been able to store it (R41). | Caught by seed 1. |
 | `marked-before-the-switch` | The fault `early-marks`. | Caught by seed 9. |
-| `nothing-is-ruled-out` | After healing, liars show a rival while honest servers are away. | It passed 80 seeds while it took out only the filter, since a checkpoint's receipts now back that up. It now takes out both. |
+| `nothing-is-ruled-out` | After healing, liars show a rival while honest servers are away. | It passed 80 seeds while it took out only the filter, since a checkpoint's receipts now back that up. It now takes out both, and is caught by seed 1. |
 | `receipt-for-a-fingerprint` | No server may serve a saved, marked batch with a robber's signature. | Caught by seed 73. |
