@@ -65,6 +65,9 @@ For half of that time no link was full, so makers that never see a quick answer 
 We also thought of using only two makers, whom a quorum can spare, but it cannot while three servers are out. A limit in proportion to the live load would make a small cluster with wide links crawl.
 A limit that falls whenever answers are slow would take a busy processor for a narrow link. Small requests are dear for the peers, which read the whole run for each, so a maker that cannot get beyond the least limit declines.
 
+The taker at first told the maker which peers hold the piece. An attack showed that three liars can name each other, hang, and so sit on every maker's limit: an honest taker then received 6.49 bytes for each.
+Now the maker chooses alone, and the same attack gives 1.13.
+
 ## A lost disk
 
 The surviving indexes name the lost epochs, and a pass goes to those first. Those pages count as no try, since a thief's junk among them could otherwise excuse an older hole that was never tried.

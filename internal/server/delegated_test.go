@@ -15,7 +15,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/server/store"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -260,7 +259,7 @@ func TestNoPieceOfAnUnmarkedEpochIsSummedOrMade(t *testing.T) {
 		p.start(all[:taker]...)
 		for stream := range epochs {
 			for _, want := range []wire.Contents{wire.Headers | wire.Sum, wire.Made} {
-				question := &wire.Fetch{Stream: stream, Epochs: chain.Only(1), Indexes: chain.Range{First: 1, Last: 100}, Want: want, Holders: disperse.Everyone}
+				question := &wire.Fetch{Stream: stream, Epochs: chain.Only(1), Indexes: chain.Range{First: 1, Last: 100}, Want: want}
 				_ = b.operator().Ask(t.Context(), 1, question, func(frame wire.Frame) error { // it may refuse
 					t.Errorf("it answers %d with a frame of kind %d", want, frame.Kind)
 					return nil

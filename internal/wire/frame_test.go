@@ -82,7 +82,7 @@ func samples() []wire.Message {
 		&wire.Fetch{Stream: stream, Epochs: some, Indexes: chain.Everything, Want: wire.Headers | wire.Data, Except: []chain.Range{some}},
 		&wire.HeldCheckpoint{Checkpoint: checkpoint, KeyShare: &disperse.Secret{1}}, &wire.HeldCheckpoint{Checkpoint: checkpoint, OutsideGrant: true},
 		&wire.HeldRun{Epoch: 1, Run: []byte("run")},
-		&wire.Fetch{Stream: stream, Epochs: chain.Only(1), Indexes: some, Want: wire.Made, Holders: 0b1111},
+		&wire.Fetch{Stream: stream, Epochs: chain.Only(1), Indexes: some, Want: wire.Made},
 		&wire.PieceSum{PieceSum: chain.PieceSum{Size: 1, Digest: c.Hash()}}, &wire.MadePiece{Checkpoint: checkpoint, Paths: path, Run: []byte("run")},
 		&wire.AskRivals{Bids: []wire.Bid{{Stream: stream, Position: chain.Position{Epoch: 1, Index: 2}, Checkpoint: c.Hash(), Hash: b.Fingerprint, Seq: 3}}},
 		&wire.Objection{Bid: 5},

@@ -125,11 +125,11 @@ func (f *epochFetch) fetchPiece(ctx context.Context, hole chain.Range, holders d
 	defer v.memory.bytes.Release(int64(room))
 	defer r.throttle.leave(room)
 
-	part := &wire.Fetch{Stream: v.stream, Epochs: chain.Only(f.epoch), Indexes: hole, Want: wire.Made, Holders: holders}
+	part := &wire.Fetch{Stream: v.stream, Epochs: chain.Only(f.epoch), Indexes: hole, Want: wire.Made}
 	answer := madeAnswers.Get().(*madeAnswer)
 	defer madeAnswers.Put(answer)
 	for range makersTried {
-		maker, err := r.makers.ask(ctx, &r.workload, part, answer.keeperFor(sum))
+		maker, err := r.makers.ask(ctx, &r.workload, holders, part, answer.keeperFor(sum))
 		if errors.Is(err, errNoMaker) || ctx.Err() != nil {
 			return ctx.Err()
 		}

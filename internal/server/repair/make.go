@@ -81,7 +81,8 @@ func (r *Repairer) gather(ctx context.Context, q *wire.Fetch, m *making, size in
 	defer asker.close()
 	asker.isAlone = true
 
-	holders := q.Holders & r.peers.Without(m.taker)
+	// The taker has no say in who is asked. A liar would name its accomplices, and they would sit on the limit.
+	holders := r.peers.Without(m.taker)
 	for _, peer := range r.gatherer.Rank(holders) {
 		if asker.asked.Len() < othersNeeded {
 			asker.ask(disperse.Set(0).With(peer), keepFrame)

@@ -40,13 +40,13 @@ func newMakers(c Config) *makers {
 
 var errNoMaker = errors.New("every holder has lately failed to make a piece")
 
-// ask has one of a part's holders make a piece, and returns which.
-func (m *makers) ask(ctx context.Context, w *workload, part *wire.Fetch, each func(wire.Frame) error) (maker int, err error) {
+// ask has one of some holders make a piece, and returns which.
+func (m *makers) ask(ctx context.Context, w *workload, holders disperse.Set, part *wire.Fetch, each func(wire.Frame) error) (maker int, err error) {
 	w.stop()
 	defer w.start()
 	var noMaker error
 	err = m.queue.await(ctx, func() bool {
-		maker, noMaker = m.choose(part.Holders)
+		maker, noMaker = m.choose(holders)
 		return noMaker != errMakersAreBusy
 	})
 	if err := cmp.Or(err, noMaker); err != nil {
