@@ -41,7 +41,6 @@ func Join(ours, theirs *Cluster, serversHave ShortDigest) (*Cluster, error) {
 	next.Revoked = union(theirs.Revoked, ours.Revoked, itself)
 	next.RevokedHolders = union(theirs.RevokedHolders, ours.RevokedHolders, itself)
 	next.Relays = joinRelays(next, slices.Concat(theirs.Relays, ours.Relays))
-	next.Registrars = joinRegistrars(theirs.Registrars, ours.Registrars)
 	next.Revocations = JoinRevocations(theirs, ours)
 	next.Holds = union(theirs.Holds, ours.Holds, itself)
 	next.Allowances = union(theirs.Allowances, ours.Allowances, func(a Allowance) string { return a.Hosts })
