@@ -22,24 +22,24 @@ sys.dont_write_bytecode = True
 
 import faults as do
 from investigators import read_json
-from judge import ranges
+from judge import ranges, seconds
 from scenarios import Run
 from world import HarnessError, Process, World, until
 
 LINE = re.compile(r"line-(\d+)-end")
 RATE = 200  # lines a second from each source
 NEAR = 2 * RATE  # entries by which a finding may lie beside its gap
+LOSSES = {"lost", "cut", "dropped", "refused"}
 
 
 class Source:
     """A host with one input, a writer of numbered lines, and something that disturbs the daemons now and then."""
 
-    may_repeat = False
-    excuses = {"lost", "cut", "dropped", "refused"}
+    may_repeat = may_forget = False
 
     def __init__(self, world, name):
         self.world, self.name, self.folder = world, name, f"{world.folder}/{name}"
-        self.dice, self.count = random.Random(f"{world.seed} {name}"), 0
+        self.dice, self.times = random.Random(f"{world.seed} {name}"), []
         os.mkdir(self.folder)
         self.emitter = world.enroll(name, [], flags=["--buffer", "1MiB"])
 
@@ -55,8 +55,8 @@ class Source:
     def write_on(self):
         while self.world.loading:
             for _ in range(RATE // 20):
-                self.write(f"line-{self.count}-end {'x' * self.dice.randrange(400)}\n".encode())
-                self.count += 1
+                self.write(f"line-{len(self.times)}-end {'x' * self.dice.randrange(400)}\n".encode())
+                self.times.append(time.time())
             time.sleep(0.05)
 
     def disturb_on(self):
@@ -66,14 +66,14 @@ class Source:
             time.sleep(dice.uniform(1, 6))
 
     def written(self):
-        return set(range(self.count))
+        return set(range(len(self.times)))
 
 
 class Rsyslog(Source):
     """Forwards by RELP, as docs/inputs.md has it, and is restarted. Its own copy in a file says what it took in."""
 
     may_repeat = True
-    excuses = Source.excuses | {"unreadable"}
+    may_forget = True
 
     def start(self):
         self.emitter.flags += ["--relp", f"{self.world.address}:{self.emitter.ports['relp']}"]
@@ -128,7 +128,7 @@ class Rotated(Source):
 class Renamed(Rotated, Rsyslog):
     """A log of rsyslog's that logrotate renames, by number or by date."""
 
-    may_repeat, excuses, write = False, Source.excuses, Rsyslog.write
+    may_repeat, may_forget, write = False, False, Rsyslog.write
 
     def start(self):
         dated = "dateext\ndateformat -%Y%m%d-%s\n" if self.name == "dated" else ""
@@ -220,7 +220,9 @@ def rebuild(run, source):
 def judge(source, places, report):
     """Prints what became of a source's lines, and returns whether the promise held."""
     written, findings = source.written(), report["findings"]
-    notes = [(f["first"], f.get("last") or f["first"]) for f in findings if f.get("trouble", f["kind"]) in source.excuses]
+    notes = [(f["first"], f.get("last") or f["first"]) for f in findings if f.get("trouble", f["kind"]) in LOSSES]
+    # A sender with a queue on its disk keeps no order. So what it forgets must be from a time in which the input is reported as unread.
+    unread = [(seconds(f["since"]), seconds(f["until"])) for f in findings if source.may_forget and f.get("trouble") == "unreadable"]
     missing, unnamed, gap, before = written - set(places), [], [], 0
     for n in sorted(written) + [None]:
         if n in missing:
@@ -228,7 +230,7 @@ def judge(source, places, report):
             continue
         after = report["entries"] if n is None else places[n][0]
         if gap and not any(first - NEAR <= max(before, after) and min(before, after) <= last + NEAR for first, last in notes):
-            unnamed += gap
+            unnamed += [line for line in gap if not any(since <= source.times[line] <= end for since, end in unread)]
         gap, before = [], after
     repeated = [n for n, at in places.items() if len(at) > 1]
     held = written and not unnamed and (not repeated or source.may_repeat or notes) and report["verdict"] in ("intact", "open")
@@ -238,8 +240,8 @@ def judge(source, places, report):
     return bool(held)
 
 
-def play(w, seconds, collector):
-    r = Run(w, seconds)
+def play(w, length, collector):
+    r = Run(w, length)
     w.start(relays=0)
     r.servers, r.relays = w.servers, w.relays
     kinds = {"rsyslog": Rsyslog, "rsyslog-restarted": Rsyslog, "copied": Rotated, "renamed": Renamed, "dated": Renamed,
@@ -257,10 +259,10 @@ def play(w, seconds, collector):
         raise HarnessError("the hosts did not start")
     threads += [w.thread(source.disturb_on) for source in sources]
     crashes = {"host kill": 6, "host stop": 2, "host pause": 1, "server kill": 2}
-    r.storm(seconds / 3, crashes, gap=0.6)
+    r.storm(length / 3, crashes, gap=0.6)
     with r.on(do.kill, r.some_servers(r.dice.choice([4, 10]))):
-        r.storm(seconds / 3, {"host kill": 4, "host stop": 1}, gap=1.5)
-    r.storm(seconds / 3, crashes, gap=0.6)
+        r.storm(length / 3, {"host kill": 4, "host stop": 1}, gap=1.5)
+    r.storm(length / 3, crashes, gap=0.6)
     time.sleep(3)
     w.loading = False
     for thread in threads:
