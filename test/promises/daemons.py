@@ -39,7 +39,7 @@ class Source:
 
     def __init__(self, world, name):
         self.world, self.name, self.folder = world, name, f"{world.folder}/{name}"
-        self.dice, self.times = random.Random(f"{world.seed} {name}"), []
+        self.dice, self.times, self.restarts = random.Random(f"{world.seed} {name}"), [], []
         os.mkdir(self.folder)
         self.emitter = world.enroll(name, [], flags=["--buffer", "1MiB"])
 
@@ -100,6 +100,7 @@ class Rsyslog(Source):
 
     def disturb(self, dice):
         if self.name.endswith("restarted") and dice.random() < 0.25:
+            self.restarts.append(time.time())
             self.daemon.end(signal.SIGTERM, 120)
             self.daemon = self.launch(*self.command)
 
@@ -223,6 +224,9 @@ def judge(source, places, report):
     notes = [(f["first"], f.get("last") or f["first"]) for f in findings if f.get("trouble", f["kind"]) in LOSSES]
     # A sender with a queue on its disk keeps no order. So what it forgets must be from a time in which the input is reported as unread.
     unread = [(seconds(f["since"]), seconds(f["until"])) for f in findings if source.may_forget and f.get("trouble") == "unreadable"]
+    # inputs.md: if it ends while the emitter is down, that stop is the only finding.
+    stops = [(seconds(f["since"]), seconds(f["until"])) for f in findings if f["kind"] in ("stopped", "open-end") and "until" in f]
+    unread += [(since, end) for since, end in stops if any(since <= t <= end for t in source.restarts)]
     missing, unnamed, gap, before = written - set(places), [], [], 0
     for n in sorted(written) + [None]:
         if n in missing:
