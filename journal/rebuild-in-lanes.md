@@ -8,6 +8,9 @@
 
 The aim was 1.7 times as many entries for each processor second. **It was missed.** With AVX-512 the changes below give about 1.3 for `search`, and 1.2 for `rebuild --all`. Without it they give 1.07, and nothing.
 
+**The lanes were taken out again,** with the larger groups that fed them. They are commits b1d040f1 and 72aa582f. They gave about a tenth, on some processors, for a SHA-256 of our own in assembly under every proof.
+This project takes its cryptography from the standard library. What stays, the matcher and the later check of receipts, has not been timed without them.
+
 ## What each change gained
 
 200 hosts had written 4,751,497 entries of `workloads/fleet.json`, in eight minutes. Ten servers and the reader shared eleven cores of an AMD EPYC, on a machine whose load was about 100.

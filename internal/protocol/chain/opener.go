@@ -61,12 +61,6 @@ func NewOpener(c *Checkpoint, secret *disperse.Secret) (*Opener, error) {
 // ciphertext and must not overlap it, checks every tag, and appends the entries
 // to entries. The caller has checked h's signature and root.
 func (o *Opener) Open(h *Header, ciphertext, plaintext []byte, entries []Entry) (Contents, error) {
-	checker := seal.GetChecker()
-	defer checker.Close()
-	return o.open(checker, h, ciphertext, plaintext, entries)
-}
-
-func (o *Opener) open(checker *seal.Checker, h *Header, ciphertext, plaintext []byte, entries []Entry) (Contents, error) {
 	if !h.Within(o.firstSeq) || len(ciphertext) != int(h.Size) {
 		return Contents{}, ErrDecrypt
 	}
@@ -76,6 +70,7 @@ func (o *Opener) open(checker *seal.Checker, h *Header, ciphertext, plaintext []
 	}
 	o.seek(h.FirstSeq - o.firstSeq)
 	c, r, now := Contents{Entries: slices.Grow(entries, int(h.Count))}, codec.NewReader(plaintext), o.origin
+	checker := seal.GetChecker()
 	for seq := h.FirstSeq; seq < h.NextSeq(); seq++ {
 		delta, data, tag := readEntry(r)
 		now += delta
@@ -86,6 +81,7 @@ func (o *Opener) open(checker *seal.Checker, h *Header, ciphertext, plaintext []
 		}
 		o.step()
 	}
+	checker.Close()
 	if tag := c.Notes.read(r, h.Count, &o.origins); h.End != More && sameTag(o.key.TagClose(h.NextSeq(), byte(h.End)), tag) {
 		c.End = h.End
 	}
@@ -101,15 +97,7 @@ func readEntry(r *codec.Reader) (delta int64, data, tag []byte) {
 
 // OpenInPlace is Open with the plaintext written over the ciphertext.
 func (o *Opener) OpenInPlace(h *Header, ciphertext []byte, entries []Entry) (Contents, error) {
-	checker := seal.GetChecker()
-	defer checker.Close()
-	return o.OpenAmong(checker, h, ciphertext, entries)
-}
-
-// OpenAmong is OpenInPlace for one of many batches whose tags are checked together.
-// No entry is valid before the checker is closed, and neither they nor their data may be moved until then.
-func (o *Opener) OpenAmong(checker *seal.Checker, h *Header, ciphertext []byte, entries []Entry) (Contents, error) {
-	return o.open(checker, h, ciphertext, ciphertext[min(nonceSize, len(ciphertext)):], entries) // GCM allows an exact overlap
+	return o.Open(h, ciphertext, ciphertext[min(nonceSize, len(ciphertext)):], entries) // GCM allows an exact overlap
 }
 
 // IsStamped reports whether whoever made a well-formed header had the batch key of its index. That takes no share.

@@ -13,7 +13,7 @@ import (
 type Checker struct {
 	hasher *lanes.Hasher
 	n      int
-	checks [lanes.Collected]struct {
+	checks [16]struct {
 		key   [32]byte
 		sum   [sha256.Size]byte // the inner hash, then the outer
 		tag   Tag

@@ -1,8 +1,10 @@
 // Package lanes computes the SHA-256 of many independent messages side by side.
 //
-// One hash is a chain of instructions that each wait for the last, so it leaves most of a processor idle.
-// This file collects and pads the messages (FIPS 180-4, 5.1.1). With AVX-512, wide.go then
-// compresses sixteen at once. Otherwise turns.go has them take turns at crypto/sha256.
+// One hash is a chain of instructions that each wait for the last, so it leaves
+// half of the processor's SHA unit idle, and finishing it costs crypto/sha256
+// more than a block does. Here several take turns, so that their instructions
+// overlap. All compression is still crypto/sha256's: this package pads the
+// messages (FIPS 180-4, 5.1.1) and reads off the state that they leave.
 //
 // A Hasher keeps parts of its messages on the heap. It is not for keys that
 // have to be erased.
@@ -10,39 +12,54 @@ package lanes
 
 import (
 	"crypto/sha256"
+	"encoding"
 	"encoding/binary"
-	"slices"
+	"hash"
 	"sync"
 )
 
-// Bounds on what is copied of a message.
+// Bounds on what is copied into a lane.
 const (
 	MaxHead  = 3 * block
 	MaxShort = 2*block - 1 - 8
 )
 
-// Collected is how many messages a Hasher collects at most. The more there are, the less their lengths matter.
-const Collected = 128
-
-const block = sha256.BlockSize
+const (
+	block = sha256.BlockSize
+	width = 16
+	// stateAt is where the eight words are in a marshalled state. Package hash
+	// promises to keep reading that layout.
+	stateAt = len("sha\x03")
+)
 
 // A Hasher collects messages and hashes them together. It is for one goroutine.
 type Hasher struct {
-	messages []message // grows as needed, since most users have ten
-	turns    turns
+	lanes [width]lane
+	used  int
 }
 
-// A message is, with its padding, edges[:split], middle and edges[split:end]. Each of those is whole blocks.
-type message struct {
+type digest interface {
+	hash.Hash
+	encoding.BinaryAppender
+}
+
+type lane struct {
+	digest digest
+	// The padded message is edges[:split], middle and edges[split:end], each in whole blocks.
 	edges      [MaxHead + 2*block]byte
 	middle     []byte // most of a long body, where it lies
 	split, end int
+	state      [2 * block]byte
 	sum        *[sha256.Size]byte
 }
 
-func (m *message) blocks() int { return (m.end + len(m.middle)) / block }
-
-var spare = sync.Pool{New: func() any { return &Hasher{messages: make([]message, 0, width), turns: newTurns()} }}
+var spare = sync.Pool{New: func() any {
+	h := new(Hasher)
+	for i := range h.lanes {
+		h.lanes[i].digest = sha256.New().(digest)
+	}
+	return h
+}}
 
 // Get returns an empty Hasher, which is given back with Close.
 func Get() *Hasher { return spare.Get().(*Hasher) }
@@ -53,72 +70,84 @@ func (h *Hasher) Close() {
 	spare.Put(h)
 }
 
-func (h *Hasher) next(sum *[sha256.Size]byte) *message {
-	if len(h.messages) == Collected {
+func (h *Hasher) next(sum *[sha256.Size]byte) *lane {
+	if h.used == width {
 		h.Flush()
 	}
-	used := len(h.messages)
-	h.messages = slices.Grow(h.messages, 1)[:used+1]
-	m := &h.messages[used]
-	m.sum = sum
-	return m
+	l := &h.lanes[h.used]
+	h.used++
+	l.digest.Reset()
+	l.sum = sum
+	return l
 }
 
 // Add has the hash of head and then body written to sum, by the next Flush at the
 // latest. Head is copied, and body must not change until then.
 func (h *Hasher) Add(sum *[sha256.Size]byte, head, body []byte) {
-	m, size := h.next(sum), len(head)+len(body)
-	n := copy(m.edges[:len(head):MaxHead], head)
-	m.split = 0
-	if size > MaxHead {
-		m.split = (n + block - 1) / block * block
-		body = body[copy(m.edges[n:m.split], body):]
+	l, size := h.next(sum), len(head)+len(body)
+	n := copy(l.edges[:len(head):MaxHead], head)
+	if l.split = 0; size > MaxHead {
+		l.split = (n + block - 1) / block * block
+		body = body[copy(l.edges[n:l.split], body):]
 		whole := len(body) / block * block
-		m.middle, body, n = body[:whole], body[whole:], m.split
+		l.middle, body, n = body[:whole], body[whole:], l.split
 	}
-	n += copy(m.edges[n:], body)
-	m.end = (n + 1 + 8 + block - 1) / block * block
-	clear(m.edges[n:m.end])
-	m.pad(n, size)
+	n += copy(l.edges[n:], body)
+	l.end = (n + 1 + 8 + block - 1) / block * block
+	clear(l.edges[n:l.end])
+	l.pad(n, size)
 }
 
 // AddShort is Add with fewer copies, for a message of at most MaxShort bytes. It
 // returns the room for the message, which the caller fills at once.
 func (h *Hasher) AddShort(sum *[sha256.Size]byte, size int) []byte {
-	m := h.next(sum)
-	*(*[2 * block]byte)(m.edges[:]) = [2 * block]byte{}
-	m.split, m.end = 0, (size+1+8+block-1)/block*block
-	m.pad(size, size)
-	return m.edges[:size:MaxShort]
+	l := h.next(sum)
+	*(*[2 * block]byte)(l.edges[:]) = [2 * block]byte{}
+	l.split, l.end = 0, (size+1+8+block-1)/block*block
+	l.pad(size, size)
+	return l.edges[:size:MaxShort]
 }
 
 // pad ends a message of size bytes, whose last is just before edges[n].
-func (m *message) pad(n, size int) {
-	m.edges[n] = 0x80
-	binary.BigEndian.PutUint64(m.edges[m.end-8:], 8*uint64(size))
+func (l *lane) pad(n, size int) {
+	l.edges[n] = 0x80
+	binary.BigEndian.PutUint64(l.edges[l.end-8:], 8*uint64(size))
 }
 
-// from returns the blocks that lie together from an offset of the padded message on. Past its end there are none.
-func (m *message) from(at int) []byte {
-	switch {
-	case at < m.split:
-		return m.edges[at:m.split]
-	case at-m.split < len(m.middle):
-		return m.middle[at-m.split:]
+// block returns the block at an offset of the padded message, or nil past its end.
+func (l *lane) block(at int) []byte {
+	if at >= l.split {
+		if at-l.split < len(l.middle) {
+			return l.middle[at-l.split:][:block]
+		}
+		if at -= len(l.middle); at >= l.end {
+			return nil
+		}
 	}
-	return m.edges[min(at-len(m.middle), m.end):m.end]
+	return l.edges[at:][:block]
 }
 
 // Flush writes the sums of all that was added.
 func (h *Hasher) Flush() {
-	messages := h.messages
-	h.messages = messages[:0]
-	if isWorthWide(messages) {
-		hashWide(messages)
-	} else {
-		h.turns.hash(messages)
+	lanes, longest := h.lanes[:h.used], 0
+	h.used = 0
+	for i := range lanes {
+		longest = max(longest, lanes[i].end+len(lanes[i].middle))
 	}
-	for i := range messages {
-		messages[i].sum, messages[i].middle = nil, nil
+	// A block at a time, since the processor overlaps only what fits into its window.
+	for at := 0; at < longest; at += block {
+		for i := range lanes {
+			if b := lanes[i].block(at); b != nil {
+				lanes[i].digest.Write(b)
+			}
+		}
+	}
+	for i := range lanes {
+		lanes[i].digest.AppendBinary(lanes[i].state[:0]) // it never fails
+	}
+	for i := range lanes {
+		l := &lanes[i]
+		*l.sum = [sha256.Size]byte(l.state[stateAt:])
+		l.sum, l.middle = nil, nil
 	}
 }

@@ -1,33 +1,17 @@
 package lanes
 
 import (
-	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
 	"slices"
 	"testing"
-	"unsafe"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 )
 
 // Neighbouring lanes get different lengths, and each lane is used again and again.
 func TestEveryHeadAndLengthGivesSHA256(t *testing.T) {
-	t.Run("with AVX-512", func(t *testing.T) {
-		if !hasWide {
-			t.Skip("this processor lacks it")
-		}
-		hashEveryHeadAndLength(t)
-	})
-	t.Run("without", func(t *testing.T) {
-		defer func(had bool) { hasWide = had }(hasWide)
-		hasWide = false
-		hashEveryHeadAndLength(t)
-	})
-}
-
-func hashEveryHeadAndLength(t *testing.T) {
 	data := make([]byte, 1000)
 	rand.Read(data)
 	h := Get()
@@ -65,30 +49,6 @@ func FuzzAgreesWithSum256(f *testing.F) {
 		}
 	})
 }
-
-// Each byte of cuts makes one message, so lanes end and begin in every order.
-func FuzzManyAgreeWithSum256(f *testing.F) {
-	f.Add(bytes.Repeat([]byte("lanes"), 999), []byte("\x00\x01\xff\x07 more than sixteen messages \x80\x02"))
-	// Each cut takes a sum, and a new Hasher grows to its full size.
-	fuzz.Limit{PerByte: 64, Fixed: 4 * hasherSize}.Run(f, func(t *testing.T, data, cuts []byte) {
-		messageOf := func(cut byte) []byte { return data[len(data)*int(cut)/255:] }
-		sums := make([][32]byte, len(cuts))
-		h := Get()
-		for i, cut := range cuts {
-			m := messageOf(cut)
-			n := min(i, MaxHead, len(m))
-			h.Add(&sums[i], m[:n], m[n:])
-		}
-		h.Close()
-		for i, cut := range cuts {
-			if sums[i] != sha256.Sum256(messageOf(cut)) {
-				t.Fatalf("sum %d differs", i)
-			}
-		}
-	})
-}
-
-const hasherSize = uint64(unsafe.Sizeof(message{})) * Collected
 
 // BenchmarkTen hashes ten messages of the size of a node, a small share and a large one.
 func BenchmarkTen(b *testing.B) {
