@@ -41,3 +41,8 @@ The last few had just made progress, which forgot that the relays answer, and st
 
 We tried to have a host stay with its relays if the direct save took over a second, and the main relay had kept no offer clearly longer during the stall. It changed nothing for
 [a host whose own link is too slow](bugs/own-link-taken-for-relays.md): that link's queue swings with the host's window, so the relay's worst was 6.6 s when the call took 1.7 s. It also kept a host whose saves all took six seconds from catching up. It was taken out.
+
+## With real processes
+
+`workloads/recover-long-outage.json` takes four servers from 1,000 emitters for 70 s, at 3,000 entries a second. It was run once, in memory, on eleven shared cores of a very busy machine, and not on the old code.
+Nothing was refused, and all was rebuilt. The last call to a server ended 5 s after their return, and the last backlog was gone after 18 s.

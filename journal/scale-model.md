@@ -18,6 +18,6 @@ Three things did not scale by themselves:
 - **The emitters' processor time.** They spent 55% of it on checking signatures, and overloaded load processes alone turned a p99 of 109 ms into 258. With `shared_checks` a batch costs 582 µs in place of 1,167. That hides about 0.5 ms of each save.
 - **Messages.** A relay and a peer write every few milliseconds, however little they have. So the headers of frames and of TLS weigh more in the model than in a fleet. That errs on the hard side, and was left.
 
-All hosts also start and stop in the same instant. Their stops took the last second's p99 from 300 ms to 400, so they now wait for half a second first. Their start is left as it is.
+All hosts also start and stop in the same instant. Their stops took the last second's p99 from about 300 ms to 400, so they now wait for half a second first. Their start is left as it is.
 
 The model loses no packets, and its servers have processor time to spare. `BenchmarkFleet` in `test/oneserver` covers the second: it gives one real server the very batches that the whole fleet would cut.
