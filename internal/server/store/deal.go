@@ -11,16 +11,19 @@ import (
 )
 
 // dealSegments moves to the disks the segments that no merge will take, and those on a disk that is being drained.
-// While the data folder is filling, all move. One that finds no disk with room stays where it is.
+// While the data folder is filling, all of its own move first. One that finds no disk with room stays where it is.
 //
 // Several goroutines run this, each writing to another disk, since one disk is slower than the fleet.
 func (s *Store) dealSegments() (failure error) {
 	before := s.opts.Now().Add(-s.opts.DiskAfter).UnixMicro()
+	drainWaits := false
 	for _, f := range s.view.Load().segments {
 		isDue := s.rank(f) == rankFinal || f.Written < before || s.isFilling()
 		if f.onDisk {
 			from := f.disk.Load()
-			isDue = from != nil && from.role == draining && !s.isFilling()
+			isToDrain := from != nil && from.role == draining
+			drainWaits = drainWaits || isToDrain && s.hasUrgentSegments()
+			isDue = isToDrain && !drainWaits
 		}
 		if !isDue || !f.isMovable() {
 			continue
@@ -33,6 +36,11 @@ func (s *Store) dealSegments() (failure error) {
 		failure = cmp.Or(failure, err)
 	}
 	return failure
+}
+
+// hasUrgentSegments reports whether the data folder is filling, and a move could free some of it.
+func (s *Store) hasUrgentSegments() bool {
+	return s.isFilling() && slices.ContainsFunc(s.view.Load().segments, func(f *file) bool { return !f.onDisk && f.isMovable() })
 }
 
 // deal tries one disk after another, for as long as it is the disks that fail.

@@ -544,3 +544,20 @@ func TestADiskIsNeverCalledDrainedOrForgottenWhileItHasSomething(t *testing.T) {
 	r.expectObjects(0, 3, 3)
 	r.expectWhole()
 }
+
+// A wellUsedDisk has a quarter of its room left, and so counts as filling.
+type wellUsedDisk struct{ durable.FS }
+
+func (wellUsedDisk) Space(string) (free, total int64, err error) { return 1 << 38, 1 << 40, nil }
+
+func TestADrainWaitsOnlyForTheSegmentsOfAFillingDataFolder(t *testing.T) {
+	t.Parallel()
+	r := newFilledRack(t)
+	r.options.FS, r.options.Drain = wellUsedDisk{r.mounts}, r.disks[:1]
+	r.restart()
+	r.write(1)
+	r.expectStates("ok", "ok", "draining")
+	r.tend()
+	r.expectStates("ok", "ok", "drained")
+	r.expectWhole()
+}
