@@ -20,6 +20,16 @@ No schedule now has a host that saves beside a rival and then lives through the 
 
 The test also demands that some events happen at all, and two of those came only twice in 200 schedules. Any change to the product could have drawn none. So it plays on, to at most 800, until it has seen each.
 
+## Two schedules had a fourth fault
+
+At c4e86c87, the seeds 2808 and 2911 stored two rivals. We traced each vote on each disk. In 2911 a server voted for one rival, and got an empty disk. A second later the simulator called it refilled, since it lacked nothing saved,
+and took over a third liar. The server was still on probation, and voted for the other rival. Seed 2808 had two such servers beside two liars.
+
+R9 counts a server as a fault until it has its votes back, so the simulator's count was wrong. The other 1,198 of the seeds 2001 to 3200 passed.
+
+The count is not corrected yet. We tried keeping a server a fault until it says that it is whole, if it holds neither of two rivals that were signed before its loss. Both seeds then pass.
+But that draws all schedules anew, and seed 19 then met [a stall in the product](bugs/one-batch-a-minute-behind-a-hostile-relay.md). The correction is to land with the fix for that.
+
 ## Cost
 
 A profile of four schedules was flat: 21% for handshakes, 14% for checking signatures, and 6% for the judge's search of the disks. The simulator's copy of Go now remembers the signatures that it has made or checked.
