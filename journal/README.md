@@ -110,6 +110,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [many-hosts-at-once.md](many-hosts-at-once.md) | Rebuilding a thousand hosts side by side: memory, doubt, syncs, and the audit that skims |
 | [no-epoch-costs-another.md](no-epoch-costs-another.md) | Doubt that loses no entry, swollen epochs, and a rebuild's memory |
 | [not-recording.md](not-recording.md) | Stops and clocks: when "intact" misleads |
+| [old-verdicts.md](old-verdicts.md) | Why `verify` of e74b3cf8 and of today differ on some bundles |
 | [one-allowance.md](one-allowance.md) | What liars may cost a round, and why a slow honest server cannot be told from them |
 | [parts.md](parts.md) | Questions of many parts, and one fetcher that asks them |
 | [rebuild-all-cores.md](rebuild-all-cores.md) | What the servers cost a long rebuild |
@@ -142,6 +143,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [scale-model.md](scale-model.md) | A scale model of the fleet |
 | [second-verifier.md](second-verifier.md) | A verifier from the documents alone |
 | [siege.md](siege.md) | The siege on machines of its own, and the three things that an attacker could still set off |
+| [simulator-in-ci.md](simulator-in-ci.md) | How the schedules among the tests came to repeat, and what they now reach |
 | [simulator.md](simulator.md) | Real programs in one bubble, repeating bit for bit |
 | [status-of-writes.md](status-of-writes.md) | Two ways in which `status` promised writes that had stopped, and one in which it was out of date |
 | [testing-agreement.md](testing-agreement.md) | Thieves who can only make offers, benches with peers that echo, and what the simulator adds |
