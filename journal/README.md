@@ -34,6 +34,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [emitter-cost.md](emitter-cost.md) | Busy, idle and quiet emitters, and servers that come back |
 | [emitter.md](emitter.md) | The spool, erasing keys, and speed |
 | [fifth-of-the-fleet.md](fifth-of-the-fleet.md) | The linger, relays on the servers' machines, and 40,000 idle emitters, on real machines |
+| [figures-with-agreement.md](figures-with-agreement.md) | `peak.json` and `own-emitters.json`, beside older commits |
 | [files-by-identity.md](files-by-identity.md) | Followed files are found by what they are, and each has one owner |
 | [fleet-by-relays.md](fleet-by-relays.md) | The first runs of 40,000 whole emitters: a start that collapsed, restarts, and a queue below the sockets |
 | [full-disks-and-bad-bits.md](full-disks-and-bad-bits.md) | Freeing a full disk takes no room, and damage to what is saved ends no life |

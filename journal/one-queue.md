@@ -44,8 +44,12 @@ The test of a slow seventh server, and that of hanging liars in an expiry, follo
 | With agreement | 1,832 | 25,730 | much |
 | With agreement, at a5a9ea01 | 1,162 | 27,901 | some |
 | At 2207faf5 | 1,081 | 27,525 | none |
+| At 90a5a68a, with [a cheaper detector](race.md#arithmetic-and-threads) and 80 more jobs | 1,071 | 26,802 | none |
 
-Only the last of those runs passed. **The aim of 15 minutes is missed.** The run of 40,000 hosts has the machine to itself for nearly four minutes, of which over one goes to making their keys. The rest is bound by the processors, and about half of it is the race detector.
+Only the last two of those runs passed. The code of 2207faf5 then failed three jobs on another machine: for [a real loss](bugs/ballast-gave-just-enough.md), [a real fault of the votes](bugs/vote-unknown-just-after-a-start.md), and [one of the lab](bugs/lab-judged-an-old-comparison.md).
+So one pass says little, and the queue can now repeat its tests. Six runs of each job of under four processor seconds, 5,392 in all, had no failure at a load of over 100.
+
+**The aim of 15 minutes is missed.** The run of 40,000 hosts has the machine to itself for nearly four minutes, of which over one goes to making their keys. The rest is bound by the processors, and about half of it is the race detector.
 Making those keys without a sync for each file was no clear gain: 69 and 73 s, against 80 and 94, on machines that were not equally busy.
 
 What is left to try: start the other tests while the keys are made, and give the detector smaller cases of the dearest tests, which `.ci/times` lists. The queue has not been tried on two cores.

@@ -2,15 +2,20 @@
 
 Open.
 
-**Kind.** Servers, repair and rebuilds can stall.
+**Kind.** Writes can stop.
 
-**Effect.** Behind a hostile relay that delivers to only seven servers, an honest host can save about one batch a minute, although eight honest servers are up. Nothing is lost, and its spool keeps the rest.
+**Effect.** After an outage of the servers, a host whose relays are all hostile saves next to nothing for up to six minutes. Nothing is lost, and its spool keeps the rest.
 
-**Shown by.** No test yet. The simulator met it once in about 1,900 schedules.
+**Breaks.** 40, 41.
 
-**How it showed.** Seed 19 failed at ba54f474, with [a corrected count of the faults](../simulator-in-ci.md#two-schedules-had-a-fourth-fault). It has the switch, three re-keyings, two `truncate` liars, a `seven` relay and the fault `stale-receipt`.
+**Shown by.** `TestAHostLeavesRelaysThatSaveNothingSoonAfterAnOutage`.
+
+**How it showed.** The simulator met it once in about 1,900 schedules. Seed 19 failed at ba54f474, with [a corrected count of the faults](../simulator-in-ci.md#two-schedules-had-a-fourth-fault). It has the switch, three re-keyings, two `truncate` liars, a `seven` relay and the fault `stale-receipt`.
 After healing, one host saved two marked batches in 180 s, and could not stop cleanly. The other hosts could.
 
 For each batch, two servers answered through the relay that fewer than seven had voted, and five that fewer than seven had stored it. One of the two had a new disk, and called itself whole.
 
-**Cause.** Unknown. We have not found why those two did not store on their peers' word, nor why the host did not turn from the relay (R32).
+**Cause.** R45 [excuses the relays](../outages.md) after an outage, even those that save nothing. Without the excuse that begins when the servers return, that schedule passes. Its course is the same until the healing.
+In the test's model the host goes direct 181 s after the outage, and after 1 s without R45. The relay's seven servers include both liars. That they kept their echoes from the two servers which did not store is our reading, and was not traced.
+
+**What to try.** An honest relay that works off a backlog saves something for each host. So the excuse could end for a relay that saves nothing, and be shorter in a small fleet.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 )
 
 // R32. Every host's turn to call the servers comes during the outage. The servers are slow
@@ -82,6 +84,30 @@ func TestHostileRelaysCannotDrawOutAnOutageBeyondTheStatedTime(t *testing.T) {
 			})
 		}
 	}
+}
+
+// R32. Two relays mean a small fleet, which the servers could take directly.
+func TestAHostLeavesRelaysThatSaveNothingSoonAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	const outage = 70 * time.Second
+	n := newNetwork(t, 2)
+	n.box.progress.turn = 1
+	back := n.now.Add(outage)
+	n.takes = func(route string, _ *Item) time.Duration {
+		if route != direct {
+			return never
+		}
+		return max(back.Sub(n.now), 0) + quick
+	}
+	for range (outage + time.Minute) / time.Second {
+		n.writeOne(false)
+		n.run(time.Second)
+	}
+	knownbug.Expect(t, "after an outage, relays that save nothing keep a host for minutes", func(t testing.TB) {
+		if !n.box.IsDirect() {
+			t.Error("a minute after the outage, the host is still with relays that save nothing")
+		}
+	})
 }
 
 func TestAHostThatIsAboutToGiveUpExcusesNoRelay(t *testing.T) {
