@@ -2,6 +2,7 @@ package gather
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"sync"
@@ -36,10 +37,14 @@ func (j *judge) ClusterFile(file *trust.Cluster) error {
 
 // judged rebuilds the stream from ten servers that behave alike, and sums up the report.
 func (s *stream) judged(t *testing.T, servers conduct) (summary string) {
+	return s.judgedBy(t, group{10, servers})
+}
+
+func (s *stream) judgedBy(t *testing.T, servers ...group) (summary string) {
 	j := new(judge)
 	_, j.grant = s.World.Investigator("*")
 	synctest.Test(t, func(t *testing.T) {
-		g := New(s.newTrial(group{10, servers}), patience)
+		g := New(s.newTrial(servers...), patience)
 		defer g.Close()
 		heard, err := g.Run(t.Context(), Job{Host: "web-1", Window: chain.Whole, Expect: func(uint64) {}}, j)
 		if err != nil {
@@ -161,6 +166,21 @@ func TestAHeaderThatIsReadAfterTheSecondQuestionMakesNoGap(t *testing.T) {
 		return c.send(withoutTheStop...)
 	})
 	if got != "open with 63 entries; open-end 2; open-end 65" {
+		t.Error(got)
+	}
+}
+
+// Three servers have died while they echoed. The others store the batch only once they have asked their peers.
+func TestABatchThatServersAgreeOnLateMakesNoHostIncomplete(t *testing.T) {
+	var began sync.Once
+	var stored time.Time
+	isNotStored := func() bool {
+		began.Do(func() { stored = time.Now().Add(700 * time.Millisecond) })
+		return time.Now().Before(stored)
+	}
+	dead := func(*call) error { return io.EOF }
+	got := newBacklog(3, chain.More).judgedBy(t, group{1, honest}, group{6, lackingBatch(isNotStored)}, group{3, dead})
+	if got != "open with 3 entries; open-end 4" {
 		t.Error(got)
 	}
 }

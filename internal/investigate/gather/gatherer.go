@@ -3,6 +3,7 @@ package gather
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/fetch"
@@ -35,6 +36,8 @@ type Gatherer struct {
 	mu     sync.Mutex
 	asking int // jobs that are under way, and not waiting for memory
 	queued int // jobs that are waiting for memory
+
+	hasAwaitedAgreement atomic.Bool // only one job does, or liars could have each of them wait
 }
 
 // New returns a Gatherer, which must be closed. Patience is how long it waits for a
