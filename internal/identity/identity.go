@@ -316,7 +316,12 @@ func (id *Identity) Adopt(credentials []byte) error {
 			if id.Enrollment != nil && (id.Enrollment.Life != e.Life || id.Enrollment.Host != e.Host) {
 				return fmt.Errorf("the keys in %s already belong to life %d of %s: a new life needs new keys", id.Dir, id.Enrollment.Life, id.Enrollment.Host)
 			}
-			id.Enrollment, found = e, true
+			found = true
+			// A registrar that is asked twice may sign other terms, and checkpoints under the two would be rivals (R49).
+			isRival := id.Enrollment != nil && (id.Enrollment.IsRegistrars() || e.IsRegistrars()) && id.Enrollment.Digest() != e.Digest()
+			if !isRival {
+				id.Enrollment = e
+			}
 		case block.Type == grantPEM && id.Role == Investigator:
 			g := new(trust.Grant)
 			g.Read(r)

@@ -147,6 +147,9 @@ func (c *Checkpoint) Verify(cluster *trust.Cluster, known *Checkpoint) error {
 	if known != nil && *known == *c {
 		return nil
 	}
+	if c.Enrollment.IsRegistrars() && !c.Marked {
+		return ErrCheckpointSignature // a registrar's life rests on the servers' agreement (R49)
+	}
 	var knownPath *seal.Path
 	var knownEpoch uint32
 	if known != nil && known.Enrollment == c.Enrollment {

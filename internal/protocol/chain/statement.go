@@ -78,8 +78,13 @@ type Statement struct {
 	Time          int64
 	State         State
 	Lives         []Life // in order
+	// NamesEnrollments is set by a server whose cluster file lists a registrar. Only then do the lives have their last three fields.
+	NamesEnrollments bool
 	TreeProof
 }
+
+// namesEnrollments is added to the state in the encoding of such a statement.
+const namesEnrollments = 0x80
 
 // A Life is what a server holds of one stream.
 type Life struct {
@@ -89,6 +94,9 @@ type Life struct {
 	LastIndex uint32     // the highest held in the last of those epochs; it may be too low, but never too high (R35)
 	Start     uint32     // the lowest epoch that reaches the window; 0 if none does
 	Touched   []Range    // the epochs that touch the window, in order
+
+	Enrollment    trust.Digest      // whose records it holds; zero if it has none, or those of several (R49)
+	Order, Notice *trust.Retirement // either may be nil; their signatures are not checked by Read (R50)
 }
 
 // StreamOf returns the stream that a cut shortens.
@@ -98,7 +106,11 @@ func (s *Statement) appendBody(b []byte) []byte {
 	b = append(s.Question.Append(b), s.Server)
 	b = append(b, s.ClusterDigest[:]...)
 	b = codec.I64(b, s.Time)
-	b = codec.Uvarint(append(b, byte(s.State)), len(s.Lives))
+	state := byte(s.State)
+	if s.NamesEnrollments {
+		state |= namesEnrollments
+	}
+	b = codec.Uvarint(append(b, state), len(s.Lives))
 	for _, l := range s.Lives {
 		b = codec.U32(b, l.Life)
 		b = trust.AppendOptionalCut(b, l.Cut)
@@ -108,6 +120,11 @@ func (s *Statement) appendBody(b []byte) []byte {
 		b = codec.Uvarint(b, len(l.Touched))
 		for _, g := range l.Touched {
 			b = g.Append(b)
+		}
+		if s.NamesEnrollments {
+			b = append(b, l.Enrollment[:]...)
+			b = trust.AppendOptionalRetirement(b, l.Order)
+			b = trust.AppendOptionalRetirement(b, l.Notice)
 		}
 	}
 	return b
@@ -122,7 +139,13 @@ func (s *Statement) Read(r *codec.Reader) {
 	s.Server = r.U8(disperse.Servers - 1)
 	r.Fill(s.ClusterDigest[:])
 	s.Time = r.I64()
-	s.State = State(r.U8(uint8(Ready)))
+	state := r.U8(math.MaxUint8)
+	s.NamesEnrollments = state&namesEnrollments != 0
+	s.State = State(state &^ namesEnrollments)
+	if s.State > Ready {
+		s.State = Starting
+		r.Fail()
+	}
 	s.Lives = make([]Life, r.Count(MaxLives, 19))
 	for i := range s.Lives {
 		l := &s.Lives[i]
@@ -141,6 +164,22 @@ func (s *Statement) Read(r *codec.Reader) {
 		for j := range l.Touched {
 			l.Touched[j].Read(r)
 		}
+		if s.NamesEnrollments {
+			r.Fill(l.Enrollment[:])
+			l.readRetirements(r, s.Host)
+		}
 	}
 	s.TreeProof.read(r)
+}
+
+func (l *Life) readRetirements(r *codec.Reader, host string) {
+	name := trust.LifeName{Host: host, Life: l.Life}
+	l.Order = trust.ReadOptionalRetirement(r)
+	if l.Order != nil && (l.Order.LifeName() != name || !l.Order.IsOrder()) {
+		r.Fail()
+	}
+	l.Notice = trust.ReadOptionalRetirement(r)
+	if l.Notice != nil && (l.Notice.LifeName() != name || l.Notice.IsOrder()) {
+		r.Fail()
+	}
 }

@@ -44,6 +44,9 @@ func (p *TreeProof) read(r *codec.Reader) {
 }
 
 func (s *Statement) leaf() Hash {
+	if s.NamesEnrollments {
+		return sha256.Sum256(s.appendBody([]byte("shardwitness/2 statement with enrollments\x00")))
+	}
 	return sha256.Sum256(s.appendBody([]byte("shardwitness/2 statement\x00")))
 }
 

@@ -41,6 +41,8 @@ type Enrollment struct {
 	Root     Key       // of the tree of checkpoint keys
 	Link     Key       // the host's TLS key
 	NotAfter time.Time // when it may no longer write; zero for never
+	// Registrar is zero if the authority has signed it. A registrar's enrollment has no end, and this takes the place of that in the encoding.
+	Registrar RegistrarID
 	// These are what the Cluster's methods of the same names gave for the host when the life began.
 	TimesRevoked  uint32
 	OrdersDigest  OrdersDigest
@@ -51,6 +53,9 @@ type Enrollment struct {
 
 // LifeName returns e's host and the number of its life.
 func (e *Enrollment) LifeName() LifeName { return LifeName{Host: e.Host, Life: e.Life} }
+
+// IsRegistrars reports whether e claims to be a registrar's, and not the authority's.
+func (e *Enrollment) IsRegistrars() bool { return e.Registrar != 0 }
 
 // appendLife appends the fields that say whose life it is.
 func (e *Enrollment) appendLife(b []byte) []byte {
@@ -63,7 +68,11 @@ func (e *Enrollment) appendLife(b []byte) []byte {
 
 func (e *Enrollment) appendBody(b []byte) []byte {
 	b = e.appendLife(b)
-	b = appendTime(b, e.NotAfter)
+	if e.IsRegistrars() {
+		b = codec.U64(b, uint64(e.Registrar))
+	} else {
+		b = appendTime(b, e.NotAfter)
+	}
 	b = codec.U32(b, e.TimesRevoked)
 	b = append(b, e.OrdersDigest[:]...)
 	return codec.U32(b, e.NeededVersion)
@@ -81,13 +90,26 @@ func (e *Enrollment) Sign(c *Cluster, authority ed25519.PrivateKey) error {
 	return errors.Join(CheckName(e.Host), CheckTime(e.NotAfter), e.Verify(c))
 }
 
-// Verify checks that c's authority signed e. That stays true for ever: neither
-// expiry nor revocation voids what the host wrote before.
+// Verify checks that c's authority signed e, or a registrar that covers its host. That stays
+// true for ever: neither expiry nor revocation voids what the host wrote before.
+//
+// A registrar's thief can sign a rival of any life that it covers. So what is
+// sealed under a registrar's enrollment also needs the servers' word (R49).
 func (e *Enrollment) Verify(c *Cluster) error {
-	if e.Cluster != c.ID() || !c.Authority.Signed(e.signed(), e.Signature) {
-		return fmt.Errorf("enrollment of %s is %w", e.Host, ErrForeign)
+	_, err := e.Issuer(c)
+	return err
+}
+
+// Issuer is Verify, and returns the registrar that has signed e, or nil if the authority has.
+func (e *Enrollment) Issuer(c *Cluster) (*Registrar, error) {
+	if e.Cluster != c.ID() {
+		return nil, fmt.Errorf("enrollment of %s is %w", e.Host, ErrForeign)
 	}
-	return nil
+	registrar, err := c.signerOf(e.Registrar, e.Host, e.signed(), e.Signature)
+	if err != nil {
+		return nil, fmt.Errorf("enrollment of %s is %w", e.Host, err)
+	}
+	return registrar, nil
 }
 
 // InForce checks that a verified enrollment may still write.
@@ -117,7 +139,7 @@ func (e *Enrollment) Read(r *codec.Reader) {
 	e.Host, e.Life = ReadName(r), r.U32()
 	r.Fill(e.Root[:])
 	r.Fill(e.Link[:])
-	e.NotAfter = readTime(r)
+	e.readEndOrRegistrar(r)
 	e.TimesRevoked = r.U32()
 	r.Fill(e.OrdersDigest[:])
 	e.NeededVersion = r.U32()
@@ -125,6 +147,15 @@ func (e *Enrollment) Read(r *codec.Reader) {
 	if checkLife(e.Life) != nil {
 		r.Fail()
 	}
+}
+
+func (e *Enrollment) readEndOrRegistrar(r *codec.Reader) {
+	value := r.U64()
+	if value >= registrarBit {
+		e.NotAfter, e.Registrar = time.Time{}, RegistrarID(value)
+		return
+	}
+	e.NotAfter, e.Registrar = timeOfSeconds(r, int64(value)), 0
 }
 
 // A Grant lets the holder of a TLS key read some hosts until a time.

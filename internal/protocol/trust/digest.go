@@ -21,6 +21,12 @@ func (d *Digest) UnmarshalText(text []byte) error { return unhex(d[:], text) }
 
 // Digest names the life that e began. It leaves out e's terms, so it stays the
 // same when the enrollment is renewed.
+//
+// That of a registrar's enrollment covers the terms too. Its thief could otherwise sign
+// a new edition of a stored life, which a revocation of the host would not stop (R49).
 func (e *Enrollment) Digest() Digest {
+	if e.IsRegistrars() {
+		return sha256.Sum256(e.appendBody([]byte("shardwitness/2 registered life\x00")))
+	}
 	return sha256.Sum256(e.appendLife([]byte("shardwitness/2 life\x00")))
 }

@@ -15,7 +15,7 @@ var ErrWhichBranch = errors.New("one file has retired a key that the other still
 // authority's own, and theirs the one that it had forgotten.
 //
 // Neither branch was signed in knowledge of the other, so nothing that one of them lacks
-// counts as taken back. The join has all keys, revocations, purges and holds of both, the
+// counts as taken back. The join has all keys, registrars, revocations, purges and holds of both, the
 // relays that neither has revoked, the longer retention, and agreement if either has it. Where the
 // two differ in an address, a site, a relay or an allowance, it has theirs, since that is what
 // the servers have been running with. Where one purges a host that the other holds, the hold wins.
@@ -41,6 +41,7 @@ func Join(ours, theirs *Cluster, serversHave ShortDigest) (*Cluster, error) {
 	next.Revoked = union(theirs.Revoked, ours.Revoked, itself)
 	next.RevokedHolders = union(theirs.RevokedHolders, ours.RevokedHolders, itself)
 	next.Relays = joinRelays(next, slices.Concat(theirs.Relays, ours.Relays))
+	next.Registrars = joinRegistrars(theirs.Registrars, ours.Registrars)
 	next.Revocations = JoinRevocations(theirs, ours)
 	next.Holds = union(theirs.Holds, ours.Holds, itself)
 	next.Allowances = union(theirs.Allowances, ours.Allowances, func(a Allowance) string { return a.Hosts })

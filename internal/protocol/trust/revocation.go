@@ -177,12 +177,35 @@ func (c *Cluster) RevokedSince(host string, life uint32, e *Enrollment) (version
 		stopping = append(stopping, ofHost[e.TimesRevoked]) // the one that makes them more
 	}
 	if e != nil && c.IsRevoked(e.Link) {
-		stopping = append(stopping, c.Version) // a revoked key has no version, and only this file is known to list it
+		stopping = append(stopping, c.keyRevokedSince(e.Link))
 	}
 	if len(stopping) == 0 {
 		return 0, false
 	}
 	return slices.Min(stopping), true
+}
+
+// The list of revoked keys has no versions. So a host's key also gets an order that stops nothing, and is
+// named after the key. Every release reads such a file, and a join moves that version as it does any other.
+func orderIDOf(key Key) string { return "key-" + key.String() }
+
+// RevokeKey revokes a host's link key in a successor that is not yet signed, and notes since when.
+func (c *Cluster) RevokeKey(key Key) {
+	if !c.IsRevoked(key) {
+		c.Revoked = append(c.Revoked, key)
+		c.Revocations = append(c.Revocations, Revocation{ID: orderIDOf(key), Since: c.Version})
+	}
+}
+
+// keyRevokedSince is for a key that c revokes. Without an order, only c itself is known to list it.
+func (c *Cluster) keyRevokedSince(key Key) uint32 {
+	id := orderIDOf(key)
+	for i := range c.Revocations {
+		if c.Revocations[i].ID == id {
+			return c.Revocations[i].Since
+		}
+	}
+	return c.Version
 }
 
 // JoinRevocations returns the orders for a file that joins two branches.
