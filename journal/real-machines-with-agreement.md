@@ -12,3 +12,32 @@ One machine has no link that can fill, and its servers share one disk. So we ask
 2. What does its disk sustain, and how long does a small sync take beside large writes? A save now waits for two syncs.
 3. How often does the machine itself stall?
 4. Does the real server carry the fleet's batches there, and what stops it first?
+
+## Their answers, at 73d2b7d9
+
+Each figure is of one run, on virtual machines whose traffic goes through software tunnels. An Ed25519 check took 86 to 112 µs there.
+
+**The link** carried 306 to 415 MB/s from 20 or 40 senders, mostly about 345. That took 2.1 of the server's cores, and another 1.4 were stolen meanwhile. So the steady fleet fits, and its doubling does not.
+
+**The machine** rarely stalled. A sleep of 1 ms took at most 18 ms in 60,000 tries. One disk stalled once for 475 ms.
+
+**The disk is fast, but the page cache is slow.** We first took 270 MB/s for the disk's limit. It is the price of fresh pages, about 10 µs each, since these machines give free memory back to their host.
+
+| Writes of 2 MB, each synced | MB/s | Processor seconds a GB |
+|---|---|---|
+| Appended through the cache | 262 to 474 | 2.7 |
+| The same, dropping the pages after each sync | 986, 999 | 0.5 |
+| Appended directly | 1,300 | 0.2 |
+| Over cached pages | 1,500 | |
+
+Beside the first of those, a sync of 32 KB took 1 to 3 ms, with a p99 of mostly 4 to 18.
+
+**The server did not carry half of the fleet.** This is `BenchmarkFleet` with a fixed linger of 64 ms and three peers silent.
+
+| Hosts | Store | Shares offered a second | µs a share | p99 | |
+|---|---|---|---|---|---|
+| 40,000 | disk | 416,000 | 21 | 36 s | 8M refusals and 1.4M questions, with a third of the cores idle |
+| 40,000 | memory | 416,000 | 32 | 37 s | 1.9M questions |
+| 20,000 | disk | 208,000 | 28 | 11 s | |
+
+The server gets about 4.3 cores there, and its profile is flat. So it needs to cost about 8 µs a share on such a machine, or get fewer batches.
