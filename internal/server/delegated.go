@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -27,7 +28,9 @@ func (r *response) checkMayDelegate(q *wire.Fetch) error {
 
 // sendPieceSum tells a peer the sum of the piece that begins at the first index of its question.
 func (r *response) sendPieceSum(q *wire.Fetch, read func(each func(store.Block) error) error) error {
-	piece, err := r.readPiece(q, read)
+	piece := takeHeldPiece()
+	defer heldPieces.Put(piece)
+	err := r.readPiece(piece, q, read)
 	if err != nil || len(piece.shares) == 0 {
 		return err
 	}
@@ -52,8 +55,9 @@ func (r *response) sendMadePiece(q *wire.Fetch) error {
 	}
 	defer endMaking()
 
-	piece, err := r.readPieceToMake(q)
-	if err != nil {
+	piece := takeHeldPiece()
+	defer heldPieces.Put(piece)
+	if err := r.readPieceToMake(piece, q); err != nil {
 		return err
 	}
 	if len(piece.shares) == 0 {
@@ -74,17 +78,17 @@ func (r *response) sendMadePiece(q *wire.Fetch) error {
 }
 
 // readPieceToMake has one of the peer's places only while it reads.
-func (r *response) readPieceToMake(q *wire.Fetch) (*heldPiece, error) {
+func (r *response) readPieceToMake(piece *heldPiece, q *wire.Fetch) error {
 	endRead, err := r.beginRead(budget.LongRead, q.About())
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer endRead()
 	r.unpaid += price.Fetch
 	r.chargeForFragments(q.Stream)
-	return r.readPiece(q, func(each func(store.Block) error) error {
+	return r.readPiece(piece, q, func(each func(store.Block) error) error {
 		return r.server.store.Read(q.Stream, q.Epochs, q.Indexes, true, func(block store.Block) error {
-			block.Bytes = slices.Clone(block.Bytes)
+			block.Bytes = piece.copyOf(block.Bytes)
 			return each(block)
 		})
 	})
@@ -96,13 +100,28 @@ type heldPiece struct {
 	hash       chain.Hash
 	shares     []chain.Share // their data points into the blocks
 	size       int
+	blocks     []byte
+}
+
+var heldPieces = sync.Pool{New: func() any { return new(heldPiece) }}
+
+// takeHeldPiece returns an empty piece, in the memory of an earlier one.
+func takeHeldPiece() *heldPiece {
+	p := heldPieces.Get().(*heldPiece)
+	*p = heldPiece{shares: p.shares[:0], blocks: p.blocks[:0]}
+	return p
+}
+
+func (p *heldPiece) copyOf(block []byte) []byte {
+	start := len(p.blocks)
+	p.blocks = append(p.blocks, block...)
+	return p.blocks[start:]
 }
 
 var errPieceEnds = errors.New("the piece ends here")
 
-// readPiece returns the longest piece that begins at the first index of a question, and ends within its indexes.
-func (r *response) readPiece(q *wire.Fetch, read func(each func(store.Block) error) error) (*heldPiece, error) {
-	piece := new(heldPiece)
+// readPiece reads the longest piece that begins at the first index of a question, and ends within its indexes.
+func (r *response) readPiece(piece *heldPiece, q *wire.Fetch, read func(each func(store.Block) error) error) error {
 	err := read(func(block store.Block) error {
 		batches := budget.Work(block.Indexes.Last - block.Indexes.First + 1)
 		if err := r.charge(budget.Work(len(block.Bytes)) + price.ParsedHeader*batches); err != nil {
@@ -114,9 +133,9 @@ func (r *response) readPiece(q *wire.Fetch, read func(each func(store.Block) err
 		return piece.addRun(block, q.Indexes)
 	})
 	if errors.Is(err, errPieceEnds) {
-		return piece, nil
+		return nil
 	}
-	return piece, err
+	return err
 }
 
 func (p *heldPiece) addCheckpoint(encoded []byte) error {

@@ -35,7 +35,7 @@ type traffic struct {
 	cumulative []float64
 	data       []byte
 	bytes      int64
-	hashed     bool
+	fleetSized bool // shares have the fleet's mean of 416 bytes
 }
 
 func newTraffic(streams int) *traffic {
@@ -57,11 +57,12 @@ func (t *traffic) next() Record {
 		return h.begin(0)
 	}
 	units := 2 + t.IntN(8+64/(1+n/100))
+	if t.fleetSized {
+		units = 1 + t.IntN(12)
+	}
 	s := &h.last
 	s.Index, s.FirstSeq, s.Count, s.Prev, s.Size = s.Index+1, s.NextSeq(), 3, s.Fingerprint, uint32(units*256)
-	if s.Fingerprint[s.Index%32]++; t.hashed {
-		s.Fingerprint = s.Sum()
-	}
+	s.Fingerprint[s.Index%32]++
 	t.bytes += int64(units * 64)
 	return Record{Stream: h.stream, Hint: &h.hint, Epoch: h.epoch, Received: h.now, Share: chain.Share{SignedHeader: *s, Data: t.data[t.IntN(1<<19):][:units*64]}}
 }
@@ -158,7 +159,6 @@ func (t *traffic) fill(b *testing.B, s *Store, size int64) {
 // in logs of a sixteenth of the size.
 func BenchmarkMerge(b *testing.B) {
 	t, s := newTraffic(*benchStreams/16), open(b, b.TempDir(), Options{manual: true})
-	t.hashed = true // a merge parses runs, and so computes fingerprints
 	for range s.opts.FanIn {
 		t.fill(b, s, s.opts.LogSize/16)
 		settle(b, s)

@@ -48,6 +48,9 @@ func IsIndex(kind byte) bool { return kind == Index || kind == FirstIndex }
 // Checksum is that of frames and of blocks.
 func Checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
 
+// ExtendChecksum returns the checksum of some bytes and then b, given theirs.
+func ExtendChecksum(sum uint32, b []byte) uint32 { return crc32.Update(sum, castagnoli, b) }
+
 // Begin starts a frame. The caller appends its fields and calls End.
 func Begin(b []byte, id uint64, kind byte) []byte {
 	return append(codec.U64(codec.U64(b, id), 0), kind)

@@ -31,11 +31,11 @@ type Writer struct {
 	cluster  []byte
 	clusters []frame.Extent
 	index    Index
+	extents  []frame.Extent // of the index's pieces
 
 	// The run that may still grow.
-	open   Piece
-	shares []chain.Share
-	joined []byte
+	open   Piece // its Size is that of the runs that it is made of, or 0 if there is none
+	joined chain.RunJoiner
 }
 
 // NewWriter returns a writer that calls pace after each write of up to chunk bytes.
@@ -49,6 +49,7 @@ func (w *Writer) Size() int64 { return w.size }
 // BeginChapter comes before the pieces of one chapter of one stream.
 func (w *Writer) BeginChapter(stream chain.Stream, written int64) {
 	w.index = Index{Stream: stream, Written: written, Pieces: w.index.Pieces[:0]}
+	w.extents = w.extents[:0]
 }
 
 // Add writes a piece, and joins short runs into long ones. Next is the piece that follows in its epoch, or nil.
@@ -61,8 +62,9 @@ func (w *Writer) Add(p *Piece, block []byte, next *Piece) {
 		w.addBlock(*p, block)
 		return
 	}
-	w.open, w.joined = *p, append(w.joined[:0], block...)
-	w.open.Extents = []frame.Extent{{Length: int64(len(block))}}
+	w.open = *p
+	w.open.Size = 0
+	w.join(block)
 }
 
 // EndEpoch comes after the pieces of each epoch. It returns the first failure so far.
@@ -120,39 +122,43 @@ func joinable(p, next *Piece, size int) bool {
 
 // extend adds a run to the open one, if it follows it and there is room.
 func (w *Writer) extend(p *Piece, block []byte) bool {
-	if len(w.joined) == 0 || !joinable(&w.open, p, len(w.joined)+len(block)) {
+	if w.open.Size == 0 || !joinable(&w.open, p, int(w.open.Size)+len(block)) {
 		return false
 	}
 	w.open.Span.Join(&p.Span)
 	w.open.Received = max(w.open.Received, p.Received)
-	w.open.Extents = append(w.open.Extents, frame.Extent{Offset: int64(len(w.joined)), Length: int64(len(block))})
-	w.joined = append(w.joined, block...)
+	w.join(block)
 	return true
 }
 
-func (w *Writer) endRun() {
-	if len(w.joined) == 0 {
-		return
+func (w *Writer) join(run []byte) {
+	w.open.Size += int64(len(run))
+	if err := w.joined.Add(run); err != nil {
+		w.err = errors.Join(w.err, err)
 	}
-	w.shares = w.shares[:0]
-	for _, e := range w.open.Extents {
-		var err error
-		if w.shares, err = chain.ParseRun(w.shares, e.Within(w.joined, 0)); err != nil {
-			w.err = errors.Join(w.err, err)
-		}
-	}
-	if w.err == nil {
-		all := chain.AppendRun(w.joined, w.shares)
-		w.addBlock(w.open, all[len(w.joined):])
-		w.joined = all
-	}
-	w.joined = w.joined[:0]
 }
 
-func (w *Writer) addBlock(p Piece, block []byte) {
-	p.Extents, p.Sum = []frame.Extent{w.write(block)}, frame.Checksum(block)
+func (w *Writer) endRun() {
+	if w.open.Size == 0 {
+		return
+	}
+	parts := w.joined.Take()
+	w.addBlock(w.open, parts[:]...)
+	w.open.Size = 0
+}
+
+// addBlock writes the block of a piece. A run's may come in parts.
+func (w *Writer) addBlock(p Piece, parts ...[]byte) {
+	at := frame.Extent{Offset: w.offset()}
+	p.Sum = 0
+	for _, part := range parts {
+		at.Length += w.write(part).Length
+		p.Sum = frame.ExtendChecksum(p.Sum, part)
+	}
+	w.extents = append(w.extents, at)
+	p.Extents = w.extents[len(w.extents)-1:]
 	if p.IsCheckpoint() && p.Enrollment == nil {
-		p.Enrollment = EnrollmentOf(block)
+		p.Enrollment = EnrollmentOf(parts[0])
 	}
 	w.index.Pieces = append(w.index.Pieces, p)
 }

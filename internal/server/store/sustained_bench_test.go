@@ -1,0 +1,76 @@
+package store
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+var benchScale = flag.Int("one-in", 4, "BenchmarkSustained has one in so many of the fleet's streams, and logs that are as much smaller")
+
+// The fleet's shares, at a linger of 64 ms.
+const (
+	fleetSharesPerSecond = 420_000
+	fleetCommitEvery     = 4 * time.Millisecond
+)
+
+// BenchmarkSustained commits at the fleet's rate for long enough to merge. It reports whether
+// merging keeps up, and what it does to commits. Run it with -benchtime 1x -for 45s.
+func BenchmarkSustained(b *testing.B) {
+	t := newTraffic(*benchStreams / *benchScale)
+	t.fleetSized = true
+	s := open(b, b.TempDir(), Options{LogSize: 256 << 20 / int64(*benchScale)})
+	var group Group
+	var alone, besideMerge, ofSecond []time.Duration
+	var worst, merged, fresh []int64
+	var mergedBefore int64
+	records, cpu := 0, cpuTime()
+	for start := time.Now(); time.Since(start) < *benchFor; {
+		taken := time.Now()
+		for due := int(taken.Sub(start).Seconds() * fleetSharesPerSecond); records < due && group.Len() < 32_000; records++ {
+			record := t.next()
+			group.Add(&record)
+		}
+		began := time.Now()
+		must(b, s.Commit(&group))
+		ofSecond = append(ofSecond, time.Since(began))
+		time.Sleep(fleetCommitEvery - time.Since(taken))
+		if time.Since(start) < time.Duration(len(worst)+1)*time.Second {
+			continue
+		}
+
+		stats := s.Stats()
+		if stats.Merged > mergedBefore || slices.ContainsFunc(s.view.Load().segments, s.isClaimed) {
+			besideMerge = append(besideMerge, ofSecond...)
+		} else if len(worst) > 1 {
+			alone = append(alone, ofSecond...)
+		}
+		worst = append(worst, slices.Max(ofSecond).Milliseconds())
+		merged = append(merged, stats.Merged>>30)
+		fresh = append(fresh, int64(stats.Segments))
+		mergedBefore, ofSecond = stats.Merged, nil
+	}
+	b.Logf("each second's worst commit, in ms: %v\nsegments: %v\nGiB merged: %v", worst, fresh, merged)
+	b.ReportMetric(float64((cpuTime()-cpu).Nanoseconds())/float64(records), "cpu-ns/record")
+	b.ReportMetric(float64(s.Stats().Logged)/1e6/benchFor.Seconds(), "log-MB/s")
+	reportCommits(b, "alone", alone)
+	reportCommits(b, "merging", besideMerge)
+}
+
+func (s *Store) isClaimed(f *file) bool {
+	s.viewMu.Lock()
+	defer s.viewMu.Unlock()
+	return f.claimed
+}
+
+func reportCommits(b *testing.B, name string, took []time.Duration) {
+	if len(took) == 0 {
+		return
+	}
+	slices.Sort(took)
+	for _, percent := range []int{50, 99} {
+		b.ReportMetric(milliseconds(took[len(took)*percent/100]), fmt.Sprintf("%s-p%d-ms", name, percent))
+	}
+}
