@@ -128,34 +128,27 @@ func warm(some []decision) {
 		prefetch.Value(d.ballot)
 	}
 	for _, d := range some {
-		prefetch.Value(d.ballot.stream)
-	}
-	for _, d := range some {
-		d.ballot.peek(prefetch.Value, prefetch.Value)
-	}
-	for _, d := range some {
-		d.ballot.peek((*waitingOffer).warm, (*owedReceipts).warm)
+		hints := &d.ballot.hints
+		d.ballot.stream.Warm()
+		hints.epoch.Load()
+		if d.state == agreed {
+			hints.offer.Load()
+			hints.slot.Load()
+			prefetch.String(d.ballot.vote.Stream.Host)
+		} else {
+			hints.owed.Load()
+		}
 	}
 }
 
-// peek does nothing if nothing of the ballot waits, or if its stream is locked.
-func (b *Ballot) peek(atOffer func(*waitingOffer), atOwed func(*owedReceipts)) {
-	if !b.stream.mu.TryLock() {
-		return
+func hintsFor(b *Ballot) ballotHints {
+	w := b.offer
+	return ballotHints{
+		offer: prefetch.HintAt(w),
+		owed:  prefetch.HintAt(&w.owed),
+		epoch: prefetch.HintAt(w.epoch),
+		slot:  prefetch.HintAt(w.epoch.fingerprints.slot(b.vote.Position.Index)),
 	}
-	if b.offer != nil {
-		atOffer(b.offer)
-	}
-	if b.owed != nil {
-		atOwed(b.owed)
-	}
-	b.stream.mu.Unlock()
-}
-
-func (w *waitingOffer) warm() {
-	prefetch.Value(w.epoch)
-	prefetch.Value(w.slot)
-	prefetch.ToRead(w.data[:min(len(w.data), warmedShare)])
 }
 
 // carryOutAtOnce reports false, and has done nothing, if it would have to wait.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
 )
 
 // This file keeps a stream's open votes, and ends them (R9).
@@ -41,6 +42,16 @@ type Ballot struct {
 	settledIn atomic.Uint64
 	// storedIn is the same if that successor is its own record.
 	storedIn atomic.Uint64
+
+	hints ballotHints
+}
+
+// ballotHints say where the memory is that a decision about a ballot's first offer will need. They never change.
+type ballotHints struct {
+	offer prefetch.Hint[waitingOffer]
+	owed  prefetch.Hint[owedReceipts]
+	epoch prefetch.Hint[EpochState]
+	slot  prefetch.Hint[knownBatch]
 }
 
 // An Echo has the numbers of a ballot's last echo and of its last tally.
@@ -58,6 +69,9 @@ const (
 	// unvoted is no vote at all, but backfill that can be stored only by the word of four peers.
 	unvoted
 )
+
+// Warm has the processor begin to load the ballot.
+func (b *Ballot) Warm() { prefetch.Value(b) }
 
 // Vote returns what the ballot is for. It must not be changed.
 func (b *Ballot) Vote() *agree.Vote { return &b.vote }
@@ -116,7 +130,7 @@ func (s *StreamState) addBallot(b *Ballot) {
 		s.ballots = s.firstBallots[:0]
 	}
 	s.ballots = append(s.ballots, b)
-	s.ledger.openBallots.Add(1)
+	s.ledger.openBallots.add(s.lane, 1)
 }
 
 // endBallots ends some ballots, whose successors have been queued by now. Any offer of theirs is put off.
@@ -136,7 +150,7 @@ func (s *StreamState) removeSpentBallots() {
 	s.ballots = slices.DeleteFunc(s.ballots, func(b *Ballot) bool {
 		return b.settledIn.Load() > 0 || !b.isVote() && b.offer == nil
 	})
-	s.ledger.openBallots.Add(int64(len(s.ballots) - before))
+	s.ledger.openBallots.add(s.lane, int64(len(s.ballots)-before))
 	if len(s.ballots) == 0 {
 		s.ballots = nil
 		clear(s.firstBallots[:])

@@ -27,24 +27,43 @@ type Proposal struct {
 	synced chan struct{}
 }
 
+// proposals wait in the lanes. Those are emptied with all their locks held, so a proposal is
+// never synced later than one that was added after it.
 type proposals struct {
+	lanes   *[lanes]lane
 	backlog *backlog
 	wake    chan struct{}
 
-	mu       sync.Mutex
-	pending  []Proposal
-	isUrgent bool
+	// pressure counts the proposals until it is smallVoteGroup, and an urgent one counts as that many.
+	// It changes only while a lane is locked.
+	pressure atomic.Int32
+
+	// Only the goroutine that takes them uses these.
+	emptied [lanes]pending
+	counted int // of those that were last taken, in the backlog
 }
 
+// add expects the lock of the ballot's stream to be held.
 func (p *proposals) add(proposal Proposal, isUrgent bool) {
-	p.backlog.add(1)
-	p.mu.Lock()
-	p.pending = append(p.pending, proposal)
-	isUrgent = isUrgent || len(p.pending) >= smallVoteGroup
-	isNews := len(p.pending) == 1 || isUrgent && !p.isUrgent
-	p.isUrgent = p.isUrgent || isUrgent
-	p.mu.Unlock()
-	if isNews {
+	lane := &p.lanes[proposal.Ballot.stream.lane]
+	lane.mu.Lock()
+	defer lane.mu.Unlock()
+	lane.proposals = append(lane.proposals, proposal)
+	if proposal.IsNewVote {
+		lane.newVotes = proposal.Ballot.AppendFiled(lane.newVotes)
+	}
+	if len(lane.proposals)%proposalsCountedAtOnce == 0 {
+		p.backlog.add(proposalsCountedAtOnce)
+	}
+	if p.pressure.Load() >= smallVoteGroup {
+		return
+	}
+	weight := int32(1)
+	if isUrgent {
+		weight = smallVoteGroup
+	}
+	pressure := p.pressure.Add(weight)
+	if pressure == 1 || pressure >= smallVoteGroup {
 		signal(p.wake)
 	}
 }
@@ -54,29 +73,52 @@ func (l *Ledger) Proposed() <-chan struct{} { return l.proposals.wake }
 
 // PendingProposals reports whether there are any, and whether they are many or someone is waiting for one.
 func (l *Ledger) PendingProposals() (areAny, areUrgent bool) {
-	l.proposals.mu.Lock()
-	defer l.proposals.mu.Unlock()
-	return len(l.proposals.pending) > 0, l.proposals.isUrgent
+	pressure := l.proposals.pressure.Load()
+	return pressure > 0, pressure >= smallVoteGroup
 }
 
-// TakeProposals returns all that are pending, in exchange for a slice that the caller is done with.
-// From then on their votes are among those that the file has to keep.
-func (l *Ledger) TakeProposals(spare []Proposal) []Proposal {
+// take appends all that are pending, and their new votes.
+func (p *proposals) take(taken []Proposal, newVotes []byte) ([]Proposal, []byte) {
+	for i := range p.lanes {
+		p.lanes[i].mu.Lock()
+	}
+	p.pressure.Store(0)
+	p.counted = 0
+	for i := range p.lanes {
+		lane := &p.lanes[i]
+		lane.pending, p.emptied[i] = p.emptied[i], lane.pending
+		lane.mu.Unlock()
+	}
+	for i := range p.emptied {
+		some := &p.emptied[i]
+		taken = append(taken, some.proposals...)
+		newVotes = append(newVotes, some.newVotes...)
+		p.counted += len(some.proposals) - len(some.proposals)%proposalsCountedAtOnce
+		clear(some.proposals)
+		some.proposals = some.proposals[:0]
+		some.newVotes = some.newVotes[:0]
+	}
+	return taken, newVotes
+}
+
+// TakeProposals returns all that are pending, and their new votes as the file keeps them. It does that in
+// exchange for slices that the caller is done with. From then on the file has to keep those votes.
+// Only one goroutine may call it, and has to call NoteSynced before it does so again.
+func (l *Ledger) TakeProposals(spare []Proposal, spareBytes []byte) (taken []Proposal, newVotes []byte) {
 	clear(spare)
-	l.proposals.mu.Lock()
-	taken := l.proposals.pending
-	l.proposals.pending = spare[:0]
-	l.proposals.isUrgent = false
-	l.proposals.mu.Unlock()
+	taken, newVotes = l.proposals.take(spare[:0], spareBytes[:0])
 
 	l.filed.mu.Lock()
 	defer l.filed.mu.Unlock()
-	for _, p := range taken {
+	for i, p := range taken {
+		if ahead := i + warmedAtOnce; ahead < len(taken) {
+			taken[ahead].Ballot.Warm()
+		}
 		if p.IsNewVote && !p.Ballot.isLoaded {
 			l.filed.ballots = append(l.filed.ballots, p.Ballot)
 		}
 	}
-	return taken
+	return taken, newVotes
 }
 
 // NoteSynced is called once the file has the votes of some proposals.
@@ -89,7 +131,7 @@ func (l *Ledger) NoteSynced(taken []Proposal) {
 			close(p.synced)
 		}
 	}
-	l.backlog.add(-len(taken))
+	l.backlog.add(-l.proposals.counted)
 }
 
 // filedVotes are those that the file has to keep, in no order, and some that it need not keep any more.
@@ -159,10 +201,10 @@ func (l *Ledger) OpenVotes() iter.Seq[agree.Vote] {
 }
 
 // CountOpenVotes returns how many records have a vote or an offer here, and are not stored.
-func (l *Ledger) CountOpenVotes() int64 { return l.openBallots.Load() }
+func (l *Ledger) CountOpenVotes() int64 { return l.openBallots.exactly() }
 
 // WaitingBytes returns the memory of the offers that are not agreed yet.
-func (l *Ledger) WaitingBytes() int64 { return l.waitingBytes.Load() }
+func (l *Ledger) WaitingBytes() int64 { return l.waitingBytes.exactly() }
 
 // AppendFiled appends the vote as the file keeps it.
 func (b *Ballot) AppendFiled(to []byte) []byte {

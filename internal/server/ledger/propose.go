@@ -33,6 +33,9 @@ func (s *StreamState) propose(e *EpochState, offer *Offer, isWithheld bool, burs
 	if !s.hasRoomToWait(offer) {
 		return Outcome{}, s.crowding(burst.Uptime)
 	}
+	if s.waitingBytes == 0 {
+		s.lane = offer.Answer.To.Number() % lanes
+	}
 
 	// A life pays once, with its vote. A relay could otherwise run up its bill by offering one batch again and again.
 	isNew := b == nil
@@ -49,6 +52,9 @@ func (s *StreamState) propose(e *EpochState, offer *Offer, isWithheld bool, burs
 	}
 	b.wasChecked = true
 	s.beginWaiting(b, e, offer, answer, burst)
+	if isNew {
+		b.hints = hintsFor(b)
+	}
 
 	// Peers that have long had the record will not echo it again.
 	isOverdue := !isNew || offer.Answer.Priority == wire.Backfill
@@ -95,7 +101,7 @@ func (s *StreamState) checkMayVote(e *EpochState, b *Ballot, offer *Offer, burst
 	if !s.ledger.mayVote(s.id) {
 		return errAbstains
 	}
-	if len(s.ballots) < agree.MaxOpenVotes && s.ledger.openBallots.Load() < s.ledger.waitingRoom/ballotMemory {
+	if len(s.ballots) < agree.MaxOpenVotes && s.ledger.openBallots.roughly() < s.ledger.waitingRoom/ballotMemory {
 		return nil
 	}
 

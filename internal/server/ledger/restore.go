@@ -183,7 +183,9 @@ func (l *Ledger) CopyVotes(ctx context.Context, votes []agree.Vote) error {
 
 	// Proposals are synced in order.
 	synced := make(chan struct{})
+	last.stream.mu.Lock()
 	l.proposals.add(Proposal{Ballot: last, synced: synced}, true)
+	last.stream.mu.Unlock()
 	select {
 	case <-synced:
 		return nil

@@ -7,7 +7,6 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/server/commit"
 	"github.com/shardwitness/shardwitness/internal/server/price"
-	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -18,23 +17,38 @@ var errNotSecured = &wire.Error{Code: wire.CodeLater, Text: "fewer than seven se
 
 // owedReceipts are those for one record that is stored or queued. The stream's lock guards them.
 type owedReceipts struct {
+	box          *box // that they lie in, or nil
 	epoch        *EpochState
 	writer       writer
 	answers      []commit.Answer
 	firstAnswers [1]commit.Answer
 }
 
-var spareOwed = sync.Pool{New: func() any { return new(owedReceipts) }}
-
-func (o *owedReceipts) warm() { prefetch.Value(o.epoch) }
+// newOwed uses the room in a ballot's offer, if it has one.
+func newOwed(w *waitingOffer, e *EpochState, from writer) *owedReceipts {
+	var o *owedReceipts
+	if w == nil {
+		o = new(owedReceipts)
+	} else {
+		o = &w.owed
+		o.box = w.box
+		o.box.hold()
+	}
+	o.epoch = e
+	o.writer = from
+	o.answers = o.firstAnswers[:0]
+	return o
+}
 
 // owe adds a receipt to those that wait until a ballot's record is secured. As in addAnswer, the oldest makes room.
 func (s *StreamState) owe(b *Ballot, e *EpochState, from writer, answer *commit.Answer) {
 	if b.owed == nil {
-		b.owed = spareOwed.Get().(*owedReceipts)
-		*b.owed = owedReceipts{epoch: e, writer: from, answers: b.owed.firstAnswers[:0]}
+		b.owed = newOwed(b.offer, e, from)
 		b.isWaiting.Store(true)
 		e.waitingOffers++
+		if len(s.unsecured) == 0 {
+			s.unsecured = s.firstUnsecured[:0]
+		}
 		s.unsecured = append(s.unsecured, b)
 		s.addWaitingBytes(price.RequestMemory)
 	}
@@ -116,8 +130,7 @@ func (s *StreamState) endOwing(b *Ballot) {
 	at := slices.Index(s.unsecured, b)
 	s.unsecured = slices.Delete(s.unsecured, at, at+1)
 	s.addWaitingBytes(-price.RequestMemory)
-	*o = owedReceipts{}
-	spareOwed.Put(o)
+	o.box.release()
 }
 
 // Unsecured returns the stored records whose receipts wait for the peers. It leaves out streams that are locked.
@@ -131,18 +144,35 @@ func (l *Ledger) Unsecured() (ballots []*Ballot) {
 	return slices.DeleteFunc(ballots, func(b *Ballot) bool { return !b.IsStored() })
 }
 
-// An indexSet has a bit for each index of an epoch.
-type indexSet []uint64
+// An indexSet has some indexes of an epoch. Nearly all are added in order, and take no memory beyond the set's own.
+type indexSet struct {
+	first, next uint32   // it has all from first up to, but without, next
+	others      []uint64 // a bit for each
+}
 
-func (s indexSet) has(index uint32) bool {
-	return int(index/64) < len(s) && s[index/64]&(1<<(index%64)) != 0
+func (s *indexSet) has(index uint32) bool {
+	if s.first <= index && index < s.next {
+		return true
+	}
+	return int(index/64) < len(s.others) && s.others[index/64]&(1<<(index%64)) != 0
 }
 
 func (s *indexSet) add(index uint32) {
-	for int(index/64) >= len(*s) {
-		*s = append(*s, 0)
+	if s.first == s.next {
+		s.first = index
+		s.next = index
 	}
-	(*s)[index/64] |= 1 << (index % 64)
+	if index == s.next {
+		s.next++
+		for s.has(s.next) {
+			s.next++
+		}
+		return
+	}
+	for int(index/64) >= len(s.others) {
+		s.others = append(s.others, 0)
+	}
+	s.others[index/64] |= 1 << (index % 64)
 }
 
 // syncingBallots are those whose records are on their way to the disk.

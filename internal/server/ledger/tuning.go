@@ -40,9 +40,19 @@ const (
 	maxUnvoted          = 256
 	// maxUnsecured bounds a life's stored records whose receipts wait for the peers.
 	maxUnsecured = 1024
-	ballotMemory = 256
-	// An offer's memory is used again if its share has at most 2^reusedShareBits bytes.
-	reusedShareBits = 16
+	ballotMemory = 288
+
+	// lanes is how many connections can enter offers without sharing memory.
+	lanes = 8
+	// The room that offers and votes take in all is known to within one part in stepsInRoom for each lane.
+	stepsInRoom = 4096
+
+	// A box has room for about one message of a relay. All boxes may take one part in boxesPartOfRoom of the waiting room.
+	offersInBox     = 64
+	bytesInBox      = 64 << 10
+	boxMemory       = bytesInBox + offersInBox*768
+	boxesPartOfRoom = 4
+	usualShare      = 512
 
 	// streamsLoadedAtOnce is how many streams a start looks up side by side, for their votes.
 	streamsLoadedAtOnce = 16
@@ -51,10 +61,11 @@ const (
 	smallVoteGroup = 4
 	// Carriers wait while maxBacklog offers wait for this server's own work.
 	maxBacklog = 16 << 10
+	// A lane's proposals are counted in that backlog so many at a time.
+	proposalsCountedAtOnce = 64
 	// So many decisions share one look at the clock and the disk, and so many wait for memory side by side.
 	storedAtOnce = 512
 	warmedAtOnce = 8
-	warmedShare  = 1 << 10
 )
 
 // What stays in memory.

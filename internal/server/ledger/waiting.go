@@ -1,10 +1,6 @@
 package ledger
 
 import (
-	"math/bits"
-	"slices"
-	"sync"
-
 	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -12,7 +8,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/server/commit"
 	"github.com/shardwitness/shardwitness/internal/server/price"
 	"github.com/shardwitness/shardwitness/internal/server/store"
-	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -28,10 +23,10 @@ var (
 // A waitingOffer is a record that is not agreed yet. Only its ballot points to it, under the stream's lock,
 // so its memory is used again at once.
 type waitingOffer struct {
-	record store.Record
+	box    *box   // that it lies in, or nil
 	data   []byte // in which the share is
+	record store.Record
 	epoch  *EpochState
-	slot   *chain.Hash // where its fingerprint is likely to go; only to be prefetched
 	// isAgreed is set for a batch that waits only for its checkpoint, or for room in a commit.
 	isAgreed bool
 	isMarked bool
@@ -41,6 +36,8 @@ type waitingOffer struct {
 
 	carrier *budget.Account
 	writer  writer
+
+	owed owedReceipts // is the room for its ballot's, once the record is stored
 }
 
 // A writer is the host that has signed an offer.
@@ -66,47 +63,11 @@ func answerFor(offer *Offer, isWithheld bool) waitingAnswer {
 	return waitingAnswer{Answer: offer.Answer}
 }
 
-// spareOffers has a pool for each power of two, with room for a share of that size.
-var spareOffers [reusedShareBits + 1]sync.Pool
-
-// sizeClass returns the exponent of the least power of two that a share fits into.
-func sizeClass(size int) int { return bits.Len(uint(max(size, 1) - 1)) }
-
-func newWaitingOffer(share []byte) *waitingOffer {
-	class := sizeClass(len(share))
-	if class >= len(spareOffers) {
-		return &waitingOffer{data: slices.Clone(share)}
-	}
-	w, isSpare := spareOffers[class].Get().(*waitingOffer)
-	if !isSpare {
-		w = &waitingOffer{data: make([]byte, 0, 1<<class)}
-	}
-	w.data = append(w.data[:0], share...)
-
-	// A pool hands back first what was last put in. So the next offer finds its memory in the cache.
-	if next, isSpare := spareOffers[class].Get().(*waitingOffer); isSpare {
-		prefetch.Value(next)
-		spareOffers[class].Put(next)
-	}
-	return w
-}
-
-func (w *waitingOffer) release() {
-	if class := sizeClass(len(w.data)); class < len(spareOffers) {
-		*w = waitingOffer{data: w.data}
-		spareOffers[class].Put(w)
-	}
-}
-
 func waitingMemory(record *store.Record) int64 {
 	if record.Checkpoint != nil {
 		return price.RequestMemory + chain.MaxCheckpoint
 	}
-	size := len(record.Share.Data)
-	if class := sizeClass(size); class < len(spareOffers) {
-		size = 1 << class
-	}
-	return price.RequestMemory + int64(size)
+	return price.RequestMemory + int64(len(record.Share.Data))
 }
 
 // hasRoomToWait reports whether an offer may be kept in memory. A life may take only a part of the room
@@ -115,17 +76,17 @@ func (s *StreamState) hasRoomToWait(offer *Offer) bool {
 	if len(s.unsecured) >= maxUnsecured {
 		return false
 	}
-	free := s.ledger.waitingRoom - s.ledger.waitingBytes.Load()
+	free := s.ledger.waitingRoom - s.ledger.waitingBytes.roughly()
 	return waitingMemory(&offer.Record) <= free && s.waitingBytes < min(maxWaitingOfLife, free/waitingPartOfLife)
 }
 
 func (s *StreamState) beginWaiting(b *Ballot, e *EpochState, offer *Offer, answer waitingAnswer, burst *Burst) {
-	w := newWaitingOffer(offer.Record.Share.Data)
+	w := s.ledger.lanes[s.lane].newWaitingOffer(offer.Record.Share.Data, &s.ledger.shelf)
 	w.record = offer.Record
 	w.record.Received = burst.received()
 	w.record.Share.Data = w.data
 	w.epoch = e
-	w.slot = e.fingerprints.nextSlot(offer.Vote.Position.Index - 1)
+	w.isAgreed = false
 	w.isMarked = offer.IsMarked
 	w.answers = append(w.firstAnswers[:0], answer)
 	w.carrier = burst.Carrier
@@ -212,12 +173,12 @@ func (s *StreamState) endWaiting(b *Ballot) {
 	b.isWaiting.Store(b.owed != nil)
 	w.epoch.waitingOffers--
 	s.addWaitingBytes(-waitingMemory(&w.record))
-	w.release()
+	w.box.release()
 }
 
 func (s *StreamState) addWaitingBytes(bytes int64) {
 	s.waitingBytes += bytes
-	s.ledger.waitingBytes.Add(bytes)
+	s.ledger.waitingBytes.add(s.lane, bytes)
 	if bytes < 0 && s.roomFreed != nil {
 		close(s.roomFreed)
 		s.roomFreed = nil

@@ -9,7 +9,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/server/ledger"
-	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
 )
 
 // This file is the order of R9: sync, and only then echo. An echo before the sync
@@ -66,17 +65,8 @@ func (v *Voter) syncVotes(ctx context.Context) error {
 }
 
 func (v *Voter) syncGroup(ctx context.Context, s *syncer) error {
-	s.proposals = v.ledger.TakeProposals(s.proposals)
-	s.encoded = s.encoded[:0]
-	for i, p := range s.proposals {
-		if ahead := i + prefetchAhead; ahead < len(s.proposals) {
-			prefetch.Value(s.proposals[ahead].Ballot)
-		}
-		if p.IsNewVote {
-			s.encoded = p.Ballot.AppendFiled(s.encoded)
-			s.filed++
-		}
-	}
+	s.proposals, s.encoded = v.ledger.TakeProposals(s.proposals, s.encoded)
+	s.filed += len(s.proposals)
 	if len(s.encoded) > 0 {
 		if err := v.writeWhenThereIsRoom(ctx, s); err != nil {
 			return err

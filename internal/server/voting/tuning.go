@@ -10,7 +10,6 @@ const (
 	groupEvery      = 4 * time.Millisecond
 	smallGroupEvery = 10 * time.Millisecond
 
-	prefetchAhead = 4
 	// After each group, so many filed votes are looked at for each of its own, and some more.
 	prunedForVote = 3
 	prunedAtLeast = 256

@@ -1,9 +1,5 @@
 package prefetch
 
-import "unsafe"
+func lines(p, size uintptr)
 
-//go:noescape
-func lines(p unsafe.Pointer, size uintptr)
-
-//go:noescape
-func ownLines(p unsafe.Pointer, size uintptr)
+func ownLines(p, size uintptr)

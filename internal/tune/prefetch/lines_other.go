@@ -2,8 +2,6 @@
 
 package prefetch
 
-import "unsafe"
+func lines(_, _ uintptr) {}
 
-func lines(unsafe.Pointer, uintptr) {}
-
-func ownLines(unsafe.Pointer, uintptr) {}
+func ownLines(_, _ uintptr) {}
