@@ -41,3 +41,8 @@ Beside the first of those, a sync of 32 KB took 1 to 3 ms, with a p99 of mostly 
 | 20,000 | disk | 208,000 | 28 | 11 s | |
 
 The server gets about 4.3 cores there, and its profile is flat. So it needs to cost about 8 µs a share on such a machine, or get fewer batches.
+
+## The question for 32 machines
+
+No more than 4,400 whole emitters have run since servers agree, and one machine cannot hold 40,000. The first start of that many once collapsed, whatever their rate. So, at a twentieth of the rate:
+do 40,000 emitters start, and what do 40,000 streams do to the lists, to the return of three liars, and to a rebuild?
