@@ -46,3 +46,22 @@ The server gets about 4.3 cores there, and its profile is flat. So it needs to c
 
 No more than 4,400 whole emitters have run since servers agree, and one machine cannot hold 40,000. The first start of that many once collapsed, whatever their rate. So, at a twentieth of the rate:
 do 40,000 emitters start, and what do 40,000 streams do to the lists, to the return of three liars, and to a rebuild?
+
+### Its answer, at 73d2b7d9
+
+This is one run of `fleet.json` at 100,000 entries a second, which made 74,000 batches. It had 36 relays on nine machines, and 52 load processes on thirteen, with spools in memory and shared checks.
+
+The fleet started within 20 s, and all 6,998,924 entries were rebuilt past three liars. **The p99 was 393 ms.**
+
+| | p99 of a second, ms |
+|---|---|
+| Steady | 176 to 249, with a median of 150 |
+| The first four seconds of the liars | 270 to 959 |
+| The rest of their time | 179 to 463 |
+| The 18 s after their return | 225 to 635 |
+
+- A quiet host waits for its whole linger, and a save then takes 86 ms, of which 60 are distance. So a linger of over 130 ms cannot meet the target.
+- The three needed 41 s to catch up on 15. One repaired 50,000 entries a second, received about 1.5 kB for each, and grew to 5 GB.
+- An idle fleet cost a server 1.2 cores, and its tunnel as much again. A share cost 18 µs on top of that.
+- A batch cost its relay 330 µs, and its emitter 690.
+- The rebuild took 58 s, mostly of waiting.
