@@ -117,6 +117,7 @@ func TestATicketCoversEveryByteOfAnOffer(t *testing.T) {
 			ratchet := keys[server]
 			ratchet.Advance(share.Share.Index)
 			arrivals := []chain.Arrival{{Share: &share.Share, Path: share.Path, Ticket: share.Ticket, Key: *ratchet.Key()}}
+			chain.NameArrivals(server, arrivals)
 			chain.CheckArrivals(server, arrivals)
 			if !arrivals[0].Good {
 				return false

@@ -42,10 +42,15 @@ func ForCheckpoint(c *chain.Checkpoint) Vote {
 
 // ForBatch returns the vote for a batch of the given epoch.
 func ForBatch(stream chain.Stream, epoch uint32, header *chain.SignedHeader) Vote {
+	return ForNamedBatch(stream, epoch, header, header.Name())
+}
+
+// ForNamedBatch is ForBatch for a caller that has the header's name already.
+func ForNamedBatch(stream chain.Stream, epoch uint32, header *chain.SignedHeader, name chain.Hash) Vote {
 	return Vote{
 		Stream:      stream,
 		Position:    chain.Position{Epoch: epoch, Index: header.Index},
-		Name:        header.Name(),
+		Name:        name,
 		FirstSeq:    header.FirstSeq,
 		NextSeq:     header.NextSeq(),
 		Checkpoint:  header.Checkpoint,

@@ -48,6 +48,7 @@ func TestOnlyAnUntouchedArrivalIsGood(t *testing.T) {
 			}
 			arrivals = append(arrivals, a)
 		}
+		chain.NameArrivals(server, arrivals)
 		chain.CheckArrivals(server, arrivals)
 		for i, a := range arrivals {
 			if a.Good != (damages[i%len(damages)] == nil) || a.Good && a.Share.SignedHeader != batches[i].SignedHeader {
@@ -73,6 +74,10 @@ func BenchmarkArrivals(b *testing.B) {
 			seal.MAC((*[32]byte)(&a.Key), a.Share.Fingerprint[:], a.Share.Signature[:])
 		}
 	})
-	loop(b, "sixteen side by side", func() { chain.CheckArrivals(3, arrivals) })
-	loop(b, "one", func() { chain.CheckArrivals(3, arrivals[:1]) })
+	check := func(arrivals []chain.Arrival) {
+		chain.NameArrivals(3, arrivals)
+		chain.CheckArrivals(3, arrivals)
+	}
+	loop(b, "sixteen side by side", func() { check(arrivals) })
+	loop(b, "one", func() { check(arrivals[:1]) })
 }

@@ -31,6 +31,10 @@ type Ballot struct {
 
 	// wasChecked says that an offer of the record has passed R8's checks here. Only then is the vote echoed.
 	wasChecked bool
+	// mayBeInRun says that its offer had a place in a roll, and that no second copy has come.
+	mayBeInRun bool
+	// isRepeat says that it was made only to tell the peers of a stored batch that is offered again (R46).
+	isRepeat bool
 	// Echo belongs to package voting.
 	Echo  Echo
 	offer *waitingOffer
@@ -92,6 +96,9 @@ func (b *Ballot) IsStored() bool {
 
 // IsKnownAsMarked reports whether the record was known to be of a marked epoch when the ballot was made.
 func (b *Ballot) IsKnownAsMarked() bool { return b.isKnownAsMarked }
+
+// IsRepeat reports whether the record is to be echoed by its name when it is said to be stored.
+func (b *Ballot) IsRepeat() bool { return b.isRepeat }
 
 func (b *Ballot) isVote() bool { return b.origin != unvoted }
 

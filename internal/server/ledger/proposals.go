@@ -23,6 +23,10 @@ type Proposal struct {
 	IsNewVote bool
 	// IsOverdue means that its echoes have probably come and gone, so the peers should be asked at once.
 	IsOverdue bool
+	// IsSecondCopy means that the ballot had an offer already, and needs only to be echoed by its name (R46).
+	IsSecondCopy bool
+	// Place is that of its offer.
+	Place agree.Place
 	// synced, unless it is nil, is closed once the vote is synced.
 	synced chan struct{}
 }

@@ -28,6 +28,7 @@ func (s *StreamState) propose(e *EpochState, offer *Offer, isWithheld bool, burs
 	b := s.ballotNamed(&offer.Vote.Name)
 	if b != nil && b.offer != nil {
 		s.addAnswer(b.offer, answer)
+		s.noteSecondCopy(b, offer)
 		return Outcome{Epoch: e}, nil
 	}
 	if !s.hasRoomToWait(offer) {
@@ -59,8 +60,21 @@ func (s *StreamState) propose(e *EpochState, offer *Offer, isWithheld bool, burs
 	// Peers that have long had the record will not echo it again.
 	isOverdue := !isNew || offer.Answer.Priority == wire.Backfill
 	proposal := Proposal{Ballot: b, IsNewVote: isNew && b.isVote(), IsOverdue: isOverdue}
+	if !isOverdue {
+		proposal.Place = offer.Place
+	}
+	b.mayBeInRun = proposal.Place != agree.Place{}
 	s.ledger.proposals.add(proposal, offer.Answer.Priority == wire.Urgent)
 	return Outcome{Epoch: e, IsFirstCopy: isNew}, nil
+}
+
+// noteSecondCopy has a waiting ballot echoed once more, by its name. The relay that brought the first copy
+// may have kept the peers from checking the run in which that was echoed (R46).
+func (s *StreamState) noteSecondCopy(b *Ballot, offer *Offer) {
+	if b.mayBeInRun {
+		b.mayBeInRun = false
+		s.ledger.proposals.add(Proposal{Ballot: b, IsSecondCopy: true}, offer.Answer.Priority == wire.Urgent)
+	}
 }
 
 // hasOrAwaitsCheckpoint reports whether a batch could be stored if it were agreed.

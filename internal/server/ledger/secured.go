@@ -64,6 +64,10 @@ func (s *StreamState) owe(b *Ballot, e *EpochState, from writer, answer *commit.
 // memory says that it is secured, the peers are asked. The error may be a *Crowded.
 func (s *StreamState) answerRepeat(e *EpochState, offer *Offer, burst *Burst) error {
 	answer := offer.Answer
+	if answer.NeedsSecuring && !offer.Vote.IsForCheckpoint() {
+		// The relay that brought the first copy may have kept a peer from hearing of it (R46).
+		s.ledger.syncing.add(&Ballot{vote: offer.Vote, stream: s, origin: unvoted, isRepeat: true}, e.lastGroup)
+	}
 	if e.secured.has(offer.Vote.Position.Index) {
 		answer.NeedsSecuring = false
 	}

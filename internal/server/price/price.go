@@ -133,8 +133,8 @@ func OfStatement(lives int) budget.Work { return SharedLookUp * budget.Work(max(
 // OfShare returns what it costs to check and answer a share with so many bytes of data.
 func OfShare(size int) budget.Work { return shareOffer + budget.Work(size/2) }
 
-// OfUnread returns what it costs to receive a request of this size, and refuse it without a look.
-func OfUnread(size int) budget.Work { return budget.Work(size / 4) }
+// OfUnread returns what it costs to receive a request of this size, name it, and refuse it without a check.
+func OfUnread(size int) budget.Work { return budget.Work(size / 2) }
 
 // Deposit returns what a carrier pays for a frame before any of it is read. For shares
 // that is less than their price, since they have not been counted.

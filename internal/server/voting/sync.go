@@ -138,7 +138,7 @@ func (v *Voter) echoAndCount(s *syncer) {
 	names := make([]chain.Hash, 0, len(s.proposals))
 	s.tallied = s.tallied[:0]
 	for _, p := range s.proposals {
-		if p.Ballot.IsWaiting() && p.Ballot.IsVoted() {
+		if !p.IsSecondCopy && p.Ballot.IsWaiting() && p.Ballot.IsVoted() {
 			names = append(names, p.Ballot.Vote().Name)
 			s.tallied = append(s.tallied, p.Ballot)
 		}
