@@ -13,20 +13,26 @@ import (
 
 // securedAnswers are receipts that wait only for a signature.
 type securedAnswers struct {
-	wake chan struct{}
+	wake   chan struct{}
+	shards [maxShards]securedShard
+}
 
+type securedShard struct {
 	mu    sync.Mutex
 	lists []*answerList
+	taken []*answerList // only the goroutine that signs uses these
+	_     [128]byte     // keeps the next shard out of this one's cache lines
 }
 
 // SignSoon has a receipt signed and sent for a record that is durable and secured (R41). It never waits, and
 // the receipt waits for no disk.
 func (c *Committer) SignSoon(answer *Answer) {
-	secured, to := &c.secured, answer.To
+	to := answer.To
+	secured := &c.secured.shards[to.shard]
 	secured.mu.Lock()
 	defer secured.mu.Unlock()
 	if len(secured.lists) == 0 {
-		secured.wake <- struct{}{} // the last element was taken before the lists were
+		signal(c.secured.wake)
 	}
 	if to.secured == nil || len(to.secured.hashes) == chain.MaxCommit {
 		to.secured = appendList(&secured.lists, to)
@@ -34,16 +40,15 @@ func (c *Committer) SignSoon(answer *Answer) {
 	to.secured.addReceipt(answer)
 }
 
-// take returns the lists, in exchange for some that have been emptied.
-func (a *securedAnswers) take(emptied []*answerList) []*answerList {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	taken := a.lists
-	a.lists = emptied[:0]
-	for _, list := range taken {
+// take returns the lists. Those that it returned last time must have been emptied.
+func (s *securedShard) take() []*answerList {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lists, s.taken = s.taken[:0], s.lists
+	for _, list := range s.taken {
 		list.to.secured = nil
 	}
-	return taken
+	return s.taken
 }
 
 // signSecured signs what SignSoon is given, until ctx ends.
@@ -57,7 +62,13 @@ func (c *Committer) signSecured(ctx context.Context) {
 		case <-c.secured.wake:
 		}
 		began := time.Now()
-		lists = c.secured.take(lists)
+		lists = lists[:0]
+		for i := range c.secured.shards {
+			lists = append(lists, c.secured.shards[i].take()...)
+		}
+		if len(lists) == 0 {
+			continue
+		}
 		signer.signAndAnswer(lists, uint8(c.lastLoad.Load()), 0)
 		for _, list := range lists {
 			list.empty()

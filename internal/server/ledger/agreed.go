@@ -15,8 +15,8 @@ import (
 
 // This file stores what is agreed, has what is secured signed for, and puts off what is neither in time.
 //
-// One goroutine does that for all streams, and so may wait for none of them. A decision that
-// cannot be carried out at once goes to a goroutine of its stream's own, with all that follow it.
+// One goroutine does that for all streams, or a few if there is much to do. So it may wait for none of them. A decision
+// that cannot be carried out at once goes to a goroutine of its stream's own, with all that follow it.
 
 // A decision is what has become of a ballot's offer.
 type decision struct {
@@ -95,6 +95,7 @@ func (l *Ledger) RunStoring(ctx context.Context) {
 	var patient sync.WaitGroup
 	defer patient.Wait()
 	var taken []decision
+	var parts [maxStoringWorkers][]decision
 	for {
 		select {
 		case <-ctx.Done():
@@ -105,21 +106,53 @@ func (l *Ledger) RunStoring(ctx context.Context) {
 		taken, l.decisions.pending = l.decisions.pending, taken[:0]
 		l.decisions.mu.Unlock()
 
-		for part := range slices.Chunk(taken, storedAtOnce) {
-			now := l.newStoring()
-			for some := range slices.Chunk(part, warmedAtOnce) {
-				warm(some)
-				for _, d := range some {
-					s := d.ballot.stream
-					if !s.carryOutAtOnce(d, now) && s.setAside(d) {
-						patient.Go(func() { s.carryOutSetAside(ctx) })
-					}
+		parts := parts[:min(max(len(taken)/decisionsOfWorker, 1), len(parts))]
+		if len(parts) == 1 {
+			l.carryOutAll(ctx, taken, &patient)
+			continue
+		}
+		divideByLane(taken, parts)
+		var workers sync.WaitGroup
+		for _, part := range parts {
+			workers.Go(func() { l.carryOutAll(ctx, part, &patient) })
+		}
+		workers.Wait()
+	}
+}
+
+// divideByLane moves decisions into parts. Those of one stream stay together and in order, since they have one lane.
+func divideByLane(all []decision, parts [][]decision) {
+	for i := range parts {
+		parts[i] = parts[i][:0]
+	}
+	for _, d := range all {
+		part := &parts[int(d.ballot.lane)%len(parts)]
+		*part = append(*part, d)
+	}
+	clear(all)
+}
+
+// carryOutAll carries out some decisions or sets them aside, and clears them.
+func (l *Ledger) carryOutAll(ctx context.Context, all []decision, patient *sync.WaitGroup) {
+	for part := range slices.Chunk(all, storedAtOnce) {
+		now := l.newStoring()
+		for some := range slices.Chunk(part, warmedAtOnce) {
+			warm(some)
+			for _, d := range some {
+				s := d.ballot.stream
+				isDone := s.carryOutAtOnce(d, now)
+				if isDone {
+					continue
+				}
+				mustStart := s.setAside(d)
+				if mustStart {
+					patient.Go(func() { s.carryOutSetAside(ctx) })
 				}
 			}
-			l.backlog.add(-len(part))
 		}
-		clear(taken)
+		l.backlog.add(-len(part))
 	}
+	clear(all)
 }
 
 // warm has the processor load the state for some decisions, which has left its caches since the offers came.
@@ -133,22 +166,26 @@ func warm(some []decision) {
 		hints.epoch.Load()
 		if d.state == agreed {
 			hints.offer.Load()
+			hints.share.Load()
 			hints.slot.Load()
 			prefetch.String(d.ballot.vote.Stream.Host)
 		} else {
-			hints.owed.Load()
+			prefetch.Hint[owedReceipts](hints.offer).Load() // they are its first field
 		}
 	}
 }
 
 func hintsFor(b *Ballot) ballotHints {
 	w := b.offer
-	return ballotHints{
+	hints := ballotHints{
 		offer: prefetch.HintAt(w),
-		owed:  prefetch.HintAt(&w.owed),
 		epoch: prefetch.HintAt(w.epoch),
 		slot:  prefetch.HintAt(w.epoch.fingerprints.slot(b.vote.Position.Index)),
 	}
+	if len(w.data) > 0 {
+		hints.share = prefetch.Hint[[warmedShare]byte](prefetch.HintAt(&w.data[0]))
+	}
+	return hints
 }
 
 // carryOutAtOnce reports false, and has done nothing, if it would have to wait.

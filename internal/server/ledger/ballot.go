@@ -22,6 +22,7 @@ type Ballot struct {
 	vote   agree.Vote
 	stream *StreamState
 	origin origin
+	lane   uint8 // is that of its stream when it was made
 	// isLoaded says that it was in the file at the start. A crash may have kept it from being synced, so it is written again.
 	isLoaded bool
 	// isKnownAsMarked only saves reads of the disk, at the next start and at the peers.
@@ -53,7 +54,7 @@ type Ballot struct {
 // ballotHints say where the memory is that a decision about a ballot's first offer will need. They never change.
 type ballotHints struct {
 	offer prefetch.Hint[waitingOffer]
-	owed  prefetch.Hint[owedReceipts]
+	share prefetch.Hint[[warmedShare]byte]
 	epoch prefetch.Hint[EpochState]
 	slot  prefetch.Hint[knownBatch]
 }
@@ -133,6 +134,7 @@ func (s *StreamState) countBallots(isCounted func(*Ballot) bool) (count int) {
 
 func (s *StreamState) addBallot(b *Ballot) {
 	b.stream = s
+	b.lane = uint8(s.lane)
 	if s.ballots == nil {
 		s.ballots = s.firstBallots[:0]
 	}

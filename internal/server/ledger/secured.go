@@ -181,10 +181,14 @@ func (s *indexSet) add(index uint32) {
 
 // syncingBallots are those whose records are on their way to the disk.
 type syncingBallots struct {
-	wake chan struct{} // has an element if there are any, unless AwaitStored is seeing to them
+	wake   chan struct{} // has an element if a lane that was empty has got one
+	ofLane [lanes]syncingLane
+}
 
+type syncingLane struct {
 	mu      sync.Mutex
 	ballots []syncingBallot
+	_       [128]byte // keeps the next lane out of this one's cache lines
 }
 
 type syncingBallot struct {
@@ -195,45 +199,65 @@ type syncingBallot struct {
 // add takes a ballot whose record, and its checkpoint, are durable with the given commit.
 func (s *syncingBallots) add(b *Ballot, group uint64) {
 	b.storedIn.Store(group + 1)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.ballots) == 0 {
+	lane := &s.ofLane[b.lane]
+	lane.mu.Lock()
+	defer lane.mu.Unlock()
+	if len(lane.ballots) == 0 {
 		signal(s.wake)
 	}
-	s.ballots = append(s.ballots, syncingBallot{ballot: b, group: group})
+	lane.ballots = append(lane.ballots, syncingBallot{ballot: b, group: group})
 }
 
-// AwaitStored appends the ballots whose records have been synced since the last call, and waits if there are none.
-// Only one goroutine may call it.
-func (l *Ledger) AwaitStored(ctx context.Context, stored []*Ballot) ([]*Ballot, error) {
-	s := &l.syncing
-	select {
-	case <-s.wake:
-	case <-ctx.Done():
-		return nil, ctx.Err()
+// nextGroup returns the earliest commit that the first ballot of any lane waits for.
+func (s *syncingBallots) nextGroup() (group uint64, isAny bool) {
+	for i := range s.ofLane {
+		lane := &s.ofLane[i]
+		lane.mu.Lock()
+		if len(lane.ballots) > 0 && (!isAny || lane.ballots[0].group < group) {
+			group = lane.ballots[0].group
+			isAny = true
+		}
+		lane.mu.Unlock()
 	}
-	s.mu.Lock()
-	oldest := s.ballots[0].group
-	s.mu.Unlock()
-	if err := l.committer.AwaitDurable(oldest); err != nil {
-		return nil, err
-	}
+	return group, isAny
+}
 
-	lastDurable := l.committer.LastDurable()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	left := s.ballots[:0]
-	for _, next := range s.ballots {
+// takeDurable appends the ballots of the commits up to one.
+func (l *syncingLane) takeDurable(stored []*Ballot, lastDurable uint64) []*Ballot {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	left := l.ballots[:0]
+	for _, next := range l.ballots {
 		if next.group <= lastDurable {
 			stored = append(stored, next.ballot)
 		} else {
 			left = append(left, next)
 		}
 	}
-	clear(s.ballots[len(left):])
-	s.ballots = left
-	if len(left) > 0 {
-		signal(s.wake)
+	clear(l.ballots[len(left):])
+	l.ballots = left
+	return stored
+}
+
+// AwaitStored appends the ballots whose records have been synced since the last call, and waits if there are none.
+// Only one goroutine may call it.
+func (l *Ledger) AwaitStored(ctx context.Context, stored []*Ballot) ([]*Ballot, error) {
+	s := &l.syncing
+	next, isAny := s.nextGroup()
+	for !isAny {
+		select {
+		case <-s.wake:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		next, isAny = s.nextGroup()
+	}
+	if err := l.committer.AwaitDurable(next); err != nil {
+		return nil, err
+	}
+	lastDurable := l.committer.LastDurable()
+	for i := range s.ofLane {
+		stored = s.ofLane[i].takeDurable(stored, lastDurable)
 	}
 	return stored, nil
 }

@@ -66,6 +66,12 @@ const (
 	// So many decisions share one look at the clock and the disk, and so many wait for memory side by side.
 	storedAtOnce = 512
 	warmedAtOnce = 8
+	warmedShare  = 256
+	// Decisions are carried out side by side once each worker would have so many.
+	decisionsOfWorker = 1024
+	maxStoringWorkers = 4
+	// With so much room left in the backlog of logs, no burst of offers can overshoot it.
+	ampleBacklog = 256 << 20
 )
 
 // What stays in memory.

@@ -23,6 +23,8 @@ var (
 // A waitingOffer is a record that is not agreed yet. Only its ballot points to it, under the stream's lock,
 // so its memory is used again at once.
 type waitingOffer struct {
+	owed owedReceipts // is the room for its ballot's, once the record is stored
+
 	box    *box   // that it lies in, or nil
 	data   []byte // in which the share is
 	record store.Record
@@ -36,8 +38,6 @@ type waitingOffer struct {
 
 	carrier *budget.Account
 	writer  writer
-
-	owed owedReceipts // is the room for its ballot's, once the record is stored
 }
 
 // A writer is the host that has signed an offer.
