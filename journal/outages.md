@@ -16,7 +16,7 @@ A second loop added to it. Repair's goroutine took any two seconds without a tur
 
 ## The rules
 
-R45 in [the protocol](../docs/protocol/relays.md) has the host's rule, and `internal/host/outbound/outage.go` is its code.
+A host hung up on a call in vain, and excused its relays for twice the outage, up to four minutes. [A later rule](judging-relays.md) has replaced that.
 
 For the server, a pause is now a gap of two seconds in which *no* goroutine ran. Each burst of offers shows that one does. We did not use the process's processor time instead: it also grows in the moment after a real pause.
 

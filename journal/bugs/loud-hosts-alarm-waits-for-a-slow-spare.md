@@ -1,19 +1,14 @@
 # A loud host's alarm waits for a slow spare
 
-Open.
+Fixed.
 
-**Kind.** Writes can stop.
+**How it showed.** In the model of a host's routes, honest saves took 140 ms. A hostile main relay held an alarm behind two large batches for 2.7 s. That broke promise 55.
 
-**Effect.** While honest saves take over 120 ms, a hostile main relay can hold a flushed entry for some seconds, if its host has over 16 KiB unsaved.
+**Cause.** A slow spare gets one offer, and then rests. An alarm with over 16 KiB before it ended only one such rest.
 
-**Breaks.** 55.
+**Fix.** Such an alarm now goes at once too. To exempt all of them would send most of the loudest hosts' batches twice, [over links that are full already](../declined-hedges.md).
+So one that follows another within ten seconds goes once the main relay has taken one and a half times as long as the spare does. No spare may decline either kind.
 
-**Shown by.** `TestAHostileRelayCannotHoldALoudHostsAlarmBackWhileTheSpareIsSlow`.
-
-**How it showed.** In the model of a host's routes, honest saves took 140 ms. An alarm behind two batches waited for 2.7 s.
-
-**Cause.** A slow spare gets one offer, and then rests. An alarm ended only one such rest. An alarm with little before it is now exempt.
-
-**What is left to try.** To exempt all alarms would send most of the loudest hosts' batches twice, over links that are full already. [The journal](../declined-hedges.md) has the price of each choice.
+**Test.** `TestAHostileRelayCannotHoldALoudHostsAlarmBackWhileTheSpareIsSlow` and `TestAHostileRelayCannotHoldBackTheAlarmsOfAHostThatFlushesOften`.
 
 **Found by** a search for the bytes that flushes put on a full link.

@@ -1,24 +1,15 @@
 # A host takes its own slow link for hostile relays
 
-Open.
+Fixed.
 
-**Kind.** Writes can stop.
+**How it showed.** In the model of a host's routes, its link carried four fifths of what it wrote, and all relays were honest. It went direct, which takes two and a half times the bytes, and stayed so.
+In twelve minutes it saved 39% of what the link could carry. That broke promise 40.
 
-**Effect.** A host whose own link is too slow takes that for hostile relays, and may go direct, which takes more bytes still.
+**Cause.** A host judged a route only by the time to its receipts.
 
-**Breaks.** 40.
+**Fix.** It [compares the direct route's pace with that of its relays](../judging-relays.md), and returns if that is clearly lower (R45). It now saves 95% of what the link carries.
 
-**Shown by.** `TestAHostWhoseOwnLinkIsTooSlowStaysWithItsRelays`.
+**What remains.** It still tries other relays, goes direct once, and calls the servers about every two minutes. The first test demanded that it open no route at all. No host can do that and also escape hostile relays
+which play such a link, since the two answer alike until it calls. So that test now judges what is saved, over five times as long.
 
-**How it showed.** In the model of a host's routes, its link carried four fifths of what it wrote, and all relays were honest. In three minutes it opened 18 routes and sent 279 batches directly, each of which takes two and a half times the bytes.
-
-**Cause.** A host judges a route only by the time to its receipts.
-
-**What is left to try.** It could look at whether its sockets drain. But a hostile relay can read slowly, so that alone must not keep a host from the servers. That has not been tried.
-To stay with relays that are no slower than the direct call [was tried, and did not help](../outages.md#a-hosts-own-link).
-
-**Test.** `TestAHostWhoseOwnLinkIsTooSlowStaysWithItsRelays` in `internal/host/outbound` is expected to fail.
-
-**Found by** someone whom this entry did not record when it was written.
-
-**In detail.** A host whose own link is too slow for what it writes takes that for hostile relays. It tries further ones, and may go direct, which takes more bytes still. It returns when a relay is no slower. (`TestAHostWhoseOwnLinkIsTooSlowStaysWithItsRelays`)
+**Test.** `TestAHostWhoseOwnLinkIsTooSlowStaysWithItsRelays` and `TestAHostCannotTellItsOwnSlowLinkFromHostileRelaysWithoutACall`.

@@ -1,13 +1,14 @@
 # Relays that all save a little hold a batch for minutes
 
-Open.
+Fixed.
 
-**Kind.** Writes can stop.
+**How it showed.** In the model, forty relays that saved at a third of the host's pace held a batch for 112 s. By the rules, about four minutes were possible.
 
-**Effect.** If all relays save a host's stream more slowly than it writes, a batch can wait for about four minutes before the host calls the servers.
+**Cause.** Each save put the stall off by one more spread, and a batch could wait for two such times.
 
-**Shown by.** `TestRelaysThatAllSaveALittleCannotHoldABatchForMinutes`.
+**Fix.** A host now also goes by its oldest batch's wait, and calls the servers before that has grown by 66 s (R45).
 
-**Cause.** Each save puts the stall off by one more spread, and a batch may wait for two such times. In the model, forty relays that saved at a third of the host's pace held one for 112 s.
+**What remains.** Relays can first [play an outage](hung-relays-stop-a-running-host.md) of up to 66 s, and then servers that are slow on their return. So the worst wait is 132 s.
+[Without that allowance](../judging-relays.md), a third to two thirds of an honest fleet went direct after an outage of 30 or 50 s.
 
-**Why it is no limit.** Such relays look like overloaded servers, so [some wait is needed](hung-relays-stop-a-running-host.md). But that argument asks for one spread, and not for four.
+**Test.** `TestRelaysThatAllSaveALittleCannotHoldABatchForMinutes` and `TestRelaysCannotAddOneWaitToAnother`.

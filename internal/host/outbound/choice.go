@@ -45,8 +45,7 @@ type choice struct {
 	dialAt    time.Time
 	improveAt time.Time
 
-	calledServersAt time.Time     // when the direct route was last opened as a standby
-	relaysQueue     time.Duration // how long the last save by a relay took, if it was offered since
+	relaysQueue time.Duration // how long the last save by a relay took, if it was offered since
 }
 
 // distrust sends a route's relay to the back of the order for some minutes.
@@ -181,12 +180,14 @@ func (o *Outbox) reviewRoutes(now time.Time) {
 	}
 	hasRelays := len(o.choice.relays) > 0
 	if hasRelays {
+		o.reviewSpell(now)
 		o.endDroppingRoutes(now)
 		o.reviewProgress(now)
 		o.improveSpare(now)
 		o.tryAThirdRelay(now)
 	}
 	o.reviewStandby(now)
+	o.reviewTurn(now)
 
 	if o.main == nil && o.spare != nil {
 		o.changeOver(now)
@@ -264,6 +265,9 @@ func (o *Outbox) prefersSpare(now time.Time) bool {
 	if o.main == nil {
 		return true
 	}
+	if o.hosts[0].oldestWait(now) > behindAfter {
+		return false // a changeover would send all that is open again
+	}
 	return o.spare.rank < o.main.rank && !o.choice.isTroubled(o.spare.Relay, now)
 }
 
@@ -316,7 +320,9 @@ func (o *Outbox) endDroppingRoutes(now time.Time) {
 		if r.IsDirect() || owed == nil || !owed.isSaved() {
 			continue
 		}
-		isOverdue := o.hasCome(owed.savedAt.Add(stalledAfter), now)
+		// Where each save takes many seconds, honest routes differ by as much.
+		timeToFollow := min(max(stalledAfter, owed.saveTook), longestTrial)
+		isOverdue := o.hasCome(owed.savedAt.Add(timeToFollow), now)
 		if isOverdue && (!o.IsDirect() || o.canAffordARelay(now)) {
 			o.Ended(r, now)
 		}

@@ -3,8 +3,6 @@ package outbound
 import (
 	"testing"
 	"time"
-
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 )
 
 // withAQueue returns a network whose servers' links have a queue, which every relay sees. A hostile r0 saves nothing.
@@ -102,8 +100,33 @@ func TestAHostileRelayCannotHoldAnAlarmBackWhileTheSpareIsSlow(t *testing.T) {
 
 // R32.
 func TestAHostileRelayCannotHoldALoudHostsAlarmBackWhileTheSpareIsSlow(t *testing.T) {
-	n := alarmByASlowSpare(t, 32<<10)
-	knownbug.Expect(t, "a hostile relay can hold a loud host's alarm for seconds while honest saves are slow", func(t testing.TB) {
-		n.checkWaits(t, aLittleSlow)
-	})
+	alarmByASlowSpare(t, 32<<10).expectNoWaitOver(aLittleSlow)
+}
+
+// flushOften has a loud host write for some time, and flush every fourth batch.
+func (n *network) flushOften(d time.Duration) {
+	for i := range d / linger {
+		it := n.newBatch(0, 16<<10)
+		it.Urgent = i%4 == 3
+		n.spool(it, nil)
+		n.run(linger)
+	}
+}
+
+// R32. Such a host's alarms wait until the main relay is clearly late, and then go by the spare in two rounds of hedges.
+func TestAHostileRelayCannotHoldBackTheAlarmsOfAHostThatFlushesOften(t *testing.T) {
+	t.Parallel()
+	for name, hostile := range map[string]time.Duration{"silent": never, "giving up": givesUp, "late": 2 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 2)
+			n.setTimes(map[string]time.Duration{"r0": aLittleSlow, "r1": aLittleSlow})
+			n.flushOften(16 * time.Second)
+			if n.offered["r1"] > n.made/3 {
+				t.Errorf("with honest relays, the batches went by %v", n.offered)
+			}
+			n.setTimes(map[string]time.Duration{"r0": hostile, "r1": aLittleSlow})
+			n.flushOften(16 * time.Second)
+			n.expectNoWaitOver(clearlyLongerThan(aLittleSlow) + 2*aLittleSlow)
+		})
+	}
 }

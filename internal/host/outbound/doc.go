@@ -16,7 +16,9 @@
 //	Denied, OverAllowance      answers.go  four servers stop a host, or slow it
 //	Held, Resent               margin.go   a saved item is kept until all ten have it (R31)
 //	RelaysListed, Ended        choice.go   routes are opened, swapped and given up
-//	FallBack                   stall.go    a host that has stalled goes direct, and returns
+//	                           stall.go    a host that has stalled tries other relays,
+//	FallBack                   call.go     calls the servers to see whether those are at fault (R45),
+//	                           direct.go   goes direct, and returns
 //
 // An event returns what its own caller needs. Review follows each event, and also runs at the
 // time that it last asked for. It does what has come due, and returns the effects on others.

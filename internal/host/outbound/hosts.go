@@ -16,11 +16,11 @@ type hostQueue struct {
 	released  int     // how many of those may be offered
 
 	unsettledBytes int64 // by their costs
+	settledBytes   int64 // likewise, in this run
 
 	erasedThrough uint32 // the host's disk has no checkpoint key of this epoch or an earlier one
 	resumedAfter  uint32 // the last epoch that an earlier run wrote
 	byBothBelow   uint64 // items with a lower serial go by both routes at once
-	hurriedBelow  uint64 // and those with a lower serial than this do so even if the spare is slow
 	pace          Pace
 	stopped       bool
 
@@ -28,6 +28,7 @@ type hostQueue struct {
 	overAllowance [disperse.Servers]time.Time // until when each server's word stands
 	lastWord      [disperse.Servers]int64     // the time that it signed in that word
 
+	alarms    alarms
 	proving   proving
 	headStart headStart
 	margin    margin
@@ -44,6 +45,14 @@ type Pace struct {
 
 // nextToRelease returns the serial of the first item that may not be offered yet.
 func (h *hostQueue) nextToRelease() uint64 { return h.settled + uint64(h.released) }
+
+// oldestWait returns how long the oldest item that is not settled has waited.
+func (h *hostQueue) oldestWait(now time.Time) time.Duration {
+	if len(h.unsettled) == 0 {
+		return 0
+	}
+	return now.Sub(h.unsettled[0].Made)
+}
 
 // Resumed is the first event of a host. Earlier runs wrote the epochs up to lastEpoch,
 // and their keys are erased. What they left unsaved follows as Spooled.
@@ -62,6 +71,7 @@ func (o *Outbox) Spooled(it *Item, shares *chain.Batch, pace Pace, now time.Time
 		o.cached += it.SharesSize()
 	}
 	it.serial = h.settled + uint64(len(h.unsettled))
+	it.settledBefore = h.settledBytes
 	h.unsettled = append(h.unsettled, it)
 	h.unsettledBytes += it.Cost
 	o.release(h, now)
@@ -114,11 +124,8 @@ func (o *Outbox) release(h *hostQueue, now time.Time) {
 		if goesByBothRoutes(it) {
 			h.byBothBelow = h.nextToRelease()
 		}
-		if it.Urgent && h.unsettledBytes <= mostBytesHurried {
-			h.hurriedBelow = h.nextToRelease()
-		}
-		if it.Urgent && o.spare != nil {
-			o.spare.restUntil = now // or the main relay could keep an alarm for that long (R32)
+		if it.Urgent {
+			o.noteAlarm(h, now)
 		}
 	}
 	if wasIdle {
@@ -148,7 +155,8 @@ func (o *Outbox) settleInOrder(h *hostQueue, now time.Time) {
 	h.released -= ready
 	h.pace.Backlog -= cost
 	h.unsettledBytes -= cost
-	o.progress.add(h, cost, now)
+	h.settledBytes += cost
+	o.noteSettled(h, cost, now)
 	if h.released < len(h.unsettled) {
 		o.release(h, now)
 	}

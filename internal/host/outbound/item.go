@@ -50,15 +50,18 @@ type Item struct {
 	serial uint64       // its place among its host's items of this run, from 0
 	shares *chain.Batch // nil if they have to be made again from the spool
 
+	settledBefore int64 // the bytes that its host had settled when it was spooled
+
 	firstOfferedAt time.Time // in this run; zero until then
 	hasReceipts    bool      // it waits for words, and is not offered meanwhile (R36)
 	proof          *proof    // nil unless its receipts have not sufficed
 
 	keepsReceipts bool
 	receipts      []quorum.Receipt
-	savedAt       time.Time // zero until it is saved
-	finished      bool      // it needs no more receipts: it is saved or cut, or its host has stopped
-	firstAnswer   answer    // of the two routes that it went by
+	savedAt       time.Time     // zero until it is saved
+	saveTook      time.Duration // by the route that brought its first receipts
+	finished      bool          // it needs no more receipts: it is saved or cut, or its host has stopped
+	firstAnswer   answer        // of the two routes that it went by
 
 	refusedAsRival disperse.Set // by servers that the host has called directly (R7)
 

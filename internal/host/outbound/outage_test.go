@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 )
 
 // R32. Every host's turn to call the servers comes during the outage. The servers are slow
@@ -73,7 +71,7 @@ func TestHostileRelaysCannotDrawOutAnOutageBeyondTheStatedTime(t *testing.T) {
 
 				// One call shows that the outage is over, and slow servers need some before it.
 				calls := 1 + save/longestTrial
-				forACall := longestExcuse + furtherRelayTrial + n.box.fleetSpread() + save
+				forACall := n.box.round() + 2*save
 				for !n.box.IsDirect() {
 					if n.now.Sub(back) > (calls+1)*forACall+time.Second {
 						t.Fatalf("it has not gone direct %v after the outage", n.now.Sub(back))
@@ -103,11 +101,39 @@ func TestAHostLeavesRelaysThatSaveNothingSoonAfterAnOutage(t *testing.T) {
 		n.writeOne(false)
 		n.run(time.Second)
 	}
-	knownbug.Expect(t, "after an outage, relays that save nothing keep a host for minutes", func(t testing.TB) {
-		if !n.box.IsDirect() {
-			t.Error("a minute after the outage, the host is still with relays that save nothing")
+	n.expectMain(direct)
+	n.expectNoWaitOver(outage + 2*n.box.round())
+}
+
+// R45. After an outage all relays save a little: one batch now and then, or a part of what the host writes.
+func TestRelaysCannotHoldAHostAfterAnOutageBySavingALittle(t *testing.T) {
+	t.Parallel()
+	const outage = 200 * time.Second
+	for _, relays := range []int{2, 40} {
+		for _, pace := range []float64{0.01, 0.5, 1} {
+			t.Run(fmt.Sprint(relays, " ", pace), func(t *testing.T) {
+				t.Parallel()
+				n := newNetwork(t, relays)
+				n.box.progress.turn = 1
+				began, back := n.now, n.now.Add(outage)
+				n.takes = func(route string, it *Item) time.Duration {
+					due := back
+					if route != direct {
+						due = back.Add(time.Duration(float64(it.Made.Sub(began)) / pace))
+					}
+					return max(due.Sub(n.now), 0) + quick
+				}
+				n.write(outage)
+				// The wait grows, and the pardon shrinks, until they are longestRound apart.
+				drift := 1 - pace + 1.0/pardonShrinksOneIn
+				n.write(time.Duration(float64(longestRound)/drift) + 10*time.Second)
+				n.expectNoWaitOver(outage + longestRound)
+				if wait := n.box.hosts[0].oldestWait(n.now); wait > goodTime {
+					t.Errorf("it is still %v behind", wait)
+				}
+			})
 		}
-	})
+	}
 }
 
 func TestAHostThatIsAboutToGiveUpExcusesNoRelay(t *testing.T) {

@@ -26,8 +26,6 @@ type Route struct {
 	isClosed    bool
 	givenUp     *Item // an offer that it has given up, and has not saved since
 
-	strandedBelow uint64 // of the direct route: the serial after the backlog that the relays left it
-
 	// Of a relay, while the host goes direct: see canAffordARelay.
 	triedSince    time.Time
 	settledBefore uint64

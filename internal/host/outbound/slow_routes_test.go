@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 )
 
 // R32. The host's two relays keep every batch for just too short a time to stall it. All other routes are quick.
@@ -38,37 +36,54 @@ func TestAHostileRelayCannotDrawOutALongOverload(t *testing.T) {
 	n.checkWaits(t, HedgeAfter+quick)
 }
 
-// R32. All routes are honest, and share the host's own link, which carries four fifths of what the host writes.
-// The direct route takes ten shares for each batch, of a quarter of its size each.
-func TestAHostWhoseOwnLinkIsTooSlowStaysWithItsRelays(t *testing.T) {
-	t.Parallel()
+// behindASlowLink returns a network whose relays share a link that carries four fifths of what the host writes.
+// If that is the host's own, the direct route takes ten shares of it for each batch, of a quarter of its size each.
+// Otherwise hostile relays only play such a link.
+func behindASlowLink(t *testing.T, isOwnLink bool) *network {
 	const byRelay = linger * 5 / 4
 	n := newNetwork(t, 4)
 	var queue time.Duration
 	queuedAt := n.now
-	isCarried := map[string]map[*Item]bool{}
-	n.takes = func(route string, it *Item) time.Duration {
-		queue = max(queue-n.now.Sub(queuedAt), 0)
-		queuedAt = n.now
-		if isCarried[route] == nil {
-			isCarried[route] = map[*Item]bool{}
+	n.takes = func(route string, _ *Item) time.Duration {
+		if route == direct && !isOwnLink {
+			return quick
 		}
-		// A challenge names an item that was offered before, and takes next to no room.
-		if !isCarried[route][it] {
-			isCarried[route][it] = true
-			queue += byRelay
-			if route == direct {
-				queue += byRelay * 3 / 2
-			}
+		queue = max(queue-n.now.Sub(queuedAt), 0) + byRelay
+		queuedAt = n.now
+		if route == direct {
+			queue += byRelay * 3 / 2
 		}
 		return queue + quick
 	}
-	n.write(3 * time.Minute)
-	knownbug.Expect(t, "a host takes its own slow link for hostile relays", func(t testing.TB) {
-		if len(n.opened) > 2 {
-			t.Errorf("it has opened %d routes, and its batches went by %v", len(n.opened), n.offered)
+	return n
+}
+
+// R45.
+func TestAHostWhoseOwnLinkIsTooSlowStaysWithItsRelays(t *testing.T) {
+	t.Parallel()
+	n := behindASlowLink(t, true)
+	n.write(15 * time.Minute)
+	linkCarries := n.made * 4 / 5
+	saved := int(n.box.hosts[0].settled)
+	if saved < linkCarries*19/20 || n.offered[direct] > saved/50 || n.box.IsDirect() {
+		t.Errorf("it has saved %d batches where the link carries %d, and they went by %v", saved, linkCarries, n.offered)
+	}
+}
+
+// R45. The two histories are the same until the host calls the servers. To escape the second, it has to call in the first too.
+func TestAHostCannotTellItsOwnSlowLinkFromHostileRelaysWithoutACall(t *testing.T) {
+	t.Parallel()
+	own, played := behindASlowLink(t, true), behindASlowLink(t, false)
+	for !slices.ContainsFunc(played.opened, (*Route).IsDirect) {
+		own.write(linger)
+		played.write(linger)
+		if len(own.opened) != len(played.opened) {
+			t.Fatal("the two histories can now be told apart")
 		}
-	})
+		played.expectNoWaitOver(longestRound)
+	}
+	played.write(15 * time.Minute)
+	played.expectNoWaitOver(longestRound)
 }
 
 // R32. In one history a server is overloaded, and in the other all relays only play that. They answer
@@ -109,7 +124,32 @@ func TestRelaysThatAllSaveALittleCannotHoldABatchForMinutes(t *testing.T) {
 		return max(due.Sub(n.now), quick)
 	}
 	n.write(5 * time.Minute)
-	knownbug.Expect(t, "relays that all save a little can hold a batch for minutes", func(t testing.TB) {
-		n.checkWaits(t, stalledAfter+furtherRelayTrial+longestSpread)
-	})
+	n.expectNoWaitOver(stalledAfter + furtherRelayTrial + longestSpread)
+}
+
+// R45. The relays save just what counts as progress, each time just before the host would call the servers.
+// Their first silence may have been an outage, and they can add one round to that.
+func TestRelaysCannotAddOneWaitToAnother(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 40)
+	n.box.progress.turn = 1
+	n.takes = func(route string, _ *Item) time.Duration {
+		if route == direct {
+			return quick
+		}
+		return time.Hour
+	}
+	for range 10 * time.Minute / linger {
+		n.write(linger)
+		if n.box.Oldest(0) == nil || n.box.turnToCallServers().Sub(n.now) > 2*time.Second {
+			continue
+		}
+		for i, p := range n.pending {
+			if p.offer.Item != nil && p.offer.Item.serial < n.box.progress.awaitedBelow {
+				n.pending[i].due = n.now
+			}
+		}
+	}
+	t.Logf("the longest wait was %v", n.worst)
+	n.expectNoWaitOver(2 * (stalledAfter + furtherRelayTrial + longestSpread))
 }

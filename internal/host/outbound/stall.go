@@ -1,22 +1,13 @@
 package outbound
 
-import (
-	"time"
-
-	"github.com/shardwitness/shardwitness/internal/protocol/trust"
-)
+import "time"
 
 // This file is the second half of R32: what a host does when its saves have stalled. It matters
 // only with relays, and so to an emitter of one host.
 //
 //  1. A host has stalled if it has fallen five seconds further behind, or for long has gained nothing.
-//  2. It then tries other relays, and calls the servers when its turn comes.
-//  3. It goes direct if the servers save an item and the relays still make no progress. After an
-//     outage they get more time: see outage.go.
-//  4. It returns once that backlog is saved and a relay saves an item in good time.
-//
-// The direct route is never preferred for being quicker. On a full link a connection of one's own
-// always is, so a whole fleet would end up on the servers.
+//  2. It then tries other relays.
+//  3. When its turn comes it calls the servers (call.go), and may go direct for a while (direct.go).
 
 // A progress tells whether the routes in use are good enough.
 //
@@ -44,8 +35,9 @@ func (p *progress) restart(h *hostQueue, now time.Time) {
 	}
 }
 
-// add counts items that have just been settled.
-func (p *progress) add(h *hostQueue, cost int64, now time.Time) {
+// noteSettled counts items that have just been settled.
+func (o *Outbox) noteSettled(h *hostQueue, cost int64, now time.Time) {
+	p := &o.progress
 	p.settledBytes += cost
 	allowed := h.pace.AllowedRate
 	fairGain := max(min(p.backlog/fairPart, fairProgress, allowed), 1)
@@ -55,6 +47,10 @@ func (p *progress) add(h *hostQueue, cost int64, now time.Time) {
 	elapsed := max(now.Sub(p.since), time.Second)
 	hadItsAllowance := allowed > 0 && float64(p.settledBytes) >= float64(allowed)*elapsed.Seconds()
 
+	o.pardon.follow(h, now)
+	if hadItsAllowance {
+		o.pardon.grant(h, now)
+	}
 	if h.settled >= p.awaitedBelow || hasGained || hadItsAllowance {
 		p.restart(h, now)
 	}
@@ -64,9 +60,10 @@ func (p *progress) add(h *hostQueue, cost int64, now time.Time) {
 func (o *Outbox) noteRelaysSave(q *request, now time.Time) {
 	o.progress.relaysAnswer = o.progress.relaysAnswer || o.hasStalled(now)
 	// Relays that save only once the servers are called earn no patience by that.
-	if q.since.After(o.choice.calledServersAt) {
+	if q.since.After(o.calls.lastAt) {
 		o.choice.relaysQueue = now.Sub(q.since)
 	}
+	o.calls.roundBegan = now
 	isOldest := q.Item.serial <= o.hosts[0].settled
 	if isOldest && o.standby.route != nil {
 		o.standby.relaysHaveCome = true
@@ -106,10 +103,13 @@ func (o *Outbox) hasStalled(now time.Time) bool {
 	return o.hosts[0].released > 0 && !now.Before(o.stallsAt())
 }
 
-// reviewProgress tries other relays while the host has stalled, and then the direct route.
+// reviewProgress tries other relays while the host has stalled.
 func (o *Outbox) reviewProgress(now time.Time) {
 	if o.hosts[0].released == 0 || !o.hasCome(o.stallsAt(), now) {
 		return
+	}
+	if o.IsDirect() && !o.hasCome(o.spell.judgedFrom, now) {
+		return // the host may yet return to the relay that it has left
 	}
 	p := &o.progress
 	if o.hasCome(p.nextTrialAt, now) {
@@ -118,9 +118,6 @@ func (o *Outbox) reviewProgress(now time.Time) {
 		p.nextTrialAt = now.Add(trial)
 		o.hasCome(p.nextTrialAt, now)
 		o.tryAnotherRelay(now)
-	}
-	if o.hasCome(o.turnToCallServers(), now) {
-		o.callServers(now)
 	}
 }
 
@@ -141,166 +138,4 @@ func (o *Outbox) tryAnotherRelay(now time.Time) {
 	case isOnRelays && !o.main.savedAt.After(p.since):
 		o.Ended(o.main, now)
 	}
-}
-
-// turnToCallServers returns when a host that has stalled opens the direct route.
-//
-// A host cannot tell hostile relays from an outage of the servers, and the servers cannot take a
-// whole fleet's connections at once. The number of relays says how large the fleet is, and so over
-// how long a time its hosts have to spread. But an honest relay welcomes a host whatever the
-// servers do. If none does, the relays are the cause, and waiting for them gains little.
-func (o *Outbox) turnToCallServers() time.Time {
-	spread := o.fleetSpread()
-	if !o.progress.relaysAnswer {
-		spread = min(spread, spreadWithoutRelays)
-	}
-	from := o.stallsAt()
-	if o.excusedUntil().After(from) {
-		from = o.excusedUntil()
-	}
-	return from.Add(furtherRelayTrial + time.Duration(o.progress.turn*float64(spread)))
-}
-
-// fleetSpread returns over how long a time the fleet's calls to the servers have to be spread.
-func (o *Outbox) fleetSpread() time.Duration {
-	return min(time.Duration(len(o.choice.relays))*fallBackSpread, longestSpread)
-}
-
-// A standby is the direct route while it is being tried. It has no place in the comparison of
-// the relays. It carries one offer, to show whether the servers are up, and challenges (R36).
-type standby struct {
-	route           *Route // nil if the direct route is not being tried
-	relaysHaveCome  bool   // since it was opened, a relay has brought receipts for the oldest item
-	hasReachedSeven bool
-	isLastResort    bool // see FallBack
-}
-
-// IsTryingServers reports whether the direct route is a standby.
-func (o *Outbox) IsTryingServers() bool { return o.standby.route != nil }
-
-// FallBack is for a host that is about to give up. It calls the servers without waiting for
-// its turn, and stays with that call.
-func (o *Outbox) FallBack(now time.Time) {
-	o.callServers(now)
-	o.standby.isLastResort = o.IsTryingServers()
-}
-
-// callServers opens the direct route as a standby, unless it is in use, or nothing is waiting.
-func (o *Outbox) callServers(now time.Time) {
-	if len(o.choice.relays) == 0 || o.hosts[0].released == 0 || o.isInUse(trust.Relay{}) {
-		return
-	}
-	r := o.openRoute(trust.Relay{}, now)
-	r.isFallBack = true
-	r.DialSpread = o.fleetSpread()
-	o.standby = standby{route: r}
-	o.choice.calledServersAt = now
-	o.choice.relaysQueue = 0
-}
-
-// reviewStandby gives the direct route up if the relays make progress again, and makes it the
-// main route if they do not although the servers are up.
-//
-// After an outage the servers answer both at about the same time, and the fleet has to stay on its
-// relays. So those get a moment to save the oldest item, and then some seconds to gain on the backlog.
-func (o *Outbox) reviewStandby(now time.Time) {
-	r := o.standby.route
-	if r == nil {
-		return
-	}
-	hasRelays := len(o.choice.relays) > 0
-	hasProgressed := !o.progress.since.Before(o.choice.calledServersAt)
-	grace := relaysGrace
-	if o.standby.relaysHaveCome {
-		grace = stalledAfter
-	}
-	switch {
-	case !hasRelays || o.standby.relaysHaveCome && hasProgressed:
-		o.closeRoute(r, now)
-	case r.savedAt.IsZero() && o.isCallInVain(now):
-		o.endVainCall(now)
-		o.hasCome(o.turnToCallServers(), now)
-	case r.savedAt.IsZero():
-		o.offerOldest(r, now)
-	case now.Before(o.excusedUntil()) && !o.standby.isLastResort:
-		o.closeRoute(r, now)
-		o.hasCome(o.excusedUntil(), now)
-	case o.hasCome(r.savedAt.Add(grace), now):
-		o.goDirect(now)
-	}
-}
-
-// offerOldest offers by a route the first item that needs receipts, unless it has one open.
-func (o *Outbox) offerOldest(r *Route, now time.Time) {
-	f := &r.feeds[0]
-	it := f.peek(&o.hosts[0])
-	if it != nil && f.openOffers == 0 && o.hasCome(f.restUntil, now) {
-		o.offer(r, it, now)
-	}
-}
-
-// goDirect makes the standby the main route. The main relay becomes the spare.
-func (o *Outbox) goDirect(now time.Time) {
-	h := &o.hosts[0]
-	if o.spare != nil {
-		o.closeRoute(o.spare, now)
-	}
-	o.spare = o.standby.route
-	o.standby = standby{}
-	o.changeOver(now)
-	o.main.strandedBelow = h.nextToRelease()
-	o.progress.restart(h, now)
-	if o.spare != nil {
-		o.beginTrial(o.spare, now)
-		o.spare.settledBefore = h.nextToRelease() // the backlog pays for nothing
-	}
-}
-
-// wantsARelay reports whether a host that goes direct is ready to return. It first saves the backlog
-// that its relays have left. Otherwise they could win it back with one save, and let that grow for ever.
-func (o *Outbox) wantsARelay(now time.Time) bool {
-	return o.hosts[0].settled >= o.main.strandedBelow || o.hasStalled(now)
-}
-
-// returnIfInGoodTime takes a relay's save while the host goes direct. The relay need not be as
-// quick as the direct route. If it is late, and the servers are not, it is tried again, or the next one is.
-func (o *Outbox) returnIfInGoodTime(took time.Duration, now time.Time) {
-	if !o.wantsARelay(now) {
-		return
-	}
-	byDirect := max(o.main.lastTook, o.main.longestWait(now))
-	isLate := took > goodTime && isClearlyQuicker(byDirect, took)
-	if isLate {
-		o.spare.restUntil = earlier(o.spare.restUntil, now.Add(stalledAfter))
-		if o.canAffordARelay(now) {
-			o.Ended(o.spare, now)
-		}
-		return
-	}
-	// A new main route begins with a few offers. If all saves are late, a host that left each
-	// route as soon as it had stalled there would never earn the room to gain on its backlog.
-	isNoBetter := took > goodTime && !isClearlyQuicker(took, max(byDirect, o.mainWait(now)))
-	if isNoBetter && o.hosts[0].settled < o.main.strandedBelow {
-		return
-	}
-	o.closeRoute(o.main, now)
-	o.changeOver(now)
-	o.progress.restart(&o.hosts[0], now)
-}
-
-// canAffordARelay reports whether a host that goes direct may give up a late relay for the next.
-//
-// Each new route has to bring the servers a checkpoint, which is as large as ten batches of a quiet host.
-// On a full link all relays are late, and a fleet that went from one to the next would keep it full.
-// So the host first saves enough to pay for that, or waits. Meanwhile it tries the same relay again.
-func (o *Outbox) canAffordARelay(now time.Time) bool {
-	r := o.spare
-	hasPaid := o.hosts[0].settled >= r.settledBefore+itemsForARelay
-	return hasPaid || o.hasCome(r.triedSince.Add(improveEvery), now)
-}
-
-// beginTrial notes from when on a relay is being tried.
-func (o *Outbox) beginTrial(r *Route, now time.Time) {
-	r.triedSince = now
-	r.settledBefore = o.hosts[0].settled
 }

@@ -1,0 +1,48 @@
+# Judging relays by what the servers do without them
+
+**Part.** Saving.
+
+**Subject.** How long relays may be slow after an outage, and when going direct is worth it.
+
+## The problem
+
+Three faults had one root: a host judged its relays by times alone. [After an outage](bugs/one-batch-a-minute-behind-a-hostile-relay.md) it excused them for minutes, whatever they did.
+Relays could [add one wait to another](bugs/relays-that-save-a-little.md). And [on its own full link](bugs/own-link-taken-for-relays.md) it stayed direct although it saved less so.
+
+R45 in [the protocol](../docs/protocol/relays.md) has the rule that replaced the excuse. The excuse's length, its doubling and its cap are gone. There is one new bound, on the oldest batch's wait, so the code did not get smaller.
+
+## What was tried
+
+The model of `TestAFleetStaysOnItsRelaysThroughALongOutage` has 100 hosts. Here four servers are away, return with three tenths of the needed speed for 20 s, and then have one and a half times it.
+The figures are the most hosts that were direct at once. The backlog was gone within 10 s of the same time in every row, since the model charges nothing for a connection.
+
+| Outage, s | 15 | 30 | 50 | 70 | 100 | 150 |
+|---|---|---|---|---|---|---|
+| Before: an excuse of twice the outage | 9 | 17 | 5 | 0 | 0 | 0 |
+| An excuse of 66 s for relays that save, and a bound on the wait's growth | 9 | 65 | 34 | 0 | 35 | 88 |
+| **The excuse lasts as long as the backlog, and the first silence is not counted** | 9 | 17 | 5 | 0 | 1 | 0 |
+
+*Wrong guess:* that every host gains on its backlog within a minute of the servers' return. A relay serves in the order of arrival, and a third of the hosts only kept pace. They went direct, took more than their share, and the rest followed.
+So what is asked of excused relays is mild: the allowed wait shrinks by a second in every eight.
+
+Two other ways were weighed, and not built. The servers' signed load could say whether they have a backlog, but hostile relays can load them, and would then keep a host for ever.
+And every host with a backlog could call once in each round, which needs no excuse at all. But a quiet host's call costs the link as much as 20 s of its entries.
+
+## A host's own link
+
+The link carries four fifths of what the host writes, which is 7,210 batches in twelve minutes. There are four relays.
+
+| | Saved | Sent directly |
+|---|---|---|
+| Before | 3,522 | 2,388 |
+| It returns when it is slower, and a relay has saved an item | 4,653 | 1,507 |
+| It returns when it is slower | 6,221 | 393 |
+| **And it does not go direct again while its calls are as late** | 6,886 | 102 |
+
+In the second row the relay's item waited behind the direct route's queue, and the relay was hung up on for owing it.
+
+## Slow disks
+
+With syncs of 10 s a batch waits for a minute, so the new bound made hosts call the servers, and each change of route cost them a round of saves. The worst wait was 104 s, where the test allows 90.
+Three changes brought it to 73 s. A call whose own save explains the wait is in vain. A relay may follow another's save by as long as that took, up to 30 s. And a host that is behind does not change over for a mere preference.
+The first of those alone made it 203 s.
