@@ -27,8 +27,8 @@ and took over a third liar. The server was still on probation, and voted for the
 
 R9 counts a server as a fault until it has its votes back, so the simulator's count was wrong. The other 1,198 of the seeds 2001 to 3200 passed.
 
-The count is not corrected yet. We tried keeping a server a fault until it says that it is whole, if it holds neither of two rivals that were signed before its loss. Both seeds then pass.
-But that draws all schedules anew, and seed 19 then met [a stall in the product](bugs/one-batch-a-minute-behind-a-hostile-relay.md). The correction is commit 54622878, and is to land with the fix for that.
+A server now stays a fault until it says that it is whole, if it holds neither of two rivals that were signed before its loss. Both seeds then pass.
+That drew all schedules anew, and seed 19 then met [a stall in the product](bugs/one-batch-a-minute-behind-a-hostile-relay.md). The correction, first made in 54622878, landed with the fix for that. All three seeds passed then.
 
 ## Cost
 

@@ -103,13 +103,24 @@ func (n *node) endLossIfRefilled() {
 	}
 	for _, it := range n.world.record.items {
 		isOwed := it.isOwedBy(n) || !it.savedAt.IsZero()
-		if isOwed && !n.accountsFor(it) {
+		if isOwed && !n.accountsFor(it) || n.mayHaveLostVoteFor(it) {
 			return
 		}
 	}
 	n.losses.unfilled = false
 	n.world.tell("%s is refilled, and no longer counts as a fault", n.name)
 	n.world.saw("a server was refilled")
+}
+
+// mayHaveLostVoteFor reports whether n could still vote for a second of two rivals.
+// It is then a fault until its probation has given it its votes back (R16).
+func (n *node) mayHaveLostVoteFor(it *item) bool {
+	if !it.needsAgreement || !it.stream.stolen || !it.savedAt.IsZero() || it.written.After(n.losses.last) {
+		return false
+	}
+	items := n.world.record.items
+	holdsRival := func(other *item) bool { return other.isRivalOf(it) && n.accountsFor(other) }
+	return slices.ContainsFunc(items, it.isRivalOf) && !n.accountsFor(it) && !slices.ContainsFunc(items, holdsRival)
 }
 
 // saysItIsWhole is the test of 'status' for one server.
