@@ -11,7 +11,7 @@ import (
 )
 
 func addGroups(root *cobra.Command) {
-	addGroup(root, "write", "On a host:", host.Commands())
+	addGroup(root, "write", "On a host:", append(host.Commands(), keys.NewSetupCommand()))
 	addGroup(root, "read", "For an investigator:", investigate.Commands())
 	addGroup(root, "operate", "For an operator:", operate.Commands())
 	addGroup(root, "identity", "On the machine that holds the keys:", keys.Commands())

@@ -16,6 +16,9 @@ import (
 // old keys in freed blocks, and a single copy could be torn by a crash.
 const slotSize = (seal.TreeSize + sha256.Size + durable.Block - 1) / durable.Block * durable.Block
 
+// ErrTreeDamaged means that neither copy is whole.
+var ErrTreeDamaged = errors.New("damaged: make new keys and enroll the host again; do not restore an old copy")
+
 // A TreeImage is a tree as it will be written. Taking one is quick, so a caller
 // need not hold its lock on the tree while the disk works.
 type TreeImage struct{ slot []byte }
@@ -96,5 +99,5 @@ func LoadTree(fsys durable.FS, dir string) (*seal.Tree, error) {
 		}
 		return tree, ImageOf(tree).write(fsys, dir, rewrite...)
 	}
-	return nil, fmt.Errorf("%s is damaged: make new keys and enroll the host again; do not restore an old copy", name)
+	return nil, fmt.Errorf("%s is %w", name, ErrTreeDamaged)
 }

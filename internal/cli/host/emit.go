@@ -21,6 +21,7 @@ import (
 	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/cli/command"
 	"github.com/shardwitness/shardwitness/internal/host/input"
+	"github.com/shardwitness/shardwitness/internal/host/setup"
 	"github.com/shardwitness/shardwitness/internal/tune/process"
 )
 
@@ -41,6 +42,10 @@ type emitOptions struct {
 	timeout  time.Duration
 	monitor  *command.Monitor
 	messages *command.MessageQueue
+
+	awaitsEnrollment bool
+	awaited          atomic.Pointer[error]           // why it waits; nil unless it does
+	opened           atomic.Pointer[emitter.Emitter] // of the latest life
 }
 
 func newEmitCommand() *cobra.Command {
@@ -73,6 +78,9 @@ In each case its last line gives this run's counts in JSON.`,
 	f.DurationVar(&o.emitter.Linger, "linger", 0, "how long an entry may wait for others to share its batch (default: 64ms, up to 170ms while the servers are busy, and up to 500ms while saves are that slow)")
 	f.StringVar(&o.emitter.Site, "site", "", "use the relays of the site `NAME` first, if the cluster has relays")
 	f.DurationVar(&o.timeout, "timeout", 30*time.Second, "when to give up with exit code 75 (0 for never)")
+	// Waiting spares a service a loop of failed starts. It is off because a script should fail at once. The
+	// packaged unit turns it on. See journal/setting-up-a-host.md.
+	f.BoolVar(&o.awaitsEnrollment, "await-enrollment", false, "while the host has no life in which it may write, wait for 'setup host' instead of failing")
 	o.inputFlags(cmd)
 	o.monitor = command.MonitorFlags(cmd)
 	logger := command.LogFlags(cmd)
@@ -118,55 +126,87 @@ func (o *emitOptions) inputFlags(cmd *cobra.Command) {
 		"send entries that match `SELECTORS`, such as auth,*.crit, at once; servers and the network then see when they occur")
 }
 
-func (o *emitOptions) openInputs(cmd *cobra.Command, log *slog.Logger) (*input.Set, error) {
+func (o *emitOptions) configureInputs(cmd *cobra.Command, log *slog.Logger) error {
 	var err error
 	if o.inputs.FlushOn, err = input.ParseRule(o.flushOn); err != nil {
-		return nil, command.UsageError("--flush-on: %w", err)
+		return command.UsageError("--flush-on: %w", err)
 	}
 	if o.inputs.Rates, err = parseRates(o.rates); err != nil {
-		return nil, err
+		return err
 	}
 	if o.inputs.Expect, err = input.ParseExpectations(o.expect); err != nil {
-		return nil, command.UsageError("--expect: %w", err)
+		return command.UsageError("--expect: %w", err)
 	}
 	if o.timeout < 0 || o.emitter.Linger < 0 {
-		return nil, command.UsageError("--timeout and --linger cannot be negative")
+		return command.UsageError("--timeout and --linger cannot be negative")
 	}
 	if o.stdin || o.inputs.Base64 || o.inputs.Empty() {
 		o.inputs.Stdin = cmd.InOrStdin()
 	}
+	if o.awaitsEnrollment && o.inputs.Stdin != nil {
+		return command.UsageError("--await-enrollment needs other inputs than standard input, which a new life could not read again")
+	}
 	o.inputs.Linger, o.inputs.Logger = o.emitter.Linger, log
 	// The usual spool is named too, since it may be a link to another disk.
 	o.inputs.Private = []string{o.identity, cmp.Or(o.emitter.Spool, filepath.Join(o.identity, "spool"))}
-	return input.Open(o.inputs)
+	return nil
 }
 
 func (o *emitOptions) run(cmd *cobra.Command, log *slog.Logger) error {
 	process.SlackenTimers()
 	go process.LimitEmitHeap(cmd.Context())
-	inputs, err := o.openInputs(cmd, log)
-	if err != nil {
+	if err := o.configureInputs(cmd, log); err != nil {
 		return err
 	}
-	defer inputs.Close()
-	var opened atomic.Pointer[emitter.Emitter]
 	o.monitor.Address = input.Loopback(o.monitor.Address)
 	o.monitor.WaitsForPort = true // or any local user could keep the host from recording
-	stopMonitor, err := o.monitor.Start(log, func() error { return emitterReady(opened.Load()) })
+	stopMonitor, err := o.monitor.Start(log, o.ready)
 	if err != nil {
 		return err
 	}
 	defer stopMonitor()
 
+	emit := func() error {
+		err := o.emitOneLife(cmd, log)
+		o.noteEnd(log, err)
+		return err
+	}
+	if o.awaitsEnrollment {
+		return o.emitWheneverEnrolled(cmd.Context(), log, emit)
+	}
+	return emit()
+}
+
+func (o *emitOptions) ready() error {
+	if reason := o.awaited.Load(); reason != nil {
+		return *reason
+	}
+	return emitterReady(o.opened.Load())
+}
+
+func (o *emitOptions) emitOneLife(cmd *cobra.Command, log *slog.Logger) error {
+	inputs, err := input.Open(o.inputs)
+	if err != nil {
+		return err
+	}
+	defer inputs.Close()
 	o.emitter.Identities, o.emitter.Logger = []string{o.identity}, log
 	e, err := emitter.Open(context.WithoutCancel(cmd.Context()), o.emitter)
 	if err != nil {
 		return err
 	}
-	opened.Store(e)
-	go process.EmitThrift.Run(cmd.Context())
-	registerEmitterMetrics(o.monitor.Registry, e)
+	if e.Hosts()[0].Err() == nil {
+		if err := setup.ForgetEnd(o.identity); err != nil {
+			log.Warn("this life goes on, but the note of its end cannot be removed", "error", err)
+		}
+	}
+	earlier := o.opened.Swap(e)
+	if earlier == nil {
+		go process.EmitThrift.Run(cmd.Context())
+		registerEmitterMetrics(o.monitor.Registry, o.opened.Load)
+	}
 	daemon.SdNotify(false, daemon.SdNotifyReady)
+	daemon.SdNotify(false, "STATUS=")
 
 	err = o.feed(cmd.Context(), inputs, e)
 	s := e.Hosts()[0].Stats()

@@ -13,15 +13,15 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
-func registerEmitterMetrics(r prometheus.Registerer, e *emitter.Emitter) {
+func registerEmitterMetrics(r prometheus.Registerer, current func() *emitter.Emitter) {
 	const prefix = "shardwitness_emitter_"
 	counter := func(name, help string, value func(emitter.Stats) uint64) {
 		r.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: prefix + name, Help: help},
-			func() float64 { return float64(value(e.Stats())) }))
+			func() float64 { return float64(value(current().Stats())) }))
 	}
 	gauge := func(name, help string, value func(emitter.Stats) float64) {
 		r.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help},
-			func() float64 { return value(e.Stats()) }))
+			func() float64 { return value(current().Stats()) }))
 	}
 	counter("entries_accepted_total", "Entries sealed.",
 		func(s emitter.Stats) uint64 { return s.Accepted })
@@ -56,7 +56,7 @@ func registerEmitterMetrics(r prometheus.Registerer, e *emitter.Emitter) {
 	gauge("disk_full", "1 while the spool's disk has less room than the emitter wants to set aside.",
 		func(s emitter.Stats) float64 { return command.OneIf(s.DiskFull) })
 	gauge("inputs_unreadable", "Inputs that cannot be read, or are held back. /readyz names them.",
-		func(emitter.Stats) float64 { return float64(len(e.Hosts()[0].UnreadableInputs())) })
+		func(emitter.Stats) float64 { return float64(len(current().Hosts()[0].UnreadableInputs())) })
 }
 
 // emitterReady says why an entry given now would not be read and saved. e is nil while it is being opened.

@@ -24,10 +24,10 @@ func (h *Host) meetCut(cut *trust.Cut) (giveUp bool) {
 
 	switch {
 	case !cut.Names(h.identity.Enrollment):
-		h.stopForGood(fmt.Errorf("%s: %w: the number of its life was given out twice, and belongs to the other enrollment. Keep its folders, %s",
-			h.stream(), ErrDenied, reenroll))
+		h.stopForGood(fmt.Errorf("%s: %w: the number of its life was given out twice, and belongs to the other enrollment. Keep its folders, %w",
+			h.stream(), ErrDenied, ErrNeedsNewLife))
 	case cut.Epoch == trust.WholeLife:
-		h.stopForGood(fmt.Errorf("%s: %w: it was revoked, and all of this life has expired. To go on, %s", h.stream(), ErrDenied, reenroll))
+		h.stopForGood(fmt.Errorf("%s: %w: it was revoked, and all of this life has expired. To go on, %w", h.stream(), ErrDenied, ErrNeedsNewLife))
 	case cut.Epoch > newestEpoch:
 		h.stopAsCopy(cut.Epoch)
 	default:

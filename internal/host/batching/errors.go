@@ -26,4 +26,5 @@ func (e *LostError) Error() string {
 	return fmt.Sprintf("the last %d entries that were accepted are lost: the spool's disk is full, and did not keep the room that was set aside for them. Put the spool on ext4 or XFS", e.Entries)
 }
 
-const reenroll = "make new keys in a new folder with 'shardwitness keygen', and have the authority enroll them as the host's next life with 'shardwitness enroll --new-life'"
+// ErrNeedsNewLife is the advice that ends each error after which a life cannot go on.
+var ErrNeedsNewLife = errors.New("make new keys with 'shardwitness setup host', and enroll them as the host's next life")

@@ -30,8 +30,8 @@ func (h *Host) meetRival(refused *outbound.Item, rival *wire.Rival) {
 
 // stopAsCopy stops h for good, since something else has written the given epoch (R7).
 func (h *Host) stopAsCopy(epoch uint32) {
-	reason := fmt.Errorf("%w, in epoch %d of %s: this machine is a clone, runs from an old disk or snapshot, or its keys were stolen. Keep its folders as evidence, %s",
-		ErrRival, epoch, h.stream(), reenroll)
+	reason := fmt.Errorf("%w, in epoch %d of %s: this machine is a clone, runs from an old disk or snapshot, or its keys were stolen. Keep its folders as evidence, %w",
+		ErrRival, epoch, h.stream(), ErrNeedsNewLife)
 	h.stopForGood(reason)
 }
 

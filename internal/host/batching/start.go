@@ -93,7 +93,7 @@ func (h *Host) loadIdentity() (err error) {
 		return err
 	}
 	if h.tree.Root() != h.identity.Enrollment.Root {
-		return fmt.Errorf("the checkpoint keys in %s are not those that were enrolled: %s", dir, reenroll)
+		return fmt.Errorf("the checkpoint keys in %s are not those that were enrolled: %w", dir, ErrNeedsNewLife)
 	}
 	return nil
 }
@@ -147,7 +147,7 @@ func (e *Emitter) openSpool() (*spool.Contents, error) {
 		err = e.checkDamage(found)
 	}
 	if errors.Is(err, spool.ErrDamaged) {
-		return nil, fmt.Errorf("%w. Going on could reuse sequence numbers: move %s aside and, unless the last run stopped cleanly, %s", err, e.config.Spool, reenroll)
+		return nil, fmt.Errorf("%w. Going on could reuse sequence numbers: move %s aside and, unless the last run stopped cleanly, %w", err, e.config.Spool, ErrNeedsNewLife)
 	}
 	if err != nil {
 		return nil, err
@@ -220,8 +220,8 @@ func (h *Host) resume(spooled *spool.Stream) error {
 		*spooled = spool.Stream{Saved: proven, Last: proven}
 		h.stateChanged = true
 	} else if keysAreAhead || receiptsAreAhead {
-		return fmt.Errorf("%s has written more than the spool %s knows of. Going on could reuse sequence numbers: use the spool of its last run or, if that is lost, %s",
-			h.stream(), config.Spool, reenroll)
+		return fmt.Errorf("%s has written more than the spool %s knows of. Going on could reuse sequence numbers: use the spool of its last run or, if that is lost, %w",
+			h.stream(), config.Spool, ErrNeedsNewLife)
 	}
 
 	last := &spooled.Last

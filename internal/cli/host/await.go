@@ -1,0 +1,94 @@
+package host
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+
+	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/host/batching"
+	"github.com/shardwitness/shardwitness/internal/host/setup"
+	"github.com/shardwitness/shardwitness/internal/identity"
+)
+
+// This file keeps a service alive while its host has no life in which it may write. The inputs
+// are closed meanwhile, so that senders keep their entries, and nothing is accepted that cannot be saved.
+
+const (
+	// enrollmentPoll is how often a waiting emitter looks for a new enrollment.
+	enrollmentPoll = 250 * time.Millisecond
+	// refusedRetry is how often it tries the old one again. A disk may have been mounted, or a cluster file published.
+	refusedRetry = time.Minute
+)
+
+// emitWheneverEnrolled calls emit for one life after another, until that ends for any other reason.
+func (o *emitOptions) emitWheneverEnrolled(ctx context.Context, log *slog.Logger, emit func() error) error {
+	for {
+		tried := o.installedEnrollment()
+		_, err := setup.Load(o.identity)
+		if err == nil {
+			o.awaited.Store(nil)
+			err = emit()
+		}
+		if !endsLife(err) && !isAwaited(err) {
+			return err
+		}
+		err = fmt.Errorf("nothing is recorded until 'shardwitness setup host' installs an enrollment: %w", err)
+		o.awaited.Store(&err)
+		log.Error("waiting for an enrollment", "reason", err)
+		daemon.SdNotify(false, daemon.SdNotifyReady) // or the machine's start would wait too
+		daemon.SdNotify(false, "STATUS=Waiting for an enrollment")
+		if !o.awaitOtherEnrollment(ctx, tried) {
+			return nil
+		}
+	}
+}
+
+// endsLife reports whether an emitter's error means that only new keys help.
+func endsLife(err error) bool {
+	isDamage := errors.Is(err, setup.ErrDamaged) || errors.Is(err, identity.ErrTreeDamaged)
+	return isDamage || errors.Is(err, emitter.ErrRival) || errors.Is(err, batching.ErrNeedsNewLife)
+}
+
+// isAwaited reports whether an error may pass without new keys.
+func isAwaited(err error) bool {
+	return errors.Is(err, setup.ErrNoKeys) || errors.Is(err, setup.ErrNotEnrolled) || errors.Is(err, emitter.ErrDenied)
+}
+
+// noteEnd leaves word for 'setup host', if err ends the life.
+func (o *emitOptions) noteEnd(log *slog.Logger, err error) {
+	if !endsLife(err) {
+		return
+	}
+	if _, err := setup.NoteEnd(o.identity, o.emitter.Spool, err.Error()); err != nil {
+		log.Warn("cannot note that this life has ended, so 'shardwitness setup host' will need --new-keys", "error", err)
+	}
+}
+
+// installedEnrollment returns nothing if there is none to be read.
+func (o *emitOptions) installedEnrollment() []byte {
+	file, _ := os.ReadFile(filepath.Join(o.identity, identity.CredentialFile))
+	return file
+}
+
+// awaitOtherEnrollment returns when it is worth trying again, or else with false when ctx ends.
+func (o *emitOptions) awaitOtherEnrollment(ctx context.Context, tried []byte) bool {
+	for range refusedRetry / enrollmentPoll {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(enrollmentPoll):
+		}
+		if !bytes.Equal(o.installedEnrollment(), tried) {
+			break
+		}
+	}
+	return true
+}

@@ -1,0 +1,184 @@
+package keys
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/cli/command"
+	"github.com/shardwitness/shardwitness/internal/host/setup"
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// exitNotEnrolled is EX_TEMPFAIL: the same command succeeds once it is given the enrollment.
+const exitNotEnrolled = 75
+
+type setupOptions struct {
+	cmd                 *cobra.Command
+	cluster, dir, spool string
+	newKeys             bool
+}
+
+// NewSetupCommand returns a command that is listed with those of a host.
+func NewSetupCommand() *cobra.Command {
+	var o setupOptions
+	o.cmd = &cobra.Command{
+		Use:   "setup host NAME [ENROLLMENT]",
+		Short: "Give this host keys, and install their enrollment",
+		Long: `Make this host's keys if it has none that it can use, and install their
+enrollment if one is given ("-" is standard input). It is safe to repeat.
+
+It prints the request for a registrar or the authority, unless it has installed
+the answer. It exits 0 if the host is enrolled, and 75 if not yet.
+
+If the emitter has found its folder restored, copied or damaged, this makes new
+keys. The old keys and the old spool are kept in folders named "earlier".`,
+		Example: `  shardwitness setup host web-1 --cluster cluster.json --identity host > web-1.json
+  shardwitness setup host web-1 --cluster cluster.json --identity host web-1.pem`,
+		Args: cobra.RangeArgs(2, 3),
+		RunE: func(_ *cobra.Command, args []string) error { return o.run(args) },
+	}
+	command.ClusterFlag(o.cmd, &o.cluster)
+	command.IdentityFlag(o.cmd, &o.dir)
+	o.cmd.Flags().StringVar(&o.spool, "spool", "", "the emitter's spool `DIR`, if it is not the usual one")
+	// This begins a new life although the old one is sound. It is off so that a revoked host does not ask to be enrolled
+	// again before someone has looked at it. Turn it on then, or to rename a host. See journal/setting-up-a-host.md.
+	o.cmd.Flags().BoolVar(&o.newKeys, "new-keys", false, "replace keys that are enrolled, such as those of a revoked host")
+	return o.cmd
+}
+
+func (o *setupOptions) run(args []string) error {
+	role, name, hasEnrollment := args[0], args[1], len(args) == 3
+	switch {
+	case role != string(identity.Host):
+		return command.UsageError("only a host can be set up: for other roles, use 'shardwitness keygen'")
+	case o.newKeys && hasEnrollment:
+		return command.UsageError("no enrollment can be for keys that are yet to be made: leave out --new-keys")
+	}
+	if err := trust.CheckName(name); err != nil {
+		return err
+	}
+	cluster, err := identity.LoadCluster(o.cluster)
+	if err != nil {
+		return err
+	}
+	var enrollment []byte
+	if hasEnrollment {
+		if enrollment, err = command.ReadInput(o.cmd, args[2]); err != nil {
+			return err
+		}
+	}
+	yieldEmptyFolder(o.dir)
+	return asOwnerOf(o.dir, func() error {
+		if err := o.setEndedLifeAside(); err != nil {
+			return err
+		}
+		id, err := o.loadOrMakeKeys(name)
+		if err != nil {
+			return err
+		}
+		if hasEnrollment {
+			if err := o.install(id, cluster, enrollment); err != nil {
+				return err
+			}
+		}
+		if !hasEnrollment || id.Enrollment == nil {
+			if err := o.printRequest(id); err != nil {
+				return err
+			}
+		}
+		return o.conclude(id, cluster)
+	})
+}
+
+// setEndedLifeAside does nothing if the folder's life can go on.
+func (o *setupOptions) setEndedLifeAside() error {
+	end, err := setup.ReadEnd(o.dir)
+	if err != nil {
+		return err
+	}
+	_, fault := setup.Load(o.dir)
+	var reason string
+	switch {
+	case end != nil:
+	case errors.Is(fault, setup.ErrDamaged):
+		reason = fault.Error()
+	case fault == nil && o.newKeys:
+		reason = "new keys were asked for"
+	default:
+		return nil
+	}
+	if err := setup.CheckIdle(o.dir); err != nil {
+		return err
+	}
+	if end, err = setup.NoteEnd(o.dir, o.spool, reason); err != nil {
+		return err
+	}
+	oldKeys, oldSpool, err := end.SetAside(o.dir)
+	if err != nil {
+		return err
+	}
+	command.Say(o.cmd, "This host's last life has ended, and %s says why. Its keys are now in %s. Its spool is in %s, where 'shardwitness salvage' can read what was never saved.",
+		setup.EndFile, oldKeys, oldSpool)
+	return nil
+}
+
+func (o *setupOptions) loadOrMakeKeys(name string) (*identity.Identity, error) {
+	id, err := setup.Load(o.dir)
+	if errors.Is(err, setup.ErrNoKeys) {
+		id, _, err = identity.Create(o.dir, identity.Host, name)
+	}
+	if err != nil && !errors.Is(err, setup.ErrNotEnrolled) {
+		return nil, err
+	}
+	if id.Name != name {
+		return nil, fmt.Errorf("%s holds the keys of %s, not of %s: if those are enrolled add --new-keys, and otherwise remove its %s", o.dir, id.Name, name, identity.KeysFile)
+	}
+	return id, nil
+}
+
+// install passes over the enrollment of an earlier life of this host. Whoever
+// repeats the command after a restore still has that one, and needs the new request.
+func (o *setupOptions) install(id *identity.Identity, cluster *trust.Cluster, file []byte) error {
+	if err := id.Adopt(file); err != nil {
+		given, _ := identity.DecodeEnrollments(file)
+		if len(given) == 1 && given[0].Host == id.Name && id.Enrollment == nil {
+			command.Say(o.cmd, "The enrollment is for other keys of %s than those that it has now.", id.Name)
+			return nil
+		}
+		return err
+	}
+	if err := command.CheckCredential(cluster, id.Enrollment); err != nil {
+		return err
+	}
+	return id.Install(file)
+}
+
+func (o *setupOptions) printRequest(id *identity.Identity) error {
+	request, err := id.Request()
+	if e := id.Enrollment; e != nil {
+		request, err = identity.Request{Role: identity.Host, Name: e.Host, Link: e.Link, Root: e.Root}, nil
+	}
+	if err != nil {
+		return fmt.Errorf("%w. Those keys are not enrolled: remove %s from %s, and run this again", err, identity.KeysFile, o.dir)
+	}
+	return json.NewEncoder(o.cmd.OutOrStdout()).Encode(request)
+}
+
+func (o *setupOptions) conclude(id *identity.Identity, cluster *trust.Cluster) error {
+	if id.Enrollment != nil {
+		err := command.CheckCredential(cluster, id.Enrollment)
+		if errors.Is(err, trust.ErrRevoked) {
+			return fmt.Errorf("%w. --new-keys makes them", err)
+		}
+		if err == nil {
+			command.Say(o.cmd, "%s is enrolled, in its life %d.", id.Name, id.Enrollment.Life)
+		}
+		return err
+	}
+	command.Say(o.cmd, "%s is not enrolled yet. Give its request to a registrar or the authority, and run this again with the answer.", id.Name)
+	return command.ExitError{Code: exitNotEnrolled}
+}
