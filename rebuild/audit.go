@@ -30,7 +30,7 @@ const sayReceiptsAwaited = "too few servers supplied the epochs whose receipts c
 // AuditHeaders says what else may be opened.
 func (v *Investigator) Audit(ctx context.Context, host string, since, until time.Time) (*Report, error) {
 	report, isRebuilt, err := v.auditHeaders(ctx, host, since, until)
-	if err == nil && !isRebuilt && report.Verdict == Intact {
+	if err == nil && !isRebuilt && (report.Verdict == Intact || report.Verdict == Retired) {
 		err = v.checkEdges(ctx, report, Request{Host: host, Since: since, Until: until, SkipWitnessed: true})
 	}
 	mayOpenEpochs := !since.IsZero() || !until.IsZero()
@@ -125,13 +125,16 @@ func (v *Investigator) auditHeaders(ctx context.Context, host string, since, unt
 		for i := range report.Lives {
 			report.Lives[i].Proven = []verdict.Stretch{}
 		}
-	} else if from, isNeeded := audit.fold.RebuildFrom(); isNeeded && report.Verdict == Intact {
+	} else if from, isNeeded := audit.fold.RebuildFrom(); isNeeded && (report.Verdict == Intact || report.Verdict.IsGone()) {
 		if err := v.addRebuilt(ctx, report, req, from); err != nil {
 			return nil, false, err
 		}
 		isRebuilt = from.Equal(since)
 	}
 	report.Caveats = []string{auditCaveat}
+	for _, life := range report.Lives {
+		report.Caveats = append(report.Caveats, life.History()...)
+	}
 	return report, isRebuilt, nil
 }
 
@@ -149,7 +152,7 @@ func (v *Investigator) addRebuilt(ctx context.Context, report *Report, req Reque
 
 // addReasons adds to an audit's report, which is intact, whatever keeps a rebuild of a part of its period from being so.
 func addReasons(report, rebuilt *Report) {
-	if rebuilt.Verdict == Intact {
+	if rebuilt.Verdict == Intact || rebuilt.Verdict.IsGone() && report.Verdict.IsGone() {
 		return
 	}
 	report.Verdict = rebuilt.Verdict

@@ -69,6 +69,9 @@ func appendParameters(b []byte, p *verdict.Parameters) []byte {
 	for _, saved := range p.LastSaved {
 		b = codec.Bytes(b, saved.Append(nil))
 	}
+	if !p.PredatesAbsence {
+		b = codec.Bool(b, true)
+	}
 	return b
 }
 
@@ -89,6 +92,10 @@ func parseParameters(trusted *trust.Cluster, body []byte) (p verdict.Parameters,
 			return p, err
 		}
 		p.LastSaved = append(p.LastSaved, saved)
+	}
+	p.PredatesAbsence = r.Len() == 0
+	if !p.PredatesAbsence && !r.Bool() {
+		r.Fail()
 	}
 	if r.Done() != nil || grant.Done() != nil {
 		return p, codec.ErrMalformed

@@ -32,6 +32,8 @@ type Head struct {
 	Sealed  time.Time `json:"last_sealed"` // the host's claim
 	Stopped bool      `json:"stopped"`     // its header says that the emitter stopped cleanly
 	Revoked bool      `json:"revoked"`
+	// Retired is the date of a retirement that names this very epoch (R51), or zero.
+	Retired time.Time `json:"retired,omitzero"`
 	// PurgedFrom is the first epoch that the authority has purged, or zero. If nothing
 	// is left of the life, Epoch and Sealed are zero.
 	PurgedFrom uint32 `json:"purged_from_epoch,omitzero"`
@@ -60,9 +62,9 @@ func (v *Investigator) Patterns() []string {
 	return slices.Clone(v.grant.Hosts)
 }
 
-// Hosts takes a census. Nothing is in it but what a host or the authority has signed,
-// so no number of servers can invent a host or make it look alive. It asks for no
-// key shares.
+// Hosts takes a census. Nothing is in it but what a host or the authority has signed, so no
+// number of servers can invent a host or make it look alive, unless four also have a registrar's key.
+// It asks for no key shares.
 func (v *Investigator) Hosts(ctx context.Context) (*Census, error) {
 	return v.SomeHosts(ctx, func(string) bool { return true })
 }
@@ -86,7 +88,7 @@ func (v *Investigator) SomeHosts(ctx context.Context, isWanted func(host string)
 			census.Heads = append(census.Heads, gone)
 			continue
 		}
-		census.Heads = append(census.Heads, Head{
+		head := Head{
 			Host:       last.Host,
 			Life:       last.Life,
 			Epoch:      last.Epoch,
@@ -95,7 +97,11 @@ func (v *Investigator) SomeHosts(ctx context.Context, isWanted func(host string)
 			Stopped:    last.End == chain.Stop,
 			Revoked:    last.Enrollment.IsRevoked(cluster),
 			enrollment: last.Enrollment,
-		})
+		}
+		if last.Retirement != nil {
+			head.Retired = last.Retirement.Date.UTC()
+		}
+		census.Heads = append(census.Heads, head)
 	}
 	for _, order := range files.Purges() {
 		if belongs(order.Host) {

@@ -64,7 +64,7 @@ func TestWindowsAroundStops(t *testing.T) {
 		window chain.Window
 		want   string
 	}{
-		"before the first life":      {times(began-hour, began-1), "open; valid; open-end 1"},
+		"before the first life":      {times(began-hour, began-1), "absent; valid; absent 0"},
 		"ending before the stop":     {times(began-hour, stop-1), "intact; valid 1-5"},
 		"ending with the stop":       {times(began, stop), "intact; valid 1-6; stopped 7"},
 		"ending in the stop":         {times(began, stop+minute), "open; valid 1-6; stopped 7; open-end 7"},
@@ -107,13 +107,16 @@ func TestACrashSaysHowLongNothingWasRecorded(t *testing.T) {
 func (s *script) runLives(t *testing.T, w chain.Window, others ...*script) *outcome {
 	t.Helper()
 	o, lives := new(outcome), append([]*script{s}, others...)
-	r := &run{req: Request{Evidence: &o.evidence}, each: o.each, key: s.key, params: verdict.Parameters{Grant: s.grant, Now: s.Now + 9*hour}}
+	r := &run{req: Request{Evidence: &o.evidence}, each: o.each, key: s.key, params: verdict.Parameters{Grant: s.grant, Now: s.Now + 9*hour, PredatesAbsence: s.predatesAbsence}}
 	question := chain.Question{Host: s.Enrollment.Host, Window: w}
 	check(t, r.Begin(s.World.Cluster, question))
 	for server := range disperse.Servers {
 		statement := &chain.Statement{Question: question, Server: uint8(server), ClusterDigest: s.World.Cluster.Digest(), State: chain.Ready}
 		for _, life := range lives {
 			statement.Lives = append(statement.Lives, chain.Life{Life: life.Enrollment.Life, Epochs: chain.Only(uint32(len(life.epochs))), LastIndex: chain.MaxEpochBatches})
+		}
+		if s.testifies != nil {
+			s.testifies(statement)
 		}
 		statement.Sign(s.World.Cluster.ID(), s.World.Servers[server].Link())
 		check(t, r.Statement(statement))

@@ -29,6 +29,8 @@ type (
 	Interruptions = verdict.Interruptions
 	// A Life is what was proven of one enrollment of the host.
 	Life = verdict.Life
+	// A Retirement says that a life has ended for good.
+	Retirement = verdict.Retirement
 	// A Stretch is a part of a life whose valid entries run from First to Last.
 	Stretch = verdict.Stretch
 	// A PurgeOrder is the authority's order to drop a life from an epoch on.
@@ -50,6 +52,8 @@ var ErrUnknownHost = verdict.ErrUnknownHost
 const (
 	Intact     = verdict.Intact     // everything asked for is proven, edges included
 	Unbroken   = verdict.Unbroken   // an audit's best: the signed chain is whole, and its entries were not opened
+	Retired    = verdict.Retired    // all is proven up to a clean stop, and the host was retired before the window's end
+	Absent     = verdict.Absent     // the host did not exist in the window
 	Open       = verdict.Open       // all is valid, but the stream, an epoch in it or the window has no proven end
 	Incomplete = verdict.Incomplete // too few servers answered: try again
 	Damaged    = verdict.Damaged    // at least one gap, alteration, insertion, truncation, fork or purge
@@ -66,6 +70,8 @@ const (
 	Purged      = verdict.Purged      // the authority had the servers drop the rest of the life, from First on
 	Unavailable = verdict.Unavailable // servers that are silent or behind could still supply them
 	OpenEnd     = verdict.OpenEnd     // nothing proves that the stream, an epoch or a window, ends before First
+	HostAbsent  = verdict.HostAbsent  // each life was retired before the window, or began after it
+	HostRetired = verdict.HostRetired // the last life stopped cleanly before First, and was retired before the window's end
 )
 
 // The kinds of finding that leave the verdict alone.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -57,7 +57,7 @@ func TestACrashedLifeEndsWhereTheServersHadItsRevocation(t *testing.T) {
 // revokeKey is revoke for the life's key.
 func (s *script) revokeKey(t *testing.T) {
 	next := s.World.Cluster.Successor()
-	next.Revoked = append(next.Revoked, s.Enrollment.Link)
+	next.RevokeKey(s.Enrollment.Link)
 	check(t, next.Sign(s.World.Authority))
 	s.World.Cluster = next
 }
@@ -79,9 +79,7 @@ func TestALaterClusterFileDoesNotOpenAWindowAfterTheRevocationOfAKey(t *testing.
 	young := old.nextLife(old.Now + hour).obeyedBy(7).dated(chain.Stop)
 	old.revoke(t, trust.Revocation{Hosts: []string{"web-2"}})
 	o := old.runLives(t, times(young.Now-2000, young.Now-1), young)
-	knownbug.Expect(t, "a life that is revoked by its key keeps open the windows before the last change of the cluster file", func(t testing.TB) {
-		o.is(t, "intact; valid 4-5")
-	})
+	o.is(t, "intact; valid 4-5")
 }
 
 func TestAWindowInWhichARevokedLifeCouldStillSaveIsOpen(t *testing.T) {
@@ -196,7 +194,24 @@ func TestOneLiarDoesNotKeepAWindowOpenForALifeThatIsRevokedAfterTheNextBegan(t *
 	young.obeyed[6] = 1
 	young.dated(chain.Turn).dated(chain.Stop)
 	o := old.runLives(t, times(young.epochs[1].checkpoint.Time+1, young.Now-1), young)
-	knownbug.Expect(t, "a liar keeps windows open for a life that is revoked by its number after the next has begun", func(t testing.TB) {
-		o.is(t, "intact; valid 7-11")
-	})
+	o.is(t, "intact; valid 7-11")
+}
+
+func TestAPublishedRevocationTakesFourReceiptsAndALongSilence(t *testing.T) {
+	for name, c := range map[string]struct {
+		naming  int
+		silence int64
+		want    Verdict
+	}{
+		"three liars deny it":           {4, hour, Intact},
+		"only three liars name it":      {3, hour, Open},
+		"the old life may still run on": {6, 3 * minute, Open},
+	} {
+		old := newScript(fixture.New(), "web-1").dated(chain.More)
+		old.revoke(t, firstLife)
+		young := old.nextLife(old.Now + c.silence).obeyedBy(c.naming).dated(chain.Turn).dated(chain.Stop)
+		if o := old.runLives(t, times(young.epochs[1].checkpoint.Time+1, young.Now-1), young); o.Verdict != c.want {
+			t.Errorf("%s: %s", name, o)
+		}
+	}
 }

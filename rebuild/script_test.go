@@ -32,7 +32,9 @@ type script struct {
 	obeyed [disperse.Servers]uint32 // the version of the cluster file that each server's receipts name
 	says   string                   // what its entries start with
 
-	signedEnds []*proof.SignedEpoch // for runLives
+	signedEnds      []*proof.SignedEpoch   // for runLives
+	testifies       func(*chain.Statement) // likewise: it changes each before it is signed
+	predatesAbsence bool                   // likewise
 
 	hidden map[chain.Position]bool
 	silent disperse.Set

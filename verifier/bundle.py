@@ -1,7 +1,7 @@
 """Reads a bundle, and makes every check that can refuse it: docs/evidence.md, sections 2 and 3."""
 
 from chain import Checkpoint, Contents, Header, Ratchets
-from notation import H, L, SERVERS, ZEROS, Refused, require, share_root, signed, u8, whole
+from notation import H, L, SERVERS, THRESHOLD, ZEROS, Refused, require, share_root, signed, u8, whole
 from recording import seen_at
 from trust import Cluster, Cut, Grant, Statement, read_question, read_receipts, rising, witnessed_time
 
@@ -35,6 +35,7 @@ class Brief:
         self.only_life = r.uint(4)  # 0 if all lives were asked for
         self.now = r.time()
         self.last_saved = r.list(lambda r: whole(LastSaved, r.bytes()), 4096)
+        self.knows_absence: bool = not r.done() and bool(r.uint(1, 1, 1))  # evidence from before R51 keeps its verdict
 
     def asks_for(self, life):
         return self.only_life in (0, life)
@@ -210,6 +211,12 @@ class Bundle:
         self.check_signature(signature)
         self.brief.check()
         self.own, self.files = self.brief.cluster, [self.brief.cluster]
+        self.namers: dict[bytes, set[int]] = {}  # the servers that have named each enrollment, in any statement so far
+
+    def check_named(self, d: Dossier) -> None:
+        """R51: a registrar's key alone must not be enough to forge a life."""
+        for e in (br.checkpoint.enrollment for br in d.branches):
+            require(not e.registrar or len(self.namers.get(e.digest, ())) >= THRESHOLD, "no four servers name a registrar's enrollment")
 
     def includes(self, digest):
         return any(file.includes(digest) for file in self.files)
@@ -255,6 +262,8 @@ class Bundle:
                 statement = whole(Statement, body)
                 if statement.question == question and statement.verifies(self.own, self.own.version):
                     require(self.includes(statement.cluster_digest), "a statement names a cluster file that is left out")
+                    for held in statement.lives.values():
+                        self.namers.setdefault(held.enrollment, set()).add(statement.server)
                     yield statement
                 continue
             if kind == CUT:
@@ -267,12 +276,14 @@ class Bundle:
                 require(life in (0, end.life) and self.brief.asks_for(end.life), "a signed end comes too late, or was not asked for")
                 require(all(br.lack for br in end.branches), "a signed end has a secret")
                 end.check(cluster, question.host)
+                self.check_named(end)
                 yield end
                 continue
             if kind == REMAINDER:
                 rest = whole(Remainder, body)
                 require(rest.life == life and (rest.life, rest.epoch) == last_dossier, "a remainder does not follow its epoch")
                 rest.check(cluster, question.host)
+                self.check_named(rest)
                 yield rest
                 continue
             require(kind in (DOSSIER, BLANK), f"a record of kind {kind} is out of place")
@@ -284,6 +295,7 @@ class Bundle:
                 require((life, item.epoch) > last_dossier, "epochs are out of order")
                 last_dossier = life, item.epoch
                 item.check(cluster, question.host)
+                self.check_named(item)
             yield item
         require(not self.file.read(1), "something follows the end of the bundle")
         self.heard = whole(lambda r: r.uint(1, high=SERVERS), body)

@@ -34,6 +34,7 @@ class Checkpoint:
 
     def verify(self, cluster):
         require(self.enrollment.verifies(cluster), "an enrollment is not this authority's", "enrollment")
+        require(self.marked or not self.enrollment.registrar, "a registrar's life is not marked", "checkpoint-signature")
         parent = root = self.enrollment.root
         for level, (key, certificate) in enumerate(self.path):
             position = self.epoch >> 4 * (LEVELS - 1 - level)

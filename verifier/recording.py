@@ -41,6 +41,7 @@ class Watch:
         self.has_since, self.has_until = window.since != -2**63, window.until != 2**63 - 1
         self.first = self.last = self.stopped_at = None  # the first and the highest time seen, and that of the last stop
         self.from_start = False
+        self.answers_for_itself = self.may_be_decoy = False  # R51: no life of the second kind covers a stop of one of the first
         self.first_witnessed = self.last_witnessed = None  # of the first accepted checkpoint, and of the last
         self.earlier_stop = None  # the last one that the host's times put before the window, until receipts date it
         self.bookmarks = Bookmarks()
@@ -284,7 +285,7 @@ def stops_between(watches):
         if a.stopped_at is None:
             continue
         stop = clamp(a.stopped_at)
-        others = [b for b in watches if b is not a and b.first is not None]
+        others = [b for b in watches if b is not a and b.first is not None and not (a.answers_for_itself and b.may_be_decoy)]
         if any(b.first <= stop < b.last for b in others):
             continue  # another life went on
         b = min((b for b in others if b.first > stop), key=lambda b: b.first, default=None)
@@ -296,8 +297,12 @@ def stops_between(watches):
 
 
 def nobody_recording(watches):
-    """Opens a window at whose end no life was recording."""
+    """Opens a window at whose end no life was recording, or only one that may be a decoy."""
     if watches and all(a.absent for a in watches):
         begun = [a for a in watches if (a.first or 0) <= a.until]
         a = begun[-1] if begun else watches[0]
         a.doubt("open-end", a.absent)
+    elif all(a.absent or a.may_be_decoy for a in watches):
+        for a in watches:
+            if a.absent and a.answers_for_itself:
+                a.doubt("open-end", a.absent)

@@ -8,18 +8,20 @@ from datetime import datetime
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
-from notation import (H, L, NAME, PATTERN, QUORUM, SERVERS, THRESHOLD, Refused, climb, require, signed,
+from notation import (H, L, NAME, PATTERN, QUORUM, SERVERS, THRESHOLD, Reader, Refused, climb, require, signed,
                       sized, u8, u32, u64)
 
 Keys = namedtuple("Keys", "since_version sign unwrap")
 Server = namedtuple("Server", "address site generations")
 Relay = namedtuple("Relay", "name address site key drained")
+Registrar = namedtuple("Registrar", "name key id hosts")
 Hold = namedtuple("Hold", "name hosts since until")
 Allowance = namedtuple("Allowance", "hosts bytes_per_second burst_bytes")
 Purge = namedtuple("Purge", "host life enrollment from_epoch ordered")
 Revocation = namedtuple("Revocation", "id since_version lives hosts through_life")
 
 MAX_LIVES = 4096
+REGISTRAR_BIT = 2**63
 
 HEADER = re.compile(rb'\{\n'
                     rb'  "format": "shardwitness/2 cluster",\n'
@@ -95,7 +97,7 @@ class Cluster:
         require(trusted is None or self.id == trusted.id, "the bundle is from another cluster")
 
     def parse(self, file):
-        fields(file, "format authority signature version name retention_days agreement? servers relays? revoked? revoked_holders? "
+        fields(file, "format authority signature version name retention_days agreement? servers relays? registrars? revoked? revoked_holders? "
                      "revocations? holds? allowances? purges? keys_from? replaces?")
         self.name, self.version = file["name"].encode(), number(file["version"])
         self.retention_days = number(file["retention_days"], high=36500)
@@ -119,6 +121,7 @@ class Cluster:
             require(relay.get("drained", True) is True, "a relay is neither drained nor in use")
             self.relays.append(Relay(relay["name"].encode(), relay["address"].encode(), relay["site"].encode(),
                                      from_hex(relay["key"]), "drained" in relay))
+        self.registrars = [self.parse_registrar(entry) for entry in listing(file.get("registrars", []))]
         self.revocations = []
         for order in listing(file.get("revocations", [])):
             fields(order, "id since_version lives? hosts? through_life?")
@@ -140,7 +143,18 @@ class Cluster:
             self.purges.append(Purge(purge["host"].encode(), number(purge["life"], high=MAX_LIVES), from_hex(purge["enrollment"]),
                                      number(purge["from_epoch"]), from_date(purge["ordered"])))
 
+    def parse_registrar(self, entry: dict) -> Registrar:
+        fields(entry, "name key since_version hosts until lives_a_day")
+        name, key, hosts = entry["name"].encode(), from_hex(entry["key"]), [pattern.encode() for pattern in listing(entry["hosts"])]
+        number(entry["since_version"], high=self.version)
+        number(entry["lives_a_day"], high=2**18)
+        require(from_date(entry["until"]) and self.agreement, "a registrar has no end, or its cluster has no agreement")
+        require(re.fullmatch(NAME, name), "a bad name")
+        require(1 <= len(hosts) <= 4096 and all(re.fullmatch(PATTERN, pattern) for pattern in hosts), "a bad pattern")
+        return Registrar(name, key, int.from_bytes(key[:8]) | REGISTRAR_BIT, hosts)
+
     def check_layout(self):
+        require(len(self.registrars) == len({r.key for r in self.registrars}) <= 4096, "too many registrars, or one key twice")
         require(len(self.servers) == len({s.address for s in self.servers}) == SERVERS, "not ten different servers")
         addresses = [machine.address for machine in self.servers + self.relays]
         require(len(set(addresses)) == len(addresses), "an address is listed twice")
@@ -189,8 +203,15 @@ class Cluster:
         if enrollment:
             stopping += sorted(r.since_version for r in of_host)[enrollment.times_revoked:]
         if enrollment and enrollment.link in self.revoked:
-            stopping.append(self.version)  # a revoked key has no version, and only this file is known to list it
+            # Without an order that is named after the key, only this file is known to list it.
+            name = b"key-" + enrollment.link.hex().encode()
+            stopping.append(next((r.since_version for r in self.revocations if r.id == name), self.version))
         return min(stopping, default=None)
+
+    def signing_registrar(self, id: int, host: bytes, signature: bytes, message: bytes) -> Registrar | None:
+        """R49: the one that has this id, covers the host, and has signed the message. It may have ended, or be revoked."""
+        covering = (r for r in self.registrars if r.id == id and any(fnmatch.fnmatchcase(host, pattern) for pattern in r.hosts))
+        return next((r for r in covering if signed(r.key, signature, message)), None)
 
     def server_signed(self, server, version, signature, message):
         """Whether the signature is under one of the server's keys from that version on."""
@@ -209,12 +230,36 @@ class Enrollment:
         self.cluster_id, self.host, self.life = r.take(32), r.name(), r.uint(4, 1, MAX_LIVES)
         self.root, self.link = r.take(32), r.take(32)
         self.digest = H(L("life") + r.since(start))
-        self.not_after, self.times_revoked = r.date(), r.uint(4)
+        end, self.times_revoked = r.uint(8), r.uint(4)
+        require(end < 2**37 or end >= REGISTRAR_BIT, "an enrollment has neither an end nor a registrar")
+        self.not_after, self.registrar = (0, end) if end >= REGISTRAR_BIT else (end, 0)
         self.orders_digest, self.needed_version = r.take(8), r.uint(4)
         self.body, self.signature = r.since(start), r.take(64)
+        if self.registrar:
+            self.digest = H(L("registered life") + self.body)
 
-    def verifies(self, cluster):
-        return self.cluster_id == cluster.id and signed(cluster.authority, self.signature, L("enrollment") + self.body)
+    def verifies(self, cluster: Cluster) -> bool:
+        message = L("enrollment") + self.body
+        if self.registrar:
+            return self.cluster_id == cluster.id and bool(cluster.signing_registrar(self.registrar, self.host, self.signature, message))
+        return self.cluster_id == cluster.id and signed(cluster.authority, self.signature, message)
+
+
+class Retirement:
+    """R50: a registrar's notice, or the authority's order, that a life had ended by a date."""
+
+    def __init__(self, r: Reader):
+        start = r.at
+        self.host, self.life, self.enrollment = r.name(), r.uint(4, 1, MAX_LIVES), r.take(32)
+        self.epoch, self.checkpoint, self.date, self.registrar = r.uint(4), r.take(32), r.date(), r.uint(8)
+        require(self.date and (self.registrar == 0 or self.registrar >= REGISTRAR_BIT), "a retirement has no date, or no signer")
+        self.body, self.signature = r.since(start), r.take(64)
+
+    def verifies(self, cluster: Cluster) -> bool:
+        if not self.registrar:
+            return signed(cluster.authority, self.signature, L("retirement order") + cluster.id + self.body)
+        signer = cluster.signing_registrar(self.registrar, self.host, self.signature, L("retirement notice") + cluster.id + self.body)
+        return bool(signer) and signer.key not in cluster.revoked and signer.name not in cluster.revoked_holders
 
 
 class Grant:
@@ -285,18 +330,18 @@ def witnessed_time(cluster, version, digest, receipts):
     return sorted(times.values())[THRESHOLD - 1] if len(times) >= QUORUM else None
 
 
-def version_obeyed_before(time, cluster, version, digest, receipts):
-    """The highest version of the cluster file that these receipts show seven servers to have had before a time, or 0."""
+def version_obeyed_before(time, cluster, version, digest, receipts, servers: int = QUORUM):
+    """The highest version of the cluster file that these receipts show so many servers to have had before a time, or 0."""
     obeyed = [0] * SERVERS
     for receipt in receipts:
         if receipt.time < time and receipt.covers(cluster, version, digest):
             obeyed[receipt.server] = max(obeyed[receipt.server], receipt.cluster_version)
-    return sorted(obeyed, reverse=True)[QUORUM - 1]
+    return sorted(obeyed, reverse=True)[servers - 1]
 
 
 Window = namedtuple("Window", "first last since until")
 Question = namedtuple("Question", "nonce host window")
-HeldLife = namedtuple("HeldLife", "life cut epochs last_index start touching")
+HeldLife = namedtuple("HeldLife", "life cut epochs last_index start touching enrollment order notice", defaults=[None] * 3)
 
 
 def read_question(r):
@@ -309,19 +354,29 @@ def read_life(r):
     return HeldLife(life, cut, r.range(), r.uvar(8192), r.uint(4), r.list(lambda r: r.range(), 64))
 
 
+def read_named_life(r: Reader) -> HeldLife:
+    held, enrollment = read_life(r), r.take(32)
+    order, notice = (Retirement(r) if r.uint(1, high=1) else None for _ in range(2))
+    require(not (order and order.registrar) and not (notice and not notice.registrar), "a statement mixes up an order and a notice")
+    return held._replace(enrollment=enrollment, order=order, notice=notice)
+
+
 class Statement:
     STARTING = 0
 
     def __init__(self, r):
         start = r.at
         self.question, self.server = read_question(r), r.uint(1, high=SERVERS - 1)
-        self.cluster_digest, self.time, self.state = r.take(32), r.time(), r.uint(1, high=2)
-        lives = r.list(read_life, 4096)
+        self.cluster_digest, self.time, state = r.take(32), r.time(), r.uint(1)
+        names_enrollments, self.state = divmod(state, 0x80)
+        require(self.state <= 2, "a statement has an unknown state")
+        lives = r.list(read_named_life if names_enrollments else read_life, 4096)
         require(rising([0] + [held.life for held in lives]), "a statement's lives do not rise from 1")
-        require(all((held.cut.host, held.cut.life) == (self.question.host, held.life) for held in lives if held.cut),
-                "a statement has the cut of another life")
+        require(all((item.host, item.life) == (self.question.host, held.life)
+                    for held in lives for item in (held.cut, held.order, held.notice) if item),
+                "a statement has the cut or the retirement of another life")
         self.lives = {held.life: held for held in lives}
-        self.leaf = H(L("statement") + r.since(start))
+        self.leaf = H(L("statement with enrollments" if names_enrollments else "statement") + r.since(start))
         self.size, self.index = r.uvar(1024), r.uvar(1024)
         self.path = r.list(lambda r: r.take(32), 10)
         self.signature = r.take(64)

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Proves a ShardWitness evidence bundle or exhibit again, and writes its valid entries to standard output.
 
-Exit codes: 0 intact, 1 the bundle was refused, 2 bad usage, 3 incomplete, 4 damaged, 5 open.
+Exit codes: 0 intact, 1 the bundle was refused, 2 bad usage, 3 incomplete, 4 damaged, 5 open, absent or retired.
 After exit code 1, discard whatever was written. An exhibit gives 0 if all of it is proven, and otherwise 1.
 """
 
@@ -14,6 +14,7 @@ import sys
 from datetime import datetime, timedelta
 from typing import BinaryIO
 
+from absence import absence
 from bundle import Bundle, Dossier, Remainder, SignedEnd
 from chain import SourceNote
 from disclosure import Disclosures
@@ -24,8 +25,9 @@ from notation import QUORUM, THRESHOLD, Refused, require
 from recording import nobody_recording, stops_between
 from trust import Cluster, Cut, Statement
 
-EXIT = {"intact": 0, "incomplete": 3, "damaged": 4, "open": 5}
+EXIT = {"intact": 0, "incomplete": 3, "damaged": 4, "open": 5, "absent": 5, "retired": 5}
 DAMAGED = {"gap", "altered", "inserted", "truncated", "fork", "purged"}
+LESSER = [("unavailable", "incomplete"), ("open-end", "open"), ("absent", "absent"), ("retired", "retired")]  # the worst first
 SUSPENDED = 2**32 - 1  # the first epoch of an order that covers none
 
 
@@ -189,21 +191,31 @@ class Case:
             if total < QUORUM:
                 life.ready = 0
             self.finish(life)
-        watches = [life.watch for life in settle_revoked([self.lives[number] for number in sorted(self.lives)])]
-        stops_between(watches)
-        nobody_recording(watches)
         if sum(not self.bundle.own.includes(s.cluster_digest) for s in self.statements.values()) >= THRESHOLD:
             self.add("unavailable", 0, 0)
         if [s.generations for s in self.bundle.own.servers] != [s.generations for s in self.brief.cluster.servers]:
             self.add("unavailable", 0, 0)  # receipts were checked under other keys than the servers have
+        self.judge_recording(settle_revoked([self.lives[number] for number in sorted(self.lives)]))
         for number in sorted(self.lives):
             if 1 < number <= self.latest:
                 self.add("new-life", number, 1)
 
-    def report(self):
+    def judge_recording(self, lives: list[Life]) -> None:
+        """R25 and R51: whether the host existed at the window's end, and was recording."""
+        if self.verdict() == "intact" and self.brief.knows_absence and (finding := absence(lives)):
+            self.add(*finding)
+        watches, verdict = [life.watch for life in lives], self.verdict()
+        if verdict != "absent":
+            stops_between(watches)
+        if verdict not in ("absent", "retired"):
+            nobody_recording(watches)
+
+    def verdict(self) -> str:
         kinds = {finding["kind"] for finding in self.findings}
-        verdict = ("damaged" if kinds & DAMAGED else "incomplete" if "unavailable" in kinds
-                   else "open" if "open-end" in kinds else "intact")
+        return "damaged" if kinds & DAMAGED else next((verdict for kind, verdict in LESSER if kind in kinds), "intact")
+
+    def report(self):
+        verdict = self.verdict()
         require(self.lives or verdict != "intact", "the servers know no such host")
         purges = [{"life": p.life, "enrollment": p.enrollment.hex(), "from_epoch": p.from_epoch,
                    "ordered": rfc3339(p.ordered * 1_000_000)[:19] + "Z", "cluster_version": self.order_versions[p.enrollment]}

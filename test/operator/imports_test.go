@@ -36,7 +36,7 @@ var layers = [][]string{
 	{"internal/host/sender", "internal/host/journald"},
 	{"internal/host/batching"},
 	{"emitter", "internal/server", "internal/relay", "rebuild"},
-	{"internal/host/input", "internal/investigate/report", "internal/investigate/export"},
+	{"internal/host/input", "internal/host/setup", "internal/investigate/report", "internal/investigate/export"},
 	{"internal/investigate/fleet"},
 	{"internal/investigate/search", "internal/investigate/exhibits"},
 	{"internal/cli/command", "internal/tune/process"},

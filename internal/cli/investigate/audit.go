@@ -9,12 +9,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardwitness/shardwitness/internal/cli/command"
+	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
 	"github.com/shardwitness/shardwitness/internal/tune/process"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
 type auditOptions struct {
 	cluster, identity string
+	inventory         string
 	since, until      time.Time
 	silence           time.Duration
 	asJSON            bool
@@ -55,6 +57,7 @@ not opened the entries. A period that has ended can be unbroken while hosts run.
 	command.IdentityFlag(cmd, &o.identity)
 	command.WindowFlags(cmd, &o.since, &o.until)
 	silenceFlag(cmd, &o.silence)
+	inventoryFlag(cmd, &o.inventory)
 	o.roundOptions.flags(cmd)
 	// JSON can be read by a program. It is off because a person reads the table more easily, so turn it on in scripts.
 	// The gain was not measured. No journal entry is about this switch; the nearest is journal/fleet-tools.md.
@@ -68,6 +71,9 @@ func (o *auditOptions) run(cmd *cobra.Command, hosts []string) error {
 	}
 	round, err := o.round(hosts)
 	if err != nil {
+		return err
+	}
+	if err := addInventory(cmd, o.inventory, &round); err != nil {
 		return err
 	}
 	investigator, err := rebuild.Connect(o.cluster, o.identity)
@@ -87,6 +93,9 @@ func (o *auditOptions) run(cmd *cobra.Command, hosts []string) error {
 	}
 	summary.Reports = slices.DeleteFunc(summary.Reports, func(r *rebuild.Report) bool {
 		o.addLastStop(r)
+		if summary.Excuses(r) {
+			r.Findings = slices.DeleteFunc(r.Findings, fleet.SaysOnlyGone)
+		}
 		r.Findings = slices.DeleteFunc(r.Findings, func(f rebuild.Finding) bool { return !o.needsLook(r, f) })
 		return len(r.Findings) == 0
 	})

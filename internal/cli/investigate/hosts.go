@@ -65,6 +65,7 @@ and three cannot hide one. The states are:
   silent    it has not, and did not stop cleanly
   stopped   its emitter stopped cleanly; flagged as silent once that is long ago
   ahead     its last time lies in the future, and so shows nothing; flagged as silent
+  retired   a registrar or the authority has retired it, and it has sealed no later epoch
   revoked   the authority has revoked it
   replaced  it has a later life
   purged    the authority has revoked it, and had the servers drop its end
@@ -249,6 +250,8 @@ func classify(heads []rebuild.Head, earliest, latest time.Time) []listedLife {
 			l.State, l.Silent = "purged", false
 		case head.Expired:
 			l.State, l.Silent = "expired", false
+		case !head.Retired.IsZero():
+			l.State, l.Silent = "retired", false
 		case i+1 < len(heads) && heads[i+1].Host == head.Host:
 			l.State, l.Silent = "replaced", false
 		case head.Revoked:

@@ -24,7 +24,7 @@ type rebuildOptions struct {
 	request            rebuild.Request
 	output             outputOptions
 
-	out               string
+	out, inventory    string
 	all, keepEvidence bool
 	roundOptions
 }
@@ -82,6 +82,7 @@ of its own.
 	// secrets. Turn it on when the results may have to be shown to others. The gain was not measured. No journal entry
 	// is about this switch; the nearest is journal/fleet-tools.md.
 	flags.BoolVar(&o.keepEvidence, "keep-evidence", false, "with --out: write each host's evidence")
+	inventoryFlag(cmd, &o.inventory)
 	o.roundOptions.flags(cmd)
 	for _, single := range []string{"evidence", "report", "apart"} {
 		cmd.MarkFlagsMutuallyExclusive("out", single)
@@ -101,6 +102,8 @@ func (o *rebuildOptions) check(cmd *cobra.Command, hosts []string) error {
 		return command.UsageError("name a host, or give --all, but not both")
 	case o.out == "" && (len(hosts) != 1 || o.keepEvidence):
 		return command.UsageError("--all, --keep-evidence and more than one host need a folder: give --out")
+	case o.out == "" && o.inventory != "":
+		return command.UsageError("--inventory is for the hosts of a folder: give --out")
 	case o.out == "" && o.slice != "":
 		return command.UsageError("--slice divides the hosts of a folder: give --out")
 	}
@@ -111,6 +114,9 @@ func (o *rebuildOptions) run(cmd *cobra.Command, hosts []string) error {
 	req := o.request
 	round, err := o.round(hosts)
 	if err != nil {
+		return err
+	}
+	if err := addInventory(cmd, o.inventory, &round); err != nil {
 		return err
 	}
 	investigator, err := rebuild.Connect(o.cluster, o.identity)

@@ -25,9 +25,12 @@ const verdictHelp = `The exit code is the verdict:
   3  incomplete  too few servers answered, or supplied what was asked for: try again
   4  damaged     at least one gap, alteration, insertion, truncation, fork or purge
   5  open        all is valid, but the stream, an epoch or the window has no proven end
+  5  retired     all is proven up to a clean stop, and the host was retired by the window's end
+  5  absent      the host did not exist in the window
 
 A stop between two runs leaves the verdict alone, and is named in the last line. A
-window is open if the host was not recording at its end, or its clock cuts it short.`
+window is open if the host was not recording at its end, or its clock cuts it short.
+Among many hosts, one that is retired or absent counts only if you name it, or --inventory does.`
 
 // outputOptions are what rebuild and verify share.
 type outputOptions struct{ format, report, apart string }

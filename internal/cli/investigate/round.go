@@ -61,6 +61,22 @@ func (o *roundOptions) round(hosts []string) (fleet.Round, error) {
 	return round, nil
 }
 
+func inventoryFlag(cmd *cobra.Command, name *string) {
+	cmd.Flags().StringVar(name, "inventory", "", "a `FILE` of the hosts that ought to exist, one on each line")
+}
+
+// addInventory reads the file that --inventory names, if that was given.
+func addInventory(cmd *cobra.Command, name string, round *fleet.Round) (err error) {
+	if !cmd.Flags().Changed("inventory") {
+		return nil
+	}
+	if name == "" {
+		return command.UsageError("--inventory needs the name of a file")
+	}
+	round.Inventory, err = readInventory(cmd, name)
+	return err
+}
+
 // conclude sums up a round, and exits with its verdict.
 func conclude(cmd *cobra.Command, s *fleet.Summary) error {
 	if s.Unlisted {
@@ -77,6 +93,9 @@ func conclude(cmd *cobra.Command, s *fleet.Summary) error {
 	}
 	for _, warning := range s.ReceiptWarnings() {
 		command.Say(cmd, "WARNING: %s", warning)
+	}
+	for _, sentence := range s.Gone.Sentences() {
+		command.Say(cmd, "%s", sentence)
 	}
 	if len(s.Tally) > 0 || s.Unlisted { // no verdict is said of no host
 		command.Say(cmd, "%s", summaryLine(s))
@@ -108,6 +127,11 @@ var reservationClauses = map[rebuild.Kind]string{
 func summaryLine(s *fleet.Summary) string {
 	line := fmt.Sprintf("%s: %d hosts %s, %d open, %d incomplete, %d damaged", s.Verdict,
 		s.Tally[s.Best()], s.Best(), s.Tally[rebuild.Open], s.Tally[rebuild.Incomplete], s.Tally[rebuild.Damaged])
+	for _, gone := range []rebuild.Verdict{rebuild.Retired, rebuild.Absent} {
+		if s.Tally[gone] > 0 {
+			line += fmt.Sprintf(", %d %s", s.Tally[gone], gone)
+		}
+	}
 	var clauses []string
 	for _, kind := range slices.Sorted(maps.Keys(s.Reservations)) {
 		clause := cmp.Or(reservationClauses[kind], "have a finding of the kind "+string(kind))

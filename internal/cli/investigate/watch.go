@@ -48,7 +48,7 @@ a grant with --no-entries. The states are:
   silent      nothing of it comes, and it did not stop cleanly
   stopped     its emitter stopped cleanly
   never-seen  it is in the inventory, and the servers hold nothing of it
-  retired     the authority has revoked its last life
+  retired     all its lives are retired, or the authority has revoked the last
 
 All but the first need a look, and the last only if the host is in the inventory.
 With --once, watch exits with 5 if a host needs a look, and with 3 if fewer than

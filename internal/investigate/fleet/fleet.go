@@ -17,12 +17,16 @@ import (
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
+// SayNeverWrote is the finding for a host that only an inventory knows.
+const SayNeverWrote = "seven servers hold nothing of this host: it has never saved anything"
+
 const sayUnsaved = "some servers have listed this host, and seven hold nothing of it: it was never saved, or all of it is lost"
 
 // A Round goes through some hosts.
 type Round struct {
 	Investigator *rebuild.Investigator
 	Hosts        []string // names and globs; none means all that the grant covers
+	Inventory    []string // those of them that ought to exist
 	Slice        Slice    // of those
 	Jobs         int      // hosts at a time
 	// Progress is called after each host, by one goroutine at a time.
@@ -31,9 +35,10 @@ type Round struct {
 
 // A Summary is the outcome of a round.
 type Summary struct {
-	Verdict rebuild.Verdict         `json:"verdict"` // the worst
+	Verdict rebuild.Verdict         `json:"verdict"` // the worst, apart from the hosts in Gone
 	Tally   map[rebuild.Verdict]int `json:"hosts_by_verdict"`
 	Entries uint64                  `json:"entries"`
+	Gone
 	// Slice is set if the summary speaks only of the hosts in it.
 	Slice Slice `json:"slice,omitzero"`
 	// Reservations counts the hosts that have each kind of reservation (R25).
@@ -55,8 +60,12 @@ type Summary struct {
 	PurgedSince int               `json:"purged_since_then,omitzero"`
 	Reports     []*rebuild.Report `json:"hosts"` // by name, and abridged
 
-	isAudit bool
+	isAudit  bool
+	expected Expected
 }
+
+// Excuses reports whether a host is among those in Gone.
+func (s *Summary) Excuses(r *rebuild.Report) bool { return s.expected.Excuses(r.Host, r.Verdict) }
 
 // Best returns the best verdict that a host of this round can have.
 func (s *Summary) Best() rebuild.Verdict {
@@ -124,6 +133,7 @@ type work struct {
 func (r Round) run(ctx context.Context, inFolder, withReceipts []string, w work) (*Summary, error) {
 	s := NewSummary()
 	s.Slice = r.Slice
+	s.expected = Expect(r.Hosts, r.Inventory)
 	names, globs, err := r.namesAndGlobs()
 	if err != nil {
 		return nil, err
@@ -140,6 +150,7 @@ func (r Round) run(ctx context.Context, inFolder, withReceipts []string, w work)
 			s.Verdict = rebuild.Incomplete
 		}
 		hosts = slices.Concat(hosts, listed, globs.Filter(withReceipts))
+		hosts = WithInventory(hosts, globs.Filter(r.Inventory))
 		seen = setOf(slices.Concat(inFolder, listed))
 	}
 	slices.Sort(hosts)
@@ -176,11 +187,14 @@ func (r Round) run(ctx context.Context, inFolder, withReceipts []string, w work)
 			s.Verdict = s.Verdict.Worse(rebuild.Incomplete)
 		case seen[hosts[i]]:
 			s.Add(standIn(hosts[i], rebuild.OpenEnd, sayUnsaved))
+		case s.expected.Has(hosts[i]):
+			s.Add(standIn(hosts[i], rebuild.OpenEnd, SayNeverWrote))
 		default:
 			// Only receipts speak of this host, and sound ones would have had it reported as truncated.
 			s.UnusedReceipts = append(s.UnusedReceipts, hosts[i])
 		}
 	}
+	s.Verdict = s.Gone.Settle(s.Verdict, len(s.Reports))
 	return s, nil
 }
 
@@ -238,7 +252,11 @@ func (r Round) retryUnfinished(ctx context.Context, reports []*rebuild.Report, a
 // so that no summary can leave out a kind.
 func (s *Summary) Add(report *rebuild.Report) {
 	s.Reports = append(s.Reports, report)
-	s.Verdict = s.Verdict.Worse(report.Verdict)
+	if s.Excuses(report) {
+		s.Gone.Note(report.Host, report.Verdict)
+	} else {
+		s.Verdict = s.Verdict.Worse(report.Verdict)
+	}
 	s.Entries += report.Entries
 	s.Tally[report.Verdict]++
 	if report.AwaitsItsHost() {

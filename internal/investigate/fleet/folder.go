@@ -175,7 +175,7 @@ func (f *folder) summarize(s *Summary) error {
 	for _, host := range s.Unknown {
 		reports = append(reports, standIn(host, rebuild.Unavailable, rebuild.ErrUnknownHost.Error()))
 	}
-	round := report.Round{Warnings: s.ReceiptWarnings()}
+	round := report.Round{Warnings: append(s.ReceiptWarnings(), s.Gone.Sentences()...), Excuses: s.Excuses}
 	if s.Slice != (Slice{}) {
 		round.Slice = s.Slice.String()
 	}

@@ -69,6 +69,7 @@ type result struct {
 func (c *chunk) run(ctx context.Context, numbers []uint32) (result, error) {
 	l := c.reader
 	c.prover = proof.Prover{
+		Admits:         l.admission.admits,
 		Cluster:        l.cluster,
 		Stream:         l.stream,
 		Known:          l.known.Load(),

@@ -35,7 +35,8 @@ type LastSigned struct {
 	Time       int64
 	End        chain.End
 
-	EndIsUnsure bool // as in its cut
+	EndIsUnsure bool              // as in its cut
+	Retirement  *trust.Retirement // that names this end, or nil
 }
 
 // A streamUnion is the furthest that any server has shown each stream to go.
@@ -359,6 +360,7 @@ func (u *streamUnion) show(ctx context.Context, server int, ends []listedEnd) (l
 		requests[i] = shown[i].request(server)
 	}
 	failures := u.gatherer.fetcher.AskAll(ctx, requests)
+	u.hearTestimonies(ctx, shown)
 	for i, end := range ends {
 		// What one end lacks does not keep the others from being proven.
 		if u.reached(end) || failures[i] == nil && u.prove(server, &shown[i]) {
@@ -384,8 +386,7 @@ func (u *streamUnion) prove(server int, shown *shownEnd) (isBacked bool) {
 		return u.takeWholeCut(server, shown.cut) == nil
 	}
 	for _, checkpoint := range shown.checkpoints {
-		if checkpoint.Verify(cluster, nil) == nil {
-			u.add(lastSignedOf(checkpoint, shown.lastHeaders))
+		if checkpoint.Verify(cluster, nil) == nil && u.addIfAdmitted(checkpoint, shown) {
 			isBacked = true
 		}
 	}
@@ -399,6 +400,7 @@ type shownEnd struct {
 	lastHeaders []chain.Share // from the last on, and without data
 	cut         *trust.Cut    // the last that was sent, or nil
 	size        int
+	testimony   testimony // only in a census
 }
 
 // request asks a server for the checkpoint and the last headers of the end that it has listed.

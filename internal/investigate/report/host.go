@@ -40,11 +40,15 @@ type stretch struct {
 	Life uint32
 }
 
-func newHost(r *rebuild.Report, maxRows int) *host {
-	h := &host{Report: r, Verdict: r.Verdict, Summary: summary(r), Routine: routine(r)}
+func verdictOf(r *rebuild.Report) rebuild.Verdict {
 	if _, known := verdictWording[r.Verdict]; !known {
-		h.Verdict = rebuild.Incomplete // a rebuild that did not finish must not pass for intact
+		return rebuild.Incomplete // a rebuild that did not finish must not pass for intact
 	}
+	return r.Verdict
+}
+
+func newHost(r *rebuild.Report, maxRows int) *host {
+	h := &host{Report: r, Verdict: verdictOf(r), Summary: summary(r), Routine: routine(r)}
 	h.Rows, h.OmittedRows = weightiest(r.Findings, maxRows)
 	for _, n := range r.Omitted {
 		h.OmittedRows += n
@@ -92,6 +96,7 @@ func routine(r *rebuild.Report) bool {
 	}
 	counts := countKinds(r)
 	delete(counts, rebuild.RejectedShare)
+	delete(counts, rebuild.HostAbsent)
 	if len(counts) == 0 {
 		return true
 	}

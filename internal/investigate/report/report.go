@@ -53,6 +53,8 @@ func WriteHTML(w io.Writer, reports ...*rebuild.Report) error {
 type Round struct {
 	Slice    string   // of the fleet, as in "0/4", or empty for all of it
 	Warnings []string // sentences
+	// Excuses, unless it is nil, picks the hosts that do not count in the verdict, since they were gone and nobody expected them.
+	Excuses func(*rebuild.Report) bool
 }
 
 // WriteHTMLOfRound is WriteHTML for the hosts of one round, which may have had none.
@@ -60,10 +62,21 @@ func WriteHTMLOfRound(w io.Writer, round Round, reports ...*rebuild.Report) erro
 	if len(reports) == 0 {
 		return pageTemplate.ExecuteTemplate(w, "no hosts", round)
 	}
-	p := newPage(reports)
+	p := round.newPage(reports)
 	p.Slice = round.Slice
 	p.Reservations = append(p.Reservations, round.Warnings...)
 	return pageTemplate.Execute(w, p)
+}
+
+// counting returns the reports that decide the page's verdict.
+func (round Round) counting(reports []*rebuild.Report) []*rebuild.Report {
+	if round.Excuses == nil {
+		return reports
+	}
+	if others := slices.DeleteFunc(slices.Clone(reports), round.Excuses); len(others) > 0 {
+		return others
+	}
+	return reports
 }
 
 type page struct {
@@ -103,7 +116,7 @@ type caveat struct {
 	Hosts uint64
 }
 
-func newPage(reports []*rebuild.Report) *page {
+func (round Round) newPage(reports []*rebuild.Report) *page {
 	p := &page{Fleet: len(reports) > 1, Began: reports[0].Rebuilt, Ended: reports[0].Rebuilt}
 	maxRows := maxRowsAlone
 	if p.Fleet {
@@ -116,6 +129,9 @@ func newPage(reports []*rebuild.Report) *page {
 		byVerdict := slices.Index(worstFirst, a.Verdict) - slices.Index(worstFirst, b.Verdict)
 		return cmp.Or(byVerdict, cmp.Compare(a.Host, b.Host))
 	})
+	for _, r := range round.counting(reports) {
+		p.Verdict = p.Verdict.Worse(verdictOf(r))
+	}
 	p.Words = verdictWording[p.Verdict]
 	p.addReservations(reports)
 	p.drawOverview()
@@ -128,7 +144,6 @@ func newPage(reports []*rebuild.Report) *page {
 
 func (p *page) addHost(h *host) {
 	p.Hosts = append(p.Hosts, h)
-	p.Verdict = p.Verdict.Worse(h.Verdict)
 	p.Entries += h.Entries
 	p.Began = earlier(p.Began, h.Rebuilt)
 	p.Ended = later(p.Ended, h.Rebuilt)

@@ -129,7 +129,7 @@ func TestAFleetHasTheVerdictOfItsWorstHost(t *testing.T) {
 	for want, reports := range map[rebuild.Verdict][]*rebuild.Report{
 		rebuild.Intact: fleet(3), rebuild.Damaged: append(fleet(1000), unfinished), rebuild.Incomplete: append(fleet(3), unfinished),
 	} {
-		if p := newPage(reports); p.Verdict != want || p.Hosts[0].Verdict != want || !strings.Contains(render(t, reports...), verdictWording[want].Headline) {
+		if p := (Round{}).newPage(reports); p.Verdict != want || p.Hosts[0].Verdict != want || !strings.Contains(render(t, reports...), verdictWording[want].Headline) {
 			t.Errorf("the verdict is %s, want %s", p.Verdict, want)
 		}
 	}

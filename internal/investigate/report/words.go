@@ -13,7 +13,7 @@ import (
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
-var worstFirst = []rebuild.Verdict{rebuild.Damaged, rebuild.Incomplete, rebuild.Open, rebuild.Intact}
+var worstFirst = []rebuild.Verdict{rebuild.Damaged, rebuild.Incomplete, rebuild.Open, rebuild.Absent, rebuild.Retired, rebuild.Intact}
 
 type verdictWords struct{ Headline, Meaning string }
 
@@ -22,6 +22,10 @@ var verdictWording = map[rebuild.Verdict]verdictWords{
 		"Everything that was asked for is proven, from its beginning to its end. Nothing in it was changed, added or, short of expiry, removed after it was sealed."},
 	rebuild.Open: {"The record is sound, but has an open end.",
 		"Every entry that was returned is proven. In at least one place nothing shows that no more were written: the host is still running, or it crashed, or its record was cut short there. A window is also open if the host was not recording at its end, or if the host's clock may have put entries outside it."},
+	rebuild.Retired: {"The record ends where the host was retired.",
+		"Everything is proven up to a clean stop, and the host was retired before the end of this period. Nothing was recorded after that stop. Only an inventory that is kept elsewhere shows whether the host was meant to go."},
+	rebuild.Absent: {"There is no record: the host did not exist in this period.",
+		"It had been retired before, or began to record only afterwards. That says nothing of what happened on any machine. Only an inventory that is kept elsewhere shows whether the host ought to have existed."},
 	rebuild.Incomplete: {"The record could not be fully checked.",
 		"Too few servers answered, or supplied what was asked for. Every entry that was returned is proven, but there may be more. This neither shows damage nor rules it out: read the findings, and rebuild again."},
 	rebuild.Damaged: {"The record is damaged.",
@@ -49,6 +53,8 @@ var kindWording = map[rebuild.Kind]kindWords{
 	rebuild.Stopped:       {"Stopped", stopped},
 	rebuild.Expired:       {"Expired", expired},
 	rebuild.Clock:         {"Clock", note},
+	rebuild.HostAbsent:    {"Absent", note},
+	rebuild.HostRetired:   {"Retired", note},
 	rebuild.NewLife:       {"New life", note},
 }
 

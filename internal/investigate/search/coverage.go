@@ -13,7 +13,6 @@ import (
 // This file turns a rebuild's findings into what a search could not see.
 
 const (
-	sayNeverWrote   = "seven servers hold nothing of this host: it has never saved anything"
 	sayOutsideGrant = "the grant does not cover this host"
 	sayUnlisted     = "fewer than seven servers listed their hosts, so there may be more: try again when more are up"
 )
@@ -59,6 +58,8 @@ type hostResult struct {
 
 	SourcesMet []string `json:"sources_met,omitempty"` // the question's globs that an entry's source has matched
 
+	// IsExcused means that it was gone at the window's end, and that nobody expected it.
+	IsExcused    bool `json:"is_excused,omitzero"`
 	LacksServers bool `json:"lacks_servers,omitzero"`
 	// IsFinal means that asking again could not show more of the window.
 	IsFinal bool   `json:"is_final"`
@@ -107,13 +108,14 @@ func (h *hostResult) judge(report *rebuild.Report, o *order) {
 		h.noteBacklog(f, o)
 	}
 	h.IsFinal = !report.AwaitsItsHost() && (report.Verdict != rebuild.Open || o.Until.IsZero())
+	h.IsFinal = h.IsFinal && !report.Verdict.IsGone() // a later epoch would refute a retirement
 	h.noteLastStop(report, o)
 }
 
 // noteLastStop is for a window that reaches up to now. A rebuild has no finding for a clean stop inside
 // that, if nothing follows it. But a host whose emitter an intruder has stopped must not pass for covered.
 func (h *hostResult) noteLastStop(report *rebuild.Report, o *order) {
-	isFindingAlready := !report.NotRecording.StoppedSince.IsZero()
+	isFindingAlready := !report.NotRecording.StoppedSince.IsZero() || report.Verdict.IsGone()
 	if o.Since.IsZero() || !o.Until.IsZero() || isFindingAlready || len(report.Lives) == 0 {
 		return
 	}
@@ -129,7 +131,7 @@ func (h *hostResult) judgeFurther(report *rebuild.Report) {
 		return kind.Verdict() == rebuild.Damaged || kind.Verdict() == rebuild.Incomplete
 	}
 	h.addSpots(report, isLoss)
-	if report.Verdict != rebuild.Open {
+	if report.Verdict != rebuild.Open && !report.Verdict.IsGone() {
 		h.Verdict = h.Verdict.Worse(report.Verdict)
 	}
 	// More of a backlog may be yet to come.

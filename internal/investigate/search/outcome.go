@@ -17,13 +17,15 @@ type Outcome struct {
 
 // A Report says what a search has found, and what it could not see.
 type Report struct {
-	Verdict rebuild.Verdict `json:"verdict"` // of the worst host
+	Verdict rebuild.Verdict `json:"verdict"` // of the worst host, apart from those in Gone
 	Hits    uint64          `json:"hits"`
 	Entries uint64          `json:"entries"` // proven
 	// Searched counts those of the wanted sources.
 	Searched     uint64 `json:"entries_searched"`
 	Hosts        int    `json:"hosts"`
 	HostsCovered int    `json:"hosts_covered"` // in full, with no blind spot
+
+	fleet.Gone
 
 	BlindSpots []BlindSpot       `json:"blind_spots"`
 	HitsByHost map[string]uint64 `json:"hits_by_host"`
@@ -68,11 +70,16 @@ func newOutcome(parts ...*part) *Outcome {
 	for _, host := range o.hosts {
 		o.Report.add(host)
 	}
+	o.Report.Verdict = o.Report.Gone.Settle(o.Report.Verdict, len(o.hosts))
 	return o
 }
 
 func (r *Report) add(host *hostResult) {
-	r.Verdict = r.Verdict.Worse(host.Verdict)
+	if host.IsExcused && host.Verdict.IsGone() {
+		r.Gone.Note(host.Host, host.Verdict)
+	} else {
+		r.Verdict = r.Verdict.Worse(host.Verdict)
+	}
 	r.Hits += host.Hits
 	r.Entries += host.Entries
 	r.Searched += host.Searched

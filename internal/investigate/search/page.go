@@ -85,7 +85,7 @@ func (o *Outcome) NewPage() *Page {
 // chooseRows puts the hosts with the most hits first, and then those with the worst verdicts. Where they do not
 // all fit, each group has half of the rows, so that a common text cannot push a damaged host off the page.
 func chooseRows(hosts []*hostResult) []*hostResult {
-	bestFirst := []rebuild.Verdict{rebuild.Intact, rebuild.Open, rebuild.Incomplete, rebuild.Damaged}
+	bestFirst := []rebuild.Verdict{rebuild.Intact, rebuild.Retired, rebuild.Absent, rebuild.Open, rebuild.Incomplete, rebuild.Damaged}
 	worstFirst := func(a, b *hostResult) int {
 		byVerdict := cmp.Compare(slices.Index(bestFirst, b.Verdict), slices.Index(bestFirst, a.Verdict))
 		return cmp.Or(byVerdict, cmp.Compare(len(b.BlindSpots), len(a.BlindSpots)))

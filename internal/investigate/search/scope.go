@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
@@ -33,7 +32,7 @@ func (s *Search) findScope(ctx context.Context, round fleet.Round) (*scope, erro
 	if err != nil {
 		return nil, err
 	}
-	known := withInventory(listed, s.question.Inventory)
+	known := fleet.WithInventory(listed, s.question.Inventory)
 	if isComplete && len(known) == 0 {
 		return nil, fleet.NoHostsError(round.Investigator)
 	}
@@ -54,22 +53,6 @@ func (s *Search) findScope(ctx context.Context, round fleet.Round) (*scope, erro
 	return found, nil
 }
 
-// withInventory adds to the listed hosts those of the inventory that are not among them, in any case of their letters.
-func withInventory(listed, inventory []string) []string {
-	all := slices.Clone(listed)
-	isKnown := map[string]bool{}
-	for _, host := range listed {
-		isKnown[strings.ToLower(host)] = true
-	}
-	for _, host := range inventory {
-		if !isKnown[strings.ToLower(host)] {
-			isKnown[strings.ToLower(host)] = true
-			all = append(all, host)
-		}
-	}
-	return all
-}
-
 // settleWindow gives a window that has only a beginning the latest end that every running host can prove.
 // Without an end all running hosts would be open, and one that was killed would be lost among them.
 // Entries after that end are searched too, as far as they have come.
@@ -84,7 +67,7 @@ func (s *Search) settleWindow(ctx context.Context, investigator *rebuild.Investi
 	now := time.Now()
 	var quietest *rebuild.Head
 	for i, head := range census.Heads {
-		isRunning := !head.Stopped && !head.Revoked && now.Sub(head.Sealed).Abs() < longestSilence
+		isRunning := !head.Stopped && !head.Revoked && head.Retired.IsZero() && now.Sub(head.Sealed).Abs() < longestSilence
 		if isRunning && (quietest == nil || head.Sealed.Before(quietest.Sealed)) {
 			quietest = &census.Heads[i]
 		}

@@ -7,6 +7,7 @@ package search
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,6 +37,7 @@ type Search struct {
 	matcher  *match.Matcher
 	hosts    glob.Set
 	sources  glob.Set
+	expected fleet.Expected
 }
 
 // New checks a question.
@@ -49,7 +51,7 @@ func New(q Question) (*Search, error) {
 	}
 	hosts, hostsErr := fleet.CompileHosts(q.Hosts)
 	sources, sourcesErr := glob.Compile(q.Sources)
-	return &Search{question: q, matcher: matcher, hosts: hosts, sources: sources}, errors.Join(hostsErr, sourcesErr)
+	return &Search{question: q, matcher: matcher, hosts: hosts, sources: sources, expected: fleet.Expect(q.Hosts, q.Inventory)}, errors.Join(hostsErr, sourcesErr)
 }
 
 // A run is one search on its way through the hosts.
@@ -145,10 +147,14 @@ func (r *run) searchHost(ctx context.Context, host string, hits *hitsFile) (*hos
 	request := rebuild.Request{Host: host, Since: o.Since, Until: o.Until, Apart: scanner.takeApart, SkipWitnessed: true}
 	report, err := r.investigator.Rebuild(ctx, request, scanner.take)
 	if errors.Is(err, rebuild.ErrUnknownHost) {
-		return unseen(host, rebuild.OpenEnd, sayNeverWrote, o), nil
+		return unseen(host, rebuild.OpenEnd, fleet.SayNeverWrote, o), nil
 	}
 	if err != nil {
 		return nil, err
+	}
+	result.IsExcused = r.expected.Excuses(host, report.Verdict)
+	if result.IsExcused {
+		report.Findings = slices.DeleteFunc(report.Findings, fleet.SaysOnlyGone)
 	}
 	result.judge(report, o)
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
 	"github.com/shardwitness/shardwitness/internal/investigate/search/match"
 	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 	"github.com/shardwitness/shardwitness/rebuild"
@@ -106,7 +107,7 @@ func TestAMatchThatIsNotValidIsNeverPassedOver(t *testing.T) {
 func TestThePageOfAFleetIsSmallAndShowsEntriesAsText(t *testing.T) {
 	p := &part{Order: order{Since: began, Until: began.Add(time.Hour), Asked: Asked{Patterns: []string{"<script>"}, PatternCount: 1}}}
 	for i := range 40_000 {
-		host := unseen(fmt.Sprint("host-", i), rebuild.OpenEnd, sayNeverWrote, &p.Order)
+		host := unseen(fmt.Sprint("host-", i), rebuild.OpenEnd, fleet.SayNeverWrote, &p.Order)
 		if i == 39_999 {
 			host.Hits = 100_000
 		}

@@ -70,12 +70,42 @@ func askServers[Answer any](ctx context.Context, ask func(ctx context.Context, s
 	return nil, fmt.Errorf("%w: only %d", ErrTooFew, len(answers))
 }
 
+// askRetirements returns the epoch at which one server says that each life is retired. Like its
+// heads those are only claims, so no signature is checked. An honest server leaves out what is void.
+func (w *Watcher) askRetirements(ctx context.Context, server int) (map[chain.Stream]uint32, error) {
+	if !w.client.Cluster().HasRegistrars() {
+		return nil, nil
+	}
+	retiredAt := map[chain.Stream]uint32{}
+	var listed, nameBytes int
+	return retiredAt, w.fetcher.AskWhole(ctx, server, &wire.AskRetirements{}, func(f wire.Frame) error {
+		var m wire.Retirements
+		if err := f.Decode(&m); err != nil {
+			return err
+		}
+		for _, r := range m.List {
+			listed++
+			nameBytes += len(r.Host)
+			if listed > maxListed || nameBytes > maxNameBytes {
+				return errTooMuch
+			}
+			life := chain.Stream{Host: r.Host, Life: r.Life}
+			retiredAt[life] = max(retiredAt[life], r.Epoch)
+		}
+		return nil
+	})
+}
+
 // askHeads returns where one server says that each host's last life ends.
 func (w *Watcher) askHeads(ctx context.Context, server int) (map[string]head, error) {
+	retiredAt, err := w.askRetirements(ctx, server)
+	if err != nil {
+		return nil, err
+	}
 	heads := map[string]head{}
 	mark := wire.Mark{State: chain.Starting}
 	var frames, nameBytes int
-	err := w.fetcher.AskWhole(ctx, server, &wire.AskHeads{}, func(f wire.Frame) error {
+	err = w.fetcher.AskWhole(ctx, server, &wire.AskHeads{}, func(f wire.Frame) error {
 		frames++
 		switch {
 		case frames > maxListed || nameBytes > maxNameBytes:
@@ -90,8 +120,15 @@ func (w *Watcher) askHeads(ctx context.Context, server int) (map[string]head, er
 			return err
 		}
 		nameBytes += len(m.Stream.Host)
-		if len(m.Outline.Spans) > 0 && m.Stream.Life > heads[m.Stream.Host].end.life {
-			heads[m.Stream.Host] = headOf(m.Stream.Life, &m.Outline)
+		if len(m.Outline.Spans) == 0 {
+			return nil
+		}
+		listed := headOf(m.Stream.Life, &m.Outline)
+		if retiredAt[m.Stream] >= listed.end.Epoch {
+			listed.retired = listed.end
+		}
+		if listed.outranks(heads[m.Stream.Host]) {
+			heads[m.Stream.Host] = listed
 		}
 		return nil
 	})

@@ -41,6 +41,7 @@ func (c count) compare(d count) int {
 type head struct {
 	end         place
 	stop        place // the end, if that is a clean stop
+	retired     place // the end, if a retirement names its epoch, and all other lives are retired too
 	entries     count
 	beforeEpoch count // the entries before the last epoch
 	received    int64 // when the newest part of that epoch came
@@ -60,11 +61,21 @@ func headOf(life uint32, outline *chain.Outline) head {
 	return h
 }
 
+// outranks reports whether a server's list speaks of a host by h rather than by another of its lives. That is the last
+// one that is not retired. A registrar's thief could otherwise begin a life and retire it, and so hide the true one.
+func (h *head) outranks(other head) bool {
+	if other.exists() && h.isRetired() != other.isRetired() {
+		return other.isRetired()
+	}
+	return h.end.life > other.end.life
+}
+
 // believe takes the claims of at least seven servers.
 func believe(claims []head) head {
 	return head{
 		end:         fourthHighest(claims, func(h head) place { return h.end }, place.compare),
 		stop:        fourthHighest(claims, func(h head) place { return h.stop }, place.compare),
+		retired:     fourthHighest(claims, func(h head) place { return h.retired }, place.compare),
 		entries:     fourthHighest(claims, func(h head) count { return h.entries }, count.compare),
 		beforeEpoch: fourthHighest(claims, func(h head) count { return h.beforeEpoch }, count.compare),
 		received:    fourthHighest(claims, func(h head) int64 { return h.received }, cmp.Compare),
@@ -80,7 +91,10 @@ func fourthHighest[Claim, Fact any](claims []Claim, factOf func(Claim) Fact, com
 	return facts[len(facts)-1-disperse.Liars]
 }
 
-func (h *head) exists() bool                    { return h.end.life != 0 }
-func (h *head) isStopped() bool                 { return h.stop == h.end }
+func (h *head) exists() bool    { return h.end.life != 0 }
+func (h *head) isStopped() bool { return h.stop == h.end }
+func (h *head) isRetired() bool {
+	return h.retired.life == h.end.life && h.retired.Epoch == h.end.Epoch
+}
 func (h *head) lastHeard() time.Time            { return time.UnixMicro(h.received).UTC() }
 func (h *head) stream(host string) chain.Stream { return chain.Stream{Host: host, Life: h.end.life} }

@@ -27,7 +27,7 @@ const (
 	Silent    State = "silent" // nothing of it comes, and it has not stopped cleanly
 	Stopped   State = "stopped"
 	NeverSeen State = "never-seen" // it is in the inventory, and the servers hold nothing of it
-	Retired   State = "retired"    // the authority has revoked its last life
+	Retired   State = "retired"    // all its lives are retired, or the last is revoked
 )
 
 // States lists them all.
@@ -59,10 +59,11 @@ type Watcher struct {
 	hosts   map[string]*host
 }
 
-// A host is what a watcher remembers. One that the servers no longer list stays, and so falls silent.
+// A host is what a watcher remembers. One that the servers no longer list stays, and so falls silent, unless it was retired.
 type host struct {
 	name string
 	head
+	isListed   bool              // in the last look
 	lastEntry  time.Time         // zero until the watcher has looked for it
 	enrollment *trust.Enrollment // of the last life; nil until it is needed
 }
@@ -103,17 +104,23 @@ func (w *Watcher) Look(ctx context.Context, inventory []string) ([]Status, error
 		if s.State == Quiet {
 			s.Since = h.lastEntry
 		}
-		if w.isDark(h, now) && h.isRevoked(cluster) {
+		if h.isRetired() || w.isDark(h, now) && h.isRevoked(cluster) {
 			s.State = Retired
 		}
 		s.NeedsLook = s.State != Running && (s.State != Retired || isExpected[name])
 		statuses = append(statuses, s)
+		if s.State == Retired && !h.isListed {
+			delete(w.hosts, name) // all of it has expired
+		}
 	}
 	slices.SortFunc(statuses, func(a, b Status) int { return cmp.Compare(a.Host, b.Host) })
 	return statuses, nil
 }
 
 func (w *Watcher) takeLists(lists []map[string]head) {
+	for _, h := range w.hosts {
+		h.isListed = false
+	}
 	claims := make([]head, len(lists))
 	// A host that four list is in one of any lists but three.
 	for place, list := range lists[:len(lists)-disperse.Liars] {
@@ -146,6 +153,7 @@ func (w *Watcher) take(name string, believed head) {
 		believed.entries = h.entries
 	}
 	h.head = believed
+	h.isListed = true
 }
 
 // isDark is also true of a date in the future. That stays for good, and would otherwise hide a silence until it has passed.
@@ -204,7 +212,9 @@ func (w *Watcher) findEnrollments(ctx context.Context, now time.Time) {
 	if len(cluster.Revoked)+len(cluster.Revocations) == 0 {
 		return
 	}
-	isKnown := func(h *host) bool { return h.enrollment != nil || !w.isDark(h, now) || h.isRevoked(cluster) }
+	isKnown := func(h *host) bool {
+		return h.enrollment != nil || !w.isDark(h, now) || h.isRetired() || h.isRevoked(cluster)
+	}
 	wanted := slices.DeleteFunc(slices.Collect(maps.Values(w.hosts)), isKnown)
 	// When a whole site goes dark, the alerts must not wait for this.
 	wanted = wanted[:min(len(wanted), 8*partsAtOnce)]

@@ -18,6 +18,7 @@
 //	tail.go               R35        how much had been saved after the last proven thing
 //	entries.go, edges.go  R19, R23   which entries are passed on, and a window's edges
 //	recording.go          R25        when the host was not recording
+//	named.go, absence.go  R51        what a registrar's word counts for, and when the host did not exist
 //	source.go             R25        trouble with its inputs
 //
 // verifier/ has the same steps in Python, and docs/evidence.md is a map of those. Most tests of

@@ -19,6 +19,8 @@ type Parameters struct {
 	OnlyLife  uint32             // zero if all lives were asked for
 	Now       int64              // the investigator's clock
 	LastSaved []*chain.LastSaved // from the host's receipts file
+	// PredatesAbsence is set for evidence from before R51, which keeps the verdict that it was given.
+	PredatesAbsence bool
 }
 
 // asksFor reports whether a life is part of the question.

@@ -23,6 +23,9 @@ type lifeRecord struct {
 	isUnsure   bool   // it is the latter
 	isCutWhole bool   // its span ends at the date of the cut, and not at a sealed stop
 
+	retirement *Retirement // nil unless one stands
+	existence  existence
+
 	// The receipts of its first checkpoint and of its last.
 	firstReceipts, lastReceipts *proof.Receipts
 
@@ -34,6 +37,7 @@ type lifeRecord struct {
 	heldBack     []Finding
 	ifRefused    *Finding // takes their place otherwise, unless it is nil
 	hasPassed    bool     // they are about a time beyond the window, and not about its end
+	isLongSilent bool     // see the method of lifeFold
 }
 
 // joinOf says how a checkpoint follows the place, which it adjoins or not.
@@ -158,8 +162,8 @@ func (f *Fold) RebuildFrom() (since time.Time, isNeeded bool) {
 	return TimeOf(slices.Min(starts)), true
 }
 
-// IsMisled is for an audit whose fold has finished. It reports whether a time
-// that the servers' dates refute has passed the window, so that only a rebuild can judge that.
+// IsMisled is for an audit whose fold has finished. It reports whether only a rebuild can judge the window:
+// a time that the servers' dates refute has passed it, or only receipts could show that the host began after it.
 func (f *Fold) IsMisled() bool { return f.outcome.isMisled }
 
 // DoubtsClock is for a rebuild whose fold has finished. It reports whether the receipts that it has
@@ -305,7 +309,7 @@ func (l *lifeFold) reportDoubtsOfPassing(doubts recording.Doubts) {
 // reportBroken reports a break that only the host's word puts before the window. If the
 // life's end is held back so is this, since whatever lies before the end is before the window too.
 func (l *lifeFold) reportBroken(place uint64) {
-	if place == 0 {
+	if place == 0 || l.wasRetiredLongBefore() {
 		return
 	}
 	broken := Finding{Kind: OpenEnd, Life: l.number, First: place, Detail: sayBrokenBefore}
@@ -329,12 +333,16 @@ func (o *outcome) reportRecording(params *Parameters, records []lifeRecord, revo
 	slices.SortFunc(records, func(a, b lifeRecord) int { return cmp.Compare(a.number, b.number) })
 	records = o.settleRevoked(records, revokedBefore)
 	window := params.timeWindow()
+	soFar := o.reportAbsence(params, records)
+	if soFar == Absent {
+		return
+	}
 	var spans []recording.Span
 	for _, record := range records {
 		spans = append(spans, record.span)
 	}
 	for i, record := range records {
-		resumedBy, isFinding := recording.StopAfter(window, spans, i)
+		resumedBy, isFinding := recording.StopAfter(window, spansBeside(records, i), i)
 		if !isFinding {
 			continue
 		}
@@ -355,7 +363,11 @@ func (o *outcome) reportRecording(params *Parameters, records []lifeRecord, revo
 	}
 
 	mayHaveRecorded := func(record lifeRecord) bool { return record.absent == 0 }
-	if len(records) == 0 || slices.ContainsFunc(records, mayHaveRecorded) {
+	if len(records) == 0 || soFar == Retired {
+		return
+	}
+	if slices.ContainsFunc(records, mayHaveRecorded) {
+		o.reportUncovered(params, records)
 		return
 	}
 	i, hadBegun := recording.LastBegun(window, spans)

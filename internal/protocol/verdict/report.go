@@ -12,6 +12,8 @@ type Verdict string
 const (
 	Intact     Verdict = "intact"     // everything asked for is proven, edges included
 	Unbroken   Verdict = "unbroken"   // an audit's best: the signed chain is whole, and its entries were not opened
+	Retired    Verdict = "retired"    // all is proven up to a clean stop, and the host was retired before the window's end
+	Absent     Verdict = "absent"     // the host did not exist in the window
 	Open       Verdict = "open"       // all is valid, but the stream, an epoch in it or the window has no proven end
 	Incomplete Verdict = "incomplete" // too few servers answered: try again
 	Damaged    Verdict = "damaged"    // at least one gap, alteration, insertion, truncation, fork or purge
@@ -24,15 +26,19 @@ func (v Verdict) ExitCode() int {
 		return 3
 	case Damaged:
 		return 4
-	case Open:
+	case Open, Absent, Retired:
 		return 5
 	}
 	return 0
 }
 
+// IsGone reports whether all is well, except that the host did not exist at the window's end. That
+// is a fault only in a host that somebody expects, so a run over all hosts passes over it (R51).
+func (v Verdict) IsGone() bool { return v == Absent || v == Retired }
+
 // Worse returns whichever of v and w outranks the other.
 func (v Verdict) Worse(w Verdict) Verdict {
-	rank := map[Verdict]int{Intact: 1, Unbroken: 2, Open: 3, Incomplete: 4, Damaged: 5}
+	rank := map[Verdict]int{Intact: 1, Unbroken: 2, Retired: 3, Absent: 4, Open: 5, Incomplete: 6, Damaged: 7}
 	if rank[w] > rank[v] {
 		return w
 	}
@@ -53,6 +59,8 @@ const (
 	Purged      Kind = "purged"      // the authority had the servers drop the rest of the life, from First on
 	Unavailable Kind = "unavailable" // servers that are silent or behind could still supply them
 	OpenEnd     Kind = "open-end"    // nothing proves that the stream, an epoch or a window, ends before First
+	HostAbsent  Kind = "absent"      // each life was retired before the window, or began after it
+	HostRetired Kind = "retired"     // the last life stopped cleanly before First, and was retired before the window's end
 )
 
 // The kinds of finding that leave the verdict alone.
@@ -75,6 +83,10 @@ func (k Kind) Verdict() Verdict {
 		return Incomplete
 	case OpenEnd:
 		return Open
+	case HostAbsent:
+		return Absent
+	case HostRetired:
+		return Retired
 	}
 	return Intact
 }
@@ -226,6 +238,11 @@ type Life struct {
 	StoppedAt time.Time `json:"stopped_at,omitzero"`
 	// Next is the number after the last one that was read, in the window or not.
 	Next uint64 `json:"next"`
+
+	// Registrar has enrolled it. It is empty if the authority has, or if nothing of the life was read.
+	Registrar        string      `json:"registrar,omitzero"`
+	RegistrarRevoked bool        `json:"registrar_revoked,omitzero"`
+	Retirement       *Retirement `json:"retirement,omitzero"`
 }
 
 // LastStop describes the clean stop that ends l as a finding that goes on until now.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
+	"github.com/shardwitness/shardwitness/internal/protocol/recording"
 )
 
 // This file says when a life without a sealed end lies before a window (R22).
@@ -22,6 +23,9 @@ import (
 // sealed, whatever their own dates. And an honest server gives a life no receipt before it has
 // all the orders for the host that the life's enrollment counts, and the version that it needs,
 // whatever version its receipt names.
+//
+// An enrollment knows of no later order. But four receipts that name one show that the authority had published
+// it. That says as much as a retirement does, and counts as that does: while nothing later is shown of the life (R51).
 //
 // The receipts come from another life of the host, which the rebuild reads anyway. An
 // audit reads none, and is told what a rebuild of the window's first moment has found.
@@ -75,6 +79,9 @@ func (l *lifeFold) mayBeSignedAfterRevocation(savedEnds []signedEnd) (since uint
 // reportOpenTail adds the finding that a life has no sealed end, or holds it back if
 // another life may yet show that this one was revoked before the window.
 func (l *lifeFold) reportOpenTail(open Finding) {
+	if l.wasRetiredLongBefore() {
+		return
+	}
 	since, isRevoked := l.revokedWithTailBeforeWindow()
 	if !isRevoked {
 		l.outcome.findings.add(open)
@@ -82,17 +89,29 @@ func (l *lifeFold) reportOpenTail(open Finding) {
 	}
 	open.Detail = sayRevoked
 	l.record.revokedSince = since
+	l.record.isLongSilent = l.isLongSilent()
 	l.record.heldBack = append(l.record.heldBack, open)
+}
+
+// isLongSilent reports whether a life that was running at the window's start would have begun a later epoch than any that is shown.
+func (l *lifeFold) isLongSilent() bool {
+	last := recording.Clamp(l.place.time)
+	if witnessedAt, isSaved := l.record.lastReceipts.WitnessedTime(); isSaved {
+		last = max(last, recording.Clamp(witnessedAt))
+	}
+	return l.lastShownEpoch() == l.place.position.Epoch && last+retirementSlack < l.window.Since && !l.params.PredatesAbsence
 }
 
 // An obedience is what four honest servers are shown to have had before the window.
 type obedience struct {
 	version      uint32 // of the cluster file
 	timesRevoked uint32 // orders that revoke the host as a whole
+	published    uint32 // a version that one honest server had, at least
 }
 
 func (o *obedience) add(more obedience) {
 	o.version = max(o.version, more.version)
+	o.published = max(o.published, more.published)
 	o.timesRevoked = max(o.timesRevoked, more.timesRevoked)
 }
 
@@ -142,6 +161,7 @@ func (l *lifeFold) noteObedience(br *proof.Branch) {
 	if _, areSeven := chain.Saved(cluster, l.version, note.Checkpoint, note.Receipts); areSeven {
 		l.record.obeyed.add(obedience{
 			version:      chain.VersionObeyedBefore(math.MaxInt64, cluster, l.version, note.Checkpoint, note.Receipts),
+			published:    chain.VersionPublished(cluster, l.version, note.Checkpoint, note.Receipts),
 			timesRevoked: l.record.enrollment.TimesRevoked,
 		})
 		l.record.obeyed.add(obedience{version: l.record.enrollment.NeededVersion})
@@ -168,7 +188,12 @@ func (o *outcome) settleRevoked(records []lifeRecord, known []uint32) (left []li
 		if record.hasPassed {
 			obeyed = byUnquestioned
 		}
-		if record.revokedSince != 0 && (obeyed.stops(&record) || slices.Contains(known, record.number)) {
+		wasRefused := obeyed.stops(&record) || slices.Contains(known, record.number)
+		fellSilent := record.isLongSilent && record.revokedSince <= obeyed.published
+		if record.revokedSince != 0 && (wasRefused || fellSilent) {
+			if !wasRefused {
+				o.silent = append(o.silent, record.number)
+			}
 			o.revocations.Before = append(o.revocations.Before, record.number)
 			if record.hasPassed {
 				o.misdated = append(o.misdated, record.number)

@@ -31,6 +31,9 @@ func (f *Fold) SignedEnd(e *proof.SignedEpoch) error {
 	if l != nil && l.number != e.Life || !f.params.asksFor(e.Life) {
 		return ErrOrder
 	}
+	if err := f.checkNamed(e); err != nil {
+		return err
+	}
 	for _, br := range e.Branches {
 		if br.Lack == proof.None {
 			return ErrOrder // a secret here would be left out of what the evidence is said to disclose

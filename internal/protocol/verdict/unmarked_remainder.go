@@ -43,6 +43,9 @@ func (f *Fold) ShutRivals() map[chain.Hash]uint32 {
 
 // Remainder takes a further reading of the last epoch.
 func (f *Fold) Remainder(e *proof.SignedEpoch) error {
+	if err := f.checkNamed(e); err != nil {
+		return err
+	}
 	l := f.current
 	if l == nil || l.number != e.Life || l.lastEpoch != e.Epoch {
 		return ErrOrder

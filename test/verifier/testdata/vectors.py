@@ -5,6 +5,7 @@ Those steps are here, written from docs/formats.md like the rest, so that the wh
 """
 
 import hmac
+import io
 import json
 import sys
 from collections import defaultdict, namedtuple
@@ -16,12 +17,13 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
-from bundle import LastSaved
+from bundle import MAGIC, Bundle, LastSaved
 from chain import TROUBLES, Checkpoint, Contents, Header, Ratchets, read_notes
 from exhibit import Exhibit, Word
 from later import CAUSES
 from notation import CODE, H, L, MAC, TIMES, Reader, Refused, combine, require, share_root, sized, ten_shares, u8, u16, u32, u64, whole, wrap
 from trust import Cluster, Cut, Statement, read_receipts, witnessed_time
+from verify import Case
 
 FOLDER = Path(sys.argv[1])
 CLUSTER_FILE = (FOLDER / "cluster.json").read_bytes()
@@ -258,8 +260,16 @@ def later(case: dict, result: dict) -> None:
     require(not got.malformed, "")
 
 
+def absence(case: dict, result: dict) -> None:
+    data = unhex(case["bytes"])
+    own_file = Cluster(Reader(data[len(MAGIC) + 5:]).bytes())
+    report = Case(Bundle(io.BytesIO(data), own_file), lambda *entry: None).run()
+    findings = sorted({"{kind} {life}/{first}".format(**finding) for finding in report["findings"]})
+    result.update(verdict=report["verdict"], entries=report["entries"], findings=findings)
+
+
 def main():
-    checks = {f.__name__: f for f in (agreement, answers, batches, clusters, cuts, exhibits, later, receipts, runs, secrets, statements, unwrap, words)}
+    checks = {f.__name__: f for f in (absence, agreement, answers, batches, clusters, cuts, exhibits, later, receipts, runs, secrets, statements, unwrap, words)}
     cases = failures = 0
     for path in sorted(set(FOLDER.glob("*.json")) - {FOLDER / "cluster.json"}):
         for case in json.loads(path.read_text()):

@@ -1,0 +1,265 @@
+package rebuild
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
+)
+
+// A career is the lives that a registrar has given one host, and what the servers show of their retirements.
+type career struct {
+	*script   // the first life
+	registrar *fixture.Registrar
+	later     []*script
+	shown     []shownRetirement
+}
+
+type shownRetirement struct {
+	*trust.Retirement
+	servers int
+}
+
+func newCareer(w *fixture.World) *career {
+	c := &career{registrar: w.AddRegistrar("provisioning", "web-*"), script: newScript(w, "web-1")}
+	c.Host = c.registrar.Enroll("web-1", 1)
+	c.testifies = func(s *chain.Statement) {
+		s.NamesEnrollments = true
+		for i, life := range append([]*script{c.script}, c.later...) {
+			s.Lives[i].Enrollment = life.Enrollment.Digest()
+		}
+		for _, r := range c.shown {
+			switch held := &s.Lives[r.Life-1]; {
+			case int(s.Server) >= r.servers:
+			case r.IsOrder():
+				held.Order = r.Retirement
+			default:
+				held.Notice = r.Retirement
+			}
+		}
+	}
+	return c
+}
+
+func (s *script) lastCheckpoint() *chain.Checkpoint { return s.epochs[len(s.epochs)-1].checkpoint }
+
+// notice is for the first life as it now ends, and is dated so long after that.
+func (c *career) notice(after int64) *trust.Retirement {
+	return c.registrar.Notice(c.lastCheckpoint(), time.UnixMicro(c.Now+after))
+}
+
+func (c *career) show(servers int, r *trust.Retirement) {
+	c.shown = append(c.shown, shownRetirement{r, servers})
+}
+
+func (c *career) enrollAgain(begins int64) *script {
+	next := &script{Host: c.registrar.Enroll("web-1", uint32(len(c.later)+2)), says: c.says}
+	next.Now = begins
+	c.later = append(c.later, next)
+	return next
+}
+
+func (c *career) revokeRegistrar(t *testing.T) {
+	next := c.World.Cluster.Successor()
+	next.RevokedHolders = []string{c.registrar.Name}
+	check(t, next.Sign(c.World.Authority))
+	c.World.Cluster = next
+}
+
+func (c *career) anHourLater() chain.Window { return times(c.Now+hour, c.Now+2*hour) }
+
+func lastMoments(s *script) chain.Window { return times(s.Now-2000, s.Now-1) }
+
+// careers are also the cases of testdata/absence.json.
+var careers = []struct {
+	name, want string
+	play       func(*testing.T, *career) chain.Window
+}{
+	{"a killed host with four notices", "absent; valid; absent 0", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.More)
+		c.show(4, c.notice(minute))
+		return c.anHourLater()
+	}},
+	{"a window without an end", "absent; valid; absent 0", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.Stop)
+		c.show(4, c.notice(minute))
+		return since(c.Now + 2*minute)
+	}},
+	{"only three liars show the notice", "open; valid; open-end 7", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.More)
+		c.show(3, c.notice(minute))
+		return c.anHourLater()
+	}},
+	{"three liars backdate the notice", "open; valid; open-end 7", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.More)
+		c.show(10, c.notice(5*hour))
+		c.show(3, c.notice(minute))
+		return c.anHourLater()
+	}},
+	{"one server shows the order", "absent; valid; absent 0", func(t *testing.T, c *career) chain.Window {
+		c.dated(chain.More)
+		c.show(1, c.World.Order(c.lastCheckpoint(), time.UnixMicro(c.Now)))
+		c.revokeRegistrar(t)
+		return c.anHourLater()
+	}},
+	{"the registrar has signed the order", "open; valid; open-end 7", func(t *testing.T, c *career) chain.Window {
+		c.dated(chain.More)
+		order := c.World.Order(c.lastCheckpoint(), time.UnixMicro(c.Now))
+		check(t, order.Sign(c.World.Cluster, c.registrar.Private))
+		c.show(10, order)
+		return c.anHourLater()
+	}},
+	{"the registrar is revoked", "open; valid; open-end 7", func(t *testing.T, c *career) chain.Window {
+		c.dated(chain.More)
+		c.show(10, c.notice(minute))
+		c.revokeRegistrar(t)
+		return c.anHourLater()
+	}},
+	{"a later epoch voids the notice", "open; valid; open-end 13", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.Turn)
+		c.show(10, c.notice(0))
+		c.dated(chain.More)
+		return c.anHourLater()
+	}},
+	{"the notice names another checkpoint", "open; valid; open-end 7", func(t *testing.T, c *career) chain.Window {
+		c.dated(chain.More)
+		notice := c.notice(0)
+		notice.Checkpoint[0]++
+		check(t, notice.Sign(c.World.Cluster, c.registrar.Private))
+		c.show(10, notice)
+		return c.anHourLater()
+	}},
+	{"a running host may not have turned its epoch yet", "open; valid; open-end 7", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.More)
+		c.show(10, c.notice(-2*minute))
+		return times(c.Now+minute/2, c.Now+minute)
+	}},
+	{"entries reach the window", "open; valid 4-6; open-end 7", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.More)
+		c.show(10, c.notice(-hour))
+		return times(c.Now-2000, c.Now+hour)
+	}},
+	{"a bare stop says nothing of the end", "open; valid; open-end 7", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.More)
+		c.show(10, c.World.Stop("web-1", 1, time.UnixMicro(c.Now)))
+		return c.anHourLater()
+	}},
+	{"a host that is retired inside the window", "retired; valid 1-6; retired 7; stopped 7", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.Stop)
+		c.show(4, c.notice(minute))
+		return times(c.Now-hour, c.Now+hour)
+	}},
+	{"a host that is retired after the window", "open; valid 1-6; stopped 7; open-end 7", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.Stop)
+		c.show(10, c.notice(2*hour))
+		return times(c.Now-hour, c.Now+hour)
+	}},
+	{"a newcomer", "absent; valid; absent 0", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.More)
+		return times(math.MinInt64, c.Now-hour)
+	}},
+	{"a newcomer by a clock that is ahead", "open; valid; open-end 1", func(_ *testing.T, c *career) chain.Window {
+		c.datedBy(-time.Minute, chain.More)
+		return times(c.Now-hour, c.Now-minute/2)
+	}},
+	{"a newcomer without receipts", "open; valid; open-end 1", func(_ *testing.T, c *career) chain.Window {
+		c.epoch(chain.More)
+		return times(c.Now-2*hour, c.Now-hour)
+	}},
+	{"a reinstalled host", "intact; valid 4-5", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.More)
+		c.show(4, c.notice(minute))
+		return lastMoments(c.enrollAgain(c.Now + hour).dated(chain.Stop))
+	}},
+	{"a window that begins between two lives", "intact; valid 1-5; stopped 7", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.More)
+		c.show(4, c.notice(minute))
+		return times(c.Now+hour/2, c.enrollAgain(c.Now+hour).dated(chain.Stop).Now-1)
+	}},
+	{"a window between two lives", "absent; valid; absent 0", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.More)
+		c.show(4, c.notice(minute))
+		c.enrollAgain(c.Now + 3*hour).dated(chain.More)
+		return c.anHourLater()
+	}},
+	{"a decoy after a stop", "open; valid 4-5; stopped 7; open-end 7", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.Stop)
+		c.show(3, c.notice(minute))
+		return lastMoments(c.enrollAgain(c.Now + hour).dated(chain.Stop))
+	}},
+	{"a decoy during a stop of a life that is retired since", "open; valid 4-5; stopped 7; open-end 7", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.Stop)
+		decoy := c.enrollAgain(c.wait(2*hour) + hour).dated(chain.Stop)
+		c.dated(chain.Stop)
+		c.show(10, c.notice(minute))
+		return lastMoments(decoy)
+	}},
+}
+
+func TestWhenAHostDidNotExist(t *testing.T) {
+	for _, one := range careers {
+		t.Run(one.name, func(t *testing.T) {
+			t.Parallel()
+			c := newCareer(fixture.New())
+			window := one.play(t, c)
+			c.runLives(t, window, c.later...).is(t, one.want)
+		})
+	}
+}
+
+func TestAReportNamesWhoHasEnrolledAndRetiredEachLife(t *testing.T) {
+	c := newCareer(fixture.New())
+	c.dated(chain.Stop)
+	c.show(4, c.notice(minute))
+	o := c.runLives(t, chain.Whole).is(t, "intact; valid 1-6")
+	life := o.Lives[0]
+	if life.Registrar != "provisioning" || life.RegistrarRevoked || life.Retirement.Registrar != "provisioning" || !slices.Contains(o.Caveats, life.History()[1]) {
+		t.Errorf("the life is %+v, with the caveats %q", life, o.Caveats)
+	}
+
+	c.show(1, c.World.Order(c.lastCheckpoint(), life.Retirement.Date))
+	c.revokeRegistrar(t)
+	history := strings.Join(c.runLives(t, chain.Whole).Lives[0].History(), " ")
+	if !strings.Contains(history, "revoked that registrar") || !strings.Contains(history, "retired by the authority") {
+		t.Error(history)
+	}
+}
+
+// Whoever makes a bundle chooses what is in it, so the fold may not rely on a rebuild to have left this out.
+func TestARegistrarsKeyAndAGrantForgeNoBundle(t *testing.T) {
+	c := newCareer(fixture.New())
+	c.dated(chain.Stop)
+	for namers, want := range map[int]error{3: verdict.ErrUnnamed, 4: nil} {
+		o := c.forge(t, namers)
+		if _, err := verify(t.Context(), c.World.Cluster, &o.evidence, o.each, nil); !errors.Is(err, want) || (want != nil) != (len(o.valid) == 0) {
+			t.Errorf("with %d servers that name it, %d entries are valid: %v", namers, len(o.valid), err)
+		}
+	}
+}
+
+// forge writes a bundle of the first life without folding it.
+func (c *career) forge(t *testing.T, namers int) *outcome {
+	o := new(outcome)
+	params := verdict.Parameters{Cluster: c.World.Cluster, Grant: c.grant, Question: chain.Question{Host: "web-1", Window: chain.Whole}}
+	w := newEvidenceWriter(&o.evidence, c.key)
+	check(t, w.write(recordParameters, func(b []byte) []byte { return appendParameters(b, &params) }))
+	for server, keys := range c.World.Servers {
+		s := &chain.Statement{Question: params.Question, Server: uint8(server), ClusterDigest: params.Cluster.Digest(), State: chain.Ready}
+		s.Lives = []chain.Life{{Life: 1, Epochs: chain.Only(1)}}
+		if server < namers {
+			c.testifies(s)
+		}
+		s.Sign(params.Cluster.ID(), keys.Link())
+		check(t, errors.Join(w.write(recordStatement, s.Append), w.write(recordStatement, s.Append)))
+	}
+	check(t, w.write(recordSignedEpoch, c.signedEpochs()[0].Append))
+	check(t, w.write(recordEnd, func(b []byte) []byte { return append(b, 10) }))
+	return o
+}

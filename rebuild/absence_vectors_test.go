@@ -1,0 +1,88 @@
+package rebuild
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+var updateVectors = flag.Bool("update", false, "write new vectors, from fresh keys")
+
+const absenceVectors = "../testdata/absence.json"
+
+type absenceVector struct {
+	Name   string        `json:"name"`
+	Bytes  string        `json:"bytes"`
+	Expect string        `json:"expect"`
+	Result absenceResult `json:"result,omitzero"`
+}
+
+type absenceResult struct {
+	Verdict  Verdict  `json:"verdict"`
+	Entries  uint64   `json:"entries,omitzero"`
+	Findings []string `json:"findings,omitempty"`
+}
+
+// vectorOf verifies a bundle under its own cluster file.
+func vectorOf(t *testing.T, name string, bundle []byte) absenceVector {
+	cluster, err := trust.ParseCluster(codec.NewReader(bundle[len(evidenceLine)+recordPrefix:]).Bytes(trust.MaxClusterSize))
+	check(t, err)
+	v := absenceVector{Name: name, Bytes: hex.EncodeToString(bundle), Expect: "malformed"}
+	report, err := verify(t.Context(), cluster, bytes.NewReader(bundle), func(Entry) error { return nil }, nil)
+	if err != nil {
+		return v
+	}
+	v.Expect, v.Result = "ok", absenceResult{Verdict: report.Verdict, Entries: report.Entries}
+	for _, f := range report.Findings {
+		v.Result.Findings = append(v.Result.Findings, fmt.Sprintf("%s %d/%d", f.Kind, f.Life, f.First))
+	}
+	slices.Sort(v.Result.Findings)
+	v.Result.Findings = slices.Compact(v.Result.Findings)
+	return v
+}
+
+func TestTheVectorsOfAbsence(t *testing.T) {
+	if *updateVectors {
+		writeAbsenceVectors(t)
+	}
+	file, err := os.ReadFile(absenceVectors)
+	check(t, err)
+	var vectors []absenceVector
+	check(t, json.Unmarshal(file, &vectors))
+	for _, want := range vectors {
+		bundle, err := hex.DecodeString(want.Bytes)
+		check(t, err)
+		if got := vectorOf(t, want.Name, bundle); !reflect.DeepEqual(got, want) {
+			t.Errorf("%s: got %s %+v, want %s %+v", want.Name, got.Expect, got.Result, want.Expect, want.Result)
+		}
+	}
+}
+
+func writeAbsenceVectors(t *testing.T) {
+	var vectors []absenceVector
+	for _, one := range careers {
+		c := newCareer(fixture.New())
+		window := one.play(t, c)
+		vectors = append(vectors, vectorOf(t, one.name, c.runLives(t, window, c.later...).evidence.Bytes()))
+	}
+	c := newCareer(fixture.New())
+	c.dated(chain.Stop)
+	vectors = append(vectors, vectorOf(t, "only three servers name the enrollment", c.forge(t, 3).evidence.Bytes()))
+	c.predatesAbsence = true
+	earlier := c.runLives(t, times(c.Now-2*hour, c.Now-hour)).is(t, "open; valid; open-end 1")
+	vectors = append(vectors, vectorOf(t, "a newcomer in the evidence of an earlier release", earlier.evidence.Bytes()))
+	file, err := json.MarshalIndent(vectors, "", " ")
+	check(t, err)
+	check(t, os.WriteFile(absenceVectors, append(file, '\n'), 0o644))
+}
