@@ -153,6 +153,7 @@ func (d *dispatcher) kept(server int, numbers []uint64) error {
 		}
 		if s.part == share {
 			d.stats.Resent++
+			c.latelyKept.bytes += float64(s.size)
 		}
 		if s.request.kind == resending {
 			d.resendingAnswered(s.request)

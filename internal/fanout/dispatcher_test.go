@@ -475,7 +475,7 @@ func TestAServerThatNeverAnswersIsResentOneWindow(t *testing.T) {
 	for i := range 100 {
 		r.newHost(fmt.Sprint("web-", i)).resendLarge(9, 1)
 	}
-	if sent := bytesOf(r.write(9)); sent < windows[backfill] || sent > windows[backfill]+roundSize {
+	if sent := bytesOf(r.write(9)); sent == 0 || sent > windows[backfill] {
 		t.Errorf("it was sent %d bytes", sent)
 	}
 }

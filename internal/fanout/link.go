@@ -31,6 +31,7 @@ type connection struct {
 	loudTurns  uint64 // how often a track has joined the loud line
 	owedToLoud int    // bytes; see takeLive
 	resting    []*track
+	latelyKept fading // see mayResendMore
 	nextWaking time.Time
 	resendLine queue[*track]
 	resendFrom time.Time // until then the resendings wait

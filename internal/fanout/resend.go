@@ -2,7 +2,9 @@ package fanout
 
 import (
 	"maps"
+	"math"
 	"slices"
+	"time"
 )
 
 // This file shares a connection's window for resendings among its streams (R26, R31).
@@ -24,6 +26,23 @@ type resendState struct {
 
 // mayGoOn reports whether the track may be sent another resending. An honest host has only one at a time.
 func (s *resendState) mayGoOn() bool { return !s.isKeptBack && s.unanswered < loudAfter }
+
+// A fading is a count of bytes in which the past counts ever less.
+type fading struct {
+	bytes float64
+	at    time.Time
+}
+
+// mayResendMore keeps what is on its way to about what the server has kept in the last resentAhead.
+//
+// A server answers as fast as its link can spare the room (R17). A whole window that was sent at once would
+// stand in the way of live offers. A few streams may always go on, since a thief's may never be answered.
+func (c *connection) mayResendMore(now time.Time) bool {
+	kept := &c.latelyKept
+	kept.bytes *= math.Exp(-now.Sub(kept.at).Seconds() / resentAhead.Seconds())
+	kept.at = now
+	return len(c.inWindow) < leastResending || float64(c.unanswered[backfill]) < kept.bytes
+}
 
 func hasEnded(r *request) bool { return r.hasEnded }
 

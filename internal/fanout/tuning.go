@@ -28,6 +28,10 @@ const (
 	shareOverhead = 210
 	questionSize  = 128
 
+	// Beyond those of leastResending streams, a server is sent what it has been keeping in resentAhead.
+	leastResending = 3
+	resentAhead    = 250 * time.Millisecond
+
 	// A resending no longer counts against the window once later things have been answered for so many ticks.
 	// An honest server keeps back at most half of mostKeptBack for the large queues of one connection.
 	ticksUntilKeptBack = 3

@@ -38,6 +38,7 @@ func (s *Server) answer(to *admittedConn, question wire.Frame) error {
 	s.counters.countQuestion(question.Kind)
 	r := &response{server: s, to: to, flushedAt: s.uptime()}
 	defer r.releaseMemory()
+	defer to.conn.SetPace(nil)
 	to.extendWriteDeadline()
 
 	failure := r.serve(question)
@@ -90,7 +91,7 @@ func memoryFor(question wire.Frame, asker *caller, streams int) int {
 	switch question.Kind {
 	case wire.KindClusterFile:
 		return price.QuestionMemory // it is parsed only if the authority has signed it
-	case wire.KindAskStatus, wire.KindAskAbout, wire.KindAskTerm, wire.KindAskVoting, wire.KindAskParts, wire.KindAskEchoes, wire.KindAskHoldings:
+	case wire.KindAskStatus, wire.KindAskAbout, wire.KindAskTerm, wire.KindAllow, wire.KindAskVoting, wire.KindAskParts, wire.KindAskEchoes, wire.KindAskHoldings:
 		return price.QuestionMemory + decoded
 	}
 	if question.Kind == wire.KindAskCuts && asker.isPeer() {

@@ -104,7 +104,7 @@ func (c *Client) Ask(ctx context.Context, server int, question Message, each fun
 			return c.Ask(ctx, server, whole, each)
 		})
 	}
-	received, _ := ctx.Value(receivedKey{}).(*atomic.Int64)
+	received, _ := ctx.Value(receivedKey{}).([]*atomic.Int64)
 	for {
 		conn, cluster, reused, err := c.take(ctx, server)
 		if errors.Is(err, ErrImpostor) && c.learnOfRekeying(ctx, cluster, server) {
@@ -139,7 +139,8 @@ type receivedKey struct{}
 // CountReceived returns a context under which Ask adds to n the bytes of its answer as they
 // arrive. On a slow link, that shows progress long before a frame is whole.
 func CountReceived(ctx context.Context, n *atomic.Int64) context.Context {
-	return context.WithValue(ctx, receivedKey{}, n)
+	others, _ := ctx.Value(receivedKey{}).([]*atomic.Int64)
+	return context.WithValue(ctx, receivedKey{}, append([]*atomic.Int64{n}, others...))
 }
 
 // AskOne is Ask for a question that has exactly one answer. The answer may not

@@ -39,6 +39,7 @@ func samples() []wire.Message {
 	consent := expiry.Consent{Proposal: proposal, Enrollment: trust.Digest{1}, Checkpoint: c.Hash(), FirstSeq: 9}
 	return []wire.Message{
 		&wire.AskReach{Date: date}, &wire.Reach{Reach: expiry.Reach{Stream: stream, Unbroken: 2, Stop: expiry.AtMissing, PassingOver: 7, IsWhole: true}},
+		&wire.Allow{BytesPerSecond: 5, For: time.Second}, &wire.Allowed{SentAt: time.Hour},
 		&wire.AskTerm{}, &wire.Term{Term: [16]byte{4}},
 		&wire.AskOpenVotes{}, &wire.OpenVotes{Votes: []agree.Vote{agree.ForCheckpoint(c)}},
 		&wire.AskHoldings{Votes: []agree.Vote{agree.ForBatch(stream, 1, &b.SignedHeader)}}, &wire.Holdings{Holdings: []agree.Holding{agree.Lacks, agree.HasRecord}},

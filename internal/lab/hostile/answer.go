@@ -34,7 +34,7 @@ type inquiry struct {
 // decode returns the question in frame.
 func decode(frame wire.Frame) wire.Message {
 	frame.Body = bytes.Clone(frame.Body)
-	for _, q := range []wire.Message{&wire.AskParts{}, &wire.AskStatus{}, &wire.AskHeads{}, &wire.AskStretches{}, &wire.AskRivals{}, &wire.AskOpenVotes{}, &wire.AskHoldings{}, &wire.AskEchoes{}} {
+	for _, q := range []wire.Message{&wire.AskParts{}, &wire.AskStatus{}, &wire.AskHeads{}, &wire.AskStretches{}, &wire.AskRivals{}, &wire.AskOpenVotes{}, &wire.AskHoldings{}, &wire.AskEchoes{}, &wire.Allow{}} {
 		if q.Kind() == frame.Kind && frame.Decode(q) == nil {
 			return q
 		}
@@ -44,10 +44,14 @@ func decode(frame wire.Frame) wire.Message {
 
 func (s *session) answer(frame wire.Frame) error {
 	q := &inquiry{session: s, out: s.conn, members: s.front.ring.Members(), lives: map[chain.Stream]chain.Life{}, tails: map[chain.Stream]uint32{}}
+	defer s.conn.SetPace(nil)
 	var err error
 	switch question := decode(frame).(type) {
 	case *wire.AskParts:
+		s.keepToGrant()
 		err = q.answerParts(question)
+	case *wire.Allow:
+		err = q.answerAs(s.story(""), s.takeGrant(question))
 	default:
 		err = q.answerAs(s.story(""), question)
 	}

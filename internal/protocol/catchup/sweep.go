@@ -242,8 +242,6 @@ type Visit struct {
 	// Failures is how many tries and passes have failed before this one. The more there
 	// were, the longer slow peers should be waited for.
 	Failures int
-	// IsFirstPass says that no pass with these peers has failed. More peers may be about to be heard.
-	IsFirstPass bool
 	// Refill is the epochs that the peers held when the round began, as opposed to what a
 	// host has written since (R27). Four peers have put them in doubt ever since their first
 	// lists. One of the four is honest, so neither a thief nor three liars can add to them.
@@ -301,7 +299,6 @@ func (t *Tracker) beginVisit(l *lag, lane *lane, now time.Duration) *Visit {
 	return &Visit{
 		Pass:           a.pass,
 		Failures:       a.failures(),
-		IsFirstPass:    a.failedPasses == 0,
 		Refill:         AtLeast(disperse.Needed, l.firstDoubts[:]...),
 		round:          t.round,
 		lag:            l,

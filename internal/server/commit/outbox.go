@@ -21,6 +21,7 @@ type Outbox struct {
 	answersGroup uint64 // the group that answers belongs to
 
 	secured *answerList // of those that wait for SignSoon's next signature; guarded by their lock
+	kept    keptLine
 
 	mu           sync.Mutex
 	conn         *wire.Conn

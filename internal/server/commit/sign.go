@@ -108,7 +108,7 @@ func (s *signer) signAndAnswer(lists []*answerList, load uint8, keptDelay time.D
 				s.words.add(list.to, held)
 			}
 			if len(list.keptIDs) > 0 {
-				sendKept(list.to, list.keptIDs, keptDelay)
+				list.to.sendKept(dueKept{ids: list.keptIDs, bytes: list.keptBytes, cameAt: time.Now(), delay: keptDelay}, s.config.Link)
 			}
 		}
 		flushAll(toFlush)
@@ -144,10 +144,4 @@ func (s *signer) signLeaves(cluster *trust.Cluster, load uint8) chain.Commit {
 		signed.Sign(cluster.ID(), s.tree.Root(), s.config.Key)
 	}
 	return signed
-}
-
-// sendKept answers backfill. An emitter sends more only once it hears this, so the
-// delay is what keeps backfill behind live writes (R17).
-func sendKept(to *Outbox, ids []uint64, delay time.Duration) {
-	time.AfterFunc(delay, func() { to.Send(&wire.Kept{IDs: ids}) })
 }

@@ -18,10 +18,7 @@ type asker struct {
 	size     int // that an answer is expected to have
 	patience time.Duration
 	began    time.Time
-	// waitsForFour keeps it from giving up while more peers are awaited than can lie. The link is then what
-	// is slow. A visit's patience cannot grow to suit such a link, since each round begins with the least.
-	waitsForFour bool
-	isAlone      bool // as in fetch.Request
+	isAlone  bool // as in fetch.Request
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -111,7 +108,8 @@ func (a *asker) next() (development, int) {
 			a.beginGivingUp()
 			return overdue, -1
 		case <-a.giveUp:
-			if a.waitsForFour && a.waiting.Len() > disperse.Liars {
+			// While more peers are awaited than can lie, the link is what is slow. The fetcher ends answers that do not move.
+			if a.waiting.Len() > disperse.Liars {
 				a.giveUp = nil
 				continue
 			}

@@ -42,7 +42,7 @@ func (f *epochFetch) fillHole(ctx context.Context, hole chain.Range) (isFilled b
 	for {
 		holders := f.likelyHolders(hole)
 		sum := f.askForSum(ctx, hole, holders)
-		if sum.Size == 0 || sum.Size > f.visit.repairer.throttle.largestFetch() {
+		if sum.Size == 0 {
 			return false, nil
 		}
 		if sum.Size < leastMade {

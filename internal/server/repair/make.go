@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
+	"sync"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -22,51 +22,32 @@ func (r *Repairer) BeginMaking(ctx context.Context, taker int) (end func(), err 
 	return func() { r.making[taker].Release(1) }, nil
 }
 
-var (
-	errTooFewShares = errors.New("too few peers have served their shares of that piece")
-	errSlowLink     = errors.New("this server cannot gather shares without holding up live writes")
-)
+var errTooFewShares = errors.New("too few peers have served their shares of that piece")
 
 // othersNeeded is how many shares a maker needs beside its own.
 const othersNeeded = disperse.Needed - 1
 
 // Make returns a peer's shares of a piece, without the checkpoint. It is given this server's own, and overwrites those.
 func (r *Repairer) Make(ctx context.Context, taker int, q *wire.Fetch, shares []chain.Share) (*wire.MadePiece, error) {
-	_, size := leadingShares(shares, chain.MaxPieceSize)
-	made := &wire.MadePiece{Paths: make([]chain.Hash, 0, disperse.MaxPath*len(shares))}
-	for left, sizeLeft := shares, size; len(left) > 0; {
-		part, err := r.gathering.enter(ctx, othersNeeded*sizeLeft)
-		if err != nil {
-			return nil, err
-		}
-		count, bytes := leadingShares(left, part.bytes/othersNeeded)
-		m := newMaking(r.index, taker, left[:count], made.Paths)
-		took, err := r.gather(ctx, q, m, bytes)
-		isWorthwhile := r.gathering.leave(part, took)
-		if err != nil {
-			return nil, err
-		}
-		if !isWorthwhile {
-			return nil, errSlowLink
-		}
-		made.Paths = m.paths
-		left, sizeLeft = left[count:], sizeLeft-bytes
+	size := 0
+	for i := range shares {
+		size += shares[i].SizeInPiece()
 	}
-	made.Run = chain.AppendRun(make([]byte, 0, size), shares)
-	return made, nil
-}
-
-// leadingShares returns how many of some shares it takes to reach so many bytes, or all, and their size.
-func leadingShares(shares []chain.Share, bytes int) (count, size int) {
-	for ; count < len(shares) && size < bytes; count++ {
-		size += shares[count].SizeInPiece()
+	m := newMaking(r.index, taker, shares, make([]chain.Hash, 0, disperse.MaxPath*len(shares)))
+	if err := r.gather(ctx, q, m, size); err != nil {
+		return nil, err
 	}
-	return count, size
+	return &wire.MadePiece{Paths: m.paths, Run: chain.AppendRun(make([]byte, 0, size), shares)}, nil
 }
 
 // gather asks the three best holders for their shares, and all others if those do not suffice.
-// It returns how much longer than a ping that has taken.
-func (r *Repairer) gather(ctx context.Context, q *wire.Fetch, m *making, size int) (took time.Duration, err error) {
+func (r *Repairer) gather(ctx context.Context, q *wire.Fetch, m *making, size int) error {
+	if err := r.gathering.enter(ctx, size); err != nil {
+		return err
+	}
+	leaveThrottle := sync.OnceFunc(func() { r.gathering.leave(size) })
+	defer leaveThrottle()
+
 	indexes := chain.Range{First: m.shares[0].Index, Last: m.shares[len(m.shares)-1].Index}
 	part := &wire.Fetch{
 		Stream:  q.Stream,
@@ -92,11 +73,10 @@ func (r *Repairer) gather(ctx context.Context, q *wire.Fetch, m *making, size in
 	for {
 		what, peer := asker.next()
 		if what == exhausted {
-			return makersPatience, errTooFewShares
+			return errTooFewShares
 		}
 		if what == answered {
 			served = served.With(peer)
-			took = time.Since(asker.began) - r.throttle.distanceTo(served)
 			isWhole := m.add(peer, answers[peer].frames)
 			if isWhole && served.Len() < othersNeeded {
 				continue
@@ -104,10 +84,13 @@ func (r *Repairer) gather(ctx context.Context, q *wire.Fetch, m *making, size in
 			isMade := m.advance()
 			r.gatherer.Suspect(m.suspects)
 			if isMade {
-				return took, nil
+				return nil
 			}
 		}
 		asker.ask(holders, keepFrame)
+		if asker.awaitsOnlyStragglers() {
+			leaveThrottle() // or liars could hold up the pieces of other takers
+		}
 	}
 }
 

@@ -29,10 +29,9 @@ type makers struct {
 	passedOverUntil [disperse.Servers]time.Time
 }
 
-func newMakers(c Config) *makers {
-	atOnce := c.scaled(madeAtOnce)
+func newMakers(client fetch.Client, atOnce int) *makers {
 	return &makers{
-		fetcher: fetch.New(c.Client, fetch.Config{Patience: makersPatience, LargeAtOnce: atOnce}),
+		fetcher: fetch.New(client, fetch.Config{Patience: makersPatience, LargeAtOnce: atOnce}),
 		queue:   newWaitingLine(),
 		atOnce:  atOnce,
 	}

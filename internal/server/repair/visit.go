@@ -21,7 +21,6 @@ import (
 // once, and the fetcher packs what they ask into few questions.
 type visit struct {
 	repairer *Repairer
-	lifetime context.Context // of Run, which is longer than the round
 	order    *catchup.Visit
 	pass     *catchup.Pass
 	stream   chain.Stream
@@ -51,8 +50,8 @@ type endedVisit struct {
 	stored *tally
 }
 
-func (r *Repairer) visit(lifetime, ctx context.Context, order *catchup.Visit, stored *tally) catchup.VisitEnded {
-	v := &visit{repairer: r, lifetime: lifetime, order: order, pass: order.Pass, stream: order.Pass.Stream, memory: r.firstTries, stored: stored}
+func (r *Repairer) visit(ctx context.Context, order *catchup.Visit, stored *tally) catchup.VisitEnded {
+	v := &visit{repairer: r, order: order, pass: order.Pass, stream: order.Pass.Stream, memory: r.firstTries, stored: stored}
 	if r.mayLackVotesOf(v.stream) {
 		v.unbrought = new(unbrought)
 	}
