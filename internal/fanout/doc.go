@@ -18,6 +18,7 @@
 //	track.go      what one stream has waiting for one server
 //	line.go       the order in which streams are served
 //	round.go      what is written to a server next
+//	roll.go       the order of names in which a relay's batches are echoed
 //	answers.go    what becomes of a server's answers
 //	link.go       what a new or a lost connection changes
 //	liveness.go   when a connection is pinged, or given up

@@ -49,6 +49,9 @@ type connection struct {
 	paidChecks      int    // signature checks that the server may have without waiting
 	acknowledged    []sent // what the acknowledgment in hand names
 
+	roll *roll  // nil unless the server is told it
+	told uint64 // the serial number that it is told next; zero before the first
+
 	liveness liveness
 	gauge    gauge
 }

@@ -37,6 +37,9 @@ const (
 	ticksUntilKeptBack = 3
 	mostKeptBack       = 8 << 20
 
+	// namesKept is how much of the roll a server can still be told. It is three seconds of a thousand hosts.
+	namesKept = 32 << 10
+
 	// slotsPerTrack is enough for the open epoch, the one before, and one that is resent.
 	slotsPerTrack = 3
 )

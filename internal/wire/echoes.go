@@ -42,11 +42,11 @@ func (m *Listen) Read(r *codec.Reader) {
 // MaxEchoes bounds the echoes in one frame, and also its numbers of stored records. MaxEchoesFrame bounds its body.
 const (
 	MaxEchoes      = 4096
-	MaxEchoesFrame = len(agree.Nonce{}) + 4 + 2 + MaxEchoes*(maxRunSize+agree.EchoSize)
-	maxRunSize     = 5 + 2
+	MaxEchoesFrame = 1 + len(agree.Nonce{}) + 2 + 4 + 2 + MaxEchoes*(maxRangeSize+agree.EchoSize)
+	maxRangeSize   = 5 + 2
 )
 
-// Echoes is all that is said on an echo link. The numbers of stored records are sent as runs, since most are consecutive.
+// Echoes is all that is said on an echo link of Revision1. It has no runs.
 type Echoes agree.Frame
 
 func (*Echoes) Kind() Kind { return KindEchoes }
@@ -54,18 +54,7 @@ func (*Echoes) Kind() Kind { return KindEchoes }
 func (m *Echoes) Append(b []byte) []byte {
 	b = append(b, m.Nonce[:]...)
 	b = codec.U32(b, m.First)
-	b = codec.Uvarint(b, len(m.Stored))
-	next := uint32(0)
-	for rest := m.Stored; len(rest) > 0; {
-		run := 1
-		for run < len(rest) && rest[run] == rest[0]+uint32(run) {
-			run++
-		}
-		b = codec.Uvarint(b, rest[0]-next)
-		b = codec.Uvarint(b, run-1)
-		next = rest[0] + uint32(run)
-		rest = rest[run:]
-	}
+	b = appendStored(b, m.Stored)
 	return append(b, m.Echoes...)
 }
 
@@ -73,21 +62,43 @@ func (m *Echoes) Append(b []byte) []byte {
 func (m *Echoes) Read(r *codec.Reader) {
 	r.Fill(m.Nonce[:])
 	m.First = r.U32()
-	m.Stored = m.Stored[:0]
-	next := uint32(0)
-	for left := r.Uvarint(MaxEchoes); left > 0 && r.Err() == nil; {
-		next += uint32(r.Uvarint(math.MaxUint32))
-		run := 1 + r.Uvarint(left-1)
-		for range run {
-			m.Stored = append(m.Stored, next)
-			next++
-		}
-		left -= run
-	}
+	m.Stored = readStored(r, m.Stored[:0])
+	m.Runs = m.Runs[:0]
 	m.Echoes = r.Rest()
 	if len(m.Echoes)%agree.EchoSize != 0 || len(m.Echoes) > MaxEchoes*agree.EchoSize {
 		r.Fail()
 	}
+}
+
+// appendStored writes the numbers of stored records as ranges, since most are consecutive.
+func appendStored(b []byte, numbers []uint32) []byte {
+	b = codec.Uvarint(b, len(numbers))
+	next := uint32(0)
+	for rest := numbers; len(rest) > 0; {
+		length := 1
+		for length < len(rest) && rest[length] == rest[0]+uint32(length) {
+			length++
+		}
+		b = codec.Uvarint(b, rest[0]-next)
+		b = codec.Uvarint(b, length-1)
+		next = rest[0] + uint32(length)
+		rest = rest[length:]
+	}
+	return b
+}
+
+func readStored(r *codec.Reader, numbers []uint32) []uint32 {
+	next := uint32(0)
+	for left := r.Uvarint(MaxEchoes); left > 0 && r.Err() == nil; {
+		next += uint32(r.Uvarint(math.MaxUint32))
+		length := 1 + r.Uvarint(left-1)
+		for range length {
+			numbers = append(numbers, next)
+			next++
+		}
+		left -= length
+	}
+	return numbers
 }
 
 // MaxAskedEchoes bounds the votes in one AskEchoes.

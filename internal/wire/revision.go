@@ -22,6 +22,9 @@ const (
 // Revision returns what the other end understands. Without TLS, that end is this very program.
 func (c *Conn) Revision() Revision { return c.revision }
 
+// SetRevision is for a connection that stands in for another.
+func (c *Conn) SetRevision(r Revision) { c.revision = r }
+
 // revisionOf is for a handshake that has proven a key.
 func revisionOf(s tls.ConnectionState) Revision {
 	serial := s.PeerCertificates[0].SerialNumber

@@ -12,6 +12,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -22,6 +23,7 @@ import (
 var (
 	agreement = flag.Bool("agreement", true, "the servers agree before they store")
 	silent    = flag.Int("silent", 0, "so many peers echo nothing, and answer no question about that")
+	rolls     = flag.Bool("rolls", true, "the relays keep rolls, and the peers echo in runs")
 	lying     = flag.Int("lying", 0, "so many peers echo each batch twice, with wrong tags")
 )
 
@@ -54,6 +56,12 @@ type echoLink struct {
 type offeredNames struct {
 	at    time.Time
 	names []chain.Hash
+	runs  []offeredRun
+}
+
+type offeredRun struct {
+	agree.Run
+	digest agree.RunDigest
 }
 
 // share and begin are the fleet's, and note the names for the peers.
@@ -63,8 +71,19 @@ func (e *relay) share(m *wire.OfferedShare, h *host, now time.Time) {
 }
 
 func (e *relay) noteName(h *host) {
-	if *agreement {
+	switch {
+	case e.place.Roll != 0:
+		e.placed = append(e.placed, h.last.Name())
+	case *agreement:
 		e.names = append(e.names, h.last.Name())
+	}
+}
+
+// beginRoll gives places to all further shares of the connection.
+func (e *relay) beginRoll() {
+	if *agreement && *rolls {
+		e.place = agree.Place{Roll: agree.RollsOf(e.Cluster.Relays)[trust.PublicKey(e.key)], Serial: rand.Uint32()}
+		must(e.conn.Queue(&wire.Roll{First: e.place.Serial}))
 	}
 }
 
@@ -78,11 +97,16 @@ func (e *relay) begin(h *host) wire.Message {
 
 // offerToPeers has the peers vote for all that the relay has made since the last call.
 func (e *relay) offerToPeers() {
-	if len(e.names) == 0 {
+	if len(e.names)+len(e.placed) == 0 {
 		return
 	}
 	offered := offeredNames{at: time.Now(), names: slices.Clone(e.names)}
+	for names := range slices.Chunk(e.placed, agree.MaxRun) {
+		offered.runs = append(offered.runs, offeredRun{agree.Run{First: e.place, Length: len(names)}, agree.DigestOf(names)})
+		e.place = e.place.Plus(len(names))
+	}
 	e.names = e.names[:0]
+	e.placed = e.placed[:0]
 	for peer := range e.links {
 		if link := e.links[peer].Load(); link != nil {
 			link.mu.Lock()
@@ -126,6 +150,7 @@ func (l *echoLink) sendEchoes(ctx context.Context, conn *wire.Conn, peer int, ec
 	beats := time.NewTicker(peersBeat)
 	defer beats.Stop()
 	var echoes []byte
+	var runs []agree.Run
 	var quoted agree.Nonce
 	var nextEcho uint32
 	var unstored []sentEchoes
@@ -133,7 +158,12 @@ func (l *echoLink) sendEchoes(ctx context.Context, conn *wire.Conn, peer int, ec
 		<-beats.C
 		nonce, due := l.takeDue(peer % sites)
 		echoes = echoes[:0]
+		runs = runs[:0]
 		for _, offered := range due {
+			for _, run := range offered.runs {
+				run.Tag = echoer.TagOfRun(run.digest)
+				runs = append(runs, run.Run)
+			}
 			for i := range offered.names {
 				echoes = echoer.Append(echoes, &offered.names[i])
 			}
@@ -142,16 +172,27 @@ func (l *echoLink) sendEchoes(ctx context.Context, conn *wire.Conn, peer int, ec
 			for last := agree.EchoSize - 1; last < len(echoes); last += agree.EchoSize {
 				echoes[last]++
 			}
+			for i := range runs {
+				runs[i].Tag++
+			}
 			echoes = append(echoes, echoes...)
+			runs = append(runs, runs...)
 		}
 		if nonce != quoted {
 			conn.Queue(&wire.Echoes{Nonce: nonce})
 			quoted = nonce
 		}
+		var frames []agree.Frame
 		for some := range slices.Chunk(echoes, wire.MaxEchoes*agree.EchoSize) {
-			conn.Queue(&wire.Echoes{Nonce: nonce, First: nextEcho, Echoes: some})
+			frames = append(frames, agree.Frame{Echoes: some})
+		}
+		for some := range slices.Chunk(runs, wire.MaxEchoes/agree.MaxRun) {
+			frames = append(frames, agree.Frame{Runs: some})
+		}
+		for _, frame := range frames {
+			conn.Queue(&wire.Runs{First: nextEcho, Echoes: frame.Echoes, Runs: frame.Runs})
 			sent := sentEchoes{at: time.Now()}
-			for range len(some) / agree.EchoSize {
+			for range frame.Len() {
 				sent.numbers = append(sent.numbers, nextEcho)
 				nextEcho++
 			}

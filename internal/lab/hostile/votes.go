@@ -93,9 +93,9 @@ func (s *session) serveLink(listen wire.Frame) error {
 		defer inner.Close()
 		passOn(listen, s.conn, inner)
 	})
+	var echoes agree.Frame
 	for {
-		var echoes wire.Echoes
-		if err := inner.Expect(&echoes); err != nil {
+		if err := inner.ReceiveEchoes(&echoes); err != nil {
 			return err
 		}
 		story := s.story("")
@@ -112,9 +112,13 @@ func (s *session) serveLink(listen wire.Frame) error {
 			return s.sendJunk(manner, &wire.Listen{})
 		}
 		lie := s.voteLie(story)
-		echoes.Stored = forgeStored(lie, &echoes)
-		echoes.Echoes = s.forgeEchoes(lie, echoes.Echoes)
-		if err := s.conn.Send(&echoes); err != nil {
+		forged := agree.Frame{Nonce: echoes.Nonce, First: echoes.First, Stored: forgeStored(lie, &echoes), Runs: forgeRuns(lie, &echoes)}
+		forged.Echoes = s.forgeEchoes(lie, echoes.Echoes, wire.MaxEchoes-forged.Len())
+		var message wire.Message = (*wire.Runs)(&forged)
+		if s.conn.Revision() < wire.Revision2 {
+			message = (*wire.Echoes)(&forged)
+		}
+		if err := s.conn.Send(message); err != nil {
 			return err
 		}
 	}
@@ -135,8 +139,8 @@ func passOn(frame wire.Frame, from, to *wire.Conn) {
 // take the processors from the other servers of a one-machine cluster.
 const floodEvery = 100 * time.Millisecond
 
-// forgeEchoes returns what to send in place of one frame's true echoes.
-func (s *session) forgeEchoes(lie VoteLie, truth []byte) []byte {
+// forgeEchoes returns what to send in place of one frame's true echoes, where there is room for so many.
+func (s *session) forgeEchoes(lie VoteLie, truth []byte, room int) []byte {
 	echoes := slices.Collect(slices.Chunk(bytes.Clone(truth), agree.EchoSize))
 	switch lie {
 	case DenyVotes:
@@ -147,23 +151,44 @@ func (s *session) forgeEchoes(lie VoteLie, truth []byte) []byte {
 		}
 		slices.Reverse(echoes)
 		echoes = slices.Repeat(echoes, 2)
-		return slices.Concat(echoes[:min(len(echoes), wire.MaxEchoes)]...)
+		return slices.Concat(echoes[:min(len(echoes), room)]...)
 	case FloodEchoes:
 		if time.Since(s.floodedAt) >= floodEvery {
 			s.floodedAt = time.Now()
-			return append(inventEchoes(wire.MaxEchoes-len(echoes), echoes), truth...)
+			return append(inventEchoes(room-len(echoes), echoes), truth...)
 		}
 	}
 	return truth
 }
 
+// forgeRuns returns what to send in place of one frame's true runs.
+func forgeRuns(lie VoteLie, truth *agree.Frame) []agree.Run {
+	runs := slices.Clone(truth.Runs)
+	switch lie {
+	case DenyVotes:
+		return nil
+	case GarbleEchoes:
+		for i := range runs {
+			runs[i].Tag++
+		}
+		slices.Reverse(runs)
+	case FloodEchoes:
+		// Each true run is followed by one that is further ahead in its roll, and has to wait.
+		room := (wire.MaxEchoes - truth.Len()) / agree.MaxRun
+		for _, run := range truth.Runs[:min(room, len(truth.Runs))] {
+			runs = append(runs, agree.Run{First: run.First.Plus(rand.N(100_000)), Length: agree.MaxRun, Tag: run.Tag})
+		}
+	}
+	return runs
+}
+
 // forgeStored returns the numbers of the echoes that a frame is to call stored.
-func forgeStored(lie VoteLie, truth *wire.Echoes) (numbers []uint32) {
+func forgeStored(lie VoteLie, truth *agree.Frame) (numbers []uint32) {
 	switch lie {
 	case DenyStoring:
 		return nil
 	case ClaimAtOnce:
-		for i := range uint32(len(truth.Echoes) / agree.EchoSize) {
+		for i := range uint32(truth.Len()) {
 			numbers = append(numbers, truth.First+i)
 		}
 		return numbers

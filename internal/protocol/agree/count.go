@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
 )
 
 // A Count matches the peers' echoes with one server's own synced votes, in whichever order they come.
@@ -23,14 +24,19 @@ type Count[B comparable] struct {
 	tallies ring[tally[B]]
 	// unexamined is how many of the newest tallies TakeLate has yet to look at.
 	unexamined uint32
+	rolls      map[RollID]*roll
+	// earlyUntil says, for each of many classes of locators, until when some peer's early echo may count.
+	// Most votes have none, and need not search each peer's rings.
+	earlyUntil []coarseTime
 
 	agreed, secured, late []B
 }
 
 // A link is what a Count knows of one peer.
 type link struct {
-	echoer *Echoer // nil until it is first connected
-	nonces []madeNonce
+	echoer      *Echoer // nil until it is first connected
+	connectedAt time.Duration
+	nonces      []madeNonce
 	// Most early echoes find their votes at once. They stay in recent, which is small enough for the
 	// processor's cache. Those that it pushes out unused go on to overdue, which has the peer's room.
 	recent, overdue ring[earlyEcho]
@@ -87,11 +93,13 @@ func (t *tally[B]) isNeeded(now time.Duration) bool {
 	return t.isOpen(now) || t.isAgreed && !t.isSecured && now-t.openedAt < storedCountsFor
 }
 
+func (t *tally[B]) takesEchoes(now time.Duration) bool { return t.isAgreed || t.isOpen(now) }
+
 func (t *tally[B]) isOpen(now time.Duration) bool { return !t.isAgreed && now-t.openedAt < talliedFor }
 
 // NewCount returns a Count with room for so many early echoes of each peer, and so many tallies. The salt must be random.
 func NewCount[B comparable](room int, salt uint64) *Count[B] {
-	c := &Count[B]{room: room, tallies: newRing[tally[B]](salt)}
+	c := &Count[B]{room: room, tallies: newRing[tally[B]](salt), earlyUntil: make([]coarseTime, 1+room/echoesForClass)}
 	for peer := range c.links {
 		c.links[peer].recent = newRing[earlyEcho](salt)
 		c.links[peer].overdue = newRing[earlyEcho](salt)
@@ -101,8 +109,9 @@ func NewCount[B comparable](room int, salt uint64) *Count[B] {
 }
 
 // Connect begins a new link to a peer. Echoes under its earlier key match nothing any more.
-func (c *Count[B]) Connect(peer int, key Key) {
+func (c *Count[B]) Connect(peer int, key Key, now time.Duration) {
 	l := &c.links[peer]
+	l.connectedAt = now
 	l.echoer = NewEchoer(key)
 	l.nonces = nil
 	clear(l.numbered) // a peer that has started again uses its numbers again
@@ -132,38 +141,47 @@ func (c *Count[B]) HasQuotedLastNonce(peer int) bool {
 	return l.isHeard && l.heardAt == l.nonces[len(l.nonces)-1].at
 }
 
-// Open begins a tally for each of some votes, which must be synced. Their names are in the same order.
+// Open begins a tally for each of some votes, which must be synced. Their names and places are in the same order.
 // It returns the number of the first tally, and the others follow that.
-func (c *Count[B]) Open(ballots []B, names []chain.Hash, now time.Duration) (firstTally uint32) {
+func (c *Count[B]) Open(ballots []B, names []chain.Hash, places []Place, now time.Duration) (firstTally uint32) {
 	firstTally = c.tallies.newest + 1
-	var space [warmAtOnce]uint32
-	for first := 0; first < len(names); first += warmAtOnce {
-		some := names[first:min(first+warmAtOnce, len(names))]
-		locators := space[:len(some)]
-		for i := range some {
-			locators[i] = locatorOf(&some[i])
+	for i := range names {
+		if i%warmAtOnce == 0 {
+			c.warmToOpen(names[i:min(i+warmAtOnce, len(names))], now)
 		}
-		c.tallies.warmHeads(locators)
-		for peer := range c.links {
-			c.links[peer].recent.warmHeads(locators)
-			c.links[peer].overdue.warmHeads(locators)
-		}
-		for peer := range c.links {
-			c.links[peer].recent.warmItems(locators)
-			c.links[peer].overdue.warmItems(locators)
-		}
-		for i := range some {
-			c.open(ballots[first+i], &some[i], now)
-		}
+		c.open(ballots[i], &names[i], places[i], now)
 	}
 	return firstTally
 }
 
-func (c *Count[B]) open(ballot B, name *chain.Hash, now time.Duration) {
+func (c *Count[B]) warmToOpen(names []chain.Hash, now time.Duration) {
+	var space [warmAtOnce]uint32
+	locators := space[:len(names)]
+	for i := range names {
+		locators[i] = locatorOf(&names[i])
+		prefetch.Value(c.earlyUntilFor(locators[i]))
+	}
+	c.tallies.warmHeads(locators)
+	locators = slices.DeleteFunc(locators, func(locator uint32) bool { return !c.mayHaveEarlyEcho(locator, now) })
+	for peer := range c.links {
+		c.links[peer].recent.warmHeads(locators)
+		c.links[peer].overdue.warmHeads(locators)
+	}
+	for peer := range c.links {
+		c.links[peer].recent.warmItems(locators)
+		c.links[peer].overdue.warmItems(locators)
+	}
+}
+
+func (c *Count[B]) open(ballot B, name *chain.Hash, place Place, now time.Duration) {
 	c.makeRoomForTally(now)
 	t := c.tallies.add(locatorOf(name))
 	*t = tally[B]{name: *name, openedAt: now, ballot: ballot}
 	c.unexamined++
+	c.useEarlyRuns(t, place, now)
+	if !c.mayHaveEarlyEcho(locatorOf(name), now) {
+		return
+	}
 	for peer := range c.links {
 		l := &c.links[peer]
 		echo := l.useEarlyEcho(&l.recent, name, now)
@@ -240,6 +258,14 @@ func (c *Count[B]) Hear(peer int, frame *Frame, now time.Duration) {
 			number++
 		}
 	}
+	for _, run := range frame.Runs {
+		heard := heardRun{Run: run, firstNumber: number, countsUntil: coarse(nonceAt + admittedFor)}
+		for range run.Length {
+			l.numbered.add(number, nonceAt, now, c.room)
+			number++
+		}
+		c.hearRun(peer, &heard, now)
+	}
 	c.hearStored(peer, frame.Stored, nonceAt, now)
 }
 
@@ -247,8 +273,7 @@ func (c *Count[B]) Hear(peer int, frame *Frame, now time.Duration) {
 func (c *Count[B]) hear(peer int, locator uint32, echo earlyEcho, now time.Duration) {
 	l := &c.links[peer]
 	for serial, t := range c.tallies.withLocator(locator) {
-		isAwaited := !t.echoed.Has(peer) && (t.isAgreed || t.isOpen(now))
-		if isAwaited && echo.tag == l.echoer.tag(&t.name) {
+		if t.takesEchoes(now) && echo.tag == l.echoer.tag(&t.name) {
 			c.credit(t, peer)
 			c.matchNumber(peer, echo.number, serial, now)
 			return
@@ -269,6 +294,16 @@ func (c *Count[B]) keep(l *link, locator uint32, echo earlyEcho, now time.Durati
 		*l.overdue.add(pushedOut.locator) = pushedOut.item
 	}
 	*l.recent.add(locator) = echo
+	until := c.earlyUntilFor(locator)
+	*until = max(*until, echo.countsUntil)
+}
+
+func (c *Count[B]) earlyUntilFor(locator uint32) *coarseTime {
+	return &c.earlyUntil[bucketOf(locator, c.tallies.salt, len(c.earlyUntil))]
+}
+
+func (c *Count[B]) mayHaveEarlyEcho(locator uint32, now time.Duration) bool {
+	return now < c.earlyUntilFor(locator).duration()
 }
 
 // TakeAgreed returns the votes that have been agreed since the last call. They are valid until the next call of any method.

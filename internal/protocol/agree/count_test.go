@@ -29,7 +29,7 @@ func newCounter(room int) *counter {
 	c := &counter{Count: NewCount[chain.Hash](room, 0x9e3779b97f4a7c15)}
 	for peer := 1; peer < disperse.Servers; peer++ {
 		c.echoers[peer] = NewEchoer(Key{byte(peer)})
-		c.Connect(peer, Key{byte(peer)})
+		c.Connect(peer, Key{byte(peer)}, -1)
 	}
 	c.renewNonce()
 	return c
@@ -43,7 +43,7 @@ func (c *counter) renewNonce() {
 }
 
 func (c *counter) vote(names ...chain.Hash) {
-	c.Open(names, names, c.now)
+	c.Open(names, names, make([]Place, len(names)), c.now)
 	c.agreed = append(c.agreed, c.TakeAgreed()...)
 }
 
@@ -108,7 +108,7 @@ func TestAnEchoCountsOnlyForItsNameAndItsLink(t *testing.T) {
 	c.echo(1, 5, name)
 	c.echo(6, 6, sameLocator)
 	c.echo(7, 7, name)
-	c.Connect(7, Key{77})
+	c.Connect(7, Key{77}, c.now)
 	c.renewNonce()
 	c.vote(name)
 	c.echo(7, 7, name)

@@ -32,8 +32,19 @@ type Frame struct {
 	// Each is written by Echoer.Append. A server numbers its echoes, and these count from First.
 	First  uint32
 	Echoes []byte
+	// Runs say the same of more names, whose numbers follow (R46).
+	Runs []Run
 	// Stored has the numbers of echoes whose records the server has synced since, in ascending order (R41).
 	Stored []uint32
+}
+
+// Len returns how many names f echoes.
+func (f *Frame) Len() int {
+	count := len(f.Echoes) / EchoSize
+	for i := range f.Runs {
+		count += f.Runs[i].Length
+	}
+	return count
 }
 
 // An Echoer makes the echoes of one link. It is not safe for concurrent use.

@@ -41,8 +41,12 @@ func (r *ring[T]) has(serial uint32) bool { return r.newest-serial < r.count }
 func (r *ring[T]) at(serial uint32) *place[T] { return &r.places[int(serial)&(len(r.places)-1)] }
 
 func (r *ring[T]) head(locator uint32) *uint32 {
-	mixed := uint64(locator) * r.salt >> 32
-	return &r.heads[mixed*uint64(len(r.heads))>>32]
+	return &r.heads[bucketOf(locator, r.salt, len(r.heads))]
+}
+
+func bucketOf(locator uint32, salt uint64, buckets int) uint64 {
+	mixed := uint64(locator) * salt >> 32
+	return mixed * uint64(buckets) >> 32
 }
 
 // nextToGo returns the place that the next add would take from an item, or nil.

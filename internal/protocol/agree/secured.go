@@ -9,7 +9,7 @@ import "time"
 type numberedEcho struct {
 	number uint32
 	tally  uint32
-	// nonceAt is when the nonce was made that came with the peer's last word on it.
+	// nonceAt is when the nonce was made that came with the echo, or with the peer's word on it once it has a tally.
 	nonceAt coarseTime
 
 	isHeard, hasTally, isStored bool
@@ -57,7 +57,9 @@ func (c *Count[B]) matchNumber(peer int, number, tally uint32, now time.Duration
 func (c *Count[B]) hearStored(peer int, numbers []uint32, nonceAt, now time.Duration) {
 	for _, number := range numbers {
 		if e := c.links[peer].numbered.find(number, now); e != nil {
-			e.nonceAt = coarse(nonceAt)
+			if e.hasTally { // until then this is also the age of the echo, which no later word renews
+				e.nonceAt = coarse(nonceAt)
+			}
 			e.isStored = true
 			c.creditIfStored(peer, e, now)
 		}

@@ -62,7 +62,7 @@ func TestAWordCountsOnlyForTheEchoThatItNumbers(t *testing.T) {
 	c.storeLastEchoed(6, 6)
 	c.Hear(7, &Frame{Nonce: Nonce{99}, Stored: []uint32{0}}, c.now)
 	c.Hear(7, &Frame{Nonce: c.nonce, Stored: []uint32{smallestRing}}, c.now)
-	c.Connect(8, Key{88}) // it has started again, and its first echo was for something else
+	c.Connect(8, Key{88}, c.now) // it has started again, and its first echo was for something else
 	c.renewNonce()
 	c.storeLastEchoed(8, 8)
 	if len(c.TakeSecured()) > 0 {

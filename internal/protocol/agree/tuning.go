@@ -28,6 +28,15 @@ const (
 	questionsPerSecond = 5000
 )
 
+// Rolls.
+const (
+	// namesKeptFor is how far a peer may lag behind before its runs cannot be checked, if there is room.
+	namesKeptFor = 2 * time.Second
+	// A run that is further ahead than this is of another start of its relay.
+	furthestAhead      = 1 << 20
+	linesForWaitingRun = 8
+)
+
 // Rings.
 const (
 	smallestRing = 64
@@ -37,6 +46,8 @@ const (
 	bucketsPerPlace = 2
 	// longestBucket bounds the work that a peer causes with many echoes of one locator.
 	longestBucket = 16
+	// echoesForClass is how much of a peer's room there is for each class of locators.
+	echoesForClass = 2
 	// warmAtOnce is how many searches wait for memory side by side.
 	warmAtOnce = 16
 )

@@ -34,7 +34,7 @@ type Ballot struct {
 	wasChecked bool
 	// mayBeInRun says that its offer had a place in a roll, and that no second copy has come.
 	mayBeInRun bool
-	// isRepeat says that it was made only to tell the peers of a stored batch that is offered again (R46).
+	// isRepeat says that a marked batch has been offered again (R46). It does not change once the record is queued.
 	isRepeat bool
 	// Echo belongs to package voting.
 	Echo  Echo

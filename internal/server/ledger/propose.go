@@ -73,6 +73,7 @@ func (s *StreamState) propose(e *EpochState, offer *Offer, isWithheld bool, burs
 func (s *StreamState) noteSecondCopy(b *Ballot, offer *Offer) {
 	if b.mayBeInRun {
 		b.mayBeInRun = false
+		b.isRepeat = offer.IsMarked
 		s.ledger.proposals.add(Proposal{Ballot: b, IsSecondCopy: true}, offer.Answer.Priority == wire.Urgent)
 	}
 }

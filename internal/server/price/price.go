@@ -136,6 +136,9 @@ func OfShare(size int) budget.Work { return shareOffer + budget.Work(size/2) }
 // OfUnread returns what it costs to receive a request of this size, name it, and refuse it without a check.
 func OfUnread(size int) budget.Work { return budget.Work(size / 2) }
 
+// OfRoll returns what it costs to take in so many bare names of a roll.
+func OfRoll(names int) budget.Work { return budget.Microsecond + 64*budget.Work(names) }
+
 // Deposit returns what a carrier pays for a frame before any of it is read. For shares
 // that is less than their price, since they have not been counted.
 func Deposit(frame wire.Frame) budget.Work {

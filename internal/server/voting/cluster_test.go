@@ -178,9 +178,13 @@ type carrier struct {
 type carriers []*carrier
 
 // dial connects a host to the servers from first to last.
-func (c *cluster) dial(host *fixture.Host, first, last int) (all carriers) {
+func (c *cluster) dial(host *fixture.Host, first, last int) carriers {
+	return c.dialAs(wire.AsEmitter(host.Key, host.Enrollment), first, last)
+}
+
+func (c *cluster) dialAs(me *wire.Credentials, first, last int) (all carriers) {
 	for i := first; i <= last; i++ {
-		conn, _, err := wire.DialFrom(c.t.Context(), c.office, c.Cluster, i, wire.AsEmitter(host.Key, host.Enrollment))
+		conn, _, err := wire.DialFrom(c.t.Context(), c.office, c.Cluster, i, me)
 		c.check(err)
 		c.t.Cleanup(func() { conn.Close() })
 		to := &carrier{conn: conn, server: i, answers: map[string]int{}}

@@ -55,7 +55,7 @@ func (v *Voter) sendNonces(ctx context.Context, conn *wire.Conn, peer int, reach
 	var listen wire.Listen
 	rand.Read(listen.Key[:])
 	v.mu.Lock()
-	v.count.Connect(peer, listen.Key)
+	v.count.Connect(peer, listen.Key, v.clock.now())
 	v.mu.Unlock()
 
 	tick := time.NewTicker(nonceEvery)
@@ -95,19 +95,19 @@ func (v *Voter) newNonce(peer int) (nonce agree.Nonce) {
 }
 
 func (v *Voter) hearEchoes(ctx context.Context, conn *wire.Conn, peer int, limit *rate.Limiter) error {
-	var m wire.Echoes
+	var m agree.Frame
 	for {
 		if !conn.Buffered() {
 			conn.SetReadDeadline(time.Now().Add(linkPatience))
 		}
-		if err := conn.Expect(&m); err != nil {
+		if err := conn.ReceiveEchoes(&m); err != nil {
 			return err
 		}
-		if err := limit.WaitN(ctx, max(echoesForFrame, len(m.Echoes)/agree.EchoSize+len(m.Stored)/storedForEcho)); err != nil {
+		if err := limit.WaitN(ctx, max(echoesForFrame, m.Len()+len(m.Runs)+len(m.Stored)/storedForEcho)); err != nil {
 			return err
 		}
 		v.mu.Lock()
-		v.count.Hear(peer, (*agree.Frame)(&m), v.clock.now())
+		v.count.Hear(peer, &m, v.clock.now())
 		v.passOnDecided()
 		v.mu.Unlock()
 	}

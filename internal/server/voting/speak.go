@@ -32,9 +32,14 @@ type speaker struct {
 type utterance struct {
 	nonce agree.Nonce
 	first uint32 // the number of the first name's echo
-	// These are shared by all links. It has one of them at most.
+	// These are shared by all links.
 	names  []chain.Hash
 	stored []uint32
+	// So many of the names stand alone, and the rest make up the runs.
+	alone int
+	runs  []run
+	// areNamesStored has their numbers added to stored.
+	areNamesStored bool
 }
 
 // send numbers the echoes of an utterance, and queues it for each link.
@@ -43,6 +48,9 @@ func (s *speakers) send(said utterance) (first uint32) {
 	defer s.mu.Unlock()
 	said.first = s.nextEcho
 	s.nextEcho += uint32(len(said.names))
+	for number := said.first; said.areNamesStored && number != s.nextEcho; number++ {
+		said.stored = append(said.stored, number)
+	}
 	for _, to := range s.to {
 		if to != nil {
 			to.say(said)
@@ -111,7 +119,7 @@ func (v *Voter) Speak(ctx context.Context, peer int, conn *wire.Conn, first wire
 }
 
 func (s *speaker) sendEchoes(ctx context.Context, conn *wire.Conn, echoer *agree.Echoer) error {
-	var m wire.Echoes
+	var m agree.Frame
 	for {
 		var said utterance
 		select {
@@ -132,23 +140,53 @@ func (s *speaker) sendEchoes(ctx context.Context, conn *wire.Conn, echoer *agree
 	}
 }
 
-// queueOn writes an utterance as one frame or more. It uses the memory of m for those.
-func (u utterance) queueOn(conn *wire.Conn, echoer *agree.Echoer, m *wire.Echoes) error {
+// queueOn writes an utterance as one frame or more. It has to be given the same m each time.
+func (u utterance) queueOn(conn *wire.Conn, echoer *agree.Echoer, m *agree.Frame) error {
+	knowsRuns := conn.Revision() >= wire.Revision2
+	if knowsRuns && len(u.runs) > 0 {
+		u.names = u.names[:u.alone]
+	} else {
+		u.runs = nil
+	}
 	for {
-		names := u.names[:min(len(u.names), wire.MaxEchoes)]
-		stored := u.stored[:min(len(u.stored), wire.MaxEchoes)]
-		*m = wire.Echoes{Nonce: u.nonce, First: u.first, Echoes: m.Echoes[:0], Stored: stored}
-		for i := range names {
-			m.Echoes = echoer.Append(m.Echoes, &names[i])
+		lastNonce := m.Nonce
+		u.takeFrame(echoer, m)
+		var message wire.Message = (*wire.Echoes)(m)
+		if knowsRuns {
+			short := wire.Runs(*m)
+			if short.Nonce == lastNonce {
+				short.Nonce = agree.Nonce{}
+			}
+			message = &short
 		}
-		if err := conn.Queue(m); err != nil {
+		if err := conn.Queue(message); err != nil {
 			return err
 		}
-		u.first += uint32(len(names))
-		u.names = u.names[len(names):]
-		u.stored = u.stored[len(stored):]
-		if len(u.names)+len(u.stored) == 0 {
+		if len(u.names)+len(u.runs)+len(u.stored) == 0 {
 			return nil
 		}
 	}
+}
+
+// takeFrame moves as much as fits into m. All of the utterance's names have to stand alone.
+func (u *utterance) takeFrame(echoer *agree.Echoer, m *agree.Frame) {
+	names := u.names[:min(len(u.names), wire.MaxEchoes)]
+	stored := u.stored[:min(len(u.stored), wire.MaxEchoes)]
+	if len(names) < len(u.names) {
+		stored = nil // a number must not come before its echo
+	}
+	*m = agree.Frame{Nonce: u.nonce, First: u.first, Echoes: m.Echoes[:0], Runs: m.Runs[:0], Stored: stored}
+	for i := range names {
+		m.Echoes = echoer.Append(m.Echoes, &names[i])
+	}
+	count := len(names)
+	for len(u.runs) > 0 && count+u.runs[0].length <= wire.MaxEchoes {
+		next := &u.runs[0]
+		m.Runs = append(m.Runs, agree.Run{First: next.first, Length: next.length, Tag: echoer.TagOfRun(next.digest)})
+		count += next.length
+		u.runs = u.runs[1:]
+	}
+	u.first += uint32(count)
+	u.names = u.names[len(names):]
+	u.stored = u.stored[len(stored):]
 }

@@ -18,10 +18,15 @@ func (v *Voter) sayWhatIsStored(ctx context.Context) {
 			return
 		}
 		foundAt := v.config.Uptime()
-		numbers := v.countStored(stored)
-		slices.Sort(numbers)
-		if len(numbers) > 0 && v.config.Uptime()-foundAt < agree.EchoedWithin {
-			v.speakers.send(utterance{stored: numbers})
+		said := utterance{stored: v.countStored(stored), areNamesStored: true}
+		slices.Sort(said.stored)
+		for _, b := range stored {
+			if b.IsRepeat() {
+				said.names = append(said.names, b.Vote().Name)
+			}
+		}
+		if len(said.stored)+len(said.names) > 0 && v.config.Uptime()-foundAt < agree.EchoedWithin {
+			v.speakers.send(said)
 		}
 		clear(stored)
 	}

@@ -23,7 +23,11 @@ type syncer struct {
 	writes    uint64
 	hasFailed bool // the last of those
 	encoded   []byte
-	tallied   []*ledger.Ballot
+
+	arranger arranger
+	echoed   []ledger.Proposal
+	tallied  []*ledger.Ballot
+	places   []agree.Place
 }
 
 // syncVotes syncs one group of votes after another, until ctx ends or the disk fails.
@@ -135,20 +139,33 @@ func (v *Voter) checkFile(s *syncer) error {
 // echoAndCount is for proposals that are synced. An offer that no longer waits may have met a rival, and is not echoed.
 func (v *Voter) echoAndCount(s *syncer) {
 	foundAt := v.config.Uptime()
-	names := make([]chain.Hash, 0, len(s.proposals))
-	s.tallied = s.tallied[:0]
+	var secondCopies []chain.Hash
+	s.echoed = s.echoed[:0]
 	for _, p := range s.proposals {
-		if !p.IsSecondCopy && p.Ballot.IsWaiting() && p.Ballot.IsVoted() {
-			names = append(names, p.Ballot.Vote().Name)
-			s.tallied = append(s.tallied, p.Ballot)
+		switch {
+		case !p.Ballot.IsWaiting() || !p.Ballot.IsVoted():
+		case p.IsSecondCopy:
+			secondCopies = append(secondCopies, p.Ballot.Vote().Name)
+		default:
+			s.echoed = append(s.echoed, p)
 		}
 	}
-	firstEcho, isSent := v.echo(names, foundAt)
+	said := v.utteranceOf(secondCopies, s.echoed, &s.arranger)
+	firstEcho, isSent := v.echo(said, foundAt)
+	firstEcho += uint32(len(secondCopies))
+	names := said.names[len(secondCopies):]
+
+	s.tallied = s.tallied[:0]
+	s.places = s.places[:0]
+	for _, p := range s.echoed {
+		s.tallied = append(s.tallied, p.Ballot)
+		s.places = append(s.places, p.Place)
+	}
 
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	now := v.clock.now()
-	firstTally := v.count.Open(s.tallied, names, now)
+	firstTally := v.count.Open(s.tallied, names, s.places, now)
 	for i, b := range s.tallied {
 		b.Echo = ledger.Echo{Number: firstEcho + uint32(i), Tally: firstTally + uint32(i), IsSent: isSent}
 	}
@@ -168,14 +185,14 @@ func (v *Voter) echoUnagreed(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		v.echo(stored.Names, stored.Since)
+		v.echo(utterance{names: stored.Names}, stored.Since)
 	}
 }
 
 // echo sends names that were found unrivalled at an uptime, unless that is too long ago.
-func (v *Voter) echo(names []chain.Hash, foundAt time.Duration) (first uint32, isSent bool) {
-	if len(names) == 0 || v.config.Uptime()-foundAt >= agree.EchoedWithin {
+func (v *Voter) echo(said utterance, foundAt time.Duration) (first uint32, isSent bool) {
+	if len(said.names) == 0 || v.config.Uptime()-foundAt >= agree.EchoedWithin {
 		return 0, false
 	}
-	return v.speakers.send(utterance{names: names}), true
+	return v.speakers.send(said), true
 }

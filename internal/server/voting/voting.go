@@ -66,10 +66,11 @@ type Voter struct {
 	asking   chan struct{}                   // has an element if there may be something to ask about
 	asked    atomic.Uint64
 
-	mu       sync.Mutex
-	clock    clock
-	count    *agree.Count[*ledger.Ballot]
-	inquirer *agree.Inquirer[*ledger.Ballot]
+	mu           sync.Mutex
+	clock        clock
+	count        *agree.Count[*ledger.Ballot]
+	rollsVersion uint32 // of the cluster file whose rolls the count keeps
+	inquirer     *agree.Inquirer[*ledger.Ballot]
 }
 
 // Open reads the file of votes into the ledger, which must not have been offered anything yet.

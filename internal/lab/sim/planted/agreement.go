@@ -34,7 +34,9 @@ var inAgreement = []Bug{
 		``}}},
 	{"receipt-for-a-fingerprint", "a receipt in a marked epoch leaves the signature out, at hosts and servers alike", []Edit{{
 		`func (s *SignedHeader) Name() Hash {`,
-		`func (s *SignedHeader) Name() Hash { if true { return s.Fingerprint };`}}},
+		`func (s *SignedHeader) Name() Hash { if true { return s.Fingerprint };`}, {
+		`r.name = arrivals[i].Name`,
+		`r.name = arrivals[i].Share.Fingerprint`}}},
 	{"secured-alone", "a server signs for a marked record as soon as it has synced it", []Edit{{
 		`areSeven := t.isStoredHere && t.stored.Len() >= peersToEcho`,
 		`areSeven := t.isStoredHere; t.storedSince = now`}}},

@@ -75,8 +75,8 @@ var inTheIntake = []Bug{
 		`hasCheckpoint := span.Indexes.First == 0`,
 		`hasCheckpoint := false`}}},
 	{"ticket-not-checked", "a server takes a share with a wrong ticket", []Edit{{
-		`if !matchesTicket || !share.Within(r.binding.firstSeq) {`,
-		`if !share.Within(r.binding.firstSeq) {`}}},
+		`if !arrivals[i].Good || !r.offered.Share.Within(r.binding.firstSeq) {`,
+		`if _ = i; !r.offered.Share.Within(r.binding.firstSeq) {`}}},
 	{"key-share-not-checked", "a server takes a key share that does not match its commitment", []Edit{{
 		`if err != nil || !c.IsKeyShare(server, (*disperse.Secret)(share)) {`,
 		`if err != nil {`}}},

@@ -1,0 +1,241 @@
+package agree
+
+import (
+	"iter"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+)
+
+// This file counts runs of echoes (R46). A run waits until the server has its names. Once its tag has passed,
+// each of its echoes counts as it would have alone, and for no longer.
+
+// A roll is what a Count knows of one relay's names. No relay or peer can make it forget what another has said.
+type roll struct {
+	// lines has the newest names, by the low bits of their serial numbers. Its length is a power of two.
+	lines []line
+	next  uint32 // follows the serial number that was last learnt
+	// waiting has each peer's runs whose last name has yet to come, oldest first.
+	waiting [disperse.Servers][]heardRun
+}
+
+type line struct {
+	name     chain.Hash
+	learntAt time.Duration
+	serial   uint32
+	tally    uint32 // where its tally was last seen; only a hint
+	isLearnt bool
+
+	// early has the peers whose echoes have found no tally, and earlyNumbers the numbers of those echoes.
+	early        disperse.Set
+	earlyNumbers [disperse.Servers]uint32
+}
+
+type heardRun struct {
+	Run
+	firstNumber uint32
+	countsUntil coarseTime
+}
+
+func (run *Run) lastSerial() uint32 { return run.First.Serial + uint32(run.Length) - 1 }
+
+func (r *roll) at(serial uint32) *line { return &r.lines[int(serial)&(len(r.lines)-1)] }
+
+// find returns nil if the name was never learnt, or is forgotten.
+func (r *roll) find(serial uint32) *line {
+	if l := r.at(serial); l.isLearnt && l.serial == serial {
+		return l
+	}
+	return nil
+}
+
+func (r *roll) isYetToCome(serial uint32) bool { return serial-r.next < furthestAhead }
+
+func (r *roll) double() {
+	old := r.lines
+	r.lines = make([]line, 2*len(old))
+	for i := range old {
+		if old[i].isLearnt {
+			*r.at(old[i].serial) = old[i]
+		}
+	}
+}
+
+// KeepRolls says which rolls there are. They share the room evenly.
+func (c *Count[B]) KeepRolls(ids iter.Seq[RollID]) {
+	kept := map[RollID]*roll{}
+	for id := range ids {
+		kept[id] = c.rolls[id]
+		if kept[id] == nil {
+			kept[id] = &roll{lines: make([]line, 1)}
+		}
+	}
+	c.rolls = kept
+}
+
+func (c *Count[B]) roomOfRoll() int { return max(2*c.room/len(c.rolls), 4*MaxRun) }
+
+// Learn takes the names that a relay gives to some consecutive places in its roll.
+func (c *Count[B]) Learn(first Place, names []chain.Hash, now time.Duration) {
+	r := c.rolls[first.Roll]
+	if r == nil {
+		return
+	}
+	for i := range names {
+		c.learn(r, first.Serial+uint32(i), &names[i], now)
+	}
+	r.next = first.Serial + uint32(len(names))
+	for peer, waiting := range r.waiting {
+		for len(waiting) > 0 {
+			oldest := &waiting[0]
+			if r.isYetToCome(oldest.lastSerial()) && now < oldest.countsUntil.duration() {
+				break
+			}
+			c.checkRun(peer, r, oldest, now)
+			waiting = waiting[1:]
+		}
+		r.waiting[peer] = waiting
+	}
+}
+
+func (c *Count[B]) learn(r *roll, serial uint32, name *chain.Hash, now time.Duration) {
+	l := r.at(serial)
+	if l.isLearnt && l.serial == serial && l.name == *name {
+		return
+	}
+	isWorthKeeping := l.isLearnt && l.serial != serial && now-l.learntAt < namesKeptFor
+	if isWorthKeeping && 2*len(r.lines) <= c.roomOfRoll() {
+		r.double()
+		l = r.at(serial)
+	}
+	// The vote for the name that goes may still come.
+	for peer := range l.early.All() {
+		if echo := c.earlyEchoOn(l, peer, now); echo.counts(now) {
+			c.keepByName(peer, &l.name, echo, now)
+		}
+	}
+	*l = line{name: *name, learntAt: now, serial: serial, isLearnt: true}
+}
+
+// IsRecent reports whether the peers probably still have the name in a place, or will have it soon.
+func (c *Count[B]) IsRecent(place Place, now time.Duration) bool {
+	r := c.rolls[place.Roll]
+	if r == nil {
+		return false
+	}
+	if l := r.find(place.Serial); l != nil {
+		return now-l.learntAt < namesKeptFor/2
+	}
+	return r.isYetToCome(place.Serial)
+}
+
+// hearRun counts a run or has it wait. A peer that has used up its room loses older runs of its own.
+func (c *Count[B]) hearRun(peer int, run *heardRun, now time.Duration) {
+	r := c.rolls[run.First.Roll]
+	if r == nil {
+		return
+	}
+	if r.find(run.lastSerial()) != nil {
+		c.checkRun(peer, r, run, now)
+		return
+	}
+	if len(r.waiting[peer]) >= c.roomOfRoll()/linesForWaitingRun {
+		r.waiting[peer] = r.waiting[peer][1:]
+	}
+	r.waiting[peer] = append(r.waiting[peer], *run)
+}
+
+// checkRun counts a run's echoes if its tag is that of the names which this server has in its places.
+func (c *Count[B]) checkRun(peer int, r *roll, run *heardRun, now time.Duration) {
+	if now >= run.countsUntil.duration() {
+		return
+	}
+	var space [MaxRun]chain.Hash
+	names := space[:run.Length]
+	for i := range names {
+		l := r.find(run.First.Serial + uint32(i))
+		if l == nil {
+			return
+		}
+		names[i] = l.name
+	}
+	if run.Tag != c.links[peer].echoer.TagOfRun(DigestOf(names)) {
+		return
+	}
+	for i := range uint32(run.Length) {
+		echo := earlyEcho{number: run.firstNumber + i, countsUntil: run.countsUntil}
+		c.hearOnLine(peer, r.at(run.First.Serial+i), echo, now)
+	}
+}
+
+// hearOnLine is hear for an echo that is known to be of a line's name.
+func (c *Count[B]) hearOnLine(peer int, l *line, echo earlyEcho, now time.Duration) {
+	t := c.tallyOn(l, now)
+	switch {
+	case t != nil:
+		c.credit(t, peer)
+		c.matchNumber(peer, echo.number, l.tally, now)
+	case c.links[peer].isOlderThan(l):
+		l.early = l.early.With(peer)
+		l.earlyNumbers[peer] = echo.number
+	default:
+		c.keepByName(peer, &l.name, echo, now)
+	}
+}
+
+// isOlderThan reports whether all that a line has of the peer is from its present link. Otherwise
+// a number on that line might be of an earlier one, and stand for another echo now.
+func (peer *link) isOlderThan(l *line) bool { return peer.connectedAt < l.learntAt }
+
+func (c *Count[B]) keepByName(peer int, name *chain.Hash, echo earlyEcho, now time.Duration) {
+	l := &c.links[peer]
+	echo.tag = l.echoer.tag(name)
+	c.keep(l, locatorOf(name), echo, now)
+}
+
+// tallyOn returns the tally that takes echoes of a line's name, or nil. It leaves its number in the line.
+func (c *Count[B]) tallyOn(l *line, now time.Duration) *tally[B] {
+	if c.tallies.has(l.tally) {
+		if t := &c.tallies.at(l.tally).item; t.name == l.name && t.takesEchoes(now) {
+			return t
+		}
+	}
+	for serial, t := range c.tallies.withLocator(locatorOf(&l.name)) {
+		if t.name == l.name && t.takesEchoes(now) {
+			l.tally = serial
+			return t
+		}
+	}
+	return nil
+}
+
+// earlyEchoOn returns what a line has of a peer's echo, without the tag. If that is forgotten, it does not count.
+func (c *Count[B]) earlyEchoOn(l *line, peer int, now time.Duration) earlyEcho {
+	number := l.earlyNumbers[peer]
+	e := c.links[peer].numbered.find(number, now)
+	if e == nil || !c.links[peer].isOlderThan(l) {
+		return earlyEcho{}
+	}
+	return earlyEcho{number: number, countsUntil: coarse(e.nonceAt.duration() + admittedFor)}
+}
+
+// useEarlyRuns credits the newest tally with the echoes that have come for its place, if that has its name.
+func (c *Count[B]) useEarlyRuns(t *tally[B], place Place, now time.Duration) {
+	r := c.rolls[place.Roll]
+	if r == nil {
+		return
+	}
+	l := r.find(place.Serial)
+	if l == nil || l.name != t.name {
+		return
+	}
+	l.tally = c.tallies.newest
+	for peer := range l.early.All() {
+		if echo := c.earlyEchoOn(l, peer, now); echo.counts(now) {
+			c.credit(t, peer)
+			c.matchNumber(peer, echo.number, l.tally, now)
+		}
+	}
+	l.early = 0
+}
