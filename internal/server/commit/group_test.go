@@ -4,10 +4,12 @@ import (
 	"maps"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server/beat"
 	"github.com/shardwitness/shardwitness/internal/server/store"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -18,31 +20,31 @@ func stopwatch() func() time.Duration {
 }
 
 func TestOnlySmallGroupsThatAreNotUrgentWaitLonger(t *testing.T) {
-	c, last := newOpenGroup(maxShards, stopwatch()), time.Hour
-	expect := func(spacing time.Duration) {
-		t.Helper()
-		select {
-		case <-c.wake:
-		default:
-			t.Fatal("the committer was not woken")
+	synctest.Test(t, func(t *testing.T) {
+		c := newOpenGroup(maxShards, stopwatch())
+		expect := func(spacing time.Duration) {
+			t.Helper()
+			select {
+			case <-c.wake:
+			default:
+				t.Fatal("the committer was not woken")
+			}
+			if taken, wait := c.takeIfDue(new(group), 0); taken || wait != spacing {
+				t.Fatalf("the group is due %v after the last, want %v", wait, spacing)
+			}
 		}
-		before := c.uptime()
-		taken, early := c.takeIfDue(new(group), last)
-		if due := last + spacing; taken || before+early > due || c.uptime()+early < due {
-			t.Fatalf("the group is due %v after the last, want %v", before+early-last, spacing)
-		}
-	}
-	c.add(&store.Record{}, nil)
-	expect(smallGroupEvery)
-	c.add(&store.Record{Share: chain.Share{Data: make([]byte, smallGroup)}}, nil)
-	expect(commitEvery)
+		c.add(&store.Record{}, nil)
+		expect(beat.Long)
+		c.add(&store.Record{Share: chain.Share{Data: make([]byte, smallGroup)}}, nil)
+		expect(beat.Short)
 
-	c = newOpenGroup(maxShards, stopwatch())
-	c.add(nil, &Answer{To: &Outbox{account: new(budget.Account)}, Priority: wire.Urgent})
-	expect(commitEvery)
-	if taken, early := c.takeIfDue(new(group), -commitEvery); !taken {
-		t.Fatalf("after a quiet moment an urgent group has to wait for %v", early)
-	}
+		c = newOpenGroup(maxShards, stopwatch())
+		c.add(nil, &Answer{To: &Outbox{account: new(budget.Account)}, Priority: wire.Urgent})
+		expect(beat.Short)
+		if taken, early := c.takeIfDue(new(group), -beat.Short); !taken {
+			t.Fatalf("after a quiet moment an urgent group has to wait for %v", early)
+		}
+	})
 }
 
 // A duplicate on another connection must never be answered before the first copy is durable.

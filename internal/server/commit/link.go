@@ -3,6 +3,8 @@ package commit
 import (
 	"math"
 	"time"
+
+	"github.com/shardwitness/shardwitness/internal/server/beat"
 )
 
 // A linkMeter turns the queue in front of the server into a Load. Larger batches take fewer bytes
@@ -21,7 +23,7 @@ func (m *linkMeter) observe(now, queue time.Duration) uint8 {
 	m.lastAt = now
 	if queue > easyQueue {
 		excess := float64(queue-easyQueue) / float64(easyQueue)
-		m.load += excess * float64(min(passed, smallGroupEvery)) / float64(linkLoadClimbsIn)
+		m.load += excess * float64(min(passed, beat.Long)) / float64(linkLoadClimbsIn)
 	} else {
 		m.load -= float64(passed) / float64(linkLoadSinksIn)
 	}

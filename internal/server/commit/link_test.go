@@ -3,6 +3,8 @@ package commit
 import (
 	"testing"
 	"time"
+
+	"github.com/shardwitness/shardwitness/internal/server/beat"
 )
 
 func TestAQueueOnTheLinkRaisesTheLoadQuicklyAndForAWhile(t *testing.T) {
@@ -11,8 +13,8 @@ func TestAQueueOnTheLinkRaisesTheLoadQuicklyAndForAWhile(t *testing.T) {
 	expect := func(length, queue time.Duration, least, most uint8) {
 		t.Helper()
 		var load uint8
-		for range length / commitEvery {
-			now += commitEvery
+		for range length / beat.Short {
+			now += beat.Short
 			load = meter.observe(now, queue)
 		}
 		if load < least || load > most {
@@ -21,7 +23,7 @@ func TestAQueueOnTheLinkRaisesTheLoadQuicklyAndForAWhile(t *testing.T) {
 	}
 	expect(time.Minute, 8*time.Millisecond, 0, 0)
 	now += time.Minute // one late frame after a silence is no load
-	expect(commitEvery, 20*time.Millisecond, 0, 20)
+	expect(beat.Short, 20*time.Millisecond, 0, 20)
 	expect(120*time.Millisecond, 30*time.Millisecond, 255, 255)
 	expect(300*time.Millisecond, 0, 200, 250)
 	expect(5*time.Second, 0, 0, 0)

@@ -8,6 +8,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/beat"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -73,7 +74,7 @@ func (c *Committer) signSecured(ctx context.Context) {
 		for _, list := range lists {
 			list.empty()
 		}
-		time.Sleep(signEvery - time.Since(began))
+		time.Sleep(beat.Wait(time.Now(), time.Since(began), beat.Short))
 	}
 }
 

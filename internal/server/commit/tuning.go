@@ -6,14 +6,8 @@ import "time"
 
 // Groups.
 const (
-	// commitEvery spaces group commits. Each costs an fsync and a signature here, and a
-	// packet and a signature check for every carrier. Urgent offers keep to it too, since
-	// a large fleet flushes thousands of times a second.
-	commitEvery = 4 * time.Millisecond
-	// A group of less than smallGroup bytes is mostly that cost, so those are
-	// spaced further, unless an offer is urgent. A server with so little to do has the time.
-	smallGroup      = 4 << 10
-	smallGroupEvery = 12 * time.Millisecond
+	// A group of less than smallGroup bytes waits for a long beat, unless an offer is urgent.
+	smallGroup = 4 << 10
 
 	// These many bytes may wait for a commit: from one caller, and of backfill.
 	// The first is twice the room that floods share, so they cannot fill their carrier's.
@@ -33,8 +27,6 @@ const (
 
 // Answers.
 const (
-	// signEvery spaces the signatures for secured records, each of which costs every carrier a packet and a check.
-	signEvery = 4 * time.Millisecond
 	// maxReusedAnswers is the most answers for which an emptied list keeps room.
 	maxReusedAnswers = 1 << 10
 	// flushAtOnce is how many emitters one goroutine writes to after a commit.

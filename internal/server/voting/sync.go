@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server/beat"
 	"github.com/shardwitness/shardwitness/internal/server/ledger"
 )
 
@@ -33,7 +34,7 @@ type syncer struct {
 // syncVotes syncs one group of votes after another, until ctx ends or the disk fails.
 func (v *Voter) syncVotes(ctx context.Context) error {
 	defer v.file.close()
-	s := &syncer{timer: time.NewTimer(0), lastTaken: -smallGroupEvery}
+	s := &syncer{timer: time.NewTimer(0), lastTaken: -beat.Long}
 	checks := time.NewTicker(checkFileEvery)
 	defer checks.Stop()
 	for {
@@ -52,13 +53,13 @@ func (v *Voter) syncVotes(ctx context.Context) error {
 		if !areAny {
 			continue
 		}
-		due := s.lastTaken + smallGroupEvery
+		length := beat.Long
 		if areUrgent {
-			due = s.lastTaken + groupEvery
+			length = beat.Short
 		}
 		now := v.config.Uptime()
-		if now < due {
-			s.timer.Reset(due - now)
+		if wait := beat.Wait(time.Now(), now-s.lastTaken, length); wait > 0 {
+			s.timer.Reset(wait)
 			continue
 		}
 		s.lastTaken = now

@@ -6,10 +6,6 @@ import "time"
 
 // Groups of votes.
 const (
-	// Each group costs a sync, and a packet to each peer. Small ones are spaced further, unless an offer is urgent.
-	groupEvery      = 4 * time.Millisecond
-	smallGroupEvery = 10 * time.Millisecond
-
 	// After each group, so many filed votes are looked at for each of its own, and some more.
 	prunedForVote = 3
 	prunedAtLeast = 256
