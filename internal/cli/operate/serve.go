@@ -87,6 +87,7 @@ func storeFlags(cmd *cobra.Command, o *store.Options) {
 func serve(ctx context.Context, config server.Config, listen string, monitor *command.Monitor) (err error) {
 	log := config.Logger
 	process.SlackenTimers()
+	config.BusyShare = process.WatchBusyShare(ctx)
 	s, err := server.Open(config)
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ type loadMeter struct {
 	recentRecords float64       // in about the last loadWindow
 	usualWait     float64       // for a commit, in nanoseconds
 
+	busyShare     func() float64 // or nil
 	processorTime func() time.Duration
 	sampledAt     time.Duration // uptime
 	sampledTime   time.Duration // what processorTime returned then
@@ -31,6 +32,9 @@ func (m *loadMeter) observe(now time.Duration, records int, wait time.Duration) 
 	ratePerCore := m.recentRecords / loadWindow.Seconds() / float64(m.cores)
 	byWait := (m.usualWait - float64(easyWait)) / float64(hardWait-easyWait)
 	byCores := -m.spareCores(now) / ((exhaustedShare - strainedShare) * float64(m.cores))
+	if m.busyShare != nil {
+		byCores = max(byCores, (m.busyShare()-strainedMachine)/(exhaustedMachine-strainedMachine))
+	}
 	byCores = min(byCores, reliefFromLinger(ratePerCore))
 	return uint8(255 * min(1, max(0, byWait, byCores)))
 }

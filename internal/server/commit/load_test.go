@@ -44,3 +44,20 @@ func TestAServerThatKeepsUpLeavesTheLingerAloneAndOneThatDoesNotLengthensIt(t *t
 		t.Errorf("with long waits, the load is only %d", load)
 	}
 }
+
+func TestOthersWorkOnTheProcessorsLengthensTheLingerOfALargeFleetOnly(t *testing.T) {
+	const cores, commitsPerSecond = 8, 200
+	loadAt := func(recordsPerSecond int, busy float64) (load uint8) {
+		var now time.Duration
+		meter := loadMeter{cores: cores, processorTime: func() time.Duration { return cores * now / 2 }, busyShare: func() float64 { return busy }}
+		for range commitsPerSecond {
+			now += time.Second / commitsPerSecond
+			load = meter.observe(now, recordsPerSecond/commitsPerSecond, 2*time.Millisecond)
+		}
+		return load
+	}
+	roomy, full, small := loadAt(400_000, 0.75), loadAt(400_000, 0.97), loadAt(20_000, 1)
+	if roomy != 0 || full != 255 || small > 10 {
+		t.Errorf("the load is %d with room, %d without, and %d for a small fleet without", roomy, full, small)
+	}
+}

@@ -69,6 +69,10 @@ const (
 	// still quick. The kernel and the network need much of the rest.
 	strainedShare  = 0.65
 	exhaustedShare = 0.85
+	// These are the same for all that runs on those processors. On some virtual machines the network
+	// and the host take nearly half, so the process itself can never reach its shares.
+	strainedMachine  = 0.80
+	exhaustedMachine = 0.95
 
 	// From so many records a second for each core, batches count in full as the cause of
 	// busy processors.
