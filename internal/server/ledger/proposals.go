@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/server/commit"
+	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
 )
 
 // This file hands new votes to package voting, which syncs and echoes them. It also knows which
@@ -188,6 +190,26 @@ func (l *Ledger) Filed() (filed []*Ballot) {
 		}
 	}
 	return filed
+}
+
+// AppendAllFiled appends those votes as the file keeps them.
+func (l *Ledger) AppendAllFiled(to []byte) []byte {
+	l.filed.mu.Lock()
+	defer l.filed.mu.Unlock()
+	for some := range slices.Chunk(l.filed.ballots, warmedAtOnce) {
+		for _, b := range some {
+			b.Warm()
+		}
+		for _, b := range some {
+			prefetch.String(b.vote.Stream.Host)
+		}
+		for _, b := range some {
+			if !b.isSettledOnDisk(l.committer) {
+				to = b.AppendFiled(to)
+			}
+		}
+	}
+	return to
 }
 
 // OpenVotes returns the votes that the file has, as they are at the call. Each stays among them until the store's files show what has settled it.

@@ -151,6 +151,28 @@ func (f *file) rewrite(votes []byte) error {
 	return nil
 }
 
+// isWorthLeaving reports whether the file in use takes more than the room that is set aside.
+func (f *file) isWorthLeaving() bool { return f.open != nil && f.hasGrown(f.current) }
+
+func (f *file) hasGrown(which int) bool {
+	found, err := f.fs.Stat(f.path(which))
+	return err == nil && found.Size > roomSetAside
+}
+
+// shrinkOther gives back what the file that is not in use has grown by. If that fails, it only keeps the room.
+func (f *file) shrinkOther() {
+	other := 1 - f.current
+	if f.open == nil || !f.hasGrown(other) {
+		return
+	}
+	opened, err := f.fs.Open(f.path(other), durable.Write)
+	if err != nil {
+		return
+	}
+	defer opened.Close()
+	_ = opened.Truncate(roomSetAside)
+}
+
 func (f *file) writeFrame(of turn, votes []byte) error {
 	frame := f.encodeFrame(of, votes)
 	_, err := f.open.WriteAt(frame, f.end)

@@ -17,13 +17,14 @@ import (
 
 // A syncer is the state of syncVotes.
 type syncer struct {
-	timer     *time.Timer
-	lastTaken time.Duration // uptime
-	proposals []ledger.Proposal
-	filed     int // how many votes the file has to keep, at most
-	writes    uint64
-	hasFailed bool // the last of those
-	encoded   []byte
+	timer      *time.Timer
+	lastTaken  time.Duration // uptime
+	proposals  []ledger.Proposal
+	filed      int // how many votes the file has to keep, at most
+	writes     uint64
+	hasFailed  bool // the last of those
+	encoded    []byte
+	allEncoded []byte
 
 	arranger arranger
 	echoed   []ledger.Proposal
@@ -43,6 +44,9 @@ func (v *Voter) syncVotes(ctx context.Context) error {
 			return nil
 		case <-checks.C:
 			if err := v.checkFile(s); err != nil {
+				return err
+			}
+			if err := v.giveRoomBackIfIdle(s); err != nil {
 				return err
 			}
 		case <-v.ledger.Proposed():
@@ -102,11 +106,8 @@ func (v *Voter) write(s *syncer, isRewrite bool) (err error) {
 	v.writing.Store(s.writes)
 	defer v.writing.Store(0)
 	if isRewrite {
-		var all []byte
-		for _, b := range v.ledger.Filed() {
-			all = b.AppendFiled(all)
-		}
-		err = v.file.rewrite(all)
+		s.allEncoded = v.ledger.AppendAllFiled(s.allEncoded[:0])
+		err = v.file.rewrite(s.allEncoded)
 	} else {
 		err = v.file.append(s.encoded)
 	}
@@ -196,4 +197,28 @@ func (v *Voter) echo(said utterance, foundAt time.Duration) (first uint32, isSen
 		return 0, false
 	}
 	return v.speakers.send(said), true
+}
+
+// giveRoomBackIfIdle shrinks both files, each while the other has the votes.
+func (v *Voter) giveRoomBackIfIdle(s *syncer) error {
+	if v.config.Uptime()-s.lastTaken < idleAfter {
+		return nil
+	}
+	s.filed = v.ledger.PruneFiled(min(s.filed, prunedWhenIdle))
+	if s.filed*maxFiledVote > roomSetAside/2 {
+		return nil
+	}
+	s.encoded, s.allEncoded = nil, nil
+	v.file.shrinkOther()
+	if !v.file.isWorthLeaving() {
+		return nil
+	}
+	err := v.write(s, true)
+	if err == nil {
+		v.file.shrinkOther()
+	}
+	if errors.Is(err, errNotWritten) {
+		return nil
+	}
+	return err
 }

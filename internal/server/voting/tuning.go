@@ -7,20 +7,23 @@ import "time"
 // Groups of votes.
 const (
 	// After each group, so many filed votes are looked at for each of its own, and some more.
-	prunedForVote = 3
-	prunedAtLeast = 256
+	prunedForVote  = 3
+	prunedAtLeast  = 256
+	prunedWhenIdle = 64 << 10
 )
 
 // The file of votes.
 const (
-	// roomSetAside is what each of the two files has from the start. They keep all that they grow by.
+	// roomSetAside is what each of the two files has from the start. They keep all that they grow by,
+	// until there has been no vote for idleAfter.
 	roomSetAside = 256 << 10
+	idleAfter    = time.Second
 	// A file's turn may end after so many frames or bytes. A start has to look up all the votes of one turn.
 	framesInTurn = 256
-	bytesInTurn  = 16 << 20
+	bytesInTurn  = 64 << 20
 	// maxFiledVote is the most that one vote takes, and keptFrame the buffer that is kept for any group.
 	maxFiledVote = 420
-	keptFrame    = 1 << 20
+	keptFrame    = 16 << 20
 
 	checkFileEvery  = time.Second
 	retryWriteAfter = 100 * time.Millisecond
