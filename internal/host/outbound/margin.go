@@ -167,6 +167,9 @@ func (o *Outbox) timeToSurveyAll() time.Duration { return time.Duration(len(o.ho
 // ServerReturned takes a route's claim that a server is back, and brings the next surveys forward.
 // Resending has to begin soon, or that server's repair does the work at four times the cost.
 //
+// A survey has most servers sign a word, so a fleet's surveys are spread as its calls are. Those of
+// a large one thus hardly come sooner, and need not: its usual ones begin resendings at every moment.
+//
 // A liar could come back again and again, to have a whole fleet question the honest servers. So
 // the claim is heeded only now and then.
 func (o *Outbox) ServerReturned(server int, now time.Time) {
@@ -174,7 +177,7 @@ func (o *Outbox) ServerReturned(server int, now time.Time) {
 		return
 	}
 	o.heedsReturnFrom[server] = now.Add(heedReturnEvery)
-	spread := max(leastReturnSpread, o.timeToSurveyAll())
+	spread := max(leastReturnSpread, o.timeToSurveyAll(), o.fleetSpread())
 	for i := range o.hosts {
 		h := &o.hosts[i]
 		m := &h.margin

@@ -1,6 +1,7 @@
 package outbound
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -351,5 +352,25 @@ func TestALargeEmitterThatIsClosingDoesNotAskForAllHostsAtOnce(t *testing.T) {
 	s.run(time.Second)
 	if !s.box.IsLevel() {
 		t.Error("it is still not done")
+	}
+}
+
+// All hosts hear of a return at the same moment, and each survey has most servers sign a word.
+func TestAFleetDoesNotQuestionTheServersAllAtOnceWhenOneReturns(t *testing.T) {
+	t.Parallel()
+	const hosts = 100
+	asked := 0
+	for host := range uint64(hosts) {
+		s := newStarving(t, 1, 40)
+		s.box.random = rand.New(rand.NewPCG(host, 0))
+		s.silent = lastThree
+		s.writeEpoch(0, 2, 1)
+		s.box.ServerReturned(9, s.now)
+		s.review()
+		s.run(time.Second)
+		asked += s.asked
+	}
+	if asked > hosts/10 {
+		t.Errorf("%d of %d hosts asked within a second", asked, hosts)
 	}
 }
