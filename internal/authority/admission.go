@@ -103,6 +103,9 @@ func (m *admission) admit(r identity.Request) (Record, error) {
 	if record.Request != r {
 		return Record{}, fmt.Errorf("the request of %s repeats a key of %s %s: every machine makes its own keys", r.Name, record.Role, record.Name)
 	}
+	if record.Registrar != 0 {
+		return Record{}, errDelegated(r.Name)
+	}
 	if record.IsRevoked(m.cluster) {
 		return Record{}, fmt.Errorf("the keys of %s are revoked: make new ones with 'shardwitness keygen', in an empty folder", r.Name)
 	}

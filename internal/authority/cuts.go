@@ -96,6 +96,9 @@ func (a *Authority) applySightings(plan *expiry.Plan, sighted *expiry.Answers, a
 
 // SignCuts signs a plan that was made under the current cluster file (R33).
 func (a *Authority) SignCuts(plan *expiry.Plan, now time.Time) ([]trust.Cut, error) {
+	if len(plan.Cuts) == 0 {
+		return nil, nil
+	}
 	var cuts []trust.Cut
 	err := a.locked(func(c *trust.Cluster) (err error) {
 		// Someone may have placed a hold while the operator was reading the plan.

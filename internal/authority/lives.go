@@ -45,6 +45,8 @@ func newLifeCounter(c *trust.Cluster, records []Record, terms Terms) *lifeCounte
 func (l *lifeCounter) next(r identity.Request) (Record, error) {
 	last, isKnown := l.last[r.Name]
 	switch {
+	case l.cluster.IsDelegated(r.Name):
+		return Record{}, errDelegated(r.Name)
 	case isKnown && !trust.MatchesAny(l.terms.NewLives, r.Name):
 		return Record{}, fmt.Errorf("%s was enrolled before, and this request has other keys: if you know why, add --new-life %s", r.Name, r.Name)
 	case last >= trust.MaxLives:
@@ -57,6 +59,11 @@ func (l *lifeCounter) next(r identity.Request) (Record, error) {
 		OrdersDigest:  l.cluster.OrdersDigest(r.Name),
 		NeededVersion: l.cluster.NeededVersion(r.Name),
 	}, nil
+}
+
+// errDelegated holds even once the registrar has ended, since only the servers know which numbers it has used (R49).
+func errDelegated(host string) error {
+	return fmt.Errorf("%s was delegated to a registrar, so only a registrar can enroll it: see 'shardwitness registrar'", host)
 }
 
 // A HostRevocation says which lives RevokeHosts stops.
@@ -92,7 +99,7 @@ func (a *Authority) RevokeHosts(what HostRevocation) (*trust.Cluster, error) {
 			}
 		}
 		for _, host := range hosts {
-			if lastLives[host] == 0 && !what.Forgotten {
+			if lastLives[host] == 0 && !what.Forgotten && !c.IsDelegated(host) {
 				return fmt.Errorf("%w. If this authority has forgotten it, add --forgotten", a.notInRegister(identity.Host, host, what.Life))
 			}
 		}

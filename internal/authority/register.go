@@ -21,6 +21,7 @@ type Record struct {
 	identity.Request
 	// The rest is for hosts, and is as in their enrollments.
 	Life          uint32             `json:"life,omitzero"`
+	Registrar     trust.RegistrarID  `json:"registrar,omitzero"` // only in a life that was recalled
 	TimesRevoked  uint32             `json:"times_revoked,omitzero"`
 	OrdersDigest  trust.OrdersDigest `json:"orders_digest,omitzero"`
 	NeededVersion uint32             `json:"needed_version,omitzero"`
@@ -31,6 +32,7 @@ func recordOf(e *trust.Enrollment) Record {
 	return Record{
 		Request:       identity.Request{Role: identity.Host, Name: e.Host, Link: e.Link, Root: e.Root},
 		Life:          e.Life,
+		Registrar:     e.Registrar,
 		TimesRevoked:  e.TimesRevoked,
 		OrdersDigest:  e.OrdersDigest,
 		NeededVersion: e.NeededVersion,
@@ -47,6 +49,7 @@ func (r Record) Enrollment(c *trust.Cluster) *trust.Enrollment {
 		Root:          r.Root,
 		Link:          r.Link,
 		NotAfter:      r.Until,
+		Registrar:     r.Registrar,
 		TimesRevoked:  r.TimesRevoked,
 		OrdersDigest:  r.OrdersDigest,
 		NeededVersion: r.NeededVersion,
@@ -117,7 +120,7 @@ func (a *Authority) enroll(terms Terms, requests []identity.Request, onRefusal f
 }
 
 // Recall puts back into the register those of some enrollments that it lacks, and
-// returns them. They bear the authority's own signature, so anyone may bring them.
+// returns them. They are signed, so anyone may bring them.
 // Each life gets the latest end that any of its editions has.
 func (a *Authority) Recall(enrollments ...*trust.Enrollment) (recalled []Record, err error) {
 	err = a.locked(func(c *trust.Cluster) error {

@@ -172,7 +172,7 @@ func (q *inquiry) reachOf(walk *expiry.Walk) (expiry.Reach, error) {
 		return reach, nil
 	}
 	checkpoint, err := q.checkpointAt(reach.Stream, reach.PassingOver)
-	isRevoked := checkpoint != nil && checkpoint.Enrollment.IsRevoked(q.cluster)
+	isRevoked := checkpoint != nil && q.server.isRefused(&checkpoint.Enrollment, q.cluster)
 	if !isRevoked {
 		reach.PassingOver = reach.Unbroken
 	}
@@ -270,7 +270,8 @@ func (q *inquiry) consentToWhole(id chain.Stream, walk *expiry.Walk) (*expiry.Co
 	if checkpoint == nil {
 		return nil, err
 	}
-	if !expiry.IsOverSince(q.date, q.cluster, &checkpoint.Enrollment) {
+	hasOrder := q.server.orders.List().Of(trust.LifeName(id)) != nil
+	if !expiry.IsOverSince(q.date, q.cluster, &checkpoint.Enrollment, hasOrder) {
 		return nil, nil
 	}
 	whole := expiry.Proposal{Stream: id, Epoch: trust.WholeLife}

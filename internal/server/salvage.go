@@ -76,11 +76,14 @@ func (r *response) salvageOne(c *chain.Checkpoint) (*wire.Salvaged, error) {
 // reasonToWithhold goes by the time that the host has signed, since the server has no date of its own for the epoch.
 func (s *Server) reasonToWithhold(grant *trust.Grant, c *chain.Checkpoint) wire.Withholding {
 	cut := s.store.Cut(c.Stream())
+	// A registrar's thief can put a deleted epoch's key shares under a new enrollment with the same number (R49).
+	anyEnrollment := c.Enrollment.IsRegistrars()
 	purges := func(order trust.Purge) bool {
-		return order.Enrollment == c.Enrollment.Digest() && order.FromEpoch <= c.Epoch
+		namesIt := order.Enrollment == c.Enrollment.Digest() || anyEnrollment && order.LifeName() == c.Enrollment.LifeName()
+		return namesIt && order.FromEpoch <= c.Epoch
 	}
 	switch {
-	case c.Epoch < cut.FirstKept() && cut.Names(&c.Enrollment):
+	case c.Epoch < cut.FirstKept() && (anyEnrollment || cut.Names(&c.Enrollment)):
 		return wire.WithheldAsCut
 	case slices.ContainsFunc(s.Known().Purges(), purges):
 		return wire.WithheldAsPurged

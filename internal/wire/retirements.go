@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/protocol/retiring"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -77,3 +80,66 @@ func (c *Client) ListRetirements(ctx context.Context, server int, question *AskR
 		return each(part.List)
 	})
 }
+
+// MaxNotices bounds one Notices.
+const MaxNotices = 256
+
+// Notices is a question, which is answered by Done once the server has synced those that it
+// keeps. It leaves out a notice if it does not store that enrollment, or stores a later epoch.
+type Notices struct{ List []Notice }
+
+// A Notice comes with the checkpoint that it names, which shows that this exists already.
+type Notice struct {
+	trust.Retirement
+	Shown []byte
+}
+
+func (*Notices) Kind() Kind { return KindNotices }
+
+func (m *Notices) Append(b []byte) []byte {
+	b = codec.Uvarint(b, len(m.List))
+	for i := range m.List {
+		b = m.List[i].Retirement.Append(b)
+		b = codec.Bytes(b, m.List[i].Shown)
+	}
+	return b
+}
+
+func (m *Notices) Read(r *codec.Reader) {
+	m.List = make([]Notice, r.Count(MaxNotices, trust.LeastRetirementSize))
+	for i := range m.List {
+		m.List[i].Retirement.Read(r)
+		m.List[i].Shown = r.Bytes(chain.MaxCheckpoint)
+	}
+}
+
+// AskEnds is answered by one Ends for the lives that it names. If it names none, it is answered
+// by any number of Ends, for the lives that the server would have the authority retire.
+type AskEnds struct {
+	Moment expiry.Moment
+	Lives  []chain.Stream
+}
+
+func (*AskEnds) Kind() Kind { return KindAskEnds }
+
+func (m *AskEnds) Append(b []byte) []byte {
+	b = codec.Uvarint(m.Moment.Append(b), len(m.Lives))
+	for _, life := range m.Lives {
+		b = life.Append(b)
+	}
+	return b
+}
+
+func (m *AskEnds) Read(r *codec.Reader) {
+	const leastStreamSize = 2 + 4
+	m.Moment.Read(r)
+	m.Lives = make([]chain.Stream, r.Count(retiring.MaxEnds, leastStreamSize))
+	for i := range m.Lives {
+		m.Lives[i].Read(r)
+	}
+}
+
+// Ends carries a server's signed word on where some lives end.
+type Ends struct{ retiring.Answer }
+
+func (*Ends) Kind() Kind { return KindEnds }

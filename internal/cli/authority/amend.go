@@ -39,7 +39,7 @@ func sayAmended(cmd *cobra.Command, a *authority.Authority, before, after *trust
 func newRevokeCommand() *cobra.Command {
 	var hosts authority.HostRevocation
 	cmd := &cobra.Command{
-		Use:   "revoke host|investigator|relay|key NAME...",
+		Use:   "revoke host|investigator|relay|registrar|key NAME...",
 		Short: "Stop a host from writing, an investigator from reading, or a relay from carrying",
 		Long: `Revoke the keys of a host, an investigator or a relay, for good. What the host
 wrote before stays valid. To return under the same name, a host or a relay makes
@@ -55,6 +55,9 @@ that is nearly full, it takes the place of the earlier orders, and so makes room
 An investigator's name is revoked with every key that was granted under it, also
 a forgotten one, and is never granted anything again. 'revoke key' takes a single
 key, such as that of a lost laptop. 'shardwitness show' on the authority lists them.
+
+A revoked registrar begins no more lives, and its notices are void. The lives
+that it has begun go on: end the false ones with 'shardwitness stop'.
 
 An emitter that carries several hosts holds the keys of them all, and goes on
 with those that are not revoked. If that machine was taken over, name them all.`,
@@ -88,10 +91,12 @@ with those that are not revoked. If that machine was taken over, name them all.`
 			return a.RevokeInvestigators(names, hosts.Forgotten)
 		case string(identity.Relay):
 			return a.RevokeRelays(names...)
+		case "registrar":
+			return a.RevokeRegistrars(names...)
 		case "key":
 			return revokeKeys(a, names, hosts.Forgotten)
 		}
-		return nil, command.UsageError("only a host, an investigator or a relay can be revoked; for a server, see 'shardwitness rekey'")
+		return nil, command.UsageError("only a host, an investigator, a registrar or a relay can be revoked; for a server, see 'shardwitness rekey'")
 	})
 }
 

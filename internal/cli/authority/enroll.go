@@ -1,12 +1,8 @@
 package authority
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -45,18 +41,9 @@ then start its next life, one at a time, and leave its earlier lives alone.`,
 	cmd.Flags().StringSliceVar(&terms.NewLives, "new-life", nil, "known `HOSTS` that may begin a new life; * stands for any characters")
 	command.TimeFlag(cmd, &terms.Until, "until", "when the hosts may no longer write (default never, for a new life)")
 	return command.WithAuthority(cmd, func(a *authority.Authority, args []string) error {
-		var requests []identity.Request
-		var refusals []error
-		for _, name := range args {
-			file, err := command.ReadInput(cmd, name)
-			if err != nil {
-				return err
-			}
-			more, unreadable := command.ParseEachRequest(file)
-			requests = append(requests, more...)
-			for _, err := range unreadable {
-				refusals = append(refusals, fmt.Errorf("%s: %w", name, err))
-			}
+		requests, refusals, err := command.ReadEachRequest(cmd, args)
+		if err != nil {
+			return err
 		}
 		warnIfPast(cmd, terms.Until)
 		enrollments, refused, err := a.EnrollEach(terms, requests...)
@@ -75,7 +62,7 @@ then start its next life, one at a time, and leave its earlier lives alone.`,
 				command.Say(cmd, "%s is on life %d. Its earlier lives can still write, unless they are revoked.", e.Host, e.Life)
 			}
 		}
-		tooLong, err := writeEnrollments(cmd, out, enrollments)
+		tooLong, err := command.WriteEnrollments(cmd, out, enrollments)
 		if err != nil {
 			return err
 		}
@@ -142,34 +129,6 @@ The authority notices when its folder is a copy, and then begins no life until
 		command.Say(cmd, "Recalled: %d of %d. Back up the authority's folder.", len(recalled), len(enrollments))
 		return nil
 	})
-}
-
-// writeEnrollments syncs nothing, since the same command makes the files again. It returns the
-// hosts whose names are too long for a file, which must not cost the others their enrollments.
-func writeEnrollments(cmd *cobra.Command, dir string, enrollments []*trust.Enrollment) (tooLong []string, err error) {
-	if dir == "" {
-		out := bufio.NewWriter(cmd.OutOrStdout())
-		for _, e := range enrollments {
-			out.Write(identity.EncodeEnrollment(e))
-		}
-		return nil, out.Flush()
-	}
-	files := map[string][]byte{}
-	for _, e := range enrollments {
-		files[e.Host] = append(files[e.Host], identity.EncodeEnrollment(e)...)
-	}
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return nil, err
-	}
-	for host, file := range files {
-		err := os.WriteFile(filepath.Join(dir, host+".pem"), file, 0o644)
-		if errors.Is(err, syscall.ENAMETOOLONG) {
-			tooLong = append(tooLong, host)
-		} else if err != nil {
-			return nil, err
-		}
-	}
-	return tooLong, nil
 }
 
 // warnIfPast only warns, because an offline machine's clock may be the wrong one.

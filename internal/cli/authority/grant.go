@@ -82,13 +82,13 @@ func describeRight(g *trust.Grant) string {
 // warnOfMissedHosts names the patterns that match no host, and the hosts that a grant misses only by their case.
 // Either may be meant, and no entry is lost by it: a wider grant can follow.
 func warnOfMissedHosts(cmd *cobra.Command, a *authority.Authority, g *trust.Grant) error {
-	enrolled, err := a.Hosts()
+	c, enrolled, err := clusterAndHosts(a)
 	if err != nil {
 		return err
 	}
 	for _, pattern := range g.Hosts {
 		inEitherCase := hostsUnder(enrolled, trust.Hold{Hosts: pattern})
-		if len(inEitherCase) == 0 {
+		if len(inEitherCase) == 0 && !mayCoverDelegatedHosts(c, trust.Hold{Hosts: pattern}) {
 			command.Say(cmd, "No enrolled host matches %s.", pattern)
 		}
 		if missed := slices.DeleteFunc(inEitherCase, g.Covers); len(missed) > 0 {

@@ -59,13 +59,17 @@ pattern that matches no enrolled host is taken for a mistake.`,
 			return err
 		}
 		covered := hostsUnder(enrolled, hold)
-		if len(covered) == 0 && !futureHosts {
+		isDelegated := mayCoverDelegatedHosts(c, hold)
+		if len(covered) == 0 && !futureHosts && !isDelegated {
 			return fmt.Errorf("no enrolled host matches %s, so this hold would keep nothing: "+
 				"check the spelling with 'shardwitness show' on the authority's folder, or add --future-hosts", hold.Hosts)
 		}
 
 		command.Say(cmd, "This places the hold %s.", command.DescribeHold(hold))
 		command.Say(cmd, "It covers %s. %s", describeHosts(covered), describeWhatIsKept(hold, quiet))
+		if isDelegated {
+			command.Say(cmd, "It also covers the hosts of that pattern that a registrar has enrolled. Only the servers know those, so check the spelling with 'shardwitness hosts'.")
+		}
 		if err := sayWhatIsCut(cmd, a, hold); err != nil {
 			return err
 		}
@@ -189,6 +193,12 @@ func clusterAndHosts(a *authority.Authority) (*trust.Cluster, []string, error) {
 	}
 	hosts, err := a.Hosts()
 	return c, hosts, err
+}
+
+// mayCoverDelegatedHosts reports whether a hold's pattern lies within a registrar's, or takes one in.
+func mayCoverDelegatedHosts(c *trust.Cluster, hold trust.Hold) bool {
+	isTakenIn := func(r trust.Registrar) bool { return slices.ContainsFunc(r.Hosts, hold.Covers) }
+	return c.IsDelegated(hold.Hosts) || slices.ContainsFunc(c.Registrars, isTakenIn)
 }
 
 // hostsUnder returns the hosts that any of the holds covers.

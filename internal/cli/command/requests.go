@@ -55,6 +55,22 @@ func parseRequests(b []byte) ([]identity.Request, error) {
 	return requests, nil
 }
 
+// ReadEachRequest is ParseEachRequest for some files. It fails only if one of those cannot be read at all.
+func ReadEachRequest(cmd *cobra.Command, names []string) (requests []identity.Request, unreadable []error, err error) {
+	for _, name := range names {
+		file, err := ReadInput(cmd, name)
+		if err != nil {
+			return nil, nil, err
+		}
+		more, errs := ParseEachRequest(file)
+		requests = append(requests, more...)
+		for _, err := range errs {
+			unreadable = append(unreadable, fmt.Errorf("%s: %w", name, err))
+		}
+	}
+	return requests, unreadable, nil
+}
+
 // ParseEachRequest reads a file that was joined from many, of which any may be cut short or be junk.
 // A request has no brace but its outer two, so each opening brace begins one.
 func ParseEachRequest(file []byte) (requests []identity.Request, unreadable []error) {

@@ -13,15 +13,18 @@ import (
 )
 
 var roles = []string{
-	string(identity.Authority), string(identity.Server), string(identity.Relay), string(identity.Host), string(identity.Investigator),
+	string(identity.Authority), string(identity.Server), string(identity.Relay), string(identity.Host), string(identity.Investigator), registrarRole,
 }
+
+// registrarRole makes an investigator's keys. It is the cluster file that makes those a registrar's.
+const registrarRole = "registrar"
 
 func newKeygenCommand() *cobra.Command {
 	var dir string
 	var again bool
 	cmd := &cobra.Command{
 		Use:   "keygen ROLE NAME",
-		Short: "Make keys for an authority, a server, a relay, a host or an investigator",
+		Short: "Make keys for an authority, a server, a relay, a host, an investigator or a registrar",
 		Long: `Make private keys in a new folder, and print their public half: the request
 that the authority needs. Run this on the machine that will use the keys, and
 never copy a host's folder. An authority's name becomes its cluster's.
@@ -40,10 +43,13 @@ same request again. For new keys, use an empty folder.`,
 		},
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			role, name := identity.Role(args[0]), args[1]
+			if role == registrarRole {
+				role = identity.Investigator
+			}
 			var request identity.Request
 			switch {
 			case !slices.Contains(roles, args[0]):
-				return command.UsageError("unknown role %q: use authority, server, relay, host or investigator", role)
+				return command.UsageError("unknown role %q: use authority, server, relay, host, investigator or registrar", role)
 			case again && role != identity.Server:
 				return command.UsageError("--rekey is for servers: any other %s makes new keys in a new folder", role)
 			case again:

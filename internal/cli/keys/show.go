@@ -65,6 +65,13 @@ func showCluster(w io.Writer, file string) error {
 			fmt.Fprintf(w, "revoked\t%s, every life until then, since version %d\n", host, order.Since)
 		}
 	}
+	for _, r := range c.Registrars {
+		end := "until " + command.TimeOr(r.Until, "")
+		if r.IsRevoked(c) {
+			end = "revoked"
+		}
+		fmt.Fprintf(w, "registrar\t%s: %s, %d lives a day, %s, key %s\n", r.Name, command.ListHosts(r.Hosts), r.LivesADay, end, r.Key)
+	}
 	for _, h := range c.Holds {
 		fmt.Fprintf(w, "hold\t%s\n", command.DescribeHold(h))
 	}

@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/protocol/retiring"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -35,7 +37,8 @@ week, take three steps:
   expire sign      at the authority: check them, and sign the cuts
   expire publish   on a server: hand the cuts to all ten
 
-If a step is left out or fails, nothing is deleted. Each can be repeated.`,
+If a step is left out or fails, nothing is deleted. Each can be repeated.
+The same steps confirm the retirements of which a registrar has given notice.`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error { return command.UsageError("name a step: ask, sign or publish") },
 	}
@@ -98,7 +101,8 @@ are left, and no file is written then.`,
 			if err != nil {
 				return err
 			}
-			if err := durable.WriteFile(durable.OS, out, asked.Answers.Marshal()); err != nil {
+			file := append(askForEnds(cmd, client, s.timeout), asked.Answers.Marshal()...)
+			if err := durable.WriteFile(durable.OS, out, file); err != nil {
 				return err
 			}
 			command.Say(cmd, "Seven servers agree on cutting %s at %s. %s cannot be cut that far.",
@@ -146,9 +150,10 @@ func newExpirePublishCommand() *cobra.Command {
 		Use:   "publish CUTS",
 		Short: "Hand signed cuts to the servers",
 		Long: `Hand the cuts that 'shardwitness expire sign' wrote to all ten servers. Each
-syncs them, and then deletes what lies below. That cannot be undone.
+syncs them, and then deletes what lies below. That cannot be undone. This also
+publishes orders of retirement, and the file that 'shardwitness stop' writes.
 
-Nothing is sent unless seven servers are ready, and none shows a cluster file
+No cut is sent unless seven servers are ready, and none shows a cluster file
 that the authority lacked when it signed. Such a file may have a new hold.
 
 The exit code is 0 if all ten have them, 3 if only some do, and 1 if none does.
@@ -160,7 +165,13 @@ A server that was missed gets them from its peers.`,
 			if err != nil {
 				return err
 			}
-			signedUnder, cuts, err := expiry.ParseCuts(file)
+			orders, file, err := retiring.SplitOrders(file)
+			var signedUnder trust.Digest
+			var cuts []trust.Cut
+			isFromStop := len(orders) > 0 && len(file) == 0
+			if err == nil && !isFromStop {
+				signedUnder, cuts, err = expiry.ParseCuts(file)
+			}
 			if err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)
 			}
@@ -169,34 +180,46 @@ A server that was missed gets them from its peers.`,
 				return err
 			}
 			defer client.Close()
-			if len(cuts) == 0 {
+			if len(cuts)+len(orders) == 0 {
 				command.Say(cmd, "%s has no cuts, so there is nothing to publish.", args[0])
 				return nil
 			}
-			known, answers, err := s.run(cmd)
-			if err != nil {
-				return err
+			ordersErr := publishOrders(cmd, client, orders, s.timeout)
+			cutsErr := s.publishCuts(cmd, client, signedUnder, cuts)
+			if ordersErr != nil && cutsErr != nil {
+				command.Say(cmd, "%v.", ordersErr)
 			}
-			if err := checkCutsAreCurrent(signedUnder, known, answers); err != nil {
-				return fmt.Errorf("nothing was published: %w", err)
-			}
-
-			client.Adopt(known.Own) // a server may have moved since the given file
-			faults := cutting.Publish(cmd.Context(), client, cuts, s.timeout)
-			lacking := sayFaults(cmd, &faults)
-			switch len(lacking) {
-			case 0:
-				command.Say(cmd, "All ten servers have the cuts of %s.", countLives(len(cuts)))
-				return nil
-			case disperse.Servers:
-				return errors.New("no server has taken all of the cuts")
-			}
-			return command.ExitError{Code: exitPartial, Err: fmt.Errorf("%d of ten servers have the cuts of %s. The others (%s) get them from their peers: "+
-				"publish again to be sure", disperse.Servers-len(lacking), countLives(len(cuts)), strings.Join(lacking, ", "))}
+			return cmp.Or(cutsErr, ordersErr)
 		},
 	}
 	addExpireFlags(cmd, &s)
 	return cmd
+}
+
+func (s *survey) publishCuts(cmd *cobra.Command, client *wire.Client, signedUnder trust.Digest, cuts []trust.Cut) error {
+	if len(cuts) == 0 {
+		return nil
+	}
+	known, answers, err := s.run(cmd)
+	if err != nil {
+		return err
+	}
+	if err := checkCutsAreCurrent(signedUnder, known, answers); err != nil {
+		return fmt.Errorf("nothing was published: %w", err)
+	}
+
+	client.Adopt(known.Own) // a server may have moved since the given file
+	faults := cutting.Publish(cmd.Context(), client, cuts, s.timeout)
+	lacking := sayFaults(cmd, &faults)
+	switch len(lacking) {
+	case 0:
+		command.Say(cmd, "All ten servers have the cuts of %s.", countLives(len(cuts)))
+		return nil
+	case disperse.Servers:
+		return errors.New("no server has taken all of the cuts")
+	}
+	return command.ExitError{Code: exitPartial, Err: fmt.Errorf("%d of ten servers have the cuts of %s. The others (%s) get them from their peers: "+
+		"publish again to be sure", disperse.Servers-len(lacking), countLives(len(cuts)), strings.Join(lacking, ", "))}
 }
 
 // checkCutsAreCurrent refuses cuts if the authority has signed a cluster file that it did not

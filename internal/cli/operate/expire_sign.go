@@ -16,6 +16,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/protocol/retiring"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -38,6 +39,9 @@ whose chain of epochs is broken is cut past the break only once it is revoked,
 since its host could otherwise still save entries there. A host that is in use
 goes on in a new life.
 
+It also retires each life that has been silent for a day since a registrar's
+notice, or that is revoked, once the cluster file lists a registrar.
+
 The command shows the effect, and asks before it signs. A signed cut cannot be
 taken back, not even by a legal hold.`,
 		Example: "  shardwitness expire sign --authority /media/vault/authority answers --out cuts",
@@ -56,6 +60,10 @@ taken back, not even by a legal hold.`,
 		file, err := command.ReadInput(cmd, args[0])
 		if err != nil {
 			return err
+		}
+		ends, file, err := retiring.SplitAnswers(file)
+		if err != nil {
+			return fmt.Errorf("%s: %w", args[0], err)
 		}
 		answers, err := expiry.ParseAnswers(file)
 		if err != nil {
@@ -88,7 +96,11 @@ taken back, not even by a legal hold.`,
 			command.Say(cmd, "The servers call some of %s old, but this authority has no sighting that shows it. Either the servers' clocks were behind, "+
 				"or the weekly steps were left out. If you are sure of the second, and the disks cannot wait, add --by-servers-dates.", countLives(len(plan.Unsighted)))
 		}
-		if len(plan.Cuts) == 0 {
+		retirements := retiring.NewPlan(cluster, ends, now)
+		if err := sayRetirements(cmd, retirements); err != nil {
+			return err
+		}
+		if len(plan.Cuts)+len(retirements.Orders) == 0 {
 			command.Say(cmd, "No life can be cut at %s, so nothing was signed.", command.Day(plan.Date))
 			return durable.WriteFile(durable.OS, out, expiry.MarshalCuts(cluster.Digest(), nil))
 		}
@@ -102,7 +114,12 @@ taken back, not even by a legal hold.`,
 		if err != nil {
 			return err
 		}
-		if err := durable.WriteFile(durable.OS, out, expiry.MarshalCuts(cluster.Digest(), cuts)); err != nil {
+		orders, err := a.SignOrders(retirements.Orders)
+		if err != nil {
+			return err
+		}
+		signed := append(retiring.MarshalOrders(orders), expiry.MarshalCuts(cluster.Digest(), cuts)...)
+		if err := durable.WriteFile(durable.OS, out, signed); err != nil {
 			return err
 		}
 		command.Say(cmd, "%s has the cuts. Nothing is deleted until a server has them: run 'shardwitness expire publish'.", out)
@@ -207,6 +224,9 @@ func describeObstacle(stop expiry.Stop) string {
 }
 
 func sayEffect(cmd *cobra.Command, a *authority.Authority, plan *expiry.Plan, now time.Time) error {
+	if len(plan.Cuts) == 0 {
+		return nil
+	}
 	holds, err := a.Holds()
 	if err != nil {
 		return err

@@ -71,6 +71,9 @@ func (w *world) newCarrier(hosts int) *carrier {
 		check(err)
 		enrollment := &trust.Enrollment{Host: name, Life: s.id.Life, Root: request.Root, Link: request.Link}
 		check(enrollment.Sign(w.cluster, w.authority))
+		if w.plan.hasRegistrar {
+			enrollment = w.byRegistrar(enrollment)
+		}
 		check(id.Install(identity.EncodeEnrollment(enrollment)))
 		w.streams = append(w.streams, s)
 		c.writers = append(c.writers, &writer{stream: s, accepted: map[uint64]string{}})

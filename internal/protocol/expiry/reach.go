@@ -323,12 +323,12 @@ func (w *Walk) Ending() (lastEpoch uint32, nextSeq uint64, isAllOld bool) {
 }
 
 // IsOverSince reports whether a life can have no record that came after a date, besides
-// those that a walk is given. It must be revoked, so that nothing more is saved. If it is
+// those that a walk is given. It must be revoked or have an order (R50), so that nothing more is saved. If it is
 // purged, the order must be old too, since the servers can no longer date what it hides.
-func IsOverSince(date time.Time, cluster *trust.Cluster, life *trust.Enrollment) bool {
+func IsOverSince(date time.Time, cluster *trust.Cluster, life *trust.Enrollment, hasOrder bool) bool {
 	purge, isPurged := cluster.PurgeOf(life.Digest())
 	if isPurged && purge.Ordered.After(date) {
 		return false
 	}
-	return life.IsRevoked(cluster)
+	return life.IsRevoked(cluster) || hasOrder
 }

@@ -185,16 +185,14 @@ func (c *Cluster) RevokedSince(host string, life uint32, e *Enrollment) (version
 	return slices.Min(stopping), true
 }
 
-// The list of revoked keys has no versions. So a host's key also gets an order that stops nothing, and is
+// The list of revoked keys has no versions. So each key also gets an order that stops nothing, and is
 // named after the key. Every release reads such a file, and a join moves that version as it does any other.
 func orderIDOf(key Key) string { return "key-" + key.String() }
 
-// RevokeKey revokes a host's link key in a successor that is not yet signed, and notes since when.
+// RevokeKey revokes a link key in an unsigned successor that does not list it yet, and notes since when.
 func (c *Cluster) RevokeKey(key Key) {
-	if !c.IsRevoked(key) {
-		c.Revoked = append(c.Revoked, key)
-		c.Revocations = append(c.Revocations, Revocation{ID: orderIDOf(key), Since: c.Version})
-	}
+	c.Revoked = append(c.Revoked, key)
+	c.Revocations = append(c.Revocations, Revocation{ID: orderIDOf(key), Since: c.Version})
 }
 
 // keyRevokedSince is for a key that c revokes. Without an order, only c itself is known to list it.

@@ -107,7 +107,7 @@ func (s *StreamState) settleOwed(d decision, now *storing) {
 		s.putOffOwed(b, errNotSecured)
 	case o.epoch.isStale || o.epoch.IsUnloaded():
 		s.putOffOwed(b, ErrNeedCheckpoint) // the disk may have lost it
-	case o.writer.isRevoked(now.cluster) || s.checkCut(b.vote.Position.Epoch, nil) != nil:
+	case s.isStopped || o.writer.isRevoked(now.cluster) || s.checkCut(b.vote.Position.Epoch, nil) != nil:
 		s.putOffOwed(b, errOvertaken)
 	default:
 		o.epoch.secured.add(b.vote.Position.Index)

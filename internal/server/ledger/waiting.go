@@ -117,7 +117,7 @@ func (s *StreamState) addAnswer(w *waitingOffer, answer waitingAnswer) {
 // helped that rival to be agreed, so the server must not help to save it (R37).
 func (s *StreamState) mayAnswer(b *Ballot, cluster *trust.Cluster) bool {
 	w := b.offer
-	isRevoked := w.writer.isRevoked(cluster)
+	isRevoked := s.isStopped || w.writer.isRevoked(cluster)
 	isCut := s.checkCut(b.vote.Position.Epoch, w.record.Checkpoint) != nil
 	isContested := !w.isMarked && s.voteAgainst(&b.vote) != nil
 	return !isRevoked && !isCut && !isContested

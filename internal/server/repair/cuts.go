@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"maps"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -83,6 +84,12 @@ var errCutsOutOfOrder = errors.New("lists its cuts out of order")
 //
 // What a contested cut hides is added to the peer's claims.
 func (f *follower) takeCuts(ctx context.Context, claims map[chain.Stream]*catchup.Claim) error {
+	// A peer drops a life's order of retirement once it has cut that life whole, so the orders come first (R50).
+	if afterList := f.repairer.afterList; afterList != nil {
+		if err := afterList(ctx, f.peer, maps.Keys(claims)); err != nil {
+			return err
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, cutsPatience)
 	defer cancel()
 	holder := f.repairer.holder

@@ -1,0 +1,249 @@
+// Package registrar enrolls, reinstalls and retires hosts without the authority (R49, R50).
+//
+// A registrar remembers nothing, and so cannot be restored from an old backup. It asks the
+// servers each time which lives a host has had. That is also why every call is safe to repeat.
+package registrar
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/fetch"
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// noticeAttempts allows for a host that begins another epoch while its notice is on the way.
+const noticeAttempts = 3
+
+// A Registrar is safe for concurrent use, and calls that overlap share their questions.
+type Registrar struct {
+	client  *wire.Client
+	fetcher *fetch.Fetcher
+	key     ed25519.PrivateKey
+	now     func() time.Time
+}
+
+// New returns a registrar, which must be closed. The client presents its grant, and should
+// have the servers' cluster file. A server is given up on once it has been silent for as long as patience.
+func New(client *wire.Client, key ed25519.PrivateKey, patience time.Duration, now func() time.Time) *Registrar {
+	fetcher := fetch.New(client, fetch.Config{Patience: patience, Linger: 2 * time.Millisecond})
+	return &Registrar{client: client, fetcher: fetcher, key: key, now: now}
+}
+
+// Close ends all calls.
+func (r *Registrar) Close() { r.fetcher.Close() }
+
+// entryFor returns what the cluster file says of r, if that lets it act for a host.
+func (r *Registrar) entryFor(host string) (*trust.Registrar, error) {
+	cluster := r.client.Cluster()
+	entry := cluster.RegistrarOf(trust.PublicKey(r.key))
+	if entry == nil {
+		return nil, errors.New("the cluster file lists no registrar with these keys: run 'shardwitness delegate' at the authority, and publish its file")
+	}
+	if err := trust.CheckName(host); err != nil {
+		return nil, err
+	}
+	if !entry.Covers(host) {
+		return nil, fmt.Errorf("the registrar %s does not cover that name", entry.Name)
+	}
+	return entry, entry.InForce(cluster, r.now())
+}
+
+// Enroll returns the enrollment for a host's keys. It refuses new keys while the host has a life that is not retired.
+func (r *Registrar) Enroll(ctx context.Context, request identity.Request) (*trust.Enrollment, error) {
+	enrollment, lives, err := r.enrollmentFor(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	isNew := len(lives) == 0 || lives[len(lives)-1].stream.Life < enrollment.Life
+	if open := r.openBefore(enrollment.Life, lives); isNew && len(open) > 0 {
+		return nil, fmt.Errorf("life %d has other keys, and is not retired: if you know why, use 'shardwitness registrar reinstall'", open[0].stream.Life)
+	}
+	return enrollment, nil
+}
+
+// Reinstall is Enroll, and gives notice for all earlier lives of the host.
+func (r *Registrar) Reinstall(ctx context.Context, request identity.Request) (*trust.Enrollment, error) {
+	enrollment, lives, err := r.enrollmentFor(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.retireBefore(ctx, request.Name, enrollment.Life, lives); err != nil {
+		return nil, err
+	}
+	return enrollment, nil
+}
+
+// ErrNeverSeen is what Retire returns for a host of which the servers have no life.
+var ErrNeverSeen = errors.New("the servers have no life of that name, so there is nothing to retire")
+
+// Retire gives notice for all lives of a host. It succeeds once seven servers show an end of each.
+func (r *Registrar) Retire(ctx context.Context, host string) error {
+	if _, err := r.entryFor(host); err != nil {
+		return err
+	}
+	lives, err := r.survey(ctx, host)
+	if err != nil {
+		return err
+	}
+	if len(lives) == 0 {
+		return ErrNeverSeen
+	}
+	return r.retireBefore(ctx, host, trust.MaxLives+1, lives)
+}
+
+// enrollmentFor returns the enrollment that the servers have for a request's keys, or else one for the host's next life.
+func (r *Registrar) enrollmentFor(ctx context.Context, request identity.Request) (*trust.Enrollment, []*life, error) {
+	if request.Role != identity.Host || request.Link == (trust.Key{}) || request.Root == (trust.Key{}) {
+		return nil, nil, errors.New("that is not the request of a host")
+	}
+	entry, err := r.entryFor(request.Name)
+	if err != nil {
+		return nil, nil, err
+	}
+	lives, err := r.survey(ctx, request.Name)
+	if err != nil {
+		return nil, nil, err
+	}
+	stored, err := r.storedEnrollment(ctx, request, lives)
+	if stored != nil || err != nil {
+		return stored, lives, err
+	}
+	cluster := r.client.Cluster()
+	next := nextLife(cluster, request.Name, lives)
+	if next.Life > trust.MaxLives {
+		return nil, nil, fmt.Errorf("it has had all the %d lives that a host may have: give the machine another name", trust.MaxLives)
+	}
+	enrollment, err := entry.Enroll(cluster, next, request.Root, request.Link, r.key)
+	return enrollment, lives, err
+}
+
+// nextLife returns the first number after the last life that has begun, and that is not closed.
+func nextLife(cluster *trust.Cluster, host string, lives []*life) trust.LifeName {
+	next := trust.LifeName{Host: host, Life: 1}
+	isOrdered := map[uint32]bool{}
+	for _, l := range lives {
+		isOrdered[l.stream.Life] = l.order != nil
+		if l.hasBegun() {
+			next.Life = l.stream.Life + 1
+		}
+	}
+	for isOrdered[next.Life] || cluster.IsLifeRevoked(next) {
+		next.Life++
+	}
+	return next
+}
+
+// hasAnEndToShow is false for a life that has no records, or whose end a purge has taken.
+func (r *Registrar) hasAnEndToShow(l *life) bool {
+	_, isPurged := r.client.Cluster().PurgeOf(l.enrollment)
+	return l.hasBegun() && !l.isCutWhole && !isPurged
+}
+
+// storedEnrollment returns nil unless a life has begun with a request's keys. It fails if that life is over.
+func (r *Registrar) storedEnrollment(ctx context.Context, request identity.Request, lives []*life) (*trust.Enrollment, error) {
+	for i, l := range slices.Backward(lives) {
+		if !r.hasAnEndToShow(l) {
+			continue
+		}
+		last, err := r.lastCheckpoint(ctx, l)
+		if err != nil {
+			return nil, err
+		}
+		e := &last.Enrollment
+		if e.Link != request.Link && e.Root != request.Root {
+			continue
+		}
+		isReplaced := slices.ContainsFunc(lives[i+1:], (*life).hasBegun)
+		isOver := isReplaced || l.order != nil || e.IsRevoked(r.client.Cluster())
+		if isOver || e.Link != request.Link || e.Root != request.Root {
+			return nil, fmt.Errorf("these keys were used for life %d, and cannot be used again: make new ones, in an empty folder", e.Life)
+		}
+		return e, nil
+	}
+	return nil, nil
+}
+
+// openBefore returns the lives below a number that still need a notice.
+func (r *Registrar) openBefore(number uint32, lives []*life) (open []*life) {
+	for _, l := range lives {
+		if l.stream.Life < number && r.hasAnEndToShow(l) && !l.isRetired() {
+			open = append(open, l)
+		}
+	}
+	return open
+}
+
+// retireBefore believes no server's Done. It asks for statements again, since those are what a rebuild goes by.
+func (r *Registrar) retireBefore(ctx context.Context, host string, number uint32, lives []*life) error {
+	var refusal error
+	for attempt := 0; ; attempt++ {
+		open := r.openBefore(number, lives)
+		if len(open) == 0 {
+			return nil
+		}
+		if attempt == noticeAttempts {
+			err := fmt.Errorf("fewer than seven servers have kept the notice for life %d: %w", open[0].stream.Life, ErrTryAgain)
+			if refusal != nil {
+				return fmt.Errorf("%w (%v)", err, refusal)
+			}
+			return err
+		}
+		for some := range slices.Chunk(open, wire.MaxNotices) {
+			notices, err := r.noticesFor(ctx, host, some)
+			if err != nil {
+				return err
+			}
+			refusal = r.send(ctx, notices)
+		}
+		var err error
+		lives, err = r.survey(ctx, host)
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (r *Registrar) noticesFor(ctx context.Context, host string, lives []*life) (*wire.Notices, error) {
+	entry, err := r.entryFor(host)
+	if err != nil {
+		return nil, err
+	}
+	notices := new(wire.Notices)
+	for _, l := range lives {
+		last, err := r.lastCheckpoint(ctx, l)
+		if err != nil {
+			return nil, err
+		}
+		notice := chain.RetirementAt(last, r.now())
+		notice.Registrar = entry.ID()
+		if err := notice.Sign(r.client.Cluster(), r.key); err != nil {
+			return nil, err
+		}
+		notices.List = append(notices.List, wire.Notice{Retirement: notice, Shown: last.Append(nil)})
+	}
+	return notices, nil
+}
+
+// send gives notices to all servers, and returns one of their refusals, if there is any.
+func (r *Registrar) send(ctx context.Context, notices *wire.Notices) (refusal error) {
+	expectOnlyDone := func(f wire.Frame) error { return f.Decode(&wire.Done{}) }
+	outcomes := make(chan error, disperse.Servers)
+	for server := range disperse.Servers {
+		go func() { outcomes <- r.fetcher.AskWhole(ctx, server, notices, expectOnlyDone) }()
+	}
+	for range disperse.Servers {
+		if reason, isRefusal := errors.AsType[*wire.Error](<-outcomes); isRefusal {
+			refusal = reason
+		}
+	}
+	return refusal
+}
