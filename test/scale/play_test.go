@@ -1,0 +1,218 @@
+package scale
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/lab/cluster"
+	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/lab/workload"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/relay"
+	"github.com/shardwitness/shardwitness/internal/server"
+	"github.com/shardwitness/shardwitness/internal/server/store"
+)
+
+// settlesIn is for the servers to become ready, and again for the hosts to save their first checkpoints.
+const settlesIn = 2 * time.Second
+
+// A second is what came of the entries that arrived in it, and what the fullest link carried meanwhile.
+type second struct {
+	toSaved, flushed []time.Duration
+	batches          int
+	link             float64 // in MB/s, at the fleet's size
+}
+
+// A run plays one workload. Of its faults, it knows only the killing of servers.
+type run struct {
+	t    *testing.T
+	plan *workload.Plan
+	*cluster.Cluster
+	network network
+	disks   [disperse.Servers]*faultfs.FS
+	kill    [disperse.Servers]func()
+
+	began   time.Time
+	mu      sync.Mutex
+	seconds []second
+}
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func play(t *testing.T, w *workload.Workload) (seconds []second) {
+	chain.ShareChecks()
+	r := &run{plan: w.Plan(), Cluster: must(cluster.Create(t.TempDir(), nil)), seconds: make([]second, int(w.Duration))}
+	must(r.EnsureRelays(w.Relays))
+	var names []string
+	for host := range w.Hosts {
+		names = append(names, workload.HostName(host))
+	}
+	check(r.Enroll(t.Context(), names...))
+
+	synctest.Test(t, func(t *testing.T) {
+		r.t = t
+		t.Cleanup(func() { time.Sleep(10 * time.Minute) }) // lets all that still waits for a timer end
+		r.startNodes()
+		time.Sleep(settlesIn)
+		r.began = time.Now().Add(2 * settlesIn)
+		var playing sync.WaitGroup
+		for host := range w.Hosts {
+			playing.Go(func() { r.playHost(host) })
+		}
+		for _, fault := range w.Faults {
+			playing.Go(func() { r.playKill(fault) })
+		}
+		r.watchLinks()
+		playing.Wait()
+	})
+	t.Log("\n" + describe(r.seconds))
+	return r.seconds
+}
+
+func (r *run) sleepUntil(at time.Duration) { time.Sleep(time.Until(r.began.Add(at))) }
+
+func (r *run) startNodes() {
+	r.network.crossing = time.Duration(r.plan.RoundTrip * float64(time.Millisecond) / 2)
+	r.network.nodes = map[string]*node{}
+	for n := range disperse.Servers {
+		r.network.nodes[r.Address(n)] = &node{network: &r.network, site: cluster.SiteOf(n), rate: r.plan.FleetLink * 1e6 * r.plan.PartOfFleet()}
+		r.disks[n] = faultfs.New()
+	}
+	for n := range disperse.Servers {
+		r.startServer(n)
+	}
+	for n, listed := range r.Trust.Relays {
+		time.Sleep(rand.N(10 * time.Millisecond)) // or all would keep one beat
+		config := relay.Config{Identity: must(identity.Load(r.RelayIdentity(n))), ClusterFile: r.File(), Machine: &node{network: &r.network}}
+		go must(relay.Open(config)).Serve(r.t.Context(), r.network.Listen(listed.Address))
+	}
+}
+
+func (r *run) startServer(n int) {
+	s := must(server.Open(server.Config{
+		Cluster: r.Trust, Identity: must(identity.Load(r.Identity(n))), Data: r.Data(n),
+		Machine: r.network.nodes[r.Address(n)], Store: store.Options{FS: r.disks[n]}, ListsAsInAFleet: true,
+	}))
+	ctx, cancel := context.WithCancel(context.Background())
+	listener := r.network.Listen(r.Address(n))
+	var serving sync.WaitGroup
+	serving.Go(func() { s.Serve(ctx, listener) })
+	r.kill[n] = sync.OnceFunc(func() {
+		cancel()
+		serving.Wait()
+		s.Close()
+	})
+	r.t.Cleanup(r.kill[n])
+}
+
+func (r *run) playKill(fault workload.Fault) {
+	r.sleepUntil(fault.At.Duration())
+	for _, n := range fault.Servers {
+		go r.kill[n]()
+	}
+	if fault.At+fault.For >= r.plan.Duration {
+		return
+	}
+	r.sleepUntil((fault.At + fault.For).Duration())
+	for _, n := range fault.Servers {
+		r.startServer(n)
+	}
+}
+
+func (r *run) watchLinks() {
+	for s := -1; s < len(r.seconds); s++ {
+		r.sleepUntil(time.Duration(s+1) * time.Second)
+		for _, n := range r.network.nodes {
+			if bytes := n.takeReceived(); s >= 0 {
+				r.seconds[s].link = max(r.seconds[s].link, float64(bytes)/1e6/r.plan.PartOfFleet())
+			}
+		}
+	}
+}
+
+func (r *run) playHost(host int) {
+	var unsaved []workload.Arrival // guarded by r.mu
+	onSaved := func(saved emitter.Saved) {
+		now := time.Since(r.began)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		for i, arrival := range unsaved[:saved.Count] {
+			s := &r.seconds[arrival.At/time.Second]
+			s.toSaved = append(s.toSaved, now-arrival.At)
+			if arrival.Urgent {
+				s.flushed = append(s.flushed, now-arrival.At)
+			}
+			if i == 0 {
+				s.batches++
+			}
+		}
+		unsaved = unsaved[saved.Count:]
+	}
+	time.Sleep(rand.N(settlesIn))
+	e := must(emitter.Open(r.t.Context(), emitter.Config{
+		ClusterFile: r.File(), Identities: []string{r.Host(workload.HostName(host))}, Machine: &node{network: &r.network}, OnSaved: onSaved,
+	}))
+	h := e.Hosts()[0]
+	for arrivals := r.plan.Schedule(host); arrivals.At < r.plan.Duration.Duration(); arrivals.Next() {
+		r.sleepUntil(arrivals.At)
+		r.mu.Lock()
+		unsaved = append(unsaved, arrivals.Arrival)
+		r.mu.Unlock()
+		must(h.Append(make([]byte, arrivals.Size)))
+		if arrivals.Urgent {
+			h.Flush()
+		}
+	}
+	r.sleepUntil(r.plan.Duration.Duration() + time.Second)
+	check(e.Close(r.t.Context()))
+}
+
+// quantile is in milliseconds.
+func quantile(part float64, times []time.Duration) int64 {
+	if len(times) == 0 {
+		return 0
+	}
+	slices.Sort(times)
+	return times[int(part*float64(len(times)-1))].Milliseconds()
+}
+
+func together(seconds []second) (all second) {
+	for _, s := range seconds {
+		all.toSaved = append(all.toSaved, s.toSaved...)
+		all.flushed = append(all.flushed, s.flushed...)
+		all.batches += s.batches
+		all.link += s.link / float64(len(seconds))
+	}
+	all.batches /= len(seconds)
+	return all
+}
+
+// describe has a column for each second, and a last one for all.
+func describe(seconds []second) string {
+	p99, flush, link, batches := "p99 ms      ", "flush p50 ms", "link MB/s   ", "batches     "
+	for _, s := range append(seconds, together(seconds)) {
+		p99 += fmt.Sprintf("%5d", quantile(0.99, s.toSaved))
+		flush += fmt.Sprintf("%5d", quantile(0.5, s.flushed))
+		link += fmt.Sprintf("%5.0f", s.link)
+		batches += fmt.Sprintf("%5d", s.batches)
+	}
+	return p99 + "\n" + flush + "\n" + link + "\n" + batches
+}
