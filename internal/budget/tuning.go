@@ -273,6 +273,8 @@ type Split struct {
 	Waiting, Echoes int64
 	// Log is the size at which the store must begin a new log.
 	Log int64
+	// RetainsLogs says that the memory beside the heap has room for a third log.
+	RetainsLogs bool
 	// Backlog is the bytes of logs that may wait to be rewritten, with their indexes in
 	// memory. FanIn is how many segments are merged at once, each through a buffer.
 	Backlog int64
@@ -305,6 +307,7 @@ func Divide(limits Limits) Split {
 	const programMemory = 48 << 20
 	logsBeingRewritten := 2 * (s.Log + s.Log/8)
 	slack := bytes / 16
+	s.RetainsLogs = slack >= 2*s.Log
 	s.Heap = bytes - logsBeingRewritten - programMemory - slack
 
 	s.peers = amounts{connections: peerCount * s.connectionsByPeer, memory: min(1<<30, bytes*3/32)}

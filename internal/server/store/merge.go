@@ -10,18 +10,20 @@ import (
 // expired record waits for its segment to go.
 const mergePeriod = int64(24 * time.Hour / time.Microsecond)
 
+// mergeLead is how much faster a merge copies than segments come. It has their files to remove too.
+const mergeLead = 1.5
+
 const remoteGrace = time.Hour
 
 // mergeSegments does all the merging that is due.
 func (s *Store) mergeSegments() error {
-	pace := s.behindRewriting()
 	for {
 		before := s.view.Load()
 		group := s.nextMerge(before.segments)
 		if group == nil {
-			return s.mendSegments(pace)
+			return s.mendSegments(s.behindRewriting())
 		}
-		err := s.withClaim(group, func() error { return s.merge(group, pace) })
+		err := s.withClaim(group, func() error { return s.merge(group, s.aheadOfRewriting()) })
 		if err != nil || s.view.Load().merges == before.merges {
 			return err
 		}
@@ -48,8 +50,26 @@ func (s *Store) mendSegments(pace pacer) error {
 func (s *Store) behindCommits() pacer { return s.yielding(func() float64 { return 1 }) }
 
 // behindRewriting paces work that gives way both to commits and to rewriting.
-func (s *Store) behindRewriting() pacer {
+func (s *Store) behindRewriting() pacer { return s.unlessLogsWait(s.behindCommits()) }
+
+// aheadOfRewriting paces one merge. It gives way to commits only while it is well ahead of the segments
+// that have been made since it began. Otherwise those would pile up for as long as the load lasts.
+func (s *Store) aheadOfRewriting() pacer {
+	rewrittenBefore := s.counts.rewritten.Load()
+	var readAndWritten int64
 	yield := s.behindCommits()
+	return s.unlessLogsWait(func(bytes int, took time.Duration) error {
+		readAndWritten += int64(bytes)
+		arrived := s.counts.rewritten.Load() - rewrittenBefore
+		if float64(readAndWritten/2) < mergeLead*float64(arrived) {
+			return s.sleep(0)
+		}
+		return yield(bytes, took)
+	})
+}
+
+// unlessLogsWait stops work for as long as rewriting needs the disk to itself.
+func (s *Store) unlessLogsWait(yield pacer) pacer {
 	return func(bytes int, took time.Duration) error {
 		for !s.opts.manual && s.lag() > 1 {
 			if err := s.sleep(100 * time.Millisecond); err != nil {

@@ -186,7 +186,7 @@ func (s *Store) indexStray(f *file) error {
 	if err == nil {
 		err = w.Finish(d.Since, f.RemoteSize)
 	}
-	if err := errors.Join(err, out.Close()); err != nil {
+	if err := errors.Join(err, w.Close()); err != nil {
 		return errors.Join(unlessAway(err), s.remove(tmp))
 	}
 	if err := s.fs.Rename(tmp, s.path(f)); err != nil {

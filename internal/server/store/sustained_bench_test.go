@@ -8,6 +8,8 @@ import (
 	"time"
 )
 
+var benchRetains = flag.Bool("retain", true, "BenchmarkSustained keeps its logs in memory")
+
 var benchScale = flag.Int("one-in", 4, "BenchmarkSustained has one in so many of the fleet's streams, and logs that are as much smaller")
 
 // The fleet's shares, at a linger of 64 ms.
@@ -21,7 +23,7 @@ const (
 func BenchmarkSustained(b *testing.B) {
 	t := newTraffic(*benchStreams / *benchScale)
 	t.fleetSized = true
-	s := open(b, b.TempDir(), Options{LogSize: 256 << 20 / int64(*benchScale)})
+	s := open(b, b.TempDir(), Options{LogSize: 256 << 20 / int64(*benchScale), Backlog: 4 << 30 / int64(*benchScale), RetainsLogs: *benchRetains})
 	var group Group
 	var alone, besideMerge, ofSecond []time.Duration
 	var worst, merged, fresh []int64

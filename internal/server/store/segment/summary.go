@@ -32,10 +32,14 @@ func (x *Index) Summary() Summary {
 
 // Add takes in one piece.
 func (m *Summary) Add(epoch uint32, span *chain.Span, received, written int64) {
-	one := Summary{Chapter: ChapterOf(epoch), FirstSeq: span.FirstSeq, NextSeq: span.NextSeq,
-		MinTime: span.MinTime, MaxTime: span.MaxTime, Oldest: received, Newest: received, Written: written}
-	one.epochs[epoch/64%uint32(len(one.epochs))] = 1 << (epoch % 64)
-	m.Join(&one)
+	if m.isEmpty() {
+		*m = Summary{Chapter: ChapterOf(epoch), FirstSeq: span.FirstSeq, NextSeq: span.NextSeq,
+			MinTime: span.MinTime, MaxTime: span.MaxTime, Oldest: received, Newest: received, Written: written}
+	}
+	m.epochs[epoch/64%uint32(len(m.epochs))] |= 1 << (epoch % 64)
+	m.FirstSeq, m.NextSeq = min(m.FirstSeq, span.FirstSeq), max(m.NextSeq, span.NextSeq)
+	m.MinTime, m.MaxTime = min(m.MinTime, span.MinTime), max(m.MaxTime, span.MaxTime)
+	m.Oldest, m.Newest, m.Written = min(m.Oldest, received), max(m.Newest, received), max(m.Written, written)
 }
 
 func (m *Summary) isEmpty() bool { return m.epochs == [len(m.epochs)]uint64{} }

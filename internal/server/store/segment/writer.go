@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"errors"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
@@ -21,12 +20,8 @@ const (
 
 // A Writer writes one segment, front to back.
 type Writer struct {
-	id   uint64
-	out  durable.File
-	pace func(bytes int, took time.Duration) error
-	size int64  // what has been written
-	buf  []byte // aligned; what has not been written yet
-	err  error
+	id  uint64
+	out output
 
 	cluster  []byte
 	clusters []frame.Extent
@@ -40,11 +35,17 @@ type Writer struct {
 
 // NewWriter returns a writer that calls pace after each write of up to chunk bytes.
 func NewWriter(id uint64, out durable.File, chunk int64, pace func(bytes int, took time.Duration) error) *Writer {
-	return &Writer{id: id, out: out, pace: pace, buf: durable.Aligned(int(frame.AlignUp(chunk)))[:0]}
+	return &Writer{id: id, out: output{file: out, pace: pace, buf: durable.Aligned(int(frame.AlignUp(chunk)))[:0]}}
+}
+
+// Close closes the file, once no write is under way. It is for a segment that has failed too.
+func (w *Writer) Close() error {
+	w.out.awaitWrite()
+	return w.out.file.Close()
 }
 
 // Size returns how many bytes have been written.
-func (w *Writer) Size() int64 { return w.size }
+func (w *Writer) Size() int64 { return w.out.size }
 
 // BeginChapter comes before the pieces of one chapter of one stream.
 func (w *Writer) BeginChapter(stream chain.Stream, written int64) {
@@ -70,7 +71,7 @@ func (w *Writer) Add(p *Piece, block []byte, next *Piece) {
 // EndEpoch comes after the pieces of each epoch. It returns the first failure so far.
 func (w *Writer) EndEpoch() error {
 	w.endRun()
-	return w.err
+	return w.out.err
 }
 
 // EndChapter writes the index of the pieces since BeginChapter.
@@ -79,40 +80,17 @@ func (w *Writer) EndChapter() error { return w.AddIndex(&w.index) }
 // AddIndex writes an index as it is. Its blocks may be in another file.
 func (w *Writer) AddIndex(x *Index) error {
 	if len(x.Pieces) == 0 {
-		return w.err
+		return w.out.err
 	}
 	w.cluster = x.AppendFrame(w.cluster, w.id)
 	var last frame.Extent
 	if n := len(w.clusters); n > 0 {
 		last = w.clusters[n-1]
 	}
-	if len(w.cluster) >= ClusterSize || w.offset()-last.End() >= clusterEvery {
+	if len(w.cluster) >= ClusterSize || w.out.offset()-last.End() >= clusterEvery {
 		w.endCluster()
 	}
-	return w.err
-}
-
-func (w *Writer) offset() int64 { return w.size + int64(len(w.buf)) }
-
-func (w *Writer) write(b []byte) frame.Extent {
-	at := frame.Extent{Offset: w.offset(), Length: int64(len(b))}
-	for len(b) > 0 {
-		n := min(len(b), cap(w.buf)-len(w.buf))
-		if w.buf, b = append(w.buf, b[:n]...), b[n:]; len(w.buf) == cap(w.buf) {
-			w.flush()
-		}
-	}
-	return at
-}
-
-func (w *Writer) flush() {
-	if w.err == nil && len(w.buf) > 0 {
-		began := time.Now()
-		if _, w.err = w.out.WriteAt(w.buf, w.size); w.err == nil {
-			w.err = w.pace(len(w.buf), time.Since(began))
-		}
-	}
-	w.size, w.buf = w.offset(), w.buf[:0]
+	return w.out.err
 }
 
 func joinable(p, next *Piece, size int) bool {
@@ -133,9 +111,7 @@ func (w *Writer) extend(p *Piece, block []byte) bool {
 
 func (w *Writer) join(run []byte) {
 	w.open.Size += int64(len(run))
-	if err := w.joined.Add(run); err != nil {
-		w.err = errors.Join(w.err, err)
-	}
+	w.out.fail(w.joined.Add(run))
 }
 
 func (w *Writer) endRun() {
@@ -149,10 +125,10 @@ func (w *Writer) endRun() {
 
 // addBlock writes the block of a piece. A run's may come in parts.
 func (w *Writer) addBlock(p Piece, parts ...[]byte) {
-	at := frame.Extent{Offset: w.offset()}
+	at := frame.Extent{Offset: w.out.offset()}
 	p.Sum = 0
 	for _, part := range parts {
-		at.Length += w.write(part).Length
+		at.Length += w.out.write(part).Length
 		p.Sum = frame.ExtendChecksum(p.Sum, part)
 	}
 	w.extents = append(w.extents, at)
@@ -165,7 +141,7 @@ func (w *Writer) addBlock(p Piece, parts ...[]byte) {
 
 func (w *Writer) endCluster() {
 	if len(w.cluster) > 0 {
-		w.clusters, w.cluster = append(w.clusters, w.write(w.cluster)), w.cluster[:0]
+		w.clusters, w.cluster = append(w.clusters, w.out.write(w.cluster)), w.cluster[:0]
 	}
 }
 
@@ -174,11 +150,8 @@ func (w *Writer) Finish(since, remoteSize int64) error {
 	w.endCluster()
 	b := codec.I64(codec.I64(frame.Begin(nil, w.id, frame.Directory), since), remoteSize)
 	b = frame.AppendExtents(b, w.clusters)
-	directory := w.write(frame.End(b, 0))
-	w.write(make([]byte, frame.AlignUp(w.offset()+TrailerSize)-TrailerSize-w.offset()))
-	w.write(frame.End(codec.I64(codec.I64(frame.Begin(nil, w.id, frame.Trailer), directory.Offset), directory.Length), 0))
-	if w.flush(); w.err != nil {
-		return w.err
-	}
-	return w.out.Sync()
+	directory := w.out.write(frame.End(b, 0))
+	w.out.write(make([]byte, frame.AlignUp(w.out.offset()+TrailerSize)-TrailerSize-w.out.offset()))
+	w.out.write(frame.End(codec.I64(codec.I64(frame.Begin(nil, w.id, frame.Trailer), directory.Offset), directory.Length), 0))
+	return w.out.end()
 }

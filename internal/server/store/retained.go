@@ -1,0 +1,59 @@
+package store
+
+import "sync/atomic"
+
+// At the fleet's rate, the logs, their rewriting and the merges take most of a disk. So a busy
+// store keeps a copy of each log as it is written, and does not read it back.
+//
+// The copy only ever stands in for a sound log. Nothing is lost with it.
+
+// mostRetained is the newest log, and the two that may be being rewritten.
+const mostRetained = 3
+
+// A retainedLog has the bytes of all of a log's commits, or nothing.
+type retainedLog struct{ memory atomic.Pointer[[]byte] }
+
+// retainIfBusy is for a log that has no commit yet. It uses only memory that an earlier log has
+// been read into, since a commit must not wait for fresh pages.
+func (s *Store) retainIfBusy(f *file) {
+	logs := s.view.Load().logs
+	if !s.opts.RetainsLogs || len(logs) == 0 || len(logs) >= mostRetained {
+		return
+	}
+	if logs[len(logs)-1].log.size.Load() < s.logSize() {
+		return
+	}
+	if memory := s.scratch.pop(); memory != nil {
+		f.log.retained.memory.Store(&memory)
+	}
+}
+
+// retain copies a commit that has been written at an offset.
+func (s *Store) retain(f *file, commit []byte, offset int64) {
+	memory := f.log.retained.memory.Load()
+	if memory != nil && offset <= int64(len(*memory)) {
+		copy((*memory)[offset:], commit)
+	}
+}
+
+// takeRetained returns the copy of a log that is no longer appended to, or nil. The
+// caller gives it back to the scratch. Any second attempt reads the disk.
+func (s *Store) takeRetained(f *file) []byte {
+	memory := f.log.retained.memory.Swap(nil)
+	if memory == nil {
+		return nil
+	}
+	isWhole := f.log.size.Load() <= int64(len(*memory))
+	if !isWhole || f.needsSuccessor() {
+		s.scratch.giveBack(*memory)
+		return nil
+	}
+	return *memory
+}
+
+// dropRetained is for a log that will not be rewritten.
+func (s *Store) dropRetained(f *file) {
+	if memory := s.takeRetained(f); memory != nil {
+		s.scratch.giveBack(memory)
+	}
+}

@@ -1,0 +1,91 @@
+package segment
+
+import (
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/server/store/frame"
+)
+
+// An output writes a file from front to back, past the page cache. One chunk is filled while
+// the disk takes the one before, so a commit never finds more than one ahead of it.
+type output struct {
+	file durable.File
+	pace func(bytes int, took time.Duration) error
+	err  error // the first failure, after which nothing is written
+
+	size    int64        // of all chunks before buf
+	buf     []byte       // aligned
+	before  []byte       // the disk's, while a write is under way
+	writing chan written // nil if none is
+}
+
+type written struct {
+	took time.Duration
+	err  error
+}
+
+func (o *output) offset() int64 { return o.size + int64(len(o.buf)) }
+
+func (o *output) write(b []byte) frame.Extent {
+	at := frame.Extent{Offset: o.offset(), Length: int64(len(b))}
+	for len(b) > 0 {
+		if len(o.buf) == cap(o.buf) {
+			o.beginWrite()
+		}
+		n := min(len(b), cap(o.buf)-len(o.buf))
+		o.buf = append(o.buf, b[:n]...)
+		b = b[n:]
+	}
+	return at
+}
+
+// beginWrite gives the disk a full chunk, and goes on in the memory of the one before.
+func (o *output) beginWrite() {
+	o.awaitWrite()
+	if o.before == nil {
+		o.before = durable.Aligned(cap(o.buf))
+	}
+	chunk, offset := o.buf, o.size
+	o.size = o.offset()
+	o.buf = o.before[:0]
+	o.before = chunk
+	if o.err != nil {
+		return
+	}
+	writing := make(chan written, 1)
+	o.writing = writing
+	go func() {
+		began := time.Now()
+		_, err := o.file.WriteAt(chunk, offset)
+		writing <- written{took: time.Since(began), err: err}
+	}()
+}
+
+func (o *output) awaitWrite() {
+	if o.writing == nil {
+		return
+	}
+	result := <-o.writing
+	o.writing = nil
+	o.fail(result.err)
+	if o.err == nil {
+		o.fail(o.pace(len(o.before), result.took))
+	}
+}
+
+func (o *output) fail(err error) {
+	if o.err == nil {
+		o.err = err
+	}
+}
+
+// end writes the last chunk, which must be of whole blocks, and syncs the file.
+func (o *output) end() error {
+	o.beginWrite()
+	o.awaitWrite()
+	if o.err != nil {
+		return o.err
+	}
+	return o.file.Sync()
+}
