@@ -299,7 +299,7 @@ func Divide(limits Limits) Split {
 		Backlog:           min(4<<30, bytes/2),
 		FanIn:             int(min(64, bytes/(32<<20))),
 		Moves:             int(min(4, 1+bytes/(2<<30))),
-		Log:               min(256<<20, bytes/16),
+		Log:               max(min(256<<20, bytes/16), min(512<<20, bytes/32)),
 	}
 	const repairMemory = 512 << 20
 	s.Repair = min(1, float64(bytes/8)/repairMemory, float64(s.connectionsByPeer)/maxConnectionsByPeer)

@@ -8,6 +8,8 @@ import (
 	"time"
 )
 
+var benchLogSize = flag.Int64("log-size", 512, "MiB in each of the fleet's logs, for BenchmarkSustained")
+
 var benchRetains = flag.Bool("retain", true, "BenchmarkSustained keeps its logs in memory")
 
 var benchScale = flag.Int("one-in", 4, "BenchmarkSustained has one in so many of the fleet's streams, and logs that are as much smaller")
@@ -19,11 +21,11 @@ const (
 )
 
 // BenchmarkSustained commits at the fleet's rate for long enough to merge. It reports whether
-// merging keeps up, and what it does to commits. Run it with -benchtime 1x -for 45s.
+// merging keeps up, and what it does to commits. Run it with -benchtime 1x -for 90s.
 func BenchmarkSustained(b *testing.B) {
 	t := newTraffic(*benchStreams / *benchScale)
 	t.fleetSized = true
-	s := open(b, b.TempDir(), Options{LogSize: 256 << 20 / int64(*benchScale), Backlog: 4 << 30 / int64(*benchScale), RetainsLogs: *benchRetains})
+	s := open(b, b.TempDir(), Options{LogSize: *benchLogSize << 20 / int64(*benchScale), Backlog: 4 << 30 / int64(*benchScale), RetainsLogs: *benchRetains})
 	var group Group
 	var alone, besideMerge, ofSecond []time.Duration
 	var worst, merged, fresh []int64

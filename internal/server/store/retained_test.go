@@ -1,0 +1,160 @@
+package store
+
+import (
+	"os"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
+
+// A watchedDisk calls hook before each read and write.
+type watchedDisk struct {
+	durable.FS
+	hook func(name string, isWrite bool, offset int64) error
+}
+
+type watchedFile struct {
+	durable.File
+	disk watchedDisk
+	name string
+}
+
+func (d watchedDisk) Open(name string, mode durable.Mode) (durable.File, error) {
+	f, err := d.FS.Open(name, mode)
+	if err != nil {
+		return nil, err
+	}
+	return watchedFile{File: f, disk: d, name: name}, nil
+}
+
+func (f watchedFile) ReadAt(b []byte, offset int64) (int, error) {
+	if err := f.disk.hook(f.name, false, offset); err != nil {
+		return 0, err
+	}
+	return f.File.ReadAt(b, offset)
+}
+
+func (f watchedFile) WriteAt(b []byte, offset int64) (int, error) {
+	if err := f.disk.hook(f.name, true, offset); err != nil {
+		return 0, err
+	}
+	return f.File.WriteAt(b, offset)
+}
+
+// fillLog commits so many shares at a time, until the newest log is full.
+func (m model) fillLog(t *testing.T, s *Store, h *host, shares int) {
+	t.Helper()
+	for s.writer.file.log.size.Load() < s.logSize() {
+		records := h.epochs(1, shares)
+		must(t, s.Append(records))
+		m.add(records...)
+	}
+}
+
+func TestABusyStoreDoesNotReadItsLogsBack(t *testing.T) {
+	t.Parallel()
+	var reads atomic.Int64
+	disk := watchedDisk{FS: faultfs.New(), hook: func(name string, isWrite bool, _ int64) error {
+		if strings.HasSuffix(name, logExt) && !isWrite {
+			reads.Add(1)
+		}
+		return nil
+	}}
+	options := Options{FS: disk, manual: true, LogSize: 256 << 10, RetainsLogs: true}
+	s, m, h := open(t, "/store", options), model{}, newHost(0)
+	for i, c := range []struct {
+		sharesOfCommit int
+		isRead         bool
+	}{
+		{10, true},
+		{10, true}, // it began before any log had been read into memory
+		{10, false},
+		{3, false},
+		{500, true}, // it outgrows the memory
+		{10, false},
+	} {
+		m.fillLog(t, s, h, c.sharesOfCommit)
+		settle(t, s)
+		if isRead := reads.Swap(0) > 0; isRead != c.isRead {
+			t.Errorf("log %d was read back: %v", i, isRead)
+		}
+	}
+	m.check(t, s)
+	must(t, s.Close())
+	m.check(t, open(t, "/store", options))
+}
+
+// R24. The copy in memory must not hide that the file has lost something, and may lose nothing by it.
+func TestALogThatIsCutIsReportedAlthoughItIsRetained(t *testing.T) {
+	t.Parallel()
+	s, m, h := open(t, t.TempDir(), Options{manual: true, LogSize: 256 << 10, RetainsLogs: true}), model{}, newHost(0)
+	m.fillLog(t, s, h, 10)
+	settle(t, s)
+	kept := h.epochs(1, 10)
+	must(t, s.Append(kept))
+	m.add(kept...)
+	log := s.writer.file
+	size := log.log.size.Load()
+	must(t, s.Append(h.epochs(1, 10)))
+	must(t, os.Truncate(s.path(log), size))
+
+	later := h.epochs(1, 10)
+	must(t, s.Append(later))
+	m.add(later...)
+	settle(t, s)
+	if s.Losses() == 0 {
+		t.Error("no loss is reported")
+	}
+	m.checkRange(t, s, h.stream, chain.Everything)
+}
+
+func TestAWriteThatFailsBehindTheRewriterKeepsTheLog(t *testing.T) {
+	t.Parallel()
+	var failAt atomic.Int64
+	disk := watchedDisk{FS: faultfs.New(), hook: func(name string, isWrite bool, offset int64) error {
+		if strings.HasSuffix(name, segmentExt+tmpExt) && isWrite && offset == failAt.Load() {
+			return syscall.EIO
+		}
+		return nil
+	}}
+	s, m := open(t, "/store", Options{FS: disk, manual: true, LogSize: 4 * ioChunk}), model{}
+	m.fillLog(t, s, newHost(0), 100)
+	for chunk := range int64(4) {
+		failAt.Store(chunk * ioChunk)
+		must(t, s.turn())
+		if err := s.rewriteLogs(); err == nil || s.Stats().Segments > 0 {
+			t.Fatalf("the failure of write %d is not noticed", chunk)
+		}
+	}
+	failAt.Store(-1)
+	settle(t, s)
+	m.check(t, s)
+}
+
+func TestAMergeRestsOnlyWhileItIsAheadOfNewSegments(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := &Store{opts: Options{manual: true}, ctx: t.Context(), started: time.Now()}
+		pace := s.aheadOfRewriting()
+		restAfter := func(arrived int64) time.Duration {
+			s.counts.rewritten.Add(arrived)
+			s.lastAppend.Store(int64(s.elapsed()))
+			began := time.Now()
+			must(t, pace(2*ioChunk, 10*time.Millisecond))
+			return time.Since(began)
+		}
+		if restAfter(ioChunk/2) == 0 {
+			t.Error("it does not give way, although it is twice as fast")
+		}
+		if restAfter(2*ioChunk) > 0 {
+			t.Error("it rests, although it is behind")
+		}
+	})
+}
