@@ -27,7 +27,7 @@ func (r *response) reaches(q *wire.AskReach) error {
 		return err
 	}
 	defer endRead()
-	for _, id := range r.server.store.Streams("") {
+	for _, id := range r.server.listedStreams() {
 		if !r.to.maySee(id.Host) {
 			continue
 		}

@@ -50,11 +50,32 @@ func (m *Cuts) Read(r *codec.Reader) {
 type AskCuts struct {
 	// Unless is the digest of the asker's own cuts. A server that has the same lists none.
 	Unless trust.Digest
+	// Except names the groups of whole cuts that the asker has. Those are not listed either.
+	Except []trust.Digest
 }
 
-func (*AskCuts) Kind() Kind               { return KindAskCuts }
-func (m *AskCuts) Append(b []byte) []byte { return append(b, m.Unless[:]...) }
-func (m *AskCuts) Read(r *codec.Reader)   { r.Fill(m.Unless[:]) }
+// MaxCutGroups bounds one AskCuts. It is enough for 39 years.
+const MaxCutGroups = 512
+
+func (*AskCuts) Kind() Kind { return KindAskCuts }
+
+func (m *AskCuts) Append(b []byte) []byte {
+	b = append(b, m.Unless[:]...)
+	for _, group := range m.Except {
+		b = append(b, group[:]...)
+	}
+	return b
+}
+
+func (m *AskCuts) Read(r *codec.Reader) {
+	r.Fill(m.Unless[:])
+	m.Except = nil
+	for r.Err() == nil && r.Len() > 0 && len(m.Except) < MaxCutGroups {
+		var group trust.Digest
+		r.Fill(group[:])
+		m.Except = append(m.Except, group)
+	}
+}
 
 // PublishCuts hands any number of cuts to one server. It returns nil once the server has
 // synced each of them, or a higher cut of the same life. It is safe to repeat.

@@ -94,7 +94,7 @@ func (f *follower) takeCuts(ctx context.Context, claims map[chain.Stream]*catchu
 	defer cancel()
 	holder := f.repairer.holder
 	var previous chain.Stream
-	question := &wire.AskCuts{Unless: holder.CutsDigest()}
+	question := holder.CutsQuestion()
 	return f.repairer.client.Ask(ctx, f.peer, question, func(frame wire.Frame) error {
 		var part wire.Cuts
 		if err := frame.Decode(&part); err != nil {

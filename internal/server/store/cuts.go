@@ -30,6 +30,7 @@ type CutSet struct {
 	// Digest is the same on two servers if and only if they have cut every life equally far.
 	Digest trust.Digest
 
+	groups     cutGroups
 	latestDate int64         // of any of the cuts
 	madeAt     time.Duration // on the clock of Store.elapsed
 }
