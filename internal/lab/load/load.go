@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,9 +27,8 @@ import (
 )
 
 const (
-	watchEvery          = 100 * time.Millisecond
-	lastSavesTake       = 500 * time.Millisecond
-	wholeEmitterThreads = 64 // see useManyThreads
+	watchEvery    = 100 * time.Millisecond
+	lastSavesTake = 500 * time.Millisecond
 
 	// See lookAtEmitters.
 	lookEvery             = 500 * time.Millisecond
@@ -88,7 +86,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		l.numbers[workload.HostName(host)] = host
 	}
 	if l.Workload.HostsPerEmitter == 1 {
-		useManyThreads()
+		l.setThreads()
 	}
 	if l.Workload.SharedChecks {
 		chain.ShareChecks()
@@ -123,15 +121,6 @@ func Run(ctx context.Context, config Config) (err error) {
 		return ctx.Err()
 	}
 	return err
-}
-
-// useManyThreads leaves it to the kernel to share the cores among whole emitters, as it would among
-// processes. A thread that waits for a sync keeps its place in Go's scheduler for a while. With only
-// one place for each core, one host's sync would hold up other hosts, which it cannot in a real fleet.
-func useManyThreads() {
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(max(wholeEmitterThreads, runtime.GOMAXPROCS(0)))
-	}
 }
 
 // createRecord returns how often the part was started before.
@@ -170,8 +159,9 @@ func (l *loader) prepare(ctx context.Context, again bool) (record.Begin, []*emit
 			hosts, begin.FirstSeqs = append(hosts, h), append(begin.FirstSeqs, h.FirstSeq())
 		}
 	}
-	// Whole emitters stand for 'shardwitness emit', which warms nothing up.
-	warmUp := !again && l.Workload.HostsPerEmitter != 1
+	// A real emitter uses the same few pages again and again. The heap that whole emitters share here
+	// takes seconds to touch, which is worth it only in a run that economizes on processors anyway.
+	warmUp := !again && (l.Workload.HostsPerEmitter != 1 || l.Workload.SharedChecks)
 	l.heap = reserveHeap(len(hosts), len(l.emitters), l.rate(), warmUp)
 	begin.Emitters = len(l.emitters)
 	if again {
