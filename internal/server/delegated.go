@@ -69,12 +69,13 @@ func (r *response) sendMadePiece(q *wire.Fetch) error {
 	if err := r.charge(price.MadeByte * budget.Work(piece.size)); err != nil {
 		return err
 	}
-	made, err := s.repairer.Make(ctx, taker, q, piece.shares)
-	if err != nil {
+	if err := s.repairer.Make(ctx, taker, q, piece.shares, &piece.made); err != nil {
 		return refusef(wire.CodeLater, "%v", err)
 	}
-	made.Checkpoint = piece.checkpoint
-	return r.send(made, 0)
+	if !slices.Contains(q.Except, chain.Only(0)) {
+		piece.made.Checkpoint = piece.checkpoint
+	}
+	return r.send(&piece.made, 0)
 }
 
 // readPieceToMake has one of the peer's places only while it reads.
@@ -101,6 +102,7 @@ type heldPiece struct {
 	shares     []chain.Share // their data points into the blocks
 	size       int
 	blocks     []byte
+	made       wire.MadePiece
 }
 
 var heldPieces = sync.Pool{New: func() any { return new(heldPiece) }}
@@ -108,7 +110,7 @@ var heldPieces = sync.Pool{New: func() any { return new(heldPiece) }}
 // takeHeldPiece returns an empty piece, in the memory of an earlier one.
 func takeHeldPiece() *heldPiece {
 	p := heldPieces.Get().(*heldPiece)
-	*p = heldPiece{shares: p.shares[:0], blocks: p.blocks[:0]}
+	*p = heldPiece{shares: p.shares[:0], blocks: p.blocks[:0], made: p.made}
 	return p
 }
 

@@ -155,6 +155,37 @@ func TestARefillReceivesLittleMoreThanItRestores(t *testing.T) {
 	}
 }
 
+// A fleet's holes are a few kilobytes each, and so is a checkpoint.
+func TestAMakerLeavesOutTheCheckpointThatTheTakerHolds(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		p := &past{b: b}
+		epochs := p.miss(all, 1, 600, 300)
+		p.records[taker] = p.records[taker][:2]
+		var excepted atomic.Bool
+		b.stories = map[int]*hostile.Story{}
+		for _, i := range all[:taker] {
+			b.stories[i] = &hostile.Story{Instead: func(_ int, question wire.Message) []wire.Message {
+				if q, isFetch := question.(*wire.Fetch); isFetch && q.Want == wire.Made {
+					excepted.Store(slices.Contains(q.Except, chain.Only(0)))
+				}
+				return nil
+			}}
+		}
+		p.start(all[:taker]...)
+		if received := b.takeBack(epochs); received > 2 || !excepted.Load() {
+			t.Errorf("it has received %.2f bytes for each, and declined the checkpoint: %v", received, excepted.Load())
+		}
+		for stream := range epochs {
+			question := &wire.Fetch{Stream: stream, Epochs: chain.Only(1), Indexes: chain.Only(2), Want: wire.Made, Except: []chain.Range{chain.Only(0)}}
+			var made wire.MadePiece
+			err := b.operator().Ask(t.Context(), 1, question, func(frame wire.Frame) error { return frame.Decode(&made) })
+			if err != nil || len(made.Checkpoint) > 0 || len(made.Paths) == 0 {
+				t.Errorf("a piece comes with %d bytes of checkpoint, and %d hashes (%v)", len(made.Checkpoint), len(made.Paths), err)
+			}
+		}
+	})
+}
+
 var denyingAll = &hostile.Story{Instead: func(_ int, question wire.Message) []wire.Message {
 	if slices.Contains([]wire.Kind{wire.KindAskStretches, wire.KindAskOutlines, wire.KindFetch}, question.Kind()) {
 		return []wire.Message{}

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"slices"
+
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -19,7 +21,7 @@ func (*PieceSum) Kind() Kind { return KindPieceSum }
 
 // MadePiece answers a Fetch that wants a piece Made. It has the asker's own shares.
 type MadePiece struct {
-	Checkpoint []byte
+	Checkpoint []byte       // may be empty if the question has excepted index 0
 	Paths      []chain.Hash // of each share in turn
 	Run        []byte
 }
@@ -36,7 +38,8 @@ func (m *MadePiece) Append(b []byte) []byte {
 
 func (m *MadePiece) Read(r *codec.Reader) {
 	m.Checkpoint = r.Bytes(chain.MaxCheckpoint)
-	m.Paths = make([]chain.Hash, r.Count(chain.MaxEpochBatches*disperse.MaxPath, len(chain.Hash{})))
+	hashes := r.Count(chain.MaxEpochBatches*disperse.MaxPath, len(chain.Hash{}))
+	m.Paths = slices.Grow(m.Paths[:0], hashes)[:hashes]
 	for i := range m.Paths {
 		r.Fill(m.Paths[i][:])
 	}

@@ -126,6 +126,13 @@ func (f *epochFetch) fetchPiece(ctx context.Context, hole chain.Range, holders d
 	defer r.throttle.leave(room)
 
 	part := &wire.Fetch{Stream: v.stream, Epochs: chain.Only(f.epoch), Indexes: hole, Want: wire.Made}
+	var held *chain.Checkpoint
+	if !f.wanted.Has(0) {
+		held = r.holder.MarkedCheckpoint(v.stream, f.epoch)
+	}
+	if held != nil {
+		part.Except = []chain.Range{chain.Only(0)}
+	}
 	answer := madeAnswers.Get().(*madeAnswer)
 	defer madeAnswers.Put(answer)
 	for range makersTried {
@@ -135,7 +142,7 @@ func (f *epochFetch) fetchPiece(ctx context.Context, hole chain.Range, holders d
 		}
 		var piece rebuilt
 		if err == nil {
-			piece, err = r.checkPiece(answer, sum)
+			piece, err = r.checkPiece(answer, sum, held)
 		}
 		if errors.Is(err, ErrKeyLost) {
 			return nil // which is no fault of the maker's
@@ -157,6 +164,7 @@ func (f *epochFetch) fetchPiece(ctx context.Context, hole chain.Range, holders d
 // A madeAnswer is the memory in which one piece is received and checked.
 type madeAnswer struct {
 	body   []byte
+	made   wire.MadePiece
 	shares []chain.Share
 }
 
@@ -178,24 +186,30 @@ func (a *madeAnswer) keeperFor(sum chain.PieceSum) func(wire.Frame) error {
 var errWrongPiece = errors.New("its shares are not those of the piece")
 
 // checkPiece returns what a maker has sent, if that is this server's part of the piece with a sum.
-func (r *Repairer) checkPiece(answer *madeAnswer, sum chain.PieceSum) (rebuilt, error) {
+// Held is the epoch's checkpoint, if this server has it. It has then checked that, and opened its key share, when it took it.
+func (r *Repairer) checkPiece(answer *madeAnswer, sum chain.PieceSum, held *chain.Checkpoint) (piece rebuilt, err error) {
 	r.holder.PayForChecking(len(answer.body))
-	var made wire.MadePiece
-	if err := (wire.Frame{Kind: wire.KindMadePiece, Body: answer.body}).Decode(&made); err != nil {
+	made := &answer.made
+	if err := (wire.Frame{Kind: wire.KindMadePiece, Body: answer.body}).Decode(made); err != nil {
 		return rebuilt{}, err
 	}
-	checkpoint, err := chain.ParseCheckpoint(slices.Clone(made.Checkpoint))
+	answer.shares, err = chain.ParseRun(answer.shares[:0], made.Run)
 	if err != nil {
 		return rebuilt{}, err
 	}
-	shares, err := chain.ParseRun(answer.shares[:0], made.Run)
-	answer.shares = shares
-	if err != nil {
-		return rebuilt{}, err
+	piece = rebuilt{checkpoint: held, shares: answer.shares}
+	if held == nil {
+		piece.checkpoint, err = chain.ParseCheckpoint(slices.Clone(made.Checkpoint))
+		if err != nil {
+			return rebuilt{}, err
+		}
 	}
 	// An honest peer has found the sum in this stream and epoch, under a marked checkpoint that each header names.
-	if shares[0].Checkpoint != checkpoint.Hash() || !sum.Proves(r.index, shares, made.Paths) {
+	if piece.shares[0].Checkpoint != piece.checkpoint.Hash() || !sum.Proves(r.index, piece.shares, made.Paths) {
 		return rebuilt{}, errWrongPiece
 	}
-	return rebuilt{checkpoint: checkpoint, shares: shares}, r.holder.Check(checkpoint)
+	if held != nil {
+		return piece, nil
+	}
+	return piece, r.holder.Check(piece.checkpoint)
 }

@@ -27,17 +27,19 @@ var errTooFewShares = errors.New("too few peers have served their shares of that
 // othersNeeded is how many shares a maker needs beside its own.
 const othersNeeded = disperse.Needed - 1
 
-// Make returns a peer's shares of a piece, without the checkpoint. It is given this server's own, and overwrites those.
-func (r *Repairer) Make(ctx context.Context, taker int, q *wire.Fetch, shares []chain.Share) (*wire.MadePiece, error) {
+// Make puts a peer's shares of a piece into the memory of made, without the checkpoint. It is given this server's own, and overwrites their data.
+func (r *Repairer) Make(ctx context.Context, taker int, q *wire.Fetch, shares []chain.Share, made *wire.MadePiece) error {
 	size := 0
 	for i := range shares {
 		size += shares[i].SizeInPiece()
 	}
-	m := newMaking(r.index, taker, shares, make([]chain.Hash, 0, disperse.MaxPath*len(shares)))
+	m := newMaking(r.index, taker, shares, made.Paths[:0])
+	defer makings.Put(m)
 	if err := r.gather(ctx, q, m, size); err != nil {
-		return nil, err
+		return err
 	}
-	return &wire.MadePiece{Paths: m.paths, Run: chain.AppendRun(make([]byte, 0, size), shares)}, nil
+	*made = wire.MadePiece{Paths: m.paths, Run: chain.AppendRun(slices.Grow(made.Run[:0], size), shares)}
+	return nil
 }
 
 // gather asks the three best holders for their shares, and all others if those do not suffice.
@@ -56,7 +58,8 @@ func (r *Repairer) gather(ctx context.Context, q *wire.Fetch, m *making, size in
 		Want:    wire.Headers | wire.Data,
 		Except:  batchesOutside(catchup.Ranges{indexes}),
 	}
-	var answers [disperse.Servers]frameKeeper
+	var answers [disperse.Servers]givenRuns
+	defer releaseRuns(&answers)
 	keepFrame := func(peer int, frame wire.Frame) error { return answers[peer].take(frame, size+leastRoom) }
 	asker := r.newAsker(ctx, r.gatherer, part, size)
 	defer asker.close()
@@ -77,7 +80,7 @@ func (r *Repairer) gather(ctx context.Context, q *wire.Fetch, m *making, size in
 		}
 		if what == answered {
 			served = served.With(peer)
-			isWhole := m.add(peer, answers[peer].frames)
+			isWhole := m.add(peer, answers[peer].runs)
 			if isWhole && served.Len() < othersNeeded {
 				continue
 			}
@@ -94,6 +97,39 @@ func (r *Repairer) gather(ctx context.Context, q *wire.Fetch, m *making, size in
 	}
 }
 
+// givenRuns keeps one peer's answer to a maker, as far as there is room for it.
+type givenRuns struct {
+	runs   [][]byte
+	size   int
+	memory *[]byte // of the runs; nil before the first
+}
+
+var spareAnswers = sync.Pool{New: func() any { return new([]byte) }}
+
+func (g *givenRuns) take(frame wire.Frame, room int) error {
+	g.size += len(frame.Body) + frameOverhead
+	var held wire.HeldRun
+	if g.size > room || frame.Decode(&held) != nil {
+		return wire.ErrEnough
+	}
+	if g.memory == nil {
+		g.memory = spareAnswers.Get().(*[]byte)
+	}
+	start := len(*g.memory)
+	*g.memory = append(*g.memory, held.Run...)
+	g.runs = append(g.runs, (*g.memory)[start:])
+	return nil
+}
+
+func releaseRuns(answers *[disperse.Servers]givenRuns) {
+	for _, g := range answers {
+		if g.memory != nil {
+			*g.memory = (*g.memory)[:0]
+			spareAnswers.Put(g.memory)
+		}
+	}
+}
+
 // A making turns one server's shares of some batches into another's, from the first on. It does no I/O.
 type making struct {
 	taker    int
@@ -102,32 +138,29 @@ type making struct {
 
 	shares []chain.Share // the taker's as far as they are made
 	made   int
-	data   []byte
 	paths  []chain.Hash
 }
 
+var makings = sync.Pool{New: func() any { return new(making) }}
+
 func newMaking(maker, taker int, own []chain.Share, pathsBefore []chain.Hash) *making {
-	m := &making{taker: taker, shares: own, paths: pathsBefore, served: make([][disperse.Servers][]byte, len(own))}
-	dataSize := 0
+	m := makings.Get().(*making)
+	served := slices.Grow(m.served[:0], len(own))[:len(own)]
+	clear(served)
 	for i := range own {
-		m.served[i][maker] = own[i].Data
-		dataSize += len(own[i].Data)
+		served[i][maker] = own[i].Data
 	}
-	m.data = make([]byte, 0, dataSize)
+	*m = making{taker: taker, shares: own, paths: pathsBefore, served: served}
 	return m
 }
 
 // add takes a peer's answer, and reports whether that has a share of each batch. Its headers are
 // not even hashed, since the shares are checked against the roots in this server's own.
-func (m *making) add(peer int, frames []wire.Frame) (isWhole bool) {
+func (m *making) add(peer int, runs [][]byte) (isWhole bool) {
 	scratch := parsedRuns.Get().(*[]chain.Share)
 	defer parsedRuns.Put(scratch)
-	for _, frame := range frames {
-		var held wire.HeldRun
-		if frame.Decode(&held) != nil {
-			break
-		}
-		parsed, _ := chain.ParseRunWith((*scratch)[:0], held.Run, func(*chain.Header) chain.Hash { return chain.Hash{} })
+	for _, run := range runs {
+		parsed, _ := chain.ParseRunWith((*scratch)[:0], run, func(*chain.Header) chain.Hash { return chain.Hash{} })
 		for i := range parsed {
 			place := int(parsed[i].Index) - int(m.shares[0].Index)
 			if 0 <= place && place < len(m.served) {
@@ -173,10 +206,8 @@ func (m *making) advance() (isMade bool) {
 }
 
 func (m *making) takeNext(decoder *disperse.Decoder, decoded *disperse.Target) {
-	start := len(m.data)
-	m.data = append(m.data, decoder.Share(decoded, m.taker)...)
+	copy(m.shares[m.made].Data, decoder.Share(decoded, m.taker))
 	m.paths = decoder.AppendPath(m.paths, decoded, m.taker)
-	m.shares[m.made].Data = m.data[start:]
 	m.made++
 	m.suspects |= decoded.Wrong
 }
