@@ -61,7 +61,8 @@ func TestTheRunbookForFullDisks(t *testing.T) {
 	for _, server := range s.on("each server") {
 		disks = append(disks, server.mountSmallDisk())
 	}
-	s.follow(guide, "7. Start the emitters")
+	s.follow(guide, delegateStep)
+	s.enrollByTheAuthority(guide)
 	honest, stolen := s.on("each host")[0], s.on("each host")[1]
 	server, operator, investigator := s.on("server 3")[0], s.on("the operator's machine")[0], s.on("the investigator's machine")[0]
 

@@ -28,6 +28,9 @@ func openGuide(t testing.TB, name string) *guide {
 	return &guide{name: name, text: readFile(t, repository, "docs", name)}
 }
 
+// goTo has the guide go on from a heading.
+func (g *guide) goTo(heading string) { g.done = strings.Index(g.text, "# "+heading+"\n") }
+
 var shellBlock = regexp.MustCompile("(?s)```sh\n(.*?)\n(.*?)```")
 
 // A site is all the machines of the guides: each is a folder and a loopback address.
@@ -55,7 +58,7 @@ func newSite(t testing.TB) *site {
 	}
 	deploy, err := filepath.Abs(filepath.Join(repository, "deploy"))
 	must(t, err)
-	for i, name := range append(names, "web-1", "web-2", "authority", "operator", "investigator", "relay-a", "relay-b") {
+	for i, name := range append(names, "web-1", "web-2", "authority", "operator", "investigator", "relay-a", "relay-b", "provisioning") {
 		m := &machine{site: s, name: name, root: filepath.Join(s.dir, name), address: fmt.Sprint(s.network, ".", 10+i)}
 		must(t, os.MkdirAll(filepath.Join(m.root, "media", "backup"), 0o700))
 		must(t, os.Symlink(labtest.Programs(t).Shardwitness(), filepath.Join(m.root, "shardwitness")))
@@ -74,7 +77,7 @@ func (s *site) on(place string) []*machine {
 	machines := map[string][]*machine{
 		"every machine": s.machines, "each server": s.machines[:10], "server 3": s.machines[3:4], "each host": s.machines[10:12],
 		"the authority": s.machines[12:13], "the operator's machine": s.machines[13:14], "the investigator's machine": s.machines[14:15],
-		"each relay": s.machines[15:], "relay-b": s.machines[16:],
+		"each relay": s.machines[15:17], "relay-b": s.machines[16:17], "web-2": s.machines[11:12], "the provisioning machine": s.machines[17:],
 	}[place]
 	if machines == nil {
 		s.t.Fatalf("there is no machine for %q", place)

@@ -22,10 +22,10 @@ const (
 	rebuild = "shardwitness rebuild --cluster /etc/shardwitness/cluster.json --identity ~/identity --format raw "
 )
 
-// deploy follows the deployment guide up to the watcher, for a fleet in which two hosts are real.
+// deploy follows the deployment guide without a registrar or a watcher, for a fleet in which two hosts are real.
 func deploy(t testing.TB, hosts int) *site {
 	s, guide := newSite(t), openGuide(t, "deploy.md")
-	s.follow(guide, "6. Enroll the hosts")
+	s.follow(guide, delegateStep)
 	var requests strings.Builder
 	for i := range hosts - 2 {
 		r := identity.Request{Role: identity.Host, Name: fmt.Sprint("idle-", i)}
@@ -34,11 +34,18 @@ func deploy(t testing.TB, hosts int) *site {
 		must(t, json.NewEncoder(&requests).Encode(r))
 	}
 	must(t, os.WriteFile(filepath.Join(s.dir, "exchange/hosts/fleet.json"), []byte(requests.String()), 0o600))
-	s.follow(guide, watchStep)
+	s.enrollByTheAuthority(guide)
+	guide.goTo("7. Start the emitters")
+	s.follow(guide, "8. Enroll the hosts")
 	if files, err := os.ReadDir(filepath.Join(s.dir, "exchange/enrollments")); len(files) != hosts {
 		t.Fatalf("%d enrollments: %v", len(files), err)
 	}
 	return s
+}
+
+func (s *site) enrollByTheAuthority(deployment *guide) {
+	deployment.goTo(lastStep)
+	s.follow(deployment, "")
 }
 
 func TestDeploymentGuideAndRunbooksUnderLoad(t *testing.T) {

@@ -114,6 +114,9 @@ func sayCoverage(cmd *cobra.Command, r *search.Report) {
 	if more := len(r.BlindSpots) - findingsShown; more > 0 {
 		command.Say(cmd, "%d more blind spots: --report writes them all", more)
 	}
+	for _, sentence := range r.Gone.Sentences() {
+		command.Say(cmd, "%s", command.Printable(sentence))
+	}
 	if len(r.GivenUpOn) > 0 {
 		command.Say(cmd, sayGivenUpOn, r.GivenUpOn)
 	}
