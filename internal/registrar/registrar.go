@@ -25,17 +25,18 @@ const noticeAttempts = 3
 
 // A Registrar is safe for concurrent use, and calls that overlap share their questions.
 type Registrar struct {
-	client  *wire.Client
-	fetcher *fetch.Fetcher
-	key     ed25519.PrivateKey
-	now     func() time.Time
+	client   *wire.Client
+	fetcher  *fetch.Fetcher
+	key      ed25519.PrivateKey
+	patience time.Duration
+	now      func() time.Time
 }
 
 // New returns a registrar, which must be closed. The client presents its grant, and should
 // have the servers' cluster file. A server is given up on once it has been silent for as long as patience.
 func New(client *wire.Client, key ed25519.PrivateKey, patience time.Duration, now func() time.Time) *Registrar {
 	fetcher := fetch.New(client, fetch.Config{Patience: patience, Linger: 2 * time.Millisecond})
-	return &Registrar{client: client, fetcher: fetcher, key: key, now: now}
+	return &Registrar{client: client, fetcher: fetcher, key: key, patience: patience, now: now}
 }
 
 // Close ends all calls.
@@ -90,7 +91,7 @@ func (r *Registrar) Retire(ctx context.Context, host string) error {
 	if _, err := r.entryFor(host); err != nil {
 		return err
 	}
-	lives, err := r.survey(ctx, host)
+	lives, err := r.survey(ctx, host, shortGrace)
 	if err != nil {
 		return err
 	}
@@ -109,7 +110,7 @@ func (r *Registrar) enrollmentFor(ctx context.Context, request identity.Request)
 	if err != nil {
 		return nil, nil, err
 	}
-	lives, err := r.survey(ctx, request.Name)
+	lives, err := r.survey(ctx, request.Name, shortGrace)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -123,7 +124,10 @@ func (r *Registrar) enrollmentFor(ctx context.Context, request identity.Request)
 		return nil, nil, fmt.Errorf("it has had all the %d lives that a host may have: give the machine another name", trust.MaxLives)
 	}
 	enrollment, err := entry.Enroll(cluster, next, request.Root, request.Link, r.key)
-	return enrollment, lives, err
+	if err != nil {
+		return nil, nil, err
+	}
+	return enrollment, lives, r.checkCanBeAgreed(ctx, enrollment)
 }
 
 // nextLife returns the first number after the last life that has begun, and that is not closed.
@@ -154,7 +158,7 @@ func (r *Registrar) storedEnrollment(ctx context.Context, request identity.Reque
 		if !r.hasAnEndToShow(l) {
 			continue
 		}
-		last, err := r.lastCheckpoint(ctx, l)
+		last, err := r.lastCheckpoint(ctx, l, shortGrace)
 		if err != nil {
 			return nil, err
 		}
@@ -185,6 +189,7 @@ func (r *Registrar) openBefore(number uint32, lives []*life) (open []*life) {
 // retireBefore believes no server's Done. It asks for statements again, since those are what a rebuild goes by.
 func (r *Registrar) retireBefore(ctx context.Context, host string, number uint32, lives []*life) error {
 	var refusal error
+	grace := shortGrace
 	for attempt := 0; ; attempt++ {
 		open := r.openBefore(number, lives)
 		if len(open) == 0 {
@@ -198,28 +203,29 @@ func (r *Registrar) retireBefore(ctx context.Context, host string, number uint32
 			return err
 		}
 		for some := range slices.Chunk(open, wire.MaxNotices) {
-			notices, err := r.noticesFor(ctx, host, some)
+			notices, err := r.noticesFor(ctx, host, some, grace)
 			if err != nil {
 				return err
 			}
-			refusal = r.send(ctx, notices)
+			refusal = r.send(ctx, notices, grace)
 		}
 		var err error
-		lives, err = r.survey(ctx, host)
+		lives, err = r.survey(ctx, host, grace)
 		if err != nil {
 			return err
 		}
+		grace = r.patience
 	}
 }
 
-func (r *Registrar) noticesFor(ctx context.Context, host string, lives []*life) (*wire.Notices, error) {
+func (r *Registrar) noticesFor(ctx context.Context, host string, lives []*life, grace time.Duration) (*wire.Notices, error) {
 	entry, err := r.entryFor(host)
 	if err != nil {
 		return nil, err
 	}
 	notices := new(wire.Notices)
 	for _, l := range lives {
-		last, err := r.lastCheckpoint(ctx, l)
+		last, err := r.lastCheckpoint(ctx, l, grace)
 		if err != nil {
 			return nil, err
 		}
@@ -233,17 +239,12 @@ func (r *Registrar) noticesFor(ctx context.Context, host string, lives []*life) 
 	return notices, nil
 }
 
-// send gives notices to all servers, and returns one of their refusals, if there is any.
-func (r *Registrar) send(ctx context.Context, notices *wire.Notices) (refusal error) {
-	expectOnlyDone := func(f wire.Frame) error { return f.Decode(&wire.Done{}) }
-	outcomes := make(chan error, disperse.Servers)
-	for server := range disperse.Servers {
-		go func() { outcomes <- r.fetcher.AskWhole(ctx, server, notices, expectOnlyDone) }()
+// send gives notices to all servers, and returns one of their failures, if there is any.
+func (r *Registrar) send(ctx context.Context, notices *wire.Notices, grace time.Duration) error {
+	ask := func(ctx context.Context, server int) (int, error) {
+		return server, r.fetcher.AskWhole(ctx, server, notices, func(wire.Frame) error { return fetch.ErrJunk })
 	}
-	for range disperse.Servers {
-		if reason, isRefusal := errors.AsType[*wire.Error](<-outcomes); isRefusal {
-			refusal = reason
-		}
-	}
-	return refusal
+	areSeven := func(takers []int) bool { return len(takers) >= disperse.Quorum }
+	_, failure := askAll(ctx, ask, areSeven, grace)
+	return failure
 }

@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -20,9 +21,6 @@ import (
 
 // ErrTryAgain means that too few servers have answered or agreed. Repeating the call is safe.
 var ErrTryAgain = errors.New("try again")
-
-// stragglersGrace is how long the last servers are waited for, once the others' statements are enough.
-const stragglersGrace = 300 * time.Millisecond
 
 // A life is what the statements say of one number of a host.
 type life struct {
@@ -48,39 +46,21 @@ func (l *life) isRetired() bool {
 }
 
 // survey returns, in order, the lives of a host that have begun or that an order has closed.
-func (r *Registrar) survey(ctx context.Context, host string) ([]*life, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+func (r *Registrar) survey(ctx context.Context, host string, grace time.Duration) ([]*life, error) {
 	question := chain.Question{Host: host, Window: chain.Window{From: chain.MaxSeq, To: chain.MaxSeq, Since: chain.Whole.Since, Until: chain.Whole.Until}}
 	rand.Read(question.Nonce[:])
-	type answer struct {
-		statement *chain.Statement
-		err       error
-	}
-	answers := make(chan answer, disperse.Servers)
-	for server := range disperse.Servers {
-		go func() {
-			statement, err := r.fetcher.Statement(ctx, server, question)
-			answers <- answer{statement, err}
-		}()
-	}
-
-	var statements []*chain.Statement
-	var lastFault error
-	for range disperse.Servers {
-		next := <-answers
-		if next.err == nil {
-			next.err = checkCounts(next.statement)
+	ask := func(ctx context.Context, server int) (*chain.Statement, error) {
+		statement, err := r.fetcher.Statement(ctx, server, question)
+		if err != nil {
+			return nil, err
 		}
-		if next.err != nil {
-			lastFault = next.err
-			continue
-		}
-		statements = append(statements, next.statement)
-		if _, err := livesIn(r.client.Cluster(), statements); err == nil {
-			defer time.AfterFunc(stragglersGrace, cancel).Stop()
-		}
+		return statement, checkCounts(statement)
 	}
+	areEnough := func(statements []*chain.Statement) bool {
+		_, err := livesIn(r.client.Cluster(), statements)
+		return err == nil
+	}
+	statements, lastFault := askAll(ctx, ask, areEnough, grace)
 	lives, err := livesIn(r.client.Cluster(), statements)
 	if err != nil && lastFault != nil {
 		return nil, fmt.Errorf("%w (%v)", err, lastFault)
@@ -161,39 +141,74 @@ func takeWhatIsSigned(cluster *trust.Cluster, s *chain.Statement, lives map[uint
 
 // lastCheckpoint returns the highest checkpoint of a life that any server can show. Even one
 // that was never saved would void a notice that named an earlier epoch.
-func (r *Registrar) lastCheckpoint(ctx context.Context, l *life) (*chain.Checkpoint, error) {
-	var shown [disperse.Servers]*chain.Checkpoint
-	var requests []fetch.Request
-	for server, said := range l.byServer {
-		if said.Epochs.Last == 0 {
-			continue
-		}
-		question := &wire.Fetch{Stream: l.stream, Epochs: chain.Only(said.Epochs.Last), Indexes: chain.Only(0), Want: wire.Checkpoints}
-		takeFirst := func(frame wire.Frame) error {
-			var held wire.HeldCheckpoint
-			if err := frame.Decode(&held); err != nil {
-				return err
-			}
-			checkpoint, err := chain.ParseCheckpoint(held.Checkpoint)
-			if err != nil {
-				return err
-			}
-			shown[server] = checkpoint
-			return wire.ErrEnough
-		}
-		requests = append(requests, fetch.Request{Server: server, Part: question, Size: chain.MaxCheckpoint, Each: takeFirst})
-	}
-	r.fetcher.AskAll(ctx, requests)
-
-	var last *chain.Checkpoint
-	for _, c := range shown {
-		isHigher := c != nil && (last == nil || c.Epoch > last.Epoch)
-		if isHigher && c.Enrollment.Digest() == l.enrollment && c.Verify(r.client.Cluster(), nil) == nil {
-			last = c
-		}
-	}
-	if last == nil {
+func (r *Registrar) lastCheckpoint(ctx context.Context, l *life, grace time.Duration) (*chain.Checkpoint, error) {
+	ask := func(ctx context.Context, server int) (*chain.Checkpoint, error) { return r.fetchLast(ctx, server, l) }
+	areFour := func(shown []*chain.Checkpoint) bool { return len(shown) >= disperse.Needed }
+	shown, _ := askAll(ctx, ask, areFour, grace)
+	if len(shown) == 0 {
 		return nil, fmt.Errorf("no server has shown a checkpoint of life %d: %w", l.stream.Life, ErrTryAgain)
 	}
-	return last, nil
+	return slices.MaxFunc(shown, func(a, b *chain.Checkpoint) int { return cmp.Compare(a.Epoch, b.Epoch) }), nil
+}
+
+// fetchLast returns the verified checkpoint of the last epoch that one server has stated.
+func (r *Registrar) fetchLast(ctx context.Context, server int, l *life) (*chain.Checkpoint, error) {
+	var shown *chain.Checkpoint
+	takeFirst := func(frame wire.Frame) (err error) {
+		var held wire.HeldCheckpoint
+		if err := frame.Decode(&held); err != nil {
+			return err
+		}
+		shown, err = chain.ParseCheckpoint(held.Checkpoint)
+		return cmp.Or(err, wire.ErrEnough)
+	}
+	if last := l.byServer[server].Epochs.Last; last != 0 {
+		question := &wire.Fetch{Stream: l.stream, Epochs: chain.Only(last), Indexes: chain.Only(0), Want: wire.Checkpoints}
+		if err := r.fetcher.Ask(ctx, fetch.Request{Server: server, Part: question, Size: chain.MaxCheckpoint, Each: takeFirst}); err != nil {
+			return nil, err
+		}
+	}
+	if shown == nil || shown.Enrollment.Digest() != l.enrollment {
+		return nil, errors.New("it shows no checkpoint of that life")
+	}
+	return shown, shown.Verify(r.client.Cluster(), nil)
+}
+
+// checkCanBeAgreed refuses a new enrollment if four servers have voted for other keys under its number.
+//
+// A life whose first checkpoint reached only some servers is in no statement. But no time ends
+// their votes (R9), so the new host would accept entries that it could never save.
+func (r *Registrar) checkCanBeAgreed(ctx context.Context, e *trust.Enrollment) error {
+	ask := func(ctx context.Context, server int) (isFree bool, err error) {
+		var vote wire.VotedFor
+		hasAnswered := false
+		err = r.fetcher.AskWhole(ctx, server, &wire.AskVotedFor{Stream: chain.Stream(e.LifeName())}, func(f wire.Frame) error {
+			if hasAnswered {
+				return fetch.ErrJunk
+			}
+			hasAnswered = true
+			return f.Decode(&vote)
+		})
+		return vote.Enrollment == trust.Digest{} || vote.Enrollment == e.Digest(), err
+	}
+	sevenAreFree := func(answers []bool) bool { return countTrue(answers) >= disperse.Quorum }
+	answers, _ := askAll(ctx, ask, sevenAreFree, shortGrace)
+	if sevenAreFree(answers) {
+		return nil
+	}
+	against := len(answers) - countTrue(answers)
+	if against < disperse.Needed {
+		return fmt.Errorf("fewer than seven servers say that life %d can begin: %w", e.Life, ErrTryAgain)
+	}
+	return fmt.Errorf("other keys have begun to write life %d, and have saved nothing. If their machine is gone, "+
+		"have the authority run 'shardwitness stop %s', or use another name", e.Life, e.LifeName())
+}
+
+func countTrue(answers []bool) (count int) {
+	for _, isTrue := range answers {
+		if isTrue {
+			count++
+		}
+	}
+	return count
 }

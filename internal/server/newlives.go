@@ -117,3 +117,10 @@ func refusalOfEnrollment(err error) *wire.Error {
 	}
 	return refusef(wire.CodeDenied, "%v", err)
 }
+
+func (r *response) votedFor(q *wire.AskVotedFor) error {
+	if err := r.checkMaySee(q.Host); err != nil {
+		return err
+	}
+	return r.send(&wire.VotedFor{Enrollment: r.server.ledger.VotedFor(q.Stream)}, 0)
+}

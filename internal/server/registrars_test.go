@@ -11,6 +11,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/cutting"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/offers"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
@@ -453,6 +454,34 @@ func TestARegistrarsThiefCannotSalvageWhatWasCut(t *testing.T) {
 		d.succeeds(client.AskOne(t.Context(), 0, &wire.AskSalvage{Checkpoints: [][]byte{forged.Append(nil)}}, &answer))
 		if answer.Withheld != wire.WithheldAsCut {
 			t.Errorf("the answer is %+v", answer)
+		}
+	})
+}
+
+func TestARegistrarGivesOutNoNumberThatVotesHaveTaken(t *testing.T) {
+	withRegistrar(t, func(t *testing.T, d *delegation) {
+		gone := d.listed.Enroll("web-1", 1)
+		first := gone.Begin()
+		for server := range disperse.Needed {
+			_, err := d.registrar.Enroll(t.Context(), requestOf(d.Enroll("web-1", 1)))
+			d.succeeds(err) // three votes are no obstacle, so three liars are none
+			conn, _, err := wire.DialFrom(t.Context(), d.machine, d.Cluster, server, wire.AsEmitter(gone.Key, gone.Enrollment))
+			d.succeeds(err)
+			d.succeeds(conn.Send(offers.Checkpoint(0, wire.Urgent, first)))
+			time.Sleep(time.Second)
+			conn.Close()
+		}
+		time.Sleep(30 * time.Second)
+
+		_, err := d.registrar.Reinstall(t.Context(), requestOf(d.Enroll("web-1", 1)))
+		d.fails(err, "shardwitness stop web-1/1")
+		_, err = d.registrar.Reinstall(t.Context(), requestOf(gone))
+		d.succeeds(err)
+		for _, i := range all {
+			d.succeeds(d.give(i, ordering(d.Stop("web-1", 1, d.now()))))
+		}
+		if life := d.install("web-1").Enrollment.Life; life != 2 {
+			t.Errorf("the next life is %d", life)
 		}
 	})
 }

@@ -11,13 +11,15 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
-// Retirements (R50).
+// Registrars and retirements (R49, R50).
 const (
 	KindAskRetirements Kind = iota + 160
 	KindRetirements
 	KindNotices
 	KindAskEnds
 	KindEnds
+	KindAskVotedFor
+	KindVotedFor
 )
 
 // AskRetirements is answered by Retirements, as many times as it takes to list those of the
@@ -143,3 +145,15 @@ func (m *AskEnds) Read(r *codec.Reader) {
 type Ends struct{ retiring.Answer }
 
 func (*Ends) Kind() Kind { return KindEnds }
+
+// AskVotedFor is answered by VotedFor. A registrar asks it of a number that it is about to give out (R49).
+type AskVotedFor struct{ chain.Stream }
+
+func (*AskVotedFor) Kind() Kind { return KindAskVotedFor }
+
+// VotedFor names the enrollment of a checkpoint for which the server has an open vote in that life. It is zero if there is none.
+type VotedFor struct{ Enrollment trust.Digest }
+
+func (*VotedFor) Kind() Kind               { return KindVotedFor }
+func (m *VotedFor) Append(b []byte) []byte { return append(b, m.Enrollment[:]...) }
+func (m *VotedFor) Read(r *codec.Reader)   { r.Fill(m.Enrollment[:]) }

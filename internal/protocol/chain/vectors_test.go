@@ -58,6 +58,7 @@ type vector struct {
 
 type result struct {
 	ClusterID      hexBytes      `json:"cluster_id,omitempty"`
+	Enrollment     hexBytes      `json:"enrollment,omitempty"` // its digest
 	CheckpointHash hexBytes      `json:"checkpoint_hash,omitempty"`
 	Fingerprints   []hexBytes    `json:"fingerprints,omitempty"`
 	BatchName      hexBytes      `json:"batch_name,omitempty"`

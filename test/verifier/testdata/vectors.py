@@ -246,6 +246,19 @@ def agreement(case: dict, result: dict) -> None:
     require(last.header.signed_under(last.checkpoint) and last.saved_from(cluster, 0), "", "not-saved")
 
 
+def registrars(case: dict, result: dict) -> None:
+    cluster = Cluster(json.loads((FOLDER / "registrars.json").read_text())[0]["file"].encode())
+    if "checkpoint" in case:
+        checkpoint = whole(Checkpoint, unhex(case["checkpoint"]))
+        result["enrollment"] = checkpoint.enrollment.digest.hex()
+        checkpoint.verify(cluster)
+        return
+    statement = whole(Statement, unhex(case["bytes"]))
+    require(statement.verifies(cluster, cluster.version), "", "signature")
+    for held in statement.lives.values():
+        require(all(one.verifies(cluster) for one in (held.order, held.notice) if one), "", "retirement")
+
+
 def later(case: dict, result: dict) -> None:
     notes = read_notes(Reader(unhex(case["bytes"])), case["count"])
     got = notes.later
@@ -269,7 +282,7 @@ def absence(case: dict, result: dict) -> None:
 
 
 def main():
-    checks = {f.__name__: f for f in (absence, agreement, answers, batches, clusters, cuts, exhibits, later, receipts, runs, secrets, statements, unwrap, words)}
+    checks = {f.__name__: f for f in (absence, agreement, answers, batches, clusters, cuts, exhibits, later, receipts, registrars, runs, secrets, statements, unwrap, words)}
     cases = failures = 0
     for path in sorted(set(FOLDER.glob("*.json")) - {FOLDER / "cluster.json"}):
         for case in json.loads(path.read_text()):

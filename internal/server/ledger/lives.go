@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -16,4 +17,20 @@ func (l *Ledger) Stop(life chain.Stream) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.isStopped = true
+}
+
+// VotedFor returns the enrollment of a checkpoint for which the server has an open vote in a life, or zero.
+func (l *Ledger) VotedFor(life chain.Stream) trust.Digest {
+	s := l.find(life)
+	if s == nil {
+		return trust.Digest{}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, b := range s.ballots {
+		if b.isVote() && b.vote.IsForCheckpoint() {
+			return b.vote.Enrollment()
+		}
+	}
+	return trust.Digest{}
 }
