@@ -116,7 +116,7 @@ func (o *auditOptions) run(cmd *cobra.Command, hosts []string) error {
 
 // needsLook leaves out what is routine, and what is about servers rather than the host.
 func (o *auditOptions) needsLook(r *rebuild.Report, f rebuild.Finding) bool {
-	if f.IsTail() && f.Life == r.Lives[len(r.Lives)-1].Life {
+	if f.IsTail() && f.Life == r.CurrentLife().Life {
 		return r.Rebuilt.Sub(f.Time).Abs() > o.silence
 	}
 	if f.Kind == rebuild.Expired {
@@ -139,7 +139,7 @@ func (o *auditOptions) addLastStop(r *rebuild.Report) {
 	if len(r.Lives) == 0 || !r.NotRecording.StoppedSince.IsZero() || !o.until.IsZero() {
 		return
 	}
-	last := r.Lives[len(r.Lives)-1]
+	last := r.CurrentLife()
 	if last.Stopped && r.Rebuilt.Sub(last.StoppedAt).Abs() > o.silence {
 		r.Findings = append(r.Findings, last.LastStop(r.Rebuilt))
 	}

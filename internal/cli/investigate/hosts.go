@@ -67,7 +67,7 @@ and three cannot hide one. The states are:
   ahead     its last time lies in the future, and so shows nothing; flagged as silent
   retired   a registrar or the authority has retired it, and it has sealed no later epoch
   revoked   the authority has revoked it
-  replaced  it has a later life
+  replaced  it has a later life that is neither retired nor expired
   purged    the authority has revoked it, and had the servers drop its end
   expired   it was revoked, and all of it has been cut after the retention
 
@@ -252,7 +252,7 @@ func classify(heads []rebuild.Head, earliest, latest time.Time) []listedLife {
 			l.State, l.Silent = "expired", false
 		case !head.Retired.IsZero():
 			l.State, l.Silent = "retired", false
-		case i+1 < len(heads) && heads[i+1].Host == head.Host:
+		case isReplaced(head, heads[i+1:]):
 			l.State, l.Silent = "replaced", false
 		case head.Revoked:
 			l.State, l.Silent = "revoked", false
@@ -266,6 +266,19 @@ func classify(heads []rebuild.Head, earliest, latest time.Time) []listedLife {
 		lives = append(lives, l)
 	}
 	return lives
+}
+
+// isReplaced is given the heads after one. A life that has ended replaces none, or a registrar's thief could hide a host behind it.
+func isReplaced(head rebuild.Head, after []rebuild.Head) bool {
+	for _, later := range after {
+		if later.Host != head.Host {
+			break
+		}
+		if later.Retired.IsZero() && !later.Expired {
+			return true
+		}
+	}
+	return false
 }
 
 func writeLives(w io.Writer, lives []listedLife) error {

@@ -119,7 +119,7 @@ func (h *hostResult) noteLastStop(report *rebuild.Report, o *order) {
 	if o.Since.IsZero() || !o.Until.IsZero() || isFindingAlready || len(report.Lives) == 0 {
 		return
 	}
-	last := report.Lives[len(report.Lives)-1]
+	last := report.CurrentLife()
 	if last.Stopped && report.Rebuilt.Sub(last.StoppedAt).Abs() > longestSilence {
 		h.BlindSpots = append(h.BlindSpots, spotOf(last.LastStop(report.Rebuilt), report))
 	}

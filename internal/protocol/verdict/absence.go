@@ -198,6 +198,17 @@ func (f *Fold) describeEnrollment(summary *Life, e *trust.Enrollment) {
 	}
 }
 
+// CurrentLife returns the last life that is neither retired nor cut whole, or else the last. The report must have one.
+func (r *Report) CurrentLife() Life {
+	for _, life := range slices.Backward(r.Lives) {
+		isCutWhole := func(cut CutOrder) bool { return cut.Life == life.Life && cut.Epoch == 0 }
+		if life.Retirement == nil && !slices.ContainsFunc(r.Cuts, isCutWhole) {
+			return life
+		}
+	}
+	return r.Lives[len(r.Lives)-1]
+}
+
 // History says in sentences who has begun and ended l, where that was not just the authority's enrollment.
 func (l Life) History() (sentences []string) {
 	if l.Registrar != "" {
