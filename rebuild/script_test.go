@@ -38,6 +38,7 @@ type script struct {
 
 	hidden map[chain.Position]bool
 	silent disperse.Set
+	behind disperse.Set // they answer, and are catching up
 	later  time.Duration
 	// horizon is the last position that the statements name. If it is zero, that is the end of the last epoch.
 	horizon chain.Position
@@ -180,7 +181,7 @@ func (s *script) signedEpochs() (signedEpochs []*proof.SignedEpoch) {
 	}
 	for _, c := range cases {
 		c.Try(0, true)
-		if d := c.Close(&proof.Answers{Fetched: up, Usable: up, Ready: up, LastIndex: chain.MaxEpochBatches}); len(d.Branches) > 0 {
+		if d := c.Close(&proof.Answers{Fetched: up, Usable: up, Ready: up &^ s.behind, LastIndex: chain.MaxEpochBatches}); len(d.Branches) > 0 {
 			signedEpochs = append(signedEpochs, d)
 		}
 	}

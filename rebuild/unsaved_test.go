@@ -223,3 +223,14 @@ func TestAHostThatFillsItsFirstEpochDuringARebuildIsOpen(t *testing.T) {
 	servers.arrivesAtFetch = map[chain.Position]disperse.Set{at(2, 1): disperse.Everyone}
 	servers.ask(t, chain.Whole, false).is(t, "open; valid 1-6; open-end 7").sameOffline(t, s.World.Cluster)
 }
+
+// The host is frozen, or dead, with its last epoch on three servers. A fourth has a new disk, and may have held that too.
+func TestAnUnsavedTailIsAwaitedOnlyWhileAServerCatchesUp(t *testing.T) {
+	s := host(t).dated(chain.Turn).epoch(chain.More)
+	s.epochs[1].lacking = disperse.Everyone.Without(0).Without(1).Without(2)
+	s.horizon = at(1, 2)
+	s.behind = s.behind.With(9)
+	s.run(t, chain.Whole, nil).is(t, "incomplete; valid 1-6; unavailable 7-12")
+	s.behind = 0
+	s.run(t, chain.Whole, nil).is(t, "open; valid 1-6; open-end 7")
+}

@@ -1,14 +1,6 @@
 # A crashed life that is revoked by its key keeps later windows open
 
-Open. It is fixed for the windows after the last change of the cluster file.
-
-**Kind.** A verdict can mislead, or say less than it could.
-
-**Effect.** A crashed life that was revoked by its key keeps `open` the windows before the last change of the cluster file.
-
-**Breaks.** 21.
-
-**Shown by.** `TestALaterClusterFileDoesNotOpenAWindowAfterTheRevocationOfAKey`.
+Fixed. A key that an earlier release has revoked still has no version, and `registrar retire` or `revoke host` closes its later windows.
 
 **Found by** a tester of the operator's tools.
 
@@ -18,9 +10,9 @@ Open. It is fixed for the windows after the last change of the cluster file.
 
 **Fix.** In both verifiers, the key counts as revoked from the version of the cluster file at hand, which is known to list it.
 
-**What is open.** Each later change of the file moves that version on, and the windows before the change are `open` again. The file does not say since when it has listed a key, and the servers keep no earlier files.
-A version beside each key would mend that, but changes the format of the cluster file, and was not built. Use `revoke host` while the file has room for it.
+**The second fix.** Each later change of the file moved that version on, and opened the windows before the change again. `revoke key` now also adds an order that stops nothing, and is named after the key.
+That gives the key a version with no change of the format.
 
 **Cost.** The verdict's rules in evidence change.
 
-**Tests.** `TestACrashedLifeEndsWhereTheServersHadTheRevocationOfItsKey` in `rebuild`. `TestALaterClusterFileDoesNotOpenAWindowAfterTheRevocationOfAKey` is expected to fail.
+**Tests.** `TestACrashedLifeEndsWhereTheServersHadTheRevocationOfItsKey` in `rebuild`. `TestALaterClusterFileDoesNotOpenAWindowAfterTheRevocationOfAKey` too.

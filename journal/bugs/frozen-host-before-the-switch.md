@@ -1,0 +1,21 @@
+# Before the switch to agreement, a frozen host can count stale receipts
+
+Open. Only a cluster of release e74b3cf8 has it, and only until `switch-to-agreement`.
+
+**Kind.** Saved entries can be lost.
+
+**Effect.** Until a cluster has switched to agreement, a host that is frozen with its clocks in the middle of a save can count a receipt whose disk was replaced meanwhile. With three liars, that entry is lost.
+
+**Breaks.** 2, 6.
+
+**Shown by.** `TestAFrozenHostsUnmarkedReceiptsDoNotOutliveTheirDisks`.
+
+**Cause.** Without agreement a server signs as soon as it has stored a batch. Four honest servers sign, the network keeps repair from spreading the batch, and one of the four disks is replaced.
+All servers are whole again, with the batch on three. The host thaws, and three liars give it the other receipts. [The first entry](frozen-host-counts-stale-receipts.md) shows that no rule for the host can tell.
+
+**Why it stays.** The fix is that a server signs only for what seven have stored (R41), which takes the echoes that come with agreement. While a cluster may still have servers of the old release, waiting for those would stop all writes.
+Once all ten are upgraded, nothing stands in the way of the switch but the relays, hosts and investigators. To apply R41 to unmarked epochs in that interval was not built.
+
+**What to do.** Switch soon, and until then replace no disk while a host is suspended.
+
+**The test** plays only the servers' side.
