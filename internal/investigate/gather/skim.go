@@ -2,6 +2,7 @@ package gather
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -26,38 +27,43 @@ func (p *page) agreedSpan(epoch uint32) *chain.Span {
 }
 
 // findOrdinary returns the spans of a page's epochs that can be skimmed, up to a last epoch.
+func (l *lifeReader) findOrdinary(ctx context.Context, p *page, last uint32) map[uint32]*chain.Span {
+	beyond, _ := slices.BinarySearch(p.listed, last+1)
+	epochs := p.listed[:beyond]
+	l.awaitAgreement(ctx, p, epochs)
+	ordinary := map[uint32]*chain.Span{}
+	for _, epoch := range epochs {
+		span := p.agreedSpan(epoch)
+		if span != nil && proof.IsOrdinary(span, l.job.Window) {
+			ordinary[epoch] = span
+		}
+	}
+	return ordinary
+}
+
+// awaitAgreement returns once seven servers have listed each of some epochs alike, or are unlikely to.
 //
 // The page was made as soon as any seven had answered, and three of those may have lied. So
 // if some epoch is not agreed on, the other servers get a moment to answer too.
-func (l *lifeReader) findOrdinary(ctx context.Context, p *page, last uint32) map[uint32]*chain.Span {
+func (l *lifeReader) awaitAgreement(ctx context.Context, p *page, epochs []uint32) {
 	timeUp := time.NewTimer(l.gatherer.grace() + 2*p.took)
 	defer timeUp.Stop()
-	ordinary := map[uint32]*chain.Span{}
 	for {
 		changed := p.changed.next()
 		_, pending := p.snapshot()
-		allAgreed := true
-		for _, epoch := range p.listed {
-			if epoch > last || ordinary[epoch] != nil {
-				continue
-			}
-			span := p.agreedSpan(epoch)
-			if span == nil {
-				allAgreed = false
-			} else if proof.IsOrdinary(span, l.job.Window) {
-				ordinary[epoch] = span
-			}
+		for len(epochs) > 0 && p.agreedSpan(epochs[0]) != nil {
+			epochs = epochs[1:]
 		}
-		if allAgreed || pending == 0 {
-			return ordinary
+		if len(epochs) == 0 || pending == 0 {
+			return
 		}
 		p.askReserve()
 		select {
 		case <-changed:
 		case <-timeUp.C:
-			return ordinary
+			return
 		case <-ctx.Done():
-			return ordinary
+			return
 		}
 	}
 }

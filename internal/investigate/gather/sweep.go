@@ -28,6 +28,7 @@ type task struct {
 	page    *page
 	numbers []uint32
 	weight  int64
+	early   *task // the same epochs in a head start, or nil
 
 	done chan struct{} // closed once the rest is set
 	result
@@ -38,6 +39,7 @@ type task struct {
 type sweep struct {
 	reader    *lifeReader
 	lastIndex uint32
+	headStart *headStart
 
 	tasks     chan *task
 	room      *semaphore.Weighted // for the weights of the tasks that are planned
@@ -46,6 +48,12 @@ type sweep struct {
 }
 
 func (l *lifeReader) sweep(ctx context.Context, epochs chain.Range, lastIndex uint32, each func(item) error) error {
+	return l.sweepAfter(ctx, nil, epochs, lastIndex, each)
+}
+
+// sweepAfter is a sweep that takes what it can of a head start, and drops the rest.
+func (l *lifeReader) sweepAfter(ctx context.Context, h *headStart, epochs chain.Range, lastIndex uint32, each func(item) error) error {
+	defer h.drop()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	firstPage, err := l.listAndAwaitMemory(ctx, epochs)
@@ -57,6 +65,7 @@ func (l *lifeReader) sweep(ctx context.Context, epochs chain.Range, lastIndex ui
 	s := &sweep{
 		reader:    l,
 		lastIndex: lastIndex,
+		headStart: h,
 		tasks:     make(chan *task, tasksAhead),
 		room:      semaphore.NewWeighted(roomSize),
 		roomSize:  roomSize,
@@ -135,11 +144,12 @@ func (s *sweep) plan(ctx context.Context, epochs chain.Range, firstPage *page) e
 			p.ordinary = s.reader.findOrdinary(ctx, p, epochs.Last-1)
 		}
 		for numbers := p.listed; len(numbers) > 0; {
-			t := s.reader.nextTask(p, numbers)
+			t := s.headStart.nextTask(s.reader, p, numbers)
 			numbers = numbers[len(t.numbers):]
 			if err := s.room.Acquire(ctx, min(t.weight, s.roomSize)); err != nil {
 				return err
 			}
+			s.headStart.handOver(t)
 			s.tasks <- t
 			go s.workAhead(ctx, t)
 		}
@@ -206,6 +216,9 @@ func (l *lifeReader) answerSize(x extent) int64 {
 // workAhead does what it can of a task within the job's own share of the memory.
 func (s *sweep) workAhead(ctx context.Context, t *task) {
 	defer close(t.done)
+	if t.early != nil && s.takeEarlyReading(ctx, t) {
+		return
+	}
 	account := s.reader.account
 	if account.stretch(memoryFor(t.weight) - account.share) {
 		t.result, t.err = s.runChunk(ctx, t.page, t.numbers, account.share)
