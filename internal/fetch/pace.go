@@ -79,6 +79,17 @@ func (f *Fetcher) keepingUp(now time.Time) disperse.Set {
 	return keepingUp
 }
 
+// isLinkIdle reports whether no server has sent much of late. A question that has stalled
+// meanwhile was not crowded out, so fewer at a time would do no better. The mutex is held.
+func (f *Fetcher) isLinkIdle() bool {
+	for i := range f.servers {
+		if time.Since(f.servers[i].heardAt) < f.config.Patience/2 {
+			return false
+		}
+	}
+	return true
+}
+
 // watch waits until a question's answer is over, or is too slow, or nobody waits for it.
 func (f *Fetcher) watch(q *question, answered <-chan error) (isOver bool, err error) {
 	patience := f.config.Patience

@@ -77,7 +77,10 @@ func (f *Fetcher) open(server int, l *lane, calls []*call) {
 		f.run(q, func() {
 			took := time.Since(q.began)
 			f.servers[server].noteWholeAnswer(q.bytes(), took)
-			l.resize(took, f.config.Patience)
+			hasStalled := took >= f.config.Patience && q.bytes() < leastProgress
+			if !hasStalled || !f.isLinkIdle() {
+				l.resize(took, f.config.Patience)
+			}
 			l.count(q, -1)
 			f.dispatch(server)
 		})

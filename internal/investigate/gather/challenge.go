@@ -66,6 +66,11 @@ func (c *challenger) run(ctx context.Context, a *answer) {
 	var err error
 	tryAgain(ctx, func() bool {
 		err = c.showLastEpochs(ctx, statement)
+		if errors.Is(err, fetch.ErrSlow) {
+			// The server may be doubted now, and then nobody need wait for the next tries.
+			c.health.waste(server, began)
+			c.statements.changed.fire()
+		}
 		return fetch.MayPass(err) && !errors.Is(err, errNotShown)
 	})
 	if err != nil {

@@ -50,8 +50,8 @@ func (l *lifeReader) chooseStatements(ctx context.Context, statements *statement
 }
 
 // checkExistence returns the servers that name a life which may be their invention, and
-// that cannot back their statements. Those are all caught or doubted, so it is safe to
-// do without them (see quorum.WhomToDoubt).
+// that cannot back their statements. It is safe to do without those: see quorum.WhomToDoubt
+// and isWaitHopeless.
 //
 // Liars choose how long their challenge takes. Honest statements are usually still on
 // their way, and once seven deny the life, its challenge no longer matters. So
@@ -62,7 +62,10 @@ func (l *lifeReader) checkExistence(ctx context.Context, statements *statementWa
 	if !v.mustLook(holders) || quorum.Believed(holders&^l.health.caughtServers()) {
 		return v, 0, nil
 	}
-	if holders&^l.health.doubted() == 0 {
+	isWorthWaiting := func(v *view) bool {
+		return holders&^statements.notWorthWaitingFor(holders|disperse.Everyone&^v.spoke) != 0
+	}
+	if !isWorthWaiting(&v) {
 		return v, holders, nil
 	}
 	for server := range holders.All() {
@@ -76,6 +79,9 @@ func (l *lifeReader) checkExistence(ctx context.Context, statements *statementWa
 			latest := statements.view(setAside)
 			if !latest.mustLook(latest.holders(number)) {
 				return latest, 0, nil
+			}
+			if !isWorthWaiting(&latest) {
+				return latest, holders, nil
 			}
 			select {
 			case <-v.answers[server].challengeEnded:

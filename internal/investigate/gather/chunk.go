@@ -24,6 +24,7 @@ type chunk struct {
 	limit           int64  // how far it may fill the job's account
 	slice           *slice // nil unless it is about a part of one epoch
 	checkpointsOnly bool   // see skim
+	isApart         bool   // see sweep.passOneByOne
 
 	prover     proof.Prover
 	proverSize int64           // what the prover has taken from the account
@@ -37,6 +38,7 @@ type chunk struct {
 
 	misleading disperse.Set // did what fewer than four others did, and it was wrong
 	anySigned  bool
+	wasTooSlow bool // an answer about several epochs has run out of time
 }
 
 // A pendingEpoch is an assembly, and how far each server has got with it.
@@ -55,9 +57,10 @@ type pendingEpoch struct {
 
 // A result is the epochs that a chunk has settled, which are the first few or all.
 type result struct {
-	epochs []*proof.SignedEpoch
-	lease  *lease
-	sliced bool
+	epochs     []*proof.SignedEpoch
+	lease      *lease
+	sliced     bool
+	wasTooSlow bool // so the other epochs are better asked for one by one
 
 	// If there are no epochs, these say why the first epoch was given up.
 	noRoom  bool
@@ -91,6 +94,7 @@ func (c *chunk) run(ctx context.Context, numbers []uint32) (result, error) {
 	err := c.gather(ctx)
 	c.finish()
 	r := result{lease: &lease{account: l.account, size: c.proverSize, arena: c.prover.Arena, users: 1}}
+	r.wasTooSlow = c.wasTooSlow
 	if err != nil {
 		r.lease.release()
 		return result{}, err
@@ -104,9 +108,10 @@ func (c *chunk) run(ctx context.Context, numbers []uint32) (result, error) {
 	if len(r.epochs) == 0 {
 		r.lease.release()
 		return result{
-			noRoom:  first.OutOfRoom || first.unfinished == 0,
-			tooLong: first.tooLong & first.unfinished,
-			reached: first.Reached,
+			wasTooSlow: c.wasTooSlow,
+			noRoom:     first.OutOfRoom || first.unfinished == 0,
+			tooLong:    first.tooLong & first.unfinished,
+			reached:    first.Reached,
 		}, nil
 	}
 	return r, nil
@@ -217,6 +222,7 @@ func (c *chunk) ask(ctx context.Context, server int, epochs []*pendingEpoch) {
 		epochs:   epochs,
 		question: question,
 		expected: int(expected),
+		isAlone:  c.isApart,
 		began:    time.Now(),
 		account:  l.account,
 		limit:    c.limit,
@@ -303,6 +309,9 @@ func (c *chunk) noteEnd(f *delivery, e *pendingEpoch) {
 		return
 	}
 	e.unfinished |= server
+	if errors.Is(f.err, fetch.ErrSlow) {
+		c.wasTooSlow = true
+	}
 	if quorum.Believed(e.unfinished) {
 		c.giveUp(e) // the others will do no better
 	}
@@ -329,8 +338,7 @@ func (c *chunk) review(ctx context.Context) (done bool) {
 	// A server that has failed to give a statement is down, and could not count among
 	// the seven anyway. Like a doubted one, it is asked only for shares that are missing.
 	v := c.reader.statements.view(0)
-	down := disperse.Everyone &^ v.spoke &^ v.pending
-	doubted := c.reader.health.doubted() | down
+	doubted := c.reader.health.doubted() | v.down()
 	// To wait for the listing of one that is out of time, and only then for its share, would be to wait twice.
 	pending &^= c.reader.statements.outOfTime()
 	var asks [disperse.Servers][]*pendingEpoch
@@ -349,6 +357,7 @@ func (c *chunk) review(ctx context.Context) (done bool) {
 		e.Try(suspects|suspectsOfRun, false)
 		suspects |= e.Wrong
 		answers := c.answersOn(e, &got, doubted)
+		answers.Doubted |= c.reader.statements.notWorthWaitingFor(disperse.Everyone &^ e.Heard(answers))
 		wanted := e.Wanted(answers) &^ c.slice.barredServers()
 		ask := wanted &^ e.asked &^ pending
 		wait := wanted & (e.inFlight | pending)

@@ -32,6 +32,17 @@ func (v *view) holders(life uint32) (holders disperse.Set) {
 	return holders
 }
 
+// overreaching returns the servers whose last life too few others name. They may be honest, but are better asked last.
+func (v *view) overreaching() (servers disperse.Set) {
+	for server := range v.spoke.All() {
+		lives := v.answers[server].statement.Lives
+		if len(lives) > 0 && !quorum.Believed(v.holders(lives[len(lives)-1].Life)) {
+			servers = servers.With(server)
+		}
+	}
+	return servers
+}
+
 // nextLife returns the lowest life after the given one that must be looked at, or 0.
 func (v *view) nextLife(after uint32) (next uint32) {
 	if after == math.MaxUint32 {

@@ -23,7 +23,8 @@ type delivery struct {
 	server      int
 	epochs      []*pendingEpoch
 	question    *wire.Fetch
-	expected    int // bytes
+	expected    int  // bytes
+	isAlone     bool // it shares its question with no other
 	began       time.Time
 	timeAllowed time.Duration // zero unless its server is hurried
 	taken       bool          // by the chunk
@@ -70,6 +71,7 @@ func (f *delivery) run(ctx context.Context, l *lifeReader, p *page, hedge *fetch
 		}
 		request := l.asker.request(f.server, &question, f.receive)
 		request.Size = f.expected
+		request.IsAlone = f.isAlone
 		wasOutOfTime := l.statements.outOfTime().Has(f.server)
 		tryBegan := time.Now()
 		f.err = hedge.Ask(ctx, request)

@@ -97,12 +97,12 @@ func (l *lifeReader) makePage(ctx context.Context, epochs chain.Range, width int
 	for {
 		changed := p.changed.next()
 		got, pending := p.snapshot()
-		doubted := l.health.doubted()
 		p.epochs = chain.Range{First: epochs.First, Last: got.end(epochs, l.health.caughtServers())}
 		p.turnout = got.turnout(p.epochs.Last)
 		sevenHeard := p.turnout.ShowsAllSaved()
 		// Doubt is safe as long as everyone else is heard out: see quorum.WhomToDoubt.
-		onlyDoubtedLeft := pending&^doubted == 0 && got.brokenOff(epochs.First, p.epochs.Last)&^doubted == 0
+		awaited := pending | got.brokenOff(epochs.First, p.epochs.Last)
+		onlyDoubtedLeft := awaited&^l.statements.notWorthWaitingFor(got.shortOf(p.epochs.Last)) == 0
 
 		complete := pending == 0 || p.turnout.ProvesAbsence()
 		doWithoutReady := sevenHeard && waitedForReady
@@ -196,6 +196,16 @@ func (got *listings) times(epoch uint32) (took []time.Duration) {
 func (got *listings) brokenOff(first, last uint32) (servers disperse.Set) {
 	for server, l := range got {
 		if l.covers(first) && !l.covers(last) {
+			servers = servers.With(server)
+		}
+	}
+	return servers
+}
+
+// shortOf returns the servers whose listings do not get as far as an epoch, or have not come.
+func (got *listings) shortOf(epoch uint32) (servers disperse.Set) {
+	for server, l := range got {
+		if !l.covers(epoch) {
 			servers = servers.With(server)
 		}
 	}

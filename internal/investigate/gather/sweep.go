@@ -2,6 +2,7 @@ package gather
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -40,6 +41,7 @@ type sweep struct {
 	reader    *lifeReader
 	lastIndex uint32
 	headStart *headStart
+	isApart   bool // see passOneByOne
 
 	tasks     chan *task
 	room      *semaphore.Weighted // for the weights of the tasks that are planned
@@ -232,7 +234,7 @@ func (s *sweep) runChunk(ctx context.Context, p *page, numbers []uint32, limit i
 			return r, err
 		}
 	}
-	c := &chunk{reader: s.reader, page: p, lastIndex: s.lastIndex, limit: limit}
+	c := &chunk{reader: s.reader, page: p, lastIndex: s.lastIndex, limit: limit, isApart: s.isApart}
 	r, err := c.run(ctx, numbers)
 	var entries, bytes int
 	for _, e := range r.epochs {
@@ -260,9 +262,13 @@ func (s *sweep) pass(ctx context.Context, t *task, each func(item) error) error 
 		return err
 	}
 	rest := t.numbers[len(t.epochs):]
+	wasTooSlow := t.wasTooSlow
 	t.lease.release()
 	t.result = result{}
 
+	if wasTooSlow {
+		return s.passOneByOne(ctx, t.page, rest, each)
+	}
 	for len(rest) > 0 {
 		r, err := s.workNow(ctx, t.page, rest)
 		if err != nil {
@@ -276,6 +282,36 @@ func (s *sweep) pass(ctx context.Context, t *task, each func(item) error) error 
 		rest = rest[len(r.epochs):]
 	}
 	s.reader.account.repayIfPossible()
+	return nil
+}
+
+// passOneByOne is for epochs that a server could not answer about together. A thief may have made any
+// of them slow, so each gets a question and a full try of its own. A few of those run side by side.
+func (s *sweep) passOneByOne(ctx context.Context, p *page, numbers []uint32, each func(item) error) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	apart := &sweep{reader: s.reader, lastIndex: s.lastIndex, isApart: true}
+	for group := range slices.Chunk(numbers, slowEpochsAtOnce) {
+		var tasks []*task
+		for i := range group {
+			t := s.reader.nextTask(p, group[i:i+1])
+			tasks = append(tasks, t)
+			go apart.workAhead(ctx, t)
+		}
+		for _, t := range tasks {
+			<-t.done
+			if err == nil {
+				err = apart.pass(ctx, t, each)
+			}
+			if err != nil {
+				cancel()
+			}
+			t.lease.release()
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -172,6 +172,7 @@ func TestSlowLiarsCannotHoldUpARebuildOverManyUnsavedEpochs(t *testing.T) {
 		return honest(c)
 	}
 	took := newBacklog(20, chain.More).timeOverUnsaved(t, liar)
+	t.Log(took)
 	knownbug.Expect(t, "slow liars are heard out for each unsaved epoch", func(t testing.TB) {
 		if took > time.Minute {
 			t.Errorf("the rebuild took %v", took)

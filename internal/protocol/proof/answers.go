@@ -52,8 +52,8 @@ func (answers *Answers) denied(checkpoint chain.Hash, index uint32) disperse.Set
 	return answers.Ready & answers.exhausted(checkpoint, index)
 }
 
-// heard returns the servers that can hold nothing that the assembly does not know of.
-func (a *Assembly) heard(answers *Answers) disperse.Set {
+// Heard returns the servers that can hold nothing that the assembly does not know of.
+func (a *Assembly) Heard(answers *Answers) disperse.Set {
 	heard := answers.Fetched
 	for server, outline := range answers.Outlines {
 		if outline != nil && a.Explains(outline) {
@@ -119,7 +119,7 @@ func (a *Assembly) shownSpan(server int, span *chain.Span) bool {
 // that is missing, since it may be honest, and one of only four holders.
 func (a *Assembly) Wanted(answers *Answers) disperse.Set {
 	var wanted disperse.Set
-	heard := a.heard(answers)
+	heard := a.Heard(answers)
 	if !quorum.HeardEnough((heard & answers.Usable).Len()) {
 		wanted = disperse.Everyone &^ heard &^ answers.Doubted
 	}

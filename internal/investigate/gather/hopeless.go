@@ -1,0 +1,34 @@
+package gather
+
+import (
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+)
+
+// This file ends the wait for seven answers once they are out of reach.
+//
+// With three servers down, it takes all three liars to make up the seven. Once one of them has had its time
+// and failed, the result is incomplete whatever the other two say. Each would otherwise be heard out
+// in turn, for a statement, for a listing, for an epoch that it has boasted of, and for an invented life.
+
+// isWaitHopeless reports whether a step may go on without the servers that are unheard in it.
+// Those in spent have had their time, and would not be waited for in any case.
+//
+// Nothing is lost by that. Seven answers would take one from a server that is down or spent. And no more
+// than three are left out beside those that are down, so of four holders that are up, one has been heard.
+// The others are then asked for each share that is missing, like any doubted server.
+func isWaitHopeless(unheard, down, spent disperse.Set) bool {
+	withinReach := disperse.Everyone &^ down &^ (spent & unheard)
+	hasHadItsTime := spent&(unheard|down) != 0
+	return hasHadItsTime && !quorum.HeardEnough(withinReach.Len()) && quorum.MayDoWithout(unheard&^down)
+}
+
+// notWorthWaitingFor returns the doubted servers, and all that are unheard in a step if to wait for them is hopeless.
+func (w *statementWatcher) notWorthWaitingFor(unheard disperse.Set) disperse.Set {
+	v := w.view(0)
+	doubted := w.health.doubted()
+	if isWaitHopeless(unheard, v.down(), doubted|w.tooSlowToSpeak()) {
+		return doubted | unheard
+	}
+	return doubted
+}
