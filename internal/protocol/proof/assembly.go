@@ -19,9 +19,8 @@ type Assembly struct {
 	epoch    uint32
 	indexes  chain.Range // of the batches that it is about
 	branches []*openBranch
-	byIndex  []*candidate         // each is the first of a list of rivals
-	runs     map[uint32]parsedRun // by first index
-	hasNews  bool                 // headers or checkpoints came since the last try
+	byIndex  []*candidate // each is the first of a list of rivals
+	hasNews  bool         // headers or checkpoints came since the last try
 
 	checkpoints, headers [disperse.Servers]int // how many each server has offered
 	checkpointForgers    disperse.Set          // offered a bad checkpoint
@@ -156,9 +155,6 @@ func (a *Assembly) AddJunk(server int) {
 
 // AddRun takes a run of a server's shares, which must last until the assembly is closed.
 func (a *Assembly) AddRun(server int, run []byte) {
-	if a.addRepeat(server, run) {
-		return
-	}
 	bench := takeWorkbench()
 	defer bench.leave()
 	shares, err := chain.ParseRunWith(bench.shares, run, a.fingerprint)
@@ -177,10 +173,7 @@ func (a *Assembly) AddRun(server int, run []byte) {
 	}
 
 	firstIndex := shares[0].Index
-	sharesInRun := len(shares)
-	if a.indexes != chain.Everything {
-		shares = slices.DeleteFunc(shares, func(s chain.Share) bool { return !a.indexes.Has(s.Index) })
-	}
+	shares = slices.DeleteFunc(shares, func(s chain.Share) bool { return !a.indexes.Has(s.Index) })
 	if len(shares) == 0 || a.OutOfRoom {
 		return
 	}
@@ -199,7 +192,9 @@ func (a *Assembly) AddRun(server int, run []byte) {
 		}
 		a.byIndex = append(a.byIndex, make([]*candidate, newIndexes)...)
 	}
-	a.addShares(server, run, shares, sharesInRun)
+	for i := range shares {
+		a.addShare(server, &shares[i])
+	}
 	a.hasNews = true
 }
 
@@ -223,8 +218,8 @@ func (a *Assembly) fingerprint(h *chain.Header) chain.Hash {
 	return h.Sum()
 }
 
-// addShare adds a share to the candidate with its header, which may be a new one. It returns nil if it does not take the share.
-func (a *Assembly) addShare(server int, share *chain.Share) *candidate {
+// addShare adds a share to the candidate with its header, which may be a new one.
+func (a *Assembly) addShare(server int, share *chain.Share) {
 	rivalsOffered := 0 // by this server, at this index
 	c := a.byIndex[share.Index]
 	for c != nil && c.Fingerprint != share.Fingerprint {
@@ -238,10 +233,10 @@ func (a *Assembly) addShare(server int, share *chain.Share) *candidate {
 	case c == nil && rivalsOffered >= MaxOffersAtPosition:
 		a.Excess = a.Excess.With(server)
 		a.Liars = a.Liars.With(server)
-		return nil
+		return
 	case c == nil:
 		if !a.takeRoom(candidateSize) {
-			return nil
+			return
 		}
 		c = &a.prover.Arena.candidates.take(1)[0]
 		c.SignedHeader = share.SignedHeader
@@ -249,14 +244,13 @@ func (a *Assembly) addShare(server int, share *chain.Share) *candidate {
 		a.byIndex[share.Index] = c
 	case c.offered.Has(server):
 		a.Liars = a.Liars.With(server)
-		return nil
+		return
 	case !c.isSigned() && !c.hasSignature(share.Signature):
 		// A liar that answers first must not bury a true header under a false signature.
 		c.otherSignatures = append(c.otherSignatures, share.Signature)
 	}
 	c.shares[server] = share.Data
 	c.offered = c.offered.With(server)
-	return c
 }
 
 func (c *candidate) hasSignature(signature trust.Signature) bool {
