@@ -84,6 +84,9 @@ func (c *Conditions) mustRebuild() bool { return !c.Overrun && servers-c.Hostile
 // canTestify reports whether seven servers are sure to give a statement.
 func (c *Conditions) canTestify() bool { return !c.Overrun && servers-c.Hostile-c.Down >= quorum }
 
+// Up to mostHostsAlone are each rebuilt as by a command of their own. More are rebuilt as by rebuild --all, whose waits overlap.
+const mostHostsAlone = 256
+
 type checker struct {
 	Conditions
 	Rebuild Rebuilder
@@ -109,6 +112,9 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		return nil
 	})
 	if err == nil && c.Rebuild != nil {
+		if config.Parallel <= 0 && len(hosts) > mostHostsAlone && config.AsRound != nil {
+			config.Parallel = config.AsRound(len(hosts))
+		}
 		if config.Parallel <= 0 {
 			config.Parallel = min(2*runtime.GOMAXPROCS(0), 64)
 		}

@@ -29,6 +29,8 @@ type Config struct {
 	// Conditions is asked once the records have told the workload.
 	Conditions func(*workload.Workload) (Conditions, error)
 	Parallel   int // hosts that are rebuilt at once; 0 chooses by the cores
+	// AsRound, unless it is nil, readies the rebuilders for many hosts, and returns how many to rebuild at once.
+	AsRound func(hosts int) int
 }
 
 func (config Config) keys() keys {

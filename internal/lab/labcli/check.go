@@ -9,10 +9,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
 	"github.com/shardwitness/shardwitness/internal/lab/check"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/record"
 	"github.com/shardwitness/shardwitness/internal/lab/workload"
+	"github.com/shardwitness/shardwitness/internal/tune/process"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -29,7 +31,7 @@ unless flags say otherwise.`,
 	}
 	var config check.Config
 	flags, records, conditions := cmd.Flags(), recordFlag(cmd), conditionFlags(cmd)
-	flags.IntVar(&config.Parallel, "parallel", 0, "hosts to rebuild at once (default: by the cores)")
+	flags.IntVar(&config.Parallel, "parallel", 0, "hosts to rebuild at once (default: by the cores, or as rebuild --all does if there are over 256)")
 	// The rebuilt entries can then be looked at. It is off because they take as much disk as the load wrote. Turn it
 	// on to study a violation. The gain was not measured. No journal entry is about this switch; the nearest is
 	// journal/lab.md.
@@ -49,6 +51,11 @@ unless flags say otherwise.`,
 			return err
 		}
 		defer investigator.Close()
+		config.AsRound = func(hosts int) int {
+			process.ShapeRebuildHeap()
+			investigator.Among = min(hosts, fleet.UsualJobs)
+			return investigator.Among
+		}
 		if !*skip {
 			config.Rebuild = investigator.Rebuild
 			config.Windows = investigator.Rebuild
