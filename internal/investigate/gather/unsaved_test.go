@@ -1,6 +1,7 @@
 package gather
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -172,7 +173,6 @@ func TestSlowLiarsCannotHoldUpARebuildOverManyUnsavedEpochs(t *testing.T) {
 		return honest(c)
 	}
 	took := newBacklog(20, chain.More).timeOverUnsaved(t, liar)
-	t.Log(took)
 	knownbug.Expect(t, "slow liars are heard out for each unsaved epoch", func(t testing.TB) {
 		if took > time.Minute {
 			t.Errorf("the rebuild took %v", took)
@@ -235,4 +235,37 @@ func TestAHolderIsNotBlamedForAQuestionThatWasNotRepeated(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Each epoch is owed a full try, and a server runs four reads at once. The liars get no more than that takes.
+func TestUnsavedEpochsAreAskedForFourAtATime(t *testing.T) {
+	t.Parallel()
+	took := newBacklog(1+chain.MaxUnsavedEpochs, chain.More).timeOverUnsaved(t, onShares(silent, honest))
+	if took > (2+chain.MaxUnsavedEpochs/4)*patience {
+		t.Errorf("the rebuild took %v", took)
+	}
+}
+
+// The fourth holder runs four reads at once, and chokes on all epochs but one, wherever that lies.
+func TestEpochsThatChokeAHolderDoNotTakeAllItsPlaces(t *testing.T) {
+	t.Parallel()
+	s := newStream(11)
+	for good := range uint32(len(s.epochs)) {
+		places := sync.OnceValue(func() chan struct{} { return make(chan struct{}, 4) })
+		holder := func(c *call) error {
+			select {
+			case places() <- struct{}{}:
+				defer func() { <-places() }()
+			case <-c.Done():
+				return c.Err()
+			}
+			if c.question.(*wire.Fetch).Epochs != chain.Only(good+1) {
+				return silent(c)
+			}
+			return after(justInTime, honest)(c)
+		}
+		if r := s.rebuild(t, group{3, honest}, group{1, onShares(holder, honest)}, group{6, empty}); r.entries != 1 {
+			t.Errorf("%d entries, and epoch %d has one", r.entries, good+1)
+		}
+	}
 }
