@@ -69,7 +69,6 @@ func (c *challenger) run(ctx context.Context, a *answer) {
 		if errors.Is(err, fetch.ErrSlow) {
 			// The server may be doubted now, and then nobody need wait for the next tries.
 			c.health.waste(server, began)
-			c.statements.changed.fire()
 		}
 		return fetch.MayPass(err) && !errors.Is(err, errNotShown)
 	})

@@ -62,12 +62,11 @@ func (l *lifeReader) checkExistence(ctx context.Context, statements *statementWa
 	if !v.mustLook(holders) || quorum.Believed(holders&^l.health.caughtServers()) {
 		return v, 0, nil
 	}
-	isWorthWaiting := func(v *view) bool {
-		return holders&^statements.notWorthWaitingFor(holders|disperse.Everyone&^v.spoke) != 0
-	}
-	if !isWorthWaiting(&v) {
+	if holders&^l.health.doubted() == 0 {
 		return v, holders, nil
 	}
+	look := time.NewTicker(l.gatherer.patience / looksInPatience)
+	defer look.Stop()
 	for server := range holders.All() {
 		l.challenger.challenge(v.answers[server]) // all at once
 	}
@@ -80,13 +79,15 @@ func (l *lifeReader) checkExistence(ctx context.Context, statements *statementWa
 			if !latest.mustLook(latest.holders(number)) {
 				return latest, 0, nil
 			}
-			if !isWorthWaiting(&latest) {
-				return latest, holders, nil
-			}
 			select {
 			case <-v.answers[server].challengeEnded:
 				ended = true
 			case <-changed:
+			case <-look.C:
+				isWorthWaiting := !statements.notWorthWaitingFor(holders | disperse.Everyone&^latest.spoke).Has(server)
+				if !isWorthWaiting && quorum.MayDoWithout(setAside|failed.With(server)) {
+					return v, failed.With(server), nil
+				}
 			case <-ctx.Done():
 				return v, 0, context.Cause(ctx)
 			}

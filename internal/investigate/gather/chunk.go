@@ -338,7 +338,8 @@ func (c *chunk) review(ctx context.Context) (done bool) {
 	// A server that has failed to give a statement is down, and could not count among
 	// the seven anyway. Like a doubted one, it is asked only for shares that are missing.
 	v := c.reader.statements.view(0)
-	doubted := c.reader.health.doubted() | v.down()
+	down := disperse.Everyone &^ v.spoke &^ v.pending
+	doubted := c.reader.health.doubted() | down
 	// To wait for the listing of one that is out of time, and only then for its share, would be to wait twice.
 	pending &^= c.reader.statements.outOfTime()
 	var asks [disperse.Servers][]*pendingEpoch

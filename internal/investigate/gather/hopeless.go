@@ -23,11 +23,22 @@ func isWaitHopeless(unheard, down, spent disperse.Set) bool {
 	return hasHadItsTime && !quorum.HeardEnough(withinReach.Len()) && quorum.MayDoWithout(unheard&^down)
 }
 
+// down returns the servers that have had all their tries, or all their time, and have given no statement.
+func (w *statementWatcher) down() disperse.Set {
+	servers := w.tooSlowToSpeak()
+	for server := range w.answers {
+		a := w.answers[server].Load()
+		if a != nil && a.statement == nil && a.tries >= maxTries {
+			servers = servers.With(server)
+		}
+	}
+	return servers
+}
+
 // notWorthWaitingFor returns the doubted servers, and all that are unheard in a step if to wait for them is hopeless.
 func (w *statementWatcher) notWorthWaitingFor(unheard disperse.Set) disperse.Set {
-	v := w.view(0)
 	doubted := w.health.doubted()
-	if isWaitHopeless(unheard, v.down(), doubted|w.tooSlowToSpeak()) {
+	if isWaitHopeless(unheard, w.down(), doubted|w.tooSlowToSpeak()) {
 		return doubted | unheard
 	}
 	return doubted

@@ -1,9 +1,12 @@
 package gather
 
 import (
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -51,4 +54,27 @@ func TestAStallingLiarDoesNotEndTheWaitForASlowSeventh(t *testing.T) {
 	if r.entries != len(s.epochs) || min(r.heard, r.heardOnWhereToLook) < disperse.Quorum {
 		t.Errorf("%d entries, on the word of %d and %d servers", r.entries, r.heard, r.heardOnWhereToLook)
 	}
+}
+
+// One of the four holders has lost a connection, so for a moment only three servers name the life. That must not pass for an invention.
+func TestAHolderThatFailsOnceLosesNothingWhenSevenAreOutOfReach(t *testing.T) {
+	t.Parallel()
+	s := newStream(3)
+	var hasFailed atomic.Bool
+	failsOnce := func(c *call) error {
+		if !hasFailed.Swap(true) {
+			return down(c)
+		}
+		return honest(c)
+	}
+	r := s.newTrial(group{4, down}, group{2, empty}, group{3, honest}, group{1, failsOnce})
+	synctest.Test(t, func(t *testing.T) {
+		gatherer := New(r, patience)
+		defer gatherer.Close()
+		g := gatherer.newGathering(Job{Host: "web-1", Window: chain.Whole, Among: 1, Expect: func(uint64) {}}, r)
+		g.health.setCaught(0, true)
+		if _, err := g.run(t.Context()); err != nil || r.entries != len(s.epochs) {
+			t.Errorf("%d of %d entries, and the error is %v", r.entries, len(s.epochs), err)
+		}
+	})
 }

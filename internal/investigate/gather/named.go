@@ -69,7 +69,7 @@ func (w *statementWatcher) awaitNames(ctx context.Context) (view, error) {
 		if v.pending == 0 || admissionBy(&v).names.AreDecided(v.usable) {
 			return v, context.Cause(ctx)
 		}
-		lookAgain, areAwaited := w.awaitPending(&v, stragglers)
+		lookAgain, areAwaited := w.awaitPending(&v, w.health.doubted(), stragglers)
 		if !areAwaited {
 			return v, context.Cause(ctx)
 		}

@@ -241,7 +241,8 @@ func TestAHolderIsNotBlamedForAQuestionThatWasNotRepeated(t *testing.T) {
 func TestUnsavedEpochsAreAskedForFourAtATime(t *testing.T) {
 	t.Parallel()
 	took := newBacklog(1+chain.MaxUnsavedEpochs, chain.More).timeOverUnsaved(t, onShares(silent, honest))
-	if took > (2+chain.MaxUnsavedEpochs/4)*patience {
+	// One try goes on all of them together, and one on the last four being divided between two chunks.
+	if took > (2+chain.MaxUnsavedEpochs/4)*patience+patience/2 {
 		t.Errorf("the rebuild took %v", took)
 	}
 }
