@@ -31,23 +31,18 @@ func (w *statementWatcher) outOfTime() disperse.Set {
 	if !v.isEnough() {
 		return 0
 	}
-	servers := w.health.timedOutServers() | w.tooSlowToSpeak()
+	servers := w.health.timedOutServers()
+	for server, err := range w.failures() {
+		if errors.Is(err, fetch.ErrSlow) || errors.Is(err, fetch.ErrSilent) {
+			servers = servers.With(server)
+		}
+	}
 	if !quorum.MayDoWithout(servers) {
 		return 0
 	}
 	// To answer just in time, without the shares that were listed, is no better than to run out of time.
 	if withWasters := servers | w.health.exhaustedServers(); quorum.MayDoWithout(withWasters) {
 		return withWasters
-	}
-	return servers
-}
-
-// tooSlowToSpeak returns the servers that have run out of time with their statements.
-func (w *statementWatcher) tooSlowToSpeak() (servers disperse.Set) {
-	for server, err := range w.failures() {
-		if errors.Is(err, fetch.ErrSlow) || errors.Is(err, fetch.ErrSilent) {
-			servers = servers.With(server)
-		}
 	}
 	return servers
 }

@@ -12,7 +12,7 @@ import (
 // in turn, for a statement, for a listing, for an epoch that it has boasted of, and for an invented life.
 
 // isWaitHopeless reports whether a step may go on without the servers that are unheard in it.
-// Those in spent have had their time, and would not be waited for in any case.
+// Those in spent have used up their time, in this step or before.
 //
 // Nothing is lost by that. Seven answers would take one from a server that is down or spent. And no more
 // than three are left out beside those that are down, so of four holders that are up, one has been heard.
@@ -23,22 +23,25 @@ func isWaitHopeless(unheard, down, spent disperse.Set) bool {
 	return hasHadItsTime && !quorum.HeardEnough(withinReach.Len()) && quorum.MayDoWithout(unheard&^down)
 }
 
-// down returns the servers that have had all their tries, or all their time, and have given no statement.
-func (w *statementWatcher) down() disperse.Set {
-	servers := w.tooSlowToSpeak()
-	for server := range w.answers {
-		a := w.answers[server].Load()
-		if a != nil && a.statement == nil && a.tries >= maxTries {
-			servers = servers.With(server)
-		}
-	}
-	return servers
-}
-
 // notWorthWaitingFor returns the doubted servers, and all that are unheard in a step if to wait for them is hopeless.
+//
+// A server is down only once it has had all its tries for a statement, or all its time. A holder
+// that has merely lost a connection would otherwise be a fourth that is left out.
 func (w *statementWatcher) notWorthWaitingFor(unheard disperse.Set) disperse.Set {
 	doubted := w.health.doubted()
-	if isWaitHopeless(unheard, w.down(), doubted|w.tooSlowToSpeak()) {
+	spent := doubted
+	var down disperse.Set
+	for server := range w.answers {
+		wasSlow := w.wasSlow[server].Load()
+		if wasSlow {
+			spent = spent.With(server)
+		}
+		a := w.answers[server].Load()
+		if a != nil && a.statement == nil && (wasSlow || a.tries >= maxTries) {
+			down = down.With(server)
+		}
+	}
+	if isWaitHopeless(unheard, down, spent) {
 		return doubted | unheard
 	}
 	return doubted
