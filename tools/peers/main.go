@@ -5,6 +5,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -12,6 +13,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -21,10 +23,14 @@ import (
 
 // A bench is what both comparisons share.
 type bench struct {
-	programs cluster.Programs // this program's folder, which also has nats-server
-	dir      string           // temporary
-	hostsDir string           // for our hosts' spools; empty if they share the servers' disk
-	workload workload.Workload
+	programs   cluster.Programs // this program's folder
+	dir        string           // temporary
+	hostsDir   string           // for our hosts' spools; empty if they share the servers' disk
+	workload   workload.Workload
+	natsServer string
+
+	// As taskset takes them. They are empty unless the highest load is sought.
+	serverCores, loadCores string
 }
 
 func main() {
@@ -38,10 +44,13 @@ func run() error {
 	file := flag.String("workload", "workloads/steady.json", "the `file` with the entries and their arrivals; its faults are left out")
 	duration := flag.Duration("duration", 30*time.Second, "how long each system is loaded")
 	entries := flag.Int("entries", 500_000, "how many entries are verified")
-	only := flag.String("only", "", "make one comparison: `save or verify`")
+	only := flag.String("only", "", "make one comparison: `save, verify or peak`; the last is made only if you ask for it")
 	hostsDir := flag.String("hosts-dir", "", "keep our hosts' spools under this `folder`, and not on the servers' disk")
+	natsServer := flag.String("nats-server", "", "the `program` to compare with (default: the one that is built beside this one)")
+	serverCores := flag.String("cores", "0-7", "for peak: the `list` of cores for all servers and relays")
+	loadCores := flag.String("load-cores", "8-31", "for peak: the `list` of cores for the hosts")
 	flag.Parse()
-	if flag.NArg() > 0 || *entries < 1 || *only != "" && *only != "save" && *only != "verify" {
+	if flag.NArg() > 0 || *entries < 1 || !slices.Contains([]string{"", "save", "verify", "peak"}, *only) {
 		return errors.New("bad arguments: see -help")
 	}
 	w, err := workload.Load(*file)
@@ -54,6 +63,7 @@ func run() error {
 		return err
 	}
 	b := &bench{programs: cluster.Programs(filepath.Dir(self)), hostsDir: *hostsDir, workload: *w}
+	b.natsServer = cmp.Or(*natsServer, filepath.Join(string(b.programs), "nats-server"))
 	if b.dir, err = os.MkdirTemp("", "peers-"); err != nil {
 		return err
 	}
@@ -61,6 +71,11 @@ func run() error {
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	if *only == "peak" {
+		b.serverCores = *serverCores
+		b.loadCores = *loadCores
+		return b.comparePeaks(ctx)
+	}
 	if *only != "save" {
 		if err := b.compareVerifying(ctx, *entries); err != nil {
 			return err

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/nats-io/nats.go/jetstream"
@@ -18,6 +17,8 @@ import (
 )
 
 const patience = time.Minute
+
+var errNotSaved = errors.New("NATS has not saved a batch")
 
 // A stream is one JetStream stream, with a subject for each of its hosts.
 type stream struct {
@@ -58,7 +59,7 @@ func (b *bench) saveNATS(ctx context.Context, count int) (*check.Summary, error)
 	}
 	defer os.RemoveAll(c.dir)
 	defer c.stop()
-	if err := c.start(ctx, filepath.Join(string(b.programs), "nats-server")); err != nil {
+	if err := c.start(ctx, b.natsServer, b.serverCores); err != nil {
 		return nil, err
 	}
 
@@ -182,7 +183,7 @@ func nextAck(ctx context.Context, sent <-chan jetstream.PubAckFuture) error {
 	case <-future.Ok():
 		return nil
 	case err := <-future.Err():
-		return err
+		return fmt.Errorf("%w: %w", errNotSaved, err)
 	case <-ctx.Done():
 		return ctx.Err()
 	}

@@ -37,7 +37,7 @@ type natsCluster struct {
 }
 
 // start returns once all servers listen. Call stop even if it fails.
-func (c *natsCluster) start(ctx context.Context, program string) error {
+func (c *natsCluster) start(ctx context.Context, program, cores string) error {
 	addresses, err := freeAddresses(2 * replicas)
 	if err != nil {
 		return err
@@ -50,7 +50,8 @@ func (c *natsCluster) start(ctx context.Context, program string) error {
 		if err := os.WriteFile(base+".conf", config, 0o600); err != nil {
 			return err
 		}
-		server := exec.Command(program, "--config", base+".conf", "--log", base+".log")
+		args := onCores(cores, program, "--config", base+".conf", "--log", base+".log")
+		server := exec.Command(args[0], args[1:]...)
 		server.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		if err := server.Start(); err != nil {
 			return err

@@ -56,7 +56,9 @@ func (b *bench) saveOurs(ctx context.Context, relays int) (*check.Summary, error
 		return nil, err
 	}
 	var messages bytes.Buffer
-	lab := exec.CommandContext(ctx, b.programs.Swlab(), "run", file, "--linger", linger.String(), "--dir", b.dir, "--hosts-dir", b.hostsDir)
+	args := onCores(b.serverCores, b.programs.Swlab(), "run", file, "--linger", linger.String(),
+		"--dir", b.dir, "--hosts-dir", b.hostsDir, "--load-cores", b.loadCores)
+	lab := exec.CommandContext(ctx, args[0], args[1:]...)
 	lab.Stderr, lab.Cancel = &messages, func() error { return lab.Process.Signal(os.Interrupt) }
 	out, err := lab.Output()
 	if err != nil {

@@ -1,6 +1,7 @@
 package outbound
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -161,8 +162,8 @@ func (o *Outbox) mayHangUp() bool {
 }
 
 // hasHadItsTime reports whether the standby, which has saved nothing, has had its time to reach seven
-// servers, or then to save. Each call gets longer than the last, so that a host with hostile relays gets
-// through to slow servers too.
+// servers, or then to save. Some calls get longer, so that a host with hostile relays gets through to slow
+// servers too. Most stay short, or in a long outage most of the fleet would be connected at once.
 func (o *Outbox) hasHadItsTime(now time.Time) bool {
 	if !o.mayHangUp() || o.hosts[0].released == 0 {
 		return false
@@ -171,7 +172,7 @@ func (o *Outbox) hasHadItsTime(now time.Time) bool {
 	if o.standby.hasReachedSeven {
 		first = longestTrial + o.timeToSend(slowestLink)
 	}
-	patience := time.Duration(1+o.calls.inVain) * first
+	patience := first << bits.TrailingZeros(uint(1+o.calls.inVain)) // 1, 2, 1, 4, 1, 2, 1, 8 times, and so on
 	return o.hasCome(o.calls.lastAt.Add(patience), now)
 }
 

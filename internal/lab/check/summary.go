@@ -38,6 +38,7 @@ type Summary struct {
 	BehindUntil    float64 `json:"behind_until_s,omitzero"`
 	OffRelaysUntil float64 `json:"off_relays_until_s,omitzero"`
 	MostOffRelays  int     `json:"most_off_relays,omitzero"`
+	MostDirect     int     `json:"most_direct,omitzero"`
 
 	// These are zero unless the lab ran the servers and the relays.
 	StoredPerByte  float64 `json:"stored_bytes_per_byte"`
@@ -89,6 +90,7 @@ func (r *Result) Summary(windows []Window) *Summary {
 	s.BehindUntil = Ratio(r.Recovery.BehindUntil, time.Second)
 	s.OffRelaysUntil = Ratio(r.Recovery.OffRelaysUntil, time.Second)
 	s.MostOffRelays = r.Recovery.MostOffRelays
+	s.MostDirect = r.Recovery.MostDirect
 	s.StoredPerByte = Ratio(r.Cost.Stored, int64(r.SavedBytes))
 	s.WrittenPerByte = Ratio(r.Cost.Written, int64(r.SavedBytes))
 	s.ServerCPU = Ratio(r.Cost.ServerCPU, time.Second)

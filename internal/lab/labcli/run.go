@@ -32,6 +32,7 @@ was broken.`,
 	// comes back. Turn it on to compare many settings. See journal/scale-model.md.
 	flags.BoolVar(&o.TimesOnly, "times-only", false, "end with the load: await no catching up, and rebuild nothing")
 	flags.IntVar(&o.Processes, "processes", 0, "divide the hosts among this many load processes (default: by the rate)")
+	flags.StringVar(&o.LoadCores, "load-cores", "", "run the load processes on this `list` of cores, such as 8-31, and not on those of the servers")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		w, err := loadWorkload(args[0])
 		if err != nil {

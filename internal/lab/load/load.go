@@ -292,7 +292,7 @@ func (l *loader) watch(ctx context.Context, start time.Time) (stop func()) {
 // lookAtEmitters notes whether any emitter has a backlog, or is off its relays. One that has any
 // connection to a server is, since those connections are what a large fleet must not keep.
 func (l *loader) lookAtEmitters(recovery *record.Recovery, now time.Duration) {
-	offRelays := 0
+	offRelays, direct := 0, 0
 	for _, e := range l.emitters {
 		s := e.Stats()
 		if s.OldestUnsaved > longestWithoutBacklog {
@@ -302,8 +302,12 @@ func (l *loader) lookAtEmitters(recovery *record.Recovery, now time.Duration) {
 			recovery.OffRelaysUntil = now
 			offRelays++
 		}
+		if l.Workload.Relays > 0 && s.Relay == "" && s.Connected > 0 {
+			direct++
+		}
 	}
 	recovery.MostOffRelays = max(recovery.MostOffRelays, offRelays)
+	recovery.MostDirect = max(recovery.MostDirect, direct)
 }
 
 func usage() record.Usage {

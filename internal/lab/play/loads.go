@@ -130,6 +130,10 @@ func (l *loadProcess) launch(ctx context.Context, start string) error {
 		cmd.Args = append(cmd.Args, fmt.Sprint("--stop-at=", max(slices.Min(l.stops).Duration(), time.Nanosecond)))
 	}
 	cmd.Args = append(cmd.Args, l.profileFlag("load-"+l.name())...)
+	if l.LoadCores != "" {
+		cmd.Path, cmd.Err = exec.LookPath("taskset")
+		cmd.Args = append([]string{"taskset", "--cpu-list", l.LoadCores}, cmd.Args...)
+	}
 	log, err := os.OpenFile(l.logName(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return err

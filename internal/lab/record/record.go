@@ -95,6 +95,7 @@ type Recovery struct {
 	BehindUntil    time.Duration `json:"behind_until_ns,omitzero"`
 	OffRelaysUntil time.Duration `json:"off_relays_until_ns,omitzero"`
 	MostOffRelays  int           `json:"most_off_relays,omitzero"` // at one time
+	MostDirect     int           `json:"most_direct,omitzero"`     // of those
 }
 
 // Add takes in that of other emitters. Their worst moments need not have been the same.
@@ -102,6 +103,7 @@ func (r *Recovery) Add(other Recovery) {
 	r.BehindUntil = max(r.BehindUntil, other.BehindUntil)
 	r.OffRelaysUntil = max(r.OffRelaysUntil, other.OffRelaysUntil)
 	r.MostOffRelays += other.MostOffRelays
+	r.MostDirect += other.MostDirect
 }
 
 // End says that the process ended of its own accord, having offered all that Offering announced.
