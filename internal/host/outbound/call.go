@@ -22,9 +22,12 @@ import (
 
 // calls is what a host remembers of its calls to the servers.
 type calls struct {
-	lastAt     time.Time
-	inVain     int  // since the host last had no backlog
-	isInOutage bool // the last was in vain, and nothing has been saved since
+	lastAt time.Time
+	// These two are since the host last had no backlog.
+	hasExcuse  bool // a call or a spell has been in vain
+	unanswered uint // calls that saved nothing in their time
+
+	isInOutage bool // the last was unanswered, and nothing has been saved since
 
 	roundBegan time.Time // with a relay's last save, or the end of the last call
 }
@@ -52,7 +55,7 @@ func (o *Outbox) turnToCallServers() time.Time {
 
 // areRelaysExcused reports whether the host lets its turn pass, since it did no better without its relays.
 func (o *Outbox) areRelaysExcused(now time.Time) bool {
-	return o.calls.inVain > 0 && o.reachesARelay() && !o.hasCome(o.calls.roundBegan.Add(o.round()), now)
+	return o.calls.hasExcuse && o.reachesARelay() && !o.hasCome(o.calls.roundBegan.Add(o.round()), now)
 }
 
 func (o *Outbox) reachesARelay() bool {
@@ -144,6 +147,7 @@ func (o *Outbox) reviewStandby(now time.Time) {
 		o.closeRoute(r, now)
 	case r.savedAt.IsZero() && o.hasHadItsTime(now):
 		o.endVainCall(now)
+		o.calls.unanswered++
 		o.calls.isInOutage = true
 	case r.savedAt.IsZero():
 		o.offerOldest(r, now)
@@ -172,7 +176,7 @@ func (o *Outbox) hasHadItsTime(now time.Time) bool {
 	if o.standby.hasReachedSeven {
 		first = longestTrial + o.timeToSend(slowestLink)
 	}
-	patience := first << bits.TrailingZeros(uint(1+o.calls.inVain)) // 1, 2, 1, 4, 1, 2, 1, 8 times, and so on
+	patience := first << bits.TrailingZeros(1+o.calls.unanswered) // 1, 2, 1, 4, 1, 2, 1, 8 times, and so on
 	return o.hasCome(o.calls.lastAt.Add(patience), now)
 }
 
@@ -185,7 +189,7 @@ func (o *Outbox) hasSeenAnOutageEnd(now time.Time) bool {
 	if !s.route.savedAt.IsZero() {
 		took = s.route.savedAt.Sub(o.calls.lastAt)
 	}
-	isLateFirstCall := o.calls.inVain == 0 && took > stalledAfter
+	isLateFirstCall := !o.calls.hasExcuse && took > stalledAfter
 	return hasSaved && (s.beganInOutage || isLateFirstCall) && o.mayHangUp()
 }
 
@@ -203,7 +207,7 @@ func (o *Outbox) promisesNothing(took time.Duration, now time.Time) bool {
 
 func (o *Outbox) endVainCall(now time.Time) {
 	o.hangUp(o.standby.route, now)
-	o.calls.inVain++
+	o.calls.hasExcuse = true
 }
 
 // hangUp closes the direct route when it has done what it can. The relays answer for the wait from here on.
@@ -218,7 +222,8 @@ func (o *Outbox) noteServersSave(it *Item, now time.Time) {
 	h := &o.hosts[it.Host]
 	isOldest := it.serial == h.settled
 	if isOldest && now.Sub(it.Made) < stalledAfter {
-		o.calls.inVain = 0
+		o.calls.hasExcuse = false
+		o.calls.unanswered = 0
 		o.pardon = pardon{}
 	}
 	// A silence that ends before the host's turn may have been an outage too. Relays get that benefit of the doubt once.

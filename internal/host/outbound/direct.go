@@ -57,7 +57,7 @@ func (o *Outbox) isSlowerThanRelays(now time.Time) bool {
 func (o *Outbox) reviewSpell(now time.Time) {
 	if o.HasFallenBack() && o.reachesARelay() && o.isSlowerThanRelays(now) {
 		o.returnToRelays(now)
-		o.calls.inVain++
+		o.calls.hasExcuse = true
 		o.spell.wasSlower = true
 		o.spell.pace = o.hosts[0].paceSince(o.spell.began, now)
 	}
