@@ -13,6 +13,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/beat"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -31,7 +32,7 @@ const (
 	sites     = 3
 	crossing  = 15 * time.Millisecond
 	peersSync = time.Millisecond
-	peersBeat = 4 * time.Millisecond
+	peersBeat = beat.Short
 	// untilStored is from a peer's echo until it has stored the record: a crossing for the others' echoes, and a commit.
 	untilStored = crossing + peersBeat/2 + peersSync
 )
@@ -146,7 +147,7 @@ func (f *fleet) echo(conn *wire.Conn, peer int, first wire.Frame) {
 }
 
 func (l *echoLink) sendEchoes(ctx context.Context, conn *wire.Conn, peer int, echoer *agree.Echoer) {
-	time.Sleep(rand.N(peersBeat))
+	time.Sleep(beat.Wait(time.Now(), 0, peersBeat) + peersSync + distance(peer%sites, 0))
 	beats := time.NewTicker(peersBeat)
 	defer beats.Stop()
 	var echoes []byte
