@@ -239,6 +239,9 @@ func (l *syncingLane) takeDurable(stored []*Ballot, lastDurable uint64) []*Ballo
 	return stored
 }
 
+// IsCommitting reports whether records are being written at this moment.
+func (l *Ledger) IsCommitting() bool { return l.committer.Writing() != 0 }
+
 // AwaitStored appends the ballots whose records have been synced since the last call, and waits if there are none.
 // Only one goroutine may call it.
 func (l *Ledger) AwaitStored(ctx context.Context, stored []*Ballot) ([]*Ballot, error) {

@@ -20,10 +20,15 @@ type speakers struct {
 	mu       sync.Mutex
 	to       [disperse.Servers]*speaker
 	nextEcho uint32
+	// A beat's echoes and its stored records are synced side by side. Whichever is first is held for the other,
+	// so that they share a packet. The timer runs while something is held.
+	isHolding bool
+	timer     *time.Timer
 }
 
 type speaker struct {
 	nonce  agree.Nonce // the newest; guarded by the lock of the speakers
+	held   []utterance // guarded by the same
 	queue  chan utterance
 	hangUp context.CancelCauseFunc
 }
@@ -42,8 +47,8 @@ type utterance struct {
 	areNamesStored bool
 }
 
-// send numbers the echoes of an utterance, and queues it for each link.
-func (s *speakers) send(said utterance) (first uint32) {
+// send numbers the echoes of an utterance, and queues it for each link. If another is about to follow, it may wait for that.
+func (s *speakers) send(said utterance, isAnotherNear bool) (first uint32) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	said.first = s.nextEcho
@@ -53,18 +58,61 @@ func (s *speakers) send(said utterance) (first uint32) {
 	}
 	for _, to := range s.to {
 		if to != nil {
-			to.say(said)
+			to.hold(said)
 		}
+	}
+	isSmall := len(said.names)+len(said.stored) < worthOwnPacket
+	if isAnotherNear && isSmall && !s.isHolding {
+		s.isHolding = true
+		s.timer.Reset(longestHold)
+	} else {
+		s.release()
 	}
 	return said.first
 }
 
-func (s *speaker) say(said utterance) {
-	said.nonce = s.nonce
-	select {
-	case s.queue <- said:
-	default:
+func newSpeakers() *speakers {
+	s := new(speakers)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.timer = time.AfterFunc(0, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.release()
+	})
+	return s
+}
+
+// release queues all that is held. The caller holds mu.
+func (s *speakers) release() {
+	s.isHolding = false
+	s.timer.Stop()
+	for _, to := range s.to {
+		if to != nil {
+			to.release()
+		}
 	}
+}
+
+func (s *speaker) say(said utterance) {
+	s.hold(said)
+	s.release()
+}
+
+func (s *speaker) hold(said utterance) {
+	said.nonce = s.nonce
+	s.held = append(s.held, said)
+}
+
+func (s *speaker) release() {
+	for _, said := range s.held {
+		select {
+		case s.queue <- said:
+		default:
+		}
+	}
+	clear(s.held)
+	s.held = s.held[:0]
 }
 
 var errReplaced = errors.New("the peer has made a newer link")

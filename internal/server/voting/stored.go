@@ -26,7 +26,7 @@ func (v *Voter) sayWhatIsStored(ctx context.Context) {
 			}
 		}
 		if len(said.stored)+len(said.names) > 0 && v.config.Uptime()-foundAt < agree.EchoedWithin {
-			v.speakers.send(said)
+			v.speakers.send(said, v.Writing() != 0)
 		}
 		clear(stored)
 	}

@@ -196,7 +196,7 @@ func (v *Voter) echo(said utterance, foundAt time.Duration) (first uint32, isSen
 	if len(said.names) == 0 || v.config.Uptime()-foundAt >= agree.EchoedWithin {
 		return 0, false
 	}
-	return v.speakers.send(said), true
+	return v.speakers.send(said, v.ledger.IsCommitting()), true
 }
 
 // giveRoomBackIfIdle shrinks both files, each while the other has the votes.

@@ -39,6 +39,10 @@ const (
 	// leastLeap is the least by which the wall clock must outrun the other for that to count.
 	leastLeap = time.Second
 
+	// An utterance about fewer than worthOwnPacket records waits for at most longestHold to share a packet.
+	worthOwnPacket = 1024
+	longestHold    = time.Millisecond
+
 	// maxQueuedUtterances is about two seconds of groups and commits.
 	maxQueuedUtterances = 1024
 	// A peer's echoes are read at no more than over twice the fleet's peak. Each frame counts for some.

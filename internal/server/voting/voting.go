@@ -61,7 +61,7 @@ type Voter struct {
 	file    *file         // only the goroutine that syncs uses it
 	writing atomic.Uint64 // see Writing
 
-	speakers speakers
+	speakers *speakers
 	redial   [disperse.Servers]chan struct{} // has an element if the peer has shown that it is up
 	asking   chan struct{}                   // has an element if there may be something to ask about
 	asked    atomic.Uint64
@@ -87,6 +87,7 @@ func Open(config Config) (*Voter, error) {
 		ledger:   config.Ledger,
 		peers:    disperse.Everyone.Without(config.Index),
 		file:     f,
+		speakers: newSpeakers(),
 		asking:   make(chan struct{}, 1),
 		clock:    clock{lastRead: time.Now()},
 		count:    agree.NewCount[*ledger.Ballot](room, binary.BigEndian.Uint64(salt[:])),
