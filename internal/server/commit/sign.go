@@ -8,7 +8,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
-	"github.com/shardwitness/shardwitness/internal/server/beat"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -26,20 +25,20 @@ type securedShard struct {
 }
 
 // SignSoon has a receipt signed and sent for a record that is durable and secured (R41). It never waits, and
-// the receipt waits for no disk.
+// the receipt waits for no disk. The caller goes on to WakeSigner, once it has added all that it has.
 func (c *Committer) SignSoon(answer *Answer) {
 	to := answer.To
 	secured := &c.secured.shards[to.shard]
 	secured.mu.Lock()
 	defer secured.mu.Unlock()
-	if len(secured.lists) == 0 {
-		signal(c.secured.wake)
-	}
 	if to.secured == nil || len(to.secured.hashes) == chain.MaxCommit {
 		to.secured = appendList(&secured.lists, to)
 	}
 	to.secured.addReceipt(answer)
 }
+
+// WakeSigner ends some calls of SignSoon.
+func (c *Committer) WakeSigner() { signal(c.secured.wake) }
 
 // take returns the lists. Those that it returned last time must have been emptied.
 func (s *securedShard) take() []*answerList {
@@ -74,7 +73,7 @@ func (c *Committer) signSecured(ctx context.Context) {
 		for _, list := range lists {
 			list.empty()
 		}
-		time.Sleep(beat.Wait(time.Now(), time.Since(began), beat.Short))
+		time.Sleep(signEvery - time.Since(began))
 	}
 }
 

@@ -27,6 +27,9 @@ const (
 
 // Answers.
 const (
+	// signEvery spaces the signatures for secured records. Most of a beat's are secured at one moment,
+	// which depends on the peers' distance. So these do not wait for the next beat.
+	signEvery = 2 * time.Millisecond
 	// maxReusedAnswers is the most answers for which an emptied list keeps room.
 	maxReusedAnswers = 1 << 10
 	// flushAtOnce is how many emitters one goroutine writes to after a commit.

@@ -36,6 +36,7 @@ const (
 type decisions struct {
 	mu      sync.Mutex
 	pending []decision
+	secured []decision // go first, since nothing else stands between them and their receipts
 	wake    chan struct{}
 }
 
@@ -61,8 +62,12 @@ func (l *Ledger) decide(ballots []*Ballot, reached state) {
 	}
 	l.backlog.add(len(ballots))
 	l.decisions.mu.Lock()
+	queue := &l.decisions.pending
+	if reached == secured {
+		queue = &l.decisions.secured
+	}
 	for _, b := range ballots {
-		l.decisions.pending = append(l.decisions.pending, decision{ballot: b, state: reached})
+		*queue = append(*queue, decision{ballot: b, state: reached})
 	}
 	l.decisions.mu.Unlock()
 	signal(l.decisions.wake)
@@ -94,7 +99,7 @@ func (l *Ledger) newStoring() *storing {
 func (l *Ledger) RunStoring(ctx context.Context) {
 	var patient sync.WaitGroup
 	defer patient.Wait()
-	var taken []decision
+	var taken, takenSecured []decision
 	var parts [maxStoringWorkers][]decision
 	for {
 		select {
@@ -104,20 +109,30 @@ func (l *Ledger) RunStoring(ctx context.Context) {
 		}
 		l.decisions.mu.Lock()
 		taken, l.decisions.pending = l.decisions.pending, taken[:0]
+		takenSecured, l.decisions.secured = l.decisions.secured, takenSecured[:0]
 		l.decisions.mu.Unlock()
 
-		parts := parts[:min(max(len(taken)/decisionsOfWorker, 1), len(parts))]
-		if len(parts) == 1 {
-			l.carryOutAll(ctx, taken, &patient)
-			continue
+		if len(takenSecured) > 0 {
+			l.shareOut(ctx, takenSecured, parts[:], &patient)
+			l.committer.WakeSigner()
 		}
-		divideByLane(taken, parts)
-		var workers sync.WaitGroup
-		for _, part := range parts {
-			workers.Go(func() { l.carryOutAll(ctx, part, &patient) })
-		}
-		workers.Wait()
+		l.shareOut(ctx, taken, parts[:], &patient)
 	}
+}
+
+// shareOut is carryOutAll with as many workers as pays. It uses the memory of parts for them.
+func (l *Ledger) shareOut(ctx context.Context, all []decision, parts [][]decision, patient *sync.WaitGroup) {
+	parts = parts[:min(len(all)/decisionsOfWorker, len(parts))]
+	if len(parts) <= 1 {
+		l.carryOutAll(ctx, all, patient)
+		return
+	}
+	divideByLane(all, parts)
+	var workers sync.WaitGroup
+	for _, part := range parts {
+		workers.Go(func() { l.carryOutAll(ctx, part, patient) })
+	}
+	workers.Wait()
 }
 
 // divideByLane moves decisions into parts. Those of one stream stay together and in order, since they have one lane.
@@ -218,6 +233,9 @@ func (s *StreamState) carryOutSetAside(ctx context.Context) {
 	for taken := s.takeSetAside(); len(taken) > 0; taken = s.takeSetAside() {
 		for _, d := range taken {
 			s.carryOutPatiently(ctx, d)
+			if d.state == secured {
+				s.ledger.committer.WakeSigner()
+			}
 		}
 	}
 }
