@@ -79,7 +79,7 @@ func appendParameters(b []byte, p *verdict.Parameters) []byte {
 // Whoever made the evidence could otherwise bring an authority of their own.
 func parseParameters(trusted *trust.Cluster, body []byte) (p verdict.Parameters, err error) {
 	r := codec.NewReader(body)
-	clusterFile := r.Bytes(trust.MaxClusterSize)
+	clusterFile := r.Bytes(len(body))
 	grant := codec.NewReader(r.Bytes(maxGrant))
 	p.Grant = new(trust.Grant)
 	p.Grant.Read(grant)

@@ -127,7 +127,7 @@ class Exhibit:
         require(file.startswith(MAGIC) and len(MAGIC) + 64 <= len(file) <= MAX_SIZE, "the exhibit is too short or too long")
         body, signature = file[len(MAGIC):-64], file[-64:]
         r = Reader(body)
-        cluster_file: bytes = r.bytes(4 << 20)
+        cluster_file: bytes = r.bytes()
         self.grant: Grant = whole(Grant, r.bytes())
         self.case, self.program = read_text(r, 1024), read_text(r, 1024)
         self.made: int = r.time()

@@ -77,7 +77,6 @@ class Cluster:
     """A cluster file whose signature, spelling and layout have been checked. Given a trusted one, it must be a version of that."""
 
     def __init__(self, text, trusted=None):
-        require(len(text) <= 4 << 20, "the cluster file is too large")
         header = HEADER.match(text)
         require(header, "the cluster file is of another format, or was reformatted")
         self.authority, signature = (bytes.fromhex(header[name].decode()) for name in ("authority", "signature"))
@@ -154,7 +153,7 @@ class Cluster:
         return Registrar(name, key, int.from_bytes(key[:8]) | REGISTRAR_BIT, hosts)
 
     def check_layout(self):
-        require(len(self.registrars) == len({r.key for r in self.registrars}) <= 4096, "too many registrars, or one key twice")
+        require(len(self.registrars) == len({r.key for r in self.registrars}), "a registrar's key is listed twice")
         require(len(self.servers) == len({s.address for s in self.servers}) == SERVERS, "not ten different servers")
         addresses = [machine.address for machine in self.servers + self.relays]
         require(len(set(addresses)) == len(addresses), "an address is listed twice")

@@ -37,7 +37,7 @@ func (a *Authority) TakeIn(files []*trust.Cluster, serversHave trust.ShortDigest
 			return err
 		}
 		if result != ours {
-			if err := a.writeCluster(result, trust.MaxClusterSize); err != nil {
+			if err := a.writeCluster(result, roomForJoin(known)); err != nil {
 				return err
 			}
 		}
@@ -84,4 +84,12 @@ func (a *Authority) joinAll(known trust.Known, serversHave trust.ShortDigest, co
 		current = joined
 	}
 	return current, confirm(joinings)
+}
+
+// roomForJoin returns the size that those who have the largest of the branches will read.
+func roomForJoin(known trust.Known) (room int) {
+	for _, file := range known.All() {
+		room = max(room, file.SizeLimit())
+	}
+	return room
 }

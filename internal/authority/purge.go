@@ -22,7 +22,7 @@ func (a *Authority) PreparePurge(order trust.Purge) (trust.Purge, error) {
 // that is purged already can be purged from an earlier epoch, and never from a later one.
 // The order may leave out its enrollment, unless the register has two under that number.
 func (a *Authority) Purge(order trust.Purge) (*trust.Cluster, error) {
-	return a.amend(func(c *trust.Cluster) error {
+	return a.amendForBreach(func(c *trust.Cluster) error {
 		order, err := a.preparePurge(c, order)
 		if err != nil {
 			return err

@@ -23,7 +23,7 @@ func (a *Authority) Delegate(r identity.Request, d Delegation) (*trust.Cluster, 
 	if err := checkRequest(r, identity.Investigator); err != nil {
 		return nil, nil, err
 	}
-	c, err := a.amend(func(c *trust.Cluster) error {
+	c, err := a.amendForBreach(func(c *trust.Cluster) error {
 		if err := a.checkMayBeRegistrar(c, r); err != nil {
 			return err
 		}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -184,10 +183,29 @@ func TestABreachCanBeAnsweredHoweverManyCameBefore(t *testing.T) {
 	t.Parallel()
 	a := withNoRoomForNames(t)
 	useUpTheLastRoom(t, a)
-	knownbug.Expect(t, "the answers to breaches use up the cluster file's last room", func(t testing.TB) {
-		for _, server := range []int{3, 4} {
-			_, err := a.Rekey(server, serverRequests()[server].Request)
-			must(t, err)
+	inForce, err := a.Cluster()
+	must(t, err)
+	spreads := func(next *trust.Cluster, err error) {
+		t.Helper()
+		must(t, err)
+		read, err := trust.Known{Own: inForce}.Parse(next.Marshal())
+		must(t, err)
+		if len(next.Marshal()) > inForce.SizeLimit() || !read.Supersedes(inForce) {
+			t.Fatalf("those who have version %d do not take version %d", inForce.Version, next.Version)
 		}
-	})
+		inForce = read
+	}
+	for _, server := range []int{3, 4} {
+		spreads(a.Rekey(server, serverRequests()[server].Request))
+	}
+	restore := backUp(t, a)
+	spreads(a.RevokeInvestigators([]string{"alice"}, true))
+	spreads(delegate(t, a, "*"), nil)
+	spreads(a.RevokeRegistrars("provisioning"))
+
+	restore()
+	_, err = a.Hold(trust.Hold{Name: "case", Hosts: "*"})
+	must(t, err)
+	join(t, a, inForce)
+	spreads(a.Cluster())
 }

@@ -80,7 +80,7 @@ func encodeBranches(others []*trust.Cluster) (file []byte) {
 func withKeptBranches(known trust.Known, kept []byte) trust.Known {
 	r := codec.NewReader(kept)
 	for r.Len() > 0 && r.Err() == nil {
-		other, err := known.Parse(r.Bytes(trust.MaxClusterSize))
+		other, err := known.Parse(r.Bytes(len(kept)))
 		if err == nil {
 			known.Others = append(known.Others, other)
 		}

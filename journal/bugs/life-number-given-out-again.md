@@ -21,6 +21,8 @@ One of the two hosts then saves nothing, and what it had accepted cannot be save
 A rebuild takes every number below a signed life for one that was enrolled, which is how it notices a life that is lost whole. So a host with a hole in its numbers is `open`, and never `intact` again.
 And the authority cannot tell a full `recall` from a partial one, so that would befall every host that is enrolled after any restore. A second restore from the same backup would also choose the same number again.
 
+**With a registrar.** It asks the servers, so no restore can mislead it, and the authority enrolls none of its hosts (R49). But until a life has written, other keys of that name get its number too, and only the first to write can save.
+
 **What is left to try.** An enrollment could name the life before it, so that a rebuild expects nothing of the numbers between, and the number could come from the clock. That changes the enrollment, the verdict's rules and the second verifier.
 
 **Test.** `TestARestoredAuthorityNeverGivesALifesNumberOutAgain` in `internal/authority` is expected to fail. So is `TestAnAuthorityWhoseWholeDiskIsPutBackNeverGivesALifesNumberOutAgain`, for the image of a whole disk.

@@ -33,6 +33,9 @@ func sayAmended(cmd *cobra.Command, a *authority.Authority, before, after *trust
 	if after.Digest() == before.Digest() {
 		command.Say(cmd, "The cluster file had this already, so nothing was signed.")
 	}
+	if len(after.Marshal()) > trust.MaxClusterSize {
+		command.Say(cmd, "The cluster file has over 4 MiB. Release 73d2b7d9 and earlier ones refuse it, and a machine whose own is over 2 MiB shorter needs a copy by hand.")
+	}
 	command.Say(cmd, "%s is at version %d. Nothing changes until the servers have it: run 'shardwitness publish'.", a.ClusterPath(), after.Version)
 }
 

@@ -117,7 +117,7 @@ func (batch *Batch) append(b []byte) []byte {
 // parse decodes what lies between the first line and the signature. The result points into body.
 func parse(body []byte) (*Exhibit, error) {
 	r := codec.NewReader(body)
-	x := &Exhibit{ClusterFile: r.Bytes(trust.MaxClusterSize), Grant: new(trust.Grant)}
+	x := &Exhibit{ClusterFile: r.Bytes(len(body)), Grant: new(trust.Grant)}
 	grant := codec.NewReader(r.Bytes(maxGrant))
 	x.Grant.Read(grant)
 	x.Case = r.String(MaxText)

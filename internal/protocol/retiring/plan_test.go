@@ -101,3 +101,72 @@ func TestAFileThatIsCutShortGivesNoOrders(t *testing.T) {
 		}
 	}
 }
+
+// Servers are alike, so it is enough to try each way of dividing the seven honest ones among what a server can say.
+func TestNoLiarsAndNoAskerGetAnOrderThatIsFalse(t *testing.T) {
+	w := fixture.New()
+	registrar := w.AddRegistrar("provisioning", "*")
+	h := registrar.Enroll("web", 1)
+	notice := registrar.Notice(h.Begin(), noticed)
+	asked := noticed.Add(2 * day)
+
+	type saying struct {
+		changes    []change
+		holdsLater bool // within a day of the notice
+	}
+	honest := []saying{
+		{}, {changes: []change{without}}, {changes: []change{silent}},
+		{[]change{later, without}, true}, {[]change{tooSoon}, true}, {[]change{earlier}, true}, {[]change{silent}, true},
+	}
+	lying := append(slices.Clone(honest[:4]), saying{changes: []change{backdating}}, saying{changes: []change{refusing, repeating}})
+	answerOf := func(server int, s saying) retiring.Answer {
+		last := retiring.Last{Enrollment: notice.Enrollment, Epoch: notice.Epoch, Checkpoint: notice.Checkpoint}
+		answer := retiring.Answer{Server: uint8(server), ClusterFile: w.Cluster.Digest(), Clock: asked}
+		answer.Ends = []retiring.End{{Stream: h.Stream(), Last: last, Notice: new(*notice)}}
+		for _, say := range s.changes {
+			say(&answer, &answer.Ends[0])
+		}
+		answer.Sign(w.Cluster.ID(), w.Servers[server].Link())
+		return answer
+	}
+	const honestServers = 7
+	var answers [10][]retiring.Answer
+	for server := range answers {
+		choices := honest
+		if server >= honestServers {
+			choices = lying
+		}
+		for _, s := range choices {
+			answers[server] = append(answers[server], answerOf(server, s))
+		}
+	}
+
+	orders := 0
+	var explore func(signed []retiring.Answer, lowest, holdingLater int)
+	explore = func(signed []retiring.Answer, lowest, holdingLater int) {
+		if server := len(signed); server < honestServers {
+			for choice := lowest; choice < len(honest); choice++ {
+				holding := holdingLater
+				if honest[choice].holdsLater {
+					holding++
+				}
+				explore(append(signed, answers[server][choice]), choice, holding)
+			}
+			return
+		}
+		// Each threshold counts servers that say one thing, so liars gain nothing by differing.
+		for lie := range lying {
+			all := append(signed, answers[7][lie], answers[8][lie], answers[9][lie])
+			for _, order := range retiring.NewPlan(w.Cluster, &retiring.Answers{Signed: all}, asked).Orders {
+				orders++
+				if mayBeSaved := holdingLater >= 4; mayBeSaved || !order.Date.Equal(noticed) || order.Epoch != notice.Epoch {
+					t.Fatalf("%d honest servers hold a later epoch, and the order is %+v", holdingLater, order)
+				}
+			}
+		}
+	}
+	explore(nil, 0, 0)
+	if orders == 0 {
+		t.Error("no case gives an order")
+	}
+}

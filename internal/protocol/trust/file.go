@@ -14,8 +14,14 @@ import (
 // ClusterFormat names this version of the cluster file.
 const ClusterFormat = "shardwitness/2 cluster"
 
-// MaxClusterSize bounds a cluster file.
+// MaxClusterSize bounds a cluster file, but for the answers to breaches. Anyone reads a file of that size, in any release.
 const MaxClusterSize = 4 << 20
+
+// SizeLimit bounds the cluster file that whoever has c reads from the network (R26).
+//
+// A fixed bound would be reached in the end, and no server could then be re-keyed. This one is
+// always some thousands of answers away, and only the authority can raise it, by what it signs.
+func (c *Cluster) SizeLimit() int { return max(MaxClusterSize, len(c.file)+MaxClusterSize/2) }
 
 // Why a cluster file is not taken.
 var (
@@ -133,9 +139,6 @@ func (c *Cluster) parseOurs(h header, file []byte) (*Cluster, error) {
 
 // readHeader takes the same short time whatever follows the header.
 func readHeader(file []byte) (header, error) {
-	if len(file) > MaxClusterSize {
-		return header{}, errors.New("not a cluster file: too large")
-	}
 	if bytes.HasPrefix(file, []byte(firstFormatStart)) {
 		return header{}, errFirstFormat
 	}

@@ -9,11 +9,8 @@ import (
 	"time"
 )
 
-// Bounds on the registrars of a cluster file.
-const (
-	MaxRegistrars = 4096
-	MaxLivesADay  = 1 << 18 // a server remembers each for a day
-)
+// MaxLivesADay bounds a registrar's rate, since a server remembers each new life for a day.
+const MaxLivesADay = 1 << 18
 
 // ErrUnknownRegistrar means that a cluster file does not list the registrar that something names. A newer one may.
 var ErrUnknownRegistrar = errors.New("signed by a registrar that this cluster file does not list: get the newest cluster file")
@@ -121,9 +118,6 @@ func (c *Cluster) signerOf(id RegistrarID, host string, message []byte, signatur
 func (c *Cluster) checkRegistrars() error {
 	if c.HasRegistrars() && !c.Agreement {
 		return errors.New("a registrar needs the servers' agreement: run 'shardwitness switch-to-agreement' first")
-	}
-	if len(c.Registrars) > MaxRegistrars {
-		return fmt.Errorf("a cluster has at most %d registrars", MaxRegistrars)
 	}
 	keys := map[Key]bool{}
 	for _, r := range c.Registrars {
