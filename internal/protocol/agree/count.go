@@ -24,7 +24,10 @@ type Count[B comparable] struct {
 	tallies ring[tally[B]]
 	// unexamined is how many of the newest tallies TakeLate has yet to look at.
 	unexamined uint32
-	rolls      map[RollID]*roll
+	// lastSecuredAt is when a tally was last secured, and securedUpTo is when the youngest of those was opened.
+	lastSecuredAt, securedUpTo time.Duration
+
+	rolls map[RollID]*roll
 	// earlyUntil says, for each of many classes of locators, until when some peer's early echo may count.
 	// Most votes have none, and need not search each peer's rings.
 	earlyUntil []coarseTime
@@ -317,7 +320,7 @@ func (c *Count[B]) TakeAgreed() []B {
 func (c *Count[B]) TakeLate(now time.Duration) []B {
 	for c.unexamined > 0 {
 		oldest := &c.tallies.at(c.tallies.newest - c.unexamined + 1).item
-		if !oldest.isSecured && now-oldest.openedAt < lateAfter {
+		if !oldest.isSecured && !c.isLate(oldest, now) {
 			break
 		}
 		c.examine(oldest)
@@ -325,6 +328,17 @@ func (c *Count[B]) TakeLate(now time.Duration) []B {
 	late := c.late
 	c.late = nil
 	return late
+}
+
+// isLate reports whether it is worth asking the peers about a tally.
+//
+// While tallies are secured in their order, however slowly, echoes are queued and not lost. A question
+// would wait in the same queue, and has fifty times their bytes. So it would turn a full link into a jammed one.
+func (c *Count[B]) isLate(t *tally[B], now time.Duration) bool {
+	age := now - t.openedAt
+	isOvertaken := c.securedUpTo-t.openedAt >= overtakenBy
+	nothingMoves := now-c.lastSecuredAt >= lateAfter
+	return age >= lateAfter && (isOvertaken || nothingMoves || age >= lateInAQueueAfter)
 }
 
 func (c *Count[B]) examine(oldest *tally[B]) {

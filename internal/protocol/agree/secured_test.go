@@ -148,3 +148,33 @@ func TestAnswersToDifferentAskingsCountTogetherWhileTheyAreFresh(t *testing.T) {
 		}
 	}
 }
+
+func TestVotesThatWaitInAQueueAreNotAskedAboutUnlessTheyAreOvertakenOrItStops(t *testing.T) {
+	const step, queue = 50 * time.Millisecond, 20
+	names := someNames(100)
+	c := newCounter(1024)
+	var tallies []uint32
+	lateAt := map[int]int{}
+	for now := range 100 {
+		c.now += step
+		c.renewNonce()
+		c.vote(names[now])
+		tallies = append(tallies, c.tallies.newest)
+		if due := now - queue; due >= 0 && due != 40 && now < 80 {
+			c.echo(1, 6, names[due])
+			c.storeLastEchoed(1, 6)
+			c.NoteStored(tallies[due], names[due], c.now)
+		}
+		for _, name := range c.TakeLate(c.now) {
+			lateAt[slices.Index(names, name)] = now
+		}
+	}
+	for vote := queue; vote < 80-queue; vote++ {
+		if at, isLate := lateAt[vote]; isLate != (vote == 40) || at > vote+queue+int(overtakenBy/step) {
+			t.Errorf("vote %d: late is %v, at step %d", vote, isLate, at)
+		}
+	}
+	if at := lateAt[80-queue]; at != 79+int(lateAfter/step) {
+		t.Errorf("the first vote behind a stop is late at step %d", at)
+	}
+}

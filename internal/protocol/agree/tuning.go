@@ -22,7 +22,11 @@ const storedCountsFor = quorum.PeerFreshFor - EchoedWithin
 // Questions.
 const (
 	// lateAfter is how long a vote waits to be secured before the peers are asked.
-	lateAfter     = 250 * time.Millisecond
+	lateAfter = 250 * time.Millisecond
+	// If others are being secured, it waits until one of those is so much younger, or else for the longer time.
+	overtakenBy       = 200 * time.Millisecond
+	lateInAQueueAfter = talliedFor
+
 	askAgainAfter = 400 * time.Millisecond
 	// questionsPerSecond counts ballots. A second's worth may be asked at once.
 	questionsPerSecond = 5000
