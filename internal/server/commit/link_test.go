@@ -28,3 +28,24 @@ func TestAQueueOnTheLinkRaisesTheLoadQuicklyAndForAWhile(t *testing.T) {
 	expect(300*time.Millisecond, 0, 200, 250)
 	expect(5*time.Second, 0, 0, 0)
 }
+
+func TestTheLoadStaysUpForAsLongAsTheLinkHasNoRoomForSmallerBatches(t *testing.T) {
+	var meter linkMeter
+	var now time.Duration
+	loadAfter := func(length, queue time.Duration, percentOfLink int) (load uint8) {
+		for range length / beat.Short {
+			now += beat.Short
+			meter.flow.note(1000*percentOfLink, queue, now)
+			load = meter.observe(now, queue)
+		}
+		return load
+	}
+	loadAfter(time.Second, 0, 70)
+	loadAfter(300*time.Millisecond, 30*time.Millisecond, 100)
+	if load := loadAfter(2*time.Second, 0, 96); load < 220 {
+		t.Errorf("on a link that is nearly full, the load has sunk to %d", load)
+	}
+	if load := loadAfter(2*time.Second, 0, 70); load != 0 {
+		t.Errorf("on a link with room, the load is still %d", load)
+	}
+}

@@ -89,9 +89,11 @@ func (t *transit) usualWait(now time.Duration) time.Duration {
 	return t.usual
 }
 
-// NoteTransit takes the time for which a relay's frame has queued before it was read.
-func (c *Committer) NoteTransit(relay trust.Key, queued time.Duration) {
-	c.transit.note(relay, queued, c.config.Uptime())
+// NoteTransit takes the size of a relay's frame, and the time for which it has queued before it was read.
+func (c *Committer) NoteTransit(relay trust.Key, bytes int, queued time.Duration) {
+	now := c.config.Uptime()
+	c.transit.note(relay, queued, now)
+	c.link.flow.note(bytes, queued, now)
 }
 
 // TransitWait returns how long offers now usually queue before this server has read them.

@@ -65,8 +65,14 @@ const (
 	// While the queue in front of the server is twice easyQueue, the load climbs all the way in
 	// linkLoadClimbsIn. A longer queue is that much quicker.
 	easyQueue        = 10 * time.Millisecond
-	linkLoadClimbsIn = 200 * time.Millisecond
-	linkLoadSinksIn  = 3 * time.Second
+	linkLoadClimbsIn = 125 * time.Millisecond
+	// It sinks all the way in the first time if an ample part of the link is spare, and in the second if hardly any is.
+	linkLoadSinksIn      = 1500 * time.Millisecond
+	fullLinksLoadSinksIn = 20 * time.Second
+	ampleSpare           = 0.14
+	leastSpare           = 0.06
+	// flowWindow is about how far back the link's rates look.
+	flowWindow = 250 * time.Millisecond
 
 	// Above this share of the processors, offers wait for one although commits are
 	// still quick. The kernel and the network need much of the rest.
