@@ -26,7 +26,7 @@ const (
 	MaxEntry      = chain.MaxEntry         // 1 MiB
 	DefaultBuffer = batching.DefaultBuffer // 256 MiB
 	DefaultLinger = batching.DefaultLinger // 64 ms
-	LongestLinger = batching.LongestLinger // 170 ms, which the default grows to under load
+	LongestLinger = batching.LongestLinger // 140 ms, which the default grows to under load
 	EpochLength   = batching.EpochLength   // a minute
 )
 

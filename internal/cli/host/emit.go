@@ -75,7 +75,7 @@ In each case its last line gives this run's counts in JSON.`,
 	f := cmd.Flags()
 	f.StringVar(&o.emitter.Spool, "spool", "", "the `DIR` where entries wait, encrypted, until they are saved (default: spool in --identity)")
 	command.BytesFlag(cmd, &o.emitter.Buffer, "buffer", "how much may wait to be saved before inputs are pushed back")
-	f.DurationVar(&o.emitter.Linger, "linger", 0, "how long an entry may wait for others to share its batch (default: 64ms, up to 170ms while the servers are busy, and up to 500ms while saves are that slow)")
+	f.DurationVar(&o.emitter.Linger, "linger", 0, "how long an entry may wait for others to share its batch (default: 64ms, up to 140ms while the servers are busy, and up to 500ms while saves are that slow)")
 	f.StringVar(&o.emitter.Site, "site", "", "use the relays of the site `NAME` first, if the cluster has relays")
 	f.DurationVar(&o.timeout, "timeout", 30*time.Second, "when to give up with exit code 75 (0 for never)")
 	// Waiting spares a service a loop of failed starts. It is off because a script should fail at once. The
