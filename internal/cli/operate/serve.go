@@ -55,9 +55,9 @@ no other step. /readyz succeeds once it has caught up.`,
 		if config.Limits, err = process.ServerLimits(config.Limits.Memory); err != nil {
 			return err
 		}
-		process.LimitServerHeap(cmd.Context(), budget.Divide(config.Limits).Heap)
+		heap := process.LimitServerHeap(cmd.Context(), budget.Divide(config.Limits).Heap)
 		config.Logger, config.Metrics = logger(), monitor.Registry
-		return serve(cmd.Context(), config, listen, monitor)
+		return serve(cmd.Context(), config, listen, monitor, heap)
 	}
 	return cmd
 }
@@ -84,7 +84,7 @@ func storeFlags(cmd *cobra.Command, o *store.Options) {
 	command.BytesFlag(cmd, &o.Reserve, "reserve", "refuse writes when the disk has less than this free; 0 is 1GiB, or less on a small disk")
 }
 
-func serve(ctx context.Context, config server.Config, listen string, monitor *command.Monitor) (err error) {
+func serve(ctx context.Context, config server.Config, listen string, monitor *command.Monitor, heap *process.ServerHeap) (err error) {
 	log := config.Logger
 	process.SlackenTimers()
 	config.BusyShare = process.WatchBusyShare(ctx)
@@ -98,6 +98,7 @@ func serve(ctx context.Context, config server.Config, listen string, monitor *co
 		}
 	}()
 	go process.ServeThrift.Run(ctx)
+	go heap.Tend(ctx, s.WritingHosts)
 	if config.Limits.OpenFiles < budget.MinOpenFiles {
 		log.Warn("the limit on open files is too low for a large store: raise it", "limit", config.Limits.OpenFiles, "least", budget.MinOpenFiles)
 	}

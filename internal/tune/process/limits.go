@@ -3,7 +3,6 @@
 package process
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -18,12 +17,8 @@ import (
 	"github.com/shardwitness/shardwitness/internal/budget"
 )
 
-const (
-	// usualMemory is enough for a server of 40,000 hosts, each with its own emitter.
-	usualMemory = 18 << 30
-	// usualHeap is what such a server uses when nobody attacks it.
-	usualHeap = 4 << 30
-)
+// usualMemory is enough for a server of 40,000 hosts, each with its own emitter.
+const usualMemory = 18 << 30
 
 // ServerLimits returns what this process may use. memory is the operator's limit, or zero.
 func ServerLimits(memory int64) (budget.Limits, error) {
@@ -63,28 +58,6 @@ func availableMemory() int64 {
 			return available
 		}
 	}
-}
-
-// roomyHeap is the heap above which a server may collect less often. A smaller one would then reach
-// its limit with a third of that alive, and pass it whenever a collection is held up for a moment.
-const roomyHeap = 2 << 30
-
-// LimitServerHeap keeps garbage from taking a server past its limit. The budget
-// bounds what is alive.
-func LimitServerHeap(ctx context.Context, heap int64) {
-	// The kernel refills the holes in huge pages, so they stop well short of the limit.
-	// The race detector would touch several times as much, and take a minute over it.
-	const margin = 1 << 30
-	if heap > margin && !hasRaceDetector {
-		go adviseHugeHeap(int(min(usualHeap, heap-margin))).prepare(ctx)
-	}
-	if os.Getenv("GOGC") == "" && heap > roomyHeap {
-		// A collection takes a quarter of the processors while it lasts, and
-		// receipts wait for them. So spend memory, up to a point, on having few.
-		debug.SetGCPercent(200)
-	}
-	fromEnvironment := debug.SetMemoryLimit(-1) // only reads it
-	debug.SetMemoryLimit(min(heap, fromEnvironment))
 }
 
 // LimitRelayHeap keeps garbage from taking a relay past its limit. Nearly all that a relay

@@ -18,8 +18,8 @@ const (
 	closingSize = recordOverhead + durable.Block
 	usualRecord = 1 << 10
 	// The most memory that a group keeps once it is committed, or absorbed.
-	keptGroup = 64 << 20
-	keptPart  = 16 << 20
+	keptGroup = 160 << 20
+	keptPart  = 24 << 20
 )
 
 // A Group gathers the records of one commit. Each is encoded as it comes, while

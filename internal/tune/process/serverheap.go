@@ -1,0 +1,122 @@
+//go:build linux
+
+package process
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync/atomic"
+	"time"
+)
+
+// This file keeps the collector out of a large fleet's way. A collection takes a quarter of the processors
+// for some tenths of a second, and with three servers out, a delay at any of the seven holds up every save.
+// So a server spends memory on having few, and begins them at the moments at which its peers do.
+
+const (
+	// roomyHeap is the heap above which a server may collect less often. A smaller one would then reach
+	// its limit with a third of that alive, and pass it whenever a collection is held up for a moment.
+	roomyHeap    = 2 << 30
+	roomyPercent = 200
+
+	// The heap may also grow to heapOfHost for each host that writes, up to largestFloor and half of its limit.
+	heapOfHost   = 160 << 10
+	largestFloor = 7 << 30
+	// With a floor below this, collections are too short to matter, and there is none.
+	smallestFloor = 1 << 30
+
+	// Collections begin at multiples of a time between these two, by the wall clock.
+	shortestTerm = 15 * time.Second
+	longestTerm  = 4 * shortestTerm
+
+	tendEvery = 500 * time.Millisecond
+)
+
+// A ServerHeap is the heap of a process that is one server.
+type ServerHeap struct {
+	mostFloor int64 // zero if the collector is left alone
+	floor     atomic.Int64
+}
+
+// LimitServerHeap keeps garbage from taking a server past its limit. The budget
+// bounds what is alive.
+func LimitServerHeap(ctx context.Context, heap int64) *ServerHeap {
+	h := new(ServerHeap)
+	// The kernel refills the holes in huge pages, so they stop well short of the limit.
+	// The race detector would touch several times as much, and take a minute over it.
+	const margin = 1 << 30
+	if heap > margin && !hasRaceDetector {
+		go adviseHugeHeap(int(min(largestFloor+margin, heap-margin))).prepare(ctx, h.floor.Load)
+	}
+	fromEnvironment := debug.SetMemoryLimit(-1) // only reads it
+	heap = min(heap, fromEnvironment)
+	debug.SetMemoryLimit(heap)
+	if os.Getenv("GOGC") == "" && heap > roomyHeap {
+		debug.SetGCPercent(roomyPercent)
+		h.mostFloor = min(largestFloor, heap/2)
+	}
+	return h
+}
+
+// Tend fits the heap to the most hosts that have been writing at one time, until ctx ends.
+func (h *ServerHeap) Tend(ctx context.Context, writingHosts func() int) {
+	if h.mostFloor == 0 {
+		return
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	percent := roomyPercent
+	var allocatedBefore int64
+	for {
+		moment := time.Now().Truncate(tendEvery).Add(tendEvery)
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Until(moment)):
+		}
+		if wanted := min(int64(writingHosts())*heapOfHost, h.mostFloor); wanted >= smallestFloor {
+			h.floor.Store(max(h.floor.Load(), wanted))
+		}
+		if h.floor.Load() == 0 {
+			continue
+		}
+
+		metrics.Read(samples)
+		value := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
+		live, room, allocated := value(0), value(1)-value(2), value(3)
+		if wanted := percentFor(h.floor.Load(), live); wanted != percent {
+			percent = wanted
+			debug.SetGCPercent(percent)
+		}
+		if !isMultiple(moment, shortestTerm) {
+			continue
+		}
+		if allocatedBefore > 0 && isTimeToCollect(moment, room, allocated-allocatedBefore) {
+			runtime.GC()
+		}
+		allocatedBefore = allocated
+	}
+}
+
+// percentFor returns the setting under which a heap is next collected at the floor, or later.
+func percentFor(floor, live int64) int {
+	return int(max(roomyPercent, 100*(floor-live)/max(live, heapPiece)))
+}
+
+func isMultiple(moment time.Time, term time.Duration) bool {
+	return moment.Truncate(term).Equal(moment)
+}
+
+// isTimeToCollect reports whether the heap's room will be used up before the next moment that is as round as this one.
+// Servers under one load thus choose the same moments, whenever they have started.
+func isTimeToCollect(moment time.Time, room, usedInShortestTerm int64) bool {
+	term := longestTerm
+	for term > shortestTerm && !isMultiple(moment, term) {
+		term /= 2
+	}
+	needed := usedInShortestTerm * int64(term/shortestTerm)
+	return room < needed+needed/8 // the runtime would begin a little before the goal
+}

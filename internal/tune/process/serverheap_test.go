@@ -1,0 +1,45 @@
+package process
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestServersThatStartedApartSoonCollectTogetherAndInTime(t *testing.T) {
+	t.Parallel()
+	const headroom = 5 << 30
+	start := time.Unix(1_800_000_000, 0)
+	for _, lasts := range []time.Duration{20 * time.Second, 35 * time.Second, 55 * time.Second, 100 * time.Second} {
+		usedInTerm := int64(float64(headroom) * float64(shortestTerm) / float64(lasts))
+		collections := func(room int64) (moments []time.Duration) {
+			for at := shortestTerm; at < 10*time.Minute; at += shortestTerm {
+				room -= usedInTerm
+				if at > longestTerm && room < 0 {
+					t.Fatalf("room that lasts for %v is used up at %v", lasts, at)
+				}
+				if isTimeToCollect(start.Add(at), room, usedInTerm) {
+					room = headroom
+					moments = append(moments, at)
+				}
+			}
+			return slices.DeleteFunc(moments, func(at time.Duration) bool { return at < 3*longestTerm })
+		}
+		first := collections(headroom)
+		for _, room := range []int64{headroom / 5, headroom / 2, headroom * 4 / 5} {
+			if other := collections(room); !slices.Equal(first, other) {
+				t.Errorf("with room for %v, one server collects at %v and another at %v", lasts, first, other)
+			}
+		}
+		if gap := first[1] - first[0]; gap < lasts/3 {
+			t.Errorf("with room for %v, collections are only %v apart", lasts, gap)
+		}
+	}
+}
+
+func TestTheFloorOnlyEverPutsACollectionOff(t *testing.T) {
+	t.Parallel()
+	if small, large := percentFor(6<<30, 1<<30), percentFor(6<<30, 5<<30); small != 500 || large != roomyPercent {
+		t.Errorf("the settings are %d and %d", small, large)
+	}
+}
