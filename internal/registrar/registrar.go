@@ -169,7 +169,7 @@ func (r *Registrar) storedEnrollment(ctx context.Context, request identity.Reque
 		isReplaced := slices.ContainsFunc(lives[i+1:], (*life).hasBegun)
 		isOver := isReplaced || l.order != nil || e.IsRevoked(r.client.Cluster())
 		if isOver || e.Link != request.Link || e.Root != request.Root {
-			return nil, fmt.Errorf("these keys were used for life %d, and cannot be used again: make new ones, in an empty folder", e.Life)
+			return nil, fmt.Errorf("these keys were used for life %d, and cannot be used again: make new ones with 'shardwitness setup host --new-keys'", e.Life)
 		}
 		return e, nil
 	}

@@ -47,7 +47,7 @@ func (s *Server) checkLife(e *trust.Enrollment) error {
 	case slices.Contains(holders, e.Digest()):
 		return nil
 	case len(holders) > 0:
-		return refusef(wire.CodeDenied, "life %d of %s belongs to other keys: make new keys, and have the registrar reinstall the host", e.Life, e.Host)
+		return refusef(wire.CodeDenied, "life %d of %s belongs to other keys: run 'shardwitness setup host --new-keys', and have the registrar reinstall the host", e.Life, e.Host)
 	case s.listed.ByFour(life):
 		return nil
 	}

@@ -270,8 +270,8 @@ func (q *inquiry) consentToWhole(id chain.Stream, walk *expiry.Walk) (*expiry.Co
 	if checkpoint == nil {
 		return nil, err
 	}
-	hasOrder := q.server.orders.List().Of(trust.LifeName(id)) != nil
-	if !expiry.IsOverSince(q.date, q.cluster, &checkpoint.Enrollment, hasOrder) {
+	order := q.server.orders.List().Of(trust.LifeName(id))
+	if !expiry.IsOverSince(q.date, q.cluster, &checkpoint.Enrollment, order) {
 		return nil, nil
 	}
 	whole := expiry.Proposal{Stream: id, Epoch: trust.WholeLife}

@@ -387,7 +387,7 @@ func TestARetiredLifeIsStoppedAndThenExpiresWhole(t *testing.T) {
 			t.Fatal("there should be nothing more to sign")
 		}
 
-		d.skip(d.Cluster.Retention())
+		d.skip(d.Cluster.Retention() + time.Hour)
 		if cuts := d.expire(); len(cuts) != 2 || cuts[0].Epoch != trust.WholeLife || cuts[1].Epoch != trust.WholeLife {
 			t.Fatalf("the cuts are %+v", cuts)
 		}
@@ -482,6 +482,24 @@ func TestARegistrarGivesOutNoNumberThatVotesHaveTaken(t *testing.T) {
 		}
 		if life := d.install("web-1").Enrollment.Life; life != 2 {
 			t.Errorf("the next life is %d", life)
+		}
+	})
+}
+
+func TestALifeIsNotCutWholeAtADateBeforeItsRetirement(t *testing.T) {
+	withRegistrar(t, func(t *testing.T, d *delegation) {
+		d.install("web-1")
+		revoked := d.install("web-2")
+		d.skip(d.Cluster.Retention())
+		d.succeeds(d.registrar.Retire(t.Context(), "web-1"))
+		d.amend(func(c *trust.Cluster) { c.RevokeKey(revoked.Enrollment.Link) })
+		d.skip(2 * oneDay)
+		if len(d.expire()) > 0 || len(d.confirmRetirements()) != 2 || len(d.expire()) > 0 {
+			t.Fatal("the hosts should be retired, and should not look absent in the months for which they were only dead")
+		}
+		d.skip(d.Cluster.Retention() + time.Hour)
+		if cuts := d.expire(); len(cuts) != 2 {
+			t.Errorf("the cuts are %+v", cuts)
 		}
 	})
 }

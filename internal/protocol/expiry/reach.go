@@ -322,13 +322,19 @@ func (w *Walk) Ending() (lastEpoch uint32, nextSeq uint64, isAllOld bool) {
 	return w.reach.PassingOver, w.nextSeq, isAllOld
 }
 
-// IsOverSince reports whether a life can have no record that came after a date, besides
-// those that a walk is given. It must be revoked or have an order (R50), so that nothing more is saved. If it is
-// purged, the order must be old too, since the servers can no longer date what it hides.
-func IsOverSince(date time.Time, cluster *trust.Cluster, life *trust.Enrollment, hasOrder bool) bool {
-	purge, isPurged := cluster.PurgeOf(life.Digest())
-	if isPurged && purge.Ordered.After(date) {
-		return false
+// IsOverSince reports whether a life can have no record that came after a date, besides those that
+// a walk is given. It must be revoked or have an order of retirement, which may be nil, so that nothing more
+// is saved. If it is purged, that must be old too, since the servers can no longer date what it hides.
+//
+// A rebuild takes a whole cut's date for one by which the life was retired (R51). So where there are
+// orders, the cut waits until the life's own is old. A host that lay dead for months before its
+// retirement would otherwise come to look absent in those months.
+func IsOverSince(date time.Time, cluster *trust.Cluster, life *trust.Enrollment, order *trust.Retirement) bool {
+	if purge, isPurged := cluster.PurgeOf(life.Digest()); isPurged {
+		return !purge.Ordered.After(date)
 	}
-	return life.IsRevoked(cluster) || hasOrder
+	if cluster.HasRegistrars() {
+		return order != nil && !order.Date.After(date)
+	}
+	return life.IsRevoked(cluster)
 }

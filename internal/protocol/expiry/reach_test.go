@@ -167,13 +167,13 @@ func TestWhenALifeIsWhollyOld(t *testing.T) {
 
 	w := fixture.New()
 	enrollment := w.Enroll("web-1", 1).Enrollment
-	if expiry.IsOverSince(date, w.Cluster, enrollment, false) {
+	if expiry.IsOverSince(date, w.Cluster, enrollment, nil) {
 		t.Error("a life that may still write is over")
 	}
 	w.Cluster.Revoked = []trust.Key{enrollment.Link}
 	for ordered, want := range map[time.Time]bool{ago(91): true, ago(89): false} {
 		w.Cluster.Purges = []trust.Purge{{Host: "web-1", Life: 1, Enrollment: enrollment.Digest(), FromEpoch: 6, Ordered: ordered}}
-		if expiry.IsOverSince(date, w.Cluster, enrollment, false) != want {
+		if expiry.IsOverSince(date, w.Cluster, enrollment, nil) != want {
 			t.Errorf("a life that was purged on %v is over: %v", ordered, !want)
 		}
 	}

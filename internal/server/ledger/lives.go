@@ -7,7 +7,7 @@ import (
 )
 
 // ErrStopped refuses a life for which the server has an order of retirement (R50).
-var ErrStopped = &wire.Error{Code: wire.CodeDenied, Text: "the authority has retired this life: make new keys, and have the registrar reinstall the host"}
+var ErrStopped = &wire.Error{Code: wire.CodeDenied, Text: "the authority has retired this life: run 'shardwitness setup host --new-keys', and have the registrar reinstall the host"}
 
 // Stop refuses all offers of a life from now on, also those that are waiting, and those under a checkpoint
 // that was accepted before. It need not outlast a restart, since the server accepts no more such checkpoints.
