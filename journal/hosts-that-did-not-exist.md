@@ -35,6 +35,9 @@ The two verifiers gave the same verdict on all: 116 were `absent` and 82 `retire
 
 A wrong guess: that the last life speaks for a host. A thief can begin a life and retire it, and `watch`, `hosts`, `audit` and `search` then passed over the true one's stop. They now go by the last life that is not retired.
 
+Another: that four servers' word for an enrollment is enough. A thief can have a new life agreed today, date it last week, and seal no receipts. Last week's window was then `intact`, with his entries beside the true ones.
+Such a life now needs one checkpoint that was witnessed by the window's end. An honest one lacks that only if the window lies wholly inside an outage.
+
 Earlier evidence would have changed its verdict, from `open` to `absent`. So new bundles end their parameters with one more byte.
 
 ## Lists

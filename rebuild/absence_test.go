@@ -201,6 +201,20 @@ var careers = []struct {
 		c.show(10, c.notice(minute))
 		return lastMoments(decoy)
 	}},
+	{"a life that is dated back into a window", "open; valid 10-11; open-end 1; open-end 7", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.Stop)
+		c.show(10, c.notice(minute))
+		forged := c.enrollAgain(c.Now + hour).epoch(chain.Turn).epoch(chain.Stop)
+		forged.hidden = map[chain.Position]bool{at(1, 0): true} // a rebuild of the window need not read it
+		return lastMoments(forged)
+	}},
+	{"entries that are dated back beside a true life", "open; valid 1-6 1-6; open-end 1", func(_ *testing.T, c *career) chain.Window {
+		c.Host = c.World.Enroll("web-1", 1)
+		began := c.Now
+		c.dated(chain.Turn).dated(chain.Stop)
+		c.enrollAgain(began).epoch(chain.Stop)
+		return times(began, c.lastCheckpoint().Time)
+	}},
 }
 
 func TestWhenAHostDidNotExist(t *testing.T) {

@@ -189,8 +189,6 @@ func (r fleetRig) listAndAudit() {
 	r.is(r.hosts(0, "--silent-after=1us"), "crashed/1 40 stopped true; cut/1 100 stopped true; gap/1 200 stopped true; running/1 30 silent true; whole/1 100 stopped true; ")
 	r.is(r.audit(5, "running", "whole", "--silent-after=1us"), "open 130; running open-end 31-0")
 	r.is(r.audit(0, "whole", "cut"), "unbroken 200")
-	r.is(r.audit(5, "--until", time.Now().Add(-time.Hour).Format(time.RFC3339)), // no host was recording yet
-		"open 0; crashed open-end 1-0; cut open-end 1-0; gap open-end 1-0; running open-end 1-0; whole open-end 1-0")
 	r.run(1, "audit", "whole", "unused")
 	for command, want := range map[string]string{"hosts": "running", "audit": "life 1, 101 to 150"} {
 		if table := labtest.Run(r, nil, r.c.Programs.Shardwitness(), r.args(command, neverSilent)...).Stdout; !bytes.Contains(table, []byte(want)) {
@@ -204,6 +202,9 @@ func (r fleetRig) listAndAudit() {
 	if r.run(0, "rebuild", "whole"); !slices.ContainsFunc(cluster.All(), opened) {
 		r.Error("the logs do not show it when key shares are opened")
 	}
+	// Only receipts, which are encrypted, show that no host was recording yet.
+	r.is(r.audit(5, "--until", time.Now().Add(-time.Hour).Format(time.RFC3339)), "absent 0")
+	r.is(r.audit(5, "whole", "gap", "--until", time.Now().Add(-time.Hour).Format(time.RFC3339)), "absent 0; gap absent 0-0; whole absent 0-0")
 }
 
 func (r fleetRig) resume() {

@@ -52,6 +52,13 @@ def is_long_silent(life: Life) -> bool:
     return last_shown_epoch(life) == life.position[0] and max(times) + SLACK < life.window.since and life.case.brief.knows_absence
 
 
+def may_be_backdated(life: Life) -> bool:
+    """Whether a registrar's life reaches the window only by its own clock."""
+    watch = life.watch
+    is_registrars = bool(life.enrollment and life.enrollment.registrar)
+    return is_registrars and watch.has_until and life.entered and watch.first <= watch.until and not life.has_begun
+
+
 def existence_of(life: Life) -> Existence:
     watch, since = life.watch, life.window.since
     is_retired_at_stop = life.stopped and life.retired is not None
