@@ -2,6 +2,7 @@ package agree
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -18,14 +19,23 @@ type roll struct {
 	next  uint32 // follows the serial number that was last learnt
 	// waiting has each peer's runs whose last name has yet to come, oldest first.
 	waiting [disperse.Servers][]heardRun
+	// digests are of the last few runs, since most peers echo the same ones. Each goes when a name in it may change.
+	digests []knownDigest
+}
+
+type knownDigest struct {
+	first, length uint32
+	digest        RunDigest
 }
 
 type line struct {
 	name     chain.Hash
 	learntAt time.Duration
 	serial   uint32
-	tally    uint32 // where its tally was last seen; only a hint
-	isLearnt bool
+	// tally is only a hint: where its tally was last seen, or if it had none, which was the newest then.
+	tally      uint32
+	hadNoTally bool
+	isLearnt   bool
 
 	// early has the peers whose echoes have found no tally, and earlyNumbers the numbers of those echoes.
 	early        disperse.Set
@@ -51,6 +61,37 @@ func (r *roll) find(serial uint32) *line {
 }
 
 func (r *roll) isYetToCome(serial uint32) bool { return serial-r.next < furthestAhead }
+
+// digestOf reports false unless the roll has all names of a run.
+func (r *roll) digestOf(run *Run) (digest RunDigest, hasAll bool) {
+	first, length := run.First.Serial, uint32(run.Length)
+	for i := range length {
+		if r.find(first+i) == nil {
+			return RunDigest{}, false
+		}
+	}
+	for _, known := range r.digests {
+		if known.first == first && known.length == length {
+			return known.digest, true
+		}
+	}
+	var names [MaxRun]chain.Hash
+	for i := range length {
+		names[i] = r.at(first + i).name
+	}
+	digest = DigestOf(names[:length])
+	if len(r.digests) == digestsKept {
+		r.digests = slices.Delete(r.digests, 0, 1)
+	}
+	r.digests = append(r.digests, knownDigest{first: first, length: length, digest: digest})
+	return digest, true
+}
+
+func (r *roll) forgetDigests(first, length uint32) {
+	r.digests = slices.DeleteFunc(r.digests, func(known knownDigest) bool {
+		return known.first-first < length || first-known.first < known.length
+	})
+}
 
 func (r *roll) double() {
 	old := r.lines
@@ -82,6 +123,7 @@ func (c *Count[B]) Learn(first Place, names []chain.Hash, now time.Duration) {
 	if r == nil {
 		return
 	}
+	r.forgetDigests(first.Serial, uint32(len(names)))
 	for i := range names {
 		c.learn(r, first.Serial+uint32(i), &names[i], now)
 	}
@@ -151,16 +193,8 @@ func (c *Count[B]) checkRun(peer int, r *roll, run *heardRun, now time.Duration)
 	if now >= run.countsUntil.duration() {
 		return
 	}
-	var space [MaxRun]chain.Hash
-	names := space[:run.Length]
-	for i := range names {
-		l := r.find(run.First.Serial + uint32(i))
-		if l == nil {
-			return
-		}
-		names[i] = l.name
-	}
-	if run.Tag != c.links[peer].echoer.TagOfRun(DigestOf(names)) {
+	digest, hasAll := r.digestOf(&run.Run)
+	if !hasAll || run.Tag != c.links[peer].echoer.TagOfRun(digest) {
 		return
 	}
 	for i := range uint32(run.Length) {
@@ -196,6 +230,9 @@ func (c *Count[B]) keepByName(peer int, name *chain.Hash, echo earlyEcho, now ti
 
 // tallyOn returns the tally that takes echoes of a line's name, or nil. It leaves its number in the line.
 func (c *Count[B]) tallyOn(l *line, now time.Duration) *tally[B] {
+	if l.hadNoTally && l.tally == c.tallies.newest {
+		return nil
+	}
 	if c.tallies.has(l.tally) {
 		if t := &c.tallies.at(l.tally).item; t.name == l.name && t.takesEchoes(now) {
 			return t
@@ -203,10 +240,12 @@ func (c *Count[B]) tallyOn(l *line, now time.Duration) *tally[B] {
 	}
 	for serial, t := range c.tallies.withLocator(locatorOf(&l.name)) {
 		if t.name == l.name && t.takesEchoes(now) {
-			l.tally = serial
+			c.join(l, t, serial, now)
 			return t
 		}
 	}
+	l.tally = c.tallies.newest
+	l.hadNoTally = true
 	return nil
 }
 
@@ -227,10 +266,15 @@ func (c *Count[B]) useEarlyRuns(t *tally[B], place Place, now time.Duration) {
 		return
 	}
 	l := r.find(place.Serial)
-	if l == nil || l.name != t.name {
-		return
+	if l != nil && l.name == t.name {
+		c.join(l, t, c.tallies.newest, now)
 	}
-	l.tally = c.tallies.newest
+}
+
+// join credits a line's early echoes to a tally of the same name.
+func (c *Count[B]) join(l *line, t *tally[B], serial uint32, now time.Duration) {
+	l.tally = serial
+	l.hadNoTally = false
 	for peer := range l.early.All() {
 		if echo := c.earlyEchoOn(l, peer, now); echo.counts(now) {
 			c.credit(t, peer)

@@ -202,3 +202,38 @@ func TestNoRelayCanHaveAnEchoOrAWordCountedForAnotherName(t *testing.T) {
 		t.Errorf("too little was decided: %v", decided)
 	}
 }
+
+// R36.
+func TestARunThatHasWaitedTooLongForItsNamesOrItsVotesCountsForNothing(t *testing.T) {
+	names := someNames(4)
+	c := newCounterWithRolls(1024)
+	c.learnAt(honestStart, names[:2]...)
+	c.echoRun(1, 9, honestStart, names[:2]...)
+	c.echoRun(1, 9, honestStart.Plus(2), names[2:]...)
+	c.now += admittedFor
+	c.renewNonce()
+	for peer := 1; peer < disperse.Servers; peer++ {
+		c.Hear(peer, &Frame{Nonce: c.nonce, Stored: []uint32{0, 1, 2, 3}}, c.now)
+	}
+	c.voteAt(honestStart, names...)
+	c.learnAt(honestStart.Plus(2), names[2:]...)
+	c.expect(t)
+}
+
+// R41. Peer 6 starts again between its echo and the vote, and then uses the same numbers for other names.
+func TestAWordOnANewLinkIsNotTakenForOneOnARunOfTheOld(t *testing.T) {
+	names := someNames(4)
+	c := newCounterWithRolls(1024)
+	c.learnAt(honestStart, names...)
+	c.echoRun(1, 6, honestStart, names[:2]...)
+	c.Connect(6, Key{6}, c.now)
+	c.echoed[6] = 0
+	c.renewNonce()
+	c.echoRun(6, 6, honestStart.Plus(2), names[2:]...)
+
+	c.NoteStored(c.voteAt(honestStart.Plus(1), names[1]), names[1], c.now)
+	c.storeLastEchoed(1, 6)
+	if len(c.TakeSecured()) > 0 {
+		t.Error("it is secured, although only five peers have stored it")
+	}
+}

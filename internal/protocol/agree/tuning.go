@@ -39,6 +39,7 @@ const (
 	// A run that is further ahead than this is of another start of its relay.
 	furthestAhead      = 1 << 20
 	linesForWaitingRun = 8
+	digestsKept        = 12
 )
 
 // Rings.
