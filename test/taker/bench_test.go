@@ -16,6 +16,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/server/store"
+	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 var (
@@ -71,7 +72,11 @@ func (c *cluster) refill(b *testing.B, missed past) {
 	if *isLive {
 		running.Go(func() { c.writeLive(whileBehind) })
 	}
-	c.await(b.Context(), taker, isLevel)
+	var readings []reading
+	c.await(b.Context(), taker, func(status *wire.Status) bool {
+		readings = append(readings, c.read(status))
+		return isLevel(status)
+	})
 	took := time.Since(began)
 	byPeers := c.spentByPeers().Since(before)
 	endWriting()
@@ -86,8 +91,37 @@ func (c *cluster) refill(b *testing.B, missed past) {
 	entries := float64(missed.Entries)
 	b.ReportMetric(entries/took.Seconds()/1e6, "M-entries/s")
 	b.ReportMetric(byTaker["µs"]/entries, "taker-µs/entry")
-	b.ReportMetric(byTaker["kernel-µs"]/entries, "of-which-kernel")
 	b.ReportMetric(byPeers["µs"]/entries, "peers-µs/entry")
+	reportSteadyPart(b, readings, entries)
+}
+
+// A reading is how far a refill has come.
+type reading struct {
+	at               time.Time
+	behind           float64 // entries
+	byTaker, byPeers float64 // µs
+}
+
+func (c *cluster) read(status *wire.Status) reading {
+	return reading{at: time.Now(), behind: float64(status.BehindEntries),
+		byTaker: rig.SpentBy(c.processes[taker].Process.Pid)["µs"], byPeers: c.spentByPeers()["µs"]}
+}
+
+// reportSteadyPart leaves out the first third of the entries, while heaps and limits grow, and the last tenth.
+func reportSteadyPart(b *testing.B, readings []reading, entries float64) {
+	var first, last reading
+	for _, r := range readings {
+		if r.behind >= entries*2/3 {
+			first = r
+		}
+		if r.behind >= entries/10 {
+			last = r
+		}
+	}
+	taken := first.behind - last.behind
+	b.ReportMetric(taken/last.at.Sub(first.at).Seconds()/1e6, "steady-M-entries/s")
+	b.ReportMetric((last.byTaker-first.byTaker)/taken, "steady-taker-µs")
+	b.ReportMetric((last.byPeers-first.byPeers)/taken, "steady-peers-µs")
 }
 
 // heldByTaker counts what the stopped taker has of the past.

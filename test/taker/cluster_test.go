@@ -131,7 +131,7 @@ func (c *cluster) await(ctx context.Context, n int, isWanted func(*wire.Status) 
 			return
 		}
 		must(ctx.Err())
-		time.Sleep(20 * time.Millisecond)
+		time.Sleep(50 * time.Millisecond)
 	}
 }
 
