@@ -171,7 +171,7 @@ const (
 
 	// peerReadRate bounds what one peer can make the server read in a second, even
 	// when there is nothing else to do.
-	peerReadRate Work = 200 << 20
+	peerReadRate Work = 400 << 20
 	// maxReadsByCaller keeps a peer from filling the disk's queue, in which commits
 	// would wait. Rates cannot, since the size of a read is known when it is done.
 	// It is for each ReadKind.

@@ -29,6 +29,7 @@ var (
 	programs     = flag.String("programs", "", "measure the programs in each of these folders in turn, separated by commas, and not the sources")
 	profiles     = flag.String("profiles", "", "write the servers' profiles to this folder")
 	profiled     = flag.Int("profiled", 4, "the seconds that those cover")
+	patience     = flag.Duration("patience", 90*time.Second, "for a server to become level")
 	keep         = flag.String("keep", "", "keep the cluster in this folder, for later runs with the same -hosts")
 )
 

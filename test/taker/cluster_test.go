@@ -94,7 +94,7 @@ func (c *cluster) data(n int) string {
 }
 
 func (c *cluster) start(n int) {
-	common := []string{"--cluster", "cluster.json", "--identity", c.identity(n), "--data", c.data(n), "--memory-limit", "16GiB"}
+	common := []string{"--cluster", "cluster.json", "--identity", c.identity(n), "--data", c.data(n), "--memory-limit", fmt.Sprint(16 << 30)}
 	process := exec.Command(c.programs.Shardwitness(), "serve", "--log-level", "error", "--metrics", c.metrics[n], "--pprof")
 	process.Stderr = os.Stderr
 	if n == taker && *syncDelay > 0 {
@@ -117,6 +117,8 @@ func (c *cluster) kill(n int) {
 
 // await returns once a server's status is as wanted.
 func (c *cluster) await(ctx context.Context, n int, isWanted func(*wire.Status) bool) {
+	ctx, cancel := context.WithTimeout(ctx, *patience)
+	defer cancel()
 	client := wire.NewClient(c.Cluster, wire.AsInvestigator(c.Investigator("*")))
 	defer client.Close()
 	for {

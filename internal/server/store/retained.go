@@ -23,7 +23,7 @@ func (s *Store) retainIfBusy(f *file) {
 	if logs[len(logs)-1].log.size.Load() < s.logSize() {
 		return
 	}
-	if memory := s.scratch.pop(); memory != nil {
+	if memory := s.scratch.pop(s.logSize()); memory != nil {
 		f.log.retained.memory.Store(&memory)
 	}
 }
@@ -31,8 +31,8 @@ func (s *Store) retainIfBusy(f *file) {
 // retain copies a commit that has been written at an offset.
 func (s *Store) retain(f *file, commit []byte, offset int64) {
 	memory := f.log.retained.memory.Load()
-	if memory != nil && offset <= int64(len(*memory)) {
-		copy((*memory)[offset:], commit)
+	if memory != nil && offset <= int64(cap(*memory)) {
+		copy((*memory)[offset:cap(*memory)], commit)
 	}
 }
 
@@ -43,7 +43,7 @@ func (s *Store) takeRetained(f *file) []byte {
 	if memory == nil {
 		return nil
 	}
-	isWhole := f.log.size.Load() <= int64(len(*memory))
+	isWhole := f.log.size.Load() <= int64(cap(*memory))
 	if !isWhole || f.needsSuccessor() {
 		s.scratch.giveBack(*memory)
 		return nil

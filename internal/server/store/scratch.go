@@ -23,11 +23,11 @@ type mapping struct {
 }
 
 // take returns at least size bytes, which may hold an earlier log. Of a larger
-// mapping, only the pages that get used take memory.
+// mapping, only the pages that get used take memory. Its length is how far that is.
 func (s *scratch) take(size, usual int64) ([]byte, error) {
-	buf := s.pop()
-	if int64(len(buf)) >= size && buf != nil {
-		return buf, nil
+	buf := s.pop(0)
+	if int64(cap(buf)) >= size && buf != nil {
+		return buf[:max(len(buf), int(size))], nil
 	}
 	unmap(buf)
 	buf, err := unix.Mmap(-1, 0, int(max(size, usual)), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
@@ -35,13 +35,14 @@ func (s *scratch) take(size, usual int64) ([]byte, error) {
 		return nil, fmt.Errorf("no memory to read a log into: %w", err)
 	}
 	unix.Madvise(buf, unix.MADV_HUGEPAGE) // only advice
-	return buf, nil
+	return buf[:size], nil
 }
 
-func (s *scratch) pop() (buf []byte) {
+// pop returns nil unless a spare mapping has been used at least so far.
+func (s *scratch) pop(used int64) (buf []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if n := len(s.spare); n > 0 {
+	if n := len(s.spare); n > 0 && int64(len(s.spare[n-1].bytes)) >= used {
 		buf, s.spare = s.spare[n-1].bytes, s.spare[:n-1]
 	}
 	return buf
@@ -65,6 +66,6 @@ func (s *scratch) release(idle time.Duration) {
 
 func unmap(buf []byte) {
 	if buf != nil {
-		unix.Munmap(buf) // fails only for what was not mapped
+		unix.Munmap(buf[:cap(buf)]) // fails only for what was not mapped
 	}
 }
