@@ -62,6 +62,16 @@ func (w *world) foundRelays() {
 	}
 }
 
+// listedHostileRelay returns nil if the servers would let none in.
+func (w *world) listedHostileRelay() *relayBox {
+	for _, r := range w.relays {
+		if _, isListed := w.cluster.RelayOf(trust.PublicKey(r.keys.Link())); isListed && r.lie != "" {
+			return r
+		}
+	}
+	return nil
+}
+
 func (w *world) startRelays() {
 	for _, r := range w.relays {
 		r.start()

@@ -37,6 +37,9 @@ var inAgreement = []Bug{
 		`func (s *SignedHeader) Name() Hash { if true { return s.Fingerprint };`}, {
 		`r.name = arrivals[i].Name`,
 		`r.name = arrivals[i].Share.Fingerprint`}}},
+	{"run-not-checked", "a server counts a run of echoes for whatever names a relay has given its places", []Edit{{
+		`if !hasAll || run.Tag !=`,
+		`if !hasAll || false && run.Tag !=`}}},
 	{"secured-alone", "a server signs for a marked record as soon as it has synced it", []Edit{{
 		`areSeven := t.isStoredHere && t.stored.Len() >= peersToEcho`,
 		`areSeven := t.isStoredHere; t.storedSince = now`}}},
