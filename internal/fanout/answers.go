@@ -18,11 +18,11 @@ var errProtocol = errors.New("it breaks the protocol")
 // That bounds the work which a liar can cause by what it was sent.
 func (d *dispatcher) take(c *connection, number uint64) (sent, error) {
 	c.liveness.heard = true
-	s, isOpen := c.open[number]
+	s, isOpen := c.open.find(number)
 	if !isOpen {
 		return sent{}, fmt.Errorf("%w: it answers something that is not open", errProtocol)
 	}
-	delete(c.open, number)
+	c.open.close(number)
 	c.highestAnswered = max(c.highestAnswered, number)
 	c.count(&s, -int(s.size))
 	return s, nil
@@ -196,7 +196,7 @@ func (d *dispatcher) held(server int, number uint64, word chain.Word) error {
 // whomToTell returns the Owner that should see a refusal, if any, and its ID for the request.
 // Of a resending it sees only the first, since hundreds of shares may be refused alike.
 func (d *dispatcher) whomToTell(server int, number uint64, code wire.Code) (owner Owner, id uint64) {
-	s, isOpen := d.links[server].connection.open[number]
+	s, isOpen := d.links[server].connection.open.find(number)
 	if !isOpen || code == wire.CodeNeedCheckpoint {
 		return nil, 0
 	}

@@ -313,8 +313,9 @@ func TestSilentServersMakeNothingGrow(t *testing.T) {
 	if sent > windows[loud]+2*loudAfter {
 		t.Errorf("the server that never answers was sent %d bytes", sent)
 	}
-	for _, s := range r.d.links[8].connection.open {
-		if s.request.hasEnded && (s.request.batch != nil || s.request.receipts != nil) {
+	open := &r.d.links[8].connection.open
+	for number := range open.next {
+		if s, isOpen := open.find(number); isOpen && s.request.hasEnded && (s.request.batch != nil || s.request.receipts != nil) {
 			t.Fatal("that server keeps a saved batch, or its receipts, in memory")
 		}
 	}

@@ -37,8 +37,7 @@ type connection struct {
 	resendFrom time.Time // until then the resendings wait
 
 	// What was sent.
-	open            map[uint64]sent
-	nextNumber      uint64
+	open            openParts
 	firstFresh      uint64         // the first number that was sent after an acknowledgment; zero before one
 	unanswered      [laneCount]int // bytes
 	highestAnswered uint64
@@ -66,7 +65,7 @@ func (d *dispatcher) dialling(server int, now time.Time) {
 // connected starts a connection with all that is owed to its server.
 func (d *dispatcher) connected(server int) {
 	l := &d.links[server]
-	l.connection = &connection{server: server, open: map[uint64]sent{}, inWindow: map[*track]bool{}}
+	l.connection = &connection{server: server, inWindow: map[*track]bool{}}
 	d.stats.Connected = d.stats.Connected.With(server)
 	for place := d.streams.Front(); place != nil; place = place.Next() {
 		s := place.Value.(*stream)
@@ -112,7 +111,7 @@ func (d *dispatcher) disconnected(server int) {
 func (d *dispatcher) noteReturn(l *link, acknowledged uint64) {
 	c := l.connection
 	if c.firstFresh == 0 {
-		c.firstFresh = c.nextNumber
+		c.firstFresh = c.open.next
 	}
 	if l.isAway && acknowledged >= c.firstFresh {
 		l.isAway = false

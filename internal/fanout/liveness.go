@@ -96,7 +96,7 @@ func (d *dispatcher) tickLink(to *link) (isDead bool) {
 		to.extraTicks = min(2*to.extraTicks+1, mostExtraTicks)
 		return true
 	}
-	if len(to.connection.open) > 0 || l.silentTicks >= idleTicksBeforePing {
+	if to.connection.open.count > 0 || l.silentTicks >= idleTicksBeforePing {
 		l.awaitsEcho = true
 		l.owesPing = true
 		d.wake(to.server)

@@ -65,7 +65,7 @@ func (c *connection) takeResendingTurn(next *round) {
 		s.waiting = slices.Delete(s.waiting, 0, 1)
 		if !r.hasEnded {
 			c.sendResending(r, next)
-			s.lastNumber = c.nextNumber - 1
+			s.lastNumber = c.open.next - 1
 		}
 	}
 	c.listForResending(t)

@@ -114,14 +114,17 @@ type written struct {
 func (r *rig) write(server int) (all []written) {
 	c := r.d.links[server].connection
 	for {
-		number := c.nextNumber
+		number := c.open.next
 		next := r.d.nextRound(server, nil, r.now)
 		if len(next.messages) == 0 {
 			return all
 		}
 		for _, m := range next.messages {
-			all = append(all, written{message: m, number: number, size: int(c.open[number].size)})
-			number++
+			s, _ := c.open.find(number)
+			all = append(all, written{message: m, number: number, size: int(s.size)})
+			if m.part != bareNames {
+				number++
+			}
 		}
 	}
 }

@@ -17,7 +17,6 @@ import (
 type track struct {
 	waiting    []*request // in the order of byUrgency; some may have ended
 	isListed   bool       // in one of its connection's lines, or among those that rest
-	turn       uint64     // in that line
 	unanswered int        // bytes that were sent
 	slots      []*slot    // that are bound on the connection, the one last used first
 
@@ -232,6 +231,8 @@ type queue[T any] struct {
 }
 
 func (q *queue[T]) isEmpty() bool { return q.taken == len(q.items) }
+
+func (q *queue[T]) rest() []T { return q.items[q.taken:] }
 
 func (q *queue[T]) push(item T) {
 	if q.taken > len(q.items)/2 {
