@@ -8,6 +8,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -59,6 +60,7 @@ func (d *dispatcher) acknowledged(server int, numbers []uint64) (check, error) {
 	}
 	clear(c.acknowledged)
 	c.acknowledged = c.acknowledged[:0]
+	c.warmAnswered(numbers)
 	decidesSomething := false
 	for _, number := range numbers {
 		s, err := d.take(c, number)
@@ -87,6 +89,19 @@ func (d *dispatcher) acknowledged(server int, numbers []uint64) (check, error) {
 	}
 	c.paidChecks = max(c.paidChecks-1, 0)
 	return wanted, nil
+}
+
+// warmAnswered has the processor load the requests of some parts side by side, and then their tracks.
+func (c *connection) warmAnswered(numbers []uint64) {
+	for _, number := range numbers {
+		s, _ := c.open.find(number)
+		prefetch.Value(s.request)
+	}
+	for _, number := range numbers {
+		if s, isOpen := c.open.find(number); isOpen {
+			prefetch.Value(&s.request.stream.tracks[c.server])
+		}
+	}
 }
 
 func (s *sent) awaitsReceipt() bool { return s.part != preface && !s.request.hasEnded }

@@ -22,6 +22,10 @@ type track struct {
 
 	pacing pacing
 	resend resendState
+
+	// A batch visits ten tracks. With these as the first memory of the slices, each visit waits for one place.
+	firstWaiting [2]*request
+	firstSlots   [slotsPerTrack]*slot
 }
 
 // pacing slows a track whose offers a server refuses. It outlasts a connection, so that
@@ -102,6 +106,9 @@ func (d *dispatcher) enqueue(l *link, r *request) {
 	// A server that reads nothing must not make the queue grow beyond what is open.
 	if len(t.waiting) > 2*len(r.stream.open) {
 		d.dropEnded(t)
+	}
+	if t.waiting == nil {
+		t.waiting = t.firstWaiting[:0]
 	}
 	place, isWaiting := slices.BinarySearchFunc(t.waiting, r, byUrgency)
 	if !isWaiting {
@@ -198,6 +205,9 @@ func (c *connection) bind(t *track, checkpoint *Checkpoint) *slot {
 	} else {
 		bound.number = t.slots[replaced].number
 		t.slots = slices.Delete(t.slots, replaced, replaced+1)
+	}
+	if t.slots == nil {
+		t.slots = t.firstSlots[:0]
 	}
 	t.slots = slices.Insert(t.slots, 0, bound)
 	return bound

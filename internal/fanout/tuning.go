@@ -40,6 +40,9 @@ const (
 	// namesKept is how much of the roll a server can still be told. It is three seconds of a thousand hosts.
 	namesKept = 32 << 10
 
+	// warmAhead is how many shares ahead their memory is loaded.
+	warmAhead = 2
+
 	// slotsPerTrack is enough for the open epoch, the one before, and one that is resent.
 	slotsPerTrack = 3
 )

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
 	"github.com/shardwitness/shardwitness/internal/tune/lanes"
+	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
 )
 
 // Unit is the size that ciphertext is a multiple of. It blurs lengths, and it
@@ -95,6 +96,13 @@ func (c *Codeword) Ciphertext() []byte { return c.shares[:len(c.shares)/Servers*
 func (c *Codeword) Share(server int) []byte {
 	n := len(c.shares) / Servers
 	return c.shares[server*n : (server+1)*n : (server+1)*n]
+}
+
+// Warm has the processor load the start of a server's share, and its path.
+func (c *Codeword) Warm(server int) {
+	share := c.Share(server)
+	prefetch.ToRead(share[:min(len(share), Unit)])
+	prefetch.Value(c.tree)
 }
 
 // Leaves returns the hashes of the ten shares.
