@@ -52,7 +52,7 @@ func TestAnOverdueOfferIsMadeAgainToThoseThatHaveSigned(t *testing.T) {
 	if len(r.endings()) != 0 {
 		t.Fatal("a server has counted twice")
 	}
-	if r.d.links[0].connection.nextNumber != 2 {
+	if r.d.links[0].connection.open.next != 2 {
 		t.Fatal("a server that was away is not offered them again")
 	}
 	r.serve(7)
