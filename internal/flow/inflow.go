@@ -13,6 +13,7 @@ import (
 // for as long as it is used. So a queue forms at the sources, where no live write waits behind it.
 type Inflow struct {
 	total    float64 // in bytes a second
+	mostUsed float64 // likewise, in the last few lags
 	hasMet   bool    // a queue, since the total was last forgotten
 	lastAt   time.Duration
 	usedAt   time.Duration
@@ -49,21 +50,26 @@ const (
 	firstTotal      = 512 << 10
 	firstPartOfLive = 4
 	// It is never less than one part in so many of the live rate, nor than what keeps leastQueued bytes in the queue.
-	leastPartOfLive = 16
-	leastQueued     = 4 << 10
+	leastPartOfLive = 32
+	leastQueued     = 2 << 10
 	leastTotal      = 32 << 10
 	// A total that has not been used for so long says nothing of the link.
 	totalLasts = 10 * time.Second
 
-	// The total grows by at least this much of itself in a second, and so many times as fast until it meets a queue.
+	// The total grows only while this much of it is used, since the sources may all use their grants at once.
+	usedInFull     = 0.65
+	usedOfWideLink = 0.3
+	// A link seems wide while it has met no queue, and has so many times the live rate to spare.
+	wideTimesLive = 4
+	// It grows by at least this much of itself in a second, and so many times as fast until it meets a queue.
 	leastGrowth = 0.5
-	firstGrowth = 5
+	firstGrowth = 3
 	// A cut takes away between these two parts of it.
 	leastCut = 0.1
 	mostCut  = 0.5
 
 	// A source that sends nothing keeps one part in so many of an equal share, so that it can begin.
-	idlePartOfShare = 4
+	idlePartOfShare = 5
 )
 
 // Tolerated returns the longest queue that the sources may cause.
@@ -79,6 +85,11 @@ func (f *Inflow) Total() float64 { return f.total }
 
 // HasMetQueue reports whether the total has been found too high, since it was last forgotten.
 func (f *Inflow) HasMetQueue() bool { return f.hasMet }
+
+// CanMakeRoom reports whether the total has lately been used, and is well above its least.
+func (f *Inflow) CanMakeRoom(look *Look, now time.Duration) bool {
+	return f.usedAt > 0 && now-f.usedAt < 4*look.Lag && f.total > 4*look.Live/leastPartOfLive
+}
 
 // Grant takes a look, and returns the bytes a second that each source may send until the next.
 func (f *Inflow) Grant(look Look, now time.Duration) []float64 {
@@ -101,22 +112,28 @@ func (f *Inflow) adjust(look *Look, now time.Duration) {
 	for _, source := range look.Sources {
 		used += source.Used
 	}
-	isUsed := 5*used >= 2*f.total
-	if isUsed {
+	if used >= f.total/4 {
 		f.usedAt = now
 	}
+	f.mostUsed = max(used, f.mostUsed*math.Exp(-passed.Seconds()/(4*look.Lag.Seconds())))
 
 	switch {
-	case f.total == 0 || now-f.usedAt > totalLasts:
+	case f.total == 0 || now-max(f.usedAt, f.cutAt) > totalLasts && look.Queue <= look.Tolerated():
 		f.total = max(firstTotal, look.Live/firstPartOfLive)
 		f.hasMet = false
-	case !isUsed: // so a queue is not of the sources' making, and the lack of one proves nothing
+	case now-f.usedAt > 2*look.Lag+look.Queue: // so a queue is not of the sources' making
+		if look.Queue > 2*look.Tolerated() && now-f.cutAt > 4*look.Lag {
+			f.cutAt = now
+			f.lowerTo(f.total/2, look)
+		}
 	case look.Queue > look.Tolerated():
 		f.cut(look, now)
-	default:
+	case used >= usedInFull*f.total || used >= usedOfWideLink*f.total && f.seemsWide(look):
 		f.total *= math.Exp(f.growth(look) * passed.Seconds())
 	}
 }
+
+func (f *Inflow) seemsWide(look *Look) bool { return !f.hasMet && f.total > wideTimesLive*look.Live }
 
 // growth returns by how much of itself the total grows in a second. It goes on growing for
 // a lag after the link is full, and the queue that this adds is at most the tolerated one.
@@ -141,8 +158,13 @@ func (f *Inflow) cut(look *Look, now time.Duration) {
 	f.cutQueue = look.Queue
 
 	part := min(leastCut+look.Queue.Seconds()/(2*look.Lag.Seconds()), mostCut)
+	f.lowerTo(min(f.total, f.mostUsed/usedInFull)*(1-part), look)
+}
+
+// lowerTo is for a link that has a queue.
+func (f *Inflow) lowerTo(total float64, look *Look) {
 	least := max(leastTotal, look.Live/leastPartOfLive, leastQueued/look.Queue.Seconds())
-	f.total = max(f.total*(1-part), min(least, f.total))
+	f.total = min(f.total, max(total, least))
 }
 
 // divide returns shares that add up to a total. If the demands are more, the small ones

@@ -35,6 +35,7 @@ func (s *Server) adopt(cluster *trust.Cluster) {
 	s.known.Store(&known)
 	s.setPolicy(previous, cluster)
 	s.repairer.Adopt(cluster)
+	s.link.Adopt(cluster)
 	s.log.Info("new cluster file", "version", cluster.Version)
 	if cluster.IndexOf(trust.PublicKey(s.key)) != s.index {
 		s.fail(fmt.Errorf("version %d of the cluster file retires this server's keys: start it again with the new ones", cluster.Version))

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -69,13 +70,21 @@ func (r *response) sendMadePiece(q *wire.Fetch) error {
 	if err := r.charge(price.MadeByte * budget.Work(piece.size)); err != nil {
 		return err
 	}
+	if err := s.makePiece(ctx, taker, q, piece); err != nil {
+		return err
+	}
+	return r.send(&piece.made, 0)
+}
+
+// makePiece fills in what is to be sent of a piece that has been read.
+func (s *Server) makePiece(ctx context.Context, taker int, q *wire.Fetch, piece *heldPiece) error {
 	if err := s.repairer.Make(ctx, taker, q, piece.shares, &piece.made); err != nil {
 		return refusef(wire.CodeLater, "%v", err)
 	}
 	if !slices.Contains(q.Except, chain.Only(0)) {
 		piece.made.Checkpoint = piece.checkpoint
 	}
-	return r.send(&piece.made, 0)
+	return nil
 }
 
 // readPieceToMake has one of the peer's places only while it reads.

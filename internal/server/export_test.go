@@ -72,3 +72,6 @@ func (s *Server) LookForCut(id chain.Stream, date time.Time) (epoch uint32, bill
 	}
 	return consents[0].Epoch, bill, nil
 }
+
+// NoteLive has the server take it that live writes have brought so many bytes.
+func (s *Server) NoteLive(bytes int) { s.link.NoteLive(bytes) }

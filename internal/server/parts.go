@@ -33,12 +33,15 @@ func (r *response) parts(q *wire.AskParts) error {
 	if err := r.holdMemory(price.PartMemory * len(q.Parts)); err != nil {
 		return err
 	}
+	shared := &sharedAnswer{response: r, parts: q.Parts, drafting: make(chan struct{}, maxDrafts)}
+	if len(q.Parts) > 0 && areAllMade(q.Parts) {
+		return shared.makeMany()
+	}
 	endRead, err := r.beginRead(budget.SharedRead, manyHosts)
 	if err != nil {
 		return err
 	}
 	defer endRead()
-	shared := &sharedAnswer{response: r, parts: q.Parts, drafting: make(chan struct{}, maxDrafts)}
 	// Late drafts end within the question, so that its place stands for at most maxDrafts.
 	defer shared.drafters.Wait()
 	if err := shared.answer(); err != nil {

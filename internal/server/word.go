@@ -9,6 +9,9 @@ import (
 
 // This file has what a host acts on, other than receipts (R29).
 
+// errLeftToRepair takes the place of a word. A host resends nothing without one, and asks again later (R31).
+var errLeftToRepair = refusef(wire.CodeLater, "this server is fetching what it lacks from its peers")
+
 // sayWhatIsHeld answers AskHeld. The host lets go of its own copy of whatever all ten servers
 // list (R31), and may call an item saved on seven words (R36). So the word is sent only once all that it lists is durable.
 func (in *intake) sayWhatIsHeld(try attempt) error {
@@ -18,6 +21,10 @@ func (in *intake) sayWhatIsHeld(try attempt) error {
 	}
 	if err := b.checkInForce(try.burst.Cluster, try.burst.Time); err != nil {
 		return err
+	}
+	isChallenge := try.nonce.Answer() == chain.WordHeldNow
+	if !isChallenge && in.server.repairer.IsLeftToRepair(b.claimedStream) {
+		return errLeftToRepair
 	}
 	word := in.unsignedWord(try, chain.WordHeld, nil)
 	group, err := try.listIn(&word)

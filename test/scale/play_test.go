@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,6 +31,7 @@ type second struct {
 	toSaved, flushed []time.Duration
 	batches          int
 	link             float64 // in MB/s, at the fleet's size
+	behind           uint64  // entries, on the server that lacks most
 }
 
 // A run plays one workload. Of its faults, it knows only the killing of servers.
@@ -40,6 +42,7 @@ type run struct {
 	network network
 	disks   [disperse.Servers]*faultfs.FS
 	kill    [disperse.Servers]func()
+	servers [disperse.Servers]atomic.Pointer[server.Server]
 
 	began   time.Time
 	mu      sync.Mutex
@@ -115,7 +118,9 @@ func (r *run) startServer(n int) {
 	listener := r.network.Listen(r.Address(n))
 	var serving sync.WaitGroup
 	serving.Go(func() { s.Serve(ctx, listener) })
+	r.servers[n].Store(s)
 	r.kill[n] = sync.OnceFunc(func() {
+		r.servers[n].Store(nil)
 		cancel()
 		serving.Wait()
 		s.Close()
@@ -140,6 +145,11 @@ func (r *run) playKill(fault workload.Fault) {
 func (r *run) watchLinks() {
 	for s := -1; s < len(r.seconds); s++ {
 		r.sleepUntil(time.Duration(s+1) * time.Second)
+		for n := range r.servers {
+			if running := r.servers[n].Load(); running != nil && s >= 0 {
+				r.seconds[s].behind = max(r.seconds[s].behind, running.Status().BehindEntries)
+			}
+		}
 		for _, n := range r.network.nodes {
 			if bytes := n.takeReceived(); s >= 0 {
 				r.seconds[s].link = max(r.seconds[s].link, float64(bytes)/1e6/r.plan.PartOfFleet())
@@ -208,11 +218,13 @@ func together(seconds []second) (all second) {
 // describe has a column for each second, and a last one for all.
 func describe(seconds []second) string {
 	p99, flush, link, batches := "p99 ms      ", "flush p50 ms", "link MB/s   ", "batches     "
+	behind := "1000s behind"
 	for _, s := range append(seconds, together(seconds)) {
 		p99 += fmt.Sprintf("%5d", quantile(0.99, s.toSaved))
 		flush += fmt.Sprintf("%5d", quantile(0.5, s.flushed))
 		link += fmt.Sprintf("%5.0f", s.link)
+		behind += fmt.Sprintf("%5d", s.behind/1000)
 		batches += fmt.Sprintf("%5d", s.batches)
 	}
-	return p99 + "\n" + flush + "\n" + link + "\n" + batches
+	return p99 + "\n" + flush + "\n" + link + "\n" + batches + "\n" + behind
 }

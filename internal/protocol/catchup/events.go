@@ -59,22 +59,11 @@ const (
 	Continued Outcome = iota
 	// Finished means that the pass has been through all its pages.
 	Finished
-	// LeftToHost means that nothing was asked, since the host is expected to resend.
-	LeftToHost
 	// OwnFault means that this server could not read or store.
 	OwnFault
 	// HeldBack means that the disk is nearly full, and this stream may not have more of it.
 	HeldBack
 )
-
-// HostsSeen says what the hosts have done since the last such event, which was a tick ago.
-type HostsSeen struct {
-	// Arrivals counts the streams that have made their first request on some connection.
-	Arrivals uint64
-	// Resending has the streams that have resent something new, with ResentEntries in all.
-	Resending     map[chain.Stream]bool
-	ResentEntries uint64
-}
 
 // Tick says only that time has passed.
 type Tick struct{}
@@ -85,5 +74,4 @@ func (ListRead) isEvent()   {}
 func (TermNamed) isEvent()  {}
 func (PeerFailed) isEvent() {}
 func (VisitEnded) isEvent() {}
-func (HostsSeen) isEvent()  {}
 func (Tick) isEvent()       {}

@@ -53,9 +53,8 @@ type lag struct {
 	attempt attempt
 
 	// A lag is scheduled while it is in a lane, is resting until dueAt, or is being visited.
-	isScheduled  bool
-	dueAt        time.Duration
-	isLeftToHost bool // by its last visit
+	isScheduled bool
+	dueAt       time.Duration
 }
 
 // An attempt is what has been done about a stream with one set of peers. When another peer
@@ -65,9 +64,7 @@ type attempt struct {
 	asked disperse.Set // the peers whose claims have been in a pass
 
 	// The pass under way, if any, which belongs to the visit while one is running.
-	pass           *Pass
-	passBegan      time.Duration
-	entriesAtFirst uint64
+	pass *Pass
 
 	// hasTried says that a pass has reached its end, has got stuck, or was held back.
 	hasTried bool
@@ -222,11 +219,9 @@ func (t *Tracker) enqueue(l *lag) {
 }
 
 func (t *Tracker) wakeRested(now time.Duration) {
-	awaitsHosts := t.awaitsHosts(now)
 	stillResting := t.resting[:0]
 	for _, l := range t.resting {
-		waitsInVain := l.isLeftToHost && !awaitsHosts
-		if l.dueAt <= now || waitsInVain {
+		if l.dueAt <= now {
 			t.enqueue(l)
 		} else {
 			stillResting = append(stillResting, l)
@@ -252,14 +247,9 @@ type Visit struct {
 	lane  *lane
 
 	entriesBefore [disperse.Servers]uint64
-	// For MayLeaveToHost.
-	awaitsHosts    bool
-	allBehind      uint64 // entries, of all streams
-	passAge        time.Duration
-	entriesAtFirst uint64
 }
 
-func (t *Tracker) nextVisits(now time.Duration) []*Visit {
+func (t *Tracker) nextVisits() []*Visit {
 	var visits []*Visit
 	for i := range t.lanes {
 		lane := &t.lanes[i]
@@ -268,7 +258,7 @@ func (t *Tracker) nextVisits(now time.Duration) []*Visit {
 		}
 		for l := lane.take(); l != nil; l = lane.take() {
 			if t.needsVisit(l) {
-				visits = append(visits, t.beginVisit(l, lane, now))
+				visits = append(visits, t.beginVisit(l, lane))
 			} else {
 				l.unschedule()
 			}
@@ -284,7 +274,7 @@ func (l *lag) unschedule() {
 	l.attempt = attempt{asked: l.attempt.asked}
 }
 
-func (t *Tracker) beginVisit(l *lag, lane *lane, now time.Duration) *Visit {
+func (t *Tracker) beginVisit(l *lag, lane *lane) *Visit {
 	a := &l.attempt
 	if l.hasNewDoubter() {
 		*a = attempt{asked: a.asked | l.doubters}
@@ -292,22 +282,16 @@ func (t *Tracker) beginVisit(l *lag, lane *lane, now time.Duration) *Visit {
 	if a.pass == nil {
 		a.pass = newPass(l.stream, l.claims, t.listers())
 		a.pass.terms = t.terms()
-		a.passBegan = now
-		a.entriesAtFirst = believedEntries(a.pass.entries)
 	}
 	lane.room--
 	return &Visit{
-		Pass:           a.pass,
-		Failures:       a.failures(),
-		Refill:         AtLeast(disperse.Needed, l.firstDoubts[:]...),
-		round:          t.round,
-		lag:            l,
-		lane:           lane,
-		entriesBefore:  a.pass.entries,
-		awaitsHosts:    t.awaitsHosts(now),
-		allBehind:      t.progress.BehindEntries,
-		passAge:        now - a.passBegan,
-		entriesAtFirst: a.entriesAtFirst,
+		Pass:          a.pass,
+		Failures:      a.failures(),
+		Refill:        AtLeast(disperse.Needed, l.firstDoubts[:]...),
+		round:         t.round,
+		lag:           l,
+		lane:          lane,
+		entriesBefore: a.pass.entries,
 	}
 }
 
@@ -319,12 +303,7 @@ func (t *Tracker) endVisit(v *Visit, outcome Outcome, now time.Duration) {
 	// The pass may have cleared more, and the tracker may since have heard more peers.
 	t.settle(l.stream, pass.doubts, t.listersOf(pass))
 	t.settle(l.stream, l.doubts(), t.listers())
-	rest := l.attempt.note(outcome)
-	l.isLeftToHost = outcome == LeftToHost
-	if l.isLeftToHost {
-		rest = max(rest, v.timeInQueue()/looksWhileQueueing)
-	}
-	l.dueAt = now + rest
+	l.dueAt = now + l.attempt.note(outcome)
 	t.refresh(l)
 	t.excuseIfTried(l.stream, now)
 
@@ -363,6 +342,9 @@ func (l *lag) takeFindings(v *Visit) {
 // failures counts what has gone wrong before the next visit. A pass in which something has
 // failed asks all peers for each further page, since most of those get only one try.
 func (a *attempt) failures() int {
+	if a.pass == nil {
+		return a.failedPasses
+	}
 	failures := a.pass.failedTries + a.failedPasses
 	if len(a.pass.failed) > 0 {
 		failures++
@@ -374,8 +356,6 @@ func (a *attempt) failures() int {
 func (a *attempt) note(outcome Outcome) (rest time.Duration) {
 	pass := a.pass
 	switch outcome {
-	case LeftToHost:
-		return resendingRest
 	case OwnFault:
 		return ownFaultRest
 	case HeldBack:

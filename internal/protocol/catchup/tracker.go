@@ -39,8 +39,6 @@ type Tracker struct {
 	lags    map[chain.Stream]*lag
 	lanes   [2]lane // see laneFor
 	resting []*lag
-	// hostsAwaitedUntil is when the hosts will have been idle for too long to leave streams to them.
-	hostsAwaitedUntil time.Duration
 
 	progress Progress // summed over the lags
 	// behindBefore is how many entries it was behind when the last round ended. It stands in
@@ -115,13 +113,11 @@ func (t *Tracker) Step(event Event, now time.Duration) []*Visit {
 		if e.Visit.round == t.round {
 			t.endVisit(e.Visit, e.Outcome, now)
 		}
-	case HostsSeen:
-		t.noteHosts(e, now)
 	case Tick:
 		t.wakeRested(now)
 		t.excuseAllTried(now)
 	}
-	return t.nextVisits(now)
+	return t.nextVisits()
 }
 
 func (t *Tracker) takeList(list ListRead) {
@@ -191,9 +187,6 @@ func (t *Tracker) setPeer(peer int, c contact, claims map[chain.Stream]*Claim, n
 	}
 
 	t.replaceClaims(peer, claims, now)
-	if c == heard && !t.peers[peer].wasHeard {
-		t.awaitHostsUntil(now + hostsTurnUp)
-	}
 	t.peers[peer].wasHeard = t.peers[peer].wasHeard || c == heard
 	t.conclude()
 }

@@ -525,56 +525,31 @@ func TestAFailureWithoutSomeHoldersIsNoProofOfJunk(t *testing.T) {
 	}
 }
 
-func TestAHostIsLeftToResendOnlyWhileThatGetsSomewhere(t *testing.T) {
-	// leftFor returns how long a host gets that resends so many entries between two visits.
-	leftFor := func(lacking, resent uint64) time.Duration {
+// R31. A host may be the only one that can bring what liars withhold.
+func TestAHostIsKeptFromResendingOnlyWhileRepairHasNotFailed(t *testing.T) {
+	behindBy := func(entries uint64) *bench {
 		b := newBench(t)
-		b.entries = lacking
+		b.entries = entries
 		b.list(peers(4, 8))
 		b.list(peers(0, 3), web)
-		for visit := b.takeVisit(); visit.MayLeaveToHost(true); visit = b.takeVisit() {
-			lacking = max(lacking, resent+1) - resent
-			for peer := range 4 {
-				visit.Pass.entries[peer] = lacking
-			}
-			b.step(VisitEnded{Visit: visit, Outcome: LeftToHost})
-			b.expect(chain.CatchingUp, chain.CatchingUp, 0)
-			if behind := b.View().BehindEntries; behind != lacking {
-				t.Fatalf("it lacks %d entries, and says %d", lacking, behind)
-			}
-			b.waitWithBusyHosts(resendingRest)
+		return b
+	}
+	if behindBy(farBehind / 2).View().IsLeftToRepair(web) {
+		t.Error("a server that lacks little takes nothing from the host")
+	}
+	b := behindBy(farBehind)
+	if v := b.View(); !v.IsLeftToRepair(web) || v.IsLeftToRepair(chain.Stream{Host: "another", Life: 1}) {
+		t.Error("it is not just the stream that is behind which is left to repair")
+	}
+	for range 20 {
+		b.endVisit(false, false)
+		b.wait(longestRest / 8)
+		for len(b.visits) == 0 {
+			b.wait(time.Second)
 		}
-		return b.now
-	}
-	const mostThatIsLittle = farBehind - entriesInAVisit - 1 // the one stream counts as work too
-	if d := leftFor(mostThatIsLittle, 0); d != 0 {
-		t.Errorf("a server that lacks little waits for %v", d)
-	}
-	if d := leftFor(100_000_000, 1); d < 5*time.Second || d > 10*time.Second {
-		t.Errorf("a host that resends next to nothing gets %v", d)
-	}
-	if d := leftFor(100_000_000, 4_000_000); d < time.Minute || d > 70*time.Second {
-		t.Errorf("a host that resends all in a minute gets %v", d)
-	}
-}
-
-func TestAHostIsGivenTimeToQueueBehindTheOthers(t *testing.T) {
-	mayLeave := func(othersBehind uint64, after time.Duration) bool {
-		const own = 1000
-		visit := &Visit{Pass: new(Pass), awaitsHosts: true, allBehind: own + othersBehind, entriesAtFirst: own, passAge: after}
-		for peer := range visit.Pass.entries {
-			visit.Pass.entries[peer] = own
+		if b.View().IsLeftToRepair(web) {
+			t.Fatal("repair has failed, and the host still may not resend")
 		}
-		return visit.MayLeaveToHost(true)
-	}
-	if !mayLeave(30_000_000, 30*time.Second) {
-		t.Error("a stream is repaired while its host has had no turn")
-	}
-	if mayLeave(2_000_000, 30*time.Second) {
-		t.Error("a stream is still left to its host when the others are done")
-	}
-	if mayLeave(1<<40, 2*time.Minute) {
-		t.Error("an empty disk waits for hosts that cannot refill it")
 	}
 }
 

@@ -35,28 +35,8 @@ const (
 	// not grow, so that the server goes on at once when the disk has room again.
 	ownFaultRest = time.Second
 
-	// A server with farBehind work left (see workOf) leaves streams to their hosts. It does so for
-	// hostsTurnUp after a peer's first list, and for busyLasts after they were last seen to be busy.
-	farBehind   = 250_000
-	longHole    = 40 // entries, which its streams have to lack on average
-	hostsTurnUp = 500 * time.Millisecond
-	busyLasts   = 1500 * time.Millisecond
-	// Hosts are busy if eventsForAll events like the last would do all the work, within these bounds.
-	eventsForAll  = 400
-	leastBusyWork = 1000
-	mostBusyWork  = 25_000
-	// So they are if eventsToTurnUp would bring as many hosts as there are streams behind.
-	eventsToTurnUp = 40
-	// A host gets resendingBegins, and a part of longestResending for each part that it has
-	// filled. Meanwhile its stream is compared again after each resendingRest.
-	resendingBegins  = 7 * time.Second
-	longestResending = time.Minute
-	resendingRest    = 2500 * time.Millisecond
-	// Other hosts' entries earn it this much each, which is about what a busy link has to spare.
-	resendingOfAnEntry = time.Microsecond
-	mostQueuedEntries  = 60_000_000
-	// Comparing a whole fleet takes seconds of processor time, so it is done only so often in that time.
-	looksWhileQueueing = 6
+	// A server with farBehind work left (see workOf) has hosts resend nothing.
+	farBehind = 25_000
 
 	// A visit takes about as long as repairing entriesInAVisit entries more. The time to go
 	// is judged by the last part of the time so far, within bounds.

@@ -31,6 +31,7 @@ type View struct {
 	mayHaveForgotten bool
 	frontier         map[chain.Stream]head
 	lackingHosts     map[string]bool
+	leftToRepair     map[chain.Stream]bool
 	unsettledStreams []chain.Stream
 	awaitedToLookUp  map[chain.Stream]bool
 }
@@ -52,6 +53,7 @@ func (t *Tracker) View() *View {
 		mayHaveForgotten: t.mayHaveForgotten,
 		frontier:         maps.Clone(t.frontier),
 		lackingHosts:     map[string]bool{},
+		leftToRepair:     t.leftToRepair(),
 	}
 	if v.MayLackAwaited {
 		v.awaitedToLookUp = t.awaitedToLookUp(listers)
@@ -130,4 +132,24 @@ func (v *View) StateFor(host string) chain.State {
 		return chain.CatchingUp
 	}
 	return v.State
+}
+
+// IsLeftToRepair reports whether a stream's host should resend nothing for now (R31).
+//
+// Repair is about to fetch the same. Each batch that is resent costs all nine peers an echo and a question,
+// which they cannot put off. What they do for repair they can. And the two together would fill the link with copies.
+func (v *View) IsLeftToRepair(stream chain.Stream) bool { return v.leftToRepair[stream] }
+
+// leftToRepair leaves out a stream once a try at it has failed. The host may have what liars withhold.
+func (t *Tracker) leftToRepair() map[chain.Stream]bool {
+	if t.progress.workLeft() < farBehind {
+		return nil
+	}
+	streams := map[chain.Stream]bool{}
+	for stream, l := range t.lags {
+		if l.isBehind() && l.attempt.failures() == 0 {
+			streams[stream] = true
+		}
+	}
+	return streams
 }

@@ -14,6 +14,8 @@ import (
 type SpareLink interface {
 	// NoteLive is told of the bytes of live writes.
 	NoteLive(bytes int)
+	// CanMakeRoom reports whether repair and resending have much of the link, and will give way if there is a queue.
+	CanMakeRoom() bool
 	// AwaitResent returns when the link has had the time for so many bytes of backfill, which came at some time.
 	AwaitResent(bytes int, cameAt time.Time)
 }
@@ -22,6 +24,7 @@ type SpareLink interface {
 type wideLink struct{}
 
 func (wideLink) NoteLive(int)               {}
+func (wideLink) CanMakeRoom() bool          { return false }
 func (wideLink) AwaitResent(int, time.Time) {}
 
 // A dueKept is the answer to one connection's backfill in one group.
@@ -66,4 +69,14 @@ func (l *keptLine) next() (answer dueKept, found bool) {
 		return dueKept{}, false
 	}
 	return l.waiting[0], true
+}
+
+// liveWritesQueue returns the part of the wait in transit that live writes have caused themselves.
+// Repair and resending keep probing for a short queue, and that is no reason for hosts to linger.
+func (c *Committer) liveWritesQueue(now time.Duration) time.Duration {
+	inTransit := c.transit.usualWait(now)
+	if c.config.Link.CanMakeRoom() {
+		return max(inTransit-hardWait, 0)
+	}
+	return inTransit
 }

@@ -82,6 +82,8 @@ const (
 	RepairedEpoch = 140 * budget.Microsecond
 	// RepairedByte is what one byte of a peer's answer adds to receiving, decoding and storing.
 	RepairedByte budget.Work = 6
+	// MadePiece is asking three peers for their shares of one.
+	MadePiece = 60 * budget.Microsecond
 	// MadeByte is gathering, decoding and sending one byte of a piece for a peer, and CheckedByte is what that peer is left to do (R44).
 	MadeByte    budget.Work = 2
 	CheckedByte budget.Work = 2

@@ -18,7 +18,6 @@ type asker struct {
 	size     int // that an answer is expected to have
 	patience time.Duration
 	began    time.Time
-	isAlone  bool // as in fetch.Request
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -67,7 +66,7 @@ func (a *asker) ask(peers disperse.Set, each func(peer int, frame wire.Frame) er
 	for peer := range peers.All() {
 		go func() {
 			var cut latestCut
-			request := fetch.Request{Server: peer, Part: a.part, Size: a.size, IsAlone: a.isAlone}
+			request := fetch.Request{Server: peer, Part: a.part, Size: a.size}
 			request.Each = cut.setAsideFrom(func(frame wire.Frame) error { return each(peer, frame) })
 			err := a.hedge.Ask(a.ctx, request)
 			if err == nil {

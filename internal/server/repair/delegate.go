@@ -19,14 +19,14 @@ import (
 // It concludes nothing. It only stores what proves itself, and leaves all else to the fetch that follows.
 // So nothing that a maker does can make the server ready, or make it take a batch for junk.
 
-// fetchMade fills the long holes of the epoch, until one of them fails. It returns
+// fetchMade fills the holes of the epoch that seem to have at least some size, until one of them fails. It returns
 // errPutOff, or an error for a fault of this server's own.
-func (f *epochFetch) fetchMade(ctx context.Context) error {
+func (f *epochFetch) fetchMade(ctx context.Context, leastSize int) error {
 	if f.visit.isRetry() || !f.visit.repairer.client.Known().Agreement() {
 		return nil
 	}
 	for _, hole := range f.wanted.Without(catchup.Ranges{chain.Only(0)}) {
-		if f.expectedSize(catchup.Ranges{hole}) < leastMade {
+		if f.expectedSize(catchup.Ranges{hole}) < leastSize {
 			continue
 		}
 		isFilled, err := f.fillHole(ctx, hole)
@@ -41,14 +41,14 @@ func (f *epochFetch) fetchMade(ctx context.Context) error {
 func (f *epochFetch) fillHole(ctx context.Context, hole chain.Range) (isFilled bool, err error) {
 	for {
 		holders := f.likelyHolders(hole)
-		sum := f.askForSum(ctx, hole, holders)
+		piece, sum := f.choosePiece(ctx, hole, holders)
 		if sum.Size == 0 {
 			return false, nil
 		}
-		if sum.Size < leastMade {
+		if sum.Size < leastMade && piece == hole {
 			return true, nil
 		}
-		if err := f.fetchPiece(ctx, hole, holders, sum); err != nil {
+		if err := f.fetchPiece(ctx, piece, holders, sum); err != nil {
 			return false, err
 		}
 		left := f.wanted.Within(catchup.Ranges{hole})
@@ -56,6 +56,26 @@ func (f *epochFetch) fillHole(ctx context.Context, hole chain.Range) (isFilled b
 			return len(left) == 0, nil
 		}
 		hole = left[0]
+	}
+}
+
+// choosePiece returns some first indexes of a hole, and their sum. A maker needs three times
+// as long as this link does, and is silent meanwhile. So a slow link gets small pieces.
+func (f *epochFetch) choosePiece(ctx context.Context, hole chain.Range, holders disperse.Set) (chain.Range, chain.PieceSum) {
+	largest := max(f.visit.repairer.throttle.link.State().Window()/piecesInWindow, smallPiece)
+	cut := func(indexes chain.Range, size int) chain.Range {
+		if size > largest && largest < chain.MaxPieceSize {
+			indexes.Last = indexes.First + (indexes.Last-indexes.First)/uint32(size/largest+1)
+		}
+		return indexes
+	}
+	piece := cut(hole, f.expectedSize(catchup.Ranges{hole}))
+	for {
+		sum := f.askForSum(ctx, piece, holders)
+		if sum.Size <= 2*largest || piece.First == piece.Last {
+			return piece, sum
+		}
+		piece = cut(piece, sum.Size)
 	}
 }
 
@@ -136,7 +156,7 @@ func (f *epochFetch) fetchPiece(ctx context.Context, hole chain.Range, holders d
 	answer := madeAnswers.Get().(*madeAnswer)
 	defer madeAnswers.Put(answer)
 	for range makersTried {
-		maker, err := r.makers.ask(ctx, &r.workload, holders, part, answer.keeperFor(sum))
+		maker, err := r.makers.ask(ctx, &r.workload, holders, part, sum.Size, answer.keeperFor(sum))
 		if errors.Is(err, errNoMaker) || ctx.Err() != nil {
 			return ctx.Err()
 		}

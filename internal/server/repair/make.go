@@ -42,7 +42,8 @@ func (r *Repairer) Make(ctx context.Context, taker int, q *wire.Fetch, shares []
 	return nil
 }
 
-// gather asks the three best holders for their shares, and all others if those do not suffice.
+// gather asks the three best holders for their shares, and another for each that lacks some.
+// It asks all if one is slow, or if the shares do not decode.
 func (r *Repairer) gather(ctx context.Context, q *wire.Fetch, m *making, size int) error {
 	if err := r.gathering.enter(ctx, size); err != nil {
 		return err
@@ -63,14 +64,18 @@ func (r *Repairer) gather(ctx context.Context, q *wire.Fetch, m *making, size in
 	keepFrame := func(peer int, frame wire.Frame) error { return answers[peer].take(frame, size+leastRoom) }
 	asker := r.newAsker(ctx, r.gatherer, part, size)
 	defer asker.close()
-	asker.isAlone = true
 
 	// The taker has no say in who is asked. A liar would name its accomplices, and they would sit on the limit.
 	holders := r.peers.Without(m.taker)
-	for _, peer := range r.gatherer.Rank(holders) {
-		if asker.asked.Len() < othersNeeded {
-			asker.ask(disperse.Set(0).With(peer), keepFrame)
+	unasked := r.gatherer.Rank(holders)
+	askNext := func() {
+		if len(unasked) > 0 {
+			asker.ask(disperse.Set(0).With(unasked[0]), keepFrame)
+			unasked = unasked[1:]
 		}
+	}
+	for range othersNeeded {
+		askNext()
 	}
 	var served disperse.Set
 	for {
@@ -78,19 +83,27 @@ func (r *Repairer) gather(ctx context.Context, q *wire.Fetch, m *making, size in
 		if what == exhausted {
 			return errTooFewShares
 		}
+		isLacking := what == failed || what == answered && !m.add(peer, answers[peer].runs)
+		if isLacking {
+			askNext()
+		}
 		if what == answered {
 			served = served.With(peer)
-			isWhole := m.add(peer, answers[peer].runs)
-			if isWhole && served.Len() < othersNeeded {
-				continue
+		}
+		if what == answered && served.Len() >= othersNeeded {
+			if err := r.decoders.Acquire(ctx, 1); err != nil {
+				return err
 			}
 			isMade := m.advance()
+			r.decoders.Release(1)
 			r.gatherer.Suspect(m.suspects)
 			if isMade {
 				return nil
 			}
 		}
-		asker.ask(holders, keepFrame)
+		if what == overdue || asker.waiting == 0 {
+			asker.ask(holders, keepFrame)
+		}
 		if asker.awaitsOnlyStragglers() {
 			leaveThrottle() // or liars could hold up the pieces of other takers
 		}

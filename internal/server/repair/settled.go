@@ -15,3 +15,8 @@ func (r *Repairer) IsSettled(stream chain.Stream) bool {
 	}
 	return true
 }
+
+// IsLeftToRepair reports whether a stream's host should resend nothing for now.
+func (r *Repairer) IsLeftToRepair(stream chain.Stream) bool {
+	return r.published.Load().view.IsLeftToRepair(stream)
+}

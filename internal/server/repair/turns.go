@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"context"
+	"sync"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -13,4 +15,23 @@ import (
 func untilTurnOf(peer, self int, uptime time.Duration) time.Duration {
 	place := time.Duration((peer - self + disperse.Servers) % disperse.Servers)
 	return longestListRest - (uptime+place*longestListRest/disperse.Servers)%longestListRest
+}
+
+// listTurns keeps apart the lists that are read out of turn, as all nine are in a probation. It is safe for concurrent use.
+type listTurns struct {
+	mu     sync.Mutex
+	freeAt time.Time
+}
+
+// await waits for a turn of some length, and reports whether ctx is still alive. A turn
+// ends by the clock and not with its list, so a liar cannot keep it.
+func (t *listTurns) await(ctx context.Context, length time.Duration) bool {
+	if length == 0 {
+		return true
+	}
+	t.mu.Lock()
+	wait := max(time.Until(t.freeAt), 0)
+	t.freeAt = time.Now().Add(wait + length)
+	t.mu.Unlock()
+	return sleep(ctx, wait)
 }

@@ -89,9 +89,6 @@ func (v *visit) run(ctx context.Context) (catchup.Outcome, error) {
 	if !found {
 		return catchup.Finished, nil
 	}
-	if v.order.MayLeaveToHost(v.repairer.holder.IsHostHere(v.stream)) {
-		return catchup.LeftToHost, nil
-	}
 
 	lost, isKnownAsLost := v.pass.NextLostPage(func(epochs chain.Range) (uint32, bool) {
 		return v.repairer.holder.FirstLost(v.stream, epochs)

@@ -19,18 +19,14 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/flow"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
-
-// A Client asks the peers, as a *wire.Client does.
-type Client interface {
-	AskOne(ctx context.Context, server int, question, answer wire.Message) error
-}
 
 // A Link is the way into one server. It is safe for concurrent use.
 type Link struct {
 	index  int
-	client Client
+	client *wire.Client
 	began  time.Time
 
 	// peers has the sources. The server's own place stands for all that hosts resend.
@@ -45,13 +41,16 @@ type State struct {
 	Queue     time.Duration
 	RoundTrip time.Duration // to a distant peer
 	Granted   float64       // in bytes a second, to all sources together
+
+	canMakeRoom bool
 }
 
 // Window returns how many bytes it is worth having asked for at a time.
 func (s State) Window() int { return int(s.Granted * (askedAhead + s.RoundTrip).Seconds()) }
 
-// New returns the link of server number index, which has yet to be run.
-func New(index int, client Client) *Link {
+// New returns the link of server number index, which has yet to be run. Nobody else may use
+// the client, or a ping would often have to wait for a handshake.
+func New(index int, client *wire.Client) *Link {
 	l := &Link{index: index, client: client, began: time.Now(), resends: NewValve()}
 	for i := range l.peers {
 		l.peers[i].pingNow = make(chan struct{}, 1)
@@ -63,11 +62,17 @@ func New(index int, client Client) *Link {
 // uptime is never zero.
 func (l *Link) uptime() time.Duration { return time.Since(l.began) + 1 }
 
+// Adopt switches to a newer cluster file.
+func (l *Link) Adopt(c *trust.Cluster) { l.client.Adopt(c) }
+
 // State returns what the last look has found.
 func (l *Link) State() State { return *l.state.Load() }
 
 // NoteLive is told of the bytes of live writes.
 func (l *Link) NoteLive(bytes int) { l.live.Add(int64(bytes)) }
+
+// CanMakeRoom reports whether the sources have much of the link, and will give way if there is a queue.
+func (l *Link) CanMakeRoom() bool { return l.state.Load().canMakeRoom }
 
 // Counting returns a context under which the answer to a question counts as the use of a peer's grant.
 // The server counts for itself, since a liar's word could make it take a link for wider than it is.
@@ -89,6 +94,7 @@ func (l *Link) AwaitResent(bytes int, cameAt time.Time) {
 
 // Run grants until ctx ends.
 func (l *Link) Run(ctx context.Context) {
+	defer l.client.Close()
 	var pingers sync.WaitGroup
 	defer pingers.Wait()
 	defer l.resends.Grant(wire.MaxAllowedRate, longestKeptBack) // so that nobody waits for a server that has stopped
@@ -132,7 +138,7 @@ func (w *watcher) look(lateness time.Duration) (rest time.Duration) {
 
 	look, roundTrip := w.survey(now)
 	grants := w.inflow.Grant(look, now)
-	l.state.Store(&State{Queue: look.Queue, RoundTrip: roundTrip, Granted: w.inflow.Total()})
+	l.state.Store(&State{Queue: look.Queue, RoundTrip: roundTrip, Granted: w.inflow.Total(), canMakeRoom: w.inflow.CanMakeRoom(&look, now)})
 	for i, grant := range grants {
 		if 4*w.used[i] >= grant {
 			w.busyAt = now

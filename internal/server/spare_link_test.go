@@ -1,0 +1,124 @@
+//go:build slow
+
+package server_test
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/hostile"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/server"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// These are the links of the scale model, in bytes a second.
+const (
+	liveRate  = 2_300_000
+	tightLink = 3_300_000
+	wideLink  = 8_250_000
+)
+
+// busyLinks are those of all servers, 30 ms apart, and each carries live writes.
+type busyLinks struct {
+	links [disperse.Servers]*narrowLink
+
+	mu     sync.Mutex
+	queues []time.Duration // that live writes have met
+}
+
+func (b *bench) behindBusyLinks(bytesPerSecond int) *busyLinks {
+	busy := new(busyLinks)
+	for i := range busy.links {
+		busy.links[i] = &narrowLink{Machine: b.machine, bytesPerSecond: bytesPerSecond, live: liveRate, window: 16 << 20, roundTrip: 30 * time.Millisecond}
+	}
+	b.tune = func(i int, c *server.Config) {
+		c.Machine = busy.links[i]
+		c.ListsAsInAFleet = true
+	}
+	return busy
+}
+
+// carryLiveWrites tells the servers of their live writes, and notes the queues that those meet, until ctx ends.
+func (busy *busyLinks) carryLiveWrites(ctx context.Context, servers [disperse.Servers]*server.Server) {
+	const timesASecond = 100
+	for began := time.Now(); ctx.Err() == nil; time.Sleep(time.Second / timesASecond) {
+		for i, link := range busy.links {
+			servers[i].NoteLive(liveRate / timesASecond)
+			if time.Since(began) < 1500*time.Millisecond {
+				continue // a server takes no offers before it has its first lists
+			}
+			queue := time.Until(link.enqueue(0)) - link.roundTrip
+			busy.mu.Lock()
+			busy.queues = append(busy.queues, queue)
+			busy.mu.Unlock()
+		}
+	}
+}
+
+func (busy *busyLinks) p99() time.Duration {
+	busy.mu.Lock()
+	defer busy.mu.Unlock()
+	slices.Sort(busy.queues)
+	return busy.queues[len(busy.queues)*99/100]
+}
+
+// skewedClock answers pings by a clock that runs at some multiple of the true speed. A slow one feigns a queue, and a fast one hides one.
+func skewedClock(speed float64) *hostile.Story {
+	began := time.Now()
+	return &hostile.Story{Instead: func(_ int, question wire.Message) []wire.Message {
+		if question.Kind() != wire.KindAllow {
+			return nil
+		}
+		return []wire.Message{&wire.Allowed{SentAt: time.Duration(speed * float64(time.Since(began)))}}
+	}}
+}
+
+// R17, on the links of those who catch up, and of those who make their shares.
+func TestRepairFillsWhatLinksHaveToSpareAndNoMore(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		link, takers, hosts, batches int
+		liarsClocks                  float64
+	}{
+		"three return to tight links":    {link: tightLink, takers: 3, hosts: 120, batches: 100},
+		"small holes":                    {link: tightLink, takers: 1, hosts: 400, batches: 25},
+		"long holes":                     {link: wideLink, takers: 1, hosts: 70, batches: 700},
+		"three liars feign a queue":      {link: tightLink, takers: 1, hosts: 50, batches: 200, liarsClocks: 0.5},
+		"three liars would hide a queue": {link: tightLink, takers: 1, hosts: 50, batches: 200, liarsClocks: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onSimulatedTime(t, func(t *testing.T, b *bench) {
+				holders, takers := all[:len(all)-c.takers], all[len(all)-c.takers:]
+				p := &past{b: b}
+				lacking := 0
+				for _, e := range p.miss(holders, c.hosts, c.batches, 300) {
+					lacking += len(e.checkpoint.Append(nil)) + len(chain.AppendRun(nil, e.pieceFor(taker).shares))
+				}
+				if c.liarsClocks != 0 {
+					story := skewedClock(c.liarsClocks)
+					b.stories = map[int]*hostile.Story{0: story, 1: story, 2: story}
+				}
+				busy := b.behindBusyLinks(c.link)
+				p.start(holders...)
+
+				began := time.Now()
+				b.start(takers...)
+				go busy.carryLiveWrites(t.Context(), b.servers)
+				for _, i := range takers {
+					b.eventually("all is repaired", func() bool { return b.servers[i].RepairedEntries() == uint64(5*c.hosts*c.batches) })
+				}
+				took := time.Since(began)
+				least := time.Duration(lacking) * time.Second / time.Duration(c.link-liveRate)
+				t.Logf("it has taken %v, the link allows %v, and the p99 of the queues is %v", took, least, busy.p99())
+				if took > 2*time.Second+2*least || busy.p99() > 30*time.Millisecond {
+					t.Error("that is too slow, or too long a queue")
+				}
+			})
+		})
+	}
+}
