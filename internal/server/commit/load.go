@@ -60,3 +60,13 @@ func (m *loadMeter) spareCores(now time.Duration) float64 {
 	}
 	return strainedShare*float64(m.cores) - m.coresInUse
 }
+
+// coresForOtherWork is spareCores for repair and rebuilds (R17). Under a heavy load they also leave room
+// for whatever else runs on the machine, since live writes wait for a processor whoever has it.
+func (m *loadMeter) coresForOtherWork(now time.Duration) float64 {
+	spare := m.spareCores(now)
+	if m.busyShare == nil || m.recentRecords/loadWindow.Seconds() < heavyLoad {
+		return spare
+	}
+	return min(spare, (strainedMachine-m.busyShare())*float64(m.cores))
+}

@@ -87,6 +87,9 @@ const (
 	// busy processors.
 	worthRelieving = 18_000
 
+	// Below so many records a second, a busy neighbour on the machine does not make repair crawl.
+	heavyLoad = 8000
+
 	// loadWindow is about how far back the measure of load looks.
 	loadWindow = 50 * time.Millisecond
 )
