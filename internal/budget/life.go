@@ -231,6 +231,9 @@ func (l *Life) IsRefillHeldBack(now time.Duration, disk Disk) bool {
 	return hadItsShare(l.refilled, disk.Space, refillIsShortAt) || hadItsShare(l.backlog, forFloods(disk.Backlog), backlogIsShortAt)
 }
 
+// IsShort reports whether so little space is left that lives may be held back.
+func (d Disk) IsShort() bool { return d.Space.Left < d.Space.Size/spaceIsShortAt }
+
 // hadItsShare reports whether room is short, and a life has lately written more than
 // half of what is left.
 //

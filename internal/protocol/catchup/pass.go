@@ -40,6 +40,9 @@ type Pass struct {
 
 	// lookedForLosses is the epochs that NextLostPage is done with.
 	lookedForLosses Ranges
+	// takenNewest is those that NextNewestPage is done with.
+	takenNewest Ranges
+	isPartial   bool // see leaveOut
 }
 
 func newPass(stream chain.Stream, claims [disperse.Servers]*Claim, listers disperse.Set) *Pass {
@@ -51,6 +54,13 @@ func newPass(stream chain.Stream, claims [disperse.Servers]*Claim, listers dispe
 		}
 	}
 	return p
+}
+
+// leaveOut has a new pass take some epochs for failed, without a try. It then proves nothing to be junk.
+func (p *Pass) leaveOut(failed Ranges) {
+	p.isPartial = true
+	p.examined = failed
+	p.failed = failed
 }
 
 // Compare clears the doubts that what this server now holds, or may no longer keep,
@@ -121,6 +131,29 @@ func (p *Pass) EndLostPage(page Page) {
 	p.lookedForLosses = Ranges{chain.Everything}
 	if page.Fetched {
 		p.lookedForLosses = Ranges{{Last: page.Epochs.Last}}
+	}
+}
+
+// NextNewestPage returns the newest page of what is wanted, if that is more than a page.
+//
+// A whole server's refill takes weeks, and its oldest epochs expire meanwhile. Those need never be fetched.
+func (p *Pass) NextNewestPage() (chain.Range, bool) {
+	wanted := AtLeast(disperse.Needed, p.doubts[:]...).Without(p.takenNewest)
+	if len(p.examined) > 0 || wanted.Count() <= PageEpochs {
+		return chain.Range{}, false
+	}
+	page := wanted[len(wanted)-1]
+	page.First = page.Last - min(page.Last-page.First, PageEpochs-1)
+	return page, true
+}
+
+// EndNewestPage records a try at such a page, which counts as no try of the pass. The newest epochs may be
+// a thief's. So the first page that is not filled is the last, and the pass goes through the rest oldest first.
+func (p *Pass) EndNewestPage(page Page) {
+	fromPage := chain.Range{First: page.Epochs.First, Last: chain.Everything.Last}
+	p.takenNewest = Ranges{fromPage}
+	if !page.Fetched || AtLeast(disperse.Needed, p.doubts[:]...).Overlaps(fromPage) {
+		p.takenNewest = Ranges{chain.Everything}
 	}
 }
 

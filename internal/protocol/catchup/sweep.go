@@ -74,6 +74,8 @@ type attempt struct {
 	failed Ranges
 	// finished is the last pass that has reached its end, if it has found junk.
 	finished *Pass
+	// endedAt is when the last pass did. The epochs that have failed are left out of any that begins before retryAt.
+	endedAt, retryAt time.Duration
 }
 
 // doubts returns each peer's doubts. A nil lag has none.
@@ -221,7 +223,7 @@ func (t *Tracker) enqueue(l *lag) {
 func (t *Tracker) wakeRested(now time.Duration) {
 	stillResting := t.resting[:0]
 	for _, l := range t.resting {
-		if l.dueAt <= now {
+		if l.dueAt <= now || l.hasNewEpochsToTry(now) {
 			t.enqueue(l)
 		} else {
 			stillResting = append(stillResting, l)
@@ -229,6 +231,13 @@ func (t *Tracker) wakeRested(now time.Duration) {
 	}
 	clear(t.resting[len(stillResting):])
 	t.resting = stillResting
+}
+
+// hasNewEpochsToTry reports whether a stream that rests after a failed pass has more than what has failed.
+// Such epochs count as behind. If they had to wait out the rest, a thief who keeps adding some would keep the server behind.
+func (l *lag) hasNewEpochsToTry(now time.Duration) bool {
+	a := &l.attempt
+	return l.entries > 0 && a.pass == nil && a.failedPasses > 0 && now >= a.endedAt+restBeforeNewEpochs
 }
 
 // A Visit is the order to do the next page of a pass.
@@ -249,7 +258,7 @@ type Visit struct {
 	entriesBefore [disperse.Servers]uint64
 }
 
-func (t *Tracker) nextVisits() []*Visit {
+func (t *Tracker) nextVisits(now time.Duration) []*Visit {
 	var visits []*Visit
 	for i := range t.lanes {
 		lane := &t.lanes[i]
@@ -258,7 +267,7 @@ func (t *Tracker) nextVisits() []*Visit {
 		}
 		for l := lane.take(); l != nil; l = lane.take() {
 			if t.needsVisit(l) {
-				visits = append(visits, t.beginVisit(l, lane))
+				visits = append(visits, t.beginVisit(l, lane, now))
 			} else {
 				l.unschedule()
 			}
@@ -274,7 +283,7 @@ func (l *lag) unschedule() {
 	l.attempt = attempt{asked: l.attempt.asked}
 }
 
-func (t *Tracker) beginVisit(l *lag, lane *lane) *Visit {
+func (t *Tracker) beginVisit(l *lag, lane *lane, now time.Duration) *Visit {
 	a := &l.attempt
 	if l.hasNewDoubter() {
 		*a = attempt{asked: a.asked | l.doubters}
@@ -282,6 +291,9 @@ func (t *Tracker) beginVisit(l *lag, lane *lane) *Visit {
 	if a.pass == nil {
 		a.pass = newPass(l.stream, l.claims, t.listers())
 		a.pass.terms = t.terms()
+		if now < a.retryAt {
+			a.pass.leaveOut(a.failed)
+		}
 	}
 	lane.room--
 	return &Visit{
@@ -303,7 +315,7 @@ func (t *Tracker) endVisit(v *Visit, outcome Outcome, now time.Duration) {
 	// The pass may have cleared more, and the tracker may since have heard more peers.
 	t.settle(l.stream, pass.doubts, t.listersOf(pass))
 	t.settle(l.stream, l.doubts(), t.listers())
-	l.dueAt = now + l.attempt.note(outcome)
+	l.dueAt = now + l.attempt.note(outcome, now)
 	t.refresh(l)
 	t.excuseIfTried(l.stream, now)
 
@@ -353,7 +365,7 @@ func (a *attempt) failures() int {
 }
 
 // note records how a visit has ended, and returns how long the stream should rest.
-func (a *attempt) note(outcome Outcome) (rest time.Duration) {
+func (a *attempt) note(outcome Outcome, now time.Duration) (rest time.Duration) {
 	pass := a.pass
 	switch outcome {
 	case OwnFault:
@@ -365,6 +377,10 @@ func (a *attempt) note(outcome Outcome) (rest time.Duration) {
 		a.pass = nil
 		a.hasTried = true
 		a.failed = pass.failed
+		a.endedAt = now
+		if pass.isPartial {
+			return max(a.retryAt-now, 0)
+		}
 		a.finished = nil
 		if len(pass.junk) > 0 {
 			a.finished = pass
@@ -374,7 +390,8 @@ func (a *attempt) note(outcome Outcome) (rest time.Duration) {
 			return 0
 		}
 		a.failedPasses++
-		return restAfter(a.failedPasses)
+		a.retryAt = now + restAfter(a.failedPasses)
+		return a.retryAt - now
 	}
 
 	a.hasTried = a.hasTried || pass.isStuck()

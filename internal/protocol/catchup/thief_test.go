@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
@@ -38,11 +37,9 @@ func TestAThiefsFragmentsCannotKeepAServerBehind(t *testing.T) {
 			t.Fatalf("the thief has kept it from being ready for other hosts: %+v", v)
 		}
 	}
-	knownbug.Expect(t, "a thief's fragments keep servers behind", func(t testing.TB) {
-		if longestBehind > 16*time.Second {
-			t.Errorf("it was behind for %v on end", longestBehind)
-		}
-	})
+	if longestBehind > 16*time.Second {
+		t.Errorf("it was behind for %v on end", longestBehind)
+	}
 
 	for range 2 * longestRest / firstRest {
 		b.wait(firstRest)

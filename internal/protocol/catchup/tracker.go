@@ -117,7 +117,7 @@ func (t *Tracker) Step(event Event, now time.Duration) []*Visit {
 		t.wakeRested(now)
 		t.excuseAllTried(now)
 	}
-	return t.nextVisits()
+	return t.nextVisits(now)
 }
 
 func (t *Tracker) takeList(list ListRead) {

@@ -31,6 +31,8 @@ const (
 	// doubles each time, up to longestRest.
 	firstRest   = 250 * time.Millisecond
 	longestRest = time.Minute
+	// Epochs that are new meanwhile are tried after restBeforeNewEpochs.
+	restBeforeNewEpochs = 4 * time.Second
 	// ownFaultRest follows a visit that this server's own disk has spoiled. It does
 	// not grow, so that the server goes on at once when the disk has room again.
 	ownFaultRest = time.Second

@@ -90,13 +90,7 @@ func (v *visit) run(ctx context.Context) (catchup.Outcome, error) {
 		return catchup.Finished, nil
 	}
 
-	lost, isKnownAsLost := v.pass.NextLostPage(func(epochs chain.Range) (uint32, bool) {
-		return v.repairer.holder.FirstLost(v.stream, epochs)
-	})
-	endPage := v.pass.EndPage
-	if isKnownAsLost {
-		page, endPage = lost, v.pass.EndLostPage
-	}
+	page, endPage := v.choosePage(page)
 	result, err := v.doPage(ctx, page)
 	if err != nil {
 		return 0, err
@@ -111,6 +105,21 @@ func (v *visit) run(ctx context.Context) (catchup.Outcome, error) {
 		return catchup.Finished, nil
 	}
 	return catchup.Continued, nil
+}
+
+// choosePage returns the oldest page, or one that is more pressing, and what records the try at it.
+func (v *visit) choosePage(oldest chain.Range) (page chain.Range, endPage func(catchup.Page)) {
+	holder := v.repairer.holder
+	page, found := v.pass.NextLostPage(func(epochs chain.Range) (uint32, bool) { return holder.FirstLost(v.stream, epochs) })
+	if found {
+		return page, v.pass.EndLostPage
+	}
+	// A thief's flood must not take the last room from what the true host has saved before it.
+	page, found = v.pass.NextNewestPage()
+	if found && !v.isRetry() && !holder.IsShortOfRoom() {
+		return page, v.pass.EndNewestPage
+	}
+	return oldest, v.pass.EndPage
 }
 
 // compare brings the pass up to date with the store, and returns the store's stretches.
