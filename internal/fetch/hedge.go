@@ -104,6 +104,13 @@ func (h *Hedge) look() {
 	}
 }
 
+// IsLinkSlow reports whether the answers are late because four servers are still sending them.
+func (h *Hedge) IsLinkSlow() bool {
+	h.fetcher.mu.Lock()
+	defer h.fetcher.mu.Unlock()
+	return h.areFourSending(time.Now())
+}
+
 // areFourSending reports whether four servers that have not delivered are all busy sending. Then
 // an honest one is among them, and the link is slow. Asking more would only slow it further.
 func (h *Hedge) areFourSending(now time.Time) bool {

@@ -64,6 +64,9 @@ const (
 	// It grows by at least this much of itself in a second, and so many times as fast until it meets a queue.
 	leastGrowth = 0.5
 	firstGrowth = 3
+	// In one lag it grows by at most this much.
+	mostGrowth      = 0.15
+	mostFirstGrowth = 2
 	// A cut takes away between these two parts of it.
 	leastCut = 0.1
 	mostCut  = 0.5
@@ -140,10 +143,10 @@ func (f *Inflow) seemsWide(look *Look) bool { return !f.hasMet && f.total > wide
 func (f *Inflow) growth(look *Look) float64 {
 	lag := look.Lag.Seconds()
 	growth := max(look.Tolerated().Seconds()/(lag*lag), leastGrowth)
-	if !f.hasMet {
-		growth *= firstGrowth
+	if f.hasMet {
+		return min(growth, mostGrowth/lag)
 	}
-	return min(growth, 2/lag)
+	return min(firstGrowth*growth, mostFirstGrowth/lag)
 }
 
 // cut lowers the total by what would drain the queue in a few lags, unless the last cut is still taking effect.

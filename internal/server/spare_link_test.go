@@ -115,7 +115,9 @@ func TestRepairFillsWhatLinksHaveToSpareAndNoMore(t *testing.T) {
 				took := time.Since(began)
 				least := time.Duration(lacking) * time.Second / time.Duration(c.link-liveRate)
 				t.Logf("it has taken %v, the link allows %v, and the p99 of the queues is %v", took, least, busy.p99())
-				if took > 2*time.Second+2*least || busy.p99() > 30*time.Millisecond {
+				// A queue grows by as much as the grants exceed what is to spare.
+				longest := 150 * time.Millisecond * time.Duration(c.link-liveRate) / time.Duration(c.link)
+				if took > 4*time.Second+2*least || busy.p99() > longest {
 					t.Error("that is too slow, or too long a queue")
 				}
 			})

@@ -23,7 +23,7 @@ type asker struct {
 	cancel context.CancelFunc
 	hedge  *fetch.Hedge
 	late   <-chan struct{}  // nil once the hedge has run out
-	giveUp <-chan time.Time // nil until then, and while it waits for four
+	giveUp <-chan time.Time // nil until then
 
 	asked, waiting disperse.Set
 	ended          chan endedAnswer
@@ -107,9 +107,8 @@ func (a *asker) next() (development, int) {
 			a.beginGivingUp()
 			return overdue, -1
 		case <-a.giveUp:
-			// While more peers are awaited than can lie, the link is what is slow. The fetcher ends answers that do not move.
-			if a.waiting.Len() > disperse.Liars {
-				a.giveUp = nil
+			if a.hedge.IsLinkSlow() {
+				a.giveUp = time.After(a.patience)
 				continue
 			}
 			owed := a.hedge.TimeOwed(a.patience)
@@ -126,9 +125,6 @@ func (a *asker) beginGivingUp() { a.giveUp = time.After(a.patience + time.Since(
 
 func (a *asker) note(end endedAnswer) (development, int) {
 	a.waiting &^= disperse.Set(0).With(end.peer)
-	if a.isOverdue() && a.giveUp == nil {
-		a.beginGivingUp()
-	}
 	if end.err != nil {
 		return failed, end.peer
 	}

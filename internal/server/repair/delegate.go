@@ -62,7 +62,7 @@ func (f *epochFetch) fillHole(ctx context.Context, hole chain.Range) (isFilled b
 // choosePiece returns some first indexes of a hole, and their sum. A maker needs three times
 // as long as this link does, and is silent meanwhile. So a slow link gets small pieces.
 func (f *epochFetch) choosePiece(ctx context.Context, hole chain.Range, holders disperse.Set) (chain.Range, chain.PieceSum) {
-	largest := max(f.visit.repairer.throttle.link.State().Window()/piecesInWindow, smallPiece)
+	largest := max(f.visit.repairer.link.State().Window()/piecesInWindow, smallPiece)
 	cut := func(indexes chain.Range, size int) chain.Range {
 		if size > largest && largest < chain.MaxPieceSize {
 			indexes.Last = indexes.First + (indexes.Last-indexes.First)/uint32(size/largest+1)

@@ -54,6 +54,7 @@ func New(index int, client *wire.Client) *Link {
 	l := &Link{index: index, client: client, began: time.Now(), resends: NewValve()}
 	for i := range l.peers {
 		l.peers[i].pingNow = make(chan struct{}, 1)
+		l.peers[i].isUp = make(chan struct{}, 1)
 	}
 	l.state.Store(new(State))
 	return l

@@ -16,6 +16,7 @@ type peer struct {
 	received atomic.Int64               // bytes of its answers, since the last look
 	grant    atomic.Pointer[wire.Allow] // the latest
 	pingNow  chan struct{}
+	isUp     chan struct{} // takes the place of that after a failure
 
 	mu     sync.Mutex
 	timing timing
@@ -67,6 +68,15 @@ func (p *peer) lastTiming() timing {
 	return p.timing
 }
 
+// NoteUp is told whenever a peer has answered. One that has just started has to be timed
+// before it is asked for much, or the queue that this makes would be taken for its distance.
+func (l *Link) NoteUp(peer int) {
+	select {
+	case l.peers[peer].isUp <- struct{}{}:
+	default:
+	}
+}
+
 // keepPinging gives a peer its grants, and times its answers, until ctx ends.
 func (l *Link) keepPinging(ctx context.Context, index int) {
 	p := &l.peers[index]
@@ -74,10 +84,10 @@ func (l *Link) keepPinging(ctx context.Context, index int) {
 		pingNow, rest := p.pingNow, idlePingEvery
 		err := l.ping(ctx, index)
 		if err != nil {
-			pingNow = nil
+			pingNow = p.isUp
 		}
 		if _, isRefusal := errors.AsType[*wire.Error](err); isRefusal {
-			rest = restAfterRefusal
+			pingNow, rest = nil, restAfterRefusal
 		}
 		select {
 		case <-ctx.Done():
