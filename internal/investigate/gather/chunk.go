@@ -185,6 +185,8 @@ func (c *chunk) askFirstChoice(ctx context.Context) {
 	}
 	holders &^= c.reader.health.doubted() | c.slice.barredServers()
 	lacking |= c.reader.health.suspected() // what they send may have to be asked of others again
+	v := c.reader.statements.view(0)
+	lacking |= v.overreaching()
 	for server := range c.reader.gatherer.fetcher.Choose(holders, lacking).All() {
 		c.ask(ctx, server, epochs)
 	}
