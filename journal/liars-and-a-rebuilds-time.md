@@ -20,6 +20,8 @@ slow, wrong or long-winded, so nothing that it holds against a server may lose a
 | ran out of time with shares, and is caught or has given no statement | as good as silent | It is down for that host until it gives a statement and backs it. |
 | ran out of time with any question about a host, or has wasted 10 s on it, while seven have given statements and no more than three have run out | *out of time* | Its listing is not waited for before it is asked for a share, and a slow try for shares is not repeated. In an audit, in a second reading of an epoch, and in a round's second try at that host, it gets only twice as long as the others took, and up to 0.3 s more. |
 
+Once [seven answers are out of reach](waiting-for-liars.md#when-seven-are-out-of-reach), the last three servers are not waited for either, except for shares.
+
 Questions that run side by side count once, and the time that it takes to check an answer counts with it. So **a liar
 wastes the wait for its statement, 10 s more, and the questions that are then under way,** however long the stream is and
 whatever it lists. Shares that only it could supply are the exception: those are waited for in each epoch. A question has up to three tries. A try ends after 10 s, and the time that its bytes have earned at the pace of the

@@ -44,3 +44,27 @@ The price: a server that fails for a minute in all is not asked again in that re
 pause. docs/threat-model.md has the bound, and what it leaves out.
 
 That price turned out too high, and the second account is gone: see [no epoch costs another](no-epoch-costs-another.md).
+
+## When seven are out of reach
+
+From four honest servers beside three `mixed` liars, a round of six small hosts took 47 and 53 s. A trace showed why. Each step gave each liar a fresh 10 s: the statement, the listing,
+an epoch that it had boasted of, and an invented life. The round's second try then did it all again. Yet the first liar to fail had already made the host incomplete.
+
+Now a step goes on without up to three servers once seven answers would take one that is down, or one that has used up its time. They are still asked for every missing share.
+
+| Six small hosts, three servers down | Before | After |
+|---|---|---|
+| One try on a simulated clock; the liars stall at three different steps | 40 s | 10 s |
+| The same at two steps | 30 s | 10 s |
+| Real processes, `mixed`, both tries | 47, 53 s | 24, 28, 31 s |
+| The same for ten hosts, which have to be listed first | 47 s | 38 s |
+| Real processes, `slow`, both tries | 29 s | 29 s |
+
+What is left is about one patience for the list and one for each try. An honest server that is paused is owed the same. Servers that cannot hear their peers also wait 3 s before they give key shares (R28).
+Liars who answer truly and just in time are not affected by this rule, and have the run's allowance as before.
+
+*A wrong first version.* It took any server without a statement for down. A holder that had lost one connection then left three that named the life, which was set aside with all its entries.
+We found that by reading, before it was merged. A server now counts as down only after all its tries: see `TestAHolderThatFailsOnceLosesNothingWhenSevenAreOutOfReach`.
+For a like reason the rule is not used where four servers must name a registrar's enrollment.
+
+*Not built.* The second try could doubt from its start those that stalled in the first. Liars would then take turns, and a distant server that was paused would lose its second chance.

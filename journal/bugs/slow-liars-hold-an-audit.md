@@ -4,7 +4,7 @@ Open for a rebuild over many unsaved epochs. It is fixed for `hosts` and `audit`
 
 **Kind.** Servers, repair and rebuilds can stall.
 
-**Effect.** Slow liars can hold up a rebuild by about 20 s for each epoch that a dead host has left unsaved, of which there can be 64.
+**Effect.** Slow liars can hold up a rebuild by 10 s for every four epochs that a dead host has left unsaved, and so by three minutes for the 64 that there can be.
 
 **Breaks.** 43.
 
@@ -22,14 +22,16 @@ counts as out of time too, since liars could otherwise answer just in time, with
 **Cost.** If an honest server has run out of time once, is much slower than the others, and is the fourth holder of something, an audit of that host is `incomplete`. So is a round's second try. A rebuild is `incomplete` if such a holder stalls twice, where it took three times, or if its disk stalls once for over 20 s, where it took 30 to 40. The next command starts afresh.
 
 **What remains.** An audit takes about 11 s in this case and is `incomplete`, because [the batch may have been saved](unsaved-batch-is-incomplete.md). On a simulated clock, a rebuild over one unsaved epoch took 20 to 46 s with nine kinds of liar.
-But liars who stall only on questions for data pass every challenge, and are heard out for each unsaved epoch in turn. That costs about 20 s an epoch, where it cost 40, and a dead host can leave 64.
-`TestSlowLiarsCannotHoldUpARebuildOverManyUnsavedEpochs` shows that, and is expected to fail.
+But liars who stall only on questions for data pass every challenge, and are heard out for each unsaved epoch, four at a time. That costs 2.5 s an epoch, where it cost 20, and a dead host can leave 64.
+`TestSlowLiarsCannotHoldUpARebuildOverManyUnsavedEpochs` allows a minute for 19 epochs. They take 62 s, where they took 382, so it is still expected to fail.
 
 **What was tried for that.** We built a rebuild that hurries a server once it has stalled on four questions for shares. The test then passes, but an honest fourth holder, which a thief has made choke on six epochs, loses the seventh its entry (R18).
 `TestAFourthHolderThatChokesOnManyEpochsStillGivesTheNext` shows that. To lose a saved entry is worse than to wait, so the change was taken out again.
 
 No other rule can do much better. Such a holder may answer for any one of 64 epochs after 9 s, and for none of the others. Until then it looks like a liar, so every epoch has to be given that long.
-To ask side by side would divide the time by only two to four, since no more questions may be open to a server that is slow. That still leaves over two minutes, and was not built.
+A server is sure to run only four reads for one investigator, so a fifth question could use up its try while it waits. No rule can therefore take less than 160 s for 64 epochs, and ours takes 182.
+`TestUnsavedEpochsAreAskedForFourAtATime` holds that bound, and `TestEpochsThatChokeAHolderDoNotTakeAllItsPlaces` shows the honest holder.
+Asking one by one and side by side brought the 382 s down to 102. The rest came from not halving the open questions after a stall on an idle link.
 
 **Tests.** `TestSlowLiarsCannotHoldUpAListOrAnAuditOverAnUnsavedBatch` in `test`. `TestLiarsAreHeardOutOnlyOnceOverWhatWasNeverSaved`, `TestSlowLiarsCannotHoldUpARebuildOverAnUnsavedBatch`,
 `TestLiarsWhoNeverRunOutOfTimeAreHeardOutOnlyOnce`, `TestAFourthHolderThatStallsOnceLosesNothing` and `TestAServerThatWasHeardOutInVainStillCountsInASecondTry` in `internal/investigate/gather`.
