@@ -65,3 +65,17 @@ The fleet started within 20 s, and all 6,998,924 entries were rebuilt past three
 - An idle fleet cost a server 1.2 cores, and its tunnel as much again. A share cost 18 µs on top of that.
 - A batch cost its relay 330 µs, and its emitter 690.
 - The rebuild took 58 s, mostly of waiting.
+
+## The same rig after the first changes
+
+| Commit | Hosts, linger | Shares a second | µs a share | p50, p99 in ms |
+|---|---|---|---|---|
+| 79fbf8bc: runs of echoes, cheaper storing | 20,000, 64 ms | 208,000 | 13.9 | 59, 548 |
+| | 40,000, 110 ms | 281,000 | 15.7 | 66, 813 |
+| 0212120a: the heap's pages ahead of use | 40,000, 110 ms | 280,000 | 11.0 | void |
+
+The tails at 79fbf8bc came from stalls while the heap grew. In the last run the driver fell 21 s behind beside a server that was 70% idle. We had not tested that link, which was a mistake.
+
+## The question for 95 machines
+
+One driver cannot stand for forty relays, and the rig has no hedges, no adapting linger and no repair. With the whole of `fleet.json`, what gives out first? We ask while there is still time to redesign.
