@@ -79,3 +79,20 @@ The tails at 79fbf8bc came from stalls while the heap grew. In the last run the 
 ## The question for 95 machines
 
 One driver cannot stand for forty relays, and the rig has no hedges, no adapting linger and no repair. With the whole of `fleet.json`, what gives out first? We ask while there is still time to redesign.
+
+### Its answer, at 0212120a and a few commits more: congestion collapse
+
+We started 13 servers, and used ten. Plain TCP from 40 senders carried 240 to 510 MB/s into those. There were 40 relays of four cores, and 42 load machines of eight, with spools in memory and shared checks.
+
+**The fleet collapsed before any fault, and never recovered.** The median was 716 ms in the first second, 1.2 s in the sixth, and 29 s in the thirtieth. Of the 38,095 hosts whose load ended in time, 419,214 entries were refused. The rest drained 130 s after the last arrival. We did not rebuild.
+
+| On server 0, around second | 7 | 22 | 49 |
+|---|---|---|---|
+| Entries stored a second | 1.9M | 1.2M | 0.86M |
+| MB/s received | 228 | 184 | 147 |
+| MB/s of those that were stored shares | 156 | 95 | 71 |
+| MB/s sent | 16 | 90 | 21 |
+| Late echoes a second | 5,600 | 60,000 | 6,800 |
+| Open votes | 25,000 | 28,000 | 133,000 |
+
+Relays and load machines had most of their cores free. No server ever received more than about 245 MB/s. From the third second on, some hosts waited 20 s and more while the median was near 1 s.
