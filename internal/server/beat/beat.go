@@ -23,3 +23,17 @@ func Wait(now time.Time, sinceLast, length time.Duration) time.Duration {
 	}
 	return length - intoBeat
 }
+
+const (
+	// From this share of the machine's processors, work waits longer for one than for a beat.
+	fullMachine = 0.85
+	// A server with fewer than fewRecords in a group has many beats without any. With manyRecords, a beat's own cost hardly counts.
+	fewRecords  = 8
+	manyRecords = 1024
+)
+
+// IsTooDear reports whether even urgent groups should wait for a Long beat, going by the last group and by how busy
+// the machine is, from 0 to 1.
+func IsTooDear(lastRecords int, busyShare float64) bool {
+	return busyShare >= fullMachine && fewRecords <= lastRecords && lastRecords < manyRecords
+}

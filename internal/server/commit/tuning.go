@@ -8,6 +8,8 @@ import "time"
 const (
 	// A group of less than smallGroup bytes waits for a long beat, unless an offer is urgent.
 	smallGroup = 4 << 10
+	// One of largeGroup bytes never does.
+	largeGroup = 1 << 20
 
 	// These many bytes may wait for a commit: from one caller, and of backfill.
 	// The first is twice the room that floods share, so they cannot fill their carrier's.

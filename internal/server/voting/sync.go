@@ -58,7 +58,7 @@ func (v *Voter) syncVotes(ctx context.Context) error {
 			continue
 		}
 		length := beat.Long
-		if areUrgent {
+		if areUrgent && !beat.IsTooDear(len(s.proposals), v.config.BusyShare()) {
 			length = beat.Short
 		}
 		now := v.config.Uptime()

@@ -34,6 +34,8 @@ type Config struct {
 	Ledger *ledger.Ledger
 	Logger *slog.Logger
 	Uptime func() time.Duration // the ledger's
+	// BusyShare is as in commit.Config, but must not be nil.
+	BusyShare func() float64
 
 	// The file of votes is in the folder Data.
 	FS   durable.FS
