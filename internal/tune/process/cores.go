@@ -18,14 +18,22 @@ import (
 // between goroutines wakes a thread for an idle core, and after each wake-up the
 // runtime's monitor polls every 20 µs.
 type thrift struct {
+	every time.Duration // between looks, which is how long a burst may find few cores
+	steps []thriftStep  // down, from all cores
+}
+
+// A process takes a thriftStep once it has used less than quiet for a while, and leaves it when it uses more than busy.
+type thriftStep struct {
 	cores       int
-	every       time.Duration // between looks, which is how long a burst may find few cores
-	quiet, busy float64       // in cores
+	quiet, busy float64 // in cores
 }
 
 var (
-	EmitThrift  = thrift{cores: 1, every: 500 * time.Millisecond, quiet: 0.15, busy: 0.30}
-	ServeThrift = thrift{cores: 1, every: 50 * time.Millisecond, quiet: 0.40, busy: 0.75}
+	EmitThrift  = thrift{every: 500 * time.Millisecond, steps: []thriftStep{{cores: 1, quiet: 0.15, busy: 0.30}}}
+	ServeThrift = thrift{every: 50 * time.Millisecond, steps: []thriftStep{
+		{cores: 3, quiet: 1.5, busy: 2.25},
+		{cores: 1, quiet: 0.40, busy: 0.75},
+	}}
 )
 
 const (
@@ -40,17 +48,19 @@ func (t thrift) Run(ctx context.Context) {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
-	sparing := false
-	spare := func(on bool) {
-		if on == sparing {
+	taken := 0 // steps
+	take := func(steps int) {
+		if steps == taken {
 			return
-		} else if sparing = on; on {
-			runtime.GOMAXPROCS(min(t.cores, runtime.GOMAXPROCS(0)))
-		} else {
+		}
+		taken = steps
+		if taken == 0 {
 			runtime.SetDefaultGOMAXPROCS()
+		} else {
+			runtime.GOMAXPROCS(min(t.steps[taken-1].cores, runtime.GOMAXPROCS(0)))
 		}
 	}
-	defer spare(false)
+	defer take(0)
 	ticks, used, looked := time.Tick(t.every), cpuTime(), time.Now()
 	for quietSince := looked; ; {
 		select {
@@ -61,13 +71,16 @@ func (t thrift) Run(ctx context.Context) {
 		nowUsed, now := cpuTime(), time.Now()
 		share := float64(nowUsed-used) / float64(now.Sub(looked))
 		crowded := isCrowded()
-		if used, looked = nowUsed, now; crowded || share >= t.quiet {
+		used, looked = nowUsed, now
+		switch {
+		case crowded || taken > 0 && share > t.steps[taken-1].busy:
+			take(0)
 			quietSince = now
-		}
-		if crowded || share > t.busy {
-			spare(false)
-		} else if now.Sub(quietSince) >= quietAfter {
-			spare(true)
+		case taken == len(t.steps) || share >= t.steps[taken].quiet:
+			quietSince = now
+		case now.Sub(quietSince) >= quietAfter:
+			take(taken + 1)
+			quietSince = now
 		}
 	}
 }
