@@ -55,17 +55,21 @@ func (v *Voter) askAboutLate(ctx context.Context) {
 
 // takeDue has the ledger put off what has expired, and returns what to ask about, if anything.
 func (v *Voter) takeDue() (inquiry *agree.Inquiry[*ledger.Ballot], isIdle bool) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	now := v.clock.now()
-	for _, late := range v.count.TakeLate(now) {
+	now := v.lockCount()
+	allLate := v.count.TakeLate(now)
+	isCountIdle := v.count.IsIdle()
+	v.unlockCount()
+
+	now = v.lockInquirer()
+	defer v.inquiring.Unlock()
+	for _, late := range allLate {
 		if late.IsWaiting() {
 			v.inquirer.Add(late, now)
 		}
 	}
 	v.ledger.NoteExpired(v.inquirer.TakeExpired(now))
 	inquiry = v.inquirer.NextInquiry(wire.MaxAskedEchoes, now)
-	return inquiry, v.count.IsIdle() && v.inquirer.IsIdle()
+	return inquiry, isCountIdle && v.inquirer.IsIdle()
 }
 
 // restBetweenLooks reports false if ctx has ended.
@@ -102,10 +106,10 @@ func (v *Voter) ask(ctx context.Context, peer int, queue <-chan question) {
 		if err != nil {
 			continue
 		}
-		v.mu.Lock()
-		agreed, secured := v.inquirer.TakeAnswer(q.inquiry, peer, answer.Standings, v.clock.now())
+		now := v.lockInquirer()
+		agreed, secured := v.inquirer.TakeAnswer(q.inquiry, peer, answer.Standings, now)
 		v.ledger.NoteAgreed(agreed)
 		v.ledger.NoteSecured(secured)
-		v.mu.Unlock()
+		v.inquiring.Unlock()
 	}
 }

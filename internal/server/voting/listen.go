@@ -106,9 +106,8 @@ func (v *Voter) hearEchoes(ctx context.Context, conn *wire.Conn, peer int, limit
 		if err := limit.WaitN(ctx, max(echoesForFrame, m.Len()+len(m.Runs)+len(m.Stored)/storedForEcho)); err != nil {
 			return err
 		}
-		v.mu.Lock()
-		v.count.Hear(peer, &m, v.clock.now())
-		v.passOnDecided()
-		v.mu.Unlock()
+		now := v.lockCount()
+		v.count.Hear(peer, &m, now)
+		v.unlockCount()
 	}
 }

@@ -25,14 +25,6 @@ func (v *Voter) RollOf(relay trust.Key, cluster *trust.Cluster) agree.RollID {
 	return rolls[relay]
 }
 
-// Learn takes the names that a relay gives to some consecutive places in its roll.
-func (v *Voter) Learn(first agree.Place, names []chain.Hash) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.count.Learn(first, names, v.clock.now())
-	v.passOnDecided()
-}
-
 // A run is an agree.Run that has no link's tag yet.
 type run struct {
 	first  agree.Place
@@ -96,10 +88,9 @@ func (a *arranger) arrange(proposals []ledger.Proposal, isRecent func(agree.Plac
 
 // utteranceOf arranges the proposals, and returns their echoes after those of some names.
 func (v *Voter) utteranceOf(names []chain.Hash, proposals []ledger.Proposal, a *arranger) utterance {
-	v.mu.Lock()
-	now := v.clock.now()
+	now := v.lockCount()
 	runs := a.arrange(proposals, func(place agree.Place) bool { return v.count.IsRecent(place, now) })
-	v.mu.Unlock()
+	v.unlockCount()
 
 	names = slices.Grow(names, len(proposals))
 	for _, p := range proposals {

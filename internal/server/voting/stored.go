@@ -18,7 +18,8 @@ func (v *Voter) sayWhatIsStored(ctx context.Context) {
 			return
 		}
 		foundAt := v.config.Uptime()
-		said := utterance{stored: v.countStored(stored), areNamesStored: true}
+		numbers, untallied := v.countStored(stored)
+		said := utterance{stored: numbers, areNamesStored: true}
 		slices.Sort(said.stored)
 		for _, b := range stored {
 			if b.IsRepeat() {
@@ -28,32 +29,43 @@ func (v *Voter) sayWhatIsStored(ctx context.Context) {
 		if len(said.stored)+len(said.names) > 0 && v.config.Uptime()-foundAt < agree.EchoedWithin {
 			v.speakers.send(said, v.Writing() != 0)
 		}
+		v.askAboutStored(untallied)
+		signal(v.asking)
 		clear(stored)
 	}
 }
 
-// countStored counts this server among those that have stored some records. It returns the numbers of their echoes.
-func (v *Voter) countStored(stored []*ledger.Ballot) []uint32 {
-	numbers := make([]uint32, 0, len(stored))
-	var secured []*ledger.Ballot
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	now := v.clock.now()
+// countStored counts this server among those that have stored some records. It returns the numbers of
+// their echoes, and those of them that the count no longer looks after.
+func (v *Voter) countStored(stored []*ledger.Ballot) (numbers []uint32, untallied []*ledger.Ballot) {
+	numbers = make([]uint32, 0, len(stored))
+	now := v.lockCount()
+	defer v.unlockCount()
 	for _, b := range stored {
 		if b.Echo.IsSent {
 			numbers = append(numbers, b.Echo.Number)
 		}
 		isLookedAfter := v.count.NoteStored(b.Echo.Tally, b, now)
-		if isLookedAfter || !b.IsWaiting() {
-			continue
+		if !isLookedAfter && b.IsWaiting() {
+			untallied = append(untallied, b)
 		}
+	}
+	return numbers, untallied
+}
+
+// askAboutStored has the peers asked whether they have stored some records, unless their answers show that already.
+func (v *Voter) askAboutStored(stored []*ledger.Ballot) {
+	if len(stored) == 0 {
+		return
+	}
+	var secured []*ledger.Ballot
+	now := v.lockInquirer()
+	defer v.inquiring.Unlock()
+	for _, b := range stored {
 		isSecured := v.inquirer.AddStored(b, now)
 		if isSecured {
 			secured = append(secured, b)
 		}
 	}
 	v.ledger.NoteSecured(secured)
-	v.passOnDecided()
-	signal(v.asking)
-	return numbers
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
@@ -164,20 +165,27 @@ func (v *Voter) echoAndCount(s *syncer) {
 		s.places = append(s.places, p.Place)
 	}
 
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	now := v.clock.now()
+	now := v.lockCount()
 	firstTally := v.count.Open(s.tallied, names, s.places, now)
 	for i, b := range s.tallied {
 		b.Echo = ledger.Echo{Number: firstEcho + uint32(i), Tally: firstTally + uint32(i), IsSent: isSent}
 	}
-	v.passOnDecided()
-	for _, p := range s.proposals {
+	v.unlockCount()
+	v.askAboutOverdue(s.proposals)
+	signal(v.asking)
+}
+
+func (v *Voter) askAboutOverdue(proposals []ledger.Proposal) {
+	if !slices.ContainsFunc(proposals, func(p ledger.Proposal) bool { return p.IsOverdue }) {
+		return
+	}
+	now := v.lockInquirer()
+	defer v.inquiring.Unlock()
+	for _, p := range proposals {
 		if p.IsOverdue {
 			v.inquirer.Add(p.Ballot, now)
 		}
 	}
-	signal(v.asking)
 }
 
 // echoUnagreed echoes the records that the server stores without agreement, for the peers that know of the switch already.

@@ -52,6 +52,8 @@ const (
 	// maxEchoesOfPeer is the room for a peer's early echoes, which lasts for over a second of that peak.
 	maxEchoesOfPeer = 1 << 19
 	echoMemory      = 64
+	// With so many names waiting for the count, a relay waits too.
+	maxUnlearnt = 64 << 10
 )
 
 // Questions.

@@ -71,8 +71,15 @@ type Voter struct {
 	mu           sync.Mutex
 	clock        clock
 	count        *agree.Count[*ledger.Ballot]
-	rollsVersion uint32 // of the cluster file whose rolls the count keeps
-	inquirer     *agree.Inquirer[*ledger.Ballot]
+	rollsVersion uint32      // of the cluster file whose rolls the count keeps
+	learnt       placedNames // only keeps memory
+
+	unlearnt unlearntNames
+
+	// Questions have a lock of their own, since they are many just when the count has most to do.
+	inquiring     sync.Mutex
+	inquirerClock clock
+	inquirer      *agree.Inquirer[*ledger.Ballot]
 }
 
 // Open reads the file of votes into the ledger, which must not have been offered anything yet.
@@ -85,15 +92,16 @@ func Open(config Config) (*Voter, error) {
 	rand.Read(salt[:])
 	room := min(maxEchoesOfPeer, int(config.Memory/disperse.Servers/echoMemory))
 	v := &Voter{
-		config:   config,
-		ledger:   config.Ledger,
-		peers:    disperse.Everyone.Without(config.Index),
-		file:     f,
-		speakers: newSpeakers(),
-		asking:   make(chan struct{}, 1),
-		clock:    clock{lastRead: time.Now()},
-		count:    agree.NewCount[*ledger.Ballot](room, binary.BigEndian.Uint64(salt[:])),
-		inquirer: agree.NewInquirer[*ledger.Ballot](),
+		config:        config,
+		ledger:        config.Ledger,
+		peers:         disperse.Everyone.Without(config.Index),
+		file:          f,
+		speakers:      newSpeakers(),
+		asking:        make(chan struct{}, 1),
+		clock:         clock{lastRead: time.Now()},
+		count:         agree.NewCount[*ledger.Ballot](room, binary.BigEndian.Uint64(salt[:])),
+		inquirerClock: clock{lastRead: time.Now()},
+		inquirer:      agree.NewInquirer[*ledger.Ballot](),
 	}
 	for peer := range v.peers.All() {
 		v.redial[peer] = make(chan struct{}, 1)
@@ -129,12 +137,6 @@ func (v *Voter) Asked() uint64 { return v.asked.Load() }
 
 // Writing returns the number of the write to the file of votes that is under way, or zero if none is.
 func (v *Voter) Writing() uint64 { return v.writing.Load() }
-
-// passOnDecided hands the ledger what the count has just found agreed or secured. The caller holds mu.
-func (v *Voter) passOnDecided() {
-	v.ledger.NoteAgreed(v.count.TakeAgreed())
-	v.ledger.NoteSecured(v.count.TakeSecured())
-}
 
 // A clock says how old an echo may be. The monotonic clock stands still while a machine is suspended,
 // so a leap of the wall clock counts too. That can only make an echo seem older than it is.
