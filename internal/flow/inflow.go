@@ -65,11 +65,12 @@ const (
 	leastGrowth = 0.5
 	firstGrowth = 3
 	// In one lag it grows by at most this much.
-	mostGrowth      = 0.15
-	mostFirstGrowth = 2
-	// A cut takes away between these two parts of it.
-	leastCut = 0.1
-	mostCut  = 0.5
+	mostGrowth      = 0.11
+	mostFirstGrowth = 0.5
+	// A cut takes away leastCut of it, and cutForQueue for each tolerated queue that there is.
+	leastCut    = 0.07
+	cutForQueue = 0.04
+	mostCut     = 0.5
 
 	// A source that sends nothing keeps one part in so many of an equal share, so that it can begin.
 	idlePartOfShare = 5
@@ -80,7 +81,7 @@ func (l *Look) Tolerated() time.Duration {
 	if l.Live > 0 {
 		return liveQueue
 	}
-	return idleQueue
+	return max(idleQueue, l.Lag/6)
 }
 
 // Total returns the bytes a second that all sources may send together.
@@ -149,7 +150,7 @@ func (f *Inflow) growth(look *Look) float64 {
 	return min(firstGrowth*growth, mostFirstGrowth/lag)
 }
 
-// cut lowers the total by what would drain the queue in a few lags, unless the last cut is still taking effect.
+// cut lowers the total, unless the last cut is still taking effect.
 func (f *Inflow) cut(look *Look, now time.Duration) {
 	sinceCut := now - f.cutAt
 	isDraining := look.Queue < f.cutQueue && sinceCut < 4*look.Lag+f.cutQueue
@@ -160,7 +161,7 @@ func (f *Inflow) cut(look *Look, now time.Duration) {
 	f.cutAt = now
 	f.cutQueue = look.Queue
 
-	part := min(leastCut+look.Queue.Seconds()/(2*look.Lag.Seconds()), mostCut)
+	part := min(leastCut+cutForQueue*look.Queue.Seconds()/look.Tolerated().Seconds(), mostCut)
 	f.lowerTo(min(f.total, f.mostUsed/usedInFull)*(1-part), look)
 }
 
