@@ -38,6 +38,16 @@ A wrong guess: that the last life speaks for a host. A thief can begin a life an
 Another: that four servers' word for an enrollment is enough. A thief can have a new life agreed today, date it last week, and seal no receipts. Last week's window was then `intact`, with his entries beside the true ones.
 Such a life now needs one checkpoint that was witnessed by the window's end. An honest one lacks that only if the window lies wholly inside an outage.
 
+An attack by another author found four more.
+
+- A fleet's run dropped the last stop of a `retired` host, though an intruder may have stopped it weeks before. That is a blind spot again.
+- `--life 2` called a host `absent` while its first life ran. One life alone is now judged as before.
+- A mistyped `stop` of a number that was never used made its host `open`. One below a later life still does, outside later windows, since it may have sealed what it never saved.
+- Without registrars, a whole cut can predate the revocation by months. So it counts as a retirement only with them.
+
+With real programs, 24 hosts wrote 200 entries a second each while three servers lied. Four hosts were added, six reinstalled and seven retired, and five of those 13 were killed.
+`audit`, `rebuild --all`, `search` and `watch` exited with 0 under each of five kinds of lies, for windows that left out the kills. The hosts that were not killed gave back as many entries as they had saved.
+
 Earlier evidence would have changed its verdict, from `open` to `absent`. So new bundles end their parameters with one more byte.
 
 ## Lists

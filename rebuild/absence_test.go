@@ -151,6 +151,15 @@ var careers = []struct {
 		c.show(10, c.World.Stop("web-1", 1, time.UnixMicro(c.Now)))
 		return c.anHourLater()
 	}},
+	{"a stop of a number that was never used", "intact; valid 1-6", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.Stop)
+		ofTrueLives := c.testifies
+		c.testifies = func(s *chain.Statement) {
+			ofTrueLives(s)
+			s.Lives = append(s.Lives, chain.Life{Life: 22, Order: c.World.Stop("web-1", 22, time.UnixMicro(c.Now))})
+		}
+		return chain.Whole
+	}},
 	{"a host that is retired inside the window", "retired; valid 1-6; retired 7; stopped 7", func(_ *testing.T, c *career) chain.Window {
 		c.dated(chain.Stop)
 		c.show(4, c.notice(minute))

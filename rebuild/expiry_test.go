@@ -208,8 +208,12 @@ func TestALifeThatIsCutWhole(t *testing.T) {
 	shown.run(t, chain.Whole, nil).is(t, "intact; valid; expired 1-12")
 	shown.run(t, times(began, s.Now), nil).is(t, "intact; valid; expired 1-12")
 	// It must not pass for a host that was recording, and had nothing to say.
+	shown.run(t, times(s.Now+hour, s.Now+2*hour), nil).is(t, "open; valid; stopped 13; open-end 13")
+	shown.run(t, since(s.Now+hour), nil).is(t, "intact; valid; stopped 13")
+
+	// With registrars, such a cut has waited for the life's retirement.
+	s.World.AddRegistrar("provisioning", "*")
 	shown.run(t, times(s.Now+hour, s.Now+2*hour), nil).is(t, "absent; valid; absent 0")
-	shown.run(t, since(s.Now+hour), nil).is(t, "absent; valid; absent 0")
 }
 
 func TestEvidenceWithAForgedCutIsRefused(t *testing.T) {

@@ -39,7 +39,7 @@ def retirement_date(life: Life) -> int | None:
 
 
 def ends_before_window(life: Life) -> bool:
-    return life.watch.has_since and not life.entered and not life.passed and not life.purges
+    return not life.case.brief.only_life and life.watch.has_since and not life.entered and not life.passed and not life.purges
 
 
 def was_retired_long_before(life: Life) -> bool:
@@ -62,7 +62,7 @@ def may_be_backdated(life: Life) -> bool:
 def existence_of(life: Life) -> Existence:
     watch, since = life.watch, life.window.since
     is_retired_at_stop = life.stopped and life.retired is not None
-    is_cut_before = life.kept == Cut.WHOLE and life.cut.date * SECOND < since
+    is_cut_before = life.kept == Cut.WHOLE and bool(life.case.brief.cluster.registrars) and life.cut.date * SECOND < since
     if was_retired_long_before(life) or ends_before_window(life) and (is_cut_before or is_retired_at_stop and life.retired < since):
         return Existence.ENDED_BEFORE
     if watch.has_until and is_retired_at_stop and life.retired <= watch.until:

@@ -202,7 +202,7 @@ class Case:
 
     def judge_recording(self, lives: list[Life]) -> None:
         """R25 and R51: whether the host existed at the window's end, and was recording."""
-        if self.verdict() == "intact" and self.brief.knows_absence and (finding := absence(lives)):
+        if self.verdict() == "intact" and self.brief.knows_absence and not self.brief.only_life and (finding := absence(lives)):
             self.add(*finding)
         watches, verdict = [life.watch for life in lives], self.verdict()
         if verdict != "absent":

@@ -84,4 +84,5 @@ func (g Gone) Sentences() (sentences []string) {
 }
 
 // SaysOnlyGone reports whether a finding of an excused host tells no more than its verdict does.
-func SaysOnlyGone(f rebuild.Finding) bool { return f.Kind.Verdict().IsGone() || f.Ongoing }
+// Its last stop tells more: an intruder may have stopped it long before it was retired.
+func SaysOnlyGone(f rebuild.Finding) bool { return f.Kind.Verdict().IsGone() }

@@ -73,8 +73,9 @@ func (l *lifeFold) agreesWith(r *trust.Retirement) bool {
 }
 
 // endsBeforeWindow reports whether nothing proven of a finished life reaches the window.
+// One life that is asked for alone says nothing of whether its host existed, so it is judged without this file.
 func (l *lifeFold) endsBeforeWindow() bool {
-	return l.params.timeWindow().HasSince && !l.edges.entered && !l.edges.passed && len(l.purges) == 0
+	return l.params.OnlyLife == 0 && l.params.timeWindow().HasSince && !l.edges.entered && !l.edges.passed && len(l.purges) == 0
 }
 
 // wasRetiredLongBefore reports whether the life lies before the window, however it has ended.
@@ -112,10 +113,12 @@ func (l *lifeFold) noteExistence(stopped bool) {
 func (l *lifeFold) existence(stopped bool) existence {
 	window, record := l.params.timeWindow(), &l.record
 	isRetiredAtStop := stopped && record.retirement != nil
+	// With registrars, a life is cut whole only once its order is older than the cut (R50).
+	isRetiredByCut := l.isCutWhole() && l.params.Cluster.HasRegistrars()
 	switch {
 	case l.wasRetiredLongBefore():
 		return endedBefore
-	case l.endsBeforeWindow() && l.isCutWhole() && l.cut.Date.UnixMicro() < window.Since:
+	case l.endsBeforeWindow() && isRetiredByCut && l.cut.Date.UnixMicro() < window.Since:
 		return endedBefore
 	case l.endsBeforeWindow() && isRetiredAtStop && record.retirement.Date.UnixMicro() < window.Since:
 		return endedBefore
@@ -143,7 +146,7 @@ func (o *outcome) reportAbsence(params *Parameters, records []lifeRecord) Verdic
 		}
 	}
 	switch {
-	case len(records) == 0 || lives[mayExist] > 0 || o.findings.verdict != Intact || params.PredatesAbsence:
+	case len(records) == 0 || lives[mayExist] > 0 || o.findings.verdict != Intact || params.PredatesAbsence || params.OnlyLife != 0:
 	case lives[claimedAfter] > 0:
 		o.isMisled = true // an audit has no receipts
 	case lives[endedInside] > 0:

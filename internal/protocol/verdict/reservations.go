@@ -42,7 +42,7 @@ func (r *Report) Reservations() []Reservation {
 		add(Stopped, "the host has been stopped since %s", r.NotRecording.StoppedSince.Format(time.RFC3339))
 	}
 	began, isLate := r.beganInsideWindow()
-	if isLate {
+	if isLate && r.Verdict != Absent {
 		add(Stopped, "the host began to record only at %s", began.Format(time.RFC3339))
 	}
 	if r.Count(Source) > 0 {
