@@ -61,15 +61,14 @@ type Limits struct {
 // A Budget is the accounts of one server. All its methods, and those of its
 // accounts and connections, may be called at once.
 type Budget struct {
-	uptime        func() time.Duration
-	split         Split
-	pacer         *Pacer
-	rebuildPacer  *Pacer // for investigators
-	backfillPacer *Pacer // for what hosts resend: see Observe
-	usualCommit   usualCommit
-	bulk          *semaphore.Weighted // room in the next commit for those who bring much
-	spareReads    places              // for investigators: see BeginRead
-	grantReads    grantReads
+	uptime       func() time.Duration
+	split        Split
+	pacer        *Pacer
+	rebuildPacer *Pacer // for investigators: see Observe
+	usualCommit  usualCommit
+	bulk         *semaphore.Weighted // room in the next commit for those who bring much
+	spareReads   places              // for investigators: see BeginRead
+	grantReads   grantReads
 
 	// mu guards who holds what: the pools, the maps, and those fields of accounts
 	// and connections that say so.
@@ -98,40 +97,35 @@ type Budget struct {
 // never jumps.
 func New(limits Limits, uptime func() time.Duration) *Budget {
 	return &Budget{
-		uptime:        uptime,
-		split:         Divide(limits),
-		pacer:         newPacer(limits.Cores, uptime),
-		rebuildPacer:  newPacer(limits.Cores, uptime),
-		backfillPacer: newPacer(limits.Cores, uptime),
-		bulk:          semaphore.NewWeighted(bulkRoom),
-		spareReads:    make(places, limits.Memory/memoryPerSpareRead),
-		grantReads:    grantReads{limit: int(limits.Memory / memoryPerGrantRead)},
-		silent:        newPool(),
-		speaking:      newPool(),
-		guests:        newPool(),
-		relays:        newPool(),
-		peers:         newPool(),
-		byOrigin:      map[origin]*Account{},
-		byHolder:      map[Holder]*Account{},
+		uptime:       uptime,
+		split:        Divide(limits),
+		pacer:        newPacer(limits.Cores, uptime),
+		rebuildPacer: newPacer(limits.Cores, uptime),
+		bulk:         semaphore.NewWeighted(bulkRoom),
+		spareReads:   make(places, limits.Memory/memoryPerSpareRead),
+		grantReads:   grantReads{limit: int(limits.Memory / memoryPerGrantRead)},
+		silent:       newPool(),
+		speaking:     newPool(),
+		guests:       newPool(),
+		relays:       newPool(),
+		peers:        newPool(),
+		byOrigin:     map[origin]*Account{},
+		byHolder:     map[Holder]*Account{},
 	}
 }
 
 // Pacer returns the pacer, for work that the server does for itself.
 func (b *Budget) Pacer() *Pacer { return b.pacer }
 
-// BackfillPacer returns the pacer for what hosts resend.
-func (b *Budget) BackfillPacer() *Pacer { return b.backfillPacer }
-
 // Observe takes a commit's live bytes, how long its offers waited for the disk and in transit,
 // and the cores that are to spare.
 //
-// The time in transit is the word of the relays, who may all be hostile (R29). So it slows only
-// the resending, which they could withhold anyway. Repair and rebuilds give way to what the
+// The time in transit is the word of the relays, who may all be hostile (R29). It tells of the
+// way into this server, and a rebuild's answers go out. So rebuilds give way only to what the
 // server has seen for itself.
 func (b *Budget) Observe(now time.Duration, live int, forDisk, inTransit time.Duration, spare float64) {
 	forDisk = b.usualCommit.judge(now, forDisk)
-	b.backfillPacer.Observe(now, live, forDisk+inTransit, spare)
-	b.pacer.Observe(now, live, forDisk, spare)
+	b.pacer.Observe(now, live, forDisk+inTransit, spare)
 	b.rebuildPacer.Observe(now, live, forDisk, spare)
 }
 

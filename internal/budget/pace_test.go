@@ -88,7 +88,7 @@ func TestOnlyWhatAServerSeesForItselfSlowsARebuild(t *testing.T) {
 	}{
 		"a rebuild, by the relays": {Investigator, 0, time.Hour, false},
 		"a rebuild, by the disk":   {Investigator, 2 * slowCommit, 0, true},
-		"repair, by the relays":    {Peer, 0, time.Hour, false},
+		"repair, by the relays":    {Peer, 0, time.Hour, true},
 		"repair, by the disk":      {Peer, 2 * slowCommit, 0, true},
 		"repair, by nothing":       {Peer, 0, 0, false},
 	} {

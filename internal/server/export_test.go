@@ -74,4 +74,4 @@ func (s *Server) LookForCut(id chain.Stream, date time.Time) (epoch uint32, bill
 }
 
 // NoteLive has the server take it that live writes have brought so many bytes.
-func (s *Server) NoteLive(bytes int) { s.link.NoteLive(bytes) }
+func (s *Server) NoteLive(bytes int) { s.link.NoteLive(bytes, 0) }

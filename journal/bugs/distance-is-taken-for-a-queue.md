@@ -10,6 +10,6 @@ Fixed.
 
 **Cost.** If other traffic has filled a link ever since the server started, up to a second of that queue passes for distance. A peer that is further away than 1.5 s still keeps repair slow.
 
-**Test.** `TestDistanceIsNotTakenForAQueue` in `internal/server/repair`.
+**Test.** `TestAPeersRestartIsNotTakenForAQueue` in `internal/server/spare`, and `TestSourcesUseWhatALinkHasToSpareWithoutALongQueue` in `internal/flow`.
 
 **Found by** someone whom this entry did not record when it was written.

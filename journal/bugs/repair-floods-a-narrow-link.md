@@ -12,6 +12,6 @@ The same run was then level after 106 s, with 140 MB, or 2.6 times. Each figure 
 
 **Cost.** On a wide link repair needs about eight round trips to reach its full rate. One fetch is still always allowed, so [the largest batches](large-batch-on-a-narrow-link.md) on a much narrower link can make the server lose touch with its peers.
 
-**Test.** `TestRepairDoesNotBeginWithAFlood` and `TestRepairSoonUsesAWideLinkThatIsLong` in `internal/server/repair`.
+**Test.** `TestSourcesUseWhatALinkHasToSpareWithoutALongQueue` in `internal/flow`.
 
 **Found by** someone whom this entry did not record when it was written.

@@ -12,8 +12,8 @@ import (
 
 // A SpareLink shares out what live writes leave of the way into the server.
 type SpareLink interface {
-	// NoteLive is told of the bytes of live writes.
-	NoteLive(bytes int)
+	// NoteLive is told of the bytes of live writes, and of how long they queue if that is long.
+	NoteLive(bytes int, backlog time.Duration)
 	// CanMakeRoom reports whether repair and resending have much of the link, and will give way if there is a queue.
 	CanMakeRoom() bool
 	// AwaitResent returns when the link has had the time for so many bytes of backfill, which came at some time.
@@ -23,9 +23,9 @@ type SpareLink interface {
 // wideLink always has room.
 type wideLink struct{}
 
-func (wideLink) NoteLive(int)               {}
-func (wideLink) CanMakeRoom() bool          { return false }
-func (wideLink) AwaitResent(int, time.Time) {}
+func (wideLink) NoteLive(int, time.Duration) {}
+func (wideLink) CanMakeRoom() bool           { return false }
+func (wideLink) AwaitResent(int, time.Time)  {}
 
 // A dueKept is the answer to one connection's backfill in one group.
 type dueKept struct {

@@ -10,8 +10,7 @@ import (
 
 // This file measures how long offers queue before this server has read them: in the relays'
 // sockets, on the link, and in its own sockets. Quick commits and idle processors say nothing
-// of that queue. It sets the linger, and holds back what is resent on the relays' own
-// connections, where live offers would wait behind it (R17).
+// of that queue. It sets the linger, and holds back repair and resending for a while (see backlog).
 //
 // A relay writes its own clock into each frame. The two clocks differ by an unknown amount, and
 // the way takes an unknown time. But both are the same for every frame that meets no queue. So
@@ -64,8 +63,8 @@ func (t *transit) note(relay trust.Key, queued, now time.Duration) {
 // usualWait returns the median over the relays that are sending.
 //
 // A queue in front of this server delays them all. One relay's own trouble, or its lie, moves
-// nothing. If most relays lie they can lengthen the linger, and can slow resending, which
-// they could also withhold. Repair and rebuilds do not go by this at all.
+// nothing. If most relays lie they can lengthen the linger, and can slow repair a little.
+// Rebuilds do not go by this at all.
 func (t *transit) usualWait(now time.Duration) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -64,17 +63,41 @@ func TestOnlyMostOfTheRelaysCanMakeTheTransitLong(t *testing.T) {
 // R17. The link has no queue. Two of three relays let their clocks run at half speed, which looks like one that grows.
 func TestRelaysThatLieAboutTheirClocksCannotMakeALinkSeemFull(t *testing.T) {
 	var transit transit
+	var backlog backlog
 	var stopwatches [3]Stopwatch
-	var now time.Duration
+	var now, heeded time.Duration
 	for now < time.Minute {
 		now += 100 * time.Millisecond
 		for relay, sent := range []time.Duration{now, now / 2, now / 2} {
 			transit.note(trust.Key{byte(relay)}, stopwatches[relay].Queued(sent, now), now)
 		}
+		heeded = backlog.observe(now, transit.usualWait(now))
 	}
-	knownbug.Expect(t, "if most relays lie about their clocks, repair gives way to a queue that is not there", func(t testing.TB) {
-		if wait := transit.usualWait(now); wait > time.Millisecond {
-			t.Errorf("offers are taken to queue for %v", wait)
+	if heeded > time.Millisecond {
+		t.Errorf("offers are taken to queue for %v", heeded)
+	}
+}
+
+func TestRepairStandsBackForABacklogButNotForMoreThanAThirdOfTheTime(t *testing.T) {
+	const step = 100 * time.Millisecond
+	for _, claimedFor := range []time.Duration{step, 20 * time.Second, 90 * time.Second} {
+		var backlog backlog
+		var heededFor time.Duration
+		for now := step; now < time.Hour; now += step {
+			claimed := time.Duration(0)
+			if now%(2*claimedFor) < claimedFor {
+				claimed = time.Second
+			}
+			heeded := backlog.observe(now, claimed)
+			if heeded > 0 {
+				heededFor += step
+			}
+			if now < 45*time.Second && heeded != claimed {
+				t.Fatalf("a backlog is not heeded after %v", now)
+			}
 		}
-	})
+		if heededFor > time.Hour/3+believedAtOnce {
+			t.Errorf("relays that claim one for %v at a time are heeded for %v of an hour", claimedFor, heededFor)
+		}
+	}
 }

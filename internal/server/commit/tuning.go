@@ -50,6 +50,10 @@ const (
 	// passed. It is the most that a clock is slewed.
 	forgetOneIn = 2000
 
+	// Repair stands back while offers queue for leastBacklog: see backlog.
+	leastBacklog   = 75 * time.Millisecond
+	believedAtOnce = 50 * time.Second
+
 	transitEvery = 10 * time.Millisecond // between two medians
 	timingLasts  = time.Second
 )

@@ -26,12 +26,21 @@ type listTurns struct {
 // await waits for a turn of some length, and reports whether ctx is still alive. A turn
 // ends by the clock and not with its list, so a liar cannot keep it.
 func (t *listTurns) await(ctx context.Context, length time.Duration) bool {
-	if length == 0 {
-		return true
-	}
 	t.mu.Lock()
 	wait := max(time.Until(t.freeAt), 0)
 	t.freeAt = time.Now().Add(wait + length)
 	t.mu.Unlock()
 	return sleep(ctx, wait)
+}
+
+// awaitTurn comes before each list but the first, and reports whether ctx is still alive. A long list
+// also waits while live offers queue. It would add to their wait, and show little but what is in that queue.
+func (f *follower) awaitTurn(ctx context.Context) bool {
+	length := (f.listRest() - shortestListRest) / listsInRest
+	if length == 0 {
+		return true
+	}
+	for f.repairer.link.State().HasBacklog && sleep(ctx, heartbeat) {
+	}
+	return f.repairer.listTurns.await(ctx, length)
 }

@@ -6,7 +6,7 @@
 // the receiver has the valve for all resending itself.
 //
 // The queue is the fourth shortest of those that the peers' answers have met. So three liars can neither
-// hide one nor feign one, and the relays have no say.
+// hide one nor feign one. The relays' word adds to that only for a while.
 package spare
 
 import (
@@ -33,14 +33,16 @@ type Link struct {
 	peers   [disperse.Servers]peer
 	resends *Valve
 	live    atomic.Int64 // bytes, since the last look
+	backlog atomic.Int64
 	state   atomic.Pointer[State]
 }
 
 // A State is what the last look at a link has found.
 type State struct {
-	Queue     time.Duration
-	RoundTrip time.Duration // to a distant peer
-	Granted   float64       // in bytes a second, to all sources together
+	Queue      time.Duration
+	RoundTrip  time.Duration // to a distant peer
+	Granted    float64       // in bytes a second, to all sources together
+	HasBacklog bool          // of live offers
 
 	canMakeRoom bool
 }
@@ -69,8 +71,11 @@ func (l *Link) Adopt(c *trust.Cluster) { l.client.Adopt(c) }
 // State returns what the last look has found.
 func (l *Link) State() State { return *l.state.Load() }
 
-// NoteLive is told of the bytes of live writes.
-func (l *Link) NoteLive(bytes int) { l.live.Add(int64(bytes)) }
+// NoteLive is told of the bytes of live writes, and of how long they queue if that is long.
+func (l *Link) NoteLive(bytes int, backlog time.Duration) {
+	l.live.Add(int64(bytes))
+	l.backlog.Store(int64(backlog))
+}
 
 // CanMakeRoom reports whether the sources have much of the link, and will give way if there is a queue.
 func (l *Link) CanMakeRoom() bool { return l.state.Load().canMakeRoom }
@@ -139,7 +144,7 @@ func (w *watcher) look(lateness time.Duration) (rest time.Duration) {
 
 	look, roundTrip := w.survey(now)
 	grants := w.inflow.Grant(look, now)
-	l.state.Store(&State{Queue: look.Queue, RoundTrip: roundTrip, Granted: w.inflow.Total(), canMakeRoom: w.inflow.CanMakeRoom(&look, now)})
+	l.state.Store(&State{Queue: look.Queue, RoundTrip: roundTrip, Granted: w.inflow.Total(), HasBacklog: w.backlog() > 0, canMakeRoom: w.inflow.CanMakeRoom(&look, now)})
 	for i, grant := range grants {
 		if 4*w.used[i] >= grant {
 			w.busyAt = now
@@ -192,6 +197,14 @@ func (w *watcher) takeCounts(now time.Duration) {
 	}
 }
 
+// backlog returns how long live offers queue. Those of a light load do so only on a busy machine, which is the pacer's matter.
+func (w *watcher) backlog() time.Duration {
+	if w.live < heavyLoad {
+		return 0
+	}
+	return time.Duration(w.link.backlog.Load())
+}
+
 // survey sums up what is known of the link.
 //
 // A server that is short of processors reads every answer late. That is no queue in the
@@ -216,6 +229,7 @@ func (w *watcher) survey(now time.Duration) (look flow.Look, roundTrip time.Dura
 		look.Queue = queues[disperse.Liars]
 		roundTrip = distances[len(distances)-1-disperse.Liars]
 	}
+	look.Queue = max(look.Queue, w.backlog())
 	look.Lag = roundTrip + 2*max(roundTrip, w.busyRest()) // a queue has to show in two pings
 	return look, roundTrip
 }

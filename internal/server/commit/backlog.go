@@ -1,0 +1,29 @@
+package commit
+
+import "time"
+
+// A backlog decides when repair stands back because the relays say that their offers queue (R17).
+// Only the committer's goroutine uses it.
+//
+// Offers can queue where no ping meets them: in the relays, or in this server's sockets. Repair would then fetch
+// what is on its way, with the time that those offers lack. But the relays may all be hostile (R29). So they are believed
+// for believedAtOnce, and earn that back only while they claim no queue. Liars can thus slow repair by a third at most.
+type backlog struct {
+	believed time.Duration // and not yet earned back
+	lastAt   time.Duration // uptime
+}
+
+// observe takes the relays' word at one commit, and returns it if it is to be heeded, or else zero.
+func (b *backlog) observe(now, inTransit time.Duration) time.Duration {
+	passed := min(now-b.lastAt, timingLasts)
+	b.lastAt = now
+	if inTransit < leastBacklog {
+		b.believed = max(b.believed-passed/2, 0)
+		return 0
+	}
+	b.believed = min(b.believed+passed, believedAtOnce)
+	if b.believed == believedAtOnce {
+		return 0
+	}
+	return inTransit
+}
