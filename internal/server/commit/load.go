@@ -11,6 +11,7 @@ type loadMeter struct {
 	lastCommit    time.Duration // uptime
 	recentRecords float64       // in about the last loadWindow
 	usualWait     float64       // for a commit, in nanoseconds
+	usualByCores  float64       // the load that the processors stand for, before it is bounded
 
 	busyShare     func() float64 // or nil
 	processorTime func() time.Duration
@@ -35,7 +36,9 @@ func (m *loadMeter) observe(now time.Duration, records int, wait time.Duration) 
 	if m.busyShare != nil {
 		byCores = max(byCores, (m.busyShare()-strainedMachine)/(exhaustedMachine-strainedMachine))
 	}
-	byCores = min(byCores, reliefFromLinger(ratePerCore))
+	// So do the processors. A collection fills them for a moment, and a longer linger would only add to its delay.
+	m.usualByCores += (max(byCores, -1) - m.usualByCores) * weight * float64(loadWindow) / float64(coresWindow)
+	byCores = min(m.usualByCores, reliefFromLinger(ratePerCore))
 	return uint8(255 * min(1, max(0, byWait, byCores)))
 }
 

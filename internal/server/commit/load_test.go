@@ -50,7 +50,7 @@ func TestOthersWorkOnTheProcessorsLengthensTheLingerOfALargeFleetOnly(t *testing
 	loadAt := func(recordsPerSecond int, busy float64) (load uint8) {
 		var now time.Duration
 		meter := loadMeter{cores: cores, processorTime: func() time.Duration { return cores * now / 2 }, busyShare: func() float64 { return busy }}
-		for range commitsPerSecond {
+		for range 3 * commitsPerSecond {
 			now += time.Second / commitsPerSecond
 			load = meter.observe(now, recordsPerSecond/commitsPerSecond, 2*time.Millisecond)
 		}
@@ -59,5 +59,21 @@ func TestOthersWorkOnTheProcessorsLengthensTheLingerOfALargeFleetOnly(t *testing
 	roomy, full, small := loadAt(400_000, 0.75), loadAt(400_000, 0.97), loadAt(20_000, 1)
 	if roomy != 0 || full != 255 || small > 10 {
 		t.Errorf("the load is %d with room, %d without, and %d for a small fleet without", roomy, full, small)
+	}
+}
+
+func TestACollectionLeavesTheLingerAlone(t *testing.T) {
+	const cores, commitEvery = 8, 5 * time.Millisecond
+	var now, used time.Duration
+	meter := loadMeter{cores: cores, processorTime: func() time.Duration { return used }}
+	for ; now < 5*time.Second; now += commitEvery {
+		coresInUse := time.Duration(cores / 2)
+		if isCollecting := now > 3*time.Second && now < 3200*time.Millisecond; isCollecting {
+			coresInUse = cores
+		}
+		used += coresInUse * commitEvery
+		if load := meter.observe(now, 2000, 2*time.Millisecond); load != 0 {
+			t.Fatalf("after %v the load is %d", now, load)
+		}
 	}
 }

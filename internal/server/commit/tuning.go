@@ -98,4 +98,6 @@ const (
 
 	// loadWindow is about how far back the measure of load looks.
 	loadWindow = 50 * time.Millisecond
+	// coresWindow is the same for the processors.
+	coresWindow = time.Second
 )
