@@ -35,6 +35,7 @@ const (
 	Index
 	Cuts
 	Disks
+	Run
 )
 
 // ErrDamaged means that bytes fail their checksum, or are not well formed.

@@ -24,7 +24,13 @@ func FuzzRecord(f *testing.F) {
 		}
 		f.Add(fields)
 	}
+	var g Group
+	g.AddRun(&Run{Stream: stream, Epoch: 1, Shares: []chain.Share{share}})
+	f.Add(g.frames[frame.HeaderSize+1:])
 	fuzz.Run(f, func(t *testing.T, b []byte) {
+		if entry, err := parseEntry(frame.Run, b, frame.Extent{}); err == nil && entry.Span.Indexes.First == 0 {
+			t.Fatal("a run passes for a checkpoint")
+		}
 		for _, kind := range []byte{frame.Checkpoint, frame.Share} {
 			framed := frame.End(append(frame.Begin(nil, 1, kind), b...), 0)
 			if r, err := parseRecord(kind, b); err == nil && !bytes.Equal(appendRecord(nil, 1, &r), framed) {

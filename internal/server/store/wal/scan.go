@@ -36,13 +36,13 @@ func Scan(b []byte, id uint64, record func(*Entry), commit func(written int64)) 
 			at = int(frame.AlignUp(int64(at + size)))
 			continue
 		}
-		parsed, err := parseRecord(kind, fields)
+		var err error
+		entry, err = parseEntry(kind, fields, frame.Extent{Offset: int64(at), Length: int64(size)})
 		if err != nil {
 			isSound = false
 			at += frame.SkipDamage(b[at:], id)
 			continue
 		}
-		entry = entryOf(&parsed, frame.Extent{Offset: int64(at), Length: int64(size)})
 		record(&entry)
 		at += size
 	}

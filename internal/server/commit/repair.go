@@ -1,0 +1,33 @@
+package commit
+
+import "github.com/shardwitness/shardwitness/internal/server/store"
+
+// This file is what repair needs beside Add.
+
+// AddRun is Add for shares that nobody is owed an answer for.
+func (c *Committer) AddRun(run *store.Run) (group uint64) {
+	totals := Totals{Records: len(run.Shares)}
+	for i := range run.Shares {
+		totals.Entries += int(run.Shares[i].Count)
+		totals.ShareBytes += len(run.Shares[i].Data)
+	}
+	o := c.open
+	o.unwritten.Add(totals.inLog())
+
+	// Epochs are spread over the shards, and each keeps its order.
+	shard := &o.shards[int(run.Shares[0].Checkpoint[0])%len(o.shards)]
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	shard.open.records.AddRun(run)
+	shard.open.totals.add(totals)
+	o.grow(int64(run.Size()), false)
+	return o.number
+}
+
+// AwaitClosed returns once nothing more can be added to a group.
+func (c *Committer) AwaitClosed(group uint64) error {
+	if !c.await(func() bool { return group <= c.lastClosed.Load() }) {
+		return ErrStopped
+	}
+	return nil
+}
