@@ -184,3 +184,15 @@ func TestABatchThatServersAgreeOnLateMakesNoHostIncomplete(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+// The kill has met every running host, and they are all rebuilt at once.
+func TestEveryHostOfARunIsGivenTheTimeToBeAgreed(t *testing.T) {
+	stored := sync.OnceValue(func() time.Time { return time.Now().Add(700 * time.Millisecond) })
+	isNotStored := func() bool { return time.Now().Before(stored()) }
+	s := newBacklog(3, chain.More)
+	hosts := &crowd{names: slices.Repeat([]string{"web-1"}, 4), streams: map[string]*stream{"web-1": s}}
+	o := hosts.rebuild(t, len(hosts.names), group{1, honest}, group{6, lackingBatch(isNotStored)}, group{3, down})
+	if want := len(hosts.names) * len(s.epochs); o.entries != want {
+		t.Errorf("%d of %d entries", o.entries, want)
+	}
+}

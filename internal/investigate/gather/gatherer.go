@@ -3,7 +3,6 @@ package gather
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/fetch"
@@ -37,7 +36,7 @@ type Gatherer struct {
 	asking int // jobs that are under way, and not waiting for memory
 	queued int // jobs that are waiting for memory
 
-	hasAwaitedAgreement atomic.Bool // only one job does, or liars could have each of them wait
+	agreedBy time.Time // see timeToBeAgreed; under mu
 }
 
 // New returns a Gatherer, which must be closed. Patience is how long it waits for a
