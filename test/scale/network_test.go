@@ -66,6 +66,13 @@ func (n *node) pass(bytes int) time.Time {
 	return n.freeAt
 }
 
+// stall has the node's link pass nothing for a time.
+func (n *node) stall(length time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.freeAt = time.Now().Add(length + max(time.Until(n.freeAt), 0))
+}
+
 func (n *node) takeReceived() (bytes int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -34,7 +34,7 @@ type second struct {
 	behind           uint64  // entries, on the server that lacks most
 }
 
-// A run plays one workload. Of its faults, it knows only the killing of servers.
+// A run plays one workload. Of its faults, it knows only those that kill or pause servers.
 type run struct {
 	t    *testing.T
 	plan *workload.Plan
@@ -81,7 +81,7 @@ func play(t *testing.T, w *workload.Workload) (seconds []second) {
 			playing.Go(func() { r.playHost(host) })
 		}
 		for _, fault := range w.Faults {
-			playing.Go(func() { r.playKill(fault) })
+			playing.Go(func() { r.playFault(fault) })
 		}
 		r.watchLinks()
 		playing.Wait()
@@ -128,8 +128,14 @@ func (r *run) startServer(n int) {
 	r.t.Cleanup(r.kill[n])
 }
 
-func (r *run) playKill(fault workload.Fault) {
+func (r *run) playFault(fault workload.Fault) {
 	r.sleepUntil(fault.At.Duration())
+	if fault.Do == workload.Pause {
+		for _, n := range fault.Servers {
+			r.network.nodes[r.Address(n)].stall(fault.For.Duration())
+		}
+		return
+	}
 	for _, n := range fault.Servers {
 		go r.kill[n]()
 	}
