@@ -2,6 +2,7 @@ package agree
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -26,6 +27,9 @@ type Count[B comparable] struct {
 	unexamined uint32
 	// lastSecuredAt is when a tally was last secured, and securedUpTo is when the youngest of those was opened.
 	lastSecuredAt, securedUpTo time.Duration
+	// probesUsed fades in about a second, and is negative if more have been earned.
+	probesUsed float64
+	lookedAt   time.Duration
 
 	rolls map[RollID]*roll
 	// earlyUntil says, for each of many classes of locators, until when some peer's early echo may count.
@@ -318,9 +322,12 @@ func (c *Count[B]) TakeAgreed() []B {
 
 // TakeLate returns the votes that are not secured after a while, each once. They may still be agreed or secured here.
 func (c *Count[B]) TakeLate(now time.Duration) []B {
+	c.probesUsed *= math.Exp(-(now - c.lookedAt).Seconds())
+	c.lookedAt = now
 	for c.unexamined > 0 {
 		oldest := &c.tallies.at(c.tallies.newest - c.unexamined + 1).item
-		if !oldest.isSecured && !c.isLate(oldest, now) {
+		isDone := oldest.isSecured || c.takeIfLate(oldest, now)
+		if !isDone {
 			break
 		}
 		c.examine(oldest)
@@ -330,15 +337,30 @@ func (c *Count[B]) TakeLate(now time.Duration) []B {
 	return late
 }
 
-// isLate reports whether it is worth asking the peers about a tally.
+// takeIfLate reports whether it is worth asking the peers about a tally. That may use up a probe.
 //
 // While tallies are secured in their order, however slowly, echoes are queued and not lost. A question
 // would wait in the same queue, and has fifty times their bytes. So it would turn a full link into a jammed one.
-func (c *Count[B]) isLate(t *tally[B], now time.Duration) bool {
+// If nothing is secured, a peer has probably stalled. A few probes find out whether questions would help.
+func (c *Count[B]) takeIfLate(t *tally[B], now time.Duration) bool {
 	age := now - t.openedAt
 	isOvertaken := c.securedUpTo-t.openedAt >= overtakenBy
 	nothingMoves := now-c.lastSecuredAt >= lateAfter
-	return age >= lateAfter && (isOvertaken || nothingMoves || age >= lateInAQueueAfter)
+	switch {
+	case age < lateAfter:
+		return false
+	case isOvertaken || age >= talliedFor:
+		return true
+	case nothingMoves && c.probesUsed+1 <= probesAtOnce:
+		c.probesUsed++
+		return true
+	}
+	return false
+}
+
+// NoteAnswered says that questions have decided so many votes, each of which earns further probes.
+func (c *Count[B]) NoteAnswered(votes int) {
+	c.probesUsed = max(c.probesUsed-float64(probesForAnswered*votes), -questionsPerSecond)
 }
 
 func (c *Count[B]) examine(oldest *tally[B]) {

@@ -232,6 +232,8 @@ func TestEachVoteIsSecuredOrLate(t *testing.T) {
 		t.Errorf("%d are late already, and only those that were pushed out should be", len(late))
 	}
 	late = append(late, c.TakeLate(c.now+lateAfter)...)
+	c.NoteAnswered(probesAtOnce)
+	late = append(late, c.TakeLate(c.now+lateAfter)...)
 	for i, name := range names {
 		if isLate := slices.Contains(late, name); isLate != (i%3 == 0) {
 			t.Fatalf("for vote %d, late is %v", i, isLate)
@@ -273,4 +275,19 @@ func FuzzEchoesOfLiars(f *testing.F) {
 		c.echo(6, 6, names...)
 		c.expect(t, names...)
 	})
+}
+
+func TestWhileNothingIsSecuredOnlyAFewVotesAreAskedAboutUnlessThatHelps(t *testing.T) {
+	c := newCounter(4096)
+	c.vote(someNames(2000)...)
+	if asked := len(c.TakeLate(lateAfter)); asked != probesAtOnce {
+		t.Errorf("%d votes are asked about at once", asked)
+	}
+	c.NoteAnswered(probesAtOnce)
+	if asked := len(c.TakeLate(lateAfter)); asked != probesForAnswered*probesAtOnce {
+		t.Errorf("%d follow once those are decided", asked)
+	}
+	if c.TakeLate(talliedFor); !c.IsIdle() {
+		t.Error("some are not asked about although no echo can decide them any more")
+	}
 }

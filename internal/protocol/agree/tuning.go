@@ -23,9 +23,10 @@ const storedCountsFor = quorum.PeerFreshFor - EchoedWithin
 const (
 	// lateAfter is how long a vote waits to be secured before the peers are asked.
 	lateAfter = 250 * time.Millisecond
-	// If others are being secured, it waits until one of those is so much younger, or else for the longer time.
+	// If others are being secured, it waits until one of those is so much younger. See takeIfLate.
 	overtakenBy       = 200 * time.Millisecond
-	lateInAQueueAfter = talliedFor
+	probesAtOnce      = 32
+	probesForAnswered = 4
 
 	askAgainAfter = 400 * time.Millisecond
 	// questionsPerSecond counts ballots. A second's worth may be asked at once.

@@ -111,5 +111,9 @@ func (v *Voter) ask(ctx context.Context, peer int, queue <-chan question) {
 		v.ledger.NoteAgreed(agreed)
 		v.ledger.NoteSecured(secured)
 		v.inquiring.Unlock()
+
+		v.lockCount()
+		v.count.NoteAnswered(len(agreed) + len(secured))
+		v.unlockCount()
 	}
 }
