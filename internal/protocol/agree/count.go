@@ -25,8 +25,8 @@ type Count[B comparable] struct {
 	tallies ring[tally[B]]
 	// unexamined is how many of the newest tallies TakeLate has yet to look at.
 	unexamined uint32
-	// lastSecuredAt is when a tally was last secured, and securedUpTo is when the youngest of those was opened.
-	lastSecuredAt, securedUpTo time.Duration
+	// lastSecuredAt is when a tally was last secured, and usualTime is how long the last few had been open.
+	lastSecuredAt, usualTime time.Duration
 	// probesUsed fades in about a second, and is negative if more have been earned.
 	probesUsed float64
 	lookedAt   time.Duration
@@ -339,23 +339,30 @@ func (c *Count[B]) TakeLate(now time.Duration) []B {
 
 // takeIfLate reports whether it is worth asking the peers about a tally. That may use up a probe.
 //
-// While tallies are secured in their order, however slowly, echoes are queued and not lost. A question
-// would wait in the same queue, and has fifty times their bytes. So it would turn a full link into a jammed one.
+// While others take about as long, its echoes are queued and not lost. A question would wait in
+// the same queue, and has fifty times their bytes. So it would turn a full link into a jammed one.
 // If nothing is secured, a peer has probably stalled. A few probes find out whether questions would help.
 func (c *Count[B]) takeIfLate(t *tally[B], now time.Duration) bool {
 	age := now - t.openedAt
-	isOvertaken := c.securedUpTo-t.openedAt >= overtakenBy
 	nothingMoves := now-c.lastSecuredAt >= lateAfter
 	switch {
 	case age < lateAfter:
 		return false
-	case isOvertaken || age >= talliedFor:
+	case age >= talliedFor || !nothingMoves && age >= lateAtTimesUsual*c.usualTime:
 		return true
 	case nothingMoves && c.probesUsed+1 <= probesAtOnce:
 		c.probesUsed++
 		return true
 	}
 	return false
+}
+
+func (c *Count[B]) noteSecuredAfter(took, now time.Duration) {
+	if now-c.lastSecuredAt >= lateAfter {
+		c.usualTime = took // a stall may have ended, and all behind it are as old
+	}
+	c.usualTime += (took - c.usualTime) / usualOf
+	c.lastSecuredAt = now
 }
 
 // NoteAnswered says that questions have decided so many votes, each of which earns further probes.

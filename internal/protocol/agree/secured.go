@@ -91,8 +91,7 @@ func (c *Count[B]) secureIfStoredBySeven(t *tally[B], now time.Duration) {
 	var none B
 	t.ballot = none
 	t.isSecured = true
-	c.lastSecuredAt = now
-	c.securedUpTo = max(c.securedUpTo, t.openedAt)
+	c.noteSecuredAfter(now-t.openedAt, now)
 }
 
 // NoteStored says that this server has synced the record of a tally. It reports whether the ballot

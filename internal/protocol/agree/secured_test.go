@@ -149,8 +149,8 @@ func TestAnswersToDifferentAskingsCountTogetherWhileTheyAreFresh(t *testing.T) {
 	}
 }
 
-func TestVotesThatWaitInAQueueAreNotAskedAboutUnlessTheyAreOvertakenOrItStops(t *testing.T) {
-	const step, queue = 50 * time.Millisecond, 20
+func TestVotesThatWaitInAQueueAreNotAskedAboutUnlessTheyTakeFarLongerOrItStops(t *testing.T) {
+	const step, queue = 50 * time.Millisecond, 6
 	names := someNames(100)
 	c := newCounter(1024)
 	var tallies []uint32
@@ -170,7 +170,7 @@ func TestVotesThatWaitInAQueueAreNotAskedAboutUnlessTheyAreOvertakenOrItStops(t 
 		}
 	}
 	for vote := queue; vote < 80-queue; vote++ {
-		if at, isLate := lateAt[vote]; isLate != (vote == 40) || at > vote+queue+int(overtakenBy/step) {
+		if at, isLate := lateAt[vote]; isLate != (vote == 40) || at > vote+lateAtTimesUsual*queue {
 			t.Errorf("vote %d: late is %v, at step %d", vote, isLate, at)
 		}
 	}

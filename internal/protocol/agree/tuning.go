@@ -23,8 +23,9 @@ const storedCountsFor = quorum.PeerFreshFor - EchoedWithin
 const (
 	// lateAfter is how long a vote waits to be secured before the peers are asked.
 	lateAfter = 250 * time.Millisecond
-	// If others are being secured, it waits until one of those is so much younger. See takeIfLate.
-	overtakenBy       = 200 * time.Millisecond
+	// If others are being secured, it also waits so many times as long as so many of the last took. See takeIfLate.
+	lateAtTimesUsual  = 5
+	usualOf           = 256
 	probesAtOnce      = 32
 	probesForAnswered = 4
 
