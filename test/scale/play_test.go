@@ -96,7 +96,7 @@ func (r *run) startNodes() {
 	r.network.crossing = time.Duration(r.plan.RoundTrip * float64(time.Millisecond) / 2)
 	r.network.nodes = map[string]*node{}
 	for n := range disperse.Servers {
-		r.network.nodes[r.Address(n)] = &node{network: &r.network, site: cluster.SiteOf(n), rate: r.plan.FleetLink * 1e6 * r.plan.PartOfFleet()}
+		r.network.nodes[r.Address(n)] = &node{network: &r.network, site: cluster.SiteOf(n), rate: r.widthOf(n) * r.plan.FleetLink * 1e6 * r.plan.PartOfFleet()}
 		r.disks[n] = faultfs.New()
 	}
 	for n := range disperse.Servers {
@@ -107,6 +107,17 @@ func (r *run) startNodes() {
 		config := relay.Config{Identity: must(identity.Load(r.RelayIdentity(n))), ClusterFile: r.File(), Machine: &node{network: &r.network}}
 		go must(relay.Open(config)).Serve(r.t.Context(), r.network.Listen(listed.Address))
 	}
+}
+
+// unevenLinks are the ten links of some real machines, as parts of the seventh widest.
+var unevenLinks = [disperse.Servers]float64{1.32, 0.91, 1, 1.35, 0.74, 1.51, 0.82, 1.09, 1.57, 1.14}
+
+// widthOf returns how many times the stated width a server's link has. The workload's name says whether they are uneven.
+func (r *run) widthOf(server int) float64 {
+	if r.plan.Name == "uneven" {
+		return unevenLinks[server]
+	}
+	return 1
 }
 
 func (r *run) startServer(n int) {
