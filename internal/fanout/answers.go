@@ -130,7 +130,7 @@ func (d *dispatcher) countReceipt(r *request, receipt quorum.Receipt, now time.T
 	if r.tally.Saved() {
 		d.stats.Saved++
 		d.lastSave = now
-		d.lastSaveTook = now.Sub(r.offered)
+		d.lastSaveTook = now.Sub(r.cameAt)
 		d.end(r)
 	}
 }

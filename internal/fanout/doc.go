@@ -19,6 +19,7 @@
 //	line.go       the order in which streams are served
 //	round.go      what is written to a server next
 //	roll.go       the order of names in which a relay's batches are echoed
+//	horizon.go    how far a relay may run ahead of the servers
 //	open.go       what a server has yet to answer
 //	answers.go    what becomes of a server's answers
 //	link.go       what a new or a lost connection changes

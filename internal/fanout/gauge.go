@@ -10,8 +10,8 @@ import (
 // This file tells a relay how long offers queue on their way to the servers, so that it can decline
 // a hedge which would only wait in the same queue (R32).
 //
-// It times pings, which wait behind the offers on a link and in a server's sockets. It does not time
-// saves, since a stolen host can make its own as slow as it likes.
+// It times pings, which wait behind the offers on a link and in a server's sockets, and adds the wait in
+// the relay's own line. It does not time saves, since a stolen host can make its own as slow as it likes.
 
 // NoQuorum is the Queue of a Fanout that has fewer than seven connections.
 const NoQuorum = time.Minute
@@ -47,9 +47,9 @@ func (g *gauge) delay(now time.Time) time.Duration {
 }
 
 // addGaugesPing has a round that is written anyway carry a ping, if one is due.
-func (c *connection) addGaugesPing(next *round) {
+func (d *dispatcher) addGaugesPing(c *connection, next *round) {
 	isDue := !c.liveness.awaitsEcho && next.at.Sub(c.gauge.pingedAt) >= gaugeEvery
-	if isDue && len(next.messages) > 0 {
+	if isDue && (len(next.messages) > 0 || d.needsPing(c)) {
 		c.liveness.awaitsEcho = true
 		next.ping = true
 	}
@@ -64,9 +64,9 @@ func (d *dispatcher) queue(now time.Time) time.Duration {
 	delays := make([]time.Duration, 0, disperse.Servers)
 	distances := make([]time.Duration, 0, disperse.Servers)
 	for server := range d.stats.Connected.All() {
-		g := &d.links[server].connection.gauge
-		delays = append(delays, g.delay(now))
-		distances = append(distances, g.least)
+		c := d.links[server].connection
+		delays = append(delays, c.gauge.delay(now)+max(d.waitInLine(c, now)-usualWaitInLine, 0))
+		distances = append(distances, c.gauge.least)
 	}
 	slices.Sort(delays)
 	slices.Sort(distances)

@@ -53,6 +53,7 @@ type connection struct {
 
 	liveness liveness
 	gauge    gauge
+	progress progress
 }
 
 // dialling says that an attempt to connect to a server begins.
@@ -88,7 +89,7 @@ func (d *dispatcher) disconnected(server int) {
 	l.isAway = true
 	wasConnected := l.connection != nil
 	for _, r := range d.errands {
-		if wasConnected || !r.asked.After(l.dialled) {
+		if wasConnected || !r.cameAt.After(l.dialled) {
 			d.doWithout(r, server)
 		}
 	}
@@ -129,7 +130,7 @@ func (d *dispatcher) endOverdueErrands(now time.Time) {
 		if r.isChallenge() {
 			patience = quorum.FreshFor
 		}
-		if now.Sub(r.asked) < patience {
+		if now.Sub(r.cameAt) < patience {
 			continue
 		}
 		for server := range disperse.Servers {

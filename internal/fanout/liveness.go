@@ -50,7 +50,12 @@ func (d *dispatcher) echoed(server int, now time.Time) error {
 	}
 	l.heard = true
 	l.awaitsEcho = false
-	d.links[server].connection.gauge.echoed(now)
+	c := d.links[server].connection
+	c.gauge.echoed(now)
+	c.progress.read = c.progress.pinged
+	if d.needsPing(c) {
+		d.wake(server)
+	}
 	return nil
 }
 

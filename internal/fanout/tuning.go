@@ -104,6 +104,14 @@ const (
 	forgetOneIn       = 2000 // a link's least time grows by this part of the time that passes
 )
 
+// How far a relay runs ahead of the servers. journal/horizon.md has the measurements.
+const (
+	horizonAhead        = 300 * time.Millisecond
+	longestCountedPause = 4 * time.Millisecond // so the horizon is at least a hundred requests ahead
+	lookAtHorizonEvery  = 10 * time.Millisecond
+	usualWaitInLine     = 10 * time.Millisecond // for the next write
+)
+
 // When a server is dialled again.
 const (
 	redialSoon = 50 * time.Millisecond // on average, while the server is needed

@@ -1,0 +1,85 @@
+package fanout
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+)
+
+// A horizonRig has many hosts offer a batch each millisecond, of which none is ever answered.
+type horizonRig struct {
+	*rig
+	hosts   []*rigHost
+	batch   *chain.Batch
+	offered int
+	sent    [disperse.Servers]int
+}
+
+func newHorizonRig(t *testing.T) *horizonRig {
+	t.Parallel()
+	r := &horizonRig{rig: newRig(t)}
+	r.d.timesLinks = true
+	for n := range 40 {
+		r.hosts = append(r.hosts, r.newHost(fmt.Sprint("web-", n)))
+	}
+	r.batch = r.hosts[0].host.Batch(chain.More)
+	return r
+}
+
+// play lets only some servers read, and so echo their pings.
+func (r *horizonRig) play(length time.Duration, offers bool, reading disperse.Set) {
+	for range length / time.Millisecond {
+		if offers {
+			h := r.hosts[r.offered%len(r.hosts)]
+			r.d.offer(h.stream, h.nextID(), Offer{Checkpoint: h.checkpoint, Batch: r.batch}, r.now)
+			r.offered++
+		}
+		for server := range disperse.Servers {
+			for _, m := range r.d.nextRound(server, nil, r.now).messages {
+				if m.part == share {
+					r.sent[server]++
+				}
+			}
+			if reading.Has(server) {
+				r.d.echoed(server, r.now) // if a ping is under way
+			}
+		}
+		r.pass(time.Millisecond)
+	}
+}
+
+func (r *horizonRig) expectBehind(server int, want time.Duration) {
+	r.t.Helper()
+	behind := time.Duration(r.offered-r.sent[server]) * time.Millisecond
+	if (behind - want).Abs() > gaugeEvery+2*time.Millisecond {
+		r.t.Errorf("server %d has yet to be sent %v of offers, and should %v", server, behind, want)
+	}
+}
+
+func TestThreeServersThatReadNothingHoldUpOnlyThemselves(t *testing.T) {
+	r := newHorizonRig(t)
+	r.play(time.Second, true, disperse.Everyone.Without(2).Without(4).Without(8))
+	r.expectBehind(0, 0)
+	r.expectBehind(4, time.Second-horizonAhead)
+	if queue := r.d.queue(r.now); queue != 0 {
+		t.Errorf("the queue is taken to be %v", queue)
+	}
+}
+
+func TestNoServerIsSentMuchMoreThanTheSeventhHasReadAndThatBacklogCountsAsAQueue(t *testing.T) {
+	r := newHorizonRig(t)
+	r.play(100*time.Millisecond, true, disperse.Everyone)
+	r.play(2*time.Second, true, disperse.Everyone>>4)
+	r.expectBehind(0, 2*time.Second-horizonAhead)
+
+	r.play(gaugeEvery+2*time.Millisecond, false, disperse.Everyone>>3)
+	if queue := r.d.queue(r.now); queue < time.Second {
+		t.Errorf("pings are quick again, and the queue is taken to be %v", queue)
+	}
+	r.play(400*time.Millisecond, false, disperse.Everyone>>3)
+	r.expectBehind(0, 0)
+	r.expectBehind(6, 0)
+}
