@@ -5,8 +5,9 @@ import "time"
 // An alarm is a flushed batch. It goes by both relays at once, with all that is unsaved before it (R32).
 // This file says when it does so although the spare is slow, which means that the servers' links may be full.
 //
-// The loudest hosts flush so often that nearly all their batches would go twice over those links. So a large
-// alarm that closely follows another waits, but only until the main relay is clearly slower than the spare.
+// The loudest hosts flush so often that nearly all their batches would go twice over those links, and so would all
+// backlogs in an overload. So a large alarm that follows another or a backlog waits, but only until the main relay
+// is clearly slower than the spare.
 
 // alarms is what a host remembers of its flushes.
 type alarms struct {
@@ -20,14 +21,20 @@ func (o *Outbox) noteAlarm(h *hostQueue, now time.Time) {
 	a := &h.alarms
 	a.below = h.nextToRelease()
 	isLarge := h.unsettledBytes > mostBytesHurried
-	if !isLarge || now.Sub(a.lastLargeAt) > largeAlarmSpacing {
-		a.hurriedBelow = a.below
-	}
+	isRare := now.Sub(a.lastLargeAt) > largeAlarmSpacing
 	if isLarge {
 		a.lastLargeAt = now
 	}
-	if o.spare != nil {
-		o.spare.restUntil = now // so that it shows how slow it is by now
+	if !isLarge || isRare && h.oldestWait(now) <= overloadedFrom {
+		a.hurriedBelow = a.below
+	}
+	if o.spare == nil {
+		return
+	}
+	// The spare is to show how slow it is by now.
+	o.spare.restUntil = now
+	if isRare {
+		o.spare.paidFrom = 0
 	}
 }
 
@@ -37,9 +44,6 @@ func (o *Outbox) isHurried(it *Item, now time.Time) bool {
 	if it.serial < a.hurriedBelow {
 		return true
 	}
-	if it.serial >= a.below || o.IsDirect() {
-		return false
-	}
-	bySpare := max(o.spare.lastTook, o.spare.longestWait(now))
-	return o.hasCome(now.Add(clearlyLongerThan(bySpare)-o.mainWait(now)), now)
+	hasShownItsPace := !o.spare.savedAt.IsZero()
+	return it.serial < a.below && hasShownItsPace && !o.IsDirect() && o.isMainAtFault(now)
 }

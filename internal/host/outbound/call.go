@@ -38,8 +38,11 @@ func (o *Outbox) fleetSpread() time.Duration {
 	return min(time.Duration(len(o.choice.relays))*fallBackSpread, longestSpread)
 }
 
-// round returns the time in which each host of a fleet that has stalled has one turn.
-func (o *Outbox) round() time.Duration { return stalledAfter + furtherRelayTrial + o.fleetSpread() }
+// round returns the time between two calls. Each host of a fleet has one turn in it. It is no shorter in a small fleet
+// than busy servers may need, after an outage, to get to each host of a relay.
+func (o *Outbox) round() time.Duration {
+	return max(stalledAfter+furtherRelayTrial+o.fleetSpread(), longestTrial)
+}
 
 // turnToCallServers returns when the host opens the direct route, unless it makes progress.
 //

@@ -130,10 +130,10 @@ func (o *Outbox) openRoute(relay trust.Relay, now time.Time) *Route {
 
 	// If overloaded servers are why saves have stalled, a whole fleet is trying further relays, and
 	// must not send its backlog by each. So such a relay gets one offer until it has shown itself quick.
-	// The same goes for a host that has gone direct, and tries one relay after another.
+	// The same goes for a host whose saves are late, or that has gone direct and tries one relay after another.
 	o.beginTrial(r, now)
 	r.isFurther = o.hasStalled(now)
-	r.wasSlow = r.isFurther || o.IsDirect()
+	r.wasSlow = r.isFurther || o.IsDirect() || o.main != nil && o.main.lastTook > goodTime
 	o.effects.Opened = append(o.effects.Opened, r)
 	return r
 }
@@ -265,7 +265,7 @@ func (o *Outbox) prefersSpare(now time.Time) bool {
 	if o.main == nil {
 		return true
 	}
-	if o.hosts[0].oldestWait(now) > behindAfter {
+	if o.hosts[0].oldestWait(now) > overloadedFrom {
 		return false // a changeover would send all that is open again
 	}
 	return o.spare.rank < o.main.rank && !o.choice.isTroubled(o.spare.Relay, now)
@@ -320,8 +320,8 @@ func (o *Outbox) endDroppingRoutes(now time.Time) {
 		if r.IsDirect() || owed == nil || !owed.isSaved() {
 			continue
 		}
-		// Where each save takes many seconds, honest routes differ by as much.
-		timeToFollow := min(max(stalledAfter, owed.saveTook), longestTrial)
+		// Where each save takes many seconds, honest routes differ by more.
+		timeToFollow := min(max(stalledAfter, atFaultAfter(owed.saveTook)-owed.saveTook), longestTrial)
 		isOverdue := o.hasCome(owed.savedAt.Add(timeToFollow), now)
 		if isOverdue && (!o.IsDirect() || o.canAffordARelay(now)) {
 			o.Ended(r, now)

@@ -36,6 +36,7 @@ func (o *Outbox) Declined(r *Route, id uint64, queue time.Duration, now time.Tim
 	untilWorthIt := HedgeAfter + queuesBeforeAHedge*queue - o.mainWait(now)
 	r.declinedUntil = now.Add(min(max(untilWorthIt, clearMargin), longestRest))
 	r.claimedQueue = queue
+	r.paidFrom = 0               // that copy has cost the servers nothing
 	o.feedMain(&o.hosts[0], now) // the route may have become the main one
 	return true
 }

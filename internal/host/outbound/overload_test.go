@@ -1,6 +1,7 @@
 package outbound
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -192,6 +193,44 @@ func TestAFleetRecoversFromAServerThatWasTooSlow(t *testing.T) {
 		}
 		if c.directRoutes > crowdHosts/2 {
 			t.Errorf("with a capacity of %v, the hosts went direct %d times", capacity, c.directRoutes)
+		}
+	}
+}
+
+// R32. The servers are overloaded, so batches are large. The main relay's queue is twice the others', and no relay
+// sees one by its pings. One entry in a thousand is flushed.
+func TestAnOverloadMakesAHostSendLittleTwice(t *testing.T) {
+	t.Parallel()
+	const longLinger, entrySize = 500 * time.Millisecond, 300
+	for _, took := range []time.Duration{500 * time.Millisecond, 1200 * time.Millisecond, 4 * time.Second} {
+		for _, entriesInABatch := range []int{25, 250} {
+			t.Run(fmt.Sprint(took, " ", entriesInABatch), func(t *testing.T) {
+				t.Parallel()
+				n := newNetwork(t, 40)
+				n.box.progress.turn = 0.5
+				n.takes = func(route string, _ *Item) time.Duration {
+					if route == "r0" {
+						return 2 * took
+					}
+					return took
+				}
+				const batches = 120
+				for i := 1; i <= batches; i++ {
+					it := n.newBatch(0, uint32(entriesInABatch*entrySize))
+					it.Urgent = i*entriesInABatch%1000 == 0
+					n.spool(it, nil)
+					n.run(longLinger)
+				}
+				n.run(time.Minute)
+				copies := -batches
+				for _, offered := range n.offered {
+					copies += offered
+				}
+				t.Logf("%d of %d batches went twice", copies, batches)
+				if n.box.Oldest(0) != nil || copies > batches/15 {
+					t.Errorf("they went by %v", n.offered)
+				}
+			})
 		}
 	}
 }

@@ -54,6 +54,7 @@ type Route struct {
 	wasSlow   bool      // with its last answer
 	slowSince time.Time // when the first of the slow answers in a row came
 	restUntil time.Time
+	paidFrom  int64 // the settled bytes by which the host has paid for its last copy
 
 	// These are zero unless it has declined a hedge since its last save.
 	declinedUntil time.Time
@@ -210,6 +211,12 @@ func (r *Route) longestWait(now time.Time) time.Duration {
 		return 0
 	}
 	return now.Sub(oldest.since)
+}
+
+// delay returns the least that a save by the route now takes. An offer that later ones have overtaken does not show that.
+func (r *Route) delay(now time.Time) time.Duration {
+	lastAnsweredWasMade := r.savedAt.Add(-r.lastTook)
+	return max(r.lastTook, min(r.longestWait(now), now.Sub(lastAnsweredWasMade)))
 }
 
 // streamOpenAfter returns how much later than an item the one in the route's newest offer was made.
