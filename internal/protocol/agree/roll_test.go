@@ -237,3 +237,15 @@ func TestAWordOnANewLinkIsNotTakenForOneOnARunOfTheOld(t *testing.T) {
 		t.Error("it is secured, although only five peers have stored it")
 	}
 }
+
+// The example of docs/formats.md.
+func TestTheTagOfARunIsAsSpecified(t *testing.T) {
+	var key Key
+	var names [2]chain.Hash
+	for i := range byte(32) {
+		key[i%16], names[0][i], names[1][i] = i%16, 0x20+i, 0x40+i
+	}
+	if tag := NewEchoer(key).TagOfRun(DigestOf(names[:])); tag != 0xe8358d608df737dd {
+		t.Errorf("it is %016x", tag)
+	}
+}
