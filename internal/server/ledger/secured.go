@@ -66,7 +66,7 @@ func (s *StreamState) answerRepeat(e *EpochState, offer *Offer, burst *Burst) er
 	answer := offer.Answer
 	if answer.NeedsSecuring && !offer.Vote.IsForCheckpoint() {
 		// The relay that brought the first copy may have kept a peer from hearing of it (R46).
-		s.ledger.syncing.add(&Ballot{vote: offer.Vote, stream: s, origin: unvoted, isRepeat: true}, e.lastGroup)
+		s.ledger.syncing.add(&Ballot{vote: offer.Vote, stream: s, lane: uint8(s.lane), origin: unvoted, isRepeat: true}, e.lastGroup)
 	}
 	if e.secured.has(offer.Vote.Position.Index) {
 		answer.NeedsSecuring = false
@@ -202,6 +202,9 @@ func (s *syncingBallots) add(b *Ballot, group uint64) {
 	lane := &s.ofLane[b.lane]
 	lane.mu.Lock()
 	defer lane.mu.Unlock()
+	if b.isRepeat && len(lane.ballots) >= maxSyncingWithRepeats {
+		return // nothing else bounds them while a commit hangs, and the peers can ask instead
+	}
 	if len(lane.ballots) == 0 {
 		signal(s.wake)
 	}

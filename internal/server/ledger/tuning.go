@@ -41,6 +41,8 @@ const (
 	// maxUnsecured bounds a life's stored records whose receipts wait for the peers.
 	maxUnsecured = 1024
 	ballotMemory = 288
+	// With so many records of a lane on their way to the disk, the peers are not told of repeated offers.
+	maxSyncingWithRepeats = 4096
 
 	// lanes is how many connections can enter offers without sharing memory.
 	lanes = 8
