@@ -43,3 +43,6 @@ No real spinning disk, hot swap or unmounting was tried. The tests use folders, 
 Nor was the loss of a disk played with a whole fleet's streams. It puts nearly all epochs in doubt, and their indexes are read again. `BenchmarkLostDisk` measures 2.2 CPU seconds for a stream of 90 days, which is 25 core-hours for the fleet.
 So there is now one reader for each 1,024 streams, up to half the cores. Listing what is awaited took 2.3 s more for a stream, and takes 0.14 s since it reads only the neighbours of what is missing.
 Until the repair ends, every stream has 128 stretches in memory and in its server's lists.
+
+We looked at that cost again, and left it. A loss doubts the whole range between a stream's first and last lost epoch, so all its indexes are read, where the neighbours of 1,400 holes would do.
+But holdings keep 128 sections and 8 doubts, and a digest for the rest. Each repaired epoch makes that digest unknown, and its range is read again anyway. A real cure needs holdings for each chapter, in the catalogue.
