@@ -2,8 +2,8 @@ package scale
 
 import (
 	"context"
+	"iter"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -89,14 +89,9 @@ func (n *node) carry(to, from net.Conn, delay time.Duration) {
 	pieces := make(chan piece, 1024)
 	go func() {
 		defer close(pieces)
-		buffer := make([]byte, 32<<10)
-		for {
-			size, err := from.Read(buffer)
-			if err != nil {
-				return
-			}
-			passed := n.pass(size)
-			pieces <- piece{slices.Clone(buffer[:size]), passed.Add(delay)}
+		for bytes := range readAsASocket(from) {
+			passed := n.pass(len(bytes))
+			pieces <- piece{bytes, passed.Add(delay)}
 			time.Sleep(time.Until(passed) - longestLinkQueue)
 		}
 	}()
@@ -107,4 +102,41 @@ func (n *node) carry(to, from net.Conn, delay time.Duration) {
 			_, _ = to.Write(p.bytes) // what is written to a closed end is lost
 		}
 	}()
+}
+
+// readAsASocket joins the writes that pile up while the caller is busy. A pipe gives them out one by one,
+// and a full link would then pass only a few frames of echoes a second.
+func readAsASocket(from net.Conn) iter.Seq[[]byte] {
+	const atOnce, room = 32 << 10, 128 << 10
+	var unread []byte
+	var isClosed bool
+	changed := sync.NewCond(new(sync.Mutex))
+	go func() {
+		buffer := make([]byte, atOnce)
+		for !isClosed {
+			size, err := from.Read(buffer)
+			changed.L.Lock()
+			unread, isClosed = append(unread, buffer[:size]...), err != nil
+			changed.Broadcast()
+			for len(unread) >= room {
+				changed.Wait()
+			}
+			changed.L.Unlock()
+		}
+	}()
+	take := func() []byte {
+		changed.L.Lock()
+		defer changed.L.Unlock()
+		for len(unread) == 0 && !isClosed {
+			changed.Wait()
+		}
+		taken := unread[:min(len(unread), atOnce)]
+		unread = unread[len(taken):]
+		changed.Broadcast()
+		return taken
+	}
+	return func(yield func([]byte) bool) {
+		for bytes := take(); len(bytes) > 0 && yield(bytes); bytes = take() {
+		}
+	}
 }
