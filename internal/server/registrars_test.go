@@ -503,3 +503,25 @@ func TestALifeIsNotCutWholeAtADateBeforeItsRetirement(t *testing.T) {
 		}
 	})
 }
+
+// Server 9 has yet to hear of the true life when the thief offers it a far checkpoint under the same number.
+func TestAVoteForAnotherEnrollmentDoesNotComeBackAtAStart(t *testing.T) {
+	withRegistrar(t, func(t *testing.T, d *delegation) {
+		thief := d.listed.Enroll("web-1", 1)
+		thief.Tree.EraseThrough(1000)
+		thief.Tip.NextSeq = 1 << 30
+		conn, _, err := wire.DialFrom(t.Context(), d.machine, d.Cluster, 9, wire.AsEmitter(thief.Key, thief.Enrollment))
+		d.succeeds(err)
+		d.succeeds(conn.Send(offers.Checkpoint(0, wire.Urgent, thief.Begin())))
+		time.Sleep(time.Second)
+		conn.Close()
+
+		h := d.listed.Enroll("web-1", 1)
+		first := epoch(h, 1, chain.Turn)
+		d.write(h, all[:9], first...)
+		d.eventually("it is repaired", func() bool { return d.missing(9, h.Stream(), first) == 0 })
+		d.stop(9)
+		d.start(9)
+		d.writeEpoch(h)
+	})
+}

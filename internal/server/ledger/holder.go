@@ -2,9 +2,12 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 
+	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/store"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -29,6 +32,21 @@ func (s *StreamState) checkHolder(e *trust.Enrollment) error {
 		}
 	}
 	return nil
+}
+
+// isLostToAnotherEnrollment reports whether a vote is for a checkpoint, and the disk has a marked one of another
+// enrollment. That is a rival however far apart they are, and no outline shows it. It may be wrong only by saying no.
+func (s *StreamState) isLostToAnotherEnrollment(v *agree.Vote) bool {
+	if !v.IsForCheckpoint() {
+		return false
+	}
+	files := s.ledger.store
+	held, err := files.Enrollments(s.id)
+	if err != nil || len(held) == 0 || slices.Contains(held, v.Enrollment()) {
+		return false
+	}
+	last, err := files.Checkpoints([]store.EpochName{{Stream: s.id, Epoch: files.Last(s.id)}})
+	return err == nil && last[0] != nil && last[0].Marked && last[0].Enrollment.Digest() != v.Enrollment()
 }
 
 func errNumberTaken(id chain.Stream) error {

@@ -82,7 +82,7 @@ func (s *StreamState) isSettledAtStart(b *Ballot, epochs map[uint32]*EpochState)
 	found, err := s.findRecordOrRivalIn(e, &b.vote, &bill)
 	s.mu.Unlock()
 	if found == nil || err != nil {
-		return false
+		return s.isLostToAnotherEnrollment(&b.vote)
 	}
 	if b.isKnownAsMarked && e.outline.Holds(b.vote.Checkpoint, at.Index) {
 		return true
@@ -94,7 +94,7 @@ func (s *StreamState) isSettledAtStart(b *Ballot, epochs map[uint32]*EpochState)
 // isSettled reports whether the disk has what would end a vote. It may be wrong
 // only by saying no. The stream must not be locked.
 func (s *StreamState) isSettled(v *agree.Vote) (bool, error) {
-	if !s.ledger.store.Keepable(s.id).Has(v.Position.Epoch) {
+	if !s.ledger.store.Keepable(s.id).Has(v.Position.Epoch) || s.isLostToAnotherEnrollment(v) {
 		return true, nil
 	}
 	var bill budget.Work
