@@ -20,7 +20,10 @@ import (
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
-const whySalvaged = "salvaged from a spool: the host's keys sealed it, but a thief may have had those"
+var whyApart = map[salvage.Fate]string{
+	salvage.Salvaged: "salvaged from a spool: the host's keys sealed it, but a thief may have had those",
+	salvage.Unnamed:  "salvaged from a spool: only a registrar says that its keys are the host's",
+}
 
 // mostSalvageLines bounds what is said of a spool that a thief has filled with fragments.
 const mostSalvageLines = 100
@@ -31,6 +34,7 @@ var fateWords = map[salvage.Fate]string{
 	salvage.OutsideGrant: "not opened, since they claim a time after the grant's end: ask for a grant that ends later",
 	salvage.Deleted:      "not opened, since the authority has had them cut or purged",
 	salvage.Spoiled:      "not as they were sealed",
+	salvage.Unnamed:      "read, but fewer than four servers know this life by these keys, so a registrar's thief may have made them all",
 }
 
 func newSalvageCommand() *cobra.Command {
@@ -49,7 +53,8 @@ valid: each is written as 'rebuild --apart' writes it, with "claimed_message".
 A spool may also still have entries that were saved, and that a rebuild proves.
 
 The exit code is 0 if all that is there was read or has been deleted, 3 if another
-try or a longer grant would open more, and 4 if some of the spool is damaged.`,
+try or a longer grant would open more, and 4 if some of the spool is damaged, or
+has keys from a registrar that fewer than four servers know as the host's.`,
 		Example: "  shardwitness salvage --cluster cluster.json --identity ~/identity web-1.spool > web-1.salvaged.jsonl",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -75,8 +80,8 @@ try or a longer grant would open more, and 4 if some of the spool is damaged.`,
 
 			out := bufio.NewWriter(cmd.OutOrStdout())
 			job := salvage.Job{Spool: folder.FS(), Grant: id.Grant, Client: client, Patience: patience}
-			report, err := salvage.Salvage(cmd.Context(), job, func(e rebuild.Entry) error {
-				_, err := out.Write(export.AppendApart(out.AvailableBuffer(), e, whySalvaged))
+			report, err := salvage.Salvage(cmd.Context(), job, func(e rebuild.Entry, fate salvage.Fate) error {
+				_, err := out.Write(export.AppendApart(out.AvailableBuffer(), e, whyApart[fate]))
 				return err
 			})
 			if err := cmp.Or(err, out.Flush()); err != nil {
@@ -115,10 +120,10 @@ func saySalvaged(cmd *cobra.Command, report *salvage.Report) error {
 	if counts[salvage.Unanswered] > 0 {
 		command.Say(cmd, "%s", command.Printable(describeFaults(report.Faults[:])))
 	}
-	command.Say(cmd, "Entries salvaged: %d. None is proven to be from before a theft, and nothing shows that none is missing.", counts[salvage.Salvaged])
+	command.Say(cmd, "Entries salvaged: %d. None is proven to be from before a theft, and nothing shows that none is missing.", counts[salvage.Salvaged]+counts[salvage.Unnamed])
 
 	switch {
-	case counts[salvage.Spoiled] > 0 || len(report.Damage) > 0 || report.Unknown > 0:
+	case counts[salvage.Spoiled] > 0 || counts[salvage.Unnamed] > 0 || len(report.Damage) > 0 || report.Unknown > 0:
 		return exitOn(rebuild.Damaged)
 	case counts[salvage.Unanswered] > 0 || counts[salvage.OutsideGrant] > 0:
 		return exitOn(rebuild.Incomplete)

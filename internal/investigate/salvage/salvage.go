@@ -19,6 +19,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/host/spool"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -48,6 +49,7 @@ const (
 	OutsideGrant      // the epoch claims a time after the grant's end
 	Deleted           // the authority has cut or purged the epoch
 	Spoiled           // the batch or the entry is not as it was sealed, or no key share opens it
+	Unnamed           // they were read, but only a registrar says that their keys are the host's
 )
 
 // A Run is entries with consecutive numbers and one fate.
@@ -85,13 +87,14 @@ type salvaging struct {
 	needed map[chain.Hash]bool // the checkpoints under which there are entries
 	others map[string]bool
 	seen   map[chain.Hash]bool // the batches that have been opened
+	names  quorum.Names
 
 	opener   *chain.Opener // for the epoch of the last batch
 	openerOf *epoch
 }
 
-// Salvage calls each for every entry of a spool that opens, in the order of the spool.
-func Salvage(ctx context.Context, job Job, each func(verdict.Entry) error) (*Report, error) {
+// Salvage calls each for every entry of a spool that opens, in the order of the spool. Its fate is Salvaged or Unnamed.
+func Salvage(ctx context.Context, job Job, each func(verdict.Entry, Fate) error) (*Report, error) {
 	if job.Grant.NoEntries || !job.Grant.Since.IsZero() {
 		return nil, fmt.Errorf("the grant of %s opens no spool: ask the authority for one without --since or --no-entries", job.Grant.Holder)
 	}
@@ -106,6 +109,7 @@ func Salvage(ctx context.Context, job Job, each func(verdict.Entry) error) (*Rep
 	if err := s.findSecrets(ctx); err != nil {
 		return nil, err
 	}
+	s.findNames(ctx)
 
 	damage, err := spool.Remains(job.Spool, func(record *spool.Record) error {
 		if err := context.Cause(ctx); err != nil {
@@ -151,7 +155,7 @@ func (s *salvaging) note(record *spool.Record) error {
 }
 
 // open takes a record in the second pass.
-func (s *salvaging) open(record *spool.Record, each func(verdict.Entry) error) error {
+func (s *salvaging) open(record *spool.Record, each func(verdict.Entry, Fate) error) error {
 	header := &record.Header
 	if record.Checkpoint != nil || header.Count == 0 || s.seen[header.Fingerprint] {
 		return nil
@@ -172,10 +176,13 @@ func (s *salvaging) open(record *spool.Record, each func(verdict.Entry) error) e
 		return nil
 	}
 	s.seen[header.Fingerprint] = true
+	if !s.names.Admits(&e.checkpoint.Enrollment) {
+		fate = Unnamed
+	}
 	rest := contents.Entries
 	for origin, n := range contents.Notes.Later.Origins.Runs(len(rest)) {
 		template := verdict.Entry{Host: stream.Host, Life: stream.Life, Source: origin.Name, Sender: origin.Sender}
-		if err := s.passOn(rest[:n], template, each); err != nil {
+		if err := s.passOn(rest[:n], template, fate, each); err != nil {
 			return err
 		}
 		rest = rest[n:]
@@ -184,13 +191,13 @@ func (s *salvaging) open(record *spool.Record, each func(verdict.Entry) error) e
 }
 
 // passOn takes some entries that have one source. Out is their template.
-func (s *salvaging) passOn(entries []chain.Entry, out verdict.Entry, each func(verdict.Entry) error) error {
+func (s *salvaging) passOn(entries []chain.Entry, out verdict.Entry, fate Fate, each func(verdict.Entry, Fate) error) error {
 	for _, entry := range entries {
 		run := Run{Stream: chain.Stream{Host: out.Host, Life: out.Life}, First: entry.Seq, Last: entry.Seq, Fate: Spoiled}
 		if entry.Valid {
-			run.Fate = Salvaged
+			run.Fate = fate
 			out.Seq, out.Time, out.Data = entry.Seq, verdict.TimeOf(entry.Time), entry.Data
-			if err := each(out); err != nil {
+			if err := each(out, fate); err != nil {
 				return err
 			}
 		}

@@ -95,7 +95,7 @@ func spooled(t *testing.T, records []spool.Record, states ...spool.State) fstest
 // run fails the test if an entry comes out that was not sealed.
 func run(t *testing.T, s servers, folder fstest.MapFS) (numbers []uint64, report *Report, err error) {
 	_, grant := s.Investigator("web-*")
-	report, err = Salvage(t.Context(), Job{Spool: folder, Grant: grant, Client: s, Patience: time.Minute}, func(e verdict.Entry) error {
+	report, err = Salvage(t.Context(), Job{Spool: folder, Grant: grant, Client: s, Patience: time.Minute}, func(e verdict.Entry, _ Fate) error {
 		if e.Host != "web-1" || string(e.Data) != text(e.Seq) {
 			t.Errorf("entry %d of %s is %q", e.Seq, e.Host, e.Data)
 		}
@@ -208,5 +208,48 @@ func TestASpoolWithNothingToSalvageIsAnError(t *testing.T) {
 		if _, _, err := run(t, servers{World: w}, folder); err == nil {
 			t.Errorf("one that is %s passes", name)
 		}
+	}
+}
+
+// naming adds statements to servers. Each names the enrollment that it is given, and the others are silent.
+type naming struct {
+	servers
+	named []*trust.Enrollment
+}
+
+func (n naming) Ask(ctx context.Context, server int, question wire.Message, each func(wire.Frame) error) error {
+	asked, isForStatement := question.(*wire.AskStatement)
+	if !isForStatement {
+		return n.servers.Ask(ctx, server, question, each)
+	}
+	if server >= len(n.named) {
+		<-ctx.Done()
+		return context.Cause(ctx)
+	}
+	answer := &wire.Statement{Statement: chain.Statement{Question: asked.Question, Server: uint8(server), ClusterDigest: n.World.Cluster.Digest(),
+		State: chain.Ready, NamesEnrollments: true, Lives: []chain.Life{{Life: 1, Epochs: chain.Only(1), Enrollment: n.named[server].Digest()}}}}
+	answer.Sign(n.World.Cluster.ID(), n.Servers[server].Keys[0].Sign)
+	return each(wire.Frame{Kind: answer.Kind(), Body: answer.Append(nil)})
+}
+
+func TestARegistrarsThiefCannotPassASpoolOffAsTheHosts(t *testing.T) {
+	w := fixture.New()
+	registrar := w.AddRegistrar("provisioning", "web-*")
+	host, thief := registrar.Enroll("web-1", 1), registrar.Enroll("web-1", 1)
+	_, grant := w.Investigator("web-*")
+	client := naming{servers{World: w}, slices.Concat(slices.Repeat([]*trust.Enrollment{thief.Enrollment}, 3), slices.Repeat([]*trust.Enrollment{host.Enrollment}, 4))}
+	for sealer, want := range map[*fixture.Host]Fate{host: Salvaged, thief: Unnamed} {
+		job := Job{Spool: spooled(t, seal(sealer, 1)), Grant: grant, Client: client, Patience: time.Minute}
+		synctest.Test(t, func(t *testing.T) {
+			var fates []Fate
+			report, err := Salvage(t.Context(), job, func(_ verdict.Entry, fate Fate) error {
+				fates = append(fates, fate)
+				return nil
+			})
+			must(t, err)
+			if !slices.Equal(fates, []Fate{want, want}) || !slices.Equal(report.Runs, []Run{{host.Stream(), 1, 2, want}}) {
+				t.Errorf("the entries have the fates %v, and the report %+v, want %v", fates, report.Runs, want)
+			}
+		})
 	}
 }
