@@ -147,6 +147,16 @@ class Exhibit:
         in_doubt = [epoch for epoch in self.epochs if epoch.date_is_in_doubt(self.cluster, newest)]
         self.dates_in_doubt = sum(len(batch.chosen) for epoch in in_doubt for batch in epoch.batches)
 
+    def registered_lives(self, trusted: Cluster) -> list[dict]:
+        """R49: the lives that are their hosts' only by a registrar's word."""
+        newest = self.cluster if self.cluster.includes(trusted.digest) else trusted
+        lives = []
+        for e in {epoch.stream: epoch.checkpoint.enrollment for epoch in self.epochs}.values():
+            if signer := e.registrar and self.cluster.signing_registrar(e.registrar, e.host, e.signature, L("enrollment") + e.body):
+                is_revoked = signer.key in newest.revoked or signer.name in newest.revoked_holders
+                lives.append({"life": f"{e.host.decode()}/{e.life}", "registrar": signer.name.decode(), "registrar_revoked": is_revoked})
+        return lives
+
     def check_order(self) -> None:
         spans = [(epoch.stream, batch.first_seq, batch.next_seq) for epoch in self.epochs for batch in epoch.batches]
         in_order = all((stream, end) <= (later, first) for (stream, _, end), (later, first, _) in zip(spans, spans[1:]))

@@ -331,6 +331,10 @@ def show_exhibit(x: Exhibit, trusted: Cluster, args: argparse.Namespace, out: Bi
     if rekeyed:
         report["servers_rekeyed_since"] = rekeyed
         print(f"The authority has since replaced the keys with which the servers {rekeyed} signed.", file=sys.stderr)
+    for life in x.registered_lives(trusted):
+        report.setdefault("lives_of_registrars", []).append(life)
+        since = ", which has been revoked since" if life["registrar_revoked"] else ""
+        print(f"{life['life']} is this host's by the word of the registrar {life['registrar']}{since}.", file=sys.stderr)
     if x.revoked_lives:
         report["lives_revoked"] = x.revoked_lives
         print(f"The authority has revoked the keys of {', '.join(x.revoked_lives)}.", file=sys.stderr)

@@ -179,3 +179,25 @@ func (p *provisioner) serverName(n int) string {
 	must(p.t, err)
 	return id.Name
 }
+
+func TestBothVerifiersNameTheRegistrarOfAnExhibit(t *testing.T) {
+	p := newProvisioner(t)
+	must(t, p.Up(t.Context()))
+	p.delegate()
+	p.live("web-1", 1, "one entry\n")
+	exhibit := filepath.Join(p.dir, "exhibit")
+	p.as(p.Investigator(), nil, "exhibit", "--case", "1", "--out", exhibit, "web-1/1:1")
+
+	expectSaid := func(isRevoked bool) {
+		for _, verifier := range [][]string{{p.Programs.Shardwitness(), "verify"}, {"/usr/bin/python3", "-B", filepath.Join(repository, "verifier", "verify.py")}} {
+			out := labtest.Run(t, nil, verifier[0], append(verifier[1:], exhibit, "--cluster", filepath.Join(p.Authority(), "cluster.json"))...)
+			said := string(out.Stderr)
+			if out.Exit != 0 || !strings.Contains(said, "registrar provisioning") || strings.Contains(said, "revoked") != isRevoked {
+				t.Errorf("%s exits with %d, and says: %s", verifier, out.Exit, said)
+			}
+		}
+	}
+	expectSaid(false)
+	p.amend(nil, "revoke", "registrar", "provisioning")
+	expectSaid(true)
+}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/protocol/exhibit"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -33,6 +34,8 @@ type Report struct {
 	RetiredKeys   []int    `json:"servers_rekeyed_since,omitempty"`
 	RevokedLives  []string `json:"lives_revoked,omitempty"`
 	DatesInDoubt  uint64   `json:"witnessed_times_in_doubt,omitzero"`
+
+	Registered []exhibit.RegisteredLife `json:"lives_of_registrars,omitempty"`
 }
 
 // NewReport takes the name and version of the program that has verified the exhibit.
@@ -50,6 +53,7 @@ func NewReport(x *rebuild.Exhibit, program string) *Report {
 		Cluster:       x.Cluster.Name,
 		Authority:     x.Cluster.Authority.String(),
 		SignerRevoked: x.SignerRevoked,
+		Registered:    x.Registered,
 		RetiredKeys:   slices.Collect(x.RetiredKeys.All()),
 	}
 	for _, life := range x.RevokedLives {
@@ -66,7 +70,7 @@ func NewReport(x *rebuild.Exhibit, program string) *Report {
 	return r
 }
 
-// Warnings are what the authority has done since the exhibit was made, as far as that bears on it.
+// Warnings are what the authority has done since the exhibit was made, as far as that bears on it, and whose word its hosts rest on.
 func (r *Report) Warnings() (sentences []string) {
 	if r.SignerRevoked {
 		sentences = append(sentences, "The authority has revoked the key of "+r.Investigator+
@@ -79,6 +83,13 @@ func (r *Report) Warnings() (sentences []string) {
 	if len(r.RevokedLives) > 0 {
 		sentences = append(sentences, fmt.Sprintf("The authority has revoked the keys of %s. "+
 			"Ask it whether they were stolen, and when: lines from after a theft may be the thief's.", strings.Join(r.RevokedLives, ", ")))
+	}
+	for _, life := range r.Registered {
+		sentence := fmt.Sprintf("%s was enrolled by the registrar %s. That its keys are those of this host is the registrar's word.", life.Life, life.Registrar)
+		if life.IsRevoked {
+			sentence += " The authority has since revoked that registrar."
+		}
+		sentences = append(sentences, sentence)
 	}
 	if r.DatesInDoubt > 0 {
 		sentences = append(sentences, fmt.Sprintf("For %d of the lines, fewer than four servers bear out the witnessed time with keys that are still theirs.", r.DatesInDoubt))

@@ -42,6 +42,14 @@ type Proven struct {
 	SignerRevoked bool
 	RetiredKeys   disperse.Set // the servers whose words are under a key that has been retired since
 	RevokedLives  []trust.LifeName
+	Registered    []RegisteredLife
+}
+
+// A RegisteredLife is its host's only by a registrar's word (R49).
+type RegisteredLife struct {
+	Life      string `json:"life"` // as HOST/NUMBER
+	Registrar string `json:"registrar"`
+	IsRevoked bool   `json:"registrar_revoked"`
 }
 
 // An Entry was sealed with its host's keys, and stored by seven servers.
@@ -106,6 +114,9 @@ func Verify(trusted *trust.Cluster, file []byte) (*Proven, error) {
 		if err := p.addEpoch(epoch, known, newest); err != nil {
 			return nil, fmt.Errorf("%s, life %d, epoch %d: %w", c.Enrollment.Host, c.Enrollment.Life, c.Epoch, err)
 		}
+		if known == nil || known.Enrollment != c.Enrollment {
+			p.noteRegistrar(&c.Enrollment, newest)
+		}
 		known = c
 		if c.Enrollment.IsRevoked(newest) {
 			p.RevokedLives = append(p.RevokedLives, c.Enrollment.LifeName())
@@ -117,6 +128,12 @@ func Verify(trusted *trust.Cluster, file []byte) (*Proven, error) {
 		p.RetiredKeys |= p.Entries[i].HeldBy & retired
 	}
 	return p, nil
+}
+
+func (p *Proven) noteRegistrar(e *trust.Enrollment, newest *trust.Cluster) {
+	if registrar, _ := e.Issuer(p.Cluster); registrar != nil {
+		p.Registered = append(p.Registered, RegisteredLife{Life: e.LifeName().String(), Registrar: registrar.Name, IsRevoked: registrar.IsRevoked(newest)})
+	}
 }
 
 // retiredSince returns the servers whose newest key in an exhibit's cluster file is no longer theirs in the newest one.
