@@ -78,5 +78,6 @@ func (d *dispatcher) queue(now time.Time) time.Duration {
 func (f *Fanout) Queue() time.Duration {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.dispatcher.queue(time.Now())
+	now := time.Now()
+	return f.dispatcher.peak.over(f.dispatcher.queue(now), now)
 }

@@ -36,6 +36,9 @@ func (o *Outbox) Declined(r *Route, id uint64, queue time.Duration, now time.Tim
 	untilWorthIt := HedgeAfter + queuesBeforeAHedge*queue - o.mainWait(now)
 	r.declinedUntil = now.Add(min(max(untilWorthIt, clearMargin), longestRest))
 	r.claimedQueue = queue
+	if queue < stalledAfter { // a relay that reaches too few servers names a longer one
+		r.lastDecline = decline{at: now, queue: queue}
+	}
 	r.paidFrom = 0               // that copy has cost the servers nothing
 	o.feedMain(&o.hosts[0], now) // the route may have become the main one
 	return true
@@ -49,4 +52,17 @@ func (o *Outbox) awaitsAShorterQueue(it *Item, now time.Time) bool {
 		return false
 	}
 	return r.offers.Len() > 0 || !o.hasCome(r.declinedUntil, now)
+}
+
+// A decline is a spare's word on the queue at some time.
+type decline struct {
+	at    time.Time
+	queue time.Duration
+}
+
+// explains reports whether the queue that a spare has lately seen may be why the main relay took so long.
+// The host then keeps that relay.
+func (d decline) explains(mainTook time.Duration, now time.Time) bool {
+	longest := HedgeAfter + queuesBeforeAChangeover*d.queue
+	return mainTook < longest && now.Sub(d.at) < longestRest+min(longest, stalledAfter)
 }

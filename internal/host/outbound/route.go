@@ -59,6 +59,8 @@ type Route struct {
 	// These are zero unless it has declined a hedge since its last save.
 	declinedUntil time.Time
 	claimedQueue  time.Duration
+
+	lastDecline decline
 }
 
 // IsDirect reports whether the route goes to the servers without a relay.
