@@ -93,7 +93,7 @@ func samples() []wire.Message {
 		&wire.Listen{Key: agree.Key{1}, Nonce: agree.Nonce{2}},
 		&wire.Echoes{Nonce: agree.Nonce{2}, First: 9, Stored: []uint32{0, 1, 2, 7, 1<<32 - 1}, Echoes: agree.NewEchoer(agree.Key{1}).Append(nil, &b.Fingerprint)},
 		&wire.AskEchoes{Votes: []agree.Vote{agree.ForCheckpoint(c), agree.ForBatch(stream, 1, &b.SignedHeader)}, Marked: []bool{false, true}},
-		&wire.Runs{Nonce: agree.Nonce{2}, First: 9, Stored: []uint32{7, 8}, Runs: []agree.Run{{First: agree.Place{Roll: 1, Serial: 2}, Length: agree.MaxRun, Tag: 3}}, Echoes: make([]byte, agree.EchoSize)},
+		&wire.Runs{Load: 200, Nonce: agree.Nonce{2}, First: 9, Stored: []uint32{7, 8}, Runs: []agree.Run{{First: agree.Place{Roll: 1, Serial: 2}, Length: agree.MaxRun, Tag: 3}}, Echoes: make([]byte, agree.EchoSize)},
 		&wire.Roll{First: 7, Names: []chain.Hash{c.Hash()}}, &wire.Roll{IsPaused: true},
 		&wire.Detour{Server: 9},
 		&wire.Standings{Standings: []agree.Standing{agree.Stored, agree.Silent}},

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"crypto/sha256"
+	"math"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -61,6 +62,7 @@ const (
 	hasNonce = 1 << iota
 	hasStored
 	hasEchoes
+	hasLoad
 )
 
 const encodedRunSize = 4 + 4 + 1 + 8
@@ -70,6 +72,10 @@ func (*Runs) Kind() Kind { return KindRuns }
 func (m *Runs) Append(b []byte) []byte {
 	parts := len(b)
 	b = append(b, 0)
+	if m.Load > 0 {
+		b[parts] |= hasLoad
+		b = append(b, m.Load)
+	}
 	if m.Nonce != (agree.Nonce{}) {
 		b[parts] |= hasNonce
 		b = append(b, m.Nonce[:]...)
@@ -96,7 +102,10 @@ func (m *Runs) Append(b []byte) []byte {
 // Read uses the memory of m again, and leaves its nonce as it is if the frame has none.
 func (m *Runs) Read(r *codec.Reader) {
 	*m = Runs{Nonce: m.Nonce, Stored: m.Stored[:0], Runs: m.Runs[:0]}
-	parts := r.U8(hasNonce | hasStored | hasEchoes)
+	parts := r.U8(hasNonce | hasStored | hasEchoes | hasLoad)
+	if parts&hasLoad != 0 {
+		m.Load = r.U8(math.MaxUint8)
+	}
 	if parts&hasNonce != 0 {
 		r.Fill(m.Nonce[:])
 	}

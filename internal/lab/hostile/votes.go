@@ -2,6 +2,7 @@ package hostile
 
 import (
 	"bytes"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -114,6 +115,10 @@ func (s *session) serveLink(listen wire.Frame) error {
 		lie := s.voteLie(story)
 		forged := agree.Frame{Nonce: echoes.Nonce, First: echoes.First, Stored: forgeStored(lie, &echoes), Runs: forgeRuns(lie, &echoes)}
 		forged.Echoes = s.forgeEchoes(lie, echoes.Echoes, wire.MaxEchoes-forged.Len())
+		forged.Load = echoes.Load
+		if lie != TrueVotes && lie != ClaimAll {
+			forged.Load = math.MaxUint8
+		}
 		var message wire.Message = (*wire.Runs)(&forged)
 		if s.conn.Revision() < wire.Revision2 {
 			message = (*wire.Echoes)(&forged)

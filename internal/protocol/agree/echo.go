@@ -36,6 +36,8 @@ type Frame struct {
 	Runs []Run
 	// Stored has the numbers of echoes whose records the server has synced since, in ascending order (R41).
 	Stored []uint32
+	// Load is how much the server would like larger batches. It has no part in agreement.
+	Load uint8
 }
 
 // Len returns how many names f echoes.

@@ -69,7 +69,7 @@ func (c *Committer) signSecured(ctx context.Context) {
 		if len(lists) == 0 {
 			continue
 		}
-		signer.signAndAnswer(lists, uint8(c.lastLoad.Load()), 0)
+		signer.signAndAnswer(lists, c.loads.toSign(c.config.Server), 0)
 		for _, list := range lists {
 			list.empty()
 		}

@@ -95,6 +95,7 @@ func (v *Voter) newNonce(peer int) (nonce agree.Nonce) {
 }
 
 func (v *Voter) hearEchoes(ctx context.Context, conn *wire.Conn, peer int, limit *rate.Limiter) error {
+	defer v.config.Loads.Forget(peer)
 	var m agree.Frame
 	for {
 		if !conn.Buffered() {
@@ -106,6 +107,7 @@ func (v *Voter) hearEchoes(ctx context.Context, conn *wire.Conn, peer int, limit
 		if err := limit.WaitN(ctx, max(echoesForFrame, m.Len()+len(m.Runs)+len(m.Stored)/storedForEcho)); err != nil {
 			return err
 		}
+		v.config.Loads.Note(peer, m.Load)
 		now := v.lockCount()
 		v.count.Hear(peer, &m, now)
 		v.unlockCount()

@@ -153,7 +153,7 @@ func (v *Voter) Speak(ctx context.Context, peer int, conn *wire.Conn, first wire
 	to := &speaker{nonce: first.Nonce, queue: make(chan utterance, maxQueuedUtterances), hangUp: hangUp}
 	v.speakers.add(peer, to)
 	defer v.speakers.remove(peer, to)
-	sending.Go(func() { hangUp(to.sendEchoes(ctx, conn, agree.NewEchoer(first.Key))) })
+	sending.Go(func() { hangUp(v.sendEchoes(ctx, to, conn, agree.NewEchoer(first.Key))) })
 	signal(v.redial[peer]) // it has just started, and this server has lost its own link to it
 
 	for {
@@ -166,7 +166,7 @@ func (v *Voter) Speak(ctx context.Context, peer int, conn *wire.Conn, first wire
 	}
 }
 
-func (s *speaker) sendEchoes(ctx context.Context, conn *wire.Conn, echoer *agree.Echoer) error {
+func (v *Voter) sendEchoes(ctx context.Context, s *speaker, conn *wire.Conn, echoer *agree.Echoer) error {
 	var m agree.Frame
 	for {
 		var said utterance
@@ -176,6 +176,7 @@ func (s *speaker) sendEchoes(ctx context.Context, conn *wire.Conn, echoer *agree
 		case said = <-s.queue:
 		}
 		conn.SetWriteDeadline(time.Now().Add(linkPatience))
+		m.Load = v.config.Loads.Of(v.config.Index)
 		if err := said.queueOn(conn, echoer, &m); err != nil {
 			return err
 		}
@@ -223,7 +224,7 @@ func (u *utterance) takeFrame(echoer *agree.Echoer, m *agree.Frame) {
 	if len(names) < len(u.names) {
 		stored = nil // a number must not come before its echo
 	}
-	*m = agree.Frame{Nonce: u.nonce, First: u.first, Echoes: m.Echoes[:0], Runs: m.Runs[:0], Stored: stored}
+	*m = agree.Frame{Nonce: u.nonce, Load: m.Load, First: u.first, Echoes: m.Echoes[:0], Runs: m.Runs[:0], Stored: stored}
 	for i := range names {
 		m.Echoes = echoer.Append(m.Echoes, &names[i])
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/server/commit"
 	"github.com/shardwitness/shardwitness/internal/server/detour"
 	"github.com/shardwitness/shardwitness/internal/server/ledger"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -49,6 +50,8 @@ type Config struct {
 	Credentials *wire.Credentials
 	// Memory is for the echoes of all peers together.
 	Memory int64
+	// Loads are exchanged along with the echoes.
+	Loads *commit.Loads
 
 	// Failed is told if the disk fails.
 	Failed func(error)

@@ -1,0 +1,21 @@
+package commit
+
+import "testing"
+
+func TestAServerSignsForTheLoadOfTheSeventhLeastLoaded(t *testing.T) {
+	var loads Loads
+	for server, load := range []uint8{0, 0, 255, 0, 255, 10, 0, 90, 255, 0} {
+		loads.Note(server, load)
+	}
+	expect := func(want uint8) {
+		t.Helper()
+		if load := loads.toSign(0); load != want {
+			t.Errorf("it signs for %d, and should for %d", load, want)
+		}
+	}
+	expect(90)
+	for _, away := range []int{2, 4, 8, 9} {
+		loads.Forget(away)
+		expect(90)
+	}
+}
