@@ -1,12 +1,6 @@
 # Large fetches of many stolen hosts delay those of other hosts
 
-Open.
-
-**Kind.** Servers, repair and rebuilds can stall.
-
-**Effect.** Large fetches of many stolen hosts can delay those of other hosts.
-
-**Shown by.** `TestLargeFetchesOfStolenHostsDoNotDelayAnothers`.
+Fixed.
 
 **Found by** a review of the known issues.
 
@@ -14,9 +8,10 @@ Open.
 
 **Cause.** An epoch that does not fit into its job's share needs a loan of memory. There are few of those, they are given in the order of asking, and a job keeps its loan while it waits for an answer. In repair, large fetches take turns at the memory too.
 
-**What is left to try.** A job could give its loan back while it awaits only overdue servers, [as repair does](many-thieves-delay-repair.md). That has not been built.
+**Fix.** While others wait, a job's first turns with a loan last for 2 s. One that overruns its turn begins again, with all the time that it needs, but such jobs borrow one after another.
+So a host waits for one slow job at most, and for 2 s of each slow host that is ahead of it and has not been found out yet.
+Repair needed no change, since a fetch that awaits only liars [gives up its place](many-thieves-delay-repair.md), and large epochs come in pieces.
 
-**Test.** `TestLargeFetchesOfStolenHostsDoNotDelayAnothers` in `internal/investigate/gather` is expected to fail. It shows a rebuild, and not repair.
+**Cost.** On a link so slow that every job overruns its turn, each job that needs a loan wastes 2 s of one loan.
 
-**In detail.** Large fetches from many stolen hosts can delay other hosts' large fetches, in a rebuild and in repair. In repair
-each takes its turn at the memory, though [a liar who stalls no longer makes it keep that](many-thieves-delay-repair.md). Nothing is lost. (`TestLargeFetchesOfStolenHostsDoNotDelayAnothers`)
+**Test.** `TestLargeFetchesOfStolenHostsDoNotDelayAnothers` in `internal/investigate/gather`.

@@ -30,6 +30,10 @@ type memory struct {
 	spare  *semaphore.Weighted
 	lent   [len(loans)]chan struct{} // each holds a token for every job that has that loan
 
+	// These are for account.inTurn.
+	longTurn      chan struct{}
+	awaitingLoans atomic.Int64
+
 	// statements has each server's room for large statements, so that a liar uses up only its own.
 	statements [disperse.Servers]*semaphore.Weighted
 
@@ -39,8 +43,9 @@ type memory struct {
 
 func newMemory() *memory {
 	m := &memory{
-		shares: semaphore.NewWeighted(sharesAmong),
-		spare:  semaphore.NewWeighted(spareMemory),
+		shares:   semaphore.NewWeighted(sharesAmong),
+		spare:    semaphore.NewWeighted(spareMemory),
+		longTurn: make(chan struct{}, 1),
 	}
 	for step, loan := range loans {
 		m.lent[step] = make(chan struct{}, loan.jobs)
@@ -74,6 +79,7 @@ type account struct {
 	share     int64
 	hasShared bool // its share is a part of memory.shares
 	loan      int
+	isSlow    bool // see inTurn
 
 	mu        sync.Mutex
 	stretched int64 // taken from memory.spare
@@ -170,6 +176,8 @@ func (a *account) borrow(ctx context.Context, loan int) error {
 	if loan <= a.loan {
 		return nil
 	}
+	a.memory.awaitingLoans.Add(1)
+	defer a.memory.awaitingLoans.Add(-1)
 	select {
 	case a.memory.lent[loan] <- struct{}{}:
 	case <-ctx.Done():

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -101,9 +100,7 @@ func TestLargeFetchesOfStolenHostsDoNotDelayAnothers(t *testing.T) {
 		return took
 	}
 	alone, behind := timeBehind(0), timeBehind(8)
-	knownbug.Expect(t, "large fetches of stolen hosts delay those of other hosts", func(t testing.TB) {
-		if behind > alone+patience {
-			t.Errorf("the host takes %v alone, and %v behind eight stolen ones", alone, behind)
-		}
-	})
+	if behind > alone+patience {
+		t.Errorf("the host takes %v alone, and %v behind eight stolen ones", alone, behind)
+	}
 }

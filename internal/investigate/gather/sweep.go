@@ -343,6 +343,10 @@ func (s *sweep) endPage(p *page, each func(item) error) error {
 // workNow settles at least the first of some epochs. Everything waits for it, so it
 // borrows the memory that it needs, and then asks for less and less at a time.
 func (s *sweep) workNow(ctx context.Context, p *page, numbers []uint32) (result, error) {
+	return s.reader.account.inTurn(ctx, func(isShort bool) (result, error) { return s.workWithLoans(ctx, p, numbers, isShort) })
+}
+
+func (s *sweep) workWithLoans(ctx context.Context, p *page, numbers []uint32, isShortTurn bool) (result, error) {
 	account := s.reader.account
 	t := s.reader.nextTask(p, numbers)
 	numbers = t.numbers
@@ -350,7 +354,9 @@ func (s *sweep) workNow(ctx context.Context, p *page, numbers []uint32) (result,
 		if err := account.borrow(ctx, loan); err != nil {
 			return result{}, err
 		}
-		r, err := s.runChunk(ctx, p, numbers, account.limit())
+		turn, endTurn := account.beginTurn(ctx, isShortTurn)
+		r, err := s.runChunk(turn, p, numbers, account.limit())
+		endTurn()
 		switch {
 		case err != nil || len(r.epochs) > 0:
 			return r, err
