@@ -15,13 +15,12 @@ import (
 	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/lab/badrelay"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 )
 
 // Promise 42. The relays deliver to the three liars and to servers 3 to 6. The other three get each
-// batch only by repair or resending, and by then lack newer ones.
-func TestRelaysThatDeliverToSevenCannotKeepTheOthersUnsettled(t *testing.T) {
+// batch only by repair or resending, and by then lack newer ones. They must be ready all the same, and must own up to that.
+func TestServersThatRelaysLeaveOutAreReadyAndSayWhatTheyLack(t *testing.T) {
 	t.Parallel()
 	var names []string
 	for n := range 20 {
@@ -45,38 +44,34 @@ func TestRelaysThatDeliverToSevenCannotKeepTheOthersUnsettled(t *testing.T) {
 	}
 	must(t, cluster.Sleep(t.Context(), 3*time.Second))
 
-	underLoad := awaitHonestSettled(t, c, 20*time.Second)
+	must(t, awaitHonest(t, c, 3*time.Minute, func(server, unsettled int) bool { return server < 7 || unsettled > 0 }))
 	endLoad()
 	must(t, writers.Wait())
-	must(t, awaitHonestSettled(t, c, 3*time.Minute))
-	knownbug.Expect(t, "relays that deliver to seven servers keep the other three unsettled under load", func(t testing.TB) {
-		if underLoad != nil {
-			t.Error(underLoad)
-		}
-	})
+	must(t, awaitHonest(t, c, 3*time.Minute, func(_, unsettled int) bool { return unsettled == 0 }))
 }
 
-// awaitHonestSettled waits for one status in which servers 3 to 9 are all ready, and have no unsettled stream.
-func awaitHonestSettled(t *testing.T, c *cluster.Cluster, patience time.Duration) error {
+// awaitHonest waits for one status in which servers 3 to 9 are all ready, past their probation, and count their unsettled streams rightly.
+func awaitHonest(t *testing.T, c *cluster.Cluster, patience time.Duration, isRight func(server, unsettled int) bool) error {
 	deadline := time.Now().Add(patience)
 	for {
 		var status struct {
 			Servers []struct {
-				State     string `json:"state"`
-				Unsettled int    `json:"unsettled_streams"`
+				State       string `json:"state"`
+				Unsettled   int    `json:"unsettled_streams"`
+				OnProbation bool   `json:"on_probation"`
 			} `json:"servers"`
 		}
 		must(t, json.Unmarshal(runAsInvestigator(t, c, "status", "--json", "--timeout", "2s").Stdout, &status))
 		honest := status.Servers[3:]
-		areSettled := true
-		for _, server := range honest {
-			areSettled = areSettled && server.State == "ready" && server.Unsettled == 0
+		areRight := true
+		for i, server := range honest {
+			areRight = areRight && server.State == "ready" && !server.OnProbation && isRight(3+i, server.Unsettled)
 		}
-		if areSettled {
+		if areRight {
 			return nil
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("servers 3 to 9 were never all settled in %v, and are now %+v", patience, honest)
+			return fmt.Errorf("servers 3 to 9 were never all as they should be in %v, and are now %+v", patience, honest)
 		}
 		time.Sleep(time.Second)
 	}

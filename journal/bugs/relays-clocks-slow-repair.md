@@ -1,14 +1,6 @@
 # Relays that lie about their clocks can slow repair
 
-Open.
-
-**Kind.** Servers, repair and rebuilds can stall.
-
-**Effect.** If most of the relays that are sending lie about their clocks, they slow repair to its least rate.
-
-**Breaks.** 42.
-
-**Shown by.** `TestRelaysThatLieAboutTheirClocksCannotMakeALinkSeemFull`.
+Fixed.
 
 **How it showed.** Two of three relays let their clocks run at half speed. After a minute a server took offers to queue for 30 s, on a link with no queue. Repair then gets only its least rate.
 
@@ -17,11 +9,11 @@ Open.
 **What was tried.** We had the server believe the least of the relays' waits, and not the median. The test then passes, but one relay can hide a queue that all others meet, so that repair crowds out live writes.
 `TestOnlyMostOfTheRelaysCanMakeTheTransitLong` fails for that, and the change was taken out again. The two tests give the server much the same times, so no rule that goes by those alone can be right in both.
 
-**What is left to try.** Each [way to check their word](../full-link.md#relays-that-lie-about-the-queue) that we know would disbelieve some links that are truly full, and none was built. The servers' `transit_wait_seconds` shows the lie. Revoke those relays.
-
-**Test.** `TestRelaysThatLieAboutTheirClocksCannotMakeALinkSeemFull` in `internal/server/commit` is expected to fail. `TestOnlyWhatAServerSeesForItselfSlowsARebuild` shows what such a wait does to repair.
-
 **Found by** someone whom this entry did not record when it was written.
 
-**In detail.** If most of the relays that are sending lie about their clocks, they slow repair to the least rate, as if every server's link were full. The servers' `transit_wait_seconds` shows it. Revoke those relays.
-Each [way to check their word](../full-link.md#relays-that-lie-about-the-queue) that we know would disbelieve some links that are truly full. (`TestRelaysThatLieAboutTheirClocksCannotMakeALinkSeemFull`)
+**Fix.** A server now [times its link by its peers' pings](../spare-link.md), on which relays have no say. That alone was not enough: on real machines the offers queued in the sockets, where no ping met them.
+So the relays are still heeded, for 50 s at a stretch. They earn that back at half the rate, and only while they claim no queue. Liars can thus slow repair for 50 s and a third of the time after that.
+A true overload that lasts longer is left to the pings and to the pacer.
+
+**Test.** `TestRelaysThatLieAboutTheirClocksCannotMakeALinkSeemFull` and `TestRepairStandsBackForABacklogButNotForMoreThanAThirdOfTheTime` in `internal/server/commit`.
+The first now looks at the wait that repair heeds. The metric and the linger still show the relays' word.

@@ -1,14 +1,6 @@
 # Relays that deliver to seven servers keep the others unsettled under load
 
-Open.
-
-**Kind.** Servers, repair and rebuilds can stall.
-
-**Effect.** With three liars, relays that deliver to only seven servers can keep the others unsettled for as long as the load lasts. Nothing is lost, and the low margin is true.
-
-**Breaks.** 42.
-
-**Shown by.** `TestRelaysThatDeliverToSevenCannotKeepTheOthersUnsettled`.
+Limit. The servers really do lack saved entries at every moment, so to call them settled would give a false margin.
 
 **Found by** the promise check, in `liars`. It was seen once, on a starved machine, and was long listed as a stall without a cause.
 
@@ -21,11 +13,16 @@ up to about 2,000 entries behind, in up to five streams. That number rose and fe
 **Cause.** Repair does not stall. Three servers get each batch only by repair or resending, and by then newer ones have been saved without them. `status` counts every stream of which a server
 may lack something saved (R24), and they really do. Liars seem to draw that out, which has not been traced. Without liars, and with half the hosts, the one run of a like test passed.
 
-**No fix was built.** The answer is true: what those three lack is on only four honest servers, and one new disk would lose it. A server could instead name the latest time before which it holds all saves,
-and a wait could end once that is later than its own start. That takes a memory of earlier lists, where readiness is now only a comparison, and a mistake there would give a false margin.
+**Why the hosts cannot mend it.** A host sees seven receipts, and three words that leave its newest batches out. Two histories give exactly that:
 
-**What to do.** Replace the relays and the liars, before any other disk.
+1. All its relays are hostile, and leave out three honest servers.
+2. Its relays are honest, and those three servers lie.
 
-**Test.** `TestRelaysThatDeliverToSevenCannotKeepTheOthersUnsettled` in `test`, expected to fail. It also demands, without that mark, that all seven settle after the load.
+If hosts left their relays in the first, three liars could send the whole fleet direct in the second. So hosts resend what the words leave out (R31), which keeps the three within seconds of the others.
 
-**In detail.** With three liars, relays that deliver to only seven servers can keep the others unsettled for as long as the load lasts. Those are ready, and nothing is lost. But they always lack the newest batches, so the margin stays low. [More](relays-keep-three-servers-unsettled.md). (`TestRelaysThatDeliverToSevenCannotKeepTheOthersUnsettled`)
+**What was considered.** A server could name the latest time before which it holds all saves, and `status --wait` could end once that is later than its own start.
+It would then tell an operator to go on, although it knows that the newest entries are on only four honest servers, and will always be.
+
+**The honest answer** is ready, and unsettled. Replace the relays and the liars, before any other disk.
+
+**Test.** `TestServersThatRelaysLeaveOutAreReadyAndSayWhatTheyLack` in `test`. The earlier, marked test played the same, and demanded that they be settled under load.

@@ -12,31 +12,7 @@ import (
 // sockets, on the link, and in its own sockets. Quick commits and idle processors say nothing
 // of that queue. It sets the linger, and holds back repair and resending for a while (see backlog).
 //
-// A relay writes its own clock into each frame. The two clocks differ by an unknown amount, and
-// the way takes an unknown time. But both are the same for every frame that meets no queue. So
-// whatever a frame takes longer than the quickest one before it, it has spent in a queue.
-
-// A Stopwatch times the frames of one connection. The zero Stopwatch has seen none.
-type Stopwatch struct {
-	hasTimed bool
-	quickest time.Duration // the least by which our clock was ahead of a frame's
-	lastRead time.Duration
-}
-
-// Queued returns how long a frame has queued, from when it was sent by the relay's clock and
-// read by ours.
-func (s *Stopwatch) Queued(sent, read time.Duration) time.Duration {
-	ahead := read - sent
-	// The clocks run at slightly different rates, and a route can become longer for good.
-	// So the quickest frame is slowly forgotten.
-	s.quickest += (read - s.lastRead) / forgetOneIn
-	s.lastRead = read
-	if !s.hasTimed || ahead < s.quickest {
-		s.quickest = ahead
-		s.hasTimed = true
-	}
-	return ahead - s.quickest
-}
+// A relay writes its own clock into each frame. A flow.Stopwatch turns that into the time in the queue.
 
 // A transit has each relay's latest time in the queue. It is safe for concurrent use.
 type transit struct {

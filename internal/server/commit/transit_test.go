@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/flow"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -11,7 +12,7 @@ func TestAStopwatchSeesAQueueWhateverTheClocksAndTheDistance(t *testing.T) {
 	const step = 10 * time.Millisecond
 	const offset = 77 * time.Hour
 	for _, slew := range []time.Duration{-4 * time.Microsecond, 0, 4 * time.Microsecond} { // in each step
-		var stopwatch Stopwatch
+		var stopwatch flow.Stopwatch
 		var sent, arrival time.Duration
 		timeFrame := func(queue time.Duration) time.Duration {
 			sent += step + slew
@@ -64,7 +65,7 @@ func TestOnlyMostOfTheRelaysCanMakeTheTransitLong(t *testing.T) {
 func TestRelaysThatLieAboutTheirClocksCannotMakeALinkSeemFull(t *testing.T) {
 	var transit transit
 	var backlog backlog
-	var stopwatches [3]Stopwatch
+	var stopwatches [3]flow.Stopwatch
 	var now, heeded time.Duration
 	for now < time.Minute {
 		now += 100 * time.Millisecond

@@ -46,10 +46,6 @@ const (
 
 // The queue in front of the server.
 const (
-	// forgetOneIn lets the quickest frame count as slower by this part of the time that has
-	// passed. It is the most that a clock is slewed.
-	forgetOneIn = 2000
-
 	// Repair stands back while offers queue for leastBacklog: see backlog.
 	leastBacklog   = 75 * time.Millisecond
 	believedAtOnce = 50 * time.Second

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/server/commit"
+	"github.com/shardwitness/shardwitness/internal/flow"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -25,8 +25,8 @@ type peer struct {
 // A timing is what the pings have shown of the way from a peer. The zero timing has seen none.
 type timing struct {
 	isKnown   bool
-	wayBack   commit.Stopwatch
-	bothWays  commit.Stopwatch
+	wayBack   flow.Stopwatch
+	bothWays  flow.Stopwatch
 	queued    [2]time.Duration // by the last two answers
 	distance  time.Duration    // a round trip that meets no queue
 	openSince time.Duration    // zero unless a ping is under way
@@ -37,7 +37,7 @@ func (t *timing) note(askedAt, sentAt, readAt time.Duration) {
 	roundTrip := readAt - askedAt
 	queued := t.wayBack.Queued(sentAt, readAt)
 	if queued > roundTrip { // the peer has started again, with another clock
-		t.wayBack = commit.Stopwatch{}
+		t.wayBack = flow.Stopwatch{}
 		queued = t.wayBack.Queued(sentAt, readAt)
 	}
 	t.queued = [2]time.Duration{queued, t.queued[0]}
