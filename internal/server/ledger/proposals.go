@@ -304,7 +304,7 @@ type backlog struct {
 
 func (b *backlog) add(offers int) {
 	after := b.offers.Add(int64(offers))
-	if offers >= 0 || after >= maxBacklog {
+	if offers >= 0 || after >= MaxBacklog {
 		return
 	}
 	b.mu.Lock()
@@ -319,7 +319,7 @@ func (b *backlog) add(offers int) {
 func (b *backlog) whenShrunken() <-chan struct{} {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.offers.Load() < maxBacklog {
+	if b.offers.Load() < MaxBacklog {
 		return nil
 	}
 	if b.shrunken == nil {
@@ -328,10 +328,13 @@ func (b *backlog) whenShrunken() <-chan struct{} {
 	return b.shrunken
 }
 
+// AddToBacklog counts other work of this server's own as so many offers. The caller takes them off again once it is done.
+func (l *Ledger) AddToBacklog(offers int) { l.backlog.add(offers) }
+
 // AwaitRoom waits while the server is behind with its votes. After a stall, the fleet's backlog thus waits
 // in the sockets. In memory it would grow late, be asked about, and put the server further behind.
 func (l *Ledger) AwaitRoom(ctx context.Context) error {
-	for l.backlog.offers.Load() >= maxBacklog {
+	for l.backlog.offers.Load() >= MaxBacklog {
 		shrunken := l.backlog.whenShrunken()
 		if shrunken == nil {
 			break

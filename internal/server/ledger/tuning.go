@@ -53,7 +53,7 @@ const (
 	offersInBox     = 64
 	bytesInBox      = 64 << 10
 	boxMemory       = bytesInBox + offersInBox*768
-	boxesPartOfRoom = 4
+	boxesPartOfRoom = 2
 	usualShare      = 512
 
 	// streamsLoadedAtOnce is how many streams a start looks up side by side, for their votes.
@@ -61,14 +61,15 @@ const (
 
 	// smallVoteGroup is the number of votes from which a sync is not put off for more.
 	smallVoteGroup = 4
-	// Carriers wait while maxBacklog offers wait for this server's own work.
-	maxBacklog = 16 << 10
+	// MaxBacklog is how many offers have to wait for this server's own work to make the carriers wait.
+	MaxBacklog = 16 << 10
 	// A lane's proposals are counted in that backlog so many at a time.
 	proposalsCountedAtOnce = 64
 	// So many decisions share one look at the clock and the disk, and so many wait for memory side by side.
-	storedAtOnce = 512
-	warmedAtOnce = 8
-	warmedShare  = 256
+	storedAtOnce  = 512
+	warmedAtOnce  = 8
+	warmedShare   = 256
+	warmedBallots = 12
 	// Decisions are carried out side by side once each worker would have so many.
 	decisionsOfWorker = 1024
 	maxStoringWorkers = 4

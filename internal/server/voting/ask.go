@@ -56,6 +56,7 @@ func (v *Voter) askAboutLate(ctx context.Context) {
 // takeDue has the ledger put off what has expired, and returns what to ask about, if anything.
 func (v *Voter) takeDue() (inquiry *agree.Inquiry[*ledger.Ballot], isIdle bool) {
 	now := v.lockCount()
+	v.count.NoteAnswered(int(v.answered.Swap(0)))
 	allLate := v.count.TakeLate(now)
 	isCountIdle := v.count.IsIdle()
 	v.unlockCount()
@@ -111,9 +112,6 @@ func (v *Voter) ask(ctx context.Context, peer int, queue <-chan question) {
 		v.ledger.NoteAgreed(agreed)
 		v.ledger.NoteSecured(secured)
 		v.inquiring.Unlock()
-
-		v.lockCount()
-		v.count.NoteAnswered(len(agreed) + len(secured))
-		v.unlockCount()
+		v.answered.Add(int64(len(agreed) + len(secured)))
 	}
 }

@@ -1,13 +1,16 @@
 package voting
 
 import (
+	"context"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/server/ledger"
+	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 func TestARelayIsReadWhileTheCountIsLockedAndItsNamesAreBounded(t *testing.T) {
@@ -33,4 +36,36 @@ func TestARelayIsReadWhileTheCountIsLockedAndItsNamesAreBounded(t *testing.T) {
 			t.Fatalf("%d names are waiting", waiting)
 		}
 	}
+}
+
+func TestUncountedEchoesOfFourPeersHoldUpTheCarriersAndThoseOfThreeDoNot(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := &Voter{ledger: ledger.New(ledger.Config{}), count: agree.NewCount[*ledger.Ballot](1024, 1), uncounted: newUncountedFrames()}
+		v.clock.lastRead = time.Now()
+		full := &agree.Frame{Echoes: make([]byte, wire.MaxEchoes*agree.EchoSize), Stored: make([]uint32, wire.MaxEchoes)}
+		soon := func(wait func(context.Context) error) bool {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			return wait(ctx) == nil
+		}
+		for peer := 1; peer <= 4; peer++ {
+			if !soon(v.ledger.AwaitRoom) {
+				t.Fatalf("%d peers hold up the carriers", peer-1)
+			}
+			for frame := range framesOfPeer + 1 {
+				wasQueued := soon(func(ctx context.Context) error { return v.queueForCount(ctx, peer, full) })
+				if wasQueued != (frame < framesOfPeer) {
+					t.Fatalf("frame %d of peer %d: queued is %t", frame, peer, wasQueued)
+				}
+			}
+		}
+		if soon(v.ledger.AwaitRoom) {
+			t.Fatal("the carriers go on although the count is behind")
+		}
+		go v.countFrames(t.Context())
+		if !soon(v.ledger.AwaitRoom) {
+			t.Fatal("the carriers wait although all is counted")
+		}
+	})
 }

@@ -108,8 +108,8 @@ func (v *Voter) hearEchoes(ctx context.Context, conn *wire.Conn, peer int, limit
 			return err
 		}
 		v.config.Loads.Note(peer, m.Load)
-		now := v.lockCount()
-		v.count.Hear(peer, &m, now)
-		v.unlockCount()
+		if err := v.queueForCount(ctx, peer, &m); err != nil {
+			return err
+		}
 	}
 }

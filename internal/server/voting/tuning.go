@@ -54,6 +54,9 @@ const (
 	echoMemory      = 64
 	// With so many names waiting for the count, a relay waits too.
 	maxUnlearnt = 64 << 10
+	// framesOfPeer may wait for the count, which is 40 ms of them at the peak. So many echoes weigh as much as one offer.
+	framesOfPeer   = 16
+	echoesForOffer = 4
 )
 
 // Questions.

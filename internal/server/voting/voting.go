@@ -77,7 +77,10 @@ type Voter struct {
 	rollsVersion uint32      // of the cluster file whose rolls the count keeps
 	learnt       placedNames // only keeps memory
 
-	unlearnt unlearntNames
+	// These are on their way to the count.
+	unlearnt  unlearntNames
+	uncounted uncountedFrames
+	answered  atomic.Int64 // votes that questions have decided
 
 	// Questions have a lock of their own, since they are many just when the count has most to do.
 	inquiring     sync.Mutex
@@ -100,6 +103,7 @@ func Open(config Config) (*Voter, error) {
 		peers:         disperse.Everyone.Without(config.Index),
 		file:          f,
 		speakers:      newSpeakers(),
+		uncounted:     newUncountedFrames(),
 		asking:        make(chan struct{}, 1),
 		clock:         clock{lastRead: time.Now()},
 		count:         agree.NewCount[*ledger.Ballot](room, binary.BigEndian.Uint64(salt[:])),
@@ -117,6 +121,7 @@ func (v *Voter) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { v.ledger.RunStoring(ctx) })
+	running.Go(func() { v.countFrames(ctx) })
 	running.Go(func() { v.echoUnagreed(ctx) })
 	running.Go(func() { v.sayWhatIsStored(ctx) })
 	running.Go(func() { v.askAboutLate(ctx) })
