@@ -283,6 +283,9 @@ func (s *StreamState) carryOut(d decision, room int64, now *storing) error {
 	}
 
 	w.isAgreed = true
+	if len(s.ballots) > 1 {
+		s.warmBallots()
+	}
 	if !b.vote.IsForCheckpoint() && !w.epoch.outline.Holds(b.vote.Checkpoint, 0) {
 		return nil // see resumeAgreedBatches
 	}

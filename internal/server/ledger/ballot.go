@@ -103,6 +103,13 @@ func (b *Ballot) IsRepeat() bool { return b.isRepeat }
 
 func (b *Ballot) isVote() bool { return b.origin != unvoted }
 
+// warmBallots has the processor load the open ballots side by side. A server that is behind has several for each stream.
+func (s *StreamState) warmBallots() {
+	for _, b := range s.ballots[:min(len(s.ballots), warmedBallots)] {
+		b.Warm()
+	}
+}
+
 // ballotNamed returns nil if the stream has no ballot for a record.
 func (s *StreamState) ballotNamed(name *chain.Hash) *Ballot {
 	for _, b := range s.ballots {

@@ -88,14 +88,29 @@ func (b *box) add(share []byte) *waitingOffer {
 
 // newWaitingOffer returns an offer with a copy of a share. The caller has to set all fields but box and data.
 func (l *lane) newWaitingOffer(share []byte, from *shelf) *waitingOffer {
+	w := l.addToBox(share, nil)
+	if w == nil && len(share) <= bytesInBox {
+		// Whoever allocates may have to help the collector first, so that is not done under the lock.
+		if empty := from.take(); empty != nil {
+			w = l.addToBox(share, empty)
+		}
+	}
+	if w == nil {
+		w = &waitingOffer{data: slices.Clone(share)}
+	}
+	return w
+}
+
+// addToBox returns nil if the lane's box has no room. If it is given an empty box, it goes on with that.
+func (l *lane) addToBox(share []byte, empty *box) *waitingOffer {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.box.hasRoomFor(share) && len(share) <= bytesInBox {
+	if empty != nil {
 		l.box.release()
-		l.box = from.take()
+		l.box = empty
 	}
 	if !l.box.hasRoomFor(share) {
-		return &waitingOffer{data: slices.Clone(share)}
+		return nil
 	}
 	return l.box.add(share)
 }

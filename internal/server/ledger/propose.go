@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
@@ -192,9 +193,11 @@ func (s *StreamState) bytesProposed(besides *agree.Vote) (bytes int) {
 	return bytes
 }
 
+var spareOutlines = sync.Pool{New: func() any { return new(chain.Outline) }}
+
 // fitWithBallots says how a record would lie in its epoch if all the epoch's ballots were stored. If it
-// would begin a span, it also says how many there would be before that. Going by the store alone, a
-// thief could have any number of records pass one by one, and then have them all agreed.
+// would begin a span, it also says how many there would be before that, or a bound that is below every limit.
+// Going by the store alone, a thief could have any number of records pass one by one, and then have them all agreed.
 func (s *StreamState) fitWithBallots(e *EpochState, offer *Offer) (fit chain.Fit, spans int) {
 	if offer.Vote.IsForCheckpoint() {
 		return chain.Joins, 0
@@ -215,8 +218,13 @@ func (s *StreamState) fitWithBallots(e *EpochState, offer *Offer) (fit chain.Fit
 	if fit != chain.Apart {
 		return fit, 0
 	}
+	if atMost := len(e.outline.Spans) + len(s.ballots); atMost < maxSpansOfBackfill {
+		return chain.Apart, atMost
+	}
 
-	outline := cloneOutline(e.outline)
+	outline := spareOutlines.Get().(*chain.Outline)
+	defer spareOutlines.Put(outline)
+	outline.Spans = append(outline.Spans[:0], e.outline.Spans...)
 	for _, b := range s.ballots {
 		if b.vote.Position.Epoch == e.number() {
 			outline.Add(b.vote.Span())
