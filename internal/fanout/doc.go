@@ -20,6 +20,7 @@
 //	round.go      what is written to a server next
 //	roll.go       the order of names in which a relay's batches are echoed
 //	horizon.go    how far a relay may run ahead of the servers
+//	skip.go       which batches a slow server misses
 //	open.go       what a server has yet to answer
 //	answers.go    what becomes of a server's answers
 //	link.go       what a new or a lost connection changes

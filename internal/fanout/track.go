@@ -20,8 +20,9 @@ type track struct {
 	unanswered int        // bytes that were sent
 	slots      []*slot    // that are bound on the connection, the one last used first
 
-	pacing pacing
-	resend resendState
+	pacing   pacing
+	skipping skipping
+	resend   resendState
 
 	// A batch visits ten tracks. With these as the first memory of the slices, each visit waits for one place.
 	firstWaiting [2]*request
@@ -105,7 +106,10 @@ func (d *dispatcher) enqueue(l *link, r *request) {
 
 	// A server that reads nothing must not make the queue grow beyond what is open.
 	if len(t.waiting) > 2*len(r.stream.open) {
-		d.dropEnded(t)
+		d.dropEnded(t, d.newestAt)
+	}
+	if r.urgent {
+		t.skipping.sitOutUntil = time.Time{} // an alarm waits for nothing before it either
 	}
 	if t.waiting == nil {
 		t.waiting = t.firstWaiting[:0]
@@ -119,10 +123,11 @@ func (d *dispatcher) enqueue(l *link, r *request) {
 
 // dropEnded takes the requests that have ended off a track. If the other servers have saved
 // a batch without this one, the host resends it later (R31).
-func (d *dispatcher) dropEnded(t *track) {
+func (d *dispatcher) dropEnded(t *track, now time.Time) {
 	t.waiting = slices.DeleteFunc(t.waiting, func(r *request) bool {
 		if r.hasEnded && r.isBatch {
 			d.stats.Skipped++
+			t.skipping.skipped(now)
 		}
 		return r.hasEnded
 	})

@@ -112,6 +112,15 @@ const (
 	usualWaitInLine     = 10 * time.Millisecond // for the next write
 )
 
+// When a stream sits out at a slow server.
+const (
+	holesApart     = 2 * time.Second
+	shortestSitOut = time.Second
+	longestSitOut  = 8 * time.Second
+	// longestHeldBack is well within the time for which a server keeps its peers' echoes.
+	longestHeldBack = time.Second
+)
+
 // When a server is dialled again.
 const (
 	redialSoon = 50 * time.Millisecond // on average, while the server is needed
