@@ -20,9 +20,9 @@ type loadMeter struct {
 	coresInUse    float64
 }
 
-// observe notes one commit, and returns the load from 0 to 255. That is the worse of two
-// measures: how long offers wait, and the processors in use. A server that keeps up with room
-// to spare reports none, however high the rate.
+// observe notes one commit, and returns the load from 0 to 255. That is the worst of three
+// measures: how long offers wait, the processors in use, and the rate of records. The first two
+// show an overload only once it has begun, and a fleet then takes seconds to work that off.
 func (m *loadMeter) observe(now time.Duration, records int, wait time.Duration) uint8 {
 	weight := min(1, float64(now-m.lastCommit)/float64(loadWindow))
 	m.lastCommit = now
@@ -39,7 +39,8 @@ func (m *loadMeter) observe(now time.Duration, records int, wait time.Duration) 
 	// So do the processors. A collection fills them for a moment, and a longer linger would only add to its delay.
 	m.usualByCores += (max(byCores, -1) - m.usualByCores) * weight * float64(loadWindow) / float64(coresWindow)
 	byCores = min(m.usualByCores, reliefFromLinger(ratePerCore))
-	return uint8(255 * min(1, max(0, byWait, byCores)))
+	byRate := (ratePerCore - easyRate) / (hardRate - easyRate)
+	return uint8(255 * min(1, max(0, byWait, byCores, byRate)))
 }
 
 // reliefFromLinger bounds the load that busy processors may stand for, while so many

@@ -27,7 +27,7 @@ func TestBusyProcessorsLengthenTheLingerOnlyIfBatchesAreTheCause(t *testing.T) {
 }
 
 func TestAServerThatKeepsUpLeavesTheLingerAloneAndOneThatDoesNotLengthensIt(t *testing.T) {
-	const cores, commitsPerSecond, recordsPerSecond = 8, 250, 400_000
+	const cores, commitsPerSecond, recordsPerSecond = 8, 250, 180_000
 	var now time.Duration
 	meter := loadMeter{cores: cores, processorTime: func() time.Duration { return cores * now / 2 }}
 	loadAfterASecond := func(wait time.Duration) (load uint8) {
@@ -56,7 +56,7 @@ func TestOthersWorkOnTheProcessorsLengthensTheLingerOfALargeFleetOnly(t *testing
 		}
 		return load
 	}
-	roomy, full, small := loadAt(400_000, 0.75), loadAt(400_000, 0.97), loadAt(20_000, 1)
+	roomy, full, small := loadAt(180_000, 0.75), loadAt(180_000, 0.97), loadAt(20_000, 1)
 	if roomy != 0 || full != 255 || small > 10 {
 		t.Errorf("the load is %d with room, %d without, and %d for a small fleet without", roomy, full, small)
 	}
@@ -72,8 +72,20 @@ func TestACollectionLeavesTheLingerAlone(t *testing.T) {
 			coresInUse = cores
 		}
 		used += coresInUse * commitEvery
-		if load := meter.observe(now, 2000, 2*time.Millisecond); load != 0 {
+		if load := meter.observe(now, 900, 2*time.Millisecond); load != 0 {
 			t.Fatalf("after %v the load is %d", now, load)
 		}
+	}
+}
+
+func TestAWholeFleetIsAskedForLargeBatchesBeforeAnyQueueForms(t *testing.T) {
+	const cores, commitsPerSecond, recordsPerSecond = 8, 200, 400_000
+	meter := loadMeter{cores: cores, processorTime: func() time.Duration { return 0 }}
+	var load uint8
+	for now := time.Duration(0); now < 100*time.Millisecond; now += time.Second / commitsPerSecond {
+		load = meter.observe(now, recordsPerSecond/commitsPerSecond, 0)
+	}
+	if load != 255 {
+		t.Errorf("the load is only %d", load)
 	}
 }

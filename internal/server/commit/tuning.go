@@ -92,6 +92,11 @@ const (
 	// Below so many records a second, a busy neighbour on the machine does not make repair crawl.
 	heavyLoad = 8000
 
+	// Between these records a second for each core, a server asks for ever larger batches even if it keeps up.
+	// A virtual machine can lose a third of its processors from one second to the next.
+	easyRate = 24_000
+	hardRate = 32_000
+
 	// loadWindow is about how far back the measure of load looks.
 	loadWindow = 50 * time.Millisecond
 	// coresWindow is the same for the processors.
