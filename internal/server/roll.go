@@ -34,9 +34,12 @@ func (in *intake) readRoll(frame wire.Frame) error {
 		in.roll.first = agree.Place{}
 		return nil
 	}
-	in.roll.first = agree.Place{Roll: in.roll.id, Serial: m.First}
-	in.roll.names = m.Names
-	in.passOnNames()
+	first := agree.Place{Roll: in.roll.id, Serial: m.First}
+	if len(m.Names) > 0 {
+		in.server.voter.Learn(first, m.Names, false)
+	}
+	in.roll.first = first.Plus(len(m.Names))
+	in.roll.names = m.Names[:0]
 	return nil
 }
 
@@ -59,7 +62,7 @@ func (in *intake) placeShares(shares []request) {
 func (in *intake) passOnNames() {
 	roll := &in.roll
 	if len(roll.names) > 0 {
-		in.server.voter.Learn(roll.first, roll.names)
+		in.server.voter.Learn(roll.first, roll.names, true)
 		roll.first = roll.first.Plus(len(roll.names))
 		roll.names = roll.names[:0]
 	}

@@ -70,7 +70,7 @@ func benchmarkCount(b *testing.B, inRuns bool) {
 
 		began := time.Now()
 		for i := 0; inRuns && i < perBeat; i += run {
-			c.Learn(next.places[i], next.names[i:i+run], now)
+			c.Learn(next.places[i], next.names[i:i+run], true, now)
 		}
 		for i, beat := range beats {
 			switch age := len(beats) - 1 - i; age {

@@ -36,6 +36,7 @@ type line struct {
 	tally      uint32
 	hadNoTally bool
 	isLearnt   bool
+	wasOffered bool // and not only named
 
 	// early has the peers whose echoes have found no tally, and earlyNumbers the numbers of those echoes.
 	early        disperse.Set
@@ -117,15 +118,16 @@ func (c *Count[B]) KeepRolls(ids iter.Seq[RollID]) {
 
 func (c *Count[B]) roomOfRoll() int { return max(2*c.room/len(c.rolls), 4*MaxRun) }
 
-// Learn takes the names that a relay gives to some consecutive places in its roll.
-func (c *Count[B]) Learn(first Place, names []chain.Hash, now time.Duration) {
+// Learn takes the names that a relay gives to some consecutive places in its roll, with their shares or bare.
+func (c *Count[B]) Learn(first Place, names []chain.Hash, areOffered bool, now time.Duration) {
 	r := c.rolls[first.Roll]
 	if r == nil {
 		return
 	}
 	r.forgetDigests(first.Serial, uint32(len(names)))
 	for i := range names {
-		c.learn(r, first.Serial+uint32(i), &names[i], now)
+		l := c.learn(r, first.Serial+uint32(i), &names[i], now)
+		l.wasOffered = l.wasOffered || areOffered
 	}
 	r.next = first.Serial + uint32(len(names))
 	for peer, waiting := range r.waiting {
@@ -141,23 +143,30 @@ func (c *Count[B]) Learn(first Place, names []chain.Hash, now time.Duration) {
 	}
 }
 
-func (c *Count[B]) learn(r *roll, serial uint32, name *chain.Hash, now time.Duration) {
+func (c *Count[B]) learn(r *roll, serial uint32, name *chain.Hash, now time.Duration) *line {
 	l := r.at(serial)
 	if l.isLearnt && l.serial == serial && l.name == *name {
-		return
+		return l
 	}
 	isWorthKeeping := l.isLearnt && l.serial != serial && now-l.learntAt < namesKeptFor
 	if isWorthKeeping && 2*len(r.lines) <= c.roomOfRoll() {
 		r.double()
 		l = r.at(serial)
 	}
-	// The vote for the name that goes may still come.
+	if l.wasOffered {
+		c.keepEarlyEchoes(l, now)
+	}
+	*l = line{name: *name, learntAt: now, serial: serial, isLearnt: true}
+	return l
+}
+
+// keepEarlyEchoes is for a line that goes although its vote may still come.
+func (c *Count[B]) keepEarlyEchoes(l *line, now time.Duration) {
 	for peer := range l.early.All() {
 		if echo := c.earlyEchoOn(l, peer, now); echo.counts(now) {
 			c.keepByName(peer, &l.name, echo, now)
 		}
 	}
-	*l = line{name: *name, learntAt: now, serial: serial, isLearnt: true}
 }
 
 // IsRecent reports whether the peers probably still have the name in a place, or will have it soon.

@@ -24,7 +24,7 @@ func newCounterWithRolls(room int) *counter {
 }
 
 func (c *counter) learnAt(first Place, names ...chain.Hash) {
-	c.Learn(first, names, c.now)
+	c.Learn(first, names, true, c.now)
 	c.agreed = append(c.agreed, c.TakeAgreed()...)
 }
 

@@ -26,17 +26,18 @@ type placedNames struct {
 }
 
 type placedPart struct {
-	first  agree.Place
-	length int
+	first      agree.Place
+	length     int
+	areOffered bool
 }
 
 // Learn takes the names that a relay gives to some consecutive places in its roll. They matter
 // only once a vote or an echo is counted, so they are left to whoever does that next.
-func (v *Voter) Learn(first agree.Place, names []chain.Hash) {
+func (v *Voter) Learn(first agree.Place, names []chain.Hash, areOffered bool) {
 	u := &v.unlearnt
 	u.mu.Lock()
 	u.names = append(u.names, names...)
-	u.parts = append(u.parts, placedPart{first: first, length: len(names)})
+	u.parts = append(u.parts, placedPart{first: first, length: len(names), areOffered: areOffered})
 	areTooMany := len(u.names) >= maxUnlearnt
 	u.mu.Unlock()
 	if areTooMany {
@@ -126,7 +127,7 @@ func (v *Voter) lockCount() (now time.Duration) {
 	now = v.clock.now()
 	names := v.learnt.names
 	for _, part := range v.learnt.parts {
-		v.count.Learn(part.first, names[:part.length], now)
+		v.count.Learn(part.first, names[:part.length], part.areOffered, now)
 		names = names[part.length:]
 	}
 	return now

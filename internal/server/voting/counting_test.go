@@ -21,7 +21,7 @@ func TestARelayIsReadWhileTheCountIsLockedAndItsNamesAreBounded(t *testing.T) {
 	names := make([]chain.Hash, 100)
 
 	v.lockCount()
-	v.Learn(place, names)
+	v.Learn(place, names, true)
 	v.unlockCount()
 	now := v.lockCount()
 	if !v.count.IsRecent(place, now) {
@@ -31,7 +31,7 @@ func TestARelayIsReadWhileTheCountIsLockedAndItsNamesAreBounded(t *testing.T) {
 
 	for range 3 * maxUnlearnt / len(names) {
 		place = place.Plus(len(names))
-		v.Learn(place, names)
+		v.Learn(place, names, true)
 		if waiting := len(v.unlearnt.names); waiting >= maxUnlearnt {
 			t.Fatalf("%d names are waiting", waiting)
 		}
