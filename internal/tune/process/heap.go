@@ -91,7 +91,7 @@ func adviseHugeHeap(size int) (heap heapRange) {
 	return heap
 }
 
-// prepare has the kernel provide the heap's pages a little before they are needed, and all up to the floor,
+// prepare has the kernel provide the heap's pages a little before they are needed, taking its size to be at least the floor,
 // until ctx ends or the kernel refuses. In a virtual machine the first touch of a
 // megabyte can take 5 ms, and whoever is first may hold a lock that receipts wait for.
 func (h heapRange) prepare(ctx context.Context, floor func() int64) {
@@ -107,7 +107,8 @@ func (h heapRange) prepare(ctx context.Context, floor func() int64) {
 		if size < before {
 			done = 0 // the runtime has given pages back, from anywhere
 		}
-		wanted := min(max(size+size/8+prepareAhead, uintptr(floor())), h.size)
+		expected := max(size, uintptr(floor()))
+		wanted := min(expected+expected/8+prepareAhead, h.size)
 		for before = size; done+hugePage <= wanted; done += hugePage {
 			if _, _, err := unix.Syscall(unix.SYS_MADVISE, h.start+done, hugePage, unix.MADV_POPULATE_WRITE); err != 0 && err != unix.EINTR {
 				return

@@ -27,6 +27,8 @@ const (
 	largestFloor = 7 << 30
 	// With a floor below this, collections are too short to matter, and there is none.
 	smallestFloor = 1 << 30
+	// A heap outgrows its floor when the server is behind, and can least afford fresh pages.
+	percentAboveFloor = 100
 
 	// Collections begin at multiples of a time between these two, by the wall clock.
 	shortestTerm = 15 * time.Second
@@ -101,9 +103,9 @@ func (h *ServerHeap) Tend(ctx context.Context, writingHosts func() int) {
 	}
 }
 
-// percentFor returns the setting under which a heap is next collected at the floor, or later.
+// percentFor returns the setting under which a heap is next collected at the floor, or once it has doubled.
 func percentFor(floor, live int64) int {
-	return int(max(roomyPercent, 100*(floor-live)/max(live, heapPiece)))
+	return int(max(percentAboveFloor, 100*(floor-live)/max(live, heapPiece)))
 }
 
 func isMultiple(moment time.Time, term time.Duration) bool {

@@ -37,9 +37,9 @@ func TestServersThatStartedApartSoonCollectTogetherAndInTime(t *testing.T) {
 	}
 }
 
-func TestTheFloorOnlyEverPutsACollectionOff(t *testing.T) {
+func TestAHeapGrowsToItsFloorOrDoubles(t *testing.T) {
 	t.Parallel()
-	if small, large := percentFor(6<<30, 1<<30), percentFor(6<<30, 5<<30); small != 500 || large != roomyPercent {
+	if small, large := percentFor(6<<30, 1<<30), percentFor(6<<30, 5<<30); small != 500 || large != percentAboveFloor {
 		t.Errorf("the settings are %d and %d", small, large)
 	}
 }
