@@ -84,7 +84,7 @@ func (r *Registrar) Reinstall(ctx context.Context, request identity.Request) (*t
 }
 
 // ErrNeverSeen is what Retire returns for a host of which the servers have no life.
-var ErrNeverSeen = errors.New("the servers have no life of that name, so there is nothing to retire")
+var ErrNeverSeen = errors.New("the servers have no life of that name: check it, or give --ignore-unknown")
 
 // Retire gives notice for all lives of a host. It succeeds once seven servers show an end of each.
 func (r *Registrar) Retire(ctx context.Context, host string) error {

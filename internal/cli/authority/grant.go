@@ -88,7 +88,7 @@ func warnOfMissedHosts(cmd *cobra.Command, a *authority.Authority, g *trust.Gran
 	}
 	for _, pattern := range g.Hosts {
 		inEitherCase := hostsUnder(enrolled, trust.Hold{Hosts: pattern})
-		if len(inEitherCase) == 0 && !mayCoverDelegatedHosts(c, trust.Hold{Hosts: pattern}) {
+		if len(inEitherCase) == 0 && pattern != "*" && !mayCoverDelegatedHosts(c, trust.Hold{Hosts: pattern}) {
 			command.Say(cmd, "No enrolled host matches %s.", pattern)
 		}
 		if missed := slices.DeleteFunc(inEitherCase, g.Covers); len(missed) > 0 {

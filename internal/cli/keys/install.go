@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/cli/command"
 	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 func newInstallCommand() *cobra.Command {
@@ -39,7 +40,11 @@ standard input), check it against the cluster file, and store it.`,
 			if err := asOwnerOf(dir, func() error { return id.Install(file) }); err != nil {
 				return err
 			}
-			command.Say(cmd, "Installed the credential of %s %s.", id.Role, id.Name)
+			role := string(id.Role)
+			if c.RegistrarOf(trust.PublicKey(id.Link())) != nil {
+				role = "registrar"
+			}
+			command.Say(cmd, "Installed the credential of %s %s.", role, id.Name)
 			return nil
 		},
 	}

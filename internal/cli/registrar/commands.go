@@ -83,6 +83,8 @@ and the life can then never write again.`,
 		Example: "  shardwitness registrar retire --cluster cluster.json --identity /etc/shardwitness/registrar web-1",
 		Args:    cobra.MinimumNArgs(1),
 	}
+	var ignoresUnknown bool
+	cmd.Flags().BoolVar(&ignoresUnknown, "ignore-unknown", false, "succeed also for a host that has never written")
 	return withRegistrar(cmd, func(r *registrar.Registrar, args []string) error {
 		hosts := slices.Compact(slices.Sorted(slices.Values(args)))
 		errs := forEach(len(hosts), func(i int) error { return r.Retire(cmd.Context(), hosts[i]) })
@@ -90,7 +92,7 @@ and the life can then never write again.`,
 		retired := 0
 		for i, err := range errs {
 			switch {
-			case errors.Is(err, registrar.ErrNeverSeen):
+			case ignoresUnknown && errors.Is(err, registrar.ErrNeverSeen):
 				command.Say(cmd, "%s: %v.", hosts[i], err)
 			case err != nil:
 				failures = append(failures, fmt.Errorf("%s: %w", hosts[i], err))
