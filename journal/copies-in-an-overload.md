@@ -6,12 +6,12 @@
 
 ## The problem
 
-On real machines the whole fleet's load was a little more than the servers' links carried, and it collapsed. [The relays' horizon](horizon.md) mended the servers' part. In the model on the fake clock, copies then still took 28% of the link.
+On real machines the whole fleet's load was a little more than the servers' links carried, and it collapsed. [The relays' horizon](horizon.md) mended the servers' part.
 
 Each rule that keeps hedges few had been weighed with batches of 80 ms. In an overload they last 500 ms, so one probe of a slow spare every three seconds was a sixth of the load. Each flush added another.
 
-*Wrong guess:* that a host can compare its relays fairly by their times. A copy of a batch that is already on its way passes the queue once, and the original three times or more. Queues also swing.
-Honest spares saved in 50 to 500 ms while honest main relays took 1,000 to 1,600. A tenth of the hosts changed over each second, and each sent all that it had open again.
+A host also cannot compare its relays fairly by their times. A copy of a batch that is already on its way passes the queue once, and the original three times.
+So honest spares won races, and each changeover sent all that was open again.
 
 ## What was tried
 
@@ -25,9 +25,18 @@ Copies are the mean of the first ten seconds, in hundredths of the first copies'
 | It heeds its own saves too, the factor is six, and a decline explains a lost race | 8 | under 6 in each second | 2,391 |
 | For comparison: no hedge at all | under 2 | | 2,043 |
 
-The first row took a single host's copies in `TestAnOverloadMakesAHostSendLittleTwice` from between 16 and 36% to between 4 and 6%. What is left in the model is alarms, which no spare may decline.
+*Wrong guess:* that the model was right. Even without hedges its saves took six to eight times the queue, because its pipes did not join small writes, which starved the echoes. These runs followed the mending:
+
+| | Copies | Changeovers | The worst second's p99, ms |
+|---|---|---|---|
+| The third row above | 6 | under 6 in each second | 2,664 |
+| **Without the relay's peak and saves** | 6 | under 6 in each second | 1,901 |
+| And a decline explains nothing; this run also had a longer linger | 7 | 35 | 2,340 |
+
+So the relay's part, which is in 929aa75c, was taken out again. A single host's copies in `TestAnOverloadMakesAHostSendLittleTwice` went from between 16 and 36% to between 4 and 6%.
+What is left in the model is mostly alarms, which no spare may decline.
 
 ## The price
 
 While honest saves are slow, a hostile main relay can take longer before it loses a host: six times the spare's time beyond 160 ms, and twelve times a queue that the spare has named.
-A stolen host that makes a relay's saves slow can triple the queue by which that relay declines hedges. With no queue it gains nothing.
+And of a host that flushes much and often, only one alarm in 32 batches ends a slow spare's rest, unless the main relay is at fault.

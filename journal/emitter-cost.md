@@ -174,3 +174,18 @@ that a quiet `emit` keeps, one thread goes from the timer through the sync to th
 
 *Wrong guess:* that most could be saved by leaving lines in the pipe until their batch is due. The timer that this needs wakes the monitor too, and costs almost as much as the lines did.
 It would also have dated and tagged an entry up to 80 ms late.
+
+## Whole emitters with spools in memory
+
+With 500 emitters, shared checks and 25,000 entries a second, 14% of the load's profile was Go's scheduler. The lab gave it 64 places so that syncs would not hold each other up, but in memory nothing waits.
+It now gets about three times as many as it keeps busy, and a run with shared checks touches its heap beforehand. Both are changes to the lab, and no gain for a real host.
+
+| µs for each batch, on a busy machine | |
+|---|---|
+| Before | 460, 354, 409, 423 |
+| Four threads | 321, 292 |
+| Seven threads, and the heap is touched | 293, 294 |
+
+What is left is flat: system calls 14%, checking signatures 10%, signing 9%, sealing 7%, and the growth of a new stack for each cut 4%.
+
+A fleet's first batches were also twice the usual size, since each carried the receipts of its host's first checkpoint. A host with relays now seals those at once. That was not timed by itself.

@@ -128,7 +128,6 @@ func (d *dispatcher) countReceipt(r *request, receipt quorum.Receipt, now time.T
 		d.dropRetiredReceipts(r, receipt)
 	}
 	if r.tally.Saved() {
-		d.peak.noteSave(now.Sub(r.cameAt))
 		d.stats.Saved++
 		d.lastSave = now
 		d.lastSaveTook = now.Sub(r.cameAt)

@@ -78,6 +78,5 @@ func (d *dispatcher) queue(now time.Time) time.Duration {
 func (f *Fanout) Queue() time.Duration {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	now := time.Now()
-	return f.dispatcher.peak.over(f.dispatcher.queue(now), now)
+	return f.dispatcher.queue(time.Now())
 }

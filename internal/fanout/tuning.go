@@ -132,13 +132,3 @@ const (
 	// connected count as too few.
 	savesStalledAfter = 150 * time.Millisecond
 )
-
-// How long a queue is remembered: see peak.go, and journal/copies-in-an-overload.md.
-const (
-	peakLastsTimes = 4 // a save passes it three times, and its host hedges some time after the first
-	peakLastsLeast = 200 * time.Millisecond
-	peakLastsMost  = 2 * time.Second
-
-	savesAveraged    = 16
-	mostHiddenQueues = 3 // by so many times can slow saves raise what the pings show
-)

@@ -130,3 +130,17 @@ func TestAHostileRelayCannotHoldBackTheAlarmsOfAHostThatFlushesOften(t *testing.
 		})
 	}
 }
+
+// R32. A copy of what is already on its way passes the queue once, and the original three times. Alarms are never declined, and so race.
+func TestAHostDoesNotChangeOverForAQueueThatItsSpareHasNamed(t *testing.T) {
+	const queue = 60 * time.Millisecond
+	n := withAQueue(t, queue, false)
+	n.setTimes(map[string]time.Duration{"r0": 3*queue + quick, "r1": queue + quick})
+	for i := range 100 {
+		n.writeOne(i%10 == 9)
+		n.run(linger)
+	}
+	if changeovers := n.box.Stats().Changeovers; changeovers > 0 {
+		t.Errorf("it has changed over %d times", changeovers)
+	}
+}
