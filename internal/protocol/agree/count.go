@@ -155,6 +155,7 @@ func (c *Count[B]) Open(ballots []B, names []chain.Hash, places []Place, now tim
 	for i := range names {
 		if i%warmAtOnce == 0 {
 			c.warmToOpen(names[i:min(i+warmAtOnce, len(names))], now)
+			c.warmEarlyRuns(places[i])
 		}
 		c.open(ballots[i], &names[i], places[i], now)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
 )
 
 // This file counts runs of echoes (R46). A run waits until the server has its names. Once its tag has passed,
@@ -291,4 +292,22 @@ func (c *Count[B]) join(l *line, t *tally[B], serial uint32, now time.Duration) 
 		}
 	}
 	l.early = 0
+}
+
+// warmEarlyRuns has the processor load what useEarlyRuns will read for a place, and for those that probably follow it.
+// At a server that is behind, every vote finds the early echoes of all peers.
+func (c *Count[B]) warmEarlyRuns(first Place) {
+	r := c.rolls[first.Roll]
+	if r == nil {
+		return
+	}
+	for i := range uint32(warmAtOnce) {
+		prefetch.Value(r.at(first.Serial + i))
+	}
+	l := r.at(first.Serial)
+	for peer := range l.early.All() {
+		numbered := c.links[peer].numbered
+		at := int(l.earlyNumbers[peer]) & (len(numbered) - 1)
+		prefetch.ToWrite(numbered[at:min(at+2*warmAtOnce, len(numbered))])
+	}
 }
