@@ -14,9 +14,10 @@ import (
 type Inflow struct {
 	total    float64 // in bytes a second
 	mostUsed float64 // likewise, in the last few lags
-	hasMet   bool    // a queue, since the total was last forgotten
+	hasMet   bool    // a queue, lately
 	lastAt   time.Duration
 	usedAt   time.Duration
+	queuedAt time.Duration
 	cutAt    time.Duration
 	cutQueue time.Duration // the queue then
 }
@@ -53,6 +54,8 @@ const (
 	leastPartOfLive = 32
 	leastQueued     = 2 << 10
 	leastTotal      = 32 << 10
+	// Sources that fill a link meet a queue every few lags. It is forgotten after so many.
+	lagsRemembered = 25
 	// A total that has not been used for so long says nothing of the link.
 	totalLasts = 10 * time.Second
 
@@ -87,7 +90,7 @@ func (l *Look) Tolerated() time.Duration {
 // Total returns the bytes a second that all sources may send together.
 func (f *Inflow) Total() float64 { return f.total }
 
-// HasMetQueue reports whether the total has been found too high, since it was last forgotten.
+// HasMetQueue reports whether the total has lately been found too high.
 func (f *Inflow) HasMetQueue() bool { return f.hasMet }
 
 // CanMakeRoom reports whether the total has lately been used, and is well above its least.
@@ -121,10 +124,21 @@ func (f *Inflow) adjust(look *Look, now time.Duration) {
 	}
 	f.mostUsed = max(used, f.mostUsed*math.Exp(-passed.Seconds()/(4*look.Lag.Seconds())))
 
-	switch {
-	case f.total == 0 || now-max(f.usedAt, f.cutAt) > totalLasts && look.Queue <= look.Tolerated():
-		f.total = max(firstTotal, look.Live/firstPartOfLive)
+	if look.Queue > look.Tolerated() {
+		f.queuedAt = now
+	}
+	first := max(firstTotal, look.Live/firstPartOfLive)
+	if f.total == 0 || now-f.queuedAt > lagsRemembered*look.Lag {
+		// Live writes, or a busy machine, may have made the last queue.
 		f.hasMet = false
+		f.total = max(f.total, first)
+		if now-f.usedAt > totalLasts {
+			f.total = first
+		}
+	}
+	f.total = max(f.total, look.Live/leastPartOfLive)
+
+	switch {
 	case now-f.usedAt > 2*look.Lag+look.Queue: // so a queue is not of the sources' making
 		if look.Queue > 2*look.Tolerated() && now-f.cutAt > 4*look.Lag {
 			f.cutAt = now

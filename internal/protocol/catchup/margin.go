@@ -52,7 +52,8 @@ func (l *lag) mayLackSaved(listers disperse.Set) bool {
 	if unknown == 0 {
 		return l.isBehind() && !l.lacksOnlyJunk()
 	}
-	if unknown >= disperse.Needed {
+	// Each of four doubters is either a lister or unknown.
+	if unknown >= disperse.Needed || l.isBehind() {
 		return true
 	}
 	doubters := l.doubters & listers

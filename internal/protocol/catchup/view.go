@@ -52,14 +52,14 @@ func (t *Tracker) View() *View {
 		Unheard:          disperse.Everyone &^ listers.With(t.self),
 		mayHaveForgotten: t.mayHaveForgotten,
 		frontier:         maps.Clone(t.frontier),
-		lackingHosts:     map[string]bool{},
+		lackingHosts:     make(map[string]bool, t.progress.BehindStreams),
 		leftToRepair:     t.leftToRepair(),
 	}
 	if v.MayLackAwaited {
 		v.awaitedToLookUp = t.awaitedToLookUp(listers)
 	}
 	v.BehindEntries = max(v.BehindEntries, t.behindBefore)
-	v.unsettledStreams = slices.Collect(t.unsettledStreams(listers))
+	v.unsettledStreams = slices.AppendSeq(make([]chain.Stream, 0, t.progress.BehindStreams), t.unsettledStreams(listers))
 	v.Unsettled = uint64(len(v.unsettledStreams))
 	if t.hasWitnesses && listers.Len() < Witnesses {
 		v.Unsettled = max(v.Unsettled, 1) // lists have lapsed, and any stream may be lacking
@@ -145,7 +145,7 @@ func (t *Tracker) leftToRepair() map[chain.Stream]bool {
 	if t.progress.workLeft() < farBehind {
 		return nil
 	}
-	streams := map[chain.Stream]bool{}
+	streams := make(map[chain.Stream]bool, t.progress.BehindStreams)
 	for stream, l := range t.lags {
 		if l.isBehind() && l.attempt.failures() == 0 {
 			streams[stream] = true
