@@ -187,7 +187,7 @@ func (c *cluster) profile(n int) {
 	if *profiles == "" {
 		return
 	}
-	for _, query := range []string{fmt.Sprint("profile?seconds=", *profiled), "allocs"} {
+	for _, query := range []string{fmt.Sprint("profile?seconds=", *profiled), "allocs", "goroutine"} {
 		response, err := http.Get(fmt.Sprintf("http://%s/debug/pprof/%s", c.metrics[n], query))
 		must(err)
 		profile, err := io.ReadAll(response.Body)
