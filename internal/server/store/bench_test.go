@@ -35,6 +35,7 @@ type traffic struct {
 	cumulative []float64
 	data       []byte
 	bytes      int64
+	hashed     bool // a start computes fingerprints, so they must be true
 	fleetSized bool // shares have the fleet's mean of 416 bytes
 }
 
@@ -63,6 +64,9 @@ func (t *traffic) next() Record {
 	s := &h.last
 	s.Index, s.FirstSeq, s.Count, s.Prev, s.Size = s.Index+1, s.NextSeq(), 3, s.Fingerprint, uint32(units*256)
 	s.Fingerprint[s.Index%32]++
+	if t.hashed {
+		s.Fingerprint = s.Sum()
+	}
 	t.bytes += int64(units * 64)
 	return Record{Stream: h.stream, Hint: &h.hint, Epoch: h.epoch, Received: h.now, Share: chain.Share{SignedHeader: *s, Data: t.data[t.IntN(1<<19):][:units*64]}}
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,6 +16,8 @@ import (
 type scratch struct {
 	mu    sync.Mutex
 	spare []mapping // the last to come back is the first to go out
+
+	isPrepared atomic.Bool // see prepareScratch
 }
 
 type mapping struct {

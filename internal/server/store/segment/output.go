@@ -7,9 +7,9 @@ import (
 	"github.com/shardwitness/shardwitness/internal/server/store/frame"
 )
 
-// An output writes a file from front to back, past the page cache. One chunk is filled while
+// An Output writes a file from front to back, past the page cache. One chunk is filled while
 // the disk takes the one before, so a commit never finds more than one ahead of it.
-type output struct {
+type Output struct {
 	file durable.File
 	pace func(bytes int, took time.Duration) error
 	err  error // the first failure, after which nothing is written
@@ -20,14 +20,26 @@ type output struct {
 	writing chan written // nil if none is
 }
 
+// NewOutput returns one that calls pace after each write of up to chunk bytes.
+func NewOutput(file durable.File, chunk int64, pace func(bytes int, took time.Duration) error) *Output {
+	return &Output{file: file, pace: pace, buf: durable.Aligned(int(frame.AlignUp(chunk)))[:0]}
+}
+
+// Close closes the file, once no write is under way.
+func (o *Output) Close() error {
+	o.awaitWrite()
+	return o.file.Close()
+}
+
 type written struct {
 	took time.Duration
 	err  error
 }
 
-func (o *output) offset() int64 { return o.size + int64(len(o.buf)) }
+func (o *Output) offset() int64 { return o.size + int64(len(o.buf)) }
 
-func (o *output) write(b []byte) frame.Extent {
+// Write adds bytes, and returns where they will be. End reports any failure.
+func (o *Output) Write(b []byte) frame.Extent {
 	at := frame.Extent{Offset: o.offset(), Length: int64(len(b))}
 	for len(b) > 0 {
 		if len(o.buf) == cap(o.buf) {
@@ -41,7 +53,7 @@ func (o *output) write(b []byte) frame.Extent {
 }
 
 // beginWrite gives the disk a full chunk, and goes on in the memory of the one before.
-func (o *output) beginWrite() {
+func (o *Output) beginWrite() {
 	o.awaitWrite()
 	if o.before == nil {
 		o.before = durable.Aligned(cap(o.buf))
@@ -62,7 +74,7 @@ func (o *output) beginWrite() {
 	}()
 }
 
-func (o *output) awaitWrite() {
+func (o *Output) awaitWrite() {
 	if o.writing == nil {
 		return
 	}
@@ -74,14 +86,14 @@ func (o *output) awaitWrite() {
 	}
 }
 
-func (o *output) fail(err error) {
+func (o *Output) fail(err error) {
 	if o.err == nil {
 		o.err = err
 	}
 }
 
-// end writes the last chunk, which must be of whole blocks, and syncs the file.
-func (o *output) end() error {
+// End writes the last chunk, which must be of whole blocks, and syncs the file.
+func (o *Output) End() error {
 	o.beginWrite()
 	o.awaitWrite()
 	if o.err != nil {

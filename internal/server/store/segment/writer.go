@@ -21,7 +21,7 @@ const (
 // A Writer writes one segment, front to back.
 type Writer struct {
 	id  uint64
-	out output
+	out *Output
 
 	cluster  []byte
 	clusters []frame.Extent
@@ -35,14 +35,11 @@ type Writer struct {
 
 // NewWriter returns a writer that calls pace after each write of up to chunk bytes.
 func NewWriter(id uint64, out durable.File, chunk int64, pace func(bytes int, took time.Duration) error) *Writer {
-	return &Writer{id: id, out: output{file: out, pace: pace, buf: durable.Aligned(int(frame.AlignUp(chunk)))[:0]}}
+	return &Writer{id: id, out: NewOutput(out, chunk, pace)}
 }
 
-// Close closes the file, once no write is under way. It is for a segment that has failed too.
-func (w *Writer) Close() error {
-	w.out.awaitWrite()
-	return w.out.file.Close()
-}
+// Close closes the file. It is for a segment that has failed too.
+func (w *Writer) Close() error { return w.out.Close() }
 
 // Size returns how many bytes have been written.
 func (w *Writer) Size() int64 { return w.out.size }
@@ -128,7 +125,7 @@ func (w *Writer) addBlock(p Piece, parts ...[]byte) {
 	at := frame.Extent{Offset: w.out.offset()}
 	p.Sum = 0
 	for _, part := range parts {
-		at.Length += w.out.write(part).Length
+		at.Length += w.out.Write(part).Length
 		p.Sum = frame.ExtendChecksum(p.Sum, part)
 	}
 	w.extents = append(w.extents, at)
@@ -141,7 +138,7 @@ func (w *Writer) addBlock(p Piece, parts ...[]byte) {
 
 func (w *Writer) endCluster() {
 	if len(w.cluster) > 0 {
-		w.clusters, w.cluster = append(w.clusters, w.out.write(w.cluster)), w.cluster[:0]
+		w.clusters, w.cluster = append(w.clusters, w.out.Write(w.cluster)), w.cluster[:0]
 	}
 }
 
@@ -150,8 +147,8 @@ func (w *Writer) Finish(since, remoteSize int64) error {
 	w.endCluster()
 	b := codec.I64(codec.I64(frame.Begin(nil, w.id, frame.Directory), since), remoteSize)
 	b = frame.AppendExtents(b, w.clusters)
-	directory := w.out.write(frame.End(b, 0))
-	w.out.write(make([]byte, frame.AlignUp(w.out.offset()+TrailerSize)-TrailerSize-w.out.offset()))
-	w.out.write(frame.End(codec.I64(codec.I64(frame.Begin(nil, w.id, frame.Trailer), directory.Offset), directory.Length), 0))
-	return w.out.end()
+	directory := w.out.Write(frame.End(b, 0))
+	w.out.Write(make([]byte, frame.AlignUp(w.out.offset()+TrailerSize)-TrailerSize-w.out.offset()))
+	w.out.Write(frame.End(codec.I64(codec.I64(frame.Begin(nil, w.id, frame.Trailer), directory.Offset), directory.Length), 0))
+	return w.out.End()
 }
