@@ -45,15 +45,20 @@ One wait was the compiler's: to take the address of a slot in a page of fingerpr
 
 Runs of echoes (R46) came at the same time, and took the counting and the echoing from 2.6 µs to 1.7.
 
-## Two serial parts
+## Three serial parts
 
-The mean hid both. Each stopped a server that had cores to spare, and only the virtual machines showed them.
+The mean hid them. Each stopped a server that had cores to spare, and only the virtual machines showed them.
 
 - **One goroutine stored all that was agreed.** At 4.6 µs there, it was busy all the time at 208,000 shares a second. From 2,048 decisions on, up to four now share them by lane (bc1b3343). The server then kept up with 281,000.
 - **Every relay's connection took the count's lock,** to pass on its names. In the first run of the whole fleet, all 36 stood in its queue in each of three dumps. Once a waiter has waited for a millisecond, Go hands a
   lock on directly, within one core. Connections now only leave their names for whoever counts next, and questions have a lock of their own (ce3ba0ff).
+- **Nine listeners passed that lock around, frame by frame.** The count took 0.65 of a core. In the second run of the fleet, on machines that lost two cores to their host, echoes went unread while offers were still taken, and 300,000 votes piled up.
+  One goroutine now counts all frames that have queued, and carriers wait while it is behind with four peers or more (e7369138).
 
-The rig had not shown the second, since its peers are never late, and so cause no questions.
+The rig had shown neither lock. Its peers are never late, and so cause no questions, and it ran with three of them silent.
+
+That second run also showed a share's cost rising with the backlog, from 11 µs to over 25. For each batch after one that a relay had skipped, a server copied the epoch's outline, which took 7% of one server's time.
+The boxes ran out, and offers were then allocated under a lane's lock. Both are mended in the same commit. None of those changes was timed by itself.
 
 With two cores for 209,000 shares a second, which fills them, and a stall of 500 ms, the server fell 2.9 s behind and caught up again. It refused nothing, and a share cost 9.2 µs.
 
@@ -66,10 +71,10 @@ A collection marks 1.7 million objects, in 0.5 to 0.8 s of processor time. No ki
 |---|---|
 | Use ballots again, which are over half of the garbage | Not built. Seven parts hold pointers to them, and one stale pointer would count echoes for the wrong record. |
 | Fewer pointers for each stream | Not built. It would take a dozen changes to halve the marking. |
-| **A floor of 160 KiB for each host, touched as soon as the hosts have connected** | Chosen (0212120a). It takes 6.4 GB for the fleet, where the heap had reached 4.3. |
+| **A floor of 160 KiB for each host, touched as soon as the hosts have connected** | Chosen (0212120a). With a margin it takes 7.4 GB for the fleet, where the heap had reached 4.3. |
 | **Collections at multiples of 15, 30 or 60 s** | Chosen. With three servers out, a collection at any of seven delays every save. Now all collect at once. |
 
-On a virtual machine, a collection then took 150 to 220 ms, and came every 15 s. In the run of the whole fleet, server 0 collected at the expected seconds. Garbage would have to fall from 200 MB a second to 150 for 30 s.
+On a virtual machine, a collection then took 150 to 220 ms, and came every 15 s. Under the whole fleet, the servers that kept up collected in the same seconds. Garbage would have to fall from 200 MB a second to 150 for 30 s.
 
 A collection fills the processors, which used to lengthen the linger just when saves were slow already. That measure now looks back for a second. It also counts what else runs on the machine, since the network and the host took 3.5 of eight cores.
 
@@ -93,3 +98,8 @@ A server that uses under 1.5 cores now keeps to three (bf9b4bcc). It goes on to 
 
 Beats of 10 ms for all groups of under 256 records would save more. They were not built, since the scale model's groups are that small and stand for the fleet's. They are taken only while the machine is over 85% busy (a00eec70).
 Those two changes together saved 14% in one cluster on the busy machine.
+
+## What is left
+
+- **A start after a time far behind is slow.** Each epoch that has holes and a filed vote is read from the indexes. For 20,000 such streams that took 7 s of processor time, and 3 to 4.7 s on the clock. Reading 96 at once, and not 16, gained nothing.
+- **Rewriting does not give way to offers.** A version that rested while more goroutines waited than there are cores could not be told from noise on the busy machine, and was dropped. It can only put a tenth of the work off, and for two seconds.
