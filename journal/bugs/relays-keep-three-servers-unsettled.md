@@ -25,4 +25,6 @@ It would then tell an operator to go on, although it knows that the newest entri
 
 **The honest answer** is ready, and unsettled. Replace the relays and the liars, before any other disk.
 
-**Test.** `TestServersThatRelaysLeaveOutAreReadyAndSayWhatTheyLack` in `test`. The earlier, marked test played the same, and demanded that they be settled under load.
+**Test.** `TestServersThatRelaysLeaveOutAreReadyAndSayWhatTheyLack` in `test`.
+The marked test, `TestRelaysThatDeliverToSevenCannotKeepTheOthersUnsettled`, had come to fail for another reason: its 20 s ended within the servers' first probation.
+It passes now that it waits for longer. We infer that its liars withhold their echoes, so that the hosts leave the relays.

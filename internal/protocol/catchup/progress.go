@@ -36,6 +36,19 @@ func (p Progress) WithStored(entries uint64) Progress {
 	return p
 }
 
+// An Unreported counts the entries that have been stored, and that a Progress does not show yet.
+// The tracker hears of them when their visit ends, or earlier from new lists, and they must not count twice.
+type Unreported struct{ entries, stored, gained uint64 }
+
+// Update is told how many entries all visits have stored so far, and those that are under way. It returns the count.
+func (u *Unreported) Update(p Progress, stored, byVisitsUnderWay uint64) uint64 {
+	u.entries += stored - min(u.stored, stored)
+	u.entries -= min(p.GainedEntries-u.gained, u.entries)
+	u.entries = min(u.entries, byVisitsUnderWay)
+	u.stored, u.gained = stored, p.GainedEntries
+	return u.entries
+}
+
 // workOf weighs entries and streams. Most of a quiet host's cost is that of visiting it at all.
 func workOf(entries, streams uint64) float64 {
 	return float64(entries) + entriesInAVisit*float64(streams)

@@ -46,3 +46,10 @@ func TestStoredEntriesNeverBringTheCountToZero(t *testing.T) {
 		t.Error("it is behind in nothing before any visit has ended")
 	}
 }
+
+func TestEntriesThatANewListShowsAsStoredDoNotCountTwice(t *testing.T) {
+	var u Unreported
+	if stored, listed := u.Update(Progress{}, 100, 100), u.Update(Progress{GainedEntries: 90}, 120, 120); stored != 100 || listed != 30 {
+		t.Errorf("%d entries are unreported before the list, and %d after it", stored, listed)
+	}
+}

@@ -34,16 +34,20 @@ type visit struct {
 // visit ends, and thousands are under way, so the status would otherwise be far out of date.
 type tally struct {
 	entries atomic.Uint64
-	ofRound *atomic.Uint64 // the sum over the visits that are under way
+	ofRound *roundsTally
 }
+
+// A roundsTally sums up the tallies of all visits of a round, and of those that are under way.
+type roundsTally struct{ inAll, underWay atomic.Uint64 }
 
 func (t *tally) add(entries uint64) {
 	t.entries.Add(entries)
-	t.ofRound.Add(entries)
+	t.ofRound.underWay.Add(entries)
+	t.ofRound.inAll.Add(entries)
 }
 
 // takeBack is for a visit that has ended.
-func (t *tally) takeBack() { t.ofRound.Add(-t.entries.Load()) }
+func (t *tally) takeBack() { t.ofRound.underWay.Add(-t.entries.Load()) }
 
 type endedVisit struct {
 	event  catchup.VisitEnded
