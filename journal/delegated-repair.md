@@ -77,5 +77,7 @@ that lay between a held and a lost piece of one epoch, and were no longer touche
 
 ## Not measured
 
+This and the limit on gathering are as they were then. [The spare link](spare-link.md) has what came after.
+
 We have not run a stall of ten minutes, one real server at four million entries a second, or any real link or disk. Outlines still have no sizes, so a hole of few and large entries is not delegated,
 and the guesses and the four limiters of the ordinary fetch remain.

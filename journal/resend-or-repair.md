@@ -67,3 +67,5 @@ afterwards, with light other load on the machine: p99 116 ms while catching up a
 the whole run. The price is time: 11 s for a 15 s outage that included a doubling, which is more than half of it.
 
 Repair no longer slows down as a whole. It leaves single streams to their hosts: see [sweep.md](sweep.md).
+
+Since agreement, a server that is far behind is left to repair alone: see [spare-link.md](spare-link.md#resending-or-repair).

@@ -123,7 +123,7 @@ func (l *locator) lastEpoch() uint32 { return min(l.left.Last, l.store.lastStore
 // passChapter reports whether a chapter's key was enough. A chapter with holes can only be skipped, if none of
 // its epochs would add to the answer. While a disk is lost, every chapter has holes.
 func (l *locator) passChapter(c *catalogue.DatedChapter) bool {
-	j, isSettled := l.judge(&chain.Span{FirstSeq: c.FirstSeq, NextSeq: c.NextSeq, MinTime: c.Times.FirstSealed, MaxTime: c.Times.LastSealed})
+	j, isSettled := l.judge(boundsOf(c))
 	wouldAdd := j.isTouched || j.isReached && l.life.Start == 0 || l.life.Epochs.First == 0
 	epochs := segment.EpochsOf(c.Chapter)
 	switch {
@@ -136,6 +136,10 @@ func (l *locator) passChapter(c *catalogue.DatedChapter) bool {
 	}
 	l.left.First = epochs.Last + 1
 	return true
+}
+
+func boundsOf(c *catalogue.DatedChapter) *chain.Span {
+	return &chain.Span{FirstSeq: c.FirstSeq, NextSeq: c.NextSeq, MinTime: c.Times.FirstSealed, MaxTime: c.Times.LastSealed}
 }
 
 // isHeldWhole goes by the stretches. A key is never narrowed, so it cannot say what is still held.
