@@ -481,6 +481,23 @@ func TestAServerThatNeverAnswersIsResentOneWindow(t *testing.T) {
 	}
 }
 
+// R17. A whole window at once would stand in the way of live offers.
+func TestAServerIsResentMoreOnlyAsItAnswers(t *testing.T) {
+	t.Parallel()
+	c := &connection{inWindow: map[*track]bool{}}
+	now := time.Now()
+	for ; c.mayResendMore(now); c.unanswered[backfill] += 30_000 {
+		c.inWindow[new(track)] = true
+	}
+	if c.unanswered[backfill] > windows[backfill]/4 {
+		t.Errorf("a server that has answered nothing is sent %d bytes", c.unanswered[backfill])
+	}
+	c.latelyKept.bytes += 200_000
+	if !c.mayResendMore(now) || c.mayResendMore(now.Add(time.Second)) {
+		t.Error("what is sent does not follow what the server has lately kept")
+	}
+}
+
 // R26. One host gets only a small part of that window.
 func TestAServerThatNeverAnswersIsResentLittleOfOneHost(t *testing.T) {
 	t.Parallel()

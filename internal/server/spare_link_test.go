@@ -68,13 +68,25 @@ func (busy *busyLinks) p99() time.Duration {
 }
 
 // skewedClock answers pings by a clock that runs at some multiple of the true speed. A slow one feigns a queue, and a fast one hides one.
-func skewedClock(speed float64) *hostile.Story {
+func skewedClock(speed float64) func() *hostile.Story {
+	return func() *hostile.Story {
+		began := time.Now()
+		return &hostile.Story{Instead: func(_ int, question wire.Message) []wire.Message {
+			if question.Kind() != wire.KindAllow {
+				return nil
+			}
+			return []wire.Message{&wire.Allowed{SentAt: time.Duration(speed * float64(time.Since(began)))}}
+		}}
+	}
+}
+
+func hangingOnFetches() *hostile.Story {
 	began := time.Now()
 	return &hostile.Story{Instead: func(_ int, question wire.Message) []wire.Message {
-		if question.Kind() != wire.KindAllow {
-			return nil
+		if question.Kind() == wire.KindFetch {
+			time.Sleep(time.Minute - time.Since(began))
 		}
-		return []wire.Message{&wire.Allowed{SentAt: time.Duration(speed * float64(time.Since(began)))}}
+		return nil
 	}}
 }
 
@@ -83,13 +95,14 @@ func TestRepairFillsWhatLinksHaveToSpareAndNoMore(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		link, takers, hosts, batches int
-		liarsClocks                  float64
+		liars                        func() *hostile.Story
 	}{
 		"three return to tight links":    {link: tightLink, takers: 3, hosts: 120, batches: 100},
 		"small holes":                    {link: tightLink, takers: 1, hosts: 400, batches: 25},
 		"long holes":                     {link: wideLink, takers: 1, hosts: 70, batches: 700},
-		"three liars feign a queue":      {link: tightLink, takers: 1, hosts: 50, batches: 200, liarsClocks: 0.5},
-		"three liars would hide a queue": {link: tightLink, takers: 1, hosts: 50, batches: 200, liarsClocks: 2},
+		"three liars feign a queue":      {link: tightLink, takers: 1, hosts: 50, batches: 200, liars: skewedClock(0.5)},
+		"three liars would hide a queue": {link: tightLink, takers: 1, hosts: 50, batches: 200, liars: skewedClock(2)},
+		"three liars hang":               {link: tightLink, takers: 1, hosts: 200, batches: 100, liars: hangingOnFetches},
 	} {
 		t.Run(name, func(t *testing.T) {
 			onSimulatedTime(t, func(t *testing.T, b *bench) {
@@ -99,8 +112,8 @@ func TestRepairFillsWhatLinksHaveToSpareAndNoMore(t *testing.T) {
 				for _, e := range p.miss(holders, c.hosts, c.batches, 300) {
 					lacking += len(e.checkpoint.Append(nil)) + len(chain.AppendRun(nil, e.pieceFor(taker).shares))
 				}
-				if c.liarsClocks != 0 {
-					story := skewedClock(c.liarsClocks)
+				if c.liars != nil {
+					story := c.liars()
 					b.stories = map[int]*hostile.Story{0: story, 1: story, 2: story}
 				}
 				busy := b.behindBusyLinks(c.link)
@@ -123,4 +136,40 @@ func TestRepairFillsWhatLinksHaveToSpareAndNoMore(t *testing.T) {
 			})
 		})
 	}
+}
+
+// R31. A host resends nothing to a server that gives no word.
+func TestAServerThatIsFarBehindGivesNoWordUntilItHasRepairedAStream(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		p, h := &past{b: b}, b.Enroll("web-1", 1)
+		checkpoint := h.Begin()
+		var batches []*chain.Batch
+		for range 100 {
+			batches = append(batches, h.Batch(chain.More, make([][]byte, 1000)...))
+		}
+		p.add(h, all[:taker], checkpoint, batches...)
+		p.add(h, []int{taker}, checkpoint)
+		p.start(all[:taker]...)
+		b.tune = b.behindANarrowLink
+		b.start(taker)
+		b.eventually("it knows that it is behind", func() bool { return b.servers[taker].Status().BehindEntries > 0 })
+
+		l := b.dial(h, taker)
+		l.takes(checkpoint)
+		answer := func() wire.Kind {
+			unsent := l.conn.Send(&wire.AskHeld{})
+			frame, err := l.conn.Receive()
+			if unsent != nil || err != nil {
+				t.Fatal(unsent, err)
+			}
+			return frame.Kind
+		}
+		if answer() != wire.KindRefusal {
+			t.Error("it invites the host to resend what repair is fetching")
+		}
+		b.level(taker)
+		if answer() != wire.KindHeld {
+			t.Error("it is level, and gives no word")
+		}
+	})
 }
