@@ -23,7 +23,7 @@ type directLink struct {
 
 	// The host whose credentials are presented to each server. Each is only for the goroutine
 	// that dials that server.
-	speakers [disperse.Servers]int
+	speakers, nextSpeakers [disperse.Servers]int
 }
 
 type directHost struct {
@@ -89,15 +89,16 @@ func (d *directLink) flush() error      { return nil }
 func (d *directLink) Known() trust.Known           { return d.link.sender.config.Hosts.Known() }
 func (d *directLink) Adopt(cluster *trust.Cluster) { d.link.sender.config.Hosts.Adopt(cluster) }
 
+// Credentials presents another host with each call, so that one which is revoked or put off cannot cut off the others.
 func (d *directLink) Credentials(server int) *wire.Credentials {
 	s := d.link.sender
-	s.Do(func(o *outbound.Outbox) { d.speakers[server] = o.NextRunning(d.speakers[server]) })
+	s.Do(func(o *outbound.Outbox) { d.speakers[server] = o.NextRunning(d.nextSpeakers[server]) })
+	d.nextSpeakers[server] = d.speakers[server] + 1
 	return s.config.Hosts.Credentials(d.speakers[server])
 }
 
 func (d *directLink) Denied(server int, reason *wire.Error) {
 	d.deny(server, d.speakers[server], *reason)
-	d.speakers[server]++ // one host that is revoked must not cut off the others
 }
 
 // deny notes that a server refuses a host's identity, and tells the host once four do. A denial
