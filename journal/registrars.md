@@ -49,4 +49,4 @@ and 1,001 cut whole by then. No server kept over 98 retirements, and the cluster
 
 Whole cuts still stay for ever, at about 30 MB a year for that fleet of 40,000 by arithmetic, and a server writes them all anew for each 1,024 that it takes. That was not run at a fleet's size.
 
-Of 300 schedules with a stolen registrar in the simulator, one found [a bug](bugs/lost-vote-returns-at-a-start.md), which is fixed.
+Of 300 schedules with a stolen registrar in the simulator, one found [a bug](bugs/lost-vote-returns-at-a-start.md), which is fixed. The simulator catches both bugs that are planted for R49.
