@@ -24,7 +24,7 @@ Our disk writes 1.3 GB/s and reads 2.1, so the steady fleet took about 83% of it
 
 `BenchmarkSustained` has the fleet's rate, with a quarter of its streams in logs of 64 MiB. So a merge is due every 15.5 s. These are three alternating runs of 42 s on a quiet machine, for the first three changes together.
 
-| | 0e007c3d | After |
+| | 0e007c3d | With d6b70b98 |
 |---|---|---|
 | The first merge takes, s | 26, 16, 20 | 11, 11, 11 |
 | A commit's p99 beside rewriting, ms | 5.3, 4.7, 3.4 | 4.4, 3.9, 4.0 |
@@ -35,6 +35,16 @@ Our disk writes 1.3 GB/s and reads 2.1, so the steady fleet took about 83% of it
 So the processor time did not fall, although the later runs merged more in it. On a disk that others were filling too, commits had a p99 of 38 ms and no merge ended.
 
 The first version took any spare memory for the copy. After a quiet time most of its pages were fresh, and in a virtual machine each of those costs the commit 10 µs. Now it takes only memory that a full log has been in.
+
+## Large logs made a start slow
+
+In a run on real machines, a killed server with about 800 MB of logs took 31 s to start. Two others took 2 and 6 s. We have no profile of it, and its machine was losing much of its time to other tenants.
+But a start read each log whole into fresh memory, and wrote the last one again through the page cache, which is fresh memory too.
+
+Now a log that is all whole commits goes through a buffer of 4 MiB, and is copied past the cache as it is scanned. Anything irregular falls back on the old way.
+`BenchmarkStartAfterAKill` then takes 3.2 processor seconds for 900 MiB, on a crowded machine. It was 4.3 with three look-ups for each record. Most of the rest is cache misses in the index.
+
+The rewriter's first reads into fresh memory took 0.3 cores in the first ten seconds of the fleet's load. A server with 32,768 streams or more now touches that memory while it is quiet, and keeps it.
 
 ## Not done
 
