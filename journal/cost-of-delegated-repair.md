@@ -32,7 +32,7 @@ Direct segments could save about 0.3 µs. But a segment needs a log number betwe
 | Change | What it gains by itself |
 |---|---|
 | A read of headers cuts the front off a run. It used to parse, hash and encode it. | 0.28 µs at the peers, by the profile |
-| Makers and those who give sums use their memory again. | Their garbage falls from 2,100 bytes an entry to 400. |
+| Makers and those who give sums use their memory again. | Their garbage falls from 2,100 bytes an entry to about 450. |
 | A checkpoint that the taker holds is neither sent nor checked. The taker uses its own copy, since the hash leaves out signatures that a maker could spoil. | 2 KB and about 300 µs for each hole. A fleet's holes are hardly larger. |
 | One peer may cause twice as much work. | That bound held a refill to 2.3 million entries a second. With four times the bound, and no live writes, one run reached 4.0. |
 | A run of repaired shares is one frame of the log, and one entry of its index. | A fifth fewer bytes in the log, and an estimated 0.15 µs |
