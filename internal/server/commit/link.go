@@ -20,13 +20,17 @@ type linkMeter struct {
 	// Only the committer's goroutine uses these.
 	load   float64       // from 0 to 1
 	lastAt time.Duration // uptime
+	easyAt time.Duration // when there last was no queue
 }
 
 // observe notes the queue at one commit, and returns the load from 0 to 255.
 func (m *linkMeter) observe(now, queue time.Duration) uint8 {
 	passed := now - m.lastAt
 	m.lastAt = now
-	if queue > easyQueue {
+	if queue <= easyQueue {
+		m.easyAt = now
+	}
+	if now-m.easyAt >= queueCountsAfter {
 		excess := float64(queue-easyQueue) / float64(easyQueue)
 		m.load += excess * float64(min(passed, beat.Long)) / float64(linkLoadClimbsIn)
 	} else {
@@ -37,15 +41,16 @@ func (m *linkMeter) observe(now, queue time.Duration) uint8 {
 	return uint8(math.MaxUint8 * m.load)
 }
 
-// A linkFlow compares the rate at which offers come with their rate when they last came out of a queue,
+// A linkFlow compares the rate at which offers come with their rate when they last came out of a standing queue,
 // which is all that the link carries. It is safe for concurrent use.
 type linkFlow struct {
-	mu        sync.Mutex
-	lastAt    time.Duration // uptime
-	wasQueued bool          // the frame then
+	mu     sync.Mutex
+	lastAt time.Duration // uptime
+	rate   float64       // in bytes a second
+	width  float64       // likewise, or zero if it is unknown
 
-	// Each of these sums fades as its own time passes.
-	recentBytes, queuedBytes, queuedSeconds float64
+	easyAt      time.Duration // when a frame last came without a queue
+	queuedBytes int           // since then
 }
 
 func fading(passed time.Duration) float64 { return math.Exp(-passed.Seconds() / flowWindow.Seconds()) }
@@ -54,24 +59,28 @@ func (f *linkFlow) note(bytes int, queued, now time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	passed := max(now-f.lastAt, 0)
-	kept := fading(passed)
 	f.lastAt += passed
-	f.recentBytes = f.recentBytes*kept + float64(bytes)
-	isQueued := queued > easyQueue
-	if isQueued && f.wasQueued {
-		f.queuedBytes = f.queuedBytes*kept + float64(bytes)
-		f.queuedSeconds = f.queuedSeconds*kept + passed.Seconds()
+	f.rate = f.rate*fading(passed) + float64(bytes)/flowWindow.Seconds()
+	if queued <= easyQueue || passed >= queueCountsAfter { // a full link has no such pause
+		f.easyAt = now
+		f.queuedBytes = 0
+		if f.rate > f.width*(1+leastSpare) {
+			f.width = 0 // that queue had another cause
+		}
+		return
 	}
-	f.wasQueued = isQueued
+	f.queuedBytes += bytes
+	if stood := now - f.easyAt; stood >= queueStandsAfter {
+		f.width = float64(f.queuedBytes) / stood.Seconds()
+	}
 }
 
-// spare returns the part of the link that offers leave free. Of one that has never had a queue, that is all.
+// spare returns the part of the link that offers leave free, or all if its width is unknown.
 func (f *linkFlow) spare(now time.Duration) float64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.queuedBytes == 0 {
+	if f.width == 0 {
 		return 1
 	}
-	rate := f.recentBytes * fading(now-f.lastAt) / flowWindow.Seconds()
-	return 1 - rate*f.queuedSeconds/f.queuedBytes
+	return 1 - f.rate*fading(now-f.lastAt)/f.width
 }

@@ -48,4 +48,13 @@ func TestTheLoadStaysUpForAsLongAsTheLinkHasNoRoomForSmallerBatches(t *testing.T
 	if load := loadAfter(2*time.Second, 0, 70); load != 0 {
 		t.Errorf("on a link with room, the load is still %d", load)
 	}
+
+	// A queue with hardly any offers in it is not the link's, as when a fleet's checkpoints are opened.
+	loadAfter(300*time.Millisecond, 30*time.Millisecond, 5)
+	if load := loadAfter(2*time.Second, 0, 70); load != 0 {
+		t.Errorf("after a queue with another cause, the load is still %d", load)
+	}
+	if load := loadAfter(15*time.Millisecond, 60*time.Millisecond, 70); load != 0 {
+		t.Errorf("a hiccup makes the load %d", load)
+	}
 }

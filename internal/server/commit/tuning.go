@@ -73,6 +73,9 @@ const (
 	fullLinksLoadSinksIn = 20 * time.Second
 	ampleSpare           = 0.14
 	leastSpare           = 0.06
+	// A queue that is gone sooner than the first time was a hiccup. One that stands for the second shows the link's width.
+	queueCountsAfter = 25 * time.Millisecond
+	queueStandsAfter = 80 * time.Millisecond
 	// flowWindow is about how far back the link's rates look.
 	flowWindow = 250 * time.Millisecond
 
