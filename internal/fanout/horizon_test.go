@@ -83,3 +83,29 @@ func TestNoServerIsSentMuchMoreThanTheSeventhHasReadAndThatBacklogCountsAsAQueue
 	r.expectBehind(0, 0)
 	r.expectBehind(6, 0)
 }
+
+// One host brings two fifths as much as all others.
+func TestTheLoudestHostFallsNoFurtherBehindInAnOverloadThanTheOthers(t *testing.T) {
+	r := newHorizonRig(t)
+	loudest := r.newHost("loudest")
+	large := loudest.host.Batch(chain.More, make([]byte, 4*loudAfter))
+	const quietSize = shareOverhead + 64
+	const largeEvery = 5 * loudAfter / 2 / quietSize
+	for n := range 200 {
+		r.hosts = append(r.hosts, &rigHost{stream: r.d.open(nil), checkpoint: r.hosts[n%40].checkpoint})
+	}
+	r.play(300*time.Millisecond, true, disperse.Everyone) // all checkpoints are sent
+	for n := range 30 * largeEvery {
+		if n%largeEvery == 0 {
+			r.d.offer(loudest.stream, loudest.nextID(), Offer{Checkpoint: loudest.checkpoint, Batch: large}, r.now)
+		}
+		r.play(time.Millisecond, true, 0)
+	}
+
+	for r.d.links[0].connection.progress.sent < r.d.newest*2/3 {
+		r.play(time.Millisecond, false, disperse.Everyone)
+	}
+	if left := len(loudest.stream.tracks[0].waiting); left > 10 {
+		t.Errorf("when the others have a third of their backlog left, it has %d of 30 batches", left)
+	}
+}

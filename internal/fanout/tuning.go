@@ -19,6 +19,8 @@ const (
 
 	// On a full link, loud streams get one byte for so many of the quiet ones'.
 	quietPerLoud = 3
+	// A fleet's loudest host brings two fifths as much as a thousand others, and would fall ever further behind them in a long overload.
+	quietPerLoudInABacklog = 2
 
 	// roundSize is about the most that is written to a server before the lanes are
 	// looked at again.

@@ -13,7 +13,7 @@ Open.
 **How it shows.** A hundred quiet hosts each have a batch waiting for one server, and another host floods. Eleven of the flood's batches go ahead of quiet ones. So the flood slows other hosts, by up to a third.
 It takes a link that is overloaded without the flood, and loses nothing. This has been shown on the relay's dispatcher, and not with real processes.
 
-**Cause.** A relay calls a stream loud by what it has on its way, and cannot tell a flood from an honest host that is busy. All loud streams together are owed a quarter of a full link.
+**Cause.** A relay calls a stream loud by what it has on its way, and cannot tell a flood from an honest host that is busy. All loud streams together are owed a quarter of a full link, and a third once the relay has [a backlog beyond its horizon](../horizon.md).
 
 **What is left to try.** To serve quiet streams first without that share would pass the test. That is how it once was, and [honest busy hosts then got next to nothing and refused entries](../small-machines.md),
 which is worse. `TestALoudHostGetsAPartOfALinkThatQuietHostsFill` forbids it. A fix needs something else to tell the two apart, such as an allowance that is close to what each host needs. None has been built.

@@ -1,0 +1,24 @@
+# What a relay spends on a batch
+
+**Part.** Saving.
+
+**Subject.** A relay's processor time, and the bytes that it sends a host.
+
+`test/onerelay` gives one real relay on four cores the batches of 1,000 of the fleet's hosts, which is 10,400 a second:
+
+    GOEXPERIMENT=runtimesecret go test ./test/onerelay -bench . -for 6s -cores 0-3
+
+The four builds ran side by side, three times, on a machine where a signature check took 78 µs. Each row adds to the one before.
+
+| | µs a batch |
+|---|---|
+| Before | 125, 143, 147 |
+| Open parts in a ring and not a map, and a line that is sorted only for those who join out of turn | 117, 131, 138 |
+| Tracks and batches are loaded ahead of their turns | 110, 122, 126 |
+| Receipts without garbage, and also [the horizon](horizon.md) | 104, 120, 125 |
+
+**The floor of 40 µs is far off.** The profile is flat: system calls 19%, checking the servers' signatures 7%, coding and hashing 8%, allocation 6%, and TLS and the scheduler much of the rest.
+Each host's message costs two reads, since Go tries a socket before it waits for it. Forty relays need about a core each, and their number is set by their links, so we stopped here.
+
+**A host still gets 3,330 bytes for each batch:** seven commits of 114 bytes, each with a path of eleven hashes. By arithmetic, a signature for each relay would make that 2,200, and cost each server 8,000 signatures a second.
+Trees in which each relay's part is aligned would let the seven paths share their lower halves, for about 2,000, at a third more hashing. Both spend the servers' processors, which are what the fleet is short of. Neither was built.

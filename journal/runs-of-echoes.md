@@ -1,0 +1,59 @@
+# The bytes on a server's link
+
+**Part.** Saving.
+
+**Subject.** Every byte of a batch on a server's link, echoes in runs, and the linger that fits.
+
+## The problem
+
+With three servers out, [the scale model](scale-model.md) had a p99 of 635 to 754 ms. Its doubling left about 2% of a link of 445 MB/s. We counted each kind of frame at one server, in a doubled second at a linger of 170 ms.
+
+| | MB/s at the fleet's size | Can it shrink? |
+|---|---|---|
+| Entries, tags and padding | 330 | No: the host signs those, and they are encrypted. |
+| Path 109 B, signature 64, header 21, ticket 16 | 47 | See below. |
+| Second copies of alarms, and of what was unsaved before them | 20 to 35 | Only with the time for which batches are unsaved |
+| Echoes and words that they are stored | 20 | Yes |
+| TLS, nearly all of it for those | 8 | With fewer packets. In a real fleet it is under 1. |
+| Checkpoints | 3 | No |
+| Lists | 1, but 22 for two seconds | Yes. That burst, 13 s after the start, was the miss in the sixth doubled second. |
+
+So the floor is over 400 MB/s at any linger that allows 250 ms, and **the aim of 250 ms on links of 400 cannot be met with these formats.**
+
+## The options
+
+| | Saves, a batch | Outcome |
+|---|---|---|
+| Offers without paths | 77 B | No. Whoever has a copy of the host's memory and a relay could have worthless shares signed for under the true name. |
+| Tickets of 8 bytes, or one for a whole frame | 8 to 16 B | No. The first halves a MAC for half a percent, and with the second a thief spoils his neighbours' frame. |
+| Echoes without a locator | 36 B of 108 | Less than runs give. |
+| Tags of four bytes | 36 B | Unsound: a thief would hit one within hours. |
+| One tag for a relay's frame | about 100 B | Servers get different frames whenever one refuses or skips a share. |
+| **One tag for consecutive places in a relay's roll** | about 100 B | Built (R46). |
+
+A run is only a shorter way to say the same echoes, so the exhaustive model's rules did not change. The simulator's thief now gives rivals one place in a hostile relay's roll, and seed 31 catches a server that does not check a run's tag.
+
+Three things were needed so that nobody can make runs fail for others:
+
+- **Every share is named as it is read,** and a relay sends the bare name of any that it holds back.
+- **A second copy is echoed by name,** at its vote and when it is stored. Otherwise a relay that garbles its roll could delay an alarm until the questions. To ask for the names again was simpler, and would have cost an alarm 80 ms.
+- **A bound on those repeats.** The first form had none, and a reviewer grew a heap by 80 MB/s with one batch while a commit hung.
+
+The revision rides in the certificate's serial number. A further protocol name would have broken the pass that older servers read.
+
+## Each change by itself
+
+These are from the fake clock of `test/scale`, with three servers out, one run each.
+
+| | Before | After |
+|---|---|---|
+| Runs: the steady link | 327 MB/s | 298 |
+| Runs: the doubled link | 433 to 439 | 427 to 435, since fewer queues also shortened the linger |
+| Runs: counting, by `BenchmarkCount` | 950 ns a batch | 660 to 820, and 470 with one digest for all peers |
+| The longest linger 140 ms for 170: the first doubled seconds | 263 to 275 ms | 248 to 254 |
+| The load sinks only as fast as the link has room | 248 to 254 | 255 to 260; with a load that hardly sinks at all, 239 to 250. That is within the spread of single runs. |
+| A batch of 24 KiB lingers for 32 ms (tried at 20 and 32 KiB) | 255 to 260 | 231 to 242 |
+
+A linger of 132 ms was no better than 140. A steady linger of 50 ms gave 134 to 155 ms for 143 to 159, and took 20 MB/s more, so **the aim of 130 ms is missed:** a save takes 75 to 80 ms after its cut.
+
+*Wrong guess:* that any queue shows a link's width. On a real clock the stalls of a start made idle links seem full, and steady seconds had 180 to 200 ms. Only a standing queue counts now, and a higher rate refutes it.
