@@ -30,7 +30,6 @@ type progress struct {
 	hasBegun bool
 	// All before sent has been written, all before pinged was when the last ping was, and all before read has been read.
 	sent, pinged, read position
-	sentCameAt         time.Time // when the request at sent came
 }
 
 // firstIn returns the request whose turn it is, or nil.
@@ -45,9 +44,9 @@ func (c *connection) firstIn(lane lane) *request {
 func (d *dispatcher) noteProgress(c *connection) {
 	p := &c.progress
 	if c.lines[quiet].isEmpty() {
-		p.sent, p.sentCameAt = d.newest, d.newestAt
+		p.sent = d.newest
 	} else if r := c.firstIn(quiet); r != nil && r.position >= p.sent {
-		p.sent, p.sentCameAt = r.position, r.cameAt
+		p.sent = r.position
 	}
 	if !p.hasBegun {
 		p.hasBegun = true
@@ -55,15 +54,16 @@ func (d *dispatcher) noteProgress(c *connection) {
 	}
 }
 
-// waitInLine returns how long the offer whose turn it is has waited, unless it is one that has been sent before.
+// waitInLine returns how long the offer whose turn it is has waited. One that is offered again, as a
+// thief's may be for ever, counts only as old as those behind it.
 func (d *dispatcher) waitInLine(c *connection, now time.Time) time.Duration {
 	if r := c.firstIn(quiet); r != nil && r.position >= c.progress.sent {
 		return now.Sub(r.cameAt)
 	}
-	if c.lines[quiet].isEmpty() || c.progress.sent == d.newest {
+	if c.lines[quiet].isEmpty() {
 		return 0
 	}
-	return now.Sub(c.progress.sentCameAt)
+	return d.newest - c.progress.sent
 }
 
 // horizonOf returns the last position that may be sent on a connection.
