@@ -54,6 +54,10 @@ const (
 	leastPartOfLive = 32
 	leastQueued     = 2 << 10
 	leastTotal      = 32 << 10
+	// Under less than HeavyLoad, a part of the live rate would be a crawl, and a busy machine feigns a short queue.
+	HeavyLoad          = 1500 << 10
+	leastQueuedIfLight = 256 << 10
+	longestIfLight     = 200 * time.Millisecond
 	// Sources that fill a link meet a queue every few lags. It is forgotten after so many.
 	lagsRemembered = 25
 	// A total that has not been used for so long says nothing of the link.
@@ -78,6 +82,18 @@ const (
 	// A source that sends nothing keeps one part in so many of an equal share, so that it can begin.
 	idlePartOfShare = 5
 )
+
+// isCongested reports whether the sources have to give way. They may always keep a few bytes in the queue.
+func (f *Inflow) isCongested(look *Look) bool {
+	return look.Queue > look.Tolerated() && f.total*look.Queue.Seconds() >= look.leastQueued()
+}
+
+func (l *Look) leastQueued() float64 {
+	if l.Live < HeavyLoad && l.Queue < longestIfLight {
+		return leastQueuedIfLight
+	}
+	return leastQueued
+}
 
 // Tolerated returns the longest queue that the sources may cause.
 func (l *Look) Tolerated() time.Duration {
@@ -124,7 +140,7 @@ func (f *Inflow) adjust(look *Look, now time.Duration) {
 	}
 	f.mostUsed = max(used, f.mostUsed*math.Exp(-passed.Seconds()/(4*look.Lag.Seconds())))
 
-	if look.Queue > look.Tolerated() {
+	if f.isCongested(look) {
 		f.queuedAt = now
 	}
 	first := max(firstTotal, look.Live/firstPartOfLive)
@@ -144,7 +160,7 @@ func (f *Inflow) adjust(look *Look, now time.Duration) {
 			f.cutAt = now
 			f.lowerTo(f.total/2, look)
 		}
-	case look.Queue > look.Tolerated():
+	case f.isCongested(look):
 		f.cut(look, now)
 	case used >= usedInFull*f.total || used >= usedOfWideLink*f.total && f.seemsWide(look):
 		f.total *= math.Exp(f.growth(look) * passed.Seconds())
@@ -181,7 +197,7 @@ func (f *Inflow) cut(look *Look, now time.Duration) {
 
 // lowerTo is for a link that has a queue.
 func (f *Inflow) lowerTo(total float64, look *Look) {
-	least := max(leastTotal, look.Live/leastPartOfLive, leastQueued/look.Queue.Seconds())
+	least := max(leastTotal, look.Live/leastPartOfLive, look.leastQueued()/look.Queue.Seconds())
 	f.total = min(f.total, max(total, least))
 }
 

@@ -96,3 +96,15 @@ func TestASourceThatWantsLittleGetsItAll(t *testing.T) {
 		t.Errorf("the rates are %.0f", rates)
 	}
 }
+
+// A busy machine delays every ping, however little is sent.
+func TestAShortQueueThatNeverGoesDoesNotMakeASmallClusterCrawl(t *testing.T) {
+	var inflow Inflow
+	look := Look{Queue: 20 * time.Millisecond, Lag: 40 * time.Millisecond, Live: 500e3, Sources: make([]Source, 1)}
+	for now := time.Duration(0); now < 10*time.Second; now += 20 * time.Millisecond {
+		look.Sources[0].Used = inflow.Grant(look, now)[0]
+	}
+	if inflow.Total() < 5*look.Live {
+		t.Errorf("the source has %.0f bytes a second", inflow.Total())
+	}
+}

@@ -129,9 +129,11 @@ type watcher struct {
 	busyAt time.Duration // when a source last used much of its grant
 	liveAt time.Duration
 
+	queueShowsUntil time.Duration
+
 	live     float64                   // in bytes a second
 	used     [disperse.Servers]float64 // likewise
-	lateness [4]time.Duration          // of the last looks
+	lateness [16]time.Duration         // of the last looks
 }
 
 // look renews the grants, and returns the time until the next look. It is told how late it is itself.
@@ -143,6 +145,9 @@ func (w *watcher) look(lateness time.Duration) (rest time.Duration) {
 	w.lateness[0] = lateness
 
 	look, roundTrip := w.survey(now)
+	if look.Queue > look.Tolerated() {
+		w.queueShowsUntil = now + busyLasts
+	}
 	grants := w.inflow.Grant(look, now)
 	l.state.Store(&State{Queue: look.Queue, RoundTrip: roundTrip, Granted: w.inflow.Total(), HasBacklog: w.backlog() > 0, canMakeRoom: w.inflow.CanMakeRoom(&look, now)})
 	for i, grant := range grants {
@@ -168,9 +173,9 @@ func (w *watcher) look(lateness time.Duration) (rest time.Duration) {
 }
 
 // busyRest returns the time between two looks while the grants are used. It has
-// to be short only for the sake of live writes, or while the grants grow quickly.
+// to be short only for a heavy load, or while the grants grow quickly. Pings would add to a narrow link's queue.
 func (w *watcher) busyRest() time.Duration {
-	if w.live == 0 && w.inflow.HasMetQueue() {
+	if w.live < flow.HeavyLoad && (w.inflow.HasMetQueue() || w.lastAt < w.queueShowsUntil) {
 		return idleLookEvery
 	}
 	return busyLookEvery
@@ -199,7 +204,7 @@ func (w *watcher) takeCounts(now time.Duration) {
 
 // backlog returns how long live offers queue. Those of a light load do so only on a busy machine, which is the pacer's matter.
 func (w *watcher) backlog() time.Duration {
-	if w.live < heavyLoad {
+	if w.live < flow.HeavyLoad {
 		return 0
 	}
 	return time.Duration(w.link.backlog.Load())

@@ -20,7 +20,6 @@ const (
 	// These are about how far back the rates of a source and of live writes look.
 	usedMemory = 60 * time.Millisecond
 	liveMemory = 500 * time.Millisecond
-	heavyLoad  = 1 << 20 // bytes a second
 	// After liveLull without a live write, there is none to give way to.
 	liveLull = 300 * time.Millisecond
 
