@@ -121,8 +121,8 @@ func (o *setupOptions) setEndedLifeAside() error {
 	if err != nil {
 		return err
 	}
-	command.Say(o.cmd, "This host's last life has ended, and %s says why. Its keys are now in %s. Its spool is in %s, where 'shardwitness salvage' can read what was never saved.",
-		setup.EndFile, oldKeys, oldSpool)
+	command.Say(o.cmd, "This host's last life has ended: %s.\nIts keys are now in %s, and its spool in %s. Should that hold anything unsaved, 'shardwitness salvage' can read it.",
+		command.Printable(end.Reason), oldKeys, oldSpool)
 	return nil
 }
 
@@ -148,6 +148,9 @@ func (o *setupOptions) install(id *identity.Identity, cluster *trust.Cluster, fi
 		if len(given) == 1 && given[0].Host == id.Name && id.Enrollment == nil {
 			command.Say(o.cmd, "The enrollment is for other keys of %s than those that it has now.", id.Name)
 			return nil
+		}
+		if len(given) == 1 && given[0].Host != id.Name {
+			return fmt.Errorf("that is the enrollment of %s, and not of %s", given[0].Host, id.Name)
 		}
 		return err
 	}

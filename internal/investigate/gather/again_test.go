@@ -185,6 +185,24 @@ func TestABatchThatServersAgreeOnLateMakesNoHostIncomplete(t *testing.T) {
 	}
 }
 
+// Writes have just resumed. Three servers answer, but cannot yet deny the batch that is on its way.
+func TestABatchOnItsWayMakesNoHostIncompleteWhileServersAreNotReady(t *testing.T) {
+	for _, state := range []chain.State{chain.Starting, chain.CatchingUp} {
+		stored := sync.OnceValue(func() time.Time { return time.Now().Add(700 * time.Millisecond) })
+		isNotStored := func() bool { return time.Now().Before(stored()) }
+		notReady := on(wire.KindAskStatement, func(c *call) error {
+			m := c.statement().(*wire.Statement)
+			m.State = state
+			m.Sign(c.World.Cluster.ID(), c.World.Servers[c.server].Link())
+			return c.send(m)
+		}, empty)
+		got := newBacklog(3, chain.More).judgedBy(t, group{1, honest}, group{6, lackingBatch(isNotStored)}, group{3, notReady})
+		if got != "open with 3 entries; open-end 4" {
+			t.Errorf("with three that are %s: %s", state, got)
+		}
+	}
+}
+
 // The kill has met every running host, and they are all rebuilt at once.
 func TestEveryHostOfARunIsGivenTheTimeToBeAgreed(t *testing.T) {
 	stored := sync.OnceValue(func() time.Time { return time.Now().Add(700 * time.Millisecond) })
