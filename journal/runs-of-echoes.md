@@ -37,7 +37,7 @@ Three things were needed so that nobody can make runs fail for others:
 
 - **Every share is named as it is read,** and a relay sends the bare name of any that it holds back.
 - **A second copy is echoed by name,** at its vote and when it is stored. Otherwise a relay that garbles its roll could delay an alarm until the questions. To ask for the names again was simpler, and would have cost an alarm 80 ms.
-- **A bound on those repeats.** The first form had none, and a reviewer grew a heap by 80 MB/s with one batch while a commit hung.
+- **A bound on those repeats.** The first form had none, and a review grew a heap by 80 MB/s with one batch while a commit hung.
 
 The revision rides in the certificate's serial number. A further protocol name would have broken the pass that older servers read.
 
