@@ -22,8 +22,8 @@ type Tab struct {
 	spent bucket
 }
 
-// NewTab returns a tab on the account, with nothing on it.
-func (a *Account) NewTab() *Tab { return &Tab{account: a} }
+// OpenTab makes a zero Tab one on the account, with nothing on it.
+func (a *Account) OpenTab(t *Tab) { t.account = a }
 
 // Add notes work that the key has been charged for, or has got back if it is negative.
 // It returns how far the stream is then beyond its own time.

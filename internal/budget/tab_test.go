@@ -10,7 +10,8 @@ import (
 
 // runUp spends on one tab as fast as it may, as a server would.
 func runUp(ctx context.Context, account *Account, spent *atomic.Int64) {
-	tab := account.NewTab()
+	tab := new(Tab)
+	account.OpenTab(tab)
 	for ctx.Err() == nil && account.Spend(ctx, Millisecond) == nil {
 		tab.Add(account.budget.uptime(), Millisecond)
 		if tab.Settle(ctx) == nil {

@@ -91,6 +91,9 @@ const (
 	// headersReadAhead is how many more headers a peer's question has read, since it will ask about those next.
 	headersReadAhead = 255
 
+	// Room for so many bytes of hosts' names is allocated at a time.
+	namesAtOnce = 16 << 10
+
 	// leastWorthFreeing is the memory below which a stream has nothing worth letting go of.
 	leastWorthFreeing = 4 << 10
 )
