@@ -22,11 +22,11 @@ const (
 	roomyHeap    = 2 << 30
 	roomyPercent = 200
 
-	// The heap may also grow to heapOfHost for each host that writes, up to largestFloor and half of its limit.
-	heapOfHost   = 160 << 10
-	largestFloor = 7 << 30
+	// The heap may also grow to heapOfHost for each host that writes, up to largestFloor and two thirds of its limit.
+	heapOfHost   = 256 << 10
+	largestFloor = 10 << 30
 	// With a floor below this, collections are too short to matter, and there is none.
-	smallestFloor = 1 << 30
+	smallestFloor = 8000 * heapOfHost
 	// A heap outgrows its floor when the server is behind, and can least afford fresh pages.
 	percentAboveFloor = 100
 
@@ -51,14 +51,14 @@ func LimitServerHeap(ctx context.Context, heap int64) *ServerHeap {
 	// The race detector would touch several times as much, and take a minute over it.
 	const margin = 1 << 30
 	if heap > margin && !hasRaceDetector {
-		go adviseHugeHeap(int(min(largestFloor+margin, heap-margin))).prepare(ctx, h.floor.Load)
+		go adviseHugeHeap(int(min(largestFloor+largestFloor/8, heap-margin))).prepare(ctx, h.floor.Load)
 	}
 	fromEnvironment := debug.SetMemoryLimit(-1) // only reads it
 	heap = min(heap, fromEnvironment)
 	debug.SetMemoryLimit(heap)
 	if os.Getenv("GOGC") == "" && heap > roomyHeap {
 		debug.SetGCPercent(roomyPercent)
-		h.mostFloor = min(largestFloor, heap/2)
+		h.mostFloor = min(largestFloor, heap/3*2)
 	}
 	return h
 }
