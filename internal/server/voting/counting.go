@@ -3,7 +3,10 @@ package voting
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -46,49 +49,57 @@ func (v *Voter) Learn(first agree.Place, names []chain.Hash, areOffered bool) {
 	}
 }
 
-// uncountedFrames are those that have been read from the peers. Each peer has its own few to fill, and waits for those.
+// uncountedFrames are those that have been read from the peers. Each peer has room of its own, and waits for that.
 type uncountedFrames struct {
 	queue chan *heardFrame
-	spare [disperse.Servers]chan *heardFrame
+	room  [disperse.Servers]*semaphore.Weighted // in bytes
+	// weight is what each peer's frames count for in the ledger's backlog. So carriers wait while the count
+	// is behind, and more offers do not make it slower still. Three peers can never weigh enough for that.
+	weight [disperse.Servers]atomic.Int64
 }
 
+const mostWeightOfPeer = ledger.MaxBacklog / (disperse.Liars + 1)
+
 type heardFrame struct {
-	peer int
+	peer         int
+	room, weight int64
 	agree.Frame
 }
 
-func newUncountedFrames() uncountedFrames {
-	u := uncountedFrames{queue: make(chan *heardFrame, disperse.Servers*framesOfPeer)}
-	for peer := range u.spare {
-		u.spare[peer] = make(chan *heardFrame, framesOfPeer)
-		for range framesOfPeer {
-			u.spare[peer] <- &heardFrame{peer: peer}
-		}
+var spareFrames = sync.Pool{New: func() any { return new(heardFrame) }}
+
+func newUncountedFrames() *uncountedFrames {
+	u := &uncountedFrames{queue: make(chan *heardFrame, disperse.Servers*framesOfPeer)}
+	for peer := range u.room {
+		u.room[peer] = semaphore.NewWeighted(framesOfPeer * leastRoomOfFrame)
 	}
 	return u
 }
 
-// weight is what a frame counts for in the ledger's backlog. So carriers wait while the count is behind, and more
-// offers do not make it slower still. All frames of three peers weigh too little for that.
-func (f *heardFrame) weight() int {
-	return min((f.Len()+len(f.Stored))/echoesForOffer, ledger.MaxBacklog/(disperse.Liars+1)/framesOfPeer)
+// copyFrame returns a copy that outlasts the connection's buffer.
+func copyFrame(peer int, m *agree.Frame) *heardFrame {
+	f := spareFrames.Get().(*heardFrame)
+	old := f.Frame
+	*f = heardFrame{peer: peer, Frame: *m}
+	f.Echoes = append(old.Echoes[:0], m.Echoes...)
+	f.Runs = append(old.Runs[:0], m.Runs...)
+	f.Stored = append(old.Stored[:0], m.Stored...)
+	f.room = int64(max(leastRoomOfFrame, cap(f.Echoes)+runMemory*cap(f.Runs)+4*cap(f.Stored)))
+	return f
 }
 
-// queueForCount copies a frame. It fails only if ctx ends.
+// queueForCount is for the one goroutine that listens to a peer. It fails only if ctx ends.
 func (v *Voter) queueForCount(ctx context.Context, peer int, m *agree.Frame) error {
-	var f *heardFrame
-	select {
-	case f = <-v.uncounted.spare[peer]:
-	case <-ctx.Done():
-		return ctx.Err()
+	u := v.uncounted
+	f := copyFrame(peer, m)
+	if err := u.room[peer].Acquire(ctx, f.room); err != nil {
+		return err
 	}
-	room := f.Frame
-	f.Frame = *m
-	f.Echoes = append(room.Echoes[:0], m.Echoes...)
-	f.Runs = append(room.Runs[:0], m.Runs...)
-	f.Stored = append(room.Stored[:0], m.Stored...)
-	v.ledger.AddToBacklog(f.weight())
-	v.uncounted.queue <- f
+	weight := max(leastWeightOfFrame, (f.Len()+len(f.Stored))/echoesForOffer)
+	f.weight = min(int64(weight), mostWeightOfPeer-u.weight[peer].Load())
+	u.weight[peer].Add(f.weight)
+	v.ledger.AddToBacklog(int(f.weight))
+	u.queue <- f
 	return nil
 }
 
@@ -112,8 +123,12 @@ func (v *Voter) countFrames(ctx context.Context) {
 
 func (v *Voter) countFrame(f *heardFrame, now time.Duration) {
 	v.count.Hear(f.peer, &f.Frame, now)
-	v.ledger.AddToBacklog(-f.weight())
-	v.uncounted.spare[f.peer] <- f
+	v.ledger.AddToBacklog(-int(f.weight))
+	v.uncounted.weight[f.peer].Add(-f.weight)
+	v.uncounted.room[f.peer].Release(f.room)
+	if f.room <= keptHeardFrame {
+		spareFrames.Put(f)
+	}
 }
 
 // lockCount takes the count's lock, gives it all names that have been read, and returns its time.

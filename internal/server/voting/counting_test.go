@@ -53,11 +53,17 @@ func TestUncountedEchoesOfFourPeersHoldUpTheCarriersAndThoseOfThreeDoNot(t *test
 			if !soon(v.ledger.AwaitRoom) {
 				t.Fatalf("%d peers hold up the carriers", peer-1)
 			}
-			for frame := range framesOfPeer + 1 {
-				wasQueued := soon(func(ctx context.Context) error { return v.queueForCount(ctx, peer, full) })
-				if wasQueued != (frame < framesOfPeer) {
-					t.Fatalf("frame %d of peer %d: queued is %t", frame, peer, wasQueued)
-				}
+			// Half of the peers send the largest frames, and half the smallest.
+			frame, most := full, framesOfPeer/8
+			if peer%2 == 0 {
+				frame, most = new(agree.Frame), framesOfPeer
+			}
+			queued := 0
+			for queued <= most && soon(func(ctx context.Context) error { return v.queueForCount(ctx, peer, frame) }) {
+				queued++
+			}
+			if queued > most || queued < most/2 {
+				t.Fatalf("peer %d has queued %d frames, and has room for about %d", peer, queued, most)
 			}
 		}
 		if soon(v.ledger.AwaitRoom) {

@@ -54,9 +54,14 @@ const (
 	echoMemory      = 64
 	// With so many names waiting for the count, a relay waits too.
 	maxUnlearnt = 64 << 10
-	// framesOfPeer may wait for the count, which is 40 ms of them at the peak. So many echoes weigh as much as one offer.
-	framesOfPeer   = 16
-	echoesForOffer = 4
+	// So many small frames of a peer may wait for the count, which is over half a second of them. Larger ones take more room.
+	framesOfPeer     = 256
+	leastRoomOfFrame = 8 << 10
+	keptHeardFrame   = 2 * leastRoomOfFrame
+	runMemory        = 24
+	// So many of their echoes weigh as much as one offer. However small the frames are, carriers wait once the count is about 0.1 s behind.
+	echoesForOffer     = 4
+	leastWeightOfFrame = 128
 )
 
 // Questions.

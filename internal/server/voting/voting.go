@@ -79,7 +79,7 @@ type Voter struct {
 
 	// These are on their way to the count.
 	unlearnt  unlearntNames
-	uncounted uncountedFrames
+	uncounted *uncountedFrames
 	answered  atomic.Int64 // votes that questions have decided
 
 	// Questions have a lock of their own, since they are many just when the count has most to do.
