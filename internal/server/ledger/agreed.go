@@ -283,6 +283,7 @@ func (s *StreamState) carryOut(d decision, room int64, now *storing) error {
 	}
 
 	w.isAgreed = true
+	w.epoch.warmSpans()
 	if len(s.ballots) > 1 {
 		s.warmBallots()
 	}
