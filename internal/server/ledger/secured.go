@@ -202,7 +202,7 @@ func (s *syncingBallots) add(b *Ballot, group uint64) {
 	lane := &s.ofLane[b.lane]
 	lane.mu.Lock()
 	defer lane.mu.Unlock()
-	if b.isRepeat && len(lane.ballots) >= maxSyncingWithRepeats {
+	if b.isRepeat && !b.isVote() && len(lane.ballots) >= maxSyncingWithRepeats {
 		return // nothing else bounds them while a commit hangs, and the peers can ask instead
 	}
 	if len(lane.ballots) == 0 {

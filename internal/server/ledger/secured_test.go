@@ -7,9 +7,9 @@ func TestRepeatsThatWaitForACommitAreBoundedAndPushOutNoFirstCopy(t *testing.T) 
 	t.Parallel()
 	syncing := syncingBallots{wake: make(chan struct{}, 1)}
 	for range 10 * maxSyncingWithRepeats {
-		syncing.add(&Ballot{isRepeat: true}, 1)
+		syncing.add(&Ballot{origin: unvoted, isRepeat: true}, 1)
 	}
-	firstCopy := new(Ballot)
+	firstCopy := &Ballot{isRepeat: true} // a second copy came while it waited
 	syncing.add(firstCopy, 1)
 	stored := syncing.ofLane[0].takeDurable(nil, 1)
 	if len(stored) != maxSyncingWithRepeats+1 || stored[len(stored)-1] != firstCopy {
