@@ -38,9 +38,12 @@ PROMISES = {
     38: "an old disk misleads nobody", 39: "'ready' and the margins are true", 40: "seven honest servers keep saving",
     41: "writes resume after a fault", 42: "servers get ready again", 43: "commands end in time", 44: "nothing crashes",
     46: "a cut takes nothing young or held", 47: "expiry is not damage", 48: "expiry works with three out", 49: "a full disk loses nothing; a purge shows",
-    80: "search is exact, or names what it missed", 83: "what a frozen host saves is safe", 84: "a cut between two sites stops no writes",
+    68: "an upgrade under load loses nothing", 80: "search is exact, or names what it missed", 81: "watch shows each host's true state",
+    83: "what a frozen host saves is safe", 84: "a cut between two sites stops no writes",
     85: "an exhibit verifies to its lines, unless changed", 86: "an exhibit lists true neighbors only", 87: "three liars prevent no exhibit",
     89: "one of many disks can be replaced", 90: "disks that are away mislead nobody", 91: "drains, swaps and missing flags lose nothing",
+    115: "a registrar works with three out", 116: "a stolen registrar replaces no life", 117: "no notice stops a host",
+    121: "'absent' and 'retired' are true", 122: "a retirement hides nothing", 123: "a stolen registrar and liars hide nothing",
 }
 
 
@@ -48,10 +51,10 @@ def out_of_time(*_):
     raise TimeoutError("the run is out of time")
 
 
-def play(name, seed, seconds):
+def play(name, seed, seconds, old=None):
     """Returns the run's folder, its events, and whatever went wrong with the harness itself."""
     folder = tempfile.mkdtemp(prefix=f"promise-check-{name}-{seed}-")
-    world = World(os.getcwd(), folder, f"{name} {seed}")
+    world = World(os.getcwd(), folder, f"{name} {seed}", old)
     signal.signal(signal.SIGALRM, out_of_time)
     signal.alarm(seconds + OVERTIME)
     try:
@@ -86,7 +89,7 @@ def totals_of(events):
             totals["fault: rebuild killed"] += e["resumed"]
         elif e["kind"] == "send" and e["answer"] == "saved":
             totals["entries confirmed"] += e["count"]
-        elif e["kind"] in ("verify", "audit", "hosts", "status", "theft", "revoke", "expiry", "purge"):
+        elif e["kind"] in ("verify", "audit", "hosts", "status", "theft", "revoke", "expiry", "purge", "watch", "registrar", "impostor"):
             totals[e["kind"]] += 1
     return totals
 
@@ -108,6 +111,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--runs", type=int, default=1, help="of each scenario, with the seeds that follow --seed")
     parser.add_argument("--seconds", type=int, default=40, help="of faults in each run (default 40)")
+    parser.add_argument("--old", metavar="DIR", type=os.path.abspath, help="the programs of an earlier release, for the scenario 'upgrade'")
     parser.add_argument("--keep", action="store_true", help="keep the record and the logs of a run that broke nothing too")
     parser.add_argument("--judge", metavar="RECORD", help="only judge a record that was kept")
     parser.add_argument("--json", metavar="FILE", help="append one line of JSON for each run")
@@ -136,7 +140,7 @@ def main():
     for seed in range(args.seed, args.seed + args.runs):
         for name in names:
             try:
-                folder, events, errors = play(name, seed, args.seconds)
+                folder, events, errors = play(name, seed, args.seconds, args.old)
             except MachineLacks as lack:
                 print(f"{name} --seed {seed}: LEFT OUT, since {lack}", flush=True)
                 left_out[name] = lack
