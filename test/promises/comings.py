@@ -31,7 +31,7 @@ class Comings:
             if not j.saved_through(life, e["t0"]):
                 continue
             inside = [n for n, entry in j.streams[life].items() if since < entry[5] < end]
-            dates = [c["t0"] for c in self.notices(life, e)]
+            dates = [math.floor(c["t0"]) for c in self.notices(life, e)]  # a date is in whole seconds
             runs = [run for run in j.runs_of(life) if j.has_saved(run, before=e["t0"]) or run["t0"] < e["t1"] and run.get("code") in (0, 75)]
             is_after = not j.saved_through(life, end) and not inside
             is_before = any(t < since for t in dates) and not inside
