@@ -116,3 +116,47 @@ After that, five of the attacks with 15,000 connections peaked at 345 to 404 MiB
 What still hurts is what the allowances permit. With a hundred hosts writing the smallest batches at the default rate, on 15,000
 connections to a server of four cores and 512 MiB, a new host took 18 s to save. With 1,500 connections it took 0.3 s.
 [siege.md](siege.md) takes that up, on machines that the attacker does not share.
+
+## Who gives way, in full
+
+The specification has the short form of this.
+
+| what runs short | what a server does |
+|---|---|
+| connections, memory | The greediest caller loses the connection that has gone longest without progress. A key that would be no less greedy itself is turned away, and told why. A host's key counts as one host for each life that it carries. Among equals, the oldest connection goes. Strangers who are still silent are counted apart from those whose handshake has begun, and the larger crowd makes room. |
+| processor time | A caller has a little of its own. For more it waits in a line, with one turn for each caller. The hosts' line and the strangers' line get a small part of the machine, however many stand in them. |
+| reads of the store | A read keeps an index and a buffer while it is answered, so a caller has only a few under way, and its other questions wait. Two more are kept for hosts of which it is reading nothing else, so that a thief's slow reads do not take them all. Investigators share some more, by the server's memory, and all their reads together have a bound. At that bound the grant with fewest goes first, and one with hardly any has the greediest lose a connection. |
+| room in a commit | A life that brings little never waits. All that bring much share a few megabytes, in turn. |
+| memory for offers that are not agreed | A life may take only a part of what is still free, so thieves cannot use it up. A backlog waits in its socket or its queue for as long as its life's earlier offers are being agreed. |
+| time for votes | While the server is behind with syncing votes or storing what is agreed, all carriers wait. Offers that wait for peers do not count, so a thief's hold up nobody. |
+| room for early echoes | Each peer has a fixed room, and loses its own oldest. Echoes with one locator do not displace each other. |
+| questions about late echoes | They have a budget, or one stall would overload the cluster for much longer. First questions go first. Those that decide an offer are free. |
+| disk | R27. |
+
+Nobody can run up another's bill. A life pays only for the first copy of its own records, once, with its vote. Whatever is repeated, refused or
+invalid is charged to the key of the connection that brought it, whichever host it names, and a question to whoever asks.
+A server's work goes by the batch, and an allowance by the byte. So a life pays for only a few hundred live batches a
+second, and the key pays for storing any more. They are not refused, but wait in the hosts' line.
+
+**Behind a relay.** A relay cannot check a ticket, so one stolen host can make it carry any amount of junk. Nothing that one stream does may
+hold up or end a connection that it shares, be that a relay's or that of an emitter with many hosts. So a server keeps a **tab** and a **queue** for each stream of a connection.
+The tab has a host's own processor time, and ever less of it once the relay has used half of its own. Whatever has to wait does so in its stream's queue: for the disk, for a commit, for room in one, or until the hosts' line has paid
+what is beyond the tab. When that queue is full, the stream's requests are refused unread. Large queues share some room, in which the one that has lately held most gives way, as at a relay. All streams of a key share its one turn in the line.
+A connection does wait while eight streams are having their first checkpoints on it opened, so that a whole fleet's backlog stays in the sockets after a restart. A stream can take one of those places, once.
+
+A relay may ask nothing but to store, and what is held. It forwards only the enrollment that opened a host's connection, so no host can run up another's tab. Its
+own terms are fixed, and do not grow with the lives that it names. A host's key gets a thousandth of those terms for each life that it carries, so a relay
+gains little by passing its hosts' shares on under a stolen key. A server hangs up on a relay that its cluster file no longer lists.
+
+A connection has one flat price in memory, which covers all that it can keep while it is idle. Only large buffers cost more, and
+bare connections cannot take the room for those. The store's files, the peers, the relays and the investigators have reserves that no crowd of hosts can use up.
+Relays may also use what the hosts leave free, and give it back as hosts arrive, so they cannot keep out a host that comes directly. While strangers are
+queueing, a caller that shows a **pass** in its first message waits behind none of them, even at its own address. A pass
+admits nobody: it only says in which line to wait.
+
+A batch is refused if a neighbour is held and it chains to none. One that would begin a 65th span of its epoch is put off,
+until the holes before it are filled. So what a batch costs has a bound, and an honest host, whose batches always chain,
+is never refused for good.
+
+The rule holds in all directions. An emitter, a peer or a rebuild takes only a few large frames from one server at a time,
+and parses no cluster file that the authority has not signed.

@@ -115,3 +115,22 @@ The tests found each of these.
 - A relay that woke from a pause was rested as a slow spare for two seconds. When the other relay was cut off meanwhile, a batch waited 1.9 s. A quick save by the main route now ends the rest.
 - The simulator took a receipt that reached a host for one that its server had just given. Through a relay the server may have been wiped since. It now judges receipts as they
   reach the relay, and a save by the receipts that the host has checked.
+
+## The times by which a host leaves its relays
+
+These are tuning. R32 and R45 say what they are for.
+
+A host that is two seconds behind keeps its backlog to itself. It has eight offers open on a route, and more only as that route saves them, so what it sends again is bounded by what
+is being saved. A connection to a server is given up only if it is silent and its bytes do not move.
+
+A host **makes progress** when it has saved all that was waiting at its last progress, or its backlog has shrunk since then, or it has saved as much as its allowance. Without that, four rules apply:
+
+1. It has **stalled** after five seconds. What it does save puts that off, second for second, and so does the time that a relay's last save took, if that was over a second. Together they do so by at most the **spread**: 1.5 s for each relay of the cluster, and at most a minute. An oldest batch that is large
+   gets a second more for each 64 KiB.
+2. A host that has stalled makes its spare the main relay, if that saves in good time, and otherwise tries further relays. A second later its turn to call the servers begins. That comes at a random
+   time within the spread, since the cause may be an outage of the servers, and a whole fleet would then call them at once. If no relay saves anything, and no further one even welcomes the host, it comes within six seconds.
+   A host that is about to give up does not wait for its turn.
+3. It offers the servers one item. If they save that, and the relays do not save the oldest within half a second or make progress within five, it goes direct. Its linger is then half a second.
+   A server that is down is called again every few seconds, and one that turns calls away ever more seldom, down to once in the spread.
+4. Once it has saved the backlog with which it went direct, it offers items by a relay too. It returns as soon as a relay saves one within a second, or about as soon as the servers do. If it stalls
+   before that backlog is saved, it returns only to a relay that saves within a second, or clearly sooner than the servers. The direct route is never kept for being quicker. A relay that is late is tried again, and is given up for the next only after 64 saves or a minute, since each new route costs the servers' links a checkpoint.
