@@ -54,6 +54,7 @@ The mean hid them. Each stopped a server that had cores to spare, and only the v
   lock on directly, within one core. Connections now only leave their names for whoever counts next, and questions have a lock of their own (ce3ba0ff).
 - **Nine listeners passed that lock around, frame by frame.** The count took 0.65 of a core. In the second run of the fleet, on machines that lost two cores to their host, echoes went unread while offers were still taken, and 300,000 votes piled up.
   One goroutine now counts all frames that have queued, and carriers wait while it is behind with four peers or more (e7369138).
+  At first a peer could queue sixteen frames, and ordinary ones weighed too little to hold any carrier up. A weak server then seemed to count late while it read on. The bound is now in bytes, and each frame has a least weight.
 
 The rig had shown neither lock. Its peers are never late, and so cause no questions, and it ran with three of them silent.
 
@@ -74,7 +75,10 @@ A collection marks 1.7 million objects, in 0.5 to 0.8 s of processor time. No ki
 | **A floor of 160 KiB for each host, touched as soon as the hosts have connected** | Chosen (0212120a). With a margin it takes 7.4 GB for the fleet, where the heap had reached 4.3. |
 | **Collections at multiples of 15, 30 or 60 s** | Chosen. With three servers out, a collection at any of seven delays every save. Now all collect at once. |
 
-On a virtual machine, a collection then took 150 to 220 ms, and came every 15 s. Under the whole fleet, the servers that kept up collected in the same seconds. Garbage would have to fall from 200 MB a second to 150 for 30 s.
+On a virtual machine, a collection then took 150 to 220 ms, and came every 15 s. Under the whole fleet, the servers that kept up collected in the same seconds. The garbage was 200 MB a second.
+
+*Wrong guess:* that this was rare enough. With 24,000 hosts, one common collection took the fleet's median from 170 ms to 330 for a second. On a machine that lost over a core to its host, a collection halved what the server stored
+for up to two seconds, and they came every five to ten. The floor is now 256 KiB for each host, and 11 GB for the fleet with the margin (49ec284e). It takes such a machine half a minute to touch that.
 
 A collection fills the processors, which used to lengthen the linger just when saves were slow already. That measure now looks back for a second. It also counts what else runs on the machine, since the network and the host took 3.5 of eight cores.
 
@@ -101,5 +105,8 @@ Those two changes together saved 14% in one cluster on the busy machine.
 
 ## What is left
 
+- **Under the whole fleet, a share costs a virtual machine 18 µs.** That is 4.2 cores at 232,000 a second, beside 1.5 for the network, and leaves no room for what the host takes. The profile is flat. In cores: the ledger 1.0,
+  counting and echoing 0.7, hashing 0.65, the store 0.45, reading 0.4 and checkpoints 0.4. The first two go by the batch. Only agreeing on a relay's whole message, with one ballot and one tally, could take most of that away.
+- **A server that relays have skipped stays dearer,** by about 60%, until its holes are repaired.
 - **A start after a time far behind is slow.** Each epoch that has holes and a filed vote is read from the indexes. For 20,000 such streams that took 7 s of processor time, and 3 to 4.7 s on the clock. Reading 96 at once, and not 16, gained nothing.
 - **Rewriting does not give way to offers.** A version that rested while more goroutines waited than there are cores could not be told from noise on the busy machine, and was dropped. It can only put a tenth of the work off, and for two seconds.
