@@ -127,8 +127,8 @@ var aboutThePast = []Bug{
 
 var inTheStore = []Bug{
 	{"log-not-synced", "a commit is written and never synced", []Edit{{
-		`return err } return w.out.Sync() } // logSize`,
-		"return err }\nreturn nil }\n// logSize"}}},
+		`began := time.Now() err = w.out.Sync()`,
+		`began := time.Now()`}}},
 	{"log-name-not-synced", "a new log's name is not synced", []Edit{{
 		`err = s.fs.SyncDir(filepath.Join(s.dir, logDir))`,
 		`_ = filepath.Join(s.dir, logDir)`}}},
@@ -186,8 +186,8 @@ var inCatchingUp = []Bug{
 		`func (h *holder) Losses() uint64 { return h.server.store.Losses() }`,
 		`func (h *holder) Losses() uint64 { return 0 }`}}},
 	{"repair-drops-a-batch", "repair leaves out every seventh batch", []Edit{{
-		`if held { continue } if e.candidates(share.Index) >= chain.MaxCandidates {`,
-		`if held || share.Index%7 == 0 { continue }; if e.candidates(share.Index) >= chain.MaxCandidates {`}}},
+		`run := e.leadingRun(shares) shares = shares[len(run):]`,
+		`run := shares[:1]; shares = shares[1:]; if run[0].Index%7 == 0 { continue }`}}},
 }
 
 var inTheRebuild = []Bug{
