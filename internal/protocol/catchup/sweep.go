@@ -68,6 +68,8 @@ type attempt struct {
 
 	// hasTried says that a pass has reached its end, has got stuck, or was held back.
 	hasTried bool
+	// hasFailures is as of the end of the last visit, since the pass may not be read while one is running.
+	hasFailures bool
 	// failedPasses counts those in a row that have ended with epochs that failed.
 	failedPasses int
 	// failed is the epochs that have failed in the last pass or in the present one.
@@ -316,6 +318,7 @@ func (t *Tracker) endVisit(v *Visit, outcome Outcome, now time.Duration) {
 	t.settle(l.stream, pass.doubts, t.listersOf(pass))
 	t.settle(l.stream, l.doubts(), t.listers())
 	l.dueAt = now + l.attempt.note(outcome, now)
+	l.attempt.hasFailures = l.attempt.failures() > 0
 	t.refresh(l)
 	t.excuseIfTried(l.stream, now)
 

@@ -147,7 +147,7 @@ func (t *Tracker) leftToRepair() map[chain.Stream]bool {
 	}
 	streams := make(map[chain.Stream]bool, t.progress.BehindStreams)
 	for stream, l := range t.lags {
-		if l.isBehind() && l.attempt.failures() == 0 {
+		if l.isBehind() && !l.attempt.hasFailures {
 			streams[stream] = true
 		}
 	}
