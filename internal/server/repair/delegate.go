@@ -108,6 +108,7 @@ func (f *epochFetch) askForSum(ctx context.Context, hole chain.Range, holders di
 	defer asker.close()
 	asker.ask(v.repairer.fetcher.Choose(holders, 0), keepSum)
 
+	outlined, _ := f.holders(hole)
 	givers := map[chain.PieceSum]disperse.Set{}
 	var heard disperse.Set
 	for {
@@ -115,7 +116,8 @@ func (f *epochFetch) askForSum(ctx context.Context, hole chain.Range, holders di
 		if what == exhausted {
 			return chain.PieceSum{}
 		}
-		if what == answered {
+		// One that was only taken for a holder says nothing of the others by having no piece.
+		if what == answered && (answers[peer] != nil || outlined.Has(peer)) {
 			var sum chain.PieceSum
 			if answers[peer] != nil {
 				sum = answers[peer].PieceSum
@@ -155,7 +157,9 @@ func (f *epochFetch) fetchPiece(ctx context.Context, hole chain.Range, holders d
 	}
 	answer := madeAnswers.Get().(*madeAnswer)
 	defer madeAnswers.Put(answer)
-	for range makersTried {
+	// Those that were only taken for holders must not use up the tries that are meant for getting past liars.
+	outlined, _ := f.holders(hole)
+	for range makersTried + (holders &^ outlined).Len() {
 		maker, err := r.makers.ask(ctx, &r.workload, holders, part, sum.Size, answer.keeperFor(sum))
 		if errors.Is(err, errNoMaker) || ctx.Err() != nil {
 			return ctx.Err()
