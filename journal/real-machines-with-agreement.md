@@ -96,3 +96,16 @@ We started 13 servers, and used ten. Plain TCP from 40 senders carried 240 to 51
 | Open votes | 25,000 | 28,000 | 133,000 |
 
 Relays and load machines had most of their cores free. No server ever received more than about 245 MB/s. From the third second on, some hosts waited 20 s and more while the median was near 1 s.
+
+### The second run, at 79e07ed0
+
+The intake no longer waited for one lock, relays held back what servers had not read, and votes in a queue caused no questions. We chose ten servers of 19, with links of 370 to 460 MB/s, and had 39 load machines.
+
+**The fleet no longer collapsed, but the median was 733 ms, the p99 was 15 s, and 245,215 entries were refused.** We did not rebuild.
+
+- Five servers lost one to 2.5 cores to other tenants, although they had lost none in the test just before. The other five had queues of under 5 ms until the faults.
+- The hosts began at the shortest linger, with 349,000 batches a second, and took 10 s to lengthen it.
+- Two servers were slow for 4 s, and then got only a third of the offers for 20 s, with empty queues. When three others left, everything waited for one of them.
+- With three out, the seven stored 2.8M entries a second for some seconds. So the capacity is there.
+- One restart took 31 s.
+- The three that had returned repaired next to nothing, even after the load had ended.
