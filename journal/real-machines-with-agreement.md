@@ -109,3 +109,18 @@ The intake no longer waited for one lock, relays held back what servers had not 
 - With three out, the seven stored 2.8M entries a second for some seconds. So the capacity is there.
 - One restart took 31 s.
 - The three that had returned repaired next to nothing, even after the load had ended.
+
+### The third run, at 04181710
+
+One goroutine now counted all echoes, the linger was long from the first answer, and a slow server missed long stretches of few hosts.
+
+| | Before the faults: median of a second, ms | p99 then | p99 in all | |
+|---|---|---|---|---|
+| 40,000 hosts, 2M a second | 217 to 696 | 983 | 11,272 | Of the 33,845 hosts that had ended 18 s after the load. Not rebuilt. |
+| 24,000 hosts, 1.2M a second | 161 to 327 | 463 | 1,540 | None refused. All 83,992,520 were rebuilt past three liars, at 5.3M a second on 39 machines. |
+
+Copies and questions were gone, and a server received 250 MB/s, which is the floor at that linger. **The limit was now the processors of the seventh best server.** A share cost 18 µs, or 4.2 cores, beside 1.5 for the tunnel and up to 3.6 that were stolen.
+With three out, every save waits twice for the weakest of the seven. In the smaller run that one used 4.3 cores where a healthy one used 2.7, since it had missed batches before.
+
+*Two wrong guesses.* The stolen time appears under traffic, and hardly under pure computing, so we took it for the price of waking idle cores. But keeping all cores busy at the lowest priority made the link slower: 150 MB/s in place of 215.
+And `transit_wait_seconds` made us call all servers healthy, since we read it only every six seconds. The sockets' unread bytes showed the weak ones.
