@@ -20,6 +20,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [marked-epochs.md](marked-epochs.md) | How a rebuild learns that a record was agreed, and how an old cluster gets there |
 | [probation.md](probation.md) | A list counts while its peer stands by it |
 | [refilling-votes.md](refilling-votes.md) | Each follower restores the votes that its own peer lists |
+| [registrars.md](registrars.md) | Registrars, and retirements that servers keep instead of the cluster file |
 | [share-overhead.md](share-overhead.md) | What a share costs, and what could be left out |
 | [ticket-ratchet.md](ticket-ratchet.md) | Ticket keys that are erased, so that a thief can plant no rival of what the host has signed |
 | [tickets-and-receipts.md](tickets-and-receipts.md) | No public-key work for each batch on a server |
@@ -28,6 +29,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | Saving | |
 |---|---|
 | [baseline.md](baseline.md) | The version that all others are measured against |
+| [copies-in-an-overload.md](copies-in-an-overload.md) | Why hosts sent a quarter of their bytes twice just when the links were full |
 | [declared-rate.md](declared-rate.md) | Each input declares its rate, or has the one that it has proven |
 | [declined-hedges.md](declined-hedges.md) | A spare declines hedges |
 | [detours.md](detours.md) | How servers agree while the link between two sites is cut |
@@ -39,21 +41,28 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [fleet-by-relays.md](fleet-by-relays.md) | The first runs of 40,000 whole emitters: a start that collapsed, restarts, and a queue below the sockets |
 | [full-disks-and-bad-bits.md](full-disks-and-bad-bits.md) | Freeing a full disk takes no room, and damage to what is saved ends no life |
 | [full-link.md](full-link.md) | Seeing a queue below the sockets, sending fewer packets, and a server that returns to a busy fleet |
+| [horizon.md](horizon.md) | Keeping an overload from causing more bytes: the horizon, questions, skipping, and the load that servers sign |
 | [host.md](host.md) | Room on the disk, positions that confirm no guess, slowing the loudest input, and hostile servers |
 | [input-speeds.md](input-speeds.md) | The speed of each input, and OpenTelemetry's Collector under faults |
 | [inputs.md](inputs.md) | Keep the bytes, answer only once saved |
 | [journal-files.md](journal-files.md) | The emitter reads the journal's files itself, with a position for each series |
+| [judging-relays.md](judging-relays.md) | How long relays may be slow after an outage, and when going direct is worth it |
 | [linger.md](linger.md) | How long a batch waits |
 | [one-machine.md](one-machine.md) | Where the write path's CPU goes |
 | [one-owner-for-sending.md](one-owner-for-sending.md) | The emitter's sending as a state machine, and receipts checked by the standard library |
 | [outages.md](outages.md) | Keeping a fleet on its relays through an outage |
 | [overload.md](overload.md) | Why hosts sent copies when a server was too slow, and what stopped them |
+| [real-machines-with-agreement.md](real-machines-with-agreement.md) | What links, disks and stalls do at the fleet's rate, now that servers agree before they store |
 | [real-machines.md](real-machines.md) | 40,000 hosts, three sites, and the knee |
+| [relay-cost.md](relay-cost.md) | A relay's processor time, and the bytes that it sends a host |
 | [relays-in-the-lab.md](relays-in-the-lab.md) | Why a revoked relay is not listed, hostile relays that wrap the real one, and what a whole emitter costs |
 | [relays.md](relays.md) | Relays: one fanout for them and for emitters, and words in place of ten receipts |
 | [routes.md](routes.md) | How a host chooses among relays, hedges, goes direct and keeps its margin |
+| [runs-of-echoes.md](runs-of-echoes.md) | Every byte of a batch on a server's link, echoes in runs, and the linger that fits |
 | [secured-receipts.md](secured-receipts.md) | Why a save takes a second round among the servers, what that costs, and what it let the host drop |
 | [server-cost.md](server-cost.md) | A cold server's first checkpoints, words, the bytes of an offer, and why the servers' CPU on peak misses its target |
+| [server-under-the-fleet.md](server-under-the-fleet.md) | A server's processor time, its serial parts, its heap and its beat |
+| [setting-up-a-host.md](setting-up-a-host.md) | One command gives a host its keys, and brings it back when its life cannot go on |
 | [sharing.md](sharing.md) | How hosts share a relay and its connections |
 | [slow-disks.md](slow-disks.md) | Slow disks cost time, and neither copies nor a growing backlog |
 | [small-machines.md](small-machines.md) | The fleet on 237 machines: overload, faults at half the rate, an absence, and restarts |
@@ -68,6 +77,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [budgets.md](budgets.md) | Every caller pays: connections, memory, processor time and disk |
 | [catching-up.md](catching-up.md) | Why two steps are enough, and how holes were first found |
 | [contested-cuts.md](contested-cuts.md) | Contested cuts: refusing is not erasing |
+| [cost-of-delegated-repair.md](cost-of-delegated-repair.md) | Where the processor time of a refill goes, and why repaired shares still pass through the log |
 | [cuts.md](cuts.md) | Why only the authority orders deletion, and what it takes to ask |
 | [delegated-repair.md](delegated-repair.md) | Why a peer decodes for a server that is repaired, and what else held repair back |
 | [expiry.md](expiry.md) | Deleting by a clock that cannot be trusted |
@@ -90,12 +100,15 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [remote-tier.md](remote-tier.md) | Old segments in an object store |
 | [resend-or-repair.md](resend-or-repair.md) | Emitters against peers |
 | [return.md](return.md) | A server that returns: letting the hosts fill it, and how soon it takes live shares |
+| [rewriting-at-the-fleets-rate.md](rewriting-at-the-fleets-rate.md) | Why logs are large and are rewritten from memory, and how a merge is paced |
 | [scattered-holes.md](scattered-holes.md) | Why many small holes made repair crawl, and compactions that had stopped |
 | [second-merge.md](second-merge.md) | Large segments, and the catalogue's size |
 | [sightings.md](sightings.md) | Sightings: the authority knows by its own clock how old an epoch is |
+| [spare-link.md](spare-link.md) | Why a return made seven healthy servers slow, the grants that share out a link, and why hosts no longer fill a server that is far behind |
 | [starved-tests.md](starved-tests.md) | What five tests that failed on a starved machine were telling us |
 | [statements.md](statements.md) | Finding a window in 90 days of one host |
 | [store.md](store.md) | A log, rewritten into host-major segments |
+| [stored-bytes.md](stored-bytes.md) | Why `peak.json` stores 3.7 to 3.8 bytes for each byte, and not the 3.25 that we wanted |
 | [sweep.md](sweep.md) | Catching up with 40,000 hosts: one sweep, and two words for a stream |
 | [write-once.md](write-once.md) | Writing twice against writing once |
 
@@ -105,6 +118,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [filling-eight-cores.md](filling-eight-cores.md) | Tuning the fleet's rebuild, and what did not make one host faster |
 | [fleet-tools.md](fleet-tools.md) | Listing and auditing 40,000 hosts |
 | [history.md](history.md) | Ninety days of one host |
+| [hosts-that-did-not-exist.md](hosts-that-did-not-exist.md) | When a host is `absent` or `retired`, and what a registrar's word counts for in a rebuild |
 | [liars-and-a-rebuilds-time.md](liars-and-a-rebuilds-time.md) | Each rule by which a rebuild bounds the time and the memory that liars can take, and what none of them bounds |
 | [liars-and-writes.md](liars-and-writes.md) | Hostile against killed, like for like |
 | [lost-or-on-its-way.md](lost-or-on-its-way.md) | When a hole is damage, and when the host may still fill it |
@@ -116,6 +130,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [parts.md](parts.md) | Questions of many parts, and one fetcher that asks them |
 | [rebuild-all-cores.md](rebuild-all-cores.md) | What the servers cost a long rebuild |
 | [rebuild-at-a-distance.md](rebuild-at-a-distance.md) | How much a rebuild keeps in flight, and what JSON shows of a binary entry |
+| [rebuild-head-start.md](rebuild-head-start.md) | How the waits of R35 overlap with other work, and why the work for each entry did not fall |
 | [rebuild-in-lanes.md](rebuild-in-lanes.md) | Sixteen hashes at once, and what else made `search` and `rebuild --all` cheaper |
 | [rebuild-speed.md](rebuild-speed.md) | Where its time goes |
 | [rebuild.md](rebuild.md) | Gather, prove, fold, and the packages that they became |
@@ -129,6 +144,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [attacking-the-lab.md](attacking-the-lab.md) | Attacks and damaged files as faults, and a "ready" that is compared |
 | [attacks.md](attacks.md) | Playing the intruder |
 | [budgets-and-honest-hosts.md](budgets-and-honest-hosts.md) | Where the budgets hurt honest hosts: the default allowance, one price for a connection, the backlog, and why passes stay |
+| [checks-of-the-known-losses.md](checks-of-the-known-losses.md) | Seven groups of fixes, tried with real programs by someone who wrote none of them |
 | [cost-of-the-fixes.md](cost-of-the-fixes.md) | What the fixes have cost |
 | [earlier-checks.md](earlier-checks.md) | The independent checks of 14deeb9 to 6a819ef |
 | [earlier-figures.md](earlier-figures.md) | Every run and every missed target from before the servers agreed |

@@ -7,27 +7,20 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | Open, in whole or in part | |
 |---|---|
 | [floods-share-a-full-link.md](floods-share-a-full-link.md) | A flood gets a quarter of a link that the other hosts alone would fill |
-| [held-back-life-is-not-repaired.md](held-back-life-is-not-repaired.md) | A server whose disk is nearly full stays behind on a life that it holds back |
-| [large-fetches-wait-in-line.md](large-fetches-wait-in-line.md) | Large fetches of many stolen hosts delay those of other hosts |
-| [last-room-of-the-cluster-file.md](last-room-of-the-cluster-file.md) | The cluster file's last room can be used up |
-| [liar-keeps-a-revoked-life-open.md](liar-keeps-a-revoked-life-open.md) | One liar keeps later windows open for a life that crashed and was revoked |
+| [frozen-host-before-the-switch.md](frozen-host-before-the-switch.md) | Before the switch to agreement, a frozen host can count stale receipts |
 | [liars-keep-servers-unsettled.md](liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
 | [life-between-rekeying-and-publishing.md](life-between-rekeying-and-publishing.md) | A life that ends between a re-keying and its publishing is not cut up to the date |
 | [life-number-given-out-again.md](life-number-given-out-again.md) | A restored authority can give a life's number out again |
-| [loud-hosts-alarm-waits-for-a-slow-spare.md](loud-hosts-alarm-waits-for-a-slow-spare.md) | A loud host's alarm waits for a slow spare |
-| [one-batch-a-minute-behind-a-hostile-relay.md](one-batch-a-minute-behind-a-hostile-relay.md) | A host can save only one batch a minute behind a hostile relay |
-| [own-link-taken-for-relays.md](own-link-taken-for-relays.md) | A host takes its own slow link for hostile relays |
-| [relays-clocks-slow-repair.md](relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
-| [relays-keep-three-servers-unsettled.md](relays-keep-three-servers-unsettled.md) | Relays that deliver to seven servers keep the others unsettled under load |
-| [relays-that-save-a-little.md](relays-that-save-a-little.md) | Relays that all save a little hold a batch for minutes |
-| [revoked-key-keeps-windows-open.md](revoked-key-keeps-windows-open.md) | A crashed life that is revoked by its key keeps later windows open |
+| [paused-holders-outwait-a-rebuild.md](paused-holders-outwait-a-rebuild.md) | A holder that is often paused waits for longer than a rebuild does |
+| [relays-admit-a-revoked-registrars-hosts.md](relays-admit-a-revoked-registrars-hosts.md) | Relays let the false hosts of a revoked registrar connect |
 | [slow-liars-hold-an-audit.md](slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
-| [thiefs-batches-keep-servers-behind.md](thiefs-batches-keep-servers-behind.md) | A thief's unsigned batches keep servers behind |
 
 | Limits of what can be known | |
 |---|---|
 | [boot-without-a-record.md](boot-without-a-record.md) | A boot whose journal stayed in memory, and that the emitter never saw, leaves no finding |
 | [default-allowance-is-large.md](default-allowance-is-large.md) | Thirty stolen hosts may write as much as a whole fleet |
+| [frozen-tail-is-incomplete.md](frozen-tail-is-incomplete.md) | A frozen host's unsaved tail is `incomplete` while a server catches up |
+| [held-back-life-is-not-repaired.md](held-back-life-is-not-repaired.md) | A server whose disk is nearly full stays behind on a life that it holds back |
 | [hung-relays-stop-a-running-host.md](hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
 | [join-revokes-a-current-life.md](join-revokes-a-current-life.md) | A join revokes a host's current life |
 | [killed-starts.md](killed-starts.md) | On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew |
@@ -35,6 +28,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [missed-revocation.md](missed-revocation.md) | Four servers that have missed a revocation still open key shares |
 | [refusals-lost-in-a-power-cut.md](refusals-lost-in-a-power-cut.md) | On a full disk, a count of refused entries can still be lost |
 | [relay-cannot-tell-a-host-from-thieves.md](relay-cannot-tell-a-host-from-thieves.md) | A crowded relay turns away the largest batch of a host that looks like the thieves |
+| [relays-keep-three-servers-unsettled.md](relays-keep-three-servers-unsettled.md) | Relays that deliver to seven servers keep the others unsettled under load |
 | [removal-from-memory-within-a-boot.md](removal-from-memory-within-a-boot.md) | With systemd 256 and later, a removal from memory in the middle of a boot leaves no finding |
 | [rewritten-lines-are-not-read.md](rewritten-lines-are-not-read.md) | Lines that fit the position of a log that was rewritten during a stop are not read |
 | [signed-ends-can-be-misused.md](signed-ends-can-be-misused.md) | Liars can misuse the question for a signed end |
@@ -172,8 +166,10 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [lane-spins-without-linger.md](lane-spins-without-linger.md) | A fetcher spins when all jobs but one have ended |
 | [large-batch-on-a-narrow-link.md](large-batch-on-a-narrow-link.md) | The largest batches are never repaired over a very narrow link |
 | [large-epoch-on-a-narrow-link.md](large-epoch-on-a-narrow-link.md) | A large epoch is never repaired over a very narrow link |
+| [large-fetches-wait-in-line.md](large-fetches-wait-in-line.md) | Large fetches of many stolen hosts delay those of other hosts |
 | [large-journal-record.md](large-journal-record.md) | One large record from any user stops `--journal` |
 | [large-rivals.md](large-rivals.md) | A copy's large rivals take the host's saved batches out of a rebuild |
+| [last-room-of-the-cluster-file.md](last-room-of-the-cluster-file.md) | The cluster file's last room can be used up |
 | [late-burst-in-an-outage.md](late-burst-in-an-outage.md) | A burst late in an outage is taken for a flood |
 | [late-receipts-hide-a-freeze.md](late-receipts-hide-a-freeze.md) | Receipts from after a freeze could hide it behind a fast clock |
 | [late-saves-grow-a-backlog.md](late-saves-grow-a-backlog.md) | While every message takes over eight seconds, a host's backlog grows |
@@ -181,6 +177,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [later-epoch-takes-a-forks-numbers.md](later-epoch-takes-a-forks-numbers.md) | A thief's later epoch was valid at the numbers of a fork |
 | [later-receipts-file-settles-nothing.md](later-receipts-file-settles-nothing.md) | A receipts file settled only the rivals of its own epoch |
 | [liar-and-a-narrow-link.md](liar-and-a-narrow-link.md) | One liar keeps a large epoch from a very narrow link, or keeps that server unready |
+| [liar-keeps-a-revoked-life-open.md](liar-keeps-a-revoked-life-open.md) | One liar keeps later windows open for a life that crashed and was revoked |
 | [liars-lengthen-a-step.md](liars-lengthen-a-step.md) | Three liars made one step of the tracker as long as a pause |
 | [library-loses-positions-in-silence.md](library-loses-positions-in-silence.md) | A program that uses the library lost its positions to a change of spool, with no note |
 | [link-to-another-file.md](link-to-another-file.md) | A link in a log's folder could put another file into the stream |
@@ -203,6 +200,8 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [loss-after-a-statement-counts-as-denial.md](loss-after-a-statement-counts-as-denial.md) | The first rebuild after a loss took it for the denial of a ready server |
 | [lost-bucket-is-awaited.md](lost-bucket-is-awaited.md) | A batch that was never saved, in a lost bucket, keeps a server's statements about its host from counting |
 | [lost-bucket-is-not-forgotten.md](lost-bucket-is-not-forgotten.md) | A server that has lost its bucket keeps the indexes of what was in it |
+| [lost-vote-returns-at-a-start.md](lost-vote-returns-at-a-start.md) | A vote for another enrollment came back at a start |
+| [loud-hosts-alarm-waits-for-a-slow-spare.md](loud-hosts-alarm-waits-for-a-slow-spare.md) | A loud host's alarm waits for a slow spare |
 | [many-grants-take-memory.md](many-grants-take-memory.md) | Many stolen grants could take a server past its memory limit |
 | [many-thieves-behind-a-relay.md](many-thieves-behind-a-relay.md) | Many stolen hosts behind one relay can slow its other hosts |
 | [many-thieves-delay-repair.md](many-thieves-delay-repair.md) | Many stolen hosts and one liar delay the repair of other hosts |
@@ -225,11 +224,13 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [old-files-replace-new-ones.md](old-files-replace-new-ones.md) | Old files that are copied into a store delete its new records |
 | [old-request-passes-for-a-rekeying.md](old-request-passes-for-a-rekeying.md) | An old request passed for a re-keying |
 | [old-segments-without-their-keys.md](old-segments-without-their-keys.md) | A server without its old keys counted as whole once its old segments were copied in |
+| [one-batch-a-minute-behind-a-hostile-relay.md](one-batch-a-minute-behind-a-hostile-relay.md) | A host can save only one batch a minute behind a hostile relay |
 | [one-batch-swallowed.md](one-batch-swallowed.md) | Relays that swallowed one batch kept a host from the servers |
 | [one-liar-raises-the-frontier.md](one-liar-raises-the-frontier.md) | One liar put all live writes of a returning server under peer checks |
 | [orphan-rule-cleared-the-way-for-a-thief.md](orphan-rule-cleared-the-way-for-a-thief.md) | With four servers away, the host's checkpoint was taken for an orphan, and a thief's epoch was valid |
 | [other-branch-counts-for-writes.md](other-branch-counts-for-writes.md) | Servers on another branch counted towards the margin of writes |
 | [outage-beyond-the-window.md](outage-beyond-the-window.md) | An outage during a search beyond the window was not reported |
+| [own-link-taken-for-relays.md](own-link-taken-for-relays.md) | A host takes its own slow link for hostile relays |
 | [padded-message-hides-from-grep.md](padded-message-hides-from-grep.md) | A long journal message could hide from grep |
 | [passing-read-error.md](passing-read-error.md) | One passing EIO deletes a sound file |
 | [patterns-log-comes-and-goes.md](patterns-log-comes-and-goes.md) | A pattern's log that came and went during a stop left no finding |
@@ -273,15 +274,18 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [relay-and-large-cluster-file.md](relay-and-large-cluster-file.md) | A relay could not pass on a large cluster file |
 | [relay-draws-out-an-overload.md](relay-draws-out-an-overload.md) | After a long overload, a hostile main relay can stay slow for up to 30 s |
 | [relay-keeps-closed-sessions.md](relay-keeps-closed-sessions.md) | One silent server and one stolen host could exhaust a relay's memory |
+| [relays-clocks-slow-repair.md](relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
 | [relays-crowd-out-hosts.md](relays-crowd-out-hosts.md) | Hostile relays could take the servers' room for hosts |
 | [relays-hang-up-on-a-backlog.md](relays-hang-up-on-a-backlog.md) | Honest relays hung up on a host that was saving its backlog |
 | [relays-hold-a-host.md](relays-hold-a-host.md) | Hostile relays could delay a host without bound |
+| [relays-that-save-a-little.md](relays-that-save-a-little.md) | Relays that all save a little hold a batch for minutes |
 | [relp-messages-lost-at-a-shutdown.md](relp-messages-lost-at-a-shutdown.md) | RELP messages were lost at a shutdown with no note |
 | [remote-file-without-trailer-hides-a-loss.md](remote-file-without-trailer-hides-a-loss.md) | A `.remote` file without its trailer hid the loss of its object |
 | [repair-floods-a-narrow-link.md](repair-floods-a-narrow-link.md) | Repair drowns a narrow link in its own queue |
 | [repair-stalls-on-a-narrow-link.md](repair-stalls-on-a-narrow-link.md) | Repair of a large epoch over a very narrow link stopped short of its end |
 | [repeated-enrolling.md](repeated-enrolling.md) | Repeating the steps that enroll hosts can leave new ones out |
 | [repeated-flag.md](repeated-flag.md) | `hold --hosts a --hosts b` held only b |
+| [repeats-while-a-commit-hangs.md](repeats-while-a-commit-hangs.md) | Repeated offers took memory without bound while a commit hung |
 | [reset-syslog-connection.md](reset-syslog-connection.md) | A syslog connection that was reset lost messages without a note |
 | [rest-of-a-line-sealed-without-a-note.md](rest-of-a-line-sealed-without-a-note.md) | The rest of a line that a stop had cut was sealed as an entry, without a note |
 | [restart-after-a-failed-sync.md](restart-after-a-failed-sync.md) | After a failed fsync, a restart shows records that are not on the disk |
@@ -298,6 +302,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [retired-keys-in-a-window.md](retired-keys-in-a-window.md) | In a window, retired keys forge a date or a fork |
 | [revocation-hides-a-lost-tail.md](revocation-hides-a-lost-tail.md) | A revocation made a window intact although its entries were lost |
 | [revocation-makes-a-gap.md](revocation-makes-a-gap.md) | A revocation makes an honest host `damaged` |
+| [revoked-key-keeps-windows-open.md](revoked-key-keeps-windows-open.md) | A crashed life that is revoked by its key keeps later windows open |
 | [rewritten-between-the-same-ends.md](rewritten-between-the-same-ends.md) | A log that was rewritten between the same ends left no finding |
 | [rival-hides-an-awaited-batch.md](rival-hides-an-awaited-batch.md) | A rival that nobody held had an awaited batch called a gap |
 | [rival-of-the-files-batch-cleared-the-way.md](rival-of-the-files-batch-cleared-the-way.md) | A rival of the batch in the host's receipts file cleared the way for a thief's epoch |
@@ -367,6 +372,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [thief-stops-resending.md](thief-stops-resending.md) | One stolen host stopped all resending through a relay |
 | [thief-strips-signatures.md](thief-strips-signatures.md) | A thief strips the signatures of saved batches, or forks them in an audit |
 | [thief-uses-up-a-distant-server.md](thief-uses-up-a-distant-server.md) | A thief with many hosts could keep a distant server's signed end from being heard |
+| [thiefs-batches-keep-servers-behind.md](thiefs-batches-keep-servers-behind.md) | A thief's unsigned batches keep servers behind |
 | [thiefs-receipts-file.md](thiefs-receipts-file.md) | A thief's receipts file makes his rival valid |
 | [thieves-fill-a-relay.md](thieves-fill-a-relay.md) | A few stolen hosts made a relay turn away others' large batches |
 | [too-many-cut-findings.md](too-many-cut-findings.md) | One truncation, or a full disk, gave too many `cut` findings |
