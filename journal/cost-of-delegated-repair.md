@@ -54,9 +54,23 @@ The later commit also paces repair by the link, and so writes each TLS record by
 So the taker is within 1.7 µs once it runs, and slow syncs no longer hold it back. **Four million entries a second were reached in only one run of six.** Large commits take more fresh memory, which makes the start dearer.
 With slow syncs the taker is the lab's program, which does not tune its heap.
 
+## What bounds the rate
+
+We ran 700 hosts and 20.2 million entries at 91a04acf, on a machine that other tenants left alone, and looked at the goroutines midway. Hundreds of the taker's waited for its pacer, and the peers were nearly idle.
+So neither the peers nor the room in a commit is the bound, and more of both gained nothing. The pacer steps back whenever a live write has waited 25 ms, which takes only two commits beside the rewriter.
+
+| Steady, three alternating runs | As it is | With 11 MiB of each commit at least, and twice the peers' bound |
+|---|---|---|
+| Million entries a second | 2.3, 2.4, 1.8 | 2.1, 1.7, 2.1 |
+| The same with syncs of 30 ms | 3.2, 2.6, 2.4 | 3.3, 2.2, 4.4 |
+| The taker, µs an entry | 1.26, 1.32, 1.32 | 1.42, 1.22, 1.26 |
+| The same with syncs of 30 ms | 1.48, 1.63, 1.60 | 1.43, 1.56, 1.59 |
+| The taker with its start, and quick syncs | 1.48, 1.56, 1.52 | 1.64, 1.48, 1.53 |
+| All nine peers | 4.6, 4.9, 5.4 | 4.9, 4.7, 4.7 |
+
 ## What is left
 
 - A maker hashes all ten shares to get one path, which is about 0.8 µs an entry. Only stored paths would spare it that, and those cost 0.7 bytes for each byte.
 - The four sums take 0.6 µs. A digest of the encoded headers would need a third of the hashing, but is a new message.
 - The benchmark's peers have each epoch in one segment. In a fleet the last minute lies in thirty, and each of the eight readers of a piece pays for that.
-- On a crowded machine the peers wait for the link's grants, since late pings look like a queue. We have not found out what bounds the rate on a quiet one.
+- On a crowded machine the peers wait for the link's grants, since late pings look like a queue.
