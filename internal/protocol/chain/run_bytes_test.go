@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
@@ -41,7 +42,7 @@ func FuzzRunWithoutData(f *testing.F) {
 	f.Add(run)
 	f.Add(run[:len(run)-1])
 	f.Add(run[:100])
-	f.Fuzz(func(t *testing.T, run []byte) {
+	fuzz.Run(f, func(t *testing.T, run []byte) {
 		headers, cutErr := chain.RunWithoutData(run)
 		shares, err := chain.ParseRun(nil, run)
 		if err != nil {
