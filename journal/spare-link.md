@@ -56,7 +56,10 @@ Most of a fleet's holes are under 32 KiB after a short absence, and those came a
 - **A total that grew while two fifths of it were used** let all sources burst at once. With 0.65, and a connection for the pings, the p99 of the queues fell from 46 to 59 ms to 24 to 43.
 - **Pings alone miss a queue in the sockets.** On real machines the offers waited for 1 to 2 s while the pings met nothing. So [the relays are heeded for a while](bugs/relays-clocks-slow-repair.md).
 - **A total that had met a queue once stayed timid.** On real machines it grew by a third in four seconds after the load had ended. A queue is now forgotten after 25 lags.
-- **Nine lists at once,** as in a probation, took 22 MB/s when the link had 10 to spare. They now come 0.6 s apart.
+- **Nine lists at once,** as in a probation, took 22 MB/s when the link had 10 to spare. They now come a second apart.
+- **Jitter was taken for a full link.** Behind the promise check's proxy, under a light load, a return took over 90 s where it had taken 6. The pings added to that jitter.
+  Under 1.5 MB/s of live writes, the sources may now keep 256 KiB or 200 ms in the queue, and the pings slow down once there is one. The same return took 9 s, read every 3.
+- **A share of 3% was too much for a server that is the slow seventh.** On real machines it spent 35 µs on a share where its peers spent 22. It now begins nothing while it has a backlog.
 - **Waiting for as long as four peers are awaited** made a server wait for a minute for peers that were silent. It waits only while four are sending.
 
 ## The processors
@@ -69,6 +72,22 @@ Repair left a third of the process's cores free, which says nothing on a machine
 |---|---|---|---|
 | 73d2b7d9 | 532, 549, 1,262 | 876, 938, 1,769 | 4.9 to 6.2 |
 | c84520a8 | 98, 100, 134 | 117, 129, 151 | 5.0 to 8.7 |
+
+## A stall of ten minutes
+
+`workloads/long-stall.json` pauses one server of the scale model for 600 s, on links of 1,100 MB/s. The hosts resend nothing to such a server, so the run stands for hosts that cannot. By arithmetic the link needs about 210 s, so two minutes are out of reach.
+
+| One run each | Behind | Level after, s | p99 meanwhile, ms |
+|---|---|---|---|
+| On the fake clock, after a kill of 68 s | 1.0M | 29 | 136 to 145 in each second, against 137 before |
+| In full, in memory, at a low priority on a machine at a load of 40 to 260 | 9.0M | 267 | 360, against 311 during the stall; about 160 against 147 while the machine was quiet |
+
+All 14.4M entries were then rebuilt past three liars. That run also showed `behind_entries` falling to 1 with 80 s to go, since entries counted twice once a new list showed them.
+
+## On real machines
+
+With 40,000 hosts and 2M entries a second, the returned servers had no processor to spare, and repaired 3,000 to 60,000 entries a second. After the load they repaired 550,000 to 700,000, with the link no longer the limit.
+For part of that time they received about 330 bytes an entry, so we infer that slow makers had been passed over. We have no profile of that time.
 
 ## Newest first
 

@@ -47,7 +47,7 @@ var (
 func (r *response) sendMadePiece(q *wire.Fetch) error {
 	s, ctx := r.server, r.to.meter.Context()
 	taker := s.Cluster().IndexOf(r.to.key)
-	if taker < 0 || s.repairer.State() != chain.Ready {
+	if taker < 0 || !s.repairer.MayMake() {
 		return errCannotMake
 	}
 	endMaking, err := s.repairer.BeginMaking(ctx, taker)

@@ -73,5 +73,5 @@ func (s *Server) LookForCut(id chain.Stream, date time.Time) (epoch uint32, bill
 	return consents[0].Epoch, bill, nil
 }
 
-// NoteLive has the server take it that live writes have brought so many bytes.
-func (s *Server) NoteLive(bytes int) { s.link.NoteLive(bytes, 0) }
+// NoteLive has the server take it that live writes have brought so many bytes, which have queued for so long.
+func (s *Server) NoteLive(bytes int, backlog time.Duration) { s.link.NoteLive(bytes, backlog) }

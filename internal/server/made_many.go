@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
-	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/server/price"
 	"github.com/shardwitness/shardwitness/internal/server/store"
@@ -40,7 +39,7 @@ func (a *sharedAnswer) makeMany() error {
 	if !a.to.isPeer() || taker < 0 {
 		return errPeersOnly
 	}
-	if s.repairer.State() != chain.Ready {
+	if !s.repairer.MayMake() {
 		return errCannotMake
 	}
 	ctx, cancel := context.WithCancel(a.to.meter.Context())

@@ -48,7 +48,7 @@ func (busy *busyLinks) carryLiveWrites(ctx context.Context, servers [disperse.Se
 	const timesASecond = 100
 	for began := time.Now(); ctx.Err() == nil; time.Sleep(time.Second / timesASecond) {
 		for i, link := range busy.links {
-			servers[i].NoteLive(liveRate / timesASecond)
+			servers[i].NoteLive(liveRate/timesASecond, 0)
 			if time.Since(began) < 1500*time.Millisecond {
 				continue // a server takes no offers before it has its first lists
 			}
@@ -172,5 +172,24 @@ func TestAServerThatIsFarBehindGivesNoWordUntilItHasRepairedAStream(t *testing.T
 		if answer() != wire.KindHeld {
 			t.Error("it is level, and gives no word")
 		}
+	})
+}
+
+// R17. Every save may be waiting for this server.
+func TestAServerWhoseOffersQueueBeginsNoRepair(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		p := &past{b: b}
+		p.miss(all[:taker], 20, 10, 300)
+		b.behindBusyLinks(wideLink)
+		p.start(all[:taker]...)
+		b.start(taker)
+		for range 1000 {
+			b.servers[taker].NoteLive(liveRate, time.Second)
+			time.Sleep(10 * time.Millisecond)
+		}
+		if repaired := b.servers[taker].RepairedEntries(); repaired > 0 {
+			t.Errorf("it has repaired %d entries meanwhile", repaired)
+		}
+		b.level(taker)
 	})
 }

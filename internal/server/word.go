@@ -10,7 +10,7 @@ import (
 // This file has what a host acts on, other than receipts (R29).
 
 // errLeftToRepair takes the place of a word. A host resends nothing without one, and asks again later (R31).
-var errLeftToRepair = refusef(wire.CodeLater, "this server is fetching what it lacks from its peers")
+var errLeftToRepair = refusef(wire.CodeLater, "this server takes nothing that is resent just now")
 
 // sayWhatIsHeld answers AskHeld. The host lets go of its own copy of whatever all ten servers
 // list (R31), and may call an item saved on seven words (R36). So the word is sent only once all that it lists is durable.

@@ -9,8 +9,21 @@ import "time"
 // what is on its way, with the time that those offers lack. But the relays may all be hostile (R29). So they are believed
 // for believedAtOnce, and earn that back only while they claim no queue. Liars can thus slow repair by a third at most.
 type backlog struct {
-	believed time.Duration // and not yet earned back
-	lastAt   time.Duration // uptime
+	believed   time.Duration // and not yet earned back
+	lastAt     time.Duration // uptime
+	lastsUntil time.Duration
+}
+
+// bridge is for a heavy load, under which a server that is too slow has its backlog in bursts.
+// It returns the relays' word, or the least backlog if there has just been one.
+func (b *backlog) bridge(now, inTransit time.Duration) time.Duration {
+	if inTransit >= leastBacklog {
+		b.lastsUntil = now + backlogLasts
+	}
+	if now < b.lastsUntil {
+		return max(inTransit, leastBacklog)
+	}
+	return inTransit
 }
 
 // observe takes the relays' word at one commit, and returns it if it is to be heeded, or else zero.
@@ -26,4 +39,13 @@ func (b *backlog) observe(now, inTransit time.Duration) time.Duration {
 		return 0
 	}
 	return inTransit
+}
+
+// heededBacklog returns how long offers queue, if repair is to stand back for that, or else zero.
+func (c *Committer) heededBacklog(now time.Duration) time.Duration {
+	inTransit := c.transit.usualWait(now)
+	if c.load.isHeavy() {
+		inTransit = c.backlog.bridge(now, inTransit)
+	}
+	return c.backlog.observe(now, inTransit)
 }

@@ -69,8 +69,10 @@ func (m *loadMeter) spareCores(now time.Duration) float64 {
 // for whatever else runs on the machine, since live writes wait for a processor whoever has it.
 func (m *loadMeter) coresForOtherWork(now time.Duration) float64 {
 	spare := m.spareCores(now)
-	if m.busyShare == nil || m.recentRecords/loadWindow.Seconds() < heavyLoad {
+	if m.busyShare == nil || !m.isHeavy() {
 		return spare
 	}
 	return min(spare, (strainedMachine-m.busyShare())*float64(m.cores))
 }
+
+func (m *loadMeter) isHeavy() bool { return m.recentRecords/loadWindow.Seconds() >= heavyLoad }

@@ -48,6 +48,7 @@ const (
 const (
 	// Repair stands back while offers queue for leastBacklog: see backlog.
 	leastBacklog   = 75 * time.Millisecond
+	backlogLasts   = time.Second
 	believedAtOnce = 50 * time.Second
 
 	transitEvery = 10 * time.Millisecond // between two medians

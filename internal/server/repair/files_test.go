@@ -12,6 +12,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/lab/pipes"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/spare"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -33,7 +34,7 @@ func TestAClusterFileThatIsSlowToKeepIsNotTakenForAPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		world, holder := fixture.New(), new(slowHolder)
 		client := wire.NewClientOn(new(pipes.Network).NewMachine(), world.Cluster, wire.AsServer(world.Servers[0].Link()))
-		r := New(Config{Client: client, Holder: holder, Logger: slog.New(slog.DiscardHandler)})
+		r := New(Config{Client: client, Link: spare.New(0, nil), Holder: holder, Logger: slog.New(slog.DiscardHandler)})
 		ctx, cancel := context.WithCancel(t.Context())
 		var running sync.WaitGroup
 		defer running.Wait()

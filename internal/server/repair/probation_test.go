@@ -12,6 +12,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+	"github.com/shardwitness/shardwitness/internal/server/spare"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -24,7 +25,7 @@ func testOnlyListsThatAreAskedForLateEnoughEndAProbation(t *testing.T) {
 	world := fixture.New()
 	client := wire.NewClientOn(new(pipes.Network).NewMachine(), world.Cluster, wire.AsServer(world.Servers[0].Link()))
 	defer client.Close()
-	r := New(Config{Client: client, Holder: new(losingHolder), Logger: slog.New(slog.DiscardHandler), Probation: quorum.Probation})
+	r := New(Config{Client: client, Link: spare.New(0, nil), Holder: new(losingHolder), Logger: slog.New(slog.DiscardHandler), Probation: quorum.Probation})
 	defer r.fetcher.Close()
 
 	// The test takes the part of Run. Its context has ended, so that no peer is asked.

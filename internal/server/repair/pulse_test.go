@@ -10,6 +10,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/lab/pipes"
 	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
+	"github.com/shardwitness/shardwitness/internal/server/spare"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -19,7 +20,7 @@ func TestAStarvedServerDoesNotTakeItselfForPaused(t *testing.T) {
 		world := fixture.New()
 		client := wire.NewClientOn(new(pipes.Network).NewMachine(), world.Cluster, wire.AsServer(world.Servers[0].Link()))
 		defer client.Close()
-		r := New(Config{Client: client, Holder: new(losingHolder), Logger: slog.New(slog.DiscardHandler)})
+		r := New(Config{Client: client, Link: spare.New(0, nil), Holder: new(losingHolder), Logger: slog.New(slog.DiscardHandler)})
 		defer r.fetcher.Close()
 		ctx, cancel := context.WithCancel(t.Context())
 		cancel()

@@ -10,6 +10,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/pipes"
 	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/spare"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -28,7 +29,7 @@ func TestATokenEndsWithAPauseOrALossBeforeRunHasNoticed(t *testing.T) {
 	world, holder := fixture.New(), new(losingHolder)
 	client := wire.NewClientOn(new(pipes.Network).NewMachine(), world.Cluster, wire.AsServer(world.Servers[0].Link()))
 	defer client.Close()
-	r := New(Config{Client: client, Holder: holder, Logger: slog.New(slog.DiscardHandler)})
+	r := New(Config{Client: client, Link: spare.New(0, nil), Holder: holder, Logger: slog.New(slog.DiscardHandler)})
 	defer r.fetcher.Close()
 
 	// The test takes the part of Run. Its context has ended, so that no peer is asked.

@@ -40,7 +40,5 @@ func (f *follower) awaitTurn(ctx context.Context) bool {
 	if length == 0 {
 		return true
 	}
-	for f.repairer.link.State().HasBacklog && sleep(ctx, heartbeat) {
-	}
-	return f.repairer.listTurns.await(ctx, length)
+	return f.repairer.outlastBacklog(ctx) && f.repairer.listTurns.await(ctx, length)
 }

@@ -85,6 +85,9 @@ func (v *visit) patience() time.Duration {
 
 // run returns an error only for a fault of this server's own.
 func (v *visit) run(ctx context.Context) (catchup.Outcome, error) {
+	if err := v.giveWay(ctx); err != nil {
+		return 0, err
+	}
 	own, err := v.compare()
 	if err != nil {
 		return 0, err
