@@ -103,6 +103,27 @@ A server that uses under 1.5 cores now keeps to three (bf9b4bcc). It goes on to 
 Beats of 10 ms for all groups of under 256 records would save more. They were not built, since the scale model's groups are that small and stand for the fleet's. They are taken only while the machine is over 85% busy (a00eec70).
 Those two changes together saved 14% in one cluster on the busy machine.
 
+## The result
+
+These are three runs of each commit in turn, on the quiet machine. Everything between the two is in the comparison, also the runs of echoes and the work on the store. The first pair waited 103 s and 34 s for the machine's host, and no other run over 4.
+
+    go test ./test/oneserver -bench Fleet -benchtime 1x -linger 64ms -tick 6ms -silent 3 -for 12s -ahead 8s -cores 0-7 -own-cores 16-31
+
+That is 417,000 shares a second, with the store in memory. The older rig has no `-ahead`, and its peers keep beats of 4 ms that are not in step. Nothing was refused in any run.
+
+| | Target | 73d2b7d9 | 7b6c912c |
+|---|---|---|---|
+| µs a share | 7 | 21.1, 15.1, 14.0 | **14.4, 12.6, 12.0** |
+| p50 to a receipt, ms | | 4,466, 1,657, 358 | 100, 44, 44 |
+| p99, ms | 60 | 7,609, 3,890, 1,680 | **610, 96, 76** |
+| Recovery from `-stall 500ms`, s | 2 | none within 3.5 | 0.58, 0.59, 0.67 |
+| Memory, GiB | | 4.7, 3.4, 3.3 | 12.3, 12.2, 12.2 |
+| 12 s of `peak.json` without its burst and its fault: the servers' CPU, s | | 135, 114, 111 | 92, 86, 84 |
+| Its p99, ms | | 140, 87, 89 | 95, 88, 88 |
+| Its largest server, MB | | 359, 326, 339 | **418, 439, 416** |
+
+**The cost and the p99 miss their targets.** In a usual quarter of a second the worst wait is 62 to 69 ms. A collection made one of 283.
+
 ## What is left
 
 - **Under the whole fleet, a share costs a virtual machine 18 µs.** That is 4.2 cores at 232,000 a second, beside 1.5 for the network, and leaves no room for what the host takes. The profile is flat. In cores: the ledger 1.0,
