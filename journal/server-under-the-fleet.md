@@ -80,6 +80,9 @@ On a virtual machine, a collection then took 150 to 220 ms, and came every 15 s.
 *Wrong guess:* that this was rare enough. With 24,000 hosts, one common collection took the fleet's median from 170 ms to 330 for a second. On a machine that lost over a core to its host, a collection halved what the server stored
 for up to two seconds, and they came every five to ten. The floor is now 256 KiB for each host, and 11 GB for the fleet with the margin (49ec284e). It takes such a machine half a minute to touch that.
 
+That broke `many-hosts.json`, whose ten servers share a machine of 125 GB: two died, evidently for lack of memory. A server now takes a floor only while others use under a sixth of the memory, and gives its pages back once they use more.
+A floor of half of what is free would not have helped, since each of ten would then end with an eleventh.
+
 A collection fills the processors, which used to lengthen the linger just when saves were slow already. That measure now looks back for a second. It also counts what else runs on the machine, since the network and the host took 3.5 of eight cores.
 
 ## The beat

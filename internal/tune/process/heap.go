@@ -107,9 +107,11 @@ func (h heapRange) prepare(ctx context.Context, floor func() int64) {
 		if size < before {
 			done = 0 // the runtime has given pages back, from anywhere
 		}
-		expected := max(size, uintptr(floor()))
-		wanted := min(expected+expected/8+prepareAhead, h.size)
-		for before = size; done+hugePage <= wanted; done += hugePage {
+		wanted := func() uintptr {
+			expected := max(size, uintptr(floor()))
+			return min(expected+expected/8+prepareAhead, h.size)
+		}
+		for before = size; done+hugePage <= wanted(); done += hugePage {
 			if _, _, err := unix.Syscall(unix.SYS_MADVISE, h.start+done, hugePage, unix.MADV_POPULATE_WRITE); err != 0 && err != unix.EINTR {
 				return
 			}

@@ -64,6 +64,7 @@ func LimitServerHeap(ctx context.Context, heap int64) *ServerHeap {
 }
 
 // Tend fits the heap to the most hosts that have been writing at one time, until ctx ends.
+// Only a server that has its machine to itself gets a floor. It gives that up for good if it finds company later.
 func (h *ServerHeap) Tend(ctx context.Context, writingHosts func() int) {
 	if h.mostFloor == 0 {
 		return
@@ -71,6 +72,7 @@ func (h *ServerHeap) Tend(ctx context.Context, writingHosts func() int) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	percent := roomyPercent
+	limit := availableMemory()
 	var allocatedBefore int64
 	for {
 		moment := time.Now().Truncate(tendEvery).Add(tendEvery)
@@ -79,12 +81,18 @@ func (h *ServerHeap) Tend(ctx context.Context, writingHosts func() int) {
 			return
 		case <-time.After(time.Until(moment)):
 		}
-		if wanted := min(int64(writingHosts())*heapOfHost, h.mostFloor); wanted >= smallestFloor {
-			h.floor.Store(max(h.floor.Load(), wanted))
-		}
-		if h.floor.Load() == 0 {
+		floor := max(h.floor.Load(), min(int64(writingHosts())*heapOfHost, h.mostFloor))
+		if floor < smallestFloor {
 			continue
 		}
+		if memory := readMemory(); memory.isShared(limit) {
+			if h.floor.Load() == 0 {
+				continue
+			}
+			h.giveFloorUp(memory.own)
+			return
+		}
+		h.floor.Store(floor)
 
 		metrics.Read(samples)
 		value := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
@@ -100,6 +108,15 @@ func (h *ServerHeap) Tend(ctx context.Context, writingHosts func() int) {
 			runtime.GC()
 		}
 		allocatedBefore = allocated
+	}
+}
+
+func (h *ServerHeap) giveFloorUp(resident int64) {
+	floor := h.floor.Swap(0)
+	debug.SetGCPercent(roomyPercent)
+	if !hasRaceDetector {
+		// The runtime returns only pages that it knows to have been used, and this has it take the prepared ones for such.
+		adviseHugeHeap(int(min(resident, floor+floor/8)))
 	}
 }
 
