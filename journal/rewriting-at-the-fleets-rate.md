@@ -44,7 +44,8 @@ But a start read each log whole into fresh memory, and wrote the last one again 
 Now a log that is all whole commits goes through a buffer of 4 MiB, and is copied past the cache as it is scanned. Anything irregular falls back on the old way.
 `BenchmarkStartAfterAKill` then takes 3.2 processor seconds for 900 MiB, on a crowded machine. It was 4.3 with three look-ups for each record. Most of the rest is cache misses in the index.
 
-The rewriter's first reads into fresh memory took 0.3 cores in the first ten seconds of the fleet's load. A server with 32,768 streams or more now touches that memory while it is quiet, and keeps it.
+The rewriter's first reads into fresh memory took 0.3 cores in the first ten seconds of the fleet's load. At 6bc176d9, a server with 32,768 streams touched that memory while it was quiet, and kept it.
+We took that out again. It helps only at a load's first seconds, costs 1 GiB for ever, and added to the memory that ten servers on one machine ran out of.
 
 ## Not done
 

@@ -1,10 +1,6 @@
 package store
 
-import (
-	"sync/atomic"
-
-	"github.com/shardwitness/shardwitness/internal/durable"
-)
+import "sync/atomic"
 
 // At the fleet's rate, the logs, their rewriting and the merges take most of a disk. So a busy
 // store keeps a copy of each log as it is written, and does not read it back.
@@ -60,32 +56,6 @@ func (s *Store) dropRetained(f *file) {
 	if memory := s.takeRetained(f); memory != nil {
 		s.scratch.giveBack(memory)
 	}
-}
-
-// servesAFleet reports whether there are so many streams that the memory for logs is worth keeping ready.
-func (s *Store) servesAFleet() bool {
-	return s.opts.RetainsLogs && s.opts.LogSize > smallLog && s.logSize() == s.opts.LogSize
-}
-
-// prepareScratch has the kernel provide the pages for two logs, at a moment when no log
-// needs any. The rewriter would otherwise wait for each, just when a fleet's load begins.
-func (s *Store) prepareScratch() error {
-	logs := s.view.Load().logs
-	isQuiet := len(logs) == 1 && logs[0].log.size.Load() < smallLog && logs[0].log.retained.memory.Load() == nil
-	if !isQuiet || !s.servesAFleet() || s.scratch.isPrepared.Swap(true) {
-		return nil
-	}
-	for range mostRetained - 1 {
-		memory, err := s.scratch.take(s.opts.LogSize, s.usualScratch())
-		if err != nil {
-			return err
-		}
-		defer s.scratch.giveBack(memory)
-		for at := 0; at < len(memory) && s.ctx.Err() == nil; at += durable.Block {
-			memory[at] = 0
-		}
-	}
-	return nil
 }
 
 // usualScratch has room for the commits that come while a full log is being ended.

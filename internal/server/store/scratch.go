@@ -3,7 +3,6 @@ package store
 import (
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,8 +15,6 @@ import (
 type scratch struct {
 	mu    sync.Mutex
 	spare []mapping // the last to come back is the first to go out
-
-	isPrepared atomic.Bool // see prepareScratch
 }
 
 type mapping struct {
