@@ -27,6 +27,7 @@ A retirement takes away only open ends. In 1,500 random histories of up to three
 The two verifiers gave the same verdict on all: 116 were `absent` and 82 `retired`.
 
 - **The slack is 190 s,** and not the two minutes of the first design. A thief can renew a notice for a running host each minute, dated two minutes back. An idle host then had an epoch in which it was `absent`.
+- **A retirement may name a later epoch than is shown.** At first it had to name the very one. But a killed host's last checkpoint can be on one server, and a new disk there would have opened all later windows for good.
 - **A clean stop needs no slack.** The host has sealed its end, and a thief could have given notice at that moment.
 - **`retired` is a verdict of its own.** The first design had only `absent`, which left the 17 hosts of each hour `open`. To call them `intact` would let a registrar's thief close a window in which the host was stopped. To call them `absent` would deny their entries.
 - **A host that is killed inside the window stays `open`.** Its tail may be lost. So a fleet gets 0 only if it stops its hosts before it destroys them.

@@ -128,6 +128,18 @@ var careers = []struct {
 		c.dated(chain.More)
 		return c.anHourLater()
 	}},
+	{"the last checkpoint was never saved, and its one holder has a new disk", "absent; valid; absent 0", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.Turn).begin()
+		c.show(4, c.notice(minute))
+		c.epochs = c.epochs[:1]
+		return c.anHourLater()
+	}},
+	{"the notice shows that a clean stop was not the end", "open; valid 1-6; stopped 7; open-end 7", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.Stop).begin()
+		c.show(4, c.notice(minute))
+		c.epochs = c.epochs[:1]
+		return times(c.Now-hour, c.Now+hour)
+	}},
 	{"the notice names another checkpoint", "open; valid; open-end 7", func(t *testing.T, c *career) chain.Window {
 		c.dated(chain.More)
 		notice := c.notice(0)

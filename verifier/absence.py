@@ -22,20 +22,21 @@ def last_shown_epoch(life: Life) -> int:
     return max([life.epoch, life.head()] + [item.checkpoint.epoch for item in life.signed_ends + life.last_saved])
 
 
-def retirement_date(life: Life) -> int | None:
-    """That of the earliest order, or of the fourth earliest notice, of those that name the epoch in which the life ends."""
+def retirement_of(life: Life) -> tuple[int | None, int]:
+    """The date and the epoch of the earliest order, or of the fourth earliest notice, of those that the life does not refute."""
 
     def stands(r: Retirement | None) -> bool:
-        if not r or r.epoch != last_shown_epoch(life):
+        if not r or r.epoch < last_shown_epoch(life):
             return False
         is_anothers = life.enrollment and life.enrollment.digest != r.enrollment
         names_rival = life.position[0] == r.epoch and life.checkpoint != r.checkpoint
         return not is_anothers and not names_rival and r.verifies(life.case.bundle.own)
 
-    orders = [held.order.date for held in life.held() if stands(held.order)]
-    notices = sorted(held.notice.date for held in life.held() if stands(held.notice))
-    dates = orders + notices[THRESHOLD - 1:]
-    return min(dates) * SECOND if dates else None
+    said = [s.lives[life.number] for _, s in sorted(life.case.statements.items()) if life.number in s.lives]
+    orders = [held.order for held in said if stands(held.order)]
+    notices = sorted((held.notice for held in said if stands(held.notice)), key=lambda r: r.date)
+    first = min(orders + notices[THRESHOLD - 1:], key=lambda r: r.date, default=None)
+    return (first.date * SECOND, first.epoch) if first else (None, 0)
 
 
 def ends_before_window(life: Life) -> bool:
@@ -61,7 +62,7 @@ def may_be_backdated(life: Life) -> bool:
 
 def existence_of(life: Life) -> Existence:
     watch, since = life.watch, life.window.since
-    is_retired_at_stop = life.stopped and life.retired is not None
+    is_retired_at_stop = life.stopped and life.retired is not None and life.retired_epoch == life.epoch
     is_cut_before = life.kept == Cut.WHOLE and bool(life.case.brief.cluster.registrars) and life.cut.date * SECOND < since
     if was_retired_long_before(life) or ends_before_window(life) and (is_cut_before or is_retired_at_stop and life.retired < since):
         return Existence.ENDED_BEFORE

@@ -65,11 +65,12 @@ func (l *lifeFold) lastShownEpoch() uint32 {
 	return last
 }
 
-// agreesWith reports whether a retirement names the very epoch in which the life is known to end.
+// agreesWith reports whether nothing that is shown of the life refutes a retirement. That may name a later
+// epoch than any that is shown: a killed host's last checkpoint can be on one server, whose disk is then replaced.
 func (l *lifeFold) agreesWith(r *trust.Retirement) bool {
 	isAnothers := l.record.enrollment != nil && l.record.enrollment.Digest() != r.Enrollment
 	namesRival := l.place.position.Epoch == r.Epoch && l.place.checkpoint != r.Checkpoint
-	return r.Epoch == l.lastShownEpoch() && !isAnothers && !namesRival
+	return r.Epoch >= l.lastShownEpoch() && !isAnothers && !namesRival
 }
 
 // endsBeforeWindow reports whether nothing proven of a finished life reaches the window.
@@ -112,7 +113,7 @@ func (l *lifeFold) noteExistence(stopped bool) {
 // existence needs no slack after a clean stop, which the host itself has sealed.
 func (l *lifeFold) existence(stopped bool) existence {
 	window, record := l.params.timeWindow(), &l.record
-	isRetiredAtStop := stopped && record.retirement != nil
+	isRetiredAtStop := stopped && record.retirement != nil && record.retirement.Epoch == l.lastEpoch
 	// With registrars, a life is cut whole only once its order is older than the cut (R50).
 	isRetiredByCut := l.isCutWhole() && l.params.Cluster.HasRegistrars()
 	switch {
