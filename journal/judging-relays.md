@@ -46,3 +46,19 @@ In the second row the relay's item waited behind the direct route's queue, and t
 With syncs of 10 s a batch waits for a minute, so the new bound made hosts call the servers, and each change of route cost them a round of saves. The worst wait was 104 s, where the test allows 90.
 Three changes brought it to 73 s. A call whose own save explains the wait is in vain. A relay may follow another's save by as long as that took, up to 30 s. And a host that is behind does not change over for a mere preference.
 The first of those alone made it 203 s.
+
+## With real processes
+
+`workloads/recover-long-outage.json` ran at 1,000 entries a second, with its 1,000 emitters, four relays and ten servers all on four cores, in memory. That is two thirds of 1,500, which those cores did not carry.
+Three runs went side by side. Nothing was refused, and every entry was rebuilt.
+
+| | The most hosts that were direct | The backlog was gone after the return, s |
+|---|---|---|
+| Before, at 73d2b7d9 | not counted | 38 to 40 |
+| A round of 12 s for four relays, at 1daea67a | 125, 167, 250 | 33 to 37 |
+| The same, on a machine that was short of processors | 607, 638, 685 | 68 to 71 |
+| **A round of at least 30 s, at 82f3fc64, on that machine** | 11, 16, 16 | 51 to 52 |
+
+*Wrong guess:* that an honest relay saves something for each host within 12 s of the servers' return.
+
+In the first two rows the p99 was under 250 ms as soon as the backlog was gone. In the last two, some seconds were still over that 70 s after the return. One run of the last row counted a violation, whose kind we did not print.
