@@ -40,3 +40,8 @@ What is left in the model is mostly alarms, which no spare may decline.
 
 While honest saves are slow, a hostile main relay can take longer before it loses a host: six times the spare's time beyond 160 ms, and twelve times a queue that the spare has named.
 And of a host that flushes much and often, only one alarm in 32 batches ends a slow spare's rest, unless the main relay is at fault.
+
+## The loudest host
+
+In the next runs on real machines the median was under a second, and the p99 rose to 39 s. We did not trace that, but it fits one host. The fleet's loudest writes 7.8 MB a second, which is 1.3% of all entries, and its buffer holds 33 s of that.
+Its window of 4 MiB was too small once saves took half a second. By relays, the window now grows with the time of a save, up to 16 MiB. In the model of its routes, saves of 0.7 and 2 s then gave a worst wait of 0.9 and 4.4 s.

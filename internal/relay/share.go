@@ -22,7 +22,7 @@ func (r *Relay) takeRoom(host trust.Key, bytes int64, now time.Duration) bool {
 	half := r.roomSize / 2
 	terms := flow.Terms{
 		Own:      half / int64(max(r.sessions.count(), 1)),
-		Most:     mostMemoryOfAHost,
+		Most:     min(max(r.roomSize/requestMemoryPerHost, leastMemoryOfAHost), mostMemoryOfAHost),
 		Shared:   half,
 		IsMoving: now < time.Duration(r.savesQuicklyUntil.Load()),
 	}

@@ -234,3 +234,20 @@ func TestAnOverloadMakesAHostSendLittleTwice(t *testing.T) {
 		}
 	}
 }
+
+// The loudest host of workloads/fleet.json writes about 30 full batches a second, which is over a hundredth of all entries.
+func TestAFleetsLoudestHostKeepsPaceWhileSavesAreSlow(t *testing.T) {
+	t.Parallel()
+	for _, took := range []time.Duration{700 * time.Millisecond, 2 * time.Second} {
+		n := newNetwork(t, 40)
+		const every = 34 * time.Millisecond
+		for _, save := range []time.Duration{2 * quick, took} {
+			n.takes = func(string, *Item) time.Duration { return save }
+			for range 30 * time.Second / every {
+				n.spool(n.newBatch(0, 256<<10), nil)
+				n.run(every)
+			}
+		}
+		n.expectNoWaitOver((reachOneIn + 1) * took)
+	}
+}
