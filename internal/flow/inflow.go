@@ -47,6 +47,8 @@ const (
 	// Without live writes, only pings and lists wait in the queue.
 	idleQueue = 100 * time.Millisecond
 
+	nearLag = 200 * time.Millisecond
+
 	// The total begins at firstTotal, or at one part in so many of the live rate.
 	firstTotal      = 512 << 10
 	firstPartOfLive = 4
@@ -88,6 +90,18 @@ func (f *Inflow) isCongested(look *Look) bool {
 	return look.Queue > look.Tolerated() && f.total*look.Queue.Seconds() >= look.leastQueued()
 }
 
+// distance returns how many times longer than nearLag the lag is, and at least 1.
+func (l *Look) distance() float64 { return max(l.Lag.Seconds()/nearLag.Seconds(), 1) }
+
+// slack returns how many times wider than usual the grants are. Across the world a source has
+// sent an answer before its grant can follow, so most grants go unused until the link is full.
+func (f *Inflow) slack(look *Look) float64 {
+	if f.hasMet {
+		return 1
+	}
+	return look.distance()
+}
+
 func (l *Look) leastQueued() float64 {
 	if l.Live < HeavyLoad && l.Queue < longestIfLight {
 		return leastQueuedIfLight
@@ -98,7 +112,7 @@ func (l *Look) leastQueued() float64 {
 // Tolerated returns the longest queue that the sources may cause.
 func (l *Look) Tolerated() time.Duration {
 	if l.Live > 0 {
-		return liveQueue
+		return time.Duration(float64(liveQueue) * l.distance())
 	}
 	return max(idleQueue, l.Lag/6)
 }
@@ -123,7 +137,7 @@ func (f *Inflow) Grant(look Look, now time.Duration) []float64 {
 		if source.Queue > look.Queue+2*look.Tolerated() {
 			demands[i] = source.Used / 2
 		}
-		demands[i] += f.total / float64(idlePartOfShare*len(demands))
+		demands[i] += f.slack(&look) * f.total / float64(idlePartOfShare*len(demands))
 	}
 	return divide(f.total, demands)
 }
@@ -135,15 +149,16 @@ func (f *Inflow) adjust(look *Look, now time.Duration) {
 	for _, source := range look.Sources {
 		used += source.Used
 	}
+	f.mostUsed = max(used, f.mostUsed*math.Exp(-passed.Seconds()/(4*look.Lag.Seconds())))
+	used *= f.slack(look)
 	if used >= f.total/4 {
 		f.usedAt = now
 	}
-	f.mostUsed = max(used, f.mostUsed*math.Exp(-passed.Seconds()/(4*look.Lag.Seconds())))
 
 	if f.isCongested(look) {
 		f.queuedAt = now
 	}
-	first := max(firstTotal, look.Live/firstPartOfLive)
+	first := max(firstTotal, min(look.distance()/firstPartOfLive, 1)*look.Live)
 	if f.total == 0 || now-f.queuedAt > lagsRemembered*look.Lag {
 		// Live writes, or a busy machine, may have made the last queue.
 		f.hasMet = false

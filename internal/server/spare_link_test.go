@@ -3,6 +3,7 @@
 package server_test
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -31,10 +32,10 @@ type busyLinks struct {
 	queues []time.Duration // that live writes have met
 }
 
-func (b *bench) behindBusyLinks(bytesPerSecond int) *busyLinks {
+func (b *bench) behindBusyLinks(bytesPerSecond int, roundTrip time.Duration) *busyLinks {
 	busy := new(busyLinks)
 	for i := range busy.links {
-		busy.links[i] = &narrowLink{Machine: b.machine, bytesPerSecond: bytesPerSecond, live: liveRate, window: 16 << 20, roundTrip: 30 * time.Millisecond}
+		busy.links[i] = &narrowLink{Machine: b.machine, bytesPerSecond: bytesPerSecond, live: liveRate, window: 16 << 20, roundTrip: cmp.Or(roundTrip, 30*time.Millisecond)}
 	}
 	b.tune = func(i int, c *server.Config) {
 		c.Machine = busy.links[i]
@@ -96,7 +97,11 @@ func TestRepairFillsWhatLinksHaveToSpareAndNoMore(t *testing.T) {
 	for name, c := range map[string]struct {
 		link, takers, hosts, batches int
 		liars                        func() *hostile.Story
+		roundTrip                    time.Duration
+		arePeersOld                  bool
 	}{
+		"across the world":               {link: wideLink, takers: 1, hosts: 70, batches: 700, roundTrip: 300 * time.Millisecond},
+		"peers of an earlier release":    {link: tightLink, takers: 1, hosts: 50, batches: 200, arePeersOld: true},
 		"three return to tight links":    {link: tightLink, takers: 3, hosts: 120, batches: 100},
 		"small holes":                    {link: tightLink, takers: 1, hosts: 400, batches: 25},
 		"long holes":                     {link: wideLink, takers: 1, hosts: 70, batches: 700},
@@ -116,7 +121,13 @@ func TestRepairFillsWhatLinksHaveToSpareAndNoMore(t *testing.T) {
 					story := c.liars()
 					b.stories = map[int]*hostile.Story{0: story, 1: story, 2: story}
 				}
-				busy := b.behindBusyLinks(c.link)
+				if c.arePeersOld {
+					b.stories = map[int]*hostile.Story{}
+					for _, i := range holders {
+						b.stories[i] = &hostile.Story{Honest: true, KnowsNoGrants: true}
+					}
+				}
+				busy := b.behindBusyLinks(c.link, c.roundTrip)
 				p.start(holders...)
 
 				began := time.Now()
@@ -131,7 +142,11 @@ func TestRepairFillsWhatLinksHaveToSpareAndNoMore(t *testing.T) {
 				t.Logf("it has taken %v, the link allows %v, and the p99 of the queues is %v", took, least, busy.p99())
 				// A queue grows by as much as the grants exceed what is to spare.
 				longest := 150 * time.Millisecond * time.Duration(c.link-liveRate) / time.Duration(c.link)
-				if took > 4*time.Second+2*least || busy.p99() > longest {
+				if c.arePeersOld {
+					longest *= 3 // since each piece comes in one burst
+				}
+				// Far apart, it takes about twenty round trips until the first piece, and as many until the grants have grown.
+				if took > 4*time.Second+2*least+40*c.roundTrip || busy.p99() > longest {
 					t.Error("that is too slow, or too long a queue")
 				}
 			})
@@ -180,7 +195,7 @@ func TestAServerWhoseOffersQueueBeginsNoRepair(t *testing.T) {
 	onSimulatedTime(t, func(t *testing.T, b *bench) {
 		p := &past{b: b}
 		p.miss(all[:taker], 20, 10, 300)
-		b.behindBusyLinks(wideLink)
+		b.behindBusyLinks(wideLink, 0)
 		p.start(all[:taker]...)
 		b.start(taker)
 		for range 1000 {

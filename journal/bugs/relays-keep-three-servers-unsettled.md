@@ -18,7 +18,7 @@ may lack something saved (R24), and they really do. Liars seem to draw that out,
 1. All its relays are hostile, and leave out three honest servers.
 2. Its relays are honest, and those three servers lie.
 
-If hosts left their relays in the first, three liars could send the whole fleet direct in the second. So hosts resend what the words leave out (R31), which keeps the three within seconds of the others.
+If hosts left their relays in the first, three liars could send the whole fleet direct in the second. So hosts resend what the words leave out (R31).
 
 **What was considered.** A server could name the latest time before which it holds all saves, and `status --wait` could end once that is later than its own start.
 It would then tell an operator to go on, although it knows that the newest entries are on only four honest servers, and will always be.

@@ -51,6 +51,9 @@ func (s *session) answer(frame wire.Frame) error {
 		s.keepToGrant()
 		err = q.answerParts(question)
 	case *wire.Allow:
+		if story := s.story(""); story != nil && story.KnowsNoGrants {
+			return q.out.Send(&wire.Error{Code: wire.CodeInvalid})
+		}
 		err = q.answerAs(s.story(""), s.takeGrant(question))
 	default:
 		err = q.answerAs(s.story(""), question)

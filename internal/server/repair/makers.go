@@ -11,6 +11,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/fetch"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/server/spare"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -20,6 +21,7 @@ import (
 // each other could otherwise fill a lane with questions that wait for those behind them.
 type makers struct {
 	fetcher    *fetch.Fetcher
+	link       *spare.Link
 	queue      waitingLine
 	mostEarned int
 
@@ -31,9 +33,10 @@ type makers struct {
 	passedOverUntil [disperse.Servers]time.Time
 }
 
-func newMakers(client fetch.Client, atOnce int) *makers {
+func newMakers(client countedClient, atOnce int) *makers {
 	return &makers{
 		fetcher:    fetch.New(client, fetch.Config{Patience: makersPatience, LargeAtOnce: atOnce}),
+		link:       client.link,
 		queue:      newWaitingLine(),
 		mostEarned: atOnce * chain.MaxPieceSize,
 	}
@@ -55,7 +58,7 @@ func (m *makers) ask(ctx context.Context, w *workload, holders disperse.Set, par
 	}
 	began := time.Now()
 	err = m.fetcher.Ask(ctx, fetch.Request{Server: maker, Part: part, Size: size, Each: each})
-	m.release(maker, size, err == nil && time.Since(began) < makersPatience/2)
+	m.release(maker, size, err == nil && time.Since(began) < makersPatience/2+roundTripsOfPiece*m.link.State().RoundTrip)
 	return maker, err
 }
 

@@ -48,7 +48,7 @@ type State struct {
 }
 
 // Window returns how many bytes it is worth having asked for at a time.
-func (s State) Window() int { return int(s.Granted * (askedAhead + s.RoundTrip).Seconds()) }
+func (s State) Window() int { return int(s.Granted * (askedAhead + 2*s.RoundTrip).Seconds()) }
 
 // New returns the link of server number index, which has yet to be run. Nobody else may use
 // the client, or a ping would often have to wait for a handshake.

@@ -80,35 +80,43 @@ func (l *Link) NoteUp(peer int) {
 // keepPinging gives a peer its grants, and times its answers, until ctx ends.
 func (l *Link) keepPinging(ctx context.Context, index int) {
 	p := &l.peers[index]
+	var refusedAt time.Time
 	for ctx.Err() == nil {
-		pingNow, rest := p.pingNow, idlePingEvery
-		err := l.ping(ctx, index)
+		err := l.ping(ctx, index, time.Since(refusedAt) < refusalLasts)
+		if _, isRefusal := errors.AsType[*wire.Error](err); isRefusal && time.Since(refusedAt) >= refusalLasts {
+			refusedAt = time.Now()
+			continue
+		}
+		pingNow := p.pingNow
 		if err != nil {
 			pingNow = p.isUp
-		}
-		if _, isRefusal := errors.AsType[*wire.Error](err); isRefusal {
-			pingNow, rest = nil, restAfterRefusal
 		}
 		select {
 		case <-ctx.Done():
 		case <-pingNow:
-		case <-time.After(rest):
+		case <-time.After(idlePingEvery):
 		}
 	}
 }
 
-func (l *Link) ping(ctx context.Context, index int) error {
+// ping can give a peer of an earlier release no grant, and can time only the whole round
+// trip. What such a peer sends is held back by asking for less at a time.
+func (l *Link) ping(ctx context.Context, index int, isEarlierRelease bool) error {
 	ctx, cancel := context.WithTimeout(ctx, pingPatience)
 	defer cancel()
 	p := &l.peers[index]
 	askedAt := l.uptime()
 	p.update(func(t *timing) { t.openSince = askedAt })
-	var answer wire.Allowed
-	if err := l.client.AskOne(ctx, index, p.grant.Load(), &answer); err != nil {
+	allowed := wire.Allowed{SentAt: askedAt}
+	var question, answer wire.Message = p.grant.Load(), &allowed
+	if isEarlierRelease {
+		question, answer = &wire.AskStatus{}, new(wire.Status)
+	}
+	if err := l.client.AskOne(ctx, index, question, answer); err != nil {
 		p.update(func(t *timing) { t.isKnown = false })
 		return err
 	}
 	readAt := l.uptime()
-	p.update(func(t *timing) { t.note(askedAt, answer.SentAt, readAt) })
+	p.update(func(t *timing) { t.note(askedAt, allowed.SentAt, readAt) })
 	return nil
 }

@@ -12,8 +12,8 @@ const (
 	idleLookEvery = 100 * time.Millisecond
 	idlePingEvery = time.Second
 
-	pingPatience     = 5 * time.Second
-	restAfterRefusal = 10 * time.Second
+	pingPatience = 5 * time.Second
+	refusalLasts = 10 * time.Second
 	// farthestPeer is the most of a ping that is put down to distance. A satellite takes less.
 	farthestPeer = time.Second
 
@@ -25,7 +25,7 @@ const (
 
 	// A grant outlasts the time when the next is due by grantSlack.
 	grantSlack = 150 * time.Millisecond
-	// askedAhead is how long the answers that have been asked for may take, beyond a round trip.
+	// askedAhead is how long the answers that have been asked for may take, beyond two round trips.
 	askedAhead = 500 * time.Millisecond
 )
 
