@@ -30,6 +30,9 @@ Figures marked † are from that model. They show what happens when echoes are s
 | A stream that is skipped twice sits out | Shown only on the dispatcher |
 | The rate of records counts as load again | For real machines, where the fleet took ten seconds to lengthen its linger. Not measured alone. |
 
+A review found that a thief's hundred hopeless votes used up the probes of an idle cluster, and delayed another host's question from 0.7 s to 2.9. So the newest late vote is probed too.
+A thief who keeps offering can still cause those 3 s, where an echo was lost and nothing else is being saved.
+
 The horizon goes by pings and not by answers, since a thief's offers need never be answered. It is a time and not a number of bytes, so it fits a relay of any size.
 
 *Wrong guess:* that the median of seven signers' loads shows a full link. Six of them have room on uneven links, and the three narrowest never sign.

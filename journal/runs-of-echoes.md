@@ -57,3 +57,19 @@ These are from the fake clock of `test/scale`, with three servers out, one run e
 A linger of 132 ms was no better than 140. A steady linger of 50 ms gave 134 to 155 ms for 143 to 159, and took 20 MB/s more, so **the aim of 130 ms is missed:** a save takes 75 to 80 ms after its cut.
 
 *Wrong guess:* that any queue shows a link's width. On a real clock the stalls of a start made idle links seem full, and steady seconds had 180 to 200 ms. Only a standing queue counts now, and a higher rate refutes it.
+
+## The whole model, on a real clock
+
+These are three runs each of `scripts/scale-model .`, on 16 cores, with files in memory and shared checks. Those of 73d2b7d9 lasted 36 s in place of 50, on a machine that lost time to other tenants.
+
+| p99, ms | 73d2b7d9 | 7b6c912c |
+|---|---|---|
+| With the doubling, on 445 MB/s | 494, 516, 528 | **248, 251, 255** |
+| The same, only while three servers are out | 504, 528, 537 | 257, 266, 276 |
+| Without it, on 340, while three are out | 287, 293, 301 | **166, 168, 172** |
+| The same, over the whole run | 399, 426, 475 | 239, 261, 264 |
+
+All 899,540 entries of the first row were rebuilt past three liars each time at 7b6c912c. **So 250 ms is reached in one run of three, and 165 ms is missed.** The worst doubled second, at 288 to 307 ms, is the third, in which
+the loudest hosts happen to flush often and their copies take 27 MB/s. On 340, the rest is the three servers' return, which keeps the links full and has 190 to 374 ms.
+
+A run's header could shrink from nine bytes to two if both ends kept state. That is 2 MB/s in the model and a tenth of that in a real fleet, so it was not built.

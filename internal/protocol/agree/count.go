@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -28,8 +29,9 @@ type Count[B comparable] struct {
 	// lastSecuredAt is when a tally was last secured, and usualTime is how long the last few had been open.
 	lastSecuredAt, usualTime time.Duration
 	// probesUsed fades in about a second, and is negative if more have been earned.
-	probesUsed float64
-	lookedAt   time.Duration
+	probesUsed     float64
+	probedNewestAt time.Duration
+	lookedAt       time.Duration
 
 	rolls map[RollID]*roll
 	// earlyUntil says, for each of many classes of locators, until when some peer's early echo may count.
@@ -87,6 +89,7 @@ type tally[B any] struct {
 	ballot   B
 	echoed   disperse.Set
 	isAgreed bool
+	isLate   bool // it has been handed on ahead of its turn
 
 	// stored has the peers that have said so, all of them after storedSince.
 	stored       disperse.Set
@@ -327,8 +330,9 @@ func (c *Count[B]) TakeLate(now time.Duration) []B {
 	c.lookedAt = now
 	for c.unexamined > 0 {
 		oldest := &c.tallies.at(c.tallies.newest - c.unexamined + 1).item
-		isDone := oldest.isSecured || c.takeIfLate(oldest, now)
+		isDone := oldest.isSecured || oldest.isLate || c.takeIfLate(oldest, now)
 		if !isDone {
+			c.probeNewest(now)
 			break
 		}
 		c.examine(oldest)
@@ -358,6 +362,24 @@ func (c *Count[B]) takeIfLate(t *tally[B], now time.Duration) bool {
 	return false
 }
 
+// probeNewest hands on the youngest tally that may be late, if nothing is being secured. A thief's
+// hopeless votes can use up all other probes, and must not hold up one that follows them.
+func (c *Count[B]) probeNewest(now time.Duration) {
+	if now-c.lastSecuredAt < lateAfter || now-c.probedNewestAt < probeNewestEvery {
+		return
+	}
+	back := func(steps int) *tally[B] { return &c.tallies.at(c.tallies.newest - uint32(steps)).item }
+	youngest := sort.Search(int(c.unexamined), func(steps int) bool { return now-back(steps).openedAt >= lateAfter })
+	c.probedNewestAt = now
+	for steps := youngest; steps < int(c.unexamined); steps++ {
+		if t := back(steps); !t.isSecured && !t.isLate {
+			t.isLate = true
+			c.late = append(c.late, t.ballot)
+			return
+		}
+	}
+}
+
 func (c *Count[B]) noteSecuredAfter(took, now time.Duration) {
 	if now-c.lastSecuredAt >= lateAfter {
 		c.usualTime = took // a stall may have ended, and all behind it are as old
@@ -373,7 +395,7 @@ func (c *Count[B]) NoteAnswered(votes int) {
 
 func (c *Count[B]) examine(oldest *tally[B]) {
 	c.unexamined--
-	if !oldest.isSecured {
+	if !oldest.isSecured && !oldest.isLate {
 		c.late = append(c.late, oldest.ballot)
 	}
 }

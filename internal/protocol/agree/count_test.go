@@ -279,9 +279,10 @@ func FuzzEchoesOfLiars(f *testing.F) {
 
 func TestWhileNothingIsSecuredOnlyAFewVotesAreAskedAboutUnlessThatHelps(t *testing.T) {
 	c := newCounter(4096)
-	c.vote(someNames(2000)...)
-	if asked := len(c.TakeLate(lateAfter)); asked != probesAtOnce {
-		t.Errorf("%d votes are asked about at once", asked)
+	names := someNames(2000)
+	c.vote(names...)
+	if asked := c.TakeLate(lateAfter); len(asked) != probesAtOnce+1 || asked[probesAtOnce] != names[len(names)-1] {
+		t.Errorf("%d votes are asked about at once, and the newest should be one", len(asked))
 	}
 	c.NoteAnswered(probesAtOnce)
 	if asked := len(c.TakeLate(lateAfter)); asked != probesForAnswered*probesAtOnce {

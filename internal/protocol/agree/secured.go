@@ -103,7 +103,7 @@ func (c *Count[B]) NoteStored(tally uint32, ballot B, now time.Duration) (isLook
 	}
 	t.isStoredHere = true
 	c.secureIfStoredBySeven(t, now)
-	return t.isSecured || c.tallies.newest-tally < c.unexamined
+	return t.isSecured || !t.isLate && c.tallies.newest-tally < c.unexamined
 }
 
 // TakeSecured is TakeAgreed for the records that seven servers have stored.

@@ -27,6 +27,7 @@ const (
 	lateAtTimesUsual  = 5
 	usualOf           = 256
 	probesAtOnce      = 32
+	probeNewestEvery  = 100 * time.Millisecond
 	probesForAnswered = 4
 
 	askAgainAfter = 400 * time.Millisecond
