@@ -98,6 +98,9 @@ func (r *Registrar) Retire(ctx context.Context, host string) error {
 	if len(lives) == 0 {
 		return ErrNeverSeen
 	}
+	for _, l := range lives {
+		r.forgetStaleNotices(ctx, l)
+	}
 	return r.retireBefore(ctx, host, trust.MaxLives+1, lives)
 }
 

@@ -139,6 +139,29 @@ func takeWhatIsSigned(cluster *trust.Cluster, s *chain.Statement, lives map[uint
 	}
 }
 
+// forgetStaleNotices is for a later checkpoint whose few holders were away when notice was given.
+// It has to be shown, or a liar could have each repeat begin the notice's day anew.
+func (r *Registrar) forgetStaleNotices(ctx context.Context, l *life) {
+	var lastEpoch uint32
+	for _, said := range l.byServer {
+		lastEpoch = max(lastEpoch, said.Epochs.Last)
+	}
+	hasStaleNotice := func(said chain.Life) bool { return said.Notice != nil && said.Notice.Epoch < lastEpoch }
+	if l.order != nil || !slices.ContainsFunc(l.byServer[:], hasStaleNotice) {
+		return
+	}
+	shown, err := r.lastCheckpoint(ctx, l, shortGrace)
+	if err != nil {
+		return
+	}
+	lastEpoch = shown.Epoch
+	for server, said := range l.byServer {
+		if hasStaleNotice(said) {
+			l.byServer[server].Notice = nil
+		}
+	}
+}
+
 // lastCheckpoint returns the highest checkpoint of a life that any server can show. Even one
 // that was never saved would void a notice that named an earlier epoch.
 func (r *Registrar) lastCheckpoint(ctx context.Context, l *life, grace time.Duration) (*chain.Checkpoint, error) {
