@@ -61,7 +61,7 @@ func newBenchIn(t *testing.T, newWorld func(addresses ...string) *fixture.World,
 	b.must(os.WriteFile(file, b.Cluster.Marshal(), 0o600))
 
 	id := &identity.Identity{Role: identity.Relay, Name: "r0", Keys: []identity.Generation{{Sign: key}}}
-	b.relay, err = relay.Open(relay.Config{Identity: id, ClusterFile: file, Limits: budget.Limits{Memory: memory}})
+	b.relay, err = relay.Open(relay.Config{Identity: id, ClusterFile: file, Now: sync.OnceValue(time.Now), Limits: budget.Limits{Memory: memory}})
 	b.must(err)
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)

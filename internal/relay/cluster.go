@@ -41,6 +41,7 @@ func (r *Relay) adopt(cluster *trust.Cluster) {
 // passOnCluster sends the file in force to every host, and hangs up on those that it revokes.
 func (r *Relay) passOnCluster() {
 	cluster := r.cluster()
+	r.trials.obey(cluster)
 	for _, s := range r.sessions.all() {
 		s.showCluster()
 		if s.enrollment.IsRevoked(cluster) {

@@ -5,24 +5,31 @@ import (
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-func TestARelayDoesNotWelcomeARevokedRegistrarsNewLives(t *testing.T) {
-	const livesADay = 5
+const livesADay = 5
+
+func newBenchWithARegistrar(t *testing.T, isRevoked bool) (*bench, *fixture.Registrar) {
 	var stolen *fixture.Registrar
 	b := newBenchIn(t, func(addresses ...string) *fixture.World {
 		w := fixture.New(addresses...)
 		stolen = w.AddRegistrar("provisioning", "*")
 		w.Cluster.Registrars[0].LivesADay = livesADay
-		w.Cluster.RevokeKey(stolen.Key)
+		if isRevoked {
+			w.Cluster.RevokeKey(stolen.Key)
+		}
 		if err := w.Cluster.Sign(w.Authority); err != nil {
 			t.Fatal(err)
 		}
 		return w
 	}, 0)
+	return b, stolen
+}
 
+func TestARelayDoesNotWelcomeARevokedRegistrarsNewLives(t *testing.T) {
+	b, stolen := newBenchWithARegistrar(t, true)
 	welcomed := 0
 	for i := range 4 * livesADay {
 		h := stolen.Enroll(fmt.Sprint("false-", i), 1)
@@ -30,9 +37,24 @@ func TestARelayDoesNotWelcomeARevokedRegistrarsNewLives(t *testing.T) {
 			welcomed++
 		}
 	}
-	knownbug.Expect(t, "a relay welcomes any number of a revoked registrar's new lives", func(t testing.TB) {
-		if welcomed > livesADay {
-			t.Errorf("it has welcomed %d", welcomed)
-		}
-	})
+	if welcomed > livesADay {
+		t.Errorf("it has welcomed %d", welcomed)
+	}
+}
+
+func TestARevocationClearsARelayOfFalseHostsAndKeepsTheTrueOnes(t *testing.T) {
+	b, stolen := newBenchWithARegistrar(t, false)
+	b.start(0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
+	host := &caller{Host: stolen.Enroll("web-1", 1), bench: b}
+	host.connect()
+	host.open()
+	for i := range 4 * livesADay {
+		(&caller{Host: stolen.Enroll(fmt.Sprint("false-", i), 1), bench: b}).connect()
+	}
+
+	b.publish(func(c *trust.Cluster) { c.RevokeKey(stolen.Key) })
+	host.expect(&wire.ClusterFile{})
+	b.eventually("most false hosts are gone", func() bool { return b.relay.Stats().Hosts == 1+livesADay })
+	host.save()
+	host.connect()
 }
