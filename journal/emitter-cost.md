@@ -178,7 +178,7 @@ It would also have dated and tagged an entry up to 80 ms late.
 ## Whole emitters with spools in memory
 
 With 500 emitters, shared checks and 25,000 entries a second, 14% of the load's profile was Go's scheduler. The lab gave it 64 places so that syncs would not hold each other up, but in memory nothing waits.
-It now gets about three times as many as it keeps busy, and a run with shared checks touches its heap beforehand. Both are changes to the lab, and no gain for a real host.
+A run with shared checks now gets about three times as many as it keeps busy, and touches its heap beforehand. Both are changes to the lab, and no gain for a real host.
 
 | µs for each batch, on a busy machine | |
 |---|---|

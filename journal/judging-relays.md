@@ -62,3 +62,5 @@ Three runs went side by side. Nothing was refused, and every entry was rebuilt.
 *Wrong guess:* that an honest relay saves something for each host within 12 s of the servers' return.
 
 In the first two rows the p99 was under 250 ms as soon as the backlog was gone. In the last two, some seconds were still over that 70 s after the return. One run of the last row counted a violation, whose kind we did not print.
+A further run on four cores had none, and one direct host. On three cores of a busy machine, which is too few, the backlog outlasted the run and 64 hosts went direct. Its 159 other violations were all stops,
+which starved emitters seal when they seem to have been frozen (R25). Every host was intact. The one violation may have been such a stop too.
