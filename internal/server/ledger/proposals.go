@@ -59,7 +59,7 @@ func (p *proposals) add(proposal Proposal, isUrgent bool) {
 		lane.newVotes = proposal.Ballot.AppendFiled(lane.newVotes)
 	}
 	if len(lane.proposals)%proposalsCountedAtOnce == 0 {
-		p.backlog.add(proposalsCountedAtOnce)
+		p.backlog.add(weightOfProposal * proposalsCountedAtOnce)
 	}
 	if p.pressure.Load() >= smallVoteGroup {
 		return
@@ -137,7 +137,7 @@ func (l *Ledger) NoteSynced(taken []Proposal) {
 			close(p.synced)
 		}
 	}
-	l.backlog.add(-l.proposals.counted)
+	l.backlog.add(-weightOfProposal * l.proposals.counted)
 }
 
 // filedVotes are those that the file has to keep, in no order, and some that it need not keep any more.

@@ -62,8 +62,10 @@ const (
 	// smallVoteGroup is the number of votes from which a sync is not put off for more.
 	smallVoteGroup = 4
 	// MaxBacklog is how many offers have to wait for this server's own work to make the carriers wait.
-	// One beat of the fleet, with its echoes, counts for 9,000. With room for only two, slow servers stopped reading while cores were idle.
+	// One beat of the fleet, with its echoes, counts for 12,000. With room for under two, slow servers stopped reading while cores were idle.
 	MaxBacklog = 64 << 10
+	// An offer whose vote is not synced yet has most of its work ahead, and counts so many times.
+	weightOfProposal = 4
 	// A lane's proposals are counted in that backlog so many at a time.
 	proposalsCountedAtOnce = 64
 	// So many decisions share one look at the clock and the disk, and so many wait for memory side by side.
