@@ -142,9 +142,9 @@ class Comings:
             if summary := e.get("answer") or e.get("summary"):
                 self.check_lists(e, summary)
         for e in within_margin("find"):
-            for spot in (e["report"] or {}).get("blind_spots") or []:
-                if spot["kind"] in GONE and "until" in e["window"]:
-                    self.check_gone(e, spot["host"], spot["kind"])
+            for verdict in GONE:
+                for host in (e["report"] or {}).get(f"{verdict}_hosts", []):
+                    self.check_gone(e, host, verdict)
         for e in within_margin("watch"):
             self.check_watch(e)
         self.check_registrar()
