@@ -2,6 +2,8 @@
 
 import math
 
+from record import seconds
+
 SILENT_AFTER = 20  # watch --silent-after, in seconds
 LATE = 30  # seconds after its host's death in which a batch may still reach the servers
 GONE = ("absent", "retired")
@@ -142,6 +144,8 @@ class Comings:
             if summary := e.get("answer") or e.get("summary"):
                 self.check_lists(e, summary)
         for e in within_margin("find"):
+            if "until" not in e["window"] and (e["report"] or {}).get("until"):  # the search has chosen an end, and says which
+                e = {**e, "window": {**e["window"], "until": seconds(e["report"]["until"])}}
             for verdict in GONE:
                 for host in (e["report"] or {}).get(f"{verdict}_hosts", []):
                     self.check_gone(e, host, verdict)

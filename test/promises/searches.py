@@ -8,8 +8,7 @@ import shutil
 import time
 
 from investigators import read_json, stamp
-from judge import seconds
-from record import NAME, digest, now
+from record import NAME, digest, now, seconds
 
 
 def read_lines(path):
