@@ -124,3 +124,7 @@ With three out, every save waits twice for the weakest of the seven. In the smal
 
 *Two wrong guesses.* The stolen time appears under traffic, and hardly under pure computing, so we took it for the price of waking idle cores. But keeping all cores busy at the lowest priority made the link slower: 150 MB/s in place of 215.
 And `transit_wait_seconds` made us call all servers healthy, since we read it only every six seconds. The sockets' unread bytes showed the weak ones.
+
+### The question for a fourth run
+
+A server with a backlog now does no work for repair, counts echoes without delay, and collects half as often. Does the fleet hold if we also choose the ten best of all 52 large machines?
