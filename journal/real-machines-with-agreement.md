@@ -128,3 +128,17 @@ And `transit_wait_seconds` made us call all servers healthy, since we read it on
 ### The question for a fourth run
 
 A server with a backlog now does no work for repair, counts echoes without delay, and collects half as often. Does the fleet hold if we also choose the ten best of all 52 large machines?
+
+It does not. The 52 links carried 247 to 628 MB/s, and the chosen ten 529 to 628. The second row is the next run on the same machines, in which carriers waited only for a backlog four times as long.
+
+| p99 in ms, at 00bc1497 | In all | Before the faults | With three out | Median |
+|---|---|---|---|---|
+| As it was | 1,671 | 541 | 2,425 | 342 |
+| `MaxBacklog` of 65,536 | 2,376 | 885 | 922 | 403 |
+
+Neither run refused an entry. After the first, all 139,998,388 were rebuilt past three liars, at 6.6M a second on 39 machines. The second was not rebuilt. Stolen time moved between the machines, so the pair decides nothing.
+
+- Seconds 1 to 3 of the first run had 252 to 260 ms. Then a server's use rose from about 3.7 cores to between 4.2 and 4.7, and stayed there on fast and slow machines alike.
+- Some servers had 30 MB unread with almost nothing stolen and two cores idle. On one, 39 carriers waited in `AwaitRoom`. So a serial stage, probably votes and their counting, limits a server before its cores do.
+- That server also read its logs back from the disk, for half a core.
+- The three that returned did not catch up while the load lasted, since they had nothing to spare.
