@@ -55,7 +55,7 @@ The mean hid them. Each stopped a server that had cores to spare, and only the v
 - **Nine listeners passed that lock around, frame by frame.** The count took 0.65 of a core. In the second run of the fleet, on machines that lost two cores to their host, echoes went unread while offers were still taken, and 300,000 votes piled up.
   One goroutine now counts all frames that have queued, and carriers wait while it is behind with four peers or more (e7369138).
   At first a peer could queue sixteen frames, and ordinary ones weighed too little to hold any carrier up. A weak server then seemed to count late while it read on. The bound is now in bytes, and each frame has a least weight.
-  That made one beat weigh 9,000 of the 16,384 at which carriers waited. In the fourth run, slow servers stood there with nearly two cores idle. The bound is now 65,536, and still 16,384 for votes that are not synced.
+  That made one beat weigh 9,000 of the 16,384 at which carriers waited. In the fourth run, slow servers stood there with nearly two cores idle. The bound is now 65,536, and still 16,384 for votes that are not synced. One retry with 65,536 for both showed no clear gain: the p99 went from 2,425 ms to 922 with three out, but from 1,671 to 2,376 in all.
 
 The rig had shown neither lock. Its peers are never late, and so cause no questions, and it ran with three of them silent.
 
