@@ -51,7 +51,7 @@ The later commit also paces repair by the link, and so writes each TLS record by
 | The same with its start | 2.2, 4.6, 2.5 | 3.0, 3.9, 4.9 |
 | Million entries a second, steady | 1.0, 0.9, 1.0 | 3.3, 2.8, 4.5 |
 
-So the taker is within 1.7 µs once it runs, and slow syncs no longer hold it back. **Four million entries a second were reached in only one run of six.** Large commits take more fresh memory, which makes the start dearer.
+So the taker was within 1.7 µs in five runs of six once it was under way, and slow syncs no longer hold it back. **Four million entries a second were reached in only one run of six.** Large commits take more fresh memory, which makes the start dearer.
 With slow syncs the taker is the lab's program, which does not tune its heap.
 
 ## What bounds the rate
@@ -67,6 +67,9 @@ So neither the peers nor the room in a commit is the bound, and more of both gai
 | The same with syncs of 30 ms | 1.48, 1.63, 1.60 | 1.43, 1.56, 1.59 |
 | The taker with its start, and quick syncs | 1.48, 1.56, 1.52 | 1.64, 1.48, 1.53 |
 | All nine peers | 4.6, 4.9, 5.4 | 4.9, 4.7, 4.7 |
+
+Smaller commits, of 2.3 MiB at least, gained nothing either. In that trial other tenants took 2 to 9 cores, and everything was worse. At 633c504d the rate was 1.6 to 1.8 million a second, at 1.5 to 1.7 µs.
+With slow syncs it was 1.0 to 2.2 million, at **1.8 to 5.1 µs**, and 2.7 million without live writes. One of its three runs ran out of time.
 
 ## What is left
 
