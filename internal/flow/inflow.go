@@ -20,6 +20,7 @@ type Inflow struct {
 	queuedAt time.Duration
 	cutAt    time.Duration
 	cutQueue time.Duration // the queue then
+	cutLive  float64       // and the live rate
 }
 
 // A Look is what has lately been seen of a link.
@@ -99,7 +100,7 @@ func (f *Inflow) slack(look *Look) float64 {
 	if f.hasMet {
 		return 1
 	}
-	return look.distance()
+	return (1 + look.distance()) / 2
 }
 
 func (l *Look) leastQueued() float64 {
@@ -167,6 +168,11 @@ func (f *Inflow) adjust(look *Look, now time.Duration) {
 			f.total = first
 		}
 	}
+	// What live writes have gained since the link was found full, the sources lose without waiting for a queue.
+	if gained := look.Live - f.cutLive; f.hasMet && look.Live >= HeavyLoad && gained > f.cutLive/8 {
+		f.total -= gained
+		f.cutLive = look.Live
+	}
 	f.total = max(f.total, look.Live/leastPartOfLive)
 
 	switch {
@@ -199,12 +205,15 @@ func (f *Inflow) growth(look *Look) float64 {
 func (f *Inflow) cut(look *Look, now time.Duration) {
 	sinceCut := now - f.cutAt
 	isDraining := look.Queue < f.cutQueue && sinceCut < 4*look.Lag+f.cutQueue
-	if sinceCut < look.Lag || isDraining {
+	// The two pings that would show its effect stand in the queue too, which a long lag allows for already.
+	showsAfter := max(look.Lag, min(look.Lag+2*f.cutQueue, nearLag))
+	if sinceCut < showsAfter || isDraining {
 		return
 	}
 	f.hasMet = true
 	f.cutAt = now
 	f.cutQueue = look.Queue
+	f.cutLive = look.Live
 
 	part := min(leastCut+cutForQueue*look.Queue.Seconds()/look.Tolerated().Seconds(), mostCut)
 	f.lowerTo(min(f.total, f.mostUsed/usedInFull)*(1-part), look)

@@ -137,8 +137,7 @@ func TestRepairFillsWhatLinksHaveToSpareAndNoMore(t *testing.T) {
 					b.eventually("all is repaired", func() bool { return b.servers[i].RepairedEntries() == uint64(5*c.hosts*c.batches) })
 				}
 				took := time.Since(began)
-				onFullestLink := max(lacking, lacking*(disperse.Needed-1)*len(takers)/len(holders))
-				least := time.Duration(onFullestLink) * time.Second / time.Duration(c.link-liveRate)
+				least := time.Duration(lacking) * time.Second / time.Duration(c.link-liveRate)
 				t.Logf("it has taken %v, the link allows %v, and the p99 of the queues is %v", took, least, busy.p99())
 				// A queue grows by as much as the grants exceed what is to spare.
 				longest := 150 * time.Millisecond * time.Duration(c.link-liveRate) / time.Duration(c.link)

@@ -13,10 +13,11 @@ import (
 
 // A peer is another server, as a source.
 type peer struct {
-	received atomic.Int64               // bytes of its answers, since the last look
-	grant    atomic.Pointer[wire.Allow] // the latest
-	pingNow  chan struct{}
-	isUp     chan struct{} // takes the place of that after a failure
+	received      atomic.Int64               // bytes of its answers, since the last look
+	grant         atomic.Pointer[wire.Allow] // the latest
+	knowsNoGrants atomic.Bool
+	pingNow       chan struct{}
+	isUp          chan struct{} // takes the place of that after a failure
 
 	mu     sync.Mutex
 	timing timing
@@ -105,6 +106,7 @@ func (l *Link) ping(ctx context.Context, index int, isEarlierRelease bool) error
 	ctx, cancel := context.WithTimeout(ctx, pingPatience)
 	defer cancel()
 	p := &l.peers[index]
+	p.knowsNoGrants.Store(isEarlierRelease)
 	askedAt := l.uptime()
 	p.update(func(t *timing) { t.openSince = askedAt })
 	allowed := wire.Allowed{SentAt: askedAt}

@@ -26,7 +26,8 @@ const (
 	// A grant outlasts the time when the next is due by grantSlack.
 	grantSlack = 150 * time.Millisecond
 	// askedAhead is how long the answers that have been asked for may take, beyond two round trips.
-	askedAhead = 500 * time.Millisecond
+	askedAhead          = 500 * time.Millisecond
+	unpacedPartOfWindow = 4
 )
 
 // Valves.
