@@ -60,7 +60,7 @@ Most of a fleet's holes are under 32 KiB after a short absence, and those came a
 - **Jitter was taken for a full link.** Behind the promise check's proxy, under a light load, a return took over 90 s where it had taken 6. The pings added to that jitter.
   Under 1.5 MB/s of live writes, the sources may now keep 256 KiB or 200 ms in the queue, and the pings slow down once there is one. The same return took 9 s, read every 3.
 - **A share of 3% was too much for a server that is the slow seventh.** On real machines it spent 35 µs on a share where its peers spent 22. It now begins nothing while it has a backlog.
-- **Far apart, the grants hardly grew,** since an answer is over before its grant can follow. What a link allows in 5 s took 32 s at a round trip of 300 ms, and 116 at 600. With wider grants it takes 18 and 43 to 48. The second is still slow, and no test of whole servers holds it.
+- **Far apart, the grants hardly grew,** since an answer is over before its grant can follow. What a link allows in 5 s took 32 s at a round trip of 300 ms, and 116 at 600. With wider grants the first takes up to 21. The second took 43 to 48 with grants that were wider still. It remains slow, and no test of whole servers holds it.
 - **Peers of an earlier release** refuse the ping, so no queue was seen, and its p99 was 700 to 900 ms. They are now timed by the round trip, and it is 64.
 - **One queue brought three or four cuts,** since the pings that would have shown the first one's effect stood in it. The next cut now waits for those.
 - **Waiting for as long as four peers are awaited** made a server wait for a minute for peers that were silent. It waits only while four are sending.
