@@ -90,7 +90,13 @@ All 14.4M entries were then rebuilt past three liars. That run also showed `behi
 ## On real machines
 
 With 40,000 hosts and 2M entries a second, the returned servers had no processor to spare, and repaired 3,000 to 60,000 entries a second. After the load they repaired 550,000 to 700,000, with the link no longer the limit.
-For part of that time they received about 330 bytes an entry, so we infer that slow makers had been passed over. We have no profile of that time.
+For part of that time they received about 330 bytes an entry, so we infer that slow makers had been passed over.
+
+A later run, on better machines, repaired up to 26,000 entries a second under the load, and 580,000 to 970,000 after it. Its profiles show what to take on next:
+
+- A returned server spent 17% of its time on fetching four shares, so makers were indeed passed over.
+- A server with many small holes repaired only 30,000 to 43,000 entries a second. It spent a quarter of its time on reading its own headers, to compare them with its peers' outlines.
+- Reading the disk took a fifth on both.
 
 ## Newest first
 

@@ -165,7 +165,7 @@ func (f *Inflow) adjust(look *Look, now time.Duration) {
 		f.hasMet = false
 		f.total = max(f.total, first)
 		if now-f.usedAt > totalLasts {
-			f.total = first
+			f.total = max(first, min(f.total, 2*f.mostUsed))
 		}
 	}
 	// What live writes have gained since the link was found full, the sources lose without waiting for a queue.

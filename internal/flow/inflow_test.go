@@ -108,3 +108,13 @@ func TestAShortQueueThatNeverGoesDoesNotMakeASmallClusterCrawl(t *testing.T) {
 		t.Errorf("the source has %.0f bytes a second", inflow.Total())
 	}
 }
+
+func TestATotalThatIsFarTooWideFallsOnlyToWhatIsUsed(t *testing.T) {
+	link := &fluidLink{width: 2e9, lag: 100 * time.Millisecond, wanted: fourOfTen()}
+	link.run(10 * time.Second)
+	link.wanted = []float64{100e6, 0, 0, 0, 0, 0, 0, 0, 0, 0}
+	link.run(time.Second)
+	if _, rates := link.run(20 * time.Second); rates[0] < 99e6 {
+		t.Errorf("the source has had %.0f bytes a second", rates[0])
+	}
+}
