@@ -31,11 +31,16 @@ Two ran at a time, at a low priority, on a machine whose load was between 35 and
 | `busy-relays` | 93204 | 7b6c912c | 62,499 | 409 | held |
 | `clocks` | 93107 | 7b6c912c | 40,306 | 330 | **80: the open bug,** and ten times by the judge's fault |
 | `frozen` | 93109 | 00bc1497 | 16,796 | 336 | held |
+| `liars` | 93106 | 00bc1497 | 28,325 | 209 | held |
+| `registrars` | 93207 | 6c556f1a | 52,995 | 596 | held |
 
 A first run of `refills`, with seed 93104 at ce2d2493, was stopped for lack of time after six minutes, and was not judged.
 
 A script that is not in the repository sent 2.4 GB in 4,547,735 entries from six hosts through two relays, with no proxy, at cefa06f7. Servers were killed, also in the middle of their repair, one was wiped, and relays and a host were killed.
 Every entry came back from each of three sets of four servers, which together were all ten. Segments reached 62 MiB, so we infer that some logs were rewritten from memory. Nothing outside a server shows that.
+A second run, of 4,612,074 entries at 6c556f1a, held too.
+
+The self-test, which plays `outage`, saw all 26 planted faults with seed 93130 at 00bc1497. Five of them are new.
 
 ## Slow repair
 
@@ -60,7 +65,7 @@ Agreement does not tell them apart, since liars can play servers that voted and 
 
 ## What was not run
 
-- These scenarios, since a run took four to twelve minutes: `random`, `crashes`, `liars`, `disks`, `quorum`, `restart-all`, `flapping`, `crowd`, `holes`, `last-four`, `slow-seventh`, `dead-host`, `slow-liars`, `thief`, `lives`, `flood`, `stolen-cuts`, `stolen-purge`, `full-disks`, `remote`, `sites`, `many-disks`.
+- These scenarios, since a run took four to twelve minutes: `random`, `crashes`, `disks`, `quorum`, `restart-all`, `flapping`, `crowd`, `holes`, `last-four`, `slow-seventh`, `dead-host`, `slow-liars`, `thief`, `lives`, `flood`, `stolen-cuts`, `stolen-purge`, `full-disks`, `remote`, `sites`, `many-disks`.
 - The authority's confirmation of a retirement, `stop`, a registrar's daily rate, and a thief who forges messages. This thief has only the product's commands and the lab's liars.
 - A watcher that keeps running, under faults, and its state `quiet`.
 - Relays overloaded by volume. `busy-relays` narrows their links instead, under 35 hosts.
