@@ -155,6 +155,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [model.md](model.md) | A model of the agreement is searched in full |
 | [one-queue.md](one-queue.md) | How all checks came to run from one queue, and which tests run on a fake clock |
 | [promise-check-after-agreement.md](promise-check-after-agreement.md) | The promise check after agreement |
+| [promise-check-after-registrars.md](promise-check-after-registrars.md) | The promise check after registrars and paced repair |
 | [race.md](race.md) | Why the race detector made clusters crawl |
 | [review.md](review.md) | A review of the cryptography and the quorum rules |
 | [scale-model.md](scale-model.md) | A scale model of the fleet |

@@ -12,7 +12,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [life-between-rekeying-and-publishing.md](life-between-rekeying-and-publishing.md) | A life that ends between a re-keying and its publishing is not cut up to the date |
 | [life-number-given-out-again.md](life-number-given-out-again.md) | A restored authority can give a life's number out again |
 | [paused-holders-outwait-a-rebuild.md](paused-holders-outwait-a-rebuild.md) | A holder that is often paused waits for longer than a rebuild does |
-| [relays-admit-a-revoked-registrars-hosts.md](relays-admit-a-revoked-registrars-hosts.md) | Relays let the false hosts of a revoked registrar connect |
+| [search-withholds-after-a-fast-clock.md](search-withholds-after-a-fast-clock.md) | A search without an end withholds matches after a clock that was ahead |
 | [slow-liars-hold-an-audit.md](slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
 
 | Limits of what can be known | |
@@ -274,6 +274,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [relay-and-large-cluster-file.md](relay-and-large-cluster-file.md) | A relay could not pass on a large cluster file |
 | [relay-draws-out-an-overload.md](relay-draws-out-an-overload.md) | After a long overload, a hostile main relay can stay slow for up to 30 s |
 | [relay-keeps-closed-sessions.md](relay-keeps-closed-sessions.md) | One silent server and one stolen host could exhaust a relay's memory |
+| [relays-admit-a-revoked-registrars-hosts.md](relays-admit-a-revoked-registrars-hosts.md) | Relays let the false hosts of a revoked registrar connect |
 | [relays-clocks-slow-repair.md](relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
 | [relays-crowd-out-hosts.md](relays-crowd-out-hosts.md) | Hostile relays could take the servers' room for hosts |
 | [relays-hang-up-on-a-backlog.md](relays-hang-up-on-a-backlog.md) | Honest relays hung up on a host that was saving its backlog |
