@@ -33,6 +33,7 @@ Two ran at a time, at a low priority, on a machine whose load was between 35 and
 | `frozen` | 93109 | 00bc1497 | 16,796 | 336 | held |
 | `liars` | 93106 | 00bc1497 | 28,325 | 209 | held |
 | `registrars` | 93207 | 6c556f1a | 52,995 | 596 | held |
+| `holes` | 93105 | 6c556f1a | 19,379 | 318 | **21 and 27: [one audit](bugs/audit-incomplete-among-holes.md), not explained** |
 
 A first run of `refills`, with seed 93104 at ce2d2493, was stopped for lack of time after six minutes, and was not judged.
 
@@ -65,7 +66,7 @@ Agreement does not tell them apart, since liars can play servers that voted and 
 
 ## What was not run
 
-- These scenarios, since a run took four to twelve minutes: `random`, `crashes`, `disks`, `quorum`, `restart-all`, `flapping`, `crowd`, `holes`, `last-four`, `slow-seventh`, `dead-host`, `slow-liars`, `thief`, `lives`, `flood`, `stolen-cuts`, `stolen-purge`, `full-disks`, `remote`, `sites`, `many-disks`.
+- These scenarios, since a run took four to twelve minutes: `random`, `crashes`, `disks`, `quorum`, `restart-all`, `flapping`, `crowd`, `last-four`, `slow-seventh`, `dead-host`, `slow-liars`, `thief`, `lives`, `flood`, `stolen-cuts`, `stolen-purge`, `full-disks`, `remote`, `sites`, `many-disks`.
 - The authority's confirmation of a retirement, `stop`, a registrar's daily rate, and a thief who forges messages. This thief has only the product's commands and the lab's liars.
 - A watcher that keeps running, under faults, and its state `quiet`.
 - Relays overloaded by volume. `busy-relays` narrows their links instead, under 35 hosts.
