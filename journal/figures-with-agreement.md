@@ -35,3 +35,15 @@ The spools were in memory, and the checks were shared. 707ed704 has the second c
 
 **What helped the scale model has made this worse.** The miss is all in the return of the three servers. Our guess is that the machine is then short of processors, and that the later commit leaves fewer to spare.
 The stored bytes are now close to their limit of 4. The next step is to time each of the three changes by itself on this workload.
+
+## `peak.json` after the work on the fleet
+
+These ran alternately on 32 cores. Only the first waited much for the host, for 35 s. None had a violation or a refusal.
+
+| | p99, ms | While catching up | Stored bytes | Servers' CPU, s | Largest server, MB | Rebuilt a second |
+|---|---|---|---|---|---|---|
+| 73d2b7d9 | 113, 97, 186 | 139, 109, 205 | 3.84, 3.84, 3.83 | 613, 566, 525 | 1,142, 1,056, 1,116 | 0.86M, 0.82M, 0.66M |
+| 0b0b06d0 | 159, 182, 255 | 240, 252, 336 | 3.76, 3.75, 3.72 | 471, 475, 447 | 1,860, 2,007, 2,003 | 2.5M, 2.4M, 2.6M |
+
+**The servers' return has become worse here, and the largest server has nearly doubled.** We have not traced either. This workload has no relays, and the return was tuned with them.
+The gain in rebuilding is [the checker's](rebuild-head-start.md), which now works on many hosts at once as `rebuild --all` always did.

@@ -6,12 +6,18 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 
 | Open, in whole or in part | |
 |---|---|
+| [audit-incomplete-among-holes.md](audit-incomplete-among-holes.md) | An audit was `incomplete` with seven honest servers ready, while relays dropped batches |
+| [backdated-life-in-a-range.md](backdated-life-in-a-range.md) | A range of numbers does not show that a registrar's life is dated back |
 | [floods-share-a-full-link.md](floods-share-a-full-link.md) | A flood gets a quarter of a link that the other hosts alone would fill |
 | [frozen-host-before-the-switch.md](frozen-host-before-the-switch.md) | Before the switch to agreement, a frozen host can count stale receipts |
+| [grants-grow-slowly-far-apart.md](grants-grow-slowly-far-apart.md) | Repair is slow between sites that are very far apart |
+| [holder-that-loses-connections.md](holder-that-loses-connections.md) | A rebuild can give up on a holder that loses its connections |
+| [hopeless-votes-delay-a-question.md](hopeless-votes-delay-a-question.md) | A thief's hopeless votes delay the question about a lost echo |
 | [liars-keep-servers-unsettled.md](liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
 | [life-between-rekeying-and-publishing.md](life-between-rekeying-and-publishing.md) | A life that ends between a re-keying and its publishing is not cut up to the date |
 | [life-number-given-out-again.md](life-number-given-out-again.md) | A restored authority can give a life's number out again |
 | [paused-holders-outwait-a-rebuild.md](paused-holders-outwait-a-rebuild.md) | A holder that is often paused waits for longer than a rebuild does |
+| [retiring-leaves-windows-open.md](retiring-leaves-windows-open.md) | Two rare cases keep a registrar's host `open` |
 | [search-withholds-after-a-fast-clock.md](search-withholds-after-a-fast-clock.md) | A search without an end withholds matches after a clock that was ahead |
 | [slow-liars-hold-an-audit.md](slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
 

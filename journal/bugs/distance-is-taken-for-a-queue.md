@@ -6,7 +6,7 @@ Fixed.
 
 **Cause.** [The throttle](../narrow-link.md) took all of a ping's time for a queue. Above 500 ms its limit never left the least, which allows one fetch at a time.
 
-**Fix.** It takes off each peer's quickest ping, up to a second. Only pings that began while repair had asked for nothing count for that, so its own queue cannot pass for distance. Repair now uses 95% of that link.
+**Fix.** It takes off each peer's quickest ping, up to a second. Only pings that began while repair had asked for nothing count for that, so its own queue cannot pass for distance. Repair then used 95% of that link. The throttle is gone, and its successor is [slow there again](grants-grow-slowly-far-apart.md).
 
 **Cost.** If other traffic has filled a link ever since the server started, up to a second of that queue passes for distance. A peer that is further away than 1.5 s still keeps repair slow.
 

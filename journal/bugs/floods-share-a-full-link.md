@@ -4,7 +4,7 @@ Open.
 
 **Kind.** Writes can stop.
 
-**Effect.** A flood gets a quarter of a link that the other hosts alone would fill, since a relay cannot tell it from a busy host.
+**Effect.** A flood gets up to a third of a link that the other hosts alone would fill, since a relay cannot tell it from a busy host.
 
 **Breaks.** 14.
 
