@@ -556,15 +556,25 @@ func gapsAreNotedBeforeAKill(r *emitRig) {
 	r.start("--journal")
 	j.untilRead()
 	r.stop()
-	for range gaps {
+	// Journald may rotate the user's file, or put his messages in another. Those then make no gap.
+	const usersFiles = "/var/log/journal/*/user-1000*"
+	var afterGaps []string
+	for round := 0; len(afterGaps) < gaps; round++ {
+		if round == 2*gaps {
+			r.Fatalf("only %d of %d rounds have reached the user's files", len(afterGaps), round)
+		}
 		j.log(1000, each)
+		usersLast := j.logged[len(j.logged)-1]
 		j.log(0, 1)
+		// Journalctl fails while there is no such file.
+		if j.inside("", "sh", "-c", `journalctl --file="$0" --output=cat MESSAGE="$1" 2>/dev/null || true`, usersFiles, usersLast) != "" {
+			afterGaps = append(afterGaps, j.logged[len(j.logged)-1])
+		}
 	}
-	// Journald may have rotated that user's file meanwhile.
-	j.inside("", "sh", "-c", "rm /var/log/journal/*/user-1000*.journal")
+	j.inside("", "sh", "-c", "rm "+usersFiles)
 	left := j.inside("", "journalctl", "--merge", "--output=cat")
-	if count := strings.Count(left, "entry "); count != 1+gaps {
-		r.Fatalf("the journal still has %d messages, and only root's %d should be left", count, 1+gaps)
+	if count, want := strings.Count(left, "entry "), len(j.logged)-gaps*each; count != want {
+		r.Fatalf("the journal still has %d messages, and only %d should be left", count, want)
 	}
 	r.start("--journal")
 	j.untilRead()
@@ -582,7 +592,7 @@ func gapsAreNotedBeforeAKill(r *emitRig) {
 	if missing != gaps*each {
 		r.Fatalf("%d records are gone, and the notes count %d", gaps*each, missing)
 	}
-	afterSecondGap := j.logged[2*(each+1)]
+	afterSecondGap := afterGaps[1]
 	want := 1 + slices.IndexFunc(entries, func(entry string) bool { return strings.Contains(entry, afterSecondGap) })
 	if len(places) < 2 || places[1] != uint64(want) {
 		r.Errorf("the second gap is before entry %d, and the notes are at %d", want, places)
