@@ -84,3 +84,26 @@ Of the latency, 30 ms are distance, which a relay waits for anyway. The sketch r
 
 **Left to do.** The doubling takes nearly seven of eight cores, which is beyond the 65% at which a server lengthens the linger. A local profile puts the added time in taking an offer's memory from a pool (0.45 µs), opening its tally (0.5),
 making and sending nine echoes (0.5), and the second visit to its stream. One goroutine stores, and one lock counts, so neither scales with cores. Why liars still tip it over at times was not profiled again. Syncs were free and links were loopback, and real ones are not measured.
+
+## R8, R9, R11 and R41 in detail
+
+[The protocol](../docs/protocol/saving.md) has the rules and their reasons. These are the details that it leaves out.
+
+A record that reaches fewer than seven servers is not kept at all.
+
+A server whose echoes are late asks its peers, who answer for a vote whether or not its offer still waits. An echo or an answer counts for 10 s (R36).
+A vote ends when its record or a rival is stored, or its epoch is cut or purged. No time ends it. So no two rivals are ever agreed.
+
+A thief can offer many records to six servers, and only then have them agreed. So every check of an offer counts open votes as records, and a batch gets a vote only while its checkpoint is stored or waiting.
+With 256 open votes of a life, a server puts off that life's further offers, unless they are backfill. A relay could fill those places with later batches, so the record that directly follows
+an epoch's stored beginning gets a vote all the same. Votes that a refill copies count, but are never refused (R16).
+
+A restored authority can give a life's number out twice. A server denies the enrollment that comes second, and four denials stop that host.
+
+An offer that is not secured within 10 s of its sync is put off, and its record stays. So is an offer of a life that has 1,024 waiting to be secured. Backfill gets no receipt, and does not wait.
+
+Saves are reported in order, and only once a batch that carries the checkpoint's own receipts is saved too, so that no old
+copy of the host can fork the epoch (R21). The room for those receipts on the host's disk is set aside before the checkpoint is signed.
+
+No server can hold a host up or make its queues grow. One that refuses offers, or shows cluster files that are not new, has to wait in proportion (R26).
+A frame that is much larger than the cluster file is read only once four servers have one. It takes four servers to say that a host is over its allowance (R27).

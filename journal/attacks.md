@@ -64,3 +64,50 @@ stay in `TestReusedNumbersInALaterWindow`.
   holders time out as well, repair counts as failed and the server says ready while it goes on retrying. That is how we read one run, on
   an overloaded machine, in which ready servers lacked batches. That is more than three faults, but whoever replaces disks in turn should also wait for
   all ten to be reachable.
+
+## Histories that cannot be told apart
+
+[The limits](../docs/limits.md#what-cannot-be-told-apart) have those that users are most likely to meet.
+
+In each case, whoever has to choose sees the same in two histories, and so acts the same in both. Each link leads to the argument and its test.
+
+| The histories | So |
+|---|---|
+| A restored authority began no life after its backup, or one that it cannot recall. | It [can give a number out again](bugs/life-number-given-out-again.md). |
+| A late branch revoked a host before its current life, or because of it. | A join [revokes that life](bugs/join-revokes-a-current-life.md), and says so first. |
+| Four servers hear no peer because the others are destroyed, or are out of reach with a revocation. | They [obey the grant](bugs/missed-revocation.md). |
+| A server that starts alone was off for a moment, or for long with its clock set back. | It [obeys a grant](bugs/ended-grant-and-clocks-set-back.md) for as long as that had left. |
+| A server's machine was restarted, or an image with holes was written over its disk. | It checks samples before it is ready. Other damage is found by a read, or by the scrub within 30 days (`TestAnImageWithHolesOnTheSameDeviceIsNotVouchedFor`, `TestTheScrubFindsRotUnasked`). |
+| An epoch is dated after a grant's end because two clocks were ahead, or truly. | Its key share takes a grant that ends later (`TestEntriesOutsideAGrantAreNoGap`, `TestAGrantCoversNoEpochThatCameAfterItsEnd`). |
+| A batch that liars claim and withhold was never saved, or its honest holders are away. | A server that lacks it [stays unsettled](bugs/liars-keep-servers-unsettled.md). |
+| A batch on three servers was never saved, or was also on a fourth that is down and on three liars. | Likewise, until the fourth answers (`TestABatchOnThreeServersIsAtRiskWhileAFourthIsDown`). A rebuild says [`incomplete`](bugs/unsaved-batch-is-incomplete.md), also [while the fourth catches up](bugs/frozen-tail-is-incomplete.md). |
+| One server shows a revoked life's signed end because the others have lost it, or because a thief signed it. | A rebuild says [`truncated`](bugs/signed-ends-can-be-misused.md), and names both histories. |
+| Thirty hosts that write all that they may are busy, or stolen. | Servers [take all](bugs/default-allowance-is-large.md), and a quiet host's entries first. |
+| Relays report a long queue because a link is full, or because most lie. | The server [slows repair](bugs/relays-clocks-slow-repair.md), for 50 s at a stretch and a third of the time at most. |
+| A host that would fill a server's disk is busy, or stolen. | The server [stays behind on it](bugs/held-back-life-is-not-repaired.md), and `status` says why. |
+| Three servers lack a host's newest batches because all relays leave them out, or only say so. | The host resends, and keeps its relays. Servers that are left out [stay unsettled](bugs/relays-keep-three-servers-unsettled.md). |
+| A full relay saves nothing because servers are overloaded, or because it holds thieves' junk. | It [turns away one more large batch](bugs/relay-cannot-tell-a-host-from-thieves.md). |
+| Relays welcome a host and save nothing because the servers are out, or because all are hostile. | The host [calls the servers within 66 s](bugs/hung-relays-stop-a-running-host.md). |
+| A host falls behind because a server is overloaded, or because all relays are hostile. | It calls the servers once it is six seconds behind, and may add to their load (`TestAHostCannotTellAnOverloadedServerFromHostileRelays`). |
+| An emitter is often a little late because its machine is busy, or because an intruder freezes it. | It forgives short freezes (`TestWhichStallsAreSealed`). |
+| In an outage an input is honestly busier than its declared rate, or is flooded. | It is held to that rate and 5 MiB, which can still fill the buffer of a host whose link is slower. Refused datagrams are counted (`TestOnlyItsDeclaredRateTellsABusyInputFromAFlood`). |
+| An emitter was started in an outage, or [an old clock hides a stop](bugs/stop-hidden-by-an-old-clock.md). | A window that ends between that start and the outage's end stays `open`, with all its entries (`TestARestartIsDatedByTheFirstReceiptsAfterIt`). |
+| An emitter stopped or crashed in an outage, or [a fast clock has dated that late](bugs/stop-hidden-by-a-fast-clock.md). | So does one that ends before that, and over 80 s after its last receipts (`TestAStopIsNotHiddenByAClockThatIsAheadBeforeIt`). |
+| Entries were refused in the last tenth of a second before a power cut, or never came. | The stream is `open` there, and its count of refusals may be too low (`TestRefusalsOnAFullDiskAreSealedOrTheStreamIsOpen`). |
+| An HTTP client repeats an unconfirmed request, or sends an equal new one. | The text is stored and confirmed once (`TestClientsAreConfirmedWithoutCopiesAlthoughSavesAreSlow`). |
+| Between two looks a log was only appended to, or a line was also added and cut off. | There is [no finding](bugs/line-cut-off-unseen.md). |
+| A machine was restarted once, or also had a boot without the emitter and with its journal in memory. | There is [no finding](bugs/boot-without-a-record.md) but the stop. |
+
+A start that can write nothing leaves its disk as it found it, so [one that is killed begins anew](bugs/killed-starts.md). By our choice that also holds with under 64 MiB free, which is kept for the cuts.
+
+### With more than three bad servers
+
+In each row a rebuild gets the same answers, and gives the verdict that is true of both. The host's receipts file makes the second a gap or a truncation.
+
+| an honest history | one with more than three bad servers | verdict |
+|---|---|---|
+| A host sends batches 1 to 3, a relay drops batch 2, and the host dies. | All three are saved. The host dies within one linger, before it seals a header that says so, and the servers lose batch 2. | `open`, with the numbers of batch 2 |
+| A host stops cleanly, and three servers are slow or down. | It runs again and saves more. Seven servers lose that, and the three that hold it are slow or down. | `intact`, with a caveat |
+| Four servers, among them the holders of a batch, are down. | Four liars have dropped it, and stay silent. | `incomplete` |
+
+Such liars can also understate what they hold, and so have a loss called *unavailable* (R35). Their silence would get them as much.

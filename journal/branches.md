@@ -77,3 +77,24 @@ a failure that nobody was told of. The first copy is now part of the start.
 
 One schedule in four restores its authority, and hands the second branch to servers, hosts and the investigator. Seeds 1 to 240 had 54 such
 restores, and none failed. Three planted bugs of this rule are each caught by seed 1.
+
+## R34 in detail
+
+[The protocol](../docs/protocol/trust.md) has the rules and their reasons. These are the details that it leaves out.
+
+A file is read from the network if it has at most 4 MiB, or 2 MiB more than the reader's own. The authority goes beyond 4 MiB only to answer a breach, by 1 KiB at a time, or to join branches.
+Nobody parses a file before checking its signature (R26), or takes one that does not include their own. Servers and hosts keep theirs across a restart.
+A server shows its file to each caller that has another, and another branch raises an alert. A server keeps the files of other branches until a join includes
+them, and opens no key share for a grant that any of them revokes.
+
+- Both branches may have used a version, so a key still counts for the versions at which it counted on either. But one that the servers' own branch has retired counts for
+  nothing from then on. Where that matters, the operator must say which file the servers have.
+- If one branch purges a host that the other holds, the order is **suspended**: it stays, but covers no epoch. Servers that had obeyed it refill.
+  A rebuild returns all that it finds, and still reports the life as purged.
+
+A rebuild takes any newer file. It asks for one before it begins, and when a server shows an unknown key. A statement counts only once its server's file, or one that
+includes it, has been shown. The rebuild honours the purges of all files that it is shown, as far as their join would. It is `incomplete` while four servers name a file that its own
+does not include. So is one that learns of new keys midway, since it checks receipts under its first file. `verify` refuses a bundle that lacks any of those files.
+
+Its files make a second branch (R34). Whoever has missed the first takes the second, until the authority joins them. Each raises an alert, or says `incomplete`, as soon as an honest server shows the first.
+If the branches differ in a retired key, the join goes by its operator's word on which file the servers have. With the wrong word, a retired key counts for receipts at those versions, or one that was in use does not.

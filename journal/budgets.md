@@ -160,3 +160,54 @@ is never refused for good.
 
 The rule holds in all directions. An emitter, a peer or a rebuild takes only a few large frames from one server at a time,
 and parses no cluster file that the authority has not signed.
+
+## R26 and R27 in detail
+
+[The protocol](../docs/protocol/budgets.md) has the rules and their reasons. These are the details that it leaves out.
+
+| what runs short | what a server does |
+|---|---|
+| connections, memory | The greediest caller loses its idlest connection. A key that would be no less greedy is turned away, and told why. |
+| processor time | A caller has a little of its own. For more it waits in a line, with one turn for each caller. The hosts' and the strangers' lines get only a small part of the machine. |
+| reads of the store | A caller has only a few under way, and two more for hosts of which it is reading nothing else. Investigators share some more, and the grant with fewest goes first. |
+| room in a commit | A life that brings little never waits. The others share a few megabytes, in turn. |
+| memory for offers that are not agreed | A life may take only a part of what is still free. |
+| time for votes | While the server is behind with its own work, all carriers wait. Offers that wait for peers do not count, so a thief's hold up nobody. |
+| room for early echoes and for rolls | Each peer and each relay has its own, and loses its own oldest. |
+| questions about late echoes | They have a budget. First questions go first, and those that decide an offer are free. |
+| disk | R27. |
+
+Nobody can run up another's bill. A life pays only for the first copy of its own records. Whatever is repeated, refused or invalid is charged to the key of the connection
+that brought it, and a question to whoever asks. Beyond a few hundred live batches a second, the key also pays for storing a life's batches, which then wait in the hosts' line.
+
+**R26 behind a relay.** A relay cannot check a ticket, so one stolen host can make it carry any amount of junk. Nothing that one stream does may hold up or end a connection that it shares.
+So a server keeps a **tab** of processor time and a **queue** for each stream of a connection. Whatever has to wait does so in its stream's queue, and when that is full, the stream's requests are refused unchecked.
+A connection does wait while eight streams are having their first checkpoints opened, so that a fleet's backlog stays in the sockets after a restart. A stream can take one of those places, once.
+
+A relay may ask nothing but to store, and what is held. It forwards only the enrollment that opened a host's connection, so no host can run up another's tab. Its own terms are fixed, and a host's key
+gets a thousandth of those for each life that it carries. A server hangs up on a relay that its cluster file no longer lists.
+
+The store's files, the peers, the relays and the investigators have reserves that no crowd of hosts can use up, and relays cannot keep out a host that comes directly. While strangers are
+queueing, a caller that shows a **pass** in its first message waits behind none of them. A pass admits nobody: it only says in which line to wait.
+
+A batch is refused if a neighbour is held and it chains to none. One that would begin a 65th span of its epoch is put off until the holes before it are filled.
+So what a batch costs has a bound, and an honest host is never refused for good.
+
+The rule holds in all directions. An emitter, a peer or a rebuild takes only a few large frames from one server at a time,
+and parses no cluster file that the authority has not signed.
+
+**R27. A host's flood costs its own allowance.** The cluster file gives each host an **allowance**: bytes a second, and a
+burst. A batch counts as its ciphertext and 512 bytes, and a checkpoint as 8 KiB, which is four times what they take on one
+server's disk. Beyond its allowance a life is refused with a code of its own, and takes up again as the allowance comes
+back: it is slowed, never silenced. A server adds five seconds to the burst, and gives backfill a second burst, so it never
+refuses the live offers of an emitter that paces itself.
+
+Once less than a quarter of a disk is left, a life that has lately written more than half of what is left is **held back**,
+and is not repaired either. The less is left, the lower that bar. So the hosts that write most stop first, and any number of
+them stop with room to spare for the others. The same goes for the logs that wait to be rewritten. Their last quarter is kept for trickles of small records. A record counts among those logs
+from when it is let in, and a trickle counts as written when it is judged, so that many lives together do not overshoot the bar. A life that has lately written at most 256 KiB may use half of that quarter for a larger record.
+
+After any fault every honest server becomes ready again by itself (R24). One can [stay behind on a life that it holds back](bugs/held-back-life-is-not-repaired.md). `status` then says why.
+
+A **refill** is the fetch of an epoch that four peers have put in doubt ever since their first lists, and so held when the server came back. It does not count as something that the life has
+lately written, and is held back only once less than a sixty-fourth of the disk is left. So a disk that held the data before takes it again.

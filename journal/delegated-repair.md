@@ -81,3 +81,11 @@ This and the limit on gathering are as they were then. [The spare link](spare-li
 
 We have not run a stall of ten minutes, one real server at four million entries a second, or any real link or disk. Outlines still have no sizes, so a hole of few and large entries is not delegated,
 and the guesses and the four limiters of the ordinary fetch remain.
+
+## R44 in detail
+
+[The protocol](../docs/protocol/catching-up.md) has the rules and their reasons. These are the details that it leaves out.
+
+**R44. A peer may make the shares.** A hole of over 4 KiB in a marked epoch is fetched in **pieces**: runs of batches with up to 512 KiB of one server's shares. The pieces are dealt among the peers, many hosts' in one question.
+
+A lying maker can only waste time, and is then passed over for 30 s. What is not made is fetched by R15, and only that can find it to be junk.

@@ -17,3 +17,10 @@ and begins only if a server of the third site says that it hears that site.
 
 **What is left.** A link that is cut between only some servers of two sites gets no detour. A lying helper can delay echoes by just under a second. Repair through a helper is paid from the same account
 as the echoes, and may delay them. A helper's own socket to the far server is charged to no account, so each peer can take up to twice its number of files. None of this has been measured under a fleet's load.
+
+## When a detour begins
+
+[The protocol](../docs/protocol/saving.md) has the rules and their reasons. These are the details that it leaves out.
+
+**A cut link between two sites** need not stop that. A server that reaches nobody in a site, while a third site hears it, has the servers there pass its calls on, in turn.
+They only copy bytes, and TLS runs from end to end, so a liar among them can forge nothing. One that delays echoes by a second is passed over. The **detour** begins within about ten seconds, and ends once the direct way works.

@@ -78,3 +78,15 @@ when more than three lie, and only then.
 `catch_up_s` is the server's own word that it is ready and behind in nothing, held for three seconds. Only a rebuild
 that needs that server (`down` and `hostile` leaving four) tests the word. The receipts are tied to a save by the fingerprint
 that the emitter reports; the checker does not recompute it from the entries.
+
+## Known faults of the lab
+
+These are in the tools that test ShardWitness, and not in what is deployed.
+
+- **The lab's checker reports false alarms in a second run with the same hosts,** since it does not know of their stop between the runs.
+- **The simulator can still raise a false alarm about a crash's place,** if the power fails between a spool's sync of its state and that of its log. That was found by reading, and no schedule has failed for it.
+- **The simulator expects a window to leave out an entry for its time (R23) only after a jump of the clock.** Two copies of a host can cause that too, and [seed 2004761 fails for it](last-checks.md#the-simulator).
+- **The simulator can allow a fourth fault,** since it calls a server refilled before that has its votes back. [Two of 1,200 schedules](simulator-in-ci.md#two-schedules-had-a-fourth-fault) failed for it.
+- **No workload can re-key a server,** so `hide-rekey` has nothing to hide in `swlab run` and in the soak. The simulator and `TestEachHostileRelayHarmsAHostThatHasNoOther` do give it a re-keying.
+- **Tests with real clusters need a machine that is not starved.** `TestAHostOutlivesRelaysThatAreAllHostile` needs about one core for its sixty servers, and the lab's tests count the faults and attacks
+  that a run of fixed length got to. [The failures that were seen](starved-tests.md) have each been traced to a cause, except for [nine at a load of about 250](last-checks.md#tests-that-failed-on-the-overloaded-machine).

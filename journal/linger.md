@@ -55,3 +55,12 @@ server CPU, which is already over its target ([one-machine.md](one-machine.md)).
 ([main-job.md](main-job.md)), so the next commit removed it. We had expected the quiet hosts to gain, and they hardly
 did. A fleet of mostly idle hosts might; that was not run. Whoever needs one entry saved at once can flush it, which
 took 7 to 22 ms in these runs.
+
+## The linger in detail
+
+These are tuning, and no promise rests on them.
+
+A batch is cut when it is full, on request, or after the **linger**. That is 64 ms, or 32 once the batch has 24 KiB. Two things lengthen it, and neither three liars nor one relay can bring them about.
+
+- It grows to 140 ms with the median of the loads that a batch's seven receipts report. A server reports at least the load of the seventh least loaded server that it hears.
+- While both of a host's relays are slow, it is up to two thirds of the quicker one's time, and at most half a second.

@@ -58,3 +58,14 @@ An old life's silence proves nothing, since a thief may have destroyed what it w
 All seven receipts must be from before the window. The witnessed time would not do: three liars and one honest server can set it, and
 one honest server stops nobody. The price is that a liar among the seven can keep such a window open. An audit reads no receipts, so
 for it the old life stays open.
+
+## R2 in detail
+
+[The protocol](../docs/protocol/trust.md) has the rules and their reasons. These are the details that it leaves out.
+
+- **A renewal** is an edition of an enrollment with a later end. A checkpoint keeps its own edition, so a carrier shows the newest beside it, and servers go by that.
+  What was unsaved at the old end is thus saved after all. A running emitter takes a renewal within about a second, and begins a new epoch.
+- **A host is revoked by name,** since a restored authority may have forgotten some of its lives. An enrollment says how many orders had revoked its host, and which.
+  It is void once the cluster file has more, or as many but others. That stops every earlier life, and no later one.
+- **That count never falls.** In a nearly full file, the authority replaces earlier orders by enough orders for every host to make each count rise.
+  A join leaves out the orders that both branches provably had and one has replaced, if each count still rises above that of the other branch.

@@ -94,3 +94,30 @@ its life is revoked, or its receipts file is given.
 At first the simulator passed without proving anything: in 50 schedules, no rebuild met a batch that had overtaken another. It now waits for that moment, and its rebuilds met 22 such holes in 200.
 
 An open end has no `last`, by the report's contract. So this one gives its length as `count`.
+
+## R20 and R35 in detail
+
+[The protocol](../docs/protocol/rebuilding.md) has the rules and their reasons. These are the details that it leaves out.
+
+The first row holds for a range as soon as an awaited batch has one of its numbers, whichever rival that is, and for all that lies before a fork which has an awaited rival.
+
+The emitter's last receipts can be handed to the rebuild. Beyond the last saved entry of a host, three liars can choose
+between *unavailable* and an *open end*; up to it they cannot choose at all. More than three can turn a loss into *unavailable*, or cut the stream off before it, which
+leaves an *open end* unless the receipts are given, or another server shows the later headers. A finding gives the first and the last number that are not proven: one entry
+where a tag fails, a whole batch where its shares or header do.
+
+A revocation shows nothing of the kind, since receipts from before it still count. What a revoked life never saved stays an open end.
+
+Whatever its window, a rebuild reads on while a later header may decide a hole. It also reads back until its first epoch opens and begins before the window.
+
+More than three liars can move the horizon. So a rebuild asks again for an undecided hole, after it has read the later headers. What those call saved then comes, or is damage.
+If the hole is still undecided, the rebuild leaves out all that is newer than those headers. A hole that only something read after that calls saved is *unavailable*.
+
+*Signed ends.* One server is enough to show the headers of a lost tail. So a rebuild first gives the last three statements a moment to come. Each server that claims a position which fewer than four reach,
+or which four deny, is asked for that checkpoint and its last headers: a **signed end**. If that epoch calls nothing saved, it is asked for earlier ones.
+What a signed end calls saved is looked for, and is *truncated* if it does not come. A life with a signed end beyond its last proven batch has no clean stop.
+Liars can also claim a tail, and deny it when it is read. So if a reading ends below the horizon, all that claimed the horizon are asked for a signed end then.
+
+Epochs may be fetched during the wait for signed ends. One counts only if it is whole, and seven outlines from after the wait name its last batch and nothing else. So no denial is older than the signed ends.
+
+Each of these waits lasts three times as long as the fourth statement took, and 0.35 to 0.55 s more. A slower server goes unheard. Among many hosts, a slow one is [asked once for all its ends](liars-and-a-rebuilds-time.md).

@@ -50,3 +50,18 @@ include the journal input, which starts `journalctl`.
 
 A full disk is tested on a real one: a small tmpfs in a mount namespace of the test's own, reached through
 `/proc/PID/root`. Not every machine allows that, so it is among the integration tests.
+
+## R28 and R40 in detail
+
+[The protocol](../docs/protocol/keeping.md) has the rules and their reasons. These are the details that it leaves out.
+
+The steady time follows the clock, but advances by between 99% and 200% of the uptime, so setting clocks back revives no grant. It begins once six peers confirm the clock.
+A server writes it to `steady-time` in its data folder each minute, and asks for its peers' then and with their cluster files.
+
+A grant covers no epoch that was both received after its end and claims a time after it. One date alone may be from a clock that was ahead. In a salvage, the claim decides.
+A server says when that is why it gives no key share, and a rebuild then calls the epoch *unavailable*, not lost.
+
+After a start, a pause, or 3 s without hearing six peers, a server first asks for their cluster files, which may have a revocation. It waits for 3 s at most, because any four must be able to rebuild. A pause in that time makes it ask again, twice at most for one key share.
+So `publish` fails at its timeout if some servers would still open a key share, and names them. A revoked host loses its connections. Other hosts that those carried connect again, and lose nothing.
+
+`grant --since` signs a time three minutes early, for a window's edge. A window that needs an earlier epoch is `incomplete`. Such a grant opens no spool. Release e74b3cf8 refuses both kinds.

@@ -68,3 +68,18 @@ the reader is not held against a server.
   asked all the time: 64 MB for the same rebuild. Now one fetch in a while gives one other server a trial.
 - With four liars or more, the fourth worst rate is a liar's, and a byte a second went on for ever. A floor of 512 bytes a second
   ended that, but failed sixteen honest answers on a link of 56 kbit/s. Now bytes count only once 512 have come, and the floor is 64.
+
+## How parts are answered
+
+[The formats](../docs/formats/wire.md#a-readers-questions) have the messages.
+
+Repair and investigators read in the same way. A question is a list of **parts**, each about one host: a statement, outlines or a
+fetch. The server answers them in the order of its segments, and ends each part by itself. It signs the statements of one answer as the
+leaves of one tree, so a reader checks one signature for hundreds of hosts, and each statement still verifies alone and names no other host.
+
+A thief can make his own host's epochs large or slow to read, and a remote store can be away. So a part that shares a question is either
+answered quickly and in few bytes, or is **handed back** with nothing sent, and the reader then asks it alone. What needs the remote store comes last.
+Parts that are asked alone wait only for each other, at the reader and at the server.
+
+A reader gives up on an answer that is much slower than the others. Four slow servers include an honest one, so then the link is slow, and all get more time.
+Three liars can neither cause nor prevent that. What a reader learns of a server fades, and decides only whom it asks and when, never what is true.

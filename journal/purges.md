@@ -47,3 +47,17 @@ cluster of indexes at each: about 150 MB, whatever the disk holds. A host with 1
 exact, and so is the list of one life's epochs. The sampling was tested only on a small store.
 
 An operator purges what this shows, so each figure is the fourth highest of at least seven servers'.
+
+## Purges in detail
+
+[The protocol](../docs/protocol/keeping.md) has the rules and their reasons. These are the details that it leaves out.
+
+The authority can purge (R27) a revoked life from a given epoch on, unless a legal hold names the host. The order stays in
+the cluster file for ever. Servers hide those epochs at once, free their room even on a full disk, and neither take nor repair them.
+A rebuild uses nothing from them. It shows the order, reports the range as *purged*, which is damage, and never calls it intact, even
+if what is left ends in a clean stop. For that it must have the order, so a server hangs up on its investigators before it hides
+anything, and shows the order on the next connection (R34).
+
+The order names an enrollment, and closes that life's number to all writers. A server drops nothing of a stream whose oldest or newest
+epoch is of an enrollment that no order names, and stops dropping as soon as it meets such a checkpoint in any other. A rebuild leaves out only the named enrollment's epochs. It calls the life damaged unless
+receipts show that another enrollment has the number.

@@ -50,3 +50,26 @@ and 1,001 cut whole by then. No server kept over 98 retirements, and the cluster
 Whole cuts still stay for ever, at about 30 MB a year for that fleet of 40,000 by arithmetic, and a server writes them all anew for each 1,024 that it takes. That was not run at a fleet's size.
 
 Of 300 schedules with a stolen registrar in the simulator, one found [a bug](bugs/lost-vote-returns-at-a-start.md), which is fixed. The simulator catches both bugs that are planted for R49.
+
+## R49 and R50 in detail
+
+[The protocol](../docs/protocol/registrars.md) has the rules and their reasons. These are the details that it leaves out.
+
+- **It remembers nothing.** A life has begun if four statements name one enrollment for it, and has not if seven name none. The next number is the first after those that no revocation or order has closed.
+  The registrar signs for it once seven servers have no vote for other keys there (R9). The authority begins no life of a host that a registrar has ever covered.
+- **A life is new** to a server unless it stores it, or four peers list it. The server lets a new life connect, and votes for it, only under the host's next number, within the daily rate, and while its registrar is in force.
+  Otherwise it answers `later`, since it may only have missed that life. So stored lives go on when their registrar ends or is revoked.
+- **A relay has such a host on trial** until the servers save something of it. One registrar's trials get half of its places, or if it is revoked a sixteenth, up to its lives a day. After 10 s a trial gives way to a newcomer.
+- **Such an enrollment has one edition** and no end, and all its epochs are marked (R37). With any other terms it is a rival (R9), so it cannot undo a revocation.
+
+1. **A registrar gives notice,** and shows that checkpoint. A server keeps the notice if the registrar is in force, the date is within two minutes of its clock, and it stores that enrollment and no later epoch.
+   A notice stops nothing and does not spread. It is void once its registrar is revoked.
+2. **The authority confirms it** in the weekly steps of R33. Four servers must hold the notice. Seven must sign, at one moment and a day or more after it, that they hold no later epoch, and those answers count for three days.
+   A life that is revoked or stopped needs no notice. Seven must sign that they refuse it, and the order has the time of that.
+3. **The order** closes the life's number to all writers. It proves itself, and spreads as a cut does, so a new disk has six peers' orders before it votes. Of two, the higher epoch stands, and then the earlier date.
+   The life later expires whole (R33), and servers then drop the order.
+
+`stop` signs an order of epoch 0, which closes a number at once and says nothing of the life's end. The authority keeps no record of orders, so a restore undoes none.
+A new disk loses its notices, so retire again if four disks were replaced before the confirmation.
+
+Three liars can delay an enrollment or an order only while another server is away.

@@ -134,3 +134,38 @@ A host **makes progress** when it has saved all that was waiting at its last pro
    A server that is down is called again every few seconds, and one that turns calls away ever more seldom, down to once in the spread.
 4. Once it has saved the backlog with which it went direct, it offers items by a relay too. It returns as soon as a relay saves one within a second, or about as soon as the servers do. If it stalls
    before that backlog is saved, it returns only to a relay that saves within a second, or clearly sooner than the servers. The direct route is never kept for being quicker. A relay that is late is tried again, and is given up for the next only after 64 saves or a minute, since each new route costs the servers' links a checkpoint.
+
+## R31, R32 and R45 in detail
+
+[The protocol](../docs/protocol/relays.md) has the rules and their reasons. These are the details that it leaves out.
+
+**R31. The host keeps the margin.** Seven receipts are enough only while none of those servers loses its disk, and a relay could deliver to just seven, the
+three liars among them. So a host keeps a saved batch, as far as its buffer allows, until each of the ten has shown that it holds it. A receipt shows that. For the other servers the host asks for a
+word, every few seconds, and one word covers a whole epoch. What a word shows to be missing, the host resends as runs of just that server's
+shares, and ever more seldom if that does not help. Questions and resendings take turns between its two relays, so one honest relay is enough. A server that gives no word is asked again, and is sent nothing. One that is far behind or overloaded gives none, so if the host stops meanwhile, it is left to repair.
+After a kill it does not know who holds what, and asks all ten about the last 16 epochs, as far as its spool has them.
+When a route says that a server is back, the host asks sooner, at a random time within the spread (R32). That claim is not signed, so it is heeded only every twenty seconds.
+
+**R32. A relay can cost one hedge.** A host has a main relay and a spare. A batch that has no seven receipts after a fixed time goes by the spare as well, which is
+called a **hedge**. Checkpoints and flushed batches go by both at once, so a relay cannot hold back only the entry that raises the alarm. The host judges each relay by
+the time from its own sending to the receipts, which the other relay cannot influence, and changes over if the spare keeps being quicker. While both are slow, more traffic would not help, so hedges
+are a thirty-second of what is saved unless the main relay is **at fault**. It is if it takes one and a half times as long as the spare, or six times beyond 160 ms. A flush with at most 16 KiB unsaved goes at once all the same.
+So does the first larger one in ten seconds, if nothing has waited for 160 ms. The others go once the main relay is at fault. If both relays still take over a second after 30 s, the host tries a third. A relay serves offers in the order of their arrival, so that overloaded servers do make both slow.
+
+A full link or a stalled server makes all hosts hedge at once, and their copies would lengthen the queue. So a relay times pings, and takes the seventh quickest, less its distance and with the wait in its own line, as the **queue**.
+If that is over 5 ms, a spare **declines** a hedge until the main relay is overdue by four times the queue, which an honest save passes three times. It may not decline a checkpoint, a flushed batch, anything before those, or what a stalled host or a failed main relay leaves it.
+
+A host that is two seconds behind has only as many offers open as its route has earned by saving, so what it sends again is bounded by what is saved.
+
+A host whose backlog does not shrink has **stalled** after five seconds, or later if it is still saving. It then tries its spare, further relays, and last a **call**: it offers the servers one item itself.
+A whole fleet may be doing so, so the call comes at a random time within the **spread**, which is 1.5 s for each relay, and at most a minute. If the servers save the item and the relays do not follow, the host goes direct, with a linger of half a second.
+It returns once a relay saves within a second, or about as soon as the servers do. [The journal has the times](routes.md#the-times-by-which-a-host-leaves-its-relays).
+
+**R45. A host judges its relays by what the servers do without them.** Its first call comes within 6 s and the spread: 12 s with four relays, and 66 s with forty or more. A **round** is that time, and at least 30 s.
+A call is **in vain** if it has not reached seven servers in 5 s, or has saved nothing in 30 s. Every second call gets twice that, every fourth four times, and so on. Also in vain are the call that sees such an outage end, and a spell of going direct
+that saves at under two thirds of the relays' pace, as on a host's own full link. Neither relays nor three liars can make a call fail. Whatever the relays do:
+
+1. A host whose relays save nothing calls in every round, so it is direct within two rounds of an outage's end, and one spread more if a call was waiting then.
+2. A vain call **excuses** relays that save something in every round, until the backlog is gone. A fleet thus stays on its relays while the servers work off an outage. A host that reaches no relay, or is about to give up, excuses nothing.
+3. Excuse or not, a host calls once its oldest item's wait has grown by 33 to 66 s, and goes direct unless that call shows that it would not help. The growth counts from the last call or outage, or from the end of the
+   relays' first silence, which may have been one. The wait that is allowed then shrinks by a second in every eight.

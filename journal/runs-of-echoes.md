@@ -73,3 +73,16 @@ All 899,540 entries of the first row were rebuilt past three liars each time at 
 the loudest hosts happen to flush often and their copies take 27 MB/s. On 340, the rest is the three servers' return, which keeps the links full and has 190 to 374 ms.
 
 A run's header could shrink from nine bytes to two if both ends kept state. That is 2 MB/s in the model and a tenth of that in a real fleet, so it was not built.
+
+## R46 in detail
+
+[The protocol](../docs/protocol/relays.md) has the rules and their reasons. These are the details that it leaves out.
+
+**R46. A relay's batches are echoed in runs.** A relay numbers the batches that it offers, and tells each server all their names in that order: by the share, or
+by the bare name if the share has to wait. That list is its **roll**. A server echoes up to 64 consecutive places as one **run**, with one tag over their names.
+
+A server names each share as it reads it, even one that it refuses, so a thief cannot keep his neighbours' runs from being checked.
+
+**In an overload the backlog stays in the relays.** A relay sends a server only about 300 ms of offers beyond what both that server and the seventh quickest have read, as pings show.
+Otherwise quick servers would run so far ahead that their echoes expire. A server asks about a vote only once it has waited five times as long as others do, or 3 s. While nothing is secured, it asks about a few, and about more if that helps.
+A server that is too slow is not sent what seven others have saved. It misses long stretches of some hosts, which are cheaper to repair than short ones of all.

@@ -102,3 +102,13 @@ A later run, on better machines, repaired up to 26,000 entries a second under th
 
 A pass takes its newest pages first, for as long as each is filled. Those count as no try, so a thief's junk cannot excuse an older hole. It stops when the disk is short of room, or a thief's flood would take that from the true host's past.
 Streams take turns by the page in the order of their names, so the peers read about an hour of all hosts at a time. By arithmetic a whole server then takes 30 days in place of 45. That has not been measured.
+
+## R17 in detail
+
+[The protocol](../docs/protocol/catching-up.md) has the rules and their reasons. These are the details that it leaves out.
+
+- **The link.** A server grants each peer a rate, and the peer sends its answers no faster. Resending has a rate too, and the server answers it no faster. A grant lapses unless it is renewed.
+  The grants grow while they are used, and fall while all but three peers' pings meet a queue of over 6 ms. Together they keep at least a thirty-second of the live rate.
+- **The processors and the disk.** That work steps back while commits are slower than is usual for the disk, or the processors are busy.
+- **A backlog.** While the relays say that the offers of a heavy load queue, a server begins no repair, making or long list, and invites no resending. Relays can lie, so that lasts for 50 s at a stretch, and a third of the time at most.
+- A host that floods slows only itself, and a peer has only a few fetches under way at a server. Every length and count from outside is checked against a bound before any work is done for it.

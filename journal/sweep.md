@@ -130,3 +130,49 @@ Not built:
 
 Still open: quiet hosts are repaired at only 3,000 to 4,000 a second even where cores are free, and most visits are then waiting for answers. A linger of 30 ms in place of 200 gave
 4,000 and 4,100 hosts a second against 3,360, and twice the visits on top of that gave 4,560 and 2,020. The machine was too crowded to trust that, so neither was kept.
+
+## R16 and R24 in detail
+
+[The protocol](../docs/protocol/catching-up.md) has the rules and their reasons. These are the details that it leaves out.
+
+Hosts resend small gaps (R31), and a server repairs all else from its peers. While it is far behind, it gives a host no word until repair has filled that host's stream or has failed at it, so the host resends nothing.
+
+Servers compare **stretches**. A stretch sums up consecutive epochs of one stream. Each checkpoint names the end of the epoch before, so a stream without a hole is
+one stretch of about a hundred bytes, however old it is. Every server reads every peer's list of stretches each second in a small cluster. With 40,000 hosts it reads them in turn, each every 30 s.
+
+An epoch that a peer's stretches show, and the server's own do not account for, is **in doubt**. Where four peers put one epoch in doubt, the server asks for their
+**outlines**, which say what is held of a single epoch, and fetches the difference. So three liars alone can cause no fetch.
+
+Repair moves only ciphertext and checkpoints, so a liar gains nothing by posing as a server that is behind. A server takes only epochs whose key share it can open.
+Unmarked epochs need more checks.
+
+A record may have been agreed with a vote that the server has lost. Four sound peers then have the vote or the record. So on probation:
+
+- It reads each peer's open votes before that peer's stretches, and asks all peers about each that it lacks. The peers' lists take turns, and one counts only once all its votes have been asked about.
+- It copies a vote that four peers have alike, as a vote or as a record, even beside a rival vote. It rules out one that six deny.
+- Only an explicit answer denies. A peer says "unknown" if it cannot look, awaits an object, or has cut or purged the position.
+- Any other vote is undecided. If four peers could have it, its life is unsettled, and `status` names the peers that have not answered.
+- It copies the vote for a record that four peers serve alike and that cannot be rebuilt, lowest first, while the life has room (R9). If more remain, it casts no vote in that life, and the life is unsettled, until it holds them, they are cut, or the life is revoked.
+
+A ready server that counts no stream as unsettled holds all that was saved before its peers' lists were asked for. It says how old those are, and
+`status --wait` succeeds only once all ten say so of lists that are newer than the command. The proofs are in `sweep.go` and `margin.go` of `internal/protocol/catchup`.
+
+**A thief must not keep servers unready.** He can leave any number of batches that nobody can rebuild, but only after all that the true host has saved.
+
+- So a stream is fetched oldest first. A long refill begins with the newest epochs, since the oldest expire meanwhile, but only until one fails or the disk is short of room.
+- The server has **tried and failed** once every list is in or overdue, and an epoch keeps failing with all peers that put it in doubt.
+  The same goes for a stream that is held back for want of disk (R27), or that only absent peers could supply. The server is then ready, counts those epochs as unrepaired, and tries them again.
+- Only a comparison settles a stream. The one exception is **junk**: all nine peers are heard, every holder has served all that it lists, and what is left fails the checks. A saved batch never does.
+- A hole that appears after the comparison is of something that the server never acknowledged, so the server stays ready. Otherwise a stolen host could keep six unready by writing only to the other four.
+
+**No answer vouches for more than the server knows.**
+
+- Its statements about a host say "catching up" while a stream of that host is behind or unsettled, unless all that is lacking is junk.
+- A server may find a loss while a rebuild runs. So a rebuild's questions name the state that it assumes, an answer says so if the server's is lower, and the rebuild counts it by the lower.
+- A comparison shows only what the indexes claim. So a server tells `status` that it is catching up while it has **unverified** bytes:
+  files that were copied or changed and not read since, or objects in a remote store that does not answer. Those cannot make it deny anything, so its statements are not affected.
+- A lost disk or a missing remote object may yet come back, so the server **awaits** what it had until that is repaired. An answer about those epochs says "starting". So does a statement or a list of hosts, if they may have entries of its window, its start, or an end that it gives.
+  Those do not count among the seven of R18, and all others do. It consents to no cut of that life (R33), and counts a stream as unsettled.
+  It stops waiting if seven peers are ready for the host and have nothing at those positions, since that was never saved.
+- Its list also gives the stretches that it awaits, or says that it cannot. Its peers count those towards the four that could hold something, for the margin alone.
+  It repairs first the epochs that its surviving indexes name, so nobody has to compare those in between.

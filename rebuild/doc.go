@@ -5,6 +5,6 @@
 // internal/investigate/gather does the asking. internal/protocol/proof proves one epoch
 // at a time, on all cores. internal/protocol/verdict takes the epochs in order, and decides
 // how they fit together. The last two are pure, so Verify repeats them offline from the
-// evidence, which is the servers' statements and the signed epochs. docs/evidence.md
+// evidence, which is the servers' statements and the signed epochs. docs/formats/evidence.md
 // specifies both.
 package rebuild

@@ -1,4 +1,4 @@
-"""Decides when a host did not exist: R51 in docs/protocol/rebuilding.md."""
+"""Decides when a host did not exist: R51 in docs/protocol/registrars.md."""
 
 from __future__ import annotations
 

@@ -1,4 +1,4 @@
-"""Reads a bundle, and makes every check that can refuse it: docs/evidence.md, sections 2 and 3."""
+"""Reads a bundle, and makes every check that can refuse it: docs/formats/evidence.md."""
 
 from chain import Checkpoint, Contents, Header, Ratchets
 from notation import H, L, SERVERS, THRESHOLD, ZEROS, Refused, require, share_root, signed, u8, whole

@@ -1,4 +1,4 @@
-"""What a host signs and seals: docs/formats.md, sections 4 and 5."""
+"""What a host signs and seals: docs/formats/records.md."""
 
 from collections import namedtuple
 

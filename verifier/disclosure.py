@@ -1,4 +1,4 @@
-"""Adds up what a bundle gives away, whatever was asked for: docs/evidence.md, section 7."""
+"""Adds up what a bundle gives away, whatever was asked for: docs/formats/reports.md."""
 
 from collections import Counter
 

@@ -1,4 +1,4 @@
-"""Reads an exhibit, and makes every check that can refuse it: docs/protocol/exhibits.md."""
+"""Reads an exhibit, and makes every check that can refuse it: docs/formats/exhibits.md."""
 
 from __future__ import annotations
 
@@ -16,7 +16,7 @@ CLOCK_ERROR = 120_000_000
 
 
 class Word:
-    """What a server has signed about one epoch: docs/formats.md, section 6."""
+    """What a server has signed about one epoch: docs/formats/servers.md."""
 
     def __init__(self, r: Reader) -> None:
         start = r.at

@@ -1,4 +1,4 @@
-"""The later notes, and what follows from them: docs/protocol/later-notes.md."""
+"""The later notes, and what follows from them: R38 in docs/protocol/time.md."""
 
 from __future__ import annotations
 

@@ -1,4 +1,4 @@
-"""The notation and building blocks of docs/formats.md, sections 1 and 2."""
+"""The notation and building blocks of docs/formats/README.md."""
 
 import hashlib
 import hmac

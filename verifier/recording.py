@@ -1,4 +1,4 @@
-"""Decides when the host was recording, and whether its clock was right: docs/evidence.md, "When the host was recording"."""
+"""Decides when the host was recording, and whether its clock was right: R25 in docs/protocol/time.md."""
 
 from collections import namedtuple
 from functools import partial

@@ -1,4 +1,4 @@
-"""What the authority and the servers sign: docs/formats.md, sections 3 and 6."""
+"""What the authority and the servers sign: docs/formats/authority.md and servers.md."""
 
 import fnmatch
 import json

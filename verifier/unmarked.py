@@ -1,4 +1,4 @@
-"""Who holds a position where agreement does not decide: docs/protocol/unmarked.md, and docs/evidence.md, section 4."""
+"""Who holds a position where agreement does not decide: docs/protocol/unmarked.md, and docs/formats/reports.md."""
 
 from bundle import AWAITED, Dossier
 from notation import QUORUM

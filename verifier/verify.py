@@ -263,7 +263,7 @@ def escaped(text: str) -> str:
 
 
 def jsonl(host, life, entry, witnessed):
-    """One line, as docs/evidence.md fixes it in section 6."""
+    """One line, as docs/formats/reports.md fixes it."""
     # surrogateescape keeps one stand-in for each byte that is not UTF-8.
     text, bad = re.subn("[\udc80-\udcff]", "\ufffd", entry.data.decode(errors="surrogateescape"))
     line = f'{{"host":"{host}","life":{life},"seq":{entry.seq},"datetime":"{rfc3339(entry.time)}"'

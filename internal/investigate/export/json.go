@@ -258,7 +258,7 @@ func appendRune(b []byte, r rune, terminal bool) []byte {
 }
 
 // hidden is the runes beyond ASCII that JSON lines escape: controls, line separators,
-// and marks that are invisible or turn the direction of text. docs/evidence.md
+// and marks that are invisible or turn the direction of text. docs/formats/reports.md
 // lists them, so that no version of Unicode changes a byte of the output.
 var hidden = [...][2]rune{{0x80, 0x9f}, {0xad, 0xad}, {0x61c, 0x61c}, {0x180e, 0x180e}, {0x200b, 0x200f},
 	{0x2028, 0x202e}, {0x2060, 0x206f}, {0xfeff, 0xfeff}, {0xfff9, 0xfffb}, {0xe0000, 0xe007f}}

@@ -91,7 +91,7 @@ func TestAnHonestChainHasNoRivals(t *testing.T) {
 	}
 }
 
-// The value is the one in docs/formats.md.
+// The value is the one in docs/formats/wire.md.
 func TestAnEchoIsALocatorAndACBCMAC(t *testing.T) {
 	var key Key
 	var name chain.Hash

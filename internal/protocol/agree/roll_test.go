@@ -238,7 +238,7 @@ func TestAWordOnANewLinkIsNotTakenForOneOnARunOfTheOld(t *testing.T) {
 	}
 }
 
-// The example of docs/formats.md.
+// The example of docs/formats/wire.md.
 func TestTheTagOfARunIsAsSpecified(t *testing.T) {
 	var key Key
 	var names [2]chain.Hash

@@ -8,7 +8,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
 )
 
-// documentedNode follows docs/formats.md.
+// documentedNode follows docs/formats/README.md.
 func documentedNode(c *Codeword, n int) merkle.Hash {
 	for server := range Servers {
 		if n == 10+(server+3*len(c.Ciphertext())/256)%10 {

@@ -15,7 +15,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
-// This file has the bytes of an exhibit, as docs/protocol/exhibits.md specifies them.
+// This file has the bytes of an exhibit, as docs/formats/exhibits.md specifies them.
 
 // FirstLine begins every exhibit.
 const FirstLine = "shardwitness/2 exhibit\n"

@@ -10,7 +10,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
-// This file has what is asked and what is answered. The bytes are in docs/formats.md.
+// This file has what is asked and what is answered. The bytes are in docs/formats/servers.md.
 
 // MaxProposals bounds one question, and so the consents in one answer.
 const MaxProposals = 1024

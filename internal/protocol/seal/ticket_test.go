@@ -10,7 +10,7 @@ import (
 
 const ticketIndexes = 8194
 
-// ticketPath follows docs/formats.md. It returns all values from the secret to an index's key.
+// ticketPath follows docs/formats/records.md. It returns all values from the secret to an index's key.
 func ticketPath(secret TicketSecret, index uint32) [][32]byte {
 	path := [][32]byte{secret}
 	hashWith := func(prefix byte) {

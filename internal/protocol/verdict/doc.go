@@ -21,6 +21,6 @@
 //	named.go, absence.go  R51        what a registrar's word counts for, and when the host did not exist
 //	source.go             R25        trouble with its inputs
 //
-// verifier/ has the same steps in Python, and docs/evidence.md is a map of those. Most tests of
+// verifier/ has the same steps in Python, and docs/formats/reports.md is a map of those. Most tests of
 // this package are in package rebuild, where each case is also repeated from its evidence.
 package verdict

@@ -1,7 +1,7 @@
 package verdict
 
 // Bounds on a report, so that a thief or liars cannot make it grow without end. What
-// does not fit is counted or joined, and still decides the verdict. docs/evidence.md
+// does not fit is counted or joined, and still decides the verdict. docs/formats/reports.md
 // has those that a second verifier needs to give the same findings.
 const (
 	// MaxFindings is for each kind that decides the verdict, and for stops.

@@ -1,7 +1,7 @@
 """Runs the second verifier over the test vectors.
 
 A bundle holds whole ciphertexts and secrets, so the verifier itself never decodes shares, unwraps keys or reads runs.
-Those steps are here, written from docs/formats.md like the rest, so that the whole document is put to the test.
+Those steps are here, written from docs/formats/ like the rest, so that all of that is put to the test.
 """
 
 import hmac
