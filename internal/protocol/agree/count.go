@@ -21,6 +21,9 @@ import (
 // Whatever a Count forgets only costs time, since a vote that it has not decided is handed on as late. And no peer
 // can make it forget another's echoes, or a vote: each has rings of its own.
 type Count[B comparable] struct {
+	// LifeOf says whose a vote is. Its results must be comparable. At first, each vote counts as of a life of its own.
+	LifeOf func(B) any
+
 	room    int
 	links   [disperse.Servers]link
 	tallies ring[tally[B]]
@@ -31,6 +34,7 @@ type Count[B comparable] struct {
 	// probesUsed fades in about a second, and is negative if more have been earned.
 	probesUsed     float64
 	probedNewestAt time.Duration
+	probedLives    map[any]bool // in the present round of probeNewest
 	lookedAt       time.Duration
 
 	rolls map[RollID]*roll
@@ -110,6 +114,8 @@ func (t *tally[B]) isOpen(now time.Duration) bool { return !t.isAgreed && now-t.
 // NewCount returns a Count with room for so many early echoes of each peer, and so many tallies. The salt must be random.
 func NewCount[B comparable](room int, salt uint64) *Count[B] {
 	c := &Count[B]{room: room, tallies: newRing[tally[B]](salt), earlyUntil: make([]coarseTime, 1+room/echoesForClass)}
+	c.LifeOf = func(ballot B) any { return ballot }
+	c.probedLives = map[any]bool{}
 	for peer := range c.links {
 		c.links[peer].recent = newRing[earlyEcho](salt)
 		c.links[peer].overdue = newRing[earlyEcho](salt)
@@ -363,7 +369,7 @@ func (c *Count[B]) takeIfLate(t *tally[B], now time.Duration) bool {
 }
 
 // probeNewest hands on the youngest tally that may be late, if nothing is being secured. A thief's
-// hopeless votes can use up all other probes, and must not hold up one that follows them.
+// hopeless votes can use up all other probes. So lives take turns here, and his hold up another's only by one turn.
 func (c *Count[B]) probeNewest(now time.Duration) {
 	if now-c.lastSecuredAt < lateAfter || now-c.probedNewestAt < probeNewestEvery {
 		return
@@ -372,12 +378,16 @@ func (c *Count[B]) probeNewest(now time.Duration) {
 	youngest := sort.Search(int(c.unexamined), func(steps int) bool { return now-back(steps).openedAt >= lateAfter })
 	c.probedNewestAt = now
 	for steps := youngest; steps < int(c.unexamined); steps++ {
-		if t := back(steps); !t.isSecured && !t.isLate {
-			t.isLate = true
-			c.late = append(c.late, t.ballot)
-			return
+		t := back(steps)
+		if t.isSecured || t.isLate || c.probedLives[c.LifeOf(t.ballot)] {
+			continue
 		}
+		c.probedLives[c.LifeOf(t.ballot)] = true
+		t.isLate = true
+		c.late = append(c.late, t.ballot)
+		return
 	}
+	clear(c.probedLives)
 }
 
 func (c *Count[B]) noteSecuredAfter(took, now time.Duration) {

@@ -208,3 +208,6 @@ func (s *StreamState) endUnkeptVotes() {
 	kept := s.ledger.store.Keepable(s.id)
 	s.endBallots(func(b *Ballot) bool { return !kept.Has(b.vote.Position.Epoch) })
 }
+
+// Stream returns the state of the ballot's life.
+func (b *Ballot) Stream() *StreamState { return b.stream }

@@ -230,7 +230,9 @@ func (l *Ledger) OpenVotes() iter.Seq[agree.Vote] {
 func (l *Ledger) CountOpenVotes() int64 { return l.openBallots.exactly() }
 
 // WaitingBytes returns the memory of the offers that are not agreed yet.
-func (l *Ledger) WaitingBytes() int64 { return l.waitingBytes.exactly() }
+func (l *Ledger) WaitingBytes() int64 {
+	return l.firstWaitingBytes.exactly() + l.furtherWaitingBytes.exactly()
+}
 
 // AppendFiled appends the vote as the file keeps it.
 func (b *Ballot) AppendFiled(to []byte) []byte {

@@ -29,6 +29,10 @@ const (
 	// A life's offers may take so many bytes, and one part in waitingPartOfLife of the room that is free.
 	maxWaitingOfLife  = 8 << 20
 	waitingPartOfLife = 8
+	// One part in reservedPartOfRoom is only for the first bytes of each life, which hold a checkpoint and a usual batch.
+	// That is enough for 512 lives on the smallest server, and for 18,000 by default.
+	firstWaitingOfLife = 8 << 10
+	reservedPartOfRoom = 8
 	// crowdedPatience is how long after its stream last moved an offer still waits for room. It outlasts
 	// a pause of a server that is needed, and ends well before the offers ahead of it do.
 	crowdedPatience = 5 * time.Second

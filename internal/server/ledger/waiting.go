@@ -70,14 +70,23 @@ func waitingMemory(record *store.Record) int64 {
 	return price.RequestMemory + int64(len(record.Share.Data))
 }
 
-// hasRoomToWait reports whether an offer may be kept in memory. A life may take only a part of the room
-// that is still free. So however many thieves leave offers that are never agreed, some is left for a life that has less.
+// hasRoomToWait reports whether an offer may be kept in memory.
+//
+// A life may take only a part of the shared room that is still free. Enough thieves can fill that all the same, so some
+// room is reserved for the first bytes of each life. However large a thief's offers are, he takes no more of that than anyone.
 func (s *StreamState) hasRoomToWait(offer *Offer) bool {
 	if len(s.unsecured) >= maxUnsecured {
 		return false
 	}
-	free := s.ledger.waitingRoom - s.ledger.waitingBytes.roughly()
-	return waitingMemory(&offer.Record) <= free && s.waitingBytes < min(maxWaitingOfLife, free/waitingPartOfLife)
+	l := s.ledger
+	size := waitingMemory(&offer.Record)
+	reserved := l.waitingRoom / reservedPartOfRoom
+	firstBytes := l.firstWaitingBytes.roughly()
+	if s.waitingBytes+size <= firstWaitingOfLife && firstBytes+size <= reserved {
+		return true
+	}
+	free := l.waitingRoom - max(firstBytes, reserved) - l.furtherWaitingBytes.roughly()
+	return size <= free && s.waitingBytes < min(maxWaitingOfLife, free/waitingPartOfLife)
 }
 
 func (s *StreamState) beginWaiting(b *Ballot, e *EpochState, offer *Offer, answer waitingAnswer, burst *Burst) {
@@ -177,8 +186,12 @@ func (s *StreamState) endWaiting(b *Ballot) {
 }
 
 func (s *StreamState) addWaitingBytes(bytes int64) {
+	first := min(s.waitingBytes+bytes, firstWaitingOfLife) - min(s.waitingBytes, firstWaitingOfLife)
 	s.waitingBytes += bytes
-	s.ledger.waitingBytes.add(s.lane, bytes)
+	s.ledger.firstWaitingBytes.add(s.lane, first)
+	if first != bytes {
+		s.ledger.furtherWaitingBytes.add(s.lane, bytes-first)
+	}
 	if bytes < 0 && s.roomFreed != nil {
 		close(s.roomFreed)
 		s.roomFreed = nil

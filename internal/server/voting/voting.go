@@ -110,6 +110,7 @@ func Open(config Config) (*Voter, error) {
 		inquirerClock: clock{lastRead: time.Now()},
 		inquirer:      agree.NewInquirer[*ledger.Ballot](),
 	}
+	v.count.LifeOf = func(b *ledger.Ballot) any { return b.Stream() }
 	for peer := range v.peers.All() {
 		v.redial[peer] = make(chan struct{}, 1)
 	}
