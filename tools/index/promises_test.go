@@ -51,3 +51,22 @@ func TestEveryTestThatAPromiseNamesExists(t *testing.T) {
 		}
 	}
 }
+
+func TestEachRuleThatIsCitedIsStatedOnce(t *testing.T) {
+	timesStated := map[string]int{}
+	for _, path := range filesEndingIn(t, ".md") {
+		if filepath.Dir(path) != root+"/docs/protocol" {
+			continue
+		}
+		for _, rule := range captures(`(?m)^## (R\d+)\. `, read(t, path)) {
+			timesStated[rule]++
+		}
+	}
+	for _, path := range slices.Concat(filesEndingIn(t, ".go"), filesEndingIn(t, ".py")) {
+		for _, rule := range slices.Compact(captures(`[ (](R[1-9]\d?)\b`, read(t, path))) {
+			if timesStated[rule] != 1 {
+				t.Errorf("%s cites %s, which the protocol states %d times", path, rule, timesStated[rule])
+			}
+		}
+	}
+}
