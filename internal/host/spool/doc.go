@@ -3,7 +3,7 @@
 //
 // A spool is a log, cut into numbered files, and a state file. The state says
 // how far each stream is saved, and the log holds everything after that. So a
-// log file may go once the state has passed all that is in it. docs/spool.md
+// log file may go once the state has passed all that is in it. README.md
 // gives the formats, and what a crash at each step leaves.
 package spool
 

@@ -35,7 +35,7 @@ func newAttackCommand() *cobra.Command {
 		Short: "Attack servers or relays of a lab cluster for a while, and print what came of it",
 		Long: `Attack servers or relays of the lab cluster in DIR, in several ways at once, and
 print what came of it as JSON. It refuses an address that is not in DIR's cluster
-file, and a cluster whose authority's key is not in DIR. docs/lab.md explains the kinds:
+file, and a cluster whose authority's key is not in DIR. workloads/README.md explains the kinds:
 
   ` + strings.Join(attack.Kinds(), " "),
 		Example: `  swlab attack lab idle,slow server0.example:7400 --connections 9000 --for 1m

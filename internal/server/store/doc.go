@@ -6,5 +6,5 @@
 // things faster, and is made again from the segments whenever it is in doubt.
 // The store checks all the time that the files are still there, and says truly
 // what it holds of each stream (R24). What is lost, the server gets from its peers.
-// docs/storage.md specifies the bytes and the order in which they are written.
+// README.md specifies the bytes and the order in which they are written.
 package store
