@@ -14,7 +14,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 )
 
-// An enrollingRig follows step 6 of docs/deploy.md, which configuration management may repeat.
+// An enrollingRig follows "Without a registrar" in docs/deploy.md, which configuration management may repeat.
 type enrollingRig struct {
 	forgetfulRig
 	dir      string
