@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,7 +49,11 @@ func (r searchRig) emit(host string, lines ...string) {
 
 // start returns an emitter that runs until the test ends, and a function that has it save an entry.
 func (r searchRig) start(host string) (save func(entry string)) {
-	e, err := emitter.Open(r.Context(), emitter.Config{ClusterFile: r.File(), Identities: []string{r.Host(host)}})
+	return r.startWithClock(host, time.Now)
+}
+
+func (r searchRig) startWithClock(host string, now func() time.Time) (save func(entry string)) {
+	e, err := emitter.Open(r.Context(), emitter.Config{ClusterFile: r.File(), Identities: []string{r.Host(host)}, Now: now})
 	must(r.T, err)
 	r.Cleanup(func() { e.Close(r.Context()) })
 	return func(entry string) {
@@ -208,6 +213,28 @@ func TestSearchSinceSomeTimeTellsAStoppedHostFromRunningOnes(t *testing.T) {
 
 	r.expect(r.search("-e", "x", "--since", "1h", "--hosts", "a,b"), 0, "x early, x just now", "")
 	r.expect(r.search("-e", "x", "--since", "1h"), 5, "x stopped, x early, x just now", "stopped stopped, stopped open-end")
+}
+
+// The search chooses an end of its own, which the second entry passes. The third is back before it.
+func TestSearchSinceSomeTimeGivesAllThatFollowsAFastClock(t *testing.T) {
+	t.Parallel()
+	r := searchRig{t, labtest.Up(t, "a")}
+	var lead atomic.Int64
+	now := func() time.Time { return time.Now().Add(time.Duration(lead.Load())) }
+	save := r.startWithClock("a", now)
+	for i, ahead := range []time.Duration{0, 48 * time.Hour, 0, 5 * time.Second} {
+		lead.Store(int64(ahead))
+		save(fmt.Sprint("x ", i+1))
+	}
+
+	got := r.search("-e", "x", "--since", "1h")
+	var numbers []int
+	for _, line := range got.lines {
+		numbers = append(numbers, line.Seq)
+	}
+	if got.Exit == 0 || !slices.Equal(numbers, []int{1, 2, 3, 4}) || bytes.Contains(got.Stderr, []byte("not valid")) {
+		t.Errorf("exit %d, with the entries %v:\n%s", got.Exit, numbers, got.Stderr)
+	}
 }
 
 func TestSearchResumesAndItsSlicesMerge(t *testing.T) {

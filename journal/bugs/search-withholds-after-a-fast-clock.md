@@ -1,17 +1,16 @@
-# A search without an end withholds matches after a clock that was ahead
+# A search without an end withheld matches after a clock that was ahead
 
-Open.
+Fixed.
 
-**Kind.** A verdict can mislead, or say less than it could.
+**How it showed.** In the scenario `clocks` of `make promises`, with seed 93107, at 7b6c912c, four hosts had clocks that were 150 s to two days ahead, for up to 12 s at a time.
+A search with only `--since` lacked 495 saved matches, of which 366 had the right time. It said `open`, and named the clock as a blind spot. That broke promise 80.
 
-**Effect.** If a host's clock was ahead for a moment, `search --since` can leave out its later matches, also those with the right time. It says `open`, and names the clock as a blind spot. Rebuild that host without an end.
+**Cause.** Such a search chooses an end of its own, so that running hosts can be proven. R23 then withheld what came back before that end, once an entry had passed it.
+And what claimed a time of over 90 s from now was not read at all.
 
-**Breaks.** 80.
+**Fix.** The chosen end bounds only the verdict. The reading after it has no end. If the first reading has met strays, the second begins at the window's start again, and passes over what the first has given.
+So the hits are those of `rebuild --since`. Only a host with strays is read twice, and it is still `open`.
 
-**Shown by.** The scenario `clocks` of `make promises`. It has no marked test yet.
-
-**How it shows.** With seed 93107, at 7b6c912c, four hosts had clocks that were 150 s to two days ahead, for up to 12 s at a time. A search with only `--since` lacked 495 saved matches, of which 366 had the right time.
-
-**Cause.** We infer it from the blind spots. A search without `--until` chooses an end of its own. R23 then withholds whatever follows an entry that claims a time beyond the end, although nobody asked for one.
+**Test.** `TestSearchSinceSomeTimeGivesAllThatFollowsAFastClock` in `test`.
 
 **Found by** the promise check.

@@ -135,7 +135,8 @@ func (h *hostResult) judgeFurther(report *rebuild.Report) {
 		h.Verdict = h.Verdict.Worse(report.Verdict)
 	}
 	// More of a backlog may be yet to come.
-	if len(h.Backlogs) > 0 && report.Until.After(report.Rebuilt) {
+	reachesNow := report.Until.IsZero() || report.Until.After(report.Rebuilt)
+	if len(h.Backlogs) > 0 && reachesNow {
 		h.IsFinal = false
 	}
 }
@@ -231,7 +232,7 @@ func (h *hostResult) readsOnUntil(o *order) (until time.Time) {
 	for _, backlog := range h.Backlogs {
 		until = later(until, backlog.Until)
 	}
-	return later(until, o.ReadsUntil)
+	return until
 }
 
 // brief is as much of a report as a round needs, to tell whether to ask again.

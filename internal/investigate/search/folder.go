@@ -40,10 +40,12 @@ type order struct {
 
 	Since time.Time `json:"since,omitzero"`
 	Until time.Time `json:"until,omitzero"`
-	// These are set if the search has chosen Until. That host's last seal has decided it, and entries are searched beyond it.
-	QuietestHost string    `json:"quietest_host,omitzero"`
-	ReadsUntil   time.Time `json:"reads_until,omitzero"`
+	// QuietestHost is set if the search has chosen Until. That host's last seal has decided it.
+	QuietestHost string `json:"quietest_host,omitzero"`
 }
+
+// hasChosenItsEnd reports whether Until bounds only the verdict, since nobody has asked for an end.
+func (o *order) hasChosenItsEnd() bool { return o.QuietestHost != "" }
 
 // Asked is a question as a report shows it.
 type Asked struct {

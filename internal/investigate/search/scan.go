@@ -21,6 +21,8 @@ type scanner struct {
 	before   []rebuild.Entry // not written, and copied in case a hit follows
 	stillDue int             // how many entries after the last hit are yet to be written
 
+	takenThrough map[uint32]uint64 // by life, in an earlier reading of the same window
+
 	source       string
 	wantedSource bool
 }
@@ -38,7 +40,21 @@ func (r *room) take(data []byte) bool {
 
 func (r *room) giveBack(data []byte) { r.taken.Add(-int64(len(data))) }
 
+// beginAgainAfter prepares for a reading that repeats all that a report's reading has brought.
+func (s *scanner) beginAgainAfter(report *rebuild.Report) {
+	s.result.MatchesApart = 0
+	s.takenThrough = map[uint32]uint64{}
+	for _, life := range report.Lives {
+		for _, stretch := range life.Proven {
+			s.takenThrough[life.Life] = stretch.Last
+		}
+	}
+}
+
 func (s *scanner) take(e rebuild.Entry) error {
+	if e.Seq <= s.takenThrough[e.Life] {
+		return nil
+	}
 	if e.Life != s.life || e.Seq != s.nextSeq {
 		s.forgetContext() // what lies beyond a hole is no neighbour
 	}

@@ -78,7 +78,6 @@ func (s *Search) settleWindow(ctx context.Context, investigator *rebuild.Investi
 	end := slices.MinFunc([]time.Time{quietest.Sealed, now}, time.Time.Compare).Add(-beforeLastSeal)
 	o.Until = later(end, o.Since).UTC().Truncate(time.Microsecond)
 	o.QuietestHost = quietest.Host
-	o.ReadsUntil = now.Add(longestSilence).UTC()
 	return nil
 }
 

@@ -158,8 +158,16 @@ func (r *run) searchHost(ctx context.Context, host string, hits *hitsFile) (*hos
 	}
 	result.judge(report, o)
 
-	if further := result.readsOnUntil(o); further.After(o.Until) {
-		request.Since, request.Until = o.Until.Add(time.Microsecond), further
+	request.Since, request.Until = o.Until.Add(time.Microsecond), result.readsOnUntil(o)
+	if o.hasChosenItsEnd() {
+		request.Until = time.Time{}
+	}
+	if o.hasChosenItsEnd() && report.Withheld > 0 {
+		// Only our own end has made strays of these (R23). They are valid in the window that was asked for.
+		request.Since = o.Since
+		scanner.beginAgainAfter(report)
+	}
+	if o.hasChosenItsEnd() || request.Until.After(o.Until) {
 		report, err := r.investigator.Rebuild(ctx, request, scanner.take)
 		if err != nil {
 			return nil, err
