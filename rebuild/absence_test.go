@@ -236,6 +236,11 @@ var careers = []struct {
 		c.enrollAgain(began).epoch(chain.Stop)
 		return times(began, c.lastCheckpoint().Time)
 	}},
+	{"a range that ends before the receipts of a life that is dated back", "intact; valid 1-1; clock 1-1", func(_ *testing.T, c *career) chain.Window {
+		c.begin().batch(3, chain.More)
+		c.batch(3, chain.Stop, c.witnessed(c.epochs[0], c.Now+hour))
+		return numbers(1, 1)
+	}},
 }
 
 func TestWhenAHostDidNotExist(t *testing.T) {

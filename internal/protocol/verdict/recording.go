@@ -179,9 +179,9 @@ func (l *lifeFold) watchReceipts(e *proof.SignedEpoch, br *proof.Branch, b *proo
 		}
 		if l.edges.passed {
 			l.watch.ConfirmByReceipts(seen, b.MaxTime)
-			continue
+		} else {
+			l.watch.Receipts(seen, b.MaxTime)
 		}
-		l.watch.Receipts(seen, b.MaxTime)
 		if recording.Lag(b.MaxTime, seen) > recording.Skew {
 			l.reportSkew(e, br, sayBehind)
 		}
@@ -189,9 +189,13 @@ func (l *lifeFold) watchReceipts(e *proof.SignedEpoch, br *proof.Branch, b *proo
 }
 
 // reportSkew says of a whole epoch that the host's clock was wrong in it.
+//
+// An epoch's first entries are sealed before its receipts, so a range of numbers may end before
+// the batch that shows this. Nothing else would speak of its times, since it has no end in time.
 func (l *lifeFold) reportSkew(e *proof.SignedEpoch, br *proof.Branch, detail string) {
 	span := e.Span()
-	if l.edges.mayBeInside(span.MaxTime) {
+	beginsByRangesEnd := l.edges.entered && !l.params.timeWindow().HasUntil && br.Checkpoint.FirstSeq <= l.window.To
+	if beginsByRangesEnd || l.edges.mayBeInside(span.MaxTime) {
 		l.reportRange(Clock, br.Checkpoint.FirstSeq, span.NextSeq, detail)
 	}
 }
