@@ -51,6 +51,8 @@ const (
 	prepareEvery = 100 * time.Millisecond
 	// The heap is prepared this far beyond its size, and an eighth of that size more.
 	prepareAhead = 8 << 20
+	// Going over all of the heap again may take one part in so many of the time.
+	preparedAgainPart = 100
 )
 
 // A heapRange is the addresses that the heap will grow into, from the lowest up.
@@ -58,7 +60,7 @@ const (
 type heapRange struct{ start, size uintptr }
 
 // adviseHugeHeap asks for huge pages under the first size bytes of the heap, or
-// under a quarter of the machine's memory if that is less. A heap that is read all
+// under as much as the machine allows. A heap that is read all
 // over otherwise waits for page tables, above all in a virtual machine.
 //
 // Go has no setting for this. But advice stays with the addresses, and the heap
@@ -68,7 +70,7 @@ func adviseHugeHeap(size int) (heap heapRange) {
 	if unix.Sysinfo(&machine) != nil {
 		return heap
 	}
-	size = int(min(uint64(size), uint64(machine.Totalram)*uint64(machine.Unit)/4))
+	size = int(min(int64(size), mostAdvised(int64(machine.Totalram)*int64(machine.Unit))))
 	// Where addresses are rationed, the runtime would die of being refused.
 	trial, err := unix.Mmap(-1, 0, 2*size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil || unix.Munmap(trial) != nil {
@@ -91,30 +93,58 @@ func adviseHugeHeap(size int) (heap heapRange) {
 	return heap
 }
 
+// mostAdvised has to cover a server's largest floor by default. Its heap would otherwise
+// reach fresh pages in the midst of a load.
+func mostAdvised(machineMemory int64) int64 { return machineMemory * 3 / 8 }
+
+// A preparation is how far the heap has its pages.
+//
+// The runtime gives pages back from anywhere, a few at a time and for many seconds. To find them takes a pass over
+// the whole heap. One such pass after another cost a server three quarters of a core, so they are spaced.
+type preparation struct {
+	done, lastSize uintptr
+	hasHoles       bool
+	againFrom      time.Time
+}
+
+// noteSize takes the heap's size, and reports whether that makes the preparation begin again.
+func (p *preparation) noteSize(size uintptr, now time.Time) (isAgain bool) {
+	p.hasHoles = p.hasHoles || size < p.lastSize
+	p.lastSize = size
+	if !p.hasHoles || now.Before(p.againFrom) {
+		return false
+	}
+	p.hasHoles = false
+	p.done = 0
+	return true
+}
+
 // prepare has the kernel provide the heap's pages a little before they are needed, taking its size to be at least the floor,
 // until ctx ends or the kernel refuses. In a virtual machine the first touch of a
 // megabyte can take 5 ms, and whoever is first may hold a lock that receipts wait for.
 func (h heapRange) prepare(ctx context.Context, floor func() int64) {
 	held := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
 		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
-	var done, before uintptr
+	var p preparation
 	for ticks := time.Tick(prepareEvery); ; {
 		var size uintptr
 		metrics.Read(held)
 		for _, m := range held {
 			size += uintptr(m.Value.Uint64())
 		}
-		if size < before {
-			done = 0 // the runtime has given pages back, from anywhere
-		}
+		began := time.Now()
+		isAgain := p.noteSize(size, began)
 		wanted := func() uintptr {
 			expected := max(size, uintptr(floor()))
 			return min(expected+expected/8+prepareAhead, h.size)
 		}
-		for before = size; done+hugePage <= wanted(); done += hugePage {
-			if _, _, err := unix.Syscall(unix.SYS_MADVISE, h.start+done, hugePage, unix.MADV_POPULATE_WRITE); err != 0 && err != unix.EINTR {
+		for ; p.done+hugePage <= wanted(); p.done += hugePage {
+			if _, _, err := unix.Syscall(unix.SYS_MADVISE, h.start+p.done, hugePage, unix.MADV_POPULATE_WRITE); err != 0 && err != unix.EINTR {
 				return
 			}
+		}
+		if isAgain {
+			p.againFrom = began.Add(preparedAgainPart * time.Since(began))
 		}
 		select {
 		case <-ctx.Done():

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 	"unsafe"
 )
 
@@ -25,5 +26,19 @@ func TestTheHeapGrowsIntoItsRangeAndPreparingChangesNothing(t *testing.T) {
 	}
 	if last := uintptr(unsafe.Pointer(&objects[31][0])); last-heap.start >= heap.size {
 		t.Fatalf("%s no longer uses a dead object's addresses again, so the heap gets no advice", runtime.Version())
+	}
+}
+
+func TestAShrinkingHeapIsPreparedAgainOnlyAfterARest(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	p := preparation{done: 100, lastSize: 90, againFrom: now.Add(time.Second)}
+	if p.noteSize(80, now) || p.done == 0 {
+		t.Error("it begins again during its rest")
+	}
+	if !p.noteSize(80, now.Add(time.Second)) || p.done != 0 {
+		t.Error("it has forgotten the pages that went during its rest")
+	}
+	if p.noteSize(85, now.Add(time.Hour)) {
+		t.Error("it begins again although no page has gone")
 	}
 }

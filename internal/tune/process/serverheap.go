@@ -58,10 +58,12 @@ func LimitServerHeap(ctx context.Context, heap int64) *ServerHeap {
 	debug.SetMemoryLimit(heap)
 	if os.Getenv("GOGC") == "" && heap > roomyHeap {
 		debug.SetGCPercent(roomyPercent)
-		h.mostFloor = min(largestFloor, heap/3*2)
+		h.mostFloor = mostFloorOf(heap)
 	}
 	return h
 }
+
+func mostFloorOf(heap int64) int64 { return min(largestFloor, heap/3*2) }
 
 // Tend fits the heap to the most hosts that have been writing at one time, until ctx ends.
 // Only a server that has its machine to itself gets a floor. It gives that up for good if it finds company later.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/shardwitness/shardwitness/internal/budget"
 )
 
 func TestServersThatStartedApartSoonCollectTogetherAndInTime(t *testing.T) {
@@ -62,6 +64,16 @@ func TestOnlyAServerThatHasItsMachineToItselfMayHaveAFloor(t *testing.T) {
 		process := fmt.Sprintf("VmRSS:\t1 kB\nRssAnon:\t  %d kB\n", c.own<<20)
 		if isShared := parseMemory(machine, process).isShared(c.limit << 30); isShared != c.isShared {
 			t.Errorf("%s: shared is %t", c.name, isShared)
+		}
+	}
+}
+
+func TestAllOfTheLargestFloorCanBePreparedByDefault(t *testing.T) {
+	t.Parallel()
+	for machine := int64(8 << 30); machine <= 64<<30; machine += 1 << 30 {
+		floor := mostFloorOf(budget.Divide(budget.Limits{Memory: min(usualMemory, machine/2)}).Heap)
+		if advised := mostAdvised(machine); advised < floor+floor/8 {
+			t.Errorf("a machine of %d GiB prepares %d MiB for a floor of %d", machine>>30, advised>>20, floor>>20)
 		}
 	}
 }
