@@ -33,6 +33,8 @@ const (
 	// Collections begin at multiples of a time between these two, by the wall clock.
 	shortestTerm = 15 * time.Second
 	longestTerm  = 4 * shortestTerm
+	// A server counts as idle if its room would last for so many of the shortest.
+	termsOfIdleRoom = 10
 
 	tendEvery = 500 * time.Millisecond
 )
@@ -106,7 +108,7 @@ func (h *ServerHeap) Tend(ctx context.Context, writingHosts func() int) {
 		if !isMultiple(moment, shortestTerm) {
 			continue
 		}
-		if allocatedBefore > 0 && isTimeToCollect(moment, room, allocated-allocatedBefore) {
+		if allocatedBefore > 0 && isTimeToCollect(moment, room, value(1)-live, allocated-allocatedBefore) {
 			runtime.GC()
 		}
 		allocatedBefore = allocated
@@ -132,8 +134,15 @@ func isMultiple(moment time.Time, term time.Duration) bool {
 }
 
 // isTimeToCollect reports whether the heap's room will be used up before the next moment that is as round as this one.
-// Servers under one load thus choose the same moments, whenever they have started.
-func isTimeToCollect(moment time.Time, room, usedInShortestTerm int64) bool {
+// Servers under one load thus choose the same moments, whenever they have started. A collection would leave wholeRoom.
+func isTimeToCollect(moment time.Time, room, wholeRoom, usedInShortestTerm int64) bool {
+	if usedInShortestTerm > wholeRoom {
+		return false // the runtime will collect before the next moment anyway
+	}
+	isIdle := usedInShortestTerm < wholeRoom/termsOfIdleRoom
+	if isIdle && room < wholeRoom-wholeRoom/4 {
+		return true // it delays nothing now, and the next load finds the whole room
+	}
 	term := longestTerm
 	for term > shortestTerm && !isMultiple(moment, term) {
 		term /= 2

@@ -21,7 +21,7 @@ func TestServersThatStartedApartSoonCollectTogetherAndInTime(t *testing.T) {
 				if at > longestTerm && room < 0 {
 					t.Fatalf("room that lasts for %v is used up at %v", lasts, at)
 				}
-				if isTimeToCollect(start.Add(at), room, usedInTerm) {
+				if isTimeToCollect(start.Add(at), room, headroom, usedInTerm) {
 					room = headroom
 					moments = append(moments, at)
 				}
@@ -75,5 +75,20 @@ func TestAllOfTheLargestFloorCanBePreparedByDefault(t *testing.T) {
 		if advised := mostAdvised(machine); advised < floor+floor/8 {
 			t.Errorf("a machine of %d GiB prepares %d MiB for a floor of %d", machine>>30, advised>>20, floor>>20)
 		}
+	}
+}
+
+func TestACollectionIsAddedWhenAServerIsIdleAndNotWhenItIsSwamped(t *testing.T) {
+	t.Parallel()
+	const wholeRoom = 8 << 30
+	moment := time.Unix(1_800_000_015, 0)
+	if !isTimeToCollect(moment, wholeRoom/2, wholeRoom, wholeRoom/20) {
+		t.Error("an idle server keeps half of its room full of garbage")
+	}
+	if isTimeToCollect(moment, wholeRoom*9/10, wholeRoom, wholeRoom/20) {
+		t.Error("an idle server collects next to nothing")
+	}
+	if isTimeToCollect(moment, wholeRoom*4/5, wholeRoom, wholeRoom*5/4) {
+		t.Error("a server collects twice in each term")
 	}
 }
