@@ -88,6 +88,7 @@ func serve(ctx context.Context, config server.Config, listen string, monitor *co
 	log := config.Logger
 	process.SlackenTimers()
 	config.BusyShare = process.WatchBusyShare(ctx)
+	config.Store.StaysReady = heap.HasFloor
 	s, err := server.Open(config)
 	if err != nil {
 		return err

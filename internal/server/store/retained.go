@@ -13,19 +13,32 @@ const mostRetained = 3
 // A retainedLog has the bytes of all of a log's commits, or nothing.
 type retainedLog struct{ memory atomic.Pointer[[]byte] }
 
-// retainIfBusy is for a log that has no commit yet. It uses only memory that an earlier log has
-// been read into, since a commit must not wait for fresh pages.
+// retainIfBusy is for a log that has no commit yet. It uses only memory that
+// has been touched, since a commit must not wait for fresh pages.
 func (s *Store) retainIfBusy(f *file) {
 	logs := s.view.Load().logs
 	if !s.opts.RetainsLogs || len(logs) == 0 || len(logs) >= mostRetained {
 		return
 	}
-	if logs[len(logs)-1].log.size.Load() < s.logSize() {
+	if logs[len(logs)-1].log.size.Load() < s.logSize() && !s.staysReady() {
 		return
 	}
 	if memory := s.scratch.pop(s.logSize()); memory != nil {
 		f.log.retained.memory.Store(&memory)
 	}
+}
+
+func (s *Store) staysReady() bool {
+	return s.opts.RetainsLogs && s.opts.StaysReady != nil && s.opts.StaysReady()
+}
+
+// prepareScratch touches the memory for one more log, until there is enough. The first logs of a load would
+// otherwise be read into fresh pages. That takes so long that the next ones find no memory free, and are read back too.
+func (s *Store) prepareScratch() error {
+	if !s.staysReady() || s.scratch.mappings.Load() >= mostRetained {
+		return nil
+	}
+	return s.scratch.addTouched(s.usualScratch())
 }
 
 // retain copies a commit that has been written at an offset.

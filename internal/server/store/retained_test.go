@@ -91,6 +91,38 @@ func TestABusyStoreDoesNotReadItsLogsBack(t *testing.T) {
 	m.check(t, open(t, "/store", options))
 }
 
+func TestAStoreThatStaysReadyDoesNotReadBackEvenTheFirstLogOfALoad(t *testing.T) {
+	t.Parallel()
+	var reads atomic.Int64
+	disk := watchedDisk{FS: faultfs.New(), hook: func(name string, isWrite bool, _ int64) error {
+		if strings.HasSuffix(name, logExt) && !isWrite {
+			reads.Add(1)
+		}
+		return nil
+	}}
+	options := Options{FS: disk, manual: true, LogSize: 256 << 10, RetainsLogs: true, StaysReady: func() bool { return true }}
+	s, m, h := open(t, "/store", options), model{}, newHost(0)
+	for range 2 * mostRetained {
+		must(t, s.prepareScratch())
+	}
+	trickle := h.epochs(1, 1)
+	must(t, s.Append(trickle))
+	m.add(trickle...)
+	settle(t, s)
+	reads.Store(0)
+
+	m.fillLog(t, s, h, 10)
+	must(t, s.turn())
+	m.fillLog(t, s, h, 10)
+	settle(t, s)
+	if mappings := s.scratch.mappings.Load(); reads.Load() > 0 || mappings != mostRetained {
+		t.Errorf("it has read logs %d times, and has memory for %d", reads.Load(), mappings)
+	}
+	m.check(t, s)
+	must(t, s.Close())
+	m.check(t, open(t, "/store", options))
+}
+
 // R24. The copy in memory must not hide that the file has lost something, and may lose nothing by it.
 func TestALogThatIsCutIsReportedAlthoughItIsRetained(t *testing.T) {
 	t.Parallel()

@@ -2,7 +2,9 @@ package store
 
 import (
 	"fmt"
+	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,6 +17,8 @@ import (
 type scratch struct {
 	mu    sync.Mutex
 	spare []mapping // the last to come back is the first to go out
+
+	mappings atomic.Int32 // spare or lent
 }
 
 type mapping struct {
@@ -29,13 +33,35 @@ func (s *scratch) take(size, usual int64) ([]byte, error) {
 	if int64(cap(buf)) >= size && buf != nil {
 		return buf[:max(len(buf), int(size))], nil
 	}
-	unmap(buf)
-	buf, err := unix.Mmap(-1, 0, int(max(size, usual)), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	s.unmap(buf)
+	buf, err := s.mapFresh(max(size, usual))
+	if err != nil {
+		return nil, err
+	}
+	return buf[:size], nil
+}
+
+// addTouched adds a spare mapping that has all its pages.
+func (s *scratch) addTouched(size int64) error {
+	buf, err := s.mapFresh(size)
+	if err != nil {
+		return err
+	}
+	for at := 0; at < len(buf); at += os.Getpagesize() {
+		buf[at] = 0
+	}
+	s.giveBack(buf)
+	return nil
+}
+
+func (s *scratch) mapFresh(size int64) ([]byte, error) {
+	buf, err := unix.Mmap(-1, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
 		return nil, fmt.Errorf("no memory to read a log into: %w", err)
 	}
 	unix.Madvise(buf, unix.MADV_HUGEPAGE) // only advice
-	return buf[:size], nil
+	s.mappings.Add(1)
+	return buf, nil
 }
 
 // pop returns nil unless a spare mapping has been used at least so far.
@@ -59,13 +85,14 @@ func (s *scratch) release(idle time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for len(s.spare) > 0 && time.Since(s.spare[0].returned) >= idle {
-		unmap(s.spare[0].bytes)
+		s.unmap(s.spare[0].bytes)
 		s.spare = s.spare[1:]
 	}
 }
 
-func unmap(buf []byte) {
+func (s *scratch) unmap(buf []byte) {
 	if buf != nil {
+		s.mappings.Add(-1)
 		unix.Munmap(buf[:cap(buf)]) // fails only for what was not mapped
 	}
 }

@@ -115,6 +115,9 @@ func (h *ServerHeap) Tend(ctx context.Context, writingHosts func() int) {
 	}
 }
 
+// HasFloor reports whether the server has a large fleet, and its machine to itself.
+func (h *ServerHeap) HasFloor() bool { return h.floor.Load() > 0 }
+
 func (h *ServerHeap) giveFloorUp(resident int64) {
 	floor := h.floor.Swap(0)
 	debug.SetGCPercent(roomyPercent)
