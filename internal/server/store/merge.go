@@ -13,6 +13,9 @@ const mergePeriod = int64(24 * time.Hour / time.Microsecond)
 // mergeLead is how much faster a merge copies than segments come. It has their files to remove too.
 const mergeLead = 1.5
 
+// mergeSlack is how many bytes of new segments a merge may fall behind. That is 17 s of the fleet.
+const mergeSlack = 4 << 30
+
 const remoteGrace = time.Hour
 
 // mergeSegments does all the merging that is due.
@@ -54,14 +57,23 @@ func (s *Store) behindRewriting() pacer { return s.unlessLogsWait(s.behindCommit
 
 // aheadOfRewriting paces one merge. It gives way to commits only while it is well ahead of the segments
 // that have been made since it began. Otherwise those would pile up for as long as the load lasts.
+//
+// For a backlog of offers it may fall behind them, by less than the room on the disk that it would have left at its end.
 func (s *Store) aheadOfRewriting() pacer {
 	rewrittenBefore := s.counts.rewritten.Load()
 	var readAndWritten int64
+	behind := func() int64 {
+		arrived := s.counts.rewritten.Load() - rewrittenBefore
+		return arrived - int64(float64(readAndWritten/2)/mergeLead)
+	}
+	slack := min(mergeSlack, (s.free.Load()-s.reserve())/8)
 	yield := s.behindCommits()
 	return s.unlessLogsWait(func(bytes int, took time.Duration) error {
 		readAndWritten += int64(bytes)
-		arrived := s.counts.rewritten.Load() - rewrittenBefore
-		if float64(readAndWritten/2) < mergeLead*float64(arrived) {
+		if err := s.outlastBacklog(func() bool { return behind() < slack }); err != nil {
+			return err
+		}
+		if behind() > 0 {
 			return s.sleep(0)
 		}
 		return yield(bytes, took)

@@ -190,3 +190,22 @@ func TestAMergeRestsOnlyWhileItIsAheadOfNewSegments(t *testing.T) {
 		}
 	})
 }
+
+func TestAMergeWaitsForABacklogOnlyUntilItIsFarBehind(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := &Store{opts: Options{manual: true}, ctx: t.Context(), started: time.Now()}
+		s.free.Store(1 << 40)
+		s.GiveWayTo(func() bool { return s.elapsed() < time.Minute })
+		pace := s.aheadOfRewriting()
+		time.AfterFunc(10*time.Second, func() { s.counts.rewritten.Add(mergeSlack + ioChunk) })
+		must(t, pace(ioChunk, 0))
+		if waited := s.elapsed().Round(time.Second); waited != 10*time.Second {
+			t.Errorf("it goes on after %v, and was far behind after 10 s", waited)
+		}
+		must(t, pace(1<<30, 0))
+		if waited := s.elapsed().Round(time.Second); waited != time.Minute {
+			t.Errorf("it goes on after %v, and the backlog ended after a minute", waited)
+		}
+	})
+}

@@ -342,6 +342,9 @@ func (s *Store) readUnread() error {
 func (s *Store) readEachAgain(streams []*stream) (failure error) {
 	var owed time.Duration // timers are coarse, so short rests are saved up
 	for _, st := range streams {
+		if err := s.outlastBacklog(func() bool { return true }); err != nil {
+			return err
+		}
 		began := s.elapsed()
 		if !st.longReads.allows(began) {
 			continue
