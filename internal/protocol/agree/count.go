@@ -275,7 +275,11 @@ func (c *Count[B]) Hear(peer int, frame *Frame, now time.Duration) {
 			number++
 		}
 	}
-	for _, run := range frame.Runs {
+	for i, run := range frame.Runs {
+		if i+1 < len(frame.Runs) {
+			c.warmLines(&frame.Runs[i+1])
+		}
+		l.numbered.warm(number + uint32(run.Length))
 		heard := heardRun{Run: run, firstNumber: number, countsUntil: coarse(nonceAt + admittedFor)}
 		for range run.Length {
 			l.numbered.add(number, nonceAt, now, c.room)

@@ -203,6 +203,7 @@ func (c *Count[B]) checkRun(peer int, r *roll, run *heardRun, now time.Duration)
 	if now >= run.countsUntil.duration() {
 		return
 	}
+	c.warmTalliesOf(r, &run.Run)
 	digest, hasAll := r.digestOf(&run.Run)
 	if !hasAll || run.Tag != c.links[peer].echoer.TagOfRun(digest) {
 		return
@@ -306,8 +307,30 @@ func (c *Count[B]) warmEarlyRuns(first Place) {
 	}
 	l := r.at(first.Serial)
 	for peer := range l.early.All() {
-		numbered := c.links[peer].numbered
-		at := int(l.earlyNumbers[peer]) & (len(numbered) - 1)
-		prefetch.ToWrite(numbered[at:min(at+2*warmAtOnce, len(numbered))])
+		c.links[peer].numbered.warm(l.earlyNumbers[peer])
 	}
+}
+
+// warmLines has the processor load the lines of a run.
+func (c *Count[B]) warmLines(run *Run) {
+	if r := c.rolls[run.First.Roll]; r != nil {
+		at := int(run.First.Serial) & (len(r.lines) - 1)
+		prefetch.ToRead(r.lines[at:min(at+run.Length, len(r.lines))])
+	}
+}
+
+// warmTalliesOf has the processor load what tallyOn will read for the lines of a run.
+func (c *Count[B]) warmTalliesOf(r *roll, run *Run) {
+	var space [MaxRun]uint32
+	locators := space[:0]
+	for i := range uint32(run.Length) {
+		switch l := r.at(run.First.Serial + i); {
+		case !l.hadNoTally && c.tallies.has(l.tally):
+			prefetch.Value(c.tallies.at(l.tally))
+		case l.tally != c.tallies.newest:
+			locators = append(locators, locatorOf(&l.name))
+		}
+	}
+	c.tallies.warmHeads(locators)
+	c.tallies.warmItems(locators)
 }

@@ -1,6 +1,10 @@
 package agree
 
-import "time"
+import (
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
+)
 
 // This file counts the peers' words that they have stored a record (R41). Such a word is only the number of
 // the peer's earlier echo, which has been matched with a tally already. So it needs no name, no MAC and no search.
@@ -23,6 +27,12 @@ func (e *numberedEcho) counts(now time.Duration) bool {
 type numberedEchoes []numberedEcho
 
 func (n numberedEchoes) at(number uint32) *numberedEcho { return &n[int(number)&(len(n)-1)] }
+
+// warm has the processor load the places of some echoes, from one on.
+func (n numberedEchoes) warm(first uint32) {
+	at := int(first) & (len(n) - 1)
+	prefetch.ToWrite(n[at:min(at+2*warmAtOnce, len(n))])
+}
 
 // find returns nil if the echo was never heard, or is forgotten.
 func (n numberedEchoes) find(number uint32, now time.Duration) *numberedEcho {

@@ -18,14 +18,15 @@ func (v *Voter) sayWhatIsStored(ctx context.Context) {
 			return
 		}
 		foundAt := v.config.Uptime()
-		numbers, untallied := v.countStored(stored)
-		said := utterance{stored: numbers, areNamesStored: true}
-		slices.Sort(said.stored)
-		for _, b := range stored {
+		said := utterance{areNamesStored: true}
+		for _, b := range stored { // first, so that nobody waits for the count's lock while the ballots are loaded
 			if b.IsRepeat() {
 				said.names = append(said.names, b.Vote().Name)
 			}
 		}
+		numbers, untallied := v.countStored(stored)
+		said.stored = numbers
+		slices.Sort(said.stored)
 		if len(said.stored)+len(said.names) > 0 && v.config.Uptime()-foundAt < agree.EchoedWithin {
 			v.speakers.send(said, v.Writing() != 0)
 		}
