@@ -93,6 +93,12 @@ func (g *Gatherer) learnFile(ctx context.Context, server int, named trust.Digest
 	return nil
 }
 
+// failedAtOnce reports whether a try that began at some moment has ended as one on a lost connection does.
+// Liars gain little time by imitating that.
+func (g *Gatherer) failedAtOnce(began time.Time, err error) bool {
+	return fetch.MayPass(err) && time.Since(began) < g.patience/atOnceRatio
+}
+
 // tryAgain repeats an attempt, up to maxTries in all, as long as it asks for that.
 // With only four honest servers up, one lost connection would otherwise leave saved
 // entries unavailable.

@@ -80,10 +80,12 @@ func (f *delivery) run(ctx context.Context, l *lifeReader, p *page, hedge *fetch
 		}
 		l.noteTimeout(p, f.server, f.began, f.err)
 
-		// A server that gave no listing is probably down, and not worth a second try.
-		// Nor is one that is hurried by now.
+		// A server that gave no listing is probably down, and not worth a second try, unless it may
+		// only have lost two connections. Nor is one that is hurried by now.
+		v := l.statements.view(0)
+		mayBeUp := (v.spoke | v.retried).Has(f.server) && l.gatherer.failedAtOnce(tryBegan, f.err)
 		listed := p.listings[f.server].Load()
-		if listed != nil && !listed.covers(p.epochs.First) {
+		if listed != nil && !listed.covers(p.epochs.First) && !mayBeUp {
 			return false
 		}
 		if wasOutOfTime && l.usedUpItsTime(tryBegan, f.err) {

@@ -49,13 +49,18 @@ func (m *mixture) addHonest(role string, truly conduct, losses int) {
 			return delay.String(), exceptProbes(after(delay, truly))
 		}
 		losses--
-		var hasFailed atomic.Bool
-		return "fails once", exceptProbes(func(c *call) error {
-			if !hasFailed.Swap(true) {
-				return down(c)
-			}
-			return truly(c)
-		})
+		return "fails once", losing(1, truly)
+	})
+}
+
+// losing is the conduct of a server that loses its first connections.
+func losing(connections int32, then conduct) conduct {
+	var calls atomic.Int32
+	return exceptProbes(func(c *call) error {
+		if calls.Add(1) <= connections {
+			return down(c)
+		}
+		return then(c)
 	})
 }
 
@@ -76,14 +81,13 @@ func (m *mixture) lie() (string, conduct) {
 }
 
 // R18. Four honest holders are up, however slow. Three servers lie, and the rest are down or hold nothing.
-// A holder that loses two connections may pass for down, and so do all four if each loses its first.
 func TestFourHoldersSufficeInAnyCompany(t *testing.T) {
 	t.Parallel()
 	s := newStream(3)
 	for seed := range uint64(*mixtures) {
 		m := &mixture{random: rand.New(rand.NewPCG(seed, 0))}
-		for i := range disperse.Needed {
-			m.addHonest("holder", honest, min(i, 1))
+		for range disperse.Needed {
+			m.addHonest("holder", honest, 3)
 		}
 		for range disperse.Liars {
 			m.addByStep("liar", m.lie)
@@ -98,5 +102,25 @@ func TestFourHoldersSufficeInAnyCompany(t *testing.T) {
 		if r.entries != len(s.epochs) {
 			t.Errorf("seed %d: %d of %d entries, on the word of %d, after %v, from %q", seed, r.entries, len(s.epochs), min(r.heard, r.heardOnWhereToLook), r.took, m.names)
 		}
+	}
+}
+
+func TestFourHoldersThatAllLoseTheirFirstConnectionsLoseNothing(t *testing.T) {
+	t.Parallel()
+	servers := []group{{3, down}, {3, empty}}
+	for range disperse.Needed {
+		servers = append(servers, group{1, losing(maxTries-1, honest)})
+	}
+	if r := newStream(3).rebuild(t, servers...); r.entries != 3 {
+		t.Errorf("%d of 3 entries after %v", r.entries, r.took)
+	}
+}
+
+// It has no statement when the outlines are asked for, and so gives no listing.
+func TestAHolderThatLosesAConnectionAtTwoStepsLosesNothing(t *testing.T) {
+	t.Parallel()
+	holder := on(wire.KindAskStatement, losing(1, after(time.Second, honest)), on(wire.KindFetch, losing(maxTries-1, honest), honest))
+	if r := newStream(3).rebuild(t, group{3, down}, group{3, empty}, group{3, honest}, group{1, holder}); r.entries != 3 {
+		t.Errorf("%d of 3 entries after %v", r.entries, r.took)
 	}
 }

@@ -66,6 +66,7 @@ func (w *statementWatcher) awaitNames(ctx context.Context) (view, error) {
 	for {
 		changed := w.changed.next()
 		v := w.view(0)
+		v.pending |= v.retried // each holder may be needed to make four
 		if v.pending == 0 || admissionBy(&v).names.AreDecided(v.usable) {
 			return v, context.Cause(ctx)
 		}

@@ -67,6 +67,15 @@ func TestAStolenRegistrarAndThreeLiarsChangeNoReading(t *testing.T) {
 	}
 }
 
+// All four holders must name the enrollment, or nothing of the life counts.
+func TestAHolderThatLosesAConnectionCostsARegistrarsLifeNothing(t *testing.T) {
+	t.Parallel()
+	saved := newRegisteredLife(fixture.New().AddRegistrar("provisioning", "*"), 1, 3)
+	if r := saved.rebuild(t, group{6, empty}, group{3, naming(saved)}, group{1, losing(1, naming(saved))}); r.entries != 3 {
+		t.Errorf("%d of 3 entries came", r.entries)
+	}
+}
+
 func TestAStolenRegistrarAndThreeLiarsChangeNoCensus(t *testing.T) {
 	t.Parallel()
 	registrar := fixture.New().AddRegistrar("stolen", "*")
