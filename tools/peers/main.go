@@ -1,6 +1,6 @@
 // Command peers measures ShardWitness beside the programs that it would replace:
 // saving beside NATS JetStream, and verifying beside syslog-ng and journald.
-// docs/peers.md explains the tables. It is a module of its own, so that NATS
+// README.md explains the tables. It is a module of its own, so that NATS
 // stays out of the product's go.mod.
 package main
 
@@ -49,6 +49,8 @@ func run() error {
 	natsServer := flag.String("nats-server", "", "the `program` to compare with (default: the one that is built beside this one)")
 	serverCores := flag.String("cores", "0-7", "for peak: the `list` of cores for all servers and relays")
 	loadCores := flag.String("load-cores", "8-31", "for peak: the `list` of cores for the hosts")
+	system := flag.String("system", "", "for peak: try only the systems whose names begin with this `text`")
+	hosts := flag.Int("hosts", 0, "for peak: the `number` of hosts to begin with (default: the workload's)")
 	flag.Parse()
 	if flag.NArg() > 0 || *entries < 1 || !slices.Contains([]string{"", "save", "verify", "peak"}, *only) {
 		return errors.New("bad arguments: see -help")
@@ -74,7 +76,7 @@ func run() error {
 	if *only == "peak" {
 		b.serverCores = *serverCores
 		b.loadCores = *loadCores
-		return b.comparePeaks(ctx)
+		return b.comparePeaks(ctx, *system, cmp.Or(*hosts, w.Hosts))
 	}
 	if *only != "save" {
 		if err := b.compareVerifying(ctx, *entries); err != nil {

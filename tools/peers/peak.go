@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
+	"strings"
 
 	"github.com/shardwitness/shardwitness/internal/lab/check"
 )
@@ -36,7 +38,11 @@ var contenders = []contender{
 }
 
 // comparePeaks finds how many hosts each system carries within the limit. Each host keeps its average rate.
-func (b *bench) comparePeaks(ctx context.Context) error {
+func (b *bench) comparePeaks(ctx context.Context, system string, firstHosts int) error {
+	chosen := slices.DeleteFunc(slices.Clone(contenders), func(c contender) bool { return !strings.HasPrefix(c.name, system) })
+	if len(chosen) == 0 {
+		return fmt.Errorf("no system's name begins with %q: try ShardWitness or NATS", system)
+	}
 	_, err := exec.LookPath(b.natsServer)
 	if err != nil {
 		return err
@@ -47,17 +53,17 @@ func (b *bench) comparePeaks(ctx context.Context) error {
 		return fmt.Errorf("moving to the cores %s: %w\n%s", b.loadCores, err, out)
 	}
 	fmt.Printf("%s, for %v a run: servers and relays on the cores %s, hosts on %s\n\n", b.workload.Name, b.workload.Duration.Duration(), b.serverCores, b.loadCores)
-	fmt.Println("| run | hosts | entries/s | p50 ms | p99 ms | refused | servers' and relays' CPU s a million |")
-	fmt.Println("|---|---|---|---|---|---|---|")
-	peaks := make([]int, len(contenders))
-	for i, c := range contenders {
-		peaks[i], err = highest(b.workload.Hosts, func(hosts int) (bool, error) { return b.scaledTo(hosts).holds(ctx, c) })
+	fmt.Println("| run | hosts | entries/s | p50 ms | p99 ms | refused | servers' CPU s a million | relays' |")
+	fmt.Println("|---|---|---|---|---|---|---|---|")
+	peaks := make([]int, len(chosen))
+	for i, c := range chosen {
+		peaks[i], err = highest(firstHosts, func(hosts int) (bool, error) { return b.scaledTo(hosts).holds(ctx, c) })
 		if err != nil {
 			return fmt.Errorf("%s: %w", c.name, err)
 		}
 	}
 	fmt.Printf("\n| the most within %d ms | hosts | entries/s |\n|---|---|---|\n", limitMillis)
-	for i, c := range contenders {
+	for i, c := range chosen {
 		fmt.Printf("| %s | %d | %.0f |\n", c.name, peaks[i], b.scaledTo(peaks[i]).workload.Rate)
 	}
 	fmt.Printf("\nThe search goes from %d to %d hosts.\n", leastHosts, mostHosts)
@@ -76,14 +82,15 @@ func (b *bench) holds(ctx context.Context, c contender) (bool, error) {
 	w := &b.workload
 	s, err := c.save(ctx, b)
 	if errors.Is(err, errNotSaved) {
-		fmt.Printf("| %s | %d | %.0f | | | %v | |\n", c.name, w.Hosts, w.Rate, err)
+		fmt.Printf("| %s | %d | %.0f | | | %v | | |\n", c.name, w.Hosts, w.Rate, err)
 		return false, nil
 	}
 	if err != nil {
 		return false, err
 	}
-	cost := (s.ServerCPU + s.RelayCPU) / (float64(s.Saved) / 1e6)
-	fmt.Printf("| %s | %d | %.0f | %.0f | %.0f | %d | %.1f |\n", c.name, w.Hosts, w.Rate, s.SavedMillis.P50, s.SavedMillis.P99, s.Refused, cost)
+	millions := float64(s.Saved) / 1e6
+	fmt.Printf("| %s | %d | %.0f | %.0f | %.0f | %d | %.1f | %.1f |\n", c.name, w.Hosts, w.Rate, s.SavedMillis.P50, s.SavedMillis.P99, s.Refused,
+		s.ServerCPU/millions, s.RelayCPU/millions)
 	return s.Refused == 0 && s.SavedMillis.P99 <= limitMillis, nil
 }
 
