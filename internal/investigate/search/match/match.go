@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"regexp/syntax"
 	"strings"
 	"unicode/utf8"
 )
@@ -29,6 +30,7 @@ type Matcher struct {
 	fixed      *dictionary    // nil if no pattern is for it
 	expression *regexp.Regexp // likewise
 	prefilter  *dictionary    // nil if the expression has none
+	streak     streak         // in every match of the expression
 }
 
 // New checks and compiles the patterns.
@@ -58,11 +60,17 @@ func New(o Options) (*Matcher, error) {
 	if len(fixed) > 0 {
 		m.fixed = newDictionary(fixed, o.IgnoreCase, o.WholeWords)
 	}
-	var err error
-	if len(expressions) > 0 {
-		m.expression, err = regexp.Compile(join(expressions, o))
-		m.prefilter = prefilterFor(join(expressions, o))
+	if len(expressions) == 0 {
+		return m, nil
 	}
+	joined := join(expressions, o)
+	parsed, err := syntax.Parse(joined, syntax.Perl)
+	if err != nil {
+		return nil, err
+	}
+	m.prefilter = prefilterFor(parsed)
+	m.streak = streakIn(parsed)
+	m.expression, err = regexp.Compile(joined)
 	return m, err
 }
 
@@ -71,7 +79,7 @@ func (m *Matcher) Matches(entry []byte) bool {
 	switch {
 	case m.matchesAll || m.fixed != nil && m.fixed.isIn(entry):
 		return true
-	case m.expression == nil || m.prefilter != nil && !m.prefilter.isIn(entry):
+	case m.expression == nil || !m.streak.isIn(entry) || m.prefilter != nil && !m.prefilter.isIn(entry):
 		return false
 	}
 	return m.expression.Match(entry)

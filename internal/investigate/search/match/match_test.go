@@ -166,6 +166,54 @@ func TestThePrefilterPassesAllThatAnExpressionMatches(t *testing.T) {
 	}
 }
 
+func TestEveryMatchOfAnExpressionHasItsStreak(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	draw := func(from []string, most int) (text string) {
+		for range 1 + random.IntN(most) {
+			text += from[random.IntN(len(from))]
+		}
+		return text
+	}
+	letters := []string{"a", "b", "B", "1", "2", " ", "k", "\u212a", "é", "\xff", "\n"}
+	pieces := []string{"(", ")", "|", "*", "+", "?", "a", "(?i)", "[ab]{3}", "[1k]{2,}", `\d{2,3}`, "[^a]{4}", "[ab]{0,2}", "[aé]{2}", `[1\x{fffd}]{2}`}
+	outcomes := map[bool]int{}
+	for range 10_000 {
+		patterns := []string{draw(pieces, 4), draw(pieces, 2)}[:1+random.IntN(2)]
+		m, err := New(Options{Patterns: patterns, AreExpressions: true, IgnoreCase: random.IntN(2) == 0, WholeWords: random.IntN(4) == 0})
+		if err != nil || m.streak.length == 0 {
+			continue
+		}
+		for range 20 {
+			entry := []byte(draw(letters, 12))
+			matches := m.expression.Match(entry)
+			if m.Matches(entry) != matches {
+				t.Fatalf("%q is not found in %q", m.expression, entry)
+			}
+			if m.streak.isIn(entry) == matches {
+				outcomes[matches]++
+			}
+		}
+	}
+	if min(outcomes[true], outcomes[false]) < 5000 {
+		t.Errorf("%d entries matched, and %d were filtered out", outcomes[true], outcomes[false])
+	}
+}
+
+func TestAnEntryWithoutAHashIsSparedTheExpression(t *testing.T) {
+	m, err := New(Options{Patterns: []string{`\b[a-f0-9]{64}\b`, `[0-9A-F]{32}`}, AreExpressions: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for length := range 40 {
+		for before := range 70 {
+			entry := strings.Repeat(" ", before) + strings.Repeat("7", length) + " 77"
+			if m.streak.isIn([]byte(entry)) != (length >= 32) {
+				t.Fatalf("the streak is wrong about %q", entry)
+			}
+		}
+	}
+}
+
 func TestListsAsPeopleSaveThem(t *testing.T) {
 	for _, file := range []string{
 		"a b\né\n", "a b\r\né", "a b\ré\r", "\uFEFFa b\n\n  \n\té\u00a0\n", "a b\n\uFEFFé",

@@ -12,12 +12,8 @@ import (
 var foldsToASCII = []string{"\u212a", "\u017f"}
 
 // prefilterFor returns a dictionary that is in every entry which an expression matches, or nil.
-func prefilterFor(expression string) *dictionary {
-	parsed, err := syntax.Parse(expression, syntax.Perl)
-	if err != nil {
-		return nil
-	}
-	texts := requiredBy(parsed)
+func prefilterFor(re *syntax.Regexp) *dictionary {
+	texts := requiredBy(re)
 	if texts == nil {
 		return nil
 	}
