@@ -3,10 +3,10 @@ package journald
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"hash/fnv"
 	"maps"
 	"slices"
+	"strconv"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
@@ -92,9 +92,9 @@ func (s *series) countEqual(to record, through uint64) (count int) {
 // read. But a machine uploads in order. So each has a position with the date of its last record,
 // and a note is sealed where its dates go back. An upload that is merely behind the others gets none.
 
-// machineKey names the position of the machine that wrote r, whose fields are loaded. The ids
+// machine returns a number for the machine that wrote r, whose fields are loaded. The ids
 // are hashed only to make them short. A record that names no machine goes by its boot.
-func (fs *fields) machineKey(r record) (key string, namesMachine bool) {
+func (fs *fields) machine(r record) (number uint64, namesMachine bool) {
 	sum := fnv.New64a()
 	machine := fs.first("_MACHINE_ID")
 	if machine == nil {
@@ -102,8 +102,11 @@ func (fs *fields) machineKey(r record) (key string, namesMachine bool) {
 	}
 	sum.Write(machine)
 	sum.Write(fs.first("_NAMESPACE")) // each is uploaded by itself
-	return fmt.Sprintf("%s%x", machinePrefix, sum.Sum64()), machine != nil
+	return sum.Sum64(), machine != nil
 }
+
+// machineKey names the position of a machine.
+func machineKey(number uint64) string { return machinePrefix + strconv.FormatUint(number, 16) }
 
 // mayBeSentAgain reports whether an uploaded record may repeat one that was read. lastDate is
 // that of its machine's last record, or zero.

@@ -187,7 +187,11 @@ func (fs *fields) first(name string) []byte {
 
 // number returns the value of a field as a number, or -1.
 func (fs *fields) number(name string) int {
-	n, err := strconv.Atoi(string(fs.first(name)))
+	value := fs.first(name)
+	if value == nil {
+		return -1 // without the error that Atoi would allocate
+	}
+	n, err := strconv.Atoi(string(value))
 	if err != nil {
 		return -1
 	}

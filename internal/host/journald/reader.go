@@ -251,9 +251,10 @@ func (r *Reader) take(ctx context.Context, s *series) error {
 
 	next := s.next
 	var entry Entry
-	var machine string
+	var machine uint64
 	var namesMachine, isReadable bool
 	var refusal error
+	// The runtime keeps track of all that is allocated in here, which is costly. So an ordinary record allocates nothing.
 	seal.Erasing(func() {
 		defer r.fields.wipe()
 		refusal = r.fields.load(next)
@@ -263,7 +264,7 @@ func (r *Reader) take(ctx context.Context, s *series) error {
 		r.json, isReadable = r.fields.appendEntry(r.json[:0], next)
 		entry = Entry{JSON: r.json, Facility: r.fields.number("SYSLOG_FACILITY"), Severity: r.fields.number("PRIORITY"), User: -1}
 		if s.isUpload() {
-			machine, namesMachine = r.fields.machineKey(next)
+			machine, namesMachine = r.fields.machine(next)
 		} else {
 			entry.User = r.fields.number("_UID")
 		}
@@ -272,6 +273,7 @@ func (r *Reader) take(ctx context.Context, s *series) error {
 	if s.failure() != nil {
 		return nil // the next round tries again
 	}
+	isLoaded := refusal == nil
 	if len(entry.JSON) > chain.MaxEntry {
 		refusal = errTooLarge
 	}
@@ -284,8 +286,8 @@ func (r *Reader) take(ctx context.Context, s *series) error {
 	if err := r.saveOthers(ctx, s); err != nil {
 		return err
 	}
-	if machine != "" {
-		if err := r.noteUpload(ctx, next, machine, namesMachine); err != nil {
+	if isLoaded && s.isUpload() {
+		if err := r.noteUpload(ctx, next, machineKey(machine), namesMachine); err != nil {
 			return err
 		}
 	}

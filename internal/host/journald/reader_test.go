@@ -343,3 +343,17 @@ func BenchmarkRecords(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.N*len(whole.entries))/b.Elapsed().Seconds(), "records/s")
 }
+
+func TestLookingAtARecordsFieldsAllocatesNothing(t *testing.T) {
+	const name, text = "PRIORITY", "PRIORITY=6"
+	fs := fields{text: []byte(text), list: []field{{0, len(name), len(text)}}}
+	allocations := testing.AllocsPerRun(1000, func() {
+		_, namesMachine := fs.machine(record{})
+		if namesMachine || fs.number(name) != 6 || fs.number("_UID") != -1 {
+			t.Fatal("the fields are misread")
+		}
+	})
+	if allocations > 0 {
+		t.Errorf("it allocates %v times", allocations)
+	}
+}
