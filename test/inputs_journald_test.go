@@ -172,16 +172,26 @@ func (j *journald) makePersistent() {
 	j.inside("", "journalctl", "--flush")
 }
 
+// sendWithCredentials copies its input to journald's socket, and has the kernel name the sender of each write.
+// Without systemd's socket units, journald asks for that only a moment after it has accepted a connection.
+// What is written in between would have no user, and would go to the system's file.
+const sendWithCredentials = `
+import socket, sys
+journal = socket.socket(fileno=1)
+journal.setsockopt(socket.SOL_SOCKET, socket.SO_PASSCRED, 1)
+journal.sendall(sys.stdin.buffer.read())
+`
+
 // log returns once the journal has so many more messages from a user.
 func (j *journald) log(user, count int) {
 	messages := numberedEntries(len(j.logged), len(j.logged)+count)
 	j.logged = append(j.logged, messages...)
 	if isRoot() {
-		j.inside(asLines(messages), "setpriv", "--reuid", strconv.Itoa(user), "systemd-cat")
+		j.inside(asLines(messages), "setpriv", "--reuid", strconv.Itoa(user), "systemd-cat", "/usr/bin/python3", "-ISc", sendWithCredentials)
 	} else {
 		must(j, os.WriteFile(j.root+senderFile, []byte(strconv.Itoa(user)), 0o600))
 		defer os.Remove(j.root + senderFile)
-		j.inside(asLines(messages), "systemd-cat")
+		j.inside(asLines(messages), "systemd-cat", "/usr/bin/python3", "-ISc", sendWithCredentials)
 	}
 	j.until("the journal to have a message", func() bool {
 		return j.inside("", "journalctl", "--merge", "--output=cat", "MESSAGE="+messages[count-1]) != ""
@@ -556,25 +566,15 @@ func gapsAreNotedBeforeAKill(r *emitRig) {
 	r.start("--journal")
 	j.untilRead()
 	r.stop()
-	// Journald may rotate the user's file, or put his messages in another. Those then make no gap.
-	const usersFiles = "/var/log/journal/*/user-1000*"
-	var afterGaps []string
-	for round := 0; len(afterGaps) < gaps; round++ {
-		if round == 2*gaps {
-			r.Fatalf("only %d of %d rounds have reached the user's files", len(afterGaps), round)
-		}
+	for range gaps {
 		j.log(1000, each)
-		usersLast := j.logged[len(j.logged)-1]
 		j.log(0, 1)
-		// Journalctl fails while there is no such file.
-		if j.inside("", "sh", "-c", `journalctl --file="$0" --output=cat MESSAGE="$1" 2>/dev/null || true`, usersFiles, usersLast) != "" {
-			afterGaps = append(afterGaps, j.logged[len(j.logged)-1])
-		}
 	}
-	j.inside("", "sh", "-c", "rm "+usersFiles)
+	// Journald may have rotated that user's file meanwhile.
+	j.inside("", "sh", "-c", "rm /var/log/journal/*/user-1000*.journal")
 	left := j.inside("", "journalctl", "--merge", "--output=cat")
-	if count, want := strings.Count(left, "entry "), len(j.logged)-gaps*each; count != want {
-		r.Fatalf("the journal still has %d messages, and only %d should be left", count, want)
+	if count := strings.Count(left, "entry "); count != 1+gaps {
+		r.Fatalf("the journal still has %d messages, and only root's %d should be left", count, 1+gaps)
 	}
 	r.start("--journal")
 	j.untilRead()
@@ -592,7 +592,7 @@ func gapsAreNotedBeforeAKill(r *emitRig) {
 	if missing != gaps*each {
 		r.Fatalf("%d records are gone, and the notes count %d", gaps*each, missing)
 	}
-	afterSecondGap := afterGaps[1]
+	afterSecondGap := j.logged[2*(each+1)]
 	want := 1 + slices.IndexFunc(entries, func(entry string) bool { return strings.Contains(entry, afterSecondGap) })
 	if len(places) < 2 || places[1] != uint64(want) {
 		r.Errorf("the second gap is before entry %d, and the notes are at %d", want, places)
