@@ -9,7 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -35,17 +34,13 @@ func (b *bench) must(err error) {
 
 // startS3 starts a real S3 server, and returns the URL of a bucket and the folder that holds it.
 func (b *bench) startS3() (url, folder string) {
-	build := exec.Command("go", "tool", "-n", "versitygw")
-	build.Dir = "../../tools/s3"
-	build.Env = append(os.Environ(), "CGO_ENABLED=0", "GOFLAGS=")
-	program, err := build.Output()
-	b.must(err)
+	program := labtest.S3Server(b.t)
 	address := labtest.FreeAddress(b.t)
 
 	root := b.t.TempDir()
 	folder = filepath.Join(root, "logs")
 	b.must(os.Mkdir(folder, 0o700))
-	s3 := exec.Command(strings.TrimSpace(string(program)), "--access", "tester", "--secret", "not-a-secret",
+	s3 := exec.Command(program, "--access", "tester", "--secret", "not-a-secret",
 		"--port", address, "--quiet", "posix", "--sidecar", b.t.TempDir(), root)
 	s3.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	b.must(s3.Start())

@@ -35,24 +35,19 @@ func Programs(t testing.TB) cluster.Programs {
 }
 
 var buildOnce = sync.OnceValues(func() (cluster.Programs, error) {
-	module, err := exec.Command("go", "env", "GOMOD").Output()
+	root, err := moduleRoot()
 	if err != nil {
-		return "", fmt.Errorf("finding the module with go: %w", err)
+		return "", err
 	}
-	root := filepath.Dir(strings.TrimSpace(string(module)))
 	dir := filepath.Join(root, "bin", "test")
 	if err := errors.Join(os.MkdirAll(dir, 0o755), dependOnSources(root)); err != nil {
 		return "", err
 	}
-	// The tests of several packages run at once.
-	lock, err := os.Open(dir)
+	lock, err := lockFolder(dir)
 	if err != nil {
 		return "", err
 	}
 	defer lock.Close()
-	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
-		return "", err
-	}
 	build := exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-o", dir+"/", "./cmd/...")
 	build.Dir, build.Env = root, append(os.Environ(), "CGO_ENABLED=0", "GOEXPERIMENT=runtimesecret", "GOARCH="+runtime.GOARCH)
 	if out, err := build.CombinedOutput(); err != nil {
@@ -60,6 +55,58 @@ var buildOnce = sync.OnceValues(func() (cluster.Programs, error) {
 	}
 	return cluster.Programs(dir), nil
 })
+
+// S3Server returns the path of a real S3 server's program, versitygw.
+func S3Server(t testing.TB) string {
+	t.Helper()
+	program, err := buildS3ServerOnce()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return program
+}
+
+var buildS3ServerOnce = sync.OnceValues(func() (string, error) {
+	root, err := moduleRoot()
+	if err != nil {
+		return "", err
+	}
+	dir := filepath.Join(root, "tools", "s3")
+	lock, err := lockFolder(dir)
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
+	build := exec.Command("go", "tool", "-n", "versitygw")
+	build.Dir, build.Stderr, build.Env = dir, os.Stderr, append(os.Environ(), "CGO_ENABLED=0", "GOFLAGS=")
+	program, err := build.Output()
+	if err != nil {
+		return "", fmt.Errorf("building the S3 server: %w", err)
+	}
+	return strings.TrimSpace(string(program)), nil
+})
+
+func moduleRoot() (string, error) {
+	module, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("finding the module with go: %w", err)
+	}
+	return filepath.Dir(strings.TrimSpace(string(module))), nil
+}
+
+// lockFolder makes other processes wait until the result is closed. The tests of several
+// packages run at once, and each would otherwise compile the same program.
+func lockFolder(dir string) (io.Closer, error) {
+	lock, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		lock.Close()
+		return nil, err
+	}
+	return lock, nil
+}
 
 // dependOnSources opens the programs' source folders. That is how go test
 // learns that a cached result is stale when they change.

@@ -50,12 +50,9 @@ type s3 struct {
 }
 
 func startS3(t testing.TB) *s3 {
-	build := exec.Command("go", "tool", "-n", "versitygw")
-	build.Dir, build.Stderr, build.Env = "../../../tools/s3", os.Stderr, append(os.Environ(), "CGO_ENABLED=0", "GOFLAGS=")
-	program, err := build.Output()
-	must(t, err)
+	program := labtest.S3Server(t)
 	address, root := labtest.FreeAddress(t), t.TempDir()
-	server := exec.Command(strings.TrimSpace(string(program)), "--access", "tester", "--secret", "not-a-secret", "--port", address, "--quiet",
+	server := exec.Command(program, "--access", "tester", "--secret", "not-a-secret", "--port", address, "--quiet",
 		"posix", "--sidecar", t.TempDir(), "--versioning-dir", t.TempDir(), root)
 	server.Stderr, server.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(t, server.Start())
