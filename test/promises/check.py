@@ -38,6 +38,7 @@ PROMISES = {
     38: "an old disk misleads nobody", 39: "'ready' and the margins are true", 40: "seven honest servers keep saving",
     41: "writes resume after a fault", 42: "servers get ready again", 43: "commands end in time", 44: "nothing crashes",
     46: "a cut takes nothing young or held", 47: "expiry is not damage", 48: "expiry works with three out", 49: "a full disk loses nothing; a purge shows",
+    59: "a revocation makes no gap", 60: "a hole that may be filled is shown", 62: "SIGINT and SIGHUP stop cleanly",
     68: "an upgrade under load loses nothing", 80: "search is exact, or names what it missed", 81: "watch shows each host's true state",
     83: "what a frozen host saves is safe", 84: "a cut between two sites stops no writes",
     85: "an exhibit verifies to its lines, unless changed", 86: "an exhibit lists true neighbors only", 87: "three liars prevent no exhibit",
