@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -22,6 +23,7 @@ type Config struct {
 	Listen      string // default: its address in the cluster file
 	How         string // one of Hows
 	Collusion   string // a folder that all hostile servers of the cluster share
+	ClockOffset time.Duration
 	Logger      *slog.Logger
 }
 
@@ -36,6 +38,9 @@ func Serve(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	config := server.Config{Cluster: cluster, ClusterFile: c.ClusterFile, Identity: id, Data: c.Data, Logger: c.Logger}
+	if c.ClockOffset != 0 {
+		config.Now = func() time.Time { return time.Now().Round(0).Add(c.ClockOffset) }
+	}
 	if c.How == "ack-and-drop" || c.How == OnlyVouch {
 		config.Cluster, config.ClusterFile = withoutPeers(cluster), ""
 	}

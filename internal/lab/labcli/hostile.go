@@ -28,6 +28,7 @@ func newHostileCommand() *cobra.Command {
 	f.StringVar(&c.Listen, "listen", "", "where to listen (default: its address in the cluster file)")
 	f.StringVar(&c.How, "how", "mixed", strings.Join(hostile.Hows, ", ")+", or "+hostile.Overflow)
 	f.StringVar(&c.Collusion, "collusion", "", "a folder that all hostile servers of the cluster share")
+	f.DurationVar(&c.ClockOffset, "clock-offset", 0, "what is added to the clock by which it dates its records")
 	for _, name := range []string{"cluster", "identity", "data", "collusion"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
