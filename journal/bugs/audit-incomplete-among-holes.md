@@ -1,17 +1,31 @@
-# An audit was `incomplete` with seven honest servers ready, while relays dropped batches
+# A slow save can make a running host `incomplete` while three servers are out
 
 Open.
 
 **Kind.** A verdict can mislead, or say less than it could.
 
-**Effect.** Once, while relays dropped batches, an audit called 16 entries `unavailable` with seven honest servers ready. No confirmed entry was lost. The cause is not known.
+**Effect.** While servers are out, an audit or a rebuild can call a running host's newest entries `unavailable`, if some servers store them much later than others. Those entries were not yet confirmed, and nothing is lost. Run it again.
 
 **Breaks.** 21, 27.
 
-**Shown by.** The scenario `holes` of `make promises`, once. It has no marked test yet.
+**Shown by.** `TestASlowSaveMakesNoRunningHostIncomplete`.
 
-**How it showed.** With seed 93105, at 6c556f1a, one audit of 53 said so of the entries 11241 to 11256 of the host `pipe`. All 318 rebuilds were right. We deleted the record by mistake before we had read it.
+**How it showed.** In the scenario `holes` of `make promises`, with seed 93105, at 6c556f1a, one audit of 53 said so of the entries 11241 to 11256 of the host `pipe`. All 318 rebuilds were right.
+We deleted the record by mistake before we had read it. So the cause below is shown on a simulated clock, and only inferred for that audit.
 
-**A guess.** It may be [an unsaved batch](unsaved-batch-is-incomplete.md) while three servers were out. The judge would then have failed it because an audit's report lists no servers, or because the host was running, which promise 21 does not allow for.
+**Cause.** With three servers out, one holder is enough for a batch to be [awaited](unsaved-batch-is-incomplete.md), and every batch is in that state for a moment.
+A rebuild gives it 250 ms, or what is left of [one second that all hosts of a run share](running-host-incomplete-after-a-kill.md). On a starved machine the other servers can take longer.
+An audit meets this more often than a rebuild, since it reads five hosts, and one of them can use up the second.
+
+**What was tried.** None of this repeated it with real processes, at 12ec4e76:
+
+- The same seed held, with 25 audits. Entry 11241 was sealed while three servers were slow and both relays dropped batches, six seconds after `pipe` had been killed.
+- A schedule with only those faults, and with three servers dead in every other round, held with 234 audits.
+- With three servers dead, we delayed one server's links to four others by 0.5 and 1.5 s. The five audits were right, but four of them took 15 to 18 s, where they had taken 2. We did not trace that.
+  At 3 s the one audit called the tails of all five hosts `unavailable`, but fewer than seven servers were then ready.
+
+**No wait is long enough.** A rebuild hears nothing from the host, so a slow save looks like [a frozen host's](frozen-tail-is-incomplete.md). A longer wait would only make this rarer.
+
+**The judge** allows an audit an `incomplete` tail only among liars, since an audit's report lists no servers. So it is stricter there than promise 21.
 
 **Found by** the promise check.
