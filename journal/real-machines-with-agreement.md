@@ -142,3 +142,12 @@ Neither run refused an entry. After the first, all 139,998,388 were rebuilt past
 - Some servers had 30 MB unread with almost nothing stolen and two cores idle. On one, 39 carriers waited in `AwaitRoom`. So a serial stage, probably votes and their counting, limits a server before its cores do.
 - That server also read its logs back from the disk, for half a core.
 - The three that returned did not catch up while the load lasted, since they had nothing to spare.
+
+## The questions for the last runs
+
+None of these fits one machine.
+
+1. Which serial stage limits a server under the whole fleet? We record the scheduler's trace this time.
+2. Is anything lost when all ten servers lose power at full load, when a site is cut off, or when one server stalls?
+3. What is the largest fleet that these machines hold within 250 ms with three out, and what does the doubling do at the largest that their links carry?
+4. What does one machine of unaltered emitters see, with spools on its disk and no shared checks?
