@@ -151,3 +151,36 @@ None of these fits one machine.
 2. Is anything lost when all ten servers lose power at full load, when a site is cut off, or when one server stalls?
 3. What is the largest fleet that these machines hold within 250 ms with three out, and what does the doubling do at the largest that their links carry?
 4. What does one machine of unaltered emitters see, with spools on its disk and no shared checks?
+
+### Faults, at 12ec4e76
+
+The 52 links carried 238 to 466 MB/s this time, and the chosen ten 344 to 441. Each is one run of the whole fleet. Nothing was refused, and every entry was then rebuilt past three liars.
+
+| Fault | What happened | Rebuilt |
+|---|---|---|
+| All ten servers lose power 9 s into the load, and return after 112 s | They listened within 5 s. The hosts' backlog of 15M entries was saved 31 s after the servers' start. Eight were whole within 49 s, and two were not yet when the rebuild ended. | 31,997,394 |
+| One server is stopped for 10 s | The p99 of a second rose from about 300 ms to 798, for three seconds. | 119,995,719, with the next row |
+| A site with three servers and a third of the hosts is cut off for 12 s | The median stayed at 268 to 512 ms for seven seconds, and was then mostly 1.4 to 3.2 s for 18. The longest wait was 27 s. The last server was whole 97 s after the load's end. | |
+
+We froze the ten processes at one instant, and then had the machines drop all that was not synced. Those machines keep direct writes, which the logs use, so this tests less than a real cut would.
+The outage was meant to last ten seconds. The cut also took our own copy of the cluster file, which we had not synced, and we were slow to notice.
+
+### The whole fleet again
+
+| p99 in ms | In all | Before the faults | With three out | Median |
+|---|---|---|---|---|
+| 12ec4e76 | 2,507 | 942 | 5,964 | 440 |
+| 45646a80: five [faults of memory and background work](server-under-the-fleet.md) mended. Five servers had `GOMAXPROCS` of 5 or 6. | 6,619 | 967 | 18,874 | 590 |
+
+Neither was rebuilt. A quiet server fell from about 4.4 cores to 3.3. But in each run one of the seven lost three cores to other tenants, a different one each time, and it decided the figure.
+
+### The doubling, and unaltered emitters, at 45646a80
+
+This is one run of 16,000 hosts and 800,000 entries a second. Three servers lied from second 10 to 35, and the load doubled from 22 to 32. All 51,997,694 entries were rebuilt past three liars.
+
+| p99 in ms | In all | Before the faults | With three out | Median |
+|---|---|---|---|---|
+| 15,589 hosts with spools in memory and shared checks | 391 | 196 | 440 | 146 |
+| One machine of 411 hosts with spools on its disk, each checking for itself | 434 | 202 | 502 | 147 |
+
+So the lab's two shortcuts flatter the median by next to nothing, and the tail by about a tenth. Most seconds with three out had 181 to 209 ms. There were spikes of 325 to 403 ms two seconds after the liars began, and two and seven seconds after their return.

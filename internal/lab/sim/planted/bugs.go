@@ -211,9 +211,9 @@ var inTheRebuild = []Bug{
 	{"window-ends-early", "a window of time ends before the entries of its last microsecond", []Edit{{
 		`if time > e.window.Until {`,
 		`if time >= e.window.Until {`}}},
-	{"window-begins-late", "a window by number passes over the epoch that ends with its first entry", []Edit{{
-		`return s.NextSeq > w.From && s.MaxTime >= w.Since`,
-		`return s.NextSeq > w.From+1 && s.MaxTime >= w.Since`}}},
+	{"window-begins-late", "a window by number leaves out its first entry", []Edit{{
+		`byNumber := w.From <= e.Seq`,
+		`byNumber := w.From < e.Seq`}}},
 	{"evidence-overstates", "evidence is verified as if all servers had been heard", []Edit{{
 		`report, err := v.fold.Finish(v.heard)`,
 		`report, err := v.fold.Finish(disperse.Servers)`}}},
