@@ -20,6 +20,8 @@ import (
 type thrift struct {
 	every time.Duration // between looks, which is how long a burst may find few cores
 	steps []thriftStep  // down, from all cores
+	// makesRoom says that it also leaves cores to whatever else runs on the machine: see neighbours.
+	makesRoom bool
 }
 
 // A process takes a thriftStep once it has used less than quiet for a while, and leaves it when it uses more than busy.
@@ -30,7 +32,7 @@ type thriftStep struct {
 
 var (
 	EmitThrift  = thrift{every: 500 * time.Millisecond, steps: []thriftStep{{cores: 1, quiet: 0.15, busy: 0.30}}}
-	ServeThrift = thrift{every: 50 * time.Millisecond, steps: []thriftStep{
+	ServeThrift = thrift{every: 50 * time.Millisecond, makesRoom: true, steps: []thriftStep{
 		{cores: 3, quiet: 1.5, busy: 2.25},
 		{cores: 1, quiet: 0.40, busy: 0.75},
 	}}
@@ -49,18 +51,24 @@ func (t thrift) Run(ctx context.Context) {
 		return
 	}
 	taken := 0 // steps
-	take := func(steps int) {
-		if steps == taken {
-			return
-		}
-		taken = steps
-		if taken == 0 {
-			runtime.SetDefaultGOMAXPROCS()
-		} else {
+	others := neighbours{cores: runtime.GOMAXPROCS(0)}
+	setCores := func() {
+		switch {
+		case taken > 0:
 			runtime.GOMAXPROCS(min(t.steps[taken-1].cores, runtime.GOMAXPROCS(0)))
+		case others.needRoom:
+			runtime.GOMAXPROCS(others.cores - others.cores/partLeftToOthers)
+		default:
+			runtime.SetDefaultGOMAXPROCS()
 		}
 	}
-	defer take(0)
+	take := func(steps int) {
+		if steps != taken {
+			taken = steps
+			setCores()
+		}
+	}
+	defer runtime.SetDefaultGOMAXPROCS()
 	ticks, used, looked := time.Tick(t.every), cpuTime(), time.Now()
 	for quietSince := looked; ; {
 		select {
@@ -72,6 +80,12 @@ func (t thrift) Run(ctx context.Context) {
 		share := float64(nowUsed-used) / float64(now.Sub(looked))
 		crowded := isCrowded()
 		used, looked = nowUsed, now
+		if t.makesRoom {
+			hasChanged := others.look(now, used)
+			if hasChanged {
+				setCores()
+			}
+		}
 		switch {
 		case crowded || taken > 0 && share > t.steps[taken-1].busy:
 			take(0)

@@ -34,3 +34,17 @@ func TestACrowdIsNoticedBeforeItHasHadItsTurn(t *testing.T) {
 		t.Errorf("crowded is %v, after %d of %d had their turn", crowded, meanwhile, size-before)
 	}
 }
+
+func TestCoresAreLeftToNeighboursUntilThoseAreNearlyQuiet(t *testing.T) {
+	t.Parallel()
+	n := neighbours{cores: 8}
+	for _, c := range []struct {
+		available float64
+		needRoom  bool
+	}{{60, false}, {7.2, false}, {6.5, true}, {7.2, true}, {7.8, false}} {
+		n.noteAvailable(c.available)
+		if n.needRoom != c.needRoom {
+			t.Errorf("with %v cores to be had, leaving some is %t", c.available, n.needRoom)
+		}
+	}
+}
