@@ -99,7 +99,7 @@ func serve(ctx context.Context, config server.Config, listen string, monitor *co
 		}
 	}()
 	go process.ServeThrift.Run(ctx)
-	go heap.Tend(ctx, s.WritingHosts)
+	go heap.Tend(ctx, s)
 	if config.Limits.OpenFiles < budget.MinOpenFiles {
 		log.Warn("the limit on open files is too low for a large store: raise it", "limit", config.Limits.OpenFiles, "least", budget.MinOpenFiles)
 	}

@@ -29,6 +29,7 @@ type Count[B comparable] struct {
 	tallies ring[tally[B]]
 	// unexamined is how many of the newest tallies TakeLate has yet to look at.
 	unexamined uint32
+	opened     int // since TakePromptPeers was last called
 	// lastSecuredAt is when a tally was last secured, and usualTime is how long the last few had been open.
 	lastSecuredAt, usualTime time.Duration
 	// probesUsed fades in about a second, and is negative if more have been earned.
@@ -58,7 +59,8 @@ type link struct {
 	wasted   float64
 	wastedAt time.Duration
 
-	numbered numberedEchoes
+	numbered    numberedEchoes
+	promptWords int // see TakePromptPeers
 
 	heardAt time.Duration // when the newest nonce was made that it has quoted
 	isHeard bool
@@ -161,6 +163,7 @@ func (c *Count[B]) HasQuotedLastNonce(peer int) bool {
 // It returns the number of the first tally, and the others follow that.
 func (c *Count[B]) Open(ballots []B, names []chain.Hash, places []Place, now time.Duration) (firstTally uint32) {
 	firstTally = c.tallies.newest + 1
+	c.opened += len(names)
 	for i := range names {
 		if i%warmAtOnce == 0 {
 			c.warmToOpen(names[i:min(i+warmAtOnce, len(names))], now)

@@ -3,6 +3,7 @@ package agree
 import (
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
 )
 
@@ -89,6 +90,9 @@ func (c *Count[B]) creditIfStored(peer int, e *numberedEcho, now time.Duration) 
 		t.storedSince = e.nonceAt.duration()
 	}
 	t.stored = t.stored.With(peer)
+	if now-t.openedAt < promptWithin {
+		c.links[peer].promptWords++
+	}
 	c.secureIfStoredBySeven(t, now)
 }
 
@@ -121,4 +125,18 @@ func (c *Count[B]) TakeSecured() []B {
 	secured := c.secured
 	c.secured = c.secured[:0]
 	return secured
+}
+
+// TakePromptPeers returns the peers that have promptly said of most votes since the last call that they have stored the record.
+// A liar can say that too, so it is only for tuning.
+func (c *Count[B]) TakePromptPeers() (peers disperse.Set) {
+	for peer := range c.links {
+		l := &c.links[peer]
+		if l.promptWords > c.opened*3/4 {
+			peers = peers.With(peer)
+		}
+		l.promptWords = 0
+	}
+	c.opened = 0
+	return peers
 }

@@ -35,6 +35,9 @@ const (
 	questionsPerSecond = 5000
 )
 
+// promptWithin is how soon after a server's vote a peer that keeps up has stored the record.
+const promptWithin = 125 * time.Millisecond
+
 // Rolls.
 const (
 	// namesKeptFor is how far a peer may lag behind before its runs cannot be checked, if there is room.

@@ -7,7 +7,44 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
+
+// isTimeToCollect is for a server that has been needed for long.
+func isTimeToCollect(moment time.Time, room, wholeRoom, usedInTerm int64) bool {
+	plan := collections{neededSince: moment.Add(-time.Hour)}
+	plan.note(moment.Add(-shortestTerm), 0, true)
+	plan.note(moment, usedInTerm, true)
+	return plan.isDue(moment, room, wholeRoom)
+}
+
+func TestServersCollectOneAtATimeAndSoNotInAShortOutage(t *testing.T) {
+	t.Parallel()
+	const wholeRoom, lasts, outage = 8 << 30, time.Minute, 25 * time.Second
+	const usedInLook = wholeRoom / int64(lasts/tendEvery)
+	start := time.Unix(1_800_000_000, 0)
+	for outFrom := 2 * time.Minute; outFrom < 3*time.Minute; outFrom += time.Second {
+		collecting := map[time.Duration]int{}
+		for server := range disperse.Servers {
+			plan := collections{server: server}
+			var allocated, garbage int64
+			for at := tendEvery; at < outFrom+outage; at += tendEvery {
+				allocated += usedInLook
+				garbage += usedInLook
+				areLiarsSilent := at >= outFrom && (at-outFrom)%(5*time.Second) < time.Second
+				plan.note(start.Add(at), allocated, areLiarsSilent)
+				if garbage < wholeRoom && !plan.isDue(start.Add(at), wholeRoom-garbage, wholeRoom) {
+					continue
+				}
+				garbage = 0
+				collecting[at]++
+				if collecting[at] > 1 || at >= outFrom {
+					t.Fatalf("server %d collects at %v, as one of %d, and is needed from %v", server, at, collecting[at], outFrom)
+				}
+			}
+		}
+	}
+}
 
 func TestServersThatStartedApartSoonCollectTogetherAndInTime(t *testing.T) {
 	t.Parallel()
