@@ -337,6 +337,27 @@ func TestAHedgeMeasuresServersAgainstEachOther(t *testing.T) {
 	})
 }
 
+// Server 0 has nothing, server 1 needs a second, and server 2 stalls.
+func TestAHedgeThatIgnoresEmptyAnswersGoesByTheFirstFullOne(t *testing.T) {
+	inWorld(t, fetch.Config{}, func(w *world) {
+		w.linkRate = 10 * frameSize
+		w.answer = func(c *conversation, part wire.Part) error {
+			if c.server == 2 {
+				return c.hang()
+			}
+			return c.honestly(part)
+		}
+		hedge := w.NewHedge()
+		hedge.IgnoresEmpty = true
+		lateAfter := make(chan time.Duration)
+		go func() { lateAfter <- timed(func() { <-hedge.Late() }) }()
+		together(3, func(server int) { w.read(hedge.Ask, server, "web", 10*server) })
+		if after := <-lateAfter; after < 3*time.Second || after > 4*time.Second {
+			t.Errorf("it was late after %v", after)
+		}
+	})
+}
+
 // readFromChosen asks the chosen servers, and waits for the first four to deliver.
 func (w *world) readFromChosen() disperse.Set {
 	chosen := w.Choose(disperse.Everyone, 0)

@@ -6,12 +6,17 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 // A Hedge follows requests that ask several servers for the same thing, and says when it is
 // time to ask others too. It measures the servers against each other: once one has delivered,
 // the rest get twice as long again. It needs no closing.
 type Hedge struct {
+	// IgnoresEmpty may be set before the first Ask, by a caller that asks another server for each that has nothing.
+	// Such an answer is quick, and would make those who are sending seem late.
+	IgnoresEmpty bool
+
 	fetcher *Fetcher
 	late    chan struct{}
 
@@ -38,6 +43,11 @@ func (h *Hedge) Late() <-chan struct{} { return h.late }
 // Ask is Fetcher.Ask for one of the hedge's requests.
 func (h *Hedge) Ask(ctx context.Context, request Request) error {
 	f := h.fetcher
+	isEmpty, each := true, request.Each
+	request.Each = func(frame wire.Frame) error {
+		isEmpty = false
+		return each(frame)
+	}
 	c := f.newLingeringCall(request)
 	f.mu.Lock()
 	h.calls = append(h.calls, c)
@@ -45,6 +55,9 @@ func (h *Hedge) Ask(ctx context.Context, request Request) error {
 
 	if err := f.askAll(ctx, c)[0]; err != nil {
 		return err
+	}
+	if isEmpty && h.IgnoresEmpty {
+		return nil
 	}
 
 	f.mu.Lock()

@@ -79,14 +79,21 @@ func (f *epochFetch) choosePiece(ctx context.Context, hole chain.Range, holders 
 	}
 }
 
-// likelyHolders returns the peers that have outlined all of a hole. A round's first passes begin with four
-// lists, and those four should not have to do all the making. So then the others are taken for holders too.
+// likelyHolders returns the peers that may be asked to make a hole.
 func (f *epochFetch) likelyHolders(hole chain.Range) disperse.Set {
 	all, partial := f.holders(hole)
-	if listers := f.visit.pass.Listers(); listers.Len() < catchup.Witnesses {
-		all |= f.visit.repairer.peers &^ listers
+	unlisted := f.visit.repairer.peers &^ f.visit.pass.Listers()
+	return enoughMakers(all&^partial, unlisted&^partial)
+}
+
+// enoughMakers returns the peers that have outlined all of a hole. If those are few, it adds the peers whose lists
+// the pass began without, so that four do not have to do all the making. A round's first passes begin with
+// four lists, and some of a later pass's six may be those of servers that have been away too.
+func enoughMakers(outlined, unlisted disperse.Set) disperse.Set {
+	if outlined.Len() < catchup.Witnesses {
+		return outlined | unlisted
 	}
-	return all &^ partial
+	return outlined
 }
 
 // askForSum returns the sum that four peers give for the first piece of a hole, or the zero value.

@@ -64,6 +64,7 @@ func (r *Repairer) gather(ctx context.Context, q *wire.Fetch, m *making, size in
 	keepFrame := func(peer int, frame wire.Frame) error { return answers[peer].take(frame, size+leastRoom) }
 	asker := r.newAsker(ctx, r.gatherer, part, size)
 	defer asker.close()
+	asker.hedge.IgnoresEmpty = true
 
 	// The taker has no say in who is asked. A liar would name its accomplices, and they would sit on the limit.
 	holders := r.peers.Without(m.taker)
