@@ -48,7 +48,14 @@ func fillUp(t *testing.T, disk string) {
 		}
 		return nil
 	}))
-	err := os.WriteFile(filepath.Join(disk, "ballast"), make([]byte, 64<<20), 0o600)
+	takeWhatIsFree(t, disk)
+}
+
+func takeWhatIsFree(t *testing.T, disk string) {
+	ballast, err := os.OpenFile(filepath.Join(disk, "ballast"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	must(t, err)
+	defer ballast.Close()
+	_, err = ballast.Write(make([]byte, 64<<20))
 	if !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("filling %s: %v", disk, err)
 	}
@@ -71,7 +78,14 @@ func TestTheRunbookForFullDisks(t *testing.T) {
 		fillUp(t, disk)
 	}
 	must(t, eventually(func() error {
-		if out := operator.run(status + "|| true"); strings.Count(out, "disk full") != 10 {
+		out := operator.run(status + "|| true")
+		for n, disk := range disks {
+			isFull := regexp.MustCompile(fmt.Sprintf(`(?m)^%d .*disk full`, n)).MatchString(out)
+			if !isFull {
+				takeWhatIsFree(t, disk) // a server may still have been about to delete a file
+			}
+		}
+		if strings.Count(out, "disk full") != 10 {
 			return fmt.Errorf("not all disks are full:\n%s", out)
 		}
 		return nil
