@@ -48,7 +48,7 @@ func (b *bench) askParts(client *wire.Client, parts ...wire.Part) []partAnswer {
 }
 
 func (b *bench) asInvestigator(hosts ...string) *wire.Client {
-	client := wire.NewClient(b.Cluster, wire.AsInvestigator(b.Investigator(hosts...)))
+	client := wire.NewClientOn(b.machine, b.Cluster, wire.AsInvestigator(b.Investigator(hosts...)))
 	b.t.Cleanup(client.Close)
 	return client
 }
@@ -171,7 +171,7 @@ func TestASwollenPartIsHandedBackAndAnsweredAlone(t *testing.T) {
 // plantRecords puts records into the first server's store before it starts.
 func (b *bench) plantRecords(records []store.Record) {
 	b.t.Helper()
-	planted, err := store.Open(filepath.Join(b.data(0), "store"), store.Options{Owner: store.OwnerOf(b.Cluster.ID(), 0)})
+	planted, err := store.Open(filepath.Join(b.data(0), "store"), store.Options{Owner: store.OwnerOf(b.Cluster.ID(), 0), FS: b.machine.Disk()})
 	if err == nil {
 		err = errors.Join(planted.Append(records), planted.Close())
 	}
@@ -197,26 +197,27 @@ func rivalEpochs(thief *fixture.Host, epochs int) (records []store.Record) {
 
 func TestAPartThatIsSlowToListIsHandedBack(t *testing.T) {
 	const epochs = 60
-	b := newBench(t)
-	thief := b.Enroll("a-thief", 1)
-	b.plantRecords(rivalEpochs(thief, epochs))
-	disk := &slowDisk{FS: durable.OS}
-	b.tune = func(_ int, c *server.Config) { c.Store.FS = disk }
-	b.start(0)
-	client := b.asInvestigator("*")
-	b.eventually("the server answers", func() bool { return client.AskOne(t.Context(), 0, &wire.AskStatus{}, new(wire.Status)) == nil })
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		thief := b.Enroll("a-thief", 1)
+		b.plantRecords(rivalEpochs(thief, epochs))
+		disk := &slowDisk{FS: b.machine.Disk()}
+		b.tune = func(_ int, c *server.Config) { c.Store.FS = disk }
+		b.start(0)
+		client := b.asInvestigator("*")
+		b.eventually("the server answers", func() bool { return client.AskOne(t.Context(), 0, &wire.AskStatus{}, new(wire.Status)) == nil })
 
-	disk.slow.Store(true)
-	defer disk.slow.Store(false)
-	answers := b.askParts(client, listAll(thief), listAll(b.Enroll("web-1", 1)))
-	ends := []wire.EndPart{answers[0].end, answers[1].end}
-	if !slices.Equal(ends, []wire.EndPart{{AskAlone: true}, {}}) {
-		t.Errorf("the parts ended with %+v", ends)
-	}
-	// The whole listing takes three reads an epoch.
-	if reads := disk.reads.Load(); reads > epochs {
-		t.Errorf("the listing went on for %d reads", reads)
-	}
+		disk.slow.Store(true)
+		defer disk.slow.Store(false)
+		answers := b.askParts(client, listAll(thief), listAll(b.Enroll("web-1", 1)))
+		ends := []wire.EndPart{answers[0].end, answers[1].end}
+		if !slices.Equal(ends, []wire.EndPart{{AskAlone: true}, {}}) {
+			t.Errorf("the parts ended with %+v", ends)
+		}
+		// The whole listing takes three reads an epoch.
+		if reads := disk.reads.Load(); reads > epochs {
+			t.Errorf("the listing went on for %d reads", reads)
+		}
+	})
 }
 
 // A stuckDisk answers no read while it is told not to.

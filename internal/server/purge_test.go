@@ -59,28 +59,29 @@ func TestPurgedEpochsAreDroppedRefusedAndNotRepaired(t *testing.T) {
 
 // What is left here ends in a clean stop, and would pass for the whole stream.
 func TestNoInvestigatorHearsOfAPurgedStreamWithoutTheOrder(t *testing.T) {
-	b := newBench(t)
-	b.start(all[:7]...)
-	h := b.Enroll("web-1", 1)
-	b.write(h, []int{0}, slices.Concat(epoch(h, 1, chain.Stop), epoch(h, 1, chain.More))...)
-	client := wire.NewClient(b.Cluster, wire.AsInvestigator(b.Investigator("*")))
-	defer client.Close()
-	lastEpoch := func() uint32 {
-		var statement wire.Statement
-		question := &wire.AskStatement{Question: chain.Question{Host: "web-1", Window: chain.Whole}}
-		if err := client.AskOne(t.Context(), 0, question, &statement); err != nil {
-			t.Fatal(err)
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		b.start(all[:7]...)
+		h := b.Enroll("web-1", 1)
+		b.write(h, []int{0}, slices.Concat(epoch(h, 1, chain.Stop), epoch(h, 1, chain.More))...)
+		client := wire.NewClientOn(b.machine, b.Cluster, wire.AsInvestigator(b.Investigator("*")))
+		defer client.Close()
+		lastEpoch := func() uint32 {
+			var statement wire.Statement
+			question := &wire.AskStatement{Question: chain.Question{Host: "web-1", Window: chain.Whole}}
+			if err := client.AskOne(t.Context(), 0, question, &statement); err != nil {
+				t.Fatal(err)
+			}
+			return statement.Lives[0].Epochs.Last
 		}
-		return statement.Lives[0].Epochs.Last
-	}
-	if last := lastEpoch(); last != 2 {
-		t.Fatalf("the stream ends in epoch %d", last)
-	}
+		if last := lastEpoch(); last != 2 {
+			t.Fatalf("the stream ends in epoch %d", last)
+		}
 
-	b.publish(purgeFrom(h, 2))
-	if last := lastEpoch(); last != 1 || len(client.Cluster().Purges) != 1 {
-		t.Errorf("the stream ends in epoch %d, and the investigator knows of the purges %v", last, client.Cluster().Purges)
-	}
+		b.publish(purgeFrom(h, 2))
+		if last := lastEpoch(); last != 1 || len(client.Cluster().Purges) != 1 {
+			t.Errorf("the stream ends in epoch %d, and the investigator knows of the purges %v", last, client.Cluster().Purges)
+		}
+	})
 }
 
 // besideAHold has server 0 obey a purge of a restored authority, while the others have a hold on that host.
