@@ -254,6 +254,23 @@ func TestWhenAHostDidNotExist(t *testing.T) {
 	}
 }
 
+// The first life has saved nothing, and the authority has closed its number. One that more than three servers have erased looks the same.
+func TestANumberThatWasUsedUpLeavesOnlyTheTimeBeforeItsStopOpen(t *testing.T) {
+	c := newCareer(fixture.New())
+	stop := c.World.Stop("web-1", 1, time.UnixMicro(c.Now-hour))
+	c.Host = c.registrar.Enroll("web-1", 2)
+	c.dated(chain.Stop)
+	ofTheSecond := c.testifies
+	c.testifies = func(s *chain.Statement) {
+		ofTheSecond(s)
+		s.Lives = slices.Insert(s.Lives, 0, chain.Life{Life: 1, Order: stop})
+	}
+	c.runLives(t, lastMoments(c.script)).is(t, "intact; valid 4-5")
+	c.runLives(t, since(c.Now-hour/2)).is(t, "intact; valid 1-6")
+	c.runLives(t, since(c.Now-2*hour)).is(t, "open; valid 1-6; open-end 1")
+	c.runLives(t, chain.Whole).is(t, "open; valid 1-6; open-end 1")
+}
+
 func TestAReportNamesWhoHasEnrolledAndRetiredEachLife(t *testing.T) {
 	c := newCareer(fixture.New())
 	c.dated(chain.Stop)

@@ -99,7 +99,7 @@ func (r *Registrar) Retire(ctx context.Context, host string) error {
 		return ErrNeverSeen
 	}
 	for _, l := range lives {
-		r.forgetStaleNotices(ctx, l)
+		r.forgetStaleRetirements(ctx, l)
 	}
 	return r.retireBefore(ctx, host, trust.MaxLives+1, lives)
 }

@@ -139,15 +139,16 @@ func takeWhatIsSigned(cluster *trust.Cluster, s *chain.Statement, lives map[uint
 	}
 }
 
-// forgetStaleNotices is for a later checkpoint whose few holders were away when notice was given.
+// forgetStaleRetirements is for a later checkpoint whose few holders were away when notice was given, or confirmed.
 // It has to be shown, or a liar could have each repeat begin the notice's day anew.
-func (r *Registrar) forgetStaleNotices(ctx context.Context, l *life) {
+func (r *Registrar) forgetStaleRetirements(ctx context.Context, l *life) {
 	var lastEpoch uint32
 	for _, said := range l.byServer {
 		lastEpoch = max(lastEpoch, said.Epochs.Last)
 	}
 	hasStaleNotice := func(said chain.Life) bool { return said.Notice != nil && said.Notice.Epoch < lastEpoch }
-	if l.order != nil || !slices.ContainsFunc(l.byServer[:], hasStaleNotice) {
+	hasStaleOrder := func(said chain.Life) bool { return said.Order != nil && said.Order.Epoch < lastEpoch }
+	if !slices.ContainsFunc(l.byServer[:], hasStaleNotice) && !slices.ContainsFunc(l.byServer[:], hasStaleOrder) {
 		return
 	}
 	shown, err := r.lastCheckpoint(ctx, l, shortGrace)
@@ -158,6 +159,9 @@ func (r *Registrar) forgetStaleNotices(ctx context.Context, l *life) {
 	for server, said := range l.byServer {
 		if hasStaleNotice(said) {
 			l.byServer[server].Notice = nil
+		}
+		if hasStaleOrder(said) {
+			l.byServer[server].Order = nil
 		}
 	}
 }

@@ -526,27 +526,52 @@ func TestAVoteForAnotherEnrollmentDoesNotComeBackAtAStart(t *testing.T) {
 	})
 }
 
+// writeEpochToThreeThatAreAway returns those servers.
+func (d *delegation) writeEpochToThreeThatAreAway(h *fixture.Host) []int {
+	seven, three := all[:disperse.Quorum], all[disperse.Quorum:]
+
+	// The seven get their earlier disks back, so that only the three have the last epoch.
+	for _, i := range seven {
+		d.replaceDisk(i)
+		d.ready(all...)
+	}
+	d.writeEpoch(h)
+	d.stop(all...)
+	for _, i := range seven {
+		d.newDisks[i]--
+	}
+	d.start(seven...)
+	d.ready(seven...)
+	return three
+}
+
 func TestRetiringAgainCoversACheckpointWhoseHoldersWereAway(t *testing.T) {
 	withRegistrar(t, func(t *testing.T, d *delegation) {
 		h := d.install("web-1")
-		seven, three := all[:disperse.Quorum], all[disperse.Quorum:]
-
-		// The seven get their earlier disks back, so that only the three have the last epoch.
-		for _, i := range seven {
-			d.replaceDisk(i)
-			d.ready(all...)
-		}
-		d.writeEpoch(h)
-		d.stop(all...)
-		for _, i := range seven {
-			d.newDisks[i]--
-		}
-		d.start(seven...)
-		d.ready(seven...)
+		three := d.writeEpochToThreeThatAreAway(h)
 		d.succeeds(d.registrar.Retire(t.Context(), "web-1"))
 
 		d.start(three...)
 		d.ready(all...)
+		d.succeeds(d.registrar.Retire(t.Context(), "web-1"))
+		for _, i := range all {
+			if notice := d.statedLife(i, h.Stream()).Notice; notice == nil || notice.Epoch != 2 {
+				t.Errorf("server %d has the notice %+v", i, notice)
+			}
+		}
+	})
+}
+
+func TestRetiringAgainCoversACheckpointThatIsLaterThanTheOrder(t *testing.T) {
+	withRegistrar(t, func(t *testing.T, d *delegation) {
+		h := d.install("web-1")
+		order := d.Order(h.Epoch.Checkpoint, d.now())
+		d.start(d.writeEpochToThreeThatAreAway(h)...)
+		d.ready(all...)
+		for _, i := range all {
+			d.succeeds(d.give(i, ordering(order)))
+		}
+
 		d.succeeds(d.registrar.Retire(t.Context(), "web-1"))
 		for _, i := range all {
 			if notice := d.statedLife(i, h.Stream()).Notice; notice == nil || notice.Epoch != 2 {

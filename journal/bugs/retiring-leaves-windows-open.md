@@ -1,13 +1,19 @@
-# Two rare cases keep a registrar's host `open`
+# Two rare cases kept a registrar's host `open`
 
-Open.
+Limit. If a life saved nothing and the authority has closed its number, the whole host stays `open`. So does a window that begins before that `stop`, or within 190 s of it. Later windows are not affected. The second case below is fixed.
 
-**Kind.** A verdict can mislead, or say less than it could.
+These two histories give the same statements and the same order:
 
-**Effect.** A host's verdict can stay `open` if a registrar has used up a life's number for nothing, or if under four servers hold a checkpoint that is later than its retirement.
+1. Life 1 reaches under seven servers and saves nothing. It is stopped, and the host goes on as life 2.
+2. Life 1 saves the break-in, and is stopped. More than three servers then erase it.
 
-**Shown by.** An attack for the first case, and reading for the second. It has no marked test yet.
+The second must not be `intact`, since a hole before a proven entry is found however many servers lie. And `open` is true of the first, whose host may have accepted entries.
+This holds because a `stop` says nothing of a life's end. An order that rested on seven servers' signed word that they hold nothing could tell the two apart, but would be a new format. Someone who did not write this has checked the argument, by reading.
 
-**How it shows.** In the second case `registrar retire` does not notice that checkpoint, so repeating it does not help.
+**The second case.** Under four servers held a checkpoint that was later than the retirement, which voids that. `registrar retire` did not notice it, so repeating that did not help.
+It now gives notice again whenever a server shows such a checkpoint. 38bbc994 did so for a notice, and missed a retirement that the authority had confirmed. The order stays, so the life expires when it would have.
+
+**Tests.** `TestANumberThatWasUsedUpLeavesOnlyTheTimeBeforeItsStopOpen` in `rebuild` has the honest answer.
+`TestRetiringAgainCoversACheckpointWhoseHoldersWereAway` and `TestRetiringAgainCoversACheckpointThatIsLaterThanTheOrder` in `internal/server` have the second case.
 
 **Found by** attacks on registrars and retirement.
