@@ -68,3 +68,26 @@ We found that by reading, before it was merged. A server now counts as down only
 For a like reason the rule is not used where four servers must name a registrar's enrollment.
 
 *Not built.* The second try could doubt from its start those that stalled in the first. Liars would then take turns, and a distant server that was paused would lose its second chance.
+
+## Where the rest of the time goes
+
+We traced five rounds of six hosts with 100 entries each, on a busy machine, with three servers down and three `mixed` liars. They took 24 to 46 s. Nearly all of it was waiting for one liar, who might have been an honest seventh.
+
+| Wait | Seconds | In how many of the five |
+|---|---|---|
+| For the list of hosts | 10 | 3 |
+| In the first try, at whichever step a liar stalled | 10 | 5 |
+| For key shares, by their length those of servers that were calling their peers (R28) | 3 | 3 |
+| For liars to back an invented life, in each try | 1 to 2 | 5 |
+| In the second try, for a statement | 10 | 5 |
+| In the second try, once more, over the invented life | 11 | 2 |
+
+The last was needless. The stalled liar had come back, so seven seemed in reach again, although the host was `incomplete` already. Now no step waits for the last three once a choice has rested on fewer than seven statements, and some server has had its time.
+
+| | Before | After |
+|---|---|---|
+| `TestALiarWhoComesBackDoesNotLetAnotherStall`, on a simulated clock | 23.1 s | 14.1 s |
+| Real processes, alternately, each with all 600 entries | 44, 37, 32, 31, 32, 38 s | 27, 36, 39, 37, 29, 38 s |
+
+So the usual round is no faster, and six runs cannot show that the worst is. What is left is three times the patience, for the list and the two tries, and up to 10 s more. `--patience` scales all but R28's part.
+Liars who stall only after their statements, and come back, can still take a turn each. The run's allowance bounds that at about a minute. To wait less would call hosts `incomplete` behind an honest server that is paused for a few seconds.

@@ -14,13 +14,15 @@ import (
 // isWaitHopeless reports whether a step may go on without the servers that are unheard in it.
 // Those in spent have used up their time, in this step or before.
 //
-// Nothing is lost by that. Seven answers would take one from a server that is down or spent. And no more
-// than three are left out beside those that are down, so of four holders that are up, one has been heard.
-// The others are then asked for each share that is missing, like any doubted server.
-func isWaitHopeless(unheard, down, spent disperse.Set) bool {
+// Nothing is lost by that. Seven answers would take one from a server that is down or spent, or the host is
+// incomplete already. And no more than three are left out beside those that are down, so of four holders
+// that are up, one has been heard. The others are then asked for each share that is missing, like any doubted server.
+func isWaitHopeless(unheard, down, spent disperse.Set, isIncomplete bool) bool {
 	withinReach := disperse.Everyone &^ down &^ (spent & unheard)
 	hasHadItsTime := spent&(unheard|down) != 0
-	return hasHadItsTime && !quorum.HeardEnough(withinReach.Len()) && quorum.MayDoWithout(unheard&^down)
+	areOutOfReach := hasHadItsTime && !quorum.HeardEnough(withinReach.Len())
+	comeTooLate := isIncomplete && spent != 0
+	return (areOutOfReach || comeTooLate) && quorum.MayDoWithout(unheard&^down)
 }
 
 // notWorthWaitingFor returns the doubted servers, and all that are unheard in a step if to wait for them is hopeless.
@@ -41,7 +43,7 @@ func (w *statementWatcher) notWorthWaitingFor(unheard disperse.Set) disperse.Set
 			down = down.With(server)
 		}
 	}
-	if isWaitHopeless(unheard, down, spent) {
+	if isWaitHopeless(unheard, down, spent, w.hasFallenShort.Load()) {
 		return doubted | unheard
 	}
 	return doubted

@@ -33,6 +33,30 @@ func TestLiarsBesideFourServersCannotTakeTurnsAtStalling(t *testing.T) {
 	}
 }
 
+// The first liar has made the host incomplete, and answers again from then on. So seven are in reach at each later step.
+func TestALiarWhoComesBackDoesNotLetAnotherStall(t *testing.T) {
+	t.Parallel()
+	var hasStalled atomic.Bool
+	stallsOnce := exceptProbes(func(c *call) error {
+		if !hasStalled.Swap(true) {
+			return silent(c)
+		}
+		return honest(c)
+	})
+	slowListing := on(wire.KindAskOutlines, exceptProbes(after(time.Second, honest)), honest)
+	onLaterPages := func(c *call) error {
+		if q, isListing := c.question.(*wire.AskOutlines); isListing && q.Epochs.First > 1 || c.question.Kind() == wire.KindFetch {
+			return silent(c)
+		}
+		return honest(c)
+	}
+	s := newStream(firstPageWidth + 1)
+	r := s.rebuild(t, group{3, down}, group{5, slowListing}, group{1, stallsOnce}, group{1, exceptProbes(onLaterPages)})
+	if r.entries != len(s.epochs) || r.took >= 2*patience {
+		t.Errorf("%d of %d entries after %v", r.entries, len(s.epochs), r.took)
+	}
+}
+
 // Three servers are down and one is silent, so seven are out of reach. Three of the four holders are slow.
 func TestSlowHoldersLoseNothingWhenSevenAreOutOfReach(t *testing.T) {
 	t.Parallel()
