@@ -14,5 +14,7 @@ Others took 192 s, and one, in which the holders also stood still for 3.5 s, gav
 **Cause.** After a pause a server asks its peers for revocations (R28), and with four away each round takes all its 3 s. A question waits for one round, and each key share for up to three more. A rebuild gives up after 10 s.
 
 **What was considered.** Fewer or shorter rounds make it easier for a revoked investigator to get a key share from a paused server. The server could instead tell the rebuild that it is waiting, but so could a liar.
+Or the three rounds could be counted for each grant, and not for each key share. That would give a revoked investigator little that questions in a row do not.
+But a question for one epoch would still wait for three rounds and the pauses in them, which is over 10 s, so it was not built.
 
 **Found by** an attack on the rebuild's rules for waiting, with real processes.
