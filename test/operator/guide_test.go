@@ -78,6 +78,7 @@ func (s *site) on(place string) []*machine {
 		"every machine": s.machines, "each server": s.machines[:10], "server 3": s.machines[3:4], "each host": s.machines[10:12],
 		"the authority": s.machines[12:13], "the operator's machine": s.machines[13:14], "the investigator's machine": s.machines[14:15],
 		"each relay": s.machines[15:17], "relay-b": s.machines[16:17], "web-2": s.machines[11:12], "the provisioning machine": s.machines[17:],
+		"each host that was taken": s.machines[10:12],
 	}[place]
 	if machines == nil {
 		s.t.Fatalf("there is no machine for %q", place)
