@@ -3,17 +3,21 @@ package relay_test
 import (
 	"context"
 	"crypto/ed25519"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
 	"strconv"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/pipes"
 	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -32,6 +36,7 @@ type bench struct {
 	*fixture.World
 	t         *testing.T
 	dir       string
+	machine   machine.Machine
 	listeners [disperse.Servers]net.Listener
 
 	relay     *relay.Relay
@@ -44,42 +49,64 @@ func newBench(t *testing.T, memory int64) *bench { return newBenchIn(t, fixture.
 
 func newBenchIn(t *testing.T, newWorld func(addresses ...string) *fixture.World, memory int64) *bench {
 	t.Parallel()
-	b := &bench{t: t, dir: t.TempDir()}
-	var addresses []string
+	b := &bench{t: t, dir: t.TempDir(), machine: machine.Real{}}
+	b.startRelay(newWorld, memory, func() (net.Listener, string) {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		b.must(err)
+		t.Cleanup(func() { listener.Close() })
+		return listener, listener.Addr().String()
+	})
+	return b
+}
+
+// onAFakeClock runs a test with a bench like that of newBench. On the real clock the relay hangs up on
+// a server that is starved for four seconds, and tells its hosts when that returns.
+func onAFakeClock(t *testing.T, memory int64, test func(*testing.T, *bench)) {
+	onAFakeClockIn(t, fixture.New, memory, test)
+}
+
+func onAFakeClockIn(t *testing.T, newWorld func(addresses ...string) *fixture.World, memory int64, test func(*testing.T, *bench)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // for whatever is winding down
+		network, listeners := new(pipes.Network), 0
+		b := &bench{t: t, dir: "/", machine: network.NewMachine()}
+		b.startRelay(newWorld, memory, func() (net.Listener, string) {
+			listeners++
+			address := fmt.Sprintf("10.0.0.%d:7400", listeners)
+			return network.Listen(address), address
+		})
+		test(t, b)
+	})
+}
+
+func (b *bench) startRelay(newWorld func(addresses ...string) *fixture.World, memory int64, listen func() (_ net.Listener, address string)) {
+	addresses := make([]string, len(b.listeners))
 	for i := range b.listeners {
-		b.listeners[i] = b.listen()
-		addresses = append(addresses, b.listeners[i].Addr().String())
+		b.listeners[i], addresses[i] = listen()
 	}
 	b.World = newWorld(addresses...)
 
-	listener := b.listen()
+	listener, address := listen()
 	public, key, err := ed25519.GenerateKey(nil)
 	b.must(err)
-	b.Cluster.Relays = []trust.Relay{{Name: "r0", Address: listener.Addr().String(), Site: "a", Key: trust.Key(public)}}
+	b.Cluster.Relays = []trust.Relay{{Name: "r0", Address: address, Site: "a", Key: trust.Key(public)}}
 	b.must(b.Cluster.Sign(b.Authority))
 	file := filepath.Join(b.dir, "cluster.json")
-	b.must(os.WriteFile(file, b.Cluster.Marshal(), 0o600))
+	b.must(durable.WriteFile(b.machine.Disk(), file, b.Cluster.Marshal()))
 
 	id := &identity.Identity{Role: identity.Relay, Name: "r0", Keys: []identity.Generation{{Sign: key}}}
-	b.relay, err = relay.Open(relay.Config{Identity: id, ClusterFile: file, Now: sync.OnceValue(time.Now), Limits: budget.Limits{Memory: memory}})
+	b.relay, err = relay.Open(relay.Config{Identity: id, ClusterFile: file, Machine: b.machine, Now: sync.OnceValue(time.Now), Limits: budget.Limits{Memory: memory}})
 	b.must(err)
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	go func() { result <- b.relay.Serve(ctx, listener) }()
 	b.stopRelay = cancel
 	b.served = sync.OnceValue(func() error { return <-result })
-	t.Cleanup(func() {
+	b.t.Cleanup(func() {
 		cancel()
 		b.served()
 	})
-	return b
-}
-
-// newRunningBench also starts all ten servers.
-func newRunningBench(t *testing.T) *bench {
-	b := newBench(t, 0)
-	b.start(0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
-	return b
 }
 
 func (b *bench) must(err error) {
@@ -89,17 +116,10 @@ func (b *bench) must(err error) {
 	}
 }
 
-func (b *bench) listen() net.Listener {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	b.must(err)
-	b.t.Cleanup(func() { listener.Close() })
-	return listener
-}
-
 // start starts servers. Until then their ports take calls and say nothing, as if they were paused.
 func (b *bench) start(servers ...int) {
 	for _, i := range servers {
-		s, err := server.Open(server.Config{Cluster: b.Cluster, Identity: b.Servers[i], Data: filepath.Join(b.dir, strconv.Itoa(i))})
+		s, err := server.Open(server.Config{Cluster: b.Cluster, Identity: b.Servers[i], Data: filepath.Join(b.dir, strconv.Itoa(i)), Machine: b.machine})
 		b.must(err)
 		ctx, cancel := context.WithCancel(context.Background())
 		var serving sync.WaitGroup
@@ -118,7 +138,7 @@ func (b *bench) publish(change func(*trust.Cluster)) *trust.Cluster {
 	next := b.Cluster.Successor()
 	change(next)
 	b.must(next.Sign(b.Authority))
-	conn, _, err := wire.Dial(b.t.Context(), b.Cluster, 0, wire.AsInvestigator(b.Investigator("*")))
+	conn, _, err := wire.DialFrom(b.t.Context(), b.machine, b.Cluster, 0, wire.AsInvestigator(b.Investigator("*")))
 	b.must(err)
 	defer conn.Close()
 	b.must(conn.Send(&wire.ClusterFile{File: next.Marshal()}))
@@ -139,7 +159,7 @@ func (b *bench) eventually(what string, isDone func() bool) {
 
 func (b *bench) dial(credentials *wire.Credentials) (*wire.Conn, error) {
 	listed := b.Cluster.Relays[0]
-	conn, _, err := wire.DialRelay(b.t.Context(), machine.Real{}, b.Cluster, listed.Address, listed.Key, credentials, wire.MaxWelcome)
+	conn, _, err := wire.DialRelay(b.t.Context(), b.machine, b.Cluster, listed.Address, listed.Key, credentials, wire.MaxWelcome)
 	if err != nil {
 		return nil, err
 	}
