@@ -22,6 +22,7 @@ func TestSizes(t *testing.T) {
 }
 
 func FuzzParseRequests(f *testing.F) {
+	f.Add([]byte(`{"` + strings.Repeat("\xad", 3700) + `":""}`))
 	f.Add([]byte(`{"role":"host","name":"a","link":"00000000000000000000000000000000000000000000000000000000000000ff"} {}`))
 	fuzz.Run(f, func(t *testing.T, b []byte) {
 		requests, err := parseRequests(b)

@@ -82,7 +82,8 @@ func ParseEachRequest(file []byte) (requests []identity.Request, unreadable []er
 		isInJunk = true
 		number := len(requests) + len(unreadable) + 1
 		const advice = "give what 'shardwitness keygen' printed, or its " + identity.RequestFile
-		unreadable = append(unreadable, fmt.Errorf("request %d cannot be read (%w): %s", number, err, advice))
+		// The error can quote the name of a field, which a stolen host may make as long as it likes.
+		unreadable = append(unreadable, fmt.Errorf("request %d cannot be read (%.200v): %s", number, err, advice))
 	}
 	rest := bytes.TrimSpace(file)
 	if len(rest) == 0 {
