@@ -96,10 +96,12 @@ type Budget struct {
 // New returns a budget in which nobody has used anything. uptime is a clock that
 // never jumps.
 func New(limits Limits, uptime func() time.Duration) *Budget {
+	pacer := newPacer(limits.Cores, uptime)
+	pacer.startsSlowly = true
 	return &Budget{
 		uptime:       uptime,
 		split:        Divide(limits),
-		pacer:        newPacer(limits.Cores, uptime),
+		pacer:        pacer,
 		rebuildPacer: newPacer(limits.Cores, uptime),
 		bulk:         semaphore.NewWeighted(bulkRoom),
 		spareReads:   make(places, limits.Memory/memoryPerSpareRead),

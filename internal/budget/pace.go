@@ -16,8 +16,10 @@ type Pacer struct {
 	// overdraftRate is the most Work a second that hosts can have beyond their own
 	// accounts. Spare processors are not for them: it is their attacks that get here.
 	overdraftRate float64
-	// The rate never falls below lowestRate.
+	// The rate never falls below lowestRate for want of processors.
 	lowestRate float64
+	// startsSlowly is for repair, which nobody is waiting for: see adjustRate.
+	startsSlowly bool
 
 	mu       sync.Mutex
 	rate     float64       // in Work a second
@@ -90,6 +92,10 @@ func (p *Pacer) Observe(now time.Duration, live int, waited time.Duration, spare
 // adjustRate lowers the rate if a commit was slow, and otherwise raises it. It never
 // leaves it above what is in use and to spare, or work could return in a burst after a
 // quiet time. The caller holds p.mu.
+//
+// Spare processors say nothing of the disk. When a peer returns, all the others begin to read in the same
+// moment, and saves would wait before any had stepped back. So under a heavy load, repair
+// begins at leastRate, and gets more only as it uses what it has (journal/return-at-the-peak.md).
 func (p *Pacer) adjustRate(now time.Duration, spare float64) {
 	elapsed := now - p.adjusted
 	used := float64(max(p.work.spent, p.backfill.spent)) / elapsed.Seconds()
@@ -98,7 +104,12 @@ func (p *Pacer) adjustRate(now time.Duration, spare float64) {
 	} else {
 		p.rate *= math.Pow(speedUp, float64(min(elapsed, time.Minute))/float64(paceEvery))
 	}
-	p.rate = max(p.lowestRate, min(p.rate, used+spare*float64(Second)))
+	forProcessors := max(p.lowestRate, used+spare*float64(Second))
+	if p.startsSlowly && p.live >= heavyLive {
+		p.rate = max(leastRate, min(p.rate, forProcessors, used*speedUp))
+	} else {
+		p.rate = max(p.lowestRate, min(p.rate, forProcessors))
+	}
 
 	p.adjusted = now
 	p.slow = false

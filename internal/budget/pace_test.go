@@ -44,6 +44,34 @@ func TestOtherWorkGetsTheCoresThatLiveWritesLeaveAndNeverNothing(t *testing.T) {
 	}
 }
 
+// R17. A large machine's disk is no faster than a small one's.
+func TestUnderAHeavyLoadRepairBeginsSlowlyAndStepsBackAsFarOnAnyMachine(t *testing.T) {
+	const cores = 32
+	b, now := New(Limits{OpenFiles: 20_000, Memory: MinMemory, Cores: cores}, startClock()), time.Duration(0)
+	// play returns how many times the least rate repair has had in the end, if it wants all that it can get.
+	play := func(length, waited time.Duration, isRepairing bool) (timesLeast float64) {
+		for end := now + length; now < end; now += paceEvery {
+			b.Observe(now, heavyLive, waited, 0, cores/2)
+			var done Work
+			for ; isRepairing && b.pacer.work.until < now+paceEvery; done += 100 * Microsecond {
+				b.pacer.reserve(now, 100*Microsecond)
+			}
+			timesLeast = float64(done) / paceEvery.Seconds() / leastRate
+		}
+		return timesLeast
+	}
+	play(5*time.Second, time.Millisecond, false)
+	if times := play(2*paceEvery, time.Millisecond, true); times > 1.5 {
+		t.Errorf("it begins with %.1f times the least rate", times)
+	}
+	if times := play(2*time.Second, time.Millisecond, true); times < 100 {
+		t.Errorf("after two seconds of quick commits it has only %.1f times the least rate", times)
+	}
+	if times := play(2*time.Second, alwaysSlowCommit, true); times < 0.9 || times > 1.1 {
+		t.Errorf("with slow commits it keeps %.1f times the least rate", times)
+	}
+}
+
 // A stolen host can offer more backfill than there is time for.
 func TestAFloodOfBackfillIsForgottenSoonAfterItEnds(t *testing.T) {
 	p := newPacer(8, startClock())

@@ -192,7 +192,7 @@ const (
 // The pacer.
 const (
 	// leastRate is never withheld, or a server at full load could not catch up.
-	// A large machine keeps one core in coresPerLeastCore, if that is more.
+	// A large machine keeps one core in coresPerLeastCore, if that is more and the disk allows it.
 	leastRate         = float64(Second / 8)
 	coresPerLeastCore = 64
 	// slowCommit is the wait for a commit above which everything else steps back.
@@ -209,6 +209,8 @@ const (
 	// Without a live write for this long, nothing has to wait.
 	liveLull   = 300 * time.Millisecond
 	liveMemory = time.Second
+	// From so many live bytes in that time, repair starts slowly. They are about 20,000 entries of usual hosts.
+	heavyLive = 4 << 20
 
 	// backfillTimes is the Work of checking and storing a byte that an emitter resends.
 	backfillTimes = 2
