@@ -64,3 +64,15 @@ Three runs went side by side. Nothing was refused, and every entry was rebuilt.
 In the first two rows the p99 was under 250 ms as soon as the backlog was gone. In the last two, some seconds were still over that 70 s after the return. One run of the last row counted a violation, whose kind we did not print.
 A further run on four cores had none, and one direct host. On three cores of a busy machine, which is too few, the backlog outlasted the run and 64 hosts went direct. Its 159 other violations were all stops,
 which starved emitters seal when they seem to have been frozen (R25). Every host was intact. The one violation may have been such a stop too.
+
+We ran it seven more times at 12ec4e76, at a low priority on a machine at a load of 180 to 420, and kept the reports. In each, nothing was refused, every entry was rebuilt past three liars, and all 1,000 hosts were intact.
+
+| Cores | The backlog was gone after the return, s | Most direct | Violations |
+|---|---|---|---|
+| 5 | 18, 26, 26, 23 | 0, 1, 2, 1 | none |
+| 3 | over 79, 57, over 79 | 100, 52, 78 | 1,194, 1,831, 2,338 |
+
+On three cores the load processes fell 27 to 69 s behind, and all but five of the violations were stops. Four said that a host had a backlog, or was off its relays, 70 s after the return.
+One was a false alarm of another kind, whose text the report had no room for. That run had a window that was `open` where the others were `intact`, as one is that ends in a stop.
+
+So we have not seen the single violation again, and cannot say what it was. Its run lay between these two rows. Each of the three kinds can come singly there, and none is a loss or a wrong entry.

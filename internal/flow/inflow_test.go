@@ -4,6 +4,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 )
 
 // A fluidLink is a link of which live writes take a part, and whose queue shows only after a lag.
@@ -117,4 +119,14 @@ func TestATotalThatIsFarTooWideFallsOnlyToWhatIsUsed(t *testing.T) {
 	if _, rates := link.run(20 * time.Second); rates[0] < 99e6 {
 		t.Errorf("the source has had %.0f bytes a second", rates[0])
 	}
+}
+
+func TestALinkBySatelliteIsSoonUsed(t *testing.T) {
+	link := &fluidLink{width: 8e6, lag: 1800 * time.Millisecond, wanted: fourOfTen()}
+	_, rates := link.run(10 * time.Second)
+	knownbug.Expect(t, "the grants grow slowly between sites that are very far apart", func(t testing.TB) {
+		if used := 4 * rates[0] / link.width; used < 0.5 {
+			t.Errorf("%.2f of the link was used in the first ten seconds", used)
+		}
+	})
 }
