@@ -29,7 +29,6 @@ func (s *Store) readCached(f *file, buf []byte, offset int64) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		durable.ReadNothingAhead(in)
 		h = s.handles.add(f, in)
 	}
 	defer s.handles.release(h)
