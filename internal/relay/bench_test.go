@@ -208,11 +208,22 @@ func (c *caller) offerBatch(batch *chain.Batch) {
 	c.send(&wire.RelayBatch{ID: c.nextID(), Header: batch.SignedHeader, Tickets: batch.Tickets, Ciphertext: batch.Codeword.Ciphertext()})
 }
 
+// receive returns the next frame, but for the news that a server has returned. The relay sends that
+// to all hosts at any time, as when a server has been too slow to start for its first call.
+func (c *caller) receive() (wire.Frame, error) {
+	for {
+		frame, err := c.conn.Receive()
+		if err != nil || frame.Kind != wire.KindReturned {
+			return frame, err
+		}
+	}
+}
+
 // expect passes over servers' refusals, which end nothing, and decodes the next frame.
 func (c *caller) expect(m wire.Message) {
 	c.bench.t.Helper()
 	for {
-		frame, err := c.conn.Receive()
+		frame, err := c.receive()
 		c.bench.must(err)
 		if frame.Kind != wire.KindRelayRefusal {
 			c.bench.must(frame.Decode(m))
@@ -254,7 +265,7 @@ func (c *caller) save() *chain.Batch {
 // expectHangUp checks that the relay ends the connection, and says nothing more.
 func (c *caller) expectHangUp() {
 	c.bench.t.Helper()
-	frame, err := c.conn.Receive()
+	frame, err := c.receive()
 	if err == nil || os.IsTimeout(err) {
 		c.bench.t.Fatalf("the connection goes on: frame %d, error %v", frame.Kind, err)
 	}

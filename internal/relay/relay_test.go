@@ -155,7 +155,7 @@ func TestARivalIsPassedOnBeforeTheOfferFails(t *testing.T) {
 		c.offerCheckpoint(copied.Begin())
 
 		for {
-			frame, err := c.conn.Receive()
+			frame, err := c.receive()
 			b.must(err)
 			var refusal wire.RelayRefusal
 			b.must(frame.Decode(&refusal))
@@ -199,7 +199,7 @@ func TestFloodsLeaveAQuietHostItsMemory(t *testing.T) {
 			flood.send(&wire.Ping{})
 			flood.expect(&wire.Failed{})
 			for kind := wire.KindFailed; kind != wire.KindPing; {
-				frame, err := flood.conn.Receive()
+				frame, err := flood.receive()
 				b.must(err)
 				kind = frame.Kind
 			}

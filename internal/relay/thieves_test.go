@@ -104,7 +104,7 @@ func (c *caller) keepOpen(open int, next func(id uint64) wire.Message) {
 		}
 	})
 	running.Go(func() {
-		for frame, err := c.conn.Receive(); err == nil; frame, err = c.conn.Receive() {
+		for frame, err := c.receive(); err == nil; frame, err = c.receive() {
 			if frame.Kind != wire.KindRelayRefusal {
 				<-places
 			}
@@ -180,9 +180,9 @@ func TestAFewStolenHostsLeaveAnotherRoomForOneBatch(t *testing.T) {
 	batch := honest.Batch(chain.More, make([]byte, 256<<10))
 	for range 20 {
 		honest.offerBatch(batch)
-		frame, err := honest.conn.Receive()
+		frame, err := honest.receive()
 		for err == nil && frame.Kind == wire.KindRelayRefusal {
-			frame, err = honest.conn.Receive()
+			frame, err = honest.receive()
 		}
 		b.must(err)
 		if frame.Kind == wire.KindSaved {
