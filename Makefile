@@ -56,7 +56,7 @@ upgrade: build
 		git archive $(OLD) | tar -x -C $$old; $(MAKE) -C $$old build; \
 		python3 -B test/upgrade/upgrade.py $$old/bin bin
 
-# Ours beside NATS JetStream, syslog-ng and journald: see docs/peers.md.
+# Ours beside NATS JetStream, syslog-ng and journald: see tools/peers/README.md.
 bench: build
 	cd tools/peers && $(BUILD) -o ../../bin/ . tool
 	bin/peers $(BENCHFLAGS)

@@ -362,7 +362,7 @@ passes over the same day ran at 1.8 to 2.7 million a second, which [still misses
 | Its memory, MB | 32 (32-33) | 40: met | |
 | As fast as it goes, thousands saved a second | 519 (461-524) | 300: met | 1,000: **missed** |
 
-[peers.md](../docs/peers.md) compares with NATS JetStream, journald and syslog-ng.
+[Another entry](beside-the-peers.md) compares with NATS JetStream, journald and syslog-ng.
 
 ## Missed figures
 
@@ -416,7 +416,7 @@ Some of the commits are [not in the history](earlier-figures.md).
   A host whose clock is far ahead has all its indexes read. (Not recorded, by d62db7b.)
 - **With one hostile relay, the worst wait should be at most 600 ms.** It was 311 with 40,000 emitters, and under 280 in six smaller runs with one fault each. But it was [2.8 s](routes.md#after-a-time-against-always) when a relay
   began to drop batches two seconds after another had stopped delaying them, and up to 1.6 s on an overloaded machine. (311: 08ccc2a; the six runs: 6f6594c; 2.8 s: 3c01585; 1.6 s: not recorded.)
-- **Saving should take half the CPU of NATS JetStream.** With a connection for each host, servers and relays together take [as much as it does](../docs/peers.md#saving).
+- **Saving should take half the CPU of NATS JetStream.** With a connection for each host, servers and relays together take [as much as it does](beside-the-peers.md#saving).
   With 1,000 whole emitters on the servers' own machine and disk, our p99 is 428 ms by relays against its 108, since [the spools' syncs fill that disk](spools-on-one-disk.md).
   With the spools in memory it is 108. That comparison has not been made with a real disk for each host. (CPU: 3c01585; p99: cbcd7e9.)
 - **After all servers restart under 40,000 emitters, saves wait for up to 21 s,** and for 5.6 s after all relays do. Nothing is lost. That was [measured](small-machines.md#everything-restarts) at 1M entries a second. (08ccc2a.)

@@ -6,7 +6,7 @@
 
 ## The problem, and how we knew
 
-With 1,000 whole emitters on the servers' own machine, [our p99 was 766 ms](../docs/peers.md#saving) and that of NATS JetStream 104. We had two guesses: the syncs of
+With 1,000 whole emitters on the servers' own machine, [our p99 was 766 ms](beside-the-peers.md#saving) and that of NATS JetStream 104. We had two guesses: the syncs of
 the spools, or Go's scheduler in the lab's three load processes.
 
 ## It is the disk

@@ -1,23 +1,16 @@
-# Beside its peers
+# Beside NATS, journald and syslog-ng
 
-No other program that we know does the whole job, so each half is measured against those that do that half. Most figures are of earlier code, and the rebuild has [become slower](../journal/cost-of-the-fixes.md) through later fixes.
+**Part.** Doubting.
+
+**Subject.** Every run of the comparisons with other stores.
+
+[tools/peers](../tools/peers/README.md) has the method, and [the performance page](../docs/performance.md#beside-other-stores) the present figures.
 
 - **Saving** (at 3c01585 and cbcd7e9), with a connection for each host: our servers and relays together take as much CPU as NATS JetStream with five replicas, and 73% of its disk.
   We aimed at half of its CPU, and **miss** that. With all 1,000 whole emitters on the servers' own machine and disk, our p99 was **four to seven times** that of NATS,
   because their spools fill that disk. With the spools off it, the two are level by relays.
 - **Verifying** (at 330a28c, before the rebuild was made faster): 3.8 to 7.4 times as fast as syslog-ng's secure logging. Beside journald we are 8 to 15% slower at an ordinary
   host's batch size, and 1.3 to 1.7 times as fast with full batches. We aimed at twice journald, and **miss** that.
-
-To repeat it, on Debian:
-
-    sudo apt-get install --no-install-recommends syslog-ng-core syslog-ng-mod-slog systemd-journal-remote
-    make bench                                               # both tables, from longer runs
-    make bench BENCHFLAGS='-only save -duration 10s'         # the first table; needs only Go
-    make bench BENCHFLAGS='-only verify -entries 300000'     # the second
-    make bench BENCHFLAGS='-only peak -duration 10s -hosts-dir /dev/shm'   # the highest loads
-
-Beware that `syslog-ng-core` takes the place of a machine's own syslog daemon. `-workload FILE` plays another workload,
-without its faults. The code is in [tools/peers](../tools/peers), a module of its own that also pins and builds `nats-server`.
 
 The figures of saving are of 3c01585, and those of verifying of 330a28c, on an otherwise idle virtual machine with 32 AMD EPYC cores and one disk, over loopback.
 Each is the median of three runs, with their range where it matters.
@@ -43,8 +36,8 @@ NATS is five `nats-server` processes, with file storage, five replicas and `sync
 read back from both and compared.
 
 **Our times here are those of the disk.** A thousand spools sync each batch on the one disk that the ten servers use too, where a NATS client keeps nothing.
-[The journal](../journal/spools-on-one-disk.md) shows that. `-hosts-dir DIR` puts our hosts' folders elsewhere. We had no second disk, so the second row below has them in memory,
-where a sync does nothing. It shows the cause, and is no way to run a host. The servers' syncs are real in both. Each row is one run of cbcd7e9, which is [not in the history](../journal/earlier-figures.md).
+[The journal](spools-on-one-disk.md) shows that. `-hosts-dir DIR` puts our hosts' folders elsewhere. We had no second disk, so the second row below has them in memory,
+where a sync does nothing. It shows the cause, and is no way to run a host. The servers' syncs are real in both. Each row is one run of cbcd7e9, which is [not in the history](earlier-figures.md).
 
 | p99, and p99 with a flush, ms | ShardWitness, two relays | ShardWitness, direct | NATS, one stream | NATS, ten streams |
 |---|---|---|---|---|
@@ -63,7 +56,7 @@ and a NATS client does next to nothing.
 ## The highest load
 
 `-only peak` raises the number of hosts, each with 50 entries a second and a connection of its own, until the p99 is over 250 ms. It holds our servers and relays, and then those of NATS, to `-cores`, and the hosts to `-load-cores`.
-Our emitters [share their checks](lab.md), and every run is read back. `-nats-server` names another build of NATS.
+Our emitters [share their checks](../docs/lab.md), and every run is read back. `-nats-server` names another build of NATS.
 
 This is one search at 82f3fc64, with runs of 5 s on six cores of a noisy machine, and our spools in memory. We aimed at twice the load of NATS, and **miss** that.
 
@@ -87,23 +80,34 @@ This is one search at 82f3fc64, with runs of 5 s on six cores of a noisy machine
 Five is the average batch of `steady.json`; a busy host fills its batches to 256 KiB. `rebuild` fetches shares over TLS from ten
 servers, three of them lying (`mixed`). They run on the same machine and their CPU is not counted. `verify` reads an evidence
 file, which is the closer match to what the peers do. Our entries all fall within a few epochs, so a quiet host's
-[cost for each epoch](../journal/history.md) does not show.
+[cost for each epoch](history.md) does not show.
 
 Ours and `slogverify` also decrypt and write out every entry, and that output is compared with the input. `journalctl --verify`
 does neither, so its entries are compared in a second pass that is not timed. Its entries have only the message, where real
 ones have some twenty fields.
 
-## What each does
+## The highest load, on a quiet machine
 
-| | ShardWitness | NATS, as set up here | syslog-ng secure logging | journald sealing |
+We hoped that something small explained the 34,000. At 12ec4e76 the two systems ran alternately for 8 s each, with servers and relays on eight of 32 virtual cores, and our spools in memory.
+Our runs had `--times-only`, so nothing was read back. Each figure is the p99 of one run, in ms.
+
+| Entries a second | NATS, one stream | Ours, one relay | Ours, two relays | Our servers' processor seconds, by two relays |
 |---|---|---|---|---|
-| Survives lost servers | saves with 7 of 10, rebuilds from 4 | saves with 3 of 5; each has a whole copy | one file | local files |
-| Survives servers that lie | three | no | | |
-| Who holds the data cannot read it | up to three servers together | no: its encryption at rest uses the server's key | yes | no |
-| Shows an edit made after a break-in | yes, and returns the true entry | no | yes | yes, up to the last seal |
-| Shows a cut tail | yes, with its numbers, or as an open end | no | yes, without saying how much | no: with the newest file deleted, it passed |
-| Whoever verifies cannot forge | yes | | no: the key is symmetric | no: likewise |
+| 50,000 | | | 125 | 37 |
+| 75,000 | 99, 108, 113 | | 127 | 36 |
+| 93,750 | 169 | | | |
+| 100,000 | | 214 | 672 | 44 |
+| 112,500 | 199, 272, 169 | | | |
+| 131,250 | 266, 243 | | | |
+| 150,000 | 2,605, 680, 305 | 3,801 | 774 | 57 |
+| 200,000 | | 8,323 | 1,130 | 70 |
 
-The last two columns' answers on a cut tail are from trying it; the rest about the peers follows from their designs. They
-in turn do much that we do not: NATS delivers to subscribers as messages come, syslog-ng routes and rewrites, and journald
-indexes every field.
+The runs at 50,000, and that at 100,000 by two relays, were among three that waited 21 s for the machine's host.
+
+**We hold 75,000 to 100,000, and NATS 94,000 to 131,000. Twice its load is missed.** Ten servers and two relays take nearly seven of the eight cores at the lightest load, and little more at half as much again.
+So most of that cost does not go by the entry, and on the earlier six cores it left next to nothing. We take it to go by the commit and the message, of which ten servers that all echo to each other have far more
+than five with one leader. That was not profiled. Longer beats would lower it, and would cost the fleet time that it does not have.
+
+One more search, at 962824bd, read everything back. Our p99 was 97 ms at 60,000 entries a second, 170 at 90,000 and 971 at 120,000, and we broke off the run at 105,000. NATS had 159 ms at 103,100, and 360 at 112,500.
+At 50,000 a second on all cores, our servers took 117 µs an entry and the relays 61. Without relays they took 201, with a p99 of 234 ms. NATS took 93 with one stream, and 166 with ten.
+**So at this light load we cost nearly twice what we did at 3c01585,** before the servers agreed.
