@@ -71,6 +71,18 @@ The garbage is 285 MB a second. Ballots are 24% of it, copies of a stream's hold
 
 Turns have a price. There are up to four times as many collections. And three liars that echo and store promptly, but give relays nothing, make the other seven collect one after another while each is needed. That costs time only.
 
+## The run after those changes, at da699349
+
+| Hosts | p99 of a second before the faults, ms | With three out | After their return | p99 in all |
+|---|---|---|---|---|
+| 24,000 | 222 to 247 | 228 to 249 | 224 to 487 | 309 |
+| 40,000 | | | | 1,442 |
+
+No collection showed in the smaller run any more. That fleet had [1,540 ms](real-machines-with-agreement.md) on other machines, and many commits earlier.
+
+In the first second of the return, open votes went from 3,000 to 19,000 on all seven before any had read its disk. We infer that lists did that: three were made at once and unpaced, on a server that now has six threads.
+They now take turns on one core of eight. We have no trace of that second.
+
 ## What is left
 
 - **A server that loses three cores to other tenants cannot carry the fleet.** It has about three left, and needs 3.2. With three others out, every save waits for it.
