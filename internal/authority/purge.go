@@ -45,6 +45,9 @@ func (a *Authority) preparePurge(c *trust.Cluster, order trust.Purge) (trust.Pur
 		return trust.Purge{}, err
 	}
 	records, err := a.findRecords(identity.Host, order.Host, order.Life)
+	if err != nil && c.IsDelegated(order.Host) {
+		return trust.Purge{}, fmt.Errorf("%w. If a registrar has enrolled it, first give 'shardwitness recall' the output of 'shardwitness hosts --enrollments'", err)
+	}
 	if err != nil {
 		return trust.Purge{}, fmt.Errorf("%w. If this authority has forgotten it, see 'shardwitness recall'", err)
 	}

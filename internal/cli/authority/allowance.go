@@ -54,6 +54,9 @@ func newSetAllowanceCommand() *cobra.Command {
 		}
 		count := hostsByAllowance(c, hosts)[allowance.Hosts]
 		command.Say(cmd, "Hosts that match %s may write %s. Enrolled hosts to which this applies: %d.", allowance.Hosts, command.DescribeAllowance(allowance), count)
+		if c.HasRegistrars() {
+			command.Say(cmd, "That count leaves out the hosts that a registrar has enrolled. The pattern applies to those too.")
+		}
 		return c, nil
 	})
 }

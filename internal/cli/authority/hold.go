@@ -66,9 +66,9 @@ pattern that matches no enrolled host is taken for a mistake.`,
 		}
 
 		command.Say(cmd, "This places the hold %s.", command.DescribeHold(hold))
-		command.Say(cmd, "It covers %s. %s", describeHosts(covered), describeWhatIsKept(hold, quiet))
+		command.Say(cmd, "It covers %s. %s", describeCovered(covered, isDelegated), describeWhatIsKept(hold, quiet))
 		if isDelegated {
-			command.Say(cmd, "It also covers the hosts of that pattern that a registrar has enrolled. Only the servers know those, so check the spelling with 'shardwitness hosts'.")
+			command.Say(cmd, "Only the servers know a registrar's hosts, so check the spelling with 'shardwitness hosts'.")
 		}
 		if err := sayWhatIsCut(cmd, a, hold); err != nil {
 			return err
@@ -165,8 +165,9 @@ The command shows the effect, and asks before it signs.`,
 		}
 
 		released := hostsUnder(enrolled, lifted...)
+		isDelegated := slices.ContainsFunc(lifted, func(hold trust.Hold) bool { return mayCoverDelegatedHosts(c, hold) })
 		command.Say(cmd, "It covers %s. The next cuts will DELETE, for good, what the servers received from them before %s.",
-			describeHosts(released), command.Day(time.Now().Add(-c.Retention())))
+			describeCovered(released, isDelegated), command.Day(time.Now().Add(-c.Retention())))
 		if stillHeld := hostsUnder(released, staying...); len(stillHeld) > 0 {
 			command.Say(cmd, "Other holds still keep their own periods of %s.", describeHosts(stillHeld))
 		}
@@ -210,6 +211,18 @@ func hostsUnder(hosts []string, holds ...trust.Hold) []string {
 		}
 	}
 	return covered
+}
+
+// describeCovered names the hosts under a hold. The authority knows only those that it has enrolled itself.
+func describeCovered(known []string, isDelegated bool) string {
+	const delegated = "every host of that pattern that a registrar has enrolled"
+	switch {
+	case !isDelegated:
+		return describeHosts(known)
+	case len(known) == 0:
+		return delegated
+	}
+	return describeHosts(known) + ", and " + delegated
 }
 
 func describeHosts(hosts []string) string {
