@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -212,13 +213,18 @@ func (r fleetRig) resume() {
 	args := append(r.rebuildAll(dir), "--jobs", "1")
 	cmd := labtest.Command(r.Context(), r.c.Programs.Shardwitness(), r.args(args...)...)
 	must(r, cmd.Start())
-	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(100 * time.Microsecond) {
+	running, noteEnd := context.WithCancel(r.Context())
+	go func() {
+		defer noteEnd()
+		cmd.Wait()
+	}()
+	// No time is too long: the rebuild syncs the whole file system, and so waits for all that other tests have written.
+	for running.Err() == nil {
 		if done, _ := os.ReadDir(filepath.Join(dir, "hosts")); len(done) >= 2 {
-			break
+			cmd.Process.Kill() // which fails only if it has just ended
 		}
+		time.Sleep(100 * time.Microsecond)
 	}
-	must(r, cmd.Process.Kill())
-	cmd.Wait()
 	done, err := os.ReadDir(filepath.Join(dir, "hosts"))
 	must(r, err)
 	if len(done) < 2 {
