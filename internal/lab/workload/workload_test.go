@@ -128,11 +128,12 @@ func TestTheProjectsWorkloadsAreValid(t *testing.T) {
 
 func FuzzWorkload(f *testing.F) {
 	f.Add(Random(1).Marshal())
+	buffer := make([]byte, 2<<20) // a few bytes of a workload may rightly ask for the largest entry
 	fuzz.Run(f, func(_ *testing.T, text []byte) {
 		if w := new(Workload); json.Unmarshal(text, w) == nil && w.Check() == nil && w.Hosts < 1000 {
 			w.Groups()
 			p := w.Plan()
-			p.Entry(nil, 0, p.Schedule(0).Arrival)
+			p.Entry(buffer, 0, p.Schedule(0).Arrival)
 		}
 	})
 }
