@@ -24,4 +24,17 @@ Groups 1 to 3 ran at 1daea67a, and the others at 5baf4533. Each ran once, on loo
 
 With four servers whose syncs take 2 s, saves took 12 s at the median and up to 28 s. That lasted 50 s, which is too short to show whether the backlog levels off.
 
-**Not checked independently:** used keys in memory, the journal input's plaintext, and the freeing of a full disk. Groups 1 and 2 had no liars.
+Groups 1 and 2 had no liars.
+
+## The four points that were left
+
+A second checker, a model that wrote none of this code, tried these with the packaged program of 8d751fd4. They ran once, on loopback, on a busy machine, and without liars.
+
+| Point | What was done | What came of it |
+|---|---|---|
+| Used keys | An emitter's writable memory was copied six times, from just after a burst to a minute after its last entry. Evidence then gave all 23,686 epoch secrets, ratchet values, cipher keys and stamp keys. Eight bytes of each half were sought: plain, under both of HMAC's pads, and as SHA-256's words. | Each copy had one entry key and one batch key of the open epoch, and at most the first pair of the next. The entry key was always the next unused one. Signing keys and ticket keys were not sought. |
+| The journal's text | `systemd-journal-remote` wrote 23,105 marked records for that emitter: small, large, binary, and two that were refused as too large. | Just after the burst one record's field was there, and a second after a trickle the last few records were. Nothing was after 5, 15 or 60 s. |
+| A full disk | A flood and another file filled ten disks of 96 MiB to the last byte. Three servers were killed and started so, and the flood was purged. | **This broke:** [the flood was still in logs, and nothing was freed](bugs/purge-cannot-free-a-log.md). All recovered once the other file was removed, and the honest host's 12,000 confirmed entries came back. A flood in segments, and expiry on a full disk, were not tried. |
+| Slow syncs | `strace` held each sync of four servers for 2 s, for twelve minutes. Two hosts got 100 and 2,000 entries a second by HTTP. | All 4,320 requests got 200 in the end, and all 1,512,000 entries came back once. The backlog from the four servers' start was gone within 150 s. The busier spool then stayed between 2.6 and 4.0 MB. |
+
+In the last run the median save crept from 5 s to 6.6 s, in steps, and the oldest unsaved entry's age fell again at the end. The cause was not sought. So a growth of a tenth of a second each minute is not ruled out.

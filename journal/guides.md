@@ -15,3 +15,21 @@ The bytes of the store and the spool, the inputs' rare cases, the workloads' fie
 moved and hardly rewritten. The pages kept about 16,600, with new explanations, so the whole is only some 2,000 words shorter.
 
 Every block of commands stayed as it was, so the tests that follow the guides did not change. Those blocks are 1,800 words, since each repeats its paths.
+
+## A first reader
+
+The reader was a model that had seen neither the code nor the pages. It wrote down thirty questions, and answered them from the pages of 8d751fd4.
+
+| Who asks | The questions | No answer, or a wrong one |
+|---|---|---|
+| An operator | Installing; sizing; ports; adding, reinstalling and retiring a host; a dead disk; a breached server; a full disk; upgrading; expiry; holds; an alert at night; backups; what expires. | **The purge failed for a registrar's host,** for want of a `recall`. Its test had hosts of the authority only. The row for space did not say whether it included its 11%. Nothing said which alerts can wait, that `ready` is not "caught up", or that `delegate` takes names from the authority for good. |
+| An investigator | Finding an address; verdicts and exit codes; thirteen lines for a lawyer; an unsent spool; a period, and by whose clock; which server lied; getting and ending access. | "On each host" read as an order to stop the whole fleet's emitters. The exit codes of `salvage` had been cut, and running an emitter from a clean machine had no command. |
+| A Go developer | Embedding the emitter; when an entry is safe; how to build. | All three: there was no page. |
+| An auditor | Why seven; why a thief cannot replace an entry; what three servers learn; what is not promised; whether a verifier could be written. | None. The last was judged from three of the formats' pages, and no verifier was written. |
+
+The pages were mended for these. Still no page gives steps for going back to an earlier release.
+
+The reader also ran the README's commands but `make test`, the installation from the unpacked .deb with a stand-in for `systemctl`, an investigation with both verifiers, and the runbooks for expiry, a disk, re-keying and full disks. Only the purge failed.
+
+Four messages misled, all because the authority does not know a registrar's hosts. `hold` and `release` said that they covered "no enrolled host", `allowance set` counted none, and `purge` blamed a forgetful authority. Those are mended.
+`recall` still calls such a life "forgotten", and `publish` warns of a revoked grant even if the file revokes none.
