@@ -160,31 +160,32 @@ func TestOneFloodCannotTakeTheLastRoomOfASmallDisk(t *testing.T) {
 
 // One batch at a high index is counted as a whole epoch's fingerprints.
 func TestAThiefCannotKeepAnyNumberOfEpochsInMemory(t *testing.T) {
-	b := newBench(t)
-	limits := budget.Limits{Memory: budget.MinMemory}
-	metric := b.watch(func(c *server.Config) { c.Limits = limits })
-	b.start(all[:7]...)
-	thief, honest := b.Enroll("thief", 1), b.Enroll("honest", 1)
-	own := b.dial(honest, 0)
-	own.takes(honest.Begin(), honest.Batch(chain.More, []byte("one")))
-	l := b.dial(thief, 0)
-	var first *chain.Batch
-	for range 200 {
-		c := thief.Begin()
-		batch := thief.Batch(chain.More)
-		batch.Index = chain.MaxEpochBatches
-		batch.Fingerprint = batch.Sum()
-		batch.Tickets[0] = batch.Ticket(&thief.Epoch.Signer.Tickets[0])
-		l.takes(c, batch)
-		if first == nil {
-			first = batch
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		limits := budget.Limits{Memory: budget.MinMemory}
+		metric := b.watch(func(c *server.Config) { c.Limits = limits })
+		b.start(all[:7]...)
+		thief, honest := b.Enroll("thief", 1), b.Enroll("honest", 1)
+		own := b.dial(honest, 0)
+		own.takes(honest.Begin(), honest.Batch(chain.More, []byte("one")))
+		l := b.dial(thief, 0)
+		var first *chain.Batch
+		for range 200 {
+			c := thief.Begin()
+			batch := thief.Batch(chain.More)
+			batch.Index = chain.MaxEpochBatches
+			batch.Fingerprint = batch.Sum()
+			batch.Tickets[0] = batch.Ticket(&thief.Epoch.Signer.Tickets[0])
+			l.takes(c, batch)
+			if first == nil {
+				first = batch
+			}
 		}
-	}
-	// Offering the first again would keep it in memory, if nothing bounded that.
-	b.eventually("the thief's first epoch is let go", func() bool {
-		refusal := l.offer(first)
-		return refusal != nil && refusal.Reason.Code == wire.CodeNeedCheckpoint
+		// Offering the first again would keep it in memory, if nothing bounded that.
+		b.eventually("the thief's first epoch is let go", func() bool {
+			refusal := l.offer(first)
+			return refusal != nil && refusal.Reason.Code == wire.CodeNeedCheckpoint
+		})
+		b.eventually("the epochs fit", func() bool { return metric("epoch_memory_bytes") <= float64(budget.Divide(limits).Ledger) })
+		own.takes(honest.Batch(chain.More, []byte("two")))
 	})
-	b.eventually("the epochs fit", func() bool { return metric("epoch_memory_bytes") <= float64(budget.Divide(limits).Ledger) })
-	own.takes(honest.Batch(chain.More, []byte("two")))
 }
