@@ -37,6 +37,8 @@ func TestAPeerGetsFewFetchesAtOnce(t *testing.T) {
 				<-ctx.Done()
 				return ctx.Err()
 			})
+			// A host's first read may take one of the kept places, and would if four others overtook it.
+			b.eventually("the first answer has begun", func() bool { return begun.Load() > 0 })
 		}
 		b.eventually("four answers have begun", func() bool { return begun.Load() >= 4 })
 		other := wire.NewClientOn(b.machine, b.Cluster, wire.AsServer(b.Servers[8].Link()))
