@@ -4,6 +4,7 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"flag"
 	"fmt"
@@ -43,30 +44,37 @@ func build(program string, bug *planted.Bug) error {
 	if err != nil {
 		return err
 	}
+	_, err = goTest(files, bug, "-c", "-tags=exactreplay", "-o", program, "./internal/lab/sim")
+	return err
+}
+
+// goTest runs "go test" with some files replaced, and with a bug unless that is nil. It returns what was printed.
+func goTest(files overlay.Files, bug *planted.Bug, args ...string) ([]byte, error) {
 	root, err := os.Getwd()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if bug != nil {
 		if err := bug.Plant(root, files); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	copies, err := os.MkdirTemp("", "overlay")
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer os.RemoveAll(copies)
 	index, err := files.Write(copies)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	compile := exec.Command("go", "test", "-c", "-vet=off", "-trimpath", "-tags=exactreplay", "-overlay="+index, "-o", program, "./internal/lab/sim")
+	command := exec.Command("go", "test", "-vet=off", "-trimpath", "-overlay="+index)
+	command.Args = append(command.Args, args...)
 	// Erasing dead keys costs time, and a thief in the simulator reads only the live ones. Fixing
 	// the experiments here also gives everyone the same traces.
-	compile.Env = append(os.Environ(), "CGO_ENABLED=0", "GOEXPERIMENT=")
-	compile.Stdout, compile.Stderr = os.Stderr, os.Stderr
-	return compile.Run()
+	command.Env = append(os.Environ(), "CGO_ENABLED=0", "GOEXPERIMENT=")
+	command.Stderr = os.Stderr
+	return command.Output()
 }
 
 func huntAll() error {
@@ -74,26 +82,33 @@ func huntAll() error {
 	if err != nil {
 		return err
 	}
-	hunted, missed := 0, 0
+	hunted, caught, tested := 0, 0, 0
 	for _, bug := range planted.Bugs {
 		if !pattern.MatchString(bug.Name) {
 			continue
 		}
 		hunted++
 		catch, err := hunt(&bug)
-		if err != nil {
-			missed++
-			fmt.Printf("MISSED %s: %s\n    %v\n", bug.Name, bug.Story, err)
-		} else {
+		test, hasTest := bug.OrdinaryTest()
+		switch {
+		case err == nil:
+			caught++
 			fmt.Printf("caught %s: %s\n    %s\n", bug.Name, bug.Story, catch)
+		case errors.Is(err, errAllPassed) && hasTest && failsOnlyWith(&bug, test):
+			tested++
+			fmt.Printf("UNREACHED %s: %s\n    %v, but %s in %s fails\n", bug.Name, bug.Story, err, test.Name, test.Package)
+		default:
+			fmt.Printf("MISSED %s: %s\n    %v\n", bug.Name, bug.Story, err)
 		}
 	}
-	fmt.Printf(`{"planted": %d, "caught": %d}`+"\n", hunted, hunted-missed)
-	if missed > 0 || hunted == 0 {
+	fmt.Printf(`{"planted": %d, "caught": %d, "only_by_a_test": %d}`+"\n", hunted, caught, tested)
+	if caught+tested < hunted || hunted == 0 {
 		return errors.New("not every planted bug was caught, or none has such a name")
 	}
 	return nil
 }
+
+var errAllPassed = errors.New("all passed")
 
 var failure = regexp.MustCompile(`(?m)^seed (\d+) FAILED .*`)
 
@@ -111,10 +126,18 @@ func hunt(bug *planted.Bug) (catch string, err error) {
 	printed, _ := exec.Command(program, "-seeds", *seeds, "-without", leftOut, "-workers", fmt.Sprint(*workers), "-until-failure", "-patience=1m").Output() // it fails if all goes well
 	found := failure.FindStringSubmatch(string(printed))
 	if found == nil {
-		return "", fmt.Errorf("the schedules %s all passed", *seeds)
+		return "", fmt.Errorf("the schedules %s %w", *seeds, errAllPassed)
 	}
 	if exec.Command(*output, "-seeds", found[1], "-without", leftOut).Run() != nil {
 		return "", fmt.Errorf("seed %s fails in bin/sim too, without the bug", found[1])
 	}
 	return found[0], nil
+}
+
+// failsOnlyWith reports whether an ordinary test fails with a bug, and passes without it.
+func failsOnlyWith(bug *planted.Bug, test planted.Test) bool {
+	args := []string{"-run", "^" + test.Name + "$", test.Package}
+	printed, _ := goTest(overlay.Files{}, bug, args...) // it fails if all goes well
+	_, err := goTest(overlay.Files{}, nil, args...)
+	return err == nil && bytes.Contains(printed, []byte("--- FAIL: "+test.Name))
 }
