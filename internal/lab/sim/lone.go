@@ -31,7 +31,8 @@ func (w *world) leaveLoneRecord() {
 		w.spawn(&w.running, func() { t.offer(context.Background(), n, first, time.Now().Add(quorum.FreshFor)) })
 	}
 	last := first[len(first)-1].item
-	if !w.await(robbersPatience, func() bool { return last.hasReceiptFrom(keeper) }) {
+	// The keeper gives no receipt for what it alone has stored (R41).
+	if !w.await(robbersPatience, func() bool { return keeper.hasSynced(last) }) {
 		heal()
 		return
 	}

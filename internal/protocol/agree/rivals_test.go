@@ -11,9 +11,9 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/conflict"
 )
 
-// smallRecords returns every record of two epochs with two checkpoints each, three indexes and four numbers.
+// smallRecords returns every record of three epochs with two checkpoints each, three indexes and four numbers.
 func smallRecords() (all []Vote) {
-	for epoch := uint32(1); epoch <= 2; epoch++ {
+	for epoch := uint32(1); epoch <= 3; epoch++ {
 		for branch := range byte(2) {
 			checkpoint := chain.Hash{byte(epoch), branch}
 			for first := uint64(1); first <= 4; first++ {
