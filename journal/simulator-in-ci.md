@@ -43,3 +43,21 @@ Seed 1092 took 82 s, of which 38 went into liars opening the same key shares aga
 | `marked-before-the-switch` | The fault `early-marks`. | Caught by seed 9. |
 | `nothing-is-ruled-out` | After healing, liars show a rival while honest servers are away. | It passed 80 seeds while it took out only the filter, since a checkpoint's receipts now back that up. It now takes out both, and is caught by seed 1. |
 | `receipt-for-a-fingerprint` | No server may serve a saved, marked batch with a robber's signature. | Caught by seed 73. |
+
+## The planted bugs that 40 seeds missed
+
+**One fault had nearly stopped striking.** `votes-not-copied` and `only-near-rivals` passed 13 schedules that should have had a lone record. The fault waited for the lone server's receipt, which R41 forbids unless liars vouch for the record.
+It struck in one of four such schedules, and that was enough for the test of coverage. It now waits for that server's disk, and struck in 20 of 20. No rule of the judge changed, and 39 schedules with it passed.
+The unit test of rivals had only two epochs, and so missed `only-near-rivals` too. It now has three.
+
+| Bug | In the simulator | Fails an ordinary test |
+|---|---|---|
+| `votes-not-copied` | Caught by seed 42, after that repair. | yes |
+| `only-near-rivals` | Caught by the seeds 52 and 92, likewise. | yes |
+| `window-begins-late`, which now drops the first entry in the fold | Caught by seed 2. | not tried |
+| `receipt-for-a-fingerprint` | Caught by seed 73. | yes |
+| `believes-any-rival` | **Not caught** by about 100 seeds. | yes |
+| `rekeying-hidden`, `cut-passes-missing-numbers`, `two-witnesses`, `loss-not-noticed` | **Not caught** by 40 seeds, and no more were played. They once took 247, 371, 34 and 65. | yes |
+
+We did not aim faults at the last five, since that would draw all schedules anew. If no schedule catches such a bug, `make planted` runs the test that `planted/rare.go` names, with the bug and without it.
+It then says `UNREACHED`, and does not count the bug as caught.
