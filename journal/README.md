@@ -61,6 +61,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [runs-of-echoes.md](runs-of-echoes.md) | Every byte of a batch on a server's link, echoes in runs, and the linger that fits |
 | [secured-receipts.md](secured-receipts.md) | Why a save takes a second round among the servers, what that costs, and what it let the host drop |
 | [server-cost.md](server-cost.md) | A cold server's first checkpoints, words, the bytes of an offer, and why the servers' CPU on peak misses its target |
+| [server-on-real-machines.md](server-on-real-machines.md) | What profiles and traces of the whole fleet showed of one server, and what tuning could take away |
 | [server-under-the-fleet.md](server-under-the-fleet.md) | A server's processor time, its serial parts, its heap and its beat |
 | [setting-up-a-host.md](setting-up-a-host.md) | One command gives a host its keys, and brings it back when its life cannot go on |
 | [sharing.md](sharing.md) | How hosts share a relay and its connections |
@@ -99,6 +100,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [relay-memory.md](relay-memory.md) | Hosts that resend, against relays that keep what an absent server has missed |
 | [remote-tier.md](remote-tier.md) | Old segments in an object store |
 | [resend-or-repair.md](resend-or-repair.md) | Emitters against peers |
+| [return-at-the-peak.md](return-at-the-peak.md) | Repair began at full speed on cold files, and now begins slowly. What the servers' memory goes to, and what is left of a return's cost |
 | [return.md](return.md) | A server that returns: letting the hosts fill it, and how soon it takes live shares |
 | [rewriting-at-the-fleets-rate.md](rewriting-at-the-fleets-rate.md) | Why logs are large and are rewritten from memory, and how a merge is paced |
 | [scattered-holes.md](scattered-holes.md) | Why many small holes made repair crawl, and compactions that had stopped |
@@ -143,12 +145,15 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 |---|---|
 | [attacking-the-lab.md](attacking-the-lab.md) | Attacks and damaged files as faults, and a "ready" that is compared |
 | [attacks.md](attacks.md) | Playing the intruder |
+| [beside-the-peers.md](beside-the-peers.md) | Every run of the comparisons with other stores |
 | [budgets-and-honest-hosts.md](budgets-and-honest-hosts.md) | Where the budgets hurt honest hosts: the default allowance, one price for a connection, the backlog, and why passes stay |
 | [checks-of-the-known-losses.md](checks-of-the-known-losses.md) | Seven groups of fixes, tried with real programs by someone who wrote none of them |
 | [cost-of-the-fixes.md](cost-of-the-fixes.md) | What the fixes have cost |
+| [each-command-timed.md](each-command-timed.md) | The slowest of what users call, and what was done about it |
 | [earlier-checks.md](earlier-checks.md) | The independent checks of 14deeb9 to 6a819ef |
 | [earlier-figures.md](earlier-figures.md) | Every run and every missed target from before the servers agreed |
 | [early-bugs.md](early-bugs.md) | Every bug that was found, and how |
+| [guides.md](guides.md) | What the users' pages say, and what stands beside the code instead |
 | [lab.md](lab.md) | A checker that can fail |
 | [last-checks.md](last-checks.md) | The checks after the last fix, and what failed in them |
 | [later-notes.md](later-notes.md) | Sources, silent inputs and uptime |
@@ -156,6 +161,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [one-queue.md](one-queue.md) | How all checks came to run from one queue, and which tests run on a fake clock |
 | [promise-check-after-agreement.md](promise-check-after-agreement.md) | The promise check after agreement |
 | [promise-check-after-registrars.md](promise-check-after-registrars.md) | The promise check after registrars and paced repair |
+| [promise-check-of-every-scenario.md](promise-check-of-every-scenario.md) | The promise check of every scenario |
 | [race.md](race.md) | Why the race detector made clusters crawl |
 | [review.md](review.md) | A review of the cryptography and the quorum rules |
 | [scale-model.md](scale-model.md) | A scale model of the fleet |

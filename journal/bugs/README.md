@@ -6,19 +6,16 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 
 | Open, in whole or in part | |
 |---|---|
-| [audit-incomplete-among-holes.md](audit-incomplete-among-holes.md) | An audit was `incomplete` with seven honest servers ready, while relays dropped batches |
-| [backdated-life-in-a-range.md](backdated-life-in-a-range.md) | A range of numbers does not show that a registrar's life is dated back |
+| [audit-incomplete-among-holes.md](audit-incomplete-among-holes.md) | A slow save can make a running host `incomplete` while three servers are out |
+| [audit-skims-past-a-listed-rival.md](audit-skims-past-a-listed-rival.md) | An audit skims an epoch although three servers list a rival checkpoint |
 | [floods-share-a-full-link.md](floods-share-a-full-link.md) | A flood gets a quarter of a link that the other hosts alone would fill |
 | [frozen-host-before-the-switch.md](frozen-host-before-the-switch.md) | Before the switch to agreement, a frozen host can count stale receipts |
 | [grants-grow-slowly-far-apart.md](grants-grow-slowly-far-apart.md) | Repair is slow between sites that are very far apart |
-| [holder-that-loses-connections.md](holder-that-loses-connections.md) | A rebuild can give up on a holder that loses its connections |
-| [hopeless-votes-delay-a-question.md](hopeless-votes-delay-a-question.md) | A thief's hopeless votes delay the question about a lost echo |
 | [liars-keep-servers-unsettled.md](liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
 | [life-between-rekeying-and-publishing.md](life-between-rekeying-and-publishing.md) | A life that ends between a re-keying and its publishing is not cut up to the date |
 | [life-number-given-out-again.md](life-number-given-out-again.md) | A restored authority can give a life's number out again |
 | [paused-holders-outwait-a-rebuild.md](paused-holders-outwait-a-rebuild.md) | A holder that is often paused waits for longer than a rebuild does |
-| [retiring-leaves-windows-open.md](retiring-leaves-windows-open.md) | Two rare cases keep a registrar's host `open` |
-| [search-withholds-after-a-fast-clock.md](search-withholds-after-a-fast-clock.md) | A search without an end withholds matches after a clock that was ahead |
+| [purge-cannot-free-a-log.md](purge-cannot-free-a-log.md) | A purge frees nothing of a log that there is no room to rewrite |
 | [slow-liars-hold-an-audit.md](slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
 
 | Limits of what can be known | |
@@ -36,8 +33,10 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [relay-cannot-tell-a-host-from-thieves.md](relay-cannot-tell-a-host-from-thieves.md) | A crowded relay turns away the largest batch of a host that looks like the thieves |
 | [relays-keep-three-servers-unsettled.md](relays-keep-three-servers-unsettled.md) | Relays that deliver to seven servers keep the others unsettled under load |
 | [removal-from-memory-within-a-boot.md](removal-from-memory-within-a-boot.md) | With systemd 256 and later, a removal from memory in the middle of a boot leaves no finding |
+| [retiring-leaves-windows-open.md](retiring-leaves-windows-open.md) | Two rare cases kept a registrar's host `open` |
 | [rewritten-lines-are-not-read.md](rewritten-lines-are-not-read.md) | Lines that fit the position of a log that was rewritten during a stop are not read |
 | [signed-ends-can-be-misused.md](signed-ends-can-be-misused.md) | Liars can misuse the question for a signed end |
+| [strays-are-written-apart.md](strays-are-written-apart.md) | A window does not hold the entries that follow a clock which had passed its end |
 | [unsaved-batch-is-incomplete.md](unsaved-batch-is-incomplete.md) | An unsaved batch makes a rebuild `incomplete` with seven honest servers ready |
 
 | Fixed | |
@@ -57,6 +56,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [awaited-checkpoint-beats-the-file.md](awaited-checkpoint-beats-the-file.md) | A rival checkpoint on one server held back what the receipts file stood for |
 | [awaited-rival-unreported.md](awaited-rival-unreported.md) | A thief's entries were called intact while the host's were awaited |
 | [awaiting-servers-ask-for-ever.md](awaiting-servers-ask-for-ever.md) | Servers that await the same batch ask each other for ever |
+| [backdated-life-in-a-range.md](backdated-life-in-a-range.md) | A range of numbers did not show that a life was dated back |
 | [backlog-before-first-save.md](backlog-before-first-save.md) | A flood's backlog had no bound until a run's first save |
 | [ballast-gave-just-enough.md](ballast-gave-just-enough.md) | A ballast gave up just enough room, and accepted entries were lost |
 | [behind-in-nothing-while-unsettled.md](behind-in-nothing-while-unsettled.md) | `status` showed "ready" and 0 behind for a server that lacked a saved batch |
@@ -137,11 +137,13 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [hold-misses-another-case.md](hold-misses-another-case.md) | A hold on `web-*` left out `WEB-2` |
 | [hold-with-an-end-promises-too-much.md](hold-with-an-end-promises-too-much.md) | `hold --until` said that it kept more than it does |
 | [holder-blamed-for-a-withdrawn-question.md](holder-blamed-for-a-withdrawn-question.md) | An honest holder was blamed for a question that the rebuild had not repeated |
+| [holder-that-loses-connections.md](holder-that-loses-connections.md) | A rebuild could give up on a holder that lost its connections |
 | [hole-after-copytruncate.md](hole-after-copytruncate.md) | Under a writer without O_APPEND, each copytruncate cost a line |
 | [hole-called-sound.md](hole-called-sound.md) | A report with a hole called the record sound |
 | [holes-of-a-narrowed-purge.md](holes-of-a-narrowed-purge.md) | A server that missed a purge's suspension could claim what it had punched out |
 | [holes-of-a-segment-that-is-put-back.md](holes-of-a-segment-that-is-put-back.md) | A remote segment that came back could hide the holes of a suspended purge |
 | [holes-of-a-suspended-purge.md](holes-of-a-suspended-purge.md) | Servers claimed what a suspended purge had punched out |
+| [hopeless-votes-delay-a-question.md](hopeless-votes-delay-a-question.md) | A thief's hopeless votes delayed the question about a lost echo |
 | [http-redirection.md](http-redirection.md) | A POST to an unclean path was neither saved nor refused |
 | [hung-file-system-holds-a-stop.md](hung-file-system-holds-a-stop.md) | A file system that hung kept `emit` from stopping |
 | [idle-callers-blind-metrics.md](idle-callers-blind-metrics.md) | Eight idle callers blinded the monitoring |
@@ -280,6 +282,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [relay-and-large-cluster-file.md](relay-and-large-cluster-file.md) | A relay could not pass on a large cluster file |
 | [relay-draws-out-an-overload.md](relay-draws-out-an-overload.md) | After a long overload, a hostile main relay can stay slow for up to 30 s |
 | [relay-keeps-closed-sessions.md](relay-keeps-closed-sessions.md) | One silent server and one stolen host could exhaust a relay's memory |
+| [relay-stops-during-a-welcome.md](relay-stops-during-a-welcome.md) | A relay that stops while it welcomes a host hangs up without a word |
 | [relays-admit-a-revoked-registrars-hosts.md](relays-admit-a-revoked-registrars-hosts.md) | Relays let the false hosts of a revoked registrar connect |
 | [relays-clocks-slow-repair.md](relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
 | [relays-crowd-out-hosts.md](relays-crowd-out-hosts.md) | Hostile relays could take the servers' room for hosts |
@@ -328,6 +331,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [schedule-near-its-limit.md](schedule-near-its-limit.md) | One schedule of the simulator came near its limit |
 | [scrub-skips-the-bucket.md](scrub-skips-the-bucket.md) | One failed request makes the scrub skip the rest of a bucket |
 | [search-covers-a-stopped-host.md](search-covers-a-stopped-host.md) | A search calls a host covered whose emitter was stopped inside the window |
+| [search-withholds-after-a-fast-clock.md](search-withholds-after-a-fast-clock.md) | A search without an end withheld matches after a clock that was ahead |
 | [segment-put-back.md](segment-put-back.md) | A segment that is put back leaves the ledger stale, and a rival gets a receipt |
 | [segment-that-came-back-lost-its-rows.md](segment-that-came-back-lost-its-rows.md) | A segment that came back lost its rows |
 | [short-freezes.md](short-freezes.md) | Freezes of under two seconds could be repeated unseen |
@@ -382,6 +386,8 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [thiefs-batches-keep-servers-behind.md](thiefs-batches-keep-servers-behind.md) | A thief's unsigned batches keep servers behind |
 | [thiefs-receipts-file.md](thiefs-receipts-file.md) | A thief's receipts file makes his rival valid |
 | [thieves-fill-a-relay.md](thieves-fill-a-relay.md) | A few stolen hosts made a relay turn away others' large batches |
+| [thieves-fill-the-waiting-room.md](thieves-fill-the-waiting-room.md) | A hundred thieves left an honest host no room to wait for agreement |
+| [three-that-return-slow-each-other.md](three-that-return-slow-each-other.md) | Three servers that return together slow each other's repair |
 | [too-many-cut-findings.md](too-many-cut-findings.md) | One truncation, or a full disk, gave too many `cut` findings |
 | [truncation-behind-a-backlog.md](truncation-behind-a-backlog.md) | Lines that were cut off behind a backlog left no finding |
 | [two-relays-hold-batches.md](two-relays-hold-batches.md) | Two hostile relays can hold every batch for seconds |
