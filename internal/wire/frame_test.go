@@ -157,7 +157,7 @@ func TestAServersTextCannotDriveATerminal(t *testing.T) {
 
 // FuzzFrames reads a stream, and decodes each frame as what it claims to be.
 func FuzzFrames(f *testing.F) {
-	withText := []wire.Kind{wire.KindError, wire.KindRefusal, wire.KindRelayRefusal, wire.KindFailed, wire.KindEndPart}
+	withText := []wire.Kind{wire.KindError, wire.KindRefusal, wire.KindRelayRefusal, wire.KindFailed, wire.KindEndPart, wire.KindAbout}
 	kinds := map[wire.Kind]wire.Message{}
 	for _, m := range samples() {
 		kinds[m.Kind()] = m
