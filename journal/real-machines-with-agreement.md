@@ -184,3 +184,17 @@ This is one run of 16,000 hosts and 800,000 entries a second. Three servers lied
 | One machine of 411 hosts with spools on its disk, each checking for itself | 434 | 202 | 502 | 147 |
 
 So the lab's two shortcuts flatter the median by next to nothing, and the tail by about a tenth. Most seconds with three out had 181 to 209 ms. There were spikes of 325 to 403 ms two seconds after the liars began, and two and seven seconds after their return.
+
+### After the servers' collections were hidden, at da699349
+
+Two of those spikes were the servers' collections, and the third was the first second of repair. [Servers now](server-under-the-fleet.md) collect in turns, put that off while they are needed, and leave cores to the tunnel.
+
+| p99 in ms, one run each, not rebuilt | In all | Before the faults | With three out | After their return | Median |
+|---|---|---|---|---|---|
+| 24,000 hosts | 309 | 229 | 241 | 330 | 153 |
+| 40,000 hosts, of the 37,949 whose results we fetched | 1,442 | 1,573 | 1,786 | | 307 |
+| 24,000 hosts at 0cc916ab, on other machines, of the 22,155 fetched | 1,212 | 258 | 1,982 | | 210 |
+
+- In the first, no second before the return had more than 248 ms.
+- In the second, one load machine lost 5.7 of its eight cores to other tenants, and the generators fell up to 4 s behind. One machine has 2.5% of the hosts, so it can be the p99 by itself.
+- The third was meant to judge a gentler return, and could not. That cluster had older processors without AVX-512, on which a signature's check took 67 to 82 µs in place of 44 to 72. One of the seven could not keep up.
