@@ -33,3 +33,9 @@ The reader also ran the README's commands but `make test`, the installation from
 
 Four messages misled, all because the authority does not know a registrar's hosts. `hold` and `release` said that they covered "no enrolled host", `allowance set` counted none, and `purge` blamed a forgetful authority. Those are mended.
 `recall` still calls such a life "forgotten", and `publish` warns of a revoked grant even if the file revokes none.
+
+## What shortening the specification had lost
+
+A check of the promises found that a rule was gone: how long a life that is cut whole stays in the fleet's lists. So the protocol, the threat model, the limits and the promises of 12ec4e76 were
+then read against the new pages, by a model that had not written those. No numbered promise was missing. About 65 smaller rules and limits were, though a user or an auditor can observe them, and they
+came back in 1,350 words. Most had been moved to the journal as tuning. They were restored from the old text, and not checked against the code again.
