@@ -82,6 +82,7 @@ No collection showed in the smaller run any more. That fleet had [1,540 ms](real
 
 In the first second of the return, open votes went from 3,000 to 19,000 on all seven before any had read its disk. We infer that lists did that: three were made at once and unpaced, on a server that now has six threads.
 They now take turns on one core of eight. We have no trace of that second.
+The next run, at 0cc916ab, got processors that were a third slower, and so could not judge that: 258 ms before the faults, 1,982 with three out, and 406 after the return.
 
 ## What is left
 

@@ -25,8 +25,9 @@ const (
 	// The heap may also grow to heapOfHost for each host that writes, up to largestFloor and two thirds of its limit.
 	heapOfHost   = 640 << 10
 	largestFloor = 10 << 30
-	// With a floor below this, collections are too short to matter, and there is none.
-	smallestFloor = 8000 * heapOfHost
+	// With fewer hosts, collections are too short to matter, and there is no floor. Nor is there a smaller one.
+	fewestHosts   = 8000
+	smallestFloor = 2000 << 20
 	// A heap outgrows its floor when the server is behind, and can least afford fresh pages.
 	percentAboveFloor = 100
 
@@ -61,6 +62,14 @@ func LimitServerHeap(ctx context.Context, heap int64) *ServerHeap {
 
 func mostFloorOf(heap int64) int64 { return min(largestFloor, heap/3*2) }
 
+// floorFor returns zero if there is to be none.
+func floorFor(hosts int, mostFloor int64) int64 {
+	if hosts < fewestHosts || mostFloor < smallestFloor {
+		return 0
+	}
+	return min(int64(hosts)*heapOfHost, mostFloor)
+}
+
 // A Server is what Tend needs to know of one.
 type Server interface {
 	Index() int
@@ -87,8 +96,8 @@ func (h *ServerHeap) Tend(ctx context.Context, server Server) {
 			return
 		case <-time.After(time.Until(moment)):
 		}
-		floor := max(h.floor.Load(), min(int64(server.WritingHosts())*heapOfHost, h.mostFloor))
-		if floor < smallestFloor {
+		floor := max(h.floor.Load(), floorFor(server.WritingHosts(), h.mostFloor))
+		if floor == 0 {
 			continue
 		}
 		if memory := readMemory(); memory.isShared(limit) {

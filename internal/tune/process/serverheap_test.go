@@ -129,3 +129,11 @@ func TestACollectionIsAddedWhenAServerIsIdleAndNotWhenItIsSwamped(t *testing.T) 
 		t.Error("a server collects twice in each term")
 	}
 }
+
+func TestALargeFleetGetsAFloorOnASmallMachineToo(t *testing.T) {
+	t.Parallel()
+	most := mostFloorOf(budget.Divide(budget.Limits{Memory: 4 << 30}).Heap)
+	if small, large := floorFor(fewestHosts-1, most), floorFor(fewestHosts, most); small != 0 || large != most {
+		t.Errorf("the floors are %d and %d, and the most is %d", small, large, most)
+	}
+}
