@@ -31,7 +31,7 @@ Each figure is one run, in one of two series. The variants were switches on 12ec
 | A quiet server keeps all its cores, and not three | 189, 226 | 276, 346 |
 | The grants end at three times the live bytes | 177, 175 | 268, 253 |
 | Both of those | 167 | 260 |
-| The kernel reads nothing ahead | 148, 163 | 187, 224 |
+| The kernel reads nothing ahead, as in 83b75bbf | 148, 163 | 187, 224 |
 | The same for logs alone | 155 | 202 |
 | The pacer's rate is at most 1.05 times what is used | 188 | 276 |
 | Its floor is an eighth of a core, and repair leaves half of the machine | 109, 120 | 166, 215 |
