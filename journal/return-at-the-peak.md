@@ -44,6 +44,7 @@ We took 1.2. Nine seconds after the return it had repaired 1.1 and 1.6 million e
 We did not time the lower floor by itself. The kernel still reads ahead: the gain was within the noise once repair began slowly, and a cold rebuild relies on it.
 
 The rule holds only from 4 MiB of live writes a second, and not for rebuilds. On a busy machine every commit is slow, and a small cluster's repair should not crawl for that.
+What we kept, in 804f198b, differs from the row above in those two ways. It also keeps the higher floor where only processors are short.
 
 *Wrong guesses:* that the cause was the lack of relays, a shortage of processors, or the three cores of a quiet server.
 
@@ -56,6 +57,9 @@ About 100 of those were pieces and the buffers that they were read into, and 110
 The slow start changes little of that: the largest server had 1,520 to 1,540 MB, against 1,590 to 1,780 before and 910 to 940 at 73d2b7d9. All of it is within the memory limit, so we left it.
 
 ## What is left
+
+**On real machines with 24,000 hosts,** before the slow start, the p99 was 319 to 487 ms for five seconds after a return, and 224 to 342 from then on. It had been 241 with the three out.
+The slow start addresses only those first seconds. The one later trial had slower machines, and so does not show what it gains there.
 
 **The scale model on links of 340 MB/s** has another cause, which is not fixed. On the fake clock its p99 is 146 to 166 ms before the return, 267 to 326 in the first two seconds, and 173 to 229 afterwards.
 A server that is starting lets a second of offers wait. Their echoes are then gone, so it asks nine peers about each batch. That was 2.5 MB in one second, and a tenth of a second on each healthy link.
