@@ -15,5 +15,4 @@ It usually stayed lower only because the collector ran earlier, at twice what wa
 
 **Found by** someone whom this entry did not record when it was written.
 
-**Since then.** That test runs its emitter on one core, where it peaks at 52 to 54 MB, and at 63 to 66 with the old limit (ten runs each). With 25 cores, a low priority and a load of 280 it
-peaked at 48 to 55, and once in twenty runs at 74. With 32 threads on those 25 cores, 8 of 26 runs reached 60. With the collector's usual setting, as users have it, 28 runs under that load peaked at 48 to 50.
+**Since then.** That test runs its emitter on one core, where it peaks at 52 to 54 MB, and at 63 to 66 with the old limit (ten runs each). On many starved cores [it can take more](starved-emitter-passes-its-memory.md).

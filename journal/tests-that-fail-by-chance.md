@@ -1,0 +1,49 @@
+# Tests that fail by chance
+
+**Part.** Doubting.
+
+**Subject.** How we looked for the tests that failed CI by chance, what each turned out to be, and two causes that we guessed wrongly.
+
+CI had failed in three of four runs, each time on other tests. One run takes 31,000 processor seconds, so we could not simply repeat it.
+
+## The search
+
+All of it ran at a low priority, on 32 cores with a load of 40 to 400.
+
+| Way | Runs | What it found |
+|---|---|---|
+| The jobs of under two seconds, as CI runs them, mostly under the race detector | 2,800 | Four tests |
+| Nearly every test in a process of its own, with stalls, and the cheap and the new most often | 15,500 of 2,190 tests | Three tests |
+| Noting both sides of each comparison that can fail a test, twice | 840 of 393 tests | No further narrow margin, and one test |
+| Reading the new tests, and repeating one whose limit had been raised before | 18 | That test |
+
+For the stalls we built the tests with an overlay of Go's runtime. It sleeps for 0.1 to 26 ms of real time before some locks, sends and selects, and after some receives.
+The chance starts at one or two in 24 for each place in the code, and falls with each visit, so rare paths are hit most. It costs no processor time, and works on a fake clock too.
+The relay's race, which had shown once in CI, then showed in 11 of 150 runs.
+
+## Faults of the product
+
+- [A relay that stopped while it welcomed a host](bugs/relay-stops-during-a-welcome.md) did not send it away.
+- [Three servers that returned together](bugs/three-that-return-slow-each-other.md) slowed each other's repair.
+
+## Faults of the tests
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestInputsWithARealJournald` | 8 of 4,000 writes reached the journal without any sender. We infer that they came between journald's accepting the connection and its asking for credentials. | The sender asks for them itself, and 0 of 4,000 lacked them. The earlier mend, which tried again, is gone. |
+| `TestAHedgeIsDeclinedUnlessTheRelayCouldSaveItInTime`, `TestANewClusterFileIsPassedOnAndObeyed` | A relay may say at any time that a server has returned. | The test's hosts pass over that. |
+| `TestAPeerGetsFewFetchesAtOnce` | A host's first read may take a kept place, and did when four others overtook it. | The first begins before the others are sent. |
+| `TestAnEmitterWhoseHeapReachesItsLimitKeepsWithinItsMemory` | On many starved cores the heap [passes its soft limit](bugs/starved-emitter-passes-its-memory.md) by chance. | The emitter has one core. |
+| `TestFleet` | No host was done within a minute. A rebuild of all hosts syncs the whole file system, and a build had just written gigabytes, so we infer that it waited for those. | It waits for two hosts, or for the program's end. |
+| `TestTheRunbookForFullDisks` | One disk had 9% free after the test had filled it. We infer that its server deleted a file. | Each is filled until its server says that it is full. |
+| `TestAPartThatIsSlowToListIsHandedBack`, `TestNoInvestigatorHearsOfAPurgedStreamWithoutTheOrder`, `TestAThiefCannotKeepAnyNumberOfEpochsInMemory` | Each took 35 to 141 s in place of a few, and the product's own timers ran out. | They are on a fake clock. |
+
+## Wrong guesses
+
+- We took the hedge's unexpected frame for `Declined` without looking its number up, and moved thirteen of the relay's tests to a fake clock. It was `Returned`, as a test that had stayed on the real clock then showed.
+- We put the fifth fetch down to a socket's large buffer, and moved that test to pipes. It passed thirty times, and failed twice in the next thirty.
+
+## What is left
+
+- About 140 tests of `internal/server` are on the real clock, and fail if their process or the disk stands still for long enough: a handshake may take twenty seconds. `TestACopiedDiskIsNotReadyUntilItsHolesAreFoundAndFilled` did once, after 98 s.
+- With three servers returning, `TestRepairFillsWhatLinksHaveToSpareAndNoMore` allows queues of 45 ms. Forty runs had 26 to 40.
