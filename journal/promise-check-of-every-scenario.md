@@ -4,6 +4,62 @@
 
 [The last check](promise-check-after-registrars.md) left twenty scenarios out, and one failure unexplained. A model that wrote none of the product ran them all, made the judge stricter, and reviewed some loosened tests.
 
+## The final check
+
+All 36 scenarios ran once at e34ad817, after the last change to the product, with new seeds. Clients had 1,185,409 entries confirmed, and 7,611 rebuilds were judged.
+**No entry was lost, and none was false. Thirty runs held, five broke a lesser promise, and one ran out of time.** None was repeated, and the judge was not changed.
+
+Nine ran at a time, on 32 cores whose load was between 80 and 310. The data lay in memory, so a sync cost nothing. `upgrade` began with 73d2b7d9. `daemons.py` was not run.
+
+| Scenario | Seed | Commit | Confirmed | Rebuilds | Broken promises |
+|---|---|---|---|---|---|
+| `dark-hosts` | 95205 | e34ad817 | 26,188 | 132 | none |
+| `many-disks` | 95207 | e34ad817 | 40,559 | 207 | none |
+| `remote` | 95204 | e34ad817 | 37,557 | 122 | none |
+| `expiry` | 95209 | e34ad817 | 31,889 | 155 | none |
+| `refills` | 95206 | e34ad817 | 58,791 | 205 | none |
+| `lives` | 95201 | e34ad817 | 43,909 | 199 | none |
+| `upgrade` | 95203 | e34ad817 | 65,145 | 382 | none |
+| `stolen-registrar` | 95208 | e34ad817 | 87,724 | 394 | none |
+| `frozen` | 95213 | e34ad817 | 15,675 | 172 | **19, 37** |
+| `stolen-cuts` | 95211 | e34ad817 | 39,784 | 233 | none |
+| `registrars` | 95212 | e34ad817 | 44,616 | 342 | none |
+| `clocks` | 95210 | e34ad817 | 48,053 | 240 | **3, 24, 37** |
+| `flood` | 95214 | e34ad817 | 36,256 | 163 | none |
+| `crowd` | 95216 | e34ad817 | 40,302 | 696 | none |
+| `disks` | 95202 | e34ad817 | 97,502 | 314 | none, but out of time |
+| `last-four` | 95217 | e34ad817 | 24,998 | 219 | **81** |
+| `power-cuts` | 95219 | e34ad817 | 11,910 | 235 | none |
+| `liars` | 95220 | e34ad817 | 22,605 | 268 | none |
+| `stolen-purge` | 95218 | e34ad817 | 35,746 | 155 | none |
+| `quorum` | 95215 | e34ad817 | 5,711 | 149 | none |
+| `random` | 95222 | e34ad817 | 19,805 | 112 | none |
+| `dead-host` | 95221 | e34ad817 | 37,152 | 204 | **42** |
+| `holes` | 95223 | e34ad817 | 12,779 | 145 | none |
+| `thief` | 95224 | e34ad817 | 29,078 | 177 | none |
+| `signals` | 95225 | e34ad817 | 30,734 | 204 | none |
+| `full-disks` | 95227 | e34ad817 | 18,143 | 198 | none |
+| `deaf-relays` | 95229 | e34ad817 | 6,576 | 116 | **41** |
+| `crashes` | 95230 | e34ad817 | 21,504 | 142 | none |
+| `flapping` | 95231 | e34ad817 | 20,938 | 112 | none |
+| `sites` | 95232 | e34ad817 | 21,089 | 80 | none |
+| `restart-all` | 95228 | e34ad817 | 21,385 | 120 | none |
+| `slow-seventh` | 95233 | e34ad817 | 14,091 | 108 | none |
+| `slow-liars` | 95235 | e34ad817 | 20,506 | 158 | none |
+| `relays-hung` | 95234 | e34ad817 | 14,368 | 115 | none |
+| `outage` | 95236 | e34ad817 | 17,995 | 161 | none |
+| `busy-relays` | 95226 | e34ad817 | 64,346 | 477 | none |
+
+- **`last-four`, 81.** [The watcher showed stopped hosts as running](bugs/watch-misses-a-stop-on-three-holders.md), with three liars and a fourth holder down.
+- **`frozen`, 19.** [One rebuild called a host `intact` just after its thaw](bugs/intact-just-after-a-thaw.md). Promise 37 only sums up others.
+- **`deaf-relays`, 41.** [One host resumed after 31.5 s](bugs/small-cluster-waits-a-round.md), where 30 are allowed.
+- **`dead-host`, 42.** This is [the open bug](bugs/liars-keep-servers-unsettled.md) that the scenario plays.
+- **`clocks`, 3 and 24.** One window lacked 1,191 [strays](bugs/strays-are-written-apart.md). It was `open`, named and counted them, and wrote them all apart.
+  The judge wants an entry to have passed the window's end. The host was stopping at that end, so we infer that a batch without entries did. The judge is too narrow there, and has been left so.
+- **`disks`** reached the limit of 640 s in its last rebuilds, among more than three liars. All before that was judged and held. Its files were not searched for plain text or panics.
+
+An earlier start, at 441bfaba, was stopped when the product changed. Only `dark-hosts` had ended, and held with seed 95105. The eight others that had begun were not judged.
+
 ## The earlier runs
 
 Five to eight ran at a time, on 32 cores whose load was between 35 and 420. The data lay in memory, so a sync cost nothing. `upgrade` began with 73d2b7d9.
