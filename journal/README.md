@@ -171,3 +171,4 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [simulator.md](simulator.md) | Real programs in one bubble, repeating bit for bit |
 | [status-of-writes.md](status-of-writes.md) | Two ways in which `status` promised writes that had stopped, and one in which it was out of date |
 | [testing-agreement.md](testing-agreement.md) | Thieves who can only make offers, benches with peers that echo, and what the simulator adds |
+| [tests-that-fail-by-chance.md](tests-that-fail-by-chance.md) | How we looked for the tests that failed CI by chance, what each turned out to be, and two causes that we guessed wrongly |

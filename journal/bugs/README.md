@@ -11,12 +11,16 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [floods-share-a-full-link.md](floods-share-a-full-link.md) | A flood gets a quarter of a link that the other hosts alone would fill |
 | [frozen-host-before-the-switch.md](frozen-host-before-the-switch.md) | Before the switch to agreement, a frozen host can count stale receipts |
 | [grants-grow-slowly-far-apart.md](grants-grow-slowly-far-apart.md) | Repair is slow between sites that are very far apart |
+| [intact-just-after-a-thaw.md](intact-just-after-a-thaw.md) | A running host can be `intact` for a moment after a freeze |
 | [liars-keep-servers-unsettled.md](liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
 | [life-between-rekeying-and-publishing.md](life-between-rekeying-and-publishing.md) | A life that ends between a re-keying and its publishing is not cut up to the date |
 | [life-number-given-out-again.md](life-number-given-out-again.md) | A restored authority can give a life's number out again |
 | [paused-holders-outwait-a-rebuild.md](paused-holders-outwait-a-rebuild.md) | A holder that is often paused waits for longer than a rebuild does |
 | [purge-cannot-free-a-log.md](purge-cannot-free-a-log.md) | A purge frees nothing of a log that there is no room to rewrite |
 | [slow-liars-hold-an-audit.md](slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
+| [small-cluster-waits-a-round.md](small-cluster-waits-a-round.md) | Behind useless relays, a small cluster's hosts resume half a minute after an outage |
+| [starved-emitter-passes-its-memory.md](starved-emitter-passes-its-memory.md) | An emitter on many starved cores can pass its 64 MB |
+| [watch-misses-a-stop-on-three-holders.md](watch-misses-a-stop-on-three-holders.md) | The watcher shows a stopped host as `running` while only three honest holders answer |
 
 | Limits of what can be known | |
 |---|---|

@@ -22,7 +22,6 @@ func TestSizes(t *testing.T) {
 }
 
 func FuzzParseRequests(f *testing.F) {
-	f.Add([]byte(`{"` + strings.Repeat("\xad", 3700) + `":""}`))
 	f.Add([]byte(`{"role":"host","name":"a","link":"00000000000000000000000000000000000000000000000000000000000000ff"} {}`))
 	fuzz.Run(f, func(t *testing.T, b []byte) {
 		requests, err := parseRequests(b)
@@ -51,5 +50,12 @@ func TestAFileOfBracesCostsLittleToRefuse(t *testing.T) {
 		if len(requests) != 1 || len(unreadable) != 1 || allocated > 32*uint64(len(file)) {
 			t.Errorf("%s: %d requests, %d refusals, and %d bytes allocated for %d", junk, len(requests), len(unreadable), allocated, len(file))
 		}
+	}
+}
+
+func TestTheMessageAboutABadRequestIsShort(t *testing.T) {
+	_, unreadable := ParseEachRequest([]byte(`{"` + strings.Repeat("x", 1<<16) + `":""}`))
+	if len(unreadable) != 1 || len(unreadable[0].Error()) > 400 {
+		t.Errorf("got %.500v", unreadable)
 	}
 }
