@@ -170,7 +170,7 @@ The outage was meant to last ten seconds. The cut also took our own copy of the 
 | p99 in ms | In all | Before the faults | With three out | Median |
 |---|---|---|---|---|
 | 12ec4e76 | 2,507 | 942 | 5,964 | 440 |
-| 45646a80: five [faults of memory and background work](server-under-the-fleet.md) mended. Five servers had `GOMAXPROCS` of 5 or 6. | 6,619 | 967 | 18,874 | 590 |
+| 45646a80: five [faults of memory and background work](server-on-real-machines.md) mended. Five servers had `GOMAXPROCS` of 5 or 6. | 6,619 | 967 | 18,874 | 590 |
 
 Neither was rebuilt. A quiet server fell from about 4.4 cores to 3.3. But in each run one of the seven lost three cores to other tenants, a different one each time, and it decided the figure.
 
@@ -187,7 +187,7 @@ So the lab's two shortcuts flatter the median by next to nothing, and the tail b
 
 ### After the servers' collections were hidden, at da699349
 
-Two of those spikes were the servers' collections, and the third was the first second of repair. [Servers now](server-under-the-fleet.md) collect in turns, put that off while they are needed, and leave cores to the tunnel.
+Two of those spikes were the servers' collections, and the third was the first second of repair. [Servers now](server-on-real-machines.md) collect in turns, put that off while they are needed, and leave cores to the tunnel.
 
 | p99 in ms, one run each, not rebuilt | In all | Before the faults | With three out | After their return | Median |
 |---|---|---|---|---|---|
@@ -198,3 +198,20 @@ Two of those spikes were the servers' collections, and the third was the first s
 - In the first, no second before the return had more than 248 ms.
 - In the second, one load machine lost 5.7 of its eight cores to other tenants, and the generators fell up to 4 s behind. One machine has 2.5% of the hosts, so it can be the p99 by itself.
 - The third was meant to judge a gentler return, and could not. That cluster had older processors without AVX-512, on which a signature's check took 67 to 82 µs in place of 44 to 72. One of the seven could not keep up.
+
+### The last runs, at e34ad817
+
+All five had one cluster, in this order. Before each we chose the ten servers anew, by their links and by the time that had been stolen from them. The links carried 184 to 460 MB/s. Every saved entry of each was rebuilt past three liars.
+
+| Hosts | p99 in all, ms | Before the faults | With three out | Median | Catching up, s | Most cores stolen from a server during the faults |
+|---|---|---|---|---|---|---|
+| 16,000 | 202 | 178 | 196 | 127 | 55 | 2.2 |
+| 40,000 | 1,475 | 455 | 1,876 | 297 | 177 | 2.5 |
+| 40,000, begun late | 102,236 | | | 43,778 | | 4.4 |
+| 16,000 | 324 | 196 | 311 | 142 | 55 | 2.6 |
+| 16,000 | 205 | 184 | 183 | 126 | 49 | |
+
+- The third is no timing. Our command reached the machines after the time that we had chosen for the start, so the generators were up to 93 s behind, and offered the whole load at once. Full spools refused 1,236,261 entries, and said so.
+- The servers were restarted as liars for the rebuild before they had caught up, which the times for catching up include.
+- We had planned three runs of the whole fleet. The cluster stood idle for about ten minutes, and too little of our allowance was left.
+- Before servers agreed, bee687f had 557 ms with the whole fleet. Agreement has cost that, and tuning has not won it back. One vote for each message of a relay, in place of each batch, is the largest gain that we see, and is untried.
