@@ -4,7 +4,7 @@
 
 **Subject.** Every run and every missed target from before the servers agreed.
 
-**No figure on this page is of the present code.** Each names its commit, or says that this was not recorded. All are older than most fixes in [the journal's list of bugs](bugs/README.md).
+**No figure on this page is of the present code.** Each names its commit, or says that this was not recorded. All but those of the last section are older than most fixes in [the journal's list of bugs](bugs/README.md).
 [What those have cost](cost-of-the-fixes.md) was measured only with `workloads/peak.json`: from 258f806 to 6a819ef the rebuild became less than half as fast, and the servers took more processor time.
 
 The commits 08ccc2a, 8a0afd8, 97163d0, ada0d15, cbcd7e9 and e6e4332 are not in this repository's history, so their figures cannot be repeated exactly. They were steps of the work that went in as d62db7b.
@@ -425,3 +425,15 @@ Some of the commits are [not in the history](earlier-figures.md).
 - **A server that returns behind a narrow link can fall further behind for as long as the load lasts.** With three relays, and live shares at three quarters of its link, it went [from 2.6M entries behind to 4.6M](small-machines.md#the-two-changes-on-17-machines)
   in 75 s, once repair had begun. Saves were not slowed, but the margin stays smaller meanwhile. (08ccc2a and ada0d15.)
 - **A rebuild does not give way to a full link,** only to a server's disk and processors. One that fills a server's way out would delay its receipts. That has not been measured.
+
+## With agreement, before e34ad817
+
+These stood in [the page on performance](../docs/performance.md), which has their workloads and commands.
+
+| Workload | | Measured |
+|---|---|---|
+| The peak (0b0b06d0) | p99, ms | 159, 182, **255** |
+| | while the three catch up | 240, **252, 336** |
+| | stored bytes for each byte | **3.76, 3.75, 3.72** |
+| | the servers' processor seconds | 471, 475, 447 |
+| | million entries rebuilt a second | 2.5, 2.4, 2.6 |
