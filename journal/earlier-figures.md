@@ -437,3 +437,12 @@ These stood in [the page on performance](../docs/performance.md), which has thei
 | | stored bytes for each byte | **3.76, 3.75, 3.72** |
 | | the servers' processor seconds | 471, 475, 447 |
 | | million entries rebuilt a second | 2.5, 2.4, 2.6 |
+| The scale model, through a doubling (7b6c912c) | p99, ms | 248, **251, 255** |
+| | while the three are out | **257, 266, 276** |
+| No doubling, on links of 340 MB/s (7b6c912c) | p99, ms | **239, 261, 264** |
+| | while the three are out | **166, 168, 172** |
+| 2,000 whole emitters, the first 34 s (c84520a8) | p99, ms | 98, 100, 134 |
+| One server under 417,000 batches a second, one run (962824bd) | p99 to a receipt, ms | **503** |
+| | processor µs for a batch | **12.7** |
+
+The 503 ms are unexplained. That run had `-ahead 8s`, and those at e34ad817 had `-ahead 12s`. We first took its 127,000 refusals for batches, but they are questions that the server puts off.
