@@ -9,17 +9,18 @@ They ran side by side on one machine of 32 cores. Only documents and one test ha
 | Check | Result |
 |---|---|
 | [Real clients, while real processes fail](promise-check-of-every-scenario.md) | Of 36 scenarios, 30 held. None lost an entry or returned a false one. |
-| New schedules, from seed 4100001 | All 2,250 passed. |
+| New schedules, from seed 4100001 | Of 4,750, 1 failed: [it hung](bugs/one-schedule-hangs.md). |
 | Soaks, from seed 4200001 | All 100 passed, with 953 faults. |
 | `make upgrade`, from e74b3cf8 | Everything was whole, both stopped and under load. |
 | The same from 73d2b7d9 | Whole under load. The stopped half never reached the upgrade: the old programs did not expire what the script needs. We infer that its false clocks no longer deceive them. |
+| The README's commands, in a fresh clone | They worked. |
 | [Planted bugs](simulator-in-ci.md), mostly at 12ec4e76 | The simulator caught 63 of 68, two of them only by a panic. The other five each fail an ordinary test. |
 
 `window-begins-late` is among the 63 with a new text. Its old one [lost no entry](simulator.md), and so could not be caught.
 
 ## Fuzzers
 
-There are 51 in packages that have changed since e74b3cf8. Of those, 49 passed a million inputs: four at e34ad817, and the others at 06a5fd56. These three failed, and the first two still do, so they have not had their million.
+There are 51 in packages that have changed since e74b3cf8. Of those, 49 passed a million inputs: six at e34ad817, and the others at 06a5fd56. These three failed, and the first two still do, so they have not had their million.
 
 | Fuzzer | What it found |
 |---|---|
