@@ -1,10 +1,10 @@
 package input
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"log/slog"
 	"net"
 	"net/http"
@@ -41,33 +41,25 @@ var (
 
 // An httpFormat is what differs between the inputs over HTTP.
 type httpFormat interface {
-	// split cuts a body into entries. With an error, the result is only to be wiped.
+	// split cuts a body into entries. It finds every error first, since a rejected request must add nothing.
 	split(r *http.Request, body []byte, rule *Rule) (posted, error)
 	// count returns how many entries a refused body has, or at least has.
 	count(r *http.Request, body refusedBody) (entries int, isExact bool)
-	// confirm says that the entries are saved, but for those that were left out.
-	confirm(w http.ResponseWriter, r *http.Request, left leftOut)
+	// confirm says that the entries are saved, but for so many that are too large.
+	confirm(w http.ResponseWriter, r *http.Request, tooLarge int)
 	// reject writes any other answer.
 	reject(w http.ResponseWriter, r *http.Request, no rejection)
 }
 
 // A posted has the entries of one request.
 type posted struct {
-	lines []byte // an entry on each; the last needs no newline
-	flush bool   // the flush rule picks one of them
-	left  leftOut
-}
-
-// A leftOut counts the entries of a request that are refused while its others are saved. Shippers
-// never split a request, so one entry that an intruder has made too large must not cost the others.
-type leftOut struct {
-	entries int
-	why     error // of the last
-}
-
-func (l *leftOut) add(why error) {
-	l.entries++
-	l.why = why
+	// entries yields each with whether the flush rule picks it. An entry is valid until the next,
+	// since all together can be thousands of times as large as the body.
+	//
+	// One that is too large is yielded too, perhaps only in part, and is refused alone. Shippers
+	// never split a request, so an entry that an intruder has made too large must not cost the others.
+	entries iter.Seq2[[]byte, bool]
+	lines   []byte // from which they are cut, if they are; to be wiped
 }
 
 // web confirms a request only once its entries are saved (P1).
@@ -101,6 +93,7 @@ func (h *web) run(stop context.Context, out *sink) error {
 	handle := func(w http.ResponseWriter, r *http.Request) {
 		connOf(r).isHandled.Store(true)
 		h.handle(stop, w, r, out)
+		connOf(r).isOver.Store(true)
 	}
 	server := &http.Server{
 		Handler:           http.HandlerFunc(handle),
@@ -190,7 +183,7 @@ func (h *web) handle(stop context.Context, w http.ResponseWriter, r *http.Reques
 	}
 	client.SetWriteDeadline(time.Now().Add(answerTimeout))
 	if err == nil {
-		h.format.confirm(w, r, taken.left)
+		h.format.confirm(w, r, taken.tooLarge)
 		return
 	}
 	no := asRejection(err)
@@ -255,7 +248,7 @@ func (h *web) take(stop context.Context, r *http.Request, out *sink) (*takenRequ
 	if err != nil {
 		return nil, h.refuse(r, refusedBody{sent: sent}, err, out)
 	}
-	return h.handOver(stop, r, entries, out)
+	return h.handOver(stop, r, body, entries, out)
 }
 
 // refuse seals the loss of a request, which its client will drop, and returns why.
@@ -270,8 +263,8 @@ func (h *web) refuse(r *http.Request, body refusedBody, why error, out *sink) er
 }
 
 // handOver gives the emitter those of a request's entries that no earlier try has given it.
-func (h *web) handOver(stop context.Context, r *http.Request, p posted, out *sink) (*takenRequest, error) {
-	taken := h.unconfirmed.resume(digestOf(r, p))
+func (h *web) handOver(stop context.Context, r *http.Request, body []byte, p posted, out *sink) (*takenRequest, error) {
+	taken := h.unconfirmed.resume(digestOf(r, body))
 	if !taken.isRepeat() && h.unconfirmed.isFull() {
 		return nil, errBusy
 	}
@@ -282,14 +275,18 @@ func (h *web) handOver(stop context.Context, r *http.Request, p posted, out *sin
 	ctx, cancel := out.whileSaving(stop, r)
 	defer cancel()
 	from := out.from("", connOf(r).sender)
-	taken.left = p.left
+	taken.tooLarge = 0
 	passed := 0
-	for line := range bytes.Lines(p.lines) {
-		entry := bytes.TrimSuffix(line, newline)
+	mustFlush := false
+	for entry, isPicked := range p.entries {
+		if out.abort.Err() != nil {
+			return taken, out.abort.Err()
+		}
 		if len(entry) > chain.MaxEntry {
-			taken.left.add(errTooLarge)
+			taken.tooLarge++
 			continue
 		}
+		mustFlush = mustFlush || isPicked
 		passed++
 		if passed <= taken.entries {
 			continue
@@ -301,10 +298,10 @@ func (h *web) handOver(stop context.Context, r *http.Request, p posted, out *sin
 		taken.add(mark)
 	}
 	taken.isWhole = true
-	if taken.left.entries > 0 {
-		out.refuse(taken.left.entries, taken.left.why)
+	if taken.tooLarge > 0 {
+		out.refuse(taken.tooLarge, errTooLarge)
 	}
-	if p.flush {
+	if mustFlush {
 		out.host.Flush()
 	}
 	return taken, nil

@@ -32,6 +32,7 @@ type requestConn struct {
 	// These are of the present request.
 	hasBegun  atomic.Bool
 	isHandled atomic.Bool // it has come to the handler
+	isOver    atomic.Bool // the handler has returned, so nothing more of it will be taken
 
 	// buffer is the one that net/http reads this connection through. It has the ends of bodies,
 	// and goes to a pool when the connection ends.
@@ -52,15 +53,19 @@ func (c *requestConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// wipe is for a connection of which no further request will be read.
+// wipe is for a connection of which nothing more will be taken. The buffer may have bytes that
+// net/http has yet to pass on, and it would pass on NULs in their place.
 func (c *requestConn) wipe() { clear(c.buffer) }
 
 // Write shows a request too. net/http does not call a connection active again for
 // one that has arrived whole, but it answers it.
+//
+// An answer that cannot be written ends the connection. A "100 Continue" that cannot be
+// written does not: the handler goes on to read the body, and wipes the buffer afterwards.
 func (c *requestConn) Write(p []byte) (int, error) {
 	c.hasBegun.Store(true)
 	n, err := c.Conn.Write(p)
-	if err != nil {
+	if err != nil && c.isOver.Load() {
 		c.wipe()
 	}
 	return n, err
@@ -73,6 +78,7 @@ func (c *requestConn) enter(state http.ConnState) {
 	case http.StateIdle:
 		c.hasBegun.Store(false)
 		c.isHandled.Store(false)
+		c.isOver.Store(false)
 	case http.StateClosed:
 		if c.isTLS {
 			c.out.refuseUnknownNumber(1, errTLS)

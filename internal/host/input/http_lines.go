@@ -19,10 +19,17 @@ func listenLines(address string) (adapter, string, error) {
 
 func (jsonLines) split(_ *http.Request, body []byte, _ *Rule) (posted, error) {
 	lines, isArray := linesOfArray(body)
-	if isArray {
-		return posted{lines: lines}, nil
+	if !isArray {
+		lines = body
 	}
-	return posted{lines: body}, nil
+	entries := func(yield func([]byte, bool) bool) {
+		for line := range bytes.Lines(lines) {
+			if !yield(bytes.TrimSuffix(line, newline), false) {
+				return
+			}
+		}
+	}
+	return posted{entries: entries, lines: lines}, nil
 }
 
 // byteOrderMark is what PowerShell begins its text with.
@@ -83,9 +90,9 @@ func (jsonLines) count(r *http.Request, body refusedBody) (entries int, isExact 
 }
 
 // confirm keeps 200 for a request of which every line is saved. Shippers do not repeat one that got 422.
-func (jsonLines) confirm(w http.ResponseWriter, _ *http.Request, left leftOut) {
-	if left.entries > 0 {
-		problem := fmt.Sprintf("%d of this request's entries are refused, and all others are saved: %v", left.entries, left.why)
+func (jsonLines) confirm(w http.ResponseWriter, _ *http.Request, tooLarge int) {
+	if tooLarge > 0 {
+		problem := fmt.Sprintf("%d of this request's entries are refused, and all others are saved: %v", tooLarge, errTooLarge)
 		http.Error(w, problem, http.StatusUnprocessableEntity)
 	}
 }

@@ -21,22 +21,22 @@ import (
 // A requestDigest stands for a request's entries and for the way by which they came.
 type requestDigest [sha256.Size]byte
 
-func digestOf(r *http.Request, p posted) (digest requestDigest) {
+func digestOf(r *http.Request, body []byte) (digest requestDigest) {
 	h := sha256.New()
-	fmt.Fprintf(h, "%q %q %d\n", connOf(r).sender, r.Header.Get("Idempotency-Key"), p.left.entries)
-	h.Write(p.lines)
+	fmt.Fprintf(h, "%q %q %q\n", connOf(r).sender, r.Header.Get("Idempotency-Key"), mediaType(r))
+	h.Write(body)
 	h.Sum(digest[:0])
 	return digest
 }
 
 // A takenRequest is how far the emitter has got with a request. It has one owner at a time.
 type takenRequest struct {
-	digest  requestDigest
-	entries int          // that were handed over, from its first
-	earlier int          // those of them that earlier tries handed over
-	last    emitter.Mark // of those
-	isWhole bool         // none is left to hand over
-	left    leftOut
+	digest   requestDigest
+	entries  int          // that were handed over, from its first
+	earlier  int          // those of them that earlier tries handed over
+	last     emitter.Mark // of those
+	isWhole  bool         // none is left to hand over
+	tooLarge int
 }
 
 func (t *takenRequest) add(mark emitter.Mark) {

@@ -16,8 +16,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
-const errExpanded = refusal("the entries of one request come to over 64 MiB: send fewer at a time")
-
 const (
 	protobufType = "application/x-protobuf"
 	jsonType     = "application/json"
@@ -32,6 +30,7 @@ const recordLevel = len(otlpLists)
 // An otlpEncoding reads one level of a request. It returns the level's own
 // fields as members of a JSON object, each followed by a comma, and a function
 // that visits the list that it holds. The members go into room, which is empty, if they fit.
+// Members that are too large for an entry may be cut short. Reading a record never fails.
 type otlpEncoding func(room, raw []byte, level int) (members []byte, list func(visit func([]byte) error) error, err error)
 
 // otlp makes each log record an entry: one line of OTLP/JSON, which is itself an
@@ -48,17 +47,29 @@ func mediaType(r *http.Request) string {
 }
 
 func (otlp) split(r *http.Request, body []byte, rule *Rule) (posted, error) {
-	s := otlpSplitter{rule: rule}
 	switch mediaType(r) {
 	case protobufType:
-		s.read = readProtobuf
+		return splitExport(readProtobuf, body, rule)
 	case jsonType:
-		s.read = readJSON
-	default:
-		return posted{}, rejection{http.StatusUnsupportedMediaType, "Content-Type must be " + protobufType + " or " + jsonType}
+		if !json.Valid(body) {
+			return posted{}, errors.New("its body is not JSON")
+		}
+		return splitExport(readJSON, body, rule)
 	}
-	err := s.split(body, 0)
-	return s.posted, err
+	return posted{}, rejection{http.StatusUnsupportedMediaType, "Content-Type must be " + protobufType + " or " + jsonType}
+}
+
+// splitExport makes each entry only when it is asked for, since each repeats its resource and scope.
+func splitExport(read otlpEncoding, body []byte, rule *Rule) (posted, error) {
+	s := otlpSplitter{read: read, rule: rule}
+	if err := s.check(body, 0); err != nil {
+		return posted{}, err
+	}
+	entries := func(yield func([]byte, bool) bool) {
+		s.yield = yield
+		s.split(body, 0) // after the check, its only error is errEnough
+	}
+	return posted{entries: entries}, nil
 }
 
 // count can tell only of a body that it can split, such as one that was sent to the wrong path.
@@ -72,20 +83,25 @@ func (o otlp) count(r *http.Request, body refusedBody) (entries int, isExact boo
 		return 0, false
 	}
 	p, err := o.split(r, unpacked, new(Rule))
-	defer clear(p.lines)
-	return bytes.Count(p.lines, newline) + p.left.entries, err == nil
+	if err != nil {
+		return 0, false
+	}
+	for range p.entries {
+		entries++
+	}
+	return entries, true
 }
 
 // confirm writes an ExportLogsServiceResponse, whose generated type would bring gRPC with it.
-func (otlp) confirm(w http.ResponseWriter, r *http.Request, left leftOut) {
-	if left.entries == 0 {
+func (otlp) confirm(w http.ResponseWriter, r *http.Request, tooLarge int) {
+	if tooLarge == 0 {
 		answerOTLP(w, r, http.StatusOK, nil, struct{}{})
 		return
 	}
-	partial := protowire.AppendVarint(protowire.AppendTag(nil, 1, protowire.VarintType), uint64(left.entries))
-	partial = protowire.AppendString(protowire.AppendTag(partial, 2, protowire.BytesType), left.why.Error())
+	partial := protowire.AppendVarint(protowire.AppendTag(nil, 1, protowire.VarintType), uint64(tooLarge))
+	partial = protowire.AppendString(protowire.AppendTag(partial, 2, protowire.BytesType), errTooLarge.Error())
 	response := protowire.AppendBytes(protowire.AppendTag(nil, 1, protowire.BytesType), partial)
-	members := map[string]string{"rejectedLogRecords": strconv.Itoa(left.entries), "errorMessage": left.why.Error()}
+	members := map[string]string{"rejectedLogRecords": strconv.Itoa(tooLarge), "errorMessage": errTooLarge.Error()}
 	answerOTLP(w, r, http.StatusOK, response, map[string]any{"partialSuccess": members})
 }
 
@@ -109,17 +125,31 @@ func answerOTLP(w http.ResponseWriter, r *http.Request, status int, asProtobuf [
 }
 
 type otlpSplitter struct {
-	read otlpEncoding
-	rule *Rule
-	line []byte // the levels that are open, so that a resource is written once for all its scopes
-	room []byte // for the members of each level in turn
-	posted
+	read  otlpEncoding
+	rule  *Rule
+	line  []byte // the levels that are open, so that a resource is written once for all its scopes
+	room  []byte // for the members of each level in turn
+	lines int    // how many it has yielded
+	yield func(entry []byte, isPicked bool) bool
 }
 
-// seen returns a number that grows with each line, whether that is added or left out.
-func (s *otlpSplitter) seen() int { return len(s.lines) + s.left.entries }
+var errEnough = errors.New("no more entries are wanted")
 
-// split adds a line for each record under raw.
+// check returns the error that split would meet.
+func (s *otlpSplitter) check(raw []byte, level int) error {
+	if level == recordLevel {
+		return nil
+	}
+	members, list, err := s.read(s.room, raw, level)
+	if err != nil {
+		return err
+	}
+	clear(members)
+	s.room = members[:0]
+	return list(func(child []byte) error { return s.check(child, level+1) })
+}
+
+// split yields a line for each record under raw.
 //
 // Every member of a request goes into some line, since a 200 says that all of it is saved
 // or counted (P1). A level that has no record under it therefore gets a line of its own: one of its
@@ -129,67 +159,60 @@ func (s *otlpSplitter) split(raw []byte, level int) error {
 	if err != nil {
 		return err
 	}
-	if level == 0 { // the lines of a usual request then need no copying
-		s.lines = make([]byte, 0, 2*min(len(raw), smallBody))
-	}
 	above := len(s.line)
 	defer func() {
 		clear(s.line[above:])
 		s.line = s.line[:above]
 	}()
-	s.line = append(append(s.line, '{'), members...)
+	s.line = append(append(s.line, '{'), cutOversize(members)...)
 	clear(members)
 	s.room = members[:0]
 	if level < recordLevel {
 		s.line = fmt.Appendf(s.line, `"%s":[`, otlpLists[level])
-		seenBefore := s.seen()
+		linesBefore := s.lines
 		err := list(func(child []byte) error { return s.split(child, level+1) })
-		isInNoLine := len(members) > 0 && s.seen() == seenBefore
+		isInNoLine := len(members) > 0 && s.lines == linesBefore
 		if err != nil || !isInNoLine {
 			return err
 		}
-		s.addLine(level + 1)
-		return nil
+		return s.endLine(level+1, false)
 	}
 	s.line = append(bytes.TrimSuffix(s.line, []byte(",")), '}')
-	if !s.flush && *s.rule != (Rule{}) {
-		var record struct{ SeverityNumber int }
-		json.Unmarshal(s.line[above:], &record) // one without a severity is not picked
-		s.flush = s.rule.matchesOTLP(record.SeverityNumber)
-	}
-	s.addLine(recordLevel)
-	return nil
+	return s.endLine(recordLevel, s.picks(s.line[above:]))
 }
 
-// addLine closes the levels that are open, and adds the result to the lines if it fits.
-func (s *otlpSplitter) addLine(openLevels int) {
+// cutOversize returns no more of a text than it takes to see that it is too large for an entry.
+func cutOversize(text []byte) []byte { return text[:min(len(text), chain.MaxEntry+1)] }
+
+// picks applies the flush rule to a record.
+func (s *otlpSplitter) picks(record []byte) bool {
+	if *s.rule == (Rule{}) || len(record) > chain.MaxEntry {
+		return false
+	}
+	var fields struct{ SeverityNumber int }
+	json.Unmarshal(record, &fields) // one without a severity is not picked
+	return s.rule.matchesOTLP(fields.SeverityNumber)
+}
+
+// endLine closes the levels that are open, and yields the result.
+func (s *otlpSplitter) endLine(openLevels int, isPicked bool) error {
 	for range openLevels {
 		s.line = append(s.line, "]}"...)
 	}
-	s.line = append(s.line, '\n')
-	switch size := len(s.lines) + len(s.line); {
-	case len(s.line)-1 > chain.MaxEntry:
-		s.left.add(errTooLarge)
-		return
-	case size > maxExpanded:
-		s.left.add(errExpanded)
-		return
-	case size > cap(s.lines):
-		old := s.lines
-		s.lines = append(make([]byte, 0, min(2*size, maxExpanded)), old...)
-		clear(old)
+	s.lines++
+	if !s.yield(s.line, isPicked) {
+		return errEnough
 	}
-	s.lines = append(s.lines, s.line...)
+	return nil
 }
 
+var errNotAnExport = errors.New("its body is not an OTLP export request: expected an object")
+
 // readJSON keeps every member as the client wrote it, less the white space
-// between tokens. Ids stay in hex, and members that a later OTLP adds survive.
+// between tokens. Ids stay in hex, and members that a later OTLP adds survive. raw is valid JSON.
 func readJSON(room, raw []byte, level int) ([]byte, func(func([]byte) error) error, error) {
-	if level == 0 && !json.Valid(raw) {
-		return nil, nil, errors.New("its body is not JSON")
-	}
 	if !bytes.HasPrefix(bytes.TrimSpace(raw), []byte("{")) {
-		return nil, nil, errors.New("its body is not an OTLP export request: expected an object")
+		return nil, nil, errNotAnExport
 	}
 	members := bytes.NewBuffer(room)
 	if level == recordLevel {
@@ -206,13 +229,8 @@ func readJSON(room, raw []byte, level int) ([]byte, func(func([]byte) error) err
 			break
 		}
 		value, rest = cutJSON(rest)
-		var name string
-		if err := json.Unmarshal(key, &name); err != nil {
-			return nil, nil, err
-		}
-		// Some encoders spell the list's name as protobuf does.
-		if !strings.EqualFold(strings.ReplaceAll(name, "_", ""), otlpLists[level]) {
-			members.Write(key)
+		if !namesList(key, level) {
+			members.Write(cutOversize(key))
 			members.WriteByte(':')
 			json.Compact(members, value)
 			members.WriteByte(',')
@@ -225,7 +243,26 @@ func readJSON(room, raw []byte, level int) ([]byte, func(func([]byte) error) err
 	if level == 0 && items == nil && members.Len() > 0 {
 		return nil, nil, errors.New("its body has no resourceLogs: for plain JSON lines, listen with --http")
 	}
-	return members.Bytes(), func(visit func([]byte) error) error { return eachItem(items, visit) }, nil
+	visitList := func(visit func([]byte) error) error {
+		return eachItem(items, func(item []byte) error {
+			if item[0] != '{' {
+				return errNotAnExport
+			}
+			return visit(item)
+		})
+	}
+	return members.Bytes(), visitList, nil
+}
+
+// namesList reports whether a key, with its quotes, is that of a level's list. Some encoders spell it as protobuf does.
+func namesList(key []byte, level int) bool {
+	// This is enough to escape every letter. Decoding a key can take ten times its size.
+	const longestKey = 128
+	var name string
+	if len(key) > longestKey || json.Unmarshal(key, &name) != nil {
+		return false
+	}
+	return strings.EqualFold(strings.ReplaceAll(name, "_", ""), otlpLists[level])
 }
 
 // eachItem visits a valid JSON array, which may be null or absent.

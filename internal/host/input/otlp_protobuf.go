@@ -50,7 +50,12 @@ func readProtobuf(room, raw []byte, level int) ([]byte, func(func([]byte) error)
 	}
 	var own []byte
 	defer func() { clear(own) }()
-	err := eachField(raw, list, func(field []byte) { own = append(own, field...) }, func([]byte) error { return nil })
+	keep := func(field []byte) {
+		if len(own) <= chain.MaxEntry {
+			own = append(own, cutOversize(field)...)
+		}
+	}
+	err := eachField(raw, list, keep, func([]byte) error { return nil })
 	if err != nil {
 		return nil, nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"math"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -18,14 +19,28 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 )
 
-func splitOTLP(read otlpEncoding, body []byte) (lines []string, flush bool, err error) {
+func ofType(contentType string) *http.Request {
+	return &http.Request{Header: http.Header{"Content-Type": {contentType}}}
+}
+
+// splitOTLP returns the entries that are not too large, each with a newline.
+func splitOTLP(contentType string, body []byte) (lines []string, flush bool, err error) {
 	rule, _ := ParseRule([]string{"*.err"})
-	s := otlpSplitter{read: read, rule: &rule}
-	err = s.split(body, 0)
-	return slices.Collect(strings.Lines(string(s.lines))), s.flush, err
+	p, err := otlp{}.split(ofType(contentType), body, &rule)
+	if err != nil {
+		return nil, false, err
+	}
+	for entry, isPicked := range p.entries {
+		if len(entry) <= chain.MaxEntry {
+			lines = append(lines, string(entry)+"\n")
+		}
+		flush = flush || isPicked
+	}
+	return lines, flush, nil
 }
 
 func text(s string) *common.AnyValue {
@@ -41,7 +56,7 @@ func export(service string, records ...*logs.LogRecord) []byte {
 }
 
 func TestOTLPProtobuf(t *testing.T) {
-	lines, flush, err := splitOTLP(readProtobuf, export("shop",
+	lines, flush, err := splitOTLP(protobufType, export("shop",
 		&logs.LogRecord{TimeUnixNano: 1 << 62, SeverityNumber: 17, Body: text("a\nb"), TraceId: []byte{0xab, 1}, SpanId: []byte{0xcd}},
 		&logs.LogRecord{}))
 	const above = `{"resourceLogs":[{"resource":{"attributes":[{"key":"service","value":{"stringValue":"shop"}}]},` +
@@ -58,11 +73,11 @@ func TestOTLPProtobuf(t *testing.T) {
 // These entries are JSON themselves, and an investigator searches them like any others.
 func TestOTLPLeavesMarkupAsItIs(t *testing.T) {
 	const typed = "<script> 0>&1"
-	fromProtobuf, _, err := splitOTLP(readProtobuf, export("shop", &logs.LogRecord{Body: text(typed)}))
+	fromProtobuf, _, err := splitOTLP(protobufType, export("shop", &logs.LogRecord{Body: text(typed)}))
 	if err != nil || !strings.Contains(fromProtobuf[0], typed) {
 		t.Errorf("from protobuf: got %q, %v", fromProtobuf, err)
 	}
-	fromJSON, _, err := splitOTLP(readJSON, []byte(fromProtobuf[0]))
+	fromJSON, _, err := splitOTLP(jsonType, []byte(fromProtobuf[0]))
 	if err != nil || !strings.Contains(fromJSON[0], typed) {
 		t.Errorf("from JSON: got %q, %v", fromJSON, err)
 	}
@@ -72,7 +87,7 @@ func TestOTLPKeepsWhatJSONCannotHold(t *testing.T) {
 	newer := &logs.LogRecord{Body: text("readable")}
 	newer.Body.ProtoReflect().SetUnknown(protowire.AppendString(protowire.AppendTag(nil, 99, protowire.BytesType), "new"))
 	raw, _ := proto.Marshal(newer)
-	lines, _, err := splitOTLP(readProtobuf, export("shop", newer))
+	lines, _, err := splitOTLP(protobufType, export("shop", newer))
 	if err != nil || !strings.Contains(lines[0], `"readable"},"protobuf":"`+base64.StdEncoding.EncodeToString(raw)) {
 		t.Errorf("a newer field: got %q, %v", lines, err)
 	}
@@ -80,7 +95,7 @@ func TestOTLPKeepsWhatJSONCannotHold(t *testing.T) {
 	latin := &logs.LogRecord{Body: text("caf?")}
 	raw, _ = proto.Marshal(latin)
 	spoil := func(b []byte) []byte { return bytes.Replace(b, []byte("caf?"), []byte("caf\xe9"), 1) }
-	lines, _, err = splitOTLP(readProtobuf, spoil(export("shop", latin)))
+	lines, _, err = splitOTLP(protobufType, spoil(export("shop", latin)))
 	if err != nil || !strings.Contains(lines[0], base64.StdEncoding.EncodeToString(spoil(raw))) {
 		t.Errorf("a string that is not UTF-8: got %q, %v", lines, err)
 	}
@@ -91,7 +106,7 @@ const jsonExport = `{"resourceLogs": [{"scopeLogs": [
 	{"logRecords": null}, {"log_records": [{"severityNumber": 9}]}], "schemaUrl": "u"}]}`
 
 func TestOTLPJSON(t *testing.T) {
-	lines, flush, err := splitOTLP(readJSON, []byte(jsonExport))
+	lines, flush, err := splitOTLP(jsonType, []byte(jsonExport))
 	const above = `{"resourceLogs":[{"schemaUrl":"u","scopeLogs":[{`
 	want := []string{
 		above + `"scope":{"name":"a"},"logRecords":[{"traceId":"5B8EFFF798038103D269B633813FC60C","newer":[1.50,"<\u00e9>"]}]}]}]}` + "\n",
@@ -104,7 +119,7 @@ func TestOTLPJSON(t *testing.T) {
 	for _, bad := range []string{
 		``, `[]`, `{"resourceLogs":`, `{"message":"hello"}`, `{"resourceLogs":{}}`, `{"resourceLogs":[1]}`, `{"resourceLogs":[],"resourceLogs":[]}`, `{}{}`,
 	} {
-		if _, _, err := splitOTLP(readJSON, []byte(bad)); err == nil {
+		if _, _, err := splitOTLP(jsonType, []byte(bad)); err == nil {
 			t.Errorf("%s was accepted", bad)
 		}
 	}
@@ -120,7 +135,7 @@ func TestOTLPKeepsWhatHasNoRecordsUnderIt(t *testing.T) {
 		`{"resourceLogs":[],"logRecords":` + records + `}`:                             `{"logRecords":` + records + `,"resourceLogs":[]}`,
 		`{"resourceLogs":[{"scopeLogs":[{"logRecords":[]}]}]}`:                         ``,
 	} {
-		lines, _, err := splitOTLP(readJSON, []byte(request))
+		lines, _, err := splitOTLP(jsonType, []byte(request))
 		got := strings.TrimSuffix(strings.Join(lines, ""), "\n")
 		if err != nil || got != want {
 			t.Errorf("%s gave %s, %v", request, got, err)
@@ -130,18 +145,49 @@ func TestOTLPKeepsWhatHasNoRecordsUnderIt(t *testing.T) {
 	// An older OTLP let a resource list its records in field 1000.
 	older := protowire.AppendString(protowire.AppendTag(nil, 1000, protowire.BytesType), "records")
 	request := protowire.AppendBytes(protowire.AppendTag(nil, 1, protowire.BytesType), older)
-	lines, _, err := splitOTLP(readProtobuf, request)
+	lines, _, err := splitOTLP(protobufType, request)
 	if err != nil || len(lines) != 1 || !strings.Contains(lines[0], base64.StdEncoding.EncodeToString(older)) {
 		t.Errorf("from protobuf: got %q, %v", lines, err)
 	}
 }
 
+// countOTLP returns how many entries fit and how many do not, and what it took to make them.
+func countOTLP(t *testing.T, contentType string, body []byte) (kept, tooLarge int, allocated uint64) {
+	rule, _ := ParseRule([]string{"*.err"})
+	allocated = fuzz.AllocatedBy(func() {
+		p, err := otlp{}.split(ofType(contentType), body, &rule)
+		if err != nil {
+			t.Fatal(err)
+		}
+		kept, tooLarge = 0, 0
+		for entry := range p.entries {
+			if len(entry) > chain.MaxEntry {
+				tooLarge++
+			} else {
+				kept++
+			}
+		}
+	})
+	return kept, tooLarge, allocated
+}
+
 func TestOTLPExpansionIsBounded(t *testing.T) {
-	s := otlpSplitter{read: readProtobuf, rule: new(Rule)}
-	err := s.split(export(largest[:500_000], slices.Repeat([]*logs.LogRecord{{}}, 1000)...), 0)
-	kept := bytes.Count(s.lines, newline)
-	if err != nil || cap(s.lines) > maxExpanded || kept < 100 || kept+s.left.entries != 1000 {
-		t.Errorf("half a megabyte that becomes half a gigabyte: %d records are kept and %d counted, %v", kept, s.left.entries, err)
+	kept, _, allocated := countOTLP(t, protobufType, export(largest[:500_000], slices.Repeat([]*logs.LogRecord{{}}, 1000)...))
+	if kept != 1000 || allocated > 16<<20 {
+		t.Errorf("half a megabyte that becomes half a gigabyte: %d records are kept, and %d bytes allocated", kept, allocated)
+	}
+}
+
+func TestAHugeNameInOTLPIsNotDecoded(t *testing.T) {
+	member := `"_` + strings.Repeat("\xff", 16<<20) + `":"a"`
+	for level, body := range map[string]string{
+		"resource": `{"resourceLogs":[{` + member + `}]}`,
+		"record":   `{"resourceLogs":[{"scopeLogs":[{"logRecords":[{` + member + `}]}]}]}`,
+	} {
+		kept, tooLarge, allocated := countOTLP(t, jsonType, []byte(body))
+		if kept != 0 || tooLarge != 1 || allocated > 3*uint64(len(body)) {
+			t.Errorf("in a %s: %d entries fit and %d do not, and %d MiB are allocated", level, kept, tooLarge, allocated>>20)
+		}
 	}
 }
 
@@ -150,7 +196,7 @@ func TestADenseOTLPRecordTakesLittleMemory(t *testing.T) {
 	body := export("shop", &logs.LogRecord{Attributes: slices.Repeat([]*common.KeyValue{{}}, 100_000)})
 	var lines []string
 	var err error
-	allocated := fuzz.AllocatedBy(func() { lines, _, err = splitOTLP(readProtobuf, body) })
+	allocated := fuzz.AllocatedBy(func() { lines, _, err = splitOTLP(protobufType, body) })
 	if err != nil || len(lines) != 1 || strings.Count(lines[0], "{}") != 100_000 {
 		t.Errorf("the record was not kept: %v", err)
 	}
@@ -180,7 +226,7 @@ func TestNothingInAnOTLPRecordHidesItsText(t *testing.T) {
 		"as much text as will fit": {Body: text(planted + largest[:1_040_000])},
 	} {
 		body := bytes.Replace(export("shop", record), []byte("caf?"), []byte("caf\xe9"), 1)
-		lines, _, err := splitOTLP(readProtobuf, body)
+		lines, _, err := splitOTLP(protobufType, body)
 		if err != nil || len(lines) != 1 || !strings.Contains(lines[0], planted) || !json.Valid([]byte(lines[0])) || !utf8.ValidString(lines[0]) {
 			t.Errorf("%s: got %.300q, %v", name, lines, err)
 		}
@@ -238,44 +284,47 @@ func BenchmarkOTLPProtobuf(b *testing.B) {
 	}
 	const records = 1000
 	body := export("shop", slices.Repeat([]*logs.LogRecord{record}, records)...)
-	benchmarkOTLP(b, readProtobuf, body, records)
+	benchmarkOTLP(b, protobufType, body, records)
 }
 
 func BenchmarkOTLPJSON(b *testing.B) {
 	const records = 1000
 	record := `{"timeUnixNano":"1152921504606846976","body":{"stringValue":"` + largest[:300] + `"},"attributes":[{"key":"log.file.name","value":{"stringValue":"app.log"}}]}`
 	body := `{"resourceLogs":[{"scopeLogs":[{"logRecords":[` + strings.Repeat(record+",", records-1) + record + `]}]}]}`
-	benchmarkOTLP(b, readJSON, []byte(body), records)
+	benchmarkOTLP(b, jsonType, []byte(body), records)
 }
 
-func benchmarkOTLP(b *testing.B, read otlpEncoding, body []byte, records int) {
+func benchmarkOTLP(b *testing.B, contentType string, body []byte, records int) {
 	for b.Loop() {
-		s := otlpSplitter{read: read, rule: new(Rule)}
-		seal.Erasing(func() { s.split(body, 0) })
+		seal.Erasing(func() {
+			p, _ := otlp{}.split(ofType(contentType), body, new(Rule))
+			for range p.entries {
+			}
+		})
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*records), "ns/record")
 }
 
 // fuzzOTLP checks that every entry is itself a request that gives that very entry.
-func fuzzOTLP(f *testing.F, read otlpEncoding, seed []byte) {
+func fuzzOTLP(f *testing.F, contentType string, seed []byte) {
 	f.Add(seed)
 	// Two bytes make a record, which becomes a line and is read again here. That is
 	// a few kilobytes, but garbage before the next record is decoded. What one
 	// record can make the decoder hold is for TestADenseOTLPRecordTakesLittleMemory.
 	fuzz.Limit{PerByte: 4 << 10, Fixed: 128 << 10}.Run(f, func(t *testing.T, b []byte) {
-		lines, _, _ := splitOTLP(read, b)
+		lines, _, _ := splitOTLP(contentType, b)
 		for _, line := range lines {
-			if again, _, err := splitOTLP(readJSON, []byte(line)); err != nil || !slices.Equal(again, []string{line}) || !json.Valid([]byte(line)) {
+			if again, _, err := splitOTLP(jsonType, []byte(line)); err != nil || !slices.Equal(again, []string{line}) || !json.Valid([]byte(line)) {
 				t.Errorf("%q gives %q, %v", line, again, err)
 			}
 		}
 	})
 }
 
-func FuzzOTLPJSON(f *testing.F) { fuzzOTLP(f, readJSON, []byte(jsonExport)) }
+func FuzzOTLPJSON(f *testing.F) { fuzzOTLP(f, jsonType, []byte(jsonExport)) }
 
 func FuzzOTLPProtobuf(f *testing.F) {
-	fuzzOTLP(f, readProtobuf, export("shop", &logs.LogRecord{Body: text("a"), TraceId: []byte{1}}, &logs.LogRecord{}))
+	fuzzOTLP(f, protobufType, export("shop", &logs.LogRecord{Body: text("a"), TraceId: []byte{1}}, &logs.LogRecord{}))
 }
 
 func TestJSONIsCutBetweenItsValues(t *testing.T) {

@@ -54,8 +54,6 @@ const (
 	// maxBody holds for a body as sent, and again once unpacked. It is above the 20 MiB that
 	// OpenTelemetry's Collector takes, and below a doubling of the buffer.
 	maxBody = 30 << 20
-	// maxExpanded bounds the entries of an OTLP request, each of which repeats its resource and scope.
-	maxExpanded = 64 << 20
 	// mostCounted is how much of a refused body is looked through for lines.
 	mostCounted = 256 << 20
 	// maxBodies is how many one listener holds at once, as they were sent.
