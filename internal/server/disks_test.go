@@ -10,6 +10,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/server"
+	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 const disksOfAServer = 4
@@ -118,4 +119,67 @@ func TestNoServerIsWholeWhileTheSameDiskOfAllTenIsUnmounted(t *testing.T) {
 			}
 		}
 	})
+}
+
+func setAllDisks(mounts *faultfs.Mounts, trouble faultfs.Trouble) {
+	for i := range len(all) * disksOfAServer {
+		mounts.Set(diskPath(i/disksOfAServer, i%disksOfAServer), trouble)
+	}
+}
+
+// R43. No peer can show a server what it has missed, since all ten have started before their disks.
+func TestAServerVotesForNoRivalOfWhatIsOnADiskThatIsAway(t *testing.T) {
+	for name, hasAgreement := range map[string]bool{"marked": true, "unmarked": false} {
+		t.Run(name, func(t *testing.T) {
+			onSimulatedTime(t, func(t *testing.T, b *bench) {
+				if !hasAgreement {
+					b.withoutAgreement()
+				}
+				b.offerRivalsWhileDisksAreAway()
+			})
+		})
+	}
+}
+
+func (b *bench) offerRivalsWhileDisksAreAway() {
+	mounts, h := b.startWithDisks(), b.Enroll("web-1", 1)
+	checkpoint, first := h.Begin(), h.Batch(chain.More, []byte("first"))
+	rivalBatch := clone(h).Batch(chain.More, []byte("rival"))
+	rivalCheckpoint := clone(h).Begin()
+	confirmed := h.Batch(chain.More, []byte("confirmed"))
+	b.write(h, all, checkpoint, first, confirmed)
+	time.Sleep(10 * time.Second)
+	// After a restart and a later write, the files of votes have none of this host's.
+	b.stop(all...)
+	b.start(all...)
+	other := b.Enroll("web-2", 1)
+	b.write(other, all, epoch(other, 1, chain.Turn)...)
+
+	b.stop(all...)
+	setAllDisks(mounts, faultfs.Unmounted)
+	b.start(all...)
+	time.Sleep(time.Minute)
+	l := b.dial(h, 0)
+	l.refuses(wire.CodeLater, rivalCheckpoint)
+	if b.Cluster.Agreement { // an unmarked record's receipt waits for peers that can see it
+		l.takes(checkpoint)
+		l.refuses(wire.CodeLater, rivalBatch)
+		l.takes(h.Batch(chain.Turn, []byte("the true host writes on")))
+		l.takes(epoch(h, 2, chain.Turn)...)
+		l.takes(checkpoint)
+		l.refuses(wire.CodeLater, rivalBatch)
+	}
+
+	// For a moment after the disks' return, the server still remembers the epoch as it was without them.
+	setAllDisks(mounts, faultfs.None)
+	for range 100 {
+		if l.offer(rivalCheckpoint) == nil || l.offer(rivalBatch) == nil {
+			b.t.Fatal("a rival has got a receipt as the disks came back")
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	b.ready(all...)
+	l = b.dial(h, 0)
+	l.takes(checkpoint, confirmed)
+	l.refuses(wire.CodeRival, rivalBatch)
 }

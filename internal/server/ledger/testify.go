@@ -100,6 +100,9 @@ func (s *StreamState) standing(asked *agree.Vote, isMarked, mayRead bool, bill *
 		return agree.Silent, ErrWouldWait
 	default:
 		rival, err = s.findRival(e, asked, bill)
+		if rival == nil && err == nil {
+			err = s.checkUnseen(e, asked, bill)
+		}
 	}
 
 	lastDurable := s.ledger.committer.LastDurable()

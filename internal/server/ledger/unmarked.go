@@ -145,7 +145,7 @@ func (s *StreamState) hasVoteAgainst(e *EpochState) bool {
 }
 
 // HasRival reports whether the server would refuse a part for something that it holds or has voted for.
-// Of what its own disk has lost, it knows nothing.
+// It fails if a rival may be in an object that is away. Of what is lost with its index, it knows nothing.
 func (l *Ledger) HasRival(id chain.Stream, part conflict.Part, bill *budget.Work) (bool, error) {
 	s := l.find(id)
 	if s == nil {
@@ -161,6 +161,8 @@ func (l *Ledger) HasRival(id chain.Stream, part conflict.Part, bill *budget.Work
 	if err != nil {
 		return false, err
 	}
-	found, err := s.findObstacle(e, &part, bill)
-	return found != nil, err
+	if found, err := s.findObstacle(e, &part, bill); found != nil || err != nil {
+		return found != nil, err
+	}
+	return false, s.checkUnseenFor(e, part, bill)
 }

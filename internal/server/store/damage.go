@@ -24,6 +24,7 @@ func (s *Store) loseFile(f *file) {
 // loseBlocks records that a log, or a segment's blocks, now end at size.
 func (s *Store) loseBlocks(f *file, size int64) {
 	if !f.isCutAt(size + 1) {
+		s.noteAway(f)
 		s.hurt(f, lossOfAnything, "a file has been cut short, replaced or taken away", func() { f.cutAt(size) })
 	}
 }
@@ -52,6 +53,7 @@ func (s *Store) regainObject(f *file) {
 	s.opts.Logger.Info("the object of a moved segment is back", "file", f.stem())
 	s.losses.begin()
 	f.uncut()
+	s.absences.Add(1) // what was never saved counts again
 	s.searchAgain(ordered)
 	a.fileChanged(f)
 	a.leaveToTrace(f)

@@ -1,0 +1,98 @@
+package ledger
+
+import (
+	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/protocol/agree"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/conflict"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// A server that cannot see a position does not vote on it (R43).
+//
+// The search for rivals goes by outlines, and those leave out what is on a disk or in a bucket that is
+// away. The peers cannot make up for that (R16) if theirs are away too, as after a power cut. But the
+// indexes are still here, and a span is enough to find every rival but one at a batch's own position.
+
+var errUnseen = &wire.Error{Code: wire.CodeLater, Text: "what this server holds at that position is on a disk or in a remote store that is away"}
+
+// A clearance is a record that lies beyond all that has been away, and has no rival there. The same then
+// holds for each later record that is no rival of it, since numbers rise with positions. So a host that
+// writes on costs one look at the indexes, and not one for each batch.
+type clearance struct {
+	absences uint64 // the store's count before that look
+	record   agree.Vote
+}
+
+// isKnownToBeClear reports whether memory shows that a record would pass checkUnseen.
+func (s *StreamState) isKnownToBeClear(record *agree.Vote) bool {
+	absences := s.ledger.store.Absences()
+	if absences == 0 {
+		return true
+	}
+	if s.cleared == nil || s.cleared.absences != absences {
+		return false
+	}
+	isNoEarlier := record.Position.Compare(s.cleared.record.Position) >= 0
+	return isNoEarlier && !agree.Rivals(&s.cleared.record, record)
+}
+
+// checkUnseen returns errUnseen if a search may have missed a rival of a record, whose own epoch is e.
+// It must come after that search, so that it covers an object which has gone missing meanwhile.
+//
+// Like findRival, it looks no further than the nearest epochs on either side.
+func (s *StreamState) checkUnseen(e *EpochState, record *agree.Vote, bill *budget.Work) (err error) {
+	if s.isKnownToBeClear(record) {
+		return nil
+	}
+	files := s.ledger.store
+	absences := files.Absences()
+	*bill += s.lookUpPrice()
+	epochs := chain.Range{First: e.number(), Last: chain.Everything.Last}
+	if record.IsForCheckpoint() {
+		epochs.First, err = files.Before(s.id, e.number())
+		if err != nil {
+			return err
+		}
+	}
+
+	isBeyondAll := true
+	err = files.SpansOnceAway(s.id, epochs, func(epoch uint32, span *chain.Span) error {
+		if mayHideRival(span, epoch, e, record) {
+			return errUnseen
+		}
+		end := chain.Position{Epoch: epoch, Index: span.Indexes.Last}
+		isBeyondAll = isBeyondAll && end.Compare(record.Position) < 0
+		if epoch > e.number() {
+			return errEnough
+		}
+		return nil
+	})
+	if err != nil && err != errEnough {
+		return err
+	}
+	if isBeyondAll {
+		s.cleared = &clearance{absences: absences, record: *record}
+	}
+	return nil
+}
+
+// mayHideRival reports whether a span of some epoch, of which only the index is known, may have a rival of a record.
+//
+// An index has no batch's name. So a batch at a position of the span can be compared only
+// if its own epoch, e, shows that position too, as it does once repair has brought it back.
+func mayHideRival(span *chain.Span, epoch uint32, e *EpochState, record *agree.Vote) bool {
+	if _, hasRival := agree.RivalIn(span, epoch, record); hasRival {
+		return true
+	}
+	index := record.Position.Index
+	isAtItsPosition := epoch == e.number() && span.Indexes.Has(index)
+	return isAtItsPosition && !record.IsForCheckpoint() && e.candidates(index) == 0
+}
+
+// checkUnseenFor is checkUnseen for the test from before the switch (R37). A part does not say
+// where its numbers begin, and that test does not ask.
+func (s *StreamState) checkUnseenFor(e *EpochState, part conflict.Part, bill *budget.Work) error {
+	record := agree.Vote{Position: part.Position, Checkpoint: part.Checkpoint, FirstSeq: part.NextSeq, NextSeq: part.NextSeq}
+	return s.checkUnseen(e, &record, bill)
+}
