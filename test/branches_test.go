@@ -229,6 +229,7 @@ func TestAJoinDoesNotPurgeWhatTheOtherBranchHolds(t *testing.T) {
 	r.ask(0, r.c.Authority(), "publish", "--timeout", "3m")
 
 	purge := []string{"purge", "web-1", "--life", "1", "--from-epoch", "2", "--yes"}
+	r.sign(r.backup, "recall", "--nothing-missed") // as after an image of the whole disk was put back
 	r.sign(r.backup, "revoke", "host", "web-1")
 	r.sign(r.backup, purge...)
 	r.sign(r.backup, "join", fileOf(r.c.Authority()), "--yes")
@@ -243,6 +244,7 @@ func TestAJoinDoesNotPurgeWhatTheOtherBranchHolds(t *testing.T) {
 	r.exits(4, r.c.Programs.Shardwitness(), "verify", "--cluster", fileOf(r.backup), evidence)
 
 	r.sign(r.backup, "release", "case-1", "--yes")
+	r.sign(r.backup, "recall", "--all-holds-placed")
 	r.sign(r.backup, purge...)
 	r.ask(0, r.backup, "publish", "--timeout", "3m")
 	if out := r.ask(4, r.backup, "rebuild", "web-1", "--format", "raw"); string(out.Stdout) != "first\n" {

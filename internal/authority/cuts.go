@@ -105,6 +105,9 @@ func (a *Authority) SignCuts(plan *expiry.Plan, now time.Time) ([]trust.Cut, err
 		if c.Digest() != plan.Cluster.Digest() {
 			return errors.New("nothing was signed, since the cluster file has changed meanwhile: publish it, and ask the servers again")
 		}
+		if err := a.CheckMayDelete(c); err != nil {
+			return err
+		}
 		notes, err := a.readHoldNotes()
 		if err != nil {
 			return err

@@ -81,6 +81,9 @@ func (a *Authority) holdsBeside(c *trust.Cluster) ([]Hold, error) {
 }
 
 // Hold places a legal hold in the cluster file. One name may be given to several. It takes the place of a quiet one with the same terms.
+//
+// It suspends the purges of its hosts, so that no file both holds a host and orders it erased.
+// The authority cannot know whether the servers have those orders yet, or how far they have got.
 func (a *Authority) Hold(h trust.Hold) (*trust.Cluster, error) {
 	if err := h.Check(); err != nil {
 		return nil, err
@@ -89,10 +92,12 @@ func (a *Authority) Hold(h trust.Hold) (*trust.Cluster, error) {
 	published := h
 	published.Name = a.aliasOf(h.Name)
 	c, err := a.amendForBreach(func(c *trust.Cluster) error {
-		if slices.Contains(c.Holds, published) {
+		hasSuspended := suspendPurges(c, published)
+		if !slices.Contains(c.Holds, published) {
+			c.Holds = append(c.Holds, published)
+		} else if !hasSuspended {
 			return errUnchanged
 		}
-		c.Holds = append(c.Holds, published)
 		return nil
 	})
 	if err != nil {
@@ -105,6 +110,17 @@ func (a *Authority) Hold(h trust.Hold) (*trust.Cluster, error) {
 			notes.Names = append(notes.Names, h.Name)
 		}
 	})
+}
+
+// suspendPurges suspends the purges of the hosts that a hold covers, and reports whether any was in force.
+func suspendPurges(next *trust.Cluster, h trust.Hold) (hasSuspended bool) {
+	for i, order := range next.Purges {
+		if h.Covers(order.Host) && order.FromEpoch != trust.Suspended {
+			next.Purges[i].FromEpoch = trust.Suspended
+			hasSuspended = true
+		}
+	}
+	return hasSuspended
 }
 
 // HoldQuietly places a legal hold that stays in this folder. The authority then neither cuts nor purges its hosts.
@@ -187,7 +203,7 @@ func (a *Authority) readHoldNotes() (holdNotes, error) {
 }
 
 func (a *Authority) changeHoldNotes(change func(*holdNotes)) error {
-	return a.locked(func(*trust.Cluster) error {
+	return a.locked(func(c *trust.Cluster) error {
 		notes, err := a.readHoldNotes()
 		if err != nil {
 			return err
@@ -197,6 +213,11 @@ func (a *Authority) changeHoldNotes(change func(*holdNotes)) error {
 		if err != nil {
 			return err
 		}
-		return durable.WriteFile(a.fs, filepath.Join(a.dir, HoldsFile), append(file, '\n'))
+		// A backup from before the first hold lacks this file, and so has no time of it to differ. Writing the
+		// cluster file anew gives that backup away, even if it is put back by a tool that skips unchanged files.
+		if err := a.replaceFile(ClusterFile, c.Marshal()); err != nil {
+			return err
+		}
+		return a.replaceFile(HoldsFile, append(file, '\n'))
 	})
 }

@@ -68,7 +68,10 @@ func (a *Authority) preparePurge(c *trust.Cluster, order trust.Purge) (trust.Pur
 	if err != nil {
 		return trust.Purge{}, err
 	}
-	return order, checkPurge(c, holds, order, meant[0])
+	if err := checkPurge(c, holds, order, meant[0]); err != nil {
+		return trust.Purge{}, err
+	}
+	return order, a.CheckMayDelete(c)
 }
 
 func checkPurge(c *trust.Cluster, holds []Hold, order trust.Purge, e *trust.Enrollment) error {

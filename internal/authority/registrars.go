@@ -76,6 +76,9 @@ func listRegistrar(c *trust.Cluster, r identity.Request, d Delegation) error {
 // RevokeRegistrars revokes every key that is listed under some names. New keys may then take the same name.
 func (a *Authority) RevokeRegistrars(names ...string) (*trust.Cluster, error) {
 	return a.amendForBreach(func(c *trust.Cluster) error {
+		if err := a.checkKnowsListedKeys(c); err != nil {
+			return err
+		}
 		for _, name := range names {
 			if !slices.ContainsFunc(c.Registrars, func(r trust.Registrar) bool { return r.Name == name }) {
 				return fmt.Errorf("there is no registrar %s: 'shardwitness show %s' lists them", name, a.ClusterPath())

@@ -64,3 +64,26 @@ func TestARevokedKeyKeepsItsVersion(t *testing.T) {
 		t.Errorf("it counts as revoked from version %d, and was by %d", since, revoking.Version)
 	}
 }
+
+func TestARestoredAuthorityRevokesNoRegistrarByAKeyThatItRemembers(t *testing.T) {
+	a := newAuthority(t, faultfs.New())
+	delegate(t, a, "web-*")
+	restore := backUp(t, a)
+	newKeys := registrarsRequest
+	newKeys.Link = trust.Key{8, 8}
+	inForce, _, err := a.Delegate(newKeys, Delegation{Hosts: []string{"web-*"}, Until: time.Unix(4e9, 0), LivesADay: 10})
+	must(t, err)
+	restore()
+
+	_, err = a.RevokeRegistrars(newKeys.Name)
+	refused(t, err, "shardwitness join")
+	_, err = a.RevokeRelays("relay")
+	refused(t, err, "shardwitness join")
+
+	join(t, a, inForce)
+	c, err := a.RevokeRegistrars(newKeys.Name)
+	must(t, err)
+	if !c.IsRevoked(newKeys.Link) {
+		t.Error("the registrar's present key is not revoked")
+	}
+}

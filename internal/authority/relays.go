@@ -55,6 +55,9 @@ func (a *Authority) DrainRelays(names ...string) (*trust.Cluster, error) {
 // The revocation keeps a file that joins two branches from bringing them back (R34).
 func (a *Authority) RevokeRelays(names ...string) (*trust.Cluster, error) {
 	return a.amendForBreach(func(c *trust.Cluster) error {
+		if err := a.checkKnowsListedKeys(c); err != nil {
+			return err
+		}
 		for _, name := range names {
 			i, err := findRelay(c, name)
 			if err != nil {

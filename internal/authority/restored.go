@@ -15,12 +15,17 @@ import (
 // This file is how the authority notices that it was restored from a backup (R2).
 //
 // No program can give a file the time of change that it once had. So the authority notes those of
-// its register and its cluster file whenever it writes one, and a file with another time is a copy. Only
+// its register, its cluster file and its holds whenever it writes one, and a file with another time is a copy. Only
 // an image of the whole disk escapes that, or a folder that is made anew around the keys. A join may give those away.
 //
-// A restored authority begins no life until it has taken in the cluster files and the enrollments that
-// it has missed. It may sign all else at once, since a breach must be answered: a join mends a
-// forgetful cluster file (R34), but nothing mends a number that is given out twice.
+// The invariant is that a restored authority signs nothing that depends on what it may have forgotten:
+//
+//   - To revoke a registrar or a relay, it looks up their keys in the cluster file. That needs a join.
+//   - To begin a life, it must know every number that it has given out. That needs a recall too.
+//   - To order a deletion, it must know every legal hold. Nobody else has a quiet one, so that
+//     needs a join, and then the operator's word that no hold is missing.
+//
+// It may sign all else at once, since a breach must be answered, and a join mends a forgetful cluster file (R34).
 
 // StandingFile says whether the folder is as the authority has left it.
 const StandingFile = "standing.json"
@@ -32,6 +37,7 @@ type standing struct {
 	Stamps      map[string]int64 `json:"stamps"`
 	NeedsJoin   bool             `json:"needs_join,omitzero"`
 	NeedsRecall bool             `json:"needs_recall,omitzero"`
+	NeedsHolds  bool             `json:"needs_holds,omitzero"`
 	// Shown has the files that were given to a join, and that the cluster file did not include then.
 	Shown []trust.Digest `json:"shown,omitempty"`
 }
@@ -39,7 +45,7 @@ type standing struct {
 // noteShown adds some files to Shown, and drops those that c includes.
 //
 // A file that the authority has signed and does not know proves a restore, also one that left no
-// other sign. Lives may have been begun beside that file, so a recall is due.
+// other sign. Lives may have been begun beside that file, and quiet holds placed.
 func (s *standing) noteShown(c *trust.Cluster, files []*trust.Cluster) {
 	for _, file := range files {
 		if c.Includes(file.Digest()) || slices.Contains(s.Shown, file.Digest()) {
@@ -48,49 +54,108 @@ func (s *standing) noteShown(c *trust.Cluster, files []*trust.Cluster) {
 		s.Shown = append(s.Shown, file.Digest())
 		if !s.NeedsJoin {
 			s.NeedsRecall = true
+			s.NeedsHolds = true
 		}
 	}
 	s.Shown = slices.DeleteFunc(s.Shown, c.Includes)
 }
 
 var (
-	errNeedsJoin = errors.New("this authority was restored from a backup, or copied, and begins no life before 'shardwitness join' " +
-		"and 'shardwitness recall' have told it what it has missed. If the folder was only moved, run 'shardwitness recall --nothing-missed'")
 	errNeedsRecall = errors.New("this authority was restored from a backup, or copied, and begins no life before 'shardwitness recall' " +
 		"has told it which it has forgotten. If there is none, run 'shardwitness recall --nothing-missed'")
+	errNeedsHolds = errors.New("this authority was restored from a backup, or copied, and deletes nothing while it may have forgotten a quiet hold. " +
+		"Place again each hold that is newer than that backup, and then run 'shardwitness recall --all-holds-placed'")
 )
 
-// checkMayBeginLives says what a restored authority has yet to do, if anything. The files
-// that it was shown come last, since the way to give them up ends the other needs too.
-func (s standing) checkMayBeginLives(c *trust.Cluster) error {
+// errNeedsJoin takes a phrase that says what the authority refuses, such as "begins no life".
+func errNeedsJoin(refusal string) error {
+	return fmt.Errorf("this authority was restored from a backup, or copied, and %s before 'shardwitness join' "+
+		"has told it what it has missed. If the folder was only moved, run 'shardwitness recall --nothing-missed'", refusal)
+}
+
+// checkHasTakenInShown fails while c leaves out a file that a join was given.
+func (s standing) checkHasTakenInShown(c *trust.Cluster, refusal string) error {
 	var left []trust.ShortDigest
 	for _, file := range s.Shown {
 		if !c.Includes(file) {
 			left = append(left, file.Short())
 		}
 	}
-	switch {
-	case s.NeedsJoin:
-		return errNeedsJoin
-	case s.NeedsRecall:
-		return errNeedsRecall
-	case len(left) > 0:
-		return fmt.Errorf("this authority begins no life before 'shardwitness join' has taken in the cluster files %s, which it was shown. "+
-			"If all of those are to be given up, run 'shardwitness recall --nothing-missed'", left)
+	if len(left) == 0 {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("this authority %s before 'shardwitness join' has taken in the cluster files %s, which it was shown. "+
+		"If all of those are to be given up, run 'shardwitness recall --nothing-missed'", refusal, left)
 }
 
-// SeemsRestored reports whether the folder is a copy that has yet to take in what it has missed.
-func (a *Authority) SeemsRestored() (bool, error) {
+// checkMayBeginLives says what a restored authority has yet to do, if anything. The files
+// that it was shown come last, since the way to give them up ends the other needs too.
+func (s standing) checkMayBeginLives(c *trust.Cluster) error {
+	const refusal = "begins no life"
+	switch {
+	case s.NeedsJoin:
+		return errNeedsJoin(refusal)
+	case s.NeedsRecall:
+		return errNeedsRecall
+	}
+	return s.checkHasTakenInShown(c, refusal)
+}
+
+// checkHasJoined fails while the authority may have signed a cluster file that c does not include.
+func (s standing) checkHasJoined(c *trust.Cluster, refusal string) error {
+	if s.NeedsJoin {
+		return errNeedsJoin(refusal)
+	}
+	return s.checkHasTakenInShown(c, refusal)
+}
+
+// checkKnowsListedKeys fails while a registrar or a relay may have other keys than c lists under its name.
+func (a *Authority) checkKnowsListedKeys(c *trust.Cluster) error {
 	s, err := a.readStanding()
-	return s.NeedsJoin || s.NeedsRecall, err
+	if err != nil {
+		return err
+	}
+	return s.checkHasJoined(c, "cannot know the keys of a registrar or a relay")
+}
+
+// CheckMayDelete fails while there may be a legal hold that neither c nor this folder has.
+func (a *Authority) CheckMayDelete(c *trust.Cluster) error {
+	s, err := a.readStanding()
+	if err != nil {
+		return err
+	}
+	if s.NeedsHolds {
+		return errNeedsHolds
+	}
+	return s.checkHasJoined(c, "deletes nothing")
+}
+
+// ConfirmHolds takes the operator's word that [Authority.Holds] lacks none. That
+// counts only after the join, which may take a later file in which a hold is released.
+func (a *Authority) ConfirmHolds() error {
+	return a.locked(func(c *trust.Cluster) error {
+		s, err := a.readStanding()
+		if err != nil {
+			return err
+		}
+		if err := s.checkHasJoined(c, "cannot know the published holds"); err != nil {
+			return err
+		}
+		s.NeedsHolds = false
+		return a.writeStanding(s)
+	})
 }
 
 // ConfirmNothingMissed takes the operator's word that the folder has all that the authority has ever signed.
+//
+// After a join, that is also how a branch is given up, or a recall of no life is made. The folder was then
+// not merely moved, so its holds still have to be confirmed.
 func (a *Authority) ConfirmNothingMissed() error {
 	return a.locked(func(*trust.Cluster) error {
-		return a.changeStanding(func(s *standing) { *s = standing{} })
+		return a.changeStanding(func(s *standing) {
+			hasBegunJoining := !s.NeedsJoin || len(s.Shown) > 0
+			*s = standing{NeedsHolds: s.NeedsHolds && hasBegunJoining}
+		})
 	})
 }
 
@@ -108,6 +173,7 @@ func (a *Authority) readStanding() (standing, error) {
 	if len(s.Stamps) == 0 || hasOtherStamp(stamps, s.Stamps) {
 		s = standing{NeedsJoin: true, NeedsRecall: true}
 	}
+	s.NeedsHolds = s.NeedsHolds || s.NeedsJoin
 	s.Stamps = stamps
 	return s, nil
 }
@@ -125,15 +191,20 @@ func (a *Authority) readNotedStanding() (standing, error) {
 	return s, nil
 }
 
-// outdateInterruptedStanding writes anew the one file whose time a killed command has left noted.
+// outdateInterruptedStanding writes anew the register or the cluster file, if a killed command has left the time of only that one noted.
 // A backup of that state is then known for one even if it is put back by a tool that skips unchanged files.
 func (a *Authority) outdateInterruptedStanding() error {
 	s, err := a.readNotedStanding()
-	if err != nil || len(s.Stamps) != 1 {
+	if err != nil {
 		return err
 	}
+	_, hasRegister := s.Stamps[RegisterFile]
+	_, hasCluster := s.Stamps[ClusterFile]
+	if hasRegister == hasCluster {
+		return nil
+	}
 	name := RegisterFile
-	if _, isNoted := s.Stamps[ClusterFile]; isNoted {
+	if hasCluster {
 		name = ClusterFile
 	}
 	file, err := durable.ReadFile(a.fs, filepath.Join(a.dir, name))
@@ -162,7 +233,7 @@ func (a *Authority) changeStanding(change func(*standing)) error {
 	return a.stampFiles(s)
 }
 
-// replaceFile writes the register or the cluster file, and leaves the authority's standing as it was.
+// replaceFile writes one of the files whose times are noted, and leaves the authority's standing as it was.
 func (a *Authority) replaceFile(name string, file []byte) error {
 	s, err := a.readStanding()
 	if err != nil {
@@ -189,7 +260,7 @@ func (a *Authority) stampFiles(s standing) (err error) {
 // readStamps has zero for a file that is lost, which whoever reads that will report.
 func (a *Authority) readStamps() (map[string]int64, error) {
 	stamps := map[string]int64{}
-	for _, name := range []string{RegisterFile, ClusterFile} {
+	for _, name := range []string{RegisterFile, ClusterFile, HoldsFile} {
 		info, err := a.fs.Stat(filepath.Join(a.dir, name))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err

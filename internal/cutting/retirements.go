@@ -21,16 +21,26 @@ import (
 func AskEnds(ctx context.Context, client *wire.Client, patience time.Duration) (*retiring.Answers, expiry.Faults) {
 	a := &asker{client: client, panel: newPanel(patience)}
 	a.askTokens(ctx)
-	lives := a.askWhichHaveEnded(ctx)
+	return a.askEndsOf(ctx, a.askWhichHaveEnded(ctx))
+}
 
+// AskEndsOf is AskEnds for the given lives.
+func AskEndsOf(ctx context.Context, client *wire.Client, lives []chain.Stream, patience time.Duration) (*retiring.Answers, expiry.Faults) {
+	a := &asker{client: client, panel: newPanel(patience)}
+	a.askTokens(ctx)
+	return a.askEndsOf(ctx, lives)
+}
+
+// askEndsOf returns only answers that it has checked.
+func (a *asker) askEndsOf(ctx context.Context, lives []chain.Stream) (*retiring.Answers, expiry.Faults) {
 	var signed [disperse.Servers][]retiring.Answer
 	a.panel.round(ctx, func(ctx context.Context, server int, heard func()) error {
 		for some := range slices.Chunk(lives, retiring.MaxEnds) {
 			var m wire.Ends
-			if err := client.AskOne(ctx, server, &wire.AskEnds{Moment: a.moment, Lives: some}, &m); err != nil {
+			if err := a.client.AskOne(ctx, server, &wire.AskEnds{Moment: a.moment, Lives: some}, &m); err != nil {
 				return err
 			}
-			if err := m.Check(client.Cluster(), a.moment.ID()); err != nil {
+			if err := m.Check(a.client.Cluster(), a.moment.ID()); err != nil {
 				return err
 			}
 			if slices.ContainsFunc(m.Ends, func(e retiring.End) bool { return !slices.Contains(some, e.Stream) }) {

@@ -58,17 +58,60 @@ func (r *Registrar) entryFor(host string) (*trust.Registrar, error) {
 	return entry, entry.InForce(cluster, r.now())
 }
 
-// Enroll returns the enrollment for a host's keys. It refuses new keys while the host has a life that is not retired.
+// Enroll returns the enrollment for a host's keys. It refuses new keys while the host has a life that is not retired,
+// and after one that was revoked. Machines repeat this call, so it must not let a thief on such a host back in.
 func (r *Registrar) Enroll(ctx context.Context, request identity.Request) (*trust.Enrollment, error) {
 	enrollment, lives, err := r.enrollmentFor(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	isNew := len(lives) == 0 || lives[len(lives)-1].stream.Life < enrollment.Life
-	if open := r.openBefore(enrollment.Life, lives); isNew && len(open) > 0 {
+	if !isNew {
+		return enrollment, nil
+	}
+	if open := r.openBefore(enrollment.Life, lives); len(open) > 0 {
 		return nil, fmt.Errorf("life %d has other keys, and is not retired: if you know why, use 'shardwitness registrar reinstall'", open[0].stream.Life)
 	}
+	isRevoked, err := r.endsInRevocation(ctx, request.Name, lives)
+	if err != nil {
+		return nil, err
+	}
+	if isRevoked {
+		return nil, errors.New("its last life was revoked: once the host is clean, use 'shardwitness registrar reinstall'")
+	}
 	return enrollment, nil
+}
+
+// endsInRevocation reports whether the last life that a host has begun is revoked. Such a life does
+// not stay open: a purge hides its end, or all of it, and the weekly expiry retires it.
+func (r *Registrar) endsInRevocation(ctx context.Context, host string, lives []*life) (bool, error) {
+	cluster := r.client.Cluster()
+	last := new(life)
+	for _, l := range lives {
+		if l.hasBegun() {
+			last = l
+		}
+	}
+	purgesTheLast := func(order trust.Purge) bool { return order.Life >= last.stream.Life }
+	switch {
+	case slices.ContainsFunc(cluster.PurgesOf(host), purgesTheLast):
+		return true, nil
+	case !last.hasBegun():
+		return false, nil
+	case last.isCutWhole:
+		// Its enrollment is gone, and only that could show that it began after an order for the host.
+		return cluster.IsLifeRevoked(trust.LifeName(last.stream)) || isRevokedByName(cluster, host), nil
+	}
+	checkpoint, err := r.lastCheckpoint(ctx, last, shortGrace)
+	if err != nil {
+		return false, err
+	}
+	return checkpoint.Enrollment.IsRevoked(cluster), nil
+}
+
+// isRevokedByName leaves out the orders for every host, which would count against each name for ever.
+func isRevokedByName(cluster *trust.Cluster, host string) bool {
+	return slices.ContainsFunc(cluster.Revocations, func(order trust.Revocation) bool { return slices.Contains(order.Hosts, host) })
 }
 
 // Reinstall is Enroll, and gives notice for all earlier lives of the host.
@@ -122,6 +165,9 @@ func (r *Registrar) enrollmentFor(ctx context.Context, request identity.Request)
 		return stored, lives, err
 	}
 	cluster := r.client.Cluster()
+	if err := checkNoDeletedLifeHadKeys(cluster, request, lives); err != nil {
+		return nil, nil, err
+	}
 	next := nextLife(cluster, request.Name, lives)
 	if next.Life > trust.MaxLives {
 		return nil, nil, fmt.Errorf("it has had all the %d lives that a host may have: give the machine another name", trust.MaxLives)
@@ -131,6 +177,25 @@ func (r *Registrar) enrollmentFor(ctx context.Context, request identity.Request)
 		return nil, nil, err
 	}
 	return enrollment, lives, r.checkCanBeAgreed(ctx, enrollment)
+}
+
+func errUsedKeys(life uint32) error {
+	return fmt.Errorf("these keys were used for life %d, and cannot be used again: make new ones with 'shardwitness setup host --new-keys'", life)
+}
+
+// checkNoDeletedLifeHadKeys is for the lives that are purged or cut whole, of which the servers may show no checkpoint.
+func checkNoDeletedLifeHadKeys(cluster *trust.Cluster, request identity.Request, lives []*life) error {
+	for _, order := range cluster.PurgesOf(request.Name) {
+		if cluster.HadKeys(order.Enrollment, order.LifeName(), request.Root, request.Link) {
+			return errUsedKeys(order.Life)
+		}
+	}
+	for _, l := range lives {
+		if l.isCutWhole && cluster.HadKeys(l.enrollment, trust.LifeName(l.stream), request.Root, request.Link) {
+			return errUsedKeys(l.stream.Life)
+		}
+	}
+	return nil
 }
 
 // nextLife returns the first number after the last life that has begun, and that is not closed.
@@ -172,7 +237,7 @@ func (r *Registrar) storedEnrollment(ctx context.Context, request identity.Reque
 		isReplaced := slices.ContainsFunc(lives[i+1:], (*life).hasBegun)
 		isOver := isReplaced || l.order != nil || e.IsRevoked(r.client.Cluster())
 		if isOver || e.Link != request.Link || e.Root != request.Root {
-			return nil, fmt.Errorf("these keys were used for life %d, and cannot be used again: make new ones with 'shardwitness setup host --new-keys'", e.Life)
+			return nil, errUsedKeys(e.Life)
 		}
 		return e, nil
 	}

@@ -78,7 +78,9 @@ func TestCutsOfAnAuthorityThatHasForgottenAHoldAreNotPublished(t *testing.T) {
 	signer.run("cp" + ownFile + "/media/exchange/")
 	s.on("the operator's machine")[0].run("shardwitness publish --cluster /media/exchange/cluster.json --identity ~/identity --timeout 3m")
 	signer.run("cp /media/exchange/backup.json" + ownFile)
-	signer.says(signStep+"--by-servers-dates --yes", "restored from a backup.*quiet hold")
+	signer.says(fails(signStep+"--by-servers-dates --yes"), "restored from a backup.*quiet hold")
+	signer.run("shardwitness recall" + atAuthority + "--nothing-missed") // as after an image of the whole disk was put back
+	signer.run(signStep + "--by-servers-dates --yes")
 
 	// It makes no difference whether the operator's own copy has the hold.
 	for _, file := range []string{"backup.json", "cluster.json"} {

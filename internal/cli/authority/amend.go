@@ -61,6 +61,7 @@ key, such as that of a lost laptop. 'shardwitness show' on the authority lists t
 
 A revoked registrar begins no more lives, and its notices are void. The lives
 that it has begun go on: end the false ones with 'shardwitness stop'.
+A restored authority revokes no registrar and no relay before 'shardwitness join'.
 
 An emitter that carries several hosts holds the keys of them all, and goes on
 with those that are not revoked. If that machine was taken over, name them all.`,

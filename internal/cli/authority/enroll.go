@@ -78,7 +78,7 @@ then start its next life, one at a time, and leave its earlier lives alone.`,
 }
 
 func newRecallCommand() *cobra.Command {
-	var nothingMissed bool
+	var nothingMissed, allHoldsPlaced bool
 	cmd := &cobra.Command{
 		Use:   "recall ENROLLMENTS...",
 		Short: "Put enrollments back into the register of a restored authority",
@@ -90,10 +90,12 @@ They bear the authority's own signature, so they may come from anywhere: from
 what 'enroll' wrote, or from the servers, by 'shardwitness hosts --enrollments'.
 
 The authority notices when its folder is a copy, and then begins no life until
-'join' and 'recall' have both been run.`,
+'join' and 'recall' have both been run. Nothing can bring back a forgotten quiet
+hold. So it signs no cut and no purge until you have placed those again, and
+have said so with --all-holds-placed.`,
 		Example: "  shardwitness recall --authority /media/vault/authority enrollments.pem",
 		Args: func(cmd *cobra.Command, args []string) error {
-			if nothingMissed {
+			if nothingMissed || allHoldsPlaced {
 				return cobra.NoArgs(cmd, args)
 			}
 			return cobra.MinimumNArgs(1)(cmd, args)
@@ -103,9 +105,19 @@ The authority notices when its folder is a copy, and then begins no life until
 	// real restore, it can give a life's number out twice. Turn it on only if nothing was signed since the folder was
 	// copied. The gain was not measured. See journal/bug-number-given-out-again.md.
 	cmd.Flags().BoolVar(&nothingMissed, "nothing-missed", false, "say that the folder has all that was ever signed, as when it was only moved")
+	// This lets a restored authority order deletions again. It is off because only the operator knows of the quiet holds
+	// that the backup lacks. Turn it on once those are placed again. See journal/bugs/restore-forgets-a-quiet-hold.md.
+	cmd.Flags().BoolVar(&allHoldsPlaced, "all-holds-placed", false, "say that the folder lacks no legal hold")
+	cmd.MarkFlagsMutuallyExclusive("nothing-missed", "all-holds-placed")
 	return command.WithAuthority(cmd, func(a *authority.Authority, args []string) error {
+		if allHoldsPlaced {
+			return confirmHolds(cmd, a)
+		}
 		if nothingMissed {
-			return a.ConfirmNothingMissed()
+			if err := a.ConfirmNothingMissed(); err != nil {
+				return err
+			}
+			return sayIfDeletionWaits(cmd, a)
 		}
 		var enrollments []*trust.Enrollment
 		for _, name := range args {
@@ -127,8 +139,39 @@ The authority notices when its folder is a copy, and then begins no life until
 			command.Say(cmd, "%s, life %d, had been forgotten.", record.Name, record.Life)
 		}
 		command.Say(cmd, "Recalled: %d of %d. Back up the authority's folder.", len(recalled), len(enrollments))
-		return nil
+		return sayIfDeletionWaits(cmd, a)
 	})
+}
+
+// sayIfDeletionWaits names the last step of a restore now, so that it does not first come up when the disks are full.
+func sayIfDeletionWaits(cmd *cobra.Command, a *authority.Authority) error {
+	c, err := a.Cluster()
+	if err != nil {
+		return err
+	}
+	if err := a.CheckMayDelete(c); err != nil {
+		command.Say(cmd, "There is more to do: %v.", err)
+	}
+	return nil
+}
+
+func confirmHolds(cmd *cobra.Command, a *authority.Authority) error {
+	holds, err := a.Holds()
+	if err != nil {
+		return err
+	}
+	if err := a.ConfirmHolds(); err != nil {
+		return err
+	}
+	if len(holds) == 0 {
+		command.Say(cmd, "The authority signs cuts and purges again. There is no legal hold.")
+		return nil
+	}
+	command.Say(cmd, "The authority signs cuts and purges again. There are only these legal holds:")
+	for _, hold := range holds {
+		command.Say(cmd, "  %s", command.DescribeOwnHold(hold))
+	}
+	return nil
 }
 
 // warnIfPast only warns, because an offline machine's clock may be the wrong one.

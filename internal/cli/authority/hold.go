@@ -25,7 +25,7 @@ func newHoldCommand() *cobra.Command {
 		Long: `Place a legal hold. Repeat it under the same name to cover more hosts or periods.
 A hold keeps the authority from signing cuts. It cannot undo one that is signed
 already, even if that is not published yet. With --until, it does not keep a life
-that begins after that time.
+that begins after that time. Unless it is quiet, it suspends its hosts' purges.
 
 Every host gets the cluster file, and so does an intruder on one. The file shows
 a hold's pattern and period, but not its name. With --quiet the hold stays in the
@@ -73,11 +73,7 @@ pattern that matches no enrolled host is taken for a mistake.`,
 		if err := sayWhatIsCut(cmd, a, hold); err != nil {
 			return err
 		}
-		for _, order := range c.Purges {
-			if hold.Covers(order.Host) {
-				command.Say(cmd, "It does not undo the purge of %s.", command.DescribePurge(order))
-			}
-		}
+		sayWhatIsPurged(cmd, c, hold, quiet)
 		if !quiet {
 			command.Say(cmd, "Every host will see its pattern and its period. If an intruder may still be on one, add --quiet.")
 		}
@@ -127,6 +123,19 @@ func sayWhatIsCut(cmd *cobra.Command, a *authority.Authority, hold trust.Hold) e
 		command.Say(cmd, "Cuts are signed up to %s, so what was received before then may be lost to this hold.", command.Day(latest))
 	}
 	return nil
+}
+
+func sayWhatIsPurged(cmd *cobra.Command, c *trust.Cluster, hold trust.Hold, isQuiet bool) {
+	for _, order := range c.Purges {
+		if !hold.Covers(order.Host) || order.FromEpoch == trust.Suspended {
+			continue
+		}
+		if isQuiet {
+			command.Say(cmd, "It does not undo the purge of %s, even if that is not published yet. To suspend that, leave out --quiet.", command.DescribePurge(order))
+		} else {
+			command.Say(cmd, "It suspends the purge of %s. What the servers have erased already stays lost.", command.DescribePurge(order))
+		}
+	}
 }
 
 func newReleaseCommand() *cobra.Command {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -25,7 +26,7 @@ file. Otherwise there are two branches, and it signs a file that joins them. Tha
 has the keys, revocations, purges and holds of both, and the longer retention. No
 key that either branch has retired comes back into force. A purge is suspended if
 the other branch holds its host. Where the two differ in an address, a relay or
-an allowance, FILE counts.
+an allowance, FILE counts. A registrar gets the earlier end and the lower rate.
 
 If one branch has retired a key at a version where the other still has it, the
 join needs --servers-have. A key that the servers' own branch has retired then
@@ -57,13 +58,37 @@ files or none, and the authority begins no life while one of them is left.`,
 		if err != nil {
 			return nil, err
 		}
+		before, err := a.Cluster()
+		if err != nil {
+			return nil, err
+		}
 		current, err := a.TakeIn(files, serversHave, confirm)
 		if errors.Is(err, trust.ErrWhichBranch) {
 			return nil, fmt.Errorf("%w. Say with --servers-have which file the servers have in force, and name that file first: "+
 				"'shardwitness status --json' shows each one's cluster_digest", err)
 		}
-		return current, err
+		if err != nil {
+			return nil, err
+		}
+		sayForgottenKeys(cmd, before, current)
+		return current, nil
 	})
+}
+
+// sayForgottenKeys names the registrars and relays in force that the authority has only now learnt of.
+// If it could not notice its restore, it may have revoked their earlier keys in their place.
+func sayForgottenKeys(cmd *cobra.Command, before, current *trust.Cluster) {
+	const message = "The %s %s has a key that this authority had forgotten, and that is not revoked. If you have revoked that name since the restore, do so again."
+	for _, r := range current.Registrars {
+		if before.RegistrarOf(r.Key) == nil && !r.IsRevoked(current) {
+			command.Say(cmd, message, "registrar", r.Name)
+		}
+	}
+	for _, r := range current.Relays {
+		if _, wasKnown := before.RelayOf(r.Key); !wasKnown {
+			command.Say(cmd, message, "relay", r.Name)
+		}
+	}
 }
 
 // readOwnFiles reads cluster files that the authority has signed.
@@ -110,6 +135,21 @@ func effectsOfJoin(j authority.Joining) (effects []string) {
 			add("The authority's own relay %s, at %s, is left out.", r.Name, r.Address)
 		}
 	}
+	for _, r := range j.Joined.Registrars {
+		switch {
+		case listsAlike(j.Ours, j.Theirs, r.Key):
+		case r.IsRevoked(j.Joined):
+			add("The registrar %s with the key %s is revoked.", r.Name, r.Key)
+		default:
+			add("The registrar %s may enroll %s until %s, and begin %d lives a day. To change that, run 'shardwitness delegate' again.",
+				r.Name, command.ListHosts(r.Hosts), r.Until.Format(time.RFC3339), r.LivesADay)
+		}
+	}
+	for _, name := range j.Joined.RevokedHolders {
+		if !isInBoth(name, j.Ours.RevokedHolders, j.Theirs.RevokedHolders) {
+			add("Every grant to %s is revoked.", name)
+		}
+	}
 	if j.Ours.RetentionDays != j.Theirs.RetentionDays {
 		add("The retention is %d days.", j.Joined.RetentionDays)
 	}
@@ -147,6 +187,16 @@ func effectsOfJoin(j authority.Joining) (effects []string) {
 		add("A purge that only one of them has is carried out everywhere: %s.", command.DescribePurge(order))
 	}
 	return effects
+}
+
+// listsAlike reports whether two files say the same of the registrar with a key.
+func listsAlike(ours, theirs *trust.Cluster, key trust.Key) bool {
+	our, their := ours.RegistrarOf(key), theirs.RegistrarOf(key)
+	if our == nil || their == nil {
+		return false
+	}
+	hasSameTerms := slices.Equal(our.Hosts, their.Hosts) && our.Until.Equal(their.Until) && our.LivesADay == their.LivesADay
+	return hasSameTerms && our.IsRevoked(ours) == their.IsRevoked(theirs)
 }
 
 // hostsRevokedByJoin returns, in order, the hosts that the join revokes more often than one

@@ -155,6 +155,7 @@ publishes orders of retirement, and the file that 'shardwitness stop' writes.
 
 No cut is sent unless seven servers are ready, and none shows a cluster file
 that the authority lacked when it signed. Such a file may have a new hold.
+No retirement is sent unless seven servers say that its life is still silent.
 
 The exit code is 0 if all ten have them, 3 if only some do, and 1 if none does.
 A server that was missed gets them from its peers.`,
@@ -184,7 +185,13 @@ A server that was missed gets them from its peers.`,
 				command.Say(cmd, "%s has no cuts, so there is nothing to publish.", args[0])
 				return nil
 			}
-			ordersErr := publishOrders(cmd, client, orders, s.timeout)
+			if len(orders) > 0 {
+				client.Refresh(cmd.Context())
+			}
+			if isFromStop {
+				return publishOrders(cmd, client, orders, s.timeout)
+			}
+			ordersErr := publishRetirements(cmd, client, orders, cuts, s.timeout)
 			cutsErr := s.publishCuts(cmd, client, signedUnder, cuts)
 			if ordersErr != nil && cutsErr != nil {
 				command.Say(cmd, "%v.", ordersErr)

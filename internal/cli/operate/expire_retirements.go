@@ -3,6 +3,7 @@ package operate
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/cli/command"
 	"github.com/shardwitness/shardwitness/internal/cutting"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/retiring"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -55,12 +57,65 @@ func sayRetirements(cmd *cobra.Command, plan *retiring.Plan) error {
 	return nil
 }
 
-// publishOrders has no conditions, since an order deletes nothing, and a thief must be stopped at once.
+// publishRetirements publishes those of the week's orders that stop no life which has written since the servers were asked.
+func publishRetirements(cmd *cobra.Command, client *wire.Client, orders []trust.Retirement, cuts []trust.Cut, patience time.Duration) error {
+	ofClosedLives, others := splitByClosedLives(orders, client.Cluster(), cuts)
+	recheck := recheckOrders(cmd, client, others, patience)
+	for _, order := range recheck.Refuted {
+		command.Say(cmd, "%s has written again, so it is not retired, and its order is left out. Delete the file once the rest is published.", order.LifeName())
+	}
+	for _, order := range recheck.Unknown {
+		command.Say(cmd, "Fewer than seven servers say that %s is still silent, so its order is left out.", order.LifeName())
+	}
+	published := slices.Concat(ofClosedLives, recheck.Proven)
+	if err := publishOrders(cmd, client, published, patience); err != nil || len(recheck.Unknown) == 0 {
+		return err
+	}
+	err := fmt.Errorf("%s could not be retired: see 'shardwitness status', and publish again with a server's identity", countLives(len(recheck.Unknown)))
+	if len(published) == 0 {
+		return err
+	}
+	return command.ExitError{Code: exitPartial, Err: err}
+}
+
+// splitByClosedLives sets apart the orders for lives that are revoked by their numbers, or cut whole.
+// Those lives cannot write in any case, and servers say nothing of where a purged or expired one ends.
+func splitByClosedLives(orders []trust.Retirement, cluster *trust.Cluster, cuts []trust.Cut) (ofClosedLives, others []trust.Retirement) {
+	isCutWhole := map[chain.Stream]bool{}
+	for _, cut := range cuts {
+		isCutWhole[chain.StreamOf(&cut)] = cut.Epoch == trust.WholeLife
+	}
+	for _, order := range orders {
+		if isCutWhole[chain.RetiredStream(&order)] || cluster.IsLifeRevoked(order.LifeName()) {
+			ofClosedLives = append(ofClosedLives, order)
+		} else {
+			others = append(others, order)
+		}
+	}
+	return ofClosedLives, others
+}
+
+func recheckOrders(cmd *cobra.Command, client *wire.Client, orders []trust.Retirement, patience time.Duration) retiring.Recheck {
+	if len(orders) == 0 {
+		return retiring.Recheck{}
+	}
+	var lives []chain.Stream
+	for _, order := range orders {
+		lives = append(lives, chain.RetiredStream(&order))
+	}
+	answers, faults := cutting.AskEndsOf(cmd.Context(), client, lives, patience)
+	recheck := retiring.NewRecheck(orders, answers)
+	if len(recheck.Unknown) > 0 {
+		sayFaults(cmd, &faults)
+	}
+	return recheck
+}
+
+// publishOrders has no conditions, since a thief must be stopped at once.
 func publishOrders(cmd *cobra.Command, client *wire.Client, orders []trust.Retirement, patience time.Duration) error {
 	if len(orders) == 0 {
 		return nil
 	}
-	client.Refresh(cmd.Context())
 	faults := cutting.PublishOrders(cmd.Context(), client, orders, patience)
 	lacking := sayFaults(cmd, &faults)
 	switch len(lacking) {

@@ -88,6 +88,9 @@ taken back, not even by a legal hold.`,
 		if err := recordSighting(cmd, a, answers.Sighted, now); err != nil {
 			return err
 		}
+		if err := a.CheckMayDelete(cluster); err != nil && len(plan.Cuts) > 0 {
+			return fmt.Errorf("nothing was signed: %w", err)
+		}
 
 		if err := writePlan(cmd.OutOrStdout(), plan, answers.Obstacles, listCuts); err != nil {
 			return err
@@ -231,10 +234,6 @@ func sayEffect(cmd *cobra.Command, a *authority.Authority, plan *expiry.Plan, no
 	if err != nil {
 		return err
 	}
-	seemsRestored, err := a.SeemsRestored()
-	if err != nil {
-		return err
-	}
 	var whole int
 	for _, cut := range plan.Cuts {
 		if cut.Epoch == trust.WholeLife {
@@ -245,9 +244,6 @@ func sayEffect(cmd *cobra.Command, a *authority.Authority, plan *expiry.Plan, no
 	command.Say(cmd, "The servers will DELETE, for good, what they received before %s from %s.", command.Day(plan.Date), countLives(len(plan.Cuts)))
 	if whole > 0 {
 		command.Say(cmd, "Nothing will be left of %s.", countLives(whole))
-	}
-	if seemsRestored {
-		command.Say(cmd, "This authority was restored from a backup, or copied. Place again any quiet hold that is newer than that backup, before you sign.")
 	}
 	if len(holds) == 0 {
 		command.Say(cmd, "No legal hold keeps any of it, and a later one cannot undo this.")

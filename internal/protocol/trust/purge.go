@@ -23,7 +23,7 @@ type Purge struct {
 	Ordered    time.Time `json:"ordered"` // by the authority's clock
 }
 
-// Suspended is the first epoch of an order that a join has suspended for a legal hold (R34).
+// Suspended is the first epoch of an order that is suspended for a legal hold (R33, R34).
 // It lies above every epoch that a life can have, so servers drop nothing, and a rebuild
 // leaves nothing out. The order still keeps the life from being called intact, since
 // servers may have carried it out before.

@@ -1,0 +1,104 @@
+package authority
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+var (
+	holdOnWeb  = trust.Hold{Name: "case", Hosts: "web"}
+	purgeOfWeb = trust.Purge{Host: "web", Life: 1, FromEpoch: 1, Ordered: cutDate}
+	purgeOfDB  = trust.Purge{Host: "db", Life: 1, FromEpoch: 1, Ordered: cutDate}
+)
+
+// withRevokedHosts returns an authority that has enrolled and revoked web and db.
+func withRevokedHosts(t *testing.T) (*Authority, *trust.Cluster) {
+	a := newAuthority(t, faultfs.New())
+	lives(t, a, hostRequest("web"), hostRequest("db"))
+	c, err := a.RevokeHosts(HostRevocation{Hosts: []string{"web", "db"}})
+	must(t, err)
+	return a, c
+}
+
+func checkDeletesNothing(t *testing.T, a *Authority) {
+	t.Helper()
+	c, err := a.Cluster()
+	must(t, err)
+	_, err = a.SignCuts(planFor(c, cutDate), time.Now())
+	refused(t, err, "may have forgotten a quiet hold")
+	_, err = a.Purge(purgeOfWeb)
+	refused(t, err, "may have forgotten a quiet hold")
+}
+
+func TestARestoredAuthorityDeletesNothingUntilItsHoldsAreConfirmed(t *testing.T) {
+	restores := map[string][]string{
+		"the whole folder":           {ClusterFile, RegisterFile, StandingFile},
+		"only the files that differ": {StandingFile},
+		"the holds alone are lost":   nil,
+	}
+	for name, putBack := range restores {
+		t.Run(name, func(t *testing.T) {
+			a, inForce := withRevokedHosts(t)
+			backup := readFolder(t, a)
+			must(t, a.HoldQuietly(holdOnWeb))
+			must(t, a.fs.Remove(filepath.Join(a.dir, HoldsFile)))
+			for _, name := range putBack {
+				path := filepath.Join(a.dir, name)
+				must(t, durable.WriteFile(a.fs, path, backup[path]))
+			}
+
+			checkDeletesNothing(t, a)
+			refused(t, a.ConfirmHolds(), "shardwitness join")
+			join(t, a, inForce)
+			_, err := a.Recall()
+			must(t, err)
+			must(t, a.ConfirmNothingMissed())
+			checkDeletesNothing(t, a)
+
+			must(t, a.HoldQuietly(holdOnWeb))
+			must(t, a.ConfirmHolds())
+			_, err = a.Purge(purgeOfWeb)
+			refused(t, err, "the legal hold case covers web")
+			_, err = a.Purge(purgeOfDB)
+			must(t, err)
+		})
+	}
+}
+
+func TestAForgottenFileShowsThatAHoldMayBeForgottenToo(t *testing.T) {
+	a, _ := withRevokedHosts(t)
+	restore := backUp(t, a)
+	forgotten, err := a.Retain(100)
+	must(t, err)
+	restore()
+	must(t, a.ConfirmNothingMissed()) // as after an image of the whole disk was put back
+
+	join(t, a, forgotten)
+	checkDeletesNothing(t, a)
+}
+
+func TestAHoldSuspendsThePurgesOfItsHosts(t *testing.T) {
+	a, _ := withRevokedHosts(t)
+	for _, order := range []trust.Purge{purgeOfWeb, purgeOfDB} {
+		_, err := a.Purge(order)
+		must(t, err)
+	}
+	held, err := a.Hold(holdOnWeb)
+	must(t, err)
+	if held.Purges[0].FromEpoch != trust.Suspended || held.Purges[1].FromEpoch != 1 {
+		t.Errorf("under the hold, the purges are %+v", held.Purges)
+	}
+
+	_, err = a.Release(holdOnWeb.Name)
+	must(t, err)
+	again, err := a.Purge(purgeOfWeb)
+	must(t, err)
+	if again.Purges[0].FromEpoch != 1 {
+		t.Errorf("ordered again, the purge is %+v", again.Purges[0])
+	}
+}
