@@ -90,7 +90,11 @@ func appendStored(b []byte, numbers []uint32) []byte {
 func readStored(r *codec.Reader, numbers []uint32) []uint32 {
 	next := uint32(0)
 	for left := r.Uvarint(MaxEchoes); left > 0 && r.Err() == nil; {
-		next += uint32(r.Uvarint(math.MaxUint32))
+		gap := uint32(r.Uvarint(math.MaxUint32))
+		if gap == 0 && len(numbers) > 0 {
+			r.Fail() // the two ranges would have been written as one
+		}
+		next += gap
 		length := 1 + r.Uvarint(left-1)
 		for range length {
 			numbers = append(numbers, next)

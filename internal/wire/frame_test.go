@@ -163,6 +163,16 @@ func FuzzFrames(f *testing.F) {
 		kinds[m.Kind()] = m
 		f.Add(wire.AppendFrame(nil, m))
 	}
+	secondEncodingsOfRuns := [][]byte{
+		{8, 0}, // a load of zero
+		append([]byte{1}, make([]byte, len(agree.Nonce{}))...), // a nonce of zero
+		{2, 0},             // no stored records
+		{2, 2, 5, 0, 0, 0}, // the records 5 and 6 as two ranges
+		{4, 0, 0, 0, 0, 0}, // neither runs nor echoes
+	}
+	for _, body := range secondEncodingsOfRuns {
+		f.Add(wire.AppendFrame(nil, wire.Frame{Kind: wire.KindRuns, Body: body}.Raw()))
+	}
 	fuzz.Run(f, func(t *testing.T, stream []byte) {
 		conn := wire.NewConn(replay{from: bytes.NewReader(stream)})
 		for frame, err := conn.Receive(); err == nil && kinds[frame.Kind] != nil; frame, err = conn.Receive() {

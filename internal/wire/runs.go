@@ -105,12 +105,15 @@ func (m *Runs) Read(r *codec.Reader) {
 	parts := r.U8(hasNonce | hasStored | hasEchoes | hasLoad)
 	if parts&hasLoad != 0 {
 		m.Load = r.U8(math.MaxUint8)
+		refuseEmptyPart(r, m.Load == 0)
 	}
 	if parts&hasNonce != 0 {
 		r.Fill(m.Nonce[:])
+		refuseEmptyPart(r, m.Nonce == agree.Nonce{})
 	}
 	if parts&hasStored != 0 {
 		m.Stored = readStored(r, m.Stored)
+		refuseEmptyPart(r, len(m.Stored) == 0)
 	}
 	if parts&hasEchoes == 0 {
 		return
@@ -126,6 +129,14 @@ func (m *Runs) Read(r *codec.Reader) {
 	}
 	m.Echoes = r.Rest()
 	if len(m.Echoes)%agree.EchoSize != 0 || (*agree.Frame)(m).Len() > MaxEchoes {
+		r.Fail()
+	}
+	refuseEmptyPart(r, len(m.Runs)+len(m.Echoes) == 0)
+}
+
+// refuseEmptyPart keeps a frame to one encoding: Append announces no part that is empty.
+func refuseEmptyPart(r *codec.Reader, isEmpty bool) {
+	if isEmpty {
 		r.Fail()
 	}
 }
