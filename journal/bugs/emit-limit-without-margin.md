@@ -15,4 +15,4 @@ It usually stayed lower only because the collector ran earlier, at twice what wa
 
 **Found by** someone whom this entry did not record when it was written.
 
-**Since then.** That test runs its emitter on one core, where it peaks at 52 to 54 MB, and at 63 to 66 with the old limit (ten runs each). On many starved cores [it can take more](starved-emitter-passes-its-memory.md).
+**Since then.** On one core that test peaked at 52 to 54 MB, and at 63 to 66 with the old limit (ten runs each). That was [not the whole cause](starved-emitter-passes-its-memory.md), and the limit is now 24 MiB.

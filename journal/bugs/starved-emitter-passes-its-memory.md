@@ -1,18 +1,34 @@
-# An emitter on many starved cores can pass its 64 MB
+# An emitter that worked flat out could pass its 64 MB
 
-Open.
+Fixed.
 
-**Kind.** Writes can stop.
+**How it showed.** `TestAnEmitterWhoseHeapReachesItsLimitKeepsWithinItsMemory` turns the collector off until the heap is at its limit, and allows 60 MB. With 25 cores, a low priority and a load of 280,
+its emitter peaked at 48 to 55 MB, and once in twenty runs at 74. With 32 threads on those cores, 8 of 26 runs reached 60, and the worst 78. The test was then given one core.
+On another machine it failed even so, in eight runs of eight, at 61 to 72 MB.
 
-**Effect.** An emitter that works flat out on a badly overloaded machine with many cores can briefly take more than 64 MB, so a hard limit of that size could kill it.
+**Wrong guess.** We had put it all down to Go's limit on memory being soft. But the collector's trace showed 20 to 39 MB *in use*, under a limit of 30 MiB. No collector can keep that limit.
 
-**Shown by.** No marked test, since none fails every time.
+**Cause.** There were three.
 
-**How it shows.** `TestAnEmitterWhoseHeapReachesItsLimitKeepsWithinItsMemory` turns the collector off until the heap is at its limit. With 25 cores, a low priority and a load of 280, its emitter peaked
-at 48 to 55 MB, and once in twenty runs at 74. With 32 threads on those cores, 8 of 26 runs reached 60, and the worst 78. With the collector's usual setting, as users have it, 28 runs under that load peaked at 48 to 50.
+- Each stage of a batch had a bound, and nobody had added them up. Shares take two and a half times a batch's bytes. So 4 MiB before the spool were 10, and 4 more in the spool's buffer.
+  The cache kept 8 MiB of a backlog's *newest* batches, while 10 MiB of its oldest were read back to be sent.
+- The program's own pages took 29 MB on that machine, where we had counted on 23. With a limit of 30 MiB, that alone is 60 MB.
+- The program goes on allocating while a thread of the collector waits for a core.
 
-**Cause.** Go's limit on memory is soft. We infer that the program goes on allocating while a thread of the collector waits for a core. With eight threads, twenty runs peaked at 51 to 53.
+**Fix.** What one host keeps in use now fits below the limit. A caller that can wait runs 1 MiB ahead of the disk. The cache has 5 MiB, which also bounds the direct route's
+open offers, and a batch is cached only if all that is ahead of it fits too. The limit is 24 MiB. `emit` uses at most four cores.
 
-**What is left to try.** Giving `emit` at most eight cores. We have not timed that.
+| Threads | Peak in MB, on a busy machine (ten runs) | On three cores beside twelve busy loops (six to nine runs) |
+|---|---|---|
+| 1 | 46 to 47 | 47 to 48 |
+| 4 | 46 to 47 | 46 to 48 |
+| 8 | 44 to 46 | 46 to 49 |
+| 32 | 43 to 48 | 48 to 58 |
+
+We did not try to use the shares' buffers again. That would end the garbage, but one mistake in it would send wrong shares.
+
+**Cost.** One host without relays has 2 MiB open in place of 4, which is 20 MB/s if a save takes 100 ms. An emitter of many hosts has 11 MiB less of cache.
+
+**Test.** `TestAnEmitterWhoseHeapReachesItsLimitKeepsWithinItsMemory`, in `emitter`, on one core and on all.
 
 **Found by** repeating the tests.

@@ -17,6 +17,7 @@ type room struct {
 	fairShare     int64 // what a host may always take while there is room
 	contended     int64 // the use above which hosts are held to that share
 	backlog       int64 // what may wait in memory for the disk
+	patientLead   int64 // how much of that a caller may add who can wait
 	cache         int64 // bytes of shares that are kept for sending, and not read back
 
 	unsaved   atomic.Int64
@@ -32,6 +33,7 @@ func (r *room) init(buffer int64, hosts int) {
 	r.fairShare = r.limit / int64(hosts)
 	r.contended = r.limit / 2
 	r.backlog = max(buffer/2, patientUnspooled)
+	r.patientLead = min(int64(hosts)*patientUnspooledPerHost, patientUnspooled)
 	cache := min(buffer/4, largestCache+int64(hosts-1)*largestCachePerHost)
 	r.cache = max(cache, patientUnspooled) + int64(hosts)*cachePerHost
 }
@@ -43,7 +45,7 @@ func (r *room) admit(h *Host, n int64, patient bool) bool {
 		return false
 	}
 	unspooled := r.unspooled.Load()
-	isFarAheadOfDisk := unspooled >= patientUnspooled && h.unsavedBytes.Load() > outbound.BulkAfter
+	isFarAheadOfDisk := unspooled >= r.patientLead && h.unsavedBytes.Load() > outbound.BulkAfter
 	if unspooled >= r.backlog || patient && isFarAheadOfDisk {
 		return false
 	}

@@ -66,7 +66,7 @@ func (o *Outbox) Resumed(host int, lastEpoch uint32) {
 func (o *Outbox) Spooled(it *Item, shares *chain.Batch, pace Pace, now time.Time) {
 	h := &o.hosts[it.Host]
 	h.pace = pace
-	if shares != nil && o.cached+it.SharesSize() <= o.cacheLimitFor(h) {
+	if shares != nil && o.mayCache(h, it.SharesSize()) {
 		it.shares = shares
 		o.cached += it.SharesSize()
 	}
@@ -75,6 +75,15 @@ func (o *Outbox) Spooled(it *Item, shares *chain.Batch, pace Pace, now time.Time
 	h.unsettled = append(h.unsettled, it)
 	h.unsettledBytes += it.Cost
 	o.release(h, now)
+}
+
+// mayCache reports whether the shares of a host's newest item may stay in memory.
+//
+// The host's older items go first, and those that are not cached are read back for that. So
+// they count too, or a backlog would take the memory twice: to be sent, and to wait.
+func (o *Outbox) mayCache(h *hostQueue, size int64) bool {
+	sharesAhead := h.unsettledBytes * disperse.Servers / disperse.Needed
+	return sharesAhead+size <= o.cacheLimit && o.cached+size <= o.cacheLimitFor(h)
 }
 
 // cacheLimitFor returns how far a host may fill the cache. One with a backlog leaves

@@ -20,6 +20,7 @@ import (
 type thrift struct {
 	every time.Duration // between looks, which is how long a burst may find few cores
 	steps []thriftStep  // down, from all cores
+	most  int           // cores, however busy it is; zero for all
 	// makesRoom says that it also leaves cores to whatever else runs on the machine: see neighbours.
 	makesRoom bool
 }
@@ -31,7 +32,9 @@ type thriftStep struct {
 }
 
 var (
-	EmitThrift  = thrift{every: 500 * time.Millisecond, steps: []thriftStep{{cores: 1, quiet: 0.15, busy: 0.30}}}
+	// An emitter goes on allocating while any thread of its collector waits for a core. With
+	// many threads on a starved machine, that takes its heap far past the limit.
+	EmitThrift  = thrift{every: 500 * time.Millisecond, most: 4, steps: []thriftStep{{cores: 1, quiet: 0.15, busy: 0.30}}}
 	ServeThrift = thrift{every: 50 * time.Millisecond, makesRoom: true, steps: []thriftStep{
 		{cores: 3, quiet: 1.5, busy: 2.25},
 		{cores: 1, quiet: 0.40, busy: 0.75},
@@ -58,10 +61,13 @@ func (t thrift) Run(ctx context.Context) {
 			runtime.GOMAXPROCS(min(t.steps[taken-1].cores, runtime.GOMAXPROCS(0)))
 		case others.needRoom:
 			runtime.GOMAXPROCS(others.cores - others.cores/partLeftToOthers)
+		case t.most > 0 && others.cores > t.most:
+			runtime.GOMAXPROCS(t.most)
 		default:
 			runtime.SetDefaultGOMAXPROCS()
 		}
 	}
+	setCores()
 	take := func(steps int) {
 		if steps != taken {
 			taken = steps

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// emitLimit keeps an emitter within 64 MB. The program's own pages take over 20 MB of those,
+	// emitLimit keeps an emitter within 64 MB. The program's own pages take up to 30 MB of those,
 	// and a collector that is short of processor time overshoots its limit.
-	emitLimit      = 30 << 20
+	emitLimit      = 24 << 20
 	emitLimitEvery = time.Second
 )
 
