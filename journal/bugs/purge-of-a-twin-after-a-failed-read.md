@@ -8,8 +8,10 @@ Fixed.
 
 **Fix.** That look only hides. A rewrite, a merge or a punch looks at every checkpoint that it is about to drop. If no order covers one, the purge is lifted, and a copy that is under way is made again. All segments are looked at before any is punched.
 
-**Cost.** A purge reads its stream's indexes twice, and the checkpoints that no index names. Shares can still be dropped on that one server while no file that it can read has a checkpoint of their enrollment, and so can remote segments with indexes of the first kind whose objects are missing at the start.
+That first fix still dropped shares while no readable file had their checkpoint, which an independent tester showed on the programs. It took "no other enrollment is known" for proof. Now a record is deleted only once the store has seen the very checkpoint that it names, with an enrollment that an order covers. Any checkpoint of the life would not do, since a server may hold the twin's too.
 
-**Test.** `TestAPurgeOfATwinSparesASegmentThatAStartCouldNotRead`, `TestAPurgeOfATwinSparesALogThatAStartCouldNotRead` and `TestAPurgeOfATwinSparesAHolderBetweenTheTwinsEpochs` in `internal/server/store`.
+**Cost.** A purge reads its stream's indexes twice, and the checkpoints that no index names. Shares whose checkpoint is lost, or was deleted before a restart while they were away, stay hidden on the disk until their cut.
+
+**Test.** `TestAPurgeOfATwinSparesSharesWhoseCheckpointIsAway`, `TestAPurgeOfATwinSparesASegmentThatAStartCouldNotRead`, `TestAPurgeOfATwinSparesALogThatAStartCouldNotRead` and `TestAPurgeOfATwinSparesAHolderBetweenTheTwinsEpochs` in `internal/server/store`.
 
 **Found by** someone whom this entry did not record when it was written.

@@ -13,15 +13,19 @@ import (
 // dealSegments moves to the disks the segments that no merge will take, and those on a disk that is being drained.
 // While the data folder is filling, all of its own move first. One that finds no disk with room stays where it is.
 //
+// A segment with a second copy moves too. That gives it a new name, so that both copies can be removed
+// with no need to prove that they are two files.
+//
 // Several goroutines run this, each writing to another disk, since one disk is slower than the fleet.
 func (s *Store) dealSegments() (failure error) {
 	before := s.opts.Now().Add(-s.opts.DiskAfter).UnixMicro()
 	drainWaits := false
+	mayHaveCopies := s.disksWithUnusedFiles()
 	for _, f := range s.view.Load().segments {
 		isDue := s.rank(f) == rankFinal || f.Written < before || s.isFilling()
 		if f.onDisk {
 			from := f.disk.Load()
-			isToDrain := from != nil && from.role == draining
+			isToDrain := from != nil && from.role == draining || len(mayHaveCopies) > 0 && f.hasSecondCopy(mayHaveCopies)
 			drainWaits = drainWaits || isToDrain && s.hasUrgentSegments()
 			isDue = isToDrain && !drainWaits
 		}
@@ -95,7 +99,7 @@ func (s *Store) moveToDisk(old *file, to *dataDisk) error {
 	if s.view.Load().has(f) {
 		s.placeObject(f)
 	} else if !f.retired.Load() {
-		s.removeFromDisks(f)
+		s.removeFromItsDisk(f)
 	}
 	return err
 }

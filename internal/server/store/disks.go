@@ -185,14 +185,35 @@ func (s *Store) punchObject(f *file, blocks []frame.Extent) error {
 	return nil
 }
 
-// removeFromDisks removes an object that is not wanted. A copy that is out of reach now is found later, as a stray.
-func (s *Store) removeFromDisks(f *file) {
-	name := f.object()
-	for _, d := range s.disks.all {
-		if d.Object(name).Size > 0 && d.Remove(name) != nil {
-			d.unremovable.Store(name, true) // the failure shows in the disk's health
+// removeFromItsDisk removes the copy of an unwanted object that the store has used. Any other copy
+// may be sounder than that, and is found later, as a stray.
+func (s *Store) removeFromItsDisk(f *file) {
+	d, name := f.disk.Load(), f.object()
+	if d != nil && d.Has(name) && d.Remove(name) != nil {
+		d.unremovable.Store(name, true) // the failure shows in the disk's health
+	}
+}
+
+// hasSecondCopy reports whether another of some disks has a file with the name of f's object.
+func (f *file) hasSecondCopy(disks []*dataDisk) bool {
+	own, name := f.disk.Load(), f.object()
+	return slices.ContainsFunc(disks, func(d *dataDisk) bool { return d != own && d.Has(name) })
+}
+
+// disksWithUnusedFiles returns the named disks that have files besides the objects which the store reads there.
+func (s *Store) disksWithUnusedFiles() (disks []*dataDisk) {
+	used := map[*dataDisk]int{}
+	for _, f := range s.view.Load().segments {
+		if f.onDisk && !f.lacksObject() {
+			used[f.disk.Load()]++
 		}
 	}
+	for _, d := range s.disks.all {
+		if d.role != unlisted && d.Count() != used[d] && !s.isDuplicate(d) {
+			disks = append(disks, d)
+		}
+	}
+	return disks
 }
 
 // A DiskStatus describes one disk for the operator.
@@ -233,7 +254,7 @@ func (s *Store) Disks() (all []DiskStatus) {
 		case s.roomOn(health) < min(s.opts.SegmentSize, health.Total/16):
 			status.State = "full"
 		}
-		isReadable := health.State == disk.Sound || health.State == disk.Unwritable
+		isReadable := health.IsListed && (health.State == disk.Sound || health.State == disk.Unwritable)
 		if d.role == draining && isReadable && needed[d] == 0 && !s.mayHaveWantedObject(d) {
 			status.State = "drained"
 		}

@@ -297,3 +297,23 @@ func TestAStoreWithCutsOfTheFirstLayoutIsLeftAlone(t *testing.T) {
 		}
 	}
 }
+
+// Repair puts old records into the same segments as live ones.
+func TestACutFreesAFewOldRecordsAmongManyNewOnes(t *testing.T) {
+	t.Parallel()
+	dir, repaired, busy := t.TempDir(), newHost(0), newHost(2)
+	s, m := open(t, dir, clockAt(at(today))), model{}
+	old := aged(100*day, repaired.sealsAgo(100*day).epochs(1, 1))
+	live := aged(0, busy.sealsAgo(0).epochs(10, 20))
+	m.add(live...)
+	must(t, errors.Join(s.Append(old), s.Append(live)))
+	settle(t, s)
+
+	must(t, errors.Join(s.AddCuts(cutOf(repaired, 2, 90*day)), s.expire()))
+	m.check(t, s)
+	for name, content := range copyOf(t, dir) {
+		if bytes.Contains(content, old[1].Share.Data) {
+			t.Errorf("%s still has the share", name)
+		}
+	}
+}

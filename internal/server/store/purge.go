@@ -32,7 +32,7 @@ type purgeOrders struct{ from map[chain.Stream]uint32 }
 //
 // The store can only drop epochs whole. So it drops nothing while it holds an enrollment
 // that no order names, and otherwise only what all their orders cover. If it knows of
-// none, there is nothing to spare: the stream is empty, or has been punched out.
+// none, it hides what any order covers. To delete that takes more (purge_proof.go).
 func lastSpared(orders []trust.Purge, held []trust.Digest) uint32 {
 	if len(held) == 0 {
 		last := uint32(math.MaxUint32)
@@ -299,14 +299,14 @@ func (s *Store) purgedBlocks(f *file, indexes []purgedIndex) (blocks []frame.Ext
 		}
 		failedReads := f.failedReads.Load()
 		d := decoder{store: s, stream: x.Stream, source: s.readBlock}
-		if err := s.spareOtherEnrollments(&d, appendPieces(nil, f, x.Pieces)); err != nil {
+		if err := s.provePurged(&d, appendPieces(nil, f, x.Pieces)); err != nil {
 			return nil, err
 		}
 		if f.failedReads.Load() > failedReads {
 			return nil, fmt.Errorf("%w: %s", errUnreadable, f.stem())
 		}
 		for _, p := range x.Pieces {
-			if p.Epoch >= purged.fromEpoch {
+			if p.Epoch >= purged.fromEpoch && s.isProvenPurged(x.Stream, &p) {
 				blocks = addExtent(blocks, p.Extents[0])
 			}
 		}

@@ -340,3 +340,16 @@ func TestTheRegionIsThatOfTheAddress(t *testing.T) {
 		}
 	}
 }
+
+func TestASegmentThatMovesAfterAPurgeIsFreedInTheBucket(t *testing.T) {
+	t.Parallel()
+	remote, h := startS3(t), newHost(0)
+	s := open(t, t.TempDir(), remote.options())
+	history(t, s, h)
+	s.SetPolicy(purging(h.stream, 1))
+	must(t, errors.Join(s.freePurged(), s.moveSegments()))
+	must(t, errors.Join(s.freePurged(), s.moveSegments()))
+	if left := remote.segments("server"); len(left) > 0 {
+		t.Errorf("the bucket still has %d objects", len(left))
+	}
+}

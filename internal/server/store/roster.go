@@ -96,7 +96,7 @@ func (s *Store) usesDisks() bool {
 
 func (s *Store) newDisk(path string, role diskRole, mountPoint string) *dataDisk {
 	options := disk.Options{FS: s.fs, Path: path, Owner: s.opts.Owner.String(), IsOwner: ownerPattern.MatchString,
-		MountPoint: mountPoint, IsReadOnly: role == unlisted || s.IsReadOnly()}
+		MountPoint: mountPoint, IsReadOnly: role == unlisted || s.IsReadOnly(), IsDraining: role == draining}
 	return &dataDisk{Disk: disk.New(options), role: role, unverified: make(chan struct{}, 1), reported: disk.Sound}
 }
 
@@ -133,7 +133,17 @@ func (s *Store) keepRoster() {
 }
 
 // renewRoster is for a start. It drops the unlisted disks of which nothing is needed.
+//
+// If a folder below a mount point has objects in use, and none is missing, the operator has moved the disk's there.
 func (s *Store) renewRoster() error {
+	needed, lost := s.bytesByDisk()
+	for _, d := range s.disks.all {
+		if d.Health().State == disk.Unmounted && needed[d] > 0 && len(lost) == 0 {
+			d.ForgetMountPoint()
+			d.Look()
+		}
+	}
+
 	told := s.Disks()
 	for _, d := range s.disks.all {
 		d.isForgotten = !slices.ContainsFunc(told, func(status DiskStatus) bool { return status.Path == d.Path() })

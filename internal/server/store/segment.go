@@ -43,13 +43,12 @@ func (s *Store) readDirectory(f *file, pace pacer) (d segment.Directory, err err
 		return d, err
 	}
 	d = segment.Directory{Size: size, Salvaged: true}
-	d.Clusters, err = s.salvage(f, size, pace)
+	d.Clusters, err = salvage(s.sweep(f, pace, nil), f.id, size)
 	return d, err
 }
 
 // salvage searches a segment for its indexes, each of which it returns as a cluster.
-func (s *Store) salvage(f *file, size int64, pace pacer) (found []frame.Extent, err error) {
-	in := s.sweep(f, pace, nil)
+func salvage(in *sweep, ownID uint64, size int64) (found []frame.Extent, err error) {
 	for at := int64(0); at+frame.HeaderSize < size; {
 		if at+frame.HeaderSize > in.at.End() || at < in.at.Offset {
 			_, err = in.get(frame.Extent{Offset: at, Length: sweepSize})
@@ -62,11 +61,11 @@ func (s *Store) salvage(f *file, size int64, pace pacer) (found []frame.Extent, 
 			continue
 		}
 		r := codec.NewReader(b)
-		if id, n := r.U64(), int64(r.U32()); id != f.id || n > min(frame.MaxSize, size-at)-frame.HeaderSize {
-			at += int64(min(frame.SkipDamage(b, f.id), len(b)-frame.HeaderSize+1))
+		if id, n := r.U64(), int64(r.U32()); id != ownID || n > min(frame.MaxSize, size-at)-frame.HeaderSize {
+			at += int64(min(frame.SkipDamage(b, ownID), len(b)-frame.HeaderSize+1))
 		} else if b, err = in.get(frame.Extent{Offset: at, Length: frame.HeaderSize + n}); err != nil {
 			return nil, err
-		} else if kind, _, length := frame.Parse(b, f.id); frame.IsIndex(kind) {
+		} else if kind, _, length := frame.Parse(b, ownID); frame.IsIndex(kind) {
 			found, at = append(found, frame.Extent{Offset: at, Length: int64(length)}), at+int64(length)
 		} else {
 			at++

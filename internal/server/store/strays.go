@@ -10,7 +10,6 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/server/store/frame"
 	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
@@ -76,13 +75,32 @@ func (s *Store) forget(f *file) error {
 	return err
 }
 
-// settleStrays leaves a stray that it could not settle alone for some time.
+// A strayCopy is one copy of a stray, as it was seen.
+type strayCopy struct {
+	id   uint64
+	disk *dataDisk // nil in the bucket
+	seen durable.Info
+}
+
+func copyOfStray(f *file) strayCopy {
+	if d := f.disk.Load(); d != nil {
+		return strayCopy{id: f.id, disk: d, seen: d.Object(f.object())}
+	}
+	return strayCopy{id: f.id, seen: durable.Info{Size: f.RemoteSize}}
+}
+
+// settleStrays leaves a stray that it could not settle alone for some time, or until that changes.
 func (s *Store) settleStrays() (failure error) {
-	tried := map[uint64]time.Duration{}
-	defer func() { s.straysTried = tried }()
-	for _, f := range s.findStrays() {
-		if at, wasTried := s.straysTried[f.id]; wasTried && s.elapsed() < at+retryKeptEvery && !s.opts.manual {
-			tried[f.id] = at
+	strays := s.findStrays()
+	if err := s.skipLogsPast(strays); err != nil {
+		return err
+	}
+	// The bucket's strays are found only after each listing, so they are remembered in between.
+	maps.DeleteFunc(s.straysTried, func(_ strayCopy, at time.Duration) bool { return s.elapsed() > at+forgetStraysAfter })
+	for _, f := range strays {
+		seen := copyOfStray(f)
+		triedAt, isUnchanged := s.straysTried[seen]
+		if isUnchanged && s.elapsed() < triedAt+retryKeptEvery && !s.opts.manual {
 			continue
 		}
 		if s.view.Load().hasID(f.id) {
@@ -92,12 +110,16 @@ func (s *Store) settleStrays() (failure error) {
 		if !fitsIntoGap && s.Unverified() > 0 {
 			continue
 		}
-		tried[f.id] = s.elapsed()
+		s.straysTried[seen] = s.elapsed()
 		var err error
 		if fitsIntoGap {
 			err = s.indexStray(f)
-		} else {
-			err = s.absorbStray(f)
+		}
+		if !fitsIntoGap || errors.Is(err, frame.ErrDamaged) {
+			err = s.absorbStray(f, isUnchanged)
+		}
+		if s.view.Load().hasID(f.id) {
+			delete(s.straysTried, seen)
 		}
 		if err != nil && failure == nil {
 			failure = fmt.Errorf("the object %s: %w", f.object(), err)
@@ -107,6 +129,20 @@ func (s *Store) settleStrays() (failure error) {
 		}
 	}
 	return failure
+}
+
+// skipLogsPast begins a log whose number is above those of all strays, so that they fit into a gap and are indexed
+// where they lie. A start with a new data folder cannot do that for a bucket, or for a disk that is mounted later.
+func (s *Store) skipLogsPast(strays []*file) error {
+	var highest uint64
+	for _, f := range strays {
+		highest = max(highest, f.last)
+	}
+	logs := s.view.Load().logs
+	if highest < logs[len(logs)-1].first {
+		return nil
+	}
+	return s.turnPast(highest)
 }
 
 // findStrays returns a file before all that it replaces.
@@ -128,11 +164,7 @@ func (s *Store) findStrays() (strays []*file) {
 			strays = append(strays, f)
 		}
 	}
-	needed, _ := s.bytesByDisk()
-	for _, d := range s.disks.all {
-		if d.role == unlisted || d.Health().Held == needed[d] {
-			continue
-		}
+	for _, d := range s.disksWithUnusedFiles() {
 		for _, name := range d.Names() {
 			consider(name, d.Object(name).Size, d)
 		}
@@ -154,26 +186,6 @@ func (s *Store) hasFileOf(f *file) bool {
 	})
 }
 
-// eachIndexOfStray fails unless it has read all indexes in the object itself.
-func (s *Store) eachIndexOfStray(f *file, visit func(*segment.Index) error) (d segment.Directory, err error) {
-	trailer, err := s.readBlock(f, segment.Trailer(f.RemoteSize))
-	if err != nil {
-		return d, err
-	}
-	var damage error
-	object := segment.File{
-		ID:      codec.NewReader(trailer).U64(), // that of the segment of which it is a copy
-		Read:    func(e frame.Extent) ([]byte, error) { return s.readBlock(f, e) },
-		Damaged: func(int64) { damage = frame.ErrDamaged },
-	}
-	d, isSound, err := object.ReadDirectory(f.RemoteSize)
-	if !isSound {
-		return d, cmp.Or(err, frame.ErrDamaged)
-	}
-	err = object.EachIndex(d.Clusters, func(x *segment.Index, _ frame.Extent) error { return visit(x) })
-	return d, cmp.Or(err, damage)
-}
-
 // indexStray writes the indexes of an object that fits into a gap, and takes them in like a file that was put back.
 func (s *Store) indexStray(f *file) error {
 	tmp := s.path(f) + tmpExt
@@ -182,7 +194,7 @@ func (s *Store) indexStray(f *file) error {
 		return err
 	}
 	w := segment.NewWriter(f.id, out, ioChunk, s.behindRewriting())
-	d, err := s.eachIndexOfStray(f, w.AddIndex)
+	d, err := s.eachIndexOfObject(f, w.AddIndex)
 	if err == nil {
 		err = w.Finish(d.Since, f.RemoteSize)
 	}
@@ -198,17 +210,27 @@ func (s *Store) indexStray(f *file) error {
 
 // absorbStray appends what the store lacks of an object, and then removes that.
 // As in a rewrite, bytes that are wrong for the first time are read again.
-func (s *Store) absorbStray(f *file) error {
+//
+// An object with damaged indexes looks like one that is still being copied. So it goes only if it is
+// unchanged since an earlier attempt, or if it has been replaced, which was done with those indexes.
+func (s *Store) absorbStray(f *file, isUnchanged bool) error {
 	for {
 		marks, losses, purges := f.marks(), s.Losses(), s.purges.Load()
-		_, err := s.eachIndexOfStray(f, func(x *segment.Index) error { return s.takeBack(f, x) })
-		// Nothing will ever say what a damaged index listed. But whatever has replaced the object had that index.
-		isDamageHarmless := errors.Is(err, frame.ErrDamaged) && s.view.Load().hasReplaced(f)
-		if err != nil && !isDamageHarmless {
-			return unlessAway(err)
-		}
+		isDamaged, err := s.eachSoundIndexOfObject(f, func(x *segment.Index) error { return s.takeBack(f, x) })
 		if f.failedReads.Load() > 0 {
 			return errUnreadable
+		}
+		if err != nil && err != errNoIndex {
+			return unlessAway(err)
+		}
+		isReplaced := s.view.Load().hasReplaced(f)
+		if isDamaged && !isReplaced && !isUnchanged {
+			s.counts.damaged.Add(1)
+			s.opts.Logger.Warn("an object's own indexes are damaged: what is lost will be repaired", "file", f.stem())
+			return nil
+		}
+		if err == errNoIndex && !isReplaced {
+			return err
 		}
 		isAllHeld := f.marks() == marks && s.Losses() == losses && !s.isAnyLifted(purges)
 		if isAllHeld {

@@ -2,7 +2,9 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -105,5 +107,77 @@ func TestAPurgeOfATwinSparesAHolderBetweenTheTwinsEpochs(t *testing.T) {
 			must(t, free(s))
 			m.checkRange(t, s, h.stream, chain.Range{First: oldest.Epoch + 1, Last: newest.Epoch - 1})
 		})
+	}
+}
+
+// waysToDropShares take a store whose only records are some shares in its log.
+var waysToDropShares = map[string]func(r *rack, order *trust.Cluster){
+	"rewriting the log": func(r *rack, order *trust.Cluster) {
+		r.store.SetPolicy(order)
+		settle(r, r.store)
+	},
+	"punching and merging": func(r *rack, order *trust.Cluster) {
+		settle(r, r.store)
+		r.store.SetPolicy(order)
+		must(r, r.store.freePurged())
+		must(r, r.store.merge(r.store.view.Load().segments, r.store.unpaced()))
+	},
+	"taking back a stray": func(r *rack, order *trust.Cluster) {
+		settle(r, r.store)
+		must(r, r.store.dealSegments())
+		f := r.store.view.Load().segments[0]
+		must(r, errors.Join(r.store.Close(), os.Remove(r.store.path(f))))
+		zeroEnd(r.T, r.objects(0)[0]) // or else it would be indexed where it lies
+		r.options.Policy = order
+		r.restart()
+		r.tend()
+		r.expectObjects(0, 0, 0)
+	},
+}
+
+func TestAPurgeOfATwinSparesSharesWhoseCheckpointIsAway(t *testing.T) {
+	t.Parallel()
+	for way, drop := range waysToDropShares {
+		for _, holdsTwin := range []bool{false, true} {
+			t.Run(fmt.Sprint(way, ", twin ", holdsTwin), func(t *testing.T) {
+				r := newRack(t)
+				records := r.host.epochs(1, 100)
+				r.model.add(records...)
+				must(t, r.store.Append(records[1:]))
+				if holdsTwin {
+					twin := asTwin(newHost(0).begin(0))
+					r.model.add(twin)
+					must(t, r.store.Append([]Record{twin}))
+				}
+				drop(r, purgingTheTwin(r.host.stream))
+
+				r.store.NoteEnrollment(&records[0].Checkpoint.Enrollment)
+				must(t, r.store.Append(records[:1]))
+				held := readBack(t, r.store, r.model, r.host.stream, chain.Everything)
+				for _, record := range records {
+					if _, isHeld := held[spanOf(record).Tip]; !isHeld {
+						t.Fatalf("batch %d has been deleted", record.Share.Index)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestAPurgeDeletesSharesWhoseCheckpointIsInAnotherSegment(t *testing.T) {
+	t.Parallel()
+	for _, order := range [][]int{{0, 1}, {1, 0}} {
+		s, h := open(t, t.TempDir(), Options{manual: true}), newHost(0)
+		for half := range slices.Chunk(h.epochs(1, 99), 50) {
+			must(t, s.Append(half))
+			settle(t, s)
+		}
+		s.SetPolicy(purging(h.stream, 1))
+		for _, i := range order {
+			must(t, s.merge(s.view.Load().segments[i:i+1], s.unpaced()))
+			if left := s.view.Load().segments[i].Pieces; left > 0 {
+				t.Errorf("in the order %v, segment %d keeps %d pieces", order, i, left)
+			}
+		}
 	}
 }

@@ -146,15 +146,12 @@ func (s *Store) eachKeptIndex(f *file, visit func(*segment.Index) error) error {
 func (s *Store) takeBack(f *file, x *segment.Index) error {
 	d := decoder{store: s, stream: x.Stream, source: s.readBlock}
 	pieces := appendPieces(nil, f, x.Pieces)
-	if err := s.spareOtherEnrollments(&d, pieces); err != nil {
+	if err := s.provePurged(&d, pieces); err != nil {
 		return err
 	}
 	slices.SortFunc(pieces, comparePieces)
 	for epoch := range byEpoch(pieces) {
-		if !s.unexpired(x.Stream).Has(epoch[0].Epoch) {
-			continue
-		}
-		lacking, err := s.lackingPieces(x.Stream, epoch)
+		lacking, err := s.piecesToTakeBack(f, x.Stream, epoch)
 		if err != nil {
 			return err
 		}
@@ -169,12 +166,40 @@ func (s *Store) takeBack(f *file, x *segment.Index) error {
 	return s.sleep(0)
 }
 
+// piecesToTakeBack chooses among those that f has of one epoch.
+//
+// No read shows what the store has of an epoch that a purge hides. So a piece of it that may not be deleted is taken back once in any case.
+func (s *Store) piecesToTakeBack(f *file, name chain.Stream, pieces []piece) (chosen []piece, err error) {
+	epoch, kept := pieces[0].Epoch, s.unexpired(name)
+	if epoch < kept.First {
+		return nil, nil
+	}
+	if epoch <= s.lastUnpurged(name) {
+		return s.lackingPieces(name, pieces)
+	}
+	for _, p := range pieces {
+		if s.isProvenPurged(name, &p.Piece) {
+			continue
+		}
+		if _, wasTaken := f.hiddenTakenBack.Swap(p.Extents[0].Offset, true); !wasTaken {
+			chosen = append(chosen, p)
+		}
+	}
+	return chosen, nil
+}
+
+// errAwaitsMoves keeps what is taken back, like repair, from using up the room of live writes (R17).
+var errAwaitsMoves = errors.New("the data folder has no room to spare until segments have moved")
+
 func (s *Store) appendTakenBack(records []Record) error {
 	if len(records) == 0 {
 		return nil
 	}
 	if s.Full() {
 		return ErrFull
+	}
+	if s.AwaitsMoves() {
+		return errAwaitsMoves
 	}
 	// What the server has read meanwhile is as wrong now as after a loss.
 	s.losses.begin()

@@ -3,8 +3,8 @@
 // Such a disk may die, hang, fill or be taken out at any moment, and that must cost nothing but its
 // own bytes. So no call waits for it without end, and no file stays open between calls.
 //
-// The objects lie in a folder that is named after their owner. Only Look makes that folder. A write
-// therefore fails once the disk is unmounted, and cannot end up on the file system below.
+// The objects lie in a folder that is named after their owner. Only Look makes that folder, so a write
+// fails once the disk is unmounted. If the file system below has such a folder too, the next look sees whose that is.
 package disk
 
 import (
@@ -22,7 +22,7 @@ import (
 // A State is a disk's health. Users see these words.
 type State string
 
-// The states. The objects can be read in the first two only.
+// The states. Only a sound disk takes objects.
 const (
 	Sound      State = "ok"
 	Unwritable State = "unwritable"
@@ -44,6 +44,8 @@ type Options struct {
 	MountPoint string
 	// IsReadOnly forbids every change.
 	IsReadOnly bool
+	// IsDraining says that the disk must have been in use. An empty folder is then not that disk.
+	IsDraining bool
 }
 
 // Health is what the last look has found.
@@ -53,7 +55,8 @@ type Health struct {
 	Free, Total int64
 	Folder      [2]uint64 // the same for two paths to one folder; zero if that cannot be told
 	Held        int64     // bytes in objects
-	// MountPoint is that of the file system on which the owner's folder was last seen.
+	IsListed    bool      // every object on it has been seen
+	// MountPoint is the lowest on whose file system the owner's folder has been seen.
 	MountPoint string
 }
 
@@ -101,11 +104,33 @@ func (d *Disk) Health() Health {
 	return h
 }
 
+// ForgetMountPoint has the next look take whichever file system it finds for the disk.
+func (d *Disk) ForgetMountPoint() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.health.MountPoint = ""
+}
+
 // Object describes one as it was last seen. Its size is 0 if it is not there.
 func (d *Disk) Object(name string) durable.Info {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.objects[name]
+}
+
+// Has reports whether an object was there at the last look, be it empty.
+func (d *Disk) Has(name string) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	_, isThere := d.objects[name]
+	return isThere
+}
+
+// Count returns how many names Names would.
+func (d *Disk) Count() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.objects)
 }
 
 // Names returns those of all objects, in order.

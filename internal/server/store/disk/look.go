@@ -6,6 +6,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 )
@@ -34,6 +35,8 @@ func (d *Disk) Look() (hasChanged bool) {
 		return false // that says nothing about the disk
 	case errors.Is(err, ErrHung):
 		found.State = Hung
+	case errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.ENOSPC):
+		found.State, found.Cause = Unwritable, err
 	case err != nil:
 		found.State, found.Cause = Failed, err
 	}
@@ -51,7 +54,7 @@ func (d *Disk) Look() (hasChanged bool) {
 	return hasChanged
 }
 
-// survey returns no objects unless the disk is sound.
+// survey returns no objects unless they can be read.
 func (d *Disk) survey(found *Health) (objects map[string]durable.Info, err error) {
 	folder, err := d.stat(d.folder)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -66,8 +69,9 @@ func (d *Disk) survey(found *Health) (objects map[string]durable.Info, err error
 	}
 
 	objects = d.objects // only the holder of changing writes it
+	isListed := d.Health().IsListed
 	if folder != d.seen || len(objects) <= fewObjects || d.looks%listEvery == 0 {
-		if objects, err = d.list(); err != nil {
+		if objects, isListed, err = d.list(); err != nil {
 			return nil, err
 		}
 	}
@@ -75,6 +79,11 @@ func (d *Disk) survey(found *Health) (objects map[string]durable.Info, err error
 		mountPoint, device, err := d.mountPoint()
 		if err != nil {
 			return nil, err
+		}
+		if len(mountPoint) < len(found.MountPoint) {
+			// A start before the disk was first mounted has left this folder below it, perhaps with objects.
+			found.State, d.seen = Unmounted, durable.Info{}
+			return objects, nil
 		}
 		if device == folder.FileSystem { // or else it has just been unmounted
 			found.MountPoint = mountPoint
@@ -93,7 +102,7 @@ func (d *Disk) survey(found *Health) (objects map[string]durable.Info, err error
 	if d.Health().State == Unwritable && d.looks%listEvery == 0 {
 		d.tryToWrite()
 	}
-	d.seen = folder
+	d.seen, found.IsListed = folder, isListed
 	if folder.Identity != 0 {
 		found.Folder = [2]uint64{folder.FileSystem, folder.Identity}
 	}
@@ -124,7 +133,7 @@ func (d *Disk) takeIntoUse(formerMountPoint string) (State, error) {
 		return Unmounted, nil
 	case slices.ContainsFunc(names, d.opts.IsOwner):
 		return Foreign, nil
-	case d.opts.IsReadOnly:
+	case d.opts.IsReadOnly || d.opts.IsDraining:
 		return Missing, nil
 	}
 	return Sound, d.do(func() error { return d.fs.MkdirAll(d.folder) })
@@ -146,11 +155,12 @@ func (d *Disk) mountPoint() (path string, fileSystem uint64, err error) {
 }
 
 // list also removes what a Put has left unfinished. An object that cannot be looked at counts as missing.
-func (d *Disk) list() (map[string]durable.Info, error) {
+func (d *Disk) list() (_ map[string]durable.Info, areAllSeen bool, _ error) {
 	names, err := call(d, func() ([]string, error) { return d.fs.List(d.folder) })
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
+	areAllSeen = true
 	objects := make(map[string]durable.Info, len(names))
 	for _, name := range names {
 		path := filepath.Join(d.folder, name)
@@ -162,13 +172,15 @@ func (d *Disk) list() (map[string]durable.Info, error) {
 		}
 		info, err := d.stat(path)
 		if errors.Is(err, ErrHung) || durable.IsShortage(err) {
-			return nil, err
+			return nil, false, err
 		}
 		if err == nil {
 			objects[name] = info
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			areAllSeen = false
 		}
 	}
-	return objects, nil
+	return objects, areAllSeen, nil
 }
 
 // tryToRead reads a block of the next object in turn, past the cache.
