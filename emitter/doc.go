@@ -46,6 +46,6 @@ var (
 )
 
 // A LostError says that entries were accepted and could not be written to the spool
-// after all. Its field Entries says how many. That takes a file system which cannot set
-// room aside.
+// after all. Its field Entries says how many. That takes a disk which fails, or a file
+// system which cannot set room aside. If the emitter has failed, it wraps the reason.
 type LostError = batching.LostError

@@ -65,9 +65,17 @@ func emitStopsBetweenLines(r *emitRig) {
 		io.WriteString(writer, text[part:])
 		writer.Close()
 	}()
-	must(r, first.Wait())
-	if out := labtest.Emit(r, r.c, r.host, pipe); out.Exit != 0 {
-		r.Fatalf("%s", out.Stderr)
+	first.Wait()
+	second := labtest.Emit(r, r.c, r.host, pipe)
+	if second.Exit != 0 {
+		r.Fatalf("%s", second.Stderr)
+	}
+	wantCode := 74
+	if leftNothing := strings.Contains(string(second.Stdout), `"accepted": 0,`); leftNothing {
+		wantCode = 0
+	}
+	if first.ProcessState.ExitCode() != wantCode {
+		r.Errorf("the first ended with %v, and the second with %s", first.ProcessState, second.Stdout)
 	}
 	r.expect(want...)
 }

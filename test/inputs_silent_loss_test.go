@@ -178,7 +178,11 @@ func TestTheRestOfALineThatAStopHasCutIsNoted(t *testing.T) {
 		r.source = reader
 		r.start()
 		r.untilSaved(lines)
-		r.stop()
+		if endsInALine := text != "" && !strings.HasSuffix(text, "\n"); endsInALine {
+			r.stopWith(74)
+		} else {
+			r.stop()
+		}
 	}
 	runOnHosts(t, map[string]func(*emitRig){
 		"same-pipe": func(r *emitRig) {

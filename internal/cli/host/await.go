@@ -16,6 +16,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/host/batching"
 	"github.com/shardwitness/shardwitness/internal/host/setup"
 	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // This file keeps a service alive while its host has no life in which it may write. The inputs
@@ -32,10 +33,13 @@ const (
 func (o *emitOptions) emitWheneverEnrolled(ctx context.Context, log *slog.Logger, emit func() error) error {
 	for {
 		tried := o.installedEnrollment()
-		_, err := setup.Load(o.identity)
+		id, err := setup.Load(o.identity)
 		if err == nil {
 			o.awaited.Store(nil)
 			err = emit()
+			life := chain.Stream{Host: id.Enrollment.Host, Life: id.Enrollment.Life}
+			o.account.noteLife(life, err, o.spoolFolder()) // before 'setup host' learns of an end, and sets the spool aside
+			o.noteEnd(log, err)
 		}
 		if !endsLife(err) && !isAwaited(err) {
 			return err
@@ -46,6 +50,7 @@ func (o *emitOptions) emitWheneverEnrolled(ctx context.Context, log *slog.Logger
 		daemon.SdNotify(false, daemon.SdNotifyReady) // or the machine's start would wait too
 		daemon.SdNotify(false, "STATUS=Waiting for an enrollment")
 		if !o.awaitOtherEnrollment(ctx, tried) {
+			o.account.noteStopWhileWaiting(err, o.spoolFolder())
 			return nil
 		}
 	}

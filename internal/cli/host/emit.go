@@ -25,12 +25,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/tune/process"
 )
 
-// exitNotSaved is EX_TEMPFAIL: nothing accepted is lost, and a later start can save it.
-const exitNotSaved = 75
-
-// exitLinesRefused is EX_DATAERR: all else is saved, but standard input had lines that are not.
-const exitLinesRefused = 65
-
 type emitOptions struct {
 	emitter  emitter.Config
 	inputs   input.Config
@@ -42,6 +36,7 @@ type emitOptions struct {
 	timeout  time.Duration
 	monitor  *command.Monitor
 	messages *command.MessageQueue
+	account  account
 
 	awaitsEnrollment bool
 	awaited          atomic.Pointer[error]           // why it waits; nil unless it does
@@ -61,7 +56,8 @@ entry is sealed with its sender's user.
 It exits 0 once its input has ended, or on SIGTERM, with everything saved. If
 nothing can be saved for --timeout while standard input is waiting for room, or
 while it is stopping, it exits 75 and the next start saves what is in the spool.
-It exits 65 if it has refused a line of standard input, and saved all others.
+It exits 74 if a signal has left some of standard input unread, and 65 if it has
+refused a line of standard input, and saved all others.
 In each case its last line gives this run's counts in JSON.`,
 		Example: `  my-service | shardwitness emit --cluster cluster.json --identity host
   shardwitness emit --cluster cluster.json --identity host \
@@ -89,7 +85,7 @@ In each case its last line gives this run's counts in JSON.`,
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 		o.messages = command.NewMessageQueue(cmd.ErrOrStderr(), logger())
 		cmd.SetErr(o.messages) // Run adds any error, and flushes it
-		return o.run(cmd, logger())
+		return o.account.exit(o.run(cmd, logger()))
 	}
 	return cmd
 }
@@ -148,8 +144,12 @@ func (o *emitOptions) configureInputs(cmd *cobra.Command, log *slog.Logger) erro
 	}
 	o.inputs.Linger, o.inputs.Logger = o.emitter.Linger, log
 	// The usual spool is named too, since it may be a link to another disk.
-	o.inputs.Private = []string{o.identity, cmp.Or(o.emitter.Spool, filepath.Join(o.identity, "spool"))}
+	o.inputs.Private = []string{o.identity, o.spoolFolder()}
 	return nil
+}
+
+func (o *emitOptions) spoolFolder() string {
+	return cmp.Or(o.emitter.Spool, filepath.Join(o.identity, "spool"))
 }
 
 func (o *emitOptions) run(cmd *cobra.Command, log *slog.Logger) error {
@@ -166,15 +166,12 @@ func (o *emitOptions) run(cmd *cobra.Command, log *slog.Logger) error {
 	}
 	defer stopMonitor()
 
-	emit := func() error {
-		err := o.emitOneLife(cmd, log)
-		o.noteEnd(log, err)
-		return err
-	}
 	if o.awaitsEnrollment {
-		return o.emitWheneverEnrolled(cmd.Context(), log, emit)
+		return o.emitWheneverEnrolled(cmd.Context(), log, func() error { return o.emitOneLife(cmd, log) })
 	}
-	return emit()
+	err = o.emitOneLife(cmd, log)
+	o.noteEnd(log, err)
+	return err
 }
 
 func (o *emitOptions) ready() error {
@@ -216,9 +213,11 @@ func (o *emitOptions) emitOneLife(cmd *cobra.Command, log *slog.Logger) error {
 	}
 	o.messages.Flush() // the counts come last, also where both outputs go to one place
 	printCounts(cmd.OutOrStdout(), counts)
-	if err == nil && inputs.UnfitLines() > 0 {
-		return command.ExitError{Code: exitLinesRefused, Err: fmt.Errorf(
-			"%d of the lines of standard input could not be entries and are not saved, so keep their source: all others are saved", inputs.UnfitLines())}
+	o.account.givenUp += s.GivenUp
+	o.account.unfitLines = inputs.UnfitLines()
+	o.account.stdinUnread = inputs.LeftStdinUnread()
+	if errors.As(err, new(*emitter.LostError)) {
+		o.account.lost = err
 	}
 	return err
 }
@@ -258,11 +257,11 @@ func (o *emitOptions) feed(ctx context.Context, inputs *input.Set, e *emitter.Em
 	if closeErr != nil {
 		gaveUp = context.Cause(abort)
 	}
-	if err := e.Err(); err != nil {
-		return err
-	}
 	if errors.As(closeErr, new(*emitter.LostError)) {
 		return errors.Join(closeErr, inputErr)
+	}
+	if err := e.Err(); err != nil {
+		return err
 	}
 	if gaveUp != nil {
 		return errors.Join(gaveUp, inputErr)

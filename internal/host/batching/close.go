@@ -21,7 +21,7 @@ func (e *Emitter) Close(ctx context.Context) error {
 	e.closeOnce.Do(func() {
 		unsavedErr := e.drain(ctx)
 		diskErr := e.shutDown()
-		e.closeErr = cmp.Or(e.Err(), e.lost(), diskErr, unsavedErr)
+		e.closeErr = cmp.Or(e.lost(), e.Err(), diskErr, unsavedErr)
 		for _, h := range e.hosts {
 			h.end(ErrClosed) // a host that has stopped keeps its own reason
 			if h.Err() != ErrClosed {
@@ -45,12 +45,10 @@ func (e *Emitter) Abandon() {
 func (e *Emitter) lost() error {
 	var entries uint64
 	for _, h := range e.hosts {
-		if !h.stopped {
-			entries += h.accepted.Load() - h.spooledEntries
-		}
+		entries += h.accepted.Load() - h.spooledEntries
 	}
 	if entries > 0 {
-		return &LostError{entries}
+		return &LostError{Entries: entries, failure: e.Err()}
 	}
 	return nil
 }
@@ -119,14 +117,14 @@ func (e *Emitter) hostsThatOweReceipts() (owing []*Host) {
 }
 
 // awaitSpooled waits until all that was cut is in the spool. It does so whatever
-// ctx says, unless the disk is full.
+// ctx says, unless the disk is full, and whatever has failed, unless that is the writer.
 func (e *Emitter) awaitSpooled(ctx context.Context) error {
 	allSpooled := func() bool { return e.room.unspooled.Load() == 0 }
-	err := e.await(context.Background(), func() bool { return allSpooled() || e.room.diskFull.Load() })
+	err := e.awaitUnless(context.Background(), e.writing, func() bool { return allSpooled() || e.room.diskFull.Load() })
 	if err != nil {
 		return err
 	}
-	err = e.await(ctx, allSpooled)
+	err = e.awaitUnless(ctx, e.writing, allSpooled)
 	if err != nil {
 		return spool.ErrFull
 	}
@@ -152,6 +150,9 @@ func (h *Host) allSaved() bool { return h.unsavedBytes.Load() == 0 }
 func (h *Host) refuseMore() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if h.closed {
+		return
+	}
 	now := h.e.config.Now()
 	if h.epoch != nil && h.epoch.sealer().Pending() > 0 {
 		h.cut(now, chain.More, true)
@@ -209,6 +210,7 @@ func (h *Host) stopStream() {
 // lets go of the folders. It also undoes an Open that failed.
 func (e *Emitter) shutDown() (err error) {
 	e.stop()
+	e.stopWriting()
 	e.tasks.Wait()
 	for _, h := range e.hosts {
 		h.eraseAll()

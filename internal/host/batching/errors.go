@@ -17,12 +17,19 @@ var (
 )
 
 // A LostError says that entries were accepted and could not be written to the
-// spool after all. That takes a file system which cannot set room aside.
+// spool after all. That takes a disk which fails, or a file system which cannot set room aside.
 type LostError struct {
 	Entries uint64
+	failure error // of the emitter, if it has failed
 }
 
+// Unwrap returns why the emitter has failed, if it has.
+func (e *LostError) Unwrap() error { return e.failure }
+
 func (e *LostError) Error() string {
+	if e.failure != nil {
+		return fmt.Sprintf("the last %d entries that were accepted are lost, since the spool could not take them: %v", e.Entries, e.failure)
+	}
 	return fmt.Sprintf("the last %d entries that were accepted are lost: the spool's disk is full, and did not keep the room that was set aside for them. Put the spool on ext4 or XFS", e.Entries)
 }
 

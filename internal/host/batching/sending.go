@@ -60,7 +60,7 @@ func (c senderCalls) PutOff(putOff outbound.PutOff) {
 	c.e.hosts[putOff.Host].putOffUntil.Store(int64(putOff.Until.Sub(c.e.opened)))
 }
 
-// stop ends h alone. What it has not saved stays in the spool.
+// stop ends h alone. What it has accepted and not saved goes to the spool, and stays there.
 func (h *Host) stop(reason error) {
 	e := h.e
 	e.mu.Lock()

@@ -121,7 +121,7 @@ func (e *Emitter) recover(ctx context.Context) error {
 	}
 	err = e.resumeTallies()
 	if err != nil {
-		return fmt.Errorf("making room in %s for counts of refused entries: %w", e.config.Spool, err)
+		return err
 	}
 	err = e.reserveForStates()
 	if err != nil {
@@ -250,6 +250,15 @@ func (h *Host) resume(spooled *spool.Stream) error {
 		h.sources[source.Name] = true
 	}
 	return nil
+}
+
+// checkReach refuses a spool that once had later entries of h than it has now. Servers may hold those.
+func (h *Host) checkReach(reach uint64) error {
+	if reach <= h.FirstSeq() {
+		return nil
+	}
+	return fmt.Errorf("%w: the end of %s is missing, with entries %d to %d of %s. Going on could reuse sequence numbers: put its last file back or, if that is lost, %w",
+		spool.ErrDamaged, h.e.config.Spool, h.FirstSeq(), reach-1, h.stream(), ErrNeedsNewLife)
 }
 
 // provenAfter returns how far h's receipts file shows its stream to be saved, if

@@ -33,7 +33,7 @@ func (in *Input) Report(trouble chain.SourceTrouble, count uint64) {
 // report is Report for a caller that holds h.mu.
 func (in *Input) report(trouble chain.SourceTrouble, count uint64) {
 	h := in.host
-	if h.writable() != nil || trouble < chain.SourceCut || trouble > chain.SourceSlowed {
+	if !h.takesNotes() || trouble < chain.SourceCut || trouble > chain.SourceSlowed {
 		return
 	}
 	if trouble == chain.SourceUnreadable {

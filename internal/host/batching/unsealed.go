@@ -38,14 +38,18 @@ func (e *Emitter) resumeTallies() error {
 	}
 	tallies, err := e.spool.OpenTallies(streams)
 	if err != nil {
-		return err
+		return fmt.Errorf("making room in %s for counts of refused entries: %w", e.config.Spool, err)
 	}
 	for i, h := range e.hosts {
+		err = h.checkReach(tallies[i].Reach)
+		if err != nil {
+			return err
+		}
 		if index := spool.Find(h.resumedAt.Sources, tallySource); index >= 0 {
 			h.sealedTally = codec.NewReader(h.resumedAt.Sources[index].Position).U64()
 		}
-		if tallies[i] > h.sealedTally {
-			h.open.refused = tallies[i] - h.sealedTally
+		if tallies[i].Refused > h.sealedTally {
+			h.open.refused = tallies[i].Refused - h.sealedTally
 			h.open.isTallied = true
 		}
 	}

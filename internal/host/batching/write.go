@@ -13,11 +13,12 @@ import (
 // runWriter syncs what is signed to the spool. What arrives during one sync makes the
 // next group.
 func (e *Emitter) runWriter() {
+	defer e.stopWriting()
 	var group []*unspooled
 	var lastGroup time.Time
 	for {
 		e.awaitWriting()
-		if e.running.Err() != nil {
+		if e.writing.Err() != nil {
 			return
 		}
 		err := e.keepRoomAhead()
@@ -53,7 +54,7 @@ func (e *Emitter) awaitWriting() {
 	case <-e.toWrite.ready:
 	case <-e.disk.low:
 	case <-retry:
-	case <-e.running.Done():
+	case <-e.writing.Done():
 	}
 }
 
@@ -99,6 +100,10 @@ func (e *Emitter) writeGroup(group []*unspooled) (unwritten []*unspooled) {
 			atOnce = max(atOnce/4, 1) // the whole group may never fit
 			continue
 		}
+		err = e.spool.NoteReach(records[:len(places)])
+		if err != nil {
+			e.fail(fmt.Errorf("writing the spool: %w", err)) // the log is sound, and takes the rest
+		}
 		e.spooled(group[:len(places)], places)
 		group = group[len(places):]
 		records = records[len(places):]
@@ -135,7 +140,7 @@ func (e *Emitter) outwait(err error) bool {
 	}
 	e.untidy.raise()
 	e.progress.raise()
-	return sleep(e.running, fullRetry)
+	return sleep(e.writing, fullRetry)
 }
 
 // spooled takes what is safe on the disk, and lets it be sent.

@@ -225,6 +225,9 @@ func (s *Set) UnfitLines() int {
 	return int(s.stdin.unfit.Load())
 }
 
+// LeftStdinUnread reports whether standard input has more than was read, once Run has returned.
+func (s *Set) LeftStdinUnread() bool { return s.stdin != nil && s.stdin.isLeftUnread() }
+
 // Close releases the sockets.
 func (s *Set) Close() {
 	for _, a := range s.adapters {

@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -81,4 +82,20 @@ func (p *pipe) readNow(b []byte) (int, error) {
 		return 0, unix.EAGAIN
 	}
 	return p.watched.Read(b)
+}
+
+// hasBytes reports whether some wait to be read, or that cannot be told. It still works after Close.
+func (p *pipe) hasBytes() bool {
+	waiting, err := unix.IoctlGetUint32(int(p.fd), unix.TIOCINQ)
+	return err != nil || waiting > 0
+}
+
+// getsBytesWithin is hasBytes, once some have come, the writer has gone or the time is up.
+func (p *pipe) getsBytesWithin(patience time.Duration) bool {
+	deadline := time.Now().Add(patience)
+	for err := error(unix.EINTR); err == unix.EINTR; {
+		left := max(time.Until(deadline), 0)
+		_, err = unix.Poll([]unix.PollFd{{Fd: int32(p.fd), Events: unix.POLLIN}}, int(left.Milliseconds()))
+	}
+	return p.hasBytes()
 }

@@ -31,6 +31,7 @@ type stdin struct {
 	pipe     *pipe // r, if it may have to be waited for
 	midLine  bool
 	unfit    atomic.Int64 // lines that were refused for what they are
+	unread   atomic.Bool  // the stream had more when the reading ended
 	lastLine lastLine
 	readAt   atomic.Pointer[time.Time] // of the lines that are being handed over; nil between them
 }
@@ -95,10 +96,40 @@ func (s *stdin) run(stop context.Context, out *sink) (err error) {
 			out.input.Report(emitter.SourceDropped, 0) // the next run cannot say it, so this one does
 		}
 	}
+	if err != io.EOF {
+		hasMore := s.hasMore()
+		if hasMore {
+			out.input.Report(emitter.SourceLost, 0)
+		}
+		s.unread.Store(hasMore || s.midLine) // half a line is sealed as a refusal
+	}
 	if err == io.EOF || err == errStopped {
 		return nil
 	}
 	return err
+}
+
+// hasMore reports whether a stream that was not read to its end has anything left. It takes
+// nothing from the stream, which another emitter may read next.
+func (s *stdin) hasMore() bool {
+	if s.pipe != nil {
+		// A busy writer's pipe is empty now and then, so the writer gets the grace to show itself.
+		return s.pipe.getsBytesWithin(grace)
+	}
+	file, isFile := s.r.(*os.File)
+	if !isFile {
+		return true
+	}
+	offset, err := file.Seek(0, io.SeekCurrent)
+	if err == nil {
+		_, err = file.ReadAt(make([]byte, 1), offset)
+	}
+	return err != io.EOF
+}
+
+// isLeftUnread also counts what a writer has added to the pipe since the reading ended.
+func (s *stdin) isLeftUnread() bool {
+	return s.unread.Load() || s.pipe != nil && s.pipe.hasBytes()
 }
 
 // cutLineSource has the streamID of a standard input that was left in the middle of a line.

@@ -39,7 +39,7 @@ func Open(fsys durable.FS, dir string, fileSize int64) (*Spool, *Contents, error
 	}
 	s := &Spool{fs: fsys, dir: dir, fileSize: fileSize, lock: lock,
 		states: map[chain.Stream]State{}, readers: map[uint64]durable.File{}}
-	found := &Contents{Streams: map[chain.Stream]*Stream{}, Files: map[uint64]int64{}}
+	found := newContents()
 	err = s.recover(found)
 	if err != nil {
 		s.Close()
@@ -48,23 +48,42 @@ func Open(fsys durable.FS, dir string, fileSize int64) (*Spool, *Contents, error
 	return s, found, nil
 }
 
+// Inspect returns what Open would find. It takes no lock, and changes nothing.
+// With an error, it returns what it had found by then.
+func Inspect(fsys durable.FS, dir string) (*Contents, error) {
+	found := newContents()
+	if _, err := fsys.List(dir); errors.Is(err, fs.ErrNotExist) {
+		return found, nil
+	}
+	s := &Spool{fs: fsys, dir: dir, isReadOnly: true, states: map[chain.Stream]State{}}
+	return found, s.recoverStreams(found)
+}
+
+func newContents() *Contents {
+	return &Contents{Streams: map[chain.Stream]*Stream{}, Files: map[uint64]int64{}}
+}
+
 func (s *Spool) recover(found *Contents) error {
 	err := s.findBallast()
 	if err != nil {
 		return err
 	}
-	err = s.recoverStates()
+	err = s.recoverStreams(found)
+	if err != nil {
+		return err
+	}
+	return s.findClosingRoom()
+}
+
+func (s *Spool) recoverStreams(found *Contents) error {
+	err := s.recoverStates()
 	if err != nil {
 		return err
 	}
 	for name, state := range s.states {
 		found.Streams[name] = &Stream{Saved: state, Last: state}
 	}
-	err = s.recoverLog(found)
-	if err != nil {
-		return err
-	}
-	return s.findClosingRoom()
+	return s.recoverLog(found)
 }
 
 // recoverStates reads the state file, or starts one. The last frame of a stream counts.
@@ -82,11 +101,14 @@ func (s *Spool) recoverStates() error {
 		s.states[state.Stream] = state
 		return nil
 	}, isFatal)
-	if errors.Is(err, fs.ErrNotExist) {
-		return s.rewriteState()
-	}
-	if err != nil {
+	isNew := errors.Is(err, fs.ErrNotExist)
+	switch {
+	case err != nil && !isNew:
 		return err
+	case s.isReadOnly:
+		return nil
+	case isNew:
+		return s.rewriteState()
 	}
 	// The last run may have died between renaming a new state file and syncing its name.
 	return s.fs.SyncDir(s.dir)
@@ -197,6 +219,9 @@ func (s *Spool) reopen(a *appender, name string, each func(body []byte, offset i
 	group, end, err := scan(b, each, damaged)
 	if err != nil {
 		return fmt.Errorf("%s: %w", name, err)
+	}
+	if s.isReadOnly {
+		return nil
 	}
 	f, err := s.fs.Open(name, durable.Write)
 	if err != nil {

@@ -26,6 +26,8 @@ type Spool struct {
 	fileSize int64
 	lock     io.Closer
 
+	isReadOnly bool // see Inspect
+
 	log         appender
 	number      uint64 // of the log's last file
 	closingRoom int64  // the size of the closing file

@@ -45,12 +45,18 @@ type tallies struct {
 	isUnsynced atomic.Bool
 }
 
+// Tallies are those of one stream.
+type Tallies struct {
+	Refused uint64 // see SetTally
+	Reach   uint64 // see NoteReach; zero if it was never noted
+}
+
 // OpenTallies returns the tallies of the streams, in their order, and gives a slot to those that
-// have none. It is called once, before SetTally.
+// have none. It is called once, before SetTally and NoteReach.
 //
 // A new spool without room for that could record nothing, not even that it refuses entries. So that is
 // an error. One that has a log may free room by saving it, and only SetTally says that the disk is full.
-func (s *Spool) OpenTallies(streams []chain.Stream) ([]uint64, error) {
+func (s *Spool) OpenTallies(streams []chain.Stream) ([]Tallies, error) {
 	name := filepath.Join(s.dir, talliesFile)
 	mode := durable.Write
 	slots, err := durable.ReadFile(s.fs, name)
@@ -69,16 +75,19 @@ func (s *Spool) OpenTallies(streams []chain.Stream) ([]uint64, error) {
 			t.offsets[tallyKey(slot)] = end
 		}
 	}
-	found := make([]uint64, len(streams))
 	var added []byte
-	for i, stream := range streams {
-		key := tallyKeyOf(stream)
+	findOrAdd := func(key tallyKey) uint64 {
 		if offset, hasSlot := t.offsets[key]; hasSlot {
-			found[i] = binary.BigEndian.Uint64(slots[offset+tallyAt:])
-			continue
+			return binary.BigEndian.Uint64(slots[offset+tallyAt:])
 		}
 		t.offsets[key] = end + int64(len(added))
 		added = appendTally(added, key, 0)
+		return 0
+	}
+	found := make([]Tallies, len(streams))
+	for i, stream := range streams {
+		found[i].Refused = findOrAdd(tallyKeyOf(stream))
+		found[i].Reach = findOrAdd(reachKeyOf(stream))
 	}
 
 	err = orFull(s.addTallies(name, mode, added, end))

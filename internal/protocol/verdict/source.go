@@ -39,7 +39,7 @@ func describeTrouble(trouble chain.SourceTrouble) (Trouble, string) {
 	case chain.SourceCut:
 		return SourceCut, "an input was truncated or rewritten: whatever had been added to it since it was last read, and is in no copy of it, is missing here"
 	case chain.SourceLost:
-		return SourceLost, "an input was removed or replaced: whatever had been added to it since it was last read is missing here"
+		return SourceLost, "an input was removed, replaced or left unread: whatever had been added to it since it was last read is missing here"
 	case chain.SourceUnreadable:
 		return SourceUnreadable, "an input could not be read, or was held back, at this time: its entries come late, or never"
 	case chain.SourceDropped:

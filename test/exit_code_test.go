@@ -1,0 +1,90 @@
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/lab/labtest"
+)
+
+// stopWith is stop, for a run that has to end with another code than 0.
+func (r *emitRig) stopWith(code int) emitCounts {
+	r.Helper()
+	must(r, r.cmd.Process.Signal(syscall.SIGTERM))
+	return r.exited(code)
+}
+
+// The outage keeps each emitter from reading all of its input before the signal comes.
+func TestASignalThatLeavesStandardInputUnreadIsNoConfirmation(t *testing.T) {
+	t.Parallel()
+	c := labtest.Up(t, "file", "pipe")
+	file, pipe := newEmitRig(t, c, "file"), newEmitRig(t, c, "pipe")
+	must(t, c.Stop(0, 1, 2, 3))
+	lines := numberedEntries(0, 100_000)
+
+	must(t, os.WriteFile(file.path("lines"), []byte(asLines(lines)), 0o600))
+	var err error
+	file.source, err = os.Open(file.path("lines"))
+	must(t, err)
+	defer file.source.Close()
+	for _, r := range []*emitRig{file, pipe} {
+		r.start("--timeout", "0", "--buffer", "256KiB")
+	}
+	go pipe.feed(asLines(lines))
+	for _, r := range []*emitRig{file, pipe} {
+		r.until("an entry", func() bool { return r.metric("entries_accepted_total") > 0 })
+		must(t, r.cmd.Process.Signal(syscall.SIGTERM))
+	}
+
+	must(t, c.Start(t.Context(), 0, 1, 2, 3))
+	must(t, c.WaitReady(t.Context(), 0, 1, 2, 3))
+	for _, r := range []*emitRig{file, pipe} {
+		saved := r.exited(74).Saved
+		r.expectTroubles(r.expect(lines[:saved]...), "lost at "+strconv.Itoa(saved+1))
+	}
+}
+
+// stopWhileWaiting returns the exit code of an emitter that is stopped while it waits for an enrollment.
+func (r *emitRig) stopWhileWaiting() int {
+	log, err := os.Create(r.path("emit.log"))
+	must(r, err)
+	defer log.Close()
+	cmd := labtest.Command(r.Context(), r.c.Programs.Shardwitness(),
+		"emit", "--cluster", r.c.File(), "--identity", r.c.Host(r.host), "--await-enrollment", "--http", ":0")
+	cmd.Stderr = log
+	must(r, cmd.Start())
+	r.logged("(waiting for an enrollment)")
+	must(r, cmd.Process.Signal(syscall.SIGTERM))
+	cmd.Wait()
+	return cmd.ProcessState.ExitCode()
+}
+
+func TestAWaitingEmitterConfirmsOnlyWhatItsSpoolShowsToBeSaved(t *testing.T) {
+	t.Parallel()
+	c := labtest.Up(t, "saved", "unsaved", "spool-lost")
+	for _, host := range []string{"saved", "spool-lost"} {
+		if out := labtest.Emit(t, c, host, strings.NewReader("a\n")); out.Exit != 0 {
+			t.Fatalf("%s", out.Stderr)
+		}
+	}
+	must(t, c.Stop(0, 1, 2, 3))
+	unsaved := newEmitRig(t, c, "unsaved")
+	unsaved.start("--timeout", "1s")
+	unsaved.feed("the break-in\n")
+	unsaved.exited(75)
+
+	must(t, os.Remove(filepath.Join(c.Host("saved"), identity.CredentialFile)))
+	must(t, os.Remove(filepath.Join(c.Host("unsaved"), identity.CredentialFile)))
+	must(t, os.RemoveAll(filepath.Join(c.Host("spool-lost"), "spool")))
+	must(t, os.Remove(filepath.Join(c.Host("spool-lost"), "receipts.pem")))
+	for host, want := range map[string]int{"saved": 0, "unsaved": 75, "spool-lost": 1} {
+		if code := newEmitRig(t, c, host).stopWhileWaiting(); code != want {
+			t.Errorf("%s: exit code %d, want %d", host, code, want)
+		}
+	}
+}
