@@ -31,7 +31,7 @@ type Head struct {
 	LastSeq uint64    `json:"last_seq"`    // zero before the first entry
 	Sealed  time.Time `json:"last_sealed"` // the host's claim
 	Stopped bool      `json:"stopped"`     // its header says that the emitter stopped cleanly
-	Revoked bool      `json:"revoked"`
+	Revoked bool      `json:"revoked"`     // in the cluster file, or by an order to stop
 	// Retired is the date of a retirement that names this very epoch (R51), or zero.
 	Retired time.Time `json:"retired,omitzero"`
 	// PurgedFrom is the first epoch that the authority has purged, or zero. If nothing
@@ -94,8 +94,8 @@ func (v *Investigator) SomeHosts(ctx context.Context, isWanted func(host string)
 			Epoch:      last.Epoch,
 			LastSeq:    last.NextSeq - 1,
 			Sealed:     verdict.TimeOf(last.Time),
-			Stopped:    last.End == chain.Stop,
-			Revoked:    last.Enrollment.IsRevoked(cluster),
+			Stopped:    last.EndsRun,
+			Revoked:    last.Enrollment.IsRevoked(cluster) || last.IsStopOrdered,
 			enrollment: last.Enrollment,
 		}
 		if last.Retirement != nil {

@@ -61,7 +61,8 @@ class Header:
         front = r.since(start)
         self.size, flags, self.unsaved = r.uint(4, 256, 2**21), r.uint(1, high=4 + STOP), r.uint(2, high=self.index)
         self.stamp, self.prev, self.root = r.take(8), r.take(32), r.take(32)
-        self.end = flags % 4  # the rest says that the batch has a source note, which only an audit needs
+        self.end = flags % 4
+        self.ends_run: bool = flags == STOP  # a troubled stop may be that for a freeze
         require(self.end <= STOP, "a header has an unknown end")
         self.fingerprint, self.signature = H(L("header") + r.since(start)), r.take(64)
         require(self.size % 256 == 0 and self.count <= self.size // 18, "a header has a bad size or count")

@@ -14,6 +14,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
+	"github.com/shardwitness/shardwitness/rebuild"
 )
 
 // newWatcher returns a watcher whose grant opens no entries, and to whom some servers tell a story.
@@ -166,5 +167,97 @@ func TestThreeLiarsNeitherRaiseNorSilenceAnAlert(t *testing.T) {
 		if _, err := s.newWatcher(t, servers(0, 1, 2, 3), down).Look(t.Context(), nil); !errors.Is(err, watch.ErrTooFew) {
 			t.Errorf("with six servers, a look ends with %v", err)
 		}
+	})
+}
+
+func expectWatched(t *testing.T, w *watch.Watcher, state watch.State, life uint32) {
+	t.Helper()
+	statuses, err := w.Look(t.Context(), nil)
+	if err != nil || len(statuses) != 1 || statuses[0].State != state || statuses[0].Life != life {
+		t.Errorf("a watcher says %+v (%v), and not that life %d is %s", statuses, err, life, state)
+	}
+}
+
+// R39. A stop is saved on seven servers. Three of them deny it, and three are down. Then the host starts again.
+func TestAWatcherTakesAStopAndAStartFromTheirOneHonestHolder(t *testing.T) {
+	liars, behind := servers(0, 1, 2), servers(7, 8, 9)
+	onSimulatedTime(t, marked, liars, func(t *testing.T, s *site) {
+		s.startAll(t)
+		h := s.host("web")
+		s.noRepair(h.Stream().Host)
+		h.epoch(t, 1, chain.Turn)
+		h.save(t)
+		h.to = everyone &^ behind
+		h.epoch(t, 1, chain.Stop)
+		h.save(t)
+
+		client, key := s.narrowClient(t, trust.Narrowing{NoEntries: true})
+		s.tell(liars, key, claiming(chain.More, 1, nil))
+		s.tell(servers(3, 4, 5), key, down)
+		w := watch.New(client, watch.Limits{SilentAfter: 2 * time.Minute})
+		defer w.Close()
+		expectWatched(t, w, watch.Stopped, 1)
+
+		h.epoch(t, 1, chain.More)
+		h.save(t)
+		expectWatched(t, w, watch.Running, 1)
+	})
+}
+
+// R25. A host seals the stop for a freeze, and dies before its next checkpoint is saved.
+func TestNoCommandTakesTheStopForAFreezeForAnEnd(t *testing.T) {
+	for name, runsOn := range map[string]bool{"a freeze": true, "an end after trouble": false} {
+		t.Run(name, func(t *testing.T) {
+			onSimulatedTime(t, marked, accomplices, func(t *testing.T, s *site) {
+				s.startAll(t)
+				h := s.host("web")
+				h.epoch(t, 1, chain.More)
+				h.notes.Refused = 1
+				h.batch(0, chain.More)
+				h.notes.Later.RunsOn = runsOn
+				h.batch(0, chain.Stop)
+				h.save(t)
+
+				verdict, audited, state := rebuild.Intact, rebuild.Unbroken, watch.Stopped
+				if runsOn {
+					verdict, audited, state = rebuild.Open, rebuild.Open, watch.Running
+				}
+				v, name := s.investigator(t), h.Stream().Host
+				report, err := v.Rebuild(t.Context(), rebuild.Request{Host: name}, func(rebuild.Entry) error { return nil })
+				check(t, err)
+				audit, err := v.Audit(t.Context(), name, time.Time{}, time.Time{})
+				check(t, err)
+				census, err := v.Hosts(t.Context())
+				check(t, err)
+				if report.Verdict != verdict || audit.Verdict != audited || census.Heads[0].Stopped == runsOn {
+					t.Errorf("a rebuild says %s, an audit %s, and a census %+v", report.Verdict, audit.Verdict, census.Heads)
+				}
+				expectWatched(t, s.newWatcher(t, accomplices, nil), state, 1)
+			})
+		})
+	}
+}
+
+// R39. A thief has begun a second life of a host, and the authority has revoked its key.
+func TestARevokedLifeHidesNoEarlierOneFromAWatcher(t *testing.T) {
+	onSimulatedTime(t, marked, accomplices, func(t *testing.T, s *site) {
+		s.startAll(t)
+		first := s.host("web")
+		second := s.life(first.Stream().Host, 2)
+		for _, h := range []*host{first, second} {
+			h.epoch(t, 1, chain.More)
+			h.save(t)
+		}
+		s.amend(t, everyone, func(c *trust.Cluster) { c.Revoked = append(c.Revoked, second.link()) })
+		time.Sleep(3 * time.Minute)
+		expectWatched(t, s.newWatcher(t, accomplices, nil), watch.Silent, 1)
+
+		first.batch(1, chain.More)
+		first.save(t)
+		expectWatched(t, s.newWatcher(t, accomplices, nil), watch.Running, 1)
+
+		s.amend(t, everyone, func(c *trust.Cluster) { c.Revoked = append(c.Revoked, first.link()) })
+		time.Sleep(3 * time.Minute)
+		expectWatched(t, s.newWatcher(t, accomplices, nil), watch.Retired, 2)
 	})
 }

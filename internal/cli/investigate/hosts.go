@@ -274,7 +274,8 @@ func isReplaced(head rebuild.Head, after []rebuild.Head) bool {
 		if later.Host != head.Host {
 			break
 		}
-		if later.Retired.IsZero() && !later.Expired {
+		isOutlived := later.Revoked && !head.Revoked
+		if later.Retired.IsZero() && !later.Expired && !isOutlived {
 			return true
 		}
 	}

@@ -198,7 +198,7 @@ func (h *Host) stopStream() {
 	h.queueAllNotes()
 	for h.epoch != nil {
 		end := chain.More
-		if h.notesFitOneBatch() {
+		if h.notesFitTheStop() {
 			end = chain.Stop
 		}
 		h.promiseRoom(0, end)

@@ -33,10 +33,11 @@ type LastSigned struct {
 	Enrollment *trust.Enrollment
 	NextSeq    uint64
 	Time       int64
-	End        chain.End
+	EndsRun    bool // as of its header
 
-	EndIsUnsure bool              // as in its cut
-	Retirement  *trust.Retirement // that names this end, or nil
+	EndIsUnsure   bool              // as in its cut
+	Retirement    *trust.Retirement // that names this end, or nil
+	IsStopOrdered bool              // the authority has closed the life without naming an end (R50)
 }
 
 // A streamUnion is the furthest that any server has shown each stream to go.
@@ -96,6 +97,19 @@ func (g *Gatherer) ListHosts(ctx context.Context, covered func(host string) bool
 	}
 	slices.Sort(hosts)
 	return slices.Compact(hosts), heard, nil
+}
+
+// ShowEnds has one server back the ends that it claims for some streams, and returns what is signed of
+// them. The error says that it has not backed them all.
+func (g *Gatherer) ShowEnds(ctx context.Context, server int, streams []chain.Stream, claims map[chain.Stream]chain.Position) ([]LastSigned, error) {
+	u := &streamUnion{gatherer: g, covered: func(string) bool { return true }, ends: map[chain.Stream]LastSigned{}}
+	u.wholeCuts = map[chain.Stream]*wholeCut{}
+	var listed []listedEnd
+	for _, stream := range streams {
+		listed = append(listed, listedEnd{Stream: stream, Position: claims[stream]})
+	}
+	_, err := u.show(ctx, server, listed)
+	return slices.Collect(maps.Values(u.ends)), err
 }
 
 // hearServers fills the union, and returns how many servers it accounts for.
@@ -486,7 +500,6 @@ func lastSignedOf(checkpoint *chain.Checkpoint, headers []chain.Share) LastSigne
 		Enrollment: new(checkpoint.Enrollment),
 		NextSeq:    checkpoint.FirstSeq,
 		Time:       checkpoint.Time,
-		End:        chain.More,
 	}
 	hash := checkpoint.Hash()
 	for i := range headers {
@@ -495,7 +508,7 @@ func lastSignedOf(checkpoint *chain.Checkpoint, headers []chain.Share) LastSigne
 			last.Index = header.Index
 			last.NextSeq = header.NextSeq()
 			last.Time = header.MaxTime
-			last.End = header.End
+			last.EndsRun = header.EndsRun()
 			break
 		}
 	}

@@ -64,6 +64,9 @@ func (u *streamUnion) addIfAdmitted(checkpoint *chain.Checkpoint, shown *shownEn
 	last := lastSignedOf(checkpoint, shown.lastHeaders)
 	namesThisEnd := func(r *trust.Retirement) bool { return r.Checkpoint == checkpoint.Hash() }
 	last.Retirement, _ = shown.testimony.retirements.Believed(u.gatherer.client.Cluster(), namesThisEnd)
+	onlyStops := func(r *trust.Retirement) bool { return r.IsOrder() && r.Epoch == 0 }
+	order, _ := shown.testimony.retirements.Believed(u.gatherer.client.Cluster(), onlyStops)
+	last.IsStopOrdered = order != nil
 	u.add(last)
 	return true
 }

@@ -70,15 +70,21 @@ func askServers[Answer any](ctx context.Context, ask func(ctx context.Context, s
 	return nil, fmt.Errorf("%w: only %d", ErrTooFew, len(answers))
 }
 
-// askRetirements returns the epoch at which one server says that each life is retired. Like its
+// A retirement is what one server says of a life's orders and notices.
+type retirement struct {
+	epoch    uint32
+	hasOrder bool
+}
+
+// askRetirements returns what one server says of each life that is retired or stopped. Like its
 // heads those are only claims, so no signature is checked. An honest server leaves out what is void.
-func (w *Watcher) askRetirements(ctx context.Context, server int) (map[chain.Stream]uint32, error) {
+func (w *Watcher) askRetirements(ctx context.Context, server int) (map[chain.Stream]retirement, error) {
 	if !w.client.Cluster().HasRegistrars() {
 		return nil, nil
 	}
-	retiredAt := map[chain.Stream]uint32{}
+	retirements := map[chain.Stream]retirement{}
 	var listed, nameBytes int
-	return retiredAt, w.fetcher.AskWhole(ctx, server, &wire.AskRetirements{}, func(f wire.Frame) error {
+	return retirements, w.fetcher.AskWhole(ctx, server, &wire.AskRetirements{}, func(f wire.Frame) error {
 		var m wire.Retirements
 		if err := f.Decode(&m); err != nil {
 			return err
@@ -90,17 +96,23 @@ func (w *Watcher) askRetirements(ctx context.Context, server int) (map[chain.Str
 				return errTooMuch
 			}
 			life := chain.Stream{Host: r.Host, Life: r.Life}
-			retiredAt[life] = max(retiredAt[life], r.Epoch)
+			before := retirements[life]
+			retirements[life] = retirement{epoch: max(before.epoch, r.Epoch), hasOrder: before.hasOrder || r.IsOrder()}
 		}
 		return nil
 	})
 }
 
-// askHeads returns where one server says that each host's last life ends.
-func (w *Watcher) askHeads(ctx context.Context, server int) (map[string]head, error) {
-	retiredAt, err := w.askRetirements(ctx, server)
+// A list is where one server says that each host's last life ends.
+type list struct {
+	server int
+	heads  map[string]head
+}
+
+func (w *Watcher) askHeads(ctx context.Context, server int) (list, error) {
+	retirements, err := w.askRetirements(ctx, server)
 	if err != nil {
-		return nil, err
+		return list{}, err
 	}
 	heads := map[string]head{}
 	mark := wire.Mark{State: chain.Starting}
@@ -124,7 +136,8 @@ func (w *Watcher) askHeads(ctx context.Context, server int) (map[string]head, er
 			return nil
 		}
 		listed := headOf(m.Stream.Life, &m.Outline)
-		if retiredAt[m.Stream] >= listed.end.Epoch {
+		listed.isClosed = retirements[m.Stream].hasOrder || w.revoked[m.Stream]
+		if retirements[m.Stream].epoch >= listed.end.Epoch {
 			listed.retired = listed.end
 		}
 		if listed.outranks(heads[m.Stream.Host]) {
@@ -135,7 +148,7 @@ func (w *Watcher) askHeads(ctx context.Context, server int) (map[string]head, er
 	if err == nil && mark.State == chain.Starting {
 		err = errStarting
 	}
-	return heads, err
+	return list{server, heads}, err
 }
 
 // askParts asks one server a part for each of some hosts. Each is given a frame with its host's place among them.

@@ -40,11 +40,15 @@ func (c count) compare(d count) int {
 // A head is where a host's last life ends. The zero head is that of a host of which nothing is held.
 type head struct {
 	end         place
-	stop        place // the end, if that is a clean stop
+	plainStop   place // the end, if that is a stop without trouble, and so not one for a freeze
 	retired     place // the end, if a retirement names its epoch, and all other lives are retired too
 	entries     count
 	beforeEpoch count // the entries before the last epoch
 	received    int64 // when the newest part of that epoch came
+
+	// Only in one server's claim.
+	endsInStop bool // of either kind
+	isClosed   bool // the authority has ordered that nobody may write this life
 }
 
 func headOf(life uint32, outline *chain.Outline) head {
@@ -55,17 +59,18 @@ func headOf(life uint32, outline *chain.Outline) head {
 		beforeEpoch: count{life, outline.Spans[0].FirstSeq},
 		received:    outline.Received,
 	}
-	if last.End == chain.Stop {
-		h.stop = h.end
+	h.endsInStop = last.End == chain.Stop
+	if h.endsInStop && !last.Eventful {
+		h.plainStop = h.end
 	}
 	return h
 }
 
 // outranks reports whether a server's list speaks of a host by h rather than by another of its lives. That is the last
-// one that is not retired. A registrar's thief could otherwise begin a life and retire it, and so hide the true one.
+// one that has not ended. A registrar's thief could otherwise begin a life, and its end would hide the true one.
 func (h *head) outranks(other head) bool {
-	if other.exists() && h.isRetired() != other.isRetired() {
-		return other.isRetired()
+	if other.exists() && h.hasEnded() != other.hasEnded() {
+		return other.hasEnded()
 	}
 	return h.end.life > other.end.life
 }
@@ -74,7 +79,7 @@ func (h *head) outranks(other head) bool {
 func believe(claims []head) head {
 	return head{
 		end:         fourthHighest(claims, func(h head) place { return h.end }, place.compare),
-		stop:        fourthHighest(claims, func(h head) place { return h.stop }, place.compare),
+		plainStop:   fourthHighest(claims, func(h head) place { return h.plainStop }, place.compare),
 		retired:     fourthHighest(claims, func(h head) place { return h.retired }, place.compare),
 		entries:     fourthHighest(claims, func(h head) count { return h.entries }, count.compare),
 		beforeEpoch: fourthHighest(claims, func(h head) count { return h.beforeEpoch }, count.compare),
@@ -91,8 +96,8 @@ func fourthHighest[Claim, Fact any](claims []Claim, factOf func(Claim) Fact, com
 	return facts[len(facts)-1-disperse.Liars]
 }
 
-func (h *head) exists() bool    { return h.end.life != 0 }
-func (h *head) isStopped() bool { return h.stop == h.end }
+func (h *head) exists() bool   { return h.end.life != 0 }
+func (h *head) hasEnded() bool { return h.isClosed || h.isRetired() }
 func (h *head) isRetired() bool {
 	return h.retired.life == h.end.life && h.retired.Epoch == h.end.Epoch
 }

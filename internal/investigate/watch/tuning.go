@@ -17,4 +17,6 @@ const (
 
 	// partsAtOnce are open at one server.
 	partsAtOnce = 512
+	// stopsAtOnce are shown by one server. Each costs six signatures.
+	stopsAtOnce = 128
 )

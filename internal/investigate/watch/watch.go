@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/fetch"
+	"github.com/shardwitness/shardwitness/internal/investigate/gather"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -27,7 +28,7 @@ const (
 	Silent    State = "silent" // nothing of it comes, and it has not stopped cleanly
 	Stopped   State = "stopped"
 	NeverSeen State = "never-seen" // it is in the inventory, and the servers hold nothing of it
-	Retired   State = "retired"    // all its lives are retired, or the last is revoked
+	Retired   State = "retired"    // all its lives are retired or revoked
 )
 
 // States lists them all.
@@ -54,15 +55,18 @@ type Limits struct {
 // A Watcher is not safe for concurrent use.
 type Watcher struct {
 	Limits
-	client  *wire.Client
-	fetcher *fetch.Fetcher
-	hosts   map[string]*host
+	client   *wire.Client
+	fetcher  *fetch.Fetcher
+	gatherer *gather.Gatherer
+	hosts    map[string]*host
+	revoked  map[chain.Stream]bool // the lives that were found to be so
 }
 
 // A host is what a watcher remembers. One that the servers no longer list stays, and so falls silent, unless it was retired.
 type host struct {
 	name string
 	head
+	signed     signedEnd
 	isListed   bool              // in the last look
 	lastEntry  time.Time         // zero until the watcher has looked for it
 	enrollment *trust.Enrollment // of the last life; nil until it is needed
@@ -70,25 +74,32 @@ type host struct {
 
 // New returns a watcher, which must be closed.
 func New(client *wire.Client, limits Limits) *Watcher {
-	return &Watcher{Limits: limits, client: client, fetcher: fetch.New(client, fetch.Config{}), hosts: map[string]*host{}}
+	return &Watcher{
+		Limits:   limits,
+		client:   client,
+		fetcher:  fetch.New(client, fetch.Config{}),
+		gatherer: gather.New(client, patience),
+		hosts:    map[string]*host{},
+		revoked:  map[chain.Stream]bool{},
+	}
 }
 
 // Close ends all questions.
-func (w *Watcher) Close() { w.fetcher.Close() }
+func (w *Watcher) Close() {
+	w.fetcher.Close()
+	w.gatherer.Close()
+}
 
 // Look returns the status of every host that has written or is in the inventory, in order.
 func (w *Watcher) Look(ctx context.Context, inventory []string) ([]Status, error) {
 	w.client.Refresh(ctx)
 	now := time.Now()
-	lists, err := askServers(ctx, w.askHeads)
-	if err != nil {
+	if err := w.findHeads(ctx, now); err != nil {
 		return nil, err
 	}
-	w.takeLists(lists)
 	if err := w.findLastEntries(ctx, now); err != nil {
 		return nil, err
 	}
-	w.findEnrollments(ctx, now)
 
 	isExpected := map[string]bool{}
 	var statuses []Status
@@ -100,7 +111,7 @@ func (w *Watcher) Look(ctx context.Context, inventory []string) ([]Status, error
 	}
 	cluster := w.client.Cluster()
 	for name, h := range w.hosts {
-		s := Status{Host: name, State: w.stateOf(h, now), Since: h.lastHeard(), Life: h.end.life, LastSeq: max(h.entries.nextSeq, 1) - 1}
+		s := Status{Host: name, State: w.stateOf(h, now), Since: h.lastHeard(), Life: h.end.life, LastSeq: max(h.entries.nextSeq, h.signed.nextSeq, 1) - 1}
 		if s.State == Quiet {
 			s.Since = h.lastEntry
 		}
@@ -117,20 +128,44 @@ func (w *Watcher) Look(ctx context.Context, inventory []string) ([]Status, error
 	return statuses, nil
 }
 
-func (w *Watcher) takeLists(lists []map[string]head) {
+// findHeads asks where each host ends. It asks again if a life turns out to be revoked, since an earlier one may then speak for its host.
+func (w *Watcher) findHeads(ctx context.Context, now time.Time) error {
+	for {
+		lists, err := askServers(ctx, w.askHeads)
+		if err != nil {
+			return err
+		}
+		w.takeLists(lists)
+		w.proveStops(ctx, lists)
+		w.findEnrollments(ctx, now)
+
+		known := len(w.revoked)
+		cluster := w.client.Cluster()
+		for name, h := range w.hosts {
+			if h.isRevoked(cluster) {
+				w.revoked[h.stream(name)] = true
+			}
+		}
+		if len(w.revoked) == known {
+			return nil
+		}
+	}
+}
+
+func (w *Watcher) takeLists(lists []list) {
 	for _, h := range w.hosts {
 		h.isListed = false
 	}
 	claims := make([]head, len(lists))
 	// A host that four list is in one of any lists but three.
-	for place, list := range lists[:len(lists)-disperse.Liars] {
-		for name := range list {
-			isDone := slices.ContainsFunc(lists[:place], func(earlier map[string]head) bool { return earlier[name].end.life != 0 })
+	for place, l := range lists[:len(lists)-disperse.Liars] {
+		for name := range l.heads {
+			isDone := slices.ContainsFunc(lists[:place], func(earlier list) bool { return earlier.heads[name].end.life != 0 })
 			if isDone {
 				continue
 			}
 			for i := range lists {
-				claims[i] = lists[i][name]
+				claims[i] = lists[i].heads[name]
 			}
 			w.take(name, believe(claims))
 		}

@@ -148,6 +148,9 @@ func resultOf(notes *Notes, entries int) map[string]any {
 	for _, mark := range later.Bookmarks {
 		add("bookmarks", []any{mark.File, mark.Lines, mark.Digest, mark.Resumed})
 	}
+	if later.RunsOn {
+		result["runs_on"] = true
+	}
 	if u := later.Uptime; u != nil {
 		add("uptime", u.Run, u.AtCheckpoint, u.Cut, u.AtCut)
 		if u.Save != nil {

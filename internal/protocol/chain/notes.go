@@ -76,3 +76,9 @@ func (n *Notes) read(r *codec.Reader, entries uint32, recent *recentOrigins) (cl
 	}
 	return closeTag
 }
+
+// areTroubled reports whether the notes say something that a reader of headers has to be told of.
+func (n *Notes) areTroubled() bool {
+	showsPause := n.Later.Uptime != nil && n.Later.Uptime.ShowsPause
+	return len(n.Sources) > 0 || n.Refused > 0 || showsPause || n.Later.RunsOn
+}

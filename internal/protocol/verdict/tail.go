@@ -53,7 +53,7 @@ func signedEndOf(br *proof.Branch, horizon chain.Position) signedEnd {
 	alone := proof.SignedEpoch{Epoch: c.Epoch, Branches: []*proof.Branch{br}}
 	end := signedEnd{checkpoint: c, hash: br.Hash, saved: alone.SavedThrough(horizon), latest: c.Time}
 	start := chain.Position{Epoch: c.Epoch}
-	end.last.add(start, chain.More)
+	end.last.add(start, false)
 	if start.Compare(end.saved) <= 0 {
 		end.savedBelow = c.FirstSeq
 	}
@@ -62,11 +62,8 @@ func signedEndOf(br *proof.Branch, horizon chain.Position) signedEnd {
 		end.latest = max(end.latest, b.MaxTime)
 		end.headers = append(end.headers, b.SignedHeader)
 		// A stop with entries of its own lies beyond what it shows to be saved.
-		closes := b.End
-		if b.Count > 0 {
-			closes = chain.More
-		}
-		end.last.add(chain.Position{Epoch: c.Epoch, Index: b.Index}, closes)
+		isStop := b.EndsRun() && b.Count == 0
+		end.last.add(chain.Position{Epoch: c.Epoch, Index: b.Index}, isStop)
 	}
 	return end
 }

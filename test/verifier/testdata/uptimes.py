@@ -85,6 +85,10 @@ def known() -> Iterator[tuple[str, bytes, int, list[str]]]:
     yield "ten seconds into a stop that is dated late", stopped.window(30, 70), INTACT, []
     yield "further into that stop", stopped.window(30, 70.001), OPEN, ["clock", "open-end"]
 
+    runs_on = note(10, b"")
+    yield "a whole life that has stopped", Host().start().minute(STOP).whole(), INTACT, []
+    yield "a whole life that ends in a freeze", Host().start().minute(MORE).cut(STOP, more=runs_on).whole(), OPEN, ["open-end"]
+
     paused = Host().start().minute().pause(50).minute().minute(STOP)
     yield "a window that ends before a pause", paused.window(30, 58), INTACT, []
     yield "a window that ends in it", paused.window(30, 80), OPEN, ["open-end", "stopped"]
