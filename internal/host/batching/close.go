@@ -189,8 +189,8 @@ func (h *Host) reopenForReceipts() {
 	}
 }
 
-// stopStream cuts the batch that says that the emitter is stopping. If more notes are
-// waiting than one batch can carry, others go before it.
+// stopStream cuts the batch that says that the emitter is stopping. Notes that it
+// cannot carry go into others before it.
 func (h *Host) stopStream() {
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -77,8 +77,14 @@ class Script(Forger):
         return self
 
     def window(self, since, until):
+        return self.bundle_for(at(since), at(until))
+
+    def whole(self) -> bytes:
+        return self.bundle_for(2**63, 2**63 - 1)  # the earliest time and the latest
+
+    def bundle_for(self, since: int, until: int) -> bytes:
         self.heads[1] = len(self.epochs)
-        question = ZEROS + sized(HOST) + b"".join(map(u64, [0, 2**64 - 1, at(since), at(until)]))
+        question = ZEROS + sized(HOST) + b"".join(map(u64, [0, 2**64 - 1, since, until]))
         grant = credential("grant", sized(b"halden") + public("investigator") + listed([sized(HOST)]) + u64(1))
         records = [(BRIEF, sized(CLUSTER_FILE) + sized(grant) + question + u32(0) + u64(START + 2 * DAY) + listed([]))]
         records += self.statements(question, {}, [CLUSTER_FILE] * 10)
