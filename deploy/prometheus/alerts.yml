@@ -3,15 +3,21 @@ groups:
   - name: shardwitness-cluster
     rules:
       # The two margins of 'shardwitness status'. The second leaves out three liars, and the four that a rebuild needs.
-      - record: shardwitness:write_margin:servers
+      - record: shardwitness:writable_beyond_seven:servers
         expr: |
           (count(shardwitness_server_state{state="starting"} == 0
                  and on (instance) shardwitness_server_disk_full == 0
                  unless on (instance) shardwitness_server_writable == 0) or vector(0)) - 7
+      # The servers' own figure allows for cut links. The count bounds it, so that one liar cannot raise it further.
+      - record: shardwitness:write_margin:servers
+        expr: |
+          max(shardwitness_server_write_margin) < shardwitness:writable_beyond_seven:servers
+            or shardwitness:writable_beyond_seven:servers
       - record: shardwitness:saved_margin:servers
         expr: |
           (count(shardwitness_server_state{state="ready"} == 1
                  and on (instance) shardwitness_server_disk_full == 0
+                 unless on (instance) shardwitness_server_holds_all == 0
                  unless on (instance) shardwitness_server_unsettled_streams > 0) or vector(0)) - 7
 
       - alert: ShardWitnessWritesStopped
@@ -32,6 +38,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Fewer than seven servers are ready, so three liars could hold up a rebuild.
+      - alert: ShardWitnessSavedEntriesLost
+        expr: count(shardwitness_server_lost_runs > 0)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Entries that their host has called saved are on fewer than four servers.
       - alert: ShardWitnessClusterFilesDiffer
         expr: min(shardwitness_server_cluster_version) < max(shardwitness_server_cluster_version)
         for: 5m

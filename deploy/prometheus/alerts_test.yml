@@ -493,3 +493,43 @@ tests:
             exp_annotations: {summary: "The watcher is down or cannot look, so a host could go dark unseen."}
           - exp_labels: {severity: critical, job: shardwitness-watch, instance: w}
             exp_annotations: {summary: "The watcher is down or cannot look, so a host could go dark unseen."}
+
+  - name: ten servers can write, and then cut links stop them, and saved entries are lost
+    interval: 1m
+    input_series:
+      - {series: 'shardwitness_server_state{instance="0",state="starting"}', values: '0x19'}
+      - {series: 'shardwitness_server_disk_full{instance="0"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="1",state="starting"}', values: '0x19'}
+      - {series: 'shardwitness_server_disk_full{instance="1"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="2",state="starting"}', values: '0x19'}
+      - {series: 'shardwitness_server_disk_full{instance="2"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="3",state="starting"}', values: '0x19'}
+      - {series: 'shardwitness_server_disk_full{instance="3"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="4",state="starting"}', values: '0x19'}
+      - {series: 'shardwitness_server_disk_full{instance="4"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="5",state="starting"}', values: '0x19'}
+      - {series: 'shardwitness_server_disk_full{instance="5"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="6",state="starting"}', values: '0x19'}
+      - {series: 'shardwitness_server_disk_full{instance="6"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="7",state="starting"}', values: '0x19'}
+      - {series: 'shardwitness_server_disk_full{instance="7"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="8",state="starting"}', values: '0x19'}
+      - {series: 'shardwitness_server_disk_full{instance="8"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="9",state="starting"}', values: '0x19'}
+      - {series: 'shardwitness_server_disk_full{instance="9"}', values: '0x19'}
+      - {series: 'shardwitness_server_write_margin{instance="0"}', values: '-1x19'}
+      - {series: 'shardwitness_server_write_margin{instance="9"}', values: '2x9 -1x9'}
+      - {series: 'shardwitness_server_lost_runs{instance="9"}', values: '0x9 1x9'}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: ShardWitnessWritesStopped}
+      - {eval_time: 9m, alertname: ShardWitnessSavedEntriesLost}
+      - eval_time: 12m
+        alertname: ShardWitnessWritesStopped
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Fewer than seven servers take writes, so nothing is being saved."}
+      - eval_time: 13m
+        alertname: ShardWitnessSavedEntriesLost
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Entries that their host has called saved are on fewer than four servers."}

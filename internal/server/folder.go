@@ -66,6 +66,9 @@ func (s *Server) readFolder() error {
 	if s.key == nil {
 		return fmt.Errorf("version %d of the cluster file has no server with the keys in %s: check both paths, or have the authority add these keys", cluster.Version, s.config.Identity.Dir)
 	}
+	if s.lacksAKeyFrom(cluster.Version) {
+		return fmt.Errorf("the keys in %s are damaged: they lack the unwrap key that the cluster file lists for server %d, so it could take no write: restore them from a backup, or re-key the server", s.config.Identity.Dir, s.index)
+	}
 	// A server with a full disk must still serve. checkFolder writes the file later.
 	err = s.checkOwner(cluster.ID())
 	if err != nil && !errors.Is(err, syscall.ENOSPC) {

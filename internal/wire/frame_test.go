@@ -43,6 +43,8 @@ func samples() []wire.Message {
 		&wire.AskTerm{}, &wire.Term{Term: [16]byte{4}},
 		&wire.AskOpenVotes{}, &wire.OpenVotes{Votes: []agree.Vote{agree.ForCheckpoint(c)}},
 		&wire.AskHoldings{Votes: []agree.Vote{agree.ForBatch(stream, 1, &b.SignedHeader)}}, &wire.Holdings{Holdings: []agree.Holding{agree.Lacks, agree.HasRecord}},
+		&wire.AskAccount{TryDisk: true},
+		&wire.Account{LevelAgo: wire.Never, AwaitsFiles: true, Lost: 2, FirstLost: "web-1/1:5-9", UncheckedFor: 3, WroteAgo: 4, WriteFault: "it hangs", Detoured: 7},
 		&wire.AskAbout{}, &wire.About{SteadyTime: 5, Release: "v1.2.3"},
 		&wire.AskToken{}, &wire.Token{Token: expiry.Token{3}},
 		&wire.AskConsent{Date: date, Moment: expiry.Moment{9: {3}}, Proposals: []expiry.Proposal{proposal}},

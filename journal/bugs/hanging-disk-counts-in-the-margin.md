@@ -11,8 +11,9 @@ Fixed.
 **Fix.** A server looks once a second which commit waits for the disk. If it is the same at 20 more looks in a row, the server logs that, and reports what it does for a read-only file system: it is not ready, and its disk is full.
 Both margins, `/readyz` and the alerts already go by those. A disk that is only slow ends its commits, and a process that is paused misses its looks, so neither is taken for a hang.
 
-**Cost.** No format changes, so only the server's log tells a disk that hangs from a full one.
+**A second find.** That fix saw only writes that hosts caused. An independent tester froze four idle servers, and `status --wait` passed 150 s later.
+So a server now makes a small synced write about every 20 s, which is watched in the same way. `status --wait` has each server make one, and succeeds only once that has ended. `status` tells a hang from a full disk.
 
-**What remains.** The margin is too high for the first 20 s of a commit, and for as long as no write reaches the disk: the server makes none just to try it.
+**What cannot be known.** A disk that has just stopped looks like a slow one. So `status` without `--wait` counts it for 20 s of a commit, or about 40 s on an idle server.
 
-**Test.** `TestAServerWhoseDiskHangsCountsInNeitherMargin` in `internal/server`. `TestAServerWhoseDiskIsOnlySlowStaysInTheMargins` is its control.
+**Test.** `TestAServerWhoseDiskHangsCountsInNeitherMargin` and `TestAnIdleServerNoticesThatItsDiskHangs` in `internal/server`. `TestAServerWhoseDiskIsOnlySlowStaysInTheMargins` is its control.

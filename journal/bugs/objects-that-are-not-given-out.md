@@ -15,6 +15,9 @@ The check also reads a byte of 16 objects in turn, so that it need not wait for 
 **Cost.** Up to 16 more requests in 30 s, which a server also waits for after a start before it is ready. One object that is never given out keeps its server out of the margin until the operator restores or removes it. It is not repaired before that, since a refusal says nothing of what the store holds.
 With four such servers `expire publish` refuses, since it needs seven that are ready.
 
-**What remains.** Noticing takes up to 30 s after a failed read. With no reader it takes about half an hour for each thousand objects, or until the scrub comes by if the first byte is given out. A restart forgets the failed reads.
+**A second find.** An independent tester restarted a server that had noticed, and it was ready again. The failed reads are now kept in a file, and repeated before the server is ready. An object that the listing shows as archived is tried at each check.
+A first attempt marked the object as unverified in the catalogue. That is saved only every 10 s, so a kill could still have lost the doubt.
 
-**Test.** `TestTheStoreDoesNotVouchForAnObjectThatIsListedAndNotGivenOut` in `internal/server/store`.
+**What cannot be known.** A refusal that the listing does not show is known only by asking. Noticing takes up to 30 s after a failed read. With no reader it takes about half an hour for each thousand objects, or until the scrub comes by if the first byte is given out.
+
+**Test.** `TestTheStoreDoesNotVouchForAnObjectThatIsListedAndNotGivenOut` and `TestTheDoubtAboutAnObjectThatIsNotGivenOutOutlivesARestart` in `internal/server/store`.

@@ -15,12 +15,10 @@ import (
 	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/cli/command"
 	"github.com/shardwitness/shardwitness/internal/identity"
-	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/server/store"
 	"github.com/shardwitness/shardwitness/internal/tune/process"
-	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 func newServeCommand() *cobra.Command {
@@ -33,7 +31,7 @@ func newServeCommand() *cobra.Command {
 
 At every start it first learns what its peers hold. Then it takes writes, and
 fetches whatever it lacks behind them, so an empty or an old data folder needs
-no other step. /readyz succeeds once it has caught up.`,
+no other step. /readyz succeeds once it holds all that was saved, and can write.`,
 		Example: `  shardwitness serve --cluster /etc/shardwitness/cluster.json --identity /etc/shardwitness/server \
       --data /var/lib/shardwitness --listen :7400 --metrics 127.0.0.1:7401`,
 		Args: cobra.NoArgs,
@@ -70,6 +68,9 @@ func storeFlags(cmd *cobra.Command, o *store.Options) {
 	flags.StringArrayVar(&o.Disks, "disk", nil, "move finished segments to this `DIR`, and keep only their indexes under --data; give it once for each disk")
 	flags.DurationVar(&o.DiskAfter, "disk-after", 24*time.Hour, "how old a segment is when it moves to a disk although it could still be merged")
 	flags.StringArrayVar(&o.Drain, "drain", nil, "move all that is on the disk at this `DIR` to the other disks")
+	// This finds holes in an image that was put back onto its own disk, which the samples after a boot can miss. It is off
+	// because it takes as long as reading the fullest disk, at each start. See journal/bugs/image-on-the-same-device.md.
+	flags.BoolVar(&o.VerifiesAll, "verify-all", false, "read all of --data and of each --disk before being ready; give it once after restoring an image")
 	// With a remote store, old segments leave only their indexes on the local disk, which are 0.30% of a merged
 	// segment. It is off because it needs a store for each server, and that store can fail too. Turn it on when the
 	// retention does not fit the disk. Reading from a real, distant store was not measured. See
@@ -105,7 +106,7 @@ func serve(ctx context.Context, config server.Config, listen string, monitor *co
 	}
 	warnOfLostKeys(log, s.Cluster().Servers[s.Index()], config.Identity)
 	monitor.Registry.MustRegister(statusCollector{s})
-	stop, err := monitor.Start(log, func() error { return readiness(s.Status(), s.Voting()) })
+	stop, err := monitor.Start(log, func() error { return ownAnswer(s).checkReady() })
 	if err != nil {
 		return err
 	}
@@ -120,6 +121,9 @@ func serve(ctx context.Context, config server.Config, listen string, monitor *co
 	defer listener.Close()
 	log.Info("listening", "server", s.Index(), "address", listener.Addr().String(), "version", command.Version(),
 		"memory_limit", config.Limits.Memory, "open_files", config.Limits.OpenFiles, "room_for_emitters", budget.Divide(config.Limits).Hosts())
+	if monitor.Address != "" {
+		go exportMarginOfWrites(ctx, s, monitor.Registry)
+	}
 	// For systemd, ready means listening: waiting for peers could outlast its patience.
 	daemon.SdNotify(false, daemon.SdNotifyReady)
 	defer daemon.SdNotify(false, daemon.SdNotifyStopping)
@@ -134,18 +138,4 @@ func warnOfLostKeys(log *slog.Logger, listed trust.Server, id *identity.Identity
 				"since_version", g.Since, "key", g.Sign)
 		}
 	}
-}
-
-func readiness(s wire.Status, v wire.Voting) error {
-	switch {
-	case s.DiskFull:
-		return errors.New("disk full, or hanging")
-	case s.State != chain.Ready:
-		return errors.New(s.State.String())
-	case cannotAgree(&v):
-		return errors.New("it hears echoes from fewer than six peers")
-	case holdsBackMost(&v):
-		return errors.New("it refuses most of its hosts for want of disk")
-	}
-	return nil
 }

@@ -1,14 +1,18 @@
 package operate
 
 import (
+	"context"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/shardwitness/shardwitness/internal/cli/command"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/server"
+	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 // statusCollector exports what the server would tell 'status', so that the
@@ -21,10 +25,10 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	gauge := func(name, help string, value float64, labels prometheus.Labels) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("shardwitness_server_"+name, help, nil, labels), prometheus.GaugeValue, value)
 	}
-	s := c.server.Status()
+	s := ownAnswer(c.server)
 	gauge("info", "Which server this is, and its build.", 1, prometheus.Labels{"index": strconv.Itoa(c.server.Index()), "version": command.Version()})
 	for state := chain.Starting; state <= chain.Ready; state++ {
-		gauge("state", "1 for the state that the server is in.", command.OneIf(s.State == state), prometheus.Labels{"state": state.String()})
+		gauge("state", "1 for the state that the server is in.", command.OneIf(s.state() == state), prometheus.Labels{"state": state.String()})
 	}
 	gauge("cluster_version", "The version of the cluster file in force.", float64(s.ClusterVersion), nil)
 	gauge("behind_entries", "Entries known to be on its peers and not yet here.", float64(s.BehindEntries), nil)
@@ -35,10 +39,14 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("disk_free_bytes", "Room left on the disk of the data folder.", float64(s.DiskFree), nil)
 	gauge("disk_size_bytes", "The size of the disk of the data folder.", float64(s.DiskTotal), nil)
 	gauge("seconds_since_compared", "The age of the comparison with its peers. It may lack what was saved since.", s.ComparedAgo.Seconds(), nil)
-	voting := c.server.Voting()
-	gauge("writable", "1 while it counts towards the margin of writes.", command.OneIf(isWritable(&s, &voting)), nil)
+	gauge("holds_all", "1 while it counts towards the margin of saved entries.", command.OneIf(s.countsForSaved(0)), nil)
+	gauge("lost_runs", "Runs of saved entries that it lacks and too few peers have, unless their loss was accepted.", float64(s.account.Lost), nil)
+	gauge("seconds_unchecked", "How long its least recently checked bytes have gone unread.", s.account.UncheckedFor.Seconds(), nil)
+	gauge("peers_detoured", "Peers that it reaches only through a third site.", float64(s.account.Detoured.Len()), nil)
+	voting := s.voting
+	gauge("writable", "1 while it knows of nothing that keeps it from giving receipts.", command.OneIf(s.checkWritable() == nil), nil)
 	gauge("awaits_switch", "1 while its cluster has yet to be switched to agreement.", command.OneIf(!voting.Waits), nil)
-	gauge("disk_full", "1 while it refuses writes for lack of room, or its disk hangs.", command.OneIf(s.DiskFull), nil)
+	gauge("disk_full", "1 while it refuses writes for lack of room, or its disk hangs or cannot be written.", command.OneIf(s.DiskFull), nil)
 	var inTrouble float64
 	for _, d := range voting.Disks {
 		disk := prometheus.Labels{"disk": strings.ToValidUTF8(d.Path, "?")}
@@ -51,4 +59,35 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	}
 	gauge("data_disks_in_trouble", "Disks that are away, cannot be written, or are needed and not named.", inTrouble, nil)
 	gauge("data_disks_used_ratio", "How full the disks that take segments are together. It is 0 without any.", usedOfDisks(diskStatuses(voting.Disks)), nil)
+}
+
+// A server that has metrics asks all ten at this interval, and gives each so long to answer.
+const (
+	surveyEvery    = 15 * time.Second
+	surveyPatience = 5 * time.Second
+)
+
+// exportMarginOfWrites works that margin out as 'status' does, until ctx ends. No rule of the alerts could try
+// every set of failures. A server counts those that it cannot ask as failed, so the highest figure is the truest.
+func exportMarginOfWrites(ctx context.Context, s *server.Server, registry prometheus.Registerer) {
+	margin := prometheus.NewGauge(prometheus.GaugeOpts{
+		Name: "shardwitness_server_write_margin",
+		Help: "How many more servers can fail with entries still being saved, as far as this server can see.",
+	})
+	margin.Set(-disperse.Quorum)
+	registry.MustRegister(margin)
+	client := wire.NewClient(s.Cluster(), s.Credentials())
+	defer client.Close()
+	asking := survey{asksVoting: true, timeout: surveyPatience}
+	for ctx.Err() == nil {
+		client.Adopt(s.Cluster())
+		answers := make([]answer, disperse.Servers)
+		asking.ask(ctx, client, answers, func(i int) bool { return i != s.Index() })
+		answers[s.Index()] = ownAnswer(s)
+		margin.Set(float64(marginOfWrites(s.Known(), answers)))
+		select {
+		case <-ctx.Done():
+		case <-time.After(surveyEvery):
+		}
+	}
 }

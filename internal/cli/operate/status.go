@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -36,9 +37,10 @@ type clusterStatus struct {
 	Relays  []relayStatus  `json:"relays,omitempty"`
 
 	known trust.Known
-	// comparedAgo is the longest that a server which counts towards the margin of saved
-	// entries has gone without comparing itself with its peers.
-	comparedAgo time.Duration
+	// levelAgo is how old an entry must be for all servers that count towards its margin to be known to hold it.
+	levelAgo time.Duration
+	// wroteAgo is the longest that one of those has gone without trying its disk.
+	wroteAgo time.Duration
 }
 
 // A margin counts the servers that can still fail. It is negative when too many
@@ -52,12 +54,10 @@ type margin struct {
 	Saved  int `json:"saved"`  // with every saved entry still on four honest servers, if three lie
 }
 
-func marginOf(acknowledging, ready int) margin {
-	return margin{
-		Writes: acknowledging - disperse.Quorum,
-		Saved:  ready - disperse.Liars - disperse.Needed,
-	}
-}
+// fullMargin is that of a healthy cluster.
+var fullMargin = margin{Writes: disperse.Servers - disperse.Quorum, Saved: marginOfSaved(disperse.Servers)}
+
+func marginOfSaved(holders int) int { return holders - disperse.Liars - disperse.Needed }
 
 type serverStatus struct {
 	Index          int          `json:"index"`
@@ -71,19 +71,25 @@ type serverStatus struct {
 	OnOtherBranch  bool         `json:"on_other_branch"`
 	Unrepaired     uint64       `json:"unrepaired_epochs"`
 	Unsettled      uint64       `json:"unsettled_streams"`
+	Lost           uint64       `json:"lost_runs"`
+	FirstLost      string       `json:"first_lost,omitempty"`
+	AwaitsFiles    bool         `json:"awaits_files"`
 	OnProbation    bool         `json:"on_probation"`
 	ComparedAgo    float64      `json:"seconds_since_compared"`
 	Unheard        []int        `json:"unheard_peers,omitempty"`
 	Unverified     uint64       `json:"unverified_bytes"`
+	UncheckedFor   float64      `json:"seconds_unchecked"`
 	AtAllowance    uint64       `json:"hosts_at_allowance"`
 	HeldBack       uint64       `json:"hosts_held_back"`
 	DiskFree       uint64       `json:"disk_free_bytes"`
 	DiskSize       uint64       `json:"disk_size_bytes"`
 	DiskFull       bool         `json:"disk_full"`
+	DiskFault      string       `json:"disk_fault,omitempty"`
 	Disks          []diskStatus `json:"disks,omitempty"`
 	Writable       bool         `json:"writable"`
 	HoldsBackMost  bool         `json:"holds_back_most_hosts"`
 	HearsEchoes    []int        `json:"hears_echoes_from,omitempty"`
+	Detoured       []int        `json:"detoured_peers,omitempty"`
 	OpenVotes      uint64       `json:"open_votes"`
 	RemoteFails    bool         `json:"remote_fails"`
 	Release        string       `json:"release,omitempty"`
@@ -102,9 +108,9 @@ func newStatusCommand() *cobra.Command {
 		Long: `Ask all ten servers how they are, and work out two margins:
 
   writes  how many more servers can fail, by crashing or by lying, with entries
-          still being saved: those that acknowledge, and are on one branch of
-          the cluster file, less seven. A server does not count while it hears
-          echoes from fewer than six peers, or holds back most of its hosts.
+          still being saved, whichever servers they are. It allows for links
+          that are cut, for disks that take no writes, for branches of the
+          cluster file, and for servers that hold back most of their hosts.
   saved   how many more can lose their data with every saved entry still there
           to be rebuilt, even if three others lie: those that are ready, behind
           in nothing and sure to lack no saved entry, less those three, less the
@@ -112,8 +118,8 @@ func newStatusCommand() *cobra.Command {
           last compared themselves with each other may be on only seven.
 
 With --wait, it succeeds only once each of the ten has found that it holds all
-that was saved before the command began. That takes up to half a minute more in
-a large fleet.
+that was saved before the command began, and has written to its disk since.
+That takes up to half a minute more in a large fleet.
 
 BEHIND counts at least one entry for each stream of which a server may lack
 saved entries, so "ready" and 0 together mean that it lacks none. AS OF says
@@ -161,7 +167,7 @@ read that risk from margin.saved, which is then negative.`,
 			case wait > 0 && !status.allReady():
 				return command.ExitError{Code: exitPartial, Err: fmt.Errorf("not all ten servers were ready within %s", wait)}
 			case wait > 0 && !isLevel:
-				return command.ExitError{Code: exitPartial, Err: fmt.Errorf("not all ten servers had compared themselves with their peers anew within %s", wait)}
+				return command.ExitError{Code: exitPartial, Err: fmt.Errorf("not all ten servers had compared themselves with their peers anew, and tried their disks, within %s", wait)}
 			case status.Margin.Saved < 0 && !asJSON:
 				return command.ExitError{Code: exitPartial, Err: errors.New("saved entries are at risk: fewer than seven servers are sure to hold them all")}
 			}
@@ -178,11 +184,12 @@ read that risk from margin.saved, which is then negative.`,
 }
 
 // awaitLevel asks until the wait is over, or until all ten servers are level: each holds all
-// that was saved before the wait began. A server that is ready by older lists of its peers may
-// lack a batch that was saved since.
+// that was saved before the wait began, and has written to its disk since.
+// A server that is ready by older lists of its peers may lack a batch that was saved since.
 func awaitLevel(cmd *cobra.Command, s *survey, wait time.Duration) (status clusterStatus, isLevel bool, err error) {
 	began := time.Now()
 	deadline := began.Add(wait)
+	s.triesDisks = wait > 0
 	for rest := 100 * time.Millisecond; ; rest = min(rest*5/4, 5*time.Second) {
 		askedAt := time.Now()
 		waited := askedAt.Sub(began)
@@ -190,10 +197,10 @@ func awaitLevel(cmd *cobra.Command, s *survey, wait time.Duration) (status clust
 		if err != nil {
 			return clusterStatus{}, false, err
 		}
-		status = summarize(known, answers)
+		status = summarize(known, answers, min(waited, wait))
 		status.AskedAt = askedAt.UTC().Truncate(time.Second)
-		status.SavedBefore = askedAt.Add(-status.comparedAgo).UTC().Truncate(time.Second)
-		isLevel = status.allReady() && status.comparedAgo <= waited
+		status.SavedBefore = askedAt.Add(-status.levelAgo).UTC().Truncate(time.Second)
+		isLevel = status.allReady() && status.levelAgo <= waited && status.wroteAgo <= waited
 		if isLevel || time.Now().After(deadline) {
 			return status, isLevel, nil
 		}
@@ -205,7 +212,7 @@ func awaitLevel(cmd *cobra.Command, s *survey, wait time.Duration) (status clust
 }
 
 func (c clusterStatus) allReady() bool {
-	return c.Margin == marginOf(disperse.Servers, disperse.Servers)
+	return c.Margin == fullMargin
 }
 
 // onOtherBranch counts the servers whose cluster file ours does not include.
@@ -218,14 +225,15 @@ func (c clusterStatus) onOtherBranch() (n int) {
 	return n
 }
 
-func summarize(known trust.Known, answers []answer) clusterStatus {
+// summarize is told for how long the command has waited.
+func summarize(known trust.Known, answers []answer, waited time.Duration) clusterStatus {
 	c := known.Own
 	status := clusterStatus{Cluster: c.Name, Version: c.Version, Digest: c.Digest(), Agreement: known.Agreement(), known: known}
-	var acknowledging []answer
-	ready := 0
+	holders := 0
 	for i, a := range answers {
+		claims := a.claims()
 		s := serverStatus{
-			Index: i, State: a.State.String(), BehindEntries: a.behindEntries(), SecondsToGo: a.secondsToGo(),
+			Index: i, State: a.state().String(), BehindEntries: a.behindEntries(), SecondsToGo: a.secondsToGo(),
 			Address: c.Servers[i].Address, Site: c.Servers[i].Site, ClusterVersion: a.ClusterVersion,
 			Unrepaired: a.Unrepaired, Unsettled: a.Unsettled, DiskFree: a.DiskFree, DiskSize: a.DiskTotal, DiskFull: a.DiskFull,
 			Unverified: a.UnverifiedBytes, ClusterDigest: a.ClusterDigest, OnOtherBranch: a.isOnOtherBranch(known),
@@ -234,36 +242,31 @@ func summarize(known trust.Known, answers []answer) clusterStatus {
 			ComparedAgo: max(a.ComparedAgo, 0).Round(time.Millisecond).Seconds(), Unheard: slices.Collect(a.Unheard.All()),
 			HoldsBackMost: holdsBackMost(&a.voting), HearsEchoes: slices.Collect(a.voting.Hears.All()),
 			OpenVotes: a.voting.OpenVotes, RemoteFails: a.voting.RemoteFails, EarlierRelease: a.isEarlierRelease,
-			Release: a.about.Release,
+			Release: a.about.Release, Writable: a.checkWritable() == nil, Detoured: slices.Collect(claims.Detoured.All()),
+			Lost: claims.Lost, FirstLost: command.Printable(claims.FirstLost), AwaitsFiles: claims.AwaitsFiles,
+			UncheckedFor: math.Ceil(claims.UncheckedFor.Seconds()),
 		}
 		if a.err != nil {
 			s.State, s.Error = unreachable, command.Printable(strings.TrimPrefix(a.err.Error(), fmt.Sprintf("server %d: ", i)))
 		}
-		s.Writable = a.err == nil && isWritable(&a.Status, &a.voting)
-		if s.Writable {
-			acknowledging = append(acknowledging, a)
+		if a.DiskFull {
+			s.DiskFault = command.Printable(a.diskFault().Error())
 		}
-		// A full disk is falling behind, even before its server has noticed. And a
-		// server that is ready may still be fetching some hosts' entries (R24).
-		lacksNothing := a.State == chain.Ready && !a.DiskFull && a.BehindEntries == 0 && a.Unsettled == 0
-		if a.err == nil && lacksNothing {
-			ready++
-			status.comparedAgo = max(status.comparedAgo, a.ComparedAgo)
+		if a.countsForSaved(waited) {
+			holders++
+			status.levelAgo = max(status.levelAgo, claims.LevelAgo)
+			status.wroteAgo = max(status.wroteAgo, claims.WroteAgo)
 		}
 		status.Servers = append(status.Servers, s)
 	}
-	status.Margin = marginOf(mostThatSaveTogether(known, acknowledging), ready)
+	status.Margin = margin{Writes: marginOfWrites(known, answers), Saved: marginOfSaved(holders)}
 	return status
 }
-
-// behindEntries counts at least one entry for each stream of which the server may lack saved ones.
-// Its own figure leaves out what it cannot get, and "ready, behind in nothing" would then be untrue.
-func (a answer) behindEntries() uint64 { return max(a.BehindEntries, a.Unsettled) }
 
 func (a answer) secondsToGo() *uint64 {
 	switch {
 	case a.err != nil || a.State == chain.Starting || a.UnverifiedBytes > 0:
-	case a.State == chain.Ready && a.behindEntries() == 0:
+	case a.state() == chain.Ready && a.behindEntries() == 0:
 		return new(uint64(0))
 	case a.TimeToGo > 0:
 		return new(uint64(math.Ceil(a.TimeToGo.Seconds())))
@@ -292,6 +295,7 @@ func (c clusterStatus) writeTable(w io.Writer) error {
 	fmt.Fprintf(table, "\n%s\n%s\n", c.Margin.describeWrites(), c.Margin.describeSaved())
 	fmt.Fprintf(table, "Asked at %s. Entries that were saved since %s may be on only seven servers.\n",
 		c.AskedAt.Format(time.RFC3339), c.SavedBefore.Format(time.RFC3339))
+	fmt.Fprint(table, c.describeUnchecked())
 	fmt.Fprint(table, c.describeReleases())
 	if !c.Agreement {
 		fmt.Fprintf(table, "\n%s\n", c.describeSwitch())
@@ -305,7 +309,13 @@ func (s serverStatus) notes(ours *trust.Cluster) string {
 	}
 	notes := append(s.notesOnWrites(), s.notesOnDisks()...)
 	if s.DiskFull {
-		notes = append(notes, "disk full: refusing writes (or the disk hangs, if its log says so)")
+		notes = append(notes, s.DiskFault)
+	}
+	if s.Lost > 0 {
+		notes = append(notes, s.describeLost())
+	}
+	if s.AwaitsFiles {
+		notes = append(notes, "misses files that it had, and has yet to find or to repair them: check --disk and --remote")
 	}
 	if s.HeldBack > 0 {
 		notes = append(notes, fmt.Sprintf("hosts that it neither takes nor repairs for want of disk, which its log names: %d", s.HeldBack))
@@ -337,6 +347,24 @@ func (s serverStatus) notes(ours *trust.Cluster) string {
 		notes = append(notes, "names a cluster file that it has not shown")
 	}
 	return strings.Join(notes, "; ")
+}
+
+// describeUnchecked says how old the checks are on which the margin of saved entries rests, if that is a day or more.
+func (c clusterStatus) describeUnchecked() string {
+	oldest := slices.MaxFunc(c.Servers, func(a, b serverStatus) int { return cmp.Compare(a.UncheckedFor, b.UncheckedFor) })
+	days := oldest.UncheckedFor / (24 * time.Hour).Seconds()
+	if days < 1 {
+		return ""
+	}
+	return fmt.Sprintf("Damage shows only when bytes are read. Server %d has gone longest without reading some: about %.1f days.\n", oldest.Index, days)
+}
+
+func (s serverStatus) describeLost() string {
+	note := fmt.Sprintf("runs of SAVED entries that it lacks and too few peers have: %d", s.Lost)
+	if s.FirstLost == "" {
+		return note
+	}
+	return fmt.Sprintf("%s, such as %s", note, s.FirstLost)
 }
 
 func (m margin) describeWrites() string {

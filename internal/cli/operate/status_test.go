@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -22,7 +23,7 @@ func answersOf(states string) (answers []answer) {
 			'b': {Status: wire.Status{State: chain.Ready, BehindEntries: 1}},
 			's': {Status: wire.Status{State: chain.Starting}},
 			'f': {Status: wire.Status{State: chain.Ready, DiskFull: true}},
-			'w': {Status: wire.Status{State: chain.Ready}, voting: wire.Voting{Waits: true, Hears: 0b111111}},
+			'w': {Status: wire.Status{State: chain.Ready}, voting: wire.Voting{Waits: true, Hears: disperse.Everyone}},
 			'e': {Status: wire.Status{State: chain.Ready}, voting: wire.Voting{Waits: true, Hears: 0b11111}},
 			'h': {Status: wire.Status{State: chain.Ready}, voting: wire.Voting{LivesOffering: 6, LivesHeldBack: 4}},
 			'l': {Status: wire.Status{State: chain.Ready}, voting: wire.Voting{LivesOffering: 6, LivesHeldBack: 3}},
@@ -42,7 +43,7 @@ func TestMargins(t *testing.T) {
 		"wwwwwwwwww": {3, 3}, "wwwwwweeee": {-1, 3}, "llllllhhhh": {-1, 3}, "rrrrrooooo": {3, 3},
 		"wwwwwwwrro": {0, 3}, "wwwwwwoooo": {-1, 3}, "wwwrrrrrrr": {0, 3},
 	} {
-		if got := summarize(trust.Known{Own: cluster}, answersOf(states)).Margin; got != want {
+		if got := summarize(trust.Known{Own: cluster}, answersOf(states), 0).Margin; got != want {
 			t.Errorf("%s: margin %+v, want %+v", states, got, want)
 		}
 	}
@@ -66,7 +67,7 @@ func TestTheMarginOfWritesCountsTheServersOfOneBranch(t *testing.T) {
 		for i, file := range files {
 			answers[i].ClusterDigest = digests[file]
 		}
-		if got := summarize(trust.Known{Own: ours, Others: []*trust.Cluster{theirs}}, answers).Margin.Writes; got != want {
+		if got := summarize(trust.Known{Own: ours, Others: []*trust.Cluster{theirs}}, answers, 0).Margin.Writes; got != want {
 			t.Errorf("%s, of which the last is down: a margin of %d, want %d", files, got, want)
 		}
 	}
@@ -74,7 +75,7 @@ func TestTheMarginOfWritesCountsTheServersOfOneBranch(t *testing.T) {
 
 // The server has tried and failed to get a saved batch, or does not hear one of its holders.
 func TestAServerThatMayLackSavedEntriesIsNotShownAsBehindInNothing(t *testing.T) {
-	servers := summarize(trust.Known{Own: fixture.New().Cluster}, answersOf("urrrrrrrrr")).Servers
+	servers := summarize(trust.Known{Own: fixture.New().Cluster}, answersOf("urrrrrrrrr"), 0).Servers
 	if s := servers[0]; s.BehindEntries == 0 || s.SecondsToGo != nil {
 		t.Errorf("an unsettled server is shown as %+v", s)
 	}
@@ -97,7 +98,7 @@ func TestTableWithstandsALiar(t *testing.T) {
 	answers[1].Status = wire.Status{State: chain.CatchingUp, BehindEntries: math.MaxUint64, TimeToGo: math.MaxInt64, DiskFree: math.MaxUint64}
 	answers[2].err = errors.New("\x1b[2J\n3\tsite\tready")
 	var table strings.Builder
-	if err := summarize(trust.Known{Own: fixture.NewWith(true).Cluster}, answers).writeTable(&table); err != nil {
+	if err := summarize(trust.Known{Own: fixture.NewWith(true).Cluster}, answers, 0).writeTable(&table); err != nil {
 		t.Fatal(err)
 	}
 	if got := table.String(); !strings.Contains(got, " 1m41s ") || strings.Contains(got, "\x1b") || strings.Contains(got, " -") || strings.Count(got, "\n") != 15 {
@@ -108,7 +109,7 @@ func TestTableWithstandsALiar(t *testing.T) {
 func TestTheTableSaysWhatIsLeftOfTheUpgrade(t *testing.T) {
 	tableOf := func(agreement bool, states string) string {
 		var table strings.Builder
-		if err := summarize(trust.Known{Own: fixture.NewWith(agreement).Cluster}, answersOf(states)).writeTable(&table); err != nil {
+		if err := summarize(trust.Known{Own: fixture.NewWith(agreement).Cluster}, answersOf(states), 0).writeTable(&table); err != nil {
 			t.Fatal(err)
 		}
 		return table.String()
@@ -131,7 +132,7 @@ func TestTheTableSaysHowOldEachClaimIs(t *testing.T) {
 	answers := answersOf("wwwwwwwwww")
 	answers[4].ComparedAgo = 28500 * time.Millisecond
 	var table strings.Builder
-	if err := summarize(trust.Known{Own: fixture.NewWith(true).Cluster}, answers).writeTable(&table); err != nil {
+	if err := summarize(trust.Known{Own: fixture.NewWith(true).Cluster}, answers, 0).writeTable(&table); err != nil {
 		t.Fatal(err)
 	}
 	if row := strings.Split(table.String(), "\n")[5]; !strings.Contains(row, " 29s ago ") {

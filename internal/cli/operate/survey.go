@@ -23,14 +23,16 @@ type survey struct {
 	clusterFile, identity string
 	timeout               time.Duration
 	asksVoting            bool
+	triesDisks            bool
 	warned                sync.Once
 }
 
 // An answer is what one server claims, or why it said nothing.
 type answer struct {
 	wire.Status
-	voting           wire.Voting // zero unless the survey asks for it, and the server has agreement
-	about            wire.About  // likewise
+	voting           wire.Voting   // zero unless the survey asks for it, and the server has agreement
+	about            wire.About    // likewise
+	account          *wire.Account // nil unless the survey asks for it, and the server's release has one
 	isEarlierRelease bool
 	err              error
 }
@@ -115,12 +117,22 @@ func (s *survey) askServer(ctx context.Context, client *wire.Client, server int)
 	if err == nil {
 		err = client.AskOne(ctx, server, &wire.AskAbout{}, &a.about)
 	}
-	refusal, isRefusal := errors.AsType[*wire.Error](err)
-	a.isEarlierRelease = isRefusal && refusal.Code == wire.CodeInvalid
-	if err != nil && !a.isEarlierRelease {
+	a.isEarlierRelease = isUnknownQuestion(err)
+	var account wire.Account
+	if err == nil {
+		err = client.AskOne(ctx, server, &wire.AskAccount{TryDisk: s.triesDisks}, &account)
+	}
+	if err == nil {
+		a.account = &account
+	} else if !isUnknownQuestion(err) {
 		return answer{err: err}
 	}
 	return a
+}
+
+func isUnknownQuestion(err error) bool {
+	refusal, isRefusal := errors.AsType[*wire.Error](err)
+	return isRefusal && refusal.Code == wire.CodeInvalid
 }
 
 // deniedByFour tells a bad identity from three liars that only say so.

@@ -23,7 +23,7 @@
 //  3. sweep.go visits the streams in turn. Each visit does one page of a pass through
 //     one stream (pass.go). The sweep's invariant is stated and proved there.
 //  4. view.go concludes what state the server is in, margin.go whether it holds all that was
-//     saved, entries.go how far behind it is, and progress.go how long that will take.
+//     saved, level.go up to what time, entries.go how far behind it is, and progress.go how long that will take.
 //  5. probation.go concludes when a server that may have lost something is no longer a fault,
 //     and votes.go which votes it has to copy for that.
 //

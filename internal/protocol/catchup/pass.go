@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -24,6 +25,8 @@ type Pass struct {
 	claims  [disperse.Servers]*Claim
 	listers disperse.Set
 	terms   [disperse.Servers]Term
+	// listedAt is when the oldest of those lists was asked for.
+	listedAt time.Duration
 
 	// What is left of each claim.
 	doubts  [disperse.Servers]Ranges

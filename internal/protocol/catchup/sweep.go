@@ -51,6 +51,8 @@ type lag struct {
 	entries  uint64
 
 	attempt attempt
+	// settledAt is the latest time for which a pass has settled the stream. See Level.
+	settledAt time.Duration
 
 	// A lag is scheduled while it is in a lane, is resting until dueAt, or is being visited.
 	isScheduled bool
@@ -293,6 +295,7 @@ func (t *Tracker) beginVisit(l *lag, lane *lane, now time.Duration) *Visit {
 	if a.pass == nil {
 		a.pass = newPass(l.stream, l.claims, t.listers())
 		a.pass.terms = t.terms()
+		a.pass.listedAt = t.oldestListAt()
 		if now < a.retryAt {
 			a.pass.leaveOut(a.failed)
 		}
@@ -317,6 +320,7 @@ func (t *Tracker) endVisit(v *Visit, outcome Outcome, now time.Duration) {
 	// The pass may have cleared more, and the tracker may since have heard more peers.
 	t.settle(l.stream, pass.doubts, t.listersOf(pass))
 	t.settle(l.stream, l.doubts(), t.listers())
+	t.noteIfSettled(l, pass)
 	l.dueAt = now + l.attempt.note(outcome, now)
 	l.attempt.hasFailures = l.attempt.failures() > 0
 	t.refresh(l)

@@ -33,6 +33,7 @@ type View struct {
 	lackingHosts     map[string]bool
 	leftToRepair     map[chain.Stream]bool
 	unsettledStreams []chain.Stream
+	thinEnds         [disperse.Servers][]ThinEnd
 	awaitedToLookUp  map[chain.Stream]bool
 }
 
@@ -54,6 +55,7 @@ func (t *Tracker) View() *View {
 		frontier:         maps.Clone(t.frontier),
 		lackingHosts:     make(map[string]bool, t.progress.BehindStreams),
 		leftToRepair:     t.leftToRepair(),
+		thinEnds:         t.thinEnds(listers),
 	}
 	if v.MayLackAwaited {
 		v.awaitedToLookUp = t.awaitedToLookUp(listers)

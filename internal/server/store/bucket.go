@@ -3,6 +3,8 @@ package store
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -162,8 +164,26 @@ func (b *bucket) readPart(ctx context.Context, name string, buf []byte, offset i
 	return buf[:n], remoteError(err)
 }
 
+// An objectInfo is what the remote store says of an object. It is zero for one that is missing.
+type objectInfo struct {
+	size int64
+	// version differs for an object that was overwritten, and for a copy in another place.
+	version version
+	// isArchived says that the store will not give the object out, unless it has been restored.
+	isArchived bool
+}
+
+func (b *bucket) infoOf(object minio.ObjectInfo) objectInfo {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", b.client.EndpointURL().Host, b.name, b.prefix, object.ETag))
+	return objectInfo{
+		size:       object.Size,
+		version:    version{Mounted: int64(binary.BigEndian.Uint64(sum[:]))},
+		isArchived: object.StorageClass == "GLACIER" || object.StorageClass == "DEEP_ARCHIVE",
+	}
+}
+
 // list calls each for every object under the prefix. A missing bucket has none.
-func (b *bucket) list(ctx context.Context, each func(name string, size int64)) error {
+func (b *bucket) list(ctx context.Context, each func(name string, found objectInfo)) error {
 	prefix := b.key("")
 	if prefix != "" {
 		prefix += "/"
@@ -180,31 +200,31 @@ func (b *bucket) list(ctx context.Context, each func(name string, size int64)) e
 		if object.Err != nil {
 			return remoteError(object.Err)
 		}
-		each(strings.TrimPrefix(object.Key, prefix), object.Size)
+		each(strings.TrimPrefix(object.Key, prefix), b.infoOf(object))
 		limit.Reset(b.timeout)
 	}
 	return remoteError(ctx.Err())
 }
 
-// size returns 0 for an object that is missing.
-func (b *bucket) size(ctx context.Context, name string) (int64, error) {
+// stat asks for one object by its name.
+func (b *bucket) stat(ctx context.Context, name string) (objectInfo, error) {
 	ctx, cancel := context.WithTimeout(ctx, b.timeout)
 	defer cancel()
 	info, err := b.client.StatObject(ctx, b.name, b.key(name), minio.StatObjectOptions{})
 	if err == nil && isWebPage(info) {
-		return 0, errWebPage
+		return objectInfo{}, errWebPage
 	}
 	if isNoObject(err) {
-		return 0, nil
+		return objectInfo{}, nil
 	}
 	if minio.ToErrorResponse(err).StatusCode == http.StatusNotFound {
 		// This answer never has a document, and some stores give no ids. Only a read shows whose it is.
 		_, readErr := b.readAt(ctx, name, make([]byte, 1), 0)
 		if errors.Is(readErr, errNoObject) {
-			return 0, nil
+			return objectInfo{}, nil
 		}
 	}
-	return info.Size, remoteError(err)
+	return b.infoOf(info), remoteError(err)
 }
 
 func (b *bucket) put(ctx context.Context, name string, r io.Reader, size int64) error {

@@ -297,6 +297,9 @@ func (s *Store) listAndPublish(f *file, old []*file, addsRecords bool) error {
 // count takes a listed segment into the account. The caller holds its lock.
 func (s *Store) count(f *file, l *listing) {
 	a := &s.account
+	if _, verified := f.ofObject.get(); f.remote && !f.described && verified == notRecorded {
+		f.ofObject.set(version{}, neverVerified) // neither a move nor the catalogue speaks for it
+	}
 	f.describe(l.info, l.changed, l.verified)
 	f.counted = true
 	a.fileChanged(f)

@@ -106,6 +106,11 @@ func (s *Store) move(old *file) error {
 		if err := s.bucket.put(s.ctx, f.object(), &sweepReader{in: s.sweepBlocks(old, pace)}, f.RemoteSize); err != nil {
 			return err
 		}
+		sent, err := s.bucket.stat(s.ctx, f.object()) // before the reading, so that a change during it counts
+		if err != nil {
+			return err
+		}
+		f.ofObject.set(sent.version, sent.version)
 		return s.verifyCopy(f, old, pace)
 	})
 	if err != nil {
@@ -241,6 +246,7 @@ func (f *file) usableBytes(objectSize int64) int64 {
 func (s *Store) checkObjects() error {
 	isLocal := func(f *file) bool { return !f.remote }
 	segments := slices.DeleteFunc(slices.Clone(s.view.Load().segments), isLocal)
+	noted := s.recallFailedReads()
 	err := s.compareObjects(segments)
 	if err == nil {
 		err = s.readOldestObject(segments)
@@ -249,6 +255,7 @@ func (s *Store) checkObjects() error {
 		s.tryObjectsInTurn(segments)
 		err = s.repeatFailedReads(segments)
 	}
+	s.noteFailedReads(segments, noted)
 	s.objectsAreChecked.Store(err == nil)
 	return err
 }
@@ -256,15 +263,15 @@ func (s *Store) checkObjects() error {
 // compareObjects asks by name for each object of which the listing says something
 // new, since a listing may lag behind.
 func (s *Store) compareObjects(segments []*file) error {
-	listed, unknown := map[string]int64{}, map[string]int64{}
+	listed, unknown := map[string]objectInfo{}, map[string]int64{}
 	for _, f := range segments {
-		listed[f.object()] = 0
+		listed[f.object()] = objectInfo{}
 	}
-	err := s.bucket.list(s.ctx, func(name string, size int64) {
+	err := s.bucket.list(s.ctx, func(name string, found objectInfo) {
 		if _, isOurs := listed[name]; isOurs {
-			listed[name] = size
+			listed[name] = found
 		} else if f, _ := s.parseOwnName(name); f != nil && len(unknown) < mostUnknownObjects {
-			unknown[name] = size
+			unknown[name] = found.size
 		}
 	})
 	if err != nil {
@@ -272,14 +279,18 @@ func (s *Store) compareObjects(segments []*file) error {
 	}
 	s.unknownObjects.Store(&unknown)
 	for _, f := range segments {
-		if f.usableBytes(listed[f.object()]) == f.objectEnd() {
+		found := listed[f.object()]
+		if found.isArchived {
+			f.notGiven.CompareAndSwap(nil, &frame.Extent{Offset: 0, Length: 1})
+		}
+		seen, _ := f.ofObject.get()
+		isSameVersion := found.version == seen || f.lacksObject()
+		if f.usableBytes(found.size) == f.objectEnd() && isSameVersion {
 			continue
 		}
-		size, err := s.bucket.size(s.ctx, f.object())
-		if err != nil {
+		if err := s.lookAtObject(f); err != nil {
 			return err
 		}
-		s.followObject(f, f.usableBytes(size))
 	}
 	return nil
 }

@@ -36,7 +36,7 @@ func (s *Store) probeRemote() (err error) {
 	if !bytes.Equal(got, sent) {
 		return remoteError(errors.New("an object does not read back as it was sent: does another server have the same prefix?"))
 	}
-	if err := s.bucket.list(s.ctx, func(string, int64) {}); err != nil {
+	if err := s.bucket.list(s.ctx, func(string, objectInfo) {}); err != nil {
 		return fmt.Errorf("listing the objects: %w", err)
 	}
 

@@ -370,7 +370,7 @@ func TestAFailingRemoteIsAnErrorAndNeverAbsence(t *testing.T) {
 			t.Fatalf("state %d: %v; it cannot vouch for %d bytes of %+v", state, err, s.Unverified(), s.Stats())
 		}
 		remote.state.Store(up)
-		eventually(t, "the remote store answers in time", func() bool { return s.checkObjects() == nil })
+		eventually(t, "the remote store answers in time", func() bool { return errors.Join(s.checkObjects(), s.verifyObjects()) == nil })
 		if s.Unverified() > 0 || s.Losses() > 0 {
 			t.Fatalf("after state %d it cannot vouch for %d bytes; %v", state, s.Unverified(), s.TakeLosses())
 		}
@@ -691,7 +691,7 @@ func TestTheHolesOfASuspendedPurgeAreFoundInTheRemoteStore(t *testing.T) {
 	suspendAfterPunching(t, startS3(t).options(), true)
 }
 
-// Nothing but the scrub reads an object, so no copy and no change of one shows that it has holes.
+// The holes were there before the move, so no change of an object shows them.
 func TestTheHolesOfANarrowedPurgeAreFoundInTheRemoteStore(t *testing.T) {
 	t.Parallel()
 	for _, mishap := range []string{"none", "a lost catalogue", "a catalogue from before the purge", "missing objects"} {
@@ -724,7 +724,7 @@ func TestTheHolesOfANarrowedPurgeAreFoundInTheRemoteStore(t *testing.T) {
 				must(t, errors.Join(s.checkObjects(), s.verifySuspended(), s.Close()))
 			}
 			s = open(t, dir, options)
-			must(t, s.checkObjects())
+			must(t, errors.Join(s.checkObjects(), s.verifyObjects()))
 			if vouchesFor(t, s, thief, 375) || !vouchesFor(t, s, thief, 299) {
 				t.Error("it is wrong about what it holds")
 			}
@@ -781,7 +781,7 @@ func TestTheHolesOfARemoteSegmentThatIsPutBackAreFound(t *testing.T) {
 	for _, name := range names {
 		must(t, os.Rename(filepath.Join(away, filepath.Base(name)), name))
 	}
-	must(t, errors.Join(s.adoptStrays(), s.checkObjects()))
+	must(t, errors.Join(s.adoptStrays(), s.checkObjects(), s.verifyObjects()))
 	if vouchesFor(t, s, thief, 375) || !vouchesFor(t, s, thief, 299) {
 		t.Error("it is wrong about what it holds")
 	}

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	scrubFile = "scrub"
+	scrubFile       = "scrub"
+	remoteScrubFile = scrubFile + "-remote"
 
 	// A pass reads at least minScrubRate, and faster if it would otherwise
 	// outlast scrubPeriod. Between passes a small store rests, so that on
@@ -44,7 +45,7 @@ func (s *Store) scrubAndRest(d *dataDisk) error {
 // it must not hold up the pass over the data folder.
 func (s *Store) scrubBucket() error {
 	segments := slices.DeleteFunc(slices.Clone(s.view.Load().segments), func(f *file) bool { return !s.hasOwnScrub(f) })
-	return s.scrubSegments(segments, scrubFile+"-remote", s.atRate(float64(s.opts.Remote.ScrubRate), s.paceOn(nil)))
+	return s.scrubSegments(segments, remoteScrubFile, s.atRate(float64(s.opts.Remote.ScrubRate), s.paceOn(nil)))
 }
 
 func (s *Store) hasOwnScrub(f *file) bool { return f.remote && s.opts.Remote.ScrubRate > 0 }
@@ -65,18 +66,18 @@ func (s *Store) scrub(d *dataDisk, pace pacer) error {
 // The segments for which the remote store fails are tried again at the end. The next pass would
 // begin with the oldest once more, and in a large bucket the later ones might never be reached.
 func (s *Store) scrubSegments(segments []*file, placeFile string, pace pacer) error {
-	r, err := s.readState(placeFile, frame.Scrub)
+	place, err := s.readScrubPlace(placeFile)
 	if err != nil {
 		return err
 	}
-	var done uint64
-	if r != nil {
-		done = r.U64()
+	s.scrubbedAt.LoadOrStore(placeFile, place.lastBegan)
+	if place.done == 0 {
+		place.began = s.opts.Now().UnixMicro()
 	}
 	var putOff []*file
 	noted, remoteIsFailing := time.Now(), false
 	for _, f := range segments {
-		if f.last <= done {
+		if f.last <= place.done {
 			continue
 		}
 		isPutOff, err := s.tryToScrub(f, pace)
@@ -91,31 +92,92 @@ func (s *Store) scrubSegments(segments []*file, placeFile string, pace pacer) er
 		}
 		// The place does not move during an outage, or a restart would skip all that it has put off.
 		if time.Since(noted) > time.Minute && !remoteIsFailing {
-			if err := s.writeState(placeFile, frame.Scrub, codec.U64(nil, f.last)); err != nil {
+			place.done = f.last
+			if err := s.writeScrubPlace(placeFile, place); err != nil {
 				return err
 			}
-			done, noted = f.last, time.Now()
+			noted = time.Now()
 		}
 	}
-	if err := s.scrubAgain(putOff, pace); err != nil || done == 0 {
+	unread, err := s.scrubAgain(putOff, pace)
+	if err != nil {
 		return err
 	}
-	return s.writeState(placeFile, frame.Scrub, codec.U64(nil, 0))
+	ended := scrubPlace{lastBegan: place.lastBegan}
+	if len(unread) == 0 {
+		ended.lastBegan = place.began
+		s.scrubbedAt.Store(placeFile, place.began)
+	}
+	// A small store ends a pass every few seconds.
+	isNews := len(segments) > 0 && ended.lastBegan-place.lastBegan > time.Hour.Microseconds()
+	if place.done == 0 && !isNews {
+		return nil
+	}
+	return unlessFull(s.writeScrubPlace(placeFile, ended))
+}
+
+// A scrubPlace is what a scrub keeps in its file. The times are in microseconds, and zero if they are not known.
+type scrubPlace struct {
+	done      uint64 // the pass has checked the segments up to this log number
+	began     int64
+	lastBegan int64 // of the last pass that has read everything
+}
+
+func (s *Store) readScrubPlace(name string) (place scrubPlace, err error) {
+	r, err := s.readState(name, frame.Scrub)
+	if r == nil {
+		return place, err
+	}
+	place.done = r.U64()
+	place.began, place.lastBegan = r.I64(), r.I64() // the file of an older release ends before these
+	return place, err
+}
+
+func (s *Store) writeScrubPlace(name string, place scrubPlace) error {
+	if s.IsReadOnly() {
+		return nil
+	}
+	return s.writeState(name, frame.Scrub, codec.I64(codec.I64(codec.U64(nil, place.done), place.began), place.lastBegan))
+}
+
+// UncheckedFor returns how long ago the segment was written or scrubbed for which that is longest.
+// Bytes can rot after any check, so this is all that the store can say of them.
+func (s *Store) UncheckedFor() time.Duration {
+	now := s.opts.Now().UnixMicro()
+	oldest := now
+	names := map[*dataDisk]string{nil: scrubFile}
+	for _, d := range s.disks.all {
+		names[d] = scrubFileOf(d)
+	}
+	for _, f := range s.view.Load().segments {
+		if f.Pieces == 0 || f.Written >= oldest {
+			continue
+		}
+		name := names[f.disk.Load()]
+		if s.hasOwnScrub(f) {
+			name = remoteScrubFile
+		}
+		found, _ := s.scrubbedAt.Load(name)
+		scrubbedAt, _ := found.(int64)
+		oldest = min(oldest, max(f.Written, scrubbedAt))
+	}
+	return time.Duration(now-oldest) * time.Microsecond
 }
 
 // scrubAgain gives up after some rounds, since one object that is never given out must not end all scrubbing.
-func (s *Store) scrubAgain(segments []*file, pace pacer) error {
+// It returns the segments that are left.
+func (s *Store) scrubAgain(segments []*file, pace pacer) ([]*file, error) {
 	for round := 0; round < scrubRetries && len(segments) > 0; round++ {
 		if !s.opts.manual {
 			if err := s.sleep(scrubRetryAfter << round); err != nil {
-				return err
+				return nil, err
 			}
 		}
 		var putOff []*file
 		for _, f := range segments {
 			isPutOff, err := s.tryToScrub(f, pace)
 			if err != nil {
-				return err
+				return nil, err
 			}
 			if isPutOff {
 				putOff = append(putOff, f)
@@ -123,7 +185,7 @@ func (s *Store) scrubAgain(segments []*file, pace pacer) error {
 		}
 		segments = putOff
 	}
-	return nil
+	return segments, nil
 }
 
 // tryToScrub puts a segment off if the remote store fails.

@@ -61,7 +61,7 @@ func (v *vouching) set(seen, verified version) {
 
 func (v *vouching) isVerified() bool {
 	seen, verified := v.get()
-	return seen.Mounted == verified.Mounted
+	return seen.Mounted == verified.Mounted && verified != neverVerified // a start takes what is verified for seen
 }
 
 // see notes how one of f's files is now. An older release has not recorded the devices, so it adds those.
@@ -89,7 +89,7 @@ func (s *Store) vouchFor(f *file, v *vouching, read version) {
 func (f *file) isVerified() bool { return f.ofFile.isVerified() && !f.hasUnverifiedObject() }
 
 func (f *file) hasUnverifiedObject() bool {
-	return f.onDisk && !f.lacksObject() && !f.ofObject.isVerified()
+	return f.isMoved() && !f.lacksObject() && !f.ofObject.isVerified()
 }
 
 // Unverified returns how many bytes the store claims to hold and cannot vouch for:
@@ -242,6 +242,16 @@ func (s *Store) distrust(d *dataDisk) {
 		}
 	}
 	s.distrusted.Add(1)
+}
+
+// distrustAll has the data folder and all disks read again, even those that are away just now.
+func (s *Store) distrustAll() {
+	for _, f := range s.view.Load().segments {
+		s.vouchFor(f, &f.ofFile, neverVerified)
+		if f.onDisk {
+			s.vouchFor(f, &f.ofObject, neverVerified)
+		}
+	}
 }
 
 // changeKnowingly runs a change that the store itself makes to a segment, and that is

@@ -23,7 +23,6 @@ type syncer struct {
 	proposals  []ledger.Proposal
 	filed      int // how many votes the file has to keep, at most
 	writes     uint64
-	hasFailed  bool // the last of those
 	encoded    []byte
 	allEncoded []byte
 
@@ -112,13 +111,12 @@ func (v *Voter) write(s *syncer, isRewrite bool) (err error) {
 	} else {
 		err = v.file.append(s.encoded)
 	}
-	isNews := err != nil && !s.hasFailed
-	s.hasFailed = err != nil
+	failedBefore := v.hasFailed.Swap(err != nil)
 	if err == nil {
 		return nil
 	}
 	if errors.Is(err, errNotWritten) {
-		if isNews {
+		if !failedBefore {
 			v.config.Logger.Warn("cannot write the file of votes, and will keep trying", "error", err)
 		}
 		return err

@@ -65,6 +65,8 @@ type Voter struct {
 
 	file    *file         // only the goroutine that syncs uses it
 	writing atomic.Uint64 // see Writing
+	// hasFailed is about the last write to the file of votes.
+	hasFailed atomic.Bool
 
 	speakers *speakers
 	redial   [disperse.Servers]chan struct{} // has an element if the peer has shown that it is up
@@ -153,6 +155,9 @@ func (v *Voter) Asked() uint64 { return v.asked.Load() }
 
 // Writing returns the number of the write to the file of votes that is under way, or zero if none is.
 func (v *Voter) Writing() uint64 { return v.writing.Load() }
+
+// CannotWrite reports whether the last write to the file of votes has failed. The server then echoes nothing.
+func (v *Voter) CannotWrite() bool { return v.hasFailed.Load() }
 
 // A clock says how old an echo may be. The monotonic clock stands still while a machine is suspended,
 // so a leap of the wall clock counts too. That can only make an echo seem older than it is.

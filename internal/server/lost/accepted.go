@@ -1,0 +1,76 @@
+package lost
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+)
+
+// Both files are in the data folder, and have one hole on each line. The server writes the first. An
+// operator who has given up on those entries appends it to the second, which the server only reads.
+const (
+	lostFile     = "lost-entries"
+	acceptedFile = "accepted-losses"
+)
+
+// withoutAccepted accepts nothing by a line that it cannot read.
+func (s *Search) withoutAccepted(holes []Hole) []Hole {
+	if len(holes) == 0 {
+		return nil
+	}
+	text, err := durable.ReadFile(s.config.FS, filepath.Join(s.config.Data, acceptedFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return holes
+	}
+	accepted, badLine := parseAccepted(string(text))
+	if err := errors.Join(err, badLine); err != nil {
+		s.complaints.Do(func() { s.config.Logger.Warn("cannot read all of "+acceptedFile, "error", err) })
+	}
+	return slices.DeleteFunc(holes, func(hole Hole) bool {
+		return slices.ContainsFunc(accepted[hole.Stream.String()], func(a Hole) bool { return a.covers(hole) })
+	})
+}
+
+// parseAccepted returns the numbers that are accepted, by the name of their stream.
+func parseAccepted(text string) (accepted map[string][]Hole, err error) {
+	accepted = map[string][]Hole{}
+	for line := range strings.FieldsSeq(strings.TrimPrefix(text, "\ufeff")) {
+		var hole Hole
+		colon := strings.LastIndex(line, ":")
+		_, scanErr := fmt.Sscanf(line[colon+1:], "%d-%d", &hole.First, &hole.Last)
+		if colon < 0 || scanErr != nil {
+			err = fmt.Errorf("%.80q is not of the form HOST/LIFE:FIRST-LAST", line)
+			continue
+		}
+		accepted[line[:colon]] = append(accepted[line[:colon]], hole)
+	}
+	return accepted, err
+}
+
+// list brings the operator's file up to date. After a failure, the next pass tries again.
+func (s *Search) list(holes []Hole) {
+	if s.hasListed && slices.Equal(holes, s.listed) {
+		return
+	}
+	name := filepath.Join(s.config.Data, lostFile)
+	var text []byte
+	for _, hole := range holes {
+		text = fmt.Appendln(text, hole)
+	}
+	found, _ := durable.ReadFile(s.config.FS, name) // most servers never have one
+	if !slices.Equal(found, text) {
+		if err := durable.WriteFile(s.config.FS, name, text); err != nil {
+			s.complaints.Do(func() { s.config.Logger.Warn("cannot write "+lostFile, "error", err) })
+			return
+		}
+	}
+	if len(holes) > 0 {
+		s.config.Logger.Error("saved entries are missing, and fewer than four peers have them", "runs", len(holes), "first", holes[0].String(), "list", name)
+	}
+	s.listed, s.hasListed = holes, true
+}

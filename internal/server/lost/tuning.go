@@ -1,0 +1,17 @@
+package lost
+
+import "time"
+
+// None of these values is part of the protocol.
+const (
+	// Between two passes lies restForStream for each stream, and at least shortestRest.
+	restForStream = 100 * time.Microsecond
+	shortestRest  = 250 * time.Millisecond
+
+	// maxHoles bounds what a stolen host can make a server remember of one stream. The last stands for all further ones.
+	maxHoles = 64
+
+	// In one pass, each peer is asked about at most tailsInAPass ends, and gets tailsPatience for all of them.
+	tailsInAPass  = 256
+	tailsPatience = 2 * time.Second
+)

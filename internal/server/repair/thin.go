@@ -1,0 +1,81 @@
+package repair
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// ThinEnds returns the ends of streams that a peer lists, and that too few others do for a fetch.
+func (r *Repairer) ThinEnds(peer int) []catchup.ThinEnd {
+	return r.published.Load().view.ThinEnds(peer)
+}
+
+// SignedEnd asks a peer for the header at such an end. It returns nil if the answer has none that the host
+// has signed, or if the life is revoked. A liar who has its keys could otherwise go on signing for ever.
+func (r *Repairer) SignedEnd(ctx context.Context, peer int, end catchup.ThinEnd) (*chain.Header, error) {
+	var checkpoints []*chain.Checkpoint
+	var headers []chain.SignedHeader
+	question := &wire.Fetch{Stream: end.Stream, Epochs: chain.Only(end.At.Epoch), Indexes: chain.Only(end.At.Index), Want: wire.Checkpoints | wire.Headers}
+	err := r.client.Ask(ctx, peer, question, func(frame wire.Frame) error {
+		if len(checkpoints)+len(headers) == 2*chain.MaxCandidates {
+			return wire.ErrEnough
+		}
+		if frame.Kind == wire.KindHeldCheckpoint {
+			checkpoint, err := checkpointIn(frame)
+			checkpoints = append(checkpoints, checkpoint)
+			return err
+		}
+		header, err := lastHeaderIn(frame)
+		headers = append(headers, header)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+
+	r.holder.PayForSignatures(2*len(checkpoints) + len(headers))
+	cluster := r.client.Cluster()
+	for _, c := range checkpoints {
+		isAskedFor := c.Stream() == end.Stream && c.Epoch == end.At.Epoch
+		if !isAskedFor || c.Verify(cluster, nil) != nil || r.isRefused(&c.Enrollment, cluster) {
+			continue
+		}
+		hash := c.Hash()
+		for i := range headers {
+			if headers[i].SignedUnder(c, hash) {
+				return &headers[i].Header, nil
+			}
+		}
+	}
+	return nil, nil
+}
+
+func checkpointIn(frame wire.Frame) (*chain.Checkpoint, error) {
+	var held wire.HeldCheckpoint
+	if err := frame.Decode(&held); err != nil {
+		return nil, err
+	}
+	return chain.ParseCheckpoint(bytes.Clone(held.Checkpoint))
+}
+
+var errEmptyRun = errors.New("a run has no batch")
+
+func lastHeaderIn(frame wire.Frame) (chain.SignedHeader, error) {
+	var held wire.HeldRun
+	if err := frame.Decode(&held); err != nil {
+		return chain.SignedHeader{}, err
+	}
+	shares, err := chain.ParseRun(nil, held.Run)
+	if err != nil {
+		return chain.SignedHeader{}, err
+	}
+	if len(shares) == 0 {
+		return chain.SignedHeader{}, errEmptyRun
+	}
+	return shares[len(shares)-1].SignedHeader, nil
+}

@@ -1,0 +1,74 @@
+package wire
+
+import (
+	"math"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+)
+
+// What an operator needs of a server, besides its Status and its Voting.
+const (
+	KindAskAccount Kind = iota + 78
+	KindAccount
+)
+
+// AskAccount is answered by Account. Any identity of the cluster may ask. Releases up to 93b3c97c refuse it as invalid.
+type AskAccount struct {
+	// TryDisk has the server make a small synced write soon, which a later Account shows.
+	TryDisk bool
+}
+
+func (*AskAccount) Kind() Kind               { return KindAskAccount }
+func (m *AskAccount) Append(b []byte) []byte { return codec.Bool(b, m.TryDisk) }
+func (m *AskAccount) Read(r *codec.Reader)   { m.TryDisk = r.Bool() }
+
+// Never is the age of something that has not happened.
+const Never time.Duration = math.MaxInt64
+
+// Account is a server's own claim (R24).
+type Account struct {
+	// LevelAgo says that it holds all that was saved until so long ago, apart from what Lost counts.
+	// It is Never from each start, pause or loss until the server has found that out.
+	LevelAgo time.Duration
+	// AwaitsFiles says that something which it had is on a disk or in a remote store that it cannot find.
+	AwaitsFiles bool
+	// Lost counts the runs of entries that it lacks and cannot get, although their host has signed that
+	// they were saved. It leaves out those whose loss the operator has accepted. FirstLost names one.
+	Lost      uint64
+	FirstLost string
+	// UncheckedFor is the longest that any of its stored bytes may have gone unread.
+	UncheckedFor time.Duration
+
+	// WroteAgo is the age of its last try of the data folder's disk that has succeeded.
+	WroteAgo time.Duration
+	// WriteFault says why it cannot write although it may have room, or is empty.
+	WriteFault string
+	// Detoured is the peers that it calls through a third site.
+	Detoured disperse.Set
+}
+
+func (*Account) Kind() Kind { return KindAccount }
+
+func (m *Account) Append(b []byte) []byte {
+	b = codec.Uvarint(b, uint64(m.LevelAgo))
+	b = codec.Bool(b, m.AwaitsFiles)
+	b = codec.Uvarint(b, m.Lost)
+	b = appendText(b, m.FirstLost)
+	b = codec.Uvarint(b, uint64(m.UncheckedFor))
+	b = codec.Uvarint(b, uint64(m.WroteAgo))
+	b = appendText(b, m.WriteFault)
+	return codec.Uvarint(b, uint32(m.Detoured))
+}
+
+func (m *Account) Read(r *codec.Reader) {
+	m.LevelAgo = time.Duration(r.Uvarint(uint64(Never)))
+	m.AwaitsFiles = r.Bool()
+	m.Lost = r.Uvarint(math.MaxUint64)
+	m.FirstLost = readText(r)
+	m.UncheckedFor = time.Duration(r.Uvarint(uint64(Never)))
+	m.WroteAgo = time.Duration(r.Uvarint(uint64(Never)))
+	m.WriteFault = readText(r)
+	m.Detoured = disperse.Set(r.Uvarint(uint64(disperse.Everyone)))
+}
