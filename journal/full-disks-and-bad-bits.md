@@ -15,7 +15,7 @@ its indexes. On a full disk neither could go on. Zeros and `fallocate` hold no r
   nothing is sealed without its room holds as elsewhere.
 
 It gives up only as much as a write needs. To give up all would let another program take the rest. It was tried only on a made-up disk, which now counts the ballast and what is cut off a file.
-A snapshot that holds the ballast's blocks defeats it. The key file is not in the spool's folder, and its overwriting can still find such a disk full, which stops the emitter until its next start.
+A snapshot that holds the ballast's blocks defeats it. The key file is not in the spool's folder, and its overwriting can still find such a disk full, so the emitter [waits for room](bugs/full-disk-under-the-keys.md).
 
 A store with a bucket holds a sixteenth of its largest segment, and releases it after the upload, just before the indexes are written. A move cannot simply be repeated
 when it finds the disk full, since it may have got past its rename. The [catalogue of a start that is killed](bugs/killed-starts.md) got no ballast. It would need over 64 MiB

@@ -41,8 +41,17 @@ func (img TreeImage) Wipe() { clear(img.slot) }
 // or the new.
 func (img TreeImage) Save(fsys durable.FS, dir string) error { return img.write(fsys, dir, 0, 1) }
 
+// SaveAndKeep is Save for a caller that may try again, and wipes the image itself.
+func (img TreeImage) SaveAndKeep(fsys durable.FS, dir string) error {
+	return img.writeSlots(fsys, dir, 0, 1)
+}
+
 func (img TreeImage) write(fsys durable.FS, dir string, slots ...int64) error {
 	defer img.Wipe()
+	return img.writeSlots(fsys, dir, slots...)
+}
+
+func (img TreeImage) writeSlots(fsys durable.FS, dir string, slots ...int64) error {
 	f, err := fsys.Open(filepath.Join(dir, TreeFile), durable.Write)
 	if err != nil {
 		return err

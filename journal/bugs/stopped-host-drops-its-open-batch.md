@@ -12,6 +12,6 @@ still takes its inputs' refusals and notes, so the lines that were read and not 
 
 **Cost.** None.
 
-**Test.** `TestWhatWasAcceptedWhenAnEnrollmentEndedIsSavedAfterItsRenewal`.
+**Test.** `TestWhatWasAcceptedWhenAnEnrollmentEndedIsSavedAfterItsRenewal`, `TestAFailureOfTheKeyFileCostsNoAcceptedEntry` and `TestAFailureOfTheLogSaysHowManyEntriesAreLost`.
 
 **Found by** an independent tester.

@@ -120,6 +120,10 @@ type bytesValue int64
 var ByteUnits = map[string]int64{
 	"": 1, "B": 1, "kB": 1e3, "MB": 1e6, "GB": 1e9, "TB": 1e12,
 	"KiB": 1 << 10, "MiB": 1 << 20, "GiB": 1 << 30, "TiB": 1 << 40,
+	// As Kubernetes writes them.
+	"Ki": 1 << 10, "Mi": 1 << 20, "Gi": 1 << 30, "Ti": 1 << 40,
+	// As GNU's tools read them.
+	"k": 1 << 10, "K": 1 << 10, "M": 1 << 20, "G": 1 << 30, "T": 1 << 40, "KB": 1e3,
 }
 
 func (*bytesValue) Type() string     { return "BYTES" }

@@ -13,6 +13,7 @@ import (
 func TestSizes(t *testing.T) {
 	for text, want := range map[string]bytesValue{
 		"0": 0, "1048576": 1 << 20, "64MiB": 64 << 20, "2GB": 2e9, "": -1, "-1": -1, "MiB": -1, "1.5GiB": 3 << 29, "64 MiB": 64 << 20, "010": 10, "1.5": -1, "1,5GB": -1, "9999999TiB": -1,
+		"512M": 512 << 20, "1G": 1 << 30, "512Mi": 512 << 20, "64KB": 64e3, "10Mb": -1,
 	} {
 		got := bytesValue(-1)
 		if err := got.Set(text); got != want || (err != nil) != (want < 0) {

@@ -3,12 +3,11 @@ package batching
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"runtime"
-	"syscall"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/host/outbound"
 	"github.com/shardwitness/shardwitness/internal/host/spool"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -233,6 +232,8 @@ func (e *Emitter) shutDown() (err error) {
 
 // tidyForNextRun leaves the disk with only what the next run needs. A full disk does not
 // fail it: the next start then sends again what was saved, and finds room as it can.
+//
+// That includes saved batches which some server may lack (R31), unless the disk is short of room.
 func (e *Emitter) tidyForNextRun() error {
 	e.report(e.toReport.take(nil))
 	tallyErr := e.syncTallies()
@@ -240,7 +241,10 @@ func (e *Emitter) tidyForNextRun() error {
 	if e.lastFileIsSaved() { // otherwise it stays, and its room is the next start's
 		endErr = e.endFile()
 	}
-	spare, _ := e.findSpareFiles(true)
+	for _, h := range e.hosts {
+		h.checkpointFile = nil // no further batch will need it
+	}
+	spare, _ := e.findSpareFiles(e.diskIsShort() || !e.spool.HasClosingRoom())
 	removeErr := unlessFull(e.removeFiles(spare))
 	roomErr := unlessFull(e.keepClosingRoom())
 	receiptsErr := e.eachHost(context.Background(), maxErasing, (*Host).writeLastReceiptsFile)
@@ -251,7 +255,7 @@ func (e *Emitter) tidyForNextRun() error {
 // has saved everything.
 func (h *Host) writeLastReceiptsFile() error {
 	err := h.writeReceiptsFile()
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if durable.IsFull(err) {
 		h.e.log.Warn("could not refresh the receipts file", "error", err)
 		return nil
 	}

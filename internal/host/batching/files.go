@@ -2,6 +2,7 @@ package batching
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -123,6 +124,9 @@ func (e *Emitter) endFile() error {
 		return nil
 	}
 	err := e.spool.EndFile()
+	if errors.Is(err, spool.ErrFull) {
+		return nil // it stays open
+	}
 	e.mu.Lock()
 	last.open = false
 	e.mu.Unlock()

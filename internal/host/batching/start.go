@@ -12,7 +12,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
@@ -20,6 +19,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/host/spool"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
 func (e *Emitter) start(ctx context.Context) error {
@@ -41,7 +41,7 @@ func (e *Emitter) start(ctx context.Context) error {
 
 	// A host with a full disk must still start. The tidier then writes the copy later.
 	err = e.writeClusterCopy()
-	if err != nil && !errors.Is(err, syscall.ENOSPC) {
+	if err != nil && !durable.IsFull(err) {
 		return err
 	}
 
@@ -58,6 +58,7 @@ func (e *Emitter) start(ctx context.Context) error {
 		return err
 	}
 
+	e.isOpen.Store(true)
 	e.tasks.Go(e.runReporter)
 	e.tasks.Go(e.runTidier)
 	e.tasks.Go(e.keepTalliesSynced)
@@ -312,7 +313,7 @@ func (h *Host) resend(spooled *spool.Stream) {
 		o.Resumed(h.index, h.erasedThrough)
 		now := time.Now()
 		for _, it := range saved {
-			o.SavedEarlier(it, now)
+			o.SavedEarlier(it, disperse.Everyone&^spooled.MayLack(it.Checkpoint.Epoch), now)
 		}
 		for _, it := range items {
 			o.Spooled(it, nil, h.pace(), now)
@@ -333,7 +334,7 @@ func (h *Host) keepRoomForOwedReceipts(offeredAgain []*outbound.Item) {
 	h.roomReleasedThrough = h.firstEpoch - 1 - checkpoints
 }
 
-// leftSaved makes items of what earlier runs saved, and did not live to remove (R31). It leaves
+// leftSaved makes items of what earlier runs saved, and some server may lack (R31). It leaves
 // out batches whose checkpoint had to go because the spool was crowded.
 func (h *Host) leftSaved(spooled *spool.Stream) (items []*outbound.Item) {
 	var current *outbound.Checkpoint

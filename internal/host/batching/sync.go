@@ -78,6 +78,15 @@ func (q *queue[T]) isEmpty() bool {
 	return len(q.values) == 0
 }
 
+func (q *queue[T]) first() (value T, exists bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.values) == 0 {
+		return value, false
+	}
+	return q.values[0], true
+}
+
 // take returns all values. It reuses done, which it returned the time before.
 func (q *queue[T]) take(done []T) []T {
 	clear(done)

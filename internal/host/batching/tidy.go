@@ -111,15 +111,15 @@ func (e *Emitter) removeFiles(spare []*spoolFile) error {
 	if err != nil {
 		return err
 	}
-	e.mu.Lock()
-	e.files = slices.DeleteFunc(e.files, func(f *spoolFile) bool { return slices.Contains(spare, f) })
-	e.mu.Unlock()
 	for _, f := range spare {
 		e.sender.Do(func(o *outbound.Outbox) { o.FileRemoved(f.number) })
 		err := e.spool.Remove(f.number)
 		if err != nil {
 			return err
 		}
+		e.mu.Lock()
+		e.files = slices.DeleteFunc(e.files, func(other *spoolFile) bool { return other == f })
+		e.mu.Unlock()
 	}
 	return nil
 }
@@ -136,6 +136,12 @@ func (e *Emitter) saveStates() error {
 			states = append(states, h.state)
 		}
 	}
+	e.sender.Do(func(o *outbound.Outbox) {
+		for i, h := range changed {
+			state := &states[i]
+			state.SetUnconfirmed(o.UnconfirmedBelow(h.index, state.FirstRecentEpoch()))
+		}
+	})
 	e.mu.Unlock()
 
 	err := e.spool.Save(states)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/host/outbound"
 	"github.com/shardwitness/shardwitness/internal/host/spool"
 	"github.com/shardwitness/shardwitness/internal/identity"
@@ -32,13 +33,28 @@ func (e *Emitter) runWriter() {
 		e.awaitMore(lastGroup)
 		group = e.toWrite.take(group)
 		lastGroup = time.Now()
+		e.beingWritten.Store(group[0].item)
 		unwritten := e.writeGroup(group)
+		e.beingWritten.Store(nil)
 		if len(unwritten) > 0 {
 			wipeKeys(unwritten)
 			return
 		}
 		clear(group)
 	}
+}
+
+// longestUnspooled returns how long the next item for the spool has waited. The Outbox
+// does not know of it yet, so only this shows a disk that hangs.
+func (e *Emitter) longestUnspooled() time.Duration {
+	queued, isQueued := e.toWrite.first()
+	if it := e.beingWritten.Load(); it != nil {
+		return time.Since(it.Made)
+	}
+	if isQueued {
+		return time.Since(queued.item.Made)
+	}
+	return 0
 }
 
 // awaitWriting waits until there is something to write, or room to ask the disk for.
@@ -222,7 +238,10 @@ func (h *Host) runErasures() {
 		if job == nil {
 			return
 		}
-		err := job.keys.Save(e.config.FS, h.identity.Dir)
+		err := h.saveKeys(job.keys)
+		if errors.Is(err, ErrClosed) {
+			return // the next start finishes it
+		}
 		if err != nil {
 			e.fail(fmt.Errorf("erasing a used checkpoint key: %w", err))
 			return // with h.erasing set, so that the file is left alone
@@ -234,6 +253,28 @@ func (h *Host) runErasures() {
 		e.mu.Unlock()
 		e.sender.Do(func(o *outbound.Outbox) { o.KeyErased(h.index, job.epoch, time.Now()) })
 		e.progress.raise()
+	}
+}
+
+// saveKeys overwrites h's key file, and wipes the image. On a disk that copies on write, that takes room.
+// A running emitter waits for it, and meanwhile spools the epoch without sending it (R6).
+//
+// It tries the same image until that is written. A later one could tear the first slot while the second is still torn.
+func (h *Host) saveKeys(keys identity.TreeImage) error {
+	e := h.e
+	defer keys.Wipe()
+	var warnings rarely
+	for {
+		err := keys.SaveAndKeep(e.config.FS, h.identity.Dir)
+		if !durable.IsFull(err) || !e.isOpen.Load() {
+			return err
+		}
+		if warnings.due() {
+			e.log.Error("entries wait in the spool until there is room to erase a used key", "host", h.Name(), "error", err)
+		}
+		if !sleep(e.running, fullRetry) {
+			return ErrClosed
+		}
 	}
 }
 

@@ -68,6 +68,7 @@ type Item struct {
 	// For the margin (R31).
 	file      *spoolFile   // nil unless it is kept for the margin
 	holders   disperse.Set // by a receipt or a word
+	doubted   disperse.Set // former holders that are being asked again
 	missingOn disperse.Set // servers whose word has left it out, and to which it is yet to be resent
 	resentTo  disperse.Set
 }

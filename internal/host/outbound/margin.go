@@ -16,6 +16,10 @@ import (
 // signed for it. Every few seconds a survey asks the servers that have not, one epoch at a time.
 // Then each server is resent what its word has left out. A server that gives no word is sent nothing.
 //
+// A server stores what is resent only if enough peers hold it or vote for it (R9). If the signers have
+// lost their disks, every resending is in vain until they are sent it too. So after one that was in
+// vain, the signers are asked again: see doubtSigners.
+//
 // Surveys take turns between the two routes, and so do the resendings to each server. So one honest
 // relay is enough, and the host need not find out which that is.
 
@@ -101,8 +105,26 @@ func (o *Outbox) FileRemoved(file uint64) {
 // markHeldBy notes that a server has signed for the item.
 func (it *Item) markHeldBy(server int) {
 	it.holders = it.holders.With(server)
+	it.doubted = it.doubted.Without(server)
 	if it.holders == disperse.Everyone {
 		it.forget()
+	}
+}
+
+// doubtSigners has the next survey ask those that have signed for the item whether they still hold it.
+//
+// A liar can make every resending seem in vain, and must not have a fleet question the honest servers
+// about all that it keeps (R26). So only one item of each resending is doubted.
+func (it *Item) doubtSigners() {
+	it.doubted |= it.holders
+	it.holders = 0
+}
+
+// disbelieve is for a server that lacks an item for which it had signed. It may have lost all others too.
+func (m *margin) disbelieve(server int) {
+	for _, it := range m.kept {
+		it.holders = it.holders.Without(server)
+		it.doubted = it.doubted.Without(server)
 	}
 }
 
@@ -146,11 +168,25 @@ func (o *Outbox) keep(h *hostQueue, it *Item, now time.Time) {
 }
 
 // SavedEarlier takes an item that an earlier run saved, and that the spool still has. That run's
-// knowledge of who holds it is gone, so every server is asked. It comes before any Spooled of its host.
-func (o *Outbox) SavedEarlier(it *Item, now time.Time) {
+// receipts are gone, so all but the given holders are asked. It comes before any Spooled of its host.
+func (o *Outbox) SavedEarlier(it *Item, holders disperse.Set, now time.Time) {
+	it.holders = holders
 	it.savedAt = now.Add(-onItsWayFor)
 	it.finished = true
 	o.keep(&o.hosts[it.Host], it, now)
+}
+
+// UnconfirmedBelow looks at what a host keeps of the epochs below the given one. It returns the servers
+// that have yet to sign for some of that, and the oldest such epoch.
+func (o *Outbox) UnconfirmedBelow(host int, epoch uint32) (servers disperse.Set, oldest uint32) {
+	m := &o.hosts[host].margin
+	for _, it := range slices.Backward(m.kept[:m.firstOf(epoch)]) {
+		if it.unconfirmedOn() != 0 {
+			servers |= it.unconfirmedOn()
+			oldest = it.Checkpoint.Epoch
+		}
+	}
+	return servers, oldest
 }
 
 func (o *Outbox) planSurvey(h *hostQueue, now time.Time) {
@@ -327,7 +363,11 @@ func (o *Outbox) takeWords(h *hostQueue, words []chain.Word, now time.Time) {
 		}
 		unanswered = unanswered.Without(server)
 		for _, it := range m.itemsOf(checkpoint.Epoch) {
-			s.note(it, server, word.Has(it.Header.Index))
+			isHeld := word.Has(it.Header.Index)
+			if !isHeld && it.doubted.Has(server) {
+				m.disbelieve(server)
+			}
+			s.note(it, server, isHeld)
 		}
 	}
 	s.silent |= unanswered
@@ -378,19 +418,17 @@ func (o *Outbox) endSurvey(h *hostQueue, now time.Time) {
 	}
 }
 
-// dropMargin ends all that a host does for its saved items.
+// dropMargin ends all that a host does for its saved items. Those that some server
+// may lack are still kept, so that the spool has them for the next run.
 func (o *Outbox) dropMargin(h *hostQueue) {
 	m := &h.margin
 	if !m.isActive {
 		return
 	}
-	for _, it := range m.kept {
-		it.forget()
-	}
 	for server := range m.resendings {
 		o.endResending(&m.resendings[server])
 	}
-	*m = margin{surveys: m.surveys}
+	*m = margin{kept: m.kept, surveys: m.surveys}
 	o.unlevel--
 	o.effects.Level = o.IsLevel()
 }
@@ -416,6 +454,9 @@ func (o *Outbox) beginResending(h *hostQueue, server int, lastWasInVain bool, no
 	// However slowly this route goes, the other one gets its turn.
 	resending.endsAt = now.Add(longestResending)
 	o.resendNext(h, route, server, 0, now)
+	if lastWasInVain && resending.request != nil {
+		resending.request.Items[0].doubtSigners()
+	}
 }
 
 // resendNext sends the next shares that a server lacks, from the given epoch on.

@@ -23,6 +23,8 @@ type starving struct {
 	deaf     bool         // the hostile relay answers nothing but offers
 	asked    int          // questions
 	resentTo [disperse.Servers]int
+
+	askedSigners int // questions to servers 0 to 6
 }
 
 func newStarving(t *testing.T, hosts, relays int) *starving {
@@ -63,9 +65,15 @@ func (s *starving) answer(route *Route, request Request) {
 	switch {
 	case request.Kind == Offer:
 		s.save(route, request)
+		for server := range firstSeven.All() {
+			s.holds[server][request.Item] = true
+		}
 	case isHostile && s.deaf:
 	case request.Kind == Question:
 		s.asked++
+		if request.Servers&firstSeven != 0 {
+			s.askedSigners++
+		}
 		var words []chain.Word
 		for server := range (request.Servers &^ s.silent).All() {
 			if !isHostile {
@@ -178,6 +186,20 @@ func TestAServerThatClaimsToLackEverythingIsResentLittle(t *testing.T) {
 	s.run(10 * time.Minute)
 	if times := s.resentTo[9] / 100; times < 5 || times > 15 || s.resentTo[8] != 100 {
 		t.Errorf("in ten minutes the servers were resent %v", s.resentTo)
+	}
+}
+
+// R26.
+func TestALiarCannotHaveTheSignersAskedAboutEveryEpoch(t *testing.T) {
+	t.Parallel()
+	s := newStarving(t, 1, 2)
+	s.forgets = disperse.Set(0).With(9)
+	for epoch := range uint32(30) {
+		s.writeEpoch(0, 2+epoch, 2)
+	}
+	s.run(10 * time.Minute)
+	if s.askedSigners == 0 || s.askedSigners > 15 {
+		t.Errorf("in ten minutes the signers were asked %d times", s.askedSigners)
 	}
 }
 

@@ -127,7 +127,9 @@ func (d *directLink) Saved(id uint64, receipts []quorum.Receipt) {
 	var err error
 	d.link.sender.Do(func(o *outbound.Outbox) { err = o.Saved(d.link.route, id, receipts, time.Now()) })
 	if err != nil {
-		panic(err) // the Fanout has counted the same receipts by the same rule
+		// The Fanout counts by the same rule. Should the two ever differ, the item is offered again.
+		d.link.sender.config.Log.Error("the receipts for an offer do not save it", "error", err)
+		d.Failed(id)
 	}
 }
 

@@ -1,9 +1,12 @@
 package sender
 
 import (
+	"log/slog"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/shardwitness/shardwitness/internal/host/outbound"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -26,5 +29,26 @@ func TestEachCallToAServerPresentsAnotherHost(t *testing.T) {
 	}
 	if !slices.Equal(hosts.presented, []int{0, 1, 2, 0}) {
 		t.Errorf("the calls presented the hosts %v", hosts.presented)
+	}
+}
+
+func TestAnOfferThatIsCalledSavedWithTooFewReceiptsIsMadeAgain(t *testing.T) {
+	s := New(Config{HostCount: 2, Log: slog.New(slog.DiscardHandler)})
+	box, now := s.outbox, time.Now()
+	box.RelaysListed(nil, now)
+	route := box.Review(now).Opened[0]
+	box.Connected(route)
+	box.Resumed(0, 1)
+	it := &outbound.Item{Checkpoint: &outbound.Checkpoint{Epoch: 1}, Made: now}
+	box.Spooled(it, nil, outbound.Pace{}, now)
+	offer := box.NextRequests(route, nil, now).Requests[0]
+
+	d := &directLink{link: &link{sender: s, route: route}}
+	d.Saved(offer.ID, nil)
+
+	later := time.Now().Add(5 * time.Second)
+	box.Review(later)
+	if again := box.NextRequests(route, nil, later).Requests; len(again) != 1 || again[0].Item != it {
+		t.Errorf("the next requests are %+v", again)
 	}
 }

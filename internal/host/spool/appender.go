@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -14,6 +15,8 @@ type appender struct {
 	padded int64  // zeros follow them up to here
 	group  []byte // the frames for the next commit
 	err    error  // see keepIfFinal
+
+	owesCutBack bool // parts of frames may follow size
 
 	ballast *durable.Ballast // nil if the zeros hold their room
 
@@ -49,20 +52,39 @@ func (a *appender) takeGroup() []byte {
 }
 
 func (a *appender) write(group []byte) error {
+	if a.owesCutBack {
+		err := a.cutBack()
+		if err != nil {
+			return err
+		}
+	}
 	err := writeAt(a.file, group, a.size, a.ballast)
 	if errors.Is(err, ErrFull) {
 		// The next group may be shorter, and must not be followed by frames of this one.
-		a.padded = 0
-		undoErr := errors.Join(a.file.Truncate(a.size), a.file.Sync())
-		if undoErr != nil {
-			return undoErr
-		}
+		return cmp.Or(a.cutBack(), err)
 	}
 	if err != nil {
 		return err
 	}
 	a.size += int64(len(group))
 	a.prewriteAhead(len(group))
+	return a.file.Sync()
+}
+
+// cutBack removes all that follows the frames. Until that has succeeded, nothing more is written.
+func (a *appender) cutBack() error {
+	a.padded = 0
+	err := a.truncate(a.size)
+	a.owesCutBack = err != nil
+	return err
+}
+
+// truncate sets the file's size for good. Under a full quota of Btrfs, even shortening it gives ErrFull.
+func (a *appender) truncate(size int64) error {
+	err := orFull(a.file.Truncate(size))
+	if err != nil {
+		return err
+	}
 	return a.file.Sync()
 }
 

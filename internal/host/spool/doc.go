@@ -100,14 +100,17 @@ type State struct {
 // A Stream is what Open found of one stream.
 type Stream struct {
 	Saved State
-	// Passed has, in order, the records of the latest epochs that Saved has passed, as far as the
-	// log still has them. Some server may lack them (R31).
+	// Passed has, in order, the records that Saved has passed and that some server may
+	// lack (R31), as far as the log still has them.
 	Passed  []Pending
 	Unsaved []Pending // in order, each following the one before
 	Last    State     // as it will be once all of them are saved
 	// MayLackItsEnd says that none of its records follows the log's damage, which may have taken some that
 	// are not saved. After a clean stop it cannot have: the next would be a checkpoint, which the key file shows.
 	MayLackItsEnd bool
+
+	unconfirmedOn   disperse.Set // see MayLack
+	unconfirmedFrom uint32
 }
 
 // A Pending is a record that the servers may still need. Its ciphertext and its

@@ -81,7 +81,7 @@ func (s *Spool) recoverStreams(found *Contents) error {
 		return err
 	}
 	for name, state := range s.states {
-		found.Streams[name] = &Stream{Saved: state, Last: state}
+		found.Streams[name] = newStream(state)
 	}
 	return s.recoverLog(found)
 }
@@ -241,11 +241,9 @@ func (s *Spool) reopen(a *appender, name string, each func(body []byte, offset i
 		return err
 	}
 	// The disk may hold more of the file than the page cache shows.
-	err = f.Truncate(a.padded)
-	if err != nil {
-		return err
-	}
-	return f.Sync()
+	err = a.truncate(a.padded)
+	a.owesCutBack = err != nil
+	return err
 }
 
 // noteDamage takes some bytes of the log that are no frames. The log keeps records long after they are
@@ -266,13 +264,13 @@ func (c *Contents) add(body []byte, place Place) error {
 	}
 	stream := c.Streams[record.Stream]
 	if stream == nil {
-		stream = &Stream{Saved: NewLife(record.Stream), Last: NewLife(record.Stream)}
+		stream = newStream(NewLife(record.Stream))
 		c.Streams[record.Stream] = stream
 	}
 	stream.MayLackItsEnd = false
 	position := chain.Position{Epoch: record.Epoch, Index: record.Header.Index}
 	isPassed := position.Compare(stream.Saved.Position) <= 0
-	if isPassed && stream.Saved.Epoch-record.Epoch >= passedEpochs {
+	if isPassed && stream.MayLack(record.Epoch) == 0 {
 		return nil
 	}
 
@@ -293,7 +291,7 @@ func (c *Contents) add(body []byte, place Place) error {
 		follows = position == next && record.Header.Prev == last.Tip.Batch
 	}
 	if isPassed {
-		stream.Passed = append(stream.Passed, pending)
+		stream.addPassed(pending)
 		return nil
 	}
 	if !follows {

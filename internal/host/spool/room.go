@@ -70,7 +70,7 @@ func (s *Spool) KeepClosingRoom(n int64) error {
 		s.closingRoom = n
 	} else if errors.Is(err, ErrFull) {
 		// A part of it is of no use, and the state may need those blocks.
-		undoErr := f.Truncate(s.closingRoom)
+		undoErr := orFull(f.Truncate(s.closingRoom))
 		if undoErr != nil {
 			err = undoErr
 		}
@@ -138,7 +138,7 @@ func (s *Spool) startFile(n int64) error {
 	}
 	err = durable.Allocate(f, 0, n)
 	if err != nil {
-		undoErr := errors.Join(f.Close(), s.fs.Remove(name))
+		undoErr := cmp.Or(f.Close(), orFull(s.fs.Remove(name)))
 		if undoErr != nil {
 			return undoErr
 		}
@@ -165,6 +165,7 @@ func (s *Spool) switchTo(f durable.File, name string, room int64) error {
 
 // EndFile gives the last file's room back, and makes the next Append start a new
 // file, so that all earlier ones may be removed. It is for the goroutine that appends.
+// After ErrFull the file goes on.
 func (s *Spool) EndFile() error {
 	log := &s.log
 	if log.file == nil {
@@ -175,9 +176,9 @@ func (s *Spool) EndFile() error {
 	}
 	// Only the last file may end in anything but a whole frame. So the zeros have to
 	// be gone for good before a later file exists.
-	err := log.file.Truncate(log.size)
-	if err == nil {
-		err = log.file.Sync()
+	err := log.truncate(log.size)
+	if errors.Is(err, ErrFull) {
+		return err
 	}
 	return errors.Join(err, log.close())
 }

@@ -209,7 +209,7 @@ func skipFrame([]byte, int) error { return nil }
 // Remove deletes a file of the log. Save must have passed every record in it. If
 // a crash brings the file back, the next Open passes over those records.
 func (s *Spool) Remove(number uint64) error {
-	err := s.fs.Remove(s.logName(number))
+	err := orFull(s.fs.Remove(s.logName(number)))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if f := s.readers[number]; f != nil {

@@ -23,6 +23,9 @@ const (
 	groupBufferSlack = 16
 )
 
-// passedEpochs is how many epochs' saved records a start takes up again. Each costs every server a
-// question, and the log of a quiet host has thousands. Repair has long since spread the older ones.
+// passedEpochs is how many epochs' saved records a start always takes up again. Each costs every
+// server a question, and the log of a quiet host has thousands.
 const passedEpochs = 16
+
+// mostPassed bounds the memory for those of older epochs. A running host remembers no more.
+const mostPassed = 8192
