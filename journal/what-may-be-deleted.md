@@ -29,7 +29,8 @@ A drain [deleted the sound copy of an object](bugs/drain-deletes-the-sound-copy.
 | `freePurgedIn` | blocks, by holes | Each is purged. That proof was missing. |
 | `punchExpired` | blocks, by holes | Each is cut. |
 | `removeUnwanted` | a remote object and its versions | Its note was written by a move that did not end, or by `replace` or `absorbStray`, and its segment is not in force. |
-| `listSegments` and `listLogs`, at a start | files that a crash left | A segment with their numbers and a higher generation gets its name only once it is synced. An object on a disk becomes a stray instead. |
+| `listSegments`, at a start | the indexes of a replaced segment that has moved | Its object becomes a stray. A replaced segment in the data folder is kept. Both used to go by their names alone. |
+| `listLogs`, at a start | a log that has been rewritten | A segment with its number gets its name only once it is synced. |
 | `listLogs` | an empty log, or an index without its log | Neither has a record. |
 | `writeLogAgain`, `recoverIfSound` | the last log, by a copy | All of it was read without a failure. |
 | a commit that finds no room | the log's end | Nothing of it was acknowledged. |
@@ -41,4 +42,4 @@ A drain [deleted the sound copy of an object](bugs/drain-deletes-the-sound-copy.
 
 A move compares bytes and checks no checksum, so it takes along rot that came after the last scrub. That deletes nothing sound.
 
-A start goes by names. If an operator copies an old segment into the data folder beside a damaged replacement, the start removes that copy, and the peers repair the damage.
+A start removes a rewritten log by its name. If that log was damaged in the seconds before its rewrite, and an operator puts a sound copy back, the peers have to repair the damage.

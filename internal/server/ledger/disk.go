@@ -63,10 +63,7 @@ func (s *StreamState) readLowestEpoch(epochs chain.Range) (uint32, error) {
 func (s *StreamState) readHeaders(epoch uint32, indexes chain.Range, bill *budget.Work, each func(*chain.SignedHeader)) error {
 	*bill += s.lookUpPrice()
 	var shares []chain.Share
-	return s.ledger.store.Read(s.id, chain.Only(epoch), indexes, false, func(block store.Block) error {
-		if block.Checkpoint {
-			return nil
-		}
+	return s.ledger.store.ReadHeaders(s.id, epoch, indexes, func(block store.Block) error {
 		var err error
 		shares, err = chain.ParseRun(shares[:0], block.Bytes)
 		for i := range shares {

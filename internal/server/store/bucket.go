@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
 	"net/url"
 	"path"
@@ -27,6 +28,16 @@ var ErrRemote = errors.New("the remote store failed")
 
 // errNoObject means that the remote store has answered, and lacks an object or the bucket.
 var errNoObject = fmt.Errorf("%w: an object is missing", ErrRemote)
+
+// errRefused means that the remote store has answered a read with an error that may concern only that object,
+// as if it is archived.
+var errRefused = fmt.Errorf("%w: it refuses an object", ErrRemote)
+
+// isRefusal leaves out the answers with which a store asks for patience.
+func isRefusal(err error) bool {
+	status := minio.ToErrorResponse(err).StatusCode
+	return status >= http.StatusBadRequest && status <= http.StatusInternalServerError && status != http.StatusTooManyRequests
+}
 
 // codeOf returns the code of an error that is the store's own, or else "". Such an answer has the
 // store's error document, or the id that it gives each request.
@@ -149,6 +160,8 @@ func (b *bucket) readPart(ctx context.Context, name string, buf []byte, offset i
 		return nil, nil
 	case isNoObject(err):
 		return nil, errNoObject
+	case isRefusal(err):
+		return nil, fmt.Errorf("%w: %v", errRefused, err)
 	case err != nil:
 		return nil, remoteError(err)
 	}
@@ -193,14 +206,14 @@ func (b *bucket) list(ctx context.Context, each func(name string, found objectIn
 	defer cancel()
 	limit := time.AfterFunc(b.timeout, cancel)
 	defer limit.Stop()
-	for object := range b.client.Client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix, MaxKeys: objectsPerPage}) {
+	for object := range b.listUnder(ctx, minio.ListObjectsOptions{Prefix: prefix, MaxKeys: objectsPerPage}) {
 		if isNoObject(object.Err) {
 			return nil
 		}
 		if object.Err != nil {
 			return remoteError(object.Err)
 		}
-		each(strings.TrimPrefix(object.Key, prefix), b.infoOf(object))
+		each(path.Base(object.Key), b.infoOf(object))
 		limit.Reset(b.timeout)
 	}
 	return remoteError(ctx.Err())
@@ -262,10 +275,11 @@ func (b *bucket) remove(ctx context.Context, name string) error {
 			return remoteError(err)
 		}
 	}
-	if err == nil && info.VersionID == "" {
-		return nil
+	if !info.IsDeleteMarker && info.VersionID == "" {
+		// An object that is older than its bucket's versioning names no version. Only its marker shows that there is one.
+		info, _ = b.client.StatObject(ctx, b.name, key, minio.StatObjectOptions{})
 	}
-	return b.removeVersions(ctx, key, err == nil || info.IsDeleteMarker)
+	return b.removeVersions(ctx, key, info.VersionID != "" || info.IsDeleteMarker)
 }
 
 // isRefusedForGood tells a store that lacks a feature, or withholds a right, from one that is having a bad minute.
@@ -279,13 +293,13 @@ func isRefusedForGood(err error) bool {
 // the versions are listed all the same, but a store that has none may refuse that.
 func (b *bucket) removeVersions(ctx context.Context, key string, isVersioned bool) error {
 	var data, markers []string
-	for version := range b.client.Client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: key, WithVersions: true}) {
+	for version := range b.listUnder(ctx, minio.ListObjectsOptions{Prefix: key, WithVersions: true}) {
 		switch {
 		case version.Err != nil && !isVersioned && isRefusedForGood(version.Err):
 			return nil
 		case version.Err != nil:
 			return remoteError(version.Err)
-		case version.Key != key:
+		case path.Base(version.Key) != path.Base(key):
 		case version.IsDeleteMarker:
 			markers = append(markers, version.VersionID)
 		default:
@@ -302,4 +316,22 @@ func (b *bucket) removeVersions(ctx context.Context, key string, isVersioned boo
 		}
 	}
 	return remoteError(ctx.Err())
+}
+
+// listUnder allows for a doubled slash in the URL, which gives each key a leading one. Amazon keeps
+// that. MinIO drops it from the keys, and then lists nothing under a prefix that has it.
+func (b *bucket) listUnder(ctx context.Context, o minio.ListObjectsOptions) iter.Seq[minio.ObjectInfo] {
+	return func(yield func(minio.ObjectInfo) bool) {
+		isEmpty := true
+		for object := range b.client.Client.ListObjectsIter(ctx, b.name, o) {
+			isEmpty = false
+			if !yield(object) {
+				return
+			}
+		}
+		if isEmpty && strings.HasPrefix(o.Prefix, "/") {
+			o.Prefix = o.Prefix[1:]
+			b.listUnder(ctx, o)(yield)
+		}
+	}
 }

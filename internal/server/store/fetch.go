@@ -100,8 +100,19 @@ func (s *Store) readBlocksUntil(ctx context.Context, f *file, buf []byte, offset
 	} else if err != nil && ctx.Err() == nil {
 		f.notGiven.Store(&frame.Extent{Offset: offset, Length: int64(len(buf))})
 	}
+	if errors.Is(err, errRefused) {
+		return nil, &refusedObject{error: err, file: f}
+	}
 	return b, err
 }
+
+// A refusedObject says of which segment the remote store has refused a read.
+type refusedObject struct {
+	error
+	file *file
+}
+
+func (r *refusedObject) Unwrap() error { return r.error }
 
 // A source gives the bytes of an extent, or as many as there are. They are
 // valid until the next call.

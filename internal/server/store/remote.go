@@ -98,11 +98,15 @@ func (s *Store) AwaitsMoves() bool {
 func (s *Store) move(old *file) error {
 	f := s.newFile(old.first, old.last, old.generation+1)
 	f.remote, f.RemoteSize = true, old.blockBytes()
+	headers, err := s.collectLastHeaders(old)
+	if err != nil || old.hurt.Load() {
+		return err // damage is mended first
+	}
 	s.unwanted.Store(true)
 	if err := durable.WriteFile(s.fs, s.pathOf(f, unwantedExt), nil); err != nil {
 		return err
 	}
-	err := s.moveAs(f, old, func(pace pacer) error {
+	err = s.moveAs(f, old, func(pace pacer) error {
 		if err := s.bucket.put(s.ctx, f.object(), &sweepReader{in: s.sweepBlocks(old, pace)}, f.RemoteSize); err != nil {
 			return err
 		}
@@ -116,7 +120,8 @@ func (s *Store) move(old *file) error {
 	if err != nil {
 		return err
 	}
-	return s.keepObject(f)
+	err = s.withClaim([]*file{f}, func() error { return s.writeLastHeaders(f, headers) })
+	return errors.Join(err, s.keepObject(f))
 }
 
 // moveAs has send write and check the object of f, and then puts f in the place of old.

@@ -154,3 +154,25 @@ func TestObjectsThatANewDataFolderFindsLateAreIndexedWhereTheyLie(t *testing.T) 
 	r.restart()
 	r.expectWhole()
 }
+
+func TestASoundSegmentThatIsPutBackCountsAlthoughItsDamagedCopyWasMended(t *testing.T) {
+	t.Parallel()
+	dir, m := t.TempDir(), model{}
+	s, records := open(t, dir, Options{manual: true}), newHost(0).epochs(2, 100)
+	m.add(records...)
+	must(t, s.Append(records))
+	settle(t, s)
+	path := s.path(s.view.Load().segments[0])
+	sound, err := os.ReadFile(path)
+	must(t, err)
+	flip(t, path, middle)
+	must(t, errors.Join(s.scrub(nil, s.unpaced()), s.mergeSegments(), s.Close()))
+
+	must(t, os.WriteFile(path, sound, 0o600))
+	s = open(t, dir, Options{manual: true})
+	must(t, s.retryKeptFiles())
+	m.check(t, s)
+	if _, err := os.Stat(path); err == nil {
+		t.Error("it stays, although all of it is held")
+	}
+}

@@ -36,6 +36,7 @@ const (
 	Cuts
 	Disks
 	Run
+	Headers
 )
 
 // ErrDamaged means that bytes fail their checksum, or are not well formed.
