@@ -314,6 +314,12 @@ def write_report(name: str | None, report: dict) -> None:
             print(json.dumps(report, indent=2), file=file)
 
 
+def plain_cluster_file(file: bytes) -> bytes:
+    """Undoes what editors and shells do to the user's copy. A file inside the evidence must be exact."""
+    text = file.removeprefix(b"\xef\xbb\xbf").replace(b"\r\n", b"\n")
+    return text.rstrip(b" \t\r\n") + b"\n"
+
+
 def show_exhibit(x: Exhibit, trusted: Cluster, args: argparse.Namespace, out: BinaryIO) -> int:
     chosen = [line for line in x.lines if line.is_chosen]
     for line in chosen:
@@ -360,7 +366,7 @@ def main(arguments, out):
             parser.error(f"the report would overwrite {what}: choose another name")
     try:
         with open(args.cluster, "rb") as file:
-            trusted = Cluster(file.read())
+            trusted = Cluster(plain_cluster_file(file.read()))
         with open(args.evidence, "rb") as file:
             if file.peek(len(EXHIBIT_MAGIC)).startswith(EXHIBIT_MAGIC):
                 return show_exhibit(Exhibit(file.read(MAX_EXHIBIT + 1), trusted), trusted, args, out)

@@ -64,7 +64,7 @@ func (a *Authority) Cluster() (*trust.Cluster, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	c, err := trust.ParseCluster(b)
+	c, err := trust.ParseCluster(identity.PlainClusterFile(b))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", a.ClusterPath(), err)
 	}

@@ -103,7 +103,27 @@ func (a *Authority) Stop(lives []trust.LifeName, now time.Time) ([]trust.Retirem
 	for _, life := range lives {
 		orders = append(orders, trust.Retirement{Host: life.Host, Life: life.Life, Date: wholeSeconds(now)})
 	}
+	if err := a.checkLivesMayExist(lives); err != nil {
+		return nil, err
+	}
 	return a.SignOrders(orders)
+}
+
+// checkLivesMayExist refuses a life that is neither in the register, nor one that a registrar may have begun.
+func (a *Authority) checkLivesMayExist(lives []trust.LifeName) error {
+	c, err := a.Cluster()
+	if err != nil {
+		return err
+	}
+	for _, life := range lives {
+		if c.IsDelegated(life.Host) {
+			continue
+		}
+		if _, err := a.findRecords(identity.Host, life.Host, life.Life); err != nil {
+			return fmt.Errorf("%w. No registrar covers that name. If this authority has forgotten the life, use 'shardwitness revoke host --forgotten'", err)
+		}
+	}
+	return nil
 }
 
 // SignOrders signs orders of retirement (R50). The authority keeps no note of them, so a restore can undo none.

@@ -244,7 +244,7 @@ func EncodeEnrollment(e *trust.Enrollment) []byte {
 // DecodeEnrollments reads a file of one or more enrollments. It checks no signature.
 func DecodeEnrollments(file []byte) ([]*trust.Enrollment, error) {
 	var all []*trust.Enrollment
-	for block, rest := pem.Decode(file); block != nil; block, rest = pem.Decode(rest) {
+	for block, rest := pem.Decode(plainPEM(file)); block != nil; block, rest = pem.Decode(rest) {
 		e := new(trust.Enrollment)
 		r := codec.NewReader(block.Bytes)
 		e.Read(r)
@@ -283,7 +283,7 @@ func EncodeGrant(g *trust.Grant) []byte {
 }
 
 // Install stores the credential that the authority made for id's keys. The
-// input may hold many; the last that fits is taken.
+// input may hold many; the last that fits is taken, but never in place of its own renewal.
 func (id *Identity) Install(credentials []byte) error {
 	if err := id.Adopt(credentials); err != nil {
 		return err
@@ -300,7 +300,11 @@ func (id *Identity) Install(credentials []byte) error {
 // Adopt is Install in memory only, so that a credential can be checked first.
 func (id *Identity) Adopt(credentials []byte) error {
 	link, found, isAnyUnreadable := trust.PublicKey(id.Link()), false, false
-	for block, rest := pem.Decode(credentials); block != nil; block, rest = pem.Decode(rest) {
+	block, rest := pem.Decode(plainPEM(credentials))
+	if block == nil {
+		return fmt.Errorf("the credential for %s cannot be read: it is empty, damaged, or another kind of file", id.Dir)
+	}
+	for ; block != nil; block, rest = pem.Decode(rest) {
 		r := codec.NewReader(block.Bytes)
 		switch {
 		case block.Type == enrollmentPEM && id.Role == Host:
@@ -319,7 +323,9 @@ func (id *Identity) Adopt(credentials []byte) error {
 			found = true
 			// A registrar that is asked twice may sign other terms, and checkpoints under the two would be rivals (R49).
 			isRival := id.Enrollment != nil && (id.Enrollment.IsRegistrars() || e.IsRegistrars()) && id.Enrollment.Digest() != e.Digest()
-			if !isRival {
+			// A life that has no end may still be given one.
+			isOutdated := id.Enrollment != nil && !id.Enrollment.NotAfter.IsZero() && id.Enrollment.Renews(e)
+			if !isRival && !isOutdated {
 				id.Enrollment = e
 			}
 		case block.Type == grantPEM && id.Role == Investigator:
@@ -349,7 +355,7 @@ func LoadClusterFrom(disk durable.FS, name string) (*trust.Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the cluster file: %w", err)
 	}
-	c, err := trust.ParseCluster(b)
+	c, err := trust.ParseCluster(PlainClusterFile(b))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
@@ -363,7 +369,7 @@ func RereadCluster(known trust.Known, disk durable.FS, name string) (*trust.Clus
 	if err != nil {
 		return nil, fmt.Errorf("reading the cluster file: %w", err)
 	}
-	cluster, err := known.Parse(file)
+	cluster, err := known.Parse(PlainClusterFile(file))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}

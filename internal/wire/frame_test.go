@@ -75,6 +75,7 @@ func samples() []wire.Message {
 		&wire.Statement{Statement: chain.Statement{Question: question, Server: 1, Time: 2, Lives: []chain.Life{{Life: 1, Cut: cut, Epochs: some, LastIndex: 200, Start: 3, Touched: []chain.Range{some}}}}},
 		&wire.AskOutlines{Stream: stream, Epochs: some}, &wire.AskHeads{}, &wire.AskStretches{},
 		&wire.AskUsage{}, &wire.Usage{Stream: stream, Bytes: 1},
+		&wire.AskBegun{Lives: []trust.LifeName{{Host: "web"}}}, &wire.Begun{Lives: []wire.Beginning{wire.BegunByOtherKeys}},
 		&wire.AskEpochSizes{Stream: stream}, &wire.EpochSize{Epoch: 1, Received: 2, FirstSeq: 3, Bytes: 4},
 		&wire.Stretches{Streams: []wire.StreamStretches{{Stream: stream, Stretches: []chain.Stretch{
 			{Epochs: chain.Range{First: 1, Last: 4}, Whole: true, Checkpoint: c.Hash(), Index: 2, Tip: b.Fingerprint, FirstSeq: 1, NextSeq: 9},

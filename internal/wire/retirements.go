@@ -20,6 +20,8 @@ const (
 	KindEnds
 	KindAskVotedFor
 	KindVotedFor
+	KindAskBegun
+	KindBegun
 )
 
 // AskRetirements is answered by Retirements, as many times as it takes to list those of the

@@ -1,10 +1,10 @@
 # A restored authority can give a life's number out again
 
-Open. It is a limit of what can be known.
+Open, in part.
 
 **Kind.** Writes can stop.
 
-**Effect.** A restored authority can give a life's number out again, if `recall` was not given that life's enrollment, or an image of its whole disk was put back. That host saves nothing, and what it had accepted cannot be saved.
+**Effect.** A restored authority can give a life's number out again, if `recall` was not given that life's enrollment, or an image of its whole disk was put back. `setup host` refuses that number if the servers show its first life. Otherwise, and with `install`, one of the two hosts accepts entries that it cannot save.
 
 **Breaks.** 8, 35.
 
@@ -21,6 +21,8 @@ One of the two hosts then saves nothing, and what it had accepted cannot be save
 A rebuild takes every number below a signed life for one that was enrolled, which is how it notices a life that is lost whole. So a host with a hole in its numbers is `open`, and never `intact` again.
 And the authority cannot tell a full `recall` from a partial one, so that would befall every host that is enrolled after any restore. A second restore from the same backup would also choose the same number again.
 
+**What is mended.** `setup host` [asks the servers](setup-keeps-a-dead-enrollment.md) before it installs an enrollment. If other keys have written under that number, it installs nothing, and its next run makes new keys. `setup-cannot-save.txtar` in `test/operator` shows that.
+
 **With a registrar.** It asks the servers, so no restore can mislead it, and the authority enrolls none of its hosts (R49). But until a life has written, other keys of that name get its number too, and only the first to write can save.
 
 **What is left to try.** An enrollment could name the life before it, so that a rebuild expects nothing of the numbers between, and the number could come from the clock. That changes the enrollment, the verdict's rules and the second verifier.
@@ -30,6 +32,6 @@ And the authority cannot tell a full `recall` from a partial one, so that would 
 **Found by** someone whom this entry did not record when it was written.
 
 **In detail.** A restored authority can give a life's number out again if an image of its whole disk was put back, which it cannot notice, or if `recall` was not given that life's enrollment.
-This is a limit of what can be known: a life that has never written, or has expired whole, is known only from the file that `enroll` wrote. That host saves nothing, and stops. What it had
+A life that has never written, or has expired whole, is known only from the file that `enroll` wrote. That host saves nothing, and stops. What it had
 accepted stays in its spool, and cannot be saved. If the second enrollment reaches a server that holds nothing of the first, and liars have
 repair spread it, the first is stopped too, and loses nothing that it has saved. (`TestARestoredAuthorityNeverGivesALifesNumberOutAgain`)

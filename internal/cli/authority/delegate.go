@@ -1,6 +1,8 @@
 package authority
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -96,6 +98,9 @@ It needs a cluster file that lists a registrar.`,
 		if err != nil {
 			return err
 		}
+		if err := checkOverwritesNoOtherOrders(out, lives); err != nil {
+			return err
+		}
 		command.Say(cmd, "This STOPS %s for good.", command.ListHosts(args))
 		if err := confirmation.Ask(); err != nil {
 			return err
@@ -106,4 +111,16 @@ It needs a cluster file that lists a registrar.`,
 		command.Say(cmd, "%s has the orders. Nothing is stopped until the servers have them: run 'shardwitness expire publish'.", out)
 		return nil
 	})
+}
+
+// checkOverwritesNoOtherOrders protects orders that may not be published yet, of which the authority keeps no copy.
+func checkOverwritesNoOtherOrders(name string, lives []trust.LifeName) error {
+	file, _ := durable.ReadFile(durable.OS, name) // usually there is none
+	earlier, _, _ := retiring.SplitOrders(file)   // nobody could publish a damaged one
+	for _, order := range earlier {
+		if !slices.Contains(lives, order.LifeName()) {
+			return fmt.Errorf("%s has an order for %s: remove it once that is published, or choose another name", name, order.LifeName())
+		}
+	}
+	return nil
 }

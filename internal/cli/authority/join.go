@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/authority"
 	"github.com/shardwitness/shardwitness/internal/cli/command"
+	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -103,7 +104,7 @@ func readOwnFiles(cmd *cobra.Command, a *authority.Authority, names []string) ([
 		if err != nil {
 			return nil, err
 		}
-		file, err := ours.ParseVersion(text)
+		file, err := ours.ParseVersion(identity.PlainClusterFile(text))
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}

@@ -24,6 +24,10 @@ func TestSizes(t *testing.T) {
 
 func FuzzParseRequests(f *testing.F) {
 	f.Add([]byte(`{"role":"host","name":"a","link":"00000000000000000000000000000000000000000000000000000000000000ff"} {}`))
+	for _, length := range []int{100, 4000, 1 << 16} {
+		longName := `{"` + strings.Repeat("\xff", length) + `":""}`
+		f.Add([]byte(strings.Repeat(longName, 1+(1<<15)/length)))
+	}
 	fuzz.Run(f, func(t *testing.T, b []byte) {
 		requests, err := parseRequests(b)
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -85,7 +86,7 @@ func ParseEachRequest(file []byte) (requests []identity.Request, unreadable []er
 		// The error can quote the name of a field, which a stolen host may make as long as it likes.
 		unreadable = append(unreadable, fmt.Errorf("request %d cannot be read (%.200v): %s", number, err, advice))
 	}
-	rest := bytes.TrimSpace(file)
+	rest := bytes.TrimSpace(identity.WithoutByteOrderMark(file))
 	if len(rest) == 0 {
 		refuse(io.EOF)
 	}
@@ -102,7 +103,7 @@ func ParseEachRequest(file []byte) (requests []identity.Request, unreadable []er
 			isInJunk = false
 			end = length
 		}
-		rest = bytes.TrimSpace(rest[end:])
+		rest = identity.WithoutByteOrderMark(bytes.TrimSpace(rest[end:]))
 	}
 	return requests, unreadable
 }
@@ -110,16 +111,29 @@ func ParseEachRequest(file []byte) (requests []identity.Request, unreadable []er
 // leastRequestSize is that of a request with only the shortest role and its link key, in hexadecimal.
 const leastRequestSize = len(`{"role":"host","link":""}`) + 64
 
-var errRequestTooShort = errors.New("it is too short")
+// longestRequest is many times what a request takes with the longest name, even if it is indented.
+const longestRequest = 4 << 10
+
+var (
+	errRequestTooShort = errors.New("it is too short")
+	errRequestTooLong  = errors.New("it is too long")
+	errRequestNotText  = errors.New("it is not UTF-8")
+)
 
 // parseFirstRequest returns the request with which b begins, and its length. A decoder takes
 // kilobytes, so a stolen host must not be able to have one made for each byte of its file.
 func parseFirstRequest(b []byte) (identity.Request, int, error) {
-	if len(b) < leastRequestSize {
+	length := bytes.IndexByte(b, '}') + 1
+	switch {
+	case length < leastRequestSize:
 		return identity.Request{}, 0, errRequestTooShort
+	case length > longestRequest:
+		return identity.Request{}, 0, errRequestTooLong
+	case !utf8.Valid(b[:length]):
+		return identity.Request{}, 0, errRequestNotText
 	}
 	var request identity.Request
-	decoder := json.NewDecoder(bytes.NewReader(b))
+	decoder := json.NewDecoder(bytes.NewReader(b[:length]))
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(&request)
 	return request, int(decoder.InputOffset()), err

@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -31,6 +32,7 @@ standard input), check it against the cluster file, and store it.`,
 			if err != nil {
 				return err
 			}
+			mendEnrollment(id, c, file)
 			if err := id.Adopt(file); err != nil {
 				return err
 			}
@@ -45,10 +47,36 @@ standard input), check it against the cluster file, and store it.`,
 				role = "registrar"
 			}
 			command.Say(cmd, "Installed the credential of %s %s.", role, id.Name)
+			if e := id.Enrollment; e != nil && !e.NotAfter.IsZero() {
+				command.Say(cmd, "Its enrollment ends at %s, the latest end that it was given.", command.TimeOr(e.NotAfter, ""))
+			}
 			return nil
 		},
 	}
 	command.ClusterFlag(cmd, &clusterFile)
 	command.IdentityFlag(cmd, &dir)
 	return cmd
+}
+
+// mendEnrollment replaces a host's enrollment, in memory, if it is a damaged copy of one in a file.
+// No other may take its place, since the host's checkpoints under the two would be rivals (R49).
+func mendEnrollment(id *identity.Identity, cluster *trust.Cluster, file []byte) {
+	if id.Enrollment == nil || id.Enrollment.Verify(cluster) == nil {
+		return
+	}
+	given, _ := identity.DecodeEnrollments(file) // Adopt reports a bad file
+	for _, e := range given {
+		if sharesBodyOrSignature(*e, *id.Enrollment) && e.Verify(cluster) == nil {
+			id.Enrollment = e
+			return
+		}
+	}
+}
+
+func sharesBodyOrSignature(a, b trust.Enrollment) bool {
+	if a.Signature == b.Signature {
+		return true
+	}
+	a.Signature = b.Signature
+	return bytes.Equal(a.Append(nil), b.Append(nil))
 }

@@ -32,7 +32,8 @@ func NewSetupCommand() *cobra.Command {
 enrollment if one is given ("-" is standard input). It is safe to repeat.
 
 It prints the request for a registrar or the authority, unless it has installed
-the answer. It exits 0 if the host is enrolled, and 75 if not yet.
+the answer. It exits 0 if the host is enrolled, and 75 if not yet. Until the host
+has saved something, it asks the servers, and fails if the life could never save.
 
 If the emitter has found its folder restored, copied or damaged, this makes new
 keys. The old keys and the old spool are kept in folders named "earlier".`,
@@ -81,16 +82,26 @@ func (o *setupOptions) run(args []string) error {
 			return err
 		}
 		if hasEnrollment {
-			if err := o.install(id, cluster, enrollment); err != nil {
+			if err := o.adopt(id, cluster, enrollment); err != nil {
 				return err
 			}
 		}
 		if !hasEnrollment || id.Enrollment == nil {
-			if err := o.printRequest(id); err != nil {
+			if err := o.printRequest(id, cluster); err != nil {
 				return err
 			}
 		}
-		return o.conclude(id, cluster)
+		if err := o.checkEnrolled(id, cluster); err != nil {
+			return err
+		}
+		// This comes last, since a waiting emitter accepts entries as soon as it finds an enrollment.
+		if hasEnrollment {
+			if err := id.Install(enrollment); err != nil {
+				return err
+			}
+		}
+		command.Say(o.cmd, "%s is enrolled, in its life %d.", id.Name, id.Enrollment.Life)
+		return nil
 	})
 }
 
@@ -140,9 +151,10 @@ func (o *setupOptions) loadOrMakeKeys(name string) (*identity.Identity, error) {
 	return id, nil
 }
 
-// install passes over the enrollment of an earlier life of this host. Whoever
+// adopt passes over the enrollment of an earlier life of this host. Whoever
 // repeats the command after a restore still has that one, and needs the new request.
-func (o *setupOptions) install(id *identity.Identity, cluster *trust.Cluster, file []byte) error {
+func (o *setupOptions) adopt(id *identity.Identity, cluster *trust.Cluster, file []byte) error {
+	mendEnrollment(id, cluster, file)
 	if err := id.Adopt(file); err != nil {
 		given, _ := identity.DecodeEnrollments(file)
 		if len(given) == 1 && given[0].Host == id.Name && id.Enrollment == nil {
@@ -154,15 +166,12 @@ func (o *setupOptions) install(id *identity.Identity, cluster *trust.Cluster, fi
 		}
 		return err
 	}
-	if err := command.CheckCredential(cluster, id.Enrollment); err != nil {
-		return err
-	}
-	return id.Install(file)
+	return id.Enrollment.Verify(cluster)
 }
 
-func (o *setupOptions) printRequest(id *identity.Identity) error {
+func (o *setupOptions) printRequest(id *identity.Identity, cluster *trust.Cluster) error {
 	request, err := id.Request()
-	if e := id.Enrollment; e != nil {
+	if e := id.Enrollment; e != nil && (err != nil || e.Verify(cluster) == nil) {
 		request, err = identity.Request{Role: identity.Host, Name: e.Host, Link: e.Link, Root: e.Root}, nil
 	}
 	if err != nil {
@@ -171,17 +180,35 @@ func (o *setupOptions) printRequest(id *identity.Identity) error {
 	return json.NewEncoder(o.cmd.OutOrStdout()).Encode(request)
 }
 
-func (o *setupOptions) conclude(id *identity.Identity, cluster *trust.Cluster) error {
-	if id.Enrollment != nil {
-		err := command.CheckCredential(cluster, id.Enrollment)
-		if errors.Is(err, trust.ErrRevoked) {
-			return fmt.Errorf("%w. --new-keys makes them", err)
-		}
-		if err == nil {
-			command.Say(o.cmd, "%s is enrolled, in its life %d.", id.Name, id.Enrollment.Life)
-		}
+// checkEnrolled fails unless the host has an enrollment under which it can save.
+func (o *setupOptions) checkEnrolled(id *identity.Identity, cluster *trust.Cluster) error {
+	if id.Enrollment == nil {
+		command.Say(o.cmd, "%s is not enrolled yet. Give its request to a registrar or the authority, and run this again with the answer.", id.Name)
+		return command.ExitError{Code: exitNotEnrolled}
+	}
+	if err := id.Enrollment.Verify(cluster); err != nil {
+		return command.ExitError{Code: exitNotEnrolled, Err: fmt.Errorf("%w. If the cluster file is right, %s is damaged: "+
+			"run this again with the enrollment, which the same request gets again", err, identity.CredentialFile)}
+	}
+	err := command.CheckCredential(cluster, id.Enrollment)
+	if errors.Is(err, trust.ErrRevoked) {
+		return fmt.Errorf("%w. --new-keys makes them", err)
+	}
+	if err != nil {
 		return err
 	}
-	command.Say(o.cmd, "%s is not enrolled yet. Give its request to a registrar or the authority, and run this again with the answer.", id.Name)
-	return command.ExitError{Code: exitNotEnrolled}
+
+	err = setup.CheckCanSave(o.cmd.Context(), cluster, id)
+	switch {
+	case errors.Is(err, setup.ErrUnchecked):
+		// A host may be set up in an outage, or reach only relays.
+		command.Say(o.cmd, "Not checked: %v.", err)
+		return nil
+	case errors.Is(err, setup.ErrNumberTaken):
+		if _, err := setup.NoteEnd(o.dir, o.spool, err.Error()); err != nil {
+			return err
+		}
+		return fmt.Errorf("%w. Have the authority 'recall' its lives, and run this again for new keys", err)
+	}
+	return err
 }

@@ -1,7 +1,6 @@
 package operate
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -158,7 +157,8 @@ that the authority lacked when it signed. Such a file may have a new hold.
 No retirement is sent unless seven servers say that its life is still silent.
 
 The exit code is 0 if all ten have them, 3 if only some do, and 1 if none does.
-A server that was missed gets them from its peers.`,
+A server that was missed gets them from its peers. The code is 4 if an order of
+'stop' names a life that has never written, and so may be misspelt.`,
 		Example: "  shardwitness expire publish --cluster cluster.json --identity /etc/shardwitness/server cuts",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -189,14 +189,11 @@ A server that was missed gets them from its peers.`,
 				client.Refresh(cmd.Context())
 			}
 			if isFromStop {
-				return publishOrders(cmd, client, orders, s.timeout)
+				return publishStops(cmd, client, orders, s.timeout)
 			}
 			ordersErr := publishRetirements(cmd, client, orders, cuts, s.timeout)
 			cutsErr := s.publishCuts(cmd, client, signedUnder, cuts)
-			if ordersErr != nil && cutsErr != nil {
-				command.Say(cmd, "%v.", ordersErr)
-			}
-			return cmp.Or(cutsErr, ordersErr)
+			return worseOf(cmd, cutsErr, ordersErr)
 		},
 	}
 	addExpireFlags(cmd, &s)

@@ -13,6 +13,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/cutting"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/retiring"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -68,8 +69,14 @@ func publishRetirements(cmd *cobra.Command, client *wire.Client, orders []trust.
 		command.Say(cmd, "Fewer than seven servers say that %s is still silent, so its order is left out.", order.LifeName())
 	}
 	published := slices.Concat(ofClosedLives, recheck.Proven)
-	if err := publishOrders(cmd, client, published, patience); err != nil || len(recheck.Unknown) == 0 {
-		return err
+	if len(published) > 0 {
+		faults := cutting.PublishOrders(cmd.Context(), client, published, patience)
+		if err := reportOrders(cmd, published, faults); err != nil {
+			return err
+		}
+	}
+	if len(recheck.Unknown) == 0 {
+		return nil
 	}
 	err := fmt.Errorf("%s could not be retired: see 'shardwitness status', and publish again with a server's identity", countLives(len(recheck.Unknown)))
 	if len(published) == 0 {
@@ -111,12 +118,25 @@ func recheckOrders(cmd *cobra.Command, client *wire.Client, orders []trust.Retir
 	return recheck
 }
 
-// publishOrders has no conditions, since a thief must be stopped at once.
-func publishOrders(cmd *cobra.Command, client *wire.Client, orders []trust.Retirement, patience time.Duration) error {
-	if len(orders) == 0 {
-		return nil
-	}
+// publishStops asks nothing beforehand, since a thief must be stopped at once.
+func publishStops(cmd *cobra.Command, client *wire.Client, orders []trust.Retirement, patience time.Duration) error {
 	faults := cutting.PublishOrders(cmd.Context(), client, orders, patience)
+	publishErr := reportOrders(cmd, orders, faults)
+
+	var takers disperse.Set
+	for server, fault := range faults {
+		if fault == nil {
+			takers = takers.With(server)
+		}
+	}
+	var lives []trust.LifeName
+	for _, order := range orders {
+		lives = append(lives, order.LifeName())
+	}
+	return worseOf(cmd, checkOrdersMatch(cmd, client, takers, lives, patience), publishErr)
+}
+
+func reportOrders(cmd *cobra.Command, orders []trust.Retirement, faults expiry.Faults) error {
 	lacking := sayFaults(cmd, &faults)
 	switch len(lacking) {
 	case 0:

@@ -32,9 +32,7 @@ func (a answer) isOnOtherBranch(known trust.Known) bool {
 // Such a server would refuse the file itself. But one that has missed that branch would
 // take it and pass it on to its hosts, and the cluster would be split. Fewer than four may
 // be liars with a file that was never in force, and must not hold up a revocation.
-func (s *survey) checkBranch(ctx context.Context, client *wire.Client) error {
-	answers := s.askSeven(ctx, client)
-	known := client.Known()
+func (s *survey) checkBranch(known trust.Known, answers []answer) error {
 	onOtherBranch := 0
 	for _, a := range answers {
 		if a.isOnOtherBranch(known) {

@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,7 +38,9 @@ A server takes only a file that names the one which it has. If four are on anoth
 branch, as after a restore of the authority, nothing is published: see 'join'.
 
 The exit code is 0 if all ten have this very file, 3 if only some do, and 1 if none
-does. A server that has a later version, or is on another branch, does not count.`,
+does. A server that has a later version, or is on another branch, does not count.
+It is 4 if a new revocation names a registrar's host, or a life of one, that has
+never written. The revocation is in force, but its name may be misspelt.`,
 		Example: "  shardwitness publish --cluster cluster.json --identity ~/operator",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -47,7 +50,8 @@ does. A server that has a later version, or is on another branch, does not count
 			}
 			defer client.Close()
 			given := client.Cluster()
-			if err := s.checkBranch(cmd.Context(), client); err != nil {
+			before := s.askSeven(cmd.Context(), client)
+			if err := s.checkBranch(client.Known(), before); err != nil {
 				return err
 			}
 
@@ -64,7 +68,9 @@ does. A server that has a later version, or is on another branch, does not count
 				return fmt.Errorf("%s has version %d, and the servers have version %d, which replaces it: get a fresh copy",
 					s.clusterFile, given.Version, newest.Version)
 			}
-			return reportPublished(cmd, given, answers)
+			publishErr := reportPublished(cmd, given, answers)
+			matchErr := checkOrdersMatch(cmd, client, takersOf(answers), newlyRevoked(given, before), s.timeout)
+			return worseOf(cmd, matchErr, publishErr)
 		},
 	}
 	s.addFlags(cmd, 10*time.Second)
@@ -143,6 +149,24 @@ func publishTo(ctx context.Context, client *wire.Client, server int, given *trus
 	return a
 }
 
+// takersOf returns the servers that have the file.
+func takersOf(answers []answer) (takers disperse.Set) {
+	for server, a := range answers {
+		if a.err == nil {
+			takers = takers.With(server)
+		}
+	}
+	return takers
+}
+
+// worseOf returns the error that a command ends with. If there are two, it says the lesser one.
+func worseOf(cmd *cobra.Command, worse, lesser error) error {
+	if worse != nil && lesser != nil {
+		command.Say(cmd, "%v.", lesser)
+	}
+	return cmp.Or(worse, lesser)
+}
+
 func reportPublished(cmd *cobra.Command, given *trust.Cluster, answers []answer) error {
 	version := given.Version
 	var lacking []string
@@ -156,6 +180,10 @@ func reportPublished(cmd *cobra.Command, given *trust.Cluster, answers []answer)
 		command.Say(cmd, "All ten servers have version %d.", version)
 		return nil
 	}
+	if len(given.Holds) > 0 && len(answers)-len(lacking) < disperse.Quorum {
+		command.Say(cmd, "A new legal hold is NOT IN FORCE until seven servers have it. Until then, cuts that are signed already can delete what it covers: "+
+			"publish none, and delete their files.")
+	}
 	if len(lacking) == len(answers) {
 		return errors.New("no server has taken the cluster file")
 	}
@@ -164,7 +192,9 @@ func reportPublished(cmd *cobra.Command, given *trust.Cluster, answers []answer)
 	if len(lacking) == 1 {
 		who = fmt.Sprintf("server %s lacks", lacking[0])
 	}
-	command.Say(cmd, "%s", stillOpening(lacking))
+	if len(given.Revoked)+len(given.RevokedHolders) > 0 {
+		command.Say(cmd, "%s", stillOpening(lacking))
+	}
 	return command.ExitError{Code: exitPartial, Err: fmt.Errorf("%d of ten servers have version %d, and %s it. "+
 		"Such a server honours revoked keys until it hears a peer: publish again, or put the file on its disk before it returns",
 		len(answers)-len(lacking), version, who)}

@@ -71,6 +71,20 @@ func (r *Revocation) namesHost(host string) bool {
 	return found || len(r.Hosts) > 0 && r.Hosts[0] == EveryHost // it sorts before any name
 }
 
+// HasRevocationNaming reports whether some order spells out a host's name. One for every host does not.
+func (c *Cluster) HasRevocationNaming(host string) bool {
+	return slices.ContainsFunc(c.Revocations, func(order Revocation) bool {
+		_, namesHost := slices.BinarySearch(order.Hosts, host)
+		return namesHost || order.listsLifeOf(host)
+	})
+}
+
+func (r *Revocation) listsLifeOf(host string) bool {
+	byHost := func(life LifeName, host string) int { return cmp.Compare(life.Host, host) }
+	_, found := slices.BinarySearchFunc(r.Lives, host, byHost)
+	return found
+}
+
 // TimesRevoked counts the orders that revoke a host as a whole.
 //
 // An enrollment says how many its authority knew of, and is revoked once there are
@@ -131,10 +145,9 @@ func (c *Cluster) NeededVersion(host string) uint32 {
 	for i := range c.Servers {
 		version = max(version, c.Servers[i].Current().Since)
 	}
-	byHost := func(life LifeName, host string) int { return cmp.Compare(life.Host, host) }
 	for i := range c.Revocations {
 		order := &c.Revocations[i]
-		if _, found := slices.BinarySearchFunc(order.Lives, host, byHost); found {
+		if order.listsLifeOf(host) {
 			version = max(version, order.Since)
 		}
 	}
