@@ -70,8 +70,8 @@ Only those that come in the first seconds get 503 and are repeated.
 ## OTLP: one line of OTLP/JSON for each record
 
 The request as one entry would keep every byte, but cannot be searched, and may be over 1 MiB. The record's body alone
-loses who logged it. So each record repeats its resource and scope, at the price of their size, and the result is bounded:
-half a megabyte of resource over a thousand empty records would be half a gigabyte.
+loses who logged it. So each record repeats its resource and scope, at the price of their size, and each is sealed before the next is made:
+half a megabyte of resource over a thousand empty records is half a gigabyte. [A bound on that](bugs/otlp-batch-loses-small-records.md) lost ordinary records.
 
 Protobuf's own JSON mapping does not do for OTLP: it would read a hex trace id as base64 without complaint, and it has no
 place for unknown fields. JSON is therefore only split, never decoded. Protobuf is decoded one record at a time, and keeps

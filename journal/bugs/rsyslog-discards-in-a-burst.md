@@ -1,12 +1,21 @@
 # The documented rsyslog action still lost messages of a burst
 
-Fixed.
+Open.
+
+**Kind.** Lines can be lost before they are sealed.
+
+**Effect.** While rsyslog's queue is full and its own disk stalls, it discards a message every two seconds, and no finding says so.
+
+**Shown by.** No test shows it reliably.
 
 **How it showed.** rsyslog followed a busy file, and the emitter was killed and stopped, with outages between. In each of four runs, 11 to 39 of 450,000 messages were lost. A proxy showed that rsyslog had never sent them. No finding counted them.
 
 **Cause.** The action's queue had a file, but room for only 1,000 messages in memory. A burst filled it, and rsyslog did not turn to the file in time. It then discards a message every two seconds.
 
 **Fix.** The action in [inputs.md](../../docs/inputs.md#relp) has room for 50,000. A longer `queue.timeoutEnqueue` in its place made rsyslog hang.
+
+**What is left.** rsyslog still discards a message if all 50,000 places stay full for two seconds, as when its own disk stalls. The test lost one of 60,000 in one run on a badly overloaded machine, and a stalled queue file lost six.
+The emitter cannot see that. With the larger queue, a longer `queue.timeoutEnqueue` lost none, but rsyslog then did not end when it was told to.
 
 **Cost.** In an outage rsyslog holds more messages in memory, which its own crash would lose.
 

@@ -78,9 +78,9 @@ class Rsyslog(Source):
     def start(self):
         self.emitter.flags += ["--relp", f"{self.world.address}:{self.emitter.ports['relp']}"]
         self.start_daemon(f'''module(load="omrelp")
-            action(type="omrelp" target="{self.world.address}" port="{self.emitter.ports['relp']}" windowSize="4096"
+            action(type="omrelp" target="{self.world.address}" port="{self.emitter.ports['relp']}" windowSize="4096" timeout="604800"
                    action.resumeRetryCount="-1" queue.type="LinkedList" queue.size="50000"
-                   queue.filename="shardwitness" queue.saveOnShutdown="on")''')
+                   queue.filename="shardwitness" queue.saveOnShutdown="on" queue.timeoutShutdown="30000")''')
 
     def start_daemon(self, action):
         config = self.put("rsyslog.conf", f'''global(workDirectory="{self.folder}")

@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
@@ -115,7 +114,7 @@ func listenUDP(address string) (adapter, string, error) {
 	}
 	c, err := net.ListenPacket("udp", Loopback(address))
 	if err != nil {
-		return nil, "udp://" + Loopback(address), err
+		return nil, "udp://" + onceBound(Loopback(address)), err
 	}
 	u := &udpSyslog{UDPConn: c.(*net.UDPConn)}
 	u.SetReadBuffer(4 << 20) // or as much as net.core.rmem_max allows
@@ -174,7 +173,7 @@ func (u *udpSyslog) sealDrops(out *sink) error {
 	}
 	if n := info[unix.SK_MEMINFO_DROPS] - u.drops; n > 0 {
 		u.drops += n
-		out.input.Report(emitter.SourceDropped, uint64(n))
+		out.noteGap(uint64(n))
 		out.refuse(int(n), refusal("the kernel dropped datagrams: raise net.core.rmem_max, or use TCP or RELP"))
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"iter"
 	"log/slog"
 	"net"
@@ -12,7 +13,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
-	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 )
@@ -30,8 +30,9 @@ func (r rejection) temporary() bool {
 }
 
 var (
-	errBusy     = rejection{http.StatusTooManyRequests, "the emitter is behind, and took nothing of this request: send it again later"}
+	errBusy     = rejection{http.StatusTooManyRequests, "the emitter is behind, and this try has added nothing: send it again later, unchanged"}
 	errNotSaved = rejection{http.StatusServiceUnavailable, "not saved in time: send it again later, unchanged, so that no entry is repeated"}
+	errStalled  = rejection{http.StatusTooManyRequests, "the body has stopped coming, and this try has added nothing: send it again"}
 	errMethod   = rejection{http.StatusMethodNotAllowed, "nothing of this request was taken: send it with POST"}
 	errGRPC     = rejection{http.StatusMethodNotAllowed, "a client speaks gRPC or HTTP/2, and nothing was taken: have it use OTLP/HTTP and HTTP/1.1"}
 	errWebPage  = rejection{http.StatusForbidden, "requests from web pages are not taken"}
@@ -59,6 +60,7 @@ type posted struct {
 	// One that is too large is yielded too, perhaps only in part, and is refused alone. Shippers
 	// never split a request, so an entry that an intruder has made too large must not cost the others.
 	entries iter.Seq2[[]byte, bool]
+	isDated bool   // the first says when it happened, so an equal request tells of the same events
 	lines   []byte // from which they are cut, if they are; to be wiped
 }
 
@@ -71,17 +73,17 @@ type web struct {
 	largeBodies chan struct{}
 	// unpacking is held by the one request that is being unpacked and cut into entries. A few
 	// kilobytes can grow to a hundred megabytes there.
-	unpacking   chan struct{}
-	unconfirmed unconfirmedRequests
+	unpacking chan struct{}
+	requests  *requestBook
 }
 
-func listenHTTP(address, path string, format httpFormat) (adapter, string, error) {
+func (b *requestBook) listen(address, path string, format httpFormat) (adapter, string, error) {
 	l, at, err := listenStream(address, "http://")
 	if err != nil {
 		return nil, at, err
 	}
 	h := &web{
-		streamListener: l, path: path, format: format,
+		streamListener: l, path: path, format: format, requests: b,
 		bodies:      make(chan struct{}, maxBodies),
 		largeBodies: make(chan struct{}, maxLargeBodies),
 		unpacking:   make(chan struct{}, 1),
@@ -90,6 +92,8 @@ func listenHTTP(address, path string, format httpFormat) (adapter, string, error
 }
 
 func (h *web) run(stop context.Context, out *sink) error {
+	h.requests.open(out)
+	defer h.requests.close(out)
 	handle := func(w http.ResponseWriter, r *http.Request) {
 		connOf(r).isHandled.Store(true)
 		h.handle(stop, w, r, out)
@@ -122,6 +126,9 @@ func (h *web) run(stop context.Context, out *sink) error {
 	finishing, cancel := context.WithTimeout(out.abort, StopTime)
 	defer cancel()
 	server.Shutdown(finishing)
+	// A request that is being handed over has to end, or seal its note, before the emitter does.
+	server.Close()
+	h.unpacking <- struct{}{}
 	return nil
 }
 
@@ -158,26 +165,26 @@ func mayHaveEntries(r *http.Request) bool {
 func (h *web) handle(stop context.Context, w http.ResponseWriter, r *http.Request, out *sink) {
 	client := http.NewResponseController(w)
 	client.SetReadDeadline(time.Now().Add(answerTimeout))
-	began := time.Now()
+	defer connOf(r).timePatience().Stop()
 
-	var taken *takenRequest
+	var taken *try
 	var err error
 	// Decoders leave copies of the text on the heap and on the stack (P4).
-	seal.Erasing(func() { taken, err = h.take(stop, r, out) })
-	if err == nil && taken.entries > 0 {
+	seal.Erasing(func() { taken, err = h.take(stop, r, flowingBody{r.Body, client}, out) })
+	if err == nil {
 		client.SetReadDeadline(time.Time{}) // or it would cancel the request
-		err = out.awaitSave(stop, r, taken.last)
+		err = taken.awaitSave(stop, r, out)
 	}
-	if err != nil && taken != nil {
-		// A client that leaves at once never meant to hear an answer, and will not send this again.
-		mayBeRepeated := r.Context().Err() == nil || time.Since(began) >= shortestTimeout
-		if mayBeRepeated {
-			h.unconfirmed.remember(taken, out)
+	if taken != nil {
+		h.requests.end(taken, outcomeOf(err), out)
+		if err != nil {
+			err = taken.whyNotConfirmed()
 		}
-		err = taken.whyNotConfirmed()
 	}
 
-	if r.Close || r.Context().Err() != nil || stop.Err() != nil {
+	// A client that is told to close loses nothing by it, and its connection goes to the one that waits.
+	anotherWaits := out.signs.blocked.Load() > 0
+	if r.Close || anotherWaits || r.Context().Err() != nil || stop.Err() != nil {
 		w.Header().Set("Connection", "close")
 		connOf(r).wipe()
 	}
@@ -205,7 +212,7 @@ func asRejection(err error) (no rejection) {
 }
 
 // take hands a request's entries over, or seals how many are lost. The result is nil if it did not get so far as to try.
-func (h *web) take(stop context.Context, r *http.Request, out *sink) (*takenRequest, error) {
+func (h *web) take(stop context.Context, r *http.Request, arriving io.Reader, out *sink) (*try, error) {
 	unfit := h.checkRequest(r)
 	if unfit != nil && !mayHaveEntries(r) {
 		return nil, unfit
@@ -221,7 +228,7 @@ func (h *web) take(stop context.Context, r *http.Request, out *sink) (*takenRequ
 	defer func() { <-h.bodies }()
 	claim := &bufferClaim{above: smallBody, places: h.largeBodies, await: func() error { return awaitPlace(h.largeBodies, out) }}
 	defer claim.release()
-	sent, readErr := readBody(r.Body, claim)
+	sent, readErr := readBody(arriving, claim)
 	defer clear(sent)
 	if errors.Is(readErr, errBusy) {
 		return nil, errBusy
@@ -262,49 +269,23 @@ func (h *web) refuse(r *http.Request, body refusedBody, why error, out *sink) er
 	return why
 }
 
-// handOver gives the emitter those of a request's entries that no earlier try has given it.
-func (h *web) handOver(stop context.Context, r *http.Request, body []byte, p posted, out *sink) (*takenRequest, error) {
-	taken := h.unconfirmed.resume(digestOf(r, body))
-	if !taken.isRepeat() && h.unconfirmed.isFull() {
-		return nil, errBusy
+// handOver begins a try. The caller holds h.unpacking.
+//
+// It goes on if the client leaves, since that may never send the request again. What finds no room
+// is left with the client, or gets a note if there is no client to be told.
+func (h *web) handOver(stop context.Context, r *http.Request, body []byte, p posted, out *sink) (*try, error) {
+	t, err := h.requests.begin(r, identify(r, body, out), p.isDated, out)
+	if err == nil {
+		ctx, cancel := out.whileSaving(stop, out.abort)
+		defer cancel()
+		err = t.handOver(ctx, out.from("", connOf(r).sender), p, out)
+		h.requests.handedOver(t, out)
 	}
-	if taken.isWhole {
-		return taken, nil
+	if err != nil && (connOf(r).hasLeft() || out.abort.Err() != nil) {
+		out.warn("a client has left, and there is no room for the rest of its request")
+		out.noteGap(0)
 	}
-
-	ctx, cancel := out.whileSaving(stop, r)
-	defer cancel()
-	from := out.from("", connOf(r).sender)
-	taken.tooLarge = 0
-	passed := 0
-	mustFlush := false
-	for entry, isPicked := range p.entries {
-		if out.abort.Err() != nil {
-			return taken, out.abort.Err()
-		}
-		if len(entry) > chain.MaxEntry {
-			taken.tooLarge++
-			continue
-		}
-		mustFlush = mustFlush || isPicked
-		passed++
-		if passed <= taken.entries {
-			continue
-		}
-		mark, err := out.putFrom(ctx, from, entry)
-		if err != nil {
-			return taken, err
-		}
-		taken.add(mark)
-	}
-	taken.isWhole = true
-	if taken.tooLarge > 0 {
-		out.refuse(taken.tooLarge, errTooLarge)
-	}
-	if mustFlush {
-		out.host.Flush()
-	}
-	return taken, nil
+	return t, err
 }
 
 var newline = []byte{'\n'}
@@ -321,21 +302,13 @@ func awaitPlace(places chan<- struct{}, out *sink) error {
 	}
 }
 
-// awaitSave waits until the last entry of a request is saved, for as long as that is of use.
-func (s *sink) awaitSave(stop context.Context, r *http.Request, last emitter.Mark) error {
-	ctx, cancel := s.whileSaving(stop, r)
-	defer cancel()
-	_, err := s.host.Wait(ctx, last)
-	return err
-}
-
-// whileSaving returns a context for a request's wait on the emitter. It ends when the client
-// leaves, or when nothing has been saved for long.
+// whileSaving returns a context for a request's wait on the emitter. It ends with its
+// parent, or when nothing has been saved for long.
 //
 // Time alone cannot tell slow disks from an outage, so a client is sent away soon only if
 // the emitter knows that it cannot save, or is stopping.
-func (s *sink) whileSaving(stop context.Context, r *http.Request) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(r.Context())
+func (s *sink) whileSaving(stop, parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
 	go func(began time.Time) {
 		defer cancel()
 		for pause(ctx, stallTime/20) {

@@ -10,7 +10,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"strings"
+	"time"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/klauspost/compress/zstd"
@@ -18,6 +20,21 @@ import (
 )
 
 var errEncoding = rejection{http.StatusUnsupportedMediaType, "Content-Encoding must be gzip, deflate, zstd, snappy, lz4 or absent"}
+
+// A flowingBody may take any time, as long as it does not stand still.
+type flowingBody struct {
+	body   io.Reader
+	client *http.ResponseController
+}
+
+func (b flowingBody) Read(p []byte) (int, error) {
+	b.client.SetReadDeadline(time.Now().Add(answerTimeout))
+	n, err := b.body.Read(p)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return n, errStalled
+	}
+	return n, err
+}
 
 // readBody returns what it has read also with an error.
 func readBody(body io.Reader, claim *bufferClaim) ([]byte, error) {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+	"time"
 )
 
 const errNotHTTP = refusal("a request is not valid HTTP, or has ended within its header")
@@ -32,6 +33,7 @@ type requestConn struct {
 	// These are of the present request.
 	hasBegun  atomic.Bool
 	isHandled atomic.Bool // it has come to the handler
+	hasWaited atomic.Bool // its client was still there after shortestTimeout
 	isOver    atomic.Bool // the handler has returned, so nothing more of it will be taken
 
 	// buffer is the one that net/http reads this connection through. It has the ends of bodies,
@@ -71,6 +73,17 @@ func (c *requestConn) Write(p []byte) (int, error) {
 	return n, err
 }
 
+// hasLeft knows sooner than the request's context does.
+func (c *requestConn) hasLeft() bool { return hasLeft(c.Conn) }
+
+// timePatience is called at the start of a request, for wantsNoAnswer.
+func (c *requestConn) timePatience() *time.Timer {
+	return time.AfterFunc(shortestTimeout, func() { c.hasWaited.Store(!c.hasLeft()) })
+}
+
+// wantsNoAnswer reports whether the client has left too soon to have timed out.
+func (c *requestConn) wantsNoAnswer() bool { return c.hasLeft() && !c.hasWaited.Load() }
+
 func (c *requestConn) enter(state http.ConnState) {
 	switch state {
 	case http.StateActive:
@@ -78,6 +91,7 @@ func (c *requestConn) enter(state http.ConnState) {
 	case http.StateIdle:
 		c.hasBegun.Store(false)
 		c.isHandled.Store(false)
+		c.hasWaited.Store(false)
 		c.isOver.Store(false)
 	case http.StateClosed:
 		if c.isTLS {

@@ -13,8 +13,8 @@ import (
 // Some shippers send a batch as one array of objects, and each of those is then an entry.
 type jsonLines struct{}
 
-func listenLines(address string) (adapter, string, error) {
-	return listenHTTP(address, "", jsonLines{})
+func (b *requestBook) listenLines(address string) (adapter, string, error) {
+	return b.listen(address, "", jsonLines{})
 }
 
 func (jsonLines) split(_ *http.Request, body []byte, _ *Rule) (posted, error) {

@@ -1,131 +1,118 @@
 package input
 
 import (
-	"context"
 	"crypto/sha256"
 	"fmt"
 	"net/http"
-	"slices"
 	"sync"
 
 	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/host/batching"
 )
 
-// A save can take longer than a client waits, and the client then sends its request again. So a
-// request that was taken and not confirmed is remembered, and its repetition goes on from there.
-//
-// Each taking is confirmed at most once, since whoever resumes it takes it off the list. A request
-// is therefore in the stream at least as often as it was confirmed, even if a client sends the same
-// text on purpose.
+// A client that hears no 200 sends its request again. So the emitter remembers how far it has got
+// with each request, and a later try goes on from there. http_keyed.go has the rules for a request
+// with an Idempotency-Key, and http_unkeyed.go those for one without.
 
-// A requestDigest stands for a request's entries and for the way by which they came.
-type requestDigest [sha256.Size]byte
+// A requestID is equal for all tries of a request.
+type requestID struct {
+	route  routeID
+	digest [16]byte // of the route, the key and the body
+}
 
-func digestOf(r *http.Request, body []byte) (digest requestDigest) {
+// A routeID stands for one sender on one listener.
+type routeID [8]byte
+
+// identify includes the body, so a key that is used again for other entries confirms none falsely. It
+// includes the host's life, since what an earlier life has taken may never have been saved.
+func identify(r *http.Request, body []byte, out *sink) (id requestID) {
 	h := sha256.New()
-	fmt.Fprintf(h, "%q %q %q\n", connOf(r).sender, r.Header.Get("Idempotency-Key"), mediaType(r))
+	fmt.Fprintf(h, "%x %q %q\n", (*batching.Host)(out.host).Root(), out.rosterName, connOf(r).sender)
+	copy(id.route[:], h.Sum(nil))
+	fmt.Fprintf(h, "%q %q\n", keyOf(r), mediaType(r))
 	h.Write(body)
-	h.Sum(digest[:0])
-	return digest
+	copy(id.digest[:], h.Sum(nil))
+	return id
 }
 
-// A takenRequest is how far the emitter has got with a request. It has one owner at a time.
-type takenRequest struct {
-	digest   requestDigest
-	entries  int          // that were handed over, from its first
-	earlier  int          // those of them that earlier tries handed over
-	last     emitter.Mark // of those
-	isWhole  bool         // none is left to hand over
-	tooLarge int
+func keyOf(r *http.Request) string { return r.Header.Get("Idempotency-Key") }
+
+// A progress is how far the emitter has got with a request.
+type progress struct {
+	entries int          // that were handed over, from its first
+	last    emitter.Mark // of those
+	turn    uint64       // of the try that handed the last over
+	// hasRefused means that the entries which are too large have been counted.
+	hasRefused bool
 }
 
-func (t *takenRequest) add(mark emitter.Mark) {
-	t.entries++
-	t.last = mark
+// A requestBook remembers the requests of all an emitter's listeners.
+type requestBook struct {
+	mu       sync.Mutex
+	isLoaded bool
+	turns    uint64
+	keyed    keyedRequests
+	unkeyed  []*unkeyedRequest // oldest first
 }
 
-func (t *takenRequest) isRepeat() bool { return t.earlier > 0 }
-
-// whyNotConfirmed tells the client whether this try has added to the stream.
-func (t *takenRequest) whyNotConfirmed() error {
-	if t.entries == t.earlier {
-		return errBusy
+// begin returns a try that starts where earlier ones have stopped. The caller has to end it.
+func (b *requestBook) begin(r *http.Request, id requestID, isDated bool, out *sink) (*try, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.turns++
+	t := &try{client: connOf(r), route: id.route, ownTurn: b.turns}
+	var err error
+	if keyOf(r) != "" {
+		err = b.keyed.begin(t, id, out)
+	} else {
+		err = b.beginUnkeyed(t, id, isDated, out)
 	}
-	return errNotSaved
-}
-
-// unconfirmedRequests has those of one listener whose clients may try again, oldest first.
-type unconfirmedRequests struct {
-	mu   sync.Mutex
-	list []*unconfirmedRequest
-}
-
-type unconfirmedRequest struct {
-	takenRequest
-	isSaved bool
-	forget  context.CancelFunc
-}
-
-// remember keeps a request until a while after it is saved. It is not kept for longer, since
-// a thief could test guesses of its text against the digest.
-func (u *unconfirmedRequests) remember(t *takenRequest, out *sink) {
-	if t.entries == 0 {
-		return
+	if err != nil {
+		return nil, err
 	}
-	ctx, forget := context.WithCancel(out.abort)
-	request := &unconfirmedRequest{takenRequest: *t, forget: forget}
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if len(u.list) == mostRemembered {
-		u.remove(u.list[0])
-	}
-	u.list = append(u.list, request)
-
-	go func() {
-		_, err := out.host.Wait(ctx, request.last)
-		if err == nil {
-			u.mu.Lock()
-			request.isSaved = true
-			u.mu.Unlock()
-			pause(ctx, rememberedFor)
-		}
-		u.mu.Lock()
-		defer u.mu.Unlock()
-		u.remove(request)
-	}()
+	t.earlier = t.entries
+	return t, nil
 }
 
-// resume returns what an earlier try of a request has left, or else a new beginning.
-func (u *unconfirmedRequests) resume(digest requestDigest) *takenRequest {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	for _, request := range u.list {
-		if request.digest == digest {
-			taken := request.takenRequest
-			taken.earlier = taken.entries
-			u.remove(request)
-			return &taken
-		}
+// handedOver records how far a try has got, before the next may begin.
+func (b *requestBook) handedOver(t *try, out *sink) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if t.keyed != nil {
+		b.keyed.handedOver(t, out)
+	} else {
+		t.unkeyed.progress = t.progress
 	}
-	return &takenRequest{digest: digest}
 }
 
-// isFull reports whether new requests have to wait until some of the remembered ones are saved.
-func (u *unconfirmedRequests) isFull() bool {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	unsaved := 0
-	for _, request := range u.list {
-		if !request.isSaved {
-			unsaved++
-		}
+// end comes before the client is answered, and so before the client's next request.
+func (b *requestBook) end(t *try, how outcome, out *sink) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if how == confirmed {
+		b.overtake(t)
 	}
-	return unsaved >= mostUnsavedRequests
+	if t.keyed != nil {
+		b.keyed.end(t.keyed, how)
+	} else {
+		b.endUnkeyed(t, how, out)
+	}
 }
 
-// remove may be called for a request that is gone already. The caller holds u.mu.
-func (u *unconfirmedRequests) remove(request *unconfirmedRequest) {
-	request.forget()
-	clear(request.digest[:])
-	u.list = slices.DeleteFunc(u.list, func(other *unconfirmedRequest) bool { return other == request })
+// open reads the keys of earlier runs, unless another listener has done so.
+func (b *requestBook) open(out *sink) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.isLoaded {
+		b.turns = b.keyed.load(out)
+		b.isLoaded = true
+	}
+}
+
+// close is for a listener that has stopped.
+func (b *requestBook) close(out *sink) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.keyed.forgetExpired(out)
+	b.keyed.spoolChanges(out)
 }

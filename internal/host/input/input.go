@@ -71,11 +71,12 @@ func Open(c Config) (*Set, error) {
 		s.adapters["stdin"] = s.stdin
 	}
 	s.following = newFollowing(&c)
+	requests := new(requestBook)
 	err := errors.Join(
 		s.add("syslog", c.Syslog, listenSyslog),
 		s.add("relp", c.RELP, listenRELP),
-		s.add("otlp", c.OTLP, listenOTLP),
-		s.add("http", c.HTTP, listenLines),
+		s.add("otlp", c.OTLP, requests.listenOTLP),
+		s.add("http", c.HTTP, requests.listenLines),
 		s.add("follow", c.Follow, s.following.open),
 	)
 	if c.Journal || c.JournalDir != "" {

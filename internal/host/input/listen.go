@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/host/batching"
 )
 
 // Loopback puts an address that is only a port, with or without a colon, on loopback.
@@ -43,9 +44,25 @@ func listenStream(address, scheme string) (l streamListener, at string, err erro
 	}
 	l.Listener, err = net.Listen("tcp", Loopback(address))
 	if err != nil {
-		return l, scheme + Loopback(address), err
+		return l, scheme + onceBound(Loopback(address)), err
 	}
 	return l, scheme + l.Addr().String(), nil
+}
+
+// onceBound returns what an address that cannot be had now will be called once it can. An input is
+// named after that, and must have one name in every run.
+func onceBound(address string) string {
+	at, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return address
+	}
+	// Only package net knows whether it makes "[::]" of "0.0.0.0" on this host.
+	probe, err := net.ListenUDP("udp", &net.UDPAddr{IP: at.IP, Zone: at.Zone})
+	if err == nil {
+		at.IP = probe.LocalAddr().(*net.UDPAddr).IP
+		probe.Close()
+	}
+	return at.String()
 }
 
 // mayPass reports whether a failure to listen is one that another program can cause, or end.
@@ -148,16 +165,22 @@ func (l *limitedListener) Close() error {
 }
 
 // hasQueue reports whether the kernel has connections that were not accepted yet.
-func (l streamListener) hasQueue() (isQueued bool) {
-	raw, err := l.Listener.(syscall.Conn).SyscallConn()
-	if err != nil {
-		return false
-	}
-	raw.Control(func(fd uintptr) {
-		ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
-		isQueued = ready > 0
-	})
+func (l streamListener) hasQueue() bool {
+	isQueued, _ := poll(l.Listener.(syscall.Conn), unix.POLLIN)
 	return isQueued
+}
+
+// poll reports, without waiting, whether a socket has one of the events, or has failed. A closed one gives an error.
+func poll(socket syscall.Conn, events int16) (hasEvent bool, err error) {
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return false, err
+	}
+	err = raw.Control(func(fd uintptr) {
+		ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: events}}, 0)
+		hasEvent = ready > 0
+	})
+	return hasEvent, err
 }
 
 // A limitedConn gives its slot back when it is closed.
@@ -170,6 +193,12 @@ type limitedConn struct {
 func (c *limitedConn) Close() error {
 	defer c.release()
 	return c.Conn.Close()
+}
+
+// hasLeft reports whether a connection of a limitedListener is closed at either end.
+func hasLeft(c net.Conn) bool {
+	hasHungUp, err := poll(c.(*limitedConn).Conn.(syscall.Conn), unix.POLLRDHUP)
+	return hasHungUp || err != nil
 }
 
 // streams is an adapter that gives each connection to serve.
@@ -221,6 +250,9 @@ func (s streams) run(stop context.Context, out *sink) error {
 		})
 	}
 }
+
+// noteGap seals, at this place in the stream, that a listener may have dropped so many entries. Zero is for an unknown number.
+func (s *sink) noteGap(count uint64) { (*batching.Input)(s.input).ReportGap(count) }
 
 const errTLS = refusal("a sender speaks TLS, and listeners do not: turn that off, or have a local collector end it")
 

@@ -37,8 +37,8 @@ type otlpEncoding func(room, raw []byte, level int) (members []byte, list func(v
 // export request, with that record under its resource and scope.
 type otlp struct{}
 
-func listenOTLP(address string) (adapter, string, error) {
-	return listenHTTP(address, "/v1/logs", otlp{})
+func (b *requestBook) listenOTLP(address string) (adapter, string, error) {
+	return b.listen(address, "/v1/logs", otlp{})
 }
 
 func mediaType(r *http.Request) string {
@@ -69,7 +69,7 @@ func splitExport(read otlpEncoding, body []byte, rule *Rule) (posted, error) {
 		s.yield = yield
 		s.split(body, 0) // after the check, its only error is errEnough
 	}
-	return posted{entries: entries}, nil
+	return posted{entries: entries, isDated: s.isDated}, nil
 }
 
 // count can tell only of a body that it can split, such as one that was sent to the wrong path.
@@ -125,12 +125,14 @@ func answerOTLP(w http.ResponseWriter, r *http.Request, status int, asProtobuf [
 }
 
 type otlpSplitter struct {
-	read  otlpEncoding
-	rule  *Rule
-	line  []byte // the levels that are open, so that a resource is written once for all its scopes
-	room  []byte // for the members of each level in turn
-	lines int    // how many it has yielded
-	yield func(entry []byte, isPicked bool) bool
+	read       otlpEncoding
+	rule       *Rule
+	line       []byte // the levels that are open, so that a resource is written once for all its scopes
+	room       []byte // for the members of each level in turn
+	hasRecords bool
+	isDated    bool // the first of them has a time
+	lines      int  // how many it has yielded
+	yield      func(entry []byte, isPicked bool) bool
 }
 
 var errEnough = errors.New("no more entries are wanted")
@@ -138,6 +140,9 @@ var errEnough = errors.New("no more entries are wanted")
 // check returns the error that split would meet.
 func (s *otlpSplitter) check(raw []byte, level int) error {
 	if level == recordLevel {
+		if !s.hasRecords {
+			s.hasRecords, s.isDated = true, s.hasTime(raw)
+		}
 		return nil
 	}
 	members, list, err := s.read(s.room, raw, level)
@@ -147,6 +152,21 @@ func (s *otlpSplitter) check(raw []byte, level int) error {
 	clear(members)
 	s.room = members[:0]
 	return list(func(child []byte) error { return s.check(child, level+1) })
+}
+
+// hasTime reports whether a record says when it happened, or when it was first seen.
+func (s *otlpSplitter) hasTime(raw []byte) bool {
+	if len(raw) > chain.MaxEntry {
+		return false
+	}
+	members, _, _ := s.read(s.room, raw, recordLevel)
+	defer clear(members)
+	record := slices.Concat([]byte("{"), bytes.TrimSuffix(members, []byte(",")), []byte("}"))
+	defer clear(record)
+	var fields struct{ TimeUnixNano, ObservedTimeUnixNano json.Number }
+	json.Unmarshal(record, &fields) // a time that is no number is none
+	isSet := func(time json.Number) bool { return time != "" && time != "0" }
+	return isSet(fields.TimeUnixNano) || isSet(fields.ObservedTimeUnixNano)
 }
 
 // split yields a line for each record under raw.

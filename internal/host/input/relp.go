@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
@@ -17,6 +19,8 @@ const (
 	relpWindow = 8192
 	// answerTimeout is how long a client may leave an answer unread.
 	answerTimeout = 30 * time.Second
+	// hangUpTime is how long a client gets to hang up at its first 500.
+	hangUpTime = 2 * time.Second
 
 	relpOK     = "200 OK"
 	relpOffers = relpOK + "\nrelp_version=0\nrelp_software=shardwitness\ncommands=syslog"
@@ -25,6 +29,7 @@ const (
 var (
 	errNotRELP  = errors.New("this is not RELP: for plain syslog, listen with --syslog")
 	errNotTaken = errors.New("a message was read, but the emitter did not take it")
+	errHungUp   = errors.New("the client has hung up at a refusal")
 )
 
 func listenRELP(address string) (adapter, string, error) { return listenStreams(address, serveRELP) }
@@ -80,6 +85,7 @@ type relpAnswer struct {
 	number int
 	text   string
 	entry  *emitter.Mark
+	isDue  *atomic.Bool // if not nil, it is set just before the answer is written
 }
 
 // serveRELP answers a message only once it is saved (P1). Whatever is left
@@ -96,10 +102,15 @@ func serveRELP(stop context.Context, c net.Conn, from emitter.Source, out *sink)
 		defer close(owed)
 		defer in.claim.release()
 		defer in.wipe()
-		err := readRELP(session, stop, in, from, out, owed)
+		owesClose, err := readRELP(session, stop, c, in, from, out, owed)
 		hadMore = in.buffered() > 0 || err == errNotTaken
 		if err == errNotRELP || err == errTLS {
 			out.refuseUnknownNumber(1, err)
+		} else if (owesClose || hadMore) && hasBrokenOff(err) {
+			// A client that has ended so may have lost what it had not sent, as rsyslog does even
+			// with no answer owed. One that comes back repeats all whose answers it has not read.
+			out.warn("a client has left without closing its session, so messages may be lost or repeated")
+			out.noteGap(0)
 		}
 		if err != nil && stop.Err() == nil {
 			// The client is gone or confused. During an outage its connections
@@ -108,19 +119,26 @@ func serveRELP(stop context.Context, c net.Conn, from emitter.Source, out *sink)
 		}
 	}()
 	var isDrained bool
-	if answerRELP(session, c, out, owed) == nil {
+	err := answerRELP(session, c, out, owed)
+	if err == nil {
 		io.WriteString(c, "0 serverclose 0\n")
 		isDrained = discardRest(c) == 0
 	}
-	hangUp()
-	c.Close()
+	// What a client has sent before it died is still taken, since nobody will send it again.
+	if !hasLeft(c) {
+		hangUp()
+		c.Close()
+	}
 	for range owed {
 	}
 	if stop.Err() != nil && (hadMore || !isDrained) {
 		out.warn("a connection has ended while its sender may have had more")
-		out.input.Report(emitter.SourceDropped, 0)
+		out.noteGap(0)
 	}
 }
+
+// hasBrokenOff reports whether readRELP has ended without the client's "close", and not because of a stop.
+func hasBrokenOff(err error) bool { return err != nil && !errors.Is(err, os.ErrDeadlineExceeded) }
 
 // discardRest reads for a moment more, and returns how many bytes came. Closing with
 // commands unread resets the connection, which can take the last answers with it.
@@ -133,11 +151,14 @@ func discardRest(c net.Conn) int64 {
 	return in.offset
 }
 
-func readRELP(session, stop context.Context, in *scanner, from emitter.Source, out *sink, owed chan<- relpAnswer) error {
+// readRELP returns no error after a "close" or a stop. A client owes a "close" once it has opened a session and used it.
+func readRELP(session, stop context.Context, c net.Conn, in *scanner, from emitter.Source, out *sink, owed chan<- relpAnswer) (owesClose bool, _ error) {
 	if in.speaksTLS() {
-		return errTLS
+		return false, errTLS
 	}
 	isSender := false // a scan of the port is none
+	hasOpened := false
+	wasRefused := false
 	for stop.Err() == nil {
 		f, err := in.relpFrame()
 		if !isSender && (f.command == "open" || f.command == "syslog") {
@@ -145,30 +166,61 @@ func readRELP(session, stop context.Context, in *scanner, from emitter.Source, o
 			left := out.lastingSender()
 			defer left()
 		}
+		hasOpened = hasOpened || f.command == "open"
+		owesClose = owesClose || hasOpened && f.command == "syslog"
 		answer := relpAnswer{number: f.number, text: relpOK}
 		switch {
 		case err == errTooLarge:
 			out.refuse(1, err)
 			answer.text = "500 the message is larger than 1 MiB"
+			if !wasRefused {
+				answer.isDue = new(atomic.Bool)
+			}
+			wasRefused = true
 		case err != nil:
-			return err
+			if err != errNotRELP && hasBrokenOff(err) && in.buffered() > 0 {
+				out.refuse(1, errCut)
+			}
+			return owesClose, err
 		case f.command == "syslog":
 			mark, err := out.putFrom(session, from, f.data)
 			if err != nil {
-				return errNotTaken
+				return owesClose, errNotTaken
 			}
 			answer.entry = &mark
 		case f.command == "open":
 			answer.text = relpOffers
 		case f.command == "close":
 			owed <- answer
-			return nil
+			return owesClose, nil
 		default:
 			answer.text = "500 only open, syslog and close are supported"
 		}
 		owed <- answer
+		if answer.isDue != nil && hangsUpAt(session, answer, c, out) {
+			return owesClose, errHungUp
+		}
 	}
-	return nil
+	return owesClose, nil
+}
+
+// hangsUpAt waits to see whether the client stays after a refusal. rsyslog does not, and sends all later
+// messages again. It reads answers only while it sends, so a quiet one stays for now, and must not be kept waiting.
+func hangsUpAt(session context.Context, refusal relpAnswer, c net.Conn, out *sink) bool {
+	out.signs.blocked.Add(1)
+	defer out.signs.blocked.Add(-1)
+	for !refusal.isDue.Load() {
+		// A client that leaves before it can have heard has died, and will send nothing again.
+		if !pause(session, hangUpTime/100) || hasLeft(c) && !refusal.isDue.Load() {
+			return false
+		}
+	}
+	for began := time.Now(); time.Since(began) < hangUpTime && pause(session, hangUpTime/100); {
+		if hasLeft(c) {
+			return true
+		}
+	}
+	return false
 }
 
 func answerRELP(session context.Context, c net.Conn, out *sink, owed <-chan relpAnswer) error {
@@ -178,6 +230,9 @@ func answerRELP(session context.Context, c net.Conn, out *sink, owed <-chan relp
 			if err := awaitSaved(session, out, *answer.entry, owed); err != nil {
 				return err
 			}
+		}
+		if answer.isDue != nil {
+			answer.isDue.Store(true)
 		}
 		frame = fmt.Appendf(frame[:0], "%d rsp %d %s\n", answer.number, len(answer.text), answer.text)
 		c.SetWriteDeadline(time.Now().Add(answerTimeout))

@@ -16,13 +16,19 @@ func moveTo(source string, position []byte) *batching.Move {
 
 // putAt hands an entry over with its source's position, waiting for room.
 func (s *sink) putAt(ctx context.Context, from emitter.Source, entry []byte, at *batching.Move) error {
+	_, err := s.putMoving(ctx, from, entry, at)
+	return err
+}
+
+// putMoving is putAt for a caller that will wait for the entry's save. The position may be nil.
+func (s *sink) putMoving(ctx context.Context, from emitter.Source, entry []byte, at *batching.Move) (emitter.Mark, error) {
 	s.signs.waiting.Add(1)
-	_, err := batching.Source(from).AppendMoving(ctx, entry, at)
+	mark, err := batching.Source(from).AppendMoving(ctx, entry, at)
 	s.signs.waiting.Add(-1)
 	if err == nil {
 		s.signs.handedOver.Add(int64(len(entry) + chain.EntryOverhead))
 	}
-	return err
+	return emitter.Mark(mark), err
 }
 
 // A position that moves without an entry costs a batch. So it keeps to the buffer, as an entry does.

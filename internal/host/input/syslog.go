@@ -39,13 +39,18 @@ func serveSyslog(_ context.Context, c net.Conn, from emitter.Source, out *sink) 
 		out.refuseUnknownNumber(1, errTLS)
 		return
 	}
-	out.drainFrom(from, stream.in, stream.next) // however a connection ends, the others go on
-	if stream.seemsCutShort {
-		out.input.Report(emitter.SourceDropped, 1)
+	next := func() ([]byte, error) {
+		message, err := stream.next()
+		// The note comes first. So it has the message's own number, and no kill keeps the message without it.
+		if err == nil && stream.seemsCutShort {
+			out.noteGap(1)
+		}
+		return message, err
 	}
+	out.drainFrom(from, stream.in, next) // however a connection ends, the others go on
 	if !conn.isDrained {
 		out.warn("a connection has ended while its sender may have had more")
-		out.input.Report(emitter.SourceDropped, 0)
+		out.noteGap(0)
 	}
 }
 

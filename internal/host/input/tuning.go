@@ -67,14 +67,19 @@ const (
 	stallTime = 5 * time.Second
 	// longestWaitForASave is shorter than the minute after which proxies give up.
 	longestWaitForASave = 10 * stallTime
-	// shortestTimeout is the least that a client waits if it wants an answer at all.
+	// shortestTimeout is the least that a client waits if it wants an answer at all. It matters only
+	// for a request that has neither a key nor a date.
 	shortestTimeout = stallTime / 10
-	// rememberedFor is how long an unconfirmed request is known after it is saved. Shippers try again sooner.
-	rememberedFor = 2 * time.Minute
-	// mostUnsavedRequests bounds the copies from a client that changes its request at each try.
+	// keepDigestFor is when the digest of an unconfirmed request without a key is wiped, after
+	// its save. Shippers try again sooner.
+	keepDigestFor = 2 * time.Minute
+	// mostUnsavedRequests bounds the copies from a client without keys that changes its request at each try.
 	mostUnsavedRequests = 64
-	// mostRemembered counts those that are saved too.
-	mostRemembered = 1024
+	// mostUnkeyed counts those that are saved or under way too.
+	mostUnkeyed = 2048
+	// mostKeys holds for confirmed requests, and again for unconfirmed ones. Each has a
+	// position, of which the spool keeps 32,768.
+	mostKeys = 4096
 )
 
 // How much of unfinished messages and requests one listener holds (see bufferClaim).

@@ -1,0 +1,217 @@
+package input
+
+import (
+	"cmp"
+	"encoding/base64"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/host/batching"
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+)
+
+// A request with a key is like a short file, and has a position of its own: the number of its entries
+// that were handed over. That goes into one batch with each entry, so a kill keeps both or neither.
+// Every try passes over so many entries. Each is therefore stored once, for as long as the position is kept.
+
+// requestPrefix marks a request among a host's positions.
+const requestPrefix = "request "
+
+// A keyedRequest is remembered also after it is confirmed, since the answer may not arrive.
+type keyedRequest struct {
+	id   requestID
+	name string // of its position
+	progress
+	isConfirmed    bool
+	isOfEarlierRun bool
+}
+
+// keyedRequests is guarded by requestBook.mu.
+type keyedRequests struct {
+	byID map[requestID]*keyedRequest
+	// Each has its own bound, so no number of confirmed requests displaces one whose client is still trying.
+	confirmed, unconfirmed keyQueues
+	// changed has those that are confirmed or forgotten, and whose positions do not say so yet.
+	changed map[requestID]bool
+}
+
+// load returns the last turn of earlier runs.
+func (k *keyedRequests) load(out *sink) (lastTurn uint64) {
+	k.byID = map[requestID]*keyedRequest{}
+	k.changed = map[requestID]bool{}
+	host := (*batching.Host)(out.host) // emitter.Host.Position would seal a note after a change of spool
+	for _, name := range host.Sources() {
+		id, isRequest := parseRequestName(name)
+		if !isRequest {
+			continue
+		}
+		request := &keyedRequest{id: id, name: name, isOfEarlierRun: true}
+		request.last = emitter.Mark(host.LastOfEarlierRuns())
+		if request.readPosition(host.Position(name)) == nil {
+			k.byID[id] = request
+		}
+	}
+	byTurn := func(a, b *keyedRequest) int { return cmp.Compare(a.turn, b.turn) }
+	for _, request := range slices.SortedFunc(maps.Values(k.byID), byTurn) {
+		k.queuesOf(request).add(request)
+		lastTurn = request.turn
+	}
+	return lastTurn
+}
+
+func (k *keyedRequests) begin(t *try, id requestID, out *sink) error {
+	request := k.byID[id]
+	if request == nil {
+		if k.unconfirmed.size >= mostKeys && !out.isSettled(k.unconfirmed.firstToGo().last) {
+			return errBusy
+		}
+		request = &keyedRequest{id: id, name: id.positionName()}
+		delete(k.changed, id) // it may have been forgotten, and now its entries will move its position
+	}
+	t.keyed, t.progress, t.wasConfirmed = request, request.progress, request.isConfirmed
+	return nil
+}
+
+func (k *keyedRequests) handedOver(t *try, out *sink) {
+	request := t.keyed
+	if request.progress == t.progress {
+		return
+	}
+	request.progress = t.progress
+	if k.byID[request.id] == nil {
+		k.byID[request.id] = request
+		k.unconfirmed.add(request)
+	}
+	// Clients that never come back must not shut a listener for good. So a saved request
+	// gives way, and the stream says that it may come again.
+	for k.unconfirmed.size > mostKeys && out.isSettled(k.unconfirmed.firstToGo().last) {
+		out.warn("too many requests were never confirmed, so the oldest is stored again if it is repeated", "most", mostKeys)
+		out.noteGap(0)
+		k.forget(k.unconfirmed.firstToGo())
+	}
+	k.spoolChanges(out)
+}
+
+func (k *keyedRequests) end(request *keyedRequest, how outcome) {
+	if k.byID[request.id] != request || request.isConfirmed {
+		return
+	}
+	switch how {
+	case expired:
+		k.forget(request)
+	case confirmed:
+		k.unconfirmed.remove(request)
+		request.isConfirmed = true
+		k.confirmed.add(request)
+		k.changed[request.id] = true
+		for k.confirmed.size > mostKeys {
+			k.forget(k.confirmed.firstToGo())
+		}
+	}
+}
+
+func (k *keyedRequests) forget(request *keyedRequest) {
+	k.queuesOf(request).remove(request)
+	delete(k.byID, request.id)
+	k.changed[request.id] = true
+}
+
+// forgetExpired is for the end of a run. The next could not tell which requests this one has given up.
+func (k *keyedRequests) forgetExpired(out *sink) {
+	if out.host.Stats().GivenUp == 0 {
+		return
+	}
+	for _, request := range k.byID {
+		if !request.isConfirmed {
+			k.forget(request)
+		}
+	}
+}
+
+// spoolChanges is called only while a batch is on its way anyhow, since a position alone would cost one.
+// If a kill comes first, the next run only remembers some requests for longer.
+func (k *keyedRequests) spoolChanges(out *sink) {
+	for id := range k.changed {
+		var position []byte
+		if request := k.byID[id]; request != nil {
+			position = request.progress.appendPosition(nil, true)
+		}
+		if out.host.SetPosition(id.positionName(), position) != nil {
+			return
+		}
+		delete(k.changed, id)
+	}
+}
+
+func (k *keyedRequests) queuesOf(request *keyedRequest) *keyQueues {
+	if request.isConfirmed {
+		return &k.confirmed
+	}
+	return &k.unconfirmed
+}
+
+func (id requestID) positionName() string {
+	return requestPrefix + base64.StdEncoding.EncodeToString(slices.Concat(id.route[:], id.digest[:]))
+}
+
+func parseRequestName(name string) (id requestID, isRequest bool) {
+	text, isRequest := strings.CutPrefix(name, requestPrefix)
+	raw, err := base64.StdEncoding.DecodeString(text)
+	r := codec.NewReader(raw)
+	r.Fill(id.route[:])
+	r.Fill(id.digest[:])
+	return id, isRequest && err == nil && r.Done() == nil
+}
+
+func (p progress) appendPosition(b []byte, isConfirmed bool) []byte {
+	b = codec.U64(b, p.turn)
+	b = codec.U32(b, uint32(p.entries))
+	b = codec.Bool(b, p.hasRefused)
+	return codec.Bool(b, isConfirmed)
+}
+
+func (k *keyedRequest) readPosition(position []byte) error {
+	r := codec.NewReader(position)
+	k.turn = r.U64()
+	k.entries = int(r.U32())
+	k.hasRefused = r.Bool()
+	k.isConfirmed = r.Bool()
+	return r.Done()
+}
+
+// keyQueues has the requests of each route, oldest first.
+type keyQueues struct {
+	byRoute map[routeID][]*keyedRequest
+	size    int
+}
+
+func (q *keyQueues) add(request *keyedRequest) {
+	if q.byRoute == nil {
+		q.byRoute = map[routeID][]*keyedRequest{}
+	}
+	q.byRoute[request.id.route] = append(q.byRoute[request.id.route], request)
+	q.size++
+}
+
+func (q *keyQueues) remove(request *keyedRequest) {
+	route := request.id.route
+	i := slices.Index(q.byRoute[route], request)
+	q.byRoute[route] = slices.Delete(q.byRoute[route], i, i+1)
+	if len(q.byRoute[route]) == 0 {
+		delete(q.byRoute, route)
+	}
+	q.size--
+}
+
+// firstToGo returns the oldest request of the route that has the most, so that a flood displaces only its own.
+func (q *keyQueues) firstToGo() *keyedRequest {
+	var longest []*keyedRequest
+	for _, queue := range q.byRoute {
+		if len(queue) > len(longest) {
+			longest = queue
+		}
+	}
+	return longest[0]
+}

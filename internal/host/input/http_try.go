@@ -1,0 +1,140 @@
+package input
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/host/batching"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
+
+// A try is one sending of a request. A listener hands over the entries of one try at a time.
+type try struct {
+	progress
+	client       *requestConn
+	route        routeID
+	ownTurn      uint64 // the entries of a listener's tries are in the stream in this order
+	earlier      int    // how many entries earlier tries handed over
+	wasConfirmed bool   // to one of those
+	tooLarge     int
+
+	// One of these is set.
+	keyed   *keyedRequest
+	unkeyed *unkeyedRequest
+
+	move batching.Move // is used again for each entry
+}
+
+// handOver gives the emitter those of a request's entries that no earlier try has given it.
+func (t *try) handOver(ctx context.Context, from emitter.Source, p posted, out *sink) error {
+	passed := 0
+	mustFlush := false
+	for entry, isPicked := range p.entries {
+		if out.abort.Err() != nil {
+			return out.abort.Err()
+		}
+		if len(entry) > chain.MaxEntry {
+			t.tooLarge++
+			continue
+		}
+		mustFlush = mustFlush || isPicked
+		passed++
+		if passed <= t.entries {
+			continue
+		}
+		next := progress{entries: passed, turn: t.ownTurn}
+		var err error
+		next.last, err = out.putMoving(ctx, from, entry, t.moveTo(next))
+		if err != nil {
+			return err
+		}
+		t.progress = next
+		out.flushFor(entry)
+	}
+	if mustFlush {
+		out.host.Flush()
+	}
+	return t.refuseTooLarge(out)
+}
+
+// moveTo returns nil for a request without a key, which has no position.
+func (t *try) moveTo(next progress) *batching.Move {
+	if t.keyed == nil {
+		return nil
+	}
+	t.move.Name = t.keyed.name
+	t.move.Position = next.appendPosition(t.move.Position[:0], false)
+	return &t.move
+}
+
+// refuseTooLarge seals their count, once for all tries.
+func (t *try) refuseTooLarge(out *sink) error {
+	if t.tooLarge == 0 || t.hasRefused {
+		return nil
+	}
+	next := t.progress
+	next.hasRefused = true
+	if t.keyed == nil {
+		out.host.Refused(t.tooLarge)
+	} else if out.isBufferFull() {
+		return errBufferFull
+	} else if err := (*batching.Host)(out.host).Move(t.moveTo(next), uint64(t.tooLarge)); err != nil {
+		return err
+	}
+	t.progress = next
+	out.warnRefused(errTooLarge)
+	return nil
+}
+
+// awaitSave waits until the request's last entry is saved, for as long as that is of use.
+func (t *try) awaitSave(stop context.Context, r *http.Request, out *sink) error {
+	if t.entries == 0 || t.wasConfirmed {
+		return nil
+	}
+	ctx, cancel := out.whileSaving(stop, r.Context())
+	defer cancel()
+	_, err := out.host.Wait(ctx, t.last)
+	// A position does not say where its entries are, so any that were given up may be among them.
+	if t.keyed != nil && t.keyed.isOfEarlierRun && out.host.Stats().GivenUp > 0 {
+		return emitter.ErrExpired
+	}
+	// A request without a key is forgotten once it is confirmed, so that is left to a try that will hear of it.
+	if err == nil && t.unkeyed != nil && t.client.hasLeft() {
+		return context.Canceled
+	}
+	return err
+}
+
+func (s *sink) isSettled(mark emitter.Mark) bool {
+	return (*batching.Host)(s.host).IsSettled(batching.Mark(mark))
+}
+
+// whyNotConfirmed tells the client whether this try has added to the stream.
+func (t *try) whyNotConfirmed() error {
+	if t.entries == t.earlier {
+		return errBusy
+	}
+	return errNotSaved
+}
+
+// An outcome is how a try has ended.
+type outcome int
+
+const (
+	confirmed   outcome = iota // its entries are saved, and the client is told so
+	unconfirmed                // the client is told to try again, or has stopped waiting
+	expired                    // its entries have waited for longer than the retention, and are given up
+)
+
+// outcomeOf takes the error, if any, of a try's handing over or saving.
+func outcomeOf(err error) outcome {
+	switch {
+	case err == nil:
+		return confirmed
+	case errors.Is(err, emitter.ErrExpired):
+		return expired
+	}
+	return unconfirmed
+}

@@ -1,0 +1,137 @@
+package input
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/emitter"
+)
+
+// Without a key, a repeated request looks like an equal new one. It is taken for a repetition
+// only where a 200 is true of both:
+//
+//   - Each taking is confirmed at most once. So a text is in the stream at least as often as it was confirmed.
+//   - Nothing later of its sender has been confirmed. So it follows all that its sender knew to be saved.
+//
+// Otherwise it is stored again, with a note. Entries that have their own dates need only the first
+// rule, since an equal request then tells of the same events.
+
+// An unkeyedRequest is remembered until it is confirmed, and only in memory: a thief could test
+// guesses of its text against the digest.
+type unkeyedRequest struct {
+	id requestID
+	progress
+	firstTurn uint64
+	isDated   bool
+
+	holder         *try // the try that is under way, if any
+	cannotGoOn     bool // an equal request has to be stored anew
+	mayBeACopy     bool // it is such an equal request
+	stopForgetting context.CancelFunc
+}
+
+// beginUnkeyed is begin for a request without a key. The caller holds b.mu.
+func (b *requestBook) beginUnkeyed(t *try, id requestID, isDated bool, out *sink) error {
+	var original *unkeyedRequest
+	for _, request := range b.unkeyed {
+		if request.id != id {
+			continue
+		}
+		// A client's next try can come before the handler of its last has seen it leave.
+		if request.holder != nil && request.holder.client.hasLeft() {
+			b.release(request, out)
+		}
+		if request.holder != nil {
+			continue
+		}
+		if request.cannotGoOn {
+			original = request
+			continue
+		}
+		request.stopForgetting()
+		request.holder = t
+		t.unkeyed, t.progress = request, request.progress
+		return nil
+	}
+	if b.countUnsaved(out) >= mostUnsavedRequests {
+		return errBusy
+	}
+	if original != nil {
+		b.forgetUnkeyed(original)
+	}
+	if len(b.unkeyed) == mostUnkeyed {
+		oldest := slices.IndexFunc(b.unkeyed, func(request *unkeyedRequest) bool { return request.holder == nil })
+		if oldest < 0 {
+			return errBusy
+		}
+		b.forgetUnkeyed(b.unkeyed[oldest])
+	}
+	t.unkeyed = &unkeyedRequest{id: id, firstTurn: t.ownTurn, isDated: isDated, holder: t, mayBeACopy: original != nil, stopForgetting: func() {}}
+	b.unkeyed = append(b.unkeyed, t.unkeyed)
+	return nil
+}
+
+// countUnsaved counts the requests that are not saved, and for which no client waits. The caller holds b.mu.
+func (b *requestBook) countUnsaved(out *sink) (unsaved int) {
+	for _, request := range b.unkeyed {
+		if request.holder == nil && !out.isSettled(request.last) {
+			unsaved++
+		}
+	}
+	return unsaved
+}
+
+// overtake is for a try that is being confirmed. The caller holds b.mu.
+func (b *requestBook) overtake(t *try) {
+	for _, request := range b.unkeyed {
+		if request.id.route == t.route && request.firstTurn < t.turn && !request.isDated {
+			request.cannotGoOn = true
+		}
+	}
+}
+
+// endUnkeyed is end for a request without a key. The caller holds b.mu.
+func (b *requestBook) endUnkeyed(t *try, how outcome, out *sink) {
+	request := t.unkeyed
+	if request.holder != t {
+		return
+	}
+	if how == confirmed && request.mayBeACopy {
+		out.warn("a request may be stored twice: have its client give each request an Idempotency-Key")
+		out.noteGap(0)
+	}
+	if how == confirmed || how == expired || request.entries == 0 {
+		b.forgetUnkeyed(request)
+		return
+	}
+	b.release(request, out)
+}
+
+// release ends the hold of a try that will not be confirmed. The caller holds b.mu.
+func (b *requestBook) release(request *unkeyedRequest, out *sink) {
+	// A client that wants no answer repeats nothing, so its next equal request would be lost.
+	if request.holder.client.wantsNoAnswer() && !request.isDated {
+		request.cannotGoOn = true
+	}
+	request.holder = nil
+
+	var ctx context.Context
+	ctx, request.stopForgetting = context.WithCancel(out.abort)
+	go func(last emitter.Mark) {
+		if _, err := out.host.Wait(ctx, last); err == nil {
+			pause(ctx, keepDigestFor)
+		}
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if ctx.Err() == nil {
+			b.forgetUnkeyed(request)
+		}
+	}(request.last)
+}
+
+// forgetUnkeyed wipes a request's digest. The caller holds b.mu.
+func (b *requestBook) forgetUnkeyed(request *unkeyedRequest) {
+	request.stopForgetting()
+	request.id = requestID{}
+	b.unkeyed = slices.DeleteFunc(b.unkeyed, func(other *unkeyedRequest) bool { return other == request })
+}
