@@ -8,6 +8,6 @@ Fixed.
 
 **Cause.** A start compared only the signing key with the cluster file.
 
-**Fix.** A server refuses to start unless it has the unwrap key that the cluster file lists for it.
+**Fix.** A server refuses to start unless it has the unwrap key that the cluster file lists for it. `show`, with which the guide checks a backup, compares that key with `request.json`.
 
-**Test.** `TestAServerDoesNotStartWithADamagedUnwrapKey` in `internal/server`.
+**Test.** `TestAServerDoesNotStartWithADamagedUnwrapKey` in `internal/server`, and `TestShowRefusesADamagedUnwrapKey` in `internal/cli/keys`.

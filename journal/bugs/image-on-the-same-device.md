@@ -1,6 +1,14 @@
 # An image with holes that is put back onto the same device is ready at once
 
-Fixed.
+Open.
+
+**Kind.** A verdict can mislead, or say less than it could.
+
+**Effect.** After an image with a few holes is put back onto its own disk, a server counts towards the margin on the strength of samples, unless it is started with `--verify-all`.
+
+**Breaks.** 38, 39.
+
+**Shown by.** `TestOneWrongByteIsFoundInALargeImageOnTheSameDevice`.
 
 **How it showed.** The store vouched for a segment with wrong bytes until the scrub reached it, within 30 days. The operator would take the next server out meanwhile.
 
@@ -13,6 +21,13 @@ That replaces the [naming of devices](image-on-another-device.md) by serial numb
 and a segment moves to the remote store only once it has been read. On a file system other than ext4 and XFS that is so after each start.
 
 **Since then.** That cost was 17 days for a full server. A disk that keeps its serial number is now [sampled after a boot](../boots.md), and read whole only if it is small or a sample shows damage.
+
+**Open again.** An independent tester showed that the samples bring the bug back: a server with 4 KiB of zeros in 402 MiB had the full margin.
+The runbook now has `--verify-all` in the place of `chown -R`. That order is kept in the catalogue, and the margin waits for it. `status` and a metric say how long the least recently read bytes have gone unread.
+That figure goes by each scrub's last whole pass, so it can be one pass too low for a segment that has moved meanwhile.
+
+Neither is a fix. A whole one is possible: keep a server out of the margin after every boot until it has read everything. A disk of 24 TB takes 44 hours at 150 MB/s.
+So rebooting ten servers in turn would take 18 days, and a power cut in the largest site would raise a false alarm for two. We did not pay that.
 
 **What is not covered.** Wrong bytes that appear under a mounted file system, as when a machine is resumed with its memory from a damaged snapshot, and a remote object with the right length and wrong bytes.
 Those cannot be told from rot, and are found by a read or by the scrub.

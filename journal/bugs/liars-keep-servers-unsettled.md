@@ -4,7 +4,7 @@ Open.
 
 **Kind.** Servers, repair and rebuilds can stall.
 
-**Effect.** Liars who claim a dead host's unsaved batch keep `status --wait` failing. No fix can keep the margin true. They can also have an unsaved epoch kept for one more retention.
+**Effect.** Liars who claim a dead host's unsaved batch keep `status --wait` and `/readyz` failing. No fix can keep the margin true. They can also have an unsaved epoch kept for one more retention.
 
 **Breaks.** 42.
 

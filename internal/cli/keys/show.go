@@ -99,6 +99,9 @@ func showIdentity(w io.Writer, dir string) error {
 	if err != nil {
 		return err
 	}
+	if hasDamagedUnwrapKey(id) {
+		return fmt.Errorf("the unwrap key in %s is not the one in the %s beside it: one of the two files is damaged", dir, identity.RequestFile)
+	}
 	fmt.Fprintf(w, "%s\t%s\nkey\t%s\n", id.Role, id.Name, trust.PublicKey(id.Link()))
 	for _, g := range id.Keys[:len(id.Keys)-1] {
 		fmt.Fprintf(w, "earlier key\t%s\n", trust.PublicKey(g.Sign))
@@ -119,6 +122,13 @@ func showIdentity(w io.Writer, dir string) error {
 		fmt.Fprint(w, "credential\tnone yet\n")
 	}
 	return nil
+}
+
+// hasDamagedUnwrapKey goes by a server's request, if it still has that. The file of keys has no checksum.
+func hasDamagedUnwrapKey(id *identity.Identity) bool {
+	request, err := id.Request()
+	unwrap := id.Keys[len(id.Keys)-1].Unwrap
+	return err == nil && unwrap != nil && trust.Key(unwrap.PublicKey().Bytes()) != request.Unwrap
 }
 
 func showRegister(w io.Writer, dir string) error {

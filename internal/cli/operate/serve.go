@@ -133,7 +133,7 @@ func serve(ctx context.Context, config server.Config, listen string, monitor *co
 // warnOfLostKeys gives the reason why such a server stays out of the margin, which its status does not.
 func warnOfLostKeys(log *slog.Logger, listed trust.Server, id *identity.Identity) {
 	for _, g := range listed.Keys {
-		if !slices.ContainsFunc(id.Keys, func(own identity.Generation) bool { return trust.PublicKey(own.Sign) == g.Sign }) {
+		if !slices.ContainsFunc(id.Keys, func(own identity.Generation) bool { return trust.Key(own.Unwrap.PublicKey().Bytes()) == g.Unwrap }) {
 			log.Warn("earlier keys of this server are missing, so it counts as lost for the epochs that used them: restore those keys",
 				"since_version", g.Since, "key", g.Sign)
 		}

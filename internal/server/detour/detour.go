@@ -31,6 +31,7 @@ type Router struct {
 
 	mu      sync.Mutex
 	detours map[string]*detour // by the site that is cut off
+	heard   disperse.Set       // the peers whose echoes came at the last review
 }
 
 // A detour is one spell of calling a site through others.
@@ -71,9 +72,13 @@ func (r *Router) IsDetoured(peer int) bool {
 // nextHelper returns a nil context if the peer is called directly.
 func (r *Router) nextHelper(cluster *trust.Cluster, peer int) (helper int, lasts context.Context) {
 	site := cluster.Servers[peer].Site
-	helpers := slices.Collect(r.helpersFor(cluster, site).All())
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	candidates := r.helpersFor(cluster, site)
+	if candidates&r.heard != 0 {
+		candidates &= r.heard // a call through one that is paused would cost all of openPatience
+	}
+	helpers := slices.Collect(candidates.All())
 	d := r.detours[site]
 	if d == nil || len(helpers) == 0 {
 		return 0, nil
@@ -138,6 +143,7 @@ func (r *Router) Run(ctx context.Context, client *wire.Client, hears func() disp
 			return
 		case <-reviews.C:
 		}
+		r.setHeard(hears())
 		cluster := r.cluster()
 		reviewed := serversIn(cluster, cluster.Servers[r.index].Site)
 		for peer, server := range cluster.Servers {
@@ -155,6 +161,12 @@ func (r *Router) Run(ctx context.Context, client *wire.Client, hears func() disp
 			}
 		}
 	}
+}
+
+func (r *Router) setHeard(peers disperse.Set) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.heard = peers
 }
 
 func (r *Router) setDetour(ctx context.Context, site string, isCut bool) {

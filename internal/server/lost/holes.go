@@ -1,6 +1,7 @@
 package lost
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -44,8 +45,13 @@ func (s *Search) provenHoles(stream chain.Stream, stretches []chain.Stretch, cut
 // gapsIn reads only the ends of a whole stretch, so its cost does not grow with the days that are kept.
 func (s *Search) gapsIn(stream chain.Stream, stretches []chain.Stretch, cut *trust.Cut) ([]gap, error) {
 	w := walkFrom(cut)
+	epochsRead := 0
 	read := func(epochs chain.Range, isChained bool) error {
 		return s.config.Store.Outlines(stream, epochs, func(outline chain.Outline) error {
+			if len(w.gaps) >= maxHoles || epochsRead == maxEpochsRead {
+				return errTooBroken
+			}
+			epochsRead++
 			s.config.PayForLookUp(stream)
 			w.passOver(&outline, isChained)
 			return nil
@@ -60,12 +66,18 @@ func (s *Search) gapsIn(stream chain.Stream, stretches []chain.Stretch, cut *tru
 		if err == nil && epochs != stretch.Epochs {
 			err = read(chain.Only(stretch.Epochs.Last), true)
 		}
+		if errors.Is(err, errTooBroken) {
+			w.giveUpBefore(stretches[len(stretches)-1])
+			break
+		}
 		if err != nil {
 			return nil, err
 		}
 	}
 	return w.gaps, nil
 }
+
+var errTooBroken = errors.New("the stream is too broken to be read to its end")
 
 // A walk collects the gaps between a stream's outlines.
 type walk struct {
@@ -97,6 +109,17 @@ func (w *walk) passOver(outline *chain.Outline, isChained bool) {
 			w.at = chain.Position{Epoch: outline.Epoch, Index: span.Indexes.Last}
 			w.tip, w.nextSeq = span.Tip, span.NextSeq
 		}
+	}
+}
+
+// giveUpBefore takes all that is left for one gap, apart from the stream's last stretch if that is whole.
+func (w *walk) giveUpBefore(last chain.Stretch) {
+	end := last.NextSeq
+	if last.Whole {
+		end = last.FirstSeq
+	}
+	if end > w.nextSeq {
+		w.add(gap{first: w.nextSeq, last: end - 1, after: w.at})
 	}
 }
 

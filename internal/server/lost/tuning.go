@@ -10,6 +10,8 @@ const (
 
 	// maxHoles bounds what a stolen host can make a server remember of one stream. The last stands for all further ones.
 	maxHoles = 64
+	// maxEpochsRead bounds the work that it can cause in one pass.
+	maxEpochsRead = 4096
 
 	// In one pass, each peer is asked about at most tailsInAPass ends, and gets tailsPatience for all of them.
 	tailsInAPass  = 256

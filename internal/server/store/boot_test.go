@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/server/store/frame"
 	"github.com/shardwitness/shardwitness/internal/server/store/segment"
@@ -141,6 +142,28 @@ func TestOneWrongByteIsFoundInALargeImageOnAnotherDevice(t *testing.T) {
 	onDataFolderAndOnDisk(t, func(r *bootedRack) {
 		flip(r.T, r.blocks[1], func(int) int { return 10 })
 		must(r, os.WriteFile(filepath.Join(r.root, "sys/devices/sda/wwid"), []byte("naa.2"), 0o600))
+		if read := r.bootUntilVerified(); read < 0.99 || r.store.Losses() == 0 {
+			r.Errorf("it has read %.2f of its blocks, and counts %d losses", read, r.store.Losses())
+		}
+	})
+}
+
+func TestOneWrongByteIsFoundInALargeImageOnTheSameDevice(t *testing.T) {
+	onDataFolderAndOnDisk(t, func(r *bootedRack) {
+		// The samples are random, so this asks whether a boot reads enough to find any such byte.
+		read := r.bootUntilVerified()
+		knownbug.Expect(r.T, "a boot vouches for a whole disk by samples", func(t testing.TB) {
+			if read < 0.99 {
+				t.Errorf("it vouches for its blocks, and has read %.2f of them", read)
+			}
+		})
+	})
+}
+
+func TestOneWrongByteIsFoundWhenTheOperatorHasAllVerified(t *testing.T) {
+	onDataFolderAndOnDisk(t, func(r *bootedRack) {
+		flip(r.T, r.blocks[1], func(int) int { return 10 })
+		r.options.VerifiesAll = true
 		if read := r.bootUntilVerified(); read < 0.99 || r.store.Losses() == 0 {
 			r.Errorf("it has read %.2f of its blocks, and counts %d losses", read, r.store.Losses())
 		}

@@ -1,0 +1,29 @@
+package detour
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+func TestTheHelpersThatAreHeardTakeTurns(t *testing.T) {
+	cluster := &trust.Cluster{Servers: make([]trust.Server, disperse.Servers)}
+	for i, site := range "aaaabbbccc" {
+		cluster.Servers[i].Site = string(site)
+	}
+	r := NewRouter(nil, 4, func() *trust.Cluster { return cluster }, nil, slog.New(slog.DiscardHandler))
+	r.setDetour(t.Context(), "c", true)
+	for heard, want := range map[disperse.Set]disperse.Set{0b1100101: 0b0101, 0b1100000: 0b1111} {
+		r.setHeard(heard)
+		var called disperse.Set
+		for range 4 {
+			helper, _ := r.nextHelper(cluster, 9)
+			called = called.With(helper)
+		}
+		if called != want {
+			t.Errorf("with %b heard, the calls went through %b", heard, called)
+		}
+	}
+}

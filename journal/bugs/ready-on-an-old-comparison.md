@@ -1,0 +1,20 @@
+# Among 40,000 hosts, a server says `ready` on a comparison that is older than half a minute
+
+Open.
+
+**Kind.** A verdict can mislead, or say less than it could.
+
+**Effect.** In a large fleet under heavy load, `status` without `--wait` can call a server `ready` on a comparison of up to a minute ago, where the limits name 30 s. It shows that age.
+
+**Breaks.** 39.
+
+**Shown by.** No test. It was seen once, in a run of `many-hosts.json` on a crowded machine.
+
+**Found by** a review of [a fix that had changed only the lab](lab-judged-an-old-comparison.md).
+
+**Cause.** Nothing bounded the age of the comparison behind `ready`. The lists are 30 s apart, and a long one also waits while live offers queue, and for the processor.
+
+**What is fixed.** A server whose comparison is over a minute old is shown as `catching-up`, leaves the margin and fails `/readyz`. `TestTheTableTheMarginAndReadyzAgree` in `internal/cli/operate` shows that.
+A bound of 30 s would be a false alarm, since a healthy server's comparison reaches that age in every turn.
+
+**What is left.** Reading the lists more often would take more of a fleet's links, and was not tried. Why the running server had missed those batches is not traced, and the lab still allows two minutes.
