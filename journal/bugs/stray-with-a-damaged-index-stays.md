@@ -10,8 +10,10 @@ Fixed.
 
 A copy that is under way looks like a damaged object too. So the object goes only if it is unchanged at the next attempt, five minutes later. One that is damaged at both ends, or that the disk fails to read, proves nothing about its contents. It stays, and the log names it.
 
+The scrub now reads each object's own indexes too, so such damage is mended while the data folder is still there.
+
 **Cost.** Such an object is read whole, twice.
 
-**Test.** `TestAStrayWithoutItsTrailerIsTakenBackAndRemoved`, `TestAStrayThatIsStillBeingCopiedIsNotRemoved` and `TestAnIndexThatAHostHasPlantedInAShareIsNotTakenForAStraysOwn` in `internal/server/store`.
+**Test.** `TestTheScrubFindsDamageInAnObjectsOwnIndexes`, `TestAStrayWithoutItsTrailerIsTakenBackAndRemoved`, `TestAStrayThatIsStillBeingCopiedIsNotRemoved` and `TestAnIndexThatAHostHasPlantedInAShareIsNotTakenForAStraysOwn` in `internal/server/store`.
 
 **Found by** an independent tester.

@@ -69,3 +69,28 @@ func TestANewDiskWithTheWrongOwnerIsCalledUnwritable(t *testing.T) {
 	r.tend()
 	r.expectStates("ok", "ok", "ok")
 }
+
+// A slowlyRenamingDisk does something before each object gets its name.
+type slowlyRenamingDisk struct {
+	durable.FS
+	meanwhile func()
+}
+
+func (d slowlyRenamingDisk) Rename(from, to string) error {
+	if filepath.Base(filepath.Dir(to)) == (Owner{}).String() {
+		d.meanwhile()
+	}
+	return d.FS.Rename(from, to)
+}
+
+func TestALookByASecondPathToADiskSpoilsNoMove(t *testing.T) {
+	t.Parallel()
+	r := newRack(t)
+	alias := r.disks[0] + ".link"
+	must(t, os.Symlink(r.disks[0], alias))
+	r.options.Disks = append(r.options.Disks, alias)
+	r.options.FS = slowlyRenamingDisk{FS: r.mounts, meanwhile: func() { r.store.diskAt(alias).Look() }}
+	r.restart()
+	r.write(1)
+	r.expectObjects(1, 0, 0)
+}

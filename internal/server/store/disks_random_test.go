@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,6 +45,67 @@ func TestTroublesThatPassCostARunningStoreNothing(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// Every stored file is either needed or on its way out, whatever an operator has copied or lost on the way.
+func TestNothingThatIsUnwantedOutlastsAnyHistory(t *testing.T) {
+	for seed := range *rackSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				r := &shakenRack{rack: newRack(t), Rand: rand.New(rand.NewPCG(seed, 4))}
+				r.options.manual, r.options.LogIdle = false, time.Millisecond
+				r.restart()
+				defer r.heal()
+				flooder := newHost(2)
+				// A cut's date has whole seconds, and all these records come within one.
+				must(t, r.store.AddCuts([]trust.Cut{{Host: "other", Life: 1, Epoch: 1, FirstSeq: 1, Date: time.UnixMicro(flooder.now).Add(time.Minute)}}))
+				for step := range 40 {
+					if step < 25 {
+						must(t, r.store.Append(flooder.epochs(1, 5)))
+					} else if step == 25 {
+						r.options.Policy = purging(flooder.stream, 1)
+						r.store.SetPolicy(r.options.Policy)
+					}
+					r.shake()
+					r.copyAnObject()
+					time.Sleep(time.Duration(r.IntN(3)*r.IntN(8)) * time.Second)
+				}
+				r.heal()
+				r.options.Drain = r.disks[:1]
+				r.restart()
+				time.Sleep(2*retryKeptEvery + settleObjectsEvery)
+				r.expectStates("ok", "ok", "drained")
+				r.expectWhole()
+				for _, path := range slices.Concat(r.objects(0), r.objects(1), r.objects(2)) {
+					name, _ := parseName(filepath.Base(path))
+					f := r.store.view.Load().byID[name.id]
+					if f == nil || f.disk.Load().Path() != filepath.Dir(filepath.Dir(path)) {
+						t.Fatalf("%s is not in use", path)
+					}
+					cut, _, _, err := r.store.expiredBytes(f)
+					if err != nil || cut > 0 || f.purgedUnder.Load() != r.store.purges.Load() {
+						t.Errorf("%s has %d bytes below a cut, or the purge has not reached it (%v)", path, cut, err)
+					}
+				}
+			})
+		})
+	}
+}
+
+// copyAnObject does so now and then, unless the store is quicker.
+func (r *shakenRack) copyAnObject() {
+	d := r.IntN(4 * len(r.disks))
+	if d >= len(r.disks) {
+		return
+	}
+	if objects := r.objects(d); len(objects) > 0 {
+		content, err := os.ReadFile(objects[0])
+		to := r.disks[(d+1)%len(r.disks)] + objects[0][len(r.disks[d]):]
+		if _, absence := os.Stat(to); err == nil && absence != nil {
+			must(r, os.WriteFile(to, content, 0o600))
+		}
 	}
 }
 

@@ -95,9 +95,18 @@ func (s *Store) usesDisks() bool {
 }
 
 func (s *Store) newDisk(path string, role diskRole, mountPoint string) *dataDisk {
-	options := disk.Options{FS: s.fs, Path: path, Owner: s.opts.Owner.String(), IsOwner: ownerPattern.MatchString,
+	options := disk.Options{FS: s.fs, Path: path, Owner: s.opts.Owner.String(), IsOwner: ownerPattern.MatchString, IsBeingPut: s.isBeingPut,
 		MountPoint: mountPoint, IsReadOnly: role == unlisted || s.IsReadOnly(), IsDraining: role == draining}
 	return &dataDisk{Disk: disk.New(options), role: role, unverified: make(chan struct{}, 1), reported: disk.Sound}
+}
+
+func (s *Store) isBeingPut(object string) bool {
+	f, _ := parseName(object)
+	if f == nil {
+		return false
+	}
+	_, isMoving := s.moving.Load(f.id)
+	return isMoving
 }
 
 var ownerPattern = regexp.MustCompile(`^[0-9a-f]{16}-server[0-9]+$`)

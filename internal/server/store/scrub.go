@@ -211,6 +211,15 @@ func (s *Store) scrubSegment(f *file, pace pacer) error {
 	}
 	d := decoder{store: s, source: func(_ *file, e frame.Extent) ([]byte, error) { return in.get(e) }}
 	_, err := s.eachIndex(f, pace, func(x *segment.Index, _ frame.Extent) error { return s.scrubIndex(&d, f, x) })
+	if err != nil || !f.isMoved() {
+		return err
+	}
+	// An object's own indexes are all that is left after the loss of the data folder.
+	_, err = s.eachIndexOfObject(f, func(*segment.Index) error { return s.sleep(0) })
+	if errors.Is(err, frame.ErrDamaged) {
+		s.report(f, segment.UnknownMark, lossOfAnything)
+		return nil
+	}
 	return err
 }
 

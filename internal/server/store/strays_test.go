@@ -176,3 +176,15 @@ func TestASoundSegmentThatIsPutBackCountsAlthoughItsDamagedCopyWasMended(t *test
 		t.Error("it stays, although all of it is held")
 	}
 }
+
+func TestTheScrubFindsDamageInAnObjectsOwnIndexes(t *testing.T) {
+	t.Parallel()
+	r := newFilledRack(t)
+	damaged := r.objects(0)[:1]
+	zeroEnd(t, damaged[0])
+	must(t, r.store.scrub(r.store.disks.all[0], r.store.unpaced()))
+	r.tend()
+	r.tend()
+	r.expectRemoved(damaged)
+	r.expectWhole()
+}

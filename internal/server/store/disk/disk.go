@@ -40,6 +40,8 @@ type Options struct {
 	Owner string // the name of the folder
 	// IsOwner reports whether a name is that of any server's folder.
 	IsOwner func(name string) bool
+	// IsBeingPut reports whether a Put of an object may be under way, be it by another path to the same disk.
+	IsBeingPut func(name string) bool
 	// MountPoint is what Health has said in an earlier run, if anything.
 	MountPoint string
 	// IsReadOnly forbids every change.
@@ -67,7 +69,6 @@ type Disk struct {
 	folder string
 
 	abandoned atomic.Int64 // calls that have not returned in time, and are still under way
-	isPutting atomic.Bool
 
 	// changing is held for a look, and to change a name. A look thus never undoes what is newer than it.
 	changing gate.Lock

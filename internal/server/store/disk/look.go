@@ -6,6 +6,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
@@ -165,7 +166,7 @@ func (d *Disk) list() (_ map[string]durable.Info, areAllSeen bool, _ error) {
 	for _, name := range names {
 		path := filepath.Join(d.folder, name)
 		if filepath.Ext(name) == tmpExt {
-			if !d.isPutting.Load() && !d.opts.IsReadOnly {
+			if !d.opts.IsBeingPut(strings.TrimSuffix(name, tmpExt)) && !d.opts.IsReadOnly {
 				d.do(func() error { return d.fs.Remove(path) }) // the next listing tries again
 			}
 			continue

@@ -43,11 +43,6 @@ func (d *Disk) Put(name string, from io.Reader, size int64) error {
 	if d.opts.IsReadOnly {
 		return errors.ErrUnsupported
 	}
-	d.changing.Lock()
-	d.isPutting.Store(true)
-	d.changing.Unlock()
-	defer d.isPutting.Store(false)
-
 	path := filepath.Join(d.folder, name)
 	out, err := call(d, func() (durable.File, error) { return d.fs.Open(path+tmpExt, durable.Create|durable.Direct) })
 	if err != nil {
