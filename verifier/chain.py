@@ -152,7 +152,7 @@ def read_notes(r, count):
         else:
             notes.sources.append(whole(read_source_note, body))
             require(len(notes.sources) <= 16, "too many notes")
-    notes.later = read_later(r, count, len(notes.sources))
+    notes.later = read_later(r, count, notes.refused, len(notes.sources))
     for i, cause in enumerate(notes.later.causes):
         if notes.sources[i].trouble == "unreadable":
             notes.sources[i] = notes.sources[i]._replace(cause=cause)

@@ -148,6 +148,9 @@ func resultOf(notes *Notes, entries int) map[string]any {
 	for _, mark := range later.Bookmarks {
 		add("bookmarks", []any{mark.File, mark.Lines, mark.Digest, mark.Resumed})
 	}
+	for _, place := range later.Refusals {
+		add("refusals", []any{place.Before, place.Count})
+	}
 	if later.RunsOn {
 		result["runs_on"] = true
 	}

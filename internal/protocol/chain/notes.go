@@ -49,7 +49,7 @@ func (n *Notes) read(r *codec.Reader, entries uint32, recent *recentOrigins) (cl
 	for r.Len() > 0 {
 		kind := r.U8(noteSource)
 		if kind == notePadding {
-			n.Later.read(r.Rest(), entries, n.Sources, recent)
+			n.Later.read(r.Rest(), entries, n.Refused, n.Sources, recent)
 			break
 		}
 		body := codec.NewReader(r.Bytes(MaxBatch))

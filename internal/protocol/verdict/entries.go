@@ -20,10 +20,11 @@ func (l *lifeFold) takeEntries(br *proof.Branch, b *proof.Batch) error {
 	}
 
 	rest := b.Contents.Entries
+	refusals := b.Contents.Notes.Later.Refusals
 	for origin, n := range b.Contents.Notes.Later.Origins.Runs(len(rest)) {
 		out.Source, out.Sender = origin.Name, origin.Sender
 		validBefore := l.entries
-		if err := l.takeRun(br, b, rest[:n], &out); err != nil {
+		if err := l.takeRun(br, b, rest[:n], &refusals, &out); err != nil {
 			return err
 		}
 		l.outcome.routes.addEntries(origin.Name, l.entries-validBefore)
@@ -34,10 +35,24 @@ func (l *lifeFold) takeEntries(br *proof.Branch, b *proof.Batch) error {
 	return nil
 }
 
+// reportRefusals is for entries that were turned away just before the one with the given number.
+func (l *lifeFold) reportRefusals(b *proof.Batch, seq, count uint64) {
+	finding, isInWindow := l.findingInWindow(Refused, seq, seq, sayRefused)
+	if isInWindow && l.edges.mayBeInside(b.MaxTime) {
+		finding.Count = count
+		l.outcome.findings.add(finding)
+	}
+}
+
 // takeRun takes some entries of a batch that have one source. Out is their template.
-func (l *lifeFold) takeRun(br *proof.Branch, b *proof.Batch, entries []chain.Entry, out *Entry) error {
+// It reports the refusals among them, and takes those off the list.
+func (l *lifeFold) takeRun(br *proof.Branch, b *proof.Batch, entries []chain.Entry, refusals *[]chain.Refusals, out *Entry) error {
 	for i := range entries {
 		e := &entries[i]
+		if places := *refusals; len(places) > 0 && b.FirstSeq+uint64(places[0].Before) == e.Seq {
+			l.reportRefusals(b, e.Seq, places[0].Count)
+			*refusals = places[1:]
+		}
 		if e.Valid {
 			if err := l.takeEntry(e, out, br.Receipts); err != nil {
 				return err

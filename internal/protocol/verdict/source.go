@@ -87,9 +87,9 @@ func (l *lifeFold) reportNotes(b *proof.Batch) {
 	}
 	isInside := l.edges.mayBeInside(b.MaxTime)
 	notes := &b.Contents.Notes
-	if isInside && notes.Refused > 0 {
+	if isInside && notes.RefusedAfterEntries() > 0 {
 		refused := l.findingFrom(Refused, b.NextSeq(), sayRefused)
-		refused.Count = notes.Refused
+		refused.Count = notes.RefusedAfterEntries()
 		l.outcome.findings.add(refused)
 	}
 	for _, note := range notes.Sources {

@@ -270,6 +270,7 @@ def later(case: dict, result: dict) -> None:
         save = [u.save.witnessed, u.save.at_offer // 1000, u.save.at_answer // 1000] if u.save else []
         result["uptime"] = [u.run, u.at_checkpoint // 1000, u.cut, u.at_cut // 1000, *save]
     result["bookmarks"] = [list(mark) for mark in got.bookmarks]
+    result["refusals"] = [list(place) for place in got.refusals.items()]
     if got.runs_on:
         result["runs_on"] = True
     require(not got.malformed, "")
