@@ -205,14 +205,20 @@ func TestSearchSinceSomeTimeTellsAStoppedHostFromRunningOnes(t *testing.T) {
 	t.Parallel()
 	r := searchRig{t, labtest.Up(t, "a", "b", "stopped")}
 	saveOnA, saveOnB := r.start("a"), r.start("b")
+	saveOnA("y")
+	saveOnB("y")
+	afterBothBegan := stampNow()
 	r.emit("stopped", "x stopped")
+	afterAllBegan := stampNow()
 	time.Sleep(3 * time.Second)
 	saveOnA("x early")
 	saveOnB("y")
 	saveOnA("x just now")
 
-	r.expect(r.search("-e", "x", "--since", "1h", "--hosts", "a,b"), 0, "x early, x just now", "")
-	r.expect(r.search("-e", "x", "--since", "1h"), 5, "x stopped, x early, x just now", "stopped stopped, stopped open-end")
+	r.expect(r.search("-e", "x", "--since", "1h", "--hosts", "a,b"), 0, "x early, x just now", "a stopped, b stopped")
+	r.expect(r.search("-e", "x", "--since", "1h"), 5, "x stopped, x early, x just now", "a stopped, b stopped, stopped stopped, stopped open-end")
+	r.expect(r.search("-e", "x", "--since", afterBothBegan, "--hosts", "a,b"), 0, "x early, x just now", "")
+	r.expect(r.search("-e", "x", "--since", afterAllBegan), 5, "x early, x just now", "stopped stopped, stopped open-end")
 }
 
 // The search chooses an end of its own, which the second entry passes. The third is back before it.
@@ -278,6 +284,21 @@ func TestSearchResumesAndItsSlicesMerge(t *testing.T) {
 	out := labtest.Run(t, nil, "env", "SHARDWITNESS_CLUSTER="+r.File(), "SHARDWITNESS_IDENTITY="+r.Investigator(), r.Programs.Shardwitness(), "search", "--estimate")
 	if err := json.Unmarshal(out.Stdout, &estimate); err != nil || estimate.Hosts != 6 || estimate.Entries != 12 || estimate.Epochs < 6 {
 		t.Errorf("the estimate is %s: %s", out.Stdout, out.Stderr)
+	}
+}
+
+func TestARepeatedSearchFindsWhatWasSavedSince(t *testing.T) {
+	t.Parallel()
+	r := searchRig{t, labtest.Up(t, "a", "b")}
+	r.emit("a", "y")
+	r.emit("b", "x b")
+	dir := t.TempDir()
+	r.expect(r.search("-e", "x", "--out", dir), 0, "x b", "")
+	r.emit("a", "x a")
+	again := r.search("-e", "x", "--out", dir)
+	r.expect(again, 0, "x b, x a (late)", "a stopped")
+	if merged := r.run("merge-searches", dir); again.Kept != 1 || merged.Kept != 1 {
+		t.Errorf("the search has kept %d hosts, and its folder says %d", again.Kept, merged.Kept)
 	}
 }
 

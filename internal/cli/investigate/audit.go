@@ -137,12 +137,8 @@ func isListed(kind rebuild.Kind) bool {
 // addLastStop lists a host that was stopped a while ago and never started again. A
 // rebuild does not call that a finding, but it is how a silenced host looks in a fleet.
 func (o *auditOptions) addLastStop(r *rebuild.Report) {
-	if len(r.Lives) == 0 || !r.NotRecording.StoppedSince.IsZero() || !o.until.IsZero() {
-		return
-	}
-	last := r.CurrentLife()
-	if last.Stopped && r.Rebuilt.Sub(last.StoppedAt).Abs() > o.silence {
-		r.Findings = append(r.Findings, last.LastStop(r.Rebuilt))
+	if stop, isStopped := r.StopAtEnd(); isStopped && r.Rebuilt.Sub(stop.Since).Abs() > o.silence {
+		r.Findings = append(r.Findings, stop)
 	}
 }
 

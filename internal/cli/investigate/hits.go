@@ -129,6 +129,9 @@ func sayCoverage(cmd *cobra.Command, r *search.Report) {
 	if r.Kept > 0 {
 		command.Say(cmd, "%d hosts were kept from an earlier run, without what they have saved since", r.Kept)
 	}
+	if r.SetAside > 0 {
+		command.Say(cmd, "an earlier run found hits that this one may lack: they are in %d files under %s/ in the search's folder", r.SetAside, search.EarlierDir)
+	}
 	if !slices.Contains(r.Grant, "*") {
 		command.Say(cmd, "the grant covers only %.200q: the verdict says nothing of other hosts", command.Printable(strings.Join(r.Grant, " ")))
 	}

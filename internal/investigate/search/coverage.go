@@ -65,6 +65,12 @@ type hostResult struct {
 	IsFinal bool   `json:"is_final"`
 	HitsSum uint32 `json:"hits_crc32c,omitzero"`
 
+	// LastStop is set if the window reaches up to now, and the host had stopped cleanly. Ends says where its lives ended then.
+	LastStop *BlindSpot           `json:"last_stop,omitzero"`
+	Ends     []lifeEnd            `json:"ends,omitempty"`
+	Purges   []rebuild.PurgeOrder `json:"purges,omitempty"`
+
+	sending  span // see noteSender
 	hitsPath string
 	among    int // how many hosts the search has
 }
@@ -84,45 +90,37 @@ func (h *hostResult) count(e *rebuild.Entry) {
 
 // unseen is the result of a host of which nothing could be read.
 func unseen(host string, kind rebuild.Kind, detail string, o *order) *hostResult {
-	spot := BlindSpot{Host: host, Kind: kind, Since: o.Since, Until: o.Until, Detail: detail}
-	return &hostResult{Host: host, Verdict: kind.Verdict(), BlindSpots: []BlindSpot{spot}}
-}
-
-// hides reports whether a finding of some kind stands for something that cannot be seen. A kind that is
-// added later does, unless it is named here.
-func hides(kind rebuild.Kind, o *order) bool {
-	switch kind {
-	case rebuild.RejectedShare, rebuild.NewLife:
-		return false
-	case rebuild.Clock: // which puts entries outside a window
-		return !o.Since.IsZero() || !o.Until.IsZero()
-	}
-	return true
+	result := &hostResult{Host: host}
+	result.addDoubt(kind, detail, o)
+	return result
 }
 
 // judge takes the report of the window.
 func (h *hostResult) judge(report *rebuild.Report, o *order) {
 	h.Verdict = report.Verdict
-	h.addSpots(report, func(kind rebuild.Kind) bool { return hides(kind, o) })
+	h.addSpots(report, report.Unseen(), report.Hides)
 	for _, f := range report.Findings {
 		h.noteBacklog(f, o)
 	}
 	h.IsFinal = !report.AwaitsItsHost() && (report.Verdict != rebuild.Open || o.Until.IsZero())
 	h.IsFinal = h.IsFinal && !report.Verdict.IsGone() // a later epoch would refute a retirement
-	h.noteLastStop(report, o)
+	h.Purges = report.Purges
+	if stop, isStopped := report.StopAtEnd(); isStopped && !report.Verdict.IsGone() {
+		h.LastStop = new(spotOf(stop, report))
+		h.Ends = endsOf(report)
+	}
+	h.listLastStop(report.Rebuilt)
 }
 
-// noteLastStop is for a window that reaches up to now. A rebuild has no finding for a clean stop inside
-// that, if nothing follows it. But a host whose emitter an intruder has stopped must not pass for covered.
-func (h *hostResult) noteLastStop(report *rebuild.Report, o *order) {
-	isFindingAlready := !report.NotRecording.StoppedSince.IsZero() || report.Verdict.IsGone()
-	if o.Since.IsZero() || !o.Until.IsZero() || isFindingAlready || len(report.Lives) == 0 {
+// listLastStop makes the last stop a blind spot that lasts until now. It does so once the
+// host has been silent for longer than a running one can be, whose last moments no search covers either.
+func (h *hostResult) listLastStop(now time.Time) {
+	if h.LastStop == nil || now.Sub(h.LastStop.Since).Abs() <= longestSilence {
 		return
 	}
-	last := report.CurrentLife()
-	if last.Stopped && report.Rebuilt.Sub(last.StoppedAt).Abs() > longestSilence {
-		h.BlindSpots = append(h.BlindSpots, spotOf(last.LastStop(report.Rebuilt), report))
-	}
+	h.LastStop.Until = now
+	isListedBefore := func(spot BlindSpot) bool { return spot.Detail == h.LastStop.Detail }
+	h.BlindSpots = append(slices.DeleteFunc(h.BlindSpots, isListedBefore), *h.LastStop)
 }
 
 // judgeFurther takes the report of what was read beyond the window. That need not have an end, but may have lost a hit.
@@ -130,7 +128,7 @@ func (h *hostResult) judgeFurther(report *rebuild.Report) {
 	isLoss := func(kind rebuild.Kind) bool {
 		return kind.Verdict() == rebuild.Damaged || kind.Verdict() == rebuild.Incomplete
 	}
-	h.addSpots(report, isLoss)
+	h.addSpots(report, report.Findings, isLoss)
 	if report.Verdict != rebuild.Open && !report.Verdict.IsGone() {
 		h.Verdict = h.Verdict.Worse(report.Verdict)
 	}
@@ -139,6 +137,13 @@ func (h *hostResult) judgeFurther(report *rebuild.Report) {
 	if len(h.Backlogs) > 0 && reachesNow {
 		h.IsFinal = false
 	}
+}
+
+// addDoubt adds a blind spot over the whole window, with its verdict.
+func (h *hostResult) addDoubt(kind rebuild.Kind, detail string, o *order) {
+	h.Verdict = h.Verdict.Worse(kind.Verdict())
+	h.BlindSpots = append(h.BlindSpots, BlindSpot{Host: h.Host, Kind: kind, Since: o.Since, Until: o.Until, Detail: detail})
+	h.IsFinal = false
 }
 
 // conclude makes sure that no host passes for covered unless it is.
@@ -158,11 +163,20 @@ func (h *hostResult) conclude(o *order) {
 	}
 }
 
-func (h *hostResult) addSpots(report *rebuild.Report, isWanted func(rebuild.Kind) bool) {
+// doubtExpired keeps a host from being intact if entries of the window have expired. To a
+// rebuild that is no fault. But an intact search says that nothing sealed matches, and they may have.
+func (h *hostResult) doubtExpired() {
+	if slices.ContainsFunc(h.BlindSpots, func(spot BlindSpot) bool { return spot.Kind == rebuild.Expired }) {
+		h.Verdict = h.Verdict.Worse(rebuild.Open)
+	}
+}
+
+// addSpots lists the wanted ones of a report's findings, as far as they fit, and counts the rest.
+func (h *hostResult) addSpots(report *rebuild.Report, findings []rebuild.Finding, isWanted func(rebuild.Kind) bool) {
 	h.LacksServers = h.LacksServers || report.Count(rebuild.Unavailable) > 0
 	listed, notListed := map[rebuild.Kind]int{}, map[rebuild.Kind]uint64{}
 	maps.Copy(notListed, report.Omitted)
-	for _, f := range report.Findings {
+	for _, f := range findings {
 		switch {
 		case !isWanted(f.Kind):
 		case listed[f.Kind] == spotsOfAKind(h.among):
@@ -203,36 +217,6 @@ func nextProven(f rebuild.Finding, report *rebuild.Report) time.Time {
 		}
 	}
 	return time.Time{}
-}
-
-// noteBacklog is for a time in which the host, or one of its inputs, was not recording. Senders and files
-// keep what was logged meanwhile, and it is sealed, with a later time, once the host is back.
-func (h *hostResult) noteBacklog(f rebuild.Finding, o *order) {
-	if f.Since.IsZero() || f.Until.IsZero() || f.Ongoing {
-		return
-	}
-	backlog := span{Since: f.Until, Until: f.Until.Add(max(leastBacklog, f.Until.Sub(f.Since)))}
-	// Other inputs go on while one is held back. What is read beyond the window must not pass for a hit inside it.
-	if !o.Until.IsZero() && o.Until.Before(backlog.Since) {
-		backlog.Since = o.Until.Add(time.Microsecond)
-	}
-	last := len(h.Backlogs) - 1
-	if last >= 0 && (h.Backlogs[last].has(backlog.Since) || last+1 == maxBacklogs) {
-		h.Backlogs[last].Until = later(h.Backlogs[last].Until, backlog.Until)
-		return
-	}
-	h.Backlogs = append(h.Backlogs, backlog)
-}
-
-// readsOnUntil returns up to when the host is searched. That may be after the window's end, if it has one.
-func (h *hostResult) readsOnUntil(o *order) (until time.Time) {
-	if o.Until.IsZero() {
-		return until
-	}
-	for _, backlog := range h.Backlogs {
-		until = later(until, backlog.Until)
-	}
-	return until
 }
 
 // brief is as much of a report as a round needs, to tell whether to ask again.

@@ -2,6 +2,7 @@ package search
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -30,6 +31,9 @@ const (
 	newSuffix    = ".new"
 )
 
+// EarlierDir, in a search's folder, has the hits of results that a later run has replaced by others.
+const EarlierDir = "earlier"
+
 // An order is what all results in a folder answer.
 type order struct {
 	// Digest stands for the cluster and the whole question, apart from its window.
@@ -46,6 +50,9 @@ type order struct {
 
 // hasChosenItsEnd reports whether Until bounds only the verdict, since nobody has asked for an end.
 func (o *order) hasChosenItsEnd() bool { return o.QuietestHost != "" }
+
+// wasAskedToEnd reports whether Until is the question's own.
+func (o *order) wasAskedToEnd() bool { return !o.Until.IsZero() && !o.hasChosenItsEnd() }
 
 // Asked is a question as a report shows it.
 type Asked struct {
@@ -87,6 +94,8 @@ type part struct {
 	Unlisted  bool          `json:"hosts_may_be_missing,omitzero"`
 	Grant     []string      `json:"grant"`
 	GivenUpOn []int         `json:"servers_given_up_on,omitempty"`
+	Kept      int           `json:"hosts_kept_from_before,omitzero"`
+	SetAside  int           `json:"files_of_earlier_hits,omitzero"`
 }
 
 // A folder is where one search keeps its results.
@@ -94,6 +103,8 @@ type folder struct {
 	dir   string
 	order order
 	lock  io.Closer
+
+	wasFinished bool // by the run before this one
 }
 
 // openFolder takes up the search that is in dir, if that is the wanted one. Otherwise dir must be empty, and settle completes the order.
@@ -112,6 +123,9 @@ func openFolder(dir string, wanted order, settle func(*order) error) (*folder, e
 		err = f.begin(wanted, settle)
 	case err == nil && (f.order.Digest != wanted.Digest || f.order.WindowAsTyped != wanted.WindowAsTyped || f.order.Slice != wanted.Slice):
 		err = fmt.Errorf("%s holds another search: repeat that one's command to go on with it, or give another folder", dir)
+	}
+	if err == nil {
+		f.wasFinished, err = durable.Exists(durable.OS, filepath.Join(dir, partFile))
 	}
 	if err == nil {
 		err = cmp.Or(os.RemoveAll(filepath.Join(dir, partFile)), os.MkdirAll(filepath.Join(dir, hostsDir), 0o700))
@@ -186,12 +200,21 @@ func (f *folder) newHitsFile(host string) *hitsFile {
 	return &hitsFile{path: hostPath(f.dir, host, hitsSuffix+newSuffix)}
 }
 
-func (f *folder) keep(result *hostResult, hits *hitsFile) error {
+// keep puts a result and its hits in the place of an earlier one, which may be nil.
+func (f *folder) keep(ctx context.Context, result *hostResult, hits *hitsFile, earlier *hostResult) error {
 	exists, err := hits.finish()
-	if exists && err == nil {
-		result.HitsSum = hits.sum
-		result.hitsPath = hostPath(f.dir, result.Host, hitsSuffix)
+	if err != nil {
+		return err
+	}
+	if err := f.setAside(ctx, earlier, hits); err != nil {
+		return err
+	}
+	result.HitsSum = hits.sum
+	result.hitsPath = hostPath(f.dir, result.Host, hitsSuffix)
+	if exists {
 		err = os.Rename(hits.path, result.hitsPath)
+	} else if earlier != nil {
+		err = os.RemoveAll(result.hitsPath)
 	}
 	if err != nil {
 		return err
@@ -199,7 +222,10 @@ func (f *folder) keep(result *hostResult, hits *hitsFile) error {
 	return writeJSON(hostPath(f.dir, result.Host, resultSuffix), result)
 }
 
-func (f *folder) finish(p *part) error {
+func (f *folder) finish(p *part) (err error) {
+	if p.SetAside, err = f.countSetAside(); err != nil {
+		return err
+	}
 	slices.SortFunc(p.Hosts, byName)
 	return writeJSON(filepath.Join(f.dir, partFile), p)
 }

@@ -46,6 +46,8 @@ type Report struct {
 	ContextLeftOut uint64 `json:"context_left_out,omitzero"` // for want of memory
 	Kept           int    `json:"hosts_kept_from_before,omitzero"`
 	GivenUpOn      []int  `json:"servers_given_up_on,omitempty"`
+	// SetAside counts the files in EarlierDir. They may have hits that this report lacks.
+	SetAside int `json:"files_of_earlier_hits,omitzero"`
 }
 
 func newOutcome(parts ...*part) *Outcome {
@@ -59,6 +61,8 @@ func newOutcome(parts ...*part) *Outcome {
 	for _, p := range parts {
 		o.hosts = append(o.hosts, p.Hosts...)
 		o.Report.GivenUpOn = append(o.Report.GivenUpOn, p.GivenUpOn...)
+		o.Report.Kept += p.Kept
+		o.Report.SetAside += p.SetAside
 		isUnlisted = isUnlisted || p.Unlisted
 	}
 	slices.Sort(o.Report.GivenUpOn)
@@ -68,6 +72,7 @@ func newOutcome(parts ...*part) *Outcome {
 	}
 	slices.SortFunc(o.hosts, byName)
 	for _, host := range o.hosts {
+		host.doubtExpired()
 		o.Report.add(host)
 	}
 	o.Report.Verdict = o.Report.Gone.Settle(o.Report.Verdict, len(o.hosts))

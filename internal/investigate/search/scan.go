@@ -64,6 +64,7 @@ func (s *scanner) take(e rebuild.Entry) error {
 		return nil
 	}
 	s.result.Searched++
+	s.result.noteSender(&e)
 
 	switch {
 	case s.matcher.Matches(e.Data):

@@ -1,12 +1,13 @@
 // Package search looks for patterns in the proven entries of many hosts, and says what it could not see.
 //
-// It judges nothing itself. Each host is rebuilt, with the full proof, and its verdict is that rebuild's. So if
+// Each host is rebuilt, with the full proof, and its verdict is never better than that rebuild's. So if
 // every host is intact and there is no hit, nothing that those hosts sealed in the window matches.
 package search
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -54,17 +55,24 @@ func New(q Question) (*Search, error) {
 	return &Search{question: q, matcher: matcher, hosts: hosts, sources: sources, expected: fleet.Expect(q.Hosts, q.Inventory)}, errors.Join(hostsErr, sourcesErr)
 }
 
+// A prover is what a run needs of a rebuild.Investigator.
+type prover interface {
+	Covers(host string) bool
+	Rebuild(ctx context.Context, request rebuild.Request, each func(rebuild.Entry) error) (*rebuild.Report, error)
+	AuditHeaders(ctx context.Context, host string, since, until time.Time) (*rebuild.Report, error)
+}
+
 // A run is one search on its way through the hosts.
 type run struct {
 	*Search
-	investigator *rebuild.Investigator
+	investigator prover
 	folder       *folder
 	contextRoom  *room
 	hostCount    int // roughly, in all slices, since those may be merged
 
 	mu      sync.Mutex
 	results map[string]*hostResult
-	kept    int
+	kept    map[string]bool
 }
 
 // Run searches the hosts of round's slice, and keeps what it finds in dir. If an earlier run of
@@ -80,45 +88,66 @@ func (s *Search) Run(ctx context.Context, round fleet.Round, dir string) (*Outco
 	}
 	defer folder.close()
 
-	r := &run{Search: s, investigator: round.Investigator, folder: folder, contextRoom: new(room), results: map[string]*hostResult{}}
+	r := &run{Search: s, investigator: round.Investigator, folder: folder, contextRoom: new(room), results: map[string]*hostResult{}, kept: map[string]bool{}}
 	r.hostCount = len(scope.hosts) * int(max(round.Slice.Of, 1))
 	part := &part{Order: folder.order, Unlisted: !scope.isComplete, Grant: round.Investigator.Patterns()}
 	// A host that was listed before counts, whatever the servers say now.
-	round.Hosts, err = folder.withEarlierHosts(scope.hosts)
-	if err == nil && len(round.Hosts) > 0 {
-		part.GivenUpOn, err = round.Visit(ctx, r.visit)
-	}
+	hosts, err := folder.withEarlierHosts(slices.Concat(scope.hosts, scope.outsideGrant))
 	if err != nil {
 		return nil, err
 	}
-	for _, result := range r.results {
-		part.Hosts = append(part.Hosts, result)
+	if part.Hosts, part.GivenUpOn, err = r.searchEach(ctx, round, hosts); err != nil {
+		return nil, err
 	}
-	for _, host := range scope.outsideGrant {
-		part.Hosts = append(part.Hosts, unseen(host, rebuild.Unavailable, sayOutsideGrant, &folder.order))
-	}
+	part.Kept = len(r.kept)
 	if err := folder.finish(part); err != nil {
 		return nil, err
 	}
-	outcome := newOutcome(part)
-	outcome.Report.Kept = r.kept
-	return outcome, nil
+	return newOutcome(part), nil
+}
+
+// searchEach returns exactly one result for each host, and the servers that were given up on.
+func (r *run) searchEach(ctx context.Context, round fleet.Round, hosts []string) (results []*hostResult, givenUpOn []int, err error) {
+	slices.Sort(hosts)
+	hosts = slices.Compact(hosts)
+	round.Hosts = nil
+	for _, host := range hosts {
+		if r.investigator.Covers(host) {
+			round.Hosts = append(round.Hosts, host)
+		} else {
+			r.results[host] = unseen(host, rebuild.Unavailable, sayOutsideGrant, &r.folder.order)
+		}
+	}
+	if len(round.Hosts) > 0 {
+		if givenUpOn, err = round.Visit(ctx, r.visit); err != nil {
+			return nil, nil, err
+		}
+	}
+	for _, host := range hosts {
+		if r.results[host] == nil {
+			return nil, nil, fmt.Errorf("the host %s was not searched: run the search again", host)
+		}
+		results = append(results, r.results[host])
+	}
+	return results, givenUpOn, nil
 }
 
 // visit searches one host, unless that has been done. It returns only as much of a report as a round goes by.
 func (r *run) visit(ctx context.Context, host string) (*rebuild.Report, error) {
-	earlier := r.folder.load(host)
-	result := earlier
-	if earlier == nil || !earlier.IsFinal {
-		var err error
-		if result, err = r.searchAndKeep(ctx, host, earlier); err != nil {
-			return nil, err
-		}
+	result := r.folder.load(host)
+	isKept, err := r.canKeep(ctx, result)
+	if err != nil {
+		return nil, err
+	}
+	if isKept {
+		result.listLastStop(time.Now().UTC())
+	} else if result, err = r.searchAndKeep(ctx, host, result); err != nil {
+		return nil, err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if result == earlier && earlier.IsFinal && r.results[host] == nil {
-		r.kept++
+	if isKept {
+		r.kept[host] = true
 	}
 	r.results[host] = result
 	return result.brief(), nil
@@ -133,9 +162,10 @@ func (r *run) searchAndKeep(ctx context.Context, host string, earlier *hostResul
 		return nil, err
 	}
 	if earlier != nil && result.LacksServers && result.Entries < earlier.Entries {
+		earlier.markNotRenewed(&r.folder.order)
 		return earlier, nil
 	}
-	return result, r.folder.keep(result, hits)
+	return result, r.folder.keep(ctx, result, hits, earlier)
 }
 
 func (r *run) searchHost(ctx context.Context, host string, hits *hitsFile) (*hostResult, error) {
@@ -169,10 +199,17 @@ func (r *run) searchHost(ctx context.Context, host string, hits *hitsFile) (*hos
 	}
 	if o.hasChosenItsEnd() || request.Until.After(o.Until) {
 		report, err := r.investigator.Rebuild(ctx, request, scanner.take)
-		if err != nil {
+		switch {
+		case errors.Is(err, rebuild.ErrUnknownHost): // too few servers had answered to say so before
+			result.addDoubt(rebuild.OpenEnd, fleet.SayNeverWrote, o)
+		case err != nil:
 			return nil, err
+		default:
+			result.judgeFurther(report)
 		}
-		result.judgeFurther(report)
+	}
+	if readUntil := later(o.Until, request.Until); o.wasAskedToEnd() && readUntil.Before(report.Rebuilt) {
+		result.doubtBacklogs(readUntil)
 	}
 	result.conclude(o)
 	return result, nil

@@ -19,13 +19,15 @@ type strand struct {
 	backlogs []span
 }
 
+func (h *hostResult) strand() strand { return strand{path: h.hitsPath, backlogs: h.Backlogs} }
+
 // Each passes on all hits, in the order of their times. Each host's stay in the order of
 // their numbers, also if its clock has gone back. Scratch is a folder for passing files.
 func (o *Outcome) Each(ctx context.Context, scratch string, each func(*Hit) error) error {
 	var strands []strand
 	for _, host := range o.hosts {
 		if host.Hits > 0 {
-			strands = append(strands, strand{path: host.hitsPath, backlogs: host.Backlogs})
+			strands = append(strands, host.strand())
 		}
 	}
 	if len(strands) <= mergedAtOnce {
