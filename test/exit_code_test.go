@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/shardwitness/shardwitness/internal/authority"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 )
@@ -51,17 +52,23 @@ func TestASignalThatLeavesStandardInputUnreadIsNoConfirmation(t *testing.T) {
 
 // stopWhileWaiting returns the exit code of an emitter that is stopped while it waits for an enrollment.
 func (r *emitRig) stopWhileWaiting() int {
+	r.startWaiting()
+	must(r, r.cmd.Process.Signal(syscall.SIGTERM))
+	r.cmd.Wait()
+	return r.cmd.ProcessState.ExitCode()
+}
+
+func (r *emitRig) startWaiting() {
 	log, err := os.Create(r.path("emit.log"))
 	must(r, err)
 	defer log.Close()
 	cmd := labtest.Command(r.Context(), r.c.Programs.Shardwitness(),
-		"emit", "--cluster", r.c.File(), "--identity", r.c.Host(r.host), "--await-enrollment", "--http", ":0")
+		"emit", "--cluster", r.c.File(), "--identity", r.c.Host(r.host), "--await-enrollment", "--http", ":0", "--metrics", ":0")
 	cmd.Stderr = log
 	must(r, cmd.Start())
+	r.cmd = cmd
+	r.Cleanup(func() { cmd.Wait() })
 	r.logged("(waiting for an enrollment)")
-	must(r, cmd.Process.Signal(syscall.SIGTERM))
-	cmd.Wait()
-	return cmd.ProcessState.ExitCode()
 }
 
 func TestAWaitingEmitterConfirmsOnlyWhatItsSpoolShowsToBeSaved(t *testing.T) {
@@ -87,4 +94,28 @@ func TestAWaitingEmitterConfirmsOnlyWhatItsSpoolShowsToBeSaved(t *testing.T) {
 			t.Errorf("%s: exit code %d, want %d", host, code, want)
 		}
 	}
+}
+
+func TestTheMetricsOfAWaitingEmitterShowWhatItHasNotSaved(t *testing.T) {
+	t.Parallel()
+	c := labtest.Up(t, "web")
+	must(t, c.Stop(0, 1, 2, 3))
+	r := newEmitRig(t, c, "web")
+	r.start("--timeout", "1s")
+	r.feed("the break-in\n")
+	r.exited(75)
+
+	id, err := identity.Load(c.Host("web"))
+	must(t, err)
+	signer, err := authority.Open(c.Authority())
+	must(t, err)
+	revoking, err := signer.Revoke(id.Enrollment.Link)
+	must(t, err)
+	must(t, os.WriteFile(c.File(), revoking.Marshal(), 0o600))
+
+	r.startWaiting()
+	if r.metric("awaits_enrollment") != 1 {
+		t.Error("no metric says that it waits")
+	}
+	r.until("the entry to age", func() bool { return r.metric("oldest_unsaved_seconds") >= 1 })
 }

@@ -199,6 +199,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Entries have waited over 30 s, and so far exist only on their host.
+      - alert: ShardWitnessNotEnrolled
+        # The emitter tries its old enrollment again every minute, and the gauge is 0 meanwhile.
+        expr: max_over_time(shardwitness_emitter_awaits_enrollment[2m]) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The emitter waits for an enrollment, and records nothing.
       - alert: ShardWitnessSpoolFilling
         expr: shardwitness_emitter_spool_bytes / shardwitness_emitter_spool_limit_bytes > 0.8
         for: 5m

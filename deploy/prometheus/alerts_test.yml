@@ -533,3 +533,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "Entries that their host has called saved are on fewer than four servers."}
+
+  - name: an emitter waits for an enrollment, and tries the old one again
+    interval: 30s
+    input_series:
+      - {series: 'shardwitness_emitter_awaits_enrollment{instance="web"}', values: '1x5 0 1x9'}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: ShardWitnessNotEnrolled}
+      - eval_time: 6m
+        alertname: ShardWitnessNotEnrolled
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: web}
+            exp_annotations: {summary: "The emitter waits for an enrollment, and records nothing."}

@@ -36,10 +36,14 @@ func (o *emitOptions) emitWheneverEnrolled(ctx context.Context, log *slog.Logger
 		id, err := setup.Load(o.identity)
 		if err == nil {
 			o.awaited.Store(nil)
+			began := time.Now()
 			err = emit()
 			life := chain.Stream{Host: id.Enrollment.Host, Life: id.Enrollment.Life}
 			o.account.noteLife(life, err, o.spoolFolder()) // before 'setup host' learns of an end, and sets the spool aside
 			o.noteEnd(log, err)
+			if o.account.unsaved[life] > 0 {
+				o.noteUnsaved(began)
+			}
 		}
 		if !endsLife(err) && !isAwaited(err) {
 			return err

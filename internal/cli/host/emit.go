@@ -40,6 +40,7 @@ type emitOptions struct {
 
 	awaitsEnrollment bool
 	awaited          atomic.Pointer[error]           // why it waits; nil unless it does
+	unsavedSince     atomic.Pointer[time.Time]       // see stats
 	opened           atomic.Pointer[emitter.Emitter] // of the latest life
 }
 
@@ -160,6 +161,7 @@ func (o *emitOptions) run(cmd *cobra.Command, log *slog.Logger) error {
 	}
 	o.monitor.Address = input.Loopback(o.monitor.Address)
 	o.monitor.WaitsForPort = true // or any local user could keep the host from recording
+	o.registerMetrics(o.monitor.Registry)
 	stopMonitor, err := o.monitor.Start(log, o.ready)
 	if err != nil {
 		return err
@@ -200,7 +202,6 @@ func (o *emitOptions) emitOneLife(cmd *cobra.Command, log *slog.Logger) error {
 	earlier := o.opened.Swap(e)
 	if earlier == nil {
 		go process.EmitThrift.Run(cmd.Context())
-		registerEmitterMetrics(o.monitor.Registry, o.opened.Load)
 	}
 	daemon.SdNotify(false, daemon.SdNotifyReady)
 	daemon.SdNotify(false, "STATUS=")

@@ -13,15 +13,36 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
-func registerEmitterMetrics(r prometheus.Registerer, current func() *emitter.Emitter) {
+// noteUnsaved is for an emitter that was opened at the given time, and has left entries in the spool.
+func (o *emitOptions) noteUnsaved(began time.Time) {
+	o.unsavedSince.CompareAndSwap(nil, &began)
+	if e := o.opened.Load(); e != nil && !e.Stats().LastSave.IsZero() {
+		o.unsavedSince.Store(new(e.Stats().LastSave))
+	}
+}
+
+// stats returns those of the latest emitter. What a closed one has left in the spool goes on ageing until the next save.
+func (o *emitOptions) stats() emitter.Stats {
+	stats := emitter.Stats{Buffer: o.emitter.Buffer}
+	if e := o.opened.Load(); e != nil {
+		stats = e.Stats()
+	}
+	if since := o.unsavedSince.Load(); since != nil && !stats.LastSave.After(*since) {
+		stats.OldestUnsaved = time.Since(*since)
+	}
+	return stats
+}
+
+// registerMetrics comes before the first emitter is opened, since a run that waits for an enrollment may never open one.
+func (o *emitOptions) registerMetrics(r prometheus.Registerer) {
 	const prefix = "shardwitness_emitter_"
 	counter := func(name, help string, value func(emitter.Stats) uint64) {
 		r.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: prefix + name, Help: help},
-			func() float64 { return float64(value(current().Stats())) }))
+			func() float64 { return float64(value(o.stats())) }))
 	}
 	gauge := func(name, help string, value func(emitter.Stats) float64) {
 		r.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help},
-			func() float64 { return value(current().Stats()) }))
+			func() float64 { return value(o.stats()) }))
 	}
 	counter("entries_accepted_total", "Entries sealed.",
 		func(s emitter.Stats) uint64 { return s.Accepted })
@@ -56,7 +77,17 @@ func registerEmitterMetrics(r prometheus.Registerer, current func() *emitter.Emi
 	gauge("disk_full", "1 while the spool's disk has less room than the emitter wants to set aside.",
 		func(s emitter.Stats) float64 { return command.OneIf(s.DiskFull) })
 	gauge("inputs_unreadable", "Inputs that cannot be read, or are held back. /readyz names them.",
-		func(emitter.Stats) float64 { return float64(len(current().Hosts()[0].UnreadableInputs())) })
+		func(emitter.Stats) float64 { return float64(o.unreadableInputs()) })
+	gauge("awaits_enrollment", "1 while the host has no life in which it may write, and records nothing.",
+		func(emitter.Stats) float64 { return command.OneIf(o.awaited.Load() != nil) })
+}
+
+func (o *emitOptions) unreadableInputs() int {
+	e := o.opened.Load()
+	if e == nil {
+		return 0
+	}
+	return len(e.Hosts()[0].UnreadableInputs())
 }
 
 // emitterReady says why an entry given now would not be read and saved. e is nil while it is being opened.

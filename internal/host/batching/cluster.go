@@ -14,6 +14,9 @@ import (
 // newestCluster, in the spool's folder, is a copy of the cluster file in force. Without it
 // a restart with an older file, or one of another branch, would wrap key shares to retired
 // keys again.
+//
+// A host that has learnt a newer file than it was given has a copy beside its receipts file too. Those
+// receipts may be signed with keys that only that file has, and must prove a clean stop without the spool.
 const newestCluster = "newest-cluster.json"
 
 // cluster returns the cluster file in force.
@@ -26,12 +29,39 @@ func (e *Emitter) loadCluster() error {
 	}
 	kept, _ := durable.ReadFile(e.config.FS, filepath.Join(e.config.Spool, newestCluster)) // a new spool has none
 	e.keptCluster = sha256.Sum256(kept)
-	known := trust.Resume(given, kept)
+	e.givenCluster = given.Digest()
+	known := e.withCopiesOfHosts(trust.Resume(given, kept))
 	e.known.Store(&known)
 	for _, other := range known.Others {
 		e.warnOfOtherBranch(other)
 	}
 	return nil
+}
+
+func (e *Emitter) withCopiesOfHosts(known trust.Known) trust.Known {
+	for _, dir := range e.config.Identities {
+		file, err := durable.ReadFile(e.config.FS, filepath.Join(dir, newestCluster))
+		if err != nil || known.Includes(sha256.Sum256(file)) {
+			continue
+		}
+		if cluster, err := known.Parse(file); err == nil {
+			known = known.With(cluster)
+		}
+	}
+	return known
+}
+
+// writeOwnClusterCopy comes before each writing of h's receipts file.
+func (h *Host) writeOwnClusterCopy() error {
+	cluster := h.e.cluster()
+	if cluster.Digest() == h.e.givenCluster || cluster.Digest() == h.keptCluster {
+		return nil
+	}
+	err := durable.WriteFile(h.e.config.FS, filepath.Join(h.identity.Dir, newestCluster), cluster.Marshal())
+	if err == nil {
+		h.keptCluster = cluster.Digest()
+	}
+	return err
 }
 
 // adopt takes in a signed cluster file. It comes into force only if it supersedes the

@@ -1,0 +1,61 @@
+package emitter_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/authority"
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/lab/cluster"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// startAfterRekeying gives server 0 new keys, and leaves servers 0 to 6 running, so that each save needs it.
+// It returns the configuration of a host that has the cluster file from before.
+func (w *world) startAfterRekeying(request identity.Request) emitter.Config {
+	config := w.config("a")
+	config.ClusterFile = filepath.Join(w.t.TempDir(), "old.json")
+	check(w.t, os.WriteFile(config.ClusterFile, w.Trust.Marshal(), 0o600))
+	w.Trust = must(must(authority.Open(w.Authority()))(w.t).Rekey(0, request))(w.t)
+	check(w.t, os.WriteFile(w.File(), w.Trust.Marshal(), 0o600))
+	w.start(cluster.All()...)
+	check(w.t, w.WaitReady(w.ctx, cluster.All()...))
+	w.stop(7, 8, 9)
+	return config
+}
+
+func TestAHostThatHasLearntOfARekeyingGoesOnWithANewSpool(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		w := newWorld(t, "a")
+		config := w.startAfterRekeying(must(must(identity.Load(w.Identity(0)))(t).Rekey())(t))
+		written := entries("a", 2, 10)
+		for _, entry := range written {
+			config.Spool = t.TempDir()
+			e := w.open(config)
+			w.save(e.Hosts()[0], entry)
+			check(t, e.Close(w.ctx))
+		}
+		w.expect("a", rebuild.Intact, written)
+	})
+}
+
+func TestAStartWithAnOldClusterFileNeedsNoKeyThatAServerHasLost(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		w := newWorld(t, "a")
+		name := must(identity.Load(w.Identity(0)))(t).Name
+		check(t, os.RemoveAll(w.Identity(0)))
+		_, request, err := identity.Create(w.Identity(0), identity.Server, name)
+		check(t, err)
+		e := w.open(w.startAfterRekeying(request))
+		mark := must(e.Hosts()[0].Append([]byte("an entry")))(t)
+		ctx, cancel := context.WithTimeout(w.ctx, patience)
+		defer cancel()
+		knownbug.Expect(t, "an epoch that is wrapped to a lost key gets no receipt from that server", func(t testing.TB) {
+			must(e.Hosts()[0].Wait(ctx, mark))(t)
+		})
+	})
+}
