@@ -1,11 +1,14 @@
-// Package match finds patterns in the bytes of entries, as grep does in the lines of a file.
+// Package match finds patterns in entries. It finds at least what grep would, in an entry's
+// own bytes and in the message as it was logged, and both in ASCII and in UTF-8.
 package match
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"regexp"
 	"regexp/syntax"
+	"slices"
 	"strings"
 	"unicode/utf8"
 )
@@ -27,23 +30,29 @@ type Options struct {
 // A Matcher is safe for concurrent use.
 type Matcher struct {
 	matchesAll bool
-	fixed      *dictionary    // nil if no pattern is for it
-	expression *regexp.Regexp // likewise
-	prefilter  *dictionary    // nil if the expression has none
-	streak     streak         // in every match of the expression
+	fixed      *dictionary     // nil if no pattern is for it
+	expression *regexp.Regexp  // likewise
+	prefilter  *dictionary     // nil if the expression has none
+	streak     streak          // in every match of the expression
+	wide       *wideExpression // nil unless the expression means more beyond ASCII
+	hasAnchor  bool            // a pattern has ^ or $
+	ignoreCase bool
 }
 
 // New checks and compiles the patterns.
 func New(o Options) (*Matcher, error) {
 	var fixed, expressions []string
-	for _, pattern := range o.Patterns {
+	hasAnchor := false
+	for _, pattern := range withPlainCases(o) {
 		switch {
 		case pattern == "":
 			return nil, errors.New("a pattern is empty: to see every entry, give no pattern at all")
 		case o.AreExpressions:
-			if err := checkExpression(pattern); err != nil {
+			parsed, err := parseExpression(pattern)
+			if err != nil {
 				return nil, fmt.Errorf("the pattern %.200q: %w", pattern, err)
 			}
+			hasAnchor = hasAnchor || hasOperator(parsed, syntax.OpBeginLine, syntax.OpEndLine, syntax.OpBeginText, syntax.OpEndText)
 			expressions = append(expressions, closeQuotation(pattern))
 		case o.IgnoreCase && hasLettersBeyondASCII(pattern):
 			expressions = append(expressions, regexp.QuoteMeta(pattern))
@@ -56,7 +65,7 @@ func New(o Options) (*Matcher, error) {
 			MaxFixed>>20, MaxExpressions>>10)
 	}
 
-	m := &Matcher{matchesAll: len(o.Patterns) == 0}
+	m := &Matcher{matchesAll: len(o.Patterns) == 0, hasAnchor: hasAnchor, ignoreCase: o.IgnoreCase}
 	if len(fixed) > 0 {
 		m.fixed = newDictionary(fixed, o.IgnoreCase, o.WholeWords)
 	}
@@ -70,32 +79,71 @@ func New(o Options) (*Matcher, error) {
 	}
 	m.prefilter = prefilterFor(parsed)
 	m.streak = streakIn(parsed)
+	if m.wide, err = newWideExpression(joined); err != nil {
+		return nil, err
+	}
 	m.expression, err = regexp.Compile(joined)
 	return m, err
 }
 
-// Matches reports whether an entry has any of the patterns.
-func (m *Matcher) Matches(entry []byte) bool {
-	switch {
-	case m.matchesAll || m.fixed != nil && m.fixed.isIn(entry):
-		return true
-	case m.expression == nil || !m.streak.isIn(entry) || m.prefilter != nil && !m.prefilter.isIn(entry):
-		return false
+// withPlainCases returns the patterns. If case is ignored, it adds a plain copy of each that has one of oddCases.
+func withPlainCases(o Options) []string {
+	patterns := slices.Clip(o.Patterns)
+	for _, pattern := range o.Patterns {
+		if o.IgnoreCase && strings.ContainsAny(pattern, oddCases) {
+			patterns = append(patterns, withoutOddCases.Replace(pattern))
+		}
 	}
-	return m.expression.Match(entry)
+	return patterns
 }
 
-// onlyInGrep finds \<, \> and {,N}, unless a backslash takes their meaning away.
-var onlyInGrep = regexp.MustCompile(`(?:^|[^\\])(?:\\\\)*(\\[<>]|\{,[0-9]+\})`)
+// Matches reports whether an entry, or a message that is wrapped in it, has any of the patterns.
+func (m *Matcher) Matches(entry []byte) bool {
+	return m.matchesAll || m.matchesWrapped(entry, 0)
+}
 
-// checkExpression also refuses what is an operator to grep, and plain text to Go. Such a
-// pattern would match nothing, and the search would pass for a proof that nothing does.
-func checkExpression(pattern string) error {
-	if found := onlyInGrep.FindStringSubmatch(pattern); found != nil {
-		return fmt.Errorf(`%s would not mean what it does to grep: write \b for a word's edge, {0,N} for up to N, and < or > for themselves`, found[1])
+func (m *Matcher) matchesText(text []byte) bool {
+	if m.hasPattern(text) {
+		return true
 	}
-	_, err := regexp.Compile(pattern)
-	return err
+	if !m.ignoreCase || isPlainASCII(text) || !bytes.ContainsAny(text, oddCases) {
+		return false
+	}
+	return m.hasPattern([]byte(withoutOddCases.Replace(string(text))))
+}
+
+func (m *Matcher) hasPattern(text []byte) bool {
+	switch {
+	case m.fixed != nil && m.fixed.isIn(text):
+		return true
+	case m.wide != nil && !isPlainASCII(text) && m.wide.isIn(text):
+		return true
+	case m.expression == nil || !m.streak.isIn(text) || m.prefilter != nil && !m.prefilter.isIn(text):
+		return false
+	}
+	return m.expression.Match(text)
+}
+
+// isPlainASCII reports whether Go's classes are grep's for all of a text. Go's \s lacks the vertical tab.
+func isPlainASCII(text []byte) bool {
+	return !slices.ContainsFunc(text, func(c byte) bool { return c >= utf8.RuneSelf || c == '\v' })
+}
+
+// onlyInGrep finds \<, \>, {,N}, [=x=] and [[.x.], unless a backslash takes their meaning away.
+var onlyInGrep = regexp.MustCompile(`(?:^|[^\\])(?:\\\\)*(\\[<>]|\{,[0-9]+\}|\[=.=\]|\[\[\..\.\])`)
+
+// parseExpression also refuses what is an operator to grep, and plain text to Go. Such a
+// pattern would match nothing, and the search would pass for a proof that nothing does.
+func parseExpression(pattern string) (*syntax.Regexp, error) {
+	if found := onlyInGrep.FindStringSubmatch(pattern); found != nil {
+		return nil, fmt.Errorf(`%s would not mean what it does to grep: write \b for a word's edge, {0,N} for up to N, and any character as itself`, found[1])
+	}
+	return syntax.Parse(pattern, syntax.Perl)
+}
+
+func hasOperator(re *syntax.Regexp, operators ...syntax.Op) bool {
+	isInPart := func(part *syntax.Regexp) bool { return hasOperator(part, operators...) }
+	return slices.Contains(operators, re.Op) || slices.ContainsFunc(re.Sub, isInPart)
 }
 
 // join makes one expression of many. An entry can have several lines, and ^ and $ match at each.
@@ -105,7 +153,9 @@ func join(expressions []string, o Options) string {
 		joined = "(?i:" + joined + ")"
 	}
 	if o.WholeWords {
-		joined = `(?:^|\W)` + joined + `(?:\W|$)`
+		// Unlike \W, this is not widened. Chinese and Japanese have no space around an address.
+		const edge = `[^0-9A-Za-z_]`
+		joined = `(?:^|` + edge + `)` + joined + `(?:` + edge + `|$)`
 	}
 	return "(?m)" + joined
 }

@@ -46,6 +46,8 @@ func TestBadPatternsAreRefused(t *testing.T) {
 		{Patterns: []string{`\<root`}, AreExpressions: true},
 		{Patterns: []string{`root\\\>`}, AreExpressions: true},
 		{Patterns: []string{`ro{,2}t`}, AreExpressions: true},
+		{Patterns: []string{`ren[[=e=]]`}, AreExpressions: true},
+		{Patterns: []string{strings.Repeat(`\w`, mostClasses+1)}, AreExpressions: true},
 		{Patterns: []string{"a)(b"}, AreExpressions: true},
 		{Patterns: []string{strings.Repeat("a", MaxExpressions+1)}, AreExpressions: true},
 	} {

@@ -1,0 +1,121 @@
+package match
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os/exec"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"unicode/utf16"
+)
+
+func quoted(text string) string {
+	encoded, _ := json.Marshal(text)
+	return string(encoded)
+}
+
+// wrappings are the forms in which a message reaches an entry.
+var wrappings = map[string]func(message string) string{
+	"as it is":       func(m string) string { return m },
+	"in the journal": func(m string) string { return `{"__CURSOR":"s=0","MESSAGE":` + quoted(m) + `}` },
+	"as numbers": func(m string) string {
+		return `{"__CURSOR":"s=0","MESSAGE":` + strings.ReplaceAll(fmt.Sprint([]byte(m)), " ", ",") + `}`
+	},
+	"in base64": func(m string) string {
+		return `{"body":{"bytesValue":"` + base64.StdEncoding.EncodeToString([]byte(m)) + `"}}`
+	},
+	"twice in JSON":        func(m string) string { return `{"body":` + quoted(`{"log":`+quoted(m)+`}`) + `}` },
+	"in JSON that was cut": func(m string) string { return `stdout F { "log": ` + strings.TrimSuffix(quoted(m), `"`) },
+	"with every letter escaped": func(m string) (entry string) {
+		for _, unit := range utf16.Encode([]rune(m)) {
+			entry += fmt.Sprintf(`\u%04X`, unit)
+		}
+		return `{"body":{"stringValue":"` + entry + `"}}`
+	},
+}
+
+// linesThatGrepFinds returns their indexes.
+func linesThatGrepFinds(t *testing.T, lines []string, flags, pattern string) map[int]bool {
+	grep := exec.Command("grep", "-an"+flags, "-e", pattern)
+	grep.Env = []string{"LC_ALL=C.UTF-8"}
+	grep.Stdin = strings.NewReader(strings.Join(lines, "\n") + "\n")
+	out, err := grep.Output()
+	if err != nil {
+		t.Fatalf("grep -%s %q: %v", flags, pattern, err)
+	}
+	found := map[int]bool{}
+	for line := range strings.Lines(string(out)) {
+		number, _ := strconv.Atoi(line[:strings.Index(line, ":")])
+		found[number-1] = true
+	}
+	return found
+}
+
+func TestWhatGrepFindsInAMessageIsFoundInItsEntry(t *testing.T) {
+	if version, _ := exec.Command("grep", "--version").Output(); !bytes.Contains(version, []byte("GNU grep")) {
+		t.Skip("this needs GNU grep")
+	}
+	pieces := []string{"10.0.0.8", "root", "rené", "RENÉ", "админ", "Админ", "管理", "ışık", "IŞIK", "kız", "ΟΔΟΣ", "οδος", "नमस्ते", "😀", "٣",
+		`C:\temp`, `"`, "/", "<", "_", "«", " ", " ", " ", "\t", "\t", "\r", "\v", "\x1b", "\u00a0", "\u3000"}
+	random := rand.New(rand.NewPCG(7, 8))
+	lines := make([]string, 3000) // each message has two
+	for i := range lines {
+		for range 1 + random.IntN(4) {
+			lines[i] += pieces[random.IntN(len(pieces))]
+		}
+	}
+	for flags, patterns := range map[string][]string{
+		"F":   {"rené", `C:\temp`, `"root`, "/<", "😀", "\troot"},
+		"Fw":  {"10.0.0.8", "root", "админ", "管理"},
+		"Fi":  {"René", "АДМИН", "ışık", "IŞIK", "KIZ", "οδοσ"},
+		"Fiw": {"ROOT", "rené"},
+		"E": {`\brené\b`, `\bадмин\b`, `\b10\.0\.0\.8\b`, `\b(root|管理)\b`, `é\Broot`, `^root`, `rené$`, `^\w+$`, `^\w{5}\W`, `^[[:alpha:]]+$`,
+			`^[[:alnum:]_/]{4,}$`, `^[[:upper:]][[:lower:]]+$`, `root\s`, `root[[:blank:]]`, `root[[:punct:]]`, `^[[:print:]]+$`, `^[[:graph:]]+$`, `^\S+[^[:alpha:]]\w$`},
+		"Ew": {`\w+é`, `[0-9.]{8}`},
+		"Ei": {`\bАДМИН\b`, `^ışık\b`},
+	} {
+		for _, pattern := range patterns {
+			has := func(flag string) bool { return strings.Contains(flags, flag) }
+			m, err := New(Options{Patterns: []string{pattern}, AreExpressions: has("E"), IgnoreCase: has("i"), WholeWords: has("w")})
+			if err != nil {
+				t.Fatal(err)
+			}
+			// Words also end at letters beyond ASCII, and a match may take in the end of a line.
+			mayFindMore := has("w") || regexp.MustCompile(`\\[bWs]|\[\^`).MatchString(pattern)
+			found := linesThatGrepFinds(t, lines, flags, pattern)
+			for name, wrap := range wrappings {
+				for i := 0; i < len(lines); i += 2 {
+					want := found[i] || found[i+1]
+					if !want && (mayFindMore || name != "as it is") {
+						continue
+					}
+					if message := lines[i] + "\n" + lines[i+1]; m.Matches([]byte(wrap(message))) != want {
+						t.Errorf("grep -%s %q says %t of %q, and a search does not, %s", flags, pattern, want, message, name)
+						break
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestEscapesAreUndoneOnlyWhereTheyAreEscapes(t *testing.T) {
+	m, err := New(Options{Patterns: []string{"10.0.0.8", "emp"}, WholeWords: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for entry, want := range map[string]bool{
+		"<13>app: from#01110.0.0.8": true, "ticket #01110.0.0.8": false,
+		`{"m":"C:\temp"}`: true, `C:\temp`: false, `{"m":"C:\\temp"}`: false,
+		`{"m":"\t10.0.0.81"}`: false, `{"m":[101,109,112]}`: false, `{"m":"\`: false,
+	} {
+		if m.Matches([]byte(entry)) != want {
+			t.Errorf("%s: want %t", entry, want)
+		}
+	}
+}
