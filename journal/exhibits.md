@@ -31,7 +31,7 @@ A model that had not written the code found two omissions: retired keys could da
 
 A list of hits whose text was edited is refused. We first checked only JSON lists, and search's default output is text.
 
-`--max-extra` has no default. After a stop one batch can have thousands of entries, and a file discloses nothing until it is handed on.
+`--max-extra` had no default at first, since a file discloses nothing until it is handed on. But after a stop one batch can have thousands of entries, so [it now has one](bugs/exhibit-discloses-thousands.md).
 
 ## Figures
 

@@ -40,7 +40,8 @@ func TestFromASearchToAnExhibitThatIsCheckedOffline(t *testing.T) {
 	}
 	found := run(0, "search", "-e", "203.0.113.66", "--format", "jsonl")
 	must(t, os.WriteFile(hits, found, 0o600))
-	listed := run(0, "exhibit", "--out", file, "--case", "Karst <42>", "--lines", hits, "--format", "jsonl")
+	run(1, "exhibit", "--out", file, "--lines", hits) // which would disclose thousands of other entries
+	listed := run(0, "exhibit", "--out", file, "--max-extra=20000", "--case", "Karst <42>", "--lines", hits, "--format", "jsonl")
 	extra := bytes.Count(listed, []byte("\n"))
 
 	refused := filepath.Join(dir, "refused.exhibit")

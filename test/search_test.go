@@ -2,10 +2,12 @@ package test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -299,6 +301,52 @@ func TestARepeatedSearchFindsWhatWasSavedSince(t *testing.T) {
 	r.expect(again, 0, "x b, x a (late)", "a stopped")
 	if merged := r.run("merge-searches", dir); again.Kept != 1 || merged.Kept != 1 {
 		t.Errorf("the search has kept %d hosts, and its folder says %d", again.Kept, merged.Kept)
+	}
+}
+
+func TestAKilledSearchLeavesNoHitInClear(t *testing.T) {
+	t.Parallel()
+	r := searchRig{t, labtest.Up(t, "a")}
+	r.emit("a", slices.Repeat([]string{strings.Repeat("secret ", 150)}, 5000)...)
+	dir := t.TempDir()
+	cmd := exec.Command(r.Programs.Shardwitness(), "search", "--cluster", r.File(), "--identity", r.Investigator(), "-e", "secret")
+	cmd.Env = append(os.Environ(), "TMPDIR="+dir)
+	hits, err := cmd.StdoutPipe()
+	must(t, err)
+	must(t, cmd.Start())
+	_, err = hits.Read(make([]byte, 1)) // the rest is more than a pipe takes
+	must(t, cmp.Or(err, cmd.Process.Kill()))
+	cmd.Wait()
+
+	size := 0
+	must(t, filepath.WalkDir(dir, func(path string, _ os.DirEntry, err error) error {
+		text, _ := os.ReadFile(path)
+		size += len(text)
+		if bytes.Contains(text, []byte("secret")) {
+			t.Errorf("%s has a hit or the pattern", path)
+		}
+		return err
+	}))
+	if size == 0 {
+		t.Error("the search had ended before it was killed")
+	}
+}
+
+func TestARebuildOfAllSinceSomeAgeIsResumedByTheSameCommand(t *testing.T) {
+	t.Parallel()
+	r := searchRig{t, labtest.Up(t, "a")}
+	r.emit("a", "x")
+	dir := t.TempDir()
+	for _, step := range []struct {
+		since string
+		exit  int
+		said  string
+	}{{"1d", 0, "1 entries proven"}, {"1d", 0, "this folder's first run"}, {"2d", 1, "was begun with another"}} {
+		out := runAsInvestigator(t, r.Cluster, "rebuild", "--all", "--out", dir, "--since", step.since)
+		if out.Exit != step.exit || !bytes.Contains(out.Stderr, []byte(step.said)) {
+			t.Errorf("%+v: exit %d: %s", step, out.Exit, out.Stderr)
+		}
+		time.Sleep(time.Second) // so that the age gives another time
 	}
 }
 

@@ -310,7 +310,7 @@ func TestExhibits(t *testing.T) {
 	must(t, d.c.WaitReady(t.Context(), cluster.All()...))
 	file := filepath.Join(d.dir, "exhibit")
 	out := labtest.Run(t, nil, d.c.Programs.Shardwitness(), "exhibit", "--cluster", d.c.File(), "--identity", d.c.Investigator(),
-		"--out", file, "--case", `"é" <42>`, "web/1:1", "web/1:200", "web/1:900", "web/1:901", "db/1:899")
+		"--out", file, "--max-extra=2700", "--case", `"é" <42>`, "web/1:1", "web/1:200", "web/1:900", "web/1:901", "db/1:899")
 	whole, err := os.ReadFile(file)
 	if err != nil {
 		t.Fatalf("exit %d: %s", out.Exit, out.Stderr)

@@ -26,6 +26,9 @@ import (
 // rebuildsForExhibit run at once.
 const rebuildsForExhibit = 64
 
+// usualMaxExtra allows for the batches of many ordinary lines, but not for those that a backlog has filled.
+const usualMaxExtra = 1000
+
 type exhibitOptions struct {
 	cluster, identity   string
 	out, report, format string
@@ -62,7 +65,7 @@ proven or --max-extra is passed. No file is written then.`,
 	flags.StringVar(&o.out, "out", "", "write the exhibit to `FILE`")
 	flags.StringVar(&o.lines, "lines", "", "exhibit every line of `FILE`, as search or rebuild wrote it, or of standard input for -")
 	flags.StringVar(&o.caseName, "case", "", "the `TEXT` that names the case")
-	flags.IntVar(&o.maxExtra, "max-extra", 0, "write no exhibit that discloses more than `N` other entries (default: no limit)")
+	flags.IntVar(&o.maxExtra, "max-extra", usualMaxExtra, "write no exhibit that discloses more than `N` other entries")
 	flags.StringVar(&o.report, "report", "", "write what 'verify --report' would to `FILE`: a page with the lines if it ends in .html, or else JSON")
 	command.ChoiceFlag(cmd, &o.format, "format", "how to list the other entries", "text", export.JSONL)
 	patienceFlag(cmd, &o.patience)
@@ -146,8 +149,8 @@ func (o *exhibitOptions) run(cmd *cobra.Command, args []string) error {
 	if err := o.listExtra(cmd, shows); err != nil {
 		return err
 	}
-	if cmd.Flags().Changed("max-extra") && shows.Extra() > o.maxExtra {
-		return fmt.Errorf("the exhibit would disclose %d other entries, and --max-extra allows %d, so it was not written", shows.Extra(), o.maxExtra)
+	if shows.Extra() > o.maxExtra {
+		return fmt.Errorf("the exhibit would disclose %d other entries, and --max-extra allows %d, so it was not written: read them, and raise it if they may be disclosed", shows.Extra(), o.maxExtra)
 	}
 	out.Write(file) // keep returns its error
 	if err := out.keep(); err != nil {

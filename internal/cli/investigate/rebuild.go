@@ -167,9 +167,16 @@ func (o *rebuildOptions) many(cmd *cobra.Command, round fleet.Round, req rebuild
 	process.ShapeRebuildHeap()
 	bar := newProgressBar(cmd, "rebuild", "hosts")
 	round.Progress = bar.show
-	summary, err := round.Rebuild(cmd.Context(), o.out, fleet.Order{Request: req, Format: o.output.format, Evidence: o.keepEvidence})
+	order := fleet.Order{Request: req, Format: o.output.format, Evidence: o.keepEvidence}
+	if command.IsRelative(cmd, "since") || command.IsRelative(cmd, "until") {
+		order.WindowAsTyped = windowAsTyped(cmd)
+	}
+	summary, err := round.Rebuild(cmd.Context(), o.out, order)
 	if bar.close(); err != nil {
 		return err
+	}
+	if !summary.Since.Equal(req.Since) || !summary.Until.Equal(req.Until) {
+		command.Say(cmd, "the window is that of this folder's first run,%s: give another folder for a new one", describeTimes(summary.Since, summary.Until))
 	}
 	if summary.PurgedSince > 0 {
 		command.Say(cmd, "WARNING: %d hosts were purged after an earlier run had rebuilt them. What that run got is now in %s, and may be the only copy.",

@@ -61,6 +61,11 @@ func (o *roundOptions) round(hosts []string) (fleet.Round, error) {
 	return round, nil
 }
 
+// windowAsTyped is the same whenever a command is repeated. Its times are not, if they are ages.
+func windowAsTyped(cmd *cobra.Command) string {
+	return cmd.Flag("since").Value.String() + "/" + cmd.Flag("until").Value.String()
+}
+
 func inventoryFlag(cmd *cobra.Command, name *string) {
 	cmd.Flags().StringVar(name, "inventory", "", "a `FILE` of the hosts that ought to exist, one on each line")
 }

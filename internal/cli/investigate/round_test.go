@@ -59,3 +59,11 @@ func TestAnAuditThatHasRebuiltAHostStillListsItsRefusals(t *testing.T) {
 		t.Error("a host that has refused entries is not listed")
 	}
 }
+
+func TestAnInventoryOfOnlyCommentsIsRefused(t *testing.T) {
+	cmd := new(cobra.Command)
+	cmd.SetIn(strings.NewReader("# generated at night\n  # hosts:\n"))
+	if hosts, err := readInventory(cmd, "-"); err == nil {
+		t.Errorf("it was taken for the hosts %q", hosts)
+	}
+}

@@ -95,7 +95,7 @@ func (o *searchOptions) readQuestion(cmd *cobra.Command, args []string) (err err
 		return command.UsageError("a glob is empty: leave the flag out to search all")
 	}
 	q.Patterns = append(q.Patterns, args...)
-	q.WindowAsTyped = cmd.Flag("since").Value.String() + "/" + cmd.Flag("until").Value.String()
+	q.WindowAsTyped = windowAsTyped(cmd)
 	for i := range q.Hosts {
 		q.Hosts[i] = strings.TrimSpace(q.Hosts[i])
 	}
@@ -122,13 +122,20 @@ func hasLineEnd(pattern string) bool { return strings.ContainsAny(pattern, "\r\n
 
 func readInventory(cmd *cobra.Command, name string) ([]string, error) {
 	lines, err := readList(cmd, name)
+	if err != nil {
+		return nil, err
+	}
 	var hosts []string
 	for _, line := range lines {
 		if host, _, _ := strings.Cut(line, "#"); host != "" {
 			hosts = append(hosts, strings.TrimSpace(host))
 		}
 	}
-	return hosts, err
+	// A program that has failed after its heading must not pass for a fleet in which no host is expected.
+	if len(hosts) == 0 {
+		return nil, fmt.Errorf("%s: the file has only comments, and names no host", name)
+	}
+	return hosts, nil
 }
 
 func readList(cmd *cobra.Command, name string) ([]string, error) {
@@ -177,6 +184,9 @@ func (o *searchOptions) run(cmd *cobra.Command, args []string) error {
 		bar := newProgressBar(cmd, "search", "hosts")
 		defer bar.close()
 		round.Progress = bar.show
+		if o.out == "" {
+			return s.RunOnce(cmd.Context(), round, dir)
+		}
 		return s.Run(cmd.Context(), round, dir)
 	})
 }

@@ -127,3 +127,21 @@ func FuzzListedText(f *testing.F) {
 		}
 	})
 }
+
+func TestEveryMemberThatGivesATextIsCompared(t *testing.T) {
+	for members, isTheSame := range map[string]bool{
+		`"claimed_message":"a\ufffd"`:                 true,
+		`"claimed_message":"a clone's"`:               false,
+		`"message":"a\ufffd","message_base64":"Yf8="`: true,
+		`"message":"a\ufffd","message_base64":"Yf4="`: false,
+		`"claimed_message_base64":"Yf4="`:             false,
+	} {
+		var c Choice
+		if err := c.AddList(strings.NewReader(`{"host":"web-1","life":1,"seq":1,` + members + "}")); err != nil {
+			t.Fatal(err)
+		}
+		if err := c.CheckTexts(exhibitOf("a\xff")); (err == nil) != isTheSame {
+			t.Errorf("%s gives %v", members, err)
+		}
+	}
+}

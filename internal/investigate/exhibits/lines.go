@@ -4,6 +4,7 @@ package exhibits
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -31,14 +32,23 @@ const longestLine = 8 * chain.MaxEntry
 // A Choice is the lines that are to be exhibited. The zero value has none.
 type Choice struct {
 	Places []rebuild.Place
-	texts  map[rebuild.Place]listedText
+	texts  map[listing][sha256.Size]byte // the digest of what the list says that a line is
 }
 
-// A listedText is what a list says that a line is.
-type listedText struct {
-	isJSON bool
-	digest [sha256.Size]byte
+// A listing is a line in one of its forms.
+type listing struct {
+	place rebuild.Place
+	form  form
 }
+
+// A form is a way in which a list gives the text of an entry.
+type form int
+
+const (
+	asText    form = iota // its source and its text, as search writes them for people
+	asMessage             // with U+FFFD for each byte that is not UTF-8
+	asBytes
+)
 
 var (
 	placePattern = regexp.MustCompile(`^([^/]+)/([0-9]+):([0-9]+)$`)
@@ -98,7 +108,7 @@ func (c *Choice) addText(line []byte) error {
 	if !isOfSearch {
 		return errors.New("it is neither one HOST/LIFE:SEQ, nor a whole line of search's output")
 	}
-	return c.expect(listedText{digest: sha256.Sum256(sourceAndEntry)})
+	return c.expect(asText, sourceAndEntry)
 }
 
 func (c *Choice) addObject(line []byte) error {
@@ -106,6 +116,10 @@ func (c *Choice) addObject(line []byte) error {
 		Host      string
 		Life, Seq json.Number // other tools give them back as strings
 		Message   *string
+		Bytes     []byte `json:"message_base64"`
+		// Salvage and 'rebuild --apart' write these, for a text that is not proven.
+		Claimed      *string `json:"claimed_message"`
+		ClaimedBytes []byte  `json:"claimed_message_base64"`
 	}
 	if err := json.Unmarshal(line, &hit); err != nil {
 		return fmt.Errorf("each line must be one whole JSON object: %w", err)
@@ -113,22 +127,34 @@ func (c *Choice) addObject(line []byte) error {
 	if hit.Host == "" || hit.Life == "" || hit.Seq == "" {
 		return errors.New(`it needs the fields "host", "life" and "seq"`)
 	}
-	if err := c.Add(fmt.Sprintf("%s/%s:%s", hit.Host, hit.Life, hit.Seq)); err != nil || hit.Message == nil {
+	if err := c.Add(fmt.Sprintf("%s/%s:%s", hit.Host, hit.Life, hit.Seq)); err != nil {
 		return err
 	}
-	return c.expect(listedText{isJSON: true, digest: sha256.Sum256([]byte(*hit.Message))})
+	return cmp.Or(c.expectMessage(hit.Message, hit.Bytes), c.expectMessage(hit.Claimed, hit.ClaimedBytes))
+}
+
+// expectMessage takes the two members in which JSON has a text. Either may be missing.
+func (c *Choice) expectMessage(message *string, exact []byte) (err error) {
+	if message != nil {
+		err = c.expect(asMessage, []byte(*message))
+	}
+	if err == nil && len(exact) > 0 {
+		err = c.expect(asBytes, exact)
+	}
+	return err
 }
 
 // expect notes the text of the line that was added last.
-func (c *Choice) expect(text listedText) error {
+func (c *Choice) expect(its form, text []byte) error {
 	if c.texts == nil {
-		c.texts = map[rebuild.Place]listedText{}
+		c.texts = map[listing][sha256.Size]byte{}
 	}
-	place := c.Places[len(c.Places)-1]
-	if earlier, isListed := c.texts[place]; isListed && earlier != text {
-		return fmt.Errorf("%s is listed twice, with different messages", place)
+	line := listing{place: c.Places[len(c.Places)-1], form: its}
+	digest := sha256.Sum256(text)
+	if earlier, isListed := c.texts[line]; isListed && earlier != digest {
+		return fmt.Errorf("%s is listed twice, with different messages", line.place)
 	}
-	c.texts[place] = text
+	c.texts[line] = digest
 	return nil
 }
 
@@ -138,19 +164,23 @@ func (c *Choice) CheckTexts(x *rebuild.Exhibit) error {
 	for i := range x.Entries {
 		e := &x.Entries[i]
 		place := rebuild.PlaceOf(&e.Entry)
-		listed, isListed := c.texts[place]
-		if isListed && !listed.isThatOf(&e.Entry) {
-			return fmt.Errorf("the list gives %s another message than the host sealed, and an exhibit can only show an entry whole and unchanged", place)
+		for _, its := range []form{asText, asMessage, asBytes} {
+			listed, isListed := c.texts[listing{place: place, form: its}]
+			if isListed && listed != sha256.Sum256(its.textOf(&e.Entry)) {
+				return fmt.Errorf("the list gives %s another message than the host sealed, and an exhibit can only show an entry whole and unchanged", place)
+			}
 		}
 	}
 	return nil
 }
 
-func (t listedText) isThatOf(e *rebuild.Entry) bool {
-	if t.isJSON {
-		message := string(bytes.Runes(e.Data)) // with U+FFFD for each byte that is not UTF-8
-		return t.digest == sha256.Sum256([]byte(message))
+func (f form) textOf(e *rebuild.Entry) []byte {
+	switch f {
+	case asMessage:
+		return []byte(string(bytes.Runes(e.Data)))
+	case asBytes:
+		return e.Data
 	}
 	text := export.AppendReadable(nil, slices.Concat([]byte(e.Source+"]  "), e.Data))
-	return t.digest == sha256.Sum256(bytes.TrimRightFunc(text, unicode.IsSpace))
+	return bytes.TrimRightFunc(text, unicode.IsSpace)
 }

@@ -39,6 +39,9 @@ type Summary struct {
 	Tally   map[rebuild.Verdict]int `json:"hosts_by_verdict"`
 	Entries uint64                  `json:"entries"`
 	Gone
+	// Since and Until are the window of a folder's hosts.
+	Since time.Time `json:"since,omitzero"`
+	Until time.Time `json:"until,omitzero"`
 	// Slice is set if the summary speaks only of the hosts in it.
 	Slice Slice `json:"slice,omitzero"`
 	// Reservations counts the hosts that have each kind of reservation (R25).

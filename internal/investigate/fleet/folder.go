@@ -38,6 +38,8 @@ type Order struct {
 	Request  rebuild.Request // its ranges, and the receipts of any number of hosts
 	Format   string
 	Evidence bool
+	// WindowAsTyped is set if the window has an age, such as "1d", which gives other times at each run.
+	WindowAsTyped string
 }
 
 // A folder is where a round writes its hosts.
@@ -85,6 +87,7 @@ func (r Round) Rebuild(ctx context.Context, dir string, order Order) (*Summary, 
 		return nil, err
 	}
 	receipts.accountIn(s)
+	s.Since, s.Until = f.Request.Since.UTC(), f.Request.Until.UTC()
 	s.Kept = int(f.kept.Load())
 	s.PurgedSince = int(f.purgedSince.Load())
 	return s, f.summarize(s)
@@ -122,11 +125,13 @@ type orderRecord struct {
 	Evidence  bool      `json:"evidence"`
 	Receipts  string    `json:"receipts_sha256"`
 	Slice     Slice     `json:"slice,omitzero"`
+
+	WindowAsTyped string `json:"window_as_typed,omitzero"`
 }
 
 // claim sees to it that one summary never mixes the answers to different questions.
 func (f *folder) claim() error {
-	want := encode(orderRecord{
+	want := orderRecord{
 		Authority: f.investigator.Authority(),
 		Life:      f.Request.Life,
 		From:      f.Request.From,
@@ -137,15 +142,24 @@ func (f *folder) claim() error {
 		Evidence:  f.Evidence,
 		Receipts:  fmt.Sprintf("%x", sha256.Sum256(f.Request.Receipts)),
 		Slice:     f.slice,
-	})
+
+		WindowAsTyped: f.WindowAsTyped,
+	}
 	got, err := os.ReadFile(f.path(orderFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return f.claimUnused(want)
+		return f.claimUnused(encode(want))
 	}
 	if err != nil {
 		return err
 	}
-	if !bytes.Equal(got, want) {
+	var begun orderRecord
+	json.Unmarshal(got, &begun) // a damaged order equals none
+	if f.WindowAsTyped != "" && f.WindowAsTyped == begun.WindowAsTyped {
+		want.Since, want.Until = begun.Since, begun.Until
+		f.Request.Since, f.Request.Until = begun.Since, begun.Until
+	}
+	want.WindowAsTyped = begun.WindowAsTyped // its dates will do as well
+	if !bytes.Equal(got, encode(want)) {
 		return fmt.Errorf("%s was begun with another cluster, life, range, format, evidence, receipts or slice: repeat those in its %s, or choose another folder", f.dir, orderFile)
 	}
 	return nil

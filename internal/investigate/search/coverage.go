@@ -72,6 +72,7 @@ type hostResult struct {
 
 	sending  span // see noteSender
 	hitsPath string
+	hitsKey  scratchKey
 	among    int // how many hosts the search has
 }
 

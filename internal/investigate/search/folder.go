@@ -46,6 +46,9 @@ type order struct {
 	Until time.Time `json:"until,omitzero"`
 	// QuietestHost is set if the search has chosen Until. That host's last seal has decided it.
 	QuietestHost string `json:"quietest_host,omitzero"`
+
+	// key is set if nobody has asked to keep the folder. The order, which has the patterns, is not written then.
+	key scratchKey
 }
 
 // hasChosenItsEnd reports whether Until bounds only the verdict, since nobody has asked for an end.
@@ -145,6 +148,9 @@ func (f *folder) begin(wanted order, settle func(*order) error) error {
 		return err
 	}
 	f.order = wanted
+	if f.isTemporary() {
+		return nil
+	}
 	encoded, err := json.Marshal(wanted)
 	if err != nil {
 		return err
@@ -152,6 +158,8 @@ func (f *folder) begin(wanted order, settle func(*order) error) error {
 	// All else can be found again, but this says what it is about.
 	return durable.WriteFile(durable.OS, filepath.Join(f.dir, orderFile), encoded)
 }
+
+func (f *folder) isTemporary() bool { return f.order.key.isSet() }
 
 func (f *folder) close() { f.lock.Close() }
 
@@ -176,7 +184,7 @@ func (f *folder) withEarlierHosts(hosts []string) ([]string, error) {
 
 // load returns nil unless the folder has a whole result of the host.
 func (f *folder) load(host string) *hostResult {
-	result := new(hostResult)
+	result := &hostResult{hitsKey: f.order.key}
 	if readJSON(hostPath(f.dir, host, resultSuffix), result) != nil || result.Host != host || result.findHits(f.dir) != nil {
 		return nil
 	}
@@ -189,7 +197,7 @@ func (h *hostResult) findHits(dir string) error {
 		return err
 	}
 	h.hitsPath = hostPath(dir, h.Host, hitsSuffix)
-	sum, err := sumOf(h.hitsPath)
+	sum, err := sumOf(h.hitsPath, h.hitsKey)
 	if err == nil && sum != h.HitsSum {
 		return fmt.Errorf("%s is damaged: run that search again", h.hitsPath)
 	}
@@ -197,7 +205,7 @@ func (h *hostResult) findHits(dir string) error {
 }
 
 func (f *folder) newHitsFile(host string) *hitsFile {
-	return &hitsFile{path: hostPath(f.dir, host, hitsSuffix+newSuffix)}
+	return &hitsFile{path: hostPath(f.dir, host, hitsSuffix+newSuffix), key: f.order.key}
 }
 
 // keep puts a result and its hits in the place of an earlier one, which may be nil.
@@ -210,6 +218,7 @@ func (f *folder) keep(ctx context.Context, result *hostResult, hits *hitsFile, e
 		return err
 	}
 	result.HitsSum = hits.sum
+	result.hitsKey = hits.key
 	result.hitsPath = hostPath(f.dir, result.Host, hitsSuffix)
 	if exists {
 		err = os.Rename(hits.path, result.hitsPath)
@@ -223,10 +232,13 @@ func (f *folder) keep(ctx context.Context, result *hostResult, hits *hitsFile, e
 }
 
 func (f *folder) finish(p *part) (err error) {
+	slices.SortFunc(p.Hosts, byName)
+	if f.isTemporary() {
+		return nil
+	}
 	if p.SetAside, err = f.countSetAside(); err != nil {
 		return err
 	}
-	slices.SortFunc(p.Hosts, byName)
 	return writeJSON(filepath.Join(f.dir, partFile), p)
 }
 

@@ -68,6 +68,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // A hitsFile is made at its first hit, since most hosts have none.
 type hitsFile struct {
 	path string
+	key  scratchKey
 	file *os.File
 	out  *bufio.Writer
 	head []byte
@@ -79,7 +80,11 @@ func (f *hitsFile) write(h *Hit) (err error) {
 		if f.file, err = os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600); err != nil {
 			return err
 		}
-		f.out = bufio.NewWriterSize(f.file, fileBuffer)
+		to, err := f.key.writer(f.file)
+		f.out = bufio.NewWriterSize(to, fileBuffer)
+		if err != nil {
+			return err
+		}
 	}
 	f.head = h.appendHead(append(f.head[:0], 0, 0, 0, 0))
 	binary.BigEndian.PutUint32(f.head, uint32(len(f.head)-4+len(h.Data)))
@@ -105,14 +110,18 @@ func (f *hitsFile) discard() {
 	}
 }
 
-func sumOf(path string) (uint32, error) {
+func sumOf(path string, key scratchKey) (uint32, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return 0, err
 	}
 	defer file.Close()
+	hits, err := key.reader(file)
+	if err != nil {
+		return 0, err
+	}
 	sum := crc32.New(castagnoli)
-	_, err = io.Copy(sum, file)
+	_, err = io.Copy(sum, hits)
 	return sum.Sum32(), err
 }
 

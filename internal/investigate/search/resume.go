@@ -86,7 +86,7 @@ func (h *hostResult) markNotRenewed(o *order) {
 
 // setAside writes the hits of an earlier result into EarlierDir as lines of JSON, unless the finished file newer begins with them.
 func (f *folder) setAside(ctx context.Context, earlier *hostResult, newer *hitsFile) error {
-	if earlier == nil || earlier.Hits == 0 {
+	if earlier == nil || earlier.Hits == 0 || f.isTemporary() {
 		return nil
 	}
 	if isRepeated, err := newer.beginsWith(earlier); isRepeated || err != nil {

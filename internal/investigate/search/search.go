@@ -78,11 +78,22 @@ type run struct {
 // Run searches the hosts of round's slice, and keeps what it finds in dir. If an earlier run of
 // the same search has left results there, it goes on from those.
 func (s *Search) Run(ctx context.Context, round fleet.Round, dir string) (*Outcome, error) {
+	return s.carryOut(ctx, s.newOrder(round), round, dir)
+}
+
+// RunOnce is Run for a temporary folder. Only the outcome can read the hits in that.
+func (s *Search) RunOnce(ctx context.Context, round fleet.Round, dir string) (*Outcome, error) {
+	wanted := s.newOrder(round)
+	wanted.key = newScratchKey()
+	return s.carryOut(ctx, wanted, round, dir)
+}
+
+func (s *Search) carryOut(ctx context.Context, wanted order, round fleet.Round, dir string) (*Outcome, error) {
 	scope, err := s.findScope(ctx, round)
 	if err != nil {
 		return nil, err
 	}
-	folder, err := openFolder(dir, s.newOrder(round), func(o *order) error { return s.settleWindow(ctx, round.Investigator, o) })
+	folder, err := openFolder(dir, wanted, func(o *order) error { return s.settleWindow(ctx, round.Investigator, o) })
 	if err != nil {
 		return nil, err
 	}

@@ -16,10 +16,13 @@ import (
 // A strand is a file of hits that are in their order: those of one host, or of several that have been merged.
 type strand struct {
 	path     string
+	key      scratchKey
 	backlogs []span
 }
 
-func (h *hostResult) strand() strand { return strand{path: h.hitsPath, backlogs: h.Backlogs} }
+func (h *hostResult) strand() strand {
+	return strand{path: h.hitsPath, key: h.hitsKey, backlogs: h.Backlogs}
+}
 
 // Each passes on all hits, in the order of their times. Each host's stay in the order of
 // their numbers, also if its clock has gone back. Scratch is a folder for passing files.
@@ -41,13 +44,13 @@ func (o *Outcome) Each(ctx context.Context, scratch string, each func(*Hit) erro
 	defer os.RemoveAll(dir)
 	for made := 0; len(strands) > mergedAtOnce; made++ {
 		count := min(mergedAtOnce, len(strands)-mergedAtOnce+1)
-		merged := &hitsFile{path: filepath.Join(dir, fmt.Sprint(made))}
+		merged := &hitsFile{path: filepath.Join(dir, fmt.Sprint(made)), key: newScratchKey()}
 		err := merge(ctx, strands[:count], merged.write)
 		_, closing := merged.finish()
 		if err := cmp.Or(err, closing); err != nil {
 			return err
 		}
-		strands = append(strands[count:], strand{path: merged.path})
+		strands = append(strands[count:], strand{path: merged.path, key: merged.key})
 	}
 	return merge(ctx, strands, each)
 }
@@ -60,7 +63,11 @@ func merge(ctx context.Context, strands []strand, each func(*Hit) error) error {
 			return err
 		}
 		defer file.Close()
-		r := &hitsReader{in: bufio.NewReaderSize(file, fileBuffer), backlogs: s.backlogs}
+		hits, err := s.key.reader(file)
+		if err != nil {
+			return fmt.Errorf("%s: %w", s.path, err)
+		}
+		r := &hitsReader{in: bufio.NewReaderSize(hits, fileBuffer), backlogs: s.backlogs}
 		if err := r.next(); err != nil {
 			return fmt.Errorf("%s: %w", s.path, err)
 		}
