@@ -44,6 +44,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Entries that their host has called saved are on fewer than four servers.
+      - alert: ShardWitnessKeepsRestarting
+        # Each missed scrape resets the alerts that wait for a state to last.
+        expr: changes(process_start_time_seconds{job=~"shardwitness-.+"}[15m]) >= 5
+        labels: {severity: warning}
+        annotations:
+          summary: The program has been restarted five times in 15 minutes.
       - alert: ShardWitnessClusterFilesDiffer
         expr: min(shardwitness_server_cluster_version) < max(shardwitness_server_cluster_version)
         for: 5m
@@ -84,6 +90,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The server has not caught up for 15 minutes.
+      - alert: ShardWitnessServerOutOfMargin
+        expr: max_over_time(shardwitness_server_holds_all[5m]) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: For 15 minutes the server has not been sure that it holds all that was saved.
       - alert: ShardWitnessEpochsBeyondRepair
         expr: shardwitness_server_unrepaired_epochs > 0
         for: 30m
@@ -193,6 +205,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The emitter does not answer. An intruder's first step looks like this.
+      - alert: ShardWitnessEmitterNotReady
+        expr: max_over_time(shardwitness_ready[1m]) == 0 and on (job, instance) up{job="shardwitness-emitter"}
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: The emitter runs, but does not read or save all that its host logs.
       - alert: ShardWitnessEntriesUnsaved
         expr: shardwitness_emitter_oldest_unsaved_seconds > 30
         for: 1m

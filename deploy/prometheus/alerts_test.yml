@@ -545,3 +545,39 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: web}
             exp_annotations: {summary: "The emitter waits for an enrollment, and records nothing."}
+
+  - name: one server restarts once, and another again and again, so that it misses scrapes
+    interval: 1m
+    input_series:
+      - {series: 'process_start_time_seconds{job="shardwitness-server",instance="0"}', values: '1x5 2x14'}
+      - {series: 'shardwitness_server_holds_all{instance="0"}', values: '1x5 0 1x13'}
+      - {series: 'process_start_time_seconds{job="shardwitness-server",instance="9"}', values: '1+1x4 stale 7+1x4 stale 13+1x8'}
+      - {series: 'shardwitness_server_holds_all{instance="9"}', values: '1 0x3 stale 0x4 stale 0x8'}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: ShardWitnessKeepsRestarting}
+      - eval_time: 11m
+        alertname: ShardWitnessKeepsRestarting
+        exp_alerts:
+          - exp_labels: {severity: warning, job: shardwitness-server, instance: "9"}
+            exp_annotations: {summary: "The program has been restarted five times in 15 minutes."}
+      - {eval_time: 11m, alertname: ShardWitnessServerOutOfMargin}
+      - eval_time: 17m
+        alertname: ShardWitnessServerOutOfMargin
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: "9"}
+            exp_annotations: {summary: "For 15 minutes the server has not been sure that it holds all that was saved."}
+
+  - name: an emitter waits for an enrollment, while a server is being refilled
+    interval: 1m
+    input_series:
+      - {series: 'up{job="shardwitness-emitter",instance="web-1"}', values: '1x19'}
+      - {series: 'shardwitness_ready{job="shardwitness-emitter",instance="web-1"}', values: '0 1x8 0x9'}
+      - {series: 'up{job="shardwitness-server",instance="0"}', values: '1x19'}
+      - {series: 'shardwitness_ready{job="shardwitness-server",instance="0"}', values: '0x19'}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: ShardWitnessEmitterNotReady}
+      - eval_time: 15m
+        alertname: ShardWitnessEmitterNotReady
+        exp_alerts:
+          - exp_labels: {severity: critical, job: shardwitness-emitter, instance: web-1}
+            exp_annotations: {summary: "The emitter runs, but does not read or save all that its host logs."}

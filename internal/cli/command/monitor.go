@@ -57,6 +57,9 @@ func (m *Monitor) Start(log *slog.Logger, ready func() error) (stop func(), err 
 		return nil, fmt.Errorf("--metrics: %w", err)
 	}
 	m.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.Registry.MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "shardwitness_ready", Help: "1 while /readyz succeeds."},
+		func() float64 { return OneIf(ready() == nil) }))
 	if mustWait {
 		log.Warn("cannot serve metrics, and will keep trying", "error", err)
 		ctx, cancel := context.WithCancel(context.Background())
