@@ -28,6 +28,7 @@ func forEachRelease(t *testing.T, test func(f fixture)) {
 	}
 	for _, archive := range archives {
 		t.Run(strings.TrimSuffix(filepath.Base(archive), ".tar.gz"), func(t *testing.T) {
+			t.Parallel()
 			f := fixture{t, t.TempDir()}
 			f.succeed(labtest.Run(t, nil, "tar", "--no-same-owner", "-xzf", archive, "-C", f.dir))
 			test(f)

@@ -73,8 +73,11 @@ func (r *Runner) Play(ctx context.Context, seed uint64, story io.Writer) Report 
 	case report.Violation != nil:
 	case hasReported && err == nil:
 		return report
+	case ctx.Err() != nil && r.hasUsedItsTime(child.ProcessState):
+		detail := fmt.Sprintf("it took over %v of processor time: the times in its story show whether its clock still ran", r.Patience)
+		report.Violation = &Violation{Rule: hangRule, Detail: detail}
 	case ctx.Err() != nil || strings.Contains(told.String(), "all goroutines are asleep"):
-		report.Violation = &Violation{Rule: hangRule, Detail: "the clock stood still: a goroutine spins, or waits for a sync.Mutex whose holder sleeps"}
+		report.Violation = &Violation{Rule: hangRule, Detail: "the clock stood still: a goroutine may wait for a sync.Mutex whose holder sleeps"}
 	default:
 		report.Violation = &Violation{Rule: crashRule, Detail: fmt.Sprintf("%v: %s", err, firstComplaint(told.String()+output.String()))}
 	}
@@ -83,6 +86,10 @@ func (r *Runner) Play(ctx context.Context, seed uint64, story io.Writer) Report 
 		report.Story += output.String()
 	}
 	return report
+}
+
+func (r *Runner) hasUsedItsTime(ended *os.ProcessState) bool {
+	return ended != nil && ended.UserTime()+ended.SystemTime() > r.Patience
 }
 
 // watchForHang calls giveUp if a schedule's process spins or sleeps for too long. Real time

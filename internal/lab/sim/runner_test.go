@@ -2,6 +2,7 @@ package sim
 
 import (
 	"io"
+	"strings"
 	"testing"
 	"time"
 )
@@ -26,7 +27,11 @@ func TestAScheduleThatSpinsOrSleepsIsHung(t *testing.T) {
 			runner := Runner{Command: command, Patience: 200 * time.Millisecond}
 			report := runner.Play(t.Context(), 1, io.Discard)
 			if report.Violation == nil || report.Violation.Rule != hangRule {
-				t.Errorf("the violation is %+v", report.Violation)
+				t.Fatalf("the violation is %+v", report.Violation)
+			}
+			// A schedule that works hard may be getting on, and the runner cannot see its clock.
+			if strings.Contains(report.Violation.Detail, "stood still") != (name == "sleeps") {
+				t.Errorf("the report says that %s", report.Violation.Detail)
 			}
 		})
 	}
