@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -123,9 +124,10 @@ func TestAThiefsRivalIsNotValidWhileAHolderOfTheHostsIsAway(t *testing.T) {
 
 func TestWithoutAgreementAThiefsBatchPassesWhileTheEpochAfterACrashIsAwaited(t *testing.T) {
 	o := awaitedHistories(t)[afterACrash].run(t, numbers(7, 9), nil)
-	if o.String() != "incomplete; valid 7-9; rejected-share 7; unavailable 7" {
+	if o.Verdict != Incomplete || o.Count(Unavailable) == 0 {
 		t.Errorf("the rebuild is to say that a rival of 7 to 9 may yet come, and it gives %v", o)
 	}
+	knownbug.Expect(t, "a thief's unmarked batch is valid while the epoch after a crash is awaited", o.hasNothingOfTheThiefs)
 }
 
 // The thief leaves the index of the host's batch alone, and takes its numbers at the next.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
 )
@@ -383,13 +384,21 @@ func TestJoinedFilesThatDescendFromTwoRivalsLeaveAFork(t *testing.T) {
 	}
 }
 
-// warnsThatTheFileHasDecided is for a limit of unmarked epochs: the file is believed, whoever has left it.
-// All that a rebuild can do is to say so, and to export the other branch.
-func (o *outcome) warnsThatTheFileHasDecided(t *testing.T, want string) {
+const thiefsFileDecides = "in an unmarked epoch, a thief's receipts file decides a fork"
+
+func (o *outcome) hasNothingOfTheThiefs(t testing.TB) {
+	t.Helper()
+	if slices.ContainsFunc(o.valid, isThiefs) {
+		t.Errorf("the thief's entries are valid: %v", o)
+	}
+}
+
+// warnsThatTheFileHasDecided is the least that has to hold while a file is believed, whoever has left it.
+func (o *outcome) warnsThatTheFileHasDecided(t *testing.T, validOrApart int) {
 	t.Helper()
 	namesTheFile := func(f Finding) bool { return strings.Contains(f.Detail, "Only the receipts file") }
-	if o.String() != want || !slices.ContainsFunc(o.Findings, namesTheFile) || slices.ContainsFunc(o.apart, isThiefs) {
-		t.Errorf("\ngot  %v\nwant %s, with the host's entries apart\nfindings: %+v", o, want, o.Findings)
+	if o.Verdict != Damaged || !slices.ContainsFunc(o.Findings, namesTheFile) || len(o.valid)+len(o.apart) != validOrApart {
+		t.Errorf("\ngot  %v\nwant damage, and %d entries that are valid or apart\nfindings: %+v", o, validOrApart, o.Findings)
 	}
 }
 
@@ -397,7 +406,8 @@ func TestWithoutAgreementAThiefsReceiptsFileChoosesHisRival(t *testing.T) {
 	s, thief := besideAThiefsSavedBatch(t)
 	s.with(thief).run(t, numbers(7, 9), nil).is(t, "damaged; valid; fork 7-9; open-end 13; 6 apart")
 	o := s.with(thief).run(t, numbers(7, 9), thief.lastSaved())
-	o.warnsThatTheFileHasDecided(t, "damaged; valid 7-9; inserted 7-9; 3 apart")
+	o.warnsThatTheFileHasDecided(t, 6)
+	knownbug.Expect(t, thiefsFileDecides, o.hasNothingOfTheThiefs)
 }
 
 // The thief's file is of a later epoch, which he has saved. It descends from his rival, and so stands for that too.
@@ -412,7 +422,8 @@ func TestWithoutAgreementAThiefsLaterReceiptsFileChoosesHisRival(t *testing.T) {
 	v := s.serve(t, w.Cluster, listeners)
 	v.outcome(t, Request{From: 7, To: 9}, nil).is(t, "damaged; valid; fork 7-9; 6 apart")
 	o := v.outcome(t, Request{From: 7, To: 9, Receipts: thief.lastSaved()[0].PEM()}, nil)
-	o.warnsThatTheFileHasDecided(t, "damaged; valid 7-9; inserted 7-9; 3 apart")
+	o.warnsThatTheFileHasDecided(t, 6)
+	knownbug.Expect(t, thiefsFileDecides, o.hasNothingOfTheThiefs)
 }
 
 // The thief's file names a batch that no server shows, with a stale receipt (R36). It takes the numbers of the epoch that
@@ -427,7 +438,12 @@ func TestWithoutAgreementAThiefsReceiptsFileMakesASavedEpochAnInsertion(t *testi
 	v := s.serve(t, w.Cluster, listeners)
 	v.outcome(t, Request{}, nil).is(t, "open; valid 1-24; open-end 7")
 	o := v.outcome(t, Request{Receipts: file}, nil)
-	o.warnsThatTheFileHasDecided(t, "damaged; valid 1-6 13-24; inserted 7-12; gap 7-12; 6 apart")
+	o.warnsThatTheFileHasDecided(t, 24)
+	knownbug.Expect(t, thiefsFileDecides, func(t testing.TB) {
+		if ranges(o.valid) != " 1-24" {
+			t.Errorf("the host has saved 1 to 24, and the rebuild gives %v", o)
+		}
+	})
 }
 
 // The file is believed on the investigator's word, so a finding says when nothing else has decided between rivals.

@@ -3,6 +3,7 @@ package rebuild
 import (
 	"testing"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
@@ -41,5 +42,13 @@ func TestWithoutAgreementALongRivalForksWhatAHostSavesInLaterEpochs(t *testing.T
 			t.Errorf("entry %d %s: %v", seq, fault, o)
 		}
 	}
-	o.is(t, "damaged; valid 1-6; fork 7-106; open-end 107; 118 apart")
+	if o.Verdict != Damaged {
+		t.Errorf("a rival has opened, and the rebuild gives %v", o)
+	}
+	o.hasNothingOfTheThiefs(t)
+	knownbug.Expect(t, "a thief's long unmarked batch forks what its host saves later", func(t testing.TB) {
+		if ranges(o.valid) != " 1-24" {
+			t.Errorf("the host has saved 1 to 24, and the rebuild gives %v", o)
+		}
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
@@ -83,9 +84,7 @@ func TestWithoutAgreementAPurgeLeavesAThiefsBatchUncontested(t *testing.T) {
 	shown.run(t, numbers(7, 8), nil).is(t, "damaged; valid; fork 7-8; open-end 13; 4 apart")
 
 	o := shown.without(at(2, 0)).purgedFrom(t, 2).run(t, numbers(7, 8), own.lastSaved())
-	if o.String() != "intact; valid 7-8" {
-		t.Errorf("nothing is left that speaks against the batch, and the rebuild gives %v", o)
-	}
+	knownbug.Expect(t, "a purge makes a thief's unmarked batch valid", o.hasNothingOfTheThiefs)
 	if whole := shown.without(at(2, 0)).purgedFrom(t, 2).run(t, chain.Whole, nil); whole.Verdict != Damaged {
 		t.Errorf("the whole stream is to show the purge, and the rebuild gives %v", whole)
 	}

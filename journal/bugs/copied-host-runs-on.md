@@ -1,10 +1,18 @@
 # A copy of a running host's memory can crowd out, on new disks, what that host saves next
 
-Fixed. Servers now agree before they store (R9). No honest server stores a rival, so none takes a place. `TestAThiefGetsNoHonestReceiptOverManyNewDisks` makes the attack by offers to real servers, and fails without agreement.
+Open, for unmarked epochs only. Servers now agree before they store (R9). No honest server stores a rival, so none takes a place. `TestAThiefGetsNoHonestReceiptOverManyNewDisks` makes the attack by offers to real servers, and fails without agreement.
 
-**Unmarked epochs keep it,** as [the threat model](../../docs/threat-model.md#epochs-from-before-agreement) says. These tests hold what a rebuild or a server then says: `TestAServerWithNoPlaceForASavedRecordStaysUnsettled`. The rest of this page is about those epochs, and has the tests' earlier names.
+**Kind.** Saved entries can be lost.
 
-**Effect.** With a copy of a running host's memory, and over about ten disk replacements, a thief can crowd out of repair a batch that the host saved after the theft. Revoke a stolen host before replacing disks.
+**Effect.** In epochs from before the switch to agreement, a thief with a copy of a running host can crowd a saved batch out of repair, over about ten replacements of disks. Revoke such a host before replacing disks.
+
+**Breaks.** 2, 6.
+
+**Shown by.** No marked test yet. `TestAServerWithNoPlaceForASavedRecordStaysUnsettled` shows only that such a server says so.
+
+This page once said that the bug was fixed, and its tests took the outcome for right. The rest of it is about unmarked epochs, and has the tests' earlier names.
+
+**In detail.** With a copy of a running host's memory, and over about ten disk replacements, a thief can crowd out of repair a batch that the host saved after the theft. Revoke a stolen host before replacing disks.
 
 **How it shows.** A host's memory is copied, and the host runs on and saves a batch. The thief gives ten new disks a signed rival each, and no place is left for the saved batch.
 A server that has no place for it at least stays unsettled.

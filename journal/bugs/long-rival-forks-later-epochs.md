@@ -1,10 +1,18 @@
 # A thief's long branch forks what a host saves in later epochs
 
-Fixed. Servers now agree before they store (R9). No honest server stores his batch, and the host's records that open rule it out. `TestAThiefsRivalsNeitherReplaceNorWithhold`, with a long batch after a crash, makes the attack by offers to real servers, and fails without agreement.
+Open, for unmarked epochs only. Servers now agree before they store (R9). No honest server stores his batch, and the host's records that open rule it out. `TestAThiefsRivalsNeitherReplaceNorWithhold`, with a long batch after a crash, makes the attack by offers to real servers, and fails without agreement.
 
-**Unmarked epochs keep it,** as [the threat model](../../docs/threat-model.md#epochs-from-before-agreement) says. These tests hold what a rebuild or a server then says: `TestWithoutAgreementALongRivalForksWhatAHostSavesInLaterEpochs`. The rest of this page is about those epochs, and has the tests' earlier names.
+**Kind.** A verdict can mislead, or say less than it could.
 
-**Effect.** Such a thief and three liars can take into a fork the next million or two entries that the host saves after a crash. They are exported apart, and are valid only with the host's receipts file.
+**Effect.** In epochs from before the switch to agreement, a thief and three liars can fork up to two million entries that a host saves after a crash. They are exported apart, and are valid with the host's receipts file.
+
+**Breaks.** 2, 31.
+
+**Shown by.** `TestWithoutAgreementALongRivalForksWhatAHostSavesInLaterEpochs`.
+
+This page once said that the bug was fixed, and its tests took the outcome for right. The rest of it is about unmarked epochs, and has the tests' earlier names.
+
+**In detail.** Such a thief and three liars can take into a fork the next million or two entries that the host saves after a crash. They are exported apart, and are valid only with the host's receipts file.
 
 **How it shows.** A host's memory is copied, and the host crashes and goes on. The thief adds batches to the epoch that has no close, and three liars and one honest server take them. They can cover 2²⁰ numbers.
 Each of the host's later epochs that starts among those is one more branch of the fork. With a stale receipt for the next checkpoint he can cover twice as many. For a quiet host that may be all the rest of its life.

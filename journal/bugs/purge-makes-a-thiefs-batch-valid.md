@@ -1,10 +1,18 @@
 # A purge of the epoch after a crash makes a thief's batch valid
 
-Fixed. Servers now agree before they store (R9). No honest server stores his batch, so it does not open after the purge either. `TestAPurgeMakesNoOfferOfAThiefsValid` makes the attack by offers to real servers, and fails without agreement.
+Open, for unmarked epochs only. Servers now agree before they store (R9). No honest server stores his batch, so it does not open after the purge either. `TestAPurgeMakesNoOfferOfAThiefsValid` makes the attack by offers to real servers, and fails without agreement.
 
-**Unmarked epochs keep it,** as [the threat model](../../docs/threat-model.md#epochs-from-before-agreement) says. These tests hold what a rebuild or a server then says: `TestWithoutAgreementAPurgeLeavesAThiefsBatchUncontested`. The rest of this page is about those epochs, and has the tests' earlier names.
+**Kind.** Saved entries can be lost.
 
-**Effect.** If such a thief adds to an epoch that ended in a crash, and the authority purges the life from the next epoch on, his batch becomes valid at numbers that the host had saved, even with the host's receipts file. The whole stream is `damaged`, but a window inside that batch can be `intact`. Rebuild with `--evidence` before a purge, and purge from a later epoch than any that has a fork.
+**Effect.** In epochs from before the switch to agreement, a purge of the epoch after a crash makes a thief's batch valid in the place of saved entries, and a range inside it is `intact`. Keep evidence before a purge, and purge from a later epoch than any fork.
+
+**Breaks.** 31.
+
+**Shown by.** `TestWithoutAgreementAPurgeLeavesAThiefsBatchUncontested`.
+
+This page once said that the bug was fixed, and its tests took the outcome for right. The rest of it is about unmarked epochs, and has the tests' earlier names.
+
+**In detail.** If such a thief adds to an epoch that ended in a crash, and the authority purges the life from the next epoch on, his batch becomes valid at numbers that the host had saved, even with the host's receipts file. The whole stream is `damaged`, but a window inside that batch can be `intact`. Rebuild with `--evidence` before a purge, and purge from a later epoch than any that has a fork.
 
 **Found by** a tester who attacked the fixes for rivals with random histories that had cuts and purges. Those fixes did not cause it. It was then shown on separate programs.
 

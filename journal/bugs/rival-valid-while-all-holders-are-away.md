@@ -1,10 +1,18 @@
 # A thief's epoch is valid while every honest holder of the host's is away
 
-Fixed. Servers now agree before they store (R9). No honest server stores his epoch, so it does not open. `TestAThiefsRivalsNeitherReplaceNorWithhold`, with all holders away, makes the attack by offers to real servers, and fails without agreement.
+Open, for unmarked epochs only. Servers now agree before they store (R9). No honest server stores his epoch, so it does not open. `TestAThiefsRivalsNeitherReplaceNorWithhold`, with all holders away, makes the attack by offers to real servers, and fails without agreement.
 
-**Unmarked epochs keep it,** as [the threat model](../../docs/threat-model.md#epochs-from-before-agreement) says. These tests hold what a rebuild or a server then says: `TestWithoutAgreementAThiefsEpochPassesWhileEveryHonestHolderOfTheHostsIsAway`. The rest of this page is about those epochs, and has the tests' earlier names.
+**Kind.** A verdict can mislead, or say less than it could.
 
-**Effect.** If all four honest holders of what the host saved after the theft are away, and three liars deny it, a rebuild returns the thief's entries in its place. The verdict is `incomplete`: rebuild again with seven servers or more. No fix is possible while any four must rebuild.
+**Effect.** In epochs from before the switch to agreement, a thief's epoch is returned as valid while three servers lie and all honest holders of the host's own are away. The verdict is `incomplete`: rebuild again with seven servers.
+
+**Breaks.** 2, 31.
+
+**Shown by.** `TestWithoutAgreementAThiefsEpochPassesWhileEveryHonestHolderOfTheHostsIsAway`.
+
+This page once said that the bug was fixed, and its tests took the outcome for right. The rest of it is about unmarked epochs, and has the tests' earlier names.
+
+**In detail.** If all four honest holders of what the host saved after the theft are away, and three liars deny it, a rebuild returns the thief's entries in its place. The verdict is `incomplete`: rebuild again with seven servers or more. No fix is possible while any four must rebuild.
 
 **Found by** a tester who attacked the fixes for rivals, and saw that [the threat model](../../docs/threat-model.md#a-thief-on-a-host) had it and the list of bugs did not.
 

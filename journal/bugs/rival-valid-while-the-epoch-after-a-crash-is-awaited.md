@@ -1,10 +1,18 @@
 # A thief's batch is valid while the host's epoch after a crash is awaited
 
-Fixed. Servers now agree before they store (R9). No honest server stores his batch, so it does not open. `TestAThiefsRivalsNeitherReplaceNorWithhold`, with a batch after a crash and one holder away, makes the attack by offers to real servers, and fails without agreement.
+Open, for unmarked epochs only. Servers now agree before they store (R9). No honest server stores his batch, so it does not open. `TestAThiefsRivalsNeitherReplaceNorWithhold`, with a batch after a crash and one holder away, makes the attack by offers to real servers, and fails without agreement.
 
-**Unmarked epochs keep it,** as [the threat model](../../docs/threat-model.md#epochs-from-before-agreement) says. These tests hold what a rebuild or a server then says: `TestWithoutAgreementAThiefsBatchPassesWhileTheEpochAfterACrashIsAwaited`, `TestAThiefsFileAndAnAwaitedCheckpointReplaceNothingFromBeforeTheTheft`. The rest of this page is about those epochs, and has the tests' earlier names.
+**Kind.** A verdict can mislead, or say less than it could.
 
-**Effect.** If such a thief adds to an epoch that ended in a crash, three liars deny the host's next epoch, and one of its four honest holders is away, a rebuild without the host's receipts file returns the thief's batch as valid. The verdict is `incomplete` or `damaged`: rebuild again with all servers up. The host's receipts file withholds that batch. A thief's file can in the same way withhold the last epoch from before the theft, which a rebuild without the file returns.
+**Effect.** In epochs from before the switch to agreement, a batch that a thief adds after a crash is returned as valid while three servers lie and a fourth is away. The verdict is never `intact`: rebuild again with all servers.
+
+**Breaks.** 2, 31.
+
+**Shown by.** `TestWithoutAgreementAThiefsBatchPassesWhileTheEpochAfterACrashIsAwaited`.
+
+This page once said that the bug was fixed, and its tests took the outcome for right. The rest of it is about unmarked epochs, and has the tests' earlier names.
+
+**In detail.** If such a thief adds to an epoch that ended in a crash, three liars deny the host's next epoch, and one of its four honest holders is away, a rebuild without the host's receipts file returns the thief's batch as valid. The verdict is `incomplete` or `damaged`: rebuild again with all servers up. The host's receipts file withholds that batch. A thief's file can in the same way withhold the last epoch from before the theft, which a rebuild without the file returns.
 
 **Found by** a developer, as the one history that [stamps](rival-valid-while-holders-are-away.md) do not settle.
 

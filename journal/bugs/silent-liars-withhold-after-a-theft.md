@@ -1,10 +1,18 @@
 # Silent liars withhold what a host saves after a theft
 
-Fixed. Servers now agree before they store (R9). A marked record that opens is agreed, so no rival of it is waited for. `TestAThiefsRivalsNeitherReplaceNorWithhold`, with silent liars and from four servers, makes the attack by offers to real servers, and fails without agreement.
+Open, for unmarked epochs only. Servers now agree before they store (R9). A marked record that opens is agreed, so no rival of it is waited for. `TestAThiefsRivalsNeitherReplaceNorWithhold`, with silent liars and from four servers, makes the attack by offers to real servers, and fails without agreement.
 
-**Unmarked epochs keep it,** as [the threat model](../../docs/threat-model.md#epochs-from-before-agreement) says. These tests hold what a rebuild or a server then says: `TestWithoutAgreementSilentLiarsWithholdWhatAHostSavesAfterATheft`, `TestAnAwaitedCheckpointWithoutAParentWithholdsNothing`. The rest of this page is about those epochs, and has the tests' earlier names.
+**Kind.** A verdict can mislead, or say less than it could.
 
-**Effect.** A thief who shows one honest server his own checkpoints, and three liars who stay silent, can have all that the host saves after the theft withheld. It is exported apart, and is valid only with the host's receipts file. So it is in a rebuild from four servers that sees such a rival, and about one schedule of the simulator in a hundred fails for it. The servers' answers are the same as when the rival is the host's, so no rule of a rebuild can fix this.
+**Effect.** In epochs from before the switch to agreement, a thief and three silent liars can have all that a host saves after the theft withheld. It is exported apart, and is valid with the host's receipts file.
+
+**Breaks.** 2, 4.
+
+**Shown by.** `TestWithoutAgreementSilentLiarsWithholdWhatAHostSavesAfterATheft`.
+
+This page once said that the bug was fixed, and its tests took the outcome for right. The rest of it is about unmarked epochs, and has the tests' earlier names.
+
+**In detail.** A thief who shows one honest server his own checkpoints, and three liars who stay silent, can have all that the host saves after the theft withheld. It is exported apart, and is valid only with the host's receipts file. So it is in a rebuild from four servers that sees such a rival, and about one schedule of the simulator in a hundred fails for it. The servers' answers are the same as when the rival is the host's, so no rule of a rebuild can fix this.
 
 **Found by** a tester who attacked [the fix for awaited rivals](rival-valid-while-holders-are-away.md), which caused it. Before that fix these entries were valid.
 

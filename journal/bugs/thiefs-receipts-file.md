@@ -1,10 +1,18 @@
 # A thief's receipts file makes his rival valid
 
-Fixed. Servers now agree before they store (R9). No honest server signs for a rival of what is saved, so he gets no file for one. A file of his from a later epoch finds no rival to choose. `TestAThiefGetsNoHonestReceiptOverManyNewDisks` and `TestAThiefsLaterReceiptsFileMakesNoRivalValid` make the attack by offers to real servers, and fail without agreement.
+Open, for unmarked epochs only. Servers now agree before they store (R9). No honest server signs for a rival of what is saved, so he gets no file for one. A file of his from a later epoch finds no rival to choose. `TestAThiefGetsNoHonestReceiptOverManyNewDisks` and `TestAThiefsLaterReceiptsFileMakesNoRivalValid` make the attack by offers to real servers, and fail without agreement.
 
-**Unmarked epochs keep it,** as [the threat model](../../docs/threat-model.md#epochs-from-before-agreement) says. These tests hold what a rebuild or a server then says: `TestWithoutAgreementAThiefsReceiptsFileChoosesHisRival`, `TestWithoutAgreementAThiefsLaterReceiptsFileChoosesHisRival`, `TestWithoutAgreementAThiefsReceiptsFileMakesASavedEpochAnInsertion`, `TestWithoutAgreementAThiefsFileChoosesAgainstACheckpointThatIsAwaited`. The rest of this page is about those epochs, and has the tests' earlier names.
+**Kind.** Saved entries can be lost.
 
-**Effect.** If the receipts file is such a thief's, his rival of what the host saved after the theft is returned as valid, with no new disk. The verdict is `damaged` or `incomplete`, and the finding says that the file has decided.
+**Effect.** In epochs from before the switch to agreement, a receipts file that a thief has left makes his rivals of saved entries valid. The verdict is never `intact`, and a finding says that the file has decided.
+
+**Breaks.** 31.
+
+**Shown by.** `TestWithoutAgreementAThiefsReceiptsFileChoosesHisRival`, `TestWithoutAgreementAThiefsLaterReceiptsFileChoosesHisRival`, `TestWithoutAgreementAThiefsReceiptsFileMakesASavedEpochAnInsertion`, `TestWithoutAgreementAThiefsFileChoosesAgainstACheckpointThatIsAwaited`.
+
+This page once said that the bug was fixed, and its tests took the outcome for right. The rest of it is about unmarked epochs, and has the tests' earlier names.
+
+**In detail.** If the receipts file is such a thief's, his rival of what the host saved after the theft is returned as valid, with no new disk. The verdict is `damaged` or `incomplete`, and the finding says that the file has decided.
 
 **How it shows.** A host saves a batch after its memory was copied. The thief gets a rival of it onto one honest server that has missed it, and three liars serve that too. He then saves a batch or an epoch that
 follows the rival, and leaves those receipts on the host. Without a file the rebuild reports a fork. With his, it returns his entries as valid, and exports the host's apart as `inserted`. The verdict is `damaged`.
