@@ -317,3 +317,22 @@ func TestAStoredCheckpointDoesNotVouchForAForgery(t *testing.T) {
 	}
 	l.takes(stored, next)
 }
+
+// On a narrow link, one large share takes that long to arrive, and would each time that it is sent again.
+func TestAShareIsTakenHoweverLongAfterItsCheckpointItArrives(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		b.start(all[:7]...)
+		h := b.Enroll("web-1", 1)
+		l := b.dial(h, 0)
+		l.takes(h.Begin())
+		late := h.Batch(chain.Turn, []byte("late"))
+		l.takes(h.Begin())
+		time.Sleep(20 * time.Second)
+		l.takes(late)
+		for range 5 { // the connection stays in use, and the open epoch does not
+			time.Sleep(20 * time.Second)
+			l.takes(late)
+		}
+		l.takes(h.Batch(chain.More, []byte("later still")))
+	})
+}

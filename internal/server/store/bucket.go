@@ -118,6 +118,14 @@ func regionOf(r Remote, u *url.URL) string {
 
 func (b *bucket) key(name string) string { return path.Join(b.prefix, name) }
 
+// folder returns what all keys begin with.
+func (b *bucket) folder() string {
+	if b.prefix == "" {
+		return ""
+	}
+	return b.key("") + "/"
+}
+
 // remoteError hides the cause from errors.Is: a connection's EOF is not a file's.
 func remoteError(err error) error {
 	if err == nil {
@@ -197,16 +205,12 @@ func (b *bucket) infoOf(object minio.ObjectInfo) objectInfo {
 
 // list calls each for every object under the prefix. A missing bucket has none.
 func (b *bucket) list(ctx context.Context, each func(name string, found objectInfo)) error {
-	prefix := b.key("")
-	if prefix != "" {
-		prefix += "/"
-	}
 	// The time limit begins again with each object, and so is one for each page.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	limit := time.AfterFunc(b.timeout, cancel)
 	defer limit.Stop()
-	for object := range b.listUnder(ctx, minio.ListObjectsOptions{Prefix: prefix, MaxKeys: objectsPerPage}) {
+	for object := range b.listUnder(ctx, minio.ListObjectsOptions{Prefix: b.folder(), MaxKeys: objectsPerPage}) {
 		if isNoObject(object.Err) {
 			return nil
 		}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,8 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // intercept has the proxy show each request to f first, which returns true if it has answered that.
@@ -352,4 +355,27 @@ func TestASegmentThatMovesAfterAPurgeIsFreedInTheBucket(t *testing.T) {
 	if left := remote.segments("server"); len(left) > 0 {
 		t.Errorf("the bucket still has %d objects", len(left))
 	}
+}
+
+// Markers hide the two oldest objects, of which only the first has expired.
+func TestANewDataFolderSettlesTheObjectsThatAreOnlyHidden(t *testing.T) {
+	t.Parallel()
+	remote, h := startS3(t), newHost(0)
+	options := withLockedBucket(t, remote)
+	s := open(t, t.TempDir(), options)
+	m := history(t, s, h)
+	must(t, s.moveSegments())
+	expired, wanted := s.bucket.key(s.view.Load().segments[0].object()), s.bucket.key(s.view.Load().segments[1].object())
+	for _, key := range []string{expired, wanted} {
+		must(t, s.bucket.client.RemoveObject(t.Context(), s.bucket.name, key, minio.RemoveObjectOptions{}))
+	}
+	must(t, s.Close())
+
+	s = open(t, t.TempDir(), options)
+	must(t, s.AddCuts(cutOf(h, 11, 89*day)))
+	must(t, errors.Join(s.revealHiddenStrays(), s.checkObjects(), s.settleObjects(), s.expire(), s.moveSegments()))
+	if keys := versionsIn(t, s); len(keys) != 9 || slices.Contains(keys, expired) {
+		t.Errorf("the bucket has %q", keys)
+	}
+	m.checkRange(t, s, h.stream, chain.Range{First: 11, Last: h.epoch})
 }
