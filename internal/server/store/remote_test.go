@@ -322,7 +322,6 @@ func TestAPurgeWaitsUntilTheRemoteStoreShowsWhoseStreamItIs(t *testing.T) {
 	t.Parallel()
 	remote, h := startS3(t), newHost(0)
 	o := remote.options()
-	o.Remote.Timeout = 500 * time.Millisecond
 	s := open(t, t.TempDir(), o)
 	history(t, s, h)
 	s = withIndexesOfTheFirstKind(t, s) // any other index says whose it is
