@@ -198,6 +198,25 @@ func TestAWindowBeforeACutIsNeverIntactInSilence(t *testing.T) {
 	shown.run(t, since(s.epochs[3].checkpoint.Time), nil).is(t, "intact; valid 7-12")
 }
 
+// The servers' clocks were slow, so the cut's date is months before the entries that it takes.
+func TestACutThatIsDatedTooEarlyIsStillReported(t *testing.T) {
+	const months = 60 * 24 * time.Hour
+	s := host(t).dated(chain.Turn)
+	first := times(s.epochs[0].checkpoint.Time, s.Now)
+	s.Now += 5e6
+	s.dated(chain.Turn)
+	s.Now -= months.Microseconds()
+	cut := s.cutAt(2)
+	s.Now += months.Microseconds()
+	s.dated(chain.Stop)
+
+	shown := s.showing(cut, oneServer).without(at(1, 0))
+	if o := shown.run(t, first, nil); o.Count(Expired) != 1 {
+		t.Errorf("all entries of the window have expired, yet: %v", o)
+	}
+	shown.run(t, since(s.epochs[1].checkpoint.Time), nil).is(t, "intact; valid 7-18")
+}
+
 func TestALifeThatIsCutWhole(t *testing.T) {
 	s := host(t).dated(chain.Turn).dated(chain.More)
 	began := s.epochs[0].checkpoint.Time
