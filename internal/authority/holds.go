@@ -91,7 +91,7 @@ func (a *Authority) Hold(h trust.Hold) (*trust.Cluster, error) {
 	h.Since, h.Until = h.Since.UTC(), h.Until.UTC()
 	published := h
 	published.Name = a.aliasOf(h.Name)
-	c, err := a.amendForBreach(func(c *trust.Cluster) error {
+	c, err := a.amendForBreach(a.outlastingAJoin(func(c *trust.Cluster) error {
 		hasSuspended := suspendPurges(c, published)
 		if !slices.Contains(c.Holds, published) {
 			c.Holds = append(c.Holds, published)
@@ -99,7 +99,7 @@ func (a *Authority) Hold(h trust.Hold) (*trust.Cluster, error) {
 			return errUnchanged
 		}
 		return nil
-	})
+	}))
 	if err != nil {
 		return nil, err
 	}

@@ -102,3 +102,31 @@ func TestAHoldSuspendsThePurgesOfItsHosts(t *testing.T) {
 		t.Errorf("ordered again, the purge is %+v", again.Purges[0])
 	}
 }
+
+// An order is given and taken back. The authority is restored, and gives it again.
+func TestAJoinKeepsAHoldAndARetentionThatWereOrderedAgain(t *testing.T) {
+	for _, isOrderInBackup := range []bool{false, true} {
+		a := newAuthority(t, faultfs.New())
+		order := func() {
+			_, err := a.Hold(holdOnWeb)
+			must(t, err)
+			_, err = a.Retain(365)
+			must(t, err)
+		}
+		restore := backUp(t, a)
+		order()
+		if isOrderInBackup {
+			restore = backUp(t, a)
+		}
+		_, err := a.Release(holdOnWeb.Name)
+		must(t, err)
+		inForce, err := a.Retain(7)
+		must(t, err)
+		restore()
+
+		order()
+		if joined := join(t, a, inForce); len(joined.Holds) != 1 || joined.RetentionDays != 365 {
+			t.Errorf("the join has the holds %v, and a retention of %d days", joined.Holds, joined.RetentionDays)
+		}
+	}
+}

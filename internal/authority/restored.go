@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -109,6 +110,8 @@ func (s standing) checkHasJoined(c *trust.Cluster, refusal string) error {
 	return s.checkHasTakenInShown(c, refusal)
 }
 
+func (s standing) hasJoined(c *trust.Cluster) bool { return s.checkHasJoined(c, "") == nil }
+
 // checkKnowsListedKeys fails while a registrar or a relay may have other keys than c lists under its name.
 func (a *Authority) checkKnowsListedKeys(c *trust.Cluster) error {
 	s, err := a.readStanding()
@@ -116,6 +119,28 @@ func (a *Authority) checkKnowsListedKeys(c *trust.Cluster) error {
 		return err
 	}
 	return s.checkHasJoined(c, "cannot know the keys of a registrar or a relay")
+}
+
+// outlastingAJoin wraps a change that keeps entries, so that no forgotten file can undo it.
+//
+// A restored authority may find the change made already, or sign the very file that it once did. A forgotten
+// file that took the change back would then count as the later one. So until the join, such a change always
+// begins a branch of its own, by an order that stops nothing and has a random ID. A join keeps what either branch keeps.
+func (a *Authority) outlastingAJoin(change func(*trust.Cluster) error) func(*trust.Cluster) error {
+	return func(next *trust.Cluster) error {
+		s, err := a.readStanding()
+		if err != nil {
+			return err
+		}
+		if s.hasJoined(next) {
+			return change(next)
+		}
+		if err := change(next); err != nil && !errors.Is(err, errUnchanged) {
+			return err
+		}
+		next.MarkBranch(rand.Text())
+		return nil
+	}
 }
 
 // CheckMayDelete fails while there may be a legal hold that neither c nor this folder has.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 )
 
 // ErrWhichBranch means that a join depends on which of its two files the servers have in force.
@@ -42,12 +43,22 @@ func Join(ours, theirs *Cluster, serversHave ShortDigest) (*Cluster, error) {
 	next.RevokedHolders = union(theirs.RevokedHolders, ours.RevokedHolders, itself)
 	next.Relays = joinRelays(next, slices.Concat(theirs.Relays, ours.Relays))
 	next.Registrars = joinRegistrars(theirs.Registrars, ours.Registrars)
-	next.Revocations = JoinRevocations(theirs, ours)
+	next.Revocations = slices.DeleteFunc(JoinRevocations(theirs, ours), isBranchMark)
 	next.Holds = union(theirs.Holds, ours.Holds, itself)
 	next.Allowances = union(theirs.Allowances, ours.Allowances, func(a Allowance) string { return a.Hosts })
 	next.Purges = joinPurges(yieldToHolds(theirs.Purges, ours), yieldToHolds(ours.Purges, theirs))
 	return next, nil
 }
+
+// branchMark begins the ID of an order that stops nothing, and only sets a branch apart. A join leaves it out.
+const branchMark = "restored-"
+
+// MarkBranch makes an unsigned successor differ from every other file, given a random name.
+func (c *Cluster) MarkBranch(name string) {
+	c.Revocations = append(c.Revocations, Revocation{ID: branchMark + name, Since: c.Version})
+}
+
+func isBranchMark(order Revocation) bool { return strings.HasPrefix(order.ID, branchMark) }
 
 // yieldToHolds returns one branch's orders, and suspends those that would take something
 // which the other branch still has, and keeps under a legal hold. An authority that had
