@@ -207,3 +207,7 @@ func TestARangeThatEndsAmongManyCutMessagesHasAFinding(t *testing.T) {
 		}
 	})
 }
+
+func (r *emitRig) hasDropped(report string) bool {
+	return slices.ContainsFunc(r.sourceFindings(report), func(f rebuild.Finding) bool { return f.Trouble == rebuild.SourceDropped })
+}

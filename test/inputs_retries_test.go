@@ -254,3 +254,27 @@ func TestAKeyedRequestGoesOnWhereAKillHasLeftIt(t *testing.T) {
 	got, _ := r.rebuilt(0, 5)
 	r.same(got, slices.Insert(want, 0, "whole"))
 }
+
+// The servers are down at first, so none of the requests can be confirmed.
+func TestUnconfirmedKeysGiveWayOnlyOnceSavedAndWithANote(t *testing.T) {
+	const mostKeys = 4096
+	t.Parallel()
+	r := newEmitRig(t, labtest.Create(t, "web"), "web")
+	r.start("--http", ":0")
+	for i := range mostKeys {
+		r.sendAll("http http", postText(fmt.Sprintf("Idempotency-Key: %d\r\n", i), "left"))
+	}
+	r.expectStatus(r.begin("new", "new"), 429)
+	if accepted := r.metric("entries_accepted_total"); accepted != mostKeys {
+		t.Fatalf("%d entries are accepted", accepted)
+	}
+	must(t, r.c.Up(t.Context()))
+	r.insist("new", "new")
+	r.insist("1", "left")
+	if counts := r.stop(); counts.Saved != mostKeys+1 {
+		t.Errorf("got %+v", counts)
+	}
+	if _, report := r.rebuilt(0); !r.hasDropped(report) {
+		t.Error("a key is forgotten without a note")
+	}
+}

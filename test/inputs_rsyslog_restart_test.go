@@ -43,10 +43,6 @@ func (r *emitRig) untilRsyslogHasEnded() {
 	})
 }
 
-func (r *emitRig) hasDropped(report string) bool {
-	return slices.ContainsFunc(r.sourceFindings(report), func(f rebuild.Finding) bool { return f.Trouble == rebuild.SourceDropped })
-}
-
 func TestTheDocumentedRsyslogActionLosesNothingAtARestart(t *testing.T) {
 	r := oneHostRig(t)
 	want := numberedEntries(0, 6000)
