@@ -15,27 +15,37 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 )
 
+// Each case begins while the servers are down, and returns what it does once all is saved.
 func TestARepeatedRequestIsStoredOnce(t *testing.T) {
 	t.Parallel()
-	runOnHosts(t, map[string]func(*emitRig){
-		"beside":   aKeyComesAgainWhileItsFirstTryWaits,
-		"pause":    aKeyComesAgainDuringAPause,
-		"restarts": aKeyComesAgainAfterAStopAndAKill,
-		"reused":   aKeyComesAgainWithAnotherBody,
-		"flood":    aKeyOutlastsThousandsOfOthers,
-		"order":    anEqualRequestFollowsWhatWasConfirmed,
-		"at-once":  aRetryComesWithTheEndOfItsFirstTry,
-		"dated":    aDatedExportNeedsNoKey,
-	})
+	// Those without a key come first, since they are forgotten two minutes after their save.
+	cases := []func(*emitRig) (afterwards func()){
+		anEqualRequestFollowsWhatWasConfirmed,
+		aDatedExportNeedsNoKey,
+		aRetryComesWithTheEndOfItsFirstTry,
+		aKeyComesAgainWhileItsFirstTryWaits,
+		aKeyComesAgainDuringAPause,
+		aKeyComesAgainAfterAStopAndAKill,
+		aKeyOutlastsThousandsOfOthers,
+	}
+	c := labtest.Create(t)
+	var rigs []*emitRig
+	var afterwards []func()
+	for i, begin := range cases {
+		r := newEmitRig(t, c, fmt.Sprint("case-", i))
+		must(t, c.Enroll(t.Context(), r.host))
+		r.start(bothListeners...)
+		rigs = append(rigs, r)
+		afterwards = append(afterwards, begin(r))
+	}
+	must(t, c.Up(t.Context()))
+	for i, r := range rigs {
+		r.untilSaved(r.metric("entries_accepted_total"))
+		afterwards[i]()
+	}
 }
 
-// urgent is an entry that ends the linger of startLingering.
-const urgent = "<38>urgent"
-
-// startLingering starts an emitter that saves nothing until it gets the urgent entry.
-func (r *emitRig) startLingering(flags ...string) {
-	r.start(append(flags, "--http", ":0", "--linger", "1h", "--flush-on", "auth,*.crit")...)
-}
+var bothListeners = []string{"--http", ":0", "--otlp", ":0"}
 
 // begin sends a request, and does not wait for its answer. The key may be empty.
 func (r *emitRig) begin(key, body string) net.Conn {
@@ -65,10 +75,12 @@ func (r *emitRig) insist(key, body string) {
 	})
 }
 
-// giveUp ends a try that has waited, and returns once the emitter has seen that.
+// giveUp ends the run's first try after a second, and returns once the emitter has seen that.
 func (r *emitRig) giveUp(c net.Conn) {
 	r.Helper()
+	r.untilAccepted(1)
 	time.Sleep(time.Second)
+	r.untilAccepted(1) // so the emitter has run since the sleep
 	must(r, c.(*net.TCPConn).CloseWrite())
 	r.expectStatus(c, 503)
 }
@@ -78,132 +90,117 @@ func (r *emitRig) untilAccepted(n int) {
 	r.until(fmt.Sprint(n, " accepted entries"), func() bool { return r.metric("entries_accepted_total") >= n })
 }
 
-func aKeyComesAgainWhileItsFirstTryWaits(r *emitRig) {
-	r.startLingering()
+func aKeyComesAgainWhileItsFirstTryWaits(r *emitRig) func() {
 	first := r.begin("k", "once")
 	r.untilAccepted(1)
 	second := r.begin("k", "once")
-	time.Sleep(200 * time.Millisecond)
-	r.confirm("", urgent)
-	r.expectStatus(first, 200)
-	r.expectStatus(second, 200)
-	r.stop()
-	r.expectTroubles(r.expect("once", urgent))
+	r.expectStatus(first, 503)
+	r.expectStatus(second, 429)
+	return func() {
+		r.insist("k", "once")
+		r.stop()
+		r.expect("once")
+	}
 }
 
-func aKeyComesAgainDuringAPause(r *emitRig) {
-	r.start("--http", ":0")
+func aKeyComesAgainDuringAPause(r *emitRig) func() {
+	r.address("http http") // a paused emitter could not log it
 	r.whileFrozen(func() {
 		for range 3 {
 			r.begin("k", "once").Close()
 		}
 	})
-	r.confirm("k", "once")
-	r.stop()
-	r.expect("once")
-}
-
-func aKeyComesAgainAfterAStopAndAKill(r *emitRig) {
-	withLargeLine := "killed\n" + largestEntry + "y"
-	r.startLingering()
-	first := r.begin("a", "stopped")
-	r.untilAccepted(1)
-	r.giveUp(first)
-	r.stop()
-
-	r.start("--http", ":0")
-	r.confirm("a", "stopped")
-	r.expectStatus(r.begin("b", withLargeLine), 422)
-	r.confirm("c", "last")
-	r.kill()
-
-	r.start("--http", ":0")
-	r.confirm("a", "stopped")
-	r.expectStatus(r.begin("b", withLargeLine), 422)
-	r.confirm("c", "last")
-	if counts := r.stop(); counts.Accepted+counts.Refused > 0 || counts.SavedThrough != 3 {
-		r.Errorf("the last run has %+v", counts)
-	}
-}
-
-func aKeyComesAgainWithAnotherBody(r *emitRig) {
-	for _, body := range []string{"first boot", "other boot"} {
-		r.start("--http", ":0")
-		r.confirm("1", body)
-		r.confirm("2", body)
+	return func() {
+		r.insist("k", "once")
 		r.stop()
+		r.expect("once")
 	}
-	r.expect("first boot", "first boot", "other boot", "other boot")
 }
 
-func aKeyOutlastsThousandsOfOthers(r *emitRig) {
+func aKeyComesAgainAfterAStopAndAKill(r *emitRig) func() {
+	withLargeLine := "killed\n" + largestEntry + "y"
+	r.giveUp(r.begin("a", "stopped"))
+	sendAll := func() {
+		r.start(bothListeners...)
+		r.insist("a", "stopped")
+		r.expectStatus(r.begin("b", withLargeLine), 422)
+		r.insist("c", "last")
+	}
+	return func() {
+		r.stop()
+		sendAll()
+		r.kill()
+		sendAll()
+		if counts := r.stop(); counts.Accepted+counts.Refused > 0 || counts.SavedThrough != 3 {
+			r.Errorf("the last run has %+v", counts)
+		}
+	}
+}
+
+func aKeyOutlastsThousandsOfOthers(r *emitRig) func() {
 	const clients, each = 100, 45
-	r.startLingering()
-	first := r.begin("k", "once")
-	r.untilAccepted(1)
-	r.giveUp(first)
-	var flood sync.WaitGroup
-	for client := range clients {
-		flood.Go(func() {
-			for i := range each {
-				r.insist(fmt.Sprint(client, "-", i), urgent)
-			}
-		})
-	}
-	flood.Wait()
-	r.confirm("last", urgent)
-	r.stop()
+	r.giveUp(r.begin("k", "once"))
+	return func() {
+		var flood sync.WaitGroup
+		for client := range clients {
+			flood.Go(func() {
+				for i := range each {
+					r.insist(fmt.Sprint(client, "-", i), "flood")
+				}
+			})
+		}
+		flood.Wait()
+		r.insist("last", "flood")
+		r.stop()
 
-	r.startLingering()
-	r.confirm("k", "once")
-	r.confirm("last", urgent)
-	if counts := r.stop(); counts.Accepted != 0 || counts.SavedThrough != 2+clients*each {
-		r.Errorf("the last run has %+v", counts)
+		r.start(bothListeners...)
+		r.insist("k", "once")
+		r.insist("last", "flood")
+		if counts := r.stop(); counts.Accepted != 0 || counts.SavedThrough != 2+clients*each {
+			r.Errorf("the last run has %+v", counts)
+		}
 	}
 }
 
-func anEqualRequestFollowsWhatWasConfirmed(r *emitRig) {
-	r.startLingering()
-	first := r.begin("", "door open")
-	r.untilAccepted(1)
-	r.giveUp(first)
-	r.confirm("", "<38>door shut")
-	again := r.begin("", "door open")
-	r.untilAccepted(3)
-	r.stop()
-	r.expectStatus(again, 200)
-	r.expectTroubles(r.expect("door open", "<38>door shut", "door open"), "dropped at 4")
+func anEqualRequestFollowsWhatWasConfirmed(r *emitRig) func() {
+	r.giveUp(r.begin("", "door open"))
+	return func() {
+		r.confirm("", "door shut")
+		r.confirm("", "door open")
+		r.stop()
+		if !r.hasDropped(r.expect("door open", "door shut", "door open")) {
+			r.Error("no finding says that the last may be a copy")
+		}
+	}
 }
 
 // The emitter finds the end of each first try and its retry at the same moment.
-func aRetryComesWithTheEndOfItsFirstTry(r *emitRig) {
-	r.startLingering()
+func aRetryComesWithTheEndOfItsFirstTry(r *emitRig) func() {
 	want := numberedEntries(0, 30)
 	var first, second []net.Conn
 	for i, entry := range want {
 		first = append(first, r.begin("", entry))
 		r.untilAccepted(i + 1)
 	}
-	time.Sleep(2 * time.Second)
+	time.Sleep(time.Second)
 	for range want {
 		second = append(second, r.send("tcp", r.address("http http"), ""))
 	}
 	r.untilAccepted(len(want)) // so the emitter has run since the sleep
 	r.whileFrozen(func() {
 		for i, entry := range want {
-			first[i].Close()
+			must(r, first[i].(*net.TCPConn).CloseWrite())
 			io.WriteString(second[i], postText("", entry))
 		}
 	})
-	time.Sleep(time.Second)
-	if accepted := r.metric("entries_accepted_total"); accepted != len(want) {
-		r.Errorf("%d entries are accepted, want %d", accepted, len(want))
+	return func() {
+		r.stop()
+		r.expect(want...)
 	}
 }
 
 // OpenTelemetry's exporters send no key, and repeat their requests in any order.
-func aDatedExportNeedsNoKey(r *emitRig) {
-	r.startLingering("--otlp", ":0")
+func aDatedExportNeedsNoKey(r *emitRig) func() {
 	export := func(record string) string {
 		return `{"resourceLogs":[{"scopeLogs":[{"logRecords":[` + record + `]}]}]}`
 	}
@@ -212,15 +209,13 @@ func aDatedExportNeedsNoKey(r *emitRig) {
 		return r.send("tcp", address, strings.Replace(postText("Content-Type: application/json\r\n", body), "/", "/v1/logs", 1))
 	}
 	overtaken := export(`{"observedTimeUnixNano":"1800000000000000001"}`)
-	fatal := export(`{"timeUnixNano":1800000000000000002,"severityNumber":21}`)
+	later := export(`{"timeUnixNano":1800000000000000002}`)
 
-	first := begin(overtaken)
-	r.untilAccepted(1)
-	r.giveUp(first)
+	r.giveUp(begin(overtaken))
 	var left []net.Conn
 	r.whileFrozen(func() {
 		for range 3 {
-			c := begin(fatal)
+			c := begin(later)
 			must(r, c.(*net.TCPConn).CloseWrite())
 			left = append(left, c)
 		}
@@ -228,10 +223,25 @@ func aDatedExportNeedsNoKey(r *emitRig) {
 	for _, c := range left {
 		io.Copy(io.Discard, c)
 	}
-	r.expectStatus(begin(fatal), 200)
-	r.expectStatus(begin(overtaken), 200)
-	r.stop()
-	r.expectTroubles(r.expect(overtaken, fatal))
+	return func() {
+		r.expectStatus(begin(later), 200)
+		r.expectStatus(begin(overtaken), 200)
+		r.stop()
+		if r.hasDropped(r.expect(overtaken, later)) {
+			r.Error("there is a finding, although nothing can be a copy")
+		}
+	}
+}
+
+func TestAKeyThatComesAgainWithAnotherBodyIsStored(t *testing.T) {
+	r := oneHostRig(t)
+	for _, body := range []string{"first boot", "other boot"} {
+		r.start("--http", ":0")
+		r.insist("1", body)
+		r.insist("2", body)
+		r.stop()
+	}
+	r.expect("first boot", "first boot", "other boot", "other boot")
 }
 
 // The servers are down, and the buffer has room for only a part of the request.
