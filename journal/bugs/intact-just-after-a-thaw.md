@@ -19,7 +19,7 @@ last stop never is, since notes of trouble now go into a batch before it. So `au
 | Sending the stop only after the next checkpoint is saved | A rebuild can hear of the stop from one server after it has heard all others. |
 
 **Cost.** A run that ends with trouble to report seals one more batch. An audit reports a freeze as `source` too, as it does a pause. A last stop into which an earlier release put a note
-of trouble is `open` in an audit and no stop to `hosts` and `watch`, while a rebuild still calls it `intact`. What an earlier release sealed for a freeze has the same bytes as its last stop, so no reader can tell those apart.
+of trouble is `open` in an audit and `silent` to `hosts` and `watch`, while a rebuild still calls it `intact`. At first those two called it `running`, which an independent tester of this fix showed with an emitter of 93b3c97c. What an earlier release sealed for a freeze has the same bytes as its last stop, so no reader can tell those apart.
 
 **Test.** `TestOnlyTheLastStopOfARunSaysThatItHasEnded` in `emitter`, `TestNoCommandTakesTheStopForAFreezeForAnEnd` in `test/attack`, and `TestBundlesWithLaterNotes` for the second verifier. The promise check no longer excuses a frozen host.
 

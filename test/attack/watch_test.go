@@ -220,7 +220,7 @@ func TestNoCommandTakesTheStopForAFreezeForAnEnd(t *testing.T) {
 
 				verdict, audited, state := rebuild.Intact, rebuild.Unbroken, watch.Stopped
 				if runsOn {
-					verdict, audited, state = rebuild.Open, rebuild.Open, watch.Running
+					verdict, audited, state = rebuild.Open, rebuild.Open, watch.Silent
 				}
 				v, name := s.investigator(t), h.Stream().Host
 				report, err := v.Rebuild(t.Context(), rebuild.Request{Host: name}, func(rebuild.Entry) error { return nil })
@@ -229,7 +229,7 @@ func TestNoCommandTakesTheStopForAFreezeForAnEnd(t *testing.T) {
 				check(t, err)
 				census, err := v.Hosts(t.Context())
 				check(t, err)
-				if report.Verdict != verdict || audit.Verdict != audited || census.Heads[0].Stopped == runsOn {
+				if report.Verdict != verdict || audit.Verdict != audited || census.Heads[0].Stopped == runsOn || census.Heads[0].Paused != runsOn {
 					t.Errorf("a rebuild says %s, an audit %s, and a census %+v", report.Verdict, audit.Verdict, census.Heads)
 				}
 				expectWatched(t, s.newWatcher(t, accomplices, nil), state, 1)

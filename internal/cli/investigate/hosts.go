@@ -231,7 +231,7 @@ func describeRecentPast(r *rebuild.Report) []string {
 		parts = append(parts, fmt.Sprint("not recording for ", r.NotRecording))
 	}
 	if r.Count(rebuild.Source) > 0 {
-		parts = append(parts, "trouble with a source or refused entries") // an audit cannot tell which
+		parts = append(parts, "a pause, trouble with a source or refused entries") // an audit cannot tell which
 	}
 	// Without this, an empty column would pass for a host that had nothing to report.
 	if r.Verdict == rebuild.Damaged || r.Verdict == rebuild.Incomplete {
@@ -244,7 +244,7 @@ func describeRecentPast(r *rebuild.Report) []string {
 func classify(heads []rebuild.Head, earliest, latest time.Time) []listedLife {
 	lives := []listedLife{}
 	for i, head := range heads {
-		l := listedLife{Head: head, State: "running", Silent: head.Sealed.Before(earliest) || head.Sealed.After(latest)}
+		l := listedLife{Head: head, State: "running", Silent: head.Paused || head.Sealed.Before(earliest) || head.Sealed.After(latest)}
 		switch {
 		case head.PurgedFrom != 0:
 			l.State, l.Silent = "purged", false

@@ -33,7 +33,8 @@ type LastSigned struct {
 	Enrollment *trust.Enrollment
 	NextSeq    uint64
 	Time       int64
-	EndsRun    bool // as of its header
+	IsStop     bool // for a freeze, or for the end of a run
+	EndsRun    bool // its header shows that it is the latter
 
 	EndIsUnsure   bool              // as in its cut
 	Retirement    *trust.Retirement // that names this end, or nil
@@ -508,6 +509,7 @@ func lastSignedOf(checkpoint *chain.Checkpoint, headers []chain.Share) LastSigne
 			last.Index = header.Index
 			last.NextSeq = header.NextSeq()
 			last.Time = header.MaxTime
+			last.IsStop = header.End == chain.Stop
 			last.EndsRun = header.EndsRun()
 			break
 		}

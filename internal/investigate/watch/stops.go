@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/shardwitness/shardwitness/internal/investigate/gather"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
@@ -18,6 +19,7 @@ import (
 type signedEnd struct {
 	place
 	nextSeq uint64
+	isStop  bool
 	endsRun bool
 }
 
@@ -29,13 +31,19 @@ func (h *host) isStopped() bool {
 	return h.plainStop == h.end
 }
 
+// isPaused reports whether the last that h has signed is a stop that may be that for a freeze. It may also be the last
+// stop of an earlier release, and a host that runs on shows that at once. So it does not count as running.
+func (h *host) isPaused() bool {
+	return h.signed.compare(h.end) >= 0 && h.signed.isStop && !h.signed.endsRun
+}
+
 // needsProof reports whether one server's claim, if it is true, may change whether h has stopped.
 func (h *host) needsProof(claim head) bool {
 	isNews := claim.end.life == h.end.life && claim.end.compare(h.end) >= 0 && claim.end.compare(h.signed.place) > 0
 	if !isNews || h.isRetired() {
 		return false
 	}
-	if h.isStopped() {
+	if h.isStopped() || h.isPaused() {
 		return claim.end != h.end
 	}
 	return claim.endsInStop
@@ -60,7 +68,7 @@ func (w *Watcher) proveStops(ctx context.Context, lists []list) {
 			ends, err := w.gatherer.ShowEnds(ctx, server, some, claims[server])
 			mu.Lock()
 			for _, end := range ends {
-				w.hosts[end.Host].takeSigned(end.Position, end.NextSeq, end.EndsRun)
+				w.hosts[end.Host].takeSigned(end)
 			}
 			mu.Unlock()
 			if err != nil {
@@ -71,9 +79,9 @@ func (w *Watcher) proveStops(ctx context.Context, lists []list) {
 	})
 }
 
-func (h *host) takeSigned(position chain.Position, nextSeq uint64, endsRun bool) {
-	at := place{h.end.life, position}
+func (h *host) takeSigned(end gather.LastSigned) {
+	at := place{h.end.life, end.Position}
 	if at.compare(h.signed.place) > 0 {
-		h.signed = signedEnd{place: at, nextSeq: nextSeq, endsRun: endsRun}
+		h.signed = signedEnd{place: at, nextSeq: end.NextSeq, isStop: end.IsStop, endsRun: end.EndsRun}
 	}
 }
