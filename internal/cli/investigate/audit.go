@@ -110,7 +110,7 @@ func (o *auditOptions) run(cmd *cobra.Command, hosts []string) error {
 	}
 	command.Say(cmd, "hosts that need a look: %d", len(summary.Reports))
 	if summary.Reservations[rebuild.Source] > 0 {
-		command.Say(cmd, "in an audit, trouble with a source can also mean that the host refused entries: a rebuild shows which")
+		command.Say(cmd, "in an audit, trouble with a source can also mean that the host refused entries or was paused: a rebuild shows which")
 	}
 	return conclude(cmd, summary)
 }

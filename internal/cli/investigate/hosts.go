@@ -231,7 +231,7 @@ func describeRecentPast(r *rebuild.Report) []string {
 		parts = append(parts, fmt.Sprint("not recording for ", r.NotRecording))
 	}
 	if r.Count(rebuild.Source) > 0 {
-		parts = append(parts, "a pause, trouble with a source or refused entries") // an audit cannot tell which
+		parts = append(parts, "trouble with a source or refused entries, or a pause") // an audit cannot tell which
 	}
 	// Without this, an empty column would pass for a host that had nothing to report.
 	if r.Verdict == rebuild.Damaged || r.Verdict == rebuild.Incomplete {

@@ -67,7 +67,7 @@ func (s *Search) settleWindow(ctx context.Context, investigator *rebuild.Investi
 	now := time.Now()
 	var quietest *rebuild.Head
 	for i, head := range census.Heads {
-		isRunning := !head.Stopped && !head.Revoked && head.Retired.IsZero() && now.Sub(head.Sealed).Abs() < longestSilence
+		isRunning := !head.Stopped && !head.Paused && !head.Revoked && head.Retired.IsZero() && now.Sub(head.Sealed).Abs() < longestSilence
 		if isRunning && (quietest == nil || head.Sealed.Before(quietest.Sealed)) {
 			quietest = &census.Heads[i]
 		}
