@@ -8,7 +8,8 @@ Fixed.
 
 **Fix.** A file that is seen under a rotated name while the log keeps its own is never a successor. It is read only as the copy of a log that has been truncated, which is sealed as a note, and is closed at its end.
 
-**Cost.** None. An old log that is unpacked with a new time while the emitter is down can still be read again, and then a finding is there.
+**Cost.** None. An old log that is unpacked with a new time while the emitter is down is known by the checksum in the gzip file beside it, and is passed over
+(`TestAnOldLogThatIsUnpackedDuringAStopIsNotReadAgain`). Without such a file it looks like one that had the log's name, and is read again, with a finding.
 
 **Test.** `TestABackupBesideALogThatIsRotatedByDateIsNotReadAgain`, `TestACopyOverAnEarlierCopyMakesUpNoLine`, `TestUnpackingAnOldLogDoesNotMakeARestartReadTheLiveOneAgain` and `TestEachFollowedFileHasAPosition`.
 

@@ -17,7 +17,7 @@ It is fixed wherever the truncation leaves a trace, as logrotate's does with its
 1. `x` is appended, the log is cut back to `a`, and `bb` is appended.
 2. `bb` and its newline are appended in three writes.
 
-inotify reports three modifications for either, and fanotify adds only the process, to root alone. The file's change counter is not shown to programs. So a finding for the first would be one for every honest log. The same goes for `copytruncate` with `olddir` on a log of which nothing has been read. And whoever gives the log its old time again leaves only a new change time, as each renaming and `chmod` does. Send what matters by syslog or the journal, or make the log append-only with `chattr +a`.
+inotify reports three modifications for either, and fanotify adds only the process, to root alone. The file's change counter is not shown to programs. So a finding for the first would be one for every honest log. The same goes for `copytruncate` on a log of which nothing has been read, unless [its copy is found](rotation-out-of-sight.md). And whoever gives the log its old time again leaves only a new change time, as each renaming and `chmod` does. Send what matters by syslog or the journal, or make the log append-only with `chattr +a`.
 
 **Test.** `TestLinesThatAreCutOffUnseenAreNotedByTheirTraces` and `TestAnAppendIsNeverAChangeWithoutGrowth` pass. `TestALineThatIsCutOffBetweenTwoLooksCannotBeToldFromNone` plays both histories, and expects the same stream of each.
 

@@ -12,6 +12,7 @@ Bookmarks have the same sum, so a rebuild finds such a rewriting during a stop, 
 **Options that lost.** A whole second reading at each look is quadratic. So all logs share 1 MiB a second: a small one is checked at once, and one of a gigabyte in 17 minutes.
 A sum over every byte would have to read holes of terabytes, so NULs and the excess of a long line do not count.
 
-**What remains.** A log is checked for 64 MiB more before it is closed for good. If a larger one is removed sooner, such lines are like those that are cut off between two looks.
+**Removed files.** At first a log was checked for only 64 MiB more before it was closed for good, so a rewriting in one of 200 MB went unseen. A removed file is now read again
+at full pace, and stays open until that is done. One that has to be closed sooner, as at a stop, gets a `cut` note.
 
-**Test.** `TestALogThatIsRewrittenBetweenTheSameEndsIsReadOrNoted`.
+**Test.** `TestALogThatIsRewrittenBetweenTheSameEndsIsReadOrNoted` and `TestALargeLogThatIsRewrittenAndThenRemovedIsNoted`.

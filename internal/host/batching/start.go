@@ -225,6 +225,13 @@ func (h *Host) resume(spooled *spool.Stream) error {
 			h.stream(), config.Spool, ErrNeedsNewLife)
 	}
 
+	if isNewLife := h.stream().Life > 1 && spooled.Last.Epoch == 0; isNewLife {
+		// The positions have stayed with the life before, just as they do with an old spool.
+		spooled.Saved.Sources = []spool.Source{{Name: movedSource, Position: []byte{1}}}
+		spooled.Last.Sources = slices.Clone(spooled.Saved.Sources)
+		h.stateChanged = true
+	}
+
 	last := &spooled.Last
 	if last.Epoch > 0 {
 		checkpoint, err := chain.ParseCheckpoint(last.Checkpoint)

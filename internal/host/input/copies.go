@@ -18,7 +18,7 @@ import (
 // before it was emptied, or has nothing to do with it.
 func (f *follower) strangers(all []version) ([]version, error) {
 	head := f.head()
-	named, isListed := versionOf(all, head.fileID)
+	named, isListed := head.versionIn(all)
 	if !isListed || !named.current {
 		return nil, nil
 	}

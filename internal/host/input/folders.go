@@ -2,6 +2,7 @@ package input
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +14,7 @@ import (
 type folders struct {
 	mu       sync.Mutex
 	listings map[string]folderListing
+	indexes  map[string]sharedIndex
 	sweptAt  time.Time
 }
 
@@ -31,6 +33,16 @@ func (c *folders) namesWith(folder, prefix string) ([]string, error) {
 		end++
 	}
 	return names[first:end], err
+}
+
+// namesIfChanged returns no names for a folder that cannot be listed, or to which none has come since a time.
+func (c *folders) namesIfChanged(folder string, since int64) []string {
+	info, err := os.Stat(folder)
+	if err != nil || info.ModTime().UnixNano() < since {
+		return nil
+	}
+	names, _ := c.names(folder)
+	return names
 }
 
 func (c *folders) names(folder string) ([]string, error) {
@@ -74,6 +86,53 @@ func (c *folders) keep(folder string, found folderListing) {
 	defer c.mu.Unlock()
 	if found.listedAt.Sub(c.sweptAt) > time.Minute { // folders come and go
 		c.listings, c.sweptAt = map[string]folderListing{}, found.listedAt
+		c.indexes = nil
 	}
 	c.listings[folder] = found
+}
+
+// A folderIndex says what the files of a folder are called.
+type folderIndex struct {
+	paths map[fileID]string
+	names int
+}
+
+// A sharedIndex is made once for all the followers that search a folder while it stays as it is.
+type sharedIndex struct {
+	changed int64
+	get     func() folderIndex
+}
+
+// index also reports whether the folder has stood still, so that no file can have been missed.
+func (c *folders) index(folder string) (_ folderIndex, isWhole bool) {
+	changed := timesOf([]string{folder})
+	if hasJustChanged := time.Since(time.Unix(0, changed)).Abs() <= fileTimeLag; hasJustChanged {
+		return indexOf(folder), false
+	}
+	c.mu.Lock()
+	if c.indexes == nil {
+		c.indexes = map[string]sharedIndex{}
+	}
+	shared, isKnown := c.indexes[folder]
+	if !isKnown || shared.changed != changed {
+		shared = sharedIndex{changed, sync.OnceValue(func() folderIndex { return indexOf(folder) })}
+		c.indexes[folder] = shared
+	}
+	c.mu.Unlock()
+	found := shared.get()
+	return found, timesOf([]string{folder}) == changed
+}
+
+func indexOf(folder string) folderIndex {
+	entries, _ := os.ReadDir(folder)
+	found := folderIndex{paths: map[fileID]string{}, names: len(entries)}
+	for _, entry := range entries[:min(len(entries), mostSearchedNames)] {
+		if !entry.Type().IsRegular() {
+			continue
+		}
+		if v, isRegular := versionAt(filepath.Join(folder, entry.Name())); isRegular {
+			found.paths[v.fileID] = v.path
+		}
+	}
+	return found
 }

@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/host/batching"
 )
@@ -28,6 +26,7 @@ import (
 // This file has its main loop. rotation.go and moved.go find its files, succession.go decides which
 // it opens, and owners.go keeps it from those of other followers. read.go reads them, copies.go,
 // unseen.go and recheck.go deal with truncation, left.go closes them, and resume.go is for a start.
+// renamed.go and order.go are for a log whose files are with several followers, and traces.go for a time without looks.
 
 const (
 	// followInterval is how often the log's name is looked at.
@@ -45,11 +44,13 @@ const (
 
 // following is what all of an emitter's followers have in common.
 type following struct {
-	given       *givenPaths
-	private     []string // folders whose files are never opened
-	owners      *owners
-	folders     *folders
-	memberCount atomic.Int32
+	given    *givenPaths
+	private  []string // folders whose files are never opened
+	owners   *owners
+	folders  *folders
+	names    *names
+	visits   *visits
+	logCount atomic.Int32 // the members whose names are there
 }
 
 // A follower takes each line of a file as an entry, through rotations.
@@ -57,6 +58,8 @@ type follower struct {
 	logName
 	private  []string
 	owners   *owners
+	names    *names
+	visits   *visits
 	maxFiles int
 	isMember bool // of a pattern
 	out      *sink
@@ -67,15 +70,29 @@ type follower struct {
 	vacated []string        // slots that are still to be emptied
 	folder  folder
 
-	target       target
-	foundByStart []string // the paths of moved files, until they are open
+	target        target
+	missedByStart map[fileID]bool // the files of the last run that its search has not found
+	foundByStart  []string        // the paths of moved files, until they are open
 
 	nameIsOthers  bool      // at the last listing, another follower had the file with the name
 	othersFiles   []version // that were left out of it
 	othersRank    rank
 	othersBorn    int64
-	nameWasOthers bool      // at the last look
-	namelessSince time.Time // while the name is another's, or a member's name is free
+	othersSize    int64
+	nameWasOthers bool // at the last look
+	isNameless    bool // at the last look the name was another's, or a member's name was free
+
+	isSurplus atomic.Bool // its pattern has too many members whose logs are gone
+	isStalled atomic.Bool // it has sealed that it cannot read, so no other waits for it
+
+	watch       visitWatch
+	endedVisits []*visit // that have yet to be accounted for
+	lostNotes   int      // so that one loss gets one note
+
+	lastGlance glance
+	glancedAt  time.Time
+	gaps       []gap         // that have yet to be searched for traces
+	closed     []*closedFile // that were removed, and that another program still has open
 
 	leftReadAt    time.Time
 	recheckedAt   time.Time
@@ -97,25 +114,33 @@ type logFile struct {
 	isSynced bool           // the follower is stopping, and all that it has read is on the disk
 
 	isDue        bool      // it has yet to be read up to size in this round
+	dueAt        time.Time // just before its size was taken
+	readAsOf     time.Time // all that it had then has had its turn
 	size         int64     // at the start of its last round
 	longest      int64     // the greatest size at which its present text has been seen
 	searched     int64     // there is no newline from at.offset up to here
 	waitingSince time.Time // when its half line began to keep a later file waiting
 	isMissed     bool      // a note says that it is no longer in the folder
+	hasVisit     bool      // it has accounted for one
 	blindUntil   int64     // up to this time of the file, it may have been emptied without its text showing that
 	seen         stamp
 	check        recheck
 	lag          lag
 	leftFile
 
-	changeNotedAt time.Time // see noteChangeWithoutGrowth
+	changeNotedAt time.Time     // see noteChangeWithoutGrowth
+	splitNotedAt  place         // see noteRestOfLine
+	earlier       *earlierFiles // see awaitsEarlierFiles
 }
 
 func newFollowing(c *Config) *following {
-	all := &following{given: new(givenPaths), private: c.Private, owners: newOwners(len(c.Follow)), folders: new(folders)}
+	all := &following{given: new(givenPaths), private: c.Private, owners: newOwners(len(c.Follow)), folders: new(folders), names: newNames()}
 	for _, path := range c.Follow {
 		path, _ := filepath.Abs(path) // open reports a failure
 		all.given.add(path)
+	}
+	if len(c.Follow) > 0 {
+		all.visits = newVisits(all.given)
 	}
 	return all
 }
@@ -130,15 +155,15 @@ func (all *following) open(path string) (adapter, string, error) {
 	if !glob(path).isPattern() {
 		return all.newFollower(path, max(minOpenFiles, min(maxOpenFiles, maxOpenFilesOfAll/len(all.given.files)))), path, nil
 	}
-	if slices.Contains(glob(path).names(), "**") {
-		return nil, "", errors.New("** does not reach into all folders here: give a pattern for each depth, such as */*.log")
+	if err := glob(path).check(); err != nil {
+		return nil, "", err
 	}
 	return &pattern{following: all, glob: glob(path)}, path, nil
 }
 
 func (all *following) newFollower(path string, maxFiles int) *follower {
 	name := logName{path: path, given: all.given, folders: all.folders}
-	return &follower{logName: name, private: all.private, owners: all.owners, maxFiles: maxFiles}
+	return &follower{logName: name, private: all.private, owners: all.owners, names: all.names, visits: all.visits, maxFiles: maxFiles}
 }
 
 // name is that of the input, which entries and notes have.
@@ -161,6 +186,7 @@ func (f *follower) run(stop context.Context, out *sink) error {
 	if err != nil {
 		return err
 	}
+	f.owners.seek(f, stored)
 	f.reserve(stored)
 	f.owners.awaitOthers(stop)
 	return f.follow(stop, stored)
@@ -194,9 +220,6 @@ func (f *follower) follow(stop context.Context, stored []storedFile) error {
 		if !running {
 			return nil
 		}
-		if err := f.retireIfDone(time.Now()); err != nil {
-			return err
-		}
 	}
 }
 
@@ -205,12 +228,19 @@ func (f *follower) follow(stop context.Context, stored []storedFile) error {
 func (f *follower) step(stop context.Context) (trouble, failed error) {
 	interval, cancel := context.WithTimeout(stop, followInterval)
 	defer cancel()
-	now, before := time.Now(), glanceAt(f.path)
-	lookTrouble := f.look(now)
+	now, before := time.Now(), f.glance()
+	f.passOnRenamedFiles(before)
+	f.adoptRenamedFiles()
+	lookTrouble := f.lookAndAccount(now)
+	lookTrouble = cmp.Or(f.watchClosedFiles(), lookTrouble)
 	f.closeSpentFiles(now)
+	if lookTrouble == nil && f.retireIfDone() {
+		return nil, errRetired
+	}
 	if !slices.ContainsFunc(f.files, func(l *logFile) bool { return l.isDue }) {
 		f.beginRound(now)
 	}
+	f.passOnRenamedFiles(before) // the round may have found that a left one has grown
 	f.watchWaitingFiles()
 	handedOver := f.linesRead()
 	readTrouble, failed := f.readRound(interval)
@@ -221,52 +251,11 @@ func (f *follower) step(stop context.Context) (trouble, failed error) {
 	f.owners.keepOnly(f, f.files)
 	if f.linesRead() == handedOver {
 		<-interval.Done()
-		if cmp.Or(readTrouble, lookTrouble, failed) == nil && f.awaitsOnlyItsName(before) {
+		if cmp.Or(readTrouble, lookTrouble, failed) == nil && f.hasReadAllOf(before) {
 			f.awaitChange(stop, before, now.Add(lookEvery))
 		}
 	}
 	return cmp.Or(readTrouble, lookTrouble), failed
-}
-
-// A glance is what two calls tell of a log. Its fields are zero for what is not there.
-type glance struct {
-	inode         uint64
-	size          int64
-	changed       unix.Timespec // by a write, a truncation or a renaming
-	folderChanged unix.Timespec
-}
-
-func glanceAt(path string) glance {
-	var named, folder unix.Stat_t
-	unix.Stat(path, &named)
-	unix.Stat(filepath.Dir(path), &folder)
-	return glance{named.Ino, named.Size, named.Ctim, folder.Mtim}
-}
-
-// awaitsOnlyItsName reports whether all that cannot wait for a second would show in a glance.
-func (f *follower) awaitsOnlyItsName(named glance) bool {
-	return !slices.ContainsFunc(f.files, func(l *logFile) bool {
-		isNamedAndRead := l.inode == named.inode && l.searched == named.size
-		return l.isDue || l.file != nil && !l.isLeft && !isNamedAndRead
-	})
-}
-
-// awaitChange keeps a quiet log cheap, since a pattern can match a thousand.
-func (f *follower) awaitChange(stop context.Context, before glance, until time.Time) {
-	interval := followInterval
-	if isDormant := time.Since(time.Unix(before.changed.Unix())) > dormantAfter; isDormant && f.isMember {
-		interval *= time.Duration(1 + f.owners.count()/filesAtFullPace)
-	}
-	looks := time.NewTicker(min(interval, lookEvery/2))
-	defer looks.Stop()
-	for time.Now().Before(until) && glanceAt(f.path) == before {
-		f.out.signs.showLife()
-		select {
-		case <-stop.Done():
-			return
-		case <-looks.C:
-		}
-	}
 }
 
 func (f *follower) linesRead() (lines int64) {
@@ -280,6 +269,7 @@ func (f *follower) linesRead() (lines int64) {
 func (f *follower) reportTrouble(trouble error, running bool) {
 	if trouble == nil || trouble == errStopped {
 		f.troubledSince, f.complaint = time.Time{}, ""
+		f.isStalled.Store(false)
 		return
 	}
 	if f.troubledSince.IsZero() {
@@ -288,6 +278,7 @@ func (f *follower) reportTrouble(trouble error, running bool) {
 	// Files are missing, or change their names, for a moment in every rotation.
 	// An intruder can keep that up for ever.
 	lasts := time.Since(f.troubledSince) >= rotationQuiet
+	f.isStalled.Store(lasts && trouble != errBufferFull)
 	isWorthSaying := lasts || trouble != errRotating
 	if lasts || !running && isWorthSaying || errors.Is(trouble, errNotRegular) {
 		f.out.input.Report(emitter.SourceUnreadable, 0)
@@ -300,6 +291,9 @@ func (f *follower) reportTrouble(trouble error, running bool) {
 
 // note seals that lines may be missing.
 func (f *follower) note(trouble emitter.Trouble, why string) {
+	if trouble == emitter.SourceLost {
+		f.lostNotes++
+	}
 	f.out.warn(why)
 	f.out.input.Report(trouble, 0)
 }
@@ -310,6 +304,7 @@ func (f *follower) finish() {
 	ctx, cancel := context.WithTimeout(f.out.abort, lastReadTime)
 	defer cancel()
 	for _, l := range f.files {
+		l.renewBirth()
 		l.isDue = false
 		if l.isLeft {
 			f.makeDue(l, time.Now())
@@ -322,6 +317,7 @@ func (f *follower) finish() {
 			f.giveUp(l) // the next start could not tell whether it still had a writer
 		}
 	}
+	f.forgetClosedFiles()
 	f.syncFiles()
 	f.savePositions(true) // if the disk has no room for them, those of the last entries will do
 	for _, l := range f.files {

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -19,8 +21,7 @@ const wildcards = `*?[`
 
 func (g glob) isPattern() bool {
 	hasWildcard := func(name string) bool {
-		_, err := filepath.Match(name, "")
-		return strings.ContainsAny(name, wildcards) && err == nil
+		return strings.ContainsAny(name, "*?") || strings.Contains(name, "[") && bracketsInName.MatchString(name)
 	}
 	return slices.ContainsFunc(g.names(), hasWildcard)
 }
@@ -28,18 +29,56 @@ func (g glob) isPattern() bool {
 func (g glob) names() []string { return strings.Split(string(g), "/")[1:] }
 
 func matchesName(pattern, name string) bool {
-	isMatch, _ := filepath.Match(pattern, name)
+	translated, _ := translateBrackets(pattern) // check has refused what cannot be translated
+	isMatch, _ := filepath.Match(translated, name)
 	return isMatch || name == pattern
+}
+
+// isHiddenFrom reports whether a name begins with a dot that the pattern does not have. As in the
+// shell, no wildcard finds such a file. It is still followed if it has a position.
+func isHiddenFrom(pattern, name string) bool {
+	return strings.HasPrefix(name, ".") && !strings.HasPrefix(strings.TrimPrefix(pattern, `\`), ".")
+}
+
+// alternatives fits what only some shells expand, such as {a,b}, {1..9}, @(a|b) and !(a).
+var alternatives = regexp.MustCompile(`(^|[^\\])(\{.*(,|\.\.).*\}|[!@+*?]\(.*\))`)
+
+// check refuses a pattern that would not mean here what it means in a shell.
+func (g glob) check() error {
+	if slices.Contains(g.names(), "**") {
+		return errors.New("** does not reach into all folders here: give a pattern for each depth, such as */*.log")
+	}
+	if alternatives.MatchString(string(g)) {
+		return errors.New("braces and parentheses are not expanded here: give a pattern for each case, or put a backslash before one that is part of the name")
+	}
+	for _, name := range g.names() {
+		translated, err := translateBrackets(name)
+		if err == nil {
+			_, err = path.Match(translated, "") // unlike filepath's, it looks at all of a pattern
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // packedEndings are those of files that have no lines. They come from logs that were read before they were packed.
 var packedEndings = []string{".gz", ".bz2", ".xz", ".zst", ".lz4", ".zip"}
 
+func isPacked(path string) bool { return slices.Contains(packedEndings, filepath.Ext(path)) }
+
 func (g glob) matches(path string) bool {
 	if !g.isPattern() {
 		return path == string(g)
 	}
-	return !slices.Contains(packedEndings, filepath.Ext(path)) && slices.EqualFunc(g.names(), glob(path).names(), matchesName)
+	return !isPacked(path) && slices.EqualFunc(g.names(), glob(path).names(), matchesName)
+}
+
+// finds reports whether expand would return a path.
+func (g glob) finds(path string) bool {
+	isShown := func(pattern, name string) bool { return !isHiddenFrom(pattern, name) }
+	return g.matches(path) && slices.EqualFunc(g.names(), glob(path).names(), isShown)
 }
 
 // root returns the folder that all matches are under.
@@ -61,7 +100,7 @@ func (g glob) expand(c *folders) (paths, searched []string, trouble error) {
 				trouble = cmp.Or(trouble, err)
 			}
 			for _, name := range names {
-				if matchesName(pattern, name) {
+				if matchesName(pattern, name) && !isHiddenFrom(pattern, name) {
 					next = append(next, filepath.Join(folder, name))
 				}
 			}
@@ -73,13 +112,13 @@ func (g glob) expand(c *folders) (paths, searched []string, trouble error) {
 		searched = append(searched, paths...)
 		paths = next
 	}
-	return slices.DeleteFunc(paths, func(path string) bool { return slices.Contains(packedEndings, filepath.Ext(path)) }), searched, trouble
+	return slices.DeleteFunc(paths, func(path string) bool { return isPacked(path) }), searched, trouble
 }
 
 // logOf returns the matching path of which a given one is a rotated name, or else nothing.
 func (g glob) logOf(path string) string {
 	for end := len(path) - 1; path[end] != '/'; end-- {
-		if isSuffixOfRotation(path[end:]) && g.matches(path[:end]) {
+		if isSuffixOfRotation(path[end:]) && g.finds(path[:end]) {
 			return path[:end]
 		}
 	}
@@ -102,11 +141,24 @@ func (g *givenPaths) add(path string) {
 
 // patternOf returns the pattern that a path is followed by: the first that matches, unless the path is given itself.
 func (g *givenPaths) patternOf(path string) glob {
-	i := slices.IndexFunc(g.patterns, func(p glob) bool { return p.matches(path) })
+	i := slices.IndexFunc(g.patterns, func(p glob) bool { return p.finds(path) })
+	if isHidden := strings.Contains(path, "/."); i < 0 && isHidden {
+		i = slices.IndexFunc(g.patterns, func(p glob) bool { return p.matches(path) })
+	}
 	if i < 0 || slices.Contains(g.files, path) {
 		return ""
 	}
 	return g.patterns[i]
+}
+
+// has reports whether a path is followed as it is spelled.
+func (g *givenPaths) has(path string) bool {
+	return g.patternOf(path) != "" || slices.Contains(g.files, path)
+}
+
+// finds is has without the hidden files of patterns.
+func (g *givenPaths) finds(path string) bool {
+	return slices.Contains(g.files, path) || slices.ContainsFunc(g.patterns, func(p glob) bool { return p.finds(path) })
 }
 
 // covers reports whether a path is that of a log of its own, by whatever links it reaches its folder.

@@ -1,13 +1,11 @@
 package input
 
 import (
+	"context"
 	"io/fs"
-	"os"
 	"slices"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/shardwitness/shardwitness/emitter"
 )
@@ -19,9 +17,10 @@ import (
 
 // A leftFile is what decides when a follower closes a file.
 type leftFile struct {
-	activeAt  time.Time // when it was left or last grew; zero if it is from before the first start
-	removedAt time.Time // when it was first seen without a name; zero while it has one
-	grewLate  bool      // it has grown since it was left, and the operator has been told
+	activeAt     time.Time // when it was left or last grew; zero if it is from before the first start
+	removedAt    time.Time // when it was first seen without a name; zero while it has one
+	hurriedBytes int64     // how much of it is still to be read again at full pace, since it was removed
+	grewLate     bool      // it has grown since it was left, and the operator has been told
 }
 
 // isSpent reports whether l should be closed, so that its blocks are freed.
@@ -45,11 +44,13 @@ func (f *follower) leave(l *logFile, now time.Time) {
 	l.isAtRest = l.at.offset == l.size && now.Sub(time.Unix(0, l.modified)) >= rotationQuiet && !l.hasGrown() && l.isChecked()
 }
 
+func isRemoved(info fs.FileInfo) bool { return info.Sys().(*syscall.Stat_t).Nlink == 0 }
+
 // watchLeft takes what l is like at the start of a round.
 func (f *follower) watchLeft(l *logFile, info fs.FileInfo, now time.Time) {
-	hasName := info.Sys().(*syscall.Stat_t).Nlink > 0
-	if !hasName && l.removedAt.IsZero() {
+	if isRemoved(info) && l.removedAt.IsZero() {
 		l.removedAt = now
+		l.hurriedBytes = 2 * info.Size() // for the recheck that is under way, and one more
 	}
 	if !l.isLeft || info.Size() <= l.size {
 		return
@@ -62,7 +63,7 @@ func (f *follower) watchLeft(l *logFile, info fs.FileInfo, now time.Time) {
 
 func (f *follower) closeSpentFiles(now time.Time) {
 	for _, l := range slices.Clone(f.files) {
-		if l.isLeft && !l.isDue && l.isSpent(now) {
+		if l.isLeft && !l.isDue && l.isSpent(now) && l.isChecked() {
 			f.giveUp(l)
 		}
 	}
@@ -95,44 +96,40 @@ func (f *follower) makeRoom() bool {
 // otherwise remove the true log while its daemon is quiet, or push it out with a run of decoys.
 func (f *follower) giveUp(l *logFile) {
 	hasUnread := l.at.offset < l.size || l.hasGrown()
-	if !l.isChecked() {
-		l.readAgain(f.out.abort, lastRecheck) // the file is given up whatever comes of it
+	for range 2 { // the recheck that is under way may not reach the end
+		if !l.isChecked() && !l.hasFailedItsCheck() {
+			l.readAgain(context.Background(), lastRecheck) // after an error it is not checked
+		}
 	}
 	if l.hasFailedItsCheck() {
 		f.note(emitter.SourceCut, "a file that is no longer read was rewritten")
+	} else if !l.isChecked() {
+		f.note(emitter.SourceCut, "a file is closed before its second reading has shown that it was not rewritten")
 	}
-	isGone := closeForGood(l.file)
+	closed := closeForGood(l.file)
+	isGone := closed.isGone()
 	if hasUnread || !isGone {
 		f.note(emitter.SourceLost, "a rotated file is no longer read, although a writer may still add to it")
 	}
+	if !isGone && !l.removedAt.IsZero() {
+		f.closed = append(f.closed, closed)
+	} else {
+		closed.forget()
+	}
+	f.forget(l)
+}
+
+// forget is for a file that f no longer has open.
+func (f *follower) forget(l *logFile) {
 	if l != f.head() {
 		f.close(l)
 		return
 	}
-	// The log is abandoned. The slot keeps the horizon, in case the log comes again.
+	// The log is gone. The slot keeps the horizon, in case the log comes again.
 	f.noteOwedChange(l)
 	l.lag.end(&f.out.signs)
 	facts := fileFacts{modified: time.Now().UnixNano(), turn: l.turn, horizon: max(l.horizon, l.born)}
 	*l = logFile{fileFacts: facts, slot: l.slot, saved: l.saved, isStored: l.isStored, isMissed: true}
-}
-
-// closeForGood closes a file, and reports whether that was the end of it: it has no name,
-// and no other program has it open. Only then does the kernel say that it is deleted.
-func closeForGood(file *os.File) bool {
-	events, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
-	if err != nil {
-		file.Close()
-		return false
-	}
-	defer unix.Close(events)
-	_, err = unix.InotifyAddWatch(events, nameInProc(file), unix.IN_DELETE_SELF)
-	file.Close()
-	if err != nil {
-		return false
-	}
-	var event [4 * unix.SizeofInotifyEvent]byte
-	n, _ := unix.Read(events, event[:])
-	return n > 0
 }
 
 func (f *follower) close(l *logFile) {

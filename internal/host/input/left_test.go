@@ -51,8 +51,37 @@ func TestOnlyAFileWithoutNameAndWriterIsGoneForGood(t *testing.T) {
 		if c.isRemoved {
 			os.Remove(path)
 		}
-		if isGone := closeForGood(file); isGone != c.isGone {
+		if isGone := closeForGood(file).isGone(); isGone != c.isGone {
 			t.Errorf("%s: gone is %v", name, isGone)
 		}
+	}
+}
+
+// There are more files than a user may have instances of inotify.
+func TestAWriteToARemovedFileShowsAfterItWasClosed(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "app.log")
+	writers := map[*closedFile]*os.File{}
+	for range 200 {
+		writer, err := os.Create(path)
+		check(t, err)
+		file, err := os.Open(path)
+		check(t, err)
+		check(t, os.Remove(path))
+		writers[closeForGood(file)] = writer
+	}
+	for closed, writer := range writers {
+		if closed.wasWrittenTo() {
+			t.Fatal("a write shows before it is made")
+		}
+		_, err := writer.WriteString("late\n")
+		check(t, err)
+		if !closed.wasWrittenTo() || closed.isGone() {
+			t.Fatal("the write does not show")
+		}
+		check(t, writer.Close())
+		if !closed.isGone() {
+			t.Fatal("the end of the writer does not show")
+		}
+		closed.forget()
 	}
 }

@@ -3,6 +3,7 @@ package input
 import (
 	"cmp"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -23,13 +24,13 @@ func (f *follower) movedVersions(byName []version) (moved []version) {
 		}
 	}
 	for _, l := range f.files {
-		_, isListed := versionOf(byName, l.fileID)
+		_, isListed := l.versionIn(byName)
 		if isListed || l.file == nil || l.isCopy || l.isLeft && l != f.head() {
 			continue
 		}
 		path, _ := os.Readlink(nameInProc(l.file))
 		v, isRegular := versionAt(path)
-		if !isRegular || v.fileID != l.fileID || !isRotatedName(filepath.Base(path), filepath.Base(f.path)) {
+		if !isRegular || !l.is(v) || !isRotatedName(filepath.Base(path), filepath.Base(f.path)) {
 			continue
 		}
 		moved = append(moved, v)
@@ -44,6 +45,21 @@ func (f *follower) movedVersions(byName []version) (moved []version) {
 // logrotate's renamecopy, also move the log away. What then has its name may repeat it, and that needs a note.
 func isRotatedName(name, log string) bool {
 	return name == log || name == log+".old" || strings.ContainsFunc(name[commonStart(name, log):], unicode.IsDigit)
+}
+
+// addedLabel fits what a rotation puts into a name.
+var addedLabel = regexp.MustCompile(`^([._-][0-9][0-9._:TZ-]*|\.old)$`)
+
+// isLabelled reports whether a name is a log's with a count or a date added, at its end or before its extension.
+func isLabelled(name, log string) bool {
+	for _, extension := range []string{"", filepath.Ext(log)} {
+		rest, hasStem := strings.CutPrefix(name, strings.TrimSuffix(log, extension))
+		added, hasExtension := strings.CutSuffix(rest, extension)
+		if hasStem && hasExtension && addedLabel.MatchString(added) {
+			return true
+		}
+	}
+	return false
 }
 
 // commonStart returns the length of what two names begin with alike, less any digits at its end.
@@ -121,30 +137,41 @@ func (f *follower) searchFor(stored []storedFile) {
 			sought[s.fileID] = true
 		}
 	}
+	f.missedByStart = sought
 	if len(sought) == 0 {
 		return
 	}
 	left := mostSearchedNames
-	for folder := range f.foldersNearby {
+	for folder := range foldersAround(f.ownFolders()...) {
 		if len(sought) == 0 || left <= 0 {
 			return
 		}
-		entries, _ := os.ReadDir(folder)
-		for _, entry := range entries[:min(len(entries), left)] {
-			v, isRegular := versionAt(filepath.Join(folder, entry.Name()))
-			if isRegular && entry.Type().IsRegular() && sought[v.fileID] {
-				delete(sought, v.fileID)
-				f.foundByStart = append(f.foundByStart, v.path)
-			}
-		}
-		left -= 1 + len(entries)
+		left -= 1 + f.searchIn(folder, sought)
 		f.out.signs.showLife()
 	}
 }
 
-// foldersNearby yields the folder of the log, and that of its link's target. Then come the folders in those,
-// the ones above them, and the ones beside them.
-func (f *follower) foldersNearby(yield func(string) bool) {
+// searchIn takes the files that it finds out of those that are sought, and returns how many names the folder has.
+// A rotation can hide a file from one reading, so a folder that has changed meanwhile is read again.
+func (f *follower) searchIn(folder string, sought map[fileID]bool) (names int) {
+	for range mostReadingsOfAFolder {
+		found, isWhole := f.folders.index(folder)
+		names = found.names
+		for id := range sought {
+			if path := found.paths[id]; path != "" {
+				delete(sought, id)
+				f.foundByStart = append(f.foundByStart, path)
+			}
+		}
+		if len(sought) == 0 || isWhole {
+			break
+		}
+	}
+	return names
+}
+
+// ownFolders returns the folder of the log, and that of its link's target.
+func (f *follower) ownFolders() []string {
 	own := []string{realPath(filepath.Dir(f.path))}
 	if target, err := os.Readlink(f.path); err == nil { // which may lead nowhere just now
 		if !filepath.IsAbs(target) {
@@ -152,6 +179,15 @@ func (f *follower) foldersNearby(yield func(string) bool) {
 		}
 		own = append(own, filepath.Dir(realPath(target)))
 	}
+	return own
+}
+
+// foldersAround yields some folders. Then come the folders in those, the ones above them, and the ones beside them.
+func foldersAround(own ...string) iter.Seq[string] {
+	return func(yield func(string) bool) { visitAround(own, yield) }
+}
+
+func visitAround(own []string, yield func(string) bool) {
 	var above []string
 	for _, folder := range own {
 		above = append(above, filepath.Dir(folder))

@@ -34,6 +34,11 @@ const (
 type claim struct {
 	by   *follower
 	rank rank
+
+	// These are those of the logFile, once it has had a turn.
+	born     int64
+	searched int64
+	readAsOf time.Time
 }
 
 // owners is all that the followers share. Nobody calls a file system while holding its
@@ -41,13 +46,18 @@ type claim struct {
 type owners struct {
 	mu         sync.Mutex
 	claims     map[inodeOnDevice]claim
-	starting   int // followers that have yet to reserve their files
+	sought     map[fileID][]*follower // by their positions, until they have reserved their files
+	renamed    map[string][]*logFile  // by the path whose follower is to adopt them
+	starting   int                    // followers that have yet to reserve their files
 	hasStarted bool
 	allStarted chan struct{}
 }
 
 func newOwners(followers int) *owners {
-	return &owners{claims: map[inodeOnDevice]claim{}, starting: followers, allStarted: make(chan struct{})}
+	return &owners{
+		claims: map[inodeOnDevice]claim{}, sought: map[fileID][]*follower{}, renamed: map[string][]*logFile{},
+		starting: followers, allStarted: make(chan struct{}),
+	}
 }
 
 // take reports whether f is now the file's owner. It has to say so in keepOnly, or loses the file again.
@@ -61,7 +71,7 @@ func (o *owners) take(f *follower, file inodeOnDevice, as rank) bool {
 	if isHeld && (o.hasStarted || as <= held.rank) {
 		return false
 	}
-	o.claims[file] = claim{f, as}
+	o.claims[file] = claim{by: f, rank: as}
 	f.taken = append(f.taken, file)
 	return true
 }
@@ -81,7 +91,7 @@ func (o *owners) keepOnly(f *follower, open []*logFile) {
 	}
 	f.taken = f.taken[:0]
 	for _, l := range open {
-		o.claims[l.onDevice()] = claim{f, l.rank()}
+		o.claims[l.onDevice()] = l.claimOf(f)
 		f.taken = append(f.taken, l.onDevice())
 	}
 }
@@ -95,6 +105,10 @@ func (l *logFile) onDevice() inodeOnDevice {
 	return inodeOnDevice{l.device, l.inode}
 }
 
+func (l *logFile) claimOf(f *follower) claim {
+	return claim{by: f, rank: l.rank(), born: l.born, searched: l.searched, readAsOf: l.readAsOf}
+}
+
 func (l *logFile) rank() rank {
 	if l.isLeft && l.at.start > 0 {
 		return fromItsEnd
@@ -103,11 +117,34 @@ func (l *logFile) rank() rank {
 }
 
 // heldByOther returns the rank at which a follower other than f has a file, if one has.
-func (o *owners) heldByOther(f *follower, file inodeOnDevice) (_ rank, isHeld bool) {
+// A file that has a position is held from the start on, however long the search for it takes.
+func (o *owners) heldByOther(f *follower, v version) (_ rank, isHeld bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	held, isHeld := o.claims[file]
-	return held.rank, isHeld && held.by != f
+	if held, isHeld := o.claims[v.onDevice()]; isHeld {
+		return held.rank, held.by != f
+	}
+	seekers := o.sought[v.fileID]
+	return byPosition, len(seekers) > 0 && !slices.Contains(seekers, f)
+}
+
+// seek keeps the files of f's positions for it, until endSearch.
+func (o *owners) seek(f *follower, stored []storedFile) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, s := range stored {
+		if isFromItsEnd := s.isLeft && s.start > 0; !isFromItsEnd {
+			o.sought[s.fileID] = append(o.sought[s.fileID], f)
+		}
+	}
+}
+
+func (o *owners) endSearch(f *follower, stored []storedFile) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, s := range stored {
+		o.sought[s.fileID] = slices.DeleteFunc(o.sought[s.fileID], func(seeker *follower) bool { return seeker == f })
+	}
 }
 
 func (o *owners) count() int {
@@ -146,6 +183,7 @@ func (o *owners) awaitOthers(stop context.Context) {
 
 // reserve claims the file that has the log's name, and those that the last run was reading.
 func (f *follower) reserve(stored []storedFile) {
+	defer f.owners.endSearch(f, stored)
 	f.searchFor(stored)
 	all, _ := f.listVersions() // the start lists them again, and reports any trouble
 	for _, v := range all {
@@ -161,7 +199,7 @@ func (f *follower) reserve(stored []storedFile) {
 				as, isWanted = byPosition, true
 			}
 		}
-		if !isWanted {
+		if held, isOthers := f.owners.heldByOther(f, v); !isWanted || isOthers && held >= as {
 			continue
 		}
 		// A link that is refused must not keep another follower from the file.

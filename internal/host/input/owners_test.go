@@ -55,3 +55,22 @@ func TestWhichNamesARotationGives(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileWithAPositionIsHeldHoweverLongItsSearchTakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := t.TempDir() + "/app-2027-01-03.log"
+		check(t, os.WriteFile(path, nil, 0o600))
+		rotated, _ := versionAt(path)
+		stored := []storedFile{{position: position{fileFacts: fileFacts{fileID: rotated.fileID}}}}
+		p, slow := &pattern{following: &following{owners: newOwners(2)}}, new(follower)
+		p.owners.seek(slow, stored)
+		p.owners.awaitOthers(t.Context())
+		if p.needsMember(path) {
+			t.Error("the file would be read again as a new log")
+		}
+		p.owners.endSearch(slow, stored)
+		if !p.needsMember(path) {
+			t.Error("the search has failed, and nobody would read the file")
+		}
+	})
+}

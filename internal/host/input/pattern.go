@@ -30,11 +30,17 @@ type pattern struct {
 	// since then is read, although its log was not known yet. It is zero at the first start.
 	since   time.Time
 	changes folderChanges
+	watch   visitWatch
+	watched map[string]bool // folders
 	group   *errgroup.Group
 
+	matches map[string]bool // at the last look
+	logs    int32           // its part of logCount
+	gone    []*follower     // the members whose names are not there, in the order in which they went
+
 	mu         sync.Mutex
-	members    map[string]bool // by path
-	hasRetired bool            // one has, since the pattern's position was last spooled
+	members    map[string]*follower // by path
+	hasRetired bool                 // one has, since the pattern's position was last spooled
 
 	complaint string
 }
@@ -47,7 +53,7 @@ var (
 func (p *pattern) source() string { return "pattern:" + string(p.glob) }
 
 func (p *pattern) run(stop context.Context, out *sink) error {
-	p.out, p.members = out, map[string]bool{}
+	p.out, p.members = out, map[string]*follower{}
 	p.group, stop = errgroup.WithContext(stop)
 	if position := out.host.Position(p.source()); position != nil {
 		r := codec.NewReader(position)
@@ -72,6 +78,7 @@ func (p *pattern) run(stop context.Context, out *sink) error {
 	if p.changes.hasLooked {
 		_, searched, _ := p.glob.expand(p.folders) // the last look has reported any trouble
 		p.watchFolders(searched)
+		p.accountForVisits(p.visits.all())
 	}
 	p.saveSince(true) // if that fails, the last will do
 
@@ -103,12 +110,17 @@ func (p *pattern) resumeMembers(stop context.Context) error {
 		}
 	}
 	p.owners.expect(len(byPath))
+	positions := map[*follower][]storedFile{}
 	for path, slots := range byPath {
 		f := p.newMember(path)
 		stored, err := f.decodeSlots(slots)
 		if err != nil {
 			return err
 		}
+		p.owners.seek(f, stored)
+		positions[f] = stored
+	}
+	for f, stored := range positions {
 		p.start(stop, f, func() []storedFile {
 			f.reserve(stored)
 			f.owners.awaitOthers(stop)
@@ -122,20 +134,33 @@ func (p *pattern) resumeMembers(stop context.Context) error {
 // look gives the new matches their members.
 func (p *pattern) look(stop context.Context) error {
 	began := time.Now()
+	endedVisits, presentVisits := p.visits.all()
 	paths, searched, trouble := p.glob.expand(p.folders)
 	p.watchFolders(searched)
+	p.watchVisits(searched)
 	if p.since.IsZero() && len(paths) == 0 {
 		p.out.log.Warn("no file matches the pattern yet")
 	}
-	paths = slices.DeleteFunc(paths, func(path string) bool { return p.hasMember(path) || !p.needsMember(path) })
-	for _, path := range append(paths, p.rotatedUnseen(searched)...) {
-		if stop.Err() != nil {
-			return nil
-		}
-		if !p.hasMember(path) && p.given.patternOf(path) == p.glob {
+	p.countMembers(paths)
+	p.names.forgetAllBut(p.owners.isHeld)
+	for _, path := range p.owners.pathsOfRenamed() { // they are open already, so the bound is not for them
+		if p.lacksMember(path) {
 			trouble = cmp.Or(trouble, p.add(stop, path))
 		}
 	}
+	paths = slices.DeleteFunc(paths, func(path string) bool { return p.hasMember(path) || !p.needsMember(path) })
+	for _, path := range append(paths, p.rotatedUnseen(searched)...) {
+		switch {
+		case stop.Err() != nil:
+			return nil
+		case !p.lacksMember(path):
+		case p.logCount.Load() >= mostMembers:
+			trouble = cmp.Or(trouble, errTooManyLogs)
+		default:
+			trouble = cmp.Or(trouble, p.add(stop, path))
+		}
+	}
+	p.accountForVisits(endedVisits, presentVisits)
 	if trouble == nil || p.since.IsZero() {
 		p.since = began
 	}
@@ -168,6 +193,10 @@ func (p *pattern) rotatedUnseen(searched []string) (logs []string) {
 	return logs
 }
 
+func (p *pattern) lacksMember(path string) bool {
+	return !p.hasMember(path) && p.given.patternOf(path) == p.glob
+}
+
 // needsMember reports false for what is no log, and for a file that is being read already, as a rotated one is.
 // A link to a device does get one, since whatever is logged there is lost, and the member says so.
 func (p *pattern) needsMember(path string) bool {
@@ -176,18 +205,18 @@ func (p *pattern) needsMember(path string) bool {
 		return !errors.Is(err, fs.ErrNotExist)
 	}
 	if !info.Mode().IsRegular() {
-		own, err := os.Lstat(path)
-		return !info.IsDir() && err == nil && own.Mode()&fs.ModeSymlink != 0
+		return !info.IsDir() && isLink(path)
 	}
-	held, isHeld := p.owners.heldByOther(nil, inodeOf(info))
+	v := versionFrom(path, info)
+	if p.matches[path] {
+		p.names.record(v)
+	}
+	held, isHeld := p.owners.heldByOther(nil, v)
 	return !isHeld || held == fromItsEnd
 }
 
 // add spools a new member's first position itself, so that since may move on.
 func (p *pattern) add(stop context.Context, path string) error {
-	if p.memberCount.Load() >= mostMembers {
-		return errTooManyLogs
-	}
 	f := p.newMember(path)
 	var stored []storedFile
 	if !p.since.IsZero() {
@@ -198,6 +227,7 @@ func (p *pattern) add(stop context.Context, path string) error {
 		stored = append(stored, first)
 	}
 	p.start(stop, f, func() []storedFile { return stored })
+	p.setLogs(p.logs + 1)
 	return nil
 }
 
@@ -210,9 +240,8 @@ func (p *pattern) newMember(path string) *follower {
 // start runs a member from the positions that prepare returns, with all that an input of its own would have.
 func (p *pattern) start(stop context.Context, f *follower, prepare func() []storedFile) {
 	p.mu.Lock()
-	p.members[f.path] = true
+	p.members[f.path] = f
 	p.mu.Unlock()
-	p.memberCount.Add(1)
 	f.out = &sink{
 		emitter: p.out.emitter, host: p.out.host, input: p.out.input.Part(f.name()), abort: p.out.abort,
 		rule: p.out.rule, linger: p.out.linger, log: p.out.log.With("file", f.path),
@@ -233,7 +262,7 @@ func (p *pattern) start(stop context.Context, f *follower, prepare func() []stor
 
 func (p *pattern) retire(f *follower) {
 	f.out.input.Remove()
-	p.memberCount.Add(-1)
+	p.owners.keepOnly(f, nil)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	delete(p.members, f.path)
@@ -243,7 +272,7 @@ func (p *pattern) retire(f *follower) {
 func (p *pattern) hasMember(path string) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.members[path]
+	return p.members[path] != nil
 }
 
 // takeRetirement says when since has to be spooled. If that log came again, its old copies would otherwise pass for new.
@@ -277,24 +306,4 @@ func (p *pattern) reportTrouble(trouble error) {
 		p.complaint = trouble.Error()
 		p.out.log.Warn("some logs that match the pattern may not be read", "error", trouble)
 	}
-}
-
-// isAbandoned reports whether the log has been gone, or another follower's, for so long that no rotation is under way.
-func (f *follower) isAbandoned(now time.Time) bool {
-	return !f.namelessSince.IsZero() && now.Sub(f.namelessSince) >= rotationQuiet
-}
-
-// retireIfDone returns errRetired once an abandoned member has no file open, and no position.
-func (f *follower) retireIfDone(now time.Time) error {
-	isOpen := func(l *logFile) bool { return l.file != nil }
-	if !f.isMember || !f.isAbandoned(now) || slices.ContainsFunc(f.files, isOpen) {
-		return nil
-	}
-	for _, l := range slices.Clone(f.files) {
-		f.close(l)
-	}
-	if f.savePositions(false) != nil {
-		return nil // the next step tries again
-	}
-	return errRetired
 }

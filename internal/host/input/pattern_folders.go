@@ -66,3 +66,12 @@ func (p *pattern) watchFolders(searched []string) {
 	}
 	c.hasLooked = true
 }
+
+// isWatchedByPattern reports whether any file that had the log's name during a stop has changed a
+// pattern's folder, so that the pattern seals the note. Where a link leads is in no such folder.
+func (f *follower) isWatchedByPattern() bool { return f.isMember && !isLink(f.path) }
+
+func isLink(path string) bool {
+	info, err := os.Lstat(path)
+	return err == nil && info.Mode()&os.ModeSymlink != 0
+}

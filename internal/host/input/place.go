@@ -74,6 +74,14 @@ func (p place) isIn(f *os.File) bool {
 	return has(p.head, 0) && has(p.tail, p.offset-int64(p.tail.size))
 }
 
+// endsWithinALine reports whether the first size bytes of f end in half a line.
+func endsWithinALine(f *os.File, size int64) bool {
+	var last [1]byte
+	defer clear(last[:])
+	_, err := f.ReadAt(last[:], size-1)
+	return err == nil && last[0] != '\n'
+}
+
 // beginsWith reports whether f begins with the first size bytes of other, going by both
 // ends of those.
 func beginsWith(f, other *os.File, size int64) bool {

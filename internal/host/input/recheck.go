@@ -82,7 +82,13 @@ func (f *follower) recheckFiles(now time.Time) {
 		if l.isChecked() {
 			continue
 		}
-		earned, _ = l.readAgain(f.out.abort, earned) // after an error, the next call tries again
+		// After an error, the next call tries again.
+		if l.hurriedBytes > 0 && !l.isDue || l.isSpent(now) { // no later run could finish the check
+			left, _ := l.readAgain(f.out.abort, hurriedRecheck)
+			l.hurriedBytes -= hurriedRecheck - left
+		} else {
+			earned, _ = l.readAgain(f.out.abort, earned)
+		}
 		if l.hasFailedItsCheck() {
 			l.longest, l.isDue = math.MaxInt64, true // see checkText
 		}

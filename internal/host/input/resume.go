@@ -132,7 +132,8 @@ func (f *follower) beginAfresh(all []version) {
 // a position the next start would be a first one too, and pass over what is rotated meanwhile.
 func (f *follower) beginWithoutLog(all []version, headBorn int64) {
 	now := time.Now()
-	facts := fileFacts{modified: f.lastCompressed(now), turn: maxOpenFiles, horizon: horizonOf(all, now)}
+	dealtWith := max(f.lastCompressed(now), now.Add(-fileTimeLag).UnixNano())
+	facts := fileFacts{modified: dealtWith, turn: maxOpenFiles, horizon: horizonOf(all, now)}
 	f.add(&logFile{fileFacts: facts, isMissed: true})
 	f.openEarlierFiles(all, headBorn)
 }
@@ -148,14 +149,14 @@ func (f *follower) openEarlierFiles(all []version, headBorn int64) (opened []ver
 			continue
 		}
 		file, err := f.open(v)
-		if _, isOthers := f.owners.heldByOther(f, v.onDevice()); isOthers {
+		if _, isOthers := f.owners.heldByOther(f, v); isOthers {
 			continue
 		}
 		if err != nil {
 			f.noteEarlierFileUnread(err)
 			continue
 		}
-		end, err := place{start: v.size, offset: v.size}.sampledFrom(file)
+		end, err := place{start: v.size, offset: v.size, unended: endsWithinALine(file, v.size)}.sampledFrom(file)
 		if err != nil {
 			f.noteEarlierFileUnread(err)
 			file.Close()
@@ -176,12 +177,17 @@ func (f *follower) noteEarlierFileUnread(why error) {
 
 // reopen gives f a file for each that is stored. One that cannot be found stays closed.
 func (f *follower) reopen(stored []storedFile, all []version) error {
-	for _, s := range stored {
+	for i, s := range stored {
 		l := &logFile{fileFacts: s.fileFacts, slot: s.slot, isStored: true, isMissed: true}
 		l.activeAt = time.Unix(0, s.modified)
 		f.files = append(f.files, l)
 		v, isListed := versionOf(all, s.fileID)
-		if !isListed {
+		_, isOthers := versionOf(f.othersFiles, s.fileID)
+		if !isListed && !isOthers && s.inode != 0 && s.born != 0 && !f.missedByStart[s.fileID] {
+			return errRotating // it has moved since the search
+		}
+		hasSnapshot := slices.ContainsFunc(stored[i+1:], func(later storedFile) bool { return later.fileID == s.fileID })
+		if !isListed || hasSnapshot {
 			continue
 		}
 		var err error
@@ -231,7 +237,8 @@ func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []v
 		}
 	}
 	f.nameWasOthers = f.nameIsOthers && f.othersBorn <= head.horizon // the last run has left this very file to the other
-	own, isListed := versionOf(all, head.fileID)
+	f.gaps = []gap{gapSince(last.position, all)}
+	own, isListed := head.versionIn(all)
 	if own.current {
 		if err := f.checkHead(stop, last.position, slices.Contains(truncated, len(files)-1)); err != nil {
 			return err
@@ -262,7 +269,7 @@ func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []v
 			f.close(l)
 		}
 	}
-	if isListed && !own.current && !head.isLeft && !f.nameIsOthers {
+	if isListed && !own.current && !head.isLeft && !f.nameIsOthers && !f.isWatchedByPattern() {
 		f.note(emitter.SourceLost, "the file was rotated while the emitter was down: nothing shows whether another had its name in between")
 	}
 	return nil
@@ -326,7 +333,7 @@ func (f *follower) convert(p solePosition, all []version) {
 			f.note(emitter.SourceLost, "a rotated file was written to before it had a position: those lines may be lost")
 		}
 	}
-	if own, _ := versionOf(all, head.fileID); own.current {
+	if own, _ := head.versionIn(all); own.current {
 		isLater := func(v version) bool { return v.made() > p.newestRotated || f.fileOf(v) != nil }
 		head.horizon = max(head.horizon, horizonOf(slices.DeleteFunc(slices.Clone(all), isLater), time.Now()))
 	}

@@ -52,6 +52,10 @@ func versionAt(path string) (_ version, isRegular bool) {
 	if err != nil || !info.Mode().IsRegular() {
 		return version{}, false
 	}
+	return versionFrom(path, info), true
+}
+
+func versionFrom(path string, info fs.FileInfo) version {
 	return version{
 		fileID:   fileID{inode(info), bornAt(unix.AT_FDCWD, path)},
 		device:   inodeOf(info).device,
@@ -59,10 +63,10 @@ func versionAt(path string) (_ version, isRegular bool) {
 		path:     path,
 		modified: info.ModTime().UnixNano(),
 		size:     info.Size(),
-	}, true
+	}
 }
 
-func (v version) is(other version) bool { return v.fileID == other.fileID }
+func (v version) is(other version) bool { return v.fileID == other.fileID && v.device == other.device }
 
 func (v version) onDevice() inodeOnDevice { return inodeOnDevice{v.device, v.inode} }
 
@@ -226,11 +230,12 @@ func (f *follower) listVersions() ([]version, error) {
 func (f *follower) withoutOthersFiles(all []version) []version {
 	f.nameIsOthers, f.othersFiles = false, nil
 	if named, hasName := currentOf(all); hasName {
-		f.othersRank, f.nameIsOthers = f.owners.heldByOther(f, named.onDevice())
-		f.othersBorn = named.born
+		f.othersRank, f.nameIsOthers = f.owners.heldByOther(f, named)
+		f.othersBorn, f.othersSize = named.born, named.size
+		f.names.record(named)
 	}
 	return slices.DeleteFunc(all, func(v version) bool {
-		_, isOthers := f.owners.heldByOther(f, v.onDevice())
+		_, isOthers := f.owners.heldByOther(f, v)
 		if isOthers {
 			f.othersFiles = append(f.othersFiles, v)
 		}
@@ -253,6 +258,31 @@ func versionOf(all []version, id fileID) (_ version, isListed bool) {
 		return version{}, false
 	}
 	return all[i], true
+}
+
+// is reports whether v is the file l. While that is open, its device and inode say so. Its fileID
+// does not: a snapshot has the same, and overlayfs changes it at the first write.
+func (l *logFile) is(v version) bool {
+	if l.file == nil {
+		return l.fileID == v.fileID
+	}
+	return l.onDevice() == v.onDevice()
+}
+
+// versionIn returns the version that is l, if one is.
+func (l *logFile) versionIn(all []version) (_ version, isListed bool) {
+	i := slices.IndexFunc(all, l.is)
+	if i < 0 {
+		return version{}, false
+	}
+	return all[i], true
+}
+
+// renewBirth gives l the birth time by which the next start will find it.
+func (l *logFile) renewBirth() {
+	if l.file != nil {
+		l.born = cmp.Or(bornAt(int(l.file.Fd()), ""), l.born)
+	}
 }
 
 // compressedSuffix fits app.log.1.gz and app.log-20270131.zst.

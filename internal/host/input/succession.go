@@ -1,7 +1,6 @@
 package input
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -42,6 +41,9 @@ func (f *follower) look(now time.Time) error {
 	if isAsListed && f.headHasName() {
 		return nil
 	}
+	if !f.isMember {
+		f.watch.watch(f.visits, filepath.Dir(f.path), f.out)
+	}
 	all, err := f.versions()
 	if err != nil {
 		return err
@@ -49,8 +51,10 @@ func (f *follower) look(now time.Time) error {
 	f.folder.versions, f.folder.listedAt, f.folder.modified = all, now, modified
 
 	_, hasName := currentOf(all)
-	if hasName {
-		f.namelessSince = time.Time{}
+	f.isNameless = false
+	before := f.head()
+	if before != nil {
+		before.renewBirth()
 	}
 	// If another follower has the log, that also deals with its copies and with what is rotated from now on.
 	// But a head that has only just lost the name may have successors which the other cannot find.
@@ -59,7 +63,7 @@ func (f *follower) look(now time.Time) error {
 		err = f.openSuccessors(all, now)
 	}
 	if hasName || !f.isMember { // a member's log may go for good, and is missed only if another takes its place
-		f.noteMissingFiles(all)
+		f.noteIfMissing(before, all)
 	}
 	if err != nil {
 		return err
@@ -82,16 +86,15 @@ func (f *follower) look(now time.Time) error {
 	f.noteCompressedWhileMissing(now)
 	err = f.whyNameIsUnusable(all)
 	if f.isMember && (err == nil || errors.Is(err, fs.ErrNotExist)) {
-		f.namelessSince = cmp.Or(f.namelessSince, now)
+		f.isNameless = true
 		return nil
 	}
-	f.namelessSince = time.Time{}
 	return err
 }
 
 // leaveLogToOther is for a name that leads to another follower's file.
 func (f *follower) leaveLogToOther(all []version, now time.Time) {
-	f.namelessSince = cmp.Or(f.namelessSince, now)
+	f.isNameless = true
 	if head := f.head(); head != nil {
 		head.horizon = max(head.horizon, f.othersBorn, horizonOf(all, now), f.lastCompressed(now))
 	}
@@ -125,12 +128,12 @@ func (f *follower) noteCompressedWhileMissing(now time.Time) {
 func (f *follower) headHasName() bool {
 	head := f.head()
 	named, err := os.Stat(f.path)
-	return err == nil && head != nil && head.file != nil && inode(named) == head.inode
+	return err == nil && head != nil && head.file != nil && inodeOf(named) == head.onDevice()
 }
 
 // fileOf returns the open file that is v, or nil.
 func (f *follower) fileOf(v version) *logFile {
-	i := slices.IndexFunc(f.files, func(l *logFile) bool { return l.file != nil && l.fileID == v.fileID })
+	i := slices.IndexFunc(f.files, func(l *logFile) bool { return l.file != nil && l.is(v) })
 	if i < 0 {
 		return nil
 	}
@@ -180,12 +183,20 @@ func (f *follower) openSuccessor(v version, all []version, now time.Time) error 
 			f.note(emitter.SourceLost, "a rotated file has nothing but what another begins with, and is passed over as a backup")
 			return nil
 		}
+		if !v.current && f.wasUnpacked(file, v) {
+			file.Close()
+			f.note(emitter.SourceLost, "a rotated file has the text of an old compressed one, and is passed over as unpacked")
+			return nil
+		}
 		f.noteCompressedWhileMissing(now)
 		if !v.current && (f.nameWasOthers || f.nameIsOthers) {
 			f.note(emitter.SourceLost, "a rotated file is read that may be a copy of what another input has read")
 		}
 		if isYoungerThanLog(v, all) {
 			f.note(emitter.SourceCut, "the file was copied before it could be opened: if it was then truncated, any lines that came in between are lost")
+		}
+		if before != nil && before.fileID == v.fileID {
+			f.note(emitter.SourceLost, "a snapshot of the file has taken its place, and is read from its start")
 		}
 		f.add(next)
 	}
@@ -200,7 +211,7 @@ func (f *follower) openSuccessor(v version, all []version, now time.Time) error 
 		return nil
 	}
 	next.horizon = max(next.horizon, before.horizon)
-	own, isListed := versionOf(all, before.fileID)
+	own, isListed := before.versionIn(all)
 	if isListed && f.isCompressedBetween(own, v) {
 		f.note(emitter.SourceLost, "a rotated file was compressed before it was read: use delaycompress")
 	}
@@ -237,7 +248,7 @@ func (f *follower) mayBeBackup(rotated *logFile, v version, all []version) bool 
 		return false
 	}
 	if head := f.head(); head != nil && head.file != nil {
-		own, isListed := versionOf(all, head.fileID)
+		own, isListed := head.versionIn(all)
 		isNamedAlike := isListed && own.label.isCount() && v.label.isCount()
 		if !isNamedAlike && beginsWith(head.file, rotated.file, v.size) {
 			return true
@@ -272,15 +283,16 @@ func (f *follower) moveToEnd(l *logFile) {
 	f.files = append(slices.DeleteFunc(f.files, func(other *logFile) bool { return other == l }), l)
 }
 
-// noteMissingFiles seals a note for a file that is removed or moved away before a later one has
-// taken over. It is still read, but a writer that opens the log anew may find something else.
-func (f *follower) noteMissingFiles(all []version) {
-	for _, l := range f.files {
-		_, isListed := versionOf(all, l.fileID)
-		if !isListed && !l.isLeft && !l.isCopy && !l.isMissed {
-			l.isMissed = true
-			f.note(emitter.SourceLost, "the file was removed or replaced, and not rotated")
-		}
+// noteIfMissing takes the head of the last look, and seals a note if that was removed or moved away.
+// It is still read, but a writer that opens the log anew may find something else. Each earlier file
+// was seen rotated, so its removal is no news, and giveUp says whether it has a writer.
+func (f *follower) noteIfMissing(l *logFile, all []version) {
+	if l == nil || l.isLeft || l.isMissed {
+		return
+	}
+	if _, isListed := l.versionIn(all); !isListed {
+		l.isMissed = true
+		f.note(emitter.SourceLost, "the file was removed or replaced, and not rotated")
 	}
 }
 
@@ -300,7 +312,7 @@ func (f *follower) whyNameIsUnusable(all []version) error {
 		return fmt.Errorf("%s is %w", f.path, errNotRegular)
 	}
 	if head := f.head(); head != nil && os.IsNotExist(err) {
-		if _, wasRotated := versionOf(all, head.fileID); wasRotated {
+		if _, wasRotated := head.versionIn(all); wasRotated {
 			return nil
 		}
 	}

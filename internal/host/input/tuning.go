@@ -29,6 +29,12 @@ const (
 	patternInterval = 100 * time.Millisecond
 	// mostMembers is how many logs all patterns together may match.
 	mostMembers = 1024
+	// mostGoneMembers is how many logs that were removed or moved away they keep open besides.
+	mostGoneMembers = 1024
+	// mostReadingsOfAFolder bounds the search in one that keeps changing.
+	mostReadingsOfAFolder = 5
+	// longestGap is the longest time between two looks after which the folders nearby are not searched.
+	longestGap = 250 * time.Millisecond
 	// A member whose log has not changed for dormantAfter looks less often, for every filesAtFullPace that are open.
 	dormantAfter    = 5 * time.Second
 	filesAtFullPace = 128
@@ -42,6 +48,8 @@ const (
 	// again without end, perhaps from its disk.
 	recheckRate      = 1 << 20
 	leastRecheckRate = 16 << 10 // of one log
+	// hurriedRecheck is read at each look, of a file that has been removed.
+	hurriedRecheck = 8 << 20
 	// lastRecheck is read at once before a file is closed for good.
 	lastRecheck = 64 << 20
 )

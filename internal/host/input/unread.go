@@ -37,7 +37,7 @@ func (s *Set) rosterOfFormat2(host *emitter.Host) map[string]standing {
 	return roster
 }
 
-// reportPositionsLeftBehind seals a note for each file or journal after a change of spool. Such an
+// reportPositionsLeftBehind seals a note for each file or journal after a change of spool or of keys. Such an
 // input would take this start for its first: it would pass over what was rotated since the last
 // run, and repeat the rest. A run that has no such input leaves the note to the next that has.
 func (s *Set) reportPositionsLeftBehind(host *emitter.Host, sinks map[string]*sink) {
@@ -48,7 +48,7 @@ func (s *Set) reportPositionsLeftBehind(host *emitter.Host, sinks map[string]*si
 	var hasReported bool
 	for name, a := range s.adapters {
 		if _, keepsPosition := a.(resumer); keepsPosition {
-			sinks[name].log.Warn("the last run had another spool, and its positions are not here: entries may be lost or repeated")
+			sinks[name].log.Warn("the last run had another spool or other keys, and its positions are not here: entries may be lost or repeated")
 			sinks[name].input.Report(emitter.SourceLost, 0)
 			hasReported = true
 		}

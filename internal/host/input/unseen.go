@@ -98,7 +98,7 @@ func awaitWrites(file *os.File) bool {
 // is open was that original, it may be all that shows that the head was copied and emptied.
 func (f *follower) noteCompressedCopies(all []version) {
 	head := f.head()
-	if named, _ := versionOf(all, head.fileID); !named.current {
+	if named, _ := head.versionIn(all); !named.current {
 		return
 	}
 	times := f.compressedTimes()

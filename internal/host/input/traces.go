@@ -1,0 +1,144 @@
+package input
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardwitness/shardwitness/emitter"
+)
+
+// A follower learns where a log's rotated files go from where its head has gone. That fails if the log
+// was missing or empty before a time without looks, or if a link has led to another folder meanwhile. So after
+// such a time it searches the folders nearby for new files that are named like the log's. A name does not
+// prove whose lines a file has, so the file is not read, and a note is sealed (R25).
+
+// A gap is a time in which a follower did not look: a stop, or a pause.
+type gap struct {
+	since           int64 // as files' times go
+	mayHideFiles    bool  // others may have had the log's name
+	mayHideCopies   bool  // the log was empty and has changed, so nothing in it would show a truncation
+	folderIsAnother bool
+}
+
+// gapUntil returns the gap since the last glance. In a folder that was watched throughout, the visits show all files.
+func (f *follower) gapUntil(after glance) gap {
+	before := f.lastGlance
+	isUnwatched := before.folder != after.folder || f.watch.hasFailed
+	return gap{
+		since:           f.glancedAt.Add(-fileTimeLag).UnixNano(),
+		mayHideFiles:    before.named != after.named && isUnwatched,
+		mayHideCopies:   before.named == after.named && before.size == 0 && before.changed != after.changed,
+		folderIsAnother: before.folder != after.folder,
+	}
+}
+
+// gapSince takes the position of the head that a start has found.
+func gapSince(head position, all []version) gap {
+	g := gap{since: max(head.modified, head.horizon)}
+	if g.since == 0 || time.Since(time.Unix(0, g.since)) <= longestGap && head.inode == 0 {
+		return gap{}
+	}
+	named, _ := currentOf(all)
+	g.mayHideFiles = head.inode == 0
+	g.mayHideCopies = head.size == 0 && named.fileID == head.fileID && named.modified != head.modified
+	return g
+}
+
+// noteTraces comes after a look, which has opened the files that it could find, and before any position moves.
+func (f *follower) noteTraces() {
+	for _, g := range f.gaps {
+		if !g.mayHideFiles && !g.mayHideCopies || f.nameIsOthers {
+			continue
+		}
+		trouble := emitter.SourceCut
+		if g.mayHideFiles {
+			trouble = emitter.SourceLost
+		}
+		if trace, isFound := f.findTrace(g); isFound {
+			f.note(trouble, "the log may have been rotated unseen to "+trace.path+", which is not read")
+			if head := f.head(); head != nil && head.file == nil {
+				head.modified = time.Now().UnixNano() // or each start would find it again
+			}
+		} else if _, err := f.suffixes(); g.mayHideFiles && errors.Is(err, fs.ErrPermission) {
+			f.note(trouble, "the log's folder cannot be listed, so nothing shows whether another file has had its name")
+		}
+	}
+	f.gaps = nil
+}
+
+// findTrace returns a file that was made in a gap, may have lines of the log, and is read by nobody.
+func (f *follower) findTrace(g gap) (_ version, isFound bool) {
+	own := f.ownFolders()
+	log := filepath.Base(f.path)
+	linkHasMoved := g.folderIsAnother && isLink(filepath.Dir(f.path))
+	left := mostSearchedNames
+	for folder := range foldersAround(own...) {
+		names := f.folders.namesIfChanged(folder, g.since)
+		isHomeOfALog := slices.Contains(names, log) || f.given.has(filepath.Join(folder, log))
+		hasOtherLog := isHomeOfALog && !slices.Contains(own, folder)
+		for _, name := range names {
+			suffix, hasPrefix := strings.CutPrefix(name, log)
+			isListed := folder == own[0] && hasPrefix && isSuffixOfRotation(suffix) // so the look has dealt with it
+			isLikely := f.isNamedAsRotated(name) && !hasOtherLog || name == log && linkHasMoved
+			if isListed || !isLikely {
+				continue
+			}
+			v, isRegular := versionAt(filepath.Join(folder, name))
+			isOfGap := v.begun() > g.since && !f.isNewerThanLook(v)
+			if isRegular && v.size > 0 && isOfGap && !f.isAccountedFor(v) {
+				return v, true
+			}
+		}
+		f.out.signs.showLife()
+		if left -= 1 + len(names); left <= 0 {
+			break
+		}
+	}
+	return version{}, false
+}
+
+// isNewerThanLook reports whether v may come from a rotation since the last look, so that the next will find it.
+func (f *follower) isNewerThanLook(v version) bool {
+	head := f.head()
+	isAfterHead := head != nil && head.file != nil && v.made() >= head.born
+	return !f.headHasName() && (isAfterHead || v.made() > f.folder.listedAt.UnixNano())
+}
+
+func (f *follower) isNamedAsRotated(name string) bool {
+	if isPacked(name) {
+		name = strings.TrimSuffix(name, filepath.Ext(name))
+	}
+	return isLabelled(name, filepath.Base(f.path)) || f.target.path != "" && isLabelled(name, filepath.Base(f.target.path))
+}
+
+// isAccountedFor reports whether some follower reads v, or f has its text in another file.
+func (f *follower) isAccountedFor(v version) bool {
+	if _, isHeld := f.owners.heldByOther(nil, v); isHeld || f.folder.known[v.listing()] || f.given.covers(v.path) {
+		return true
+	}
+	file, err := f.openChecked(v)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	if isPacked(v.path) {
+		if original, isBeingPacked := versionAt(strings.TrimSuffix(v.path, filepath.Ext(v.path))); isBeingPacked {
+			return original.size > 0 // it is judged by itself
+		}
+	}
+	return slices.ContainsFunc(f.files, func(l *logFile) bool { return l.isOriginalOf(file, v) })
+}
+
+// isOriginalOf reports whether v is a copy of l, or l compressed. A compressed file has the time of its original.
+func (l *logFile) isOriginalOf(file *os.File, v version) bool {
+	if !isPacked(v.path) {
+		return beginsWith(l.file, file, v.size)
+	}
+	info, err := l.file.Stat()
+	return err == nil && isRemoved(info) && info.ModTime().UnixNano() == v.modified
+}

@@ -1,0 +1,124 @@
+package input
+
+import (
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/emitter"
+)
+
+// Each visit is accounted for by a file that some follower has opened, or else by a note (R25).
+
+const (
+	whyUnopened   = "a file was made under a log's name, and had gone before it could be opened"
+	whyOverflowed = "too many files have come and gone to tell whether all were read"
+)
+
+// A visitWatch is an input's use of the visits.
+type visitWatch struct {
+	overflows int // that it has noted
+	hasFailed bool
+}
+
+func (w *visitWatch) watch(all *visits, folder string, out *sink) {
+	if err := all.watch(folder); err != nil && !w.hasFailed {
+		w.hasFailed = true
+		out.log.Warn("inotify cannot watch a folder, so a file that comes and goes between two looks may go unseen", "folder", folder, "error", err)
+	}
+}
+
+// lookAndAccount is look, and then checks what the kernel had reported before it.
+func (f *follower) lookAndAccount(now time.Time) error {
+	ended, present := f.visits.take(f.path)
+	f.endedVisits = append(f.endedVisits, ended...)
+	notesBefore := f.lostNotes
+	trouble := f.look(now)
+	if trouble == errRotating && len(f.endedVisits) <= f.maxFiles {
+		return trouble
+	}
+	named, _ := currentOf(f.folder.versions)
+	head := f.fileOf(named)
+	if f.nameIsOthers {
+		f.visits.settle(f.path, present)
+	} else if head != nil && f.visits.settle(f.path, present) {
+		head.hasVisit = true
+	}
+	isUnopened := func(v *visit) bool { return !f.accountFor(v, head) }
+	if slices.ContainsFunc(f.endedVisits, isUnopened) && f.lostNotes == notesBefore {
+		f.note(emitter.SourceLost, whyUnopened)
+		f.gaps = nil // this note covers them
+	}
+	f.endedVisits = nil
+	if !f.isMember && f.visits.haveOverflowed(&f.watch.overflows) {
+		f.note(emitter.SourceLost, whyOverflowed)
+	}
+	f.noteTraces()
+	return trouble
+}
+
+// accountFor reports whether a file is open that may be that of an ended visit. The one that has the name is not.
+func (f *follower) accountFor(v *visit, named *logFile) bool {
+	isNewEnough := func(born int64) bool { return born == 0 || born >= v.madeAfter }
+	for _, l := range f.files {
+		if l != named && l.file != nil && !l.isCopy && !l.hasVisit && isNewEnough(l.born) {
+			l.hasVisit = true
+			return true
+		}
+	}
+	return slices.ContainsFunc(f.othersFiles, func(other version) bool { return !other.current && isNewEnough(other.born) })
+}
+
+// watchVisits takes the folders that a look has searched.
+func (p *pattern) watchVisits(searched []string) {
+	before := p.watched
+	p.watched = map[string]bool{}
+	for _, folder := range searched {
+		if glob(filepath.Dir(string(p.glob))).matches(folder) {
+			p.watched[folder] = true
+			p.watch.watch(p.visits, folder, p.out)
+		}
+	}
+	for folder := range before {
+		if !p.watched[folder] {
+			p.visits.unwatch(folder)
+		}
+	}
+}
+
+// accountForVisits deals with those of the paths that a look has left without a member. They are from before that look.
+func (p *pattern) accountForVisits(ended []string, present map[string]*visit) {
+	for path, v := range present {
+		if p.lacksMember(path) && !p.needsMember(path) {
+			p.visits.settle(path, v)
+		}
+	}
+	var why string
+	for _, path := range ended {
+		if !p.lacksMember(path) {
+			continue
+		}
+		if unopened, _ := p.visits.take(path); len(unopened) > 0 {
+			why = whyUnopened + ": " + path
+		}
+	}
+	if p.visits.haveOverflowed(&p.watch.overflows) {
+		why = whyOverflowed
+	}
+	if why != "" {
+		p.out.warn(why)
+		p.out.input.Report(emitter.SourceLost, 0)
+	}
+}
+
+// Close ends the watches of all followers.
+func (f *follower) Close() error {
+	f.visits.close()
+	return nil
+}
+
+// Close ends the watches of all followers.
+func (p *pattern) Close() error {
+	p.visits.close()
+	return nil
+}

@@ -1,0 +1,198 @@
+package input
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A file that is made under a log's name, and loses it before the next look, may leave nothing to be found.
+// So the kernel is asked to report the names that come and go in the logs' folders, which it does also
+// while the emitter is paused. unopened.go checks those reports against the files that were opened (R25).
+
+// A visit is the time for which one new file has had a followed name.
+type visit struct {
+	madeAfter int64 // as files' times go
+}
+
+// visits keeps those that no follower has accounted for yet.
+type visits struct {
+	given *givenPaths
+
+	mu        sync.Mutex
+	inotify   int
+	failure   error              // why there is no instance of inotify
+	watches   map[string]int32   // by folder
+	folders   map[int32][]string // by watch, as they are spelled
+	present   map[string]*visit  // by path
+	ended     map[string][]*visit
+	overflows int // how often the kernel has dropped reports
+	readAt    time.Time
+}
+
+func newVisits(given *givenPaths) *visits {
+	v := &visits{
+		given: given, watches: map[string]int32{}, folders: map[int32][]string{},
+		present: map[string]*visit{}, ended: map[string][]*visit{}, readAt: time.Now(),
+	}
+	v.inotify, v.failure = unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
+	return v
+}
+
+func (v *visits) close() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.failure == nil {
+		unix.Close(v.inotify)
+		v.failure = errStopped
+	}
+}
+
+// watch is for the folder that a path leads to at present.
+func (v *visits) watch(folder string) error {
+	v.mu.Lock()
+	failure := v.failure
+	v.mu.Unlock()
+	if failure != nil {
+		return failure
+	}
+	watch, err := unix.InotifyAddWatch(v.inotify, folder, unix.IN_CREATE|unix.IN_DELETE|unix.IN_MOVE|unix.IN_ONLYDIR)
+	if err == unix.ENOENT || err == unix.ENOTDIR {
+		v.unwatch(folder)
+		return nil
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if err == nil && v.watches[folder] != int32(watch) {
+		v.endWatch(folder)
+		v.watches[folder] = int32(watch)
+		v.folders[int32(watch)] = append(v.folders[int32(watch)], folder)
+	}
+	return err
+}
+
+func (v *visits) unwatch(folder string) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.endWatch(folder)
+}
+
+// endWatch is unwatch for a caller that holds v.mu.
+func (v *visits) endWatch(folder string) {
+	watch, isWatched := v.watches[folder]
+	if !isWatched {
+		return
+	}
+	v.read()
+	delete(v.watches, folder)
+	maps.DeleteFunc(v.present, func(path string, _ *visit) bool { return filepath.Dir(path) == folder })
+	v.folders[watch] = slices.DeleteFunc(v.folders[watch], func(other string) bool { return other == folder })
+	if len(v.folders[watch]) == 0 && v.failure == nil {
+		delete(v.folders, watch)
+		unix.InotifyRmWatch(v.inotify, uint32(watch)) // that of a removed folder has ended by itself
+	}
+}
+
+// read takes in what the kernel has queued. The caller holds v.mu.
+func (v *visits) read() {
+	madeAfter := v.readAt.Add(-fileTimeLag).UnixNano()
+	v.readAt = time.Now()
+	movedFrom := map[uint32][]string{} // the paths whose visits a renaming has ended, by its cookie
+	for event, name := range v.events {
+		if event.Mask == unix.IN_Q_OVERFLOW {
+			v.overflows++
+		}
+		for _, folder := range v.folders[event.Wd] {
+			path := filepath.Join(folder, name)
+			switch {
+			case !v.given.finds(path):
+			case event.Mask == unix.IN_CREATE:
+				v.present[path] = &visit{madeAfter}
+			case event.Mask == unix.IN_MOVED_TO: // the file is still followed, under this name
+				for _, from := range movedFrom[event.Cookie] {
+					v.ended[from] = v.ended[from][:len(v.ended[from])-1]
+				}
+				delete(movedFrom, event.Cookie)
+				v.end(path)
+			case v.end(path):
+				movedFrom[event.Cookie] = append(movedFrom[event.Cookie], path)
+			}
+		}
+	}
+}
+
+// end reports whether a path had a visit to end. The caller holds v.mu.
+func (v *visits) end(path string) bool {
+	present := v.present[path]
+	if present != nil {
+		v.ended[path] = append(v.ended[path], present)
+		delete(v.present, path)
+	}
+	return present != nil
+}
+
+func (v *visits) events(yield func(unix.InotifyEvent, string) bool) {
+	var buf [512]byte // which has room for the longest name
+	for v.failure == nil {
+		n, _ := unix.Read(v.inotify, buf[:])
+		if n <= 0 {
+			return
+		}
+		for rest := bytes.NewBuffer(buf[:n]); rest.Len() > 0; {
+			var event unix.InotifyEvent
+			binary.Read(rest, binary.NativeEndian, &event) // the kernel gives only whole events
+			if !yield(event, unix.ByteSliceToString(rest.Next(int(event.Len)))) {
+				return
+			}
+		}
+	}
+}
+
+// take returns the visits of a path that have ended, which the caller has to account for, and any that has not.
+func (v *visits) take(path string) (ended []*visit, present *visit) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.read()
+	ended = v.ended[path]
+	delete(v.ended, path)
+	return ended, v.present[path]
+}
+
+// settle is for a caller that has looked at a path since it learnt of a visit. It reports
+// whether that visit has lasted until now, so that the caller has seen its file.
+func (v *visits) settle(path string, present *visit) bool {
+	if present == nil {
+		return false
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.read()
+	hasLasted := v.present[path] == present
+	if hasLasted {
+		delete(v.present, path)
+	}
+	return hasLasted
+}
+
+// all returns the paths that have ended visits, and the visits that have not ended.
+func (v *visits) all() (ended []string, present map[string]*visit) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.read()
+	return slices.Collect(maps.Keys(v.ended)), maps.Clone(v.present)
+}
+
+// haveOverflowed reports whether the kernel has dropped reports since the last call with the same count.
+func (v *visits) haveOverflowed(known *int) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	areMore := v.overflows > *known
+	*known = v.overflows
+	return areMore
+}

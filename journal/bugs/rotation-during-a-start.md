@@ -1,0 +1,20 @@
+# A rotation during a start made it give up a file that was still there
+
+Open. Part of it is fixed.
+
+**Effect.** If a log was rotated during a stop, and is rotated again just as the emitter starts, one file can rarely go unread. That start has a `lost` finding.
+
+**Kind.** Lines can be lost before they are sealed.
+
+**How it showed.** A log was rotated just as the emitter started. The rest of one file was never read, and a `lost` finding called it removed.
+
+**Found by** `TestHistoriesOfFollowedLogs`.
+
+**Cause.** A start searched for its moved files once, and opened them later by the paths that it had found.
+
+**Fix.** A file counts as gone only if the search itself has missed it. One that has moved since is searched for again, and so is a folder that changes while it is read.
+
+**What is left.** One of about 3,000 later histories, on an overloaded machine, lacked a file that had been `app.log.1` at the start. The cause was not traced.
+A guess is that a shared listing from the middle of the renamings passed for current.
+
+**Shown by.** `TestHistoriesOfFollowedLogs`, with its second seed.
