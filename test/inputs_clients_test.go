@@ -80,6 +80,7 @@ func aRELPClientHangsUpAtARefusal(r *emitRig) {
 	c := r.send("tcp", r.address("relp tcp"), relpSession("before", largestEntry+"y", "after"))
 	for answers := bufio.NewScanner(c); answers.Scan() && !strings.Contains(answers.Text(), " 500 "); {
 	}
+	must(r, c.(*net.TCPConn).SetLinger(0)) // so it is reset
 	c.Close()
 	io.Copy(io.Discard, r.send("tcp", r.address("relp tcp"), relpSession("after")+relpClose))
 	r.stop()
@@ -89,8 +90,9 @@ func aRELPClientHangsUpAtARefusal(r *emitRig) {
 func aRELPClientStaysAfterARefusal(r *emitRig) {
 	r.start("--relp", ":0", "--expect", "relp=nothing")
 	io.Copy(io.Discard, r.send("tcp", r.address("relp tcp"), relpSession("before", largestEntry+"y", "after")+relpClose))
+	r.sendAll("relp tcp", relpSession(largestEntry+"y", "half closed")+relpClose)
 	r.stop()
-	r.expectTroubles(r.expect("before", "after"))
+	r.expectTroubles(r.expect("before", "after", "half closed"))
 }
 
 func keptConnectionsMakeRoomForANewOne(r *emitRig) {

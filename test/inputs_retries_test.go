@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -287,4 +288,14 @@ func TestUnconfirmedKeysGiveWayOnlyOnceSavedAndWithANote(t *testing.T) {
 	if _, report := r.rebuilt(0); !r.hasDropped(report) {
 		t.Error("a key is forgotten without a note")
 	}
+}
+
+// The state has to be written before any file of the spool can go, also on a disk that the spool has filled.
+func TestTheSpoolsStateHasRoomForAllKeysBeforeAnyComes(t *testing.T) {
+	r := oneHostRig(t)
+	r.start("--http", ":0", "--spool", r.path("spool"))
+	r.until("room for 8,192 keys", func() bool {
+		state, err := os.Stat(r.path("spool/state"))
+		return err == nil && state.Size() > 8192*56
+	})
 }

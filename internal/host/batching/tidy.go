@@ -159,9 +159,16 @@ func (e *Emitter) saveStates() error {
 // disk could never be freed, since no file is removed before that. A full disk is no error.
 func (e *Emitter) reserveForStates() error {
 	forEveryHost := int64(len(e.hosts)+4) * checkpointCost
-	err := e.spool.Reserve(min(forEveryHost, e.config.Buffer/8+checkpointCost))
+	err := e.spool.Reserve(min(forEveryHost, e.config.Buffer/8+checkpointCost) + e.expectedPositions.Load())
 	e.stateIsShort = errors.Is(err, spool.ErrFull)
 	return unlessFull(err)
+}
+
+// ExpectPositions sets room aside in the state for so many bytes of positions, beyond those that it has.
+// It is for an input that can add many during an outage, in which the log may take all the rest of the disk.
+func (h *Host) ExpectPositions(size int64) {
+	h.e.expectedPositions.Add(size)
+	h.e.untidy.raise()
 }
 
 // evict frees the memory of old files that are kept only for backfill.

@@ -42,6 +42,9 @@ func (k *keyedRequests) load(out *sink) (lastTurn uint64) {
 	k.byID = map[requestID]*keyedRequest{}
 	k.changed = map[requestID]bool{}
 	host := (*batching.Host)(out.host) // emitter.Host.Position would seal a note after a change of spool
+	const lengths = 4
+	positionSize := len(requestID{}.positionName()) + len(progress{}.appendPosition(nil, false)) + lengths
+	host.ExpectPositions(int64(2 * mostKeys * positionSize))
 	for _, name := range host.Sources() {
 		id, isRequest := parseRequestName(name)
 		if !isRequest {

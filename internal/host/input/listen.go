@@ -196,9 +196,14 @@ func (c *limitedConn) Close() error {
 }
 
 // hasLeft reports whether a connection of a limitedListener is closed at either end.
-func hasLeft(c net.Conn) bool {
-	hasHungUp, err := poll(c.(*limitedConn).Conn.(syscall.Conn), unix.POLLRDHUP)
-	return hasHungUp || err != nil
+func hasLeft(c net.Conn) bool { return hasEnded(c, unix.POLLRDHUP) }
+
+// isReset is hasLeft for a connection that has ended in both directions.
+func isReset(c net.Conn) bool { return hasEnded(c, unix.POLLHUP) }
+
+func hasEnded(c net.Conn, event int16) bool {
+	hasEvent, err := poll(c.(*limitedConn).Conn.(syscall.Conn), event)
+	return hasEvent || err != nil
 }
 
 // streams is an adapter that gives each connection to serve.

@@ -216,7 +216,7 @@ func hangsUpAt(session context.Context, refusal relpAnswer, c net.Conn, out *sin
 		}
 	}
 	for began := time.Now(); time.Since(began) < hangUpTime && pause(session, hangUpTime/100); {
-		if hasLeft(c) {
+		if isReset(c) { // a client that has only closed its sending side still wants its answers
 			return true
 		}
 	}
