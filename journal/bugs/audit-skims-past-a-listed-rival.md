@@ -10,6 +10,8 @@ Open.
 
 **Shown by.** `TestAnAuditReadsTheHeadersOfAnEpochWhoseRivalIsOnlyListed`.
 
+**Evidence.** Only that test shows it. No run of the programs is on record.
+
 **Cause.** A rebuild asks nobody further once seven servers are heard (R18), and counts a server whose outline it cannot explain as not heard. Promise 67 holds in that sense of "hears", but not in the plain one.
 An audit does read the headers if a server from which it fetches the checkpoint supplies a second one, as `TestAnAuditReadsTheHeadersOfAnEpochWithARivalCheckpoint` shows.
 

@@ -22,7 +22,7 @@ With one such server, a rebuild from four that include it lacks the entry, and g
 **Fix.** A key share is withheld only if both dates are after the grant's end. That alone would let whoever sets back a host's clock, and later one honest server's, read on with an ended grant and three liars.
 So a grant is now also in force only if the fifth latest of the peers' clocks says so. The price is that three liars and two clocks that are past a grant's end have the others refuse it too.
 
-**What remains.** If the host's clock was ahead as well, it takes a grant that ends later. [Expiry is still put off](clock-ahead-puts-off-expiry.md).
+**What remains.** If the host's clock was ahead as well, [it takes a grant that ends later](epoch-dated-ahead-is-unavailable.md). [Expiry is still put off](clock-ahead-puts-off-expiry.md).
 
 **Tests.** `TestAClockThatWasAheadForAMomentWithholdsNoKeyShare` and `TestOneClockThatIsSetBackRevivesNoGrant` in `internal/server`. Two older tests let a day or a month pass for the servers and not for the host, which is the very
 history of this bug. `TestAGrantCoversNoEpochThatCameAfterItsEnd` and `TestEntriesOutsideAGrantAreNoGap` now let it pass for the host too, and ask for the same as before.

@@ -1,6 +1,19 @@
 # Thirty stolen hosts may write as much as a whole fleet
 
-Limit. No default can slow thirty stolen hosts and spare thirty busy ones. Where the default lies between the two is our choice.
+Open.
+
+**Kind.** Security.
+
+**Effect.** With the default allowance, one stolen host can put 450 GB a day on each server, so a few can fill every disk and stop all writes. Lower it with `allowance set`.
+
+**Breaks.** 14, 40.
+
+**Shown by.** No marked test yet.
+
+**Evidence.** It was only read, and the figures are arithmetic. This page once called it a limit, but the argument below is about rates.
+A default budget of bytes for each host and day, sized from the disks, would protect the others without telling a thief from a busy host. It has not been tried.
+
+No default can slow thirty stolen hosts and spare thirty busy ones. Where the default lies between the two is our choice.
 
 **How it shows.** The default allowance is 20 MiB a second, so thirty stolen hosts may add as much load as 40,000 honest ones bring, until they are revoked.
 

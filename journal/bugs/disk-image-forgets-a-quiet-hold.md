@@ -1,6 +1,16 @@
 # An authority whose whole disk is put back can delete what was under a quiet hold
 
-Limit.
+Open.
+
+**Kind.** Saved entries can be lost.
+
+**Effect.** An authority whose whole disk is put back from an image forgets a later quiet hold, and its next expiry deletes what that held. Take the runbook's steps for a restore after any such image.
+
+**Breaks.** 46, 50.
+
+**Shown by.** No marked test yet.
+
+**Evidence.** It was only read. The argument below holds for as long as a quiet hold is kept only by the authority. To keep it elsewhere too, without telling hosts of it, has not been tried.
 
 **Found by** a review of [the guard for a restored authority](restore-forgets-a-quiet-hold.md).
 

@@ -10,6 +10,8 @@ Open. Only a cluster of release e74b3cf8 has it, and only until `switch-to-agree
 
 **Shown by.** `TestAFrozenHostsUnmarkedReceiptsDoNotOutliveTheirDisks`.
 
+**Evidence.** Only that test shows it. No run of the programs is on record.
+
 **Cause.** Without agreement a server signs as soon as it has stored a batch. Four honest servers sign, the network keeps repair from spreading the batch, and one of the four disks is replaced.
 All servers are whole again, with the batch on three. The host thaws, and three liars give it the other receipts. [The first entry](frozen-host-counts-stale-receipts.md) shows that no rule for the host can tell.
 

@@ -1,6 +1,6 @@
 # A frozen host's unsaved tail is `incomplete` while a server catches up
 
-Limit. It is [that of a dead host's tail](unsaved-batch-is-incomplete.md), which promise 21 had put too narrowly.
+Limit. It is [that of a dead host's tail](unsaved-batch-is-incomplete.md), and breaks promise 21.
 
 **How it showed.** In the scenario `frozen` of `make promises`, with seed 2711, hosts were paused in the middle of a save, and three disks were then wiped. Six seconds later a rebuild found nine servers ready and one catching up.
 It called the entries 2087 to 2124 `unavailable`. They lay at the end of the stream, and nobody lied.
@@ -17,6 +17,6 @@ A rebuild hears nothing from the host, so it cannot tell a frozen one from a dea
 **What was considered.** The second history has four faults. So a rebuild could count the denial of a server that is catching up, and be right within the margin. That was not built.
 It lets a server with an empty disk answer before it has caught up, and would call a real loss `open` just when the margin is gone. The present answer errs on the safe side, and ends when the server is ready.
 
-**The honest answer** is `incomplete`. Promise 21 now names any host that has fallen silent, and servers that are behind.
+**The honest answer** is `incomplete`.
 
 **Test.** `TestAnUnsavedTailIsAwaitedOnlyWhileAServerCatchesUp`.

@@ -8,6 +8,8 @@ Open.
 
 **Shown by.** `TestALinkBySatelliteIsSoonUsed`.
 
+**Evidence.** Only that test shows it. No run of the programs is on record.
+
 **How it shows.** What the link allows in 5 s took 43 s or more. [The earlier throttle](distance-is-taken-for-a-queue.md) used 95% of such a link, so [the grants](../spare-link.md) that replaced it are a step back here.
 
 We traced one run of 42 s with whole servers. The first piece came after 12 s, and the grants then grew by a third in a second for 12 s more. They overshot, with a queue of 490 ms.

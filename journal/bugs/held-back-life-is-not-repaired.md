@@ -1,6 +1,18 @@
 # A server whose disk is nearly full stays behind on a life that it holds back
 
-Limit. A server cannot tell a busy host from a stolen one, and its last room cannot go both to that host and to all others.
+Open.
+
+**Kind.** Servers, repair and rebuilds can stall.
+
+**Effect.** A server whose disk is over three quarters full neither takes nor repairs a busy life, although it has room for it. It says so, and stays out of the margin until room is made.
+
+**Breaks.** 6, 42.
+
+**Shown by.** No marked test yet.
+
+**Evidence.** It was shown on the programs, as follows. This page once called it a limit, but it is a choice: an operator could tell the two histories apart, and has no way to say so.
+
+A server cannot tell a busy host from a stolen one, and its last room cannot go both to that host and to all others.
 
 **How it shows.** One server had 92 MB free on a disk of 512 MB, and a host saved what takes 37 MB on each server. That server stayed 660 of 1,500 entries behind, with 72 MB still free, and `status --wait` failed.
 `status` said why, and left the server out of the margin. It caught up within three seconds once room was made. Nothing is lost, but those entries have one holder fewer meanwhile.

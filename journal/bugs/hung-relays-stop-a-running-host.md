@@ -1,6 +1,18 @@
 # With all relays hung, a running host saved nothing for a minute or more
 
-Limit. Relays that welcome a host and save nothing hold it for up to 66 s. It is fixed for those that hang.
+Open.
+
+**Kind.** Writes can stop.
+
+**Effect.** Hostile relays that welcome a host and save nothing hold its entries back for up to 66 s, or for 132 s if they then [save a little](relays-that-save-a-little.md). Nothing is lost.
+
+**Breaks.** 40.
+
+**Shown by.** No marked test yet.
+
+**Evidence.** Those times are from the model of a host's routes. This page once called the wait a limit, and its test's bound was raised from 12 s to 66. But the wait is a choice, which spares the servers a fleet's calls in an outage.
+
+It is fixed for relays that hang.
 
 **How it showed.** With 40 hung relays and ten ready servers, a host first saved after 6 to 66 s. If four servers then restarted, it saved nothing for another 30 to 90 s. Nothing was lost. That broke promises 40 and 41.
 

@@ -1,6 +1,16 @@
 # On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew
 
-Limit.
+Open.
+
+**Kind.** Servers, repair and rebuilds can stall.
+
+**Effect.** With under 64 MiB free, a server that is killed while it makes a lost catalogue again begins anew each time. Give a start all the time that it needs, as the server's unit does.
+
+**Breaks.** 42, 44.
+
+**Shown by.** No marked test yet.
+
+**Evidence.** Only a test of the store shows what is left, and it was not tried on the programs. This page once called it a limit, but the argument below holds only with no room at all, and nowhere else to write.
 
 **How it showed.** Three starts that were each killed after 13 s all listed the same 26 of 40 segments. With room, the second start finished. systemd killed a start after 90 s.
 

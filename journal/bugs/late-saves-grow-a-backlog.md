@@ -1,7 +1,7 @@
 # While every message takes over eight seconds, a host's backlog grows
 
 Fixed. [Receipts of a marked epoch do not expire](../secured-receipts.md), so its window has no cap of eight seconds. The rest of this entry is from before that, and still describes
-a cluster that has not switched to agreement. A route still has at most 4 MiB open, or 128 batches at a relay.
+a cluster that has not switched to agreement. A route [still has at most 4 MiB open](busy-host-falls-behind-slow-saves.md), or 128 batches at a relay.
 
 **Effect.** While even a small message takes over eight seconds to the servers and back, or over four with large batches, a host's backlog can grow. So it can if it writes more than about 2 MiB in the time of one save.
 

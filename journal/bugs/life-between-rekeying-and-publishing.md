@@ -10,6 +10,8 @@ Open.
 
 **Shown by.** `TestALifeThatEndedBetweenARekeyingAndItsPublishingIsCutUpToTheDate`.
 
+**Evidence.** Only that test shows it. No run of the programs is on record.
+
 **How it shows.** A host writes two epochs, the authority signs a re-keying, and the host writes two more and falls silent before that is published. When all four are due, the life is not cut at all.
 A host that writes once more after the publishing is cut as usual. Too much is kept, and nothing is lost. To revoke the life has it cut whole.
 

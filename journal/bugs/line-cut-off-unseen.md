@@ -1,6 +1,6 @@
 # A line that is cut off before the emitter has seen it leaves no finding
 
-Limit. A line that is written and cut off between two looks leaves no finding, if the log has grown by the next and has no copy.
+Limit. A line that is written and cut off between two looks leaves no finding, if the log has grown by the next and has no copy. That breaks promise 10.
 
 It is fixed wherever the truncation leaves a trace, as logrotate's does with its copy beside the log. Nothing can be known where the log has grown again by the next look and there is no such copy.
 

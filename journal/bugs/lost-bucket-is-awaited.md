@@ -10,7 +10,7 @@ Fixed.
 If seven are ready and have nothing there, at most three honest servers can have held the batch, so it was never saved. The store then stops awaiting it, and deletes nothing. No message is new.
 
 **Cost.** After each start, the asking begins once repair is done, or with the first question about such a host, whose own answer does not count yet. So `expire ask` may have to be run twice.
-The server still waits while three peers are down, lie, or had the batch too. That is just when it may have been saved.
+The server [still waits](lost-bucket-beside-three-faults.md) while three peers are down, lie, or had the batch too. That is just when it may have been saved.
 
 **Test.** `TestAServerTestifiesAgainOnceSevenPeersDenyWhatALostObjectHad` and `TestAServerGoesOnAwaitingWhatFourMayHaveHeld` in `internal/server`.
 `TestAStreamStopsAwaitingALostObjectOnceAllThatWasSavedIsRepaired` in `internal/server/store` used to ask that of the store alone, which cannot know. It now plays the server's part.

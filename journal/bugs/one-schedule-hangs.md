@@ -8,7 +8,7 @@ Fixed.
 at about three seconds in each real one. It was waiting for rebuilds that reached too few servers beside three liars, of which one took 284 simulated seconds.
 
 **Fix.** Such a schedule still fails, but the report says only what the runner knows. We did not let it pass, since nothing else in the simulator yet fails a rebuild for its slowness.
-That slowness is [a bug of its own](slow-liars-hold-an-audit.md).
+That slowness is [a bug of its own](liars-hold-a-rebuild-for-minutes.md).
 
 **Test.** `TestAScheduleThatSpinsOrSleepsIsHung`, in `internal/lab/sim`.
 

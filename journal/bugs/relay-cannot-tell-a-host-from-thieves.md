@@ -1,6 +1,16 @@
 # A crowded relay turns away the largest batch of a host that looks like the thieves
 
-Limit. What could be mended has been.
+Open.
+
+**Kind.** Security.
+
+**Effect.** Some dozens of stolen hosts can make a relay turn away an honest host's largest batch, until the relay has saved anything quickly. The host offers it again, or goes direct.
+
+**Breaks.** 14.
+
+**Shown by.** No marked test yet.
+
+**Evidence.** The tests of `internal/relay` showed it, and it was not tried on the programs. This page once called it a limit, but nobody else has checked the argument below.
 
 **How it showed.** Some dozens of stolen hosts each held one large batch at the smallest relay. A host that had nothing open [got room for as large a batch](many-thieves-fill-a-relay.md) from a hundredth of a second later on. It got none
 in the same instant, nor just after it had connected, nor while the relay had no quick saves.

@@ -9,7 +9,7 @@ Fixed. A registrar's hosts that have saved nothing get at most half of a relay's
 **The fix.** Such a host is on trial until the servers save something of it, which for a true host is its next checkpoint at the latest. Those on trial share one host's rate, and beyond it take turns with the floods.
 To refuse all lives of a revoked registrar would have sent a whole fleet to the servers for good.
 
-**What remains.** The thief can take his registrar's places from those of its true hosts that the relay has not seen save since it started. They then go direct.
+**What remains.** The thief [can take his registrar's places](false-hosts-take-half-a-relay.md) from those of its true hosts that the relay has not seen save since it started. They then go direct.
 Until the revocation, his half can offer as much junk as that many stolen hosts.
 
 **Tests.** `TestARelayDoesNotWelcomeARevokedRegistrarsNewLives`, `TestARevocationClearsARelayOfFalseHostsAndKeepsTheTrueOnes` and `TestARegistrarsUnprovenHostsTakeOnlyItsShare` in `internal/relay`.

@@ -1,6 +1,18 @@
 # Relays that deliver to seven servers keep the others unsettled under load
 
-Limit. The servers really do lack saved entries at every moment, so to call them settled would give a false margin.
+Open.
+
+**Kind.** Servers, repair and rebuilds can stall.
+
+**Effect.** Hostile relays that deliver to only seven servers keep the other three a little behind, and unsettled, for as long as hosts write. Nothing is lost.
+
+**Breaks.** 42.
+
+**Shown by.** No marked test yet.
+
+**Evidence.** It was shown on the programs, as follows. This page once called it a limit. But a host could keep its relays, and send only the missing shares straight to the three, at a bounded rate. That has not been tried.
+
+The servers really do lack saved entries at every moment, so to call them settled would give a false margin.
 
 **Found by** the promise check, in `liars`. It was seen once, on a starved machine, and was long listed as a stall without a cause.
 

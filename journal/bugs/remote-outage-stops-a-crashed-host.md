@@ -10,7 +10,7 @@ Fixed.
 
 The index alone cannot answer: it has no signatures, and a thief's copy with a spoiled one would earn the host a receipt. The word of four peers would prove the name, but not in an outage of all ten stores.
 
-**Cost.** Up to 64 KiB for each such life, which is about 500 batches of its last 16 epochs, and 16 MiB for a segment. An offer of an older batch still needs the bucket. After an upgrade, the indexes of all remote segments are read once.
+**Cost.** Up to 64 KiB for each such life, which is about 500 batches of its last 16 epochs, and 16 MiB for a segment. An offer of an older batch [still needs the bucket](old-offer-needs-the-bucket.md). After an upgrade, the indexes of all remote segments are read once.
 
 **Test.** `TestACrashedHostsLastBatchesGetReceiptsWhileTheRemoteStoreIsDown` in `internal/server`, and `TestALifesLastHeadersAreMadeAgainAndGoWithTheirSegment` in `internal/server/store`.
 

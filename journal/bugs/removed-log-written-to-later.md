@@ -4,6 +4,8 @@ Open. Part of it is fixed.
 
 **Effect.** If a log is removed under its writer and the emitter is then restarted, the writer's further lines are not read. The stop has a `lost` finding, which later windows do not show.
 
+**Breaks.** 10.
+
 **Kind.** Lines can be lost before they are sealed.
 
 **How it showed.** By the code: a log is removed under a writer that then pauses for ten minutes or more. The follower closed the file with one note, and later windows had none.

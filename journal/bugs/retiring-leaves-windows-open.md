@@ -1,6 +1,18 @@
 # Two rare cases kept a registrar's host `open`
 
-Limit. If a life saved nothing and the authority has closed its number, the whole host stays `open`. So does a window that begins before that `stop`, or within 190 s of it. Later windows are not affected. The second case below is fixed.
+Open.
+
+**Kind.** A verdict can mislead, or say less than it could.
+
+**Effect.** If one life of a host saved nothing, and the authority has closed its number with `stop`, a rebuild of the whole host stays `open` for good.
+
+**Breaks.** 21.
+
+**Shown by.** No marked test yet.
+
+**Evidence.** An independent tester showed it on the programs, in plain use. This page once called it a limit, but the argument below holds only for today's format of the order.
+
+If a life saved nothing and the authority has closed its number, the whole host stays `open`. So does a window that begins before that `stop`, or within 190 s of it. Later windows are not affected. The second case below is fixed.
 
 These two histories give the same statements and the same order:
 

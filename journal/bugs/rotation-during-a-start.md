@@ -4,6 +4,8 @@ Open. Part of it is fixed.
 
 **Effect.** If a log was rotated during a stop, and is rotated again just as the emitter starts, one file can rarely go unread. That start has a `lost` finding.
 
+**Breaks.** 10.
+
 **Kind.** Lines can be lost before they are sealed.
 
 **How it showed.** A log was rotated just as the emitter started. The rest of one file was never read, and a `lost` finding called it removed.

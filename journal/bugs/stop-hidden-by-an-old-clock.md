@@ -18,9 +18,9 @@ It replaces the rule about the first receipts that a batch carries after a stop.
 **Cost.** An honest emitter that is started in an outage, or wakes from a freeze in one, looks the same. A window that ends between that start and the end of the outage is `open` for good, with all its entries.
 So is one that ends just after a restart of a host whose clock is over ten seconds behind. A rebuild of a period checks seven more signatures for each start that it reads.
 
-**Limits.** A life's first start is allowed two minutes, as any steadily wrong clock is. A host's very first start is believed, since no stop can lie before it. So if that claims too early a time, a window before the host ever recorded can be `intact`.
-The rule was tried on that start too, and made the first hour of `swlab history` `open`, whose host is hours behind the servers.
-A stop between two lives that is hidden in this way opens the windows that end in it, but has no finding in one that only begins in it.
+**Limits.** A life's first start is allowed two minutes, as any steadily wrong clock is. A host's very first start was believed until 0290ab33, so a window before the host ever recorded could be `intact`.
+A first try of the rule on that start had made the first hour of `swlab history` `open`, whose host is hours behind the servers.
+A stop between two lives that is hidden in this way opens the windows that end in it, but [has no finding in one that only begins in it](old-clock-hides-a-stop-between-lives.md).
 
 **Tests.** `TestAStopIsNotHiddenByARestartWithAnOldClockAndNoNetwork`, `TestARestartIsDatedByTheFirstReceiptsAfterIt`, `TestANewLifeWithAnOldClockHidesNoStop` and a case of `TestAnAuditIsNotIntactWhereARebuildIsOpen`, all in `rebuild`.
 They use scripted hosts. A tester repeated the case on separate programs: the window in the stop that had been `intact` is `open`, for a rebuild and for an audit.

@@ -20,4 +20,4 @@ about a thousand hosts, or enough that he has made slow to read. The tests go up
 **Tests.** `TestAThiefCannotKeepADistantServersSignedEndFromBeingHeard`, `TestTheSignedEndBelowAThiefsBatchIsHeardInALongRun`, `TestADistantServerIsNotAskedToProveWhatTheOthersHold` and
 `TestLiarsWhoNeverProveTheirListsDelayARunByABoundedTime` in `internal/investigate/gather`.
 
-**What remains.** A long run gives a distant server [5 s to show its disputed ends](thief-uses-up-a-distant-server.md), once a thief has used up its allowance. With about a thousand of them, the run can miss a tail that seven others have lost. A rebuild of that host alone does not.
+**What remains.** A long run gives a distant server [5 s to show its disputed ends](fleet-run-misses-a-disputed-tail.md), once a thief has used up its allowance. With about a thousand of them, the run can miss a tail that seven others have lost. A rebuild of that host alone does not.

@@ -2,7 +2,7 @@
 
 Limit. A rebuild cannot tell such a batch from a saved one whose holders are away.
 
-**How it shows.** A batch that was never saved is on one to three servers, and so many others are down that they make four together. No server lies. The rebuild calls the batch `unavailable`, where promise 21 used to say that the host is `open`.
+**How it shows.** A batch that was never saved is on one to three servers, and so many others are down that they make four together. No server lies. The rebuild calls the batch `unavailable`, where promise 21 says that the host is `open`.
 
 **Cause.** `lackOf` says that a batch is awaited when its holders and the silent servers make four.
 
@@ -12,7 +12,7 @@ Limit. A rebuild cannot tell such a batch from a saved one whose holders are awa
 2. The batch was saved. Its seven receipts came from the k holders, the 4-k silent servers, which are honest and have crashed, and three liars who now deny it.
    The host died before it could seal that. Promise 3 demands `incomplete`, since saved entries are missing.
 
-**The honest answer** is `incomplete`, which hides no loss. Promise 21 now names this case. Agreement does not change it, since a batch can be agreed and then stored by only a few.
+**The honest answer** is `incomplete`, which hides no loss. It breaks promise 21, whose words were for a time narrowed to allow it. Agreement does not change it, since a batch can be agreed and then stored by only a few.
 
 **Test.** `TestAnUnsavedBatchIsAwaitedOnlyWhileSilentServersCouldHaveIt` also demands `open` once one of the servers is back. The earlier, marked test offered a batch to three servers.
 Since agreement those store nothing, so it failed only because its host was `intact`.

@@ -14,6 +14,6 @@ It takes four servers that await objects, are away or lie, so no disk may be wip
 To look up every awaited stretch would let one liar cause a read for each stream, at every list. We also thought of having the peer list the whole chain that it would hold, since memory has its head.
 But that head is being written, so every busy stream would be in doubt for a moment at each list.
 
-**Cost.** The margin is right only from the second list on, which is 30 s later in a large fleet. A stream with more holes than a list has stretches still cannot be matched.
+**Cost.** The margin is right only from the second list on, which is 30 s later in a large fleet. A stream with more holes than a list has stretches [still cannot be matched](many-holes-cannot-be-matched.md).
 
 **Tests.** `TestAServerThatHoldsTheOldEpochsWhichItsPeersAwaitStaysInTheMargin` in `internal/server`, and `TestWhatThePeersAwaitCountsAgainstTheMargin` in `internal/protocol/catchup`.

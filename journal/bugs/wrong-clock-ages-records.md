@@ -14,7 +14,7 @@ those clocks ([at first the fourth](four-clocks-date-a-repair.md)). Live writes 
 **Cost.** If five of a server's peers claim a time far ahead, as three liars and two wrong clocks can, it dates what hosts write meanwhile by that time. Those epochs are kept for longer, and
 only a grant that ends after that time opens them. Nothing is lost. No format changes.
 
-**What remains.** If fewer than five peers tell the true time, nothing sets them apart from liars and clocks that are ahead.
+**What remains.** If [fewer than five peers tell the true time](few-true-clocks-misdate-records.md), nothing sets them apart from liars and clocks that are ahead.
 
 **Tests.** `TestAServerWhoseClockIsBehindDoesNotAgeWhatItRepairs`, `TestARefillUnderAWrongClockMakesNothingOld`, `TestAFewWrongClocksDoNotSetTheDateOfWhatAHostWrites`.
 

@@ -19,6 +19,7 @@ var kinds = []string{
 	"Security",
 	"Writes can stop",
 	"Servers, repair and rebuilds can stall",
+	"The tests can miss a bug, or fail by chance",
 }
 
 // parts are the parts of the journal's index. A decision that names none comes last.

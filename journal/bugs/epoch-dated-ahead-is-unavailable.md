@@ -1,0 +1,19 @@
+# An epoch that two clocks have dated ahead needs a grant that ends later
+
+Open.
+
+**Kind.** A verdict can mislead, or say less than it could.
+
+**Effect.** If the clocks of a host and of a server were both far ahead during a save, that server withholds its key share. A rebuild that needs it says `unavailable`. A grant that ends later gets round it.
+
+**Breaks.** 4.
+
+**Shown by.** No marked test yet.
+
+**Found by** a review.
+
+**Evidence.** An independent tester showed it on the programs. Both clocks were 30 days ahead, and `status --wait` then passed. Under a grant of 14 days, that server and three others did not return the entry. All ten did.
+
+**Cause.** A key share is withheld [if both dates are after the grant's end](date-from-a-clock-that-was-ahead.md), and neither is ever revised.
+
+**What is left to try.** Also open a key share if the epoch's witnessed time, from seven receipts, lies within the grant. No fix has been tried.

@@ -1,0 +1,19 @@
+# Records get wrong dates while fewer than five peers tell the true time
+
+Open.
+
+**Kind.** Servers, repair and rebuilds can stall.
+
+**Effect.** A server can date records wrongly for good if under five of its peers tell the true time, or only four have answered since its start. Grants and expiry go by those dates.
+
+**Breaks.** 48, 76.
+
+**Shown by.** No marked test yet.
+
+**Found by** a review.
+
+**Evidence.** It was only read. It is what the fixes for [clocks that are behind](wrong-clock-ages-records.md) and [ahead](four-clocks-date-a-repair.md) have left.
+
+**Cause.** A date rests on the fifth latest of the peers' clocks, and is never revised.
+
+**What is left to try.** Date an epoch by the seven receipts that its host seals, and let repair wait for a fifth clock. No fix has been tried.

@@ -1,0 +1,19 @@
+# The loss of the site with four servers loses all that was saved while another site was down
+
+Open.
+
+**Kind.** Saved entries can be lost.
+
+**Effect.** If the site with four servers is destroyed, all that was saved while three other servers were down or behind is lost, unless its host still has it and runs again. Four sites avoid this.
+
+**Breaks.** 3, if a destroyed server counts as a crashed one.
+
+**Shown by.** No marked test yet.
+
+**Found by** an independent tester.
+
+**Evidence.** It was shown on the programs. Three servers were down while 100 entries were saved, and four others then lost their disks. All 100 were gone, and the rebuild said `damaged`.
+
+**Cause.** Seven receipts can include only three from outside one site. A host now [puts back what it still has](host-keeps-what-servers-have-lost.md), but it may never run again, and its spool drops saved batches to make room.
+
+**What is left to try.** While a site is away, the servers of the third could each keep a second share. That would let fewer than four servers read those entries, so it needs a design.

@@ -1,0 +1,19 @@
+# Nothing is saved while the servers in a host's reach do not reach each other
+
+Open.
+
+**Kind.** Writes can stop.
+
+**Effect.** A host that reaches seven honest servers saves nothing unless those also reach each other, directly or through a third site. Its entries wait in the spool.
+
+**Breaks.** 40.
+
+**Shown by.** No marked test yet.
+
+**Found by** a review of the promises, whose words had been narrowed to allow it.
+
+**Evidence.** It was only read, in [the price of agreement](../agreement.md).
+
+**Cause.** A server stores a record only once it is agreed (R9), and only servers carry votes.
+
+**What is left to try.** Let the host or its relay carry the servers' connections to each other, as a third site does. To store without agreement would let thieves' rivals back in. No fix has been tried.

@@ -1,0 +1,19 @@
+# Thieves who fill the waiting room put off honest hosts' batches
+
+Open.
+
+**Kind.** Security.
+
+**Effect.** While stolen hosts fill a server's waiting room, it puts off honest batches of over 30 kB. With 512 stolen lives on the smallest server, or 18,000 by default, it puts off all. Nothing is lost.
+
+**Breaks.** 14, 70.
+
+**Shown by.** No marked test yet.
+
+**Found by** a review.
+
+**Evidence.** It was only read.
+
+**Cause.** [The reserved room](thieves-fill-the-waiting-room.md) covers only the first 8 KiB of each life, and is itself bounded.
+
+**What is left to try.** Let an offer take the room of a life whose offers have long gone unagreed. No fix has been tried.
