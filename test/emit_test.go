@@ -43,6 +43,14 @@ func TestEmitStdin(t *testing.T) {
 			r.exited(0)
 			r.expect(want...)
 		},
+		"file-of-proc": func(r *emitRig) {
+			file, err := os.Open("/proc/meminfo")
+			must(r, err)
+			defer file.Close()
+			r.source = file
+			r.start()
+			r.exited(0)
+		},
 		"sigterm": emitStopsBetweenLines,
 	})
 }

@@ -73,23 +73,32 @@ func (r *emitRig) startWaiting() {
 
 func TestAWaitingEmitterConfirmsOnlyWhatItsSpoolShowsToBeSaved(t *testing.T) {
 	t.Parallel()
-	c := labtest.Up(t, "saved", "unsaved", "spool-lost")
+	c := labtest.Up(t, "saved", "unsaved", "spool-lost", "spool-away", "end-lost", "never-ran")
 	for _, host := range []string{"saved", "spool-lost"} {
 		if out := labtest.Emit(t, c, host, strings.NewReader("a\n")); out.Exit != 0 {
 			t.Fatalf("%s", out.Stderr)
 		}
 	}
 	must(t, c.Stop(0, 1, 2, 3))
-	unsaved := newEmitRig(t, c, "unsaved")
-	unsaved.start("--timeout", "1s")
-	unsaved.feed("the break-in\n")
-	unsaved.exited(75)
+	for _, host := range []string{"unsaved", "spool-away", "end-lost"} {
+		r := newEmitRig(t, c, host)
+		r.start("--timeout", "1s")
+		r.feed("the break-in\n")
+		r.exited(75)
+	}
 
-	must(t, os.Remove(filepath.Join(c.Host("saved"), identity.CredentialFile)))
-	must(t, os.Remove(filepath.Join(c.Host("unsaved"), identity.CredentialFile)))
+	for _, host := range []string{"saved", "unsaved", "spool-away", "end-lost", "never-ran"} {
+		must(t, os.Remove(filepath.Join(c.Host(host), identity.CredentialFile)))
+	}
+	must(t, os.RemoveAll(filepath.Join(c.Host("spool-away"), "spool")))
+	logName := filepath.Join(c.Host("end-lost"), "spool", "0000000000000001.log")
+	log, err := os.ReadFile(logName)
+	must(t, err)
+	secondFrame := 1 + strings.Index(string(log[1:]), "SWS1")
+	must(t, os.Truncate(logName, int64(secondFrame)))
 	must(t, os.RemoveAll(filepath.Join(c.Host("spool-lost"), "spool")))
 	must(t, os.Remove(filepath.Join(c.Host("spool-lost"), "receipts.pem")))
-	for host, want := range map[string]int{"saved": 0, "unsaved": 75, "spool-lost": 1} {
+	for host, want := range map[string]int{"saved": 0, "unsaved": 75, "spool-lost": 1, "spool-away": 75, "end-lost": 75, "never-ran": 0} {
 		if code := newEmitRig(t, c, host).stopWhileWaiting(); code != want {
 			t.Errorf("%s: exit code %d, want %d", host, code, want)
 		}

@@ -10,6 +10,8 @@ Fixed.
 Half a line that was refused at the stop gives 74 too. The pipe of a busy writer is empty now and then, so the writer gets half a second, and the pipe is looked at
 again just before the exit.
 
+The first version took that second look even after the end of the input. A file of `/proc` then gave 74 although all of it was read, as an independent tester found.
+
 Two other ways lost. Exit code 75 tells a script that the next start saves the rest, which is false here. And to fail every stop of a pipe that is still open would fail a daemon that has saved all it was given.
 
 **Cost.** The stop of an idle pipe takes half a second longer. If another emitter takes the pipe over, the stream has a `lost` finding although no line is missing.

@@ -11,6 +11,8 @@ which the guide takes as leave to revoke, and none of the 100 was saved. A host 
 locking or changing it. It exits with 0 only if each stream there has saved its clean stop. The account also remembers a life that ended earlier in the same run with unsaved entries,
 since `setup host` moves that spool away. Entries that expired in the spool gave 0 too, and now give 1.
 
+The first version took a spool that was away for one that had never been written, as an independent tester found. The run now compares it with the key file and with each stream's reach.
+
 The testers proposed to return the error that began the wait. That would have failed the stop of a revoked host that has saved everything, and missed a removed `credential.pem`.
 
 **Cost.** The unit shows as failed after such a stop.

@@ -54,7 +54,7 @@ func (o *emitOptions) emitWheneverEnrolled(ctx context.Context, log *slog.Logger
 		daemon.SdNotify(false, daemon.SdNotifyReady) // or the machine's start would wait too
 		daemon.SdNotify(false, "STATUS=Waiting for an enrollment")
 		if !o.awaitOtherEnrollment(ctx, tried) {
-			o.account.noteStopWhileWaiting(err, o.spoolFolder())
+			o.account.noteStopWhileWaiting(err, o.identity, o.spoolFolder())
 			return nil
 		}
 	}

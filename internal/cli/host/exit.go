@@ -3,11 +3,16 @@ package host
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"path/filepath"
 
 	"github.com/shardwitness/shardwitness/internal/cli/command"
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/host/spool"
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 )
 
 // Exit code 0 is a confirmation: on the strength of it, a script deletes its input and an
@@ -55,20 +60,46 @@ func (a *account) noteLife(life chain.Stream, result error, spoolFolder string) 
 }
 
 // noteStopWhileWaiting asks the spool, since no emitter is there to vouch for it.
-func (a *account) noteStopWhileWaiting(reason error, spoolFolder string) {
+func (a *account) noteStopWhileWaiting(reason error, identityFolder, spoolFolder string) {
 	a.awaited = reason
 	found, err := spool.Inspect(durable.OS, spoolFolder)
 	if err != nil {
 		a.doubt = err
 		return
 	}
+	var lastEpoch uint32
 	for name, stream := range found.Streams {
+		lastEpoch = max(lastEpoch, stream.Last.Epoch)
 		hasWritten := stream.Last.Epoch > 0
 		hasSavedItsStop := len(stream.Unsaved) == 0 && stream.Saved.End == chain.Stop
 		if hasWritten && !hasSavedItsStop {
 			a.doubt = fmt.Errorf("the end of %s is not saved", name)
+			return
 		}
 	}
+	a.doubt = checkNoLaterEpoch(identityFolder, lastEpoch)
+}
+
+// checkNoLaterEpoch asks the key file, which tells a spool that is away from one that was never written.
+func checkNoLaterEpoch(identityFolder string, lastEpoch uint32) error {
+	lock, err := machine.Real{}.LockFile(filepath.Join(identityFolder, identity.TreeFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	tree, err := identity.LoadTree(durable.OS, identityFolder)
+	if err != nil {
+		return err
+	}
+	next := tree.Next()
+	*tree = seal.Tree{}
+	if next > lastEpoch+1 {
+		return errors.New("the host has written more than its spool knows of")
+	}
+	return nil
 }
 
 // exit returns the error that gives the exit code. failure is what ended the run, unless

@@ -32,6 +32,7 @@ type stdin struct {
 	midLine  bool
 	unfit    atomic.Int64 // lines that were refused for what they are
 	unread   atomic.Bool  // the stream had more when the reading ended
+	hasEnded atomic.Bool  // it was read to its end
 	lastLine lastLine
 	readAt   atomic.Pointer[time.Time] // of the lines that are being handed over; nil between them
 }
@@ -96,6 +97,7 @@ func (s *stdin) run(stop context.Context, out *sink) (err error) {
 			out.input.Report(emitter.SourceDropped, 0) // the next run cannot say it, so this one does
 		}
 	}
+	s.hasEnded.Store(err == io.EOF)
 	if err != io.EOF {
 		hasMore := s.hasMore()
 		if hasMore {
@@ -129,6 +131,9 @@ func (s *stdin) hasMore() bool {
 
 // isLeftUnread also counts what a writer has added to the pipe since the reading ended.
 func (s *stdin) isLeftUnread() bool {
+	if s.hasEnded.Load() {
+		return false // a file of /proc claims to have bytes even then
+	}
 	return s.unread.Load() || s.pipe != nil && s.pipe.hasBytes()
 }
 

@@ -2,7 +2,13 @@ package spool
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
 
+	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
@@ -31,6 +37,22 @@ func (s *Spool) NoteReach(synced []Record) error {
 		t.isUnsynced.Store(true)
 		if isFinal(orFull(err)) {
 			return err
+		}
+	}
+	return nil
+}
+
+// checkReaches is for Inspect. It fails if any stream has lost its end.
+func (s *Spool) checkReaches(found *Contents) error {
+	slots, err := durable.ReadFile(s.fs, filepath.Join(s.dir, talliesFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	offsets, _ := indexTallies(slots)
+	for name, stream := range found.Streams {
+		offset, hasSlot := offsets[reachKeyOf(name)]
+		if hasSlot && binary.BigEndian.Uint64(slots[offset+tallyAt:]) > stream.Last.Tip.NextSeq {
+			return fmt.Errorf("%w: the last entries of %s are missing", ErrDamaged, name)
 		}
 	}
 	return nil

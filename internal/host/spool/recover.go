@@ -56,7 +56,11 @@ func Inspect(fsys durable.FS, dir string) (*Contents, error) {
 		return found, nil
 	}
 	s := &Spool{fs: fsys, dir: dir, isReadOnly: true, states: map[chain.Stream]State{}}
-	return found, s.recoverStreams(found)
+	err := s.recoverStreams(found)
+	if err != nil {
+		return found, err
+	}
+	return found, s.checkReaches(found)
 }
 
 func newContents() *Contents {

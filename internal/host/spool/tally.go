@@ -67,14 +67,8 @@ func (s *Spool) OpenTallies(streams []chain.Stream) ([]Tallies, error) {
 	}
 
 	t := &s.tallies
-	t.offsets = map[tallyKey]int64{}
 	var end int64
-	for ; end+tallySize <= int64(len(slots)); end += tallySize {
-		slot := slots[end:]
-		if crc32.Checksum(slot[:tallyChecksumAt], castagnoli) == binary.BigEndian.Uint32(slot[tallyChecksumAt:]) {
-			t.offsets[tallyKey(slot)] = end
-		}
-	}
+	t.offsets, end = indexTallies(slots)
 	var added []byte
 	findOrAdd := func(key tallyKey) uint64 {
 		if offset, hasSlot := t.offsets[key]; hasSlot {
@@ -96,6 +90,18 @@ func (s *Spool) OpenTallies(streams []chain.Stream) ([]Tallies, error) {
 		return nil, err
 	}
 	return found, nil
+}
+
+// indexTallies returns where each sound slot is, and where the slots end.
+func indexTallies(slots []byte) (offsets map[tallyKey]int64, end int64) {
+	offsets = map[tallyKey]int64{}
+	for ; end+tallySize <= int64(len(slots)); end += tallySize {
+		slot := slots[end:]
+		if crc32.Checksum(slot[:tallyChecksumAt], castagnoli) == binary.BigEndian.Uint32(slot[tallyChecksumAt:]) {
+			offsets[tallyKey(slot)] = end
+		}
+	}
+	return offsets, end
 }
 
 // addTallies opens the file, and writes new slots at its end.
