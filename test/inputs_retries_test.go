@@ -299,3 +299,33 @@ func TestTheSpoolsStateHasRoomForAllKeysBeforeAnyComes(t *testing.T) {
 		return err == nil && state.Size() > 8192*56
 	})
 }
+
+// The servers are down at first, so the first try of each pair is not confirmed when the second comes.
+func TestAPossibleCopyOfARequestWithoutAKeyIsNoted(t *testing.T) {
+	t.Parallel()
+	c := labtest.Create(t, "closes", "late")
+	closes, late := newEmitRig(t, c, "closes"), newEmitRig(t, c, "late")
+	closes.start("--http", ":0")
+	closes.address("http http")
+	for range 2 {
+		var try net.Conn
+		closes.whileFrozen(func() {
+			try = closes.begin("", "paid")
+			must(t, try.(*net.TCPConn).CloseWrite())
+		})
+		closes.expectStatus(try, 503)
+	}
+	late.start("--http", ":0")
+	late.begin("", "paid")
+	late.untilAccepted(1)
+	late.whileFrozen(func() { must(t, late.begin("", "paid").(*net.TCPConn).CloseWrite()) })
+
+	must(t, c.Up(t.Context()))
+	for _, r := range []*emitRig{closes, late} {
+		r.untilSaved(1)
+		r.stop()
+		if entries, report := r.rebuilt(0); len(entries) > 1 && !r.hasDropped(report) {
+			t.Errorf("%s has %q, and no finding", r.host, entries)
+		}
+	}
+}

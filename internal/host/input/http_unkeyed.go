@@ -26,13 +26,13 @@ type unkeyedRequest struct {
 
 	holder         *try // the try that is under way, if any
 	cannotGoOn     bool // an equal request has to be stored anew
-	mayBeACopy     bool // it is such an equal request
 	stopForgetting context.CancelFunc
 }
 
 // beginUnkeyed is begin for a request without a key. The caller holds b.mu.
 func (b *requestBook) beginUnkeyed(t *try, id requestID, isDated bool, out *sink) error {
 	var original *unkeyedRequest
+	mayBeACopy := false
 	for _, request := range b.unkeyed {
 		if request.id != id {
 			continue
@@ -42,10 +42,12 @@ func (b *requestBook) beginUnkeyed(t *try, id requestID, isDated bool, out *sink
 			b.release(request, out)
 		}
 		if request.holder != nil {
+			// After a pause of the emitter, a try that was given up can come later than its retry.
+			mayBeACopy = mayBeACopy || t.client.hasLeft()
 			continue
 		}
 		if request.cannotGoOn {
-			original = request
+			original, mayBeACopy = request, true
 			continue
 		}
 		request.stopForgetting()
@@ -66,7 +68,11 @@ func (b *requestBook) beginUnkeyed(t *try, id requestID, isDated bool, out *sink
 		}
 		b.forgetUnkeyed(b.unkeyed[oldest])
 	}
-	t.unkeyed = &unkeyedRequest{id: id, firstTurn: t.ownTurn, isDated: isDated, holder: t, mayBeACopy: original != nil, stopForgetting: func() {}}
+	if mayBeACopy {
+		out.warn("a request may be stored twice: have its client give each request an Idempotency-Key")
+		out.noteGap(0)
+	}
+	t.unkeyed = &unkeyedRequest{id: id, firstTurn: t.ownTurn, isDated: isDated, holder: t, stopForgetting: func() {}}
 	b.unkeyed = append(b.unkeyed, t.unkeyed)
 	return nil
 }
@@ -95,10 +101,6 @@ func (b *requestBook) endUnkeyed(t *try, how outcome, out *sink) {
 	request := t.unkeyed
 	if request.holder != t {
 		return
-	}
-	if how == confirmed && request.mayBeACopy {
-		out.warn("a request may be stored twice: have its client give each request an Idempotency-Key")
-		out.noteGap(0)
 	}
 	if how == confirmed || how == expired || request.entries == 0 {
 		b.forgetUnkeyed(request)
