@@ -7,6 +7,7 @@ Fixed.
 **Cause.** The whole body had one deadline, and missing it counted as a malformed request.
 
 **Fix.** The deadline is for each read. A body that stands still for 30 s gets 429, which says that nothing was taken and that the client should try again. Its refusal is still sealed, since the client may be dead.
+A review found that eight trickling clients could then hold a listener for ever, so a body must also keep up 1 KiB a second.
 
 **Cost.** A slow client can keep one of a listener's eight places for bodies for longer. The others' wait is sealed, as before.
 

@@ -32,7 +32,7 @@ func (r rejection) temporary() bool {
 var (
 	errBusy     = rejection{http.StatusTooManyRequests, "the emitter is behind, and this try has added nothing: send it again later, unchanged"}
 	errNotSaved = rejection{http.StatusServiceUnavailable, "not saved in time: send it again later, unchanged, so that no entry is repeated"}
-	errStalled  = rejection{http.StatusTooManyRequests, "the body has stopped coming, and this try has added nothing: send it again"}
+	errStalled  = rejection{http.StatusTooManyRequests, "the body comes too slowly, and this try has added nothing: send it again"}
 	errMethod   = rejection{http.StatusMethodNotAllowed, "nothing of this request was taken: send it with POST"}
 	errGRPC     = rejection{http.StatusMethodNotAllowed, "a client speaks gRPC or HTTP/2, and nothing was taken: have it use OTLP/HTTP and HTTP/1.1"}
 	errWebPage  = rejection{http.StatusForbidden, "requests from web pages are not taken"}
@@ -167,10 +167,11 @@ func (h *web) handle(stop context.Context, w http.ResponseWriter, r *http.Reques
 	client.SetReadDeadline(time.Now().Add(answerTimeout))
 	defer connOf(r).timePatience().Stop()
 
+	body := &flowingBody{body: r.Body, client: client, due: time.Now().Add(answerTimeout)}
 	var taken *try
 	var err error
 	// Decoders leave copies of the text on the heap and on the stack (P4).
-	seal.Erasing(func() { taken, err = h.take(stop, r, flowingBody{r.Body, client}, out) })
+	seal.Erasing(func() { taken, err = h.take(stop, r, body, out) })
 	if err == nil {
 		client.SetReadDeadline(time.Time{}) // or it would cancel the request
 		err = taken.awaitSave(stop, r, out)

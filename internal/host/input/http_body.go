@@ -21,15 +21,20 @@ import (
 
 var errEncoding = rejection{http.StatusUnsupportedMediaType, "Content-Encoding must be gzip, deflate, zstd, snappy, lz4 or absent"}
 
-// A flowingBody may take any time, as long as it does not stand still.
+// leastBodyRate is in bytes a second. A listener has only a few places for bodies, and one that trickles would keep its own for ever.
+const leastBodyRate = 1 << 10
+
+// A flowingBody may take any time, as long as it neither stands still nor trickles.
 type flowingBody struct {
 	body   io.Reader
 	client *http.ResponseController
+	due    time.Time // of its next byte, at leastBodyRate
 }
 
-func (b flowingBody) Read(p []byte) (int, error) {
-	b.client.SetReadDeadline(time.Now().Add(answerTimeout))
+func (b *flowingBody) Read(p []byte) (int, error) {
+	b.client.SetReadDeadline(time.Now().Add(min(answerTimeout, time.Until(b.due))))
 	n, err := b.body.Read(p)
+	b.due = b.due.Add(time.Duration(n) * time.Second / leastBodyRate)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return n, errStalled
 	}
