@@ -57,6 +57,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [relay-cost.md](relay-cost.md) | A relay's processor time, and the bytes that it sends a host |
 | [relays-in-the-lab.md](relays-in-the-lab.md) | Why a revoked relay is not listed, hostile relays that wrap the real one, and what a whole emitter costs |
 | [relays.md](relays.md) | Relays: one fanout for them and for emitters, and words in place of ten receipts |
+| [repeated-requests.md](repeated-requests.md) | A request with a key is stored once, whenever it comes again |
 | [routes.md](routes.md) | How a host chooses among relays, hedges, goes direct and keeps its margin |
 | [runs-of-echoes.md](runs-of-echoes.md) | Every byte of a batch on a server's link, echoes in runs, and the linger that fits |
 | [secured-receipts.md](secured-receipts.md) | Why a save takes a second round among the servers, what that costs, and what it let the host drop |
@@ -112,6 +113,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [store.md](store.md) | A log, rewritten into host-major segments |
 | [stored-bytes.md](stored-bytes.md) | Why `peak.json` stores 3.7 to 3.8 bytes for each byte, and not the 3.25 that we wanted |
 | [sweep.md](sweep.md) | Catching up with 40,000 hosts: one sweep, and two words for a stream |
+| [what-may-be-deleted.md](what-may-be-deleted.md) | Every call that removes, punches or rewrites stored data, and what proves that it may |
 | [write-once.md](write-once.md) | Writing twice against writing once |
 
 | Rebuilding | |

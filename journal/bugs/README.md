@@ -7,39 +7,105 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | Open, in whole or in part | |
 |---|---|
 | [audit-incomplete-among-holes.md](audit-incomplete-among-holes.md) | A slow save can make a running host `incomplete` while three servers are out |
+| [audit-misses-a-misdated-stop.md](audit-misses-a-misdated-stop.md) | An audit does not name a stop that an old clock has dated before its period |
+| [audit-misses-a-rewritten-rotated-file.md](audit-misses-a-rewritten-rotated-file.md) | An audit misses the rewriting of a rotated file that stood still through a run |
 | [audit-skims-past-a-listed-rival.md](audit-skims-past-a-listed-rival.md) | An audit skims an epoch although three servers list a rival checkpoint |
+| [batch-opens-in-two-ways.md](batch-opens-in-two-ways.md) | A thief can make a batch that opens in two ways in an exhibit |
+| [busy-host-falls-behind-slow-saves.md](busy-host-falls-behind-slow-saves.md) | A host that writes over 2 MiB in the time of one save falls behind |
+| [copied-host-runs-on.md](copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
+| [copies-without-a-key-or-finding.md](copies-without-a-key-or-finding.md) | A request without a key can be stored twice with no finding |
+| [cut-link-stops-a-sites-hosts.md](cut-link-stops-a-sites-hosts.md) | Without relays, one cut link stops the hosts of a small site |
+| [cut-message-reported-elsewhere.md](cut-message-reported-elsewhere.md) | A range can lack the finding of a message that was cut short |
+| [damaged-enrollment-ends-the-emitter.md](damaged-enrollment-ends-the-emitter.md) | The packaged emitter exits on a damaged enrollment, and does not wait |
+| [dated-grant-and-an-earlier-life.md](dated-grant-and-an-earlier-life.md) | A grant with `--since` leaves every window of a host with an earlier life `incomplete` |
+| [default-allowance-is-large.md](default-allowance-is-large.md) | Thirty stolen hosts may write as much as a whole fleet |
+| [delegation-makes-a-silent-host-absent.md](delegation-makes-a-silent-host-absent.md) | After `delegate`, a host that was silent is said not to have existed |
+| [disk-image-forgets-a-quiet-hold.md](disk-image-forgets-a-quiet-hold.md) | An authority whose whole disk is put back can delete what was under a quiet hold |
+| [endless-lists-cost-an-idle-server.md](endless-lists-cost-an-idle-server.md) | Liars who list invented streams without end keep an idle server busy |
+| [epoch-dated-ahead-is-unavailable.md](epoch-dated-ahead-is-unavailable.md) | An epoch that two clocks have dated ahead needs a grant that ends later |
+| [epoch-secret-stays-on-the-heap.md](epoch-secret-stays-on-the-heap.md) | An epoch's secret can stay on the heap after its use |
+| [epoch-wrapped-to-lost-keys.md](epoch-wrapped-to-lost-keys.md) | One start with an old cluster file can block a host |
+| [false-hosts-take-half-a-relay.md](false-hosts-take-half-a-relay.md) | A stolen registrar's false hosts take half of a relay's places |
+| [few-true-clocks-misdate-records.md](few-true-clocks-misdate-records.md) | Records get wrong dates while fewer than five peers tell the true time |
+| [fleet-run-misses-a-disputed-tail.md](fleet-run-misses-a-disputed-tail.md) | A run over the fleet says `intact` when its time for disputed ends runs out |
+| [fleets-grant-buries-a-read.md](fleets-grant-buries-a-read.md) | A grant for the whole fleet can push the record of a read out of the log |
+| [fleets-rebuild-waits-for-other-writers.md](fleets-rebuild-waits-for-other-writers.md) | `rebuild --all` waits for whatever else writes to its file system |
+| [flood-within-its-declared-rate.md](flood-within-its-declared-rate.md) | A flood within its declared rate can fill a host's buffer |
 | [floods-share-a-full-link.md](floods-share-a-full-link.md) | A flood gets a quarter of a link that the other hosts alone would fill |
 | [frozen-host-before-the-switch.md](frozen-host-before-the-switch.md) | Before the switch to agreement, a frozen host can count stale receipts |
+| [full-margin-over-held-entries.md](full-margin-over-held-entries.md) | The margin is full over held entries that only four servers have |
 | [grants-grow-slowly-far-apart.md](grants-grow-slowly-far-apart.md) | Repair is slow between sites that are very far apart |
-| [intact-just-after-a-thaw.md](intact-just-after-a-thaw.md) | A running host can be `intact` for a moment after a freeze |
+| [held-back-life-is-not-repaired.md](held-back-life-is-not-repaired.md) | A server whose disk is nearly full stays behind on a life that it holds back |
+| [held-period-is-called-expired.md](held-period-is-called-expired.md) | A held period of which nothing was deleted is reported as expired |
+| [hold-on-three-servers.md](hold-on-three-servers.md) | A hold that has reached only three servers protects nothing |
+| [hung-relays-stop-a-running-host.md](hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
+| [image-on-the-same-device.md](image-on-the-same-device.md) | An image with holes that is put back onto the same device is ready at once |
+| [judges-excuse-broken-promises.md](judges-excuse-broken-promises.md) | The judges of the promise check and of the simulator excuse broken promises |
+| [killed-starts.md](killed-starts.md) | On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew |
+| [late-liars-slow-repairs-tries.md](late-liars-slow-repairs-tries.md) | Liars who end each slice late make repair's three tries take many minutes |
+| [liars-hold-a-rebuild-for-minutes.md](liars-hold-a-rebuild-for-minutes.md) | While honest servers are down, liars can hold a rebuild for many minutes |
 | [liars-keep-servers-unsettled.md](liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
 | [life-between-rekeying-and-publishing.md](life-between-rekeying-and-publishing.md) | A life that ends between a re-keying and its publishing is not cut up to the date |
 | [life-number-given-out-again.md](life-number-given-out-again.md) | A restored authority can give a life's number out again |
-| [one-schedule-hangs.md](one-schedule-hangs.md) | One schedule of the simulator hung |
+| [long-rival-forks-later-epochs.md](long-rival-forks-later-epochs.md) | A thief's long branch forks what a host saves in later epochs |
+| [lost-bucket-beside-three-faults.md](lost-bucket-beside-three-faults.md) | A server that has lost its bucket waits on while three peers are faulty |
+| [lost-disk-silences-an-untouched-window.md](lost-disk-silences-an-untouched-window.md) | A server that has lost a disk does not testify for some windows of which that disk had nothing |
+| [lost-site-loses-an-outages-entries.md](lost-site-loses-an-outages-entries.md) | The loss of the site with four servers loses all that was saved while another site was down |
+| [many-holes-cannot-be-matched.md](many-holes-cannot-be-matched.md) | A stream with more holes than a list has stretches cannot be matched |
+| [memory-beyond-its-bound.md](memory-beyond-its-bound.md) | Thieves or large messages can take a server or an emitter past its memory bound |
+| [no-start-on-a-disk-that-takes-no-change.md](no-start-on-a-disk-that-takes-no-change.md) | An emitter does not start while its disk refuses even to overwrite |
+| [old-clock-hides-a-stop-between-lives.md](old-clock-hides-a-stop-between-lives.md) | A new life that starts with an old clock and no network hides the stop before it |
+| [old-offer-needs-the-bucket.md](old-offer-needs-the-bucket.md) | While remote stores are down, an offer of an old batch gets no receipt |
+| [only-4096-purges.md](only-4096-purges.md) | A cluster can have only 4,096 purges |
 | [paused-holders-outwait-a-rebuild.md](paused-holders-outwait-a-rebuild.md) | A holder that is often paused waits for longer than a rebuild does |
+| [paused-rebuild-calls-servers-silent.md](paused-rebuild-calls-servers-silent.md) | A rebuild that is paused during its start calls ready servers silent |
+| [planted-bugs-go-unreached.md](planted-bugs-go-unreached.md) | The simulator does not reach some planted bugs, and `make planted` passes |
+| [promises-without-a-test.md](promises-without-a-test.md) | Some promises and ordinary faults have never been tested |
 | [purge-cannot-free-a-log.md](purge-cannot-free-a-log.md) | A purge frees nothing of a log that there is no room to rewrite |
+| [purge-makes-a-thiefs-batch-valid.md](purge-makes-a-thiefs-batch-valid.md) | A purge of the epoch after a crash makes a thief's batch valid |
+| [purged-bytes-can-stay.md](purged-bytes-can-stay.md) | Some purged or expired bytes stay on a disk or in a bucket |
+| [quiet-hold-keeps-expiry-overdue.md](quiet-hold-keeps-expiry-overdue.md) | A quiet hold keeps the alert `ExpiryOverdue` on |
+| [quiet-hold-misses-signed-orders.md](quiet-hold-misses-signed-orders.md) | A quiet hold does not stop a deletion that is signed and not yet published |
+| [ready-on-an-old-comparison.md](ready-on-an-old-comparison.md) | Among 40,000 hosts, a server says `ready` on a comparison that is older than half a minute |
+| [refuted-order-can-be-handed-in.md](refuted-order-can-be-handed-in.md) | Whoever has the week's file can stop a host that has come back |
+| [relay-cannot-tell-a-host-from-thieves.md](relay-cannot-tell-a-host-from-thieves.md) | A crowded relay turns away the largest batch of a host that looks like the thieves |
+| [relays-clocks-slow-repair.md](relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
+| [relays-keep-three-servers-unsettled.md](relays-keep-three-servers-unsettled.md) | Relays that deliver to seven servers keep the others unsettled under load |
+| [removed-log-written-to-later.md](removed-log-written-to-later.md) | Lines that were added to a removed log after it was closed left later windows intact |
+| [retiring-leaves-windows-open.md](retiring-leaves-windows-open.md) | Two rare cases kept a registrar's host `open` |
+| [rival-valid-while-all-holders-are-away.md](rival-valid-while-all-holders-are-away.md) | A thief's epoch is valid while every honest holder of the host's is away |
+| [rival-valid-while-the-epoch-after-a-crash-is-awaited.md](rival-valid-while-the-epoch-after-a-crash-is-awaited.md) | A thief's batch is valid while the host's epoch after a crash is awaited |
+| [rotation-during-a-start.md](rotation-during-a-start.md) | A rotation during a start made it give up a file that was still there |
+| [rsyslog-discards-in-a-burst.md](rsyslog-discards-in-a-burst.md) | The documented rsyslog action still lost messages of a burst |
+| [server-needs-mending-by-hand.md](server-needs-mending-by-hand.md) | Two faults leave a server in need of mending by hand |
+| [servers-must-reach-each-other.md](servers-must-reach-each-other.md) | Nothing is saved while the servers in a host's reach do not reach each other |
+| [short-outage-leaves-holes-in-a-rebuild.md](short-outage-leaves-holes-in-a-rebuild.md) | An outage of two seconds leaves holes in a running rebuild |
+| [silent-bucket-fails-a-whole-read.md](silent-bucket-fails-a-whole-read.md) | A bucket that is silent for one object fails a server's whole read |
+| [silent-liars-withhold-after-a-theft.md](silent-liars-withhold-after-a-theft.md) | Silent liars withhold what a host saves after a theft |
 | [slow-liars-hold-an-audit.md](slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
 | [small-cluster-waits-a-round.md](small-cluster-waits-a-round.md) | Behind useless relays, a small cluster's hosts resume half a minute after an outage |
-| [starved-emitter-passes-its-memory.md](starved-emitter-passes-its-memory.md) | An emitter on many starved cores can pass its 64 MB |
-| [watch-misses-a-stop-on-three-holders.md](watch-misses-a-stop-on-three-holders.md) | The watcher shows a stopped host as `running` while only three honest holders answer |
+| [stopped-host-gets-new-keys.md](stopped-host-gets-new-keys.md) | After `stop` and the weekly expiry, routine enrollment takes a thief's new keys |
+| [tests-depend-on-the-machine.md](tests-depend-on-the-machine.md) | Some tests fail on an overloaded machine, and others were eased so that they do not |
+| [thiefs-receipts-file.md](thiefs-receipts-file.md) | A thief's receipts file makes his rival valid |
+| [thieves-put-off-larger-batches.md](thieves-put-off-larger-batches.md) | Thieves who fill the waiting room put off honest hosts' batches |
+| [watchers-key-takes-an-investigators-places.md](watchers-key-takes-an-investigators-places.md) | A watcher's key has an investigator's places at a server |
+| [whole-cut-makes-a-killed-host-intact.md](whole-cut-makes-a-killed-host-intact.md) | Expiry turns a killed host's later windows from open into intact |
+| [whole-cuts-stay-for-ever.md](whole-cuts-stay-for-ever.md) | The cuts of lives that have wholly expired are kept for ever |
+| [windows-files-are-open-to-others.md](windows-files-are-open-to-others.md) | On Windows, rebuilt entries get the rights of their folder |
 
 | Limits of what can be known | |
 |---|---|
 | [boot-without-a-record.md](boot-without-a-record.md) | A boot whose journal stayed in memory, and that the emitter never saw, leaves no finding |
-| [default-allowance-is-large.md](default-allowance-is-large.md) | Thirty stolen hosts may write as much as a whole fleet |
 | [frozen-tail-is-incomplete.md](frozen-tail-is-incomplete.md) | A frozen host's unsaved tail is `incomplete` while a server catches up |
-| [held-back-life-is-not-repaired.md](held-back-life-is-not-repaired.md) | A server whose disk is nearly full stays behind on a life that it holds back |
-| [hung-relays-stop-a-running-host.md](hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
 | [join-revokes-a-current-life.md](join-revokes-a-current-life.md) | A join revokes a host's current life |
-| [killed-starts.md](killed-starts.md) | On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew |
 | [line-cut-off-unseen.md](line-cut-off-unseen.md) | A line that is cut off before the emitter has seen it leaves no finding |
 | [missed-revocation.md](missed-revocation.md) | Four servers that have missed a revocation still open key shares |
 | [refusals-lost-in-a-power-cut.md](refusals-lost-in-a-power-cut.md) | On a full disk, a count of refused entries can still be lost |
-| [relay-cannot-tell-a-host-from-thieves.md](relay-cannot-tell-a-host-from-thieves.md) | A crowded relay turns away the largest batch of a host that looks like the thieves |
-| [relays-keep-three-servers-unsettled.md](relays-keep-three-servers-unsettled.md) | Relays that deliver to seven servers keep the others unsettled under load |
+| [relp-refusal-repeats-its-neighbours.md](relp-refusal-repeats-its-neighbours.md) | An oversize RELP message doubled those after it |
 | [removal-from-memory-within-a-boot.md](removal-from-memory-within-a-boot.md) | With systemd 256 and later, a removal from memory in the middle of a boot leaves no finding |
-| [retiring-leaves-windows-open.md](retiring-leaves-windows-open.md) | Two rare cases kept a registrar's host `open` |
 | [rewritten-lines-are-not-read.md](rewritten-lines-are-not-read.md) | Lines that fit the position of a log that was rewritten during a stop are not read |
+| [search-misses-a-long-backlog.md](search-misses-a-long-backlog.md) | A search exited with 0 although a line of its window was stored behind a long backlog |
+| [search-misses-an-early-cut.md](search-misses-an-early-cut.md) | A search exited with 0 over a hit that an early cut had taken |
 | [signed-ends-can-be-misused.md](signed-ends-can-be-misused.md) | Liars can misuse the question for a signed end |
 | [strays-are-written-apart.md](strays-are-written-apart.md) | A window does not hold the entries that follow a clock which had passed its end |
 | [unsaved-batch-is-incomplete.md](unsaved-batch-is-incomplete.md) | An unsaved batch makes a rebuild `incomplete` with seven honest servers ready |
@@ -68,6 +134,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [braces-cost-the-authority.md](braces-cost-the-authority.md) | A request of nothing but braces cost the authority thousands of times its size |
 | [brief-reads-end-a-slow-one.md](brief-reads-end-a-slow-one.md) | Three stolen grants could end every slow read of an honest one |
 | [buried-record-of-a-read.md](buried-record-of-a-read.md) | An investigator could bury the record of a read |
+| [busy-port-renames-an-input.md](busy-port-renames-an-input.md) | A port that was busy at one start renamed its input |
 | [catching-up-looks-long-winded.md](catching-up-looks-long-winded.md) | A round takes an honest server that is catching up for a long-winded liar |
 | [census-misses-a-cut-life.md](census-misses-a-cut-life.md) | `hosts` left out a life that was cut while it ran |
 | [census-with-a-contested-cut.md](census-with-a-contested-cut.md) | One liar could have `hosts` call a life on hold expired |
@@ -78,11 +145,12 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [cluster-file-fills.md](cluster-file-fills.md) | Revocations can fill the cluster file, and then no breach can be answered |
 | [collapse-outlasts-fault.md](collapse-outlasts-fault.md) | A collapse of writes could outlast its cause |
 | [containers-late-records.md](containers-late-records.md) | Late records of a container were dropped without a note |
-| [copied-host-runs-on.md](copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
+| [copied-bucket-is-not-read.md](copied-bucket-is-not-read.md) | A server was ready on a copy of its bucket that had holes |
 | [copied-host-strips-signatures.md](copied-host-strips-signatures.md) | A copy of a running host's memory strips the signatures of what that host saves next |
 | [copies-of-a-log.md](copies-of-a-log.md) | Copies beside a log were sealed as new lines |
 | [copies-out-of-order.md](copies-out-of-order.md) | A restart could read the copies of a log out of order |
 | [crash-ends-at-a-future-time.md](crash-ends-at-a-future-time.md) | A crash or a stop that ended at a future time was reported in later windows |
+| [crash-loop-raises-no-alert.md](crash-loop-raises-no-alert.md) | Servers in a crash loop raised no alert |
 | [cut-answer-taken-for-junk.md](cut-answer-taken-for-junk.md) | One liar's overlong answers made repair take a saved batch for junk |
 | [cut-just-after-a-hold.md](cut-just-after-a-hold.md) | A cut that comes within 30 s after a hold deletes what is on hold, on every server |
 | [cut-of-a-late-batch.md](cut-of-a-late-batch.md) | A batch that was saved between asking and publishing was cut |
@@ -90,11 +158,14 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [cut-spreads-past-a-hold.md](cut-spreads-past-a-hold.md) | Three liars could spread a cut that one honest server obeyed before a hold |
 | [cut-that-ignores-a-hold.md](cut-that-ignores-a-hold.md) | A restored authority's cut deleted what was on hold |
 | [cuts-of-an-earlier-release.md](cuts-of-an-earlier-release.md) | A store dropped the cuts of an earlier release |
+| [damaged-unwrap-key-counts-for-writes.md](damaged-unwrap-key-counts-for-writes.md) | A server with a damaged unwrap key counted towards the margins |
 | [date-from-a-clock-that-was-ahead.md](date-from-a-clock-that-was-ahead.md) | A server whose clock was ahead withheld key shares for good |
 | [deaf-input-is-ready.md](deaf-input-is-ready.md) | An input that reads nothing looks healthy |
+| [detour-through-helpers-that-are-down.md](detour-through-helpers-that-are-down.md) | A detour kept calling helpers that were down |
 | [distance-is-taken-for-a-queue.md](distance-is-taken-for-a-queue.md) | Repair crawls if the fourth slowest peer is far away |
 | [distant-servers-are-doubted.md](distant-servers-are-doubted.md) | The wait for signed ends had distant honest servers doubted |
 | [doubted-epoch-keeps-a-life.md](doubted-epoch-keeps-a-life.md) | One liar kept a dead host's whole life from being cut |
+| [drain-deletes-the-sound-copy.md](drain-deletes-the-sound-copy.md) | A drain deletes the sound copy of an object, and keeps a bad one |
 | [drain-never-begins.md](drain-never-begins.md) | A drain never begins while the data folder's disk is two thirds full |
 | [earlier-format-is-called-damage.md](earlier-format-is-called-damage.md) | A spool of format 1 was called damaged, and its credential another's |
 | [emit-limit-without-margin.md](emit-limit-without-margin.md) | An emitter's limit on its heap left no margin within 64 MB |
@@ -103,7 +174,10 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [end-of-a-whole-cut.md](end-of-a-whole-cut.md) | Three liars could make the cut of a whole life name too low an end |
 | [ended-grant-and-clocks-set-back.md](ended-grant-and-clocks-set-back.md) | An ended grant worked again where most clocks were set back |
 | [enrollment-ends.md](enrollment-ends.md) | A host whose enrollment ends while it runs never writes again |
+| [exhibit-discloses-thousands.md](exhibit-discloses-thousands.md) | By default an exhibit disclosed thousands of entries that nobody had named |
+| [exhibit-shows-another-line.md](exhibit-shows-another-line.md) | An exhibit showed another text than its list had |
 | [expiry-on-a-full-disk.md](expiry-on-a-full-disk.md) | Expiry cannot free a full disk if more than 3% of the old data must stay |
+| [expiry-stops-a-returned-host.md](expiry-stops-a-returned-host.md) | The weekly expiry stopped a host that had come back |
 | [failed-hole-asks-for-all.md](failed-hole-asks-for-all.md) | A failed fetch of a hole asked for the whole epoch |
 | [false-statements-in-the-guides.md](false-statements-in-the-guides.md) | The guides could lose a host's last entries, and said things that were not so |
 | [far-rival-forks-the-rest-of-a-life.md](far-rival-forks-the-rest-of-a-life.md) | A rival checkpoint at a far number forked all the rest of a life |
@@ -131,11 +205,16 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [four-clocks-date-a-repair.md](four-clocks-date-a-repair.md) | Three liars and one wrong clock dated a repaired epoch in the future |
 | [frozen-host-counts-stale-receipts.md](frozen-host-counts-stale-receipts.md) | A host that is frozen with its clocks can count stale receipts |
 | [full-disk-cannot-move.md](full-disk-cannot-move.md) | A server's disk without a free byte cannot free itself by moves |
+| [full-disk-under-the-keys.md](full-disk-under-the-keys.md) | A full disk under the keys ended a running emitter |
+| [full-margin-over-lost-entries.md](full-margin-over-lost-entries.md) | `status --wait` gave the full margin over saved entries that were lost |
+| [full-quota-ends-the-emitter.md](full-quota-ends-the-emitter.md) | A full quota of Btrfs ended a running emitter, and lost what it had accepted |
 | [future-time-empties-later-windows.md](future-time-empties-later-windows.md) | One entry with a future time emptied every later window of time |
 | [future-time-keeps-later-periods-open.md](future-time-keeps-later-periods-open.md) | One entry with a future time keeps later periods open after its life has ended |
 | [gives-up-after-servers-return.md](gives-up-after-servers-return.md) | `emit` gave up although the servers had returned |
+| [gone-logs-fill-a-pattern.md](gone-logs-fill-a-pattern.md) | Logs that were gone used up a pattern's bound |
 | [grep-misses-journal-text.md](grep-misses-journal-text.md) | One control character hid a journal message from grep |
 | [habit-lost-in-a-long-outage.md](habit-lost-in-a-long-outage.md) | After a long outage, a steady input passed for a flood in the next one |
+| [half-a-relp-message-uncounted.md](half-a-relp-message-uncounted.md) | Half a RELP message was dropped uncounted |
 | [handshakes-keep-hosts-from-a-relay.md](handshakes-keep-hosts-from-a-relay.md) | Handshakes from thousands of addresses keep new hosts from a relay |
 | [hang-ups-behind-a-buffer.md](hang-ups-behind-a-buffer.md) | A host still hung up on a slow link whose bytes it could not see move |
 | [hanging-disk-counts-in-the-margin.md](hanging-disk-counts-in-the-margin.md) | A server whose disk hung counted towards the margin of writes |
@@ -149,16 +228,20 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [holes-of-a-segment-that-is-put-back.md](holes-of-a-segment-that-is-put-back.md) | A remote segment that came back could hide the holes of a suspended purge |
 | [holes-of-a-suspended-purge.md](holes-of-a-suspended-purge.md) | Servers claimed what a suspended purge had punched out |
 | [hopeless-votes-delay-a-question.md](hopeless-votes-delay-a-question.md) | A thief's hopeless votes delayed the question about a lost echo |
+| [host-keeps-what-servers-have-lost.md](host-keeps-what-servers-have-lost.md) | A host that still had a batch did not put it back, and a clean stop discarded it |
 | [http-redirection.md](http-redirection.md) | A POST to an unclean path was neither saved nor refused |
 | [hung-file-system-holds-a-stop.md](hung-file-system-holds-a-stop.md) | A file system that hung kept `emit` from stopping |
 | [idle-callers-blind-metrics.md](idle-callers-blind-metrics.md) | Eight idle callers blinded the monitoring |
 | [image-on-another-device.md](image-on-another-device.md) | An image of a disk, with holes, is ready at once on another device |
-| [image-on-the-same-device.md](image-on-the-same-device.md) | An image with holes that is put back onto the same device is ready at once |
 | [inode-used-again.md](inode-used-again.md) | Without birth times, a rotated file that had an old file's inode was passed over with no finding |
+| [intact-just-after-a-thaw.md](intact-just-after-a-thaw.md) | A host that had only been frozen could be `intact` |
 | [interrupted-backup-put-back-in-part.md](interrupted-backup-put-back-in-part.md) | A backup of an interrupted command was not noticed if only what differed was put back |
 | [interruption-without-receipts.md](interruption-without-receipts.md) | A crash or a stop that ends at a future time was still in later windows if its checkpoint had no receipts |
 | [invalid-requests-miscounted.md](invalid-requests-miscounted.md) | An invalid request on a kept connection was not counted, and a harmless one was |
+| [inventory-of-only-comments.md](inventory-of-only-comments.md) | An inventory of only comments cleared the alerts |
 | [join-brings-folded-orders-back.md](join-brings-folded-orders-back.md) | A join brought back the orders that `revoke host '*'` had replaced |
+| [join-drops-a-repeated-hold.md](join-drops-a-repeated-hold.md) | A join dropped a hold that a restored authority had placed again |
+| [join-takes-back-a-renewal.md](join-takes-back-a-renewal.md) | A join took back a registrar's renewal in silence |
 | [joined-receipts-files.md](joined-receipts-files.md) | In a joined receipts file, a thief's block overrode the host's |
 | [joined-receipts.md](joined-receipts.md) | One host's receipts hid the next one's, or ended the round |
 | [journal-after-a-power-cut-and-an-old-clock.md](journal-after-a-power-cut-and-an-old-clock.md) | After a power cut, a boot whose clock is behind can have its first journal records passed over |
@@ -171,13 +254,17 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [journal-of-newer-systemd.md](journal-of-newer-systemd.md) | With systemd 254 and later, boots and flushes gave false findings and repeats |
 | [journal-record-uploaded-again.md](journal-record-uploaded-again.md) | A journal record that was uploaded again could be repeated without a finding |
 | [junk-that-was-never-fetched.md](junk-that-was-never-fetched.md) | Repair called batches junk that it had not asked for |
+| [kept-connections-shut-others-out.md](kept-connections-shut-others-out.md) | 256 HTTP clients that kept their connections shut out the next |
 | [kept-disk-without-its-keys.md](kept-disk-without-its-keys.md) | A server that kept its disk and lost its old keys counted as whole |
 | [kept-file-is-read-once.md](kept-file-is-read-once.md) | One wrong read of a kept file has it deleted |
 | [key-in-two-roles.md](key-in-two-roles.md) | A key with two roles could stop all writes |
+| [keys-wedge-a-full-spool.md](keys-wedge-a-full-spool.md) | Keys that came in an outage kept a full spool from being freed |
 | [kill-forgets-margin.md](kill-forgets-margin.md) | A killed emitter forgot what it owed to the last three servers |
+| [killed-search-leaves-hits.md](killed-search-leaves-hits.md) | A killed search left its hits in clear |
 | [lab-judged-an-old-comparison.md](lab-judged-an-old-comparison.md) | The lab took "ready" for newer than the server had said |
 | [lane-spins-without-linger.md](lane-spins-without-linger.md) | A fetcher spins when all jobs but one have ended |
 | [large-batch-on-a-narrow-link.md](large-batch-on-a-narrow-link.md) | The largest batches are never repaired over a very narrow link |
+| [large-entry-on-a-narrow-link.md](large-entry-on-a-narrow-link.md) | One large entry on a narrow link stops a host |
 | [large-epoch-on-a-narrow-link.md](large-epoch-on-a-narrow-link.md) | A large epoch is never repaired over a very narrow link |
 | [large-fetches-wait-in-line.md](large-fetches-wait-in-line.md) | Large fetches of many stolen hosts delay those of other hosts |
 | [large-journal-record.md](large-journal-record.md) | One large record from any user stops `--journal` |
@@ -197,7 +284,10 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [link-to-the-keys.md](link-to-the-keys.md) | A link in a log's folder put the host's keys into its stream |
 | [listener-takes-memory.md](listener-takes-memory.md) | A local user can make `emit` hold hundreds of MiB for each listener |
 | [lists-outlive-a-fault.md](lists-outlive-a-fault.md) | A refill added up the lists of more than three faults, and a saved entry was lost |
+| [locked-version-is-forgotten.md](locked-version-is-forgotten.md) | Under Object Lock, a new data disk leaves purged data in the bucket |
 | [log-changes-while-down.md](log-changes-while-down.md) | A followed log lost lines that were written while the emitter was down |
+| [log-in-a-snapshot.md](log-in-a-snapshot.md) | After a rollback to a snapshot, a log was no longer read |
+| [log-made-and-removed-unseen.md](log-made-and-removed-unseen.md) | A log that came and went between two looks left no finding |
 | [log-rewritten-while-down.md](log-rewritten-while-down.md) | A log that was rewritten while the emitter was down lost its first lines without a finding |
 | [log-with-nothing-read.md](log-with-nothing-read.md) | A log that was empty or missing at a stop could lose lines with no finding |
 | [log-with-two-names.md](log-with-two-names.md) | A second name for a rotated log made the follower loop |
@@ -207,7 +297,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [long-line-counted-at-each-start.md](long-line-counted-at-each-start.md) | Without room, a followed line that is too long was counted again at each start |
 | [long-name-stops-enroll.md](long-name-stops-enroll.md) | One long name kept other hosts from their enrollments |
 | [long-read-fault.md](long-read-fault.md) | A server deletes what its disk has failed to read for two minutes |
-| [long-rival-forks-later-epochs.md](long-rival-forks-later-epochs.md) | A thief's long branch forks what a host saves in later epochs |
+| [long-request-takes-memory.md](long-request-takes-memory.md) | One junk request took `enroll` to 863 MiB |
 | [long-run-misses-a-lost-tail.md](long-run-misses-a-lost-tail.md) | A long run missed a lost tail that only distant servers held |
 | [longer-rival-hides-an-awaited-batch.md](longer-rival-hides-an-awaited-batch.md) | A rival that starts inside an awaited batch has it called a gap |
 | [loss-after-a-statement-counts-as-denial.md](loss-after-a-statement-counts-as-denial.md) | The first rebuild after a loss took it for the denial of a ready server |
@@ -219,33 +309,49 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [many-thieves-behind-a-relay.md](many-thieves-behind-a-relay.md) | Many stolen hosts behind one relay can slow its other hosts |
 | [many-thieves-delay-repair.md](many-thieves-delay-repair.md) | Many stolen hosts and one liar delay the repair of other hosts |
 | [many-thieves-fill-a-relay.md](many-thieves-fill-a-relay.md) | Many stolen hosts made a relay turn away others' largest batches |
+| [margin-of-writes-ignores-cut-links.md](margin-of-writes-ignores-cut-links.md) | The margin of writes ignored cut links |
 | [margin-with-missing-objects.md](margin-with-missing-objects.md) | Servers that await their objects count towards the margin |
 | [margin-without-a-saved-batch.md](margin-without-a-saved-batch.md) | A server counted towards the margin while it lacked a saved batch |
 | [misdated-rekeying.md](misdated-rekeying.md) | A wrong clock on the authority misdates a re-keying for good |
 | [missing-log-comes-and-is-rotated.md](missing-log-comes-and-is-rotated.md) | A missing log that came and was rotated between two looks lost lines |
+| [misspelt-order-succeeds.md](misspelt-order-succeeds.md) | A misspelt revocation or stop of a registrar's host succeeded |
 | [move-forgets-damage.md](move-forgets-damage.md) | A move to the remote store forgets damage that is found meanwhile |
 | [needless-question-holds-up-a-rebuild.md](needless-question-holds-up-a-rebuild.md) | A question that was no longer needed was put to a slow liar again |
 | [never-direct-to-slow-servers.md](never-direct-to-slow-servers.md) | With hostile relays and slow servers, a host never went direct |
+| [new-data-disk-fills-with-the-bucket.md](new-data-disk-fills-with-the-bucket.md) | A new data disk fills up with the server's own bucket |
 | [new-disk-while-peers-await-objects.md](new-disk-while-peers-await-objects.md) | A new disk said that it lacked nothing while its peers' objects were missing |
+| [new-life-loses-positions.md](new-life-loses-positions.md) | After new keys, the lines of a rotated log were passed over without a note |
+| [new-spool-after-a-rekeying.md](new-spool-after-a-rekeying.md) | After a re-keying, a host that had stopped cleanly refused a new spool |
 | [new-spool-loses-positions.md](new-spool-loses-positions.md) | After a change of spool, followed lines were lost and repeated without a note |
+| [no-alert-for-a-waiting-emitter.md](no-alert-for-a-waiting-emitter.md) | No alert fired for an emitter that waited for an enrollment |
 | [no-habit-after-a-start-in-an-outage.md](no-habit-after-a-start-in-an-outage.md) | A steady input of a run that began in an outage was refused in the next one |
 | [no-room-for-a-cut.md](no-room-for-a-cut.md) | A server with no room for a cut does not testify |
 | [notes-counted-too-few-journal-records.md](notes-counted-too-few-journal-records.md) | Once, the notes counted 38 of 40 journal records that a test had removed |
+| [null-version-stays-in-the-bucket.md](null-version-stays-in-the-bucket.md) | A purge leaves its data in a versioned bucket, in silence |
 | [number-given-out-again.md](number-given-out-again.md) | A restored authority can give a life's number out again |
 | [objects-that-are-not-given-out.md](objects-that-are-not-given-out.md) | A server stayed in the margin although it could read only its oldest remote object |
 | [old-cluster-file-hides-a-moved-server.md](old-cluster-file-hides-a-moved-server.md) | With an old cluster file, a server that had moved was taken for one that is down |
+| [old-edition-undoes-a-renewal.md](old-edition-undoes-a-renewal.md) | Installing an older edition of an enrollment undid its renewal |
 | [old-files-replace-new-ones.md](old-files-replace-new-ones.md) | Old files that are copied into a store delete its new records |
 | [old-request-passes-for-a-rekeying.md](old-request-passes-for-a-rekeying.md) | An old request passed for a re-keying |
 | [old-segments-without-their-keys.md](old-segments-without-their-keys.md) | A server without its old keys counted as whole once its old segments were copied in |
 | [one-batch-a-minute-behind-a-hostile-relay.md](one-batch-a-minute-behind-a-hostile-relay.md) | A host can save only one batch a minute behind a hostile relay |
 | [one-batch-swallowed.md](one-batch-swallowed.md) | Relays that swallowed one batch kept a host from the servers |
 | [one-liar-raises-the-frontier.md](one-liar-raises-the-frontier.md) | One liar put all live writes of a returning server under peer checks |
+| [one-schedule-hangs.md](one-schedule-hangs.md) | The simulator said that a schedule's clock stood still, although it ran |
 | [orphan-rule-cleared-the-way-for-a-thief.md](orphan-rule-cleared-the-way-for-a-thief.md) | With four servers away, the host's checkpoint was taken for an orphan, and a thief's epoch was valid |
 | [other-branch-counts-for-writes.md](other-branch-counts-for-writes.md) | Servers on another branch counted towards the margin of writes |
+| [otlp-batch-loses-small-records.md](otlp-batch-loses-small-records.md) | Small OTLP records were refused under a 200 |
+| [otlp-name-takes-memory.md](otlp-name-takes-memory.md) | A long name in an OTLP request took 400 MiB |
 | [outage-beyond-the-window.md](outage-beyond-the-window.md) | An outage during a search beyond the window was not reported |
+| [overlayfs-doubles-lines.md](overlayfs-doubles-lines.md) | On overlayfs, every line was sealed twice |
 | [own-link-taken-for-relays.md](own-link-taken-for-relays.md) | A host takes its own slow link for hostile relays |
 | [padded-message-hides-from-grep.md](padded-message-hides-from-grep.md) | A long journal message could hide from grep |
+| [panic-on-too-few-receipts.md](panic-on-too-few-receipts.md) | The emitter would have panicked if two counts of the same receipts differed |
 | [passing-read-error.md](passing-read-error.md) | One passing EIO deletes a sound file |
+| [pattern-brackets.md](pattern-brackets.md) | Brackets in a pattern did not mean what they mean in the shell |
+| [pattern-reorders-lines.md](pattern-reorders-lines.md) | Under a pattern, a rotation reordered one writer's lines |
+| [pattern-splits-a-line.md](pattern-splits-a-line.md) | Under a pattern, a rotation split a line in two |
 | [patterns-log-comes-and-goes.md](patterns-log-comes-and-goes.md) | A pattern's log that came and went during a stop left no finding |
 | [paused-machine-was-intact.md](paused-machine-was-intact.md) | A window that ended in a pause of the machine, or in a misdated stop, was intact |
 | [peer-check.md](peer-check.md) | A thief blinds or ends a server's peer checks, and three liars stall them |
@@ -257,31 +363,41 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [promise-check-needs-root.md](promise-check-needs-root.md) | `make promises` failed for anyone but root |
 | [provable-loss-is-intact.md](provable-loss-is-intact.md) | A lost tail is `open` or `intact` although the host's signed headers prove the loss |
 | [proxys-404-passes-for-a-lost-bucket.md](proxys-404-passes-for-a-lost-bucket.md) | A proxy's 404 page passed for the loss of the whole bucket |
+| [publish-is-silent-about-a-hold.md](publish-is-silent-about-a-hold.md) | `publish` did not say that a hold was not yet in force |
 | [punched-segment-is-not-rewritten.md](punched-segment-is-not-rewritten.md) | Expired epochs that holes could not free stay although there is room again |
 | [purge-blocks-cluster-files.md](purge-blocks-cluster-files.md) | A purge on a full disk blocks all later cluster files |
-| [purge-makes-a-thiefs-batch-valid.md](purge-makes-a-thiefs-batch-valid.md) | A purge of the epoch after a crash makes a thief's batch valid |
+| [purge-ignores-a-later-hold.md](purge-ignores-a-later-hold.md) | A purge erased what a later hold in the same file covered |
+| [purge-lets-a-revoked-host-back-in.md](purge-lets-a-revoked-host-back-in.md) | After a purge, the routine enrollment let a revoked host back in |
 | [purge-of-a-twin-after-a-failed-read.md](purge-of-a-twin-after-a-failed-read.md) | A purge of a twin deletes the holder's saved data, if a start has not seen the holder's checkpoints |
 | [purge-of-a-twin.md](purge-of-a-twin.md) | A purge of a twin deletes the holder's saved data, if that has moved to the remote store |
+| [purged-data-moves-to-the-bucket.md](purged-data-moves-to-the-bucket.md) | Purged data stays in the bucket if its segment moves during or after the purge |
 | [put-off-turn-and-a-clock-step.md](put-off-turn-and-a-clock-step.md) | A clock that stepped back kept an entry under an old cluster file |
 | [questions-follow-the-clock.md](questions-follow-the-clock.md) | On a slow machine, a rebuild of all hosts asked many small questions |
 | [questions-take-memory.md](questions-take-memory.md) | Questions could take a server past its memory limit |
 | [queued-checkpoints-count-too-little.md](queued-checkpoints-count-too-little.md) | A checkpoint on its way to the disk counted for a fifth of its size |
+| [quiet-log-called-lost.md](quiet-log-called-lost.md) | A quiet log got a false finding at an ordinary rotation |
 | [race-detector-crashes.md](race-detector-crashes.md) | The race detector crashed in tests with a fake clock |
 | [read-only-file-system.md](read-only-file-system.md) | A server does not start on a file system that has turned read-only |
 | [reader-misses-a-replaced-file.md](reader-misses-a-replaced-file.md) | A reader silently leaves out a file that has just been replaced |
 | [ready-behind-useless-relays.md](ready-behind-useless-relays.md) | A host was ready while its relays could save nothing |
 | [ready-while-all-is-denied.md](ready-while-all-is-denied.md) | An emitter was ready while the servers denied every offer |
+| [ready-while-its-objects-are-in-the-wrong-place.md](ready-while-its-objects-are-in-the-wrong-place.md) | The guide's cure for a mistyped URL deleted the only copies |
+| [ready-while-the-spool-hangs.md](ready-while-the-spool-hangs.md) | An emitter whose spool hung said that it was ready |
+| [readyz-before-the-refill.md](readyz-before-the-refill.md) | A server passed `/readyz` before its new disk was refilled |
+| [rebuild-with-an-age-cannot-resume.md](rebuild-with-an-age-cannot-resume.md) | `rebuild --all --since 1d` could not be resumed by the same command |
 | [recall-forgets-a-renewal.md](recall-forgets-a-renewal.md) | A restored authority took a renewal back |
 | [recall-of-a-cut-file.md](recall-of-a-cut-file.md) | A file of enrollments that was cut short was recalled as if it were whole |
 | [receipts-for-an-unsigned-copy.md](receipts-for-an-unsigned-copy.md) | A host counted receipts for a copy of its batch with a spoiled signature |
 | [receipts-listed-and-not-supplied.md](receipts-listed-and-not-supplied.md) | Receipts that were listed and not supplied passed for none |
 | [refill-after-a-boot.md](refill-after-a-boot.md) | A refill fills the local disk while its segments are being verified |
 | [refill-larger-than-the-disk.md](refill-larger-than-the-disk.md) | A refill that is larger than the local disk fills it |
+| [refusal-at-the-wrong-place.md](refusal-at-the-wrong-place.md) | A refusal was reported thousands of entries from its place |
 | [refusals-lengthen-a-backlog.md](refusals-lengthen-a-backlog.md) | A flood that is held back lengthens the backlog with its refusals |
 | [refusals-of-a-put-off-start.md](refusals-of-a-put-off-start.md) | A start on a full disk could end without sealing its count of refused entries |
 | [refusals-use-up-the-room-for-notes.md](refusals-use-up-the-room-for-notes.md) | Refusals during a slow sync used up the room for notes |
 | [refusals-without-room.md](refusals-without-room.md) | A run on a disk without a free byte could lose its count of refused entries |
 | [refused-line-exits-zero.md](refused-line-exits-zero.md) | `emit` exits with 0 after refusing a line of its input |
+| [refused-object-hides-its-neighbours.md](refused-object-hides-its-neighbours.md) | One object that the bucket refuses makes a server withhold the entries around it |
 | [refused-purge-hides-a-hold.md](refused-purge-hides-a-hold.md) | One server could hide all that was on hold, with a purge that the others had refused |
 | [rekey-under-the-wrong-number.md](rekey-under-the-wrong-number.md) | `rekey` takes one server's request under another's number |
 | [relay-and-large-cluster-file.md](relay-and-large-cluster-file.md) | A relay could not pass on a large cluster file |
@@ -289,23 +405,35 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [relay-keeps-closed-sessions.md](relay-keeps-closed-sessions.md) | One silent server and one stolen host could exhaust a relay's memory |
 | [relay-stops-during-a-welcome.md](relay-stops-during-a-welcome.md) | A relay that stops while it welcomes a host hangs up without a word |
 | [relays-admit-a-revoked-registrars-hosts.md](relays-admit-a-revoked-registrars-hosts.md) | Relays let the false hosts of a revoked registrar connect |
-| [relays-clocks-slow-repair.md](relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
 | [relays-crowd-out-hosts.md](relays-crowd-out-hosts.md) | Hostile relays could take the servers' room for hosts |
 | [relays-hang-up-on-a-backlog.md](relays-hang-up-on-a-backlog.md) | Honest relays hung up on a host that was saving its backlog |
 | [relays-hold-a-host.md](relays-hold-a-host.md) | Hostile relays could delay a host without bound |
 | [relays-that-save-a-little.md](relays-that-save-a-little.md) | Relays that all save a little hold a batch for minutes |
+| [relp-drops-what-a-dead-client-sent.md](relp-drops-what-a-dead-client-sent.md) | The unread messages of a RELP client that died were dropped with no note |
 | [relp-messages-lost-at-a-shutdown.md](relp-messages-lost-at-a-shutdown.md) | RELP messages were lost at a shutdown with no note |
+| [relp-outage-repeats-the-window.md](relp-outage-repeats-the-window.md) | An outage repeated rsyslog's whole window, with no finding |
 | [remote-file-without-trailer-hides-a-loss.md](remote-file-without-trailer-hides-a-loss.md) | A `.remote` file without its trailer hid the loss of its object |
+| [remote-outage-stops-a-crashed-host.md](remote-outage-stops-a-crashed-host.md) | While remote stores are down, a host that had crashed saves nothing |
+| [renamed-log-keeps-its-name.md](renamed-log-keeps-its-name.md) | A log that was renamed within a pattern kept its old name |
 | [repair-floods-a-narrow-link.md](repair-floods-a-narrow-link.md) | Repair drowns a narrow link in its own queue |
 | [repair-stalls-on-a-narrow-link.md](repair-stalls-on-a-narrow-link.md) | Repair of a large epoch over a very narrow link stopped short of its end |
+| [repaired-entries-outlive-their-cut.md](repaired-entries-outlive-their-cut.md) | Repaired entries stay in the files after their cut |
 | [repeated-enrolling.md](repeated-enrolling.md) | Repeating the steps that enroll hosts can leave new ones out |
 | [repeated-flag.md](repeated-flag.md) | `hold --hosts a --hosts b` held only b |
+| [repeated-search-misses-a-hit.md](repeated-search-misses-a-hit.md) | A repeated search exited with 0 over a match that was saved before it began |
+| [repeated-search-overwrites-hits.md](repeated-search-overwrites-hits.md) | A repeated search overwrote the last copy of its hits |
 | [repeats-while-a-commit-hangs.md](repeats-while-a-commit-hangs.md) | Repeated offers took memory without bound while a commit hung |
+| [request-confirmed-at-an-older-place.md](request-confirmed-at-an-older-place.md) | A request was confirmed at the place of an older, equal one |
+| [request-stored-as-nuls.md](request-stored-as-nuls.md) | The start of a request was stored as NULs |
+| [request-stored-in-part.md](request-stored-in-part.md) | Most of a request was thrown away if its client closed |
 | [reset-syslog-connection.md](reset-syslog-connection.md) | A syslog connection that was reset lost messages without a note |
 | [rest-of-a-line-sealed-without-a-note.md](rest-of-a-line-sealed-without-a-note.md) | The rest of a line that a stop had cut was sealed as an entry, without a note |
 | [restart-after-a-failed-sync.md](restart-after-a-failed-sync.md) | After a failed fsync, a restart shows records that are not on the disk |
+| [restart-reads-old-logs.md](restart-reads-old-logs.md) | A clean restart read old rotated files again |
+| [restore-forgets-a-quiet-hold.md](restore-forgets-a-quiet-hold.md) | A restored authority deleted what was under a quiet hold |
 | [restore-from-the-keys-alone.md](restore-from-the-keys-alone.md) | An authority that was restored from its keys alone gave a life's number out again |
 | [restore-not-noticed.md](restore-not-noticed.md) | Two kinds of restore were not noticed |
+| [restore-revokes-an-old-key-of-a-registrar.md](restore-revokes-an-old-key-of-a-registrar.md) | A restored authority revoked the wrong key of a stolen registrar |
 | [restored-authority-revokes.md](restored-authority-revokes.md) | A restored authority's revocations can fail to hold |
 | [result-overwrites-the-entries.md](result-overwrites-the-entries.md) | A report could overwrite the entries or the evidence |
 | [result-overwrites-the-warnings.md](result-overwrites-the-warnings.md) | A report could replace the warnings |
@@ -315,62 +443,85 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [results-synced-too-late-or-not-at-all.md](results-synced-too-late-or-not-at-all.md) | Some results were still not synced, and a kill during the sync left hidden evidence |
 | [resumed-round-ignores-apart.md](resumed-round-ignores-apart.md) | A resumed round kept a host whose entries apart were gone |
 | [retired-keys-in-a-window.md](retired-keys-in-a-window.md) | In a window, retired keys forge a date or a fork |
+| [retry-after-a-restart.md](retry-after-a-restart.md) | A retry was stored again after a restart, or after two minutes |
+| [retry-after-a-short-try.md](retry-after-a-short-try.md) | A retry was stored again after a short try, or a pause of the emitter |
+| [retry-beside-its-first-try.md](retry-beside-its-first-try.md) | A retry was stored again while its first try still waited |
 | [revocation-hides-a-lost-tail.md](revocation-hides-a-lost-tail.md) | A revocation made a window intact although its entries were lost |
 | [revocation-makes-a-gap.md](revocation-makes-a-gap.md) | A revocation makes an honest host `damaged` |
 | [revoked-key-keeps-windows-open.md](revoked-key-keeps-windows-open.md) | A crashed life that is revoked by its key keeps later windows open |
+| [revoked-life-hid-a-running-one.md](revoked-life-hid-a-running-one.md) | A revoked life hid the true one from `watch` and `hosts` |
 | [rewritten-between-the-same-ends.md](rewritten-between-the-same-ends.md) | A log that was rewritten between the same ends left no finding |
+| [rival-agreed-while-disks-are-away.md](rival-agreed-while-disks-are-away.md) | While their disks are not mounted, servers agree on a rival of a confirmed entry |
 | [rival-hides-an-awaited-batch.md](rival-hides-an-awaited-batch.md) | A rival that nobody held had an awaited batch called a gap |
 | [rival-of-the-files-batch-cleared-the-way.md](rival-of-the-files-batch-cleared-the-way.md) | A rival of the batch in the host's receipts file cleared the way for a thief's epoch |
-| [rival-valid-while-all-holders-are-away.md](rival-valid-while-all-holders-are-away.md) | A thief's epoch is valid while every honest holder of the host's is away |
 | [rival-valid-while-holders-are-away.md](rival-valid-while-holders-are-away.md) | A thief's rival was valid while a holder of the host's batch was away |
-| [rival-valid-while-the-epoch-after-a-crash-is-awaited.md](rival-valid-while-the-epoch-after-a-crash-is-awaited.md) | A thief's batch is valid while the host's epoch after a crash is awaited |
 | [rivals-fill-the-memory.md](rivals-fill-the-memory.md) | One stolen host takes a server far beyond its memory limit |
 | [root-follows-an-emitters-links.md](root-follows-an-emitters-links.md) | Run as root, `install` and `keygen` follow the links of the emitter's user |
 | [rotated-file-passed-over-at-the-first-start.md](rotated-file-passed-over-at-the-first-start.md) | A first start passed over a rotated file that it could not open, and said nothing |
+| [rotation-out-of-sight.md](rotation-out-of-sight.md) | A rotation during a stop or a pause could hide a file without a note |
 | [rotations-of-other-names.md](rotations-of-other-names.md) | Dated, moved and Kubernetes rotations lost lines and gave false findings |
 | [rsyslog-action-loses-messages.md](rsyslog-action-loses-messages.md) | The documented rsyslog action lost messages |
-| [rsyslog-discards-in-a-burst.md](rsyslog-discards-in-a-burst.md) | The documented rsyslog action still lost messages of a burst |
+| [rsyslog-restart-loses-messages.md](rsyslog-restart-loses-messages.md) | A clean restart of rsyslog lost messages with no finding |
 | [runbook-recalls-too-little.md](runbook-recalls-too-little.md) | The runbook for a restored authority recalled only some of the forgotten lives |
 | [running-host-incomplete-after-a-kill.md](running-host-incomplete-after-a-kill.md) | A running host was `incomplete` just after three servers had died |
 | [running-host-is-incomplete.md](running-host-is-incomplete.md) | An honest running host was `incomplete` for one rebuild |
+| [runs-had-a-second-encoding.md](runs-had-a-second-encoding.md) | A frame of echoes had a second encoding |
+| [saved-files-are-refused.md](saved-files-are-refused.md) | A cluster file or a credential was refused as people save it |
 | [schedule-near-its-limit.md](schedule-near-its-limit.md) | One schedule of the simulator came near its limit |
 | [scrub-skips-the-bucket.md](scrub-skips-the-bucket.md) | One failed request makes the scrub skip the rest of a bucket |
-| [search-covers-a-stopped-host.md](search-covers-a-stopped-host.md) | A search calls a host covered whose emitter was stopped inside the window |
+| [search-covers-a-host-before-it-began.md](search-covers-a-host-before-it-began.md) | A search called a host covered for hours before it began to record |
+| [search-covers-a-stopped-host.md](search-covers-a-stopped-host.md) | A search called a host covered whose emitter had been stopped |
+| [search-drops-a-host.md](search-drops-a-host.md) | A search dropped a host of the inventory, and exited with 0 |
+| [search-knows-only-ascii-words.md](search-knows-only-ascii-words.md) | The advised `\b` did not find a word that begins or ends beyond ASCII |
+| [search-misses-an-escaped-message.md](search-misses-an-escaped-message.md) | A search missed what grep finds in the message as it was logged |
+| [search-over-expired-entries.md](search-over-expired-entries.md) | A search over expired entries said that nothing sealed matches |
 | [search-withholds-after-a-fast-clock.md](search-withholds-after-a-fast-clock.md) | A search without an end withheld matches after a clock that was ahead |
+| [second-copy-keeps-a-drain-from-ending.md](second-copy-keeps-a-drain-from-ending.md) | A second copy of an object, or an empty one, keeps a drain from ending |
+| [second-path-spoils-moves.md](second-path-spoils-moves.md) | With two paths to one disk, every long move to it fails |
 | [segment-put-back.md](segment-put-back.md) | A segment that is put back leaves the ledger stale, and a rival gets a receipt |
 | [segment-that-came-back-lost-its-rows.md](segment-that-came-back-lost-its-rows.md) | A segment that came back lost its rows |
+| [setup-cannot-mend-an-enrollment.md](setup-cannot-mend-an-enrollment.md) | `setup host` could not mend a damaged enrollment |
+| [setup-keeps-a-dead-enrollment.md](setup-keeps-a-dead-enrollment.md) | `setup host` called a host enrolled that could never save |
 | [short-freezes.md](short-freezes.md) | Freezes of under two seconds could be repeated unseen |
 | [short-lines-fail-the-fuzzers.md](short-lines-fail-the-fuzzers.md) | Very short lines failed the fuzzers of the framings |
+| [signal-exits-0-with-unread-input.md](signal-exits-0-with-unread-input.md) | After a signal, `emit` exited with 0 although standard input was unread |
 | [signed-end-misses-a-long-tail.md](signed-end-misses-a-long-tail.md) | A lost tail is `open` if its last run is long, or if its last epochs were never saved |
 | [signed-end-of-a-revoked-life.md](signed-end-of-a-revoked-life.md) | A thief and one liar made a revoked life truncated in every later window |
 | [signed-ends-in-other-hands.md](signed-ends-in-other-hands.md) | Liars who claimed a lost tail hid its signed end |
 | [signer-not-offered-again.md](signer-not-offered-again.md) | With three servers down, a receipt from a lost disk stopped a host for good |
 | [silenced-input-was-intact.md](silenced-input-was-intact.md) | A stopped syslog daemon, or an input that was taken out, left windows intact |
-| [silent-liars-withhold-after-a-theft.md](silent-liars-withhold-after-a-theft.md) | Silent liars withhold what a host saves after a theft |
 | [simulator-does-not-repeat.md](simulator-does-not-repeat.md) | The simulator gave two traces for one seed |
 | [simulator-expects-a-needless-probation.md](simulator-expects-a-needless-probation.md) | The simulator expected a probation of a server that had lost no share |
 | [six-clocks-behind.md](six-clocks-behind.md) | Clocks that were behind got young entries cut |
+| [size-with-a-short-unit.md](size-with-a-short-unit.md) | `--buffer 512M` was refused |
+| [slow-body-gets-400.md](slow-body-gets-400.md) | A body that took over 30 s got 400 |
 | [slow-cluster-file-is-a-pause.md](slow-cluster-file-is-a-pause.md) | A cluster file on a slow disk put all ten servers on probation |
 | [slow-disk-fills-a-rebuild.md](slow-disk-fills-a-rebuild.md) | A rebuild of many hosts could pass 1 GiB |
+| [slow-disk-never-counts.md](slow-disk-never-counts.md) | With a slow disk, `status --wait` never succeeded under load |
 | [slow-flush-repeats-records.md](slow-flush-repeats-records.md) | A slow or failed flush of the journal repeats records |
 | [slow-link-large-entry.md](slow-link-large-entry.md) | A host on a slow link might never save a large entry |
 | [slow-to-go-direct.md](slow-to-go-direct.md) | With hostile relays and slow servers, a host took too long to go direct |
 | [spans-beyond-the-bound.md](spans-beyond-the-bound.md) | Over 1,024 spans hid saved batches from repair |
 | [split-by-a-contested-cut.md](split-by-a-contested-cut.md) | Servers that obeyed a contested cut count as down for the others |
 | [spool-cannot-free-itself.md](spool-cannot-free-itself.md) | A spool that has filled its disk cannot free itself |
+| [spool-without-its-end.md](spool-without-its-end.md) | A spool that had lost its end started without a word |
 | [stale-receipt-overrules.md](stale-receipt-overrules.md) | A thief's stale receipt overrules what a host saves after the theft |
 | [stale-receipts.md](stale-receipts.md) | A receipt outlived the disk that gave it, and a saved entry was lost |
 | [standard-error-ends-or-holds-emit.md](standard-error-ends-or-holds-emit.md) | Standard error could still kill `emit`, or keep it from exiting |
 | [standard-output-holds-emit.md](standard-output-holds-emit.md) | Standard output could keep `emit` from exiting |
+| [start-deletes-a-segment-that-was-put-back.md](start-deletes-a-segment-that-was-put-back.md) | A start deletes a sound segment that was put back, because its damaged copy had been mended |
 | [start-panics-after-a-merge.md](start-panics-after-a-merge.md) | A server that is killed in a merge panics at every start |
 | [starts-on-a-full-spool.md](starts-on-a-full-spool.md) | Many starts on a full disk left a spool unable to free itself |
+| [starved-emitter-passes-its-memory.md](starved-emitter-passes-its-memory.md) | An emitter that worked flat out could pass its 64 MB |
 | [steady-input-refused-after-an-outage.md](steady-input-refused-after-an-outage.md) | A steady input's datagrams are refused while an outage's backlog is saved |
 | [stolen-trickles-fill-the-backlog.md](stolen-trickles-fill-the-backlog.md) | The trickles of many hundreds of stolen lives filled the backlog of logs |
 | [stop-hidden-by-a-fast-clock.md](stop-hidden-by-a-fast-clock.md) | A clock that is put ahead before a stop hid that stop from the windows inside it |
 | [stop-hidden-by-an-old-clock.md](stop-hidden-by-an-old-clock.md) | A restart with an old clock and no network hides a stop from the windows inside it |
 | [stop-inside-a-long-line.md](stop-inside-a-long-line.md) | A stop inside a long line lost it, and the next emitter sealed its tail |
 | [stop-put-off.md](stop-put-off.md) | A local user can keep SIGTERM from ending `emit` |
+| [stopped-host-drops-its-open-batch.md](stopped-host-drops-its-open-batch.md) | A host that was stopped dropped its open batch |
 | [stops-in-a-backlog-add-up.md](stops-in-a-backlog-add-up.md) | Each clean stop in a backlog held up all later entries |
+| [stray-with-a-damaged-index-stays.md](stray-with-a-damaged-index-stays.md) | An object with a damaged end is never settled after the loss of the data folder |
 | [stuck-input-looks-quiet.md](stuck-input-looks-quiet.md) | An input that was stuck looked like a quiet one |
 | [summary-of-fewer-hosts.md](summary-of-fewer-hosts.md) | A folder's summary was intact over a damaged host |
 | [summary-takes-numbers.md](summary-takes-numbers.md) | A server refuses the cut of an honest host, for numbers that nothing has taken |
@@ -389,31 +540,36 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [thief-strips-signatures.md](thief-strips-signatures.md) | A thief strips the signatures of saved batches, or forks them in an audit |
 | [thief-uses-up-a-distant-server.md](thief-uses-up-a-distant-server.md) | A thief with many hosts could keep a distant server's signed end from being heard |
 | [thiefs-batches-keep-servers-behind.md](thiefs-batches-keep-servers-behind.md) | A thief's unsigned batches keep servers behind |
-| [thiefs-receipts-file.md](thiefs-receipts-file.md) | A thief's receipts file makes his rival valid |
 | [thieves-fill-a-relay.md](thieves-fill-a-relay.md) | A few stolen hosts made a relay turn away others' large batches |
 | [thieves-fill-the-waiting-room.md](thieves-fill-the-waiting-room.md) | A hundred thieves left an honest host no room to wait for agreement |
 | [three-that-return-slow-each-other.md](three-that-return-slow-each-other.md) | Three servers that return together slow each other's repair |
 | [too-many-cut-findings.md](too-many-cut-findings.md) | One truncation, or a full disk, gave too many `cut` findings |
 | [truncation-behind-a-backlog.md](truncation-behind-a-backlog.md) | Lines that were cut off behind a backlog left no finding |
+| [two-paths-reorder-a-log.md](two-paths-reorder-a-log.md) | Two paths to one log reordered its lines |
 | [two-relays-hold-batches.md](two-relays-hold-batches.md) | Two hostile relays can hold every batch for seconds |
 | [unfinished-join.md](unfinished-join.md) | A join that stopped halfway left a restored authority believing that it was whole |
 | [unfinished-results.md](unfinished-results.md) | A run that failed replaced earlier results, or left secrets in a hidden file |
 | [unit-hides-unsaved-entries.md](unit-hides-unsaved-entries.md) | The emitter's unit called a stop with unsaved entries a success |
 | [unknown-key-is-revoked.md](unknown-key-is-revoked.md) | Revoking the wrong key passed for a revocation |
+| [unmounted-disk-stays-ok.md](unmounted-disk-stays-ok.md) | An unmounted disk stays `ok`, and is repaired onto the file system below |
 | [unopened-batch-clears-the-way.md](unopened-batch-clears-the-way.md) | A batch that did not open cleared the way for a thief's epoch |
 | [unread-messages-stop-an-input.md](unread-messages-stop-an-input.md) | An input stopped at its next warning if nobody read standard error |
 | [unreadable-inode.md](unreadable-inode.md) | One unreadable inode keeps a store from opening |
 | [unreadable-list.md](unreadable-list.md) | One stolen host makes an honest server's whole list unreadable to its peers |
 | [unusable-log-stops-start.md](unusable-log-stops-start.md) | One unusable log kept the emitter from starting |
+| [unwritable-disk-is-called-failed.md](unwritable-disk-is-called-failed.md) | A new disk with the wrong owner is called `failed` |
 | [upgrade-loses-everything.md](upgrade-loses-everything.md) | An upgrade started without a word, and lost every saved entry |
 | [upload-from-a-disk-was-not-read-back.md](upload-from-a-disk-was-not-read-back.md) | An upload from a disk was not read back |
 | [users-records-look-dropped.md](users-records-look-dropped.md) | Any user's journal records make false `dropped` findings |
 | [vague-list-lowers-the-frontier.md](vague-list-lowers-the-frontier.md) | One holder's vague list took a saved batch out of the peer checks |
 | [verifiers-disagree.md](verifiers-disagree.md) | The two verifiers disagreed on a few forged bundles |
 | [vote-unknown-just-after-a-start.md](vote-unknown-just-after-a-start.md) | A server that had just started did not know its own votes |
+| [votes-that-cannot-be-written.md](votes-that-cannot-be-written.md) | A server that could not write its votes looked healthy |
 | [wait-for-a-host-with-nothing.md](wait-for-a-host-with-nothing.md) | A server waited for a host that had nothing to resend |
 | [wait-for-signed-ends.md](wait-for-signed-ends.md) | Liars could hold up a run by the wait for signed ends, for every host anew |
 | [wait-on-old-lists.md](wait-on-old-lists.md) | `status --wait` succeeded on lists that were older than a saved batch |
+| [waiting-emitter-exits-0.md](waiting-emitter-exits-0.md) | An emitter that waited for an enrollment exited with 0, whatever it had left unsaved |
+| [watch-misses-a-stop-on-three-holders.md](watch-misses-a-stop-on-three-holders.md) | The watcher showed a stopped host as `running` while only three honest holders answered |
 | [whole-servers-doubt-what-peers-await.md](whole-servers-doubt-what-peers-await.md) | Servers that hold everything can doubt what their peers await |
 | [window-begins-in-what-is-unsaved.md](window-begins-in-what-is-unsaved.md) | One liar makes a window of an honest host `damaged` |
 | [window-without-room.md](window-without-room.md) | A window in which every entry was refused was intact |
@@ -421,3 +577,4 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [word-for-an-unsigned-copy.md](word-for-an-unsigned-copy.md) | Seven words could save a batch whose signature no server has |
 | [words-out-of-step.md](words-out-of-step.md) | On a slow link, seven words were never fresh at one moment |
 | [wrong-clock-ages-records.md](wrong-clock-ages-records.md) | A server whose clock was behind made records old for good |
+| [wrong-disk-is-called-drained.md](wrong-disk-is-called-drained.md) | A wrong or unmounted `--drain` is called `drained` |

@@ -4,9 +4,11 @@ Open.
 
 **Kind.** A verdict can mislead, or say less than it could.
 
-**Effect.** A request without an `Idempotency-Key` is stored again with no finding if a try comes after another was confirmed, after a restart, or two minutes after its save.
+**Effect.** A request without an `Idempotency-Key` is stored again with no finding if a try comes after another was confirmed, after a restart, or two minutes after its save. If a later request of its sender was confirmed first, it is stored again with a finding.
 
-**Shown by.** No test yet.
+**Breaks.** 79.
+
+**Shown by.** No marked test yet.
 
 **How it showed.** A request that was repeated during a pause of the emitter was stored twice, and one of a client that closes its sending side four times, with no finding.
 
