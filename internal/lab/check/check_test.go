@@ -237,6 +237,14 @@ func noted(trouble rebuild.Trouble, source string, first uint64) func(*story) {
 	}
 }
 
+// notedAfterARefusalAt3 is noted, for a refusal within the story's first batch, which has five entries.
+func notedAfterARefusalAt3(first uint64) func(*story) {
+	return func(s *story) {
+		s.report.Findings[0].First = 3
+		noted(rebuild.SourceUnreadable, "", first)(s)
+	}
+}
+
 // openFor has every window be open, for one reason.
 func openFor(why string) func(*story) {
 	return func(s *story) {
@@ -293,6 +301,9 @@ var plantings = []struct {
 		s.entries[8].Data = s.plan.Entry(nil, 0, workload.Arrival{N: 9, Size: 50})
 	}, PromiseGenuine},
 	{"the note of a late refusal", refuse, noted(rebuild.SourceUnreadable, "", 0), ""},
+	{"such a note at the end of its refusal's batch", refuse, notedAfterARefusalAt3(6), ""},
+	{"such a note within that batch", refuse, notedAfterARefusalAt3(5), FalseAlarm},
+	{"such a note at the end of the next batch", refuse, notedAfterARefusalAt3(11), FalseAlarm},
 	{"such a note without a refusal", nil, noted(rebuild.SourceUnreadable, "", 0), FalseAlarm},
 	{"such a note after a kill, without a refusal", kill, noted(rebuild.SourceUnreadable, "", 0), FalseAlarm},
 	{"such a note in another batch", refuse, noted(rebuild.SourceUnreadable, "", 30), FalseAlarm},

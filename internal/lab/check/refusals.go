@@ -43,18 +43,17 @@ func (s *stream) explainsNote(note finding, report *answer) bool {
 			continue
 		}
 		refusals++
-		if s.mayShareABatch(f.First, note.First) || refusals == mostRefusedFindings && f.First < note.First {
+		if f.First == note.First || s.sharesASavedBatch(f.First, note.First) || refusals == mostRefusedFindings && f.First < note.First {
 			return true
 		}
 	}
 	return false
 }
 
-// mayShareABatch reports whether a place may lie in the batch that ends at batchEnd, by the saves that were recorded.
-func (h *history) mayShareABatch(place, batchEnd uint64) bool {
-	endsBetween := func(s save) bool { return place < s.next && s.next < batchEnd }
-	hasEndBetween := func(r run) bool { return slices.ContainsFunc(r.saves[h.host], endsBetween) }
-	return place <= batchEnd && !slices.ContainsFunc(h.runs, hasEndBetween)
+// sharesASavedBatch reports whether the record has a batch that holds a place, and ends just at batchEnd.
+func (h *history) sharesASavedBatch(place, batchEnd uint64) bool {
+	isThatBatch := func(s save) bool { return s.first <= place && place < s.next && s.next == batchEnd }
+	return slices.ContainsFunc(h.runs, func(r run) bool { return slices.ContainsFunc(r.saves[h.host], isThatBatch) })
 }
 
 // isOpenForALateRefusal reports whether a window is open only for a note, and the host
