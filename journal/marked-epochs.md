@@ -89,7 +89,7 @@ In each row the two histories give a rebuild the same answers.
 | have **his batch returned as valid** after a crash, while one holder of the next epoch is away. The verdict is `incomplete` or `damaged`. | He adds a batch to the epoch that crashed. The liars deny the host's next checkpoint. | The batch is the host's, from before the theft, which must be valid. The liars show a thief's checkpoint. | `TestWithoutAgreementAThiefsBatchPassesWhileTheEpochAfterACrashIsAwaited` |
 | have **that batch become valid** when the next epoch is purged. The whole stream is `damaged`, but a window can be `intact`. So keep evidence before a purge. | The batch is his, and the purge has deleted the host's rival. | The batch is the host's, and the purge has deleted a thief's flood. | `TestWithoutAgreementAPurgeLeavesAThiefsBatchUncontested` |
 | leave a new disk no place for a saved batch, over about ten replacements. That server stays unsettled. | Of eleven batches at one position, the first was saved. | Another of the eleven was saved. | `TestAServerWithNoPlaceForASavedRecordStaysUnsettled` |
-| **lose saved entries** with no liar, if he is also the host's relay. They are reported as `altered`. | He has copies with spoiled signatures stored, whose receipts the host counts. | The copies are the host's own batches. A receipt leaves the signature out. | `TestWithoutAgreementAnEmitterCountsReceiptsForUnsignedCopies` |
+| **lose saved entries** with no liar, if he is also the host's relay. They are reported as `altered`. | He has copies with spoiled signatures stored, whose receipts the host counts. | The copies are the host's own batches. A receipt leaves the signature out. | [Fixed since](bugs/receipts-for-an-unsigned-copy.md): `TestWithoutAgreementAnEmitterCountsNoReceiptForAnUnsignedCopy` |
 
 ## The rules for unmarked epochs in full
 

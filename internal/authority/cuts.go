@@ -19,8 +19,8 @@ import (
 // SigningsFile lists the occasions on which the authority has signed cuts.
 const SigningsFile = "cuts.jsonl"
 
-// A Signing is one line of that list. It is for people to read, and no rule depends on it:
-// a cut proves itself, and of two the higher stands.
+// A Signing is one line of that list. No cut depends on it, since each proves itself, and of two
+// the higher stands. A quiet hold goes by it to learn whether there are cuts to outdate.
 type Signing struct {
 	Signed      time.Time    `json:"signed"` // by the authority's clock
 	Date        time.Time    `json:"date"`
@@ -164,21 +164,60 @@ func (a *Authority) readSignings() ([]byte, error) {
 	return file, err
 }
 
-// LatestCutDate returns the latest date of any cut that this folder remembers signing, or zero.
-func (a *Authority) LatestCutDate() (time.Time, error) {
+// signings returns all that this folder remembers.
+func (a *Authority) signings() ([]Signing, error) {
 	file, err := a.readSignings()
 	if err != nil {
-		return time.Time{}, err
+		return nil, err
 	}
-	var latest time.Time
+	var signings []Signing
 	for line := range bytes.Lines(file) {
 		var signing Signing
 		if err := json.Unmarshal(line, &signing); err != nil {
-			return time.Time{}, fmt.Errorf("%s is damaged: restore it from its backup, or move it away", filepath.Join(a.dir, SigningsFile))
+			return nil, fmt.Errorf("%s is damaged: restore it from its backup, or delete all unpublished files of cuts and move it away", filepath.Join(a.dir, SigningsFile))
 		}
+		signings = append(signings, signing)
+	}
+	return signings, nil
+}
+
+// LatestCutDate returns the latest date of any cut that this folder remembers signing, or zero.
+func (a *Authority) LatestCutDate() (time.Time, error) {
+	signings, err := a.signings()
+	var latest time.Time
+	for _, signing := range signings {
 		if signing.Date.After(latest) {
 			latest = signing.Date
 		}
 	}
-	return latest, nil
+	return latest, err
+}
+
+// OutdateCuts returns a cluster file under which no cuts were signed. Once the servers have it, 'expire publish' refuses
+// all that are signed so far. It returns nil if there are none. The authority cannot know which cuts are published.
+//
+// If need be it signs a successor that changes nothing, and so names neither a hold nor a host.
+func (a *Authority) OutdateCuts() (*trust.Cluster, error) {
+	mayHaveSigned := false
+	c, err := a.amendForBreach(func(*trust.Cluster) error {
+		current, err := a.Cluster()
+		if err != nil {
+			return err
+		}
+		signings, err := a.signings()
+		if err != nil {
+			return err
+		}
+		mayHaveForgotten := a.CheckMayDelete(current) != nil
+		mayHaveSigned = mayHaveForgotten || len(signings) > 0
+		isCurrent := func(s Signing) bool { return s.ClusterFile == current.Digest() }
+		if mayHaveForgotten || slices.ContainsFunc(signings, isCurrent) {
+			return nil
+		}
+		return errUnchanged
+	})
+	if err != nil || !mayHaveSigned {
+		return nil, err
+	}
+	return c, nil
 }

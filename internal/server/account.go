@@ -46,7 +46,8 @@ func (s *Server) Status() wire.Status {
 
 // mayLackUnseen reports whether the server may lack something that no comparison with its peers would show.
 func (s *Server) mayLackUnseen() bool {
-	return s.hasPurgedWhatIsHeld.Load() || s.mayHoldUnopenable() || s.mayAwaitObject()
+	hasErasedWhatIsHeld := s.hasPurgedWhatIsHeld.Load() || s.repairer.ErasedOnHold() > 0
+	return hasErasedWhatIsHeld || s.mayHoldUnopenable() || s.mayAwaitObject()
 }
 
 // writeFault says what keeps the server from writing, apart from a lack of room.
@@ -76,6 +77,7 @@ func (s *Server) accountFor(maySee func(host string) bool) wire.Account {
 		LevelAgo:     max(ageOf(s.repairer.LevelAt()), ageOf(found.LevelAt)),
 		AwaitsFiles:  s.mayAwaitObject(),
 		Lost:         uint64(len(found.Lost)),
+		ErasedOnHold: uint64(s.repairer.ErasedOnHold()),
 		UncheckedFor: s.store.UncheckedFor(),
 		WroteAgo:     wire.Never,
 		WriteFault:   s.writeFault(),

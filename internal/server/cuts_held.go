@@ -75,8 +75,7 @@ func (c *contestedCuts) isFenced(cut *trust.Cut) bool {
 // A server with a new disk has nothing to erase, but four peers may have kept those epochs. It
 // lets repair fetch them first, or a few new disks would do what the cut was not allowed to.
 func (s *Server) mustKeepBelow(cut *trust.Cut, files []*trust.Cluster) bool {
-	mayTakeWhatIsHeld := func(file *trust.Cluster) bool { return expiry.MayTakeWhatIsHeld(cut, file) }
-	if !slices.ContainsFunc(files, mayTakeWhatIsHeld) {
+	if !mayTakeWhatIsHeld(cut, files) {
 		return false
 	}
 	life := chain.StreamOf(cut)
@@ -93,4 +92,14 @@ func (s *Server) mustKeepBelow(cut *trust.Cut, files []*trust.Cluster) bool {
 		return true
 	}
 	return len(stretches) > 0 && stretches[0].Epochs.First < cut.Epoch
+}
+
+// hasCutWhatIsHeld reports whether the server has obeyed a cut of a life that it would now refuse for a hold.
+func (s *Server) hasCutWhatIsHeld(life chain.Stream) bool {
+	cut := s.store.Cut(life)
+	return cut != nil && mayTakeWhatIsHeld(cut, s.Known().All())
+}
+
+func mayTakeWhatIsHeld(cut *trust.Cut, files []*trust.Cluster) bool {
+	return slices.ContainsFunc(files, func(file *trust.Cluster) bool { return expiry.MayTakeWhatIsHeld(cut, file) })
 }

@@ -4,7 +4,6 @@ package server_test
 
 import (
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -29,39 +28,6 @@ func splinters(h *fixture.Host, firstSeq uint64) []any {
 		items = append(items, &b)
 	}
 	return items
-}
-
-// pour offers some items together, and again until none is put off. It fails if one is refused for good.
-func (l *line) pour(items []any) error {
-	for isPutOff := true; isPutOff; {
-		isPutOff = false
-		l.conn.SetDeadline(time.Now().Add(patience))
-		for _, item := range items {
-			m, _ := l.offerOf(item, wire.Urgent)
-			l.conn.Queue(m)
-		}
-		if err := l.conn.Flush(); err != nil {
-			return err
-		}
-		for waiting := len(items); waiting > 0; {
-			f, err := l.conn.Receive()
-			if err != nil {
-				return err
-			}
-			var ack wire.Ack
-			if refusal := new(wire.Refusal); f.Decode(refusal) == nil {
-				if code := refusal.Reason.Code; code == wire.CodeInvalid || code == wire.CodeRival {
-					return &refusal.Reason
-				}
-				isPutOff = isPutOff || refusal.Reason.Code == wire.CodeLater
-				waiting--
-				time.Sleep(time.Millisecond)
-			} else if f.Decode(&ack) == nil {
-				waiting -= len(ack.IDs)
-			}
-		}
-	}
-	return nil
 }
 
 // drop offers an item, and does not wait for the answer.
@@ -93,8 +59,6 @@ func TestAThiefsBidDoesNotEndAllPeerChecks(t *testing.T) {
 	b.plant(all[:2], items[0], items[1], items[2])
 	b.plant(all[2:4], items[0], items[1], items[3])
 	b.plant(all[4:], items[:2]...)
-	b.start(all[:9]...)
-	b.ready(all[:9]...)
 
 	thief := b.Enroll("thief", 1)
 	var epochs [][]any
@@ -108,20 +72,9 @@ func TestAThiefsBidDoesNotEndAllPeerChecks(t *testing.T) {
 		epochs = append(epochs, splinters(thief, 10+2*i))
 	}
 	began := time.Now()
-	var writers sync.WaitGroup
-	for _, i := range all[:4] {
-		l := b.dial(thief, i)
-		writers.Go(func() {
-			defer l.conn.Close()
-			for _, items := range epochs {
-				if err := l.pour(items); err != nil {
-					t.Error(err)
-					return
-				}
-			}
-		})
-	}
-	writers.Wait()
+	b.plant(all[:4], slices.Concat(epochs...)...) // as releases up to 93b3c97c took them
+	b.start(all[:9]...)
+	b.ready(all[:9]...)
 	b.start(9)
 	b.ready(9)
 	t.Logf("the thief has written, and server 9 is ready, after %v", time.Since(began))

@@ -164,7 +164,10 @@ func TestWhatCannotBeRepairedShowsAndDoesNotKeepAServerBehind(t *testing.T) {
 	for range spoiled {
 		junk = append(junk, thief.Begin(), unsignedBatch(thief))
 	}
-	b.write(thief, all[:4], junk...)
+	b.stop(all[:4]...)
+	b.plant(all[:4], junk...) // as releases up to 93b3c97c took them
+	b.start(all[:4]...)
+	b.ready(all[:9]...)
 	items := epoch(honest, 3, chain.Stop)
 	b.write(honest, all[:9], items...)
 

@@ -159,7 +159,10 @@ func TestADecoyDoesNotHideASignedRivalFromThePeerCheck(t *testing.T) {
 		thief := clone(snapshot)
 		decoy, voucher = unsignedBatch(thief), thief.Batch(chain.More, []byte("chains to the decoy"))
 	}
-	b.write(h, all[6:], checkpoint, decoy)
+	b.stop(all[6:]...)
+	b.plant(all[6:], checkpoint, decoy) // as releases up to 93b3c97c took it
+	b.start(all[6:]...)
+	b.ready(all...)
 	b.write(h, all[:6], checkpoint, first)
 	b.write(h, all[6:], checkpoint, voucher)
 	b.stop(all[:6]...)

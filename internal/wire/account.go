@@ -38,6 +38,8 @@ type Account struct {
 	// they were saved. It leaves out those whose loss the operator has accepted. FirstLost names one.
 	Lost      uint64
 	FirstLost string
+	// ErasedOnHold counts the lives of which it has erased epochs that its peers keep for a legal hold (R33).
+	ErasedOnHold uint64
 	// UncheckedFor is the longest that any of its stored bytes may have gone unread.
 	UncheckedFor time.Duration
 
@@ -56,6 +58,7 @@ func (m *Account) Append(b []byte) []byte {
 	b = codec.Bool(b, m.AwaitsFiles)
 	b = codec.Uvarint(b, m.Lost)
 	b = appendText(b, m.FirstLost)
+	b = codec.Uvarint(b, m.ErasedOnHold)
 	b = codec.Uvarint(b, uint64(m.UncheckedFor))
 	b = codec.Uvarint(b, uint64(m.WroteAgo))
 	b = appendText(b, m.WriteFault)
@@ -67,6 +70,7 @@ func (m *Account) Read(r *codec.Reader) {
 	m.AwaitsFiles = r.Bool()
 	m.Lost = r.Uvarint(math.MaxUint64)
 	m.FirstLost = readText(r)
+	m.ErasedOnHold = r.Uvarint(math.MaxUint64)
 	m.UncheckedFor = time.Duration(r.Uvarint(uint64(Never)))
 	m.WroteAgo = time.Duration(r.Uvarint(uint64(Never)))
 	m.WriteFault = readText(r)

@@ -1,17 +1,18 @@
-# The margin is full over held entries that only four servers have
+# The margin was full over held entries that only four servers had
 
-Open.
-
-**Kind.** Saved entries can be lost.
-
-**Effect.** If six servers obey a cut and four get a hold first, those four keep the entries and `status` shows a full margin. One new disk then loses them.
-
-**Breaks.** 6, 39.
-
-**Shown by.** No test yet.
+Fixed.
 
 **Found by** an independent tester.
 
-**Cause.** By reading, a server never fetches below its own cut, and counts as whole all the same.
+**How it showed.** Six servers obeyed a cut, and four got a hold first. A rebuild proved the held entries, and `status --wait` gave the full margin. One new disk then lost them. That breaks promises 6 and 39.
 
-**What is left to try.** Refill below a contested cut while four peers keep those epochs. At the least, leave such a server out of the margin.
+**Cause.** A server compared nothing below its own cut, and so counted as whole.
+
+**Fix.** A server notes which peers list epochs below a cut of its own that a hold contests. While four may keep them, it is out of the margin, fails `/readyz`, and has a note in `status`.
+Peers that are out of touch count towards the four once one lists them, so a restart while a keeper is away ends no doubt. Three liars alone cannot raise the note.
+
+Leaving out every server with a contested cut would have been simpler. But a hold contests all earlier cuts, so that would alarm after nearly every hold.
+
+**Cost.** One look at memory for each stream of a peer's list. `status --wait` fails until the hold is released, since [the six are not refilled](held-entries-are-not-refilled.md).
+
+**Test.** `TestAServerThatHasErasedWhatOthersKeepOnHoldIsOutOfTheMargin` and `TestThreeServersThatKeepWhatWasCutTakeNobodyOutOfTheMargin` in `internal/server`.

@@ -8,10 +8,10 @@ Open.
 
 **Breaks.** 24, 47.
 
-**Shown by.** No test yet.
+**Shown by.** `TestAPeriodOnHoldIsNotReportedAsExpired`.
 
 **Found by** an independent tester.
 
 **Cause.** By reading, a cut that a hold or a sighting has lowered keeps the plan's date.
 
-**What is left to try.** Date each cut by what it takes, such as the hold's start.
+**What is left to try.** Date each cut by what it takes, such as the hold's start. That was not attempted: servers also group their cuts by date, and the authority would have to know which hold has stopped each life.

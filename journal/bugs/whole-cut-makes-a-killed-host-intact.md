@@ -8,7 +8,7 @@ Open.
 
 **Breaks.** 19, 26.
 
-**Shown by.** No test yet.
+**Shown by.** `TestExpiryLeavesAKilledHostsLaterWindowOpen`.
 
 **Found by** an independent tester.
 

@@ -9,7 +9,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
-// Servers take a header on its ticket, so a thief can fill honest ones with
+// Servers take a marked header on its ticket, as earlier releases did an unmarked one. So a thief can fill honest ones with
 // headers that are not signed. A rebuild must not take them for liars, and stop
 // asking them: the host's next life may be on no others (P1).
 func TestThiefCannotFrameHonestServers(t *testing.T) {
@@ -28,9 +28,7 @@ func TestThiefCannotFrameHonestServers(t *testing.T) {
 
 func testThiefCannotFrameHonestServers(t *testing.T, s *site) {
 	f := newTheft(t, s, "frame", 0)
-	for range 9 {
-		f.unsigned(t, laggards, chain.MaxEpochBatches, func(*chain.Header) {})
-	}
+	f.unsigned(t, laggards, 9, chain.MaxEpochBatches, func(*chain.Header) {})
 	next := s.life(f.victim.name(), 2)
 	next.to = accomplices | laggards | servers(3)
 	next.epoch(t, 1, chain.Stop)
@@ -50,28 +48,47 @@ func TestThiefCannotDiscreditHonestStatements(t *testing.T) {
 
 func testThiefCannotDiscreditHonestStatements(t *testing.T, r rules) {
 	t.Parallel()
-	s := r.sharedSite(t, accomplices)
+	s := r.siteForUnsigned(t, accomplices)
 	f := newTheft(t, s, "discredit", 0)
 	window := between(f.victim.at(1, 2), f.victim.at(1, 3))
 	for _, framed := range []disperse.Set{servers(3, 4, 5), servers(6, 7, 8), servers(9)} {
-		for range 17 {
-			f.unsigned(t, framed, 1, func(h *chain.Header) { h.MinTime = window.Since.UnixMicro() })
-		}
+		f.unsigned(t, framed, 17, 1, func(h *chain.Header) { h.MinTime = window.Since.UnixMicro() })
 	}
 	s.investigator(t).hears(accomplices, down).rebuild(t, window).is(t, "intact; valid 6-15")
 }
 
-// unsigned opens an epoch on all servers, and gives some of them n batches with
+// siteForUnsigned returns a site that can be given unsigned batches. For unmarked ones, its servers have to be stopped.
+func (r rules) siteForUnsigned(t *testing.T, ring disperse.Set) *site {
+	if r == marked {
+		return r.sharedSite(t, ring)
+	}
+	return r.ownSite(t, ring)
+}
+
+// unsigned opens some epochs on all servers, and gives some of those n batches in each, with
 // good tickets and bad signatures.
-func (f *theft) unsigned(t *testing.T, to disperse.Set, n int, change func(*chain.Header)) {
+func (f *theft) unsigned(t *testing.T, to disperse.Set, epochs, n int, change func(*chain.Header)) {
+	var taken []*part
+	for range epochs {
+		f.queueUnsignedEpoch(t, n, change)
+		if f.site.Cluster.Agreement {
+			f.thief.save(t) // with agreement it takes seven to store anything, and he gives them to all
+			continue
+		}
+		taken = append(taken, f.thief.parts[f.thief.sent:]...)
+		f.thief.sent = len(f.thief.parts)
+	}
+	if len(taken) > 0 {
+		f.site.takenBeforeTheUpgrade(t, to, taken...)
+	}
+}
+
+func (f *theft) queueUnsignedEpoch(t *testing.T, n int, change func(*chain.Header)) {
 	f.thief.to = everyone
 	f.thief.begin()
 	f.thief.save(t)
 	b := *f.thief.batch(0, chain.More).batch
 	f.thief.parts = f.thief.parts[:f.thief.sent]
-	if !f.site.Cluster.Agreement {
-		f.thief.to = to // with agreement it takes seven to store anything, and he gives them to all
-	}
 	change(&b.Header)
 	b.Signature = trust.Signature(bytes.Repeat([]byte{0xff}, len(b.Signature))) // out of range, so it fails quickly
 
@@ -82,5 +99,4 @@ func (f *theft) unsigned(t *testing.T, to disperse.Set, n int, change func(*chai
 		f.addWithStolenKeys(new(b))
 		b.Index, b.Prev = b.Index+1, b.Fingerprint
 	}
-	f.thief.save(t)
 }

@@ -94,7 +94,7 @@ func TestAReceiptIsNeverForAnUnsignedCopy(t *testing.T) {
 }
 
 func testAReceiptIsNeverForAnUnsignedCopy(t *testing.T, r rules) {
-	s := r.sharedSite(t, accomplices)
+	s := r.siteForUnsigned(t, accomplices)
 	h := s.host("raced")
 	h.epoch(t, 2, chain.More)
 	h.save(t)
@@ -103,11 +103,17 @@ func testAReceiptIsNeverForAnUnsignedCopy(t *testing.T, r rules) {
 	f.thief.sent = len(f.thief.parts)
 	stripped := f.stripped(sealed)
 	f.thief.offer(t)
-
-	h.offer(t)
-	if stripped.acked != everyone {
+	if r == unmarked {
+		if stripped.acked != 0 {
+			t.Errorf("servers %010b have given receipts for the unsigned copy", stripped.acked)
+		}
+		s.takenBeforeTheUpgrade(t, everyone, stripped)
+		s.waitGreen(t, everyone)
+	} else if stripped.acked != everyone {
 		t.Fatalf("the test cannot tell: only servers %010b have taken the unsigned copy", stripped.acked)
 	}
+
+	h.offer(t)
 	if sealed.acked != 0 {
 		t.Errorf("servers %010b hold entries 11-15 without a signature, and have given the host receipts", sealed.acked)
 	}
@@ -259,7 +265,7 @@ func TestAnUnsignedBatchBeforeAGapBlocksAHostOnlyUntilRepair(t *testing.T) {
 	h.save(t)
 }
 
-// leaveUnsignedBatch uses a server's unwrap key to offer it a batch of epoch 1 with high numbers.
+// leaveUnsignedBatch uses a server's unwrap key to leave it a batch of epoch 1 with high numbers.
 func (h *host) leaveUnsignedBatch(t *testing.T, server int) (wasTaken bool) {
 	old := h.at(1, 2)
 	_, ticketKey, err := old.checkpoint.Unwrap(server, h.site.Servers[server].Keys[0].Unwrap)
@@ -270,6 +276,10 @@ func (h *host) leaveUnsignedBatch(t *testing.T, server int) (wasTaken bool) {
 	ratchet := ticketKey.Ratchet(junk.Index)
 	junk.Tickets[server] = junk.Ticket(&ratchet)
 	planted := &part{checkpoint: old.checkpoint, batch: &junk}
+	if !h.site.Cluster.Agreement {
+		h.site.takenBeforeTheUpgrade(t, servers(server), planted)
+		return h.site.has(t, server, planted)
+	}
 	check(t, h.offerTo(t, server, []*part{planted}, new(sync.Mutex)))
 	return planted.acked != 0
 }

@@ -103,6 +103,16 @@ func (s *site) put(t *testing.T, which disperse.Set, parts ...*part) {
 	}
 }
 
+// takenBeforeTheUpgrade leaves unsigned, unmarked batches on some running servers' disks.
+// Releases up to 93b3c97c stored those on their tickets alone.
+func (s *site) takenBeforeTheUpgrade(t *testing.T, which disperse.Set, parts ...*part) {
+	t.Helper()
+	s.stop(which)
+	s.put(t, which, parts...)
+	s.start(t, which)
+	s.waitReady(t, everyone)
+}
+
 // filler returns the codeword of so many bytes that nobody can open.
 func filler(size int, mark byte) *disperse.Codeword {
 	ciphertext := make([]byte, size, disperse.Expanded(size))

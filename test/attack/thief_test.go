@@ -127,13 +127,18 @@ func testThiefCannotUnsayThePast(t *testing.T, r rules) {
 		}
 	})
 	run(t, "bury the head under a badly signed batch", func(t *testing.T) {
+		s := r.siteForUnsigned(t, accomplices)
 		f := newTheft(t, s, "bury", 0)
 		f.thief.to = accomplices | holders
 		b := *f.thief.batch(perBatch, chain.More).batch
 		f.thief.parts = f.thief.parts[:f.thief.sent]
 		b.Signature[0]++
-		f.add(&b)
-		f.thief.save(t) // servers check the ticket, not the signature (R10)
+		spoiled := f.add(&b)
+		if r == marked {
+			f.thief.save(t) // servers check the ticket, not the signature (R10)
+		} else {
+			s.takenBeforeTheUpgrade(t, f.thief.to, spoiled)
+		}
 		s.investigator(t).rebuild(t, whole(f.victim)).is(t, untouched)
 	})
 	run(t, "jump far ahead", func(t *testing.T) {

@@ -5,8 +5,6 @@ package operator
 import (
 	"strings"
 	"testing"
-
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 )
 
 func TestAQuietHoldStopsCutsThatAreNotYetPublished(t *testing.T) {
@@ -22,9 +20,7 @@ func TestAQuietHoldStopsCutsThatAreNotYetPublished(t *testing.T) {
 	server.run(publishStep + "--cluster /media/exchange/cluster.json || test $? = 1")
 
 	left := s.on("the investigator's machine")[0].run(rebuild + "web-held || test $? = 4 -o $? = 5")
-	knownbug.Expect(t, "a quiet hold does not stop cuts that are signed already", func(t testing.TB) {
-		if got := strings.Join(strings.Fields(left), " "); got != "120 110 95 1" {
-			t.Errorf("the held host has only the entries %q", got)
-		}
-	})
+	if got := strings.Join(strings.Fields(left), " "); got != "120 110 95 1" {
+		t.Errorf("the held host has only the entries %q", got)
+	}
 }

@@ -16,6 +16,9 @@ import (
 // namedHosts is how many hosts a message names before it only counts them.
 const namedHosts = 5
 
+// exitPartial is for a hold that is placed, but does not keep all that it covers.
+const exitPartial = 3
+
 func newHoldCommand() *cobra.Command {
 	var hold trust.Hold
 	var futureHosts, quiet bool
@@ -23,14 +26,19 @@ func newHoldCommand() *cobra.Command {
 		Use:   "hold NAME",
 		Short: "Keep what some hosts wrote from expiring",
 		Long: `Place a legal hold. Repeat it under the same name to cover more hosts or periods.
-A hold keeps the authority from signing cuts. It cannot undo one that is signed
-already, even if that is not published yet. With --until, it does not keep a life
-that begins after that time. Unless it is quiet, it suspends its hosts' purges.
+A hold keeps the authority from signing cuts. Once the servers have the cluster
+file, 'expire publish' also refuses those that are signed already. With --until,
+it does not keep a life that begins after that time. Unless it is quiet, it
+suspends its hosts' purges.
 
 Every host gets the cluster file, and so does an intruder on one. The file shows
 a hold's pattern and period, but not its name. With --quiet the hold stays in the
 authority's folder, and keeps all of its hosts' entries whatever the period. Back
 that folder up at once. To publish the hold later, place it again without --quiet.
+
+If there may be unpublished cuts, a quiet hold signs a version of the cluster
+file that changes nothing else, and asks you to publish it. It cannot stop a
+purge, so it exits with 3 if one of its hosts has one. It is placed all the same.
 
 The command shows which hosts the hold covers, and asks before it signs. A
 pattern that matches no enrolled host is taken for a mistake.`,
@@ -96,8 +104,42 @@ func holdQuietly(cmd *cobra.Command, a *authority.Authority, hold trust.Hold) er
 	if err := a.HoldQuietly(hold); err != nil {
 		return err
 	}
-	command.Say(cmd, "The hold is in force, and there is nothing to publish. Only this folder has it: back it up now.")
+	// From here on nothing more is signed against the hold, so what follows misses no order.
+	toPublish, err := a.OutdateCuts()
+	if err != nil {
+		return fmt.Errorf("the hold is placed, but does not stop cuts that are signed already: %w", err)
+	}
+	c, err := a.Cluster()
+	if err != nil {
+		return err
+	}
+	purges := purgesUnder(c, hold)
+	if toPublish == nil && len(purges) == 0 {
+		command.Say(cmd, "The hold is in force, and there is nothing to publish. Only this folder has it: back it up now.")
+		return nil
+	}
+
+	command.Say(cmd, "The hold is placed. Only this folder has it: back it up now.")
+	if toPublish != nil {
+		command.Say(cmd, "It is NOT IN FORCE against cuts that are signed already until the servers have version %d of %s: run 'shardwitness publish'.",
+			toPublish.Version, a.ClusterPath())
+		command.Say(cmd, "That file does not show the hold. Delete every unpublished file of cuts too. If an intruder may have one, leave out --quiet.")
+	}
+	if len(purges) > 0 {
+		return command.ExitError{Code: exitPartial, Err: fmt.Errorf("the hold does not keep what is ordered purged, such as %s: "+
+			"to suspend that, place it on that host again without --quiet", command.DescribePurge(purges[0]))}
+	}
 	return nil
+}
+
+// purgesUnder returns the purges that are in force for a hold's hosts.
+func purgesUnder(c *trust.Cluster, hold trust.Hold) (purges []trust.Purge) {
+	for _, order := range c.Purges {
+		if hold.Covers(order.Host) && order.FromEpoch != trust.Suspended {
+			purges = append(purges, order)
+		}
+	}
+	return purges
 }
 
 // describeWhatIsKept follows R33. A life is cut only from its start, so one that the period
@@ -126,10 +168,7 @@ func sayWhatIsCut(cmd *cobra.Command, a *authority.Authority, hold trust.Hold) e
 }
 
 func sayWhatIsPurged(cmd *cobra.Command, c *trust.Cluster, hold trust.Hold, isQuiet bool) {
-	for _, order := range c.Purges {
-		if !hold.Covers(order.Host) || order.FromEpoch == trust.Suspended {
-			continue
-		}
+	for _, order := range purgesUnder(c, hold) {
 		if isQuiet {
 			command.Say(cmd, "It does not undo the purge of %s, even if that is not published yet. To suspend that, leave out --quiet.", command.DescribePurge(order))
 		} else {

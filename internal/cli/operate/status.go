@@ -73,6 +73,7 @@ type serverStatus struct {
 	Unsettled      uint64       `json:"unsettled_streams"`
 	Lost           uint64       `json:"lost_runs"`
 	FirstLost      string       `json:"first_lost,omitempty"`
+	ErasedOnHold   uint64       `json:"lives_erased_on_hold"`
 	AwaitsFiles    bool         `json:"awaits_files"`
 	OnProbation    bool         `json:"on_probation"`
 	ComparedAgo    float64      `json:"seconds_since_compared"`
@@ -244,7 +245,7 @@ func summarize(known trust.Known, answers []answer, waited time.Duration) cluste
 			OpenVotes: a.voting.OpenVotes, RemoteFails: a.voting.RemoteFails, EarlierRelease: a.isEarlierRelease,
 			Release: a.about.Release, Writable: a.checkWritable() == nil, Detoured: slices.Collect(claims.Detoured.All()),
 			Lost: claims.Lost, FirstLost: command.Printable(claims.FirstLost), AwaitsFiles: claims.AwaitsFiles,
-			UncheckedFor: math.Ceil(claims.UncheckedFor.Seconds()),
+			UncheckedFor: math.Ceil(claims.UncheckedFor.Seconds()), ErasedOnHold: claims.ErasedOnHold,
 		}
 		if a.err != nil {
 			s.State, s.Error = unreachable, command.Printable(strings.TrimPrefix(a.err.Error(), fmt.Sprintf("server %d: ", i)))
@@ -313,6 +314,9 @@ func (s serverStatus) notes(ours *trust.Cluster) string {
 	}
 	if s.Lost > 0 {
 		notes = append(notes, s.describeLost())
+	}
+	if s.ErasedOnHold > 0 {
+		notes = append(notes, fmt.Sprintf("lives of which it has erased entries that other servers keep for a legal hold: %d", s.ErasedOnHold))
 	}
 	if s.AwaitsFiles {
 		notes = append(notes, "misses files that it had, and has yet to find or to repair them: check --disk and --remote")
