@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -232,7 +233,26 @@ func TestALifeThatIsCutWhole(t *testing.T) {
 
 	// With registrars, such a cut has waited for the life's retirement.
 	s.World.AddRegistrar("provisioning", "*")
+	shown = shown.showing(s.CutWhole(), oneServer)
 	shown.run(t, times(s.Now+hour, s.Now+2*hour), nil).is(t, "absent; valid; absent 0")
+}
+
+// Promises 121 and 122. A cut from before the first registrar has waited for no retirement.
+func TestAFirstRegistrarMakesNoSilentHostAbsent(t *testing.T) {
+	s := host(t).dated(chain.Turn).dated(chain.More)
+	shown := s.showing(s.CutWhole(), oneServer).without(at(1, 0), at(2, 0))
+	window := times(s.Now+hour, s.Now+2*hour)
+	if o := shown.run(t, window, nil); o.Verdict != Open {
+		t.Fatalf("without a registrar, the window is %v", o)
+	}
+
+	s.World.AddRegistrar("provisioning", "*")
+	o := shown.run(t, window, nil)
+	knownbug.Expect(t, "any whole cut counts as a retirement once the cluster has a registrar", func(t testing.TB) {
+		if o.Verdict != Open {
+			t.Errorf("the window is %v", o)
+		}
+	})
 }
 
 func TestEvidenceWithAForgedCutIsRefused(t *testing.T) {

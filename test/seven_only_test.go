@@ -15,6 +15,7 @@ import (
 	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/lab/badrelay"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 )
 
@@ -29,9 +30,34 @@ func TestRelaysThatDeliverToSevenCannotKeepTheOthersUnsettled(t *testing.T) {
 	playRelaysThatDeliverToSeven(t, []int{0, 1, 2}, isSettled)
 }
 
+// Promise 42. Nobody lies, so the hosts keep their relays. The looks begin once the servers' first probation is over.
+// Repair races with the hosts, so a run can miss the bug.
+func TestServersThatRelaysLeaveOutSettleSoonUnderLoad(t *testing.T) {
+	behindRelaysThatDeliverToSeven(t, nil, func(c *cluster.Cluster) {
+		must(t, awaitHonest(t, c, 3*time.Minute, func(_, _ int) bool { return true }))
+		const looks = 20
+		unsettled := 0
+		for range looks {
+			if awaitHonest(t, c, 0, isSettled) != nil {
+				unsettled++
+			}
+			time.Sleep(time.Second)
+		}
+		knownbug.ExpectAtTimes(t, "relays that deliver to seven servers keep the other three unsettled under load", func(t testing.TB) {
+			if unsettled > looks/2 {
+				t.Errorf("some server was unsettled in %d of %d looks", unsettled, looks)
+			}
+		})
+	})
+}
+
 func isSettled(_, unsettled int) bool { return unsettled == 0 }
 
 func playRelaysThatDeliverToSeven(t *testing.T, liars []int, isRightUnderLoad func(server, unsettled int) bool) {
+	behindRelaysThatDeliverToSeven(t, liars, func(c *cluster.Cluster) { must(t, awaitHonest(t, c, 3*time.Minute, isRightUnderLoad)) })
+}
+
+func behindRelaysThatDeliverToSeven(t *testing.T, liars []int, underLoad func(*cluster.Cluster)) {
 	t.Parallel()
 	var names []string
 	for n := range 20 {
@@ -55,7 +81,7 @@ func playRelaysThatDeliverToSeven(t *testing.T, liars []int, isRightUnderLoad fu
 	}
 	must(t, cluster.Sleep(t.Context(), 3*time.Second))
 
-	must(t, awaitHonest(t, c, 3*time.Minute, isRightUnderLoad))
+	underLoad(c)
 	endLoad()
 	must(t, writers.Wait())
 	must(t, awaitHonest(t, c, 3*time.Minute, isSettled))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -80,6 +81,25 @@ func TestAForgottenFileShowsThatAHoldMayBeForgottenToo(t *testing.T) {
 
 	join(t, a, forgotten)
 	checkDeletesNothing(t, a)
+}
+
+// Promises 46 and 50.
+func TestAnAuthorityWhoseWholeDiskIsPutBackPurgesNothingUnderAQuietHold(t *testing.T) {
+	a, _ := withRevokedHosts(t)
+	disk := a.fs.(*faultfs.FS)
+	image := disk.Kill()
+	a.fs = disk.Kill()
+	must(t, a.HoldQuietly(holdOnWeb))
+	_, err := a.Purge(purgeOfWeb)
+	refused(t, err, "the legal hold case covers web")
+
+	a.fs = image
+	_, err = a.Purge(purgeOfWeb)
+	knownbug.Expect(t, "a quiet hold is kept only on the authority's disk", func(t testing.TB) {
+		if err == nil {
+			t.Error("the held host is purged")
+		}
+	})
 }
 
 func TestAHoldSuspendsThePurgesOfItsHosts(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/fanout"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -159,6 +160,24 @@ func TestAHostThatHasNothingOpenGetsRoomAtOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Promise 14. The thieves have held their room for a long time, in which the relay has saved nothing.
+func TestThievesAtAnIdleRelayLeaveAHostRoomForTheLargestBatch(t *testing.T) {
+	const thieves, idleHosts = 100, 400
+	synctest.Test(t, func(t *testing.T) {
+		r, hosts := newCrowdedRelay(t, thieves+idleHosts)
+		for _, thief := range hosts[:thieves] {
+			r.offer(thief, chain.MaxEntry)
+		}
+		time.Sleep(20 * time.Second)
+		hasRoom := r.offer(hosts[thieves], chain.MaxEntry)
+		knownbug.Expect(t, "a relay without quick saves cannot tell a host from thieves", func(t testing.TB) {
+			if !hasRoom {
+				t.Error("a host that has nothing open is turned away")
+			}
+		})
+	})
 }
 
 // R26. Some thieves keep the room, with batches a little smaller than the honest host's. Another has held

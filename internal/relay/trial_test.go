@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 )
 
 func TestARegistrarsUnprovenHostsTakeOnlyItsShare(t *testing.T) {
@@ -51,4 +52,26 @@ func TestARegistrarsUnprovenHostsTakeOnlyItsShare(t *testing.T) {
 	now = now.Add(leastTrial)
 	trials.pass(call(stolen.Enroll("late", 1)))
 	flood(hosts / hostsPerRevokedTrial)
+}
+
+// Promise 14. The true host has not called this relay since its start.
+func TestAStolenRegistrarsFalseHostsLeaveItsTrueOnesAPlace(t *testing.T) {
+	const hosts = 64
+	w := fixture.New()
+	stolen := w.AddRegistrar("stolen", "*")
+	trials, now := newTrials(hosts), time.Now()
+	call := func(h *fixture.Host) error {
+		_, err := trials.begin(w.Cluster, h.Enrollment, now, func(error) {})
+		return err
+	}
+	honest := stolen.Enroll("web-1", 1)
+	for i := range hosts {
+		_ = call(stolen.Enroll(fmt.Sprint("false-", i), 1)) // the later ones are refused
+	}
+	err := call(honest)
+	knownbug.Expect(t, "true and false hosts of a registrar share the places on trial", func(t testing.TB) {
+		if err != nil {
+			t.Error(err)
+		}
+	})
 }

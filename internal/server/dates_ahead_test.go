@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/cutting"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/server"
@@ -46,6 +47,32 @@ func TestAClockThatWasAheadForAMomentWithholdsNoKeyShare(t *testing.T) {
 	if !opensTheEpoch() {
 		t.Error("a new disk withholds the key share")
 	}
+}
+
+// Promise 4. The host's clock is as far ahead as that of server 0.
+func TestTwoClocksThatWereAheadForAMomentWithholdNoKeyShare(t *testing.T) {
+	b := newBench(t)
+	ahead := b.settableClock()
+	b.start(all...)
+	b.ready(all...)
+	b.eventually("the server hears all its peers", func() bool { return b.servers[0].Status().Unheard == 0 })
+	h := b.Enroll("web-1", 1)
+	h.Now = time.Now().Add(30 * oneDay).UnixMicro()
+	ahead.Store(int64(30 * oneDay))
+	b.write(h, all, epoch(h, 1, chain.Stop)...)
+	ahead.Store(0)
+
+	client := wire.NewClient(b.Cluster, wire.AsInvestigator(b.Investigator("*")))
+	defer client.Close()
+	opened, err := b.openedEpochs(client, h.Stream(), func() {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "an epoch that its host and a server have both dated ahead needs a grant that ends later", func(t testing.TB) {
+		if len(opened) != 1 {
+			t.Error("a grant that is in force gets no key share of an epoch that was written a moment ago")
+		}
+	})
 }
 
 // R28. A grant has ended, and an intruder sets back the clock of server 0.

@@ -128,6 +128,32 @@ func TestFourClocksThatAreAheadDoNotSetTheDateOfWhatIsRepaired(t *testing.T) {
 	}
 }
 
+// R28. The server has a right clock, and since its start has heard only the four whose clocks are ahead.
+func TestTheOnlyFourPeersDoNotSetTheDateOfWhatIsRepaired(t *testing.T) {
+	b := newBench(t)
+	b.tune = func(i int, c *server.Config) {
+		if i >= 6 {
+			c.Now = func() time.Time { return time.Now().Add(100 * oneDay) }
+		}
+	}
+	h := b.Enroll("web-1", 1)
+	b.start(all[3:]...)
+	b.write(h, all[3:], epoch(h, 1, chain.Turn)...)
+	b.stop(all[3:6]...)
+	b.start(0)
+
+	var listed wire.Listed
+	peer := b.asPeer()
+	b.eventually("the epoch is repaired", func() bool {
+		return peer.AskOne(t.Context(), 0, &wire.AskOutlines{Stream: h.Stream(), Epochs: chain.Everything}, &listed) == nil
+	})
+	knownbug.ExpectAtTimes(t, "repair goes by four clocks while it has heard no fifth", func(t testing.TB) {
+		if ahead := time.Until(time.UnixMicro(listed.Outline.Received)); ahead > time.Hour {
+			t.Errorf("an epoch of today is dated %d days ahead", ahead/oneDay)
+		}
+	})
+}
+
 // R33. The clocks of a host and of all ten servers are 100 days behind while it writes, and are then set right.
 // Nothing that the servers have shows that those epochs are young. Only the authority's sightings do.
 func TestClocksThatWereBehindGetNothingCutEarly(t *testing.T) {

@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/server"
 )
@@ -226,6 +228,29 @@ func TestAServerThatHoldsALifeBackSaysSoAndKeepsRoomForOthers(t *testing.T) {
 	})
 	other := b.Enroll("other", 1)
 	b.write(other, []int{9}, largeEpochs(other, 1)...)
+}
+
+// R24 and R27. Seven others save a life while the server runs. Its disk has room for all of that, as the next test shows.
+func TestAServerCatchesUpOnALifeThatItsDiskHasRoomFor(t *testing.T) {
+	const timeToRepair = 3 * time.Second
+	b := newBench(t)
+	b.startOnASmallDisk(22)
+	b.level(9)
+	h := b.Enroll("busy", 1)
+	items := largeEpochs(h, 12)
+	b.write(h, all[:7], items...)
+	b.eventually("it holds the life back, or has all of it", func() bool {
+		status := b.servers[9].Status()
+		return status.HostsHeldBack == 1 || status.BehindEntries == 0 && b.missing(9, h.Stream(), items) == 0
+	})
+
+	time.Sleep(timeToRepair)
+	lacking := b.missing(9, h.Stream(), items)
+	knownbug.Expect(t, "a server whose disk is nearly full does not repair a life that it holds back", func(t testing.TB) {
+		if lacking > 0 {
+			t.Errorf("it lacks %d of %d records, and its status is %+v", lacking, len(items), b.servers[9].Status())
+		}
+	})
 }
 
 // As new writing, the host would be held back after a third of the room (R27).

@@ -8,7 +8,7 @@ Open.
 
 **Breaks.** 26, 27.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestAnAuditNamesAStopThatAnOldClockHasDatedBeforeItsPeriod`, for the audit.
 
 **Found by** an independent tester.
 

@@ -8,7 +8,7 @@ Open.
 
 **Breaks.** 27.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestAnAuditFindsARewrittenLogThatStoodStillThroughARun`.
 
 **Found by** a review.
 

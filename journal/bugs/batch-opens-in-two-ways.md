@@ -8,11 +8,11 @@ Open.
 
 **Breaks.** 85.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestAThiefsBatchOpensInOnlyOneWay`.
 
 **Found by** a review.
 
-**Evidence.** It was only read. Nobody has crafted such a batch.
+**Evidence.** Only that test shows it, and it was not tried on the programs. Its second reading is random bytes. Nobody has crafted two readings that both make sense.
 
 **Cause.** An exhibit gives the batch's key, and AES-GCM does not commit to its key. We had [accepted that](../exhibits.md), since a commitment in the plaintext would not help.
 

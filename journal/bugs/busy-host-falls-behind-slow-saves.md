@@ -8,7 +8,7 @@ Open.
 
 **Breaks.** 40, 79.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestABusyHostKeepsPaceAlthoughEverySaveTakesEightSeconds`.
 
 **Found by** a review.
 

@@ -8,7 +8,7 @@ Open, for unmarked epochs only. Servers now agree before they store (R9). No hon
 
 **Breaks.** 2, 6.
 
-**Shown by.** No marked test yet. `TestAServerWithNoPlaceForASavedRecordStaysUnsettled` shows only that such a server says so.
+**Shown by.** `TestWithoutAgreementRivalsCrowdNoSavedBatchOutOfRepair`. It plays one such disk, and not the whole loss.
 
 This page once said that the bug was fixed, and its tests took the outcome for right. The rest of it is about unmarked epochs, and has the tests' earlier names.
 

@@ -8,7 +8,7 @@ Open.
 
 **Breaks.** 84.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestAHostBehindACutLinkSavesWithoutRelays`.
 
 **Found by** an independent tester.
 

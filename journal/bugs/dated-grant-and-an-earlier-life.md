@@ -8,7 +8,7 @@ Open.
 
 **Breaks.** 21, 24.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestALifeThatEndedBeforeAGrantLeavesNoLaterWindowIncomplete`.
 
 **Found by** two independent testers.
 

@@ -8,7 +8,7 @@ Open.
 
 **Breaks.** 121, 122.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestAFirstRegistrarMakesNoSilentHostAbsent`.
 
 **Found by** an independent tester.
 

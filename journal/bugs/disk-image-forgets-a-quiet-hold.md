@@ -8,9 +8,9 @@ Open.
 
 **Breaks.** 46, 50.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestAnAuthorityWhoseWholeDiskIsPutBackPurgesNothingUnderAQuietHold`.
 
-**Evidence.** It was only read. The argument below holds for as long as a quiet hold is kept only by the authority. To keep it elsewhere too, without telling hosts of it, has not been tried.
+**Evidence.** Only that test shows it, and it was not tried on the programs. The argument below holds for as long as a quiet hold is kept only by the authority. To keep it elsewhere too, without telling hosts of it, has not been tried.
 
 **Found by** a review of [the guard for a restored authority](restore-forgets-a-quiet-hold.md).
 

@@ -8,7 +8,7 @@ Open.
 
 **Breaks.** 4.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestTwoClocksThatWereAheadForAMomentWithholdNoKeyShare`.
 
 **Found by** a review.
 

@@ -8,11 +8,11 @@ Open.
 
 **Breaks.** 14, 97.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestAStolenRegistrarsFalseHostsLeaveItsTrueOnesAPlace`.
 
 **Found by** a review.
 
-**Evidence.** It was only read.
+**Evidence.** Only that test shows it, and it was not tried on the programs.
 
 **Cause.** A relay stores nothing, so [true and false hosts share the places on trial](relays-admit-a-revoked-registrars-hosts.md) until it has seen them save.
 

@@ -6,13 +6,13 @@ Open.
 
 **Effect.** A server can date records wrongly for good if under five of its peers tell the true time, or only four have answered since its start. Grants and expiry go by those dates.
 
-**Breaks.** 48, 76.
+**Breaks.** 4, 48.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestTheOnlyFourPeersDoNotSetTheDateOfWhatIsRepaired`.
 
 **Found by** a review.
 
-**Evidence.** It was only read. It is what the fixes for [clocks that are behind](wrong-clock-ages-records.md) and [ahead](four-clocks-date-a-repair.md) have left.
+**Evidence.** Only that test shows it, and it was not tried on the programs. It is what the fixes for [clocks that are behind](wrong-clock-ages-records.md) and [ahead](four-clocks-date-a-repair.md) have left.
 
 **Cause.** A date rests on the fifth latest of the peers' clocks, and is never revised.
 

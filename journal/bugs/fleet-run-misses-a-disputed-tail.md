@@ -8,11 +8,11 @@ Open.
 
 **Breaks.** 18, 19, 28.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestALongRunHearsALostTailBehindManySlowDisputedEnds`.
 
 **Found by** a review.
 
-**Evidence.** It was only read. The thousand is arithmetic for a round trip of 240 ms.
+**Evidence.** Only that test shows it, and it was not tried on the programs. The thousand is arithmetic for a round trip of 240 ms. In the test, 199 hosts that are slow to read are enough.
 
 **Cause.** A server whose allowance is used up gets [5 s to show all its disputed ends](thief-uses-up-a-distant-server.md). An end that it has listed, and not shown by then, counts for nothing.
 

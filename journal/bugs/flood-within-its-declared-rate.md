@@ -8,11 +8,11 @@ Open.
 
 **Breaks.** 14.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestAFloodIsHeldBackOnALinkBelowItsDeclaredRate`.
 
 **Found by** a review.
 
-**Evidence.** It was only read. It is what declared rates have left of floods [in an outage](flood-in-an-outage.md), [after a start](flood-after-a-start-in-an-outage.md) and [on a narrow link](flood-on-a-narrow-link.md).
+**Evidence.** Only that test shows it, and it was not tried on the programs. It is what declared rates have left of floods [in an outage](flood-in-an-outage.md), [after a start](flood-after-a-start-in-an-outage.md) and [on a narrow link](flood-on-a-narrow-link.md).
 
 **Cause.** A stream is saved in order, and each input may bring [its declared rate](../declared-rate.md) whatever is saved.
 

@@ -8,7 +8,7 @@ Open.
 
 **Breaks.** 6, 42.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestAServerCatchesUpOnALifeThatItsDiskHasRoomFor`.
 
 **Evidence.** It was shown on the programs, as follows. This page once called it a limit, but it is a choice: an operator could tell the two histories apart, and has no way to say so.
 

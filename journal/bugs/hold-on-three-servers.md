@@ -8,7 +8,7 @@ Open.
 
 **Breaks.** 46.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestAHoldOnThreeServersKeepsItsEntries`.
 
 **Found by** an independent tester.
 

@@ -8,7 +8,7 @@ Open.
 
 **Breaks.** 40.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestRelaysThatOnlyWelcomeAHostAreGivenUpSoon`.
 
 **Evidence.** Those times are from the model of a host's routes. This page once called the wait a limit, and its test's bound was raised from 12 s to 66. But the wait is a choice, which spares the servers a fleet's calls in an outage.
 

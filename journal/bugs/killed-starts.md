@@ -8,7 +8,7 @@ Open.
 
 **Breaks.** 42, 44.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestStartsThatAreKilledComeToAnEndInTheLastRoom`.
 
 **Evidence.** Only a test of the store shows what is left, and it was not tried on the programs. This page once called it a limit, but the argument below holds only with no room at all, and nowhere else to write.
 

@@ -10,6 +10,8 @@ Open.
 
 **Shown by.** `TestLiarsWithAnUnsavedBatchCannotKeepHonestServersUnsettled`, `TestLiarsCannotHaveRepairDateAnOldUnsavedEpochAnew`.
 
+**Evidence.** The first of those tests shows it on the programs, beside the lab's lying servers.
+
 **How it shows.** The batch is on three liars and one honest server. The other honest servers count that stream as unsettled for as long as the liars withhold it, so `status --wait` fails. They are ready, and nothing is lost. That breaks promise 42.
 
 **Cause.** By R24 only a comparison settles a stream. Four peers claim the batch, or are not heard, and three of them never supply it.

@@ -10,6 +10,8 @@ Open, for unmarked epochs only. Servers now agree before they store (R9). No hon
 
 **Shown by.** `TestWithoutAgreementALongRivalForksWhatAHostSavesInLaterEpochs`.
 
+**Evidence.** It was shown on scripted hosts. No run of the programs is on record.
+
 This page once said that the bug was fixed, and its tests took the outcome for right. The rest of it is about unmarked epochs, and has the tests' earlier names.
 
 **In detail.** Such a thief and three liars can take into a fork the next million or two entries that the host saves after a crash. They are exported apart, and are valid only with the host's receipts file.

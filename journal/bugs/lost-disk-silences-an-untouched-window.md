@@ -8,11 +8,11 @@ Open.
 
 **Breaks.** 94.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestAWindowBetweenTwoEpochsIsNotAwaited`.
 
 **Found by** a review of the promises, whose words had been narrowed to allow it.
 
-**Evidence.** It was only read.
+**Evidence.** Only that test shows it, and it was not tried on the programs.
 
 **Cause.** A statement names the first epoch that reaches its window. `Store.AwaitsFor` withholds it if that epoch is lost, even if it lies wholly after the window.
 

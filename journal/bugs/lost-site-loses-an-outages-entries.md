@@ -8,7 +8,7 @@ Open.
 
 **Breaks.** 3, if a destroyed server counts as a crashed one.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestEntriesSavedInASmallSitesOutageOutlastTheLargeSite`.
 
 **Found by** an independent tester.
 

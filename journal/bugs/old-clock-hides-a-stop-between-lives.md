@@ -8,7 +8,7 @@ Open.
 
 **Breaks.** 26, 80.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestAWindowThatBeginsBetweenTwoLivesNamesTheStopDespiteAnOldClock`.
 
 **Found by** an independent tester.
 

@@ -8,7 +8,7 @@ Open.
 
 **Breaks.** 14.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestThievesAtAnIdleRelayLeaveAHostRoomForTheLargestBatch`.
 
 **Evidence.** The tests of `internal/relay` showed it, and it was not tried on the programs. This page once called it a limit, but nobody else has checked the argument below.
 

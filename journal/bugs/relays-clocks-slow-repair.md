@@ -6,9 +6,9 @@ Open.
 
 **Effect.** Relays that lie about their clocks can slow repair for 50 s at a stretch, and for a third of the time.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestRelaysThatLieAboutTheirClocksCannotSlowRepairForLong`.
 
-**Evidence.** Only the tests below show it, and it was not tried on the programs. The fix has bounded the harm, and not ended it.
+**Evidence.** Only tests show it, and it was not tried on the programs. The fix has bounded the harm, and not ended it.
 
 **How it showed.** Two of three relays let their clocks run at half speed. After a minute a server took offers to queue for 30 s, on a link with no queue. Repair then gets only its least rate.
 

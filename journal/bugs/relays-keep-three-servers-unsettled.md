@@ -8,7 +8,7 @@ Open.
 
 **Breaks.** 42.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestServersThatRelaysLeaveOutSettleSoonUnderLoad`, which can miss it.
 
 **Evidence.** It was shown on the programs, as follows. This page once called it a limit. But a host could keep its relays, and send only the missing shares straight to the three, at a bounded rate. That has not been tried.
 

@@ -8,7 +8,7 @@ Open.
 
 **Breaks.** 21.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestAHostWhoseFirstLifeSavedNothingCanBeIntact`.
 
 **Evidence.** An independent tester showed it on the programs, in plain use. This page once called it a limit, but the argument below holds only for today's format of the order.
 

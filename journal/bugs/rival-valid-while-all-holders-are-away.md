@@ -10,6 +10,8 @@ Open, for unmarked epochs only. Servers now agree before they store (R9). No hon
 
 **Shown by.** `TestWithoutAgreementAThiefsEpochPassesWhileEveryHonestHolderOfTheHostsIsAway`.
 
+**Evidence.** It was shown on scripted hosts. No run of the programs is on record.
+
 This page once said that the bug was fixed, and its tests took the outcome for right. The rest of it is about unmarked epochs, and has the tests' earlier names.
 
 **In detail.** If all four honest holders of what the host saved after the theft are away, and three liars deny it, a rebuild returns the thief's entries in its place. The verdict is `incomplete`: rebuild again with seven servers or more. No fix is possible while any four must rebuild.

@@ -10,6 +10,8 @@ Open, for unmarked epochs only. Servers now agree before they store (R9). No hon
 
 **Shown by.** `TestWithoutAgreementAThiefsBatchPassesWhileTheEpochAfterACrashIsAwaited`.
 
+**Evidence.** It was shown on scripted hosts. No run of the programs is on record.
+
 This page once said that the bug was fixed, and its tests took the outcome for right. The rest of it is about unmarked epochs, and has the tests' earlier names.
 
 **In detail.** If such a thief adds to an epoch that ended in a crash, three liars deny the host's next epoch, and one of its four honest holders is away, a rebuild without the host's receipts file returns the thief's batch as valid. The verdict is `incomplete` or `damaged`: rebuild again with all servers up. The host's receipts file withholds that batch. A thief's file can in the same way withhold the last epoch from before the theft, which a rebuild without the file returns.

@@ -8,11 +8,11 @@ Open.
 
 **Breaks.** 40.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestAHostThatReachesTenHonestServersSaves`.
 
 **Found by** a review of the promises, whose words had been narrowed to allow it.
 
-**Evidence.** It was only read, in [the price of agreement](../agreement.md).
+**Evidence.** Only that test shows it, and it was not tried on the programs. It is [the price of agreement](../agreement.md).
 
 **Cause.** A server stores a record only once it is agreed (R9), and only servers carry votes.
 

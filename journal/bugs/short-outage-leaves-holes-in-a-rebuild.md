@@ -8,7 +8,7 @@ Open.
 
 **Breaks.** 3, 37.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestARebuildOutwaitsAnOutageOfTwoSeconds`.
 
 **Found by** an independent tester.
 

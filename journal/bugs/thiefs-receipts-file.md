@@ -10,6 +10,8 @@ Open, for unmarked epochs only. Servers now agree before they store (R9). No hon
 
 **Shown by.** `TestWithoutAgreementAThiefsReceiptsFileChoosesHisRival`, `TestWithoutAgreementAThiefsLaterReceiptsFileChoosesHisRival`, `TestWithoutAgreementAThiefsReceiptsFileMakesASavedEpochAnInsertion`, `TestWithoutAgreementAThiefsFileChoosesAgainstACheckpointThatIsAwaited`.
 
+**Evidence.** It was shown on scripted hosts. No run of the programs is on record.
+
 This page once said that the bug was fixed, and its tests took the outcome for right. The rest of it is about unmarked epochs, and has the tests' earlier names.
 
 **In detail.** If the receipts file is such a thief's, his rival of what the host saved after the theft is returned as valid, with no new disk. The verdict is `damaged` or `incomplete`, and the finding says that the file has decided.

@@ -8,11 +8,11 @@ Open.
 
 **Breaks.** 14, 70.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestALargerBatchHasRoomToWaitOnceThievesHaveTakenAllThatTheyCan`.
 
 **Found by** a review.
 
-**Evidence.** It was only read.
+**Evidence.** Only that test shows it, and it was not tried on the programs.
 
 **Cause.** [The reserved room](thieves-fill-the-waiting-room.md) covers only the first 8 KiB of each life, and is itself bounded.
 

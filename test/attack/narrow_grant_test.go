@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
+	"github.com/shardwitness/shardwitness/rebuild"
 )
 
 func (s *site) narrowClient(t *testing.T, narrowing trust.Narrowing) (*wire.Client, trust.Key) {
@@ -84,5 +86,31 @@ func TestANarrowGrantOpensNoMoreThanItSays(t *testing.T) {
 		defer v.Close()
 		v.rebuild(t, request).is(t, "intact; valid 6-10")
 		v.rebuild(t, hostIn(dir)).is(t, "incomplete; valid 6-10; unavailable 1-5")
+	})
+}
+
+// Promise 21. The host stopped cleanly before the grant's date, and the window lies wholly within the grant.
+func TestALifeThatEndedBeforeAGrantLeavesNoLaterWindowIncomplete(t *testing.T) {
+	onSimulatedTime(t, marked, 0, func(t *testing.T, s *site) {
+		s.startAll(t)
+		dir, _ := s.enroll(t, "web")
+		w := s.writer(t, dir)
+		w.save(t, 1, 5)
+		check(t, w.close(patient(t)))
+		time.Sleep(time.Minute)
+		since := time.Now().Truncate(time.Second)
+		time.Sleep(4 * time.Minute)
+		request := hostIn(dir)
+		request.Since = time.Now()
+		s.investigator(t).rebuild(t, request).is(t, "intact; valid")
+
+		v := s.newNarrowInvestigator(t, trust.Narrowing{Since: since})
+		defer v.Close()
+		o := v.rebuild(t, request)
+		knownbug.Expect(t, "a window needs the key shares of a life that ended before it", func(t testing.TB) {
+			if o.Verdict == rebuild.Incomplete {
+				t.Errorf("the window is %v", o)
+			}
+		})
 	})
 }

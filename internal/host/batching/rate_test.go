@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -289,6 +290,18 @@ func TestAFloodIsHeldBackOnALinkBelowTheDefaultRate(t *testing.T) {
 	if unsaved := h.unsavedBytes.Load(); unsaved > 5<<20 {
 		t.Errorf("%d MiB are unsaved", unsaved>>20)
 	}
+}
+
+// Promise 14. The same flood and link, with a declared rate that the link cannot carry.
+func TestAFloodIsHeldBackOnALinkBelowItsDeclaredRate(t *testing.T) {
+	const declared, saving, flood = 128 << 10, 32 << 10, 4 << 20
+	h := newDatagramHost(declared)
+	h.run(time.Hour, flood, saving)
+	knownbug.Expect(t, "an input may bring its declared rate, whatever is saved", func(t testing.TB) {
+		if unsaved := h.unsavedBytes.Load(); unsaved > mostOfAFlood {
+			t.Errorf("%d MiB are unsaved", unsaved>>20)
+		}
+	})
 }
 
 // P5. Nobody has declared a rate, and the input is far above the default. The servers have kept up with it.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -225,4 +226,23 @@ func TestRelaysThatOnlyWelcomeAHostAreGivenUpInTheStatedTime(t *testing.T) {
 	if seconds > 66 {
 		t.Errorf("the servers are called after %d s", seconds)
 	}
+}
+
+// Promise 40.
+func TestRelaysThatOnlyWelcomeAHostAreGivenUpSoon(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 40)
+	r.open(0, 2)
+	r.saveAll()
+	r.batch(0, 100)
+	seconds := r.secondsToCallServers(func() {
+		for route := range r.box.routes() {
+			r.box.Connected(route)
+		}
+	})
+	knownbug.Expect(t, "relays that welcome a host and save nothing hold it for a minute", func(t testing.TB) {
+		if seconds > 12 {
+			t.Errorf("the servers are called after %d s", seconds)
+		}
+	})
 }

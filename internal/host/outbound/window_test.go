@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 )
 
@@ -201,6 +202,13 @@ func TestAHostWithLargeBatchesKeepsPaceAlthoughEverySaveTakesFiveSeconds(t *test
 	t.Parallel()
 	n := writeLargeBatches(t, 40<<10, 40*time.Second, 5*time.Second)
 	n.checkWaits(t, 2*time.Minute)
+}
+
+// Promise 40. The host writes more in the time of one save than a route may have open.
+func TestABusyHostKeepsPaceAlthoughEverySaveTakesEightSeconds(t *testing.T) {
+	t.Parallel()
+	n := writeLargeBatches(t, 1<<20, 0, 8*time.Second)
+	knownbug.Expect(t, "a route's window does not grow with the time of a save", func(t testing.TB) { n.checkWaits(t, 2*time.Minute) })
 }
 
 func TestAHostKeepsPaceAlthoughEverySaveTakesNineSeconds(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/flow"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -101,4 +102,26 @@ func TestRepairStandsBackForABacklogButNotForMoreThanAThirdOfTheTime(t *testing.
 			t.Errorf("relays that claim one for %v at a time are heeded for %v of an hour", claimedFor, heededFor)
 		}
 	}
+}
+
+// Two of three relays let their clocks run at half speed, on a link with no queue.
+func TestRelaysThatLieAboutTheirClocksCannotSlowRepairForLong(t *testing.T) {
+	const step = 100 * time.Millisecond
+	var transit transit
+	var backlog backlog
+	var stopwatches [3]flow.Stopwatch
+	var heededFor time.Duration
+	for now := step; now < time.Minute; now += step {
+		for relay, sent := range []time.Duration{now, now / 2, now / 2} {
+			transit.note(trust.Key{byte(relay)}, stopwatches[relay].Queued(sent, now), now)
+		}
+		if backlog.observe(now, transit.usualWait(now)) > time.Millisecond {
+			heededFor += step
+		}
+	}
+	knownbug.Expect(t, "repair heeds the relays' word for 50 s at a stretch", func(t testing.TB) {
+		if heededFor > 10*time.Second {
+			t.Errorf("repair stands back for %v", heededFor)
+		}
+	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/server/store/catalogue"
 	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
@@ -101,5 +102,21 @@ func TestWithNoRoomAtAllAKilledStartCostsOnlyItsTime(t *testing.T) {
 		m := model{}
 		m.add(newHost(0).epochs(segmentsToList, 2)...)
 		m.check(t, s)
+	})
+}
+
+// Promise 44. The disk has some room, but less than a sixteenth of the reserve.
+func TestStartsThatAreKilledComeToAnEndInTheLastRoom(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		disk := withLostCatalogue(t, 3<<20)
+		for starts := 0; starts < 3 && disk != nil; starts++ {
+			disk = startUntil(t, disk, catalogue.SaveEvery*13/10)
+		}
+		knownbug.Expect(t, "a start keeps no progress in the last sixteenth of the reserve", func(t testing.TB) {
+			if disk != nil {
+				t.Error("no start came to an end")
+			}
+		})
 	})
 }

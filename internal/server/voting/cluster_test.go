@@ -231,7 +231,7 @@ func (all carriers) offer(priority wire.Priority, checkpoint *chain.Checkpoint, 
 }
 
 // expect waits for a time, and checks the answers that each carrier has got since the last call.
-func (all carriers) expect(t *testing.T, after time.Duration, want string) {
+func (all carriers) expect(t testing.TB, after time.Duration, want string) {
 	t.Helper()
 	time.Sleep(after)
 	for _, to := range all {

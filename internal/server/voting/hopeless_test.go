@@ -2,9 +2,11 @@ package voting_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -30,6 +32,25 @@ func TestAQuietHostHasRoomToWaitOnceThievesHaveTakenAllThatTheyCan(t *testing.T)
 
 		seven.offer(wire.Live, honest.Begin(), batches(honest, 3, 10_000)...)
 		seven.expect(t, 4*byEchoes, "receipt:4")
+	})
+}
+
+// Promise 70. The honest batch is too large for the room that is reserved for its life.
+func TestALargerBatchHasRoomToWaitOnceThievesHaveTakenAllThatTheyCan(t *testing.T) {
+	onCluster(t, nil, func(t *testing.T, c *cluster) {
+		honest := c.Enroll("web-1", 1)
+		seven := c.dial(honest, 0, 6)
+		sizes := slices.Concat(slices.Repeat([]int{1_000_000}, 60), slices.Repeat([]int{100_000}, 40))
+		for i, size := range sizes {
+			thief := c.Enroll(fmt.Sprint("stolen-", i), 1)
+			c.dial(thief, 0, 0).offer(wire.Live, thief.Begin(), batches(thief, 4, size)...)
+			time.Sleep(20 * time.Millisecond)
+		}
+
+		seven.offer(wire.Live, honest.Begin(), batches(honest, 1, 200_000)...)
+		knownbug.Expect(t, "thieves can take all of the waiting room that is not reserved", func(t testing.TB) {
+			seven.expect(t, 4*byEchoes, "receipt:2")
+		})
 	})
 }
 
