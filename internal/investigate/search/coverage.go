@@ -64,6 +64,7 @@ type hostResult struct {
 	// IsFinal means that asking again could not show more of the window.
 	IsFinal bool   `json:"is_final"`
 	HitsSum uint32 `json:"hits_crc32c,omitzero"`
+	Pass    int    `json:"pass,omitzero"` // the order's, when the host was searched
 
 	// LastStop is set if the window reaches up to now, and the host had stopped cleanly. Ends says where its lives ended then.
 	LastStop *BlindSpot           `json:"last_stop,omitzero"`

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -36,6 +37,9 @@ func (s *script) Rebuild(_ context.Context, request rebuild.Request, each func(r
 	next := s.answers[0]
 	s.answers = s.answers[1:]
 	for _, e := range next.entries {
+		if !request.Until.IsZero() && e.Time.After(request.Until) {
+			break
+		}
 		if err := each(e); err != nil {
 			return nil, err
 		}
@@ -47,18 +51,30 @@ func (s *script) Rebuild(_ context.Context, request rebuild.Request, each func(r
 	return report, next.err
 }
 
+// open opens a folder. If it asks for an end, it gets that of o.
+func open(t *testing.T, dir string, o order) *folder {
+	t.Helper()
+	folder, err := openFolder(dir, o, func(settled *order) error {
+		if settled.Until.IsZero() {
+			settled.Until, settled.QuietestHost = o.Until, o.QuietestHost
+		}
+		return nil
+	})
+	check(t, err)
+	return folder
+}
+
 // play searches one host for every entry, in a folder that may have an earlier run.
 func play(t *testing.T, dir string, o order, s script) *Outcome {
 	t.Helper()
 	search, err := New(Question{})
 	check(t, err)
-	folder, err := openFolder(dir, o, func(*order) error { return nil })
-	check(t, err)
+	folder := open(t, dir, o)
 	defer folder.close()
 	r := &run{Search: search, investigator: &s, folder: folder, contextRoom: new(room), results: map[string]*hostResult{}, kept: map[string]bool{}}
 	_, err = r.visit(t.Context(), "h")
 	check(t, err)
-	p := &part{Order: o, Hosts: []*hostResult{r.results["h"]}, Kept: len(r.kept)}
+	p := &part{Order: folder.order, Hosts: []*hostResult{r.results["h"]}, Kept: len(r.kept)}
 	check(t, folder.finish(p))
 	return newOutcome(p)
 }
@@ -165,6 +181,61 @@ func TestAnEarlierResultIsKeptOnlyWhileItIsTrue(t *testing.T) {
 			t.Errorf("after %s, the search is %s with %d hits", name, got.Verdict, got.Hits)
 		}
 	}
+}
+
+var running = rebuild.Report{Lives: []rebuild.Life{{Life: 1}}}
+
+func TestAnInterruptedRepeatStillFindsWhatWasSavedSince(t *testing.T) {
+	dir := t.TempDir()
+	o := order{Since: began, Until: began.Add(time.Hour), QuietestHost: "h"}
+	play(t, dir, o, script{answers: []answer{{}, {}}})
+	open(t, dir, o).close()
+
+	news := answer{entries: []rebuild.Entry{entryAt(1, 2*time.Hour, "new")}}
+	if got := play(t, dir, o, script{present: running, answers: []answer{{}, news}}).Report; got.Hits != 1 {
+		t.Errorf("the report is %+v", got)
+	}
+}
+
+func TestARepeatedSearchChoosesItsEndAgain(t *testing.T) {
+	dir := t.TempDir()
+	play(t, dir, order{Since: began, Until: began.Add(time.Hour), QuietestHost: "h"}, script{answers: []answer{{}, {}}})
+
+	stopped := rebuild.Report{Lives: []rebuild.Life{{Life: 1, Stopped: true, StoppedAt: began.Add(2 * time.Hour)}}}
+	got := play(t, dir, order{Since: began}, script{present: stopped, answers: []answer{{report: stopped}, {report: stopped}}}).Report
+	if got.HostsCovered != 0 || len(got.BlindSpots) != 1 || got.BlindSpots[0].Kind != rebuild.Stopped {
+		t.Errorf("the report is %+v", got)
+	}
+}
+
+func TestNoHostIsCoveredByAnEarlierReleasesResult(t *testing.T) {
+	dir := t.TempDir()
+	o := order{Since: began, Until: began.Add(time.Hour)}
+	old := &hostResult{Host: "h", Verdict: rebuild.Intact, IsFinal: true}
+	check(t, os.Mkdir(filepath.Join(dir, hostsDir), 0o700))
+	check(t, writeJSON(filepath.Join(dir, orderFile), o))
+	check(t, writeJSON(hostPath(dir, "h", resultSuffix), old))
+	check(t, writeJSON(filepath.Join(dir, partFile), part{Order: o, Hosts: []*hostResult{old}}))
+
+	merged, err := Merge(dir)
+	check(t, err)
+	late := rebuild.Report{Lives: []rebuild.Life{{Life: 1, Began: began.Add(time.Minute)}}}
+	repeated := play(t, dir, o, script{present: running, answers: []answer{{report: late}}})
+	if merged.Report.HostsCovered != 0 || repeated.Report.HostsCovered != 0 {
+		t.Errorf("the merge covers %d hosts, and the repeat %d", merged.Report.HostsCovered, repeated.Report.HostsCovered)
+	}
+}
+
+func TestALineThatASenderBringsAfterAPauseIsFoundOrDoubted(t *testing.T) {
+	stop := rebuild.Report{Findings: []rebuild.Finding{{Kind: rebuild.Stopped, Since: began, Until: began.Add(time.Second)}}}
+	late := entryAt(1, 2*leastBacklog, "logged during the stop")
+	o := order{Since: began, Until: began.Add(5 * time.Second)}
+	got := play(t, t.TempDir(), o, script{answers: []answer{{report: stop}, {entries: []rebuild.Entry{late}}}}).Report
+	knownbug.Expect(t, "a search misses a line that a sender brings after a pause", func(t testing.TB) {
+		if got.Hits == 0 && got.Verdict == rebuild.Intact {
+			t.Error("the search is intact, and lacks a stored line of its window")
+		}
+	})
 }
 
 func TestABacklogThatOutlastsTheReadingLeavesItsHostOpen(t *testing.T) {

@@ -18,9 +18,10 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/rebuild"
 )
 
-// What a search's folder holds. Nothing in it is synced: a result counts only if it is whole and its
+// What a search's folder holds. The hosts' files are not synced: a result counts only if it is whole and its
 // hits have its checksum, and whatever a crash has spoiled is searched again.
 const (
 	orderFile    = "search.json"
@@ -46,6 +47,9 @@ type order struct {
 	Until time.Time `json:"until,omitzero"`
 	// QuietestHost is set if the search has chosen Until. That host's last seal has decided it.
 	QuietestHost string `json:"quietest_host,omitzero"`
+	// Pass counts from 1. A run that repeats a finished search begins the next pass, and one that
+	// resumes an interrupted search goes on with its pass. It is zero in an earlier release's folder.
+	Pass int `json:"pass,omitzero"`
 
 	// key is set if nobody has asked to keep the folder. The order, which has the patterns, is not written then.
 	key scratchKey
@@ -106,8 +110,6 @@ type folder struct {
 	dir   string
 	order order
 	lock  io.Closer
-
-	wasFinished bool // by the run before this one
 }
 
 // openFolder takes up the search that is in dir, if that is the wanted one. Otherwise dir must be empty, and settle completes the order.
@@ -126,9 +128,8 @@ func openFolder(dir string, wanted order, settle func(*order) error) (*folder, e
 		err = f.begin(wanted, settle)
 	case err == nil && (f.order.Digest != wanted.Digest || f.order.WindowAsTyped != wanted.WindowAsTyped || f.order.Slice != wanted.Slice):
 		err = fmt.Errorf("%s holds another search: repeat that one's command to go on with it, or give another folder", dir)
-	}
-	if err == nil {
-		f.wasFinished, err = durable.Exists(durable.OS, filepath.Join(dir, partFile))
+	case err == nil:
+		err = f.resume(settle)
 	}
 	if err == nil {
 		err = cmp.Or(os.RemoveAll(filepath.Join(dir, partFile)), os.MkdirAll(filepath.Join(dir, hostsDir), 0o700))
@@ -144,19 +145,34 @@ func (f *folder) begin(wanted order, settle func(*order) error) error {
 	if _, err := os.Lstat(filepath.Join(f.dir, hostsDir)); err == nil {
 		return fmt.Errorf("%s holds the results of something else: give another folder", f.dir)
 	}
+	return f.beginPass(wanted, settle)
+}
+
+// resume goes on with an interrupted pass, or else begins the next.
+func (f *folder) resume(settle func(*order) error) error {
+	isFinished, err := durable.Exists(durable.OS, filepath.Join(f.dir, partFile))
+	isInterrupted := !isFinished && f.order.Pass > 0
+	if err != nil || isInterrupted {
+		return err
+	}
+	next := f.order
+	if next.hasChosenItsEnd() { // the new pass reads up to now, and its verdict must reach as far
+		next.Until, next.QuietestHost = time.Time{}, ""
+	}
+	return f.beginPass(next, settle)
+}
+
+func (f *folder) beginPass(wanted order, settle func(*order) error) error {
 	if err := settle(&wanted); err != nil {
 		return err
 	}
+	wanted.Pass++
 	f.order = wanted
 	if f.isTemporary() {
 		return nil
 	}
-	encoded, err := json.Marshal(wanted)
-	if err != nil {
-		return err
-	}
 	// All else can be found again, but this says what it is about.
-	return durable.WriteFile(durable.OS, filepath.Join(f.dir, orderFile), encoded)
+	return writeJSONDurably(filepath.Join(f.dir, orderFile), wanted)
 }
 
 func (f *folder) isTemporary() bool { return f.order.key.isSet() }
@@ -217,6 +233,7 @@ func (f *folder) keep(ctx context.Context, result *hostResult, hits *hitsFile, e
 	if err := f.setAside(ctx, earlier, hits); err != nil {
 		return err
 	}
+	result.Pass = f.order.Pass
 	result.HitsSum = hits.sum
 	result.hitsKey = hits.key
 	result.hitsPath = hostPath(f.dir, result.Host, hitsSuffix)
@@ -239,7 +256,8 @@ func (f *folder) finish(p *part) (err error) {
 	if p.SetAside, err = f.countSetAside(); err != nil {
 		return err
 	}
-	return writeJSON(filepath.Join(f.dir, partFile), p)
+	// Without this file, a repeat would take the pass for an interrupted one.
+	return writeJSONDurably(filepath.Join(f.dir, partFile), p)
 }
 
 func byName(a, b *hostResult) int { return cmp.Compare(a.Host, b.Host) }
@@ -260,6 +278,9 @@ func readPart(dir string) (*part, error) {
 		}
 		if err := host.findHits(dir); err != nil {
 			return nil, err
+		}
+		if p.Order.Pass == 0 {
+			host.addDoubt(rebuild.OpenEnd, sayEarlierRelease, &p.Order)
 		}
 	}
 	return p, nil
@@ -282,4 +303,12 @@ func writeJSON(path string, value any) error {
 		return err
 	}
 	return os.WriteFile(path, encoded, 0o600)
+}
+
+func writeJSONDurably(path string, value any) error {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(durable.OS, path, encoded)
 }

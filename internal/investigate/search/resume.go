@@ -23,7 +23,10 @@ import (
 // A result is kept only if what it claims is still true. One that is replaced loses no hit,
 // since an expiry or a purge may have made the folder's copy the last one.
 
-const sayNotRenewed = "this host's result is that of an earlier run, since too few servers have answered: try again when more are up"
+const (
+	sayEarlierRelease = "an earlier release has searched this host, and did not name every blind spot: repeat that search"
+	sayNotRenewed     = "this host's result is that of an earlier run, since too few servers have answered: try again when more are up"
+)
 
 // canKeep reports whether an earlier result can stand for a new search of its host.
 func (r *run) canKeep(ctx context.Context, earlier *hostResult) (bool, error) {
@@ -31,12 +34,13 @@ func (r *run) canKeep(ctx context.Context, earlier *hostResult) (bool, error) {
 	if earlier == nil || !earlier.IsFinal {
 		return false, nil
 	}
-	// A running host has saved more by now. Whoever repeats a finished search without an end wants that too.
-	if r.folder.wasFinished && !o.wasAskedToEnd() && earlier.LastStop == nil {
+	// Earlier releases did not name every blind spot.
+	if earlier.Pass == 0 {
 		return false, nil
 	}
-	// Without a window's end, only a stop makes a host intact. Earlier releases did not keep that stop.
-	if o.Until.IsZero() && earlier.Verdict == rebuild.Intact && earlier.LastStop == nil {
+	// Whoever repeats a finished search without an end asks about the time since then too.
+	isStoppedUntilNow := earlier.LastStop != nil && o.Until.IsZero()
+	if earlier.Pass != o.Pass && !o.wasAskedToEnd() && !isStoppedUntilNow {
 		return false, nil
 	}
 

@@ -200,8 +200,3 @@ func edgesBetween(before, after rune) syntax.EmptyOp {
 	}
 	return syntax.EmptyOpContext(inASCII(before), inASCII(after))
 }
-
-// oddCases are the letters beyond ASCII whose other case is within it: the Turkish i's, the Kelvin sign and the long s.
-const oddCases = "\u0130\u0131\u212a\u017f"
-
-var withoutOddCases = strings.NewReplacer("\u0130", "i", "\u0131", "i", "\u212a", "k", "\u017f", "s")

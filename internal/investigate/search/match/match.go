@@ -86,17 +86,6 @@ func New(o Options) (*Matcher, error) {
 	return m, err
 }
 
-// withPlainCases returns the patterns. If case is ignored, it adds a plain copy of each that has one of oddCases.
-func withPlainCases(o Options) []string {
-	patterns := slices.Clip(o.Patterns)
-	for _, pattern := range o.Patterns {
-		if o.IgnoreCase && strings.ContainsAny(pattern, oddCases) {
-			patterns = append(patterns, withoutOddCases.Replace(pattern))
-		}
-	}
-	return patterns
-}
-
 // Matches reports whether an entry, or a message that is wrapped in it, has any of the patterns.
 func (m *Matcher) Matches(entry []byte) bool {
 	return m.matchesAll || m.matchesWrapped(entry, 0)

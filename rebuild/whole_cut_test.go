@@ -1,0 +1,26 @@
+package rebuild
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
+
+func TestAWholeCutThatIsDatedTooEarlyIsStillReported(t *testing.T) {
+	const months = 60 * 24 * time.Hour
+	s := host(t).dated(chain.Turn).dated(chain.Stop)
+	all := times(s.epochs[0].checkpoint.Time, s.Now)
+	s.Now -= months.Microseconds()
+	cut := s.CutWhole()
+	s.Now += months.Microseconds()
+	s.World.AddRegistrar("provisioning", "*")
+
+	o := s.showing(cut, oneServer).without(at(1, 0), at(2, 0)).run(t, all, nil)
+	knownbug.Expect(t, "a life that was cut whole under slow clocks is not reported as expired", func(t testing.TB) {
+		if o.Count(Expired) == 0 {
+			t.Errorf("all entries of the window have expired, yet: %v", o)
+		}
+	})
+}
