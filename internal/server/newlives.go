@@ -86,7 +86,7 @@ func (s *Server) admitNewLife(e *trust.Enrollment) error {
 		return refusalOfEnrollment(err)
 	}
 	if err := registrar.InForce(cluster, now); err != nil {
-		return refusef(wire.CodeLater, "life %d of %s has not begun, and %v", e.Life, e.Host, err)
+		return wire.CannotBegin(e.LifeName(), err)
 	}
 	if !s.isNextNumber(e.LifeName()) {
 		return refusef(wire.CodeLater, "%d is not the number of the next life of %s, as far as this server knows", e.Life, e.Host)

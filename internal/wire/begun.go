@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -75,4 +76,17 @@ func (c *Client) AskBegun(ctx context.Context, server int, lives []trust.LifeNam
 		return nil, fmt.Errorf("server %d: answers for %d lives, and was asked about %d", server, len(answer.Lives), len(lives))
 	}
 	return answer.Lives, nil
+}
+
+// cannotBegin is how the text of CannotBegin starts. It must not change, since it stands for a code that hosts of earlier releases could not read.
+const cannotBegin = "life %d of %s has not begun, and "
+
+// CannotBegin puts off a new life whose registrar is not in force. A renewal may still let it in.
+func CannotBegin(life trust.LifeName, why error) *Error {
+	return &Error{Code: CodeLater, Text: fmt.Sprintf(cannotBegin, life.Life, life.Host) + why.Error()}
+}
+
+// SaysCannotBegin reports whether m is that refusal.
+func (m *Error) SaysCannotBegin(life trust.LifeName) bool {
+	return m.Code == CodeLater && strings.HasPrefix(m.Text, fmt.Sprintf(cannotBegin, life.Life, life.Host))
 }

@@ -44,8 +44,9 @@ func CheckCanSave(ctx context.Context, cluster *trust.Cluster, id *identity.Iden
 
 // A tally counts what the servers have said of a host's own life.
 type tally struct {
-	beginnings map[wire.Beginning]int
-	denials    []error
+	beginnings  map[wire.Beginning]int
+	denials     []error
+	cannotBegin int // how many say that its registrar is not in force
 }
 
 func (t tally) isFreeOrOwn() bool {
@@ -66,7 +67,7 @@ func (t tally) judge(cluster *trust.Cluster, e *trust.Enrollment) error {
 	if err != nil {
 		return err
 	}
-	if registrar != nil && registrar.InForce(cluster, time.Now()) != nil {
+	if registrar != nil && t.showsEndOf(registrar, cluster) {
 		return fmt.Errorf("it is not known to have begun, and its registrar %s has ended or is revoked, so it cannot begin now: "+
 			"run 'shardwitness setup host --new-keys', and have those enrolled", registrar.Name)
 	}
@@ -74,6 +75,18 @@ func (t tally) judge(cluster *trust.Cluster, e *trust.Enrollment) error {
 		return ErrUnchecked
 	}
 	return nil
+}
+
+// showsEndOf reports whether a registrar is known to begin no more lives.
+//
+// The host's cluster file may be old, and a server shows a newer one only to a host that it lets in.
+// A revocation in that file is final, but a date may have been renewed since.
+func (t tally) showsEndOf(registrar *trust.Registrar, cluster *trust.Cluster) bool {
+	if t.cannotBegin >= disperse.Needed || registrar.IsRevoked(cluster) {
+		return true
+	}
+	isFileCurrent := t.beginnings[wire.NotBegun] >= disperse.Needed
+	return isFileCurrent && registrar.InForce(cluster, time.Now()) != nil
 }
 
 // askServers waits for all ten, unless seven have said alike that the life can save.
@@ -91,7 +104,11 @@ func askServers(ctx context.Context, client *wire.Client, life trust.LifeName) t
 			if err == nil {
 				said.beginnings[answer[0]]++
 			}
-			if refusal, isRefused := errors.AsType[*wire.Error](err); isRefused && refusal.Code == wire.CodeDenied {
+			refusal, isRefused := errors.AsType[*wire.Error](err)
+			if isRefused && refusal.SaysCannotBegin(life) {
+				said.cannotBegin++
+			}
+			if isRefused && refusal.Code == wire.CodeDenied {
 				said.denials = append(said.denials, err)
 			}
 			if max(said.beginnings[wire.NotBegun], said.beginnings[wire.HasBegun]) >= disperse.Quorum {
