@@ -77,7 +77,7 @@ class Case:
         starts = [file.purged_from(order.enrollment) for file in newest]
         if all(start is None for start in starts):
             return order
-        held_below = [SUSPENDED if start is None else start for file, start in zip(newest, starts) if file.holds_host(order.host)]
+        held_below = [SUSPENDED if start is None else start for file, start in zip(newest, starts) if file.holds_host(order.host) or start == SUSPENDED]
         kept = [start for start in starts if start is not None and start >= max(held_below, default=0)]
         return order._replace(from_epoch=max(order.from_epoch, min(kept, default=SUSPENDED)))
 

@@ -181,7 +181,7 @@ func effectsOfJoin(j authority.Joining) (effects []string) {
 			continue
 		}
 		if order.FromEpoch == trust.Suspended {
-			add("One of them purges life %d of %s, and the other holds that host. The purge is suspended: order it again once the hold is released.",
+			add("One of them purges life %d of %s, and the other holds that host, or has held it. The purge is suspended: order it again once the hold is released.",
 				order.Life, order.Host)
 			continue
 		}

@@ -63,13 +63,17 @@ func isBranchMark(order Revocation) bool { return strings.HasPrefix(order.ID, br
 // yieldToHolds returns one branch's orders, and suspends those that would take something
 // which the other branch still has, and keeps under a legal hold. An authority that had
 // known of that hold would have refused to sign them (R27).
+//
+// What the other branch has suspended stays so. The hold that caused it may have left that
+// file since, and still be in force as a quiet one.
 func yieldToHolds(orders []Purge, other *Cluster) []Purge {
 	orders = slices.Clone(orders)
 	for i, order := range orders {
 		isHeld := slices.ContainsFunc(other.Holds, func(h Hold) bool { return h.Covers(order.Host) })
 		known, isKnown := other.PurgeOf(order.Enrollment)
 		takesMore := !isKnown || order.FromEpoch < known.FromEpoch
-		if isHeld && takesMore {
+		isSuspended := isKnown && known.FromEpoch == Suspended
+		if isSuspended || isHeld && takesMore {
 			orders[i].FromEpoch = Suspended
 		}
 	}
