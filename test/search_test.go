@@ -234,6 +234,7 @@ func TestSearchSinceSomeTimeGivesAllThatFollowsAFastClock(t *testing.T) {
 		lead.Store(int64(ahead))
 		save(fmt.Sprint("x ", i+1))
 	}
+	time.Sleep(time.Second) // the chosen end lies a second before the search
 
 	got := r.search("-e", "x", "--since", "1h")
 	var numbers []int
