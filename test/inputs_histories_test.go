@@ -58,6 +58,7 @@ type modelLog struct {
 	rotations  int
 	hasRemoved bool
 	written    []string
+	fileEnds   []int // how many lines had been written when the writer left each file
 	history    []string
 }
 
@@ -119,8 +120,15 @@ func (l *modelLog) flush(size int) {
 
 func (l *modelLog) reopen() {
 	l.flush(len(l.buffer))
+	next := l.r.keepOpen(l.folder + "app.log")
+	before, _ := l.file.Stat() // there is none at first
+	after, err := next.Stat()
+	must(l.r, err)
+	if !os.SameFile(before, after) {
+		l.fileEnds = append(l.fileEnds, len(l.written))
+	}
 	l.file.Close()
-	l.file = l.r.keepOpen(l.folder + "app.log")
+	l.file = next
 	l.record("reopen")
 }
 
@@ -224,7 +232,7 @@ func (p historyPlay) judge(r *emitRig, logs []*modelLog, pattern string) {
 	passedOver := 0
 	for _, l := range logs {
 		source := "follow " + l.path()
-		isExcused := l.hasRemoved && len(alarms[source])+len(alarms["follow "+pattern]) > 0
+		isExcused := l.hasRemoved && len(alarms[source])+len(alarms["follow "+pattern]) > 0 && !l.isRepeatedIn(entries[source])
 		isWrong := !slices.Equal(entries[source], l.written) && !isExcused
 		isFalseAlarm := len(alarms[source]) > 0 && !l.hasRemoved && !p.hasStops
 		if !isWrong && !isFalseAlarm {
@@ -236,7 +244,7 @@ func (p historyPlay) judge(r *emitRig, logs []*modelLog, pattern string) {
 				l.folder, l.naming, l.creates, entries[source], alarms[source], l.history, strings.ReplaceAll(strings.Join(said, "\n"), r.dir, ""))
 		}
 		isNoted := slices.Contains(slices.Concat(alarms[source], alarms["follow "+pattern]), rebuild.SourceLost)
-		if p.hasStops && isNoted && lacksOneRun(entries[source], l.written) {
+		if p.hasStops && isNoted && l.lacksTheEndOfOneFile(entries[source]) {
 			knownbug.ExpectAtTimes(r, "a start during a rotation passes over a file", fail)
 			passedOver++
 		} else {
@@ -248,11 +256,26 @@ func (p historyPlay) judge(r *emitRig, logs []*modelLog, pattern string) {
 	}
 }
 
-// lacksOneRun reports whether got is want without some lines that follow each other.
-func lacksOneRun(got, want []string) bool {
-	alike := 0
-	for alike < min(len(got), len(want)) && got[alike] == want[alike] {
-		alike++
+// lacksTheEndOfOneFile reports whether got is all that was written, but for one file or its last lines.
+func (l *modelLog) lacksTheEndOfOneFile(got []string) bool {
+	missing := len(l.written) - len(got)
+	start := 0
+	for _, end := range l.fileEnds {
+		isWithinFile := missing > 0 && missing <= end-start
+		if isWithinFile && slices.Equal(got, slices.Concat(l.written[:end-missing], l.written[end:])) {
+			return true
+		}
+		start = end
 	}
-	return len(got) < len(want) && slices.Equal(got[alike:], want[alike+len(want)-len(got):])
+	return false
+}
+
+// isRepeatedIn reports whether got has any of the log's lines twice, which no removal explains.
+func (l *modelLog) isRepeatedIn(got []string) bool {
+	for i, line := range got {
+		if slices.Contains(l.written, line) && slices.Contains(got[:i], line) {
+			return true
+		}
+	}
+	return false
 }

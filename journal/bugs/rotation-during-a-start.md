@@ -2,7 +2,7 @@
 
 Open. Part of it is fixed.
 
-**Effect.** If a log was rotated during a stop, and is rotated again just as the emitter starts, one file can rarely go unread. That start has a `lost` finding.
+**Effect.** If a log is rotated around a stop or a start of an overloaded emitter, one file can rarely go unread. There is a `lost` finding, but it may name only the pattern.
 
 **Breaks.** 10.
 
@@ -18,5 +18,7 @@ Open. Part of it is fixed.
 
 **What is left.** One of about 3,000 later histories, on an overloaded machine, lacked a file that had been `app.log.1` at the start. The cause was not traced.
 A guess is that a shared listing from the middle of the renamings passed for current.
+Under a far greater load, five more histories each lacked one whole file, of four kinds of rotated name. Three had no finding under the log's own name.
+In some the file was made long after the emitter said that it was reading, so the start may not be the only cause.
 
 **Shown by.** `TestHistoriesOfFollowedLogs`, with its second seed.

@@ -22,7 +22,15 @@ func (f *follower) passOnRenamedFiles(g glance) {
 		if l.file == nil || l.isCopy || l.onDevice() == g.named || l.isLeft && l.searched >= l.size {
 			continue
 		}
-		if path := f.otherLogOf(l); path != "" {
+		path := f.otherLogOf(l)
+		if path == "" {
+			continue
+		}
+		// A rotation may give a wholly new name, as from latest.log to a date. Such a file
+		// stays until it is left, so that its last lines come before those of its successor.
+		hasSuccessor := g.named != inodeOnDevice{}
+		mayBeRotated := hasSuccessor && isRotatedName(filepath.Base(path), filepath.Base(f.path))
+		if l.isLeft || !mayBeRotated {
 			f.passOn(l, path) // if the buffer has no room for that, the next step tries again
 		}
 	}

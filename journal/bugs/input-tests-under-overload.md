@@ -1,0 +1,18 @@
+# Tests of the inputs fail on an overloaded machine
+
+Open.
+
+**Effect.** With hundreds of waiting threads for each core, `TestEmitWithoutAQuorum` and `TestAnInputThatIsPushedBackIsNotRecording` can fail.
+
+**Breaks.** No promise.
+
+**Kind.** The tests can miss a bug, or fail by chance.
+
+**How it showed.** Three of four runs of the first failed, and two of four of the second, at loads of up to 1,900.
+
+**Found by** repeated runs of those tests.
+
+**Cause.** An emitter with `--timeout 1s` gave up at its stop, and a starved follower said that it was late. Other runs waited a minute in vain.
+An earlier exit of an idle emitter was not seen again. By reading, standard input counts all the time since its last read as waiting for room, so a stall of a second would do that.
+
+**Shown by.** Those two tests, under such a load.
