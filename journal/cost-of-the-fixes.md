@@ -52,3 +52,22 @@ The last comparison is of the programs after the last fix. It was made in the sa
 | Stored bytes a byte | 3.54 to 3.55 | 3.59 |
 
 That workload has no audit. An audit of a period of 3,000 hosts took 28 s, where fdb66965 took 11, since it [now rebuilds both edges](bugs/audit-can-still-miss-a-wrong-clock.md).
+
+## The fixes after 93b3c97c
+
+These are the three runs of each commit, in their order. None had a violation. Other tenants disturbed the first run of each, and most of all the last of 9fc50ff5.
+The last two rows are for one host, which sent 400,000 lines of 300 bytes from a file on standard input to ten servers on the same machine.
+
+| | 93b3c97c | 9fc50ff5 |
+|---|---|---|
+| p99 to saved, ms | 1,253, 121, 146 | 180, 118, 305 |
+| The servers' processor seconds | 612, 521, 504 | 553, 531, 574 |
+| The emitters' processor seconds | 353, 330, 319 | 350, 337, 354 |
+| Seconds to catch up | 21, 14, 14 | 14, 14, 24 |
+| Million entries rebuilt in a second | 2.3, 2.5, 2.9 | 2.5, 2.4, 2.1 |
+| The rebuild's processor seconds | 46.4, 46.7, 45.5 | 48.1, 49.3, 50.2 |
+| Seconds for `emit` | 2.66, 2.73, 2.75 | 2.74, 2.62, 2.80 |
+| Seconds for `search` | 0.38, 0.39, 0.37 | 0.42, 0.40, 0.52 |
+
+Saving differs by less than its runs do. A rebuild takes about 6% more processor time, and the search about 9% more time. We did not trace either to one fix.
+Not timed were followed files, requests with keys, a search of JSON, a cluster without agreement, and the servers' search for lost entries at the size of a fleet.

@@ -47,3 +47,8 @@ The relay's race, which had shown once in CI, then showed in 11 of 150 runs.
 
 - About 140 tests of `internal/server` are on the real clock, and fail if their process or the disk stands still for long enough: a handshake may take twenty seconds. `TestACopiedDiskIsNotReadyUntilItsHolesAreFoundAndFilled` did once, after 98 s.
 - With three servers returning, `TestRepairFillsWhatLinksHaveToSpareAndNoMore` allows queues of 45 ms. Forty runs had 26 to 40.
+
+## A limit that only hit a test's set-up
+
+`TestAPurgeWaitsUntilTheRemoteStoreShowsWhoseStreamItIs` gave the remote store 500 ms, and at a load of 300 an upload of its set-up took longer. Its outage fails each request at once,
+so that limit played no part in what it checks, and it now has the usual one. An independent tester read the change, and found the assertions unchanged.

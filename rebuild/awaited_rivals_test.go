@@ -124,9 +124,7 @@ func TestAThiefsRivalIsNotValidWhileAHolderOfTheHostsIsAway(t *testing.T) {
 
 func TestWithoutAgreementAThiefsBatchPassesWhileTheEpochAfterACrashIsAwaited(t *testing.T) {
 	o := awaitedHistories(t)[afterACrash].run(t, numbers(7, 9), nil)
-	if o.Verdict != Incomplete || o.Count(Unavailable) == 0 {
-		t.Errorf("the rebuild is to say that a rival of 7 to 9 may yet come, and it gives %v", o)
-	}
+	o.reports(t, Incomplete, "rejected-share 7; unavailable 7") // a rival of 7 to 9 may yet come
 	knownbug.Expect(t, "a thief's unmarked batch is valid while the epoch after a crash is awaited", o.hasNothingOfTheThiefs)
 }
 

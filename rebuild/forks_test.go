@@ -393,12 +393,29 @@ func (o *outcome) hasNothingOfTheThiefs(t testing.TB) {
 	}
 }
 
-// warnsThatTheFileHasDecided is the least that has to hold while a file is believed, whoever has left it.
-func (o *outcome) warnsThatTheFileHasDecided(t *testing.T, validOrApart int) {
+// reports checks the verdict and all the findings, whichever entries are valid.
+func (o *outcome) reports(t *testing.T, verdict Verdict, findings string) {
 	t.Helper()
+	if want := fmt.Sprintf("%s; valid%s; %s", verdict, ranges(o.valid), findings); o.String() != want {
+		t.Errorf("\ngot  %v\nwant %s", o, want)
+	}
+}
+
+// keepsThePast checks the six entries that the host has saved before the theft.
+func (o *outcome) keepsThePast(t *testing.T) {
+	t.Helper()
+	if len(o.valid) < 6 || ranges(o.valid[:6]) != " 1-6" || slices.ContainsFunc(o.valid[:6], isThiefs) {
+		t.Errorf("the host has saved 1 to 6 before the theft, and the rebuild gives %v", o)
+	}
+}
+
+// warnsThatTheFileHasDecided is the least that has to hold while a file is believed, whoever has left it.
+func (o *outcome) warnsThatTheFileHasDecided(t *testing.T, findings string, validOrApart int) {
+	t.Helper()
+	o.reports(t, Damaged, findings)
 	namesTheFile := func(f Finding) bool { return strings.Contains(f.Detail, "Only the receipts file") }
-	if o.Verdict != Damaged || !slices.ContainsFunc(o.Findings, namesTheFile) || len(o.valid)+len(o.apart) != validOrApart {
-		t.Errorf("\ngot  %v\nwant damage, and %d entries that are valid or apart\nfindings: %+v", o, validOrApart, o.Findings)
+	if !slices.ContainsFunc(o.Findings, namesTheFile) || slices.ContainsFunc(o.apart, isThiefs) || len(o.valid)+len(o.apart) != validOrApart {
+		t.Errorf("\ngot  %v\nwant %d entries, with the host's apart\nfindings: %+v", o, validOrApart, o.Findings)
 	}
 }
 
@@ -406,7 +423,7 @@ func TestWithoutAgreementAThiefsReceiptsFileChoosesHisRival(t *testing.T) {
 	s, thief := besideAThiefsSavedBatch(t)
 	s.with(thief).run(t, numbers(7, 9), nil).is(t, "damaged; valid; fork 7-9; open-end 13; 6 apart")
 	o := s.with(thief).run(t, numbers(7, 9), thief.lastSaved())
-	o.warnsThatTheFileHasDecided(t, 6)
+	o.warnsThatTheFileHasDecided(t, "inserted 7-9; 3 apart", 6)
 	knownbug.Expect(t, thiefsFileDecides, o.hasNothingOfTheThiefs)
 }
 
@@ -422,7 +439,7 @@ func TestWithoutAgreementAThiefsLaterReceiptsFileChoosesHisRival(t *testing.T) {
 	v := s.serve(t, w.Cluster, listeners)
 	v.outcome(t, Request{From: 7, To: 9}, nil).is(t, "damaged; valid; fork 7-9; 6 apart")
 	o := v.outcome(t, Request{From: 7, To: 9, Receipts: thief.lastSaved()[0].PEM()}, nil)
-	o.warnsThatTheFileHasDecided(t, 6)
+	o.warnsThatTheFileHasDecided(t, "inserted 7-9; 3 apart", 6)
 	knownbug.Expect(t, thiefsFileDecides, o.hasNothingOfTheThiefs)
 }
 
@@ -438,7 +455,8 @@ func TestWithoutAgreementAThiefsReceiptsFileMakesASavedEpochAnInsertion(t *testi
 	v := s.serve(t, w.Cluster, listeners)
 	v.outcome(t, Request{}, nil).is(t, "open; valid 1-24; open-end 7")
 	o := v.outcome(t, Request{Receipts: file}, nil)
-	o.warnsThatTheFileHasDecided(t, 24)
+	o.warnsThatTheFileHasDecided(t, "inserted 7-12; gap 7-12; 6 apart", 24)
+	o.keepsThePast(t)
 	knownbug.Expect(t, thiefsFileDecides, func(t testing.TB) {
 		if ranges(o.valid) != " 1-24" {
 			t.Errorf("the host has saved 1 to 24, and the rebuild gives %v", o)

@@ -42,9 +42,8 @@ func TestWithoutAgreementALongRivalForksWhatAHostSavesInLaterEpochs(t *testing.T
 			t.Errorf("entry %d %s: %v", seq, fault, o)
 		}
 	}
-	if o.Verdict != Damaged {
-		t.Errorf("a rival has opened, and the rebuild gives %v", o)
-	}
+	o.reports(t, Damaged, "fork 7-106; open-end 107; 118 apart")
+	o.keepsThePast(t)
 	o.hasNothingOfTheThiefs(t)
 	knownbug.Expect(t, "a thief's long unmarked batch forks what its host saves later", func(t testing.TB) {
 		if ranges(o.valid) != " 1-24" {

@@ -84,7 +84,12 @@ func TestWithoutAgreementAPurgeLeavesAThiefsBatchUncontested(t *testing.T) {
 	shown.run(t, numbers(7, 8), nil).is(t, "damaged; valid; fork 7-8; open-end 13; 4 apart")
 
 	o := shown.without(at(2, 0)).purgedFrom(t, 2).run(t, numbers(7, 8), own.lastSaved())
-	knownbug.Expect(t, "a purge makes a thief's unmarked batch valid", o.hasNothingOfTheThiefs)
+	knownbug.Expect(t, "a purge makes a thief's unmarked batch valid", func(t testing.TB) {
+		o.hasNothingOfTheThiefs(t)
+		if o.Verdict == Intact {
+			t.Errorf("the host's entries 7 and 8 are purged, and the rebuild gives %v", o)
+		}
+	})
 	if whole := shown.without(at(2, 0)).purgedFrom(t, 2).run(t, chain.Whole, nil); whole.Verdict != Damaged {
 		t.Errorf("the whole stream is to show the purge, and the rebuild gives %v", whole)
 	}

@@ -62,6 +62,7 @@ func TestWithoutAgreementAThiefsFileChoosesAgainstACheckpointThatIsAwaited(t *te
 	if o.Verdict != Incomplete || !slices.ContainsFunc(o.Findings, namesTheFile) {
 		t.Errorf("the rebuild gives %v, which is not what it gives for the twin: %+v", o, o.Findings)
 	}
+	o.keepsThePast(t)
 	knownbug.Expect(t, thiefsFileDecides, o.hasNothingOfTheThiefs)
 }
 
@@ -352,6 +353,8 @@ func TestWithoutAgreementAThiefsEpochPassesWhileEveryHonestHolderOfTheHostsIsAwa
 	if o.Verdict != Incomplete {
 		t.Fatalf("four servers are away, and the rebuild gives %v", o)
 	}
+	o.reports(t, Incomplete, "unavailable 13")
+	o.keepsThePast(t)
 	knownbug.Expect(t, "a thief's unmarked epoch is valid while the holders of the host's are away", o.hasNothingOfTheThiefs)
 }
 
