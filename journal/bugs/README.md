@@ -27,19 +27,21 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [epoch-wrapped-to-lost-keys.md](epoch-wrapped-to-lost-keys.md) | One start with an old cluster file can block a host |
 | [false-hosts-take-half-a-relay.md](false-hosts-take-half-a-relay.md) | A stolen registrar's false hosts take half of a relay's places |
 | [few-true-clocks-misdate-records.md](few-true-clocks-misdate-records.md) | Records get wrong dates while fewer than five peers tell the true time |
+| [findings-for-files-without-lost-lines.md](findings-for-files-without-lost-lines.md) | Two harmless changes of a folder give findings |
 | [fleet-run-misses-a-disputed-tail.md](fleet-run-misses-a-disputed-tail.md) | A run over the fleet says `intact` when its time for disputed ends runs out |
 | [fleets-grant-buries-a-read.md](fleets-grant-buries-a-read.md) | A grant for the whole fleet can push the record of a read out of the log |
 | [fleets-rebuild-waits-for-other-writers.md](fleets-rebuild-waits-for-other-writers.md) | `rebuild --all` waits for whatever else writes to its file system |
 | [flood-within-its-declared-rate.md](flood-within-its-declared-rate.md) | A flood within its declared rate can fill a host's buffer |
 | [floods-share-a-full-link.md](floods-share-a-full-link.md) | A flood gets a quarter of a link that the other hosts alone would fill |
 | [frozen-host-before-the-switch.md](frozen-host-before-the-switch.md) | Before the switch to agreement, a frozen host can count stale receipts |
-| [full-margin-over-held-entries.md](full-margin-over-held-entries.md) | The margin is full over held entries that only four servers have |
 | [grants-grow-slowly-far-apart.md](grants-grow-slowly-far-apart.md) | Repair is slow between sites that are very far apart |
 | [held-back-life-is-not-repaired.md](held-back-life-is-not-repaired.md) | A server whose disk is nearly full stays behind on a life that it holds back |
+| [held-entries-are-not-refilled.md](held-entries-are-not-refilled.md) | Servers that obeyed a cut before a hold never get those entries back |
 | [held-period-is-called-expired.md](held-period-is-called-expired.md) | A held period of which nothing was deleted is reported as expired |
 | [hold-on-three-servers.md](hold-on-three-servers.md) | A hold that has reached only three servers protects nothing |
 | [hung-relays-stop-a-running-host.md](hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
 | [image-on-the-same-device.md](image-on-the-same-device.md) | An image with holes that is put back onto the same device is ready at once |
+| [input-tests-under-overload.md](input-tests-under-overload.md) | Tests of the inputs fail on an overloaded machine |
 | [judges-excuse-broken-promises.md](judges-excuse-broken-promises.md) | The judges of the promise check and of the simulator excuse broken promises |
 | [killed-starts.md](killed-starts.md) | On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew |
 | [late-liars-slow-repairs-tries.md](late-liars-slow-repairs-tries.md) | Liars who end each slice late make repair's three tries take many minutes |
@@ -47,6 +49,8 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [liars-keep-servers-unsettled.md](liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
 | [life-between-rekeying-and-publishing.md](life-between-rekeying-and-publishing.md) | A life that ends between a re-keying and its publishing is not cut up to the date |
 | [life-number-given-out-again.md](life-number-given-out-again.md) | A restored authority can give a life's number out again |
+| [link-moves-away-and-back.md](link-moves-away-and-back.md) | A link that moves away and back during a stop hides a log |
+| [log-moved-in-and-removed-unseen.md](log-moved-in-and-removed-unseen.md) | A log can still come and go between two looks without a finding |
 | [long-rival-forks-later-epochs.md](long-rival-forks-later-epochs.md) | A thief's long branch forks what a host saves in later epochs |
 | [lost-bucket-beside-three-faults.md](lost-bucket-beside-three-faults.md) | A server that has lost its bucket waits on while three peers are faulty |
 | [lost-disk-silences-an-untouched-window.md](lost-disk-silences-an-untouched-window.md) | A server that has lost a disk does not testify for some windows of which that disk had nothing |
@@ -57,6 +61,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [old-clock-hides-a-stop-between-lives.md](old-clock-hides-a-stop-between-lives.md) | A new life that starts with an old clock and no network hides the stop before it |
 | [old-offer-needs-the-bucket.md](old-offer-needs-the-bucket.md) | While remote stores are down, an offer of an old batch gets no receipt |
 | [only-4096-purges.md](only-4096-purges.md) | A cluster can have only 4,096 purges |
+| [outdated-cuts-can-be-handed-in.md](outdated-cuts-can-be-handed-in.md) | Whoever has cuts from before a quiet hold can still hand them in |
 | [paused-holders-outwait-a-rebuild.md](paused-holders-outwait-a-rebuild.md) | A holder that is often paused waits for longer than a rebuild does |
 | [paused-rebuild-calls-servers-silent.md](paused-rebuild-calls-servers-silent.md) | A rebuild that is paused during its start calls ready servers silent |
 | [planted-bugs-go-unreached.md](planted-bugs-go-unreached.md) | The simulator does not reach some planted bugs, and `make planted` passes |
@@ -65,7 +70,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [purge-makes-a-thiefs-batch-valid.md](purge-makes-a-thiefs-batch-valid.md) | A purge of the epoch after a crash makes a thief's batch valid |
 | [purged-bytes-can-stay.md](purged-bytes-can-stay.md) | Some purged or expired bytes stay on a disk or in a bucket |
 | [quiet-hold-keeps-expiry-overdue.md](quiet-hold-keeps-expiry-overdue.md) | A quiet hold keeps the alert `ExpiryOverdue` on |
-| [quiet-hold-misses-signed-orders.md](quiet-hold-misses-signed-orders.md) | A quiet hold does not stop a deletion that is signed and not yet published |
+| [quiet-hold-shows-as-a-version.md](quiet-hold-shows-as-a-version.md) | A quiet hold can show as a cluster file that changes nothing |
 | [ready-on-an-old-comparison.md](ready-on-an-old-comparison.md) | Among 40,000 hosts, a server says `ready` on a comparison that is older than half a minute |
 | [refuted-order-can-be-handed-in.md](refuted-order-can-be-handed-in.md) | Whoever has the week's file can stop a host that has come back |
 | [relay-cannot-tell-a-host-from-thieves.md](relay-cannot-tell-a-host-from-thieves.md) | A crowded relay turns away the largest batch of a host that looks like the thieves |
@@ -73,13 +78,18 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [relays-keep-three-servers-unsettled.md](relays-keep-three-servers-unsettled.md) | Relays that deliver to seven servers keep the others unsettled under load |
 | [removed-log-written-to-later.md](removed-log-written-to-later.md) | Lines that were added to a removed log after it was closed left later windows intact |
 | [retiring-leaves-windows-open.md](retiring-leaves-windows-open.md) | Two rare cases kept a registrar's host `open` |
+| [revocation-ends-the-alarm-of-a-loss.md](revocation-ends-the-alarm-of-a-loss.md) | A revocation and a restart end the alarm about a stream's lost end |
 | [rival-valid-while-all-holders-are-away.md](rival-valid-while-all-holders-are-away.md) | A thief's epoch is valid while every honest holder of the host's is away |
 | [rival-valid-while-the-epoch-after-a-crash-is-awaited.md](rival-valid-while-the-epoch-after-a-crash-is-awaited.md) | A thief's batch is valid while the host's epoch after a crash is awaited |
 | [rotation-during-a-start.md](rotation-during-a-start.md) | A rotation during a start made it give up a file that was still there |
 | [rsyslog-discards-in-a-burst.md](rsyslog-discards-in-a-burst.md) | The documented rsyslog action still lost messages of a burst |
+| [saved-entries-are-called-given-up.md](saved-entries-are-called-given-up.md) | After a crash and an expiry, `emit` says that saved entries were never saved |
+| [search-misses-a-long-backlog.md](search-misses-a-long-backlog.md) | A search exited with 0 although a line of its window was stored behind a long backlog |
+| [search-misses-an-early-cut.md](search-misses-an-early-cut.md) | A search exited with 0 over a hit that an early cut had taken |
 | [server-needs-mending-by-hand.md](server-needs-mending-by-hand.md) | Two faults leave a server in need of mending by hand |
 | [servers-must-reach-each-other.md](servers-must-reach-each-other.md) | Nothing is saved while the servers in a host's reach do not reach each other |
 | [short-outage-leaves-holes-in-a-rebuild.md](short-outage-leaves-holes-in-a-rebuild.md) | An outage of two seconds leaves holes in a running rebuild |
+| [sibling-log-under-another-name.md](sibling-log-under-another-name.md) | Another live log is sealed under a followed log's name |
 | [silent-bucket-fails-a-whole-read.md](silent-bucket-fails-a-whole-read.md) | A bucket that is silent for one object fails a server's whole read |
 | [silent-liars-withhold-after-a-theft.md](silent-liars-withhold-after-a-theft.md) | Silent liars withhold what a host saves after a theft |
 | [slow-liars-hold-an-audit.md](slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
@@ -104,8 +114,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [relp-refusal-repeats-its-neighbours.md](relp-refusal-repeats-its-neighbours.md) | An oversize RELP message doubled those after it |
 | [removal-from-memory-within-a-boot.md](removal-from-memory-within-a-boot.md) | With systemd 256 and later, a removal from memory in the middle of a boot leaves no finding |
 | [rewritten-lines-are-not-read.md](rewritten-lines-are-not-read.md) | Lines that fit the position of a log that was rewritten during a stop are not read |
-| [search-misses-a-long-backlog.md](search-misses-a-long-backlog.md) | A search exited with 0 although a line of its window was stored behind a long backlog |
-| [search-misses-an-early-cut.md](search-misses-an-early-cut.md) | A search exited with 0 over a hit that an early cut had taken |
 | [signed-ends-can-be-misused.md](signed-ends-can-be-misused.md) | Liars can misuse the question for a signed end |
 | [strays-are-written-apart.md](strays-are-written-apart.md) | A window does not hold the entries that follow a clock which had passed its end |
 | [unsaved-batch-is-incomplete.md](unsaved-batch-is-incomplete.md) | An unsaved batch makes a rebuild `incomplete` with seven honest servers ready |
@@ -206,6 +214,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [frozen-host-counts-stale-receipts.md](frozen-host-counts-stale-receipts.md) | A host that is frozen with its clocks can count stale receipts |
 | [full-disk-cannot-move.md](full-disk-cannot-move.md) | A server's disk without a free byte cannot free itself by moves |
 | [full-disk-under-the-keys.md](full-disk-under-the-keys.md) | A full disk under the keys ended a running emitter |
+| [full-margin-over-held-entries.md](full-margin-over-held-entries.md) | The margin was full over held entries that only four servers had |
 | [full-margin-over-lost-entries.md](full-margin-over-lost-entries.md) | `status --wait` gave the full margin over saved entries that were lost |
 | [full-quota-ends-the-emitter.md](full-quota-ends-the-emitter.md) | A full quota of Btrfs ended a running emitter, and lost what it had accepted |
 | [future-time-empties-later-windows.md](future-time-empties-later-windows.md) | One entry with a future time emptied every later window of time |
@@ -232,15 +241,18 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [http-redirection.md](http-redirection.md) | A POST to an unclean path was neither saved nor refused |
 | [hung-file-system-holds-a-stop.md](hung-file-system-holds-a-stop.md) | A file system that hung kept `emit` from stopping |
 | [idle-callers-blind-metrics.md](idle-callers-blind-metrics.md) | Eight idle callers blinded the monitoring |
+| [ignored-case-rewrites-a-range.md](ignored-case-rewrites-a-range.md) | `search -i -E` changed the ends of a range |
 | [image-on-another-device.md](image-on-another-device.md) | An image of a disk, with holes, is ready at once on another device |
 | [inode-used-again.md](inode-used-again.md) | Without birth times, a rotated file that had an old file's inode was passed over with no finding |
 | [intact-just-after-a-thaw.md](intact-just-after-a-thaw.md) | A host that had only been frozen could be `intact` |
 | [interrupted-backup-put-back-in-part.md](interrupted-backup-put-back-in-part.md) | A backup of an interrupted command was not noticed if only what differed was put back |
+| [interrupted-repeat-misses-a-hit.md](interrupted-repeat-misses-a-hit.md) | A repeated search that was interrupted kept results from before the repeat |
 | [interruption-without-receipts.md](interruption-without-receipts.md) | A crash or a stop that ends at a future time was still in later windows if its checkpoint had no receipts |
 | [invalid-requests-miscounted.md](invalid-requests-miscounted.md) | An invalid request on a kept connection was not counted, and a harmless one was |
 | [inventory-of-only-comments.md](inventory-of-only-comments.md) | An inventory of only comments cleared the alerts |
 | [join-brings-folded-orders-back.md](join-brings-folded-orders-back.md) | A join brought back the orders that `revoke host '*'` had replaced |
 | [join-drops-a-repeated-hold.md](join-drops-a-repeated-hold.md) | A join dropped a hold that a restored authority had placed again |
+| [join-revives-a-suspended-purge.md](join-revives-a-suspended-purge.md) | A join put a suspended purge back in force |
 | [join-takes-back-a-renewal.md](join-takes-back-a-renewal.md) | A join took back a registrar's renewal in silence |
 | [joined-receipts-files.md](joined-receipts-files.md) | In a joined receipts file, a thief's block overrode the host's |
 | [joined-receipts.md](joined-receipts.md) | One host's receipts hid the next one's, or ended the round |
@@ -375,6 +387,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [questions-follow-the-clock.md](questions-follow-the-clock.md) | On a slow machine, a rebuild of all hosts asked many small questions |
 | [questions-take-memory.md](questions-take-memory.md) | Questions could take a server past its memory limit |
 | [queued-checkpoints-count-too-little.md](queued-checkpoints-count-too-little.md) | A checkpoint on its way to the disk counted for a fifth of its size |
+| [quiet-hold-misses-signed-orders.md](quiet-hold-misses-signed-orders.md) | A quiet hold reported success while signed orders could still delete what it covered |
 | [quiet-log-called-lost.md](quiet-log-called-lost.md) | A quiet log got a false finding at an ordinary rotation |
 | [race-detector-crashes.md](race-detector-crashes.md) | The race detector crashed in tests with a fake clock |
 | [read-only-file-system.md](read-only-file-system.md) | A server does not start on a file system that has turned read-only |
@@ -420,6 +433,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [repaired-entries-outlive-their-cut.md](repaired-entries-outlive-their-cut.md) | Repaired entries stay in the files after their cut |
 | [repeated-enrolling.md](repeated-enrolling.md) | Repeating the steps that enroll hosts can leave new ones out |
 | [repeated-flag.md](repeated-flag.md) | `hold --hosts a --hosts b` held only b |
+| [repeated-search-covers-a-stopped-host.md](repeated-search-covers-a-stopped-host.md) | A repeated search named no stop after the end of its first run |
 | [repeated-search-misses-a-hit.md](repeated-search-misses-a-hit.md) | A repeated search exited with 0 over a match that was saved before it began |
 | [repeated-search-overwrites-hits.md](repeated-search-overwrites-hits.md) | A repeated search overwrote the last copy of its hits |
 | [repeats-while-a-commit-hangs.md](repeats-while-a-commit-hangs.md) | Repeated offers took memory without bound while a commit hung |
@@ -459,6 +473,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [root-follows-an-emitters-links.md](root-follows-an-emitters-links.md) | Run as root, `install` and `keygen` follow the links of the emitter's user |
 | [rotated-file-passed-over-at-the-first-start.md](rotated-file-passed-over-at-the-first-start.md) | A first start passed over a rotated file that it could not open, and said nothing |
 | [rotation-out-of-sight.md](rotation-out-of-sight.md) | A rotation during a stop or a pause could hide a file without a note |
+| [rotation-to-a-date-reorders-lines.md](rotation-to-a-date-reorders-lines.md) | A rotation to a wholly new name during a stop reordered lines |
 | [rotations-of-other-names.md](rotations-of-other-names.md) | Dated, moved and Kubernetes rotations lost lines and gave false findings |
 | [rsyslog-action-loses-messages.md](rsyslog-action-loses-messages.md) | The documented rsyslog action lost messages |
 | [rsyslog-restart-loses-messages.md](rsyslog-restart-loses-messages.md) | A clean restart of rsyslog lost messages with no finding |
@@ -472,15 +487,18 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [search-covers-a-host-before-it-began.md](search-covers-a-host-before-it-began.md) | A search called a host covered for hours before it began to record |
 | [search-covers-a-stopped-host.md](search-covers-a-stopped-host.md) | A search called a host covered whose emitter had been stopped |
 | [search-drops-a-host.md](search-drops-a-host.md) | A search dropped a host of the inventory, and exited with 0 |
+| [search-keeps-an-earlier-releases-result.md](search-keeps-an-earlier-releases-result.md) | A search kept an earlier release's false "covered in full" |
 | [search-knows-only-ascii-words.md](search-knows-only-ascii-words.md) | The advised `\b` did not find a word that begins or ends beyond ASCII |
 | [search-misses-an-escaped-message.md](search-misses-an-escaped-message.md) | A search missed what grep finds in the message as it was logged |
 | [search-over-expired-entries.md](search-over-expired-entries.md) | A search over expired entries said that nothing sealed matches |
+| [search-test-misses-its-fast-clock.md](search-test-misses-its-fast-clock.md) | A test of `search` under a fast clock failed by chance |
 | [search-withholds-after-a-fast-clock.md](search-withholds-after-a-fast-clock.md) | A search without an end withheld matches after a clock that was ahead |
 | [second-copy-keeps-a-drain-from-ending.md](second-copy-keeps-a-drain-from-ending.md) | A second copy of an object, or an empty one, keeps a drain from ending |
 | [second-path-spoils-moves.md](second-path-spoils-moves.md) | With two paths to one disk, every long move to it fails |
 | [segment-put-back.md](segment-put-back.md) | A segment that is put back leaves the ledger stale, and a rival gets a receipt |
 | [segment-that-came-back-lost-its-rows.md](segment-that-came-back-lost-its-rows.md) | A segment that came back lost its rows |
 | [setup-cannot-mend-an-enrollment.md](setup-cannot-mend-an-enrollment.md) | `setup host` could not mend a damaged enrollment |
+| [setup-goes-by-an-old-cluster-file.md](setup-goes-by-an-old-cluster-file.md) | `setup host` judged a registrar by an old cluster file |
 | [setup-keeps-a-dead-enrollment.md](setup-keeps-a-dead-enrollment.md) | `setup host` called a host enrolled that could never save |
 | [short-freezes.md](short-freezes.md) | Freezes of under two seconds could be repeated unseen |
 | [short-lines-fail-the-fuzzers.md](short-lines-fail-the-fuzzers.md) | Very short lines failed the fuzzers of the framings |

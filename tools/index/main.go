@@ -1,12 +1,11 @@
 // Command index writes the pages that are lists of other files: docs/known-issues.md, the journal's
-// two indexes, and the README's count of open bugs. Run it from the root of the repository.
+// two indexes, and the README's list of open bugs. Run it from the root of the repository.
 package main
 
 import (
 	"fmt"
 	"log"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -65,9 +64,9 @@ func makePages(root string) (map[string]string, error) {
 		return nil, err
 	}
 	open := inState(bugs, "Open")
-	count := regexp.MustCompile(`\[\d+ open bugs\]`)
+	written, _, _ := strings.Cut(string(readme), generated)
 	return map[string]string{
-		"README.md":              count.ReplaceAllString(string(readme), fmt.Sprintf("[%d open bugs]", len(open))),
+		"README.md":              written + generated + shortList(open),
 		"docs/known-issues.md":   knownIssues(open),
 		"journal/README.md":      decisionIndex(decisions),
 		"journal/bugs/README.md": bugIndex(bugs),
@@ -92,6 +91,22 @@ func checkBug(bug entry) error {
 
 func inState(bugs []entry, state string) []entry {
 	return slices.DeleteFunc(slices.Clone(bugs), func(bug entry) bool { return bug.state() != state })
+}
+
+// shortList is the end of the README. It has one line for each open bug.
+func shortList(open []entry) string {
+	var page strings.Builder
+	fmt.Fprintf(&page, "These are all [%d open bugs](docs/known-issues.md), with the worst kinds first.\n", len(open))
+	for _, kind := range kinds {
+		heading := "\n### " + kind + "\n\n"
+		for _, bug := range open {
+			if bug.kind() == kind {
+				fmt.Fprintf(&page, "%s- [%s](journal/bugs/%s)\n", heading, bug.subject(), bug.name)
+				heading = ""
+			}
+		}
+	}
+	return page.String()
 }
 
 func knownIssues(open []entry) string {

@@ -1,0 +1,17 @@
+# A quiet hold can show as a cluster file that changes nothing
+
+Open.
+
+**Kind.** Security.
+
+**Effect.** If there may be unpublished cuts, `hold --quiet` signs a new version of the cluster file. It names no hold and no host, but an intruder on a host can see that nothing else has changed, and guess why.
+
+**Breaks.** 75.
+
+**Shown by.** No marked test yet.
+
+**Cause.** Only a newer file [makes those cuts outdated](quiet-hold-misses-signed-orders.md). We chose that hint over the loss of held entries.
+
+**What to do.** Sign another change, such as a revocation, before you publish.
+
+**Found by** a review of that fix.
