@@ -20,5 +20,6 @@ Open. Part of it is fixed.
 A guess is that a shared listing from the middle of the renamings passed for current.
 Under a far greater load, five more histories each lacked one whole file, of four kinds of rotated name. Three had no finding under the log's own name.
 In some the file was made long after the emitter said that it was reading, so the start may not be the only cause.
+At a load of about 250, two of about 4,000 histories lacked a file, both under a pattern.
 
 **Shown by.** `TestHistoriesOfFollowedLogs`, with its second seed.

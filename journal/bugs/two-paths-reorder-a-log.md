@@ -1,6 +1,12 @@
 # Two paths to one log reordered its lines
 
-Fixed.
+Open. Part of it is fixed.
+
+**Effect.** If two followed paths lead to one log, and it is rotated several times in quick succession, a slow emitter can still seal its lines out of order.
+
+**Breaks.** 10.
+
+**Kind.** A verdict can mislead, or say less than it could.
 
 **How it showed.** With a linked folder, or a pattern that matched a moving link and its targets, 4 to 12 of 40 rotations had a step back, with no finding.
 
@@ -16,4 +22,6 @@ Fixed.
 
 **Cost.** That line can wait for a second. Birth times keep the waits from forming a circle, so nothing waits where the file system has none.
 
-**Test.** `TestTwoPathsToOneLogKeepItsOrder`.
+**What is left.** The case `in-quick-succession` failed once on programs that had the race detector, under load: it had all 61 lines, but line 30 came in the place of line 28. That was not traced.
+
+**Shown by.** `TestTwoPathsToOneLogKeepItsOrder`.
