@@ -98,6 +98,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [tests-depend-on-the-machine.md](tests-depend-on-the-machine.md) | Some tests fail on an overloaded machine, and others were eased so that they do not |
 | [thiefs-receipts-file.md](thiefs-receipts-file.md) | A thief's receipts file makes his rival valid |
 | [thieves-put-off-larger-batches.md](thieves-put-off-larger-batches.md) | Thieves who fill the waiting room put off honest hosts' batches |
+| [two-paths-reorder-a-log.md](two-paths-reorder-a-log.md) | Two paths to one log reordered its lines |
 | [watchers-key-takes-an-investigators-places.md](watchers-key-takes-an-investigators-places.md) | A watcher's key has an investigator's places at a server |
 | [whole-cut-makes-a-killed-host-intact.md](whole-cut-makes-a-killed-host-intact.md) | Expiry turns a killed host's later windows from open into intact |
 | [whole-cuts-stay-for-ever.md](whole-cuts-stay-for-ever.md) | The cuts of lives that have wholly expired are kept for ever |
@@ -563,7 +564,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [three-that-return-slow-each-other.md](three-that-return-slow-each-other.md) | Three servers that return together slow each other's repair |
 | [too-many-cut-findings.md](too-many-cut-findings.md) | One truncation, or a full disk, gave too many `cut` findings |
 | [truncation-behind-a-backlog.md](truncation-behind-a-backlog.md) | Lines that were cut off behind a backlog left no finding |
-| [two-paths-reorder-a-log.md](two-paths-reorder-a-log.md) | Two paths to one log reordered its lines |
 | [two-relays-hold-batches.md](two-relays-hold-batches.md) | Two hostile relays can hold every batch for seconds |
 | [unfinished-join.md](unfinished-join.md) | A join that stopped halfway left a restored authority believing that it was whole |
 | [unfinished-results.md](unfinished-results.md) | A run that failed replaced earlier results, or left secrets in a hidden file |

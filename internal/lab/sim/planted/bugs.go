@@ -23,7 +23,7 @@ var inTheEmitter = []Bug{
 		`a.prewriteAhead(len(group)) return a.file.Sync()`,
 		`a.prewriteAhead(len(group)); return nil`}}},
 	{"key-not-erased", "a used checkpoint key stays on the host's disk", []Edit{{
-		`err := job.keys.Save(e.config.FS, h.identity.Dir)`,
+		`err := keys.SaveAndKeep(e.config.FS, h.identity.Dir)`,
 		`err := error(nil)`}}},
 	{"ticket-key-kept", "a host keeps the ticket keys of the batch that it has just signed", []Edit{{
 		`s.Tickets[i].Advance(b.Index + 1)`,

@@ -6,6 +6,6 @@ var aboutRegistrars = []Bug{
 		`if !s.isNextNumber(e.LifeName()) {`,
 		`if false {`}}},
 	{"registrar-outlives-revocation", "a server votes for the new life of a revoked registrar", []Edit{{
-		`return refusef(wire.CodeLater, "life %d of %s has not begun, and %v", e.Life, e.Host, err)`,
+		`return wire.CannotBegin(e.LifeName(), err)`,
 		`return nil`}}},
 }
