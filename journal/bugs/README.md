@@ -57,6 +57,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [lost-site-loses-an-outages-entries.md](lost-site-loses-an-outages-entries.md) | The loss of the site with four servers loses all that was saved while another site was down |
 | [many-holes-cannot-be-matched.md](many-holes-cannot-be-matched.md) | A stream with more holes than a list has stretches cannot be matched |
 | [memory-beyond-its-bound.md](memory-beyond-its-bound.md) | Thieves or large messages can take a server or an emitter past its memory bound |
+| [needless-loss-after-a-flush.md](needless-loss-after-a-flush.md) | A start after a short run and a flush of the journal can report a loss that is none |
 | [no-start-on-a-disk-that-takes-no-change.md](no-start-on-a-disk-that-takes-no-change.md) | An emitter does not start while its disk refuses even to overwrite |
 | [old-clock-hides-a-stop-between-lives.md](old-clock-hides-a-stop-between-lives.md) | A new life that starts with an old clock and no network hides the stop before it |
 | [old-offer-needs-the-bucket.md](old-offer-needs-the-bucket.md) | While remote stores are down, an offer of an old batch gets no receipt |
@@ -94,6 +95,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [silent-liars-withhold-after-a-theft.md](silent-liars-withhold-after-a-theft.md) | Silent liars withhold what a host saves after a theft |
 | [slow-liars-hold-an-audit.md](slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
 | [small-cluster-waits-a-round.md](small-cluster-waits-a-round.md) | Behind useless relays, a small cluster's hosts resume half a minute after an outage |
+| [stop-on-a-full-disk-that-copies.md](stop-on-a-full-disk-that-copies.md) | A stop on a full disk that copies on write can lose accepted entries |
 | [stopped-host-gets-new-keys.md](stopped-host-gets-new-keys.md) | After `stop` and the weekly expiry, routine enrollment takes a thief's new keys |
 | [tests-depend-on-the-machine.md](tests-depend-on-the-machine.md) | Some tests fail on an overloaded machine, and others were eased so that they do not |
 | [thiefs-receipts-file.md](thiefs-receipts-file.md) | A thief's receipts file makes his rival valid |
