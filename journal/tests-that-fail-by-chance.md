@@ -52,3 +52,14 @@ The relay's race, which had shown once in CI, then showed in 11 of 150 runs.
 
 `TestAPurgeWaitsUntilTheRemoteStoreShowsWhoseStreamItIs` gave the remote store 500 ms, and at a load of 300 an upload of its set-up took longer. Its outage fails each request at once,
 so that limit played no part in what it checks, and it now has the usual one. An independent tester read the change, and found the assertions unchanged.
+
+## A test that got less than one core
+
+Under the race detector, `TestCatchingUpAsksEachPeerOneQuestionForFiftyHosts` failed in three whole runs of three, each time after about 425 s, since its server was not level within 90 s.
+We first blamed other load, but the third run had almost none. We then suspected the new search for lost entries, which is not among the costly parts of its profile.
+The test got about 0.7 cores among the queue's heaviest jobs, by its time for the set-up, and its repair takes over 100 processor seconds.
+
+With a higher priority it passed in 113 s at 93b3c97c, and in 128 s at 939b2f1d, with 334 and 393 processor seconds (one run each). Without the detector both took 17 s.
+We did not trace that difference. The test and its limit are unchanged, and the queue now runs it with only background jobs beside it.
+
+`TestFilesMayBeHarmedWhileAllTheBackgroundIsAtWork` ran out of time once, at a load of over 1,000. That is not traced.

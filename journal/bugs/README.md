@@ -6,6 +6,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 
 | Open, in whole or in part | |
 |---|---|
+| [absent-peers-count-as-keepers.md](absent-peers-count-as-keepers.md) | Servers can say that they have erased held entries which only one peer keeps |
 | [audit-incomplete-among-holes.md](audit-incomplete-among-holes.md) | A slow save can make a running host `incomplete` while three servers are out |
 | [audit-misses-a-misdated-stop.md](audit-misses-a-misdated-stop.md) | An audit does not name a stop that an old clock has dated before its period |
 | [audit-misses-a-rewritten-rotated-file.md](audit-misses-a-rewritten-rotated-file.md) | An audit misses the rewriting of a rotated file that stood still through a run |
@@ -83,6 +84,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [rival-valid-while-all-holders-are-away.md](rival-valid-while-all-holders-are-away.md) | A thief's epoch is valid while every honest holder of the host's is away |
 | [rival-valid-while-the-epoch-after-a-crash-is-awaited.md](rival-valid-while-the-epoch-after-a-crash-is-awaited.md) | A thief's batch is valid while the host's epoch after a crash is awaited |
 | [rotation-during-a-start.md](rotation-during-a-start.md) | A rotation during a start made it give up a file that was still there |
+| [rotations-within-a-pattern-reorder-lines.md](rotations-within-a-pattern-reorder-lines.md) | Some rotations within a pattern reorder a log's lines |
 | [rsyslog-discards-in-a-burst.md](rsyslog-discards-in-a-burst.md) | The documented rsyslog action still lost messages of a burst |
 | [saved-entries-are-called-given-up.md](saved-entries-are-called-given-up.md) | After a crash and an expiry, `emit` says that saved entries were never saved |
 | [search-misses-a-long-backlog.md](search-misses-a-long-backlog.md) | A search exited with 0 although a line of its window was stored behind a long backlog |

@@ -6,8 +6,8 @@ Open.
 
 **Effect.** If journald flushes its files after a short run of the emitter, the next start can seal a `lost` finding although no record is missing.
 
-**Shown by.** No marked test yet. It showed in [one of 220 schedules](../journal-files.md) with the real journald.
+**Shown by.** No marked test yet. It showed in one of 220 schedules with the real journald.
 
 **Cause.** No fix has been tried.
 
-**Found by** those schedules.
+**Found by** [those schedules](../journal-files.md).

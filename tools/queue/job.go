@@ -23,7 +23,7 @@ type job struct {
 
 	// A background job only computes, and minds no delay. It gets what the others leave of the processors.
 	isBackground bool
-	// A job with aloneUntil runs the product at full size. Until it has printed that text, only background jobs run beside it.
+	// A job with aloneUntil needs much of the machine. Until it has printed that text, only background jobs run beside it.
 	aloneUntil string
 	output     atomic.Pointer[os.File] // once it runs
 
@@ -42,7 +42,7 @@ type result struct {
 
 // again returns another run of a test's job.
 func (j *job) again() *job {
-	return &job{name: j.name, dir: j.dir, command: j.command, env: j.env, isBackground: j.isBackground, then: j.then}
+	return &job{name: j.name, dir: j.dir, command: j.command, env: j.env, isBackground: j.isBackground, aloneUntil: j.aloneUntil, then: j.then}
 }
 
 func (j *job) isAlone() bool {

@@ -34,6 +34,10 @@ var onRacingPrograms = []string{
 // This case of one of them weighs a program, which the detector makes several times as heavy.
 const weighsAProgram = "TestNetworkInputs/unpacking"
 
+// This job has ten servers under the race detector in one process. Their repair takes over 100 processor seconds,
+// and has 90 s. Among other jobs it gets less than one core.
+const needsTheMachine = "race:internal/server:TestCatchingUpAsksEachPeerOneQuestionForFiftyHosts"
+
 // A plan makes the jobs for what was asked.
 type plan struct {
 	suites   []string
@@ -207,6 +211,9 @@ func (p *plan) testJob(program testProgram, label string, tests ...string) *job 
 	}
 	if program.mode == "race" {
 		j.env = append(j.env, fmt.Sprint("GOMAXPROCS=", min(raceThreads, runtime.GOMAXPROCS(0))))
+	}
+	if j.name == needsTheMachine {
+		j.aloneUntil = "PASS"
 	}
 	return j
 }
