@@ -1,19 +1,15 @@
-# The packaged emitter exits on a damaged enrollment, and does not wait
+# The packaged emitter exited on a damaged enrollment, and did not wait
 
-Open.
-
-**Kind.** Writes can stop.
-
-**Effect.** If a host's enrollment is damaged, the packaged emitter exits at each start, and does not wait for a sound one. `setup host` mends it.
-
-**Breaks.** 124.
-
-**Shown by.** No marked test yet.
+Fixed.
 
 **Found by** an independent tester.
 
-**Evidence.** It was shown on the programs at 93b3c97c. Since [`setup host` was fixed](setup-cannot-mend-an-enrollment.md), it has only been read.
+**How it showed.** One bit of `credential.pem` was wrong. The packaged emitter exited at each start, where promise 124 says that it waits for its enrollment.
 
-**Cause.** An enrollment that parses and does not verify is not among the emitter's reasons to wait.
+**Cause.** An enrollment that parses and does not verify was not among the emitter's reasons to wait. Nor was one of a registrar that the cluster file does not list yet.
 
-**What is left to try.** Make it one. No fix has been tried.
+**Fix.** Both are now. Neither ends the life, since [`setup host`](setup-cannot-mend-an-enrollment.md) or a newer cluster file mends it with the same keys.
+
+**Cost.** None.
+
+**Test.** `damaged_enrollment.txtar` in `test/operator`.

@@ -17,6 +17,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/host/setup"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 // This file keeps a service alive while its host has no life in which it may write. The inputs
@@ -68,7 +69,9 @@ func endsLife(err error) bool {
 
 // isAwaited reports whether an error may pass without new keys.
 func isAwaited(err error) bool {
-	return errors.Is(err, setup.ErrNoKeys) || errors.Is(err, setup.ErrNotEnrolled) || errors.Is(err, emitter.ErrDenied)
+	hasNone := errors.Is(err, setup.ErrNoKeys) || errors.Is(err, setup.ErrNotEnrolled)
+	doesNotVerify := errors.Is(err, trust.ErrForeign) || errors.Is(err, trust.ErrUnknownRegistrar)
+	return hasNone || doesNotVerify || errors.Is(err, emitter.ErrDenied)
 }
 
 // noteEnd leaves word for 'setup host', if err ends the life.
