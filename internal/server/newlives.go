@@ -33,8 +33,12 @@ func (s *Server) checkMayWrite(e *trust.Enrollment) error {
 }
 
 func (s *Server) checkLife(e *trust.Enrollment) error {
+	mayHaveToObey := s.mayHaveToObey(e.LifeName()) // first, since an order is forgotten there once it is in force
 	if s.orders.List().Of(e.LifeName()) != nil {
 		return ledger.ErrStopped
+	}
+	if mayHaveToObey {
+		return refusef(wire.CodeLater, "this server cannot tell yet whether life %d of %s is retired", e.Life, e.Host)
 	}
 	life := chain.Stream(e.LifeName())
 	if !e.IsRegistrars() || s.store.IsKnownToHold(life, e.Digest()) {

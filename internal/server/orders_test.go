@@ -2,13 +2,16 @@ package server_test
 
 import (
 	"errors"
+	"fmt"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/cutting"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/retiring"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/lives"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -30,12 +33,58 @@ func TestNobodyCanStopAHostWithAnOrderThatItHasRefuted(t *testing.T) {
 
 		d.writeEpoch(host)
 		cutting.PublishOrders(t.Context(), operator, orders, patience)
-		knownbug.Expect(t, "whoever has the week's file can stop a host that has come back", func(t testing.TB) {
-			conn, _, err := wire.DialFrom(t.Context(), d.machine, d.Cluster, 0, wire.AsEmitter(host.Key, host.Enrollment))
-			if err != nil {
-				t.Fatal(err)
+		time.Sleep(time.Minute)
+		d.writeEpoch(host)
+	})
+}
+
+// showOrderAt has some servers show an order to their peers, as liars with the week's file can.
+func (d *delegation) showOrderAt(order *trust.Retirement, servers ...int) {
+	d.stop(servers...)
+	for _, i := range servers {
+		file, err := lives.Open(d.machine.Disk(), filepath.Join(fmt.Sprint(d.data(i), "-", d.newDisks[i]), "retirement-orders"))
+		d.succeeds(err)
+		d.succeeds(file.Update([]trust.Retirement{*order}, func(*trust.Retirement) bool { return true }))
+	}
+	d.start(servers...)
+}
+
+// R50. The new disk has no later epoch at first. If it obeyed, it would be the fourth to show the order.
+func TestThreePeersAndANewDiskCannotSpreadARefutedOrder(t *testing.T) {
+	withRegistrar(t, func(t *testing.T, d *delegation) {
+		host := d.install("web-1")
+		order := d.Order(host.Epoch.Checkpoint, d.now())
+		d.writeEpoch(host)
+		d.showOrderAt(order, all[7:]...)
+		d.replaceDisk(0)
+		d.give(0, ordering(order)) // it may be refused
+
+		time.Sleep(time.Minute)
+		for _, i := range all[:7] {
+			if d.statedLife(i, host.Stream()).Order != nil {
+				t.Errorf("server %d obeys the order", i)
 			}
-			conn.Close()
-		})
+		}
+		host.Now = d.now().UnixMicro()
+		d.write(host, all[:7], epoch(host, 1, chain.Turn)...)
+	})
+}
+
+// Promise 118. Only three of the peers that the new disk hears show the order, and it cannot catch up.
+func TestANewDiskDoesNotVoteAgainstAnOrderThatItCannotJudge(t *testing.T) {
+	withRegistrar(t, func(t *testing.T, d *delegation) {
+		host := d.install("web-1")
+		d.stop(all[:7]...)
+		d.showOrderAt(d.Order(host.Epoch.Checkpoint, d.now()), all[7:]...)
+		for _, i := range all[:4] {
+			d.newDisks[i]++
+			d.start(i)
+		}
+		d.eventually("it starts", func() bool { return d.servers[0].Status().State != chain.Starting })
+		d.refuses(0, host, wire.CodeLater, "cannot tell yet whether life 1 of web-1 is retired")
+
+		d.start(all[4:7]...)
+		time.Sleep(time.Minute)
+		d.refuses(0, host, wire.CodeDenied, "has retired this life")
 	})
 }

@@ -569,7 +569,7 @@ func TestRetiringAgainCoversACheckpointThatIsLaterThanTheOrder(t *testing.T) {
 		d.start(d.writeEpochToThreeThatAreAway(h)...)
 		d.ready(all...)
 		for _, i := range all {
-			d.succeeds(d.give(i, ordering(order)))
+			d.eventually("it takes the order", func() bool { return d.give(i, ordering(order)) == nil })
 		}
 
 		d.succeeds(d.registrar.Retire(t.Context(), "web-1"))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"path/filepath"
 	"slices"
@@ -17,8 +18,8 @@ import (
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-// This file takes retirements in, and passes them on (R50). An order proves itself, so it does not matter
-// who brings it. A notice does not spread: each server that has one has checked its date against its own clock.
+// This file takes retirements in, and passes them on (R50). Anyone may bring an order, but the life may have refuted
+// it since: see retirements_refuted.go. A notice does not spread: each server that has one has checked its date against its own clock.
 
 // ordersPatience is how long a peer may take to list its orders, with the checks of their signatures.
 const ordersPatience = 2 * time.Minute
@@ -105,8 +106,10 @@ func (s *Server) nameEnrollments(statement *chain.Statement) error {
 var errUnsavedOrders = errors.New("the orders are obeyed, but cannot be kept on the disk")
 
 // takeOrders puts into force those that outrank the server's own. It takes none if one of those is forged.
-func (s *Server) takeOrders(orders []trust.Retirement, charge func(budget.Work) error) error {
+// If it leaves out one that may be refuted it takes the others, and returns errMayBeRefuted.
+func (s *Server) takeOrders(peer int, orders []trust.Retirement, charge func(budget.Work) error) error {
 	own := s.orders.List()
+	var leftOut error
 	var higher []trust.Retirement
 	for _, order := range orders {
 		if !order.IsOrder() {
@@ -115,16 +118,24 @@ func (s *Server) takeOrders(orders []trust.Retirement, charge func(budget.Work) 
 		if !order.Outranks(own.Of(order.LifeName())) || !s.needsOrder(&order) {
 			continue
 		}
+		isUnrefuted := s.isUnrefuted(&order)
+		if !isUnrefuted && s.unobeyed.isRepeated(peer, &order) {
+			continue
+		}
 		if err := charge(price.Signature); err != nil {
 			return err
 		}
 		if err := order.Verify(s.Cluster()); err != nil {
 			return refusef(wire.CodeInvalid, "%v", err)
 		}
-		higher = append(higher, order)
+		if isUnrefuted || s.unobeyed.confirm(peer, &order) {
+			higher = append(higher, order)
+		} else {
+			leftOut = fmt.Errorf("%s: %w", order.LifeName(), errMayBeRefuted)
+		}
 	}
 	if len(higher) == 0 && s.orders.IsSaved() {
-		return nil
+		return leftOut
 	}
 	if err := charge(price.KeptCut * budget.Work(len(own.All))); err != nil {
 		return err
@@ -134,11 +145,12 @@ func (s *Server) takeOrders(orders []trust.Retirement, charge func(budget.Work) 
 		s.ledger.Stop(chain.RetiredStream(&order))
 	}
 	err := s.orders.Update(higher, s.needsOrder)
+	s.unobeyed.forget(higher)
 	s.hangUpOnStoppedHosts()
 	if err != nil {
 		return errors.Join(errUnsavedOrders, err)
 	}
-	return nil
+	return leftOut
 }
 
 func (s *Server) hangUpOnStoppedHosts() {
@@ -178,9 +190,9 @@ func (s *Server) followLives(ctx context.Context, peer int, lacking iter.Seq[cha
 	isFree := func(budget.Work) error { return ctx.Err() }
 	question := &wire.AskRetirements{OnlyOrders: true, Unless: s.orders.List().Digest}
 	return s.peers.ListRetirements(ctx, peer, question, func(orders []trust.Retirement) error {
-		err := s.takeOrders(orders, isFree)
-		if errors.Is(err, errUnsavedOrders) {
-			return nil // the peers show them again after a restart
+		err := s.takeOrders(peer, orders, isFree)
+		if errors.Is(err, errUnsavedOrders) || errors.Is(err, errMayBeRefuted) {
+			return nil // the peers show them again
 		}
 		return err
 	})
@@ -191,7 +203,11 @@ func (r *response) takeOrders(m *wire.Retirements) error {
 	if !r.server.Cluster().HasRegistrars() {
 		return refusef(wire.CodeLater, "orders of retirement need a cluster file that lists a registrar: publish that")
 	}
-	return r.server.takeOrders(m.List, r.charge)
+	err := r.server.takeOrders(noPeer, m.List, r.charge)
+	if errors.Is(err, errMayBeRefuted) {
+		return refusef(wire.CodeLater, "%v", err)
+	}
+	return err
 }
 
 // takeNotices answers a registrar.

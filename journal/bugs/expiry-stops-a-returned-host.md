@@ -10,7 +10,7 @@ Fixed.
 
 **Fix.** `expire publish` asks for the ends again. It sends an order only if seven servers hold no later epoch, or the life is refused already. A refuted order is named and left out. One that is neither proven nor refuted is left out too, and the command fails. The orders of `stop` still have no conditions.
 
-We did not have each server refuse an order that it can refute. Three may lack the later epoch, and the others must take whatever order a peer has. So [whoever has the file](refuted-order-can-be-handed-in.md) can still misuse it.
+At first no server refused an order that it could refute, so [whoever had the file](refuted-order-can-be-handed-in.md) could still misuse it.
 
 **Cost.** Publishing retirements takes two more round trips, seven ready servers, and an identity that sees those hosts.
 

@@ -1,17 +1,21 @@
-# Whoever has the week's file can stop a host that has come back
+# Whoever had the week's file could stop a host that had come back
 
-Open. It is what remains after [the fix of `expire publish`](expiry-stops-a-returned-host.md).
+Fixed.
 
-**Kind.** Writes can stop.
+**Found by** a review of [the fix of `expire publish`](expiry-stops-a-returned-host.md).
 
-**Effect.** If a retired host comes back after `expire ask`, the week's file still has the order that stops it. `expire publish` leaves that out, but an intruder who has the file can hand it in, and so does an earlier release.
+**How it showed.** A retired host came back after `expire ask`, and the week's file still had the order that stops it. `expire publish` left that out, but anyone else could hand it in. That breaks promise 117.
 
-**Breaks.** 117.
+**Cause.** A server obeyed any signed order, even if it held a later epoch.
 
-**Shown by.** `TestNobodyCanStopAHostWithAnOrderThatItHasRefuted`.
+**Fix.** A server obeys an order that names a last epoch only once it has all of that life, and holds nothing later. Otherwise it waits until four peers show an order.
+So the first honest server to obey has seen for itself that the life was silent. An order of `stop`, and one for a life that is closed already, need no such check.
+A new disk cannot judge at first, so it puts off that life's host until it can.
 
-**Found by** a review of that fix.
+**Wrong guess.** We thought that an order would have to say whether it came from a notice, which changes its format. Four peers cover both cases for which that seemed needed: a lost order of `stop`, and an unsaved later checkpoint.
+We also weighed letting any later epoch void an order. One unsaved checkpoint, spread by three liars, would then have let a stopped thief write again.
 
-**Cause.** An order proves itself, and a server obeys it even if it holds a later epoch.
+**Cost.** A server that is catching up, or that holds an unsaved later checkpoint, takes the order from its peers, so `expire publish` exits with 3.
+A host that comes back in the very seconds in which its order spreads may still be stopped, as it would be a moment later.
 
-**What is left to try.** A server could take a refuted order only once four peers show it, as it does a contested cut. It must still take one for a life that was stopped, of which it may have lost the first order, and one that only an unsaved checkpoint refutes. So an order would have to say whether it came from a notice, which changes its format.
+**Tests.** `TestNobodyCanStopAHostWithAnOrderThatItHasRefuted`, `TestThreePeersAndANewDiskCannotSpreadARefutedOrder` and `TestANewDiskDoesNotVoteAgainstAnOrderThatItCannotJudge` in `internal/server`.
