@@ -112,7 +112,7 @@ func (a *account) exit(failure error) error {
 		return failure
 	}
 	if a.givenUp > 0 {
-		return fmt.Errorf("%d entries of the spool had expired before they could be saved: all others are saved", a.givenUp)
+		return fmt.Errorf("%d entries of the spool have expired, and are not known to have been saved: all others are saved", a.givenUp)
 	}
 	if err := a.unsavedInSpool(); err != nil {
 		return err
