@@ -84,10 +84,10 @@ In each row the two histories give a rebuild the same answers.
 |---|---|---|---|
 | make a fork of a saved batch, or of up to two million entries after a crash. Both branches are exported apart, and the host's receipts file settles it. | The host saves A on four honest servers and the liars. They deny A, and serve the thief's B, which one honest server took. | The host saves B on those last four and the liars. They deny B, and serve the thief's A. | `TestWithoutAgreementALongRivalForksWhatAHostSavesInLaterEpochs` |
 | have it withheld for as long as the liars are silent, or in a rebuild from four servers | The host saves A. The thief gives B to one honest server. | The host saves B on that server, on the three that are away, and on the liars. The thief has A, with one receipt that has outlived its disk. | `TestWithoutAgreementSilentLiarsWithholdWhatAHostSavesAfterATheft` |
-| have **his entries returned as valid**, by leaving his own receipts file on the host. The finding says that the file has decided. It can also withhold the last epoch from before the theft. So [rebuild without it](../docs/investigating.md). | The host saves A, and the file is its own. The thief has B on one honest server. | The host saves B, and dies. The thief has A on one honest server, saves a batch after it, and leaves that file. | `TestWithoutAgreementAThiefsReceiptsFileChoosesHisRival` |
+| have **his entries returned as valid**, by leaving his own receipts file on the host. The finding says that the file has decided. It can also withhold the last epoch from before the theft. So [rebuild without it](../docs/investigating.md). | The host saves A, and the file is its own. The thief has B on one honest server. | The host saves B, and dies. The thief has A on one honest server, saves a batch after it, and leaves that file. | [Fixed since](bugs/thiefs-receipts-file.md): `TestWithoutAgreementAThiefsReceiptsFileDoesNotChooseHisRival` |
 | have **his entries returned as valid** while all four honest holders are away. The verdict is `incomplete`. | The liars and one honest server serve the thief's B. | There is no thief. The host has saved B on those four, and the other six are destroyed. | `TestWithoutAgreementAThiefsEpochPassesWhileEveryHonestHolderOfTheHostsIsAway` |
 | have **his batch returned as valid** after a crash, while one holder of the next epoch is away. The verdict is `incomplete` or `damaged`. | He adds a batch to the epoch that crashed. The liars deny the host's next checkpoint. | The batch is the host's, from before the theft, which must be valid. The liars show a thief's checkpoint. | `TestWithoutAgreementAThiefsBatchPassesWhileTheEpochAfterACrashIsAwaited` |
-| have **that batch become valid** when the next epoch is purged. The whole stream is `damaged`, but a window can be `intact`. So keep evidence before a purge. | The batch is his, and the purge has deleted the host's rival. | The batch is the host's, and the purge has deleted a thief's flood. | `TestWithoutAgreementAPurgeLeavesAThiefsBatchUncontested` |
+| have **that batch become valid** when the next epoch is purged. The whole stream is `damaged`, but a window can be `intact`. So keep evidence before a purge. | The batch is his, and the purge has deleted the host's rival. | The batch is the host's, and the purge has deleted a thief's flood. | [Fixed since](bugs/purge-makes-a-thiefs-batch-valid.md): `TestWithoutAgreementAPurgeDoesNotMakeAThiefsBatchValid` |
 | leave a new disk no place for a saved batch, over about ten replacements. That server stays unsettled. | Of eleven batches at one position, the first was saved. | Another of the eleven was saved. | `TestAServerWithNoPlaceForASavedRecordStaysUnsettled` |
 | **lose saved entries** with no liar, if he is also the host's relay. They are reported as `altered`. | He has copies with spoiled signatures stored, whose receipts the host counts. | The copies are the host's own batches. A receipt leaves the signature out. | [Fixed since](bugs/receipts-for-an-unsigned-copy.md): `TestWithoutAgreementAnEmitterCountsNoReceiptForAnUnsignedCopy` |
 

@@ -56,7 +56,11 @@ func TestTheVectorsOfAbsence(t *testing.T) {
 	if *updateVectors {
 		writeAbsenceVectors(t)
 	}
-	file, err := os.ReadFile(absenceVectors)
+	checkVectors(t, absenceVectors)
+}
+
+func checkVectors(t *testing.T, path string) {
+	file, err := os.ReadFile(path)
 	check(t, err)
 	var vectors []absenceVector
 	check(t, json.Unmarshal(file, &vectors))
@@ -82,7 +86,11 @@ func writeAbsenceVectors(t *testing.T) {
 	c.predatesAbsence = true
 	earlier := c.runLives(t, times(c.Now-2*hour, c.Now-hour)).is(t, "open; valid; open-end 1")
 	vectors = append(vectors, vectorOf(t, "a newcomer in the evidence of an earlier release", earlier.evidence.Bytes()))
+	writeVectors(t, absenceVectors, vectors)
+}
+
+func writeVectors(t *testing.T, path string, vectors []absenceVector) {
 	file, err := json.MarshalIndent(vectors, "", " ")
 	check(t, err)
-	check(t, os.WriteFile(absenceVectors, append(file, '\n'), 0o644))
+	check(t, os.WriteFile(path, append(file, '\n'), 0o644))
 }

@@ -241,7 +241,7 @@ func afterACrashAndACopy(world *fixture.World, added int) (files [][]*chain.Last
 	onFourServers(own.epochs[1])
 	shown := before.with(thief).with(own)
 	shown.silent = 0b1
-	return files, &spread{script: shown}
+	return files, &spread{script: shown.trusting()}
 }
 
 // P2 and R21. The file may name the awaited epoch, or any that descends from it.
@@ -304,23 +304,25 @@ func TestAThiefsFileAndAnAwaitedCheckpointReplaceNothingFromBeforeTheTheft(t *te
 	thief.Tip.NextSeq = 4
 	thief.epoch(chain.Turn).dated(chain.Stop)
 	thief.epochs[1].lacking = 0b0001111111
-	servers := &spread{script: before.with(thief)}
-	rebuild := func(file []*chain.LastSaved, silent disperse.Set) *outcome {
-		servers.receiptsFile, servers.silent = file, silent
-		return servers.ask(t, numbers(1, 6), false)
-	}
-	for _, o := range []*outcome{rebuild(nil, 0b1), rebuild(thief.lastSaved(), 0)} {
-		if ranges(o.valid) != " 1-6" || slices.ContainsFunc(o.valid, isThiefs) {
-			t.Errorf("the host has saved 1 to 6 before the theft, and the rebuild gives %v", o)
+	for _, shown := range before.with(thief).trustingOrNot() {
+		servers := &spread{script: shown}
+		rebuild := func(file []*chain.LastSaved, silent disperse.Set) *outcome {
+			servers.receiptsFile, servers.silent = file, silent
+			return servers.ask(t, numbers(1, 6), false)
 		}
-	}
-	o := rebuild(thief.lastSaved(), 0b1)
-	namesTheFile := func(f Finding) bool { return strings.Contains(f.Detail, "rebuild without it") }
-	if o.Verdict != Incomplete || slices.ContainsFunc(o.valid, isThiefs) || !slices.ContainsFunc(o.Findings, namesTheFile) {
-		t.Errorf("with the thief's file, the rebuild gives %v", o)
-	}
-	if ranges(o.valid) != " 1-3" {
-		t.Errorf("only the batch that his checkpoint contests is to be withheld, and the rebuild gives %v", o)
+		for _, o := range []*outcome{rebuild(nil, 0b1), rebuild(thief.lastSaved(), 0)} {
+			if ranges(o.valid) != " 1-6" || slices.ContainsFunc(o.valid, isThiefs) {
+				t.Errorf("the host has saved 1 to 6 before the theft, and the rebuild gives %v", o)
+			}
+		}
+		o := rebuild(thief.lastSaved(), 0b1)
+		namesTheFile := func(f Finding) bool { return strings.Contains(f.Detail, "rebuild without it") }
+		if o.Verdict != Incomplete || slices.ContainsFunc(o.valid, isThiefs) || !slices.ContainsFunc(o.Findings, namesTheFile) {
+			t.Errorf("with the thief's file, the rebuild gives %v", o)
+		}
+		if ranges(o.valid) != " 1-3" {
+			t.Errorf("only the batch that his checkpoint contests is to be withheld, and the rebuild gives %v", o)
+		}
 	}
 }
 
@@ -351,10 +353,12 @@ func TestWithTheReceiptsFileNoCopyIsValidAtTheNumbersOfWhatIsAwaited(t *testing.
 			shown = shown.with(thief)
 		}
 		slices.SortStableFunc(shown.epochs, func(a, b *epoch) int { return int(a.checkpoint.Epoch) - int(b.checkpoint.Epoch) })
-		o := (&spread{script: shown, receiptsFile: own.lastSaved()}).ask(t, chain.Whole, false)
-		displaces := func(e Entry) bool { return isThiefs(e) && e.Seq < own.Tip.NextSeq }
-		if len(o.valid) < 6 || ranges(o.valid[:6]) != " 1-6" || slices.ContainsFunc(o.valid, displaces) {
-			t.Errorf("seed %d: the host has saved all below %d, and the rebuild gives %v", seed, own.Tip.NextSeq, o)
+		for _, shown := range shown.trustingOrNot() {
+			o := (&spread{script: shown, receiptsFile: own.lastSaved()}).ask(t, chain.Whole, false)
+			displaces := func(e Entry) bool { return isThiefs(e) && e.Seq < own.Tip.NextSeq }
+			if len(o.valid) < 6 || ranges(o.valid[:6]) != " 1-6" || slices.ContainsFunc(o.valid, displaces) {
+				t.Errorf("seed %d: the host has saved all below %d, and the rebuild gives %v", seed, own.Tip.NextSeq, o)
+			}
 		}
 	}
 }

@@ -37,8 +37,8 @@ func (s *script) goOn(dice *rand.Rand, isThief bool, stolenAt uint64) (files [][
 }
 
 // P1, P2 and R21. A host saves on after its memory was copied twice. The copies get seven receipts for whatever they
-// like after that moment, as stale ones allow (R36), and the servers show any of their epochs. With no receipts file, or with
-// one of the host's own, each of the host's entries is valid or in a fork, and no other entry is valid at its number.
+// like after that moment, as stale ones allow (R36), and the servers show any of their epochs. Unless a thief's receipts file is
+// trusted, each of the host's entries is valid or in a fork, and no other entry is valid at its number.
 func TestNoCopyDisplacesWhatItsHostHasSaved(t *testing.T) {
 	world := unmarkedHost(t).World
 	for seed := range uint64(80) {
@@ -64,11 +64,16 @@ func TestNoCopyDisplacesWhatItsHostHasSaved(t *testing.T) {
 				}
 			}
 		}
+		for i, file := range slices.Concat(files, thiefs) {
+			check(file, s.Tip.NextSeq, fmt.Sprint("the untrusted file ", i))
+		}
+
+		shown.trustsReceipts = true
 		for i, file := range files {
 			check(file, s.Tip.NextSeq, fmt.Sprint("the host's file ", i))
 		}
 
-		// A thief's file can make his rivals valid, but it must not reach the past.
+		// A thief's file that is trusted can make his rivals valid, but it must not reach the past.
 		for i, file := range thiefs {
 			check(file, stolenAt, fmt.Sprint("the thief's file ", i))
 		}

@@ -69,11 +69,20 @@ func appendParameters(b []byte, p *verdict.Parameters) []byte {
 	for _, saved := range p.LastSaved {
 		b = codec.Bytes(b, saved.Append(nil))
 	}
-	if !p.PredatesAbsence {
-		b = codec.Bool(b, true)
+	switch {
+	case p.PredatesAbsence:
+		return b
+	case len(p.LastSaved) > 0 && !p.TrustsReceipts:
+		return append(b, receiptsInDoubt)
 	}
-	return b
+	return append(b, receiptsTrusted)
 }
+
+// The parameters end with one of these. In earlier releases, to give a receipts file was to trust it.
+const (
+	receiptsTrusted = 1 // or there are none
+	receiptsInDoubt = 2
+)
 
 // parseParameters accepts only a cluster file that the trusted authority has signed.
 // Whoever made the evidence could otherwise bring an authority of their own.
@@ -94,9 +103,14 @@ func parseParameters(trusted *trust.Cluster, body []byte) (p verdict.Parameters,
 		p.LastSaved = append(p.LastSaved, saved)
 	}
 	p.PredatesAbsence = r.Len() == 0
-	if !p.PredatesAbsence && !r.Bool() {
+	word := uint8(receiptsTrusted)
+	if !p.PredatesAbsence {
+		word = r.U8(receiptsInDoubt)
+	}
+	if word == 0 {
 		r.Fail()
 	}
+	p.TrustsReceipts = word == receiptsTrusted
 	if r.Done() != nil || grant.Done() != nil {
 		return p, codec.ErrMalformed
 	}

@@ -140,7 +140,7 @@ func TestWithoutAgreementACopyForksTheEpochAfterACrash(t *testing.T) {
 	}
 
 	s.epochs[0].batches = append(s.epochs[0].batches, copied.epochs[0].batches...)
-	o := s.serve(t, w.Cluster, listeners).outcome(t, Request{Receipts: s.lastSaved()[0].PEM()}, nil)
+	o := s.serve(t, w.Cluster, listeners).outcome(t, Request{Receipts: s.lastSaved()[0].PEM(), TrustReceipts: true}, nil)
 	o.is(t, "damaged; valid 1-18; inserted 7-10; open-end 7; 4 apart")
 }
 
@@ -194,8 +194,8 @@ func TestWithoutAgreementLateReceiptsOfAnEmptyEpochMakeAFork(t *testing.T) {
 			v.outcome(t, Request{From: 8, To: 9}, nil).is(t, "damaged; valid; fork 8-9; open-end 13; 4 apart")
 
 			file := s.lastSaved()[0].PEM()
-			v.outcome(t, Request{Receipts: file}, nil).is(t, "damaged; valid 1-12; inserted 7-10; open-end 7; 4 apart")
-			v.outcome(t, Request{From: 8, To: 9, Receipts: file}, nil).is(t, "damaged; valid 8-9; inserted 8-9; 2 apart")
+			v.outcome(t, Request{Receipts: file, TrustReceipts: true}, nil).is(t, "damaged; valid 1-12; inserted 7-10; open-end 7; 4 apart")
+			v.outcome(t, Request{From: 8, To: 9, Receipts: file, TrustReceipts: true}, nil).is(t, "damaged; valid 8-9; inserted 8-9; 2 apart")
 		})
 	}
 }
@@ -247,7 +247,7 @@ func TestARivalDoesNotWinBecauseTheHostsBatchIsShut(t *testing.T) {
 				*b = proof.Batch{SignedHeader: b.SignedHeader, Lack: proof.Spoiled, Shut: true}
 			}
 		}
-		o := s.fold(t, chain.Whole, receipts, 1, epochs)
+		o := s.trusting().fold(t, chain.Whole, receipts, 1, epochs)
 		o.sameOffline(t, s.World.Cluster)
 		return o
 	}
@@ -299,9 +299,9 @@ func TestALaterReceiptsFileSettlesWhatACopyHasSigned(t *testing.T) {
 				s.epochs[0].batches = append(s.epochs[0].batches, thief.epochs[0].batches...)
 				s.epochs = append(s.epochs, thief.epochs[1:]...)
 				v := s.serve(t, w.Cluster, listeners)
-				v.outcome(t, Request{Receipts: file}, nil).is(t, c.want)
+				v.outcome(t, Request{Receipts: file, TrustReceipts: true}, nil).is(t, c.want)
 				for _, seq := range []uint64{8, 11, 20} {
-					o := v.outcome(t, Request{From: seq, To: seq, Receipts: file}, nil)
+					o := v.outcome(t, Request{From: seq, To: seq, Receipts: file, TrustReceipts: true}, nil)
 					if len(o.valid) != 1 || string(o.valid[0].Data) != fmt.Sprint("entry ", seq) {
 						t.Errorf("entry %d alone gives %v", seq, o)
 					}
@@ -330,7 +330,7 @@ func TestAReceiptsFileSettlesAForkHundredsOfEpochsBefore(t *testing.T) {
 
 	s.epochs[0].batches = append(s.epochs[0].batches, thief.epochs[0].batches...)
 	v := s.serve(t, w.Cluster, listeners)
-	v.outcome(t, Request{From: 7, To: 9, Receipts: file}, nil).is(t, "damaged; valid 7-9; inserted 7-8; 2 apart")
+	v.outcome(t, Request{From: 7, To: 9, Receipts: file, TrustReceipts: true}, nil).is(t, "damaged; valid 7-9; inserted 7-8; 2 apart")
 }
 
 // The file of a stolen host may be the thief's. He can get receipts for an epoch that descends from whatever he
@@ -345,7 +345,7 @@ func TestAThiefsReceiptsFileDoesNotHelpARivalOfThePast(t *testing.T) {
 	thief.batch(0, chain.Stop, thief.witnessed(thief.epochs[2], thief.Now))
 	file := thief.lastSaved()[0].PEM()
 	thief.epochs = thief.epochs[1:]
-	o := s.with(thief).serve(t, w.Cluster, listeners).outcome(t, Request{Receipts: file}, nil)
+	o := s.with(thief).serve(t, w.Cluster, listeners).outcome(t, Request{Receipts: file, TrustReceipts: true}, nil)
 	o.is(t, "damaged; valid 1-12; inserted 7-12; gap 13; 6 apart")
 }
 
@@ -365,7 +365,8 @@ func TestAThiefsReceiptsDoNotOverrideTheHostsInAJoinedFile(t *testing.T) {
 		slices.Concat(s.lastSaved(), thief.lastSaved()),
 		slices.Concat(thief.lastSaved(), s.lastSaved()),
 	} {
-		both.run(t, numbers(1, 9), file).is(t, "damaged; valid 1-9; inserted 7-9; 3 apart")
+		both.trusting().run(t, numbers(1, 9), file).is(t, "damaged; valid 1-9; inserted 7-9; 3 apart")
+		both.run(t, numbers(1, 9), file).is(t, "damaged; valid 1-6; fork 7-9; open-end 13; 6 apart")
 	}
 }
 
@@ -380,11 +381,9 @@ func TestJoinedFilesThatDescendFromTwoRivalsLeaveAFork(t *testing.T) {
 	s.epochs[0].batches = append(s.epochs[0].batches, thief.epochs[0].batches...)
 	v := s.serve(t, w.Cluster, listeners)
 	for _, file := range [][]byte{slices.Concat(hosts, thiefs), slices.Concat(thiefs, hosts)} {
-		v.outcome(t, Request{Receipts: file}, nil).is(t, "damaged; valid 1-6 10-15; fork 7-9; 6 apart")
+		v.outcome(t, Request{Receipts: file, TrustReceipts: true}, nil).is(t, "damaged; valid 1-6 10-15; fork 7-9; 6 apart")
 	}
 }
-
-const thiefsFileDecides = "in an unmarked epoch, a thief's receipts file decides a fork"
 
 func (o *outcome) hasNothingOfTheThiefs(t testing.TB) {
 	t.Helper()
@@ -409,7 +408,7 @@ func (o *outcome) keepsThePast(t *testing.T) {
 	}
 }
 
-// warnsThatTheFileHasDecided is the least that has to hold while a file is believed, whoever has left it.
+// warnsThatTheFileHasDecided is the least that has to hold if an investigator vouches for a file, whoever has left it.
 func (o *outcome) warnsThatTheFileHasDecided(t *testing.T, findings string, validOrApart int) {
 	t.Helper()
 	o.reports(t, Damaged, findings)
@@ -419,16 +418,16 @@ func (o *outcome) warnsThatTheFileHasDecided(t *testing.T, findings string, vali
 	}
 }
 
-func TestWithoutAgreementAThiefsReceiptsFileChoosesHisRival(t *testing.T) {
+func TestWithoutAgreementAThiefsReceiptsFileDoesNotChooseHisRival(t *testing.T) {
 	s, thief := besideAThiefsSavedBatch(t)
 	s.with(thief).run(t, numbers(7, 9), nil).is(t, "damaged; valid; fork 7-9; open-end 13; 6 apart")
-	o := s.with(thief).run(t, numbers(7, 9), thief.lastSaved())
+	s.with(thief).run(t, numbers(7, 9), thief.lastSaved()).is(t, "damaged; valid; fork 7-9; open-end 13; 6 apart")
+	o := s.with(thief).trusting().run(t, numbers(7, 9), thief.lastSaved())
 	o.warnsThatTheFileHasDecided(t, "inserted 7-9; 3 apart", 6)
-	knownbug.Expect(t, thiefsFileDecides, o.hasNothingOfTheThiefs)
 }
 
 // The thief's file is of a later epoch, which he has saved. It descends from his rival, and so stands for that too.
-func TestWithoutAgreementAThiefsLaterReceiptsFileChoosesHisRival(t *testing.T) {
+func TestWithoutAgreementAThiefsLaterReceiptsFileDoesNotChooseHisRival(t *testing.T) {
 	w, listeners := listenWithoutAgreement(t)
 	s := newScript(w, "web-1")
 	s.Now = time.Now().Add(-time.Minute).UnixMicro()
@@ -438,14 +437,14 @@ func TestWithoutAgreementAThiefsLaterReceiptsFileChoosesHisRival(t *testing.T) {
 	s.epochs = append(s.epochs, thief.epochs[1])
 	v := s.serve(t, w.Cluster, listeners)
 	v.outcome(t, Request{From: 7, To: 9}, nil).is(t, "damaged; valid; fork 7-9; 6 apart")
-	o := v.outcome(t, Request{From: 7, To: 9, Receipts: thief.lastSaved()[0].PEM()}, nil)
+	v.outcome(t, Request{From: 7, To: 9, Receipts: thief.lastSaved()[0].PEM()}, nil).is(t, "damaged; valid; fork 7-9; 6 apart")
+	o := v.outcome(t, Request{From: 7, To: 9, Receipts: thief.lastSaved()[0].PEM(), TrustReceipts: true}, nil)
 	o.warnsThatTheFileHasDecided(t, "inserted 7-9; 3 apart", 6)
-	knownbug.Expect(t, thiefsFileDecides, o.hasNothingOfTheThiefs)
 }
 
 // The thief's file names a batch that no server shows, with a stale receipt (R36). It takes the numbers of the epoch that
 // the host saved after a crash, and whose receipts it sealed two epochs later.
-func TestWithoutAgreementAThiefsReceiptsFileMakesASavedEpochAnInsertion(t *testing.T) {
+func TestWithoutAgreementAThiefsReceiptsFileForksASavedEpoch(t *testing.T) {
 	w, listeners := listenWithoutAgreement(t)
 	s := newScript(w, "web-1")
 	s.Now = time.Now().Add(-time.Minute).UnixMicro()
@@ -454,10 +453,11 @@ func TestWithoutAgreementAThiefsReceiptsFileMakesASavedEpochAnInsertion(t *testi
 	s.batch(3, chain.More, s.witnessed(s.epochs[1], s.Now)).batch(3, chain.Stop, s.witnessed(s.epochs[3], s.Now))
 	v := s.serve(t, w.Cluster, listeners)
 	v.outcome(t, Request{}, nil).is(t, "open; valid 1-24; open-end 7")
-	o := v.outcome(t, Request{Receipts: file}, nil)
+	o := v.outcome(t, Request{Receipts: file, TrustReceipts: true}, nil)
 	o.warnsThatTheFileHasDecided(t, "inserted 7-12; gap 7-12; 6 apart", 24)
 	o.keepsThePast(t)
-	knownbug.Expect(t, thiefsFileDecides, func(t testing.TB) {
+	o = v.outcome(t, Request{Receipts: file}, nil).is(t, "damaged; valid 1-6 13-24; fork 7-12; 6 apart")
+	knownbug.Expect(t, "a thief's receipts file forks an unmarked epoch that was saved", func(t testing.TB) {
 		if ranges(o.valid) != " 1-24" {
 			t.Errorf("the host has saved 1 to 24, and the rebuild gives %v", o)
 		}
@@ -521,7 +521,7 @@ func TestAFindingSaysThatTheReceiptsFileHasDecided(t *testing.T) {
 			if slices.ContainsFunc(without.Findings, isFork) != history.needsFile {
 				t.Fatalf("without the file: %v", without)
 			}
-			o := v.outcome(t, Request{Receipts: file}, nil)
+			o := v.outcome(t, Request{Receipts: file, TrustReceipts: true}, nil)
 			inserted := slices.DeleteFunc(slices.Clone(o.Findings), func(f Finding) bool { return f.Kind != Inserted })
 			if len(inserted) == 0 || slices.ContainsFunc(o.valid, isThiefs) {
 				t.Fatalf("with the file: %v", o)

@@ -36,6 +36,8 @@ type script struct {
 	testifies       func(*chain.Statement) // likewise: it changes each before it is signed
 	predatesAbsence bool                   // likewise
 
+	trustsReceipts bool // the investigator vouches for the receipts file
+
 	hidden map[chain.Position]bool
 	silent disperse.Set
 	behind disperse.Set // they answer, and are catching up
@@ -132,6 +134,15 @@ func (s *script) without(positions ...chain.Position) *script {
 	return &t
 }
 
+// trusting returns the script for an investigator who vouches for the receipts file.
+func (s *script) trusting() *script {
+	t := *s
+	t.trustsReceipts = true
+	return &t
+}
+
+func (s *script) trustingOrNot() []*script { return []*script{s.trusting(), s} }
+
 func at(epoch, index uint32) chain.Position { return chain.Position{Epoch: epoch, Index: index} }
 
 // receipts has seven servers sign for a hash.
@@ -217,7 +228,7 @@ func (s *script) fold(t testing.TB, w chain.Window, receipts []*chain.LastSaved,
 	t.Helper()
 	o := new(outcome)
 	r := &run{req: Request{Evidence: &o.evidence, Apart: o.setApart}, each: o.each, key: s.key,
-		params: verdict.Parameters{Grant: s.grant, Now: s.Now + s.later.Microseconds(), LastSaved: receipts}}
+		params: verdict.Parameters{Grant: s.grant, Now: s.Now + s.later.Microseconds(), LastSaved: receipts, TrustsReceipts: s.trustsReceipts}}
 	question, up := chain.Question{Host: s.Enrollment.Host, Window: w}, disperse.Everyone&^s.silent
 	if s.quick {
 		r.req.Evidence = nil

@@ -32,7 +32,7 @@ func withRivalsOnOneServer(t *testing.T) (own *script, servers *spread) {
 // P1 and R21. Such rivals would lose to the file even if they had receipts, so there is nothing to wait for.
 func TestAnAwaitedCheckpointWithholdsNothingThatTheReceiptsFileChooses(t *testing.T) {
 	own, servers := withRivalsOnOneServer(t)
-	servers.receiptsFile = own.lastSaved()
+	servers.receiptsFile, servers.trustsReceipts = own.lastSaved(), true
 	o := servers.ask(t, chain.Whole, false)
 	if ranges(o.valid) != " 1-24" || slices.ContainsFunc(o.valid, isThiefs) {
 		t.Errorf("the host has saved 1 to 24, and the rebuild gives %v", o)
@@ -46,7 +46,7 @@ func TestAnAwaitedCheckpointWithholdsNothingThatTheReceiptsFileChooses(t *testin
 
 // P2 and R21. The twin of that history, which looks the same to a rebuild. The three silent servers are honest, and with server 0 they
 // hold what the host has saved. Three of the other six lie. The thief has stale receipts (R36), and the file is his.
-func TestWithoutAgreementAThiefsFileChoosesAgainstACheckpointThatIsAwaited(t *testing.T) {
+func TestWithoutAgreementAThiefsFileDoesNotChooseAgainstACheckpointThatIsAwaited(t *testing.T) {
 	own := unmarkedHost(t).dated(chain.Turn)
 	thief := own.thief().dated(chain.Turn).dated(chain.Turn).dated(chain.Stop)
 	own.dated(chain.Turn).dated(chain.Turn).dated(chain.Stop)
@@ -57,13 +57,19 @@ func TestWithoutAgreementAThiefsFileChoosesAgainstACheckpointThatIsAwaited(t *te
 	shown := own.with(thief)
 	shown.silent = 0b1110000000
 	slices.SortStableFunc(shown.epochs, func(a, b *epoch) int { return int(a.checkpoint.Epoch) - int(b.checkpoint.Epoch) })
-	o := (&spread{script: shown, receiptsFile: thief.lastSaved()}).ask(t, chain.Whole, false)
+	o := (&spread{script: shown.trusting(), receiptsFile: thief.lastSaved()}).ask(t, chain.Whole, false)
 	namesTheFile := func(f Finding) bool { return strings.Contains(f.Detail, "Only the receipts file") }
 	if o.Verdict != Incomplete || !slices.ContainsFunc(o.Findings, namesTheFile) {
 		t.Errorf("the rebuild gives %v, which is not what it gives for the twin: %+v", o, o.Findings)
 	}
 	o.keepsThePast(t)
-	knownbug.Expect(t, thiefsFileDecides, o.hasNothingOfTheThiefs)
+
+	o = (&spread{script: shown, receiptsFile: thief.lastSaved()}).ask(t, chain.Whole, false)
+	if o.Verdict != Incomplete {
+		t.Errorf("the host's epochs are awaited, and the rebuild gives %v", o)
+	}
+	o.keepsThePast(t)
+	o.hasNothingOfTheThiefs(t)
 }
 
 // R20. The host's batch is on four honest servers, of which one is away. One liar shows a thief's rival of it, which
@@ -97,9 +103,11 @@ func TestACheckpointThatTheReceiptsFileDescendsFromIsStillAwaited(t *testing.T) 
 	file := slices.Concat(thief.lastSaved(), s.lastSaved())
 	s.epochs = slices.Insert(s.epochs, 2, thief.epochs[1])
 	s.silent = 0b1
-	o := (&spread{script: s, receiptsFile: file}).ask(t, chain.Whole, false)
-	if ranges(o.valid) != " 1-6 13-18" {
-		t.Errorf("the rebuild gives %v", o)
+	for _, s := range s.trustingOrNot() {
+		o := (&spread{script: s, receiptsFile: file}).ask(t, chain.Whole, false)
+		if ranges(o.valid) != " 1-6 13-18" {
+			t.Errorf("the rebuild gives %v", o)
+		}
 	}
 }
 
@@ -219,7 +227,8 @@ func TestNoAwaitedNumberIsCalledLost(t *testing.T) {
 			thief.epochs = thief.epochs[:1+dice.IntN(len(thief.epochs))]
 			shown = shown.with(thief)
 		}
-		for _, file := range [][]*chain.LastSaved{nil, own.lastSaved()} {
+		for i, file := range [][]*chain.LastSaved{nil, own.lastSaved(), own.lastSaved()} {
+			shown.trustsReceipts = i == 1
 			epochs := shown.signedEpochs()
 			o := shown.fold(t, chain.Whole, file, lastEpochOf(epochs), epochs)
 			if !shown.quick {
@@ -402,8 +411,10 @@ func TestARivalOfTheBatchInTheReceiptsFileDoesNotClearTheWayForAThiefsEpoch(t *t
 	thief.epochs[0].lacking = 0b0111111111
 	shown := before.with(own).with(thief)
 	shown.silent = 0b1
-	if o := shown.run(t, chain.Whole, file); slices.ContainsFunc(o.valid, isThiefs) || ranges(o.valid) != " 1-6 8-13" {
-		t.Errorf("the host has saved 1 to 13, of which 7 is awaited, and the rebuild gives %v", o)
+	for _, shown := range shown.trustingOrNot() {
+		if o := shown.run(t, chain.Whole, file); slices.ContainsFunc(o.valid, isThiefs) || ranges(o.valid) != " 1-6 8-13" {
+			t.Errorf("the host has saved 1 to 13, of which 7 is awaited, and the rebuild gives %v", o)
+		}
 	}
 }
 

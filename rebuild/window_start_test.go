@@ -194,8 +194,8 @@ func (s *spread) ask(t *testing.T, window chain.Window, isAudit bool) *outcome {
 		defer time.Sleep(time.Second) // for the answers that nobody waited for
 		g := gather.New(s, DefaultPatience)
 		defer g.Close()
-		r := &run{each: o.each, isAudit: isAudit, params: verdict.Parameters{Grant: s.grant, Now: s.Now, LastSaved: s.receiptsFile}}
-		job := gather.Job{Host: "web-1", Window: window, HeadersOnly: isAudit, Among: 1, Expect: r.expect}
+		r := &run{each: o.each, isAudit: isAudit, params: verdict.Parameters{Grant: s.grant, Now: s.Now, LastSaved: s.receiptsFile, TrustsReceipts: s.trustsReceipts}}
+		job := gather.Job{Host: "web-1", Window: window, HeadersOnly: isAudit, TrustsReceipts: s.trustsReceipts, Among: 1, Expect: r.expect}
 		if !isAudit {
 			r.key, r.req.Evidence, job.KeepCiphertext = s.key, &o.evidence, true
 		}

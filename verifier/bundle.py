@@ -35,7 +35,8 @@ class Brief:
         self.only_life = r.uint(4)  # 0 if all lives were asked for
         self.now = r.time()
         self.last_saved = r.list(lambda r: whole(LastSaved, r.bytes()), 4096)
-        self.knows_absence: bool = not r.done() and bool(r.uint(1, 1, 1))  # evidence from before R51 keeps its verdict
+        self.knows_absence: bool = not r.done()  # evidence from before R51 keeps its verdict
+        self.trusts_receipts: bool = r.done() or r.uint(1, 1, 2) == 1
 
     def asks_for(self, life):
         return self.only_life in (0, life)
@@ -160,7 +161,9 @@ class Dossier:
 
     def __init__(self, r):
         self.life, self.epoch, (self.heard, self.ready) = r.uint(4), r.uint(4), read_turnout(r)
-        self.saved_before, self.receipts_awaited = (r.uint(4), r.uint(4)), bool(r.uint(1, high=1))
+        self.saved_before, doubts = (r.uint(4), r.uint(4)), r.uint(1, high=3)
+        self.receipts_awaited: bool = bool(doubts & 1)
+        self.contested_from: int | None = r.uint(8, 1) if doubts & 2 else None
         self.forged = r.list(lambda r: r.range(), 8193)
         self.rejected = r.list(lambda r: (r.uint(8), r.uint(8), r.uint(8)), 256)
         self.branches = r.list(Branch, 200)

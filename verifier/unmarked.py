@@ -1,11 +1,42 @@
 """Who holds a position where agreement does not decide: docs/protocol/unmarked.md, and docs/formats/reports.md."""
 
-from bundle import AWAITED, Dossier
+from bundle import AWAITED, Branch, Dossier
 from notation import QUORUM
+
+SUSPENDED = 2**32 - 1  # the epoch of a suspended purge
 
 
 class Contests:
     """The part of life.Life that chooses among the candidates which agreed.py has left. An honest host has only one."""
+
+    # The emitter's receipts (R21).
+
+    def decisive(self) -> list:
+        """Those ahead that may decide between rivals. A thief can have seven receipts for an unmarked rival."""
+        return [r for r in self.ahead() if self.case.brief.trusts_receipts or r.checkpoint.marked]
+
+    def doubtful(self) -> list:
+        """The others. What they name is one more branch of a fork."""
+        return [r for r in self.ahead() if not (self.case.brief.trusts_receipts or r.checkpoint.marked)]
+
+    # What a purge may have taken (R27).
+
+    def has_suspended_purge(self) -> bool:
+        return any(p.from_epoch == SUSPENDED for p in self.purges)
+
+    def uncheckable_above(self, d: Dossier, br: Branch) -> int:
+        """Purged epochs could have made a fork of a batch that ends above this number."""
+        if not self.purges or br.checkpoint.marked:
+            return 2**64
+        precedes = any(p.from_epoch == d.epoch + 1 for p in self.purges) or self.has_suspended_purge() and d.epoch >= self.head()
+        has_rival = any(other is not br and not other.lack for other in d.branches) and not self.unbeatable(d)
+        return 0 if precedes or has_rival else d.contested_from or 2**64
+
+    def note_uncheckable(self, br: Branch, is_uncheckable: bool) -> None:
+        self.is_uncheckable = is_uncheckable
+        may_lack_rivals = is_uncheckable or not br.checkpoint.marked and self.has_suspended_purge()
+        if may_lack_rivals and (not self.passed or self.watch.awaits()):
+            self.may_reach_purge = True
 
     # Rival checkpoints (R21).
 
@@ -20,13 +51,16 @@ class Contests:
 
     def choose(self, d):
         """Returns the branch that stands, if exactly one does, and reports the others."""
-        named = {r.header.checkpoint for r in self.ahead() if r.checkpoint.epoch == d.epoch}
+        named = {r.header.checkpoint for r in self.decisive() if r.checkpoint.epoch == d.epoch}
         sealed = [br for br in d.branches if br.witnessed is not None]
         chosen = [br for br in sealed if br.hash in named or br.heir]  # a thief may have counted a stale receipt (R36)
         saved = named | {br.hash for br in chosen or sealed}
         winner = self.unbeatable(d)
         if winner:
             saved = {winner}
+        doubtful = [] if winner else self.doubtful()
+        claimed = {r.header.checkpoint for r in doubtful if r.checkpoint.epoch == d.epoch}
+        forked = max([self.forked] + [r.header.next_seq for r in doubtful if r.checkpoint.epoch < d.epoch])
         parents, self.barred = self.barred, {}
         unaccepted = self.hole_start or self.next  # the numbers before a fork are nobody's
         standing, forks, awaits_rival = [], [], False
@@ -35,7 +69,9 @@ class Contests:
             parent = parents.get(c.prev_checkpoint)
             too_far = len(d.branches) > 1 and self.position[0] and c.first_seq > self.epoch_start + (d.epoch - self.position[0]) * 2**20
             reuses = c.first_seq < max(unaccepted, self.reserved)
-            loses = br.hash not in saved and (saved or parent == "inserted")
+            would_lose = br.hash not in saved and (saved or parent == "inserted")
+            loses = would_lose and br.hash not in claimed
+            has_claimed_rival = bool(claimed) and br.hash not in claimed
             awaited = (not winner and br.witnessed is None
                        and (d.receipts_awaited or any(part.lack == AWAITED for part in [br, *br.batches])))
             if reuses:  # what has reserved its numbers may be a thief's
@@ -61,7 +97,7 @@ class Contests:
                     self.awaited_rival(c.first_seq)
                     self.await_numbers(br.batches)
                     self.awaits_link = True
-            elif br.hash not in saved and parent == "fork" or c.first_seq < self.forked:
+            elif would_lose or br.hash not in saved and (parent == "fork" or has_claimed_rival) or c.first_seq < forked:
                 forks.append(br)
             else:
                 standing.append(br)
@@ -129,7 +165,7 @@ class Contests:
 
     def saved_headers(self, br):
         """By index, the headers that the emitter's last receipts show to be saved. Some of those receipts may be a thief's."""
-        named = [r.header for r in self.ahead() if r.header.checkpoint == br.hash]
+        named = [r.header for r in self.decisive() if r.header.checkpoint == br.hash]
         claims = {}
         for tip in named + [b for b in br.batches if br.heir and b.fingerprint == br.heir.prev_batch and b.sound]:
             line = [tip]

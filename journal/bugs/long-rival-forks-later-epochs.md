@@ -4,7 +4,7 @@ Open, for unmarked epochs only. Servers now agree before they store (R9). No hon
 
 **Kind.** A verdict can mislead, or say less than it could.
 
-**Effect.** In epochs from before the switch to agreement, a thief and three liars can fork up to two million entries that a host saves after a crash. They are exported apart, and are valid with the host's receipts file.
+**Effect.** In epochs from before the switch to agreement, a thief and three liars can fork up to two million entries that a host saves after a crash. They are exported apart, and are valid with the host's own receipts file and `--trust-receipts`.
 
 **Breaks.** 2, 31.
 

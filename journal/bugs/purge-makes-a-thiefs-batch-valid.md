@@ -1,33 +1,34 @@
-# A purge of the epoch after a crash makes a thief's batch valid
+# A purge of the epoch after a crash made a thief's batch valid
 
-Open, for unmarked epochs only. Servers now agree before they store (R9). No honest server stores his batch, so it does not open after the purge either. `TestAPurgeMakesNoOfferOfAThiefsValid` makes the attack by offers to real servers, and fails without agreement.
+Fixed. A rebuild withholds every unmarked batch that purged epochs could have forked. That holds for orders of earlier releases too.
+[A purge that was suspended half way](suspended-purge-leaves-a-thiefs-epoch.md) is a bug of its own.
 
-**Kind.** Saved entries can be lost.
+**Found by** a tester who attacked the fixes for rivals with random histories that had cuts and purges. It was then shown on separate programs.
 
-**Effect.** In epochs from before the switch to agreement, a purge of the epoch after a crash makes a thief's batch valid in the place of saved entries, and a range inside it is `intact`. Keep evidence before a purge, and purge from a later epoch than any fork.
+**How it showed.** A host crashes after entry 5, and saves 6 to 10 in epoch 2. A copy of its memory adds its own 6 to 10 to epoch 1, which three liars and one honest server hold.
+A rebuild reports a fork. Then the authority purges the life from epoch 2 on. The thief's 6 to 10 became valid, and `--from 6 --to 8` was `intact`.
+Only epochs from before the switch to agreement had this, as `TestAPurgeMakesNoOfferOfAThiefsValid` shows.
 
-**Breaks.** 31.
+**Cause.** Only later epochs speak against such a batch (R21), and the rebuild took their absence for silence. The same mistake had three more forms.
 
-**Shown by.** `TestWithoutAgreementAPurgeLeavesAThiefsBatchUncontested`.
+- The thief's batch claims a late time, and so ends a window whose entries are purged.
+- The host's next checkpoint is kept, but its receipts were sealed in a purged epoch. It then became an insertion, and the thief's batch stood.
+- Likewise, the host's checkpoint lost to a thief's rival with a stale receipt.
 
-This page once said that the bug was fixed, and its tests took the outcome for right. The rest of it is about unmarked epochs, and has the tests' earlier names.
+**Fix.** In a purged life, an unmarked batch is *uncheckable* if its epoch is the last before the purge, if a rival of its checkpoint opens, or if it runs into a checkpoint that opens and has no receipts.
+Its entries are exported apart under a `purged` finding, and it ends no window. A suspended order names no epoch, so there the last one that four servers have counts.
+The specification, both verifiers and the vectors changed. Evidence gained `contested_from`, which only a thief's rivals bring about.
 
-**In detail.** If such a thief adds to an epoch that ended in a crash, and the authority purges the life from the next epoch on, his batch becomes valid at numbers that the host had saved, even with the host's receipts file. The whole stream is `damaged`, but a window inside that batch can be `intact`. Rebuild with `--evidence` before a purge, and purge from a later epoch than any that has a fork.
+**Cost.** The unmarked epoch just before a purge is no longer valid, even if no thief touched it, and so it is in old evidence. That is a minute at most, and `--apart` has it.
+Its twin is above: the same batches are left whether the purge took a flood or the host's next checkpoint. To keep that epoch valid, purge from one epoch later. Marked epochs lose nothing.
 
-**Found by** a tester who attacked the fixes for rivals with random histories that had cuts and purges. Those fixes did not cause it. It was then shown on separate programs.
+**What was not chosen.**
 
-**How it shows.** A host crashes after entry 5, and saves 6 to 10 in epoch 2. A copy of its memory adds its own 6 to 10 to epoch 1, which three liars and one honest server hold.
-A rebuild reports a fork, and with the host's receipts file it returns the host's entries. Then the authority purges the life from epoch 2 on.
-Now the thief's 6 to 10 are valid, with that file too, and the purge is said to begin at 11. The whole stream is `damaged`.
-But `--from 6 --to 8` is `intact` and has no finding, although its last line names the purge. What was saved before the theft is not affected.
+| | why not |
+|---|---|
+| Withhold that epoch only if it has no close. | The thief has the key of the next entry, so he can seal a close. |
+| Have the order name the first checkpoint that it drops. | Earlier orders name none, so this rule is needed anyway. The authority is offline, and one more epoch does the same. |
+| Have the servers keep that checkpoint. | It is gone from those that have purged, and its receipts may lie many epochs later. |
 
-On scripted hosts, a purge also took away the help that the host's file gives [while the epoch after a crash is awaited](rival-valid-while-the-epoch-after-a-crash-is-awaited.md), if the file names a purged epoch.
-
-**Cause.** Only the host's next checkpoint speaks against such a batch (R21). The servers drop it, and a rebuild uses nothing from a purged epoch, not even a receipts file. An order names an epoch, and no number.
-
-**Why it is open.** It was found after the last change of code, and no fix was built. Without the file, the servers' answers are the same as if the host had saved that batch before it crashed.
-A fix could have the order name the first checkpoint that it drops, which changes a format. Or it could withhold the last epoch before a purge if that has no close, which costs honest hosts their entries.
-
-**What to do.** Rebuild with `--evidence` before a purge. If that shows a fork or an insertion, purge only from a later epoch: while the host's next epoch is kept, the fork stands.
-
-**Test.** `TestAPurgeDoesNotMakeAThiefsBatchValid` in `rebuild` is expected to fail.
+**Tests.** `TestWithoutAgreementAPurgeDoesNotMakeAThiefsBatchValid`, `TestAThiefsBatchBeforeAPurgeDoesNotEndAWindow`, `TestAPurgeOfTheHostsReceiptsDoesNotMakeAThiefsRivalValid`,
+and `TestNoPurgeLetsACopyDisplaceWhatItsHostHasSaved` over random histories. `TestAPurgeWithholdsOnlyTheUnmarkedEpochBeforeIt` bounds the cost.

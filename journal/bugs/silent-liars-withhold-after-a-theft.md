@@ -4,7 +4,7 @@ Open, for unmarked epochs only. Servers now agree before they store (R9). A mark
 
 **Kind.** A verdict can mislead, or say less than it could.
 
-**Effect.** In epochs from before the switch to agreement, a thief and three silent liars can have all that a host saves after the theft withheld. It is exported apart, and is valid with the host's receipts file.
+**Effect.** In epochs from before the switch to agreement, a thief and three silent liars can have all that a host saves after the theft withheld. It is exported apart, and is valid with the host's own receipts file and `--trust-receipts`.
 
 **Breaks.** 2, 4.
 

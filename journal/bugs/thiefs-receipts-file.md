@@ -1,22 +1,9 @@
-# A thief's receipts file makes his rival valid
+# A thief's receipts file made his rival valid
 
-Open, for unmarked epochs only. Servers now agree before they store (R9). No honest server signs for a rival of what is saved, so he gets no file for one. A file of his from a later epoch finds no rival to choose. `TestAThiefGetsNoHonestReceiptOverManyNewDisks` and `TestAThiefsLaterReceiptsFileMakesNoRivalValid` make the attack by offers to real servers, and fail without agreement.
+Fixed. A receipts file decides nothing between unmarked rivals, unless the investigator vouches for it. [It can still make a fork](thiefs-receipts-file-forks.md).
+Marked epochs never had the bug, as `TestAThiefsLaterReceiptsFileMakesNoRivalValid` shows.
 
-**Kind.** Saved entries can be lost.
-
-**Effect.** In epochs from before the switch to agreement, a receipts file that a thief has left makes his rivals of saved entries valid. The verdict is never `intact`, and a finding says that the file has decided.
-
-**Breaks.** 31.
-
-**Shown by.** `TestWithoutAgreementAThiefsReceiptsFileChoosesHisRival`, `TestWithoutAgreementAThiefsLaterReceiptsFileChoosesHisRival`, `TestWithoutAgreementAThiefsReceiptsFileMakesASavedEpochAnInsertion`, `TestWithoutAgreementAThiefsFileChoosesAgainstACheckpointThatIsAwaited`.
-
-**Evidence.** It was shown on scripted hosts. No run of the programs is on record.
-
-This page once said that the bug was fixed, and its tests took the outcome for right. The rest of it is about unmarked epochs, and has the tests' earlier names.
-
-**In detail.** If the receipts file is such a thief's, his rival of what the host saved after the theft is returned as valid, with no new disk. The verdict is `damaged` or `incomplete`, and the finding says that the file has decided.
-
-**How it shows.** A host saves a batch after its memory was copied. The thief gets a rival of it onto one honest server that has missed it, and three liars serve that too. He then saves a batch or an epoch that
+**How it showed.** A host saves a batch after its memory was copied. The thief gets a rival of it onto one honest server that has missed it, and three liars serve that too. He then saves a batch or an epoch that
 follows the rival, and leaves those receipts on the host. Without a file the rebuild reports a fork. With his, it returns his entries as valid, and exports the host's apart as `inserted`. The verdict is `damaged`.
 It takes no new disk. What was saved before the theft is not affected.
 
@@ -24,12 +11,15 @@ It takes no new disk. What was saved before the theft is not affected.
 
 With [a stale receipt](stale-receipt-overrules.md) he can even have the file name his rival itself, or a batch that no server shows, whose numbers then make the host's next epoch an insertion.
 
-**What was tried.** A file that settles nothing was built: what it names counted as one more branch of a fork. That removed the wrong answer, over random histories and with every file that a host or two copies could leave.
-But the host's true file then brought nothing back, so a thief could keep from being valid all that the host saves beside his rivals, and `TestACopysLargeRivalsDoNotSpoilWhatTheHostHasSaved` demands otherwise.
-[No rule tells the two files apart](../../docs/threat-model.md#a-thief-on-a-host) while a save takes one round. The change was left out.
+**What failed.** A file that settles nothing was built once before, and left out. The host's true file then brought nothing back, so a thief could keep from being valid all that the host saves beside his rivals.
+No rule tells the two files apart. So to give a file counted as the investigator's word that it is the host's own, and a finding said when only the file had decided.
+That was no fix: the guide to a breach takes the file from the very host that was broken into, to learn whether its tail was cut off.
 
-So to give a file is the investigator's word that it is the host's own, and the guide says how to rebuild a host that a thief has had. A finding says when only the file has decided,
-which `TestAFindingSaysThatTheReceiptsFileHasDecided` checks. Neither is a fix.
+**Fix.** Those two uses are now separate. Unmarked receipts still show a truncation. What they name is one more branch of a fork, so it keeps its rivals from being valid and wins nothing.
+No file makes an heir for an unmarked epoch, since a thief can save even a marked epoch that descends from his rival. `--trust-receipts` is the investigator's word, and gives the old rules.
+Evidence records whether it was given. That of earlier releases counts as trusting, as its specification said, and keeps its verdict. Both verifiers and the vectors changed.
+
+**Cost.** Whoever has the host's true file must add the flag to settle a fork. Earlier releases cannot verify new evidence that has an untrusted file.
 
 These were considered, and not built.
 
@@ -41,9 +31,8 @@ These were considered, and not built.
 
 Joining an honest copy of the file, from that batch on, [keeps his rival from being valid](joined-receipts-files.md).
 
-**Tests.** `TestAThiefsReceiptsFileDoesNotMakeHisRivalValid`, `TestAThiefsLaterReceiptsFileDoesNotMakeHisRivalValid`, `TestAThiefsReceiptsFileDoesNotMakeASavedEpochAnInsertion`
-and `TestAThiefsFileDoesNotChooseAgainstACheckpointThatIsAwaited`, marked as expected to fail.
-`TestNoCopyDisplacesWhatItsHostHasSaved` checks over random histories that no answer is wrong without a file or with the host's own, and that a thief's file does not reach the past.
+**Tests.** `TestWithoutAgreementAThiefsReceiptsFileDoesNotChooseHisRival`, `TestWithoutAgreementAThiefsLaterReceiptsFileDoesNotChooseHisRival` and `TestWithoutAgreementAThiefsFileDoesNotChooseAgainstACheckpointThatIsAwaited`.
+`TestNoCopyDisplacesWhatItsHostHasSaved` checks over random histories that no answer is wrong with any file that a host or two copies could leave.
 
 ## A second round was built, and left out
 

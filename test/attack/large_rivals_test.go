@@ -53,7 +53,7 @@ func TestACopysLargeRivalsDoNotSpoilWhatTheHostHasSaved(t *testing.T) {
 	for name, size := range map[string]int{"small rivals": 1 << 10, "large rivals": 80 << 10} {
 		t.Run(name, func(t *testing.T) {
 			f, v := besideRivals(t, batches, size)
-			o := v.rebuild(t, withReceipts(f.victim))
+			o := v.rebuild(t, trustingReceipts(f.victim))
 			if want := fmt.Sprint("1-", 30+batches*perBatch); ranges(o.valid) != want {
 				t.Errorf("%s were saved, and the rebuild gives: %v", want, o)
 			}
@@ -85,7 +85,7 @@ func TestALaterReceiptsFileSettlesLargeRivals(t *testing.T) {
 	f.victim.batch(0, chain.Turn)
 	f.victim.epoch(t, 1, chain.Stop)
 	f.victim.save(t)
-	if o := v.rebuild(t, withReceipts(f.victim)); ranges(o.valid) != "1-235" {
+	if o := v.rebuild(t, trustingReceipts(f.victim)); ranges(o.valid) != "1-235" {
 		t.Errorf("1-235 were saved, and the rebuild gives: %v", o)
 	}
 }

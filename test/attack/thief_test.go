@@ -274,7 +274,7 @@ func TestSnapshotForks(t *testing.T) {
 		if o.is(t, "damaged; valid 1-30; fork 31-35", "damaged; valid 1-30; fork 31-35; open-end 36-"); len(o.apart) != 2*perBatch {
 			t.Errorf("exported apart: %q, want both branches", ranges(o.apart))
 		}
-		settled(t, v.rebuild(t, withReceipts(f.victim)), "1-35")
+		settled(t, v.rebuild(t, trustingReceipts(f.victim)), "1-35")
 	})
 	run(t, "a checkpoint", func(t *testing.T) {
 		f := newTheft(t, s, "fork-epoch", 0)

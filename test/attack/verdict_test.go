@@ -185,6 +185,12 @@ func withReceipts(h *host) rebuild.Request {
 	return rebuild.Request{Host: h.name(), Receipts: h.lastReceipts()}
 }
 
+func trustingReceipts(h *host) rebuild.Request {
+	request := withReceipts(h)
+	request.TrustReceipts = true
+	return request
+}
+
 // between asks for the times from one batch's first entry to another's last.
 func between(first, last *part) rebuild.Request {
 	return rebuild.Request{Host: first.checkpoint.Enrollment.Host, Since: time.UnixMicro(first.batch.MinTime), Until: time.UnixMicro(last.batch.MaxTime)}

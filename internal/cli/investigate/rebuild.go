@@ -72,6 +72,9 @@ of its own.
 	command.WindowFlags(cmd, &o.request.Since, &o.request.Until)
 	flags.StringVar(&o.evidence, "evidence", "", "write a `FILE` that 'verify' checks offline; it is as confidential as the entries")
 	flags.StringVar(&o.receipts, "receipts", "", "the host's receipts.pem `FILE`, to tell a cut tail from an open end")
+	// This brings back what a host saved beside a thief's rivals before the switch to agreement. It is off because a thief's
+	// file would make his entries valid. Turn it on for a copy that no thief can have written. See journal/bugs/thiefs-receipts-file.md.
+	flags.BoolVar(&o.request.TrustReceipts, "trust-receipts", false, "vouch that no thief wrote the receipts, so that they settle forks from before the switch to agreement")
 	o.output.flags(cmd)
 	flags.StringVar(&o.out, "out", "", "write each host, and a summary, into `DIR`")
 	// One run over all hosts shares its questions and what it learns of the servers. It is off because it reads and
@@ -98,6 +101,8 @@ func (o *rebuildOptions) check(cmd *cobra.Command, hosts []string) error {
 		return command.UsageError("lives start at 1")
 	case req.Life != 0 && (len(hosts) != 1 || glob.HasWildcard(hosts[0])):
 		return command.UsageError("each host counts its own lives: give --life with one host")
+	case req.TrustReceipts && o.receipts == "":
+		return command.UsageError("--trust-receipts is about a file: give --receipts")
 	case o.all == (len(hosts) > 0):
 		return command.UsageError("name a host, or give --all, but not both")
 	case o.out == "" && (len(hosts) != 1 || o.keepEvidence):

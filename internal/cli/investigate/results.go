@@ -203,7 +203,7 @@ func placeOf(f rebuild.Finding) string {
 	switch {
 	case f.Life == 0:
 		return ""
-	case f.Kind == rebuild.Purged:
+	case f.Kind == rebuild.Purged && f.Last == 0:
 		return fmt.Sprintf("life %d, from %d: ", f.Life, f.First)
 	case f.LastMissing() == 0:
 		return fmt.Sprintf("life %d, at %d: ", f.Life, f.First)

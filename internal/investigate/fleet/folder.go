@@ -126,7 +126,8 @@ type orderRecord struct {
 	Receipts  string    `json:"receipts_sha256"`
 	Slice     Slice     `json:"slice,omitzero"`
 
-	WindowAsTyped string `json:"window_as_typed,omitzero"`
+	WindowAsTyped  string `json:"window_as_typed,omitzero"`
+	TrustsReceipts bool   `json:"trusts_receipts,omitzero"`
 }
 
 // claim sees to it that one summary never mixes the answers to different questions.
@@ -143,7 +144,8 @@ func (f *folder) claim() error {
 		Receipts:  fmt.Sprintf("%x", sha256.Sum256(f.Request.Receipts)),
 		Slice:     f.slice,
 
-		WindowAsTyped: f.WindowAsTyped,
+		WindowAsTyped:  f.WindowAsTyped,
+		TrustsReceipts: f.Request.TrustReceipts,
 	}
 	got, err := os.ReadFile(f.path(orderFile))
 	if errors.Is(err, fs.ErrNotExist) {

@@ -121,7 +121,7 @@ func (o *outlet) followReceiptsFile(ctx context.Context, next *proof.SignedEpoch
 		if err := o.ahead.findReceiptsOf(ctx, l, next, heir); err != nil {
 			return err
 		}
-		e.NameHeir(heir)
+		e.NameHeir(heir, l.job.TrustsReceipts)
 		if next.MayYetProveSaved(heir) {
 			e.AwaitHeir(heir)
 		}

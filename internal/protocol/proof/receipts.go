@@ -134,6 +134,7 @@ func (p *Prover) collectReceipts(e *SignedEpoch) {
 // It also notes those of the next epoch's checkpoints that something of e runs into.
 func (e *SignedEpoch) Borrow(next *SignedEpoch) {
 	e.noteNextAgreed(next)
+	e.noteContested(next)
 	for _, br := range e.Branches {
 		for _, offered := range next.earlierReceipts {
 			if br.Receipts == nil && offered.checkpoint == br.Hash {

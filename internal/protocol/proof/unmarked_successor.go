@@ -48,9 +48,13 @@ func (br *Branch) Heir() *chain.Checkpoint {
 
 // NameHeir takes the checkpoint of the next epoch from which the host's receipts file descends. It counts
 // only with receipts of its own, since the file may be a thief's, who can make up where he descends from.
-func (e *SignedEpoch) NameHeir(heir *Branch) {
+//
+// He can also save a checkpoint, even a marked one, that descends from an unmarked rival. So an unmarked
+// branch has an heir only if the investigator trusts the file.
+func (e *SignedEpoch) NameHeir(heir *Branch, isTrusted bool) {
 	for _, br := range e.Branches {
-		if br.isFollowedBy(heir.Checkpoint) && heir.Receipts.Saved() {
+		mayHaveHeir := isTrusted || br.Checkpoint.Marked
+		if mayHaveHeir && br.isFollowedBy(heir.Checkpoint) && heir.Receipts.Saved() {
 			br.successor = &successor{checkpoint: heir.Checkpoint, receipts: heir.Receipts.goodSet(), role: savedHeir}
 		}
 	}
@@ -156,8 +160,22 @@ func (br *Branch) runsInto(later *Branch) bool {
 
 // FindSuccessors gives e's checkpoints their successors in next, where those matter.
 func (e *SignedEpoch) FindSuccessors(next *SignedEpoch) {
+	e.noteContested(next)
 	for _, br := range e.Branches {
 		br.findSuccessor(next)
+	}
+}
+
+// noteContested sets ContestedFrom. With an honest host no batch runs into anything, and no receipts are checked.
+func (e *SignedEpoch) noteContested(next *SignedEpoch) {
+	e.ContestedFrom = 0
+	for _, later := range next.Branches {
+		runsIntoIt := func(br *Branch) bool { return !br.Checkpoint.Marked && br.runsInto(later) }
+		contests := later.Lack == None && slices.ContainsFunc(e.Branches, runsIntoIt) && !later.Receipts.Saved()
+		startsLower := e.ContestedFrom == 0 || later.Checkpoint.FirstSeq < e.ContestedFrom
+		if contests && startsLower {
+			e.ContestedFrom = later.Checkpoint.FirstSeq
+		}
 	}
 }
 

@@ -75,6 +75,10 @@ func (l *lifeFold) takeEntry(e *chain.Entry, out *Entry, receipts *proof.Receipt
 		return nil
 	}
 	out.fill(e)
+	if !l.edges.passed && l.isUncheckable {
+		l.withholdUncheckable(out)
+		return nil
+	}
 	if !l.edges.passed {
 		return l.passOn(out, receipts)
 	}

@@ -138,7 +138,7 @@ func (l *lifeFold) dismissOthersPurges(br *proof.Branch) {
 // finishPurged accounts for the end of a life that is purged. Such a life has no
 // proven end, even if what is left of it ends in a clean stop.
 func (l *lifeFold) finishPurged() {
-	if l.isPastWindow() {
+	if l.isPastWindow() && !l.mayReachPurge {
 		return
 	}
 	order := l.purges[0]

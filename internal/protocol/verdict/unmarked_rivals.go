@@ -19,8 +19,7 @@ import (
 // what may have had seven too, since a thief can count one from a disk that has been replaced (R36).
 // Where nothing decides, nobody wins: that is a fork.
 //
-// A receipts file settles a fork, on the investigator's word that it is the host's own. It could be
-// a thief's, so the findings say when it has.
+// A receipts file settles a fork only as far as it is decisive: see unmarked_receipts.go. The findings say when it has.
 
 // A branchChoice is what the checkpoints of one epoch are measured against.
 type branchChoice struct {
@@ -28,6 +27,7 @@ type branchChoice struct {
 	forkedBelow uint64              // numbers that one branch of a fork or another may have saved
 	furthest    uint64              // the highest number at which the host's own can start
 	saved       map[chain.Hash]bool // this epoch's checkpoints that have seven receipts
+	claimed     map[chain.Hash]bool // those that doubtful receipts name
 	tainted     map[chain.Hash]Kind // those of the epoch before that were inserted, forked or withheld
 }
 
@@ -46,16 +46,21 @@ const eligible Kind = ""
 func (c *branchChoice) outcomeOf(br *proof.Branch) (kind Kind, why string) {
 	parent := c.tainted[br.Checkpoint.PrevCheckpoint]
 	isSaved := c.saved[br.Hash]
+	wouldLose := !isSaved && (len(c.saved) > 0 || parent == Inserted)
 	switch {
 	case br.Checkpoint.FirstSeq < c.takenBelow:
 		return Inserted, sayReused
 	case br.Checkpoint.FirstSeq > c.furthest:
 		return Inserted, sayTooFar
+	case wouldLose && c.claimed[br.Hash]:
+		return Fork, sayFork
 	case !isSaved && len(c.saved) > 0:
 		return Inserted, sayLost
 	case !isSaved && parent == Inserted:
 		return Inserted, sayDescended
 	case !isSaved && parent == Fork:
+		return Fork, sayFork
+	case !isSaved && len(c.claimed) > 0 && !c.claimed[br.Hash]:
 		return Fork, sayFork
 	case br.Checkpoint.FirstSeq < c.forkedBelow:
 		return Fork, sayFork
@@ -71,7 +76,8 @@ func (l *lifeFold) savedCheckpoints(e *proof.SignedEpoch) map[chain.Hash]bool {
 		return map[chain.Hash]bool{winner: true}
 	}
 	saved := l.namedByFile(e.Epoch)
-	isContested := len(e.Branches) > 1 || len(saved) > 0 || len(l.tainted) > 0
+	isInFile := len(checkpointsNamed(l.lastSavedAhead(), e.Epoch)) > 0
+	isContested := len(e.Branches) > 1 || isInFile || len(l.tainted) > 0
 	if !isContested {
 		return saved
 	}
@@ -102,15 +108,9 @@ func (l *lifeFold) isSettled(e *proof.SignedEpoch) bool {
 	return isSettled
 }
 
-// namedByFile returns those of an epoch's checkpoints under which the receipts file names a batch.
+// namedByFile returns those of an epoch's checkpoints under which decisive receipts name a batch.
 func (l *lifeFold) namedByFile(epoch uint32) map[chain.Hash]bool {
-	named := map[chain.Hash]bool{}
-	for _, last := range l.lastSavedAhead() {
-		if last.Checkpoint.Epoch == epoch {
-			named[last.Header.Checkpoint] = true
-		}
-	}
-	return named
+	return checkpointsNamed(l.decisiveAhead(), epoch)
 }
 
 // fileChoosesAgainst reports whether one of e's checkpoints would lose to the receipts file even with sealed receipts.
@@ -144,7 +144,7 @@ func withSealedReceipts(branches []*proof.Branch, namedByFile map[chain.Hash]boo
 // fileDecidesBetweenBranches reports whether one of e's checkpoints loses only because of the receipts file.
 // It is asked before the file's numbers are reserved.
 func (l *lifeFold) fileDecidesBetweenBranches(e *proof.SignedEpoch) bool {
-	if len(l.lastSaved) == 0 || l.isSettled(e) {
+	if !slices.ContainsFunc(l.lastSaved, l.isDecisive) || l.isSettled(e) {
 		return false
 	}
 	saved := l.savedCheckpoints(e)
@@ -153,7 +153,7 @@ func (l *lifeFold) fileDecidesBetweenBranches(e *proof.SignedEpoch) bool {
 		case first < max(l.firstUnaccepted(), l.hole.reservedBelow):
 			// Without the file, this one would have contested the batches whose numbers it takes.
 			return br.Checkpoint.PrevCheckpoint == l.place.checkpoint && br.Receipts.Saved()
-		case first < l.numbersSavedBefore(e.Epoch):
+		case first < numbersNamedBefore(l.decisiveAhead(), e.Epoch):
 			return true
 		}
 		if len(saved) == 0 || saved[br.Hash] {
@@ -172,6 +172,11 @@ func (l *lifeFold) chooseBranch(e *proof.SignedEpoch) *proof.Branch {
 		furthest:    math.MaxUint64,
 		saved:       l.savedCheckpoints(e),
 		tainted:     l.tainted,
+	}
+	if !l.isSettled(e) {
+		doubtful := l.doubtfulAhead()
+		choice.claimed = checkpointsNamed(doubtful, e.Epoch)
+		choice.forkedBelow = max(choice.forkedBelow, numbersNamedBefore(doubtful, e.Epoch))
 	}
 	if len(e.Branches) > 1 { // a lone one displaces nothing, and leaves a gap
 		choice.furthest = l.place.furthestStart(e.Epoch)
@@ -242,7 +247,7 @@ func (l *lifeFold) reportInsertedBranch(br *proof.Branch, why string) {
 // fork sets some batches of a branch apart, from the place on.
 func (l *lifeFold) fork(br *proof.Branch, batches []*proof.Batch) {
 	l.tainted[br.Hash] = Fork
-	next := l.setApart(Fork, br, l.place.next, batches, sayFork)
+	next := l.setApart(Fork, br, l.place.next, batches, l.whyForked(br.Checkpoint))
 	l.hole.forkedBelow = max(l.hole.forkedBelow, next)
 	l.noteShutRivals(br, batches)
 
@@ -381,9 +386,10 @@ func chainBackFrom(tip *proof.Batch, br *proof.Branch) []*proof.Batch {
 
 // A batchChoice is what the batches of one epoch are measured against, besides the place.
 type batchChoice struct {
-	branch *proof.Branch
-	saved  map[uint32]*proof.Batch
-	lost   map[chain.Hash]bool // opened, and did not hold their positions
+	branch  *proof.Branch
+	saved   map[uint32]*proof.Batch   // by decisive receipts
+	claimed map[uint32][]*proof.Batch // named by doubtful ones
+	lost    map[chain.Hash]bool       // opened, and did not hold their positions
 
 	awaitedBelow uint64 // a batch that starts lower may be a rival of one that is awaited: see unmarked_awaited.go
 }
@@ -408,10 +414,12 @@ func (c *batchChoice) whyNot(b *proof.Batch, at *place) string {
 	return ""
 }
 
-// isContested reports whether b takes numbers from a saved checkpoint of the next
-// epoch, and has no receipts of its own to set against that.
+// isContested reports whether b takes numbers from a saved checkpoint of the next epoch, or the position
+// of a batch that doubtful receipts name, and has no receipts of its own to set against that.
 func (c *batchChoice) isContested(b *proof.Batch) bool {
-	return c.branch.RunsIntoSuccessor(b) && c.saved[b.Index] == nil
+	isRival := func(claimed *proof.Batch) bool { return !b.IsTwinOf(claimed) }
+	hasClaimedRival := slices.ContainsFunc(c.claimed[b.Index], isRival)
+	return (c.branch.RunsIntoSuccessor(b) || hasClaimedRival) && c.saved[b.Index] == nil
 }
 
 // yieldsToSuccessor reports whether a batch that did not open reserves no numbers, since a saved checkpoint of the
@@ -438,7 +446,7 @@ func (c *batchChoice) isEligible(b *proof.Batch, at *place) bool {
 // encrypt a batch, and not tag its entries, does not cause a fork.
 //
 // A batch that is shut can cause a fork, and cannot hold a position. So can one that is contested:
-// the other branch of that fork is the next epoch.
+// the other branch of that fork is the next epoch, or is in the receipts file.
 func (c *batchChoice) holderAmong(rivals []*proof.Batch, at *place) (holder *proof.Batch, forked bool) {
 	var candidates, sound []*proof.Batch
 	for _, b := range rivals {

@@ -109,6 +109,7 @@ class Forger:
         self.ender = random.Random(f"ends {seed}")  # for the signed ends, and the epochs that only they show
         self.rereader = random.Random(f"remainders {seed}")
         self.stamper = random.Random(f"stamps {seed}")  # for bad stamps, receipts that are awaited, and leaps in the numbers
+        self.doubter = random.Random(f"doubts {seed}")  # for receipts that are not trusted, or may have been purged
         self.unopened, self.signed_ends = {}, []  # each branch as a signed end has it, by hash; and the records
         self.retired = False  # the open epoch names version 1, and a retired key signs for it
         self.malice = self.rng.choice([0.2, 0.5, 1, 1, 2]) / restraint
@@ -236,6 +237,12 @@ class Forger:
             orders[-1] |= {"through_life": 1} if orders[0]["since_version"] == 2 else {"hosts": ["*"]}
         return orders
 
+    def doubts(self) -> bytes:
+        are_awaited = self.stamper.random() < 0.15
+        if self.doubter.random() < 0.2:
+            return u8(2 + are_awaited) + u64(self.doubter.randint(1, 12))
+        return u8(are_awaited)
+
     def turnout(self):
         return bytes(self.pick((10, 10), 0.06, (7, 7), (10, 6), (6, 6), (0, 0)))
 
@@ -274,7 +281,7 @@ class Forger:
             forged = self.pick([], 0.15, [u32(1) + u32(1)], [u32(2) + u32(3)], [u32(0) + u32(0), u32(4) + u32(9)])
             rejected = self.pick([], 0.1, [u64(2) + u64(3) + u64(1)], [bytes(16) + u64(2)], [u64(4) + u64(0) + u64(1)])
             saved_before = self.saves.choice([bytes(8), u32(epoch) + u32(self.saves.randint(0, 4)), u32(epoch + 1) + u32(0)])
-            self.records.append((DOSSIER, u32(life) + u32(epoch) + self.turnout() + saved_before + u8(self.stamper.random() < 0.15)
+            self.records.append((DOSSIER, u32(life) + u32(epoch) + self.turnout() + saved_before + self.doubts()
                                  + listed(forged) + listed(rejected) + listed([body for _, body, _ in branches])
                                  + self.next_agreed(life, epoch, tips[0])))
 
@@ -358,6 +365,8 @@ class Forger:
         first = make_cluster(purges, revocations=self.revocations(), held=self.cutter.choice([None] * 3 + ["w*", "db-*"]))
         brief = (sized(first) + sized(grant) + question + u32(only_life) + u64(now)
                  + listed([sized(r) for r in self.last_saved]))
+        if self.last_saved and self.doubter.random() < 0.5:
+            brief += u8(2)
         records = [(kind, body) for kind, body in self.signed_ends + self.records if not only_life or body[:4] == u32(only_life)]
         cuts = {life: [self.cut(life, first) for _ in range(self.cutter.randint(1, 2))]
                 for life in self.checkpoints if self.cutter.random() < 0.4}

@@ -1,0 +1,21 @@
+# A thief's receipts file can fork what was saved
+
+Open, for unmarked epochs only.
+
+**Kind.** A verdict can mislead, or say less than it could.
+
+**Effect.** In epochs from before the switch to agreement, a receipts file that a thief has left can make a fork of entries that the host saved after the theft. They are exported apart, and a rebuild without the file returns them.
+
+**Breaks.** 2.
+
+**Shown by.** `TestWithoutAgreementAThiefsReceiptsFileForksASavedEpoch`.
+
+**Found by** a review. It is what remains of [a worse bug](thiefs-receipts-file.md), and was shown on scripted hosts only.
+
+**Cause.** The file names a batch that no server shows, and the next epoch has its numbers. Two histories give that file and those answers.
+
+1. The batch is the thief's, with a stale receipt. The host saved the epoch after a crash.
+2. The host saved the batch, and more than three servers have lost or hidden it. The epoch is the thief's.
+
+The second is beyond the margin, but promise 25 has the file speak however many servers fail. To return the epoch would make a thief's entries valid there, which 93b3c97c does not.
+So the rebuild reports a fork, and the finding says to rebuild without the file.
