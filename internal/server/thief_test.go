@@ -35,7 +35,7 @@ func (b *bench) validEntries(h *fixture.Host) (map[uint64]string, *rebuild.Repor
 }
 
 func (b *bench) validEntriesGiven(h *fixture.Host, receiptsFile []byte) (map[uint64]string, *rebuild.Report) {
-	return b.rebuild(rebuild.Request{Host: h.Enrollment.Host, Receipts: receiptsFile})
+	return b.rebuild(rebuild.Request{Host: h.Enrollment.Host, Receipts: receiptsFile, TrustReceipts: true})
 }
 
 func (b *bench) rebuild(request rebuild.Request) (map[uint64]string, *rebuild.Report) {
