@@ -74,14 +74,19 @@ func appendParameters(b []byte, p *verdict.Parameters) []byte {
 		return b
 	case len(p.LastSaved) > 0 && !p.TrustsReceipts:
 		return append(b, receiptsInDoubt)
+	case hasPurges(p) && !p.PredatesUncheckable:
+		return append(b, receiptsTrusted)
 	}
-	return append(b, receiptsTrusted)
+	return append(b, asInEarlierReleases)
 }
 
-// The parameters end with one of these. In earlier releases, to give a receipts file was to trust it.
+func hasPurges(p *verdict.Parameters) bool { return len(p.Cluster.PurgesOf(p.Question.Host)) > 0 }
+
+// The parameters end with one of these. The first is written wherever it gives the same verdict, so that earlier releases can verify the bundle.
 const (
-	receiptsTrusted = 1 // or there are none
-	receiptsInDoubt = 2
+	asInEarlierReleases = 1 // any receipts are trusted, and a purge withholds nothing before it
+	receiptsInDoubt     = 2
+	receiptsTrusted     = 3 // or there are none
 )
 
 // parseParameters accepts only a cluster file that the trusted authority has signed.
@@ -103,19 +108,23 @@ func parseParameters(trusted *trust.Cluster, body []byte) (p verdict.Parameters,
 		p.LastSaved = append(p.LastSaved, saved)
 	}
 	p.PredatesAbsence = r.Len() == 0
-	word := uint8(receiptsTrusted)
+	word := uint8(asInEarlierReleases)
 	if !p.PredatesAbsence {
-		word = r.U8(receiptsInDoubt)
+		word = r.U8(receiptsTrusted)
 	}
 	if word == 0 {
 		r.Fail()
 	}
-	p.TrustsReceipts = word == receiptsTrusted
+	p.TrustsReceipts = word != receiptsInDoubt
 	if r.Done() != nil || grant.Done() != nil {
 		return p, codec.ErrMalformed
 	}
 	p.Cluster, err = trusted.ParseVersion(clusterFile)
-	return p, err
+	if err != nil {
+		return p, err
+	}
+	p.PredatesUncheckable = word == asInEarlierReleases && hasPurges(&p)
+	return p, nil
 }
 
 type evidenceWriter struct {

@@ -36,7 +36,9 @@ class Brief:
         self.now = r.time()
         self.last_saved = r.list(lambda r: whole(LastSaved, r.bytes()), 4096)
         self.knows_absence: bool = not r.done()  # evidence from before R51 keeps its verdict
-        self.trusts_receipts: bool = r.done() or r.uint(1, 1, 2) == 1
+        rules = 1 if r.done() else r.uint(1, 1, 3)
+        self.trusts_receipts: bool = rules != 2
+        self.knows_uncheckable: bool = rules != 1 or all(p.host != self.question.host for p in self.cluster.purges)
 
     def asks_for(self, life):
         return self.only_life in (0, life)

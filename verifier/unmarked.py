@@ -24,9 +24,12 @@ class Contests:
     def has_suspended_purge(self) -> bool:
         return any(p.from_epoch == SUSPENDED for p in self.purges)
 
+    def needs_later_epochs(self, br: Branch) -> bool:
+        return not br.checkpoint.marked and self.case.brief.knows_uncheckable
+
     def uncheckable_above(self, d: Dossier, br: Branch) -> int:
         """Purged epochs could have made a fork of a batch that ends above this number."""
-        if not self.purges or br.checkpoint.marked:
+        if not self.purges or not self.needs_later_epochs(br):
             return 2**64
         precedes = any(p.from_epoch == d.epoch + 1 for p in self.purges) or self.has_suspended_purge() and d.epoch >= self.head()
         has_rival = any(other is not br and not other.lack for other in d.branches) and not self.unbeatable(d)
@@ -34,7 +37,7 @@ class Contests:
 
     def note_uncheckable(self, br: Branch, is_uncheckable: bool) -> None:
         self.is_uncheckable = is_uncheckable
-        may_lack_rivals = is_uncheckable or not br.checkpoint.marked and self.has_suspended_purge()
+        may_lack_rivals = is_uncheckable or self.needs_later_epochs(br) and self.has_suspended_purge()
         if may_lack_rivals and (not self.passed or self.watch.awaits()):
             self.may_reach_purge = True
 

@@ -19,8 +19,11 @@ Only epochs from before the switch to agreement had this, as `TestAPurgeMakesNoO
 Its entries are exported apart under a `purged` finding, and it ends no window. A suspended order names no epoch, so there the last one that four servers have counts.
 The specification, both verifiers and the vectors changed. Evidence gained `contested_from`, which only a thief's rivals bring about.
 
-**Cost.** The unmarked epoch just before a purge is no longer valid, even if no thief touched it, and so it is in old evidence. That is a minute at most, and `--apart` has it.
+**Cost.** The unmarked epoch just before a purge is no longer valid, even if no thief touched it. That is a minute at most, and `--apart` has it.
 Its twin is above: the same batches are left whether the purge took a flood or the host's next checkpoint. To keep that epoch valid, purge from one epoch later. Marked epochs lose nothing.
+
+**A wrong first attempt** applied the rule to old evidence too, which failed `TestOldEvidenceGivesTheSameAnswers`. A bundle repeats the rebuild that its investigator signed, so it keeps its verdict.
+A forger gains nothing by posing as an earlier release, since he could always leave out one branch of a fork. Rebuild a purged host again to get the new answer.
 
 **What was not chosen.**
 

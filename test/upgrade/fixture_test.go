@@ -141,9 +141,23 @@ func (f fixture) ask(args ...string) answer {
 	return f.parse(out.Stdout, f.read(report))
 }
 
-func (f fixture) rebuild(c *cluster.Cluster, host string) answer {
+func (f fixture) rebuild(c *cluster.Cluster, args ...string) answer {
 	f.Helper()
-	return f.ask("rebuild", "--cluster", c.File(), "--identity", c.Investigator(), "--patience", "5s", host)
+	return f.ask(append([]string{"rebuild", "--cluster", c.File(), "--identity", c.Investigator(), "--patience", "5s"}, args...)...)
+}
+
+// rebuildUncheckable is for a host of which a purge has left one unmarked epoch (R37). It checks that a finding
+// covers just the entries that are exported apart, and that none is valid. It returns the answer as if they were.
+func (f fixture) rebuildUncheckable(c *cluster.Cluster, host string) answer {
+	f.Helper()
+	path := filepath.Join(f.TempDir(), "apart.jsonl")
+	got := f.rebuild(c, host, "--apart", path)
+	apart := f.parse(bytes.ReplaceAll(f.read(path), []byte(`"claimed_`), []byte(`"`)), []byte("{}")).entries
+	at := slices.Index(got.Findings, finding{Kind: "purged", Life: 1, First: 1, Last: uint64(len(apart))})
+	if at < 0 || len(got.entries) > 0 {
+		f.Fatalf("%s has %d valid entries, %d apart, and the findings %v", host, len(got.entries), len(apart), got.Findings)
+	}
+	return answer{Verdict: got.Verdict, Findings: slices.Delete(got.Findings, at, at+1), entries: apart}
 }
 
 // expectAsRecorded compares an answer with the one in the files recorded.jsonl and recorded.json.

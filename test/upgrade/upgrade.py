@@ -183,10 +183,16 @@ def cold(r):
     for node in r.nodes:
         node.bin = NEW
     each(lambda b: verify_bundle(r, *b), bundles)
+    had_agreement = '"agreement"' in open(r.cluster).read()
 
     def same_entries(h, label):
-        done = r.sw("rebuild", *r.reader, h.name, "--patience", "5s")
-        if not done.stdout.startswith(before[h][3]) or h in (expired, purged) and done.stdout != before[h][3]:
+        apart = f"{r.top}/{h.name}.apart"
+        done = r.sw("rebuild", *r.reader, h.name, "--patience", "5s", "--apart", apart)
+        if h is purged and not had_agreement:  # its one epoch is unmarked, and lies just before the purge
+            kept = [(e["seq"], e["claimed_message"]) for e in parsed(open(apart).read())]
+            if done.stdout or kept != [(e["seq"], e["message"]) for e in parsed(before[h][3])]:
+                r.fail("store", f"{h.name} {label}: {len(kept)} entries apart, and {before[h][4][1]} before")
+        elif not done.stdout.startswith(before[h][3]) or h in (expired, purged) and done.stdout != before[h][3]:
             r.fail(
                 "store",
                 f"{h.name} {label}: {len(done.stdout.splitlines())} entries, and {before[h][4][1]} before: {done.stderr[-300:]}",

@@ -23,6 +23,8 @@ type Parameters struct {
 	TrustsReceipts bool
 	// PredatesAbsence is set for evidence from before R51, which keeps the verdict that it was given.
 	PredatesAbsence bool
+	// PredatesUncheckable is the same for evidence of a purged host from before the rule in unmarked_purged.go.
+	PredatesUncheckable bool
 }
 
 // asksFor reports whether a life is part of the question.

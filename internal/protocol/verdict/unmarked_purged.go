@@ -21,7 +21,7 @@ const sayUncheckable = "signed with the host's keys before the switch to agreeme
 
 // uncheckableAbove returns the number above which a batch of br must end to be uncheckable. The branch holds its epoch.
 func (l *lifeFold) uncheckableAbove(e *proof.SignedEpoch, br *proof.Branch) uint64 {
-	if len(l.purges) == 0 || br.Checkpoint.Marked {
+	if len(l.purges) == 0 || !l.needsLaterEpochs(br) {
 		return math.MaxUint64
 	}
 	isOpenRival := func(other *proof.Branch) bool { return other.Hash != br.Hash && other.Lack == proof.None }
@@ -33,6 +33,10 @@ func (l *lifeFold) uncheckableAbove(e *proof.SignedEpoch, br *proof.Branch) uint
 		return e.ContestedFrom
 	}
 	return math.MaxUint64
+}
+
+func (l *lifeFold) needsLaterEpochs(br *proof.Branch) bool {
+	return !br.Checkpoint.Marked && !l.params.PredatesUncheckable
 }
 
 // mayPrecedePurge reports whether a purge may have taken the very next epoch. A suspended order no
@@ -51,7 +55,7 @@ func (l *lifeFold) hasSuspendedPurge() bool {
 // Some servers may have carried out a suspended order, from any epoch on. So under such an order no unmarked batch proves an edge.
 func (l *lifeFold) noteUncheckable(br *proof.Branch, isUncheckable bool) {
 	l.isUncheckable = isUncheckable
-	mayLackRivals := isUncheckable || !br.Checkpoint.Marked && l.hasSuspendedPurge()
+	mayLackRivals := isUncheckable || l.needsLaterEpochs(br) && l.hasSuspendedPurge()
 	if mayLackRivals && !l.isPastWindow() {
 		l.mayReachPurge = true
 	}

@@ -367,6 +367,8 @@ class Forger:
                  + listed([sized(r) for r in self.last_saved]))
         if self.last_saved and self.doubter.random() < 0.5:
             brief += u8(2)
+        elif purges and self.doubter.random() < 0.8:
+            brief += u8(3)
         records = [(kind, body) for kind, body in self.signed_ends + self.records if not only_life or body[:4] == u32(only_life)]
         cuts = {life: [self.cut(life, first) for _ in range(self.cutter.randint(1, 2))]
                 for life in self.checkpoints if self.cutter.random() < 0.4}
