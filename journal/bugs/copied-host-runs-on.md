@@ -22,7 +22,8 @@ A server that has no place for it at least stays unsettled.
 **What was tried.** With the same keys he could strip the batch of its signature, which [is fixed](copied-host-strips-signatures.md). That does not help here, since the rivals are well signed.
 [The options against those](../ticket-ratchet.md#the-options) were all found wanting. Revoking the life ends the attack.
 
-No rule of repair can fix it with bounded room: [eleven histories look alike](../../docs/threat-model.md#a-thief-on-a-host) to the new disk. So the rivals would have to be kept out.
+No rule of repair can fix it with bounded room: eleven histories look alike to the new disk. In each, four peers serve each of the same eleven signed batches. In the k-th, the host has saved the k-th, and three liars deny having signed for it.
+Whichever ten the disk keeps, there is a history in which it has left out the saved one. So the rivals would have to be kept out.
 
 One way was built. A server asked six peers before it stored anything new at a position that may have been saved, and not only before it signed. The tests of `internal/server` passed, and a new disk
 no longer stored a rival of a saved checkpoint, as it does today. But the attack still succeeded on ten real servers when the rivals came first. The thief can sign the checkpoints of any later epoch.
@@ -39,7 +40,7 @@ Three more ways were judged on paper, and none is enough.
 What is left is unbounded room, with readers that page through a position, or an agreement among the servers that a rival will never be saved.
 The eleven histories also differ once [servers keep the seven receipts of what was saved](stale-receipt-overrules.md#what-is-left-to-try). So this is no proof that the bug cannot be fixed.
 
-**Test.** `TestAServerWithNoPlaceForASavedRecordStaysUnsettled`, marked as expected to fail.
+**Test.** `TestAServerWithNoPlaceForASavedRecordStaysUnsettled` shows that such a server does not count as whole.
 
 **Found by** someone whom this entry did not record when it was written.
 

@@ -29,7 +29,7 @@ To return the later epochs would make his entries valid at the numbers of saved 
 What is left is to tell the two histories apart, which takes [proof that a batch was saved](stale-receipt-overrules.md#what-is-left-to-try).
 That [was built](thiefs-receipts-file.md#a-second-round-was-built-and-left-out), and made the test below pass, but was left out for what it broke.
 
-**Test.** `TestALongRivalDoesNotForkWhatAHostSavesInLaterEpochs`, marked as expected to fail.
+No new proof can be added to epochs that are stored already. For those, a fork is the most that can be said truly.
 
 **In detail.** A thief with a copy of a host's memory, and three liars, can fork what the host saves after the theft. Both branches are exported apart, and neither is valid, since [the histories look alike](../../docs/threat-model.md#a-thief-on-a-host).
 The fork [reaches as far as his numbers do](long-rival-forks-later-epochs.md), which for a quiet host can be all the rest of the life.

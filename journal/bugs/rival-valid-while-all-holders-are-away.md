@@ -26,4 +26,7 @@ A rebuild returns the thief's entries as valid, with the verdict `incomplete`. W
 **Why no rule mends it.** There is a twin without a thief: the host saved the epoch that is shown, four honest holders serve it, and the servers that are silent are destroyed.
 Every answer is the same, and promise 4 demands those entries. With seven statements one honest holder is heard, and the thief's epoch [is withheld](rival-valid-while-holders-are-away.md).
 
-**Test.** `TestAThiefsEpochIsNotValidWhileEveryHonestHolderOfTheHostsIsAway` in `rebuild` is expected to fail.
+The twin needs no fault among the servers that answer, and fits every unmarked entry of every honest host. So the only rule that ends this bug returns no unmarked entry from fewer than seven servers.
+That takes promise 4 away from all that release e74b3cf8 has stored, and was not built.
+
+**What is done.** The finding used to say only that there may be more than was found. If unmarked entries were returned, it now also says that those may be a thief's.

@@ -62,6 +62,12 @@ That breaks P4, and no investigator could end it. So the host would have to leav
 | The checkpoint's receipts are stored in the clear, so that one honest holder shows them. | This would work, but no record has a place for them. They come after the checkpoint is signed, a header has a fixed size, and a share is a part of a ciphertext. A new kind of record changes the offers, the relays, the spool, the store, repair and the evidence. |
 | The next checkpoint carries them in the clear. | That leaves the servers' records alone. But after a crash no entry could be reported until a second checkpoint is saved, and that can be signed only once the receipts are in. It changes the checkpoint's format and the order of an emitter's start, also in an outage. |
 
+**Withholding was built, and left out.** A batch was withheld if it ran into any checkpoint of the next epoch whose receipts could yet come. That took a few lines, and the test of this bug passed.
+But `TestAThiefsFileAndAnAwaitedCheckpointReplaceNothingFromBeforeTheTheft` then failed: with no file, entries 4 to 6 from before the theft were withheld.
+
+The twin needs only three faults. Let servers 0 to 2 be the liars, of which 0 is silent, and let server 3 be honest, and have taken the thief's checkpoint while it lacked the batch.
+So that rule breaks promises 2 and 31 within the margin, for entries from before the break-in. This bug takes a fourth fault, concerns only what was sealed after the theft, and ends when that server is back.
+
 **Tests.** `TestTheReceiptsFileWithholdsAThiefsBatchWhileTheEpochAfterACrashIsAwaited` and `TestTheAwaitedEpochAfterACrashIsNotAGap` show the fixes, in `rebuild`.
 `TestWithTheReceiptsFileNoCopyIsValidAtTheNumbersOfWhatIsAwaited` plays random histories with crashes, and 1,200 of them were played once.
-`TestAThiefsBatchIsNotValidWhileTheEpochAfterACrashIsAwaited` shows what is open, and `TestAThiefsFileAndAnAwaitedCheckpointReplaceNothingFromBeforeTheTheft` the cost. Both are marked as expected to fail.
+`TestAThiefsFileAndAnAwaitedCheckpointReplaceNothingFromBeforeTheTheft` shows the cost.
