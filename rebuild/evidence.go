@@ -181,9 +181,12 @@ type evidenceReader struct {
 
 func newEvidenceReader(from io.Reader) (*evidenceReader, error) {
 	r := &evidenceReader{whole: sha256.New()}
-	r.from = io.TeeReader(from, r.whole)
+	r.from = io.TeeReader(markingReader{from}, r.whole)
 	line := make([]byte, len(evidenceLine))
 	_, err := io.ReadFull(r.from, line)
+	if errors.Is(err, errUnreadable) {
+		return nil, err
+	}
 	if string(line) == firstEvidenceLine {
 		return nil, errors.New("it is evidence of format 1, and this program reads only format 2: verify it with the release that wrote it")
 	}
@@ -191,6 +194,20 @@ func newEvidenceReader(from io.Reader) (*evidenceReader, error) {
 		return nil, errors.New("it does not start as evidence does: give the file that 'rebuild --evidence' or 'exhibit' wrote")
 	}
 	return r, nil
+}
+
+// errUnreadable says nothing about the evidence, but only about where it is kept.
+var errUnreadable = errors.New("the evidence cannot be read")
+
+// A markingReader wraps its source's failures in errUnreadable, so that none is taken for tampering.
+type markingReader struct{ source io.Reader }
+
+func (r markingReader) Read(into []byte) (int, error) {
+	n, err := r.source.Read(into)
+	if err != nil && err != io.EOF {
+		err = fmt.Errorf("%w: %w", errUnreadable, err)
+	}
+	return n, err
 }
 
 // next returns io.EOF only between records.

@@ -16,6 +16,8 @@ var (
 	ErrRival        = errors.New("something else has written with this host's keys")
 )
 
+var errNoEntry = errors.New("this mark stands for no entry: check the error that Append has returned with it")
+
 // A LostError says that entries were accepted and could not be written to the
 // spool after all. That takes a disk which fails, or a file system which cannot set room aside.
 type LostError struct {
