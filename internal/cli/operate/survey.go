@@ -89,8 +89,6 @@ func (s *survey) run(cmd *cobra.Command) (trust.Known, []answer, error) {
 }
 
 func (s *survey) ask(ctx context.Context, client *wire.Client, answers []answer, wanted func(server int) bool) {
-	ctx, cancel := context.WithTimeoutCause(ctx, s.timeout, fmt.Errorf("no answer within %s", s.timeout))
-	defer cancel()
 	var asking sync.WaitGroup
 	for i := range answers {
 		if wanted(i) {
@@ -108,11 +106,22 @@ func askStatus(ctx context.Context, client *wire.Client, server int) answer {
 	return answer{Status: status}
 }
 
+func (s *survey) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, s.timeout, fmt.Errorf("no answer within %s", s.timeout))
+}
+
+// askServer gives a server the whole timeout to answer at all, and then as long again for the
+// further questions. So the number of those does not decide whether a distant server is reached.
 func (s *survey) askServer(ctx context.Context, client *wire.Client, server int) answer {
-	a := askStatus(ctx, client, server)
+	reaching, cancel := s.withTimeout(ctx)
+	defer cancel()
+	a := askStatus(reaching, client, server)
 	if a.err != nil || !s.asksVoting {
 		return a
 	}
+
+	ctx, cancel = s.withTimeout(ctx)
+	defer cancel()
 	err := client.AskOne(ctx, server, &wire.AskVoting{}, &a.voting)
 	if err == nil {
 		err = client.AskOne(ctx, server, &wire.AskAbout{}, &a.about)

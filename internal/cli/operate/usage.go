@@ -62,7 +62,7 @@ an investigator's those that the grant covers. No key share is opened.`,
 			}
 			defer client.Close()
 			client.Refresh(cmd.Context())
-			ctx, cancel := context.WithTimeoutCause(cmd.Context(), s.timeout, fmt.Errorf("no answer within %s", s.timeout))
+			ctx, cancel := s.withTimeout(cmd.Context())
 			defer cancel()
 
 			table := command.NewTable(cmd.OutOrStdout())
