@@ -30,8 +30,13 @@ const sayReceiptsAwaited = "too few servers supplied the epochs whose receipts c
 // AuditHeaders says what else may be opened.
 func (v *Investigator) Audit(ctx context.Context, host string, since, until time.Time) (*Report, error) {
 	report, isRebuilt, err := v.auditHeaders(ctx, host, since, until)
-	if err == nil && !isRebuilt && (report.Verdict == Intact || report.Verdict == Retired) {
-		err = v.checkEdges(ctx, report, Request{Host: host, Since: since, Until: until, SkipWitnessed: true})
+	req := Request{Host: host, Since: since, Until: until, SkipWitnessed: true}
+	switch {
+	case err != nil || isRebuilt:
+	case report.Verdict == Intact || report.Verdict == Retired:
+		err = v.checkEdges(ctx, report, req)
+	case report.Verdict == Open && !since.IsZero():
+		err = v.checkStart(ctx, report, req)
 	}
 	mayOpenEpochs := !since.IsZero() || !until.IsZero()
 	if err == nil && mayOpenEpochs {
@@ -63,6 +68,7 @@ func (v *Investigator) checkEdges(ctx context.Context, report *Report, req Reque
 		if err != nil {
 			return err
 		}
+		report.DateStartsBy(first)
 		// It may well be open, since a host need not be recording when a period begins.
 		if doubtsClock || first.Verdict.Worse(Open) != Open {
 			return v.addRebuilt(ctx, report, req, req.Since)
@@ -79,6 +85,17 @@ func (v *Investigator) checkEdges(ctx context.Context, report *Report, req Reque
 		return v.addRebuilt(ctx, report, req, req.Since)
 	}
 	addReasons(report, last)
+	return nil
+}
+
+// checkStart rebuilds the first moment of a period that is open anyway, as that of each running host
+// is if it has no end. Only receipts show a stop that an old clock has dated before the period.
+func (v *Investigator) checkStart(ctx context.Context, report *Report, req Request) error {
+	first, _, err := v.rebuildMoment(ctx, req, req.Since.UnixMicro())
+	if err != nil {
+		return err
+	}
+	report.DateStartsBy(first)
 	return nil
 }
 
@@ -146,6 +163,7 @@ func (v *Investigator) addRebuilt(ctx context.Context, report *Report, req Reque
 	if err != nil {
 		return err
 	}
+	report.DateStartsBy(rebuilt)
 	addReasons(report, rebuilt)
 	return nil
 }

@@ -22,8 +22,7 @@ const sayRestartUnread = "too few servers supplied the epochs around a restart: 
 func (v *Investigator) checkRestarts(ctx context.Context, report *Report, since, until time.Time) error {
 	var windows []Request
 	for _, f := range report.Findings {
-		isRestart := (f.Kind == Stopped || f.Kind == OpenEnd) && !f.Ongoing
-		if !isRestart || f.Since.IsZero() || f.Until.IsZero() {
+		if !f.EndsInRestart() {
 			continue
 		}
 		next := Request{Host: report.Host, Since: f.Since.Add(-beforeAStop), Until: f.Until.Add(afterAStop), SkipWitnessed: true}
@@ -43,6 +42,7 @@ func (v *Investigator) checkRestarts(ctx context.Context, report *Report, since,
 		if err != nil {
 			return err
 		}
+		report.DateStartsBy(rebuilt)
 		for _, f := range rebuilt.Findings {
 			if f.IsOfARewrittenFile() {
 				report.Findings = append(report.Findings, f)

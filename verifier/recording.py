@@ -41,6 +41,10 @@ class Watch:
         self.has_since, self.has_until = window.since != -2**63, window.until != 2**63 - 1
         self.first = self.last = self.stopped_at = None  # the first and the highest time seen, and that of the last stop
         self.from_start = False
+        self.first_epoch: int = 0
+        self.unwitnessed_for: int | None = None  # how long after its first time the servers first saw the life, if that is late
+        self.set_back: int | None = None  # that of its first run
+        self.restart: tuple[int, int, int] | None = None  # a run that uptimes have yet to date, its claim, and the index of the stop before it
         self.answers_for_itself = self.may_be_decoy = False  # R51: no life of the second kind covers a stop of one of the first
         self.first_witnessed = self.last_witnessed = None  # of the first accepted checkpoint, and of the last
         self.earlier_stop = None  # the last one that the host's times put before the window, until receipts date it
@@ -129,16 +133,20 @@ class Watch:
         if close == STOP and life.resumes_inside(br) and life.passes_on_hosts_word(br):
             life.passing = partial(self.report_stop, life.next, self.stop_times(life.clock, c.time, None))
         elif close == STOP and life.resumes_inside(br):
-            self.stop(life.clock, c.time, br.witnessed)
+            self.report_restart(life.next, self.stop_times(life.clock, c.time, br.witnessed), c.epoch, c.time)
         elif close == STOP and not life.passed:
-            self.earlier_stop = (life.next, self.stop_times(life.clock, c.time, br.witnessed))
+            self.earlier_stop = (life.next, self.stop_times(life.clock, c.time, br.witnessed), c.epoch)
         if self.earlier_stop and br.witnessed is not None:
-            if began_late(self.earlier_stop[1]["until"], br.witnessed) and clamp(br.witnessed) >= self.since:
-                self.report_stop(*self.earlier_stop)
+            place, times, run = self.earlier_stop
+            if began_late(times["until"], br.witnessed) and clamp(br.witnessed) >= self.since:
+                self.report_restart(place, times | {"until": br.witnessed}, run, times["until"])
             self.earlier_stop = None
         if self.first is None:
             self.first = self.last = clamp(c.time)
             self.from_start, self.first_witnessed = c.prev_checkpoint == ZEROS, br.witnessed
+            self.first_epoch = c.epoch
+        if self.from_start and self.unwitnessed_for is None and br.witnessed is not None:
+            self.unwitnessed_for = clamp(br.witnessed) - self.first if began_late(self.first, br.witnessed, begins_life=True) else 0
         self.last_witnessed = br.witnessed
         if not life.passed:
             begins_life = life.position == (0, 0) and c.prev_checkpoint == ZEROS
@@ -222,6 +230,8 @@ class Watch:
         if later.uptime and (pause := self.uptimes.note(later.uptime, checkpoint_time, place, life.passed)):
             since, until, seconds = pause
             self.report_stop(place, {"since": since, "until": until}, more={"cause": "paused", "count": seconds})
+        if later.uptime and self.uptimes.run.set_back is not None:
+            self.date_start(later.uptime.run, self.uptimes.run.set_back)
         if later.inputs or header.index == 1:
             undecided = later.inputs.undecided if later.inputs else 0
             self.awaits_silence = self.has_until and undecided > 0 and delay_began(header.max_time, undecided) <= self.until
@@ -229,6 +239,28 @@ class Watch:
         if is_inside and self.uncounted_inputs:
             life.case.routes.add_list(self.uncounted_inputs)
             self.uncounted_inputs = None
+
+    def report_restart(self, place: int, times: dict[str, int | None], run: int, claimed: int) -> None:
+        index = len(self.life.case.findings)
+        self.report_stop(place, times)
+        if len(self.life.case.findings) > index:
+            self.restart = (run, clamp(claimed), index)
+
+    def date_start(self, run: int, set_back: int) -> None:
+        """R25: a run's first save dates its start, and so the end of the stop before it."""
+        if self.from_start and run == self.first_epoch:
+            self.set_back = set_back
+        if self.restart and self.restart[0] == run:
+            _, claimed, index = self.restart
+            self.life.case.move_end(index, claimed + set_back)
+            self.restart = None
+
+    def begun_by(self) -> int:
+        """The latest time at which the life may have begun."""
+        return self.first + max(self.unwitnessed_for or 0, self.set_back or 0)
+
+    def began(self) -> int:
+        return self.begun_by() if self.set_back is None else self.first + self.set_back
 
     def stop_times(self, since, until, until_witnessed):
         return {"since": since, "until": until, "since_witnessed": self.last_witnessed, "until_witnessed": until_witnessed}
@@ -246,7 +278,7 @@ class Watch:
 
     def end(self):
         if self.earlier_stop:
-            self.report_stop(*self.earlier_stop)
+            self.report_stop(*self.earlier_stop[:2])
         if self.life.passing:
             self.life.passing()
         if self.broken and self.life.window.first <= self.broken <= self.life.window.last:
@@ -286,12 +318,12 @@ def stops_between(watches):
             continue
         stop = clamp(a.stopped_at)
         others = [b for b in watches if b is not a and b.first is not None and not (a.answers_for_itself and b.may_be_decoy)]
-        if any(b.first <= stop < b.last for b in others):
+        if any(b.begun_by() <= stop < b.last for b in others):
             continue  # another life went on
-        b = min((b for b in others if b.first > stop), key=lambda b: b.first, default=None)
+        b = min((b for b in others if b.begun_by() > stop), key=Watch.begun_by, default=None)
         if b:
-            if b.from_start and b.first >= a.since:
-                a.stop(stop, b.first, b.first_witnessed)
+            if b.from_start and b.begun_by() >= a.since:
+                a.stop(stop, max(b.began(), stop), b.first_witnessed)
         elif stop < a.since or a.has_until and stop < a.until:
             a.stop(stop, max(a.now, stop), None, ongoing=True)
 

@@ -115,6 +115,9 @@ class Case:
         finding |= {field: rfc3339(time) for field, time in times.items() if time is not None}
         self.findings.append(finding | ({"ongoing": True} if ongoing else {}))
 
+    def move_end(self, index: int, until: int) -> None:
+        self.findings[index]["until"] = rfc3339(until)
+
     def output(self, life, entry, witnessed):
         self.entries += 1
         self.routes.add_entry(entry.origin.source)

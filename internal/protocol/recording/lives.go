@@ -8,7 +8,24 @@ type Span struct {
 	FromStart   bool  // the first is that of the life's own first checkpoint
 	Stopped     bool  // the life ends in a clean stop
 	StoppedAt   int64
+
+	// Unwitnessed is how long after First the servers first saw the life, if BeganLate is true of that.
+	Unwitnessed int64
+	// SetBack is as Uptimes.SetBack, for the life's first run, if IsDated.
+	SetBack int64
+	IsDated bool
 }
+
+// Began returns when the life began, as far as its uptimes or else its receipts show.
+func (s Span) Began() int64 {
+	if s.IsDated {
+		return Clamp(s.First) + s.SetBack
+	}
+	return s.begunBy()
+}
+
+// begunBy returns the latest time at which the life may have begun. Uptimes are the host's own word, so they cannot make it earlier.
+func (s Span) begunBy() int64 { return Clamp(s.First) + max(s.Unwitnessed, s.SetBack) }
 
 // Unresumed is what StopAfter returns for a stop that no life has followed.
 const Unresumed = -1
@@ -30,11 +47,11 @@ func StopAfter(w Window, lives []Span, i int) (resumedBy int, isFinding bool) {
 		if j == i || !other.Seen {
 			continue
 		}
-		first := Clamp(other.First)
+		first := other.begunBy()
 		if first <= stop && stop < Clamp(other.Last) {
 			return Unresumed, false
 		}
-		isEarliest := resumedBy == Unresumed || first < Clamp(lives[resumedBy].First)
+		isEarliest := resumedBy == Unresumed || first < lives[resumedBy].begunBy()
 		if first > stop && isEarliest {
 			resumedBy = j
 		}
@@ -43,7 +60,7 @@ func StopAfter(w Window, lives []Span, i int) (resumedBy int, isFinding bool) {
 		return Unresumed, stop < w.Since || w.HasUntil && stop < w.Until
 	}
 	next := lives[resumedBy]
-	return resumedBy, next.FromStart && Clamp(next.First) >= w.Since
+	return resumedBy, next.FromStart && next.begunBy() >= w.Since
 }
 
 // LastBegun returns the last of some lives that had begun by the end of w, and

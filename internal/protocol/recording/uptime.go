@@ -64,7 +64,8 @@ type UptimeDoubts struct {
 type Uptimes struct {
 	window Window
 	doubts UptimeDoubts
-	run    *run // nil unless the last epoch has sealed its uptimes
+	run    *run  // nil unless the last epoch has sealed its uptimes
+	lag    int64 // how far the clock was behind in the last note that a save has dated
 }
 
 // A run is what is known of one run of the emitter.
@@ -72,6 +73,12 @@ type run struct {
 	number         uint32
 	floor, ceiling int64 // of the offset
 	provenThrough  int64 // the true time of the last save that has settled the offset
+
+	// Until a save has settled the offset, only the host's clock dates the run.
+	isDated bool
+	setBack int64 // see Uptimes.SetBack
+	// The last uptime at which the clock claimed a time before the window, and its place, or zero.
+	beforeUptime, beforePlace uint64
 
 	passed       uint64 // the place at which its clock passed the window's end, or zero
 	isBeyond     bool   // it has sealed an uptime with a time after that end
@@ -97,6 +104,9 @@ func (u *Uptimes) Note(note *Uptime, checkpointTime int64, place uint64, hasPass
 	var pause Pause
 	if note.Save != nil {
 		pause = u.takeSave(note.Save, place)
+	}
+	if u.run.isDated {
+		u.lag = max(0, micros(note.AtCut)+u.run.floor-Clamp(note.Cut))
 	}
 	if !hasPassed {
 		if isNewRun {
@@ -126,14 +136,47 @@ func (u *Uptimes) takeSave(save *Save, place uint64) (pause Pause) {
 	case ceiling >= r.floor:
 		floor = max(floor, r.floor) // the old one still holds, as no clock has drifted or been put back
 	}
+	claimedOffset := r.floor
 	r.floor, r.ceiling, r.provenThrough = floor, ceiling, witnessed
+	if !r.isDated {
+		u.dateRun(claimedOffset)
+	}
 	return pause
 }
 
+// dateRun follows the run's first save, which dates all that the run has sealed before it. The
+// clock may have been put right by then, so that no later note shows how wrong it was.
+func (u *Uptimes) dateRun(claimedOffset int64) {
+	r := u.run
+	r.isDated = true
+	if setBack := r.floor - claimedOffset - u.lag; setBack > Step {
+		r.setBack = setBack
+	}
+	if beganByTheEnd := r.floor <= u.window.Until; beganByTheEnd {
+		u.checkLastClaimBefore()
+	}
+}
+
+// SetBack returns by how much the last run's start is dated too early, once a save has shown that. A
+// clock that was as far behind before the stop does not change that stop's length, so this much is left out.
+func (u *Uptimes) SetBack() (by int64, isDated bool) {
+	if u.run == nil {
+		return 0, false
+	}
+	return u.run.setBack, u.run.isDated
+}
+
 func (u *Uptimes) checkStart(claimed int64, uptime, place uint64) {
-	earliest := micros(uptime) + u.run.floor
-	if u.doubts.Displaced == 0 && Clamp(claimed) < u.window.Since && earliest > u.window.Since+Step {
-		u.doubts.Displaced = place
+	if Clamp(claimed) < u.window.Since {
+		u.run.beforeUptime, u.run.beforePlace = uptime, place
+		u.checkLastClaimBefore()
+	}
+}
+
+func (u *Uptimes) checkLastClaimBefore() {
+	earliest := micros(u.run.beforeUptime) + u.run.floor
+	if u.doubts.Displaced == 0 && earliest > u.window.Since+Step {
+		u.doubts.Displaced = u.run.beforePlace
 	}
 }
 

@@ -58,6 +58,7 @@ func (l *lifeFold) takeLaterNotes(br *proof.Branch, b *proof.Batch) {
 
 func (l *lifeFold) takeUptime(note *recording.Uptime, checkpointTime int64, place uint64) {
 	pause, isFinding := l.uptimes.Note(note, checkpointTime, place, l.edges.passed)
+	l.dateStartByUptime(note.Run)
 	if isFinding {
 		stop := Finding{Detail: sayPaused, Cause: Paused, Count: pause.Seconds, Since: TimeOf(pause.Since), Until: TimeOf(pause.Until)}
 		l.outcome.reportStop(l.window, l.number, place, stop)

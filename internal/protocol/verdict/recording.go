@@ -23,6 +23,10 @@ type lifeRecord struct {
 	isUnsure   bool   // it is the latter
 	isCutWhole bool   // its span ends at the date of the cut, and not at a sealed stop
 
+	firstEpoch       uint32   // that was accepted
+	isStartWitnessed bool     // some checkpoint has had receipts
+	restart          *restart // nil unless one is still to be dated
+
 	retirement *Retirement // nil unless one stands
 	existence  existence
 
@@ -69,7 +73,9 @@ func (l *lifeFold) watchCheckpoint(br *proof.Branch, join recording.Join) {
 		fromStart := br.Checkpoint.PrevCheckpoint == chain.Hash{}
 		l.record.span = recording.Span{Seen: true, First: c.Time, Last: c.Time, FromStart: fromStart}
 		l.record.firstReceipts = br.Receipts
+		l.record.firstEpoch = br.Checkpoint.Epoch
 	}
+	l.dateLifeByReceipts(br)
 	l.record.lastReceipts = br.Receipts
 
 	l.signs.Checkpoint(c)
@@ -92,7 +98,8 @@ func (l *lifeFold) watchCheckpoint(br *proof.Branch, join recording.Join) {
 // An earlierStop is one that the host's times put before the window, and no receipts have dated yet.
 type earlierStop struct {
 	before  uint64
-	resumed int64 // the host's claim
+	run     uint32 // that has ended it
+	resumed int64  // the host's claim
 	finding Finding
 }
 
@@ -112,10 +119,11 @@ func (l *lifeFold) watchStop(br *proof.Branch) {
 	}
 	if isInside {
 		l.outcome.reportStop(l.window, l.number, l.place.next, stop)
+		l.noteRestart(br.Checkpoint.Epoch, br.Checkpoint.Time, stop)
 		return
 	}
 	stop.Detail = sayStoppedEarlier
-	l.earlierStop = &earlierStop{before: l.place.next, resumed: br.Checkpoint.Time, finding: stop}
+	l.earlierStop = &earlierStop{before: l.place.next, run: br.Checkpoint.Epoch, resumed: br.Checkpoint.Time, finding: stop}
 }
 
 // dateEarlierStop lets the first checkpoint with receipts decide whether a stop may have lasted into the window.
@@ -129,7 +137,10 @@ func (l *lifeFold) dateEarlierStop(br *proof.Branch) {
 	}
 	isLate := recording.BeganLate(recording.AfterStop, l.earlierStop.resumed, witnessedAt)
 	if isLate && !recording.Anchors(witnessedAt, l.window.Since) {
+		stop := l.earlierStop
+		stop.finding.Until = TimeOf(witnessedAt)
 		l.reportEarlierStop()
+		l.noteRestart(stop.run, stop.resumed, stop.finding)
 	}
 	l.earlierStop = nil
 }
@@ -216,6 +227,7 @@ func (l *lifeFold) reportCrash(br *proof.Branch) {
 		return
 	}
 	l.outcome.reportCrash(finding)
+	l.noteRestart(br.Checkpoint.Epoch, br.Checkpoint.Time, finding)
 }
 
 func (o *outcome) reportCrash(crash Finding) {
@@ -335,6 +347,7 @@ func (o *outcome) reportDoubt(asked chain.Window, life uint32, kind Kind, before
 // and opens a window at whose end no life was recording.
 func (o *outcome) reportRecording(params *Parameters, records []lifeRecord, revokedBefore []uint32) {
 	slices.SortFunc(records, func(a, b lifeRecord) int { return cmp.Compare(a.number, b.number) })
+	o.dateLives(records)
 	records = o.settleRevoked(records, revokedBefore)
 	window := params.timeWindow()
 	soFar := o.reportAbsence(params, records)
@@ -357,7 +370,7 @@ func (o *outcome) reportRecording(params *Parameters, records []lifeRecord, revo
 			stop.Ongoing = true
 		} else {
 			stop.Detail = sayStoppedBetweenLives
-			stop.Until = TimeOf(spans[resumedBy].First)
+			stop.Until = TimeOf(max(spans[resumedBy].Began(), record.span.StoppedAt))
 			stop.UntilWitnessed = witnessed(records[resumedBy].firstReceipts)
 		}
 		if record.isCutWhole {
@@ -390,7 +403,7 @@ func (o *outcome) reportRecording(params *Parameters, records []lifeRecord, revo
 type Interruptions struct {
 	Stops   uint64 `json:"stops,omitzero"`
 	Crashes uint64 `json:"crashes,omitzero"`
-	// Seconds is their length by the host's clock, leaving out a stop that goes on.
+	// Seconds is their length, leaving out a stop that goes on.
 	Seconds float64 `json:"seconds,omitzero"`
 	// Pauses are counted apart, since servers whose clocks jump look the same (R38).
 	Pauses        uint64  `json:"pauses,omitzero"`

@@ -112,6 +112,7 @@ type Finding struct {
 
 	// Since and Until are the ends of a stop, of the silence after a crash, or of an input's lasting
 	// trouble, by the host's clock. Those of a pause are by the servers'.
+	// Until is later than the host claims if receipts or uptimes refute that.
 	// If a stop is Ongoing, Until is the time of the rebuild.
 	Since   time.Time `json:"since,omitzero"`
 	Until   time.Time `json:"until,omitzero"`
@@ -233,7 +234,7 @@ type Life struct {
 	Entries uint64    `json:"entries"`
 	Stopped bool      `json:"stopped"` // the last thing proven is a clean stop
 	Proven  []Stretch `json:"proven"`  // in order
-	// When it began and when it stopped for good, by the host's clock, if that was read.
+	// When it began and when it stopped for good, if that was read. Both are the host's times, unless the start is shown to have been later.
 	Began     time.Time `json:"began,omitzero"`
 	StoppedAt time.Time `json:"stopped_at,omitzero"`
 	// Next is the number after the last one that was read, in the window or not.

@@ -100,7 +100,7 @@ func (n Interruptions) String() string {
 	return fmt.Sprintf("%s (%s, %s)", spellSeconds(n.Seconds), stops, crashes)
 }
 
-// Length says how long a stop, or the silence after a crash, lasted by the host's clock.
+// Length says how long a stop, or the silence after a crash, has lasted.
 func (f Finding) Length() string {
 	return spellSeconds(f.seconds())
 }
