@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/host/input"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -59,10 +58,8 @@ func TestAnAuditFindsARewrittenLogThatStoodStillThroughARun(t *testing.T) {
 		v := must(rebuild.ConnectOn(testMachine{}, w.File(), w.Investigator()))(t)
 		defer v.Close()
 		audit := must(v.Audit(w.ctx, "a", stopped.Add(-20*time.Second), time.Time{}))(t)
-		knownbug.Expect(t, "a rotated file that stands still through a run gets no bookmark in it", func(t testing.TB) {
-			if !slices.ContainsFunc(audit.Findings, isCut) {
-				t.Errorf("the audit finds only %+v", audit.Findings)
-			}
-		})
+		if !slices.ContainsFunc(audit.Findings, isCut) {
+			t.Errorf("the audit finds only %+v", audit.Findings)
+		}
 	})
 }

@@ -21,6 +21,7 @@ type career struct {
 	registrar *fixture.Registrar
 	later     []*script
 	shown     []shownRetirement
+	cut       *trust.Cut // of the first life
 }
 
 type shownRetirement struct {
@@ -36,6 +37,7 @@ func newCareer(w *fixture.World) *career {
 		for i, life := range append([]*script{c.script}, c.later...) {
 			s.Lives[i].Enrollment = life.Enrollment.Digest()
 		}
+		s.Lives[0].Cut = c.cut
 		for _, r := range c.shown {
 			switch held := &s.Lives[r.Life-1]; {
 			case int(s.Server) >= r.servers:
@@ -74,7 +76,25 @@ func (c *career) revokeRegistrar(t *testing.T) {
 	c.World.Cluster = next
 }
 
+// cutWhole has the servers show a cut of all of the first life, as it is signed under a file with or without registrars.
+func (c *career) cutWhole(withRegistrars bool) {
+	registrars := c.World.Cluster.Registrars
+	if !withRegistrars {
+		c.World.Cluster.Registrars = nil
+	}
+	c.cut = c.CutWhole()
+	c.World.Cluster.Registrars = registrars
+}
+
 func (c *career) anHourLater() chain.Window { return times(c.Now+hour, c.Now+2*hour) }
+
+// revokeUnknownKey revokes a key as early releases did, with nothing to show since when.
+func (s *script) revokeUnknownKey(t *testing.T) {
+	next := s.World.Cluster.Successor()
+	next.Revoked = append(next.Revoked, trust.Key{1})
+	check(t, next.Sign(s.World.Authority))
+	s.World.Cluster = next
+}
 
 func lastMoments(s *script) chain.Window { return times(s.Now-2000, s.Now-1) }
 
@@ -92,6 +112,27 @@ var careers = []struct {
 		c.dated(chain.Stop)
 		c.show(4, c.notice(minute))
 		return since(c.Now + 2*minute)
+	}},
+	{"a whole cut says by when the life was retired", "absent; valid; absent 0", func(t *testing.T, c *career) chain.Window {
+		c.dated(chain.More).revokeUnknownKey(t)
+		c.cutWhole(true)
+		return c.anHourLater()
+	}},
+	{"a whole cut must have waited for a retirement", "absent; valid; absent 0", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.More)
+		c.cutWhole(false)
+		return c.anHourLater()
+	}},
+	{"a whole cut may be older than the first registrar", "open; valid; stopped 7; open-end 7", func(t *testing.T, c *career) chain.Window {
+		c.dated(chain.More).revokeUnknownKey(t)
+		c.cutWhole(false)
+		return since(c.Now + hour)
+	}},
+	{"a new life boots with an old clock", "intact; valid 1-6; stopped 7", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.Stop)
+		c.show(4, c.notice(minute))
+		c.enrollAgain(c.Now + 5*minute).bootWithoutNetwork(hour).dated(chain.Stop)
+		return since(c.Now + 4*minute)
 	}},
 	{"only three liars show the notice", "open; valid; open-end 7", func(_ *testing.T, c *career) chain.Window {
 		c.dated(chain.More)

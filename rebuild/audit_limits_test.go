@@ -69,8 +69,12 @@ func (s *spread) audit(t *testing.T, since, until int64) (report *Report) {
 		time.Sleep(time.Until(verdict.TimeOf(s.Now)))
 		v.made.Do(func() { v.gathers = gather.New(s, DefaultPatience) })
 		defer v.gathers.Close()
+		var end time.Time
+		if until != chain.Whole.Until {
+			end = verdict.TimeOf(until)
+		}
 		var err error
-		report, err = v.Audit(t.Context(), "web-1", verdict.TimeOf(since), verdict.TimeOf(until))
+		report, err = v.Audit(t.Context(), "web-1", verdict.TimeOf(since), end)
 		check(t, err)
 	})
 	return report

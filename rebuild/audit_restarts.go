@@ -13,6 +13,9 @@ const (
 	beforeAStop = 2 * time.Minute
 	// afterAStop is longer than a follower may take to find its place without a note, which headers show.
 	afterAStop = 30 * time.Second
+	// Each look for an older bookmark goes reachGrowth times as far back. Beyond longestReach, it takes all that is kept.
+	reachGrowth  = 8
+	longestReach = 30 * 24 * time.Hour
 )
 
 const sayRestartUnread = "too few servers supplied the epochs around a restart: try again when more are up"
@@ -38,7 +41,7 @@ func (v *Investigator) checkRestarts(ctx context.Context, report *Report, since,
 		if window.Until.Before(window.Since) {
 			continue
 		}
-		rebuilt, err := v.Rebuild(ctx, window, func(Entry) error { return nil })
+		rebuilt, err := v.rebuildWithBookmarks(ctx, window)
 		if err != nil {
 			return err
 		}
@@ -57,6 +60,42 @@ func (v *Investigator) checkRestarts(ctx context.Context, report *Report, since,
 		return cmp.Or(cmp.Compare(a.Life, b.Life), cmp.Compare(a.First, b.First))
 	})
 	return nil
+}
+
+// rebuildWithBookmarks rebuilds a window. If a start in it has found a file whose last bookmark is older,
+// it looks further and further back for that, and adds what the comparison finds in the window.
+func (v *Investigator) rebuildWithBookmarks(ctx context.Context, window Request) (*Report, error) {
+	discard := func(Entry) error { return nil }
+	r := &run{req: window, each: discard}
+	report, err := v.perform(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	wider := window
+	for reach := reachGrowth * beforeAStop; r.fold.LacksBookmarkSince(window.Since) && !wider.Since.IsZero(); reach *= reachGrowth {
+		wider.Since = window.Since.Add(-reach)
+		if reach > longestReach {
+			wider.Since = time.Time{}
+		}
+		r = &run{req: wider, each: discard}
+		found, err := v.perform(ctx, r)
+		if err != nil {
+			return nil, err
+		}
+		for _, f := range found.Findings {
+			if f.IsOfARewrittenFile() && !f.Time.Before(window.Since) && !slices.Contains(report.Findings, f) {
+				report.Findings = append(report.Findings, f)
+			}
+		}
+		if found.OutsideGrant > 0 { // no other try would open more
+			break
+		}
+		if found.Count(Unavailable) > 0 {
+			report.Verdict = Incomplete
+			break
+		}
+	}
+	return report, nil
 }
 
 // joinWindows keeps a host that restarts again and again from having the same minutes rebuilt for each time.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -229,7 +228,7 @@ func TestALifeThatIsCutWhole(t *testing.T) {
 	shown.run(t, times(began, s.Now), nil).is(t, "intact; valid; expired 1-12")
 	// It must not pass for a host that was recording, and had nothing to say.
 	shown.run(t, times(s.Now+hour, s.Now+2*hour), nil).is(t, "open; valid; stopped 13; open-end 13")
-	shown.run(t, since(s.Now+hour), nil).is(t, "intact; valid; stopped 13")
+	shown.run(t, since(s.Now+hour), nil).is(t, "open; valid; stopped 13; open-end 13")
 
 	// With registrars, such a cut has waited for the life's retirement.
 	s.World.AddRegistrar("provisioning", "*")
@@ -240,6 +239,7 @@ func TestALifeThatIsCutWhole(t *testing.T) {
 // Promises 121 and 122. A cut from before the first registrar has waited for no retirement.
 func TestAFirstRegistrarMakesNoSilentHostAbsent(t *testing.T) {
 	s := host(t).dated(chain.Turn).dated(chain.More)
+	s.revoke(t, trust.Revocation{Hosts: []string{"web-1"}}) // or no server would consent
 	shown := s.showing(s.CutWhole(), oneServer).without(at(1, 0), at(2, 0))
 	window := times(s.Now+hour, s.Now+2*hour)
 	if o := shown.run(t, window, nil); o.Verdict != Open {
@@ -247,12 +247,10 @@ func TestAFirstRegistrarMakesNoSilentHostAbsent(t *testing.T) {
 	}
 
 	s.World.AddRegistrar("provisioning", "*")
-	o := shown.run(t, window, nil)
-	knownbug.Expect(t, "any whole cut counts as a retirement once the cluster has a registrar", func(t testing.TB) {
-		if o.Verdict != Open {
-			t.Errorf("the window is %v", o)
-		}
-	})
+	shown.run(t, window, nil).is(t, "open; valid; stopped 13; open-end 13")
+
+	// A cut that is signed from now on has waited for the retirement.
+	shown.showing(s.CutWhole(), oneServer).run(t, window, nil).is(t, "absent; valid; absent 0")
 }
 
 func TestEvidenceWithAForgedCutIsRefused(t *testing.T) {

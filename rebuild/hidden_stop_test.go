@@ -1,11 +1,12 @@
 package rebuild
 
 import (
+	"math"
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/recording"
 )
 
 // bootWithoutNetwork starts the host with a clock that is behind by lag. The clock is put right, and the first receipts come 130 s after the start.
@@ -15,40 +16,77 @@ func (s *script) bootWithoutNetwork(lag int64) *script {
 	return s.batch(0, chain.Turn, s.witnessed(s.epochs[len(s.epochs)-1], s.Now))
 }
 
+// bootWithUptimes is bootWithoutNetwork for an emitter that seals its uptimes, and one entry before the clock is put right.
+func (s *script) bootWithUptimes(lag int64) *script {
+	s.wait(-lag)
+	run := s.begin().lastCheckpoint().Epoch
+	s.batch(1, chain.More, chain.Notes{Later: chain.LaterNotes{Uptime: &recording.Uptime{Run: run, Cut: s.Now}}})
+	s.wait(lag + 130*second)
+	notes := s.witnessed(s.epochs[len(s.epochs)-1], s.Now)
+	save := &recording.Save{Witnessed: s.Now, AtOffer: 130_000, AtAnswer: 130_000}
+	notes.Later.Uptime = &recording.Uptime{Run: run, Cut: s.Now, AtCut: 130_000, Save: save}
+	return s.batch(0, chain.Stop, notes)
+}
+
 // Promise 26. A host is down for five minutes while it is reinstalled, and the window begins in that time.
 func TestAWindowThatBeginsBetweenTwoLivesNamesTheStopDespiteAnOldClock(t *testing.T) {
 	t.Parallel()
-	window := func(lag int64) *outcome {
+	for _, lag := range []int64{0, hour} {
 		old := newScript(fixture.New(), "web-1").dated(chain.Stop)
 		young := old.nextLife(old.Now + 5*minute).bootWithoutNetwork(lag).dated(chain.Turn).dated(chain.Stop)
-		return old.runLives(t, times(old.Now+4*minute, young.Now-1), young)
+		old.runLives(t, times(old.Now+4*minute, young.Now-1), young).is(t, "intact; valid 1-11; stopped 7")
 	}
-	window(0).is(t, "intact; valid 1-11; stopped 7")
-	o := window(hour)
-	knownbug.Expect(t, "a new life's old clock hides the stop before it", func(t testing.TB) {
-		if o.Verdict == Intact && o.NotRecording.Stops == 0 {
-			t.Errorf("the window is %v", o)
+}
+
+func TestAnOldClockDoesNotHideThatAHostBeganLate(t *testing.T) {
+	s := host(t)
+	before := s.Now - minute
+	s.bootWithoutNetwork(hour).dated(chain.Turn).dated(chain.Stop)
+	if unseen := s.run(t, times(before, s.Now-1), nil).Unseen(); len(unseen) != 1 || unseen[0].Kind != Stopped {
+		t.Errorf("the window has not seen %+v", unseen)
+	}
+}
+
+func TestAnOldClockDoesNotShortenAStopOrACrash(t *testing.T) {
+	t.Parallel()
+	for _, lag := range []int64{0, minute, hour} {
+		check := func(what string, o *outcome) {
+			if got := o.NotRecording.Seconds; math.Round(got) != 301 {
+				t.Errorf("with a clock that is %d s behind, %s has lasted %v s", lag/second, what, got)
+			}
 		}
-	})
+		for what, end := range map[string]chain.End{"a stop": chain.Stop, "a crash": chain.More} {
+			s := newScript(fixture.New(), "web-1").dated(end)
+			s.wait(5 * minute)
+			check(what, s.bootWithUptimes(lag).run(t, chain.Whole, nil))
+		}
+		old := newScript(fixture.New(), "web-1").dated(chain.Stop)
+		check("a reinstallation", old.runLives(t, chain.Whole, old.nextLife(old.Now+5*minute).bootWithUptimes(lag)))
+	}
+}
+
+// Promise 80. The entry was sealed in the window, and claims a time before it.
+func TestAWindowIsOpenIfAnOldClockHasDatedABootsEntriesBeforeIt(t *testing.T) {
+	t.Parallel()
+	for lag, want := range map[int64]string{0: "intact; valid 7-7; stopped 7", hour: "open; valid; stopped 7; open-end 7"} {
+		s := newScript(fixture.New(), "web-1").dated(chain.Stop)
+		stopped := s.wait(5 * minute)
+		s.bootWithUptimes(lag).run(t, since(stopped+4*minute), nil).is(t, want)
+	}
 }
 
 // Promises 26 and 27. An emitter is stopped for five minutes, and the period begins in that time.
 func TestAnAuditNamesAStopThatAnOldClockHasDatedBeforeItsPeriod(t *testing.T) {
 	t.Parallel()
-	audit := func(lag int64) *Report {
+	for _, lag := range []int64{0, hour} {
 		s := newScript(fixture.New(), "web-1").dated(chain.Stop)
 		stopped := s.wait(5 * minute)
 		s.bootWithoutNetwork(lag).longAheadBy(0, 8)
-		servers := &spread{script: s, dateOf: func(_ int, e *epoch) int64 { return e.batches[len(e.batches)-1].MaxTime }}
-		return servers.audit(t, stopped+4*minute, s.Now-150*second)
-	}
-	if report := audit(0); report.NotRecording.Stops != 1 {
-		t.Fatalf("with a right clock, the audit is %s: %+v", report.Verdict, report.Findings)
-	}
-	report := audit(hour)
-	knownbug.Expect(t, "an audit lists stops by the times that the host claims", func(t testing.TB) {
-		if report.NotRecording.Stops != 1 {
-			t.Errorf("the audit is %s: %+v", report.Verdict, report.Findings)
+		for _, until := range []int64{s.Now - 150*second, math.MaxInt64} {
+			servers := &spread{script: s, dateOf: func(_ int, e *epoch) int64 { return e.batches[len(e.batches)-1].MaxTime }}
+			if report := servers.audit(t, stopped+4*minute, until); report.NotRecording.Stops != 1 || report.NotRecording.Seconds < 300 {
+				t.Errorf("with a clock that is %d s behind, the audit is %s: %+v", lag/second, report.Verdict, report.Findings)
+			}
 		}
-	})
+	}
 }

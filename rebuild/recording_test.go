@@ -408,7 +408,7 @@ func TestANewLifeWithAnOldClockHidesNoStop(t *testing.T) {
 	young := old.nextLife(old.Now)
 	young.begin().wait(5 * minute)
 	young.batch(0, chain.Turn, young.witnessed(young.epochs[0], young.Now)).dated(chain.Stop)
-	old.runLives(t, times(old.Now+2*minute, old.Now+3*minute), young).is(t, "open; valid; open-end 1")
+	old.runLives(t, times(old.Now+2*minute, old.Now+3*minute), young).is(t, "open; valid; stopped 7; open-end 1")
 }
 
 // The clock is put ahead, the emitter is stopped, and the clock is put right. It is started again at the time that its stop claims.

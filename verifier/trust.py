@@ -14,7 +14,7 @@ from notation import (H, L, NAME, PATTERN, QUORUM, SERVERS, THRESHOLD, Reader, R
 Keys = namedtuple("Keys", "since_version sign unwrap")
 Server = namedtuple("Server", "address site generations")
 Relay = namedtuple("Relay", "name address site key drained")
-Registrar = namedtuple("Registrar", "name key id hosts")
+Registrar = namedtuple("Registrar", "name key id hosts since_version")
 Hold = namedtuple("Hold", "name hosts since until")
 Allowance = namedtuple("Allowance", "hosts bytes_per_second burst_bytes")
 Purge = namedtuple("Purge", "host life enrollment from_epoch ordered")
@@ -145,12 +145,12 @@ class Cluster:
     def parse_registrar(self, entry: dict) -> Registrar:
         fields(entry, "name key since_version hosts until lives_a_day")
         name, key, hosts = entry["name"].encode(), from_hex(entry["key"]), [pattern.encode() for pattern in listing(entry["hosts"])]
-        number(entry["since_version"], high=self.version)
+        since = number(entry["since_version"], high=self.version)
         number(entry["lives_a_day"], high=2**18)
         require(from_date(entry["until"]) and self.agreement, "a registrar has no end, or its cluster has no agreement")
         require(re.fullmatch(NAME, name), "a bad name")
         require(1 <= len(hosts) <= 4096 and all(re.fullmatch(PATTERN, pattern) for pattern in hosts), "a bad pattern")
-        return Registrar(name, key, int.from_bytes(key[:8]) | REGISTRAR_BIT, hosts)
+        return Registrar(name, key, int.from_bytes(key[:8]) | REGISTRAR_BIT, hosts, since)
 
     def check_layout(self):
         require(len(self.registrars) == len({r.key for r in self.registrars}), "a registrar's key is listed twice")
@@ -206,6 +206,13 @@ class Cluster:
             name = b"key-" + enrollment.link.hex().encode()
             stopping.append(next((r.since_version for r in self.revocations if r.id == name), self.version))
         return min(stopping, default=None)
+
+    def may_have_revoked_before_registrars(self, host: bytes, life: int) -> bool:
+        first = min(r.since_version for r in self.registrars)
+        earlier = [r for r in self.revocations if r.since_version < first]
+        later = {r.id for r in self.revocations if r.since_version >= first}
+        by_name = any((host, life) in r.lives or host in r.hosts or b"*" in r.hosts for r in earlier)
+        return by_name or any(b"key-" + key.hex().encode() not in later for key in self.revoked)
 
     def signing_registrar(self, id: int, host: bytes, signature: bytes, message: bytes) -> Registrar | None:
         """R49: the one that has this id, covers the host, and has signed the message. It may have ended, or be revoked."""
@@ -296,6 +303,12 @@ class Cut:
 
     def verifies(self, cluster):
         return signed(cluster.authority, self.signature, L("cut") + cluster.id + self.body)
+
+    def retired_by(self, cluster: Cluster) -> int:
+        """R51: the date by which a life that is cut whole was retired, or 0 if the cut shows none."""
+        if date := int.from_bytes(self.checkpoint[:8], signed=True):
+            return date
+        return self.date if cluster.registrars and not cluster.may_have_revoked_before_registrars(self.host, self.life) else 0
 
     def is_contested_by(self, cluster):
         """Whether the file has a hold on this host that the cut's signer may not have known."""

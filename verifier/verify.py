@@ -14,7 +14,7 @@ import sys
 from datetime import datetime, timedelta
 from typing import BinaryIO
 
-from absence import absence
+from absence import Existence, absence
 from bundle import Bundle, Dossier, Remainder, SignedEnd
 from chain import SourceNote
 from disclosure import Disclosures
@@ -210,6 +210,10 @@ class Case:
         watches, verdict = [life.watch for life in lives], self.verdict()
         if verdict != "absent":
             stops_between(watches)
+        if lives and lives[-1].kept == Cut.WHOLE and lives[-1].existence == Existence.MAY_EXIST:
+            last = watches[-1]
+            if last.stopped_at is not None and last.stopped_at < last.since and not last.has_until:
+                last.doubt("open-end", last.life.next)  # the cut does not say that the life ended in a clean stop
         if verdict not in ("absent", "retired"):
             nobody_recording(watches)
 

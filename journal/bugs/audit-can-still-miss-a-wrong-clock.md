@@ -33,7 +33,7 @@ It was measured on two minutes of 3,000 honest hosts, which wrote 600 entries a 
 
 Only the investigator's program differed, and both called every host `intact`. A longer period was not measured.
 
-**Limits.** An audit lists stops by the times that the host claims. A stop that [an old clock](stop-hidden-by-an-old-clock.md) has dated before the period, and that truly lasted into it, [is named only by a rebuild](audit-misses-a-misdated-stop.md). Both say `intact` if the host was recording at the period's end.
+**A later fix.** A stop that [an old clock](stop-hidden-by-an-old-clock.md) had dated before the period [was named only by a rebuild, and not by an audit](audit-misses-a-misdated-stop.md). Both say `intact` if the host was recording at the period's end.
 
 **Tests.** `TestAThiefWhoHoldsBackLastBatchesCannotHideHisLeadFromAnAudit`, `TestAnAuditSeesACrashThatIsDatedAFewSecondsEarly`, `TestLiarsCannotHideAWrongClockFromAnAuditThatHearsThreeHonestHolders`,
 `TestAnAuditComparesTheClockAtBothEdges` and `TestAnAuditOfAPeriodThatBeginsInAStopIsUnbrokenIfItsEdgesCanBeRead` in `rebuild`. The third used to look only at the audit's pass over the headers, and now takes the verdict of the whole audit.

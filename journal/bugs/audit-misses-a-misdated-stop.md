@@ -1,19 +1,16 @@
-# An audit does not name a stop that an old clock has dated before its period
+# An audit did not name a stop that an old clock had dated before its period
 
-Open.
-
-**Kind.** A verdict can mislead, or say less than it could.
-
-**Effect.** If an emitter restarts with an old clock and no network, an audit of a period that begins in that stop does not name it. A rebuild names it, but with a false length.
-
-**Breaks.** 26, 27.
-
-**Shown by.** `TestAnAuditNamesAStopThatAnOldClockHasDatedBeforeItsPeriod`, for the audit.
+Fixed.
 
 **Found by** an independent tester.
 
-**Evidence.** It was shown on the programs. An audit of a period that began 50 s before such a restart found no host that needs a look, and exited with 0. The rebuild called the stop of 150 s one of 1 s.
+**How it showed.** An emitter restarted with an old clock and no network. An audit of a period that began 50 s earlier found no host that needs a look, and exited with 0. The rebuild called the stop of 150 s one of 1 s.
 
-**Cause.** `watchStop` drops a stop that may be misdated when only headers are read. The finding ends at the time that the host claims.
+**Cause.** Headers have only the host's times, and the audit took nothing but the verdict from [the rebuild of its first edge](audit-can-still-miss-a-wrong-clock.md). A stop ended at the time that the host claimed.
 
-**What is left to try.** Copy the `stopped` findings of [the rebuild of the first edge](audit-can-still-miss-a-wrong-clock.md) into the audit's report, and give a misdated stop its witnessed length. No fix has been tried.
+**Fix.** An audit takes the stops and the starts that its rebuilds have found. It also rebuilds the first moment of a period that is `open`, as that of each running host is if it has no end.
+A stop or a crash ends [when the next run's uptime says](old-clock-hides-a-stop-between-lives.md).
+
+**Cost.** An audit with `--since` opens a few epochs of each running host, as it already did with `--until`.
+
+**Tests.** `TestAnAuditNamesAStopThatAnOldClockHasDatedBeforeItsPeriod` and `TestAnOldClockDoesNotShortenAStopOrACrash`.

@@ -10,6 +10,6 @@ Fixed.
 
 **Options that lost.** We first had every audit do so. But one without a period promises to open nothing, so it still shows only the stop. A start could mark its header as troubled whenever a log has changed. Every audit would then blame every restart of a busy host.
 
-**What remains.** A rotated file that has stood still through a whole run [has no bookmark in it](audit-misses-a-rewritten-rotated-file.md). Only a rebuild that reaches back to its last one finds it rewritten.
+**A later fix.** A rotated file that has stood still through a whole run [has no bookmark in it](audit-misses-a-rewritten-rotated-file.md), so the audit now looks further back.
 
 **Test.** `TestAnAuditAndAShortWindowFindALogThatWasRewritten`.

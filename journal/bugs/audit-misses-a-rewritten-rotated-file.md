@@ -1,19 +1,17 @@
-# An audit misses the rewriting of a rotated file that stood still through a run
+# An audit missed the rewriting of a rotated file that stood still through a run
 
-Open.
+Fixed.
 
-**Kind.** A verdict can mislead, or say less than it could.
+**Found by** a review. An independent tester showed it on the programs.
 
-**Effect.** If a rotated log stands still through one run of the emitter, and is rewritten during the next stop, an audit names only the stop. A whole rebuild finds the rewriting.
+**How it showed.** A rotated log stood still through one run of the emitter, and was rewritten during the next stop. An audit named only the stop, while a whole rebuild found the rewriting.
 
-**Breaks.** 27.
+**Cause.** A start does not read a file that is at rest, so that run seals no bookmark for it. [The rebuild around the next restart](audit-misses-a-rewritten-log.md) had nothing to compare with, and took that for no change.
 
-**Shown by.** `TestAnAuditFindsARewrittenLogThatStoodStillThroughARun`.
+**Fix.** If a start has found a file whose earlier bookmark was not read, the audit looks eight times as far back, until it has that bookmark or has read all of the life that is kept and granted.
 
-**Found by** a review.
+**Options that lost.** Each start could read every rotated file, to seal its bookmark. That would cost every start, and do nothing for what is stored already.
 
-**Evidence.** An independent tester showed it on the programs.
+**Cost.** An audit of a restart at which a resting file had changed rebuilds up to eight times as much as lies between the two bookmarks.
 
-**Cause.** Such a file gets no bookmark in that run, so [the rebuild around the restart](audit-misses-a-rewritten-log.md) has nothing to compare with.
-
-**What is left to try.** Seal a bookmark for every open file at each start, and so in each epoch. No fix has been tried.
+**Test.** `TestAnAuditFindsARewrittenLogThatStoodStillThroughARun`.

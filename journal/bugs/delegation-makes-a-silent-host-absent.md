@@ -1,20 +1,19 @@
-# After `delegate`, a host that was silent is said not to have existed
+# After `delegate`, a host that was silent was said not to have existed
 
-Open.
-
-**Kind.** A verdict can mislead, or say less than it could.
-
-**Effect.** Once a cluster has a registrar, a host that was silent, and whose life had been cut whole before then, is `absent` in windows in which it was still enrolled. They should be `open`.
-
-**Breaks.** 121, 122.
-
-**Shown by.** `TestAFirstRegistrarMakesNoSilentHostAbsent`.
+Fixed.
 
 **Found by** an independent tester.
 
-**Evidence.** It was shown on the programs, with an old history that a build with a shifted clock had made. A host was killed, stayed enrolled for nine days, and was then revoked and cut whole.
-A window of the day before was `open`, and after `delegate` it was `absent`. A cut that e74b3cf8 had made did the same.
+**How it showed.** A host was killed, stayed enrolled for nine days, and was then revoked and cut whole. A window of the day before was `open`, and after `delegate` it was `absent`.
 
-**Cause.** `lifeFold.existence` takes every whole cut for a retirement once the cluster file lists a registrar. That holds only for cuts that were signed since.
+**Cause.** Every whole cut counted as a retirement once the cluster file listed a registrar. That holds only for cuts that were signed since.
 
-**What is left to try.** Count a whole cut only if it was signed under a file with a registrar. No fix has been tried.
+**Fix.** A whole cut that is signed under a file with registrars says by when the life was retired. That date stands where another cut has its checkpoint, so earlier releases still read and obey it.
+A cut without that date counts only if the life cannot have been revoked before the first registrar, since until then only revoked lives were cut whole. Both verifiers do so.
+
+**Options that lost.** A cut names its file by a digest, and a later file lists those without their order. To count no cut without the date would make every host that an earlier release has retired `open`, for a retention.
+To go by the revocations alone would do that for good, after one early revocation of a key or of every host.
+
+**Cost.** After such a revocation, the hosts that an earlier release has cut whole are `open`, until they leave the fleet's list.
+
+**Tests.** `TestAFirstRegistrarMakesNoSilentHostAbsent`, and three cases of `TestTheVectorsOfAbsence`.

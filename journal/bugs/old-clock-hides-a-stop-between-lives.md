@@ -1,20 +1,21 @@
-# A new life that starts with an old clock and no network hides the stop before it
+# A new life that started with an old clock and no network hid the stop before it
 
-Open.
-
-**Kind.** A verdict can mislead, or say less than it could.
-
-**Effect.** If a new life starts with an old clock and no network, a window that begins in the stop before it is `intact`, and neither a rebuild nor a search names that stop.
-
-**Breaks.** 26, 80.
-
-**Shown by.** `TestAWindowThatBeginsBetweenTwoLivesNamesTheStopDespiteAnOldClock`.
+Fixed.
 
 **Found by** an independent tester.
 
-**Evidence.** It was shown on the programs, in three runs of three. A reinstalled host was down for 150 s, and booted with its clock an hour behind. The clock was put right, and the network came 130 s later.
-Windows that began 130 s and 50 s before that start had no finding but `new-life`. The same clock hides the late start of a first life.
+**How it showed.** A reinstalled host was down for 150 s, and booted with its clock an hour behind. The clock was put right, and the network came 130 s later.
+Windows that began 130 s and 50 s before that start were `intact`, with no finding but `new-life`, in three runs of three. The same clock hid the late start of a first life.
 
-**Cause.** `reportRecording` ends the stop at the time that the next life claims. `dateEarlierStop` checks such a claim against receipts, but [only within one life](stop-hidden-by-an-old-clock.md).
+**Cause.** The stop ended at the time that the next life claimed. Receipts checked such a claim [only within one life](stop-hidden-by-an-old-clock.md).
 
-**What is left to try.** Date each life's start by its first checked receipts too, or by its sealed uptime. No fix has been tried.
+**Fix.** A life's first checked receipts say until when the stop before it may have lasted, and its first save dates the start by the uptime. Both verifiers do so.
+
+**The same mistake elsewhere.** Entries that were sealed under the old clock claim a time before the window, and were left out of an `intact` one, also within one life. Uptimes were compared with the servers' times only from the first save on, when the clock was right again.
+That save now dates all that the run has sealed before it, and such a window is `open`.
+
+**Options that lost.** Receipts alone would call each honest start in an outage a stop as long as that outage. Uptimes alone are the word of whoever has the keys, and early releases sealed none. So receipts decide whether the stop is named, and uptimes say how long it was.
+
+**Cost.** A rebuild checks the receipts at the start of each life that it reads. A machine that is suspended between its start and its first save looks like one whose clock was behind.
+
+**Tests.** `TestAWindowThatBeginsBetweenTwoLivesNamesTheStopDespiteAnOldClock`, `TestAnOldClockDoesNotHideThatAHostBeganLate` and `TestAWindowIsOpenIfAnOldClockHasDatedABootsEntriesBeforeIt`.

@@ -1,10 +1,10 @@
 # A search exited with 0 over a hit that an early cut had taken
 
-Open. It is fixed for every life of which anything is kept.
+Open. It is fixed for every cut but the whole ones that earlier releases have made.
 
 **Kind.** A verdict can mislead, or say less than it could.
 
-**Effect.** If a life was cut whole with `--by-servers-dates` while the servers' clocks were behind, a window after the cut's date does not report its entries as expired. The host is called stopped or `absent` for a time in which it wrote.
+**Effect.** If an earlier release has cut a life whole with `--by-servers-dates` while the servers' clocks were behind, a window after the cut's date does not report its entries as expired. The host is called stopped or `absent` for a time in which it wrote.
 
 **Breaks.** 80.
 
@@ -14,10 +14,14 @@ Open. It is fixed for every life of which anything is kept.
 
 **Cause.** A rebuild reported a cut only if the cut's date reached the window, and that date came from the slow clocks.
 
-**Fix.** A cut is also reported if the window begins before the first checkpoint that is kept. Both verifiers do so. That a life was cut whole under such clocks still shows only in the report's caveats and list of cuts: nothing of it is left that could refute the date.
+**Fix.** A cut is also reported if the window begins before the first checkpoint that is kept. Both verifiers do so.
+And no server consents by its own dates to the whole cut of a life whose last epoch claims a later time. That epoch stays to refute the date, until a sighting of it is old by the authority's clock too.
 
-**What is left to try.** This was first called a limit, and a review refuted that. The histories look the same to a rebuild, but not to the expiry, while the life's last header still exists. The cut could carry that header's time, or say that no sighting backs its date, and a rebuild could then add the doubt. Either changes the cut's format, and neither has been tried.
+**Options that lost.** A cut could say that no sighting backs its date. Each host that the first expiry after an upgrade takes whole would then be `expired` in every window of the retention.
 
-**Tests.** `TestACutThatIsDatedTooEarlyIsStillReported`.
+**What is left to try.** Nothing is known for a whole cut that is signed already. A life that ended in November under right clocks, and one that ended in January while the servers' clocks showed November, leave the same cut and nothing else.
+Such a window is at least [never `intact`](whole-cut-makes-a-killed-host-intact.md) unless the host has a later life.
+
+**Tests.** `TestACutThatIsDatedTooEarlyIsStillReported` and `TestALifeThatClaimsToEndAfterTheDateKeepsItsLastEpoch`.
 
 **Found by** the promise check, and traced by an independent tester.

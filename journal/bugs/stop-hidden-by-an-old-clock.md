@@ -20,7 +20,7 @@ So is one that ends just after a restart of a host whose clock is over ten secon
 
 **Limits.** A life's first start is allowed two minutes, as any steadily wrong clock is. A host's very first start was believed until 0290ab33, so a window before the host ever recorded could be `intact`.
 A first try of the rule on that start had made the first hour of `swlab history` `open`, whose host is hours behind the servers.
-A stop between two lives that is hidden in this way opens the windows that end in it, but [has no finding in one that only begins in it](old-clock-hides-a-stop-between-lives.md).
+A stop between two lives [needed a fix of its own](old-clock-hides-a-stop-between-lives.md).
 
 **Tests.** `TestAStopIsNotHiddenByARestartWithAnOldClockAndNoNetwork`, `TestARestartIsDatedByTheFirstReceiptsAfterIt`, `TestANewLifeWithAnOldClockHidesNoStop` and a case of `TestAnAuditIsNotIntactWhereARebuildIsOpen`, all in `rebuild`.
 They use scripted hosts. A tester repeated the case on separate programs: the window in the stop that had been `intact` is `open`, for a rebuild and for an audit.

@@ -1,17 +1,16 @@
-# Expiry turns a killed host's later windows from open into intact
+# Expiry turned a killed host's later windows from open into intact
 
-Open.
-
-**Kind.** A verdict can mislead, or say less than it could.
-
-**Effect.** Without registrars, a window after a killed and revoked host's whole cut is `intact`. In any cluster, its stop gets the cut's date.
-
-**Breaks.** 19, 26.
-
-**Shown by.** `TestExpiryLeavesAKilledHostsLaterWindowOpen`.
+Fixed.
 
 **Found by** an independent tester.
 
-**Cause.** By reading, `endAtWholeCut` takes the cut for a stop at its date.
+**How it showed.** A host was killed and revoked, and its life expired a month later. A rebuild, a search and an audit of the last five days went from exit code 5 to 0. They called the host stopped since the cut's date, which was 23 days late.
 
-**What is left to try.** Say "since before", and keep a window without an end `open` if no life recorded in it.
+**Cause.** A whole cut counted as a clean stop at its date.
+
+**Fix.** A window that begins after the whole cut of a host's last life is `open`, with or without an end, unless the host was retired. Both verifiers say so. The last line says that nothing was recorded since some time before that date.
+If the host has a later life, that one answers for the window.
+
+**Cost.** The same holds for a life that had stopped cleanly, since nothing is left to show that. The servers could say so in their consents, but they need not agree on a life's last batches.
+
+**Tests.** `TestExpiryLeavesAKilledHostsLaterWindowOpen`. `TestALifeThatIsCutWhole` had asserted the wrong answer.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
@@ -29,9 +28,7 @@ func TestExpiryLeavesAKilledHostsLaterWindowOpen(t *testing.T) {
 	h.Now = daysAgo(7).UnixMicro()
 	s.publish(t, h.CutWhole(), everyone)
 	after := v.rebuild(t, lastDays)
-	knownbug.Expect(t, "a whole cut counts as a stop at its date", func(t testing.TB) {
-		if !isOpen(after) {
-			t.Errorf("after the cut the window is %v", after)
-		}
-	})
+	if !isOpen(after) {
+		t.Errorf("after the cut the window is %v", after)
+	}
 }

@@ -152,6 +152,7 @@ type Walk struct {
 
 	earliest     int64 // of all times so far
 	lastReceived int64 // of all that need not be kept
+	lastSealed   int64 // in the last step
 	nextSeq      uint64
 	// takenBelow follows the numbers of the epochs before the last step, and takenSoFar includes that step.
 	takenBelow, takenSoFar uint64
@@ -199,6 +200,7 @@ func (w *Walk) Step(held Held) bool {
 	}
 
 	w.lastReceived = max(w.lastReceived, held.LastReceived)
+	w.lastSealed = held.LastSealed
 	w.nextSeq = max(w.nextSeq, held.NextSeq)
 	w.takenBelow = w.takenSoFar
 	if !held.isSummary() {
@@ -317,8 +319,12 @@ func (w *Walk) MayLoseVersion(cluster *trust.Cluster, last *chain.Checkpoint) bo
 
 // Ending is for a walk that was given all that is held. If none of that must be kept, it
 // returns the last epoch that has a checkpoint, and the number after the last entry.
+//
+// A last epoch that claims a time in the future is kept, since our clock may be the wrong one. Without it, nothing
+// would show a rebuild that the cut's date is too early. The authority takes it by a sighting, a retention later.
 func (w *Walk) Ending() (lastEpoch uint32, nextSeq uint64, isAllOld bool) {
-	isAllOld = !w.isOver && w.reach.PassingOver != 0
+	mayEndLater := w.lastSealed > w.date && w.date != SightingDate.UnixMicro()
+	isAllOld = !w.isOver && w.reach.PassingOver != 0 && !mayEndLater
 	return w.reach.PassingOver, w.nextSeq, isAllOld
 }
 

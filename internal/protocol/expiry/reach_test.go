@@ -178,3 +178,14 @@ func TestWhenALifeIsWhollyOld(t *testing.T) {
 		}
 	}
 }
+
+// The servers' clocks were months behind when the life ended, and still are.
+func TestALifeThatClaimsToEndAfterTheDateKeepsItsLastEpoch(t *testing.T) {
+	l := newLife()
+	l[6] = expiry.Held{}
+	l[5].FirstSealed, l[5].LastSealed = ago(-60).UnixMicro(), ago(-60).UnixMicro()
+	if _, _, isAllOld := l.walk(nil).Ending(); isAllOld {
+		t.Error("nothing would be left to refute the cut's date")
+	}
+	wantReach(t, l.walk(nil), 5, 5, expiry.AtEnd)
+}

@@ -79,8 +79,20 @@ func (p *Plan) LimitTo(sightings Sightings) error {
 			limited = append(limited, cut)
 		}
 	}
+	for i := range limited {
+		p.dateByHold(&limited[i], dates[limited[i].Enrollment])
+	}
 	p.Cuts = limited
 	return nil
+}
+
+// dateByHold gives a cut the last second before a hold as its date, if that hold begins before the
+// plan's date. A rebuild would otherwise report the held period as expired.
+func (p *Plan) dateByHold(cut *trust.Cut, heldSince time.Time) {
+	before := heldSince.Add(-time.Nanosecond).Truncate(time.Second)
+	if heldSince.Before(p.Date) && before.Unix() > 0 {
+		cut.Backdate(p.Cluster, before)
+	}
 }
 
 // datesOfLives returns, for the enrollment of each planned cut, the time by which its sighting must have been taken.

@@ -114,12 +114,11 @@ func (l *lifeFold) noteExistence(stopped bool) {
 func (l *lifeFold) existence(stopped bool) existence {
 	window, record := l.params.timeWindow(), &l.record
 	isRetiredAtStop := stopped && record.retirement != nil && record.retirement.Epoch == l.lastEpoch
-	// With registrars, a life is cut whole only once its order is older than the cut (R50).
-	isRetiredByCut := l.isCutWhole() && l.params.Cluster.HasRegistrars()
+	retiredBy, isRetiredByCut := l.cut.RetiredBy(l.params.Cluster)
 	switch {
 	case l.wasRetiredLongBefore():
 		return endedBefore
-	case l.endsBeforeWindow() && isRetiredByCut && l.cut.Date.UnixMicro() < window.Since:
+	case l.endsBeforeWindow() && isRetiredByCut && retiredBy.UnixMicro() < window.Since:
 		return endedBefore
 	case l.endsBeforeWindow() && isRetiredAtStop && record.retirement.Date.UnixMicro() < window.Since:
 		return endedBefore

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"strings"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
@@ -19,7 +20,7 @@ type textRead struct{ lines, digest uint64 }
 
 // take reports whether a start has found other text than was read, after the same number of lines.
 // If the numbers differ, a batch in between was not seen, and the digests say nothing.
-func (all *bookmarks) take(mark chain.Bookmark) (wasRewritten bool) {
+func (all *bookmarks) take(mark chain.Bookmark) (wasRewritten, isKnown bool) {
 	last, isKnown := all.recent[mark.File]
 	if !isKnown {
 		last, isKnown = all.older[mark.File]
@@ -28,19 +29,30 @@ func (all *bookmarks) take(mark chain.Bookmark) (wasRewritten bool) {
 		}
 	}
 	all.recent[mark.File] = textRead{mark.Lines, mark.Digest}
-	return mark.Resumed != "" && isKnown && last.lines == mark.Lines && last.digest != mark.Digest
+	return mark.Resumed != "" && isKnown && last.lines == mark.Lines && last.digest != mark.Digest, isKnown
 }
 
 // takeBookmarks reports the followed files that were rewritten while the host was down (R38).
 func (l *lifeFold) takeBookmarks(b *proof.Batch, isInside bool) {
 	for _, mark := range b.Contents.Notes.Later.Bookmarks {
-		wasRewritten := l.bookmarks.take(mark)
+		wasRewritten, isKnown := l.bookmarks.take(mark)
+		hasReadAll := l.record.span.FromStart || l.record.firstEpoch <= l.cut.FirstKept()
+		if mark.Resumed != "" && isInside && !isKnown && !hasReadAll {
+			l.outcome.uncompared = TimeOf(b.MaxTime)
+		}
 		if wasRewritten && isInside {
 			finding := l.findingFrom(Source, b.FirstSeq, sayRewritten)
 			finding.Source, finding.Trouble = mark.Resumed, SourceCut
 			l.outcome.findings.addSource(finding)
 		}
 	}
+}
+
+// LacksBookmarkSince reports whether a start at or after some time has found a file, and the bookmark
+// to compare that with lies before all that was read. A rotated file gets none while it stands still.
+func (f *Fold) LacksBookmarkSince(since time.Time) bool {
+	last := f.outcome.uncompared
+	return !last.IsZero() && !last.Before(since)
 }
 
 // IsOfARewrittenFile reports whether f comes from a comparison of bookmarks.

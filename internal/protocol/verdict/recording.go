@@ -378,6 +378,7 @@ func (o *outcome) reportRecording(params *Parameters, records []lifeRecord, revo
 		}
 		o.reportStop(params.Question.Window, record.number, record.next, stop)
 	}
+	o.reportUnknownEnd(params, records)
 
 	mayHaveRecorded := func(record lifeRecord) bool { return record.absent == 0 }
 	if len(records) == 0 || soFar == Retired {

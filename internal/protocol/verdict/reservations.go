@@ -38,8 +38,13 @@ func (r *Report) Reservations() []Reservation {
 	if n := r.NotRecording; n.Pauses > 0 {
 		add(Stopped, "the host's machine was paused for %s (%s), unless the servers' clocks jumped", spellSeconds(n.PausedSeconds), howOften(n.Pauses))
 	}
-	if !r.NotRecording.StoppedSince.IsZero() {
-		add(Stopped, "the host has been stopped since %s", r.NotRecording.StoppedSince.Format(time.RFC3339))
+	if since := r.NotRecording.StoppedSince; !since.IsZero() {
+		format := "the host has been stopped since %s"
+		isCutsDate := func(cut CutOrder) bool { return cut.Epoch == 0 && cut.Date.Equal(since) }
+		if slices.ContainsFunc(r.Cuts, isCutsDate) {
+			format = "the host has recorded nothing since some time before %s"
+		}
+		add(Stopped, format, since.Format(time.RFC3339))
 	}
 	began, isLate := r.beganInsideWindow()
 	if isLate && r.Verdict != Absent {
