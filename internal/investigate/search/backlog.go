@@ -1,6 +1,9 @@
 package search
 
 import (
+	"context"
+	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -10,7 +13,11 @@ import (
 // This file follows what was logged while a host, or one of its inputs, was not recording.
 // Senders and files keep that, and it is sealed, with a later time, once the host is back.
 
-const sayUndrained = "senders were still bringing entries where the reading ended, and some may have been logged while the host was not recording: give a later --until, or none"
+const (
+	sayLateMatch = "a sender has brought a matching entry after this time, which may have been logged while the host was not recording: give a later --until, or none"
+	sayLateLoss  = "entries after this time could not be read, and some may have been logged while the host was not recording: search without --until"
+	sayUndrained = "senders were still bringing entries where the reading ended, and some may have been logged while the host was not recording: give a later --until, or none"
+)
 
 // noteBacklog takes a finding that may be about such a time.
 func (h *hostResult) noteBacklog(f rebuild.Finding, o *order) {
@@ -41,11 +48,22 @@ func (h *hostResult) readsOnUntil(o *order) (until time.Time) {
 	return until
 }
 
-// noteSender keeps the last time in which senders brought entries without a pause.
+// isSender takes the name of a source or of an input.
 //
 // The emitter knows when it is behind with a file or the journal, and seals that. It cannot know what a sender still has.
+func isSender(name string) bool {
+	kind, _, _ := strings.Cut(name, " ")
+	return kind != "follow" && kind != "journal"
+}
+
+func mayHaveSenders(report *rebuild.Report) bool {
+	isUnknown := len(report.Inputs) == 0 || report.HasOtherInputs
+	return isUnknown || slices.ContainsFunc(report.Inputs, func(input rebuild.Input) bool { return isSender(input.Name) })
+}
+
+// noteSender keeps the last time in which senders brought entries without a pause.
 func (h *hostResult) noteSender(e *rebuild.Entry) {
-	if kind, _, _ := strings.Cut(e.Source, " "); kind == "follow" || kind == "journal" {
+	if !isSender(e.Source) {
 		return
 	}
 	if e.Time.Sub(h.sending.Until) > longestSilence {
@@ -65,6 +83,37 @@ func (h *hostResult) doubtBacklogs(readUntil time.Time) {
 	if hasPaused || hasEnded {
 		return
 	}
+	h.doubtAfter(readUntil, sayUndrained)
+}
+
+var errLateMatch = errors.New("a later entry matches")
+
+// lookForLateMatch reads on from where the search of a host has ended, up to the first match or to the present.
+//
+// A sender may keep a line for any length of time, and nothing shows when it was logged. So such a
+// match is no hit, but the host is intact only if there is none.
+func (s *scanner) lookForLateMatch(ctx context.Context, investigator prover, readUntil time.Time) error {
+	h := s.result
+	h.AwaitsSenders = true
+	request := rebuild.Request{Host: h.Host, Since: readUntil.Add(time.Microsecond), SkipWitnessed: true}
+	report, err := investigator.Rebuild(ctx, request, func(e rebuild.Entry) error {
+		if isSender(e.Source) && s.isOfAWantedSource(&e) && s.matcher.Matches(e.Data) {
+			return errLateMatch
+		}
+		return nil
+	})
+	switch {
+	case errors.Is(err, errLateMatch):
+		h.doubtAfter(readUntil, sayLateMatch)
+	case err != nil:
+		return err
+	case report.Verdict.Worse(rebuild.Open) != rebuild.Open:
+		h.doubtAfter(readUntil, sayLateLoss)
+	}
+	return nil
+}
+
+func (h *hostResult) doubtAfter(readUntil time.Time, detail string) {
 	h.Verdict = h.Verdict.Worse(rebuild.Open)
-	h.BlindSpots = append(h.BlindSpots, BlindSpot{Host: h.Host, Kind: rebuild.OpenEnd, Since: readUntil, Detail: sayUndrained})
+	h.BlindSpots = append(h.BlindSpots, BlindSpot{Host: h.Host, Kind: rebuild.OpenEnd, Since: readUntil, Detail: detail})
 }

@@ -61,6 +61,8 @@ type hostResult struct {
 	// IsExcused means that it was gone at the window's end, and that nobody expected it.
 	IsExcused    bool `json:"is_excused,omitzero"`
 	LacksServers bool `json:"lacks_servers,omitzero"`
+	// AwaitsSenders means that a sender could yet bring what was logged in the window.
+	AwaitsSenders bool `json:"awaits_senders,omitzero"`
 	// IsFinal means that asking again could not show more of the window.
 	IsFinal bool   `json:"is_final"`
 	HitsSum uint32 `json:"hits_crc32c,omitzero"`
@@ -139,6 +141,19 @@ func (h *hostResult) judgeFurther(report *rebuild.Report) {
 	if len(h.Backlogs) > 0 && reachesNow {
 		h.IsFinal = false
 	}
+}
+
+// judgeNewcomer takes the report of what follows an end that the search itself has chosen. A host that
+// began only then did exist in the window that was asked for, and counts like one that began just before.
+func (h *hostResult) judgeNewcomer(further *rebuild.Report, o *order) {
+	i := slices.IndexFunc(further.Lives, func(life rebuild.Life) bool { return life.Began.After(o.Until) })
+	if h.Verdict != rebuild.Absent || i < 0 {
+		return
+	}
+	h.Verdict, h.IsExcused = rebuild.Intact, false
+	h.BlindSpots = slices.DeleteFunc(h.BlindSpots, func(spot BlindSpot) bool { return spot.Kind.Verdict().IsGone() })
+	newcomer := &rebuild.Report{Host: h.Host, Since: o.Since, Lives: further.Lives[i : i+1]}
+	h.addSpots(newcomer, newcomer.Unseen(), newcomer.Hides)
 }
 
 // addDoubt adds a blind spot over the whole window, with its verdict.

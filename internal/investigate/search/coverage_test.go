@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -230,12 +229,10 @@ func TestALineThatASenderBringsAfterAPauseIsFoundOrDoubted(t *testing.T) {
 	stop := rebuild.Report{Findings: []rebuild.Finding{{Kind: rebuild.Stopped, Since: began, Until: began.Add(time.Second)}}}
 	late := entryAt(1, 2*leastBacklog, "logged during the stop")
 	o := order{Since: began, Until: began.Add(5 * time.Second)}
-	got := play(t, t.TempDir(), o, script{answers: []answer{{report: stop}, {entries: []rebuild.Entry{late}}}}).Report
-	knownbug.Expect(t, "a search misses a line that a sender brings after a pause", func(t testing.TB) {
-		if got.Hits == 0 && got.Verdict == rebuild.Intact {
-			t.Error("the search is intact, and lacks a stored line of its window")
-		}
-	})
+	got := play(t, t.TempDir(), o, script{answers: []answer{{report: stop}, {entries: []rebuild.Entry{late}}, {entries: []rebuild.Entry{late}}}}).Report
+	if got.Hits == 0 && got.Verdict == rebuild.Intact {
+		t.Error("the search is intact, and lacks a stored line of its window")
+	}
 }
 
 func TestABacklogThatOutlastsTheReadingLeavesItsHostOpen(t *testing.T) {
@@ -246,8 +243,29 @@ func TestABacklogThatOutlastsTheReadingLeavesItsHostOpen(t *testing.T) {
 			backlog = append(backlog, entryAt(uint64(len(backlog)+1), after, "late"))
 		}
 		o := order{Since: began, Until: began.Add(5 * time.Second)}
-		if got := play(t, t.TempDir(), o, script{answers: []answer{{report: stop}, {entries: backlog}}}).Report; got.Verdict != want {
+		if got := play(t, t.TempDir(), o, script{answers: []answer{{report: stop}, {entries: backlog}, {}}}).Report; got.Verdict != want {
 			t.Errorf("with a sender that is busy for %v, the search is %s", drainedIn, got.Verdict)
 		}
+	}
+}
+
+func TestAHostWithoutSendersIsNotReadToThePresent(t *testing.T) {
+	stop := rebuild.Report{
+		Findings: []rebuild.Finding{{Kind: rebuild.Stopped, Since: began, Until: began.Add(time.Second)}},
+		Inputs:   []rebuild.Input{{Name: "follow /var/log/auth.log"}, {Name: "journal"}},
+	}
+	o := order{Since: began, Until: began.Add(5 * time.Second)}
+	if got := play(t, t.TempDir(), o, script{answers: []answer{{report: stop}, {}}}).Report; got.Verdict != rebuild.Intact {
+		t.Errorf("the search is %s", got.Verdict)
+	}
+}
+
+func TestAHostThatBeganAfterTheChosenEndIsNotCalledAbsent(t *testing.T) {
+	absent := rebuild.Report{Verdict: rebuild.Absent, Findings: []rebuild.Finding{{Kind: rebuild.HostAbsent}}}
+	young := rebuild.Report{Verdict: rebuild.Open, Lives: []rebuild.Life{{Life: 1, Began: began.Add(time.Hour + time.Second)}}}
+	o := order{Since: began, Until: began.Add(time.Hour), QuietestHost: "h"}
+	got := play(t, t.TempDir(), o, script{answers: []answer{{report: absent}, {report: young}}}).Report
+	if got.Verdict != rebuild.Intact || len(got.BlindSpots) != 1 || !got.BlindSpots[0].Until.Equal(young.Lives[0].Began) {
+		t.Errorf("the report is %+v", got)
 	}
 }

@@ -43,6 +43,9 @@ func (r *run) canKeep(ctx context.Context, earlier *hostResult) (bool, error) {
 	if earlier.Pass != o.Pass && !o.wasAskedToEnd() && !isStoppedUntilNow {
 		return false, nil
 	}
+	if earlier.Pass != o.Pass && earlier.AwaitsSenders {
+		return false, nil
+	}
 
 	present, err := r.investigator.AuditHeaders(ctx, earlier.Host, time.Now(), time.Time{})
 	if errors.Is(err, rebuild.ErrUnknownHost) {

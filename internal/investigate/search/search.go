@@ -198,6 +198,7 @@ func (r *run) searchHost(ctx context.Context, host string, hits *hitsFile) (*hos
 		report.Findings = slices.DeleteFunc(report.Findings, fleet.SaysOnlyGone)
 	}
 	result.judge(report, o)
+	hasSenders := mayHaveSenders(report)
 
 	request.Since, request.Until = o.Until.Add(time.Microsecond), result.readsOnUntil(o)
 	if o.hasChosenItsEnd() {
@@ -216,11 +217,19 @@ func (r *run) searchHost(ctx context.Context, host string, hits *hitsFile) (*hos
 		case err != nil:
 			return nil, err
 		default:
+			if o.hasChosenItsEnd() {
+				result.judgeNewcomer(report, o)
+			}
 			result.judgeFurther(report)
 		}
 	}
 	if readUntil := later(o.Until, request.Until); o.wasAskedToEnd() && readUntil.Before(report.Rebuilt) {
 		result.doubtBacklogs(readUntil)
+		if hasSenders && len(result.Backlogs) > 0 && result.Verdict == rebuild.Intact {
+			if err := scanner.lookForLateMatch(ctx, r.investigator, readUntil); err != nil {
+				return nil, err
+			}
+		}
 	}
 	result.conclude(o)
 	return result, nil
