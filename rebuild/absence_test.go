@@ -96,6 +96,13 @@ func (s *script) revokeUnknownKey(t *testing.T) {
 	s.World.Cluster = next
 }
 
+// beginGrant has the grant begin after all that the script has sealed.
+func (s *script) beginGrant(t *testing.T) {
+	s.grant.Since = time.UnixMicro(s.Now + minute).UTC().Truncate(time.Second)
+	check(t, s.grant.Sign(s.World.Cluster, s.World.Authority))
+	s.isBeforeGrant = true
+}
+
 func lastMoments(s *script) chain.Window { return times(s.Now-2000, s.Now-1) }
 
 // careers are also the cases of testdata/absence.json.
@@ -133,6 +140,20 @@ var careers = []struct {
 		c.show(4, c.notice(minute))
 		c.enrollAgain(c.Now + 5*minute).bootWithoutNetwork(hour).dated(chain.Stop)
 		return since(c.Now + 4*minute)
+	}},
+	{"a life was revoked before the grant", "intact; valid 4-5", func(t *testing.T, c *career) chain.Window {
+		c.dated(chain.Stop).revoke(t, trust.Revocation{Hosts: []string{"web-1"}})
+		c.beginGrant(t)
+		return lastMoments(c.enrollAgain(c.Now + hour).obeyedBy(7).dated(chain.Stop))
+	}},
+	{"a life was retired before the grant", "absent; valid; absent 0", func(t *testing.T, c *career) chain.Window {
+		c.dated(chain.Stop).beginGrant(t)
+		c.show(4, c.notice(minute))
+		return c.anHourLater()
+	}},
+	{"only its clock ends a life before the grant", "open; valid 4-5; open-end 1", func(t *testing.T, c *career) chain.Window {
+		c.dated(chain.Stop).beginGrant(t)
+		return lastMoments(c.enrollAgain(c.Now + hour).dated(chain.Stop))
 	}},
 	{"only three liars show the notice", "open; valid; open-end 7", func(_ *testing.T, c *career) chain.Window {
 		c.dated(chain.More)

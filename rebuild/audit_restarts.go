@@ -87,11 +87,10 @@ func (v *Investigator) rebuildWithBookmarks(ctx context.Context, window Request)
 				report.Findings = append(report.Findings, f)
 			}
 		}
-		if found.OutsideGrant > 0 { // no other try would open more
-			break
-		}
 		if found.Count(Unavailable) > 0 {
-			report.Verdict = Incomplete
+			if found.OutsideGrant == 0 { // otherwise no other try would open more
+				report.Verdict = Incomplete
+			}
 			break
 		}
 	}

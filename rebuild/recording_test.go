@@ -132,6 +132,7 @@ func (s *script) runLives(t *testing.T, w chain.Window, others ...*script) *outc
 	var err error
 	o.Report, err = r.finish(disperse.Servers)
 	check(t, err)
+	o.OutsideGrant = 0 // evidence does not carry that count
 	o.sameOffline(t, s.World.Cluster)
 	o.Findings = slices.DeleteFunc(o.Findings, func(f Finding) bool { return f.Kind == NewLife })
 	return o

@@ -26,8 +26,11 @@ import (
 // Running one takes the real prover, fold and evidence, and no network.
 type script struct {
 	*fixture.Host
-	key    ed25519.PrivateKey
-	grant  *trust.Grant
+	key   ed25519.PrivateKey
+	grant *trust.Grant
+
+	isBeforeGrant bool // so servers withhold its key shares
+
 	epochs []*epoch
 	obeyed [disperse.Servers]uint32 // the version of the cluster file that each server's receipts name
 	says   string                   // what its entries start with
@@ -176,8 +179,13 @@ func (s *script) signedEpochs() (signedEpochs []*proof.SignedEpoch) {
 			cases[n] = prover.NewAssembly(n)
 		}
 		for server := range (up &^ e.lacking).All() {
+			keyShare := &e.keyShares[server]
+			if s.isBeforeGrant {
+				keyShare = nil
+				cases[n].AddOutsideGrant(server)
+			}
 			if !s.hidden[at(n, 0)] {
-				cases[n].AddCheckpoint(server, e.raw, &e.keyShares[server])
+				cases[n].AddCheckpoint(server, e.raw, keyShare)
 			}
 			for _, b := range e.batches {
 				if !s.hidden[at(n, b.Index)] && !s.hidden[at(n, 0)] {

@@ -273,10 +273,10 @@ class Grant:
         start = r.at
         self.cluster_id, self.holder, self.link = r.take(32), r.name(), r.take(32)
         self.patterns, self.not_after = r.list(lambda r: r.name(PATTERN), 4096), r.date()
-        self.label, self.entries = "grant", True
+        self.label, self.since, self.entries = "grant", 0, True
         if len(r.data) - r.at > 64:
-            self.label, since, self.entries = "narrow grant", r.date(), r.uint(1, high=1) == 1
-            require(since or not self.entries, "a narrow grant takes nothing away")
+            self.label, self.since, self.entries = "narrow grant", r.date(), r.uint(1, high=1) == 1
+            require(self.since or not self.entries, "a narrow grant takes nothing away")
         self.body, self.signature = r.since(start), r.take(64)
 
     def verifies(self, cluster):

@@ -5,12 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
-	"github.com/shardwitness/shardwitness/rebuild"
 )
 
 func (s *site) narrowClient(t *testing.T, narrowing trust.Narrowing) (*wire.Client, trust.Key) {
@@ -106,11 +104,6 @@ func TestALifeThatEndedBeforeAGrantLeavesNoLaterWindowIncomplete(t *testing.T) {
 
 		v := s.newNarrowInvestigator(t, trust.Narrowing{Since: since})
 		defer v.Close()
-		o := v.rebuild(t, request)
-		knownbug.Expect(t, "a window needs the key shares of a life that ended before it", func(t testing.TB) {
-			if o.Verdict == rebuild.Incomplete {
-				t.Errorf("the window is %v", o)
-			}
-		})
+		v.rebuild(t, request).is(t, "open; valid; open-end 1-")
 	})
 }

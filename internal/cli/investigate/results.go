@@ -189,7 +189,7 @@ func sayDisclosed(cmd *cobra.Command, reports ...*rebuild.Report) {
 
 // warnWithheld says which entries another question or another grant would get (R23, R28).
 func warnWithheld(cmd *cobra.Command, report *rebuild.Report) {
-	if report.OutsideGrant > 0 {
+	if report.OutsideGrant > 0 && report.Count(rebuild.Unavailable) > 0 {
 		command.Say(cmd, "WARNING: the servers withhold %d epochs of %s, because by their clocks they received them after your grant ends, or they are from before it begins. "+
 			"Trying again will not help: ask the authority for a grant that ends later or begins earlier.", report.OutsideGrant, report.Host)
 	}

@@ -27,6 +27,8 @@ type lifeRecord struct {
 	isStartWitnessed bool     // some checkpoint has had receipts
 	restart          *restart // nil unless one is still to be dated
 
+	hasMissedOthers bool // than epochs from before the grant and the window
+
 	retirement *Retirement // nil unless one stands
 	existence  existence
 
@@ -347,7 +349,6 @@ func (o *outcome) reportDoubt(asked chain.Window, life uint32, kind Kind, before
 // and opens a window at whose end no life was recording.
 func (o *outcome) reportRecording(params *Parameters, records []lifeRecord, revokedBefore []uint32) {
 	slices.SortFunc(records, func(a, b lifeRecord) int { return cmp.Compare(a.number, b.number) })
-	o.dateLives(records)
 	records = o.settleRevoked(records, revokedBefore)
 	window := params.timeWindow()
 	soFar := o.reportAbsence(params, records)

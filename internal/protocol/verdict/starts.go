@@ -62,19 +62,6 @@ func (l *lifeFold) dateStartByUptime(run uint32) {
 	}
 }
 
-// dateLives says in the summary of each life when it began, if that was read.
-func (o *outcome) dateLives(records []lifeRecord) {
-	began := map[uint32]time.Time{}
-	for _, record := range records {
-		if record.span.FromStart {
-			began[record.number] = TimeOf(record.span.Began())
-		}
-	}
-	for i, life := range o.report.Lives {
-		o.report.Lives[i].Began = began[life.Life]
-	}
-}
-
 // moveEnd changes the end of a stop or a crash that n has counted.
 func (n *Interruptions) moveEnd(f *Finding, until time.Time) {
 	before := f.seconds()
