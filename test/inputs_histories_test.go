@@ -14,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
@@ -58,7 +57,6 @@ type modelLog struct {
 	rotations  int
 	hasRemoved bool
 	written    []string
-	fileEnds   []int // how many lines had been written when the writer left each file
 	history    []string
 }
 
@@ -121,12 +119,6 @@ func (l *modelLog) flush(size int) {
 func (l *modelLog) reopen() {
 	l.flush(len(l.buffer))
 	next := l.r.keepOpen(l.folder + "app.log")
-	before, _ := l.file.Stat() // there is none at first
-	after, err := next.Stat()
-	must(l.r, err)
-	if !os.SameFile(before, after) {
-		l.fileEnds = append(l.fileEnds, len(l.written))
-	}
 	l.file.Close()
 	l.file = next
 	l.record("reopen")
@@ -229,7 +221,6 @@ func (p historyPlay) judge(r *emitRig, logs []*modelLog, pattern string) {
 			alarms[f.Source] = append(alarms[f.Source], f.Trouble)
 		}
 	}
-	passedOver := 0
 	for _, l := range logs {
 		source := "follow " + l.path()
 		isExcused := l.hasRemoved && len(alarms[source])+len(alarms["follow "+pattern]) > 0 && !l.isRepeatedIn(entries[source])
@@ -239,35 +230,9 @@ func (p historyPlay) judge(r *emitRig, logs []*modelLog, pattern string) {
 			continue
 		}
 		said := slices.DeleteFunc(strings.Split(r.text("emit.log"), "\n"), func(line string) bool { return !strings.Contains(line, l.folder) })
-		fail := func(t testing.TB) {
-			t.Errorf("%s (%s, create %v) has %s with the findings %q\nafter %q\n%s",
-				l.folder, l.naming, l.creates, entries[source], alarms[source], l.history, strings.ReplaceAll(strings.Join(said, "\n"), r.dir, ""))
-		}
-		isNoted := slices.Contains(slices.Concat(alarms[source], alarms["follow "+pattern]), rebuild.SourceLost)
-		if p.hasStops && isNoted && l.lacksTheEndOfOneFile(entries[source]) {
-			knownbug.ExpectAtTimes(r, "a start during a rotation passes over a file", fail)
-			passedOver++
-		} else {
-			fail(r)
-		}
+		r.Errorf("%s (%s, create %v) has %s with the findings %q\nafter %q\n%s",
+			l.folder, l.naming, l.creates, entries[source], alarms[source], l.history, strings.ReplaceAll(strings.Join(said, "\n"), r.dir, ""))
 	}
-	if passedOver > len(logs)/20 {
-		r.Errorf("%d logs lack lines, which no rare race explains", passedOver)
-	}
-}
-
-// lacksTheEndOfOneFile reports whether got is all that was written, but for one file or its last lines.
-func (l *modelLog) lacksTheEndOfOneFile(got []string) bool {
-	missing := len(l.written) - len(got)
-	start := 0
-	for _, end := range l.fileEnds {
-		isWithinFile := missing > 0 && missing <= end-start
-		if isWithinFile && slices.Equal(got, slices.Concat(l.written[:end-missing], l.written[end:])) {
-			return true
-		}
-		start = end
-	}
-	return false
 }
 
 // isRepeatedIn reports whether got has any of the log's lines twice, which no removal explains.

@@ -1,12 +1,6 @@
 # Two paths to one log reordered its lines
 
-Open. Part of it is fixed.
-
-**Effect.** If two followed paths lead to one log, and it is rotated several times in quick succession, a slow emitter can still seal its lines out of order.
-
-**Breaks.** 10.
-
-**Kind.** A verdict can mislead, or say less than it could.
+Fixed.
 
 **How it showed.** With a linked folder, or a pattern that matched a moving link and its targets, 4 to 12 of 40 rotations had a step back, with no finding.
 
@@ -22,6 +16,7 @@ Open. Part of it is fixed.
 
 **Cost.** That line can wait for a second. Birth times keep the waits from forming a circle, so nothing waits where the file system has none.
 
-**What is left.** The case `in-quick-succession` failed once on programs that had the race detector, under load: it had all 61 lines, but line 30 came in the place of line 28. That was not traced.
+**What the first fix missed.** Under load, line 30 once came in the place of line 28. By reading, a file that had only waited in its turn was marked as read, so a third file could pass it.
+Besides, a file that was left while still empty did not wait, and the earlier files could come from a listing made during a rotation. All three are mended.
 
-**Shown by.** `TestTwoPathsToOneLogKeepItsOrder`.
+**Test.** `TestTwoPathsToOneLogKeepItsOrder` and `TestAFileThatWaitsDoesNotPassForRead`.

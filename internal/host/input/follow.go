@@ -26,7 +26,7 @@ import (
 // This file has its main loop. rotation.go and moved.go find its files, succession.go decides which
 // it opens, and owners.go keeps it from those of other followers. read.go reads them, copies.go,
 // unseen.go and recheck.go deal with truncation, left.go closes them, and resume.go is for a start.
-// renamed.go and order.go are for a log whose files are with several followers, and traces.go for a time without looks.
+// renamed.go, order.go and surveys.go are for a log whose files are with several followers, and traces.go for a time without looks.
 
 const (
 	// followInterval is how often the log's name is looked at.
@@ -49,6 +49,7 @@ type following struct {
 	owners   *owners
 	folders  *folders
 	names    *names
+	surveys  *surveys
 	visits   *visits
 	logCount atomic.Int32 // the members whose names are there
 }
@@ -59,7 +60,9 @@ type follower struct {
 	private  []string
 	owners   *owners
 	names    *names
+	surveys  *surveys
 	visits   *visits
+	logCount *atomic.Int32
 	maxFiles int
 	isMember bool // of a pattern
 	out      *sink
@@ -69,6 +72,8 @@ type follower struct {
 	taken   []inodeOnDevice // from the owners
 	vacated []string        // slots that are still to be emptied
 	folder  folder
+
+	lastPassedOn version // to the follower of its new name
 
 	target        target
 	missedByStart map[fileID]bool // the files of the last run that its search has not found
@@ -130,11 +135,11 @@ type logFile struct {
 
 	changeNotedAt time.Time     // see noteChangeWithoutGrowth
 	splitNotedAt  place         // see noteRestOfLine
-	earlier       *earlierFiles // see awaitsEarlierFiles
+	earlier       *earlierFiles // see awaitEarlierFiles
 }
 
 func newFollowing(c *Config) *following {
-	all := &following{given: new(givenPaths), private: c.Private, owners: newOwners(len(c.Follow)), folders: new(folders), names: newNames()}
+	all := &following{given: new(givenPaths), private: c.Private, owners: newOwners(len(c.Follow)), folders: new(folders), names: newNames(), surveys: new(surveys)}
 	for _, path := range c.Follow {
 		path, _ := filepath.Abs(path) // open reports a failure
 		all.given.add(path)
@@ -163,7 +168,10 @@ func (all *following) open(path string) (adapter, string, error) {
 
 func (all *following) newFollower(path string, maxFiles int) *follower {
 	name := logName{path: path, given: all.given, folders: all.folders}
-	return &follower{logName: name, private: all.private, owners: all.owners, names: all.names, visits: all.visits, maxFiles: maxFiles}
+	return &follower{
+		logName: name, private: all.private, maxFiles: maxFiles,
+		owners: all.owners, names: all.names, surveys: all.surveys, visits: all.visits, logCount: &all.logCount,
+	}
 }
 
 // name is that of the input, which entries and notes have.

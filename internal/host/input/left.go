@@ -106,6 +106,9 @@ func (f *follower) giveUp(l *logFile) {
 	} else if !l.isChecked() {
 		f.note(emitter.SourceCut, "a file is closed before its second reading has shown that it was not rewritten")
 	}
+	if !l.removedAt.IsZero() {
+		f.owners.release(l.onDevice())
+	}
 	closed := closeForGood(l.file)
 	isGone := closed.isGone()
 	if hasUnread || !isGone {

@@ -3,6 +3,7 @@ package input
 import (
 	"context"
 	"io/fs"
+	"os"
 	"slices"
 	"sync"
 	"syscall"
@@ -32,13 +33,33 @@ const (
 )
 
 type claim struct {
-	by   *follower
-	rank rank
+	by     *follower
+	rank   rank
+	file   *os.File
+	born   int64
+	madeAt time.Time
 
 	// These are those of the logFile, once it has had a turn.
-	born     int64
 	searched int64
 	readAsOf time.Time
+}
+
+// claimTo returns the claim to a file. The caller holds o.mu.
+//
+// A claim can outlast the opening of its file. If that is then removed, a new file of any log may get its inode.
+// The birth time tells those apart. It says nothing of a file that is still open, since overlayfs changes it.
+func (o *owners) claimTo(file bornFile) (_ claim, isHeld bool) {
+	held, isHeld := o.claims[file.inodeOnDevice]
+	if !isHeld || held.born != file.born && !isOpen(held.file) {
+		return claim{}, false
+	}
+	return held, true
+}
+
+// isOpen does not call the file system.
+func isOpen(file *os.File) bool {
+	raw, err := file.SyscallConn()
+	return err == nil && raw.Control(func(uintptr) {}) == nil
 }
 
 // owners is all that the followers share. Nobody calls a file system while holding its
@@ -46,9 +67,10 @@ type claim struct {
 type owners struct {
 	mu         sync.Mutex
 	claims     map[inodeOnDevice]claim
-	sought     map[fileID][]*follower // by their positions, until they have reserved their files
-	renamed    map[string][]*logFile  // by the path whose follower is to adopt them
-	starting   int                    // followers that have yet to reserve their files
+	sought     map[fileID][]*follower          // by their positions, until they have reserved their files
+	renamed    map[string][]*logFile           // by the path whose follower is to adopt them
+	turns      map[inodeOnDevice]chan struct{} // are closed when those files have had their next turns
+	starting   int                             // followers that have yet to reserve their files
 	hasStarted bool
 	allStarted chan struct{}
 }
@@ -56,24 +78,31 @@ type owners struct {
 func newOwners(followers int) *owners {
 	return &owners{
 		claims: map[inodeOnDevice]claim{}, sought: map[fileID][]*follower{}, renamed: map[string][]*logFile{},
-		starting: followers, allStarted: make(chan struct{}),
+		turns: map[inodeOnDevice]chan struct{}{}, starting: followers, allStarted: make(chan struct{}),
 	}
 }
 
 // take reports whether f is now the file's owner. It has to say so in keepOnly, or loses the file again.
-func (o *owners) take(f *follower, file inodeOnDevice, as rank) bool {
+func (o *owners) take(f *follower, v version, file *os.File, as rank) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	held, isHeld := o.claims[file]
+	held, isHeld := o.claimTo(v.bornFile())
 	if held.by == f {
 		return true
 	}
 	if isHeld && (o.hasStarted || as <= held.rank) {
 		return false
 	}
-	o.claims[file] = claim{by: f, rank: as}
-	f.taken = append(f.taken, file)
+	o.claims[v.onDevice()] = claim{by: f, rank: as, file: file, born: v.born, madeAt: time.Now()}
+	f.taken = append(f.taken, v.onDevice())
 	return true
+}
+
+// release comes before a removed file is closed. That frees its inode, and there may be no birth time to show it.
+func (o *owners) release(file inodeOnDevice) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	delete(o.claims, file)
 }
 
 // keepOnly takes the files that f has open, and gives up any others that it has taken.
@@ -84,14 +113,17 @@ func (o *owners) keepOnly(f *follower, open []*logFile) {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	madeAt := map[inodeOnDevice]time.Time{}
 	for _, file := range f.taken {
-		if o.claims[file].by == f {
+		if held := o.claims[file]; held.by == f {
+			madeAt[file] = held.madeAt
 			delete(o.claims, file)
 		}
+		o.wake(file)
 	}
 	f.taken = f.taken[:0]
 	for _, l := range open {
-		o.claims[l.onDevice()] = l.claimOf(f)
+		o.claims[l.onDevice()] = l.claimOf(f, madeAt[l.onDevice()])
 		f.taken = append(f.taken, l.onDevice())
 	}
 }
@@ -105,8 +137,8 @@ func (l *logFile) onDevice() inodeOnDevice {
 	return inodeOnDevice{l.device, l.inode}
 }
 
-func (l *logFile) claimOf(f *follower) claim {
-	return claim{by: f, rank: l.rank(), born: l.born, searched: l.searched, readAsOf: l.readAsOf}
+func (l *logFile) claimOf(f *follower, madeAt time.Time) claim {
+	return claim{by: f, rank: l.rank(), file: l.file, born: l.born, madeAt: madeAt, searched: l.searched, readAsOf: l.readAsOf}
 }
 
 func (l *logFile) rank() rank {
@@ -121,7 +153,7 @@ func (l *logFile) rank() rank {
 func (o *owners) heldByOther(f *follower, v version) (_ rank, isHeld bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if held, isHeld := o.claims[v.onDevice()]; isHeld {
+	if held, isHeld := o.claimTo(v.bornFile()); isHeld {
 		return held.rank, held.by != f
 	}
 	seekers := o.sought[v.fileID]
@@ -205,7 +237,7 @@ func (f *follower) reserve(stored []storedFile) {
 		// A link that is refused must not keep another follower from the file.
 		if file, err := f.openChecked(v); err == nil {
 			file.Close()
-			f.owners.take(f, v.onDevice(), as)
+			f.owners.take(f, v, file, as)
 		}
 	}
 }

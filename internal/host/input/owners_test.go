@@ -10,8 +10,8 @@ import (
 
 func TestAFileHasOneOwnerAndOnlyAStartChangesIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		o, a, b, file := newOwners(2), new(follower), new(follower), inodeOnDevice{1, 2}
-		if !o.take(a, file, fromItsEnd) || !o.take(b, file, byName) || o.take(a, file, byName) {
+		o, a, b, file := newOwners(2), new(follower), new(follower), version{device: 1}
+		if !o.take(a, file, nil, fromItsEnd) || !o.take(b, file, nil, byName) || o.take(a, file, nil, byName) {
 			t.Error("at a start the better claim has to win, and of equals the first")
 		}
 		o.awaitOthers(t.Context()) // the other follower hangs
@@ -19,11 +19,11 @@ func TestAFileHasOneOwnerAndOnlyAStartChangesIt(t *testing.T) {
 			t.Errorf("a follower that hangs has held up the start for %v", waited)
 		}
 		o.keepOnly(a, nil)
-		if o.take(a, file, byBothOfThem) || !o.take(a, inodeOnDevice{2, 2}, byName) {
+		if o.take(a, file, nil, byBothOfThem) || !o.take(a, version{device: 2}, nil, byName) {
 			t.Error("after the start only a file that is free may be taken, such as one on another device")
 		}
 		o.keepOnly(b, nil)
-		if !o.take(a, file, fromItsEnd) {
+		if !o.take(a, file, nil, fromItsEnd) {
 			t.Error("a file that was closed is still held")
 		}
 	})
@@ -73,4 +73,22 @@ func TestAFileWithAPositionIsHeldHoweverLongItsSearchTakes(t *testing.T) {
 			t.Error("the search has failed, and nobody would read the file")
 		}
 	})
+}
+
+// A start reserves a file some time before it opens it.
+func TestAClaimDoesNotPassToTheNextFileWithItsInode(t *testing.T) {
+	path := t.TempDir() + "/app.log"
+	check(t, os.WriteFile(path, nil, 0o600))
+	all := newFollowing(new(Config))
+	slow, other := all.newFollower(path, minOpenFiles), new(follower)
+	slow.reserve(nil)
+	reserved, _ := versionAt(path)
+	if _, isHeld := all.owners.heldByOther(other, reserved); !isHeld {
+		t.Error("the reserved file is not held")
+	}
+	next := reserved
+	next.born++
+	if _, isHeld := all.owners.heldByOther(other, next); isHeld {
+		t.Error("a new file that has got its inode would be read by nobody")
+	}
 }

@@ -57,8 +57,8 @@ func (f *follower) retireIfDone() bool {
 		}
 		f.forgetClosedFiles()
 	}
-	isOpen := func(l *logFile) bool { return l.file != nil }
-	if slices.ContainsFunc(f.files, isOpen) || len(f.closed) > 0 {
+	hasFile := func(l *logFile) bool { return l.file != nil }
+	if slices.ContainsFunc(f.files, hasFile) || len(f.closed) > 0 {
 		return false
 	}
 	for _, l := range slices.Clone(f.files) {

@@ -39,23 +39,29 @@ func (f *follower) passOnRenamedFiles(g glance) {
 // otherLogOf returns the followed path that l has been renamed to, or nothing. A link
 // keeps its files, since they have had other names all along.
 func (f *follower) otherLogOf(l *logFile) string {
-	path, _ := os.Readlink(nameInProc(l.file))
+	path := f.presentPath(l)
 	if f.target.path != "" || isLabelled(filepath.Base(path), filepath.Base(f.path)) {
 		return ""
-	}
-	// The kernel's path has no links, and the ones that were given may have.
-	root := filepath.Dir(f.path)
-	if f.isMember {
-		root = f.given.patternOf(f.path).root()
-	}
-	if rest, isUnder := strings.CutPrefix(path, realPath(root)+"/"); isUnder {
-		path = filepath.Join(root, rest)
 	}
 	if !f.given.has(path) || path == f.path {
 		return ""
 	}
 	if v, isRegular := versionAt(path); !isRegular || !l.is(v) {
 		return ""
+	}
+	return path
+}
+
+// presentPath returns what an open file is called now.
+func (f *follower) presentPath(l *logFile) string {
+	path, _ := os.Readlink(nameInProc(l.file))
+	// The kernel's path has no links, and the ones that were given may have.
+	root := filepath.Dir(f.path)
+	if f.isMember {
+		root = f.given.patternOf(f.path).root()
+	}
+	if rest, isUnder := strings.CutPrefix(path, realPath(root)+"/"); isUnder {
+		return filepath.Join(root, rest)
 	}
 	return path
 }
@@ -78,6 +84,7 @@ func (f *follower) passOn(l *logFile, path string) {
 	if f.out.setPosition(passed.moveTo(passed.saved, passed.at), false) != nil {
 		return
 	}
+	f.lastPassedOn = version{fileID: l.fileID, device: l.onDevice().device, path: path}
 	f.owners.passOn(passed, path)
 	l.file = nil
 	f.forget(l)
@@ -108,7 +115,7 @@ func (o *owners) passOn(l *logFile, path string) {
 	file := l.onDevice()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.claims[file] = l.claimOf(inTransit)
+	o.claims[file] = l.claimOf(inTransit, time.Now())
 	o.renamed[path] = append(o.renamed[path], l)
 }
 
@@ -118,7 +125,7 @@ func (o *owners) adopt(f *follower) []*logFile {
 	files := o.renamed[f.path]
 	delete(o.renamed, f.path)
 	for _, l := range files {
-		o.claims[l.onDevice()] = l.claimOf(f)
+		o.claims[l.onDevice()] = l.claimOf(f, time.Now())
 		f.taken = append(f.taken, l.onDevice())
 	}
 	return files

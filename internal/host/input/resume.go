@@ -124,7 +124,11 @@ func (f *follower) beginAfresh(all []version) {
 	now := time.Now()
 	horizon := max(named.born-1, horizonOf(all, now), f.lastCompressed(now))
 	facts := fileFacts{fileID: named.fileID, modified: named.modified, turn: maxOpenFiles, horizon: horizon}
-	f.add(&logFile{file: file, fileFacts: facts})
+	head := &logFile{file: file, fileFacts: facts}
+	if named.size > 0 {
+		head.earlier = new(earlierFiles) // a live log must not wait for years of old ones
+	}
+	f.add(head)
 	f.openEarlierFiles(all, named.born)
 }
 

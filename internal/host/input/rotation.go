@@ -41,6 +41,7 @@ type version struct {
 	user     uint32 // whose it is
 	path     string
 	modified int64
+	changed  int64 // by a write, or by a renaming
 	size     int64
 	current  bool
 	label    label // unless it is current
@@ -62,6 +63,7 @@ func versionFrom(path string, info fs.FileInfo) version {
 		user:     info.Sys().(*syscall.Stat_t).Uid,
 		path:     path,
 		modified: info.ModTime().UnixNano(),
+		changed:  info.Sys().(*syscall.Stat_t).Ctim.Nano(),
 		size:     info.Size(),
 	}
 }

@@ -83,7 +83,7 @@ func (f *follower) look(now time.Time) error {
 		f.noteCompressedCopies(all)
 		return nil
 	}
-	f.noteCompressedWhileMissing(now)
+	f.noteCompressedWhileMissing()
 	err = f.whyNameIsUnusable(all)
 	if f.isMember && (err == nil || errors.Is(err, fs.ErrNotExist)) {
 		f.isNameless = true
@@ -111,11 +111,12 @@ func (f *follower) leaveLogToOther(all []version, now time.Time) {
 
 // noteCompressedWhileMissing is for a head that stands for a missing log. A new compressed file
 // then shows that the log has been there between two looks, with lines that were never read.
-func (f *follower) noteCompressedWhileMissing(now time.Time) {
+func (f *follower) noteCompressedWhileMissing() {
 	head := f.head()
 	if head == nil || head.file != nil {
 		return
 	}
+	now := time.Now() // the look may have begun before a pause
 	dealtWith := max(head.modified, head.horizon)
 	isUnread := func(at int64) bool { return at > dealtWith && at <= now.UnixNano() && !f.hasRotatedFileOf(at) }
 	unread := slices.DeleteFunc(f.compressedTimes(), func(at int64) bool { return !isUnread(at) })
@@ -188,7 +189,7 @@ func (f *follower) openSuccessor(v version, all []version, now time.Time) error 
 			f.note(emitter.SourceLost, "a rotated file has the text of an old compressed one, and is passed over as unpacked")
 			return nil
 		}
-		f.noteCompressedWhileMissing(now)
+		f.noteCompressedWhileMissing()
 		if !v.current && (f.nameWasOthers || f.nameIsOthers) {
 			f.note(emitter.SourceLost, "a rotated file is read that may be a copy of what another input has read")
 		}
