@@ -476,26 +476,3 @@ func TestALogThatIsRotatedToADateDuringAStopKeepsItsOrder(t *testing.T) {
 	l.expect(l.lines...)
 }
 
-func TestWhatComesAndGoesInAPauseIsNotedOnlyIfItHadLines(t *testing.T) {
-	t.Parallel()
-	inAPause := func(bug, commands string, wantsNote bool) func(*emitRig) {
-		return func(r *emitRig) {
-			r.makeFolder("logs")
-			r.appendTo("logs/a.log", "first\n")
-			r.start("--follow", r.path("logs/*.log"))
-			r.untilSaved(1)
-			r.betweenTwoLooks(func() { r.program("", "sh", "-ec", `cd "$0"; `+commands, r.path("logs")) })
-			r.stop()
-			isNoted := r.countTroubles(r.expect("first"), rebuild.SourceLost) > 0
-			knownbug.Expect(r, bug, func(t testing.TB) {
-				if isNoted != wantsNote {
-					t.Errorf("a loss is noted: %v", isNoted)
-				}
-			})
-		}
-	}
-	runOnHosts(t, map[string]func(*emitRig){
-		"moved-in": inAPause("a log that is moved in and removed leaves no finding", ": >b.tmp; mv b.tmp b.log; echo unseen >>b.log; rm b.log", true),
-		"empty":    inAPause("an empty file that comes and goes is called lost", ": >b.log; rm b.log", false),
-	})
-}

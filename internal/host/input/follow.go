@@ -26,7 +26,7 @@ import (
 // This file has its main loop. rotation.go and moved.go find its files, succession.go decides which
 // it opens, and owners.go keeps it from those of other followers. read.go reads them, copies.go,
 // unseen.go and recheck.go deal with truncation, left.go closes them, and resume.go is for a start.
-// renamed.go, order.go and surveys.go are for a log whose files are with several followers, and traces.go for a time without looks.
+// renamed.go, order.go and surveys.go are for a log whose files are with several followers, and traces.go and relinked.go for a time without looks.
 
 const (
 	// followInterval is how often the log's name is looked at.
@@ -94,6 +94,7 @@ type follower struct {
 	endedVisits []*visit // that have yet to be accounted for
 	lostNotes   int      // so that one loss gets one note
 
+	links      linkTimes
 	lastGlance glance
 	glancedAt  time.Time
 	gaps       []gap         // that have yet to be searched for traces
@@ -126,6 +127,7 @@ type logFile struct {
 	searched     int64     // there is no newline from at.offset up to here
 	waitingSince time.Time // when its half line began to keep a later file waiting
 	isMissed     bool      // a note says that it is no longer in the folder
+	openedAt     int64     // zero if an earlier run has opened it
 	hasVisit     bool      // it has accounted for one
 	blindUntil   int64     // up to this time of the file, it may have been emptied without its text showing that
 	seen         stamp
@@ -202,6 +204,7 @@ func (f *follower) run(stop context.Context, out *sink) error {
 
 // follow goes on from the positions of the last run.
 func (f *follower) follow(stop context.Context, stored []storedFile) error {
+	f.loadLinkTimes()
 	for {
 		trouble := f.resume(stop, stored)
 		if trouble == nil {
@@ -326,6 +329,7 @@ func (f *follower) finish() {
 		}
 	}
 	f.forgetClosedFiles()
+	f.noteMovedLinks(true)
 	f.syncFiles()
 	f.savePositions(true) // if the disk has no room for them, those of the last entries will do
 	for _, l := range f.files {

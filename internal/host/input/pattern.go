@@ -78,6 +78,7 @@ func (p *pattern) run(stop context.Context, out *sink) error {
 	if p.changes.hasLooked {
 		_, searched, _ := p.glob.expand(p.folders) // the last look has reported any trouble
 		p.watchFolders(searched)
+		p.watchVisits(searched)
 		p.accountForVisits(p.visits.all())
 	}
 	p.saveSince(true) // if that fails, the last will do

@@ -278,5 +278,5 @@ func (f *follower) savePositions(exact bool) error {
 		}
 		f.vacated = f.vacated[1:]
 	}
-	return nil
+	return f.saveLinkTimes(exact)
 }

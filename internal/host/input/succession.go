@@ -269,7 +269,7 @@ func (f *follower) mayBeBackup(rotated *logFile, v version, all []version) bool 
 
 // add gives a file a slot, and the last turn.
 func (f *follower) add(l *logFile) {
-	l.slot = f.freeSlot()
+	l.slot, l.openedAt = f.freeSlot(), time.Now().UnixNano()
 	f.moveToEnd(l)
 }
 

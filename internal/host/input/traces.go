@@ -76,6 +76,7 @@ func (f *follower) findTrace(g gap) (_ version, isFound bool) {
 	own := f.ownFolders()
 	log := filepath.Base(f.path)
 	linkHasMoved := g.folderIsAnother && isLink(filepath.Dir(f.path))
+	named, hasName := versionAt(f.path)
 	left := mostSearchedNames
 	for folder := range foldersAround(own...) {
 		names := f.folders.namesIfChanged(folder, g.since)
@@ -90,7 +91,8 @@ func (f *follower) findTrace(g gap) (_ version, isFound bool) {
 			}
 			v, isRegular := versionAt(filepath.Join(folder, name))
 			isOfGap := v.begun() > g.since && !f.isNewerThanLook(v)
-			if isRegular && v.size > 0 && isOfGap && !f.isAccountedFor(v) {
+			isAfterAnyTruncation := !g.mayHideFiles && hasName && v.begun() > named.changed
+			if isRegular && v.size > 0 && isOfGap && !isAfterAnyTruncation && !f.isAccountedFor(v) {
 				return v, true
 			}
 		}

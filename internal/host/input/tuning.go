@@ -38,6 +38,8 @@ const (
 	// A member whose log has not changed for dormantAfter looks less often, for every filesAtFullPace that are open.
 	dormantAfter    = 5 * time.Second
 	filesAtFullPace = 128
+	// mostReportedWrites is how many of the kernel's reports are read at once. It is what a queue holds by default.
+	mostReportedWrites = 16384
 	// mostSearchedNames bounds a start's search for a log's moved files, and each step of a pattern.
 	mostSearchedNames = 20_000
 )

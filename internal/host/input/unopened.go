@@ -3,6 +3,7 @@ package input
 import (
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
@@ -11,7 +12,7 @@ import (
 // Each visit is accounted for by a file that some follower has opened, or else by a note (R25).
 
 const (
-	whyUnopened   = "a file was made under a log's name, and had gone before it could be opened"
+	whyUnopened   = "a file got a log's name, and had gone before it could be opened"
 	whyOverflowed = "too many files have come and gone to tell whether all were read"
 )
 
@@ -32,7 +33,7 @@ func (w *visitWatch) watch(all *visits, folder string, out *sink) {
 func (f *follower) lookAndAccount(now time.Time) error {
 	ended, present := f.visits.take(f.path)
 	f.endedVisits = append(f.endedVisits, ended...)
-	notesBefore := f.lostNotes
+	notesBefore, headBefore := f.lostNotes, f.head()
 	trouble := f.look(now)
 	if trouble == errRotating && len(f.endedVisits) <= f.maxFiles {
 		return trouble
@@ -44,6 +45,7 @@ func (f *follower) lookAndAccount(now time.Time) error {
 	} else if head != nil && f.visits.settle(f.path, present) {
 		head.hasVisit = true
 	}
+	f.noteMovedLinks(head != nil && head == headBefore && f.lostNotes == notesBefore)
 	isUnopened := func(v *visit) bool { return !f.accountFor(v, head) }
 	if slices.ContainsFunc(f.endedVisits, isUnopened) && f.lostNotes == notesBefore {
 		f.note(emitter.SourceLost, whyUnopened)
@@ -59,14 +61,17 @@ func (f *follower) lookAndAccount(now time.Time) error {
 
 // accountFor reports whether a file is open that may be that of an ended visit. The one that has the name is not.
 func (f *follower) accountFor(v *visit, named *logFile) bool {
-	isNewEnough := func(born int64) bool { return born == 0 || born >= v.madeAfter }
+	isNewEnough := func(born int64) bool { return born == 0 || born >= v.cameAfter }
 	for _, l := range f.files {
-		if l != named && l.file != nil && !l.isCopy && !l.hasVisit && isNewEnough(l.born) {
+		mayBeIt := isNewEnough(l.born) || v.wasMovedIn && l.openedAt >= v.cameAfter
+		if l != named && l.file != nil && !l.isCopy && !l.hasVisit && mayBeIt {
 			l.hasVisit = true
 			return true
 		}
 	}
-	return slices.ContainsFunc(f.othersFiles, func(other version) bool { return !other.current && isNewEnough(other.born) })
+	return slices.ContainsFunc(f.othersFiles, func(other version) bool {
+		return !other.current && (isNewEnough(other.born) || v.wasMovedIn && other.changed >= v.cameAfter)
+	})
 }
 
 // watchVisits takes the folders that a look has searched.
@@ -77,11 +82,33 @@ func (p *pattern) watchVisits(searched []string) {
 		if glob(filepath.Dir(string(p.glob))).matches(folder) {
 			p.watched[folder] = true
 			p.watch.watch(p.visits, folder, p.out)
+			p.visits.watchWrites(folder)
+			if isNew := before != nil && !before[folder]; isNew {
+				p.notePackedLogs(folder)
+			}
 		}
 	}
 	for folder := range before {
 		if !p.watched[folder] {
 			p.visits.unwatch(folder)
+		}
+	}
+}
+
+// notePackedLogs is for a folder that has only just got its watch. A log may have been made and compressed there before that.
+func (p *pattern) notePackedLogs(folder string) {
+	names, _ := p.folders.names(folder) // expand has reported any trouble
+	for _, name := range names {
+		unpacked := strings.TrimSuffix(name, filepath.Ext(name))
+		original := filepath.Join(folder, unpacked)
+		isOfLog := isPacked(name) && (p.glob.finds(original) || p.glob.logOf(original) != "")
+		if !isOfLog {
+			continue
+		}
+		if v, isRegular := versionAt(filepath.Join(folder, name)); isRegular && v.modified > p.since.Add(-fileTimeLag).UnixNano() {
+			p.out.warn(whyUnopened + ": " + original)
+			p.out.input.Report(emitter.SourceLost, 0)
+			return
 		}
 	}
 }

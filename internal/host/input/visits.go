@@ -1,8 +1,6 @@
 package input
 
 import (
-	"bytes"
-	"encoding/binary"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -12,13 +10,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A file that is made under a log's name, and loses it before the next look, may leave nothing to be found.
+// A file that gets a log's name, and loses it before the next look, may leave nothing to be found.
 // So the kernel is asked to report the names that come and go in the logs' folders, which it does also
 // while the emitter is paused. unopened.go checks those reports against the files that were opened (R25).
 
-// A visit is the time for which one new file has had a followed name.
+// A visit is the time for which one file that is new to the followers has had followed names.
 type visit struct {
-	madeAfter int64 // as files' times go
+	cameAfter  int64 // as files' times go
+	wasMovedIn bool  // so it may be of any age
+	activity         // see writes.go
 }
 
 // visits keeps those that no follower has accounted for yet.
@@ -34,6 +34,8 @@ type visits struct {
 	ended     map[string][]*visit
 	overflows int // how often the kernel has dropped reports
 	readAt    time.Time
+	writes    writes
+	buffer    [4096]byte
 }
 
 func newVisits(given *givenPaths) *visits {
@@ -41,6 +43,7 @@ func newVisits(given *givenPaths) *visits {
 		given: given, watches: map[string]int32{}, folders: map[int32][]string{},
 		present: map[string]*visit{}, ended: map[string][]*visit{}, readAt: time.Now(),
 	}
+	v.writes.empty = map[string]*visit{}
 	v.inotify, v.failure = unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
 	return v
 }
@@ -52,6 +55,7 @@ func (v *visits) close() {
 		unix.Close(v.inotify)
 		v.failure = errStopped
 	}
+	v.writes.close()
 }
 
 // watch is for the folder that a path leads to at present.
@@ -90,6 +94,7 @@ func (v *visits) endWatch(folder string) {
 		return
 	}
 	v.read()
+	v.writes.unwatch(folder)
 	delete(v.watches, folder)
 	maps.DeleteFunc(v.present, func(path string, _ *visit) bool { return filepath.Dir(path) == folder })
 	v.folders[watch] = slices.DeleteFunc(v.folders[watch], func(other string) bool { return other == folder })
@@ -101,56 +106,65 @@ func (v *visits) endWatch(folder string) {
 
 // read takes in what the kernel has queued. The caller holds v.mu.
 func (v *visits) read() {
-	madeAfter := v.readAt.Add(-fileTimeLag).UnixNano()
+	cameAfter := v.readAt.Add(-fileTimeLag).UnixNano()
 	v.readAt = time.Now()
-	movedFrom := map[uint32][]string{} // the paths whose visits a renaming has ended, by its cookie
+	movedFrom := map[uint32][]namedVisit{} // by the renaming's cookie
+	var removed []namedVisit
 	for event, name := range v.events {
 		if event.Mask == unix.IN_Q_OVERFLOW {
 			v.overflows++
 		}
+		from := movedFrom[event.Cookie]
 		for _, folder := range v.folders[event.Wd] {
-			path := filepath.Join(folder, name)
-			switch {
-			case !v.given.finds(path):
-			case event.Mask == unix.IN_CREATE:
-				v.present[path] = &visit{madeAfter}
-			case event.Mask == unix.IN_MOVED_TO: // the file is still followed, under this name
-				for _, from := range movedFrom[event.Cookie] {
-					v.ended[from] = v.ended[from][:len(v.ended[from])-1]
-				}
+			path := filepath.Join(folder, string(name))
+			if event.Mask&unix.IN_ISDIR != 0 || !v.given.finds(path) {
+				continue
+			}
+			before := namedVisit{path, v.present[path]}
+			delete(v.present, path)
+			delete(v.writes.empty, path)
+			switch event.Mask {
+			case unix.IN_CREATE:
+				v.present[path] = &visit{cameAfter: cameAfter}
+			case unix.IN_DELETE:
+				removed = append(removed, before)
+			case unix.IN_MOVED_FROM:
+				movedFrom[event.Cookie] = append(movedFrom[event.Cookie], before)
+			case unix.IN_MOVED_TO:
+				v.end(before)
 				delete(movedFrom, event.Cookie)
-				v.end(path)
-			case v.end(path):
-				movedFrom[event.Cookie] = append(movedFrom[event.Cookie], path)
+				if len(from) == 0 {
+					v.present[path] = &visit{cameAfter: cameAfter, wasMovedIn: true}
+				} else if from[0].visit != nil { // it goes on under this name
+					v.present[path] = &visit{cameAfter: from[0].visit.cameAfter, wasMovedIn: true}
+				}
 			}
+		}
+	}
+	for _, movedOut := range movedFrom {
+		v.end(movedOut...)
+	}
+	v.end(v.writes.withoutEmpty(removed, v.present)...)
+}
+
+// A namedVisit has no visit if the file with that path is accounted for.
+type namedVisit struct {
+	path  string
+	visit *visit
+}
+
+// end leaves visits to the followers of their paths. The caller holds v.mu.
+func (v *visits) end(over ...namedVisit) {
+	for _, named := range over {
+		if named.visit != nil {
+			v.ended[named.path] = append(v.ended[named.path], named.visit)
 		}
 	}
 }
 
-// end reports whether a path had a visit to end. The caller holds v.mu.
-func (v *visits) end(path string) bool {
-	present := v.present[path]
-	if present != nil {
-		v.ended[path] = append(v.ended[path], present)
-		delete(v.present, path)
-	}
-	return present != nil
-}
-
-func (v *visits) events(yield func(unix.InotifyEvent, string) bool) {
-	var buf [512]byte // which has room for the longest name
-	for v.failure == nil {
-		n, _ := unix.Read(v.inotify, buf[:])
-		if n <= 0 {
-			return
-		}
-		for rest := bytes.NewBuffer(buf[:n]); rest.Len() > 0; {
-			var event unix.InotifyEvent
-			binary.Read(rest, binary.NativeEndian, &event) // the kernel gives only whole events
-			if !yield(event, unix.ByteSliceToString(rest.Next(int(event.Len)))) {
-				return
-			}
-		}
+func (v *visits) events(yield func(unix.InotifyEvent, []byte) bool) {
+	if v.failure == nil {
+		eventsOf(v.inotify, v.buffer[:])(yield)
 	}
 }
 

@@ -1,0 +1,180 @@
+//go:build integration
+
+package test
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// inALongPause is betweenTwoLooks for longer than the emitter puts down to a busy machine.
+func (r *emitRig) inALongPause(meddle func()) {
+	r.betweenTwoLooks(func() {
+		meddle()
+		time.Sleep(500 * time.Millisecond)
+	})
+}
+
+func TestWhatComesAndGoesInAPauseIsNotedOnlyIfItHadLines(t *testing.T) {
+	t.Parallel()
+	begin := func(r *emitRig) {
+		r.makeFolder("logs/p")
+		r.appendTo("logs/p/a.log", "first\n")
+		r.start("--follow", r.path("logs/*/*.log"))
+		r.untilSaved(1)
+	}
+	isNoted := func(r *emitRig, commands string) bool {
+		begin(r)
+		r.betweenTwoLooks(func() { r.program("", "sh", "-ec", `cd "$0"; `+commands, r.path("logs/p")) })
+		r.stop()
+		return r.countTroubles(r.expect("first"), rebuild.SourceLost) > 0
+	}
+	inAPause := func(commands string, wantsNote bool) func(*emitRig) {
+		return func(r *emitRig) {
+			if isNoted(r, commands) != wantsNote {
+				r.Errorf("a loss is noted: %v", !wantsNote)
+			}
+		}
+	}
+	runOnHosts(t, map[string]func(*emitRig){
+		"moved-in":       inAPause(": >b.tmp; mv b.tmp b.log; echo unseen >>b.log; rm b.log", true),
+		"moved-in-full":  inAPause("echo unseen >../b; mv ../b b.log; rm b.log", true),
+		"linked":         inAPause("echo unseen >b.tmp; ln b.tmp b.log; rm b.log", true),
+		"renamed":        inAPause("echo unseen >b.log; mv b.log b-1.log; gzip b-1.log", true),
+		"moved-out":      inAPause(": >b.log; mv b.log b.tmp; echo unseen >>b.tmp", true),
+		"new-folder":     inAPause("mkdir ../q; echo unseen >../q/b.log; gzip ../q/b.log", true),
+		"empty":          inAPause(": >b.log; rm b.log", false),
+		"empty-and-full": inAPause(": >b.log; rm b.log; echo unseen >b.log; rm b.log", true),
+		"empty-folder":   inAPause("mkdir ../q", false),
+		"second-writer": func(r *emitRig) {
+			begin(r)
+			var writer *os.File
+			r.betweenTwoLooks(func() {
+				r.appendTo("logs/p/b.log", "")
+				writer = r.keepOpen("logs/p/b.log")
+				must(r, os.Remove(writer.Name()))
+			})
+			r.appendTo("logs/p/c.log", "second\n")
+			r.untilSaved(2)
+			fmt.Fprintln(writer, "unseen")
+			r.untilTrouble(rebuild.SourceLost)
+		},
+		"removed-in-a-new-folder": func(r *emitRig) {
+			hasNote := isNoted(r, "mkdir ../q; echo unseen >../q/b.log; rm ../q/b.log")
+			knownbug.Expect(r, "a log that comes and goes in a new folder leaves no finding", func(t testing.TB) {
+				if !hasNote {
+					t.Error("no loss is noted")
+				}
+			})
+		},
+	})
+}
+
+func TestALinkThatMovesAwayAndBackUnseenIsNoted(t *testing.T) {
+	t.Parallel()
+	tests := map[string]func(*emitRig){}
+	for kind, link := range map[string]struct{ followed, suffix string }{"file": {"link", "/app.log"}, "folder": {"link/app.log", ""}} {
+		for _, fault := range []string{"stop", "kill", "pause", "none"} {
+			tests[kind+"-"+fault] = func(r *emitRig) {
+				r.makeFolder("a")
+				r.makeFolder("b")
+				r.appendTo("a/app.log", "first\n")
+				r.relink("a"+link.suffix, "link")
+				start := func() { r.start("--follow", r.path(link.followed)) }
+				awayAndBack := func() {
+					time.Sleep(fileTick)
+					r.relink("b"+link.suffix, "link")
+					r.appendTo(link.followed, "unseen\n")
+					r.relink("a"+link.suffix, "link")
+				}
+				start()
+				r.untilSaved(1)
+				want := 1
+				switch fault {
+				case "stop":
+					r.stop()
+					awayAndBack()
+					start()
+				case "kill":
+					r.kill()
+					awayAndBack()
+					start()
+				case "pause":
+					r.inALongPause(awayAndBack)
+				case "none":
+					want = 0
+				}
+				for _, line := range []string{"second", "third"} { // a further start adds no note
+					r.appendTo(link.followed, line+"\n")
+					r.untilRebuilt(line)
+					r.stop()
+					start()
+				}
+				r.stop()
+				if _, report := r.rebuilt(0, 5); r.countTroubles(report, rebuild.SourceLost) != want {
+					r.Errorf("want %d notes, and the findings are %v", want, r.sourceFindings(report))
+				}
+			}
+		}
+	}
+	runOnHosts(t, tests)
+}
+
+func TestAnotherLiveLogIsNotTakenForAFollowedOne(t *testing.T) {
+	t.Parallel()
+	beside := func(sibling string, isOlder bool) func(*emitRig) {
+		return func(r *emitRig) {
+			l := &rotatedLog{emitRig: r}
+			if isOlder {
+				r.appendTo(sibling, "")
+				time.Sleep(fileTick)
+			}
+			for range 2 {
+				l.writeTo("access_log")
+				r.start("--follow", r.path("access_log"))
+				r.untilRebuilt(l.lines[len(l.lines)-1])
+				r.appendTo(sibling, "other\n")
+				r.stop()
+			}
+			r.expectKinds(r.expect(l.lines...))
+		}
+	}
+	runOnHosts(t, map[string]func(*emitRig){
+		"older":   beside("access_log_8080", true),
+		"younger": beside("access_log_8080", false),
+		"hyphen":  beside("access_log-443", true),
+		"begins-in-a-pause": func(r *emitRig) {
+			r.appendTo("web.log", "")
+			r.appendTo("api.log", "first\n")
+			r.start("--follow", r.path("web.log"), "--follow", r.path("api.log"))
+			r.untilSaved(1)
+			r.inALongPause(func() {
+				r.appendTo("web.log", "second\n")
+				time.Sleep(fileTick)
+				r.appendTo("web-2.log", "other\n")
+			})
+			r.untilSaved(2)
+			r.stop()
+			r.expectKinds(r.expect("first", "second"))
+		},
+		"named-as-a-count": func(r *emitRig) {
+			r.appendTo("web-2", "")
+			time.Sleep(fileTick)
+			r.appendTo("web", "own\n")
+			r.start("--follow", r.path("web"))
+			r.untilSaved(1)
+			r.appendTo("web-2", "other\n")
+			counts := r.stop()
+			knownbug.Expect(r, "a live log that is named like a rotated file is read as one", func(t testing.TB) {
+				if counts.Saved != 1 {
+					t.Error("the other log's line is sealed")
+				}
+			})
+		},
+	})
+}
