@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 
 	"github.com/shardwitness/shardwitness/emitter"
@@ -48,11 +49,12 @@ type progress struct {
 
 // A requestBook remembers the requests of all an emitter's listeners.
 type requestBook struct {
-	mu       sync.Mutex
-	isLoaded bool
-	turns    uint64
-	keyed    keyedRequests
-	unkeyed  []*unkeyedRequest // oldest first
+	mu        sync.Mutex
+	isLoaded  bool
+	turns     uint64
+	keyed     keyedRequests
+	unkeyed   []*unkeyedRequest // oldest first
+	lateTries lateTries
 }
 
 // begin returns a try that starts where earlier ones have stopped. The caller has to end it.
@@ -113,6 +115,11 @@ func (b *requestBook) open(out *sink) {
 func (b *requestBook) close(out *sink) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	for _, request := range slices.Clone(b.unkeyed) {
+		if request.out == out {
+			b.forgetUnconfirmed(request)
+		}
+	}
 	b.keyed.forgetExpired(out)
 	b.keyed.spoolChanges(out)
 }

@@ -15,6 +15,8 @@ import (
 //
 // Otherwise it is stored again, with a note. Entries that have their own dates need only the first
 // rule, since an equal request then tells of the same events.
+//
+// Once a request is forgotten, nothing would show its copy. So if its client may still repeat it, the note is sealed then.
 
 // An unkeyedRequest is remembered until it is confirmed, and only in memory: a thief could test
 // guesses of its text against the digest.
@@ -22,9 +24,11 @@ type unkeyedRequest struct {
 	id requestID
 	progress
 	firstTurn uint64
+	out       *sink // of its listener
 	isDated   bool
 
 	holder         *try // the try that is under way, if any
+	wantsNoAnswer  bool // so its client repeats nothing
 	cannotGoOn     bool // an equal request has to be stored anew
 	stopForgetting context.CancelFunc
 }
@@ -32,7 +36,8 @@ type unkeyedRequest struct {
 // beginUnkeyed is begin for a request without a key. The caller holds b.mu.
 func (b *requestBook) beginUnkeyed(t *try, id requestID, isDated bool, out *sink) error {
 	var original *unkeyedRequest
-	mayBeACopy := false
+	// A try that was given up can even come after its retry was confirmed.
+	mayBeACopy := b.lateTries.has(id) && t.client.hasLeft()
 	for _, request := range b.unkeyed {
 		if request.id != id {
 			continue
@@ -66,13 +71,13 @@ func (b *requestBook) beginUnkeyed(t *try, id requestID, isDated bool, out *sink
 		if oldest < 0 {
 			return errBusy
 		}
-		b.forgetUnkeyed(b.unkeyed[oldest])
+		b.forgetUnconfirmed(b.unkeyed[oldest])
 	}
 	if mayBeACopy {
 		out.warn("a request may be stored twice: have its client give each request an Idempotency-Key")
 		out.noteGap(0)
 	}
-	t.unkeyed = &unkeyedRequest{id: id, firstTurn: t.ownTurn, isDated: isDated, holder: t, stopForgetting: func() {}}
+	t.unkeyed = &unkeyedRequest{id: id, out: out, firstTurn: t.ownTurn, isDated: isDated, holder: t, stopForgetting: func() {}}
 	b.unkeyed = append(b.unkeyed, t.unkeyed)
 	return nil
 }
@@ -102,6 +107,9 @@ func (b *requestBook) endUnkeyed(t *try, how outcome, out *sink) {
 	if request.holder != t {
 		return
 	}
+	if how == confirmed {
+		b.lateTries.expect(request.id)
+	}
 	if how == confirmed || how == expired || request.entries == 0 {
 		b.forgetUnkeyed(request)
 		return
@@ -115,6 +123,8 @@ func (b *requestBook) release(request *unkeyedRequest, out *sink) {
 	if request.holder.client.wantsNoAnswer() && !request.isDated {
 		request.cannotGoOn = true
 	}
+	isFirstTry := request.holder.ownTurn == request.firstTurn
+	request.wantsNoAnswer = isFirstTry && request.holder.client.wantsNoAnswer()
 	request.holder = nil
 
 	var ctx context.Context
@@ -126,9 +136,18 @@ func (b *requestBook) release(request *unkeyedRequest, out *sink) {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		if ctx.Err() == nil {
-			b.forgetUnkeyed(request)
+			b.forgetUnconfirmed(request)
 		}
 	}(request.last)
+}
+
+// forgetUnconfirmed is forgetUnkeyed for a request that its client may send again. The caller holds b.mu.
+func (b *requestBook) forgetUnconfirmed(request *unkeyedRequest) {
+	if !request.wantsNoAnswer && request.entries > 0 {
+		request.out.warn("an unconfirmed request is forgotten, and is stored twice if it comes again: have its client give each request an Idempotency-Key")
+		request.out.noteGap(0)
+	}
+	b.forgetUnkeyed(request)
 }
 
 // forgetUnkeyed wipes a request's digest. The caller holds b.mu.

@@ -43,6 +43,16 @@ func (s *series) flushedFrom() (memory *series, isLast bool) {
 	return nil, false
 }
 
+// closeFlushedUnread closes any series in memory of which nothing was read, if the next
+// record of s is the copy of its first. The flush has then left nothing out.
+func (s *series) closeFlushedUnread() {
+	for _, memory := range s.writer.series {
+		if memory.firstUnread == s.next.instant && s.takesFlushes() && !memory.isClosed {
+			memory.isClosed, memory.isSaved = true, false
+		}
+	}
+}
+
 // isUploadedCopy reports whether another series still has the original of the next record of s, and
 // that was read. A boot and a time prove nothing here, since containers share the kernel's.
 func (r *Reader) isUploadedCopy(s *series) bool {

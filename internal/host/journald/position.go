@@ -14,6 +14,9 @@ type position struct {
 	// stretches has one for each of the last few boots of which a record was dealt with. The last
 	// ends in the last such record. The others show how far to go back if that record is lost.
 	stretches []stretch
+	// firstUnread is that of the first record of a series in memory, until one is dealt with. Its copy
+	// shows that the series was flushed. It is kept as a stretch without records.
+	firstUnread instant
 	// backlogThrough is the last number that the series had at the first start. What had been
 	// removed by then is no loss of the stream's.
 	backlogThrough uint64
@@ -71,6 +74,7 @@ func (p *position) pass(r record, count uint64) {
 		p.stretches = slices.Delete(p.stretches, 0, 1)
 	}
 	p.stretches = append(p.stretches, next)
+	p.firstUnread = instant{}
 	p.isClosed, p.isLossNoted = false, false
 	if r.number >= p.backlogThrough {
 		p.backlogThrough = 0
@@ -92,10 +96,14 @@ func (p *position) append(b []byte) []byte {
 	b = codec.Uvarint(b, p.backlogThrough)
 	b = codec.Bool(b, p.isClosed)
 	b = codec.Bool(b, p.isLossNoted)
-	b = codec.Uvarint(b, len(p.stretches))
-	for i := range p.stretches {
-		b = append(b, p.stretches[i].boot[:]...)
-		for _, n := range p.stretches[i].numbers() {
+	stretches := p.stretches
+	if len(stretches) == 0 && p.firstUnread != (instant{}) {
+		stretches = []stretch{{instant: p.firstUnread}}
+	}
+	b = codec.Uvarint(b, len(stretches))
+	for i := range stretches {
+		b = append(b, stretches[i].boot[:]...)
+		for _, n := range stretches[i].numbers() {
 			b = codec.Uvarint(b, *n)
 		}
 	}
@@ -119,6 +127,9 @@ func decodePosition(b []byte) (p position, _ error) {
 	}
 	if r.Done() != nil {
 		return position{}, errBadPosition
+	}
+	if last := p.last(); len(p.stretches) == 1 && last == (stretch{instant: last.instant}) {
+		p.stretches, p.firstUnread = nil, last.instant
 	}
 	return p, nil
 }

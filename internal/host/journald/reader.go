@@ -236,6 +236,7 @@ func (r *Reader) take(ctx context.Context, s *series) error {
 	}
 	r.noteDamage(s)
 	r.noteEndsOfBoots(s)
+	s.closeFlushedUnread()
 	if memory, isLast := s.flushedFrom(); memory != nil {
 		if isLast && !memory.isClosed {
 			memory.isClosed, memory.isSaved = true, false
@@ -354,6 +355,9 @@ func (r *Reader) savePositions(ctx context.Context) error {
 func (r *Reader) save(ctx context.Context, s *series) error {
 	if s.isSaved {
 		return nil
+	}
+	if s.isInMemory && s.hasNext && len(s.stretches) == 0 && s.firstUnread == (instant{}) {
+		s.firstUnread = s.next.instant
 	}
 	s.isSaved = true
 	return r.stream.SetPosition(ctx, s.key, s.position.append(nil))

@@ -60,6 +60,22 @@ func TestNoKillRepeatsARecordOrCausesANote(t *testing.T) {
 	})
 }
 
+// The first run is killed when it has spooled a position, and has read no record.
+func TestASeriesInMemoryThatIsFlushedUnreadIsNoLoss(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, moments []moment, logged int) {
+		s := newSpool()
+		s.killAfter = 1
+		s.run(t, moments[0].folders())
+
+		removed := s.clone()
+		removed.run(t, Folders{Memory: t.TempDir(), Disk: []string{t.TempDir()}})
+		removed.expect(t, "without a flush", nil, lost(0))
+
+		s.run(t, moments[len(moments)-1].folders())
+		s.expect(t, "after a flush", numbered(0, logged))
+	})
+}
+
 // The emitter of e74b3cf8 has read up to one moment, and this one goes on at that or at any later one.
 func TestAPositionOfTheLastReleaseResumesExactly(t *testing.T) {
 	forEachVersion(t, func(t *testing.T, moments []moment, logged int) {

@@ -1,0 +1,49 @@
+package test
+
+import (
+	"net"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/internal/lab/labtest"
+)
+
+// The servers are down at first, so the first try is not confirmed.
+func TestARequestWithoutAKeyThatAStopForgetsIsNoted(t *testing.T) {
+	t.Parallel()
+	r := newEmitRig(t, labtest.Create(t, "web"), "web")
+	r.start("--http", ":0")
+	r.giveUp(r.begin("", "paid"))
+	must(t, r.c.Up(t.Context()))
+	r.untilSaved(1)
+	r.stop()
+
+	r.start("--http", ":0")
+	r.insist("", "paid")
+	r.stop()
+	entries, report := r.rebuilt(0)
+	if len(entries) > 1 && !r.hasDropped(report) {
+		t.Errorf("the stream has %q, and no finding", entries)
+	}
+	knownbug.Expect(t, "a request without a key is stored again after a restart", func(t testing.TB) {
+		if len(entries) > 1 {
+			t.Errorf("the stream has %q", entries)
+		}
+	})
+}
+
+func TestATryThatComesAfterItsConfirmedRetryIsNoted(t *testing.T) {
+	r := oneHostRig(t)
+	r.start("--http", ":0")
+	r.confirm("", "paid")
+	var late net.Conn
+	r.whileFrozen(func() {
+		late = r.begin("", "paid")
+		must(t, late.(*net.TCPConn).CloseWrite())
+	})
+	r.expectStatus(late, 503)
+	r.stop()
+	if entries, report := r.rebuilt(0); len(entries) > 1 && !r.hasDropped(report) {
+		t.Errorf("the stream has %q, and no finding", entries)
+	}
+}
