@@ -178,3 +178,25 @@ func TestAnotherLiveLogIsNotTakenForAFollowedOne(t *testing.T) {
 		},
 	})
 }
+
+func TestTwoQuickRotationsInAFolderThatCannotBeListedLoseNoLine(t *testing.T) {
+	l := &rotatedLog{emitRig: oneHostRig(t)}
+	if os.Geteuid() == 0 {
+		l.under = []string{"setpriv", "--bounding-set=-dac_override,-dac_read_search"}
+	}
+	l.makeFolder("logs")
+	l.writeTo("logs/app.log")
+	must(t, os.Chmod(l.path("logs"), 0o300))
+	defer os.Chmod(l.path("logs"), 0o700)
+	l.start("--follow", l.path("logs/app.log"))
+	l.untilSaved(1)
+	l.betweenTwoLooks(func() {
+		for _, name := range []string{"logs/app.log.2", "logs/app.log.1"} {
+			l.rename("logs/app.log", name)
+			l.writeTo("logs/app.log")
+		}
+	})
+	l.untilRebuilt(l.lines[2])
+	l.stop()
+	l.expect(l.lines...)
+}

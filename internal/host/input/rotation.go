@@ -145,6 +145,9 @@ type logName struct {
 func (n logName) suffixes() (suffixes []string, _ error) {
 	folder, base := filepath.Dir(n.path), filepath.Base(n.path)
 	names, err := n.folders.namesWith(folder, base)
+	if errors.Is(err, fs.ErrPermission) {
+		names = n.countedNames()
+	}
 	for _, name := range names {
 		suffix := name[len(base):]
 		if isSuffixOfRotation(suffix) && !n.isOfOtherLog(suffix) {
@@ -152,6 +155,19 @@ func (n logName) suffixes() (suffixes []string, _ error) {
 		}
 	}
 	return suffixes, err
+}
+
+// countedNames finds app.log.1 and those after it, in a folder that cannot be listed.
+func (n logName) countedNames() (names []string) {
+	for count := range maxOpenFiles {
+		path := n.path + "." + strconv.Itoa(count)
+		if _, err := os.Lstat(path); err == nil {
+			names = append(names, filepath.Base(path))
+		} else if missing := count + 1 - len(names); missing > 2 { // there may be no 0, and a rotation frees one name at a time
+			break
+		}
+	}
+	return names
 }
 
 func isSuffixOfRotation(suffix string) bool {
