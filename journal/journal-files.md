@@ -50,8 +50,5 @@ The test runs the emitter at each of the 512 choices of moments, and found these
 - We let the record of a flush excuse any gap up to its count. A tester overflowed the memory before the flush, and five records went without a note.
   Now the count must explain all the numbers since the last one before the copies.
 - In 257 a copy can have a lower number than the last release's position, and so passed for read.
-
-## What is left
-
-If a run sees a series in memory, ends before it has read one record of it, and journald then flushes it, the next start seals a needless `lost`.
-Nothing ties the copies to that series, and a boot would leave the same position. One of 220 random schedules with the real journald met that.
+- We knew a flush only by the copy of a record that had been read, and so [called a series lost](bugs/needless-loss-after-a-flush.md) that was flushed unread.
+  One of 220 random schedules with the real journald met that.

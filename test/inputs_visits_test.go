@@ -144,23 +144,33 @@ func TestAnotherLiveLogIsNotTakenForAFollowedOne(t *testing.T) {
 			r.expectKinds(r.expect(l.lines...))
 		}
 	}
-	runOnHosts(t, map[string]func(*emitRig){
-		"older":   beside("access_log_8080", true),
-		"younger": beside("access_log_8080", false),
-		"hyphen":  beside("access_log-443", true),
-		"begins-in-a-pause": func(r *emitRig) {
-			r.appendTo("web.log", "")
-			r.appendTo("api.log", "first\n")
-			r.start("--follow", r.path("web.log"), "--follow", r.path("api.log"))
-			r.untilSaved(1)
-			r.inALongPause(func() {
-				r.appendTo("web.log", "second\n")
+	beginInAPause := func(r *emitRig, logs ...string) (report string) {
+		r.appendTo("web.log", "")
+		r.appendTo("api.log", "first\n")
+		r.start("--follow", r.path("web.log"), "--follow", r.path("api.log"))
+		r.untilSaved(1)
+		r.inALongPause(func() {
+			for _, log := range logs {
+				r.appendTo(log, log+"\n")
 				time.Sleep(fileTick)
-				r.appendTo("web-2.log", "other\n")
+			}
+		})
+		r.untilSaved(2)
+		r.stop()
+		return r.expect("first", "web.log")
+	}
+	runOnHosts(t, map[string]func(*emitRig){
+		"older":             beside("access_log_8080", true),
+		"younger":           beside("access_log_8080", false),
+		"hyphen":            beside("access_log-443", true),
+		"begins-in-a-pause": func(r *emitRig) { r.expectKinds(beginInAPause(r, "web.log", "web-2.log")) },
+		"begins-first-in-a-pause": func(r *emitRig) {
+			findings := r.sourceFindings(beginInAPause(r, "web-2.log", "web.log"))
+			knownbug.ExpectAtTimes(r, "a new log beside an empty one passes for its copy", func(t testing.TB) {
+				if len(findings) > 0 {
+					t.Errorf("the findings are %v", findings)
+				}
 			})
-			r.untilSaved(2)
-			r.stop()
-			r.expectKinds(r.expect("first", "second"))
 		},
 		"named-as-a-count": func(r *emitRig) {
 			r.appendTo("web-2", "")

@@ -1,14 +1,15 @@
-# A request without a key can be stored twice with no finding
+# A request without a key can be stored twice
 
-Open.
+Open. Part of it is fixed.
 
 **Kind.** A verdict can mislead, or say less than it could.
 
-**Effect.** A request without an `Idempotency-Key` is stored again with no finding if a try comes after another was confirmed, after a restart, or two minutes after its save. If a later request of its sender was confirmed first, it is stored again with a finding.
+**Effect.** A request without an `Idempotency-Key` is stored again with no finding if its client misses the 200. After a kill, the crash is the only finding.
+It is stored again with a `dropped` finding after a clean stop, two minutes after its save, or if a later request of its sender was confirmed first.
 
 **Breaks.** 79.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestARequestWithoutAKeyThatAStopForgetsIsNoted`.
 
 **How it showed.** A request that was repeated during a pause of the emitter was stored twice, and one of a client that closes its sending side four times, with no finding.
 
@@ -16,9 +17,13 @@ Open.
 So it was missed if the live try was handled first, or if none was confirmed.
 
 **Fix.** The note is sealed whenever a request is taken beside an equal, unconfirmed one, unless both clients are still waiting. `TestAPossibleCopyOfARequestWithoutAKeyIsNoted` shows that.
+It is also sealed when an unconfirmed request is forgotten whose client had waited for an answer: at a stop, after two minutes, or at the bound.
+The digests of the last 256 confirmed requests are kept for five seconds, so that a try which was given up, and comes after its retry, gets the note too. `TestATryThatComesAfterItsConfirmedRetryIsNoted` shows that.
 
-**Cost.** A client that waits for no answer gets that finding for equal requests, unless it gives them keys.
+**Cost.** A client that waits for no answer gets that finding for equal requests, unless it gives them keys. One that gives up on a request and never repeats it gets one too.
 
 **What is left.** The emitter wipes the digest of a request without a key, since a thief could test guesses against it. After that it cannot know a copy.
+A client that has missed its 200 sends the same bytes as one that has heard it and logs the same text again.
+93b3c97c stored an overtaken request once, but thereby confirmed a new, equal one at the old place. [No rule gets both right](../repeated-requests.md#without-a-key).
 
 **Found by** an independent tester.

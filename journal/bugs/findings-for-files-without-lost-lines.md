@@ -1,17 +1,27 @@
-# Two harmless changes of a folder give findings
+# Harmless changes of a folder can give findings
 
-Open.
+Open. Part of it is fixed.
 
-**Effect.** An empty file that comes and goes under a pattern, such as a lock, gives `lost`. There is also a finding if an empty `web.log` gets its first line in a pause in which another log, `web-2.log`, begins.
+**Effect.** There is a `cut` finding if, in one pause or stop, a log such as `web-2.log` begins and an empty `web.log` then gets its first line.
+An empty file that comes and goes between two looks still gives `lost` under a path that was given, if it was moved, or if it was opened only for reading.
 
 **Breaks.** 10.
 
 **Kind.** A verdict can mislead, or say less than it could.
 
-**How it showed.** Both were done while the emitter was paused. 93b3c97c gives no finding for either.
+**How it showed.** While the emitter was paused, an empty lock came and went under a pattern, and `web-2.log` began just after the first line of `web.log`. 93b3c97c gives no finding for either.
 
 **Found by** an independent tester.
 
-**Cause.** The kernel's [report of a name](log-made-and-removed-unseen.md) does not say whether its file was written to. The [search for traces](rotation-out-of-sight.md) takes `web-2.log` for a copy. No fix has been tried.
+**Cause.** The kernel's [report of a name](log-made-and-removed-unseen.md) does not say whether its file was written to. The [search for traces](rotation-out-of-sight.md) took `web-2.log` for a copy.
 
-**Shown by.** `TestWhatComesAndGoesInAPauseIsNotedOnlyIfItHadLines`, for the first case.
+**Fix.** The kernel also reports the writes in a pattern's folders. A file that was made, closed and removed without one gives no note, unless a second writer adds to it later.
+A file that was made after the log's last change is no trace, since a copy comes before its truncation.
+
+**Option that lost.** In the queue of the names, the writes of busy logs would crowd those out during any pause, and so cause notes themselves.
+
+**Cost.** A second instance of inotify, and a report for each write in a pattern's folders. They are read ten times a second, up to 16,384 at once. Beyond that, every file counts as written to.
+
+**What is left.** If `web-2.log` begins first, or in the same tick of the clock, the folder is just as if `web.log` had been copied there and emptied. Leaving out the note would hide that loss.
+
+**Shown by.** `TestAnotherLiveLogIsNotTakenForAFollowedOne`, whose case `begins-first-in-a-pause` shows what is left. `TestWhatComesAndGoesInAPauseIsNotedOnlyIfItHadLines` has the empty file.

@@ -1,17 +1,17 @@
-# A link that moves away and back during a stop hides a log
+# A link that moved away and back during a stop hid a log
 
-Open.
+Fixed.
 
-**Effect.** If a followed link leads to another file and then back while the emitter is down, the lines of that file are not read, and there is no finding.
-
-**Breaks.** 10.
-
-**Kind.** Lines can be lost before they are sealed.
-
-**How it showed.** It was seen in one run.
+**How it showed.** A followed link led to another file and then back while the emitter was down. The lines of that file were not read, and there was no finding. A pause did the same.
 
 **Found by** an independent tester.
 
-**Cause.** A start finds the same file under the name as before, and a position records nothing of the link itself. No fix has been tried.
+**Cause.** A start found the same file under the name as before, and a position recorded nothing of the link itself.
 
-**Shown by.** No test yet.
+**Fix.** A link cannot be changed, only replaced. So a log whose path has links gets a position with their times. If those differ after a stop or a late look, and the file is the same, there is a `lost` note.
+
+**Options that lost.** A note for every replaced link would come with each deployment that links a new release to the same log. A search for the other file cannot find one that is far away or removed.
+
+**Cost.** A link that is made anew with the same target while the emitter does not look gives that note too, since it leaves the same traces. The first start after an upgrade has no times to compare.
+
+**Test.** `TestALinkThatMovesAwayAndBackUnseenIsNoted`.

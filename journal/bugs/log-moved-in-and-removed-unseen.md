@@ -1,17 +1,22 @@
 # A log can still come and go between two looks without a finding
 
-Open.
+Open. Part of it is fixed.
 
-**Effect.** A new log that matches a pattern is lost without a finding if, between two looks, it is moved in and removed, is renamed within the pattern and compressed, or is made and compressed in a new folder.
+**Effect.** A new log that matches a pattern is lost without a finding if its folder is made, and the log is made and then removed or moved away, all between two looks.
 
 **Breaks.** 10.
 
 **Kind.** Lines can be lost before they are sealed.
 
-**How it showed.** Each was done while the emitter was paused for a second.
+**How it showed.** While the emitter was paused, a log was moved in and removed, was renamed within the pattern and compressed, or was made and compressed in a new folder.
 
 **Found by** an independent tester.
 
-**Cause.** Only a file that is made under a followed name begins a visit, and a renaming within the pattern ends that without a successor. A new folder has no watch yet. No fix has been tried.
+**Cause.** Only a file that was made under a followed name began a visit, and a renaming within the pattern ended that without a successor. A new folder has no watch yet.
 
-**Shown by.** `TestWhatComesAndGoesInAPauseIsNotedOnlyIfItHadLines`, for the first case.
+**Fix.** A file that is moved in begins a visit too, and a visit goes with its file to another followed name. A new folder with a newly compressed log gives a note.
+
+**What is left.** `mkdir q; echo x >q/b.log; rm q/b.log` leaves the same empty folder, with the same times, as those steps with `b.tmp`, which is no log.
+inotify reports nothing of a folder before it is watched, and a watch of a whole file system takes root. A note for every new folder would be a false alarm in plain use.
+
+**Shown by.** `TestWhatComesAndGoesInAPauseIsNotedOnlyIfItHadLines`, whose case `removed-in-a-new-folder` shows what is left.

@@ -15,7 +15,8 @@ Files that had the name in a watched folder [are reported by the kernel](log-mad
 
 **What failed.** The first search took the files of a neighbouring folder's log for traces whenever that log's name was free. `TestHistoriesOfFollowedLogs` showed it.
 A note for every empty log that has grown during a stop would be a false alarm in plain use.
+Two rotations within a quarter of a second, in a folder that cannot be listed, still hid a file, since no look was late. Counted names such as `app.log.1` are now tried there one by one.
 
 **Cost.** A copy that goes further away, or to another name, is still [like none](line-cut-off-unseen.md).
 
-**Test.** `TestARotationOutOfSightIsNotedByItsTrace`.
+**Test.** `TestARotationOutOfSightIsNotedByItsTrace` and `TestTwoQuickRotationsInAFolderThatCannotBeListedLoseNoLine`.
