@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/identity"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -432,30 +431,6 @@ func TestPositionsThatStayInAnEarlierLifeAreNoted(t *testing.T) {
 	if report := r.expect("a", "b", "c"); r.countTroubles(report, rebuild.SourceLost) != 1 {
 		t.Errorf("want one note that lines may be lost:\n%s", report)
 	}
-}
-
-func TestAWriteToARemovedLogIsNotedAfterARestart(t *testing.T) {
-	r := oneHostRig(t)
-	writer := r.keepOpen("app.log")
-	fmt.Fprintln(writer, "a")
-	r.start("--follow", r.path("app.log"))
-	r.untilSaved(1)
-	must(t, os.Remove(r.path("app.log")))
-	r.appendTo("app.log", "decoy\n")
-	r.untilSaved(2)
-	r.stop()
-
-	r.start("--follow", r.path("app.log"))
-	r.appendTo("app.log", "b\n")
-	r.untilSaved(1)
-	fmt.Fprintln(writer, "unread")
-	r.stop()
-	findings := r.sourceFindings(r.expect("a", "decoy", "b"))
-	knownbug.Expect(t, "a restart forgets a removed log that has a writer", func(t testing.TB) {
-		if !slices.ContainsFunc(findings, func(f rebuild.Finding) bool { return f.First > 3 }) {
-			t.Error("no finding follows the last entry")
-		}
-	})
 }
 
 func TestALogThatIsRotatedToADateDuringAStopKeepsItsOrder(t *testing.T) {

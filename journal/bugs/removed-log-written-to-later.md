@@ -2,7 +2,8 @@
 
 Open. Part of it is fixed.
 
-**Effect.** If a log is removed under its writer and the emitter is then restarted, the writer's further lines are not read. The stop has a `lost` finding, which later windows do not show.
+**Effect.** If a log is removed under its writer and the emitter is then restarted, the writer's further lines are not read. The stop has a `lost` finding. Later windows lack one
+while a new log of that name is written just as often, or if a pattern's log was gone after a kill or removed during a stop.
 
 **Breaks.** 10.
 
@@ -15,5 +16,12 @@ Open. Part of it is fixed.
 **Cause.** Only closing a removed file shows whether it has a writer, and nothing watched it afterwards.
 
 **Fix.** The kernel goes on watching it. A write gives a `lost` note, and the input is unreadable until the writer has closed the file. All watches share one instance of inotify, of which a user has 128.
+A later run cannot watch the file, but the kernel reports its writes to its folder, under its last name. A position keeps that name until the next boot, for up to 32 logs.
+A write that is reported while no file of that name changes gives a `lost` note.
 
-**Shown by.** `TestAWriteToARemovedFileShowsAfterItWasClosed` passes. `TestAWriteToARemovedLogIsNotedAfterARestart` shows what is left.
+**Options that lost.** The packaged emitter can neither see other programs' open files, nor call fanotify, which would tell two files of one name apart.
+To call the input unreadable until the next boot would be a false alarm as soon as the writer has ended.
+
+**What is left.** inotify gives only the name, and merges equal reports. So a write to the new log hides one to the removed log between the same two looks. Only a log's last removed file is watched.
+
+**Shown by.** `TestAWriteToARemovedFileShowsAfterItWasClosed` and `TestAWriteToARemovedLogIsNotedAfterARestart`, whose case `busy-decoy` shows what is left.

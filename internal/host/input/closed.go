@@ -16,11 +16,14 @@ import (
 // again. So the kernel is asked to go on watching it. If its writer then adds to it, however
 // much later, the input is unreadable until that writer has closed it too (R25).
 
+const whyWrittenUnread = "lines were added to a removed file that is no longer read"
+
 var errWrittenUnread = errors.New("a writer still adds to a file that was removed: have it reopen the log")
 
 // A closedFile is one that the kernel watches. If it could not be watched, it has no events.
 type closedFile struct {
 	watch  int
+	path   string // its last
 	events uint32 // under watcher.mu
 }
 
@@ -101,10 +104,13 @@ func (f *follower) watchClosedFiles() (trouble error) {
 		if isOver {
 			c.forget()
 		}
+		if c.isGone() && c.path == f.removed.path && !f.removed.isOpen {
+			f.removed.removedLog = removedLog{}
+		}
 		return isOver
 	})
 	if trouble != nil && f.complaint != trouble.Error() {
-		f.note(emitter.SourceLost, "lines were added to a removed file that is no longer read")
+		f.note(emitter.SourceLost, whyWrittenUnread)
 	}
 	return trouble
 }

@@ -25,7 +25,7 @@ import (
 //
 // This file has its main loop. rotation.go and moved.go find its files, succession.go decides which
 // it opens, and owners.go keeps it from those of other followers. read.go reads them, copies.go,
-// unseen.go and recheck.go deal with truncation, left.go closes them, and resume.go is for a start.
+// unseen.go and recheck.go deal with truncation, left.go closes them, closed.go and removed.go watch them after that, and resume.go is for a start.
 // renamed.go, order.go and surveys.go are for a log whose files are with several followers, and traces.go and relinked.go for a time without looks.
 
 const (
@@ -99,6 +99,8 @@ type follower struct {
 	glancedAt  time.Time
 	gaps       []gap         // that have yet to be searched for traces
 	closed     []*closedFile // that were removed, and that another program still has open
+
+	removed removedWatch
 
 	leftReadAt    time.Time
 	recheckedAt   time.Time
@@ -218,6 +220,8 @@ func (f *follower) follow(stop context.Context, stored []storedFile) error {
 		f.searchFor(stored)
 	}
 	f.foundByStart = nil
+	f.watchRemovedLog()
+	defer f.removed.close()
 	defer f.finish()
 	f.beginRound(time.Now()) // or the copies that this start has found would be due before the earlier files
 	for {
@@ -244,6 +248,7 @@ func (f *follower) step(stop context.Context) (trouble, failed error) {
 	f.adoptRenamedFiles()
 	lookTrouble := f.lookAndAccount(now)
 	lookTrouble = cmp.Or(f.watchClosedFiles(), lookTrouble)
+	f.noteWritesToRemovedLog()
 	f.closeSpentFiles(now)
 	if lookTrouble == nil && f.retireIfDone() {
 		return nil, errRetired
@@ -329,6 +334,7 @@ func (f *follower) finish() {
 		}
 	}
 	f.forgetClosedFiles()
+	f.noteWritesToRemovedLog()
 	f.noteMovedLinks(true)
 	f.syncFiles()
 	f.savePositions(true) // if the disk has no room for them, those of the last entries will do

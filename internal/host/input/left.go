@@ -4,6 +4,7 @@ import (
 	"context"
 	"io/fs"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -109,12 +110,15 @@ func (f *follower) giveUp(l *logFile) {
 	if !l.removedAt.IsZero() {
 		f.owners.release(l.onDevice())
 	}
+	lastPath := strings.TrimSuffix(f.presentPath(l), " (deleted)")
 	closed := closeForGood(l.file)
 	isGone := closed.isGone()
 	if hasUnread || !isGone {
 		f.note(emitter.SourceLost, "a rotated file is no longer read, although a writer may still add to it")
 	}
 	if !isGone && !l.removedAt.IsZero() {
+		closed.path = lastPath
+		f.removed.removedLog = removedLog{path: lastPath, hadWriter: true}
 		f.closed = append(f.closed, closed)
 	} else {
 		closed.forget()

@@ -56,11 +56,13 @@ func (f *follower) retireIfDone() bool {
 			}
 		}
 		f.forgetClosedFiles()
+		f.removed.close()
 	}
 	hasFile := func(l *logFile) bool { return l.file != nil }
-	if slices.ContainsFunc(f.files, hasFile) || len(f.closed) > 0 {
+	if slices.ContainsFunc(f.files, hasFile) || len(f.closed) > 0 || f.removed.isOpen {
 		return false
 	}
+	f.removed.removedLog = removedLog{}
 	for _, l := range slices.Clone(f.files) {
 		f.close(l)
 	}

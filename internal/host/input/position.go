@@ -256,6 +256,9 @@ func (p position) willDoFor(later position) bool {
 // since its horizon says that the files before it have positions. Slots are emptied
 // after that, so that there is always a head.
 func (f *follower) savePositions(exact bool) error {
+	if err := f.saveRemovedLog(exact); err != nil {
+		return err
+	}
 	for _, l := range f.files {
 		if l.resumed != nil {
 			if err := f.out.setPosition(l.resumed, exact); err != nil {

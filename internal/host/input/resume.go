@@ -267,6 +267,10 @@ func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []v
 		}
 		f.note(emitter.SourceLost, "a file that was being read was compressed or removed: any lines added to it since are lost")
 		l.fileID = fileID{}
+		// A member whose log is gone retires, since many may go in each stop.
+		if _, hasName := currentOf(all); l == head && (hasName || !f.isMember) {
+			f.suspectRemovedLog()
+		}
 	}
 	for _, l := range files {
 		if l.file == nil && l != head { // the head's slot keeps the horizon until there is another

@@ -294,6 +294,7 @@ func (f *follower) noteIfMissing(l *logFile, all []version) {
 	if _, isListed := l.versionIn(all); !isListed {
 		l.isMissed = true
 		f.note(emitter.SourceLost, "the file was removed or replaced, and not rotated")
+		f.suspectRemovedLog()
 	}
 }
 

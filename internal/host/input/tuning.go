@@ -111,6 +111,8 @@ const (
 	maxOpenFilesWithMembers = 6144
 	// minOpenFiles is what a follower gets however many others there are.
 	minOpenFiles = 3
+	// mostRemovedWatches is how many logs may watch for writes to files that were removed before the start.
+	mostRemovedWatches = 32
 	// keepRemovedFor is how long a file without a name has to stand still. Its blocks
 	// are not freed until then.
 	keepRemovedFor = 10 * time.Minute
