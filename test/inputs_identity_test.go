@@ -450,4 +450,3 @@ func TestALogThatIsRotatedToADateDuringAStopKeepsItsOrder(t *testing.T) {
 	}
 	l.expect(l.lines...)
 }
-

@@ -8,6 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// folderWatch is for a watch that is asked for again at each look. To replace it would clear its mask for a moment.
+const folderWatch = unix.IN_ONLYDIR | unix.IN_MASK_ADD
+
 // eventsOf yields what an instance of inotify has queued, each with its name, which is in the buffer.
 func eventsOf(inotify int, buffer []byte) iter.Seq2[unix.InotifyEvent, []byte] {
 	return func(yield func(unix.InotifyEvent, []byte) bool) {

@@ -66,7 +66,7 @@ func (v *visits) watch(folder string) error {
 	if failure != nil {
 		return failure
 	}
-	watch, err := unix.InotifyAddWatch(v.inotify, folder, unix.IN_CREATE|unix.IN_DELETE|unix.IN_MOVE|unix.IN_ONLYDIR)
+	watch, err := unix.InotifyAddWatch(v.inotify, folder, unix.IN_CREATE|unix.IN_DELETE|unix.IN_MOVE|folderWatch)
 	if err == unix.ENOENT || err == unix.ENOTDIR {
 		v.unwatch(folder)
 		return nil

@@ -50,7 +50,7 @@ func (v *visits) watchWrites(folder string) {
 	if err != nil {
 		return
 	}
-	watch, err := unix.InotifyAddWatch(inotify, folder, unix.IN_MODIFY|unix.IN_CLOSE_WRITE|unix.IN_ONLYDIR)
+	watch, err := unix.InotifyAddWatch(inotify, folder, unix.IN_MODIFY|unix.IN_CLOSE_WRITE|folderWatch)
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if err != nil || v.failure != nil || v.writes.watches[folder] == int32(watch) {
