@@ -34,8 +34,8 @@ link: an answer from a liar that trickles junk can take 5 to 10 minutes.
 | has wasted 20 s | It is doubted for all hosts that follow. It is still asked for missing shares, but gets only twice as long as the others took, and up to 0.3 s more. |
 | is only needed to make seven, and answers over 250 ms later than three times the fourth did | The time that the run loses by waiting is counted. Waiting is free while other hosts stand in line for memory. |
 | has cost a second in either way, once all servers together have cost 40 s | It is doubted too, so liars gain nothing by taking turns. |
-| is waited for because it may have a signed end (R35), for over three times as long as the fourth statement took | That time is counted apart, and leads to no doubt. Once it comes to 10 s, a server that has cost a quarter of a second of it is asked once for a list of all its ends, which is awaited for 5 s. So is a doubted one. It is then waited for only where that list claims more than the others. |
-| has wasted 2.5 s on ends that it listed so and did not show | The others are asked for their lists, and it gets 5 s to show all its ends that fewer than seven list. Until its list is renewed, after 1,000 s, only what is signed of those counts. |
+| is waited for because it may have a signed end (R35), for over three times as long as the fourth statement took | That time is counted apart, and leads to no doubt. Once it comes to 10 s, a server that has cost a quarter of a second of it is asked once for a list of all its ends, which is awaited for 5 s. So is a doubted one. It is then waited for only where that list claims more than the others. Without a whole list, it is waited for at each host. |
+| has wasted 1 s on ends that it listed so and did not show | The others are asked for their lists, and it gets 5 s to show all its ends that fewer than seven list. Until its list is renewed, after 1,000 s, only what is signed of those counts. An end that it has not answered for is asked for in its host's turn. |
 | has sent twice the statements and outlines that the fourth most talkative has, and 32 MiB more | It is not asked for those until the others have caught up. |
 
 A doubted server is still asked for its statement and its outlines, and counts among the seven if it answers about as soon as the others.

@@ -14,10 +14,7 @@ and uses that when it comes to those hosts. So it has no false claim left to wai
 
 **Cost.** A liar who uses up his allowance can take 5 s more, and again at each renewal of his list. The run then holds the lists of all ten servers, and a checkpoint and a few headers for each disputed end.
 
-**Limits.** The wait is still bounded, as every wait for a signed end is. Ends that are not shown in those 5 s go unheard. Up to 64 are asked at a time at first, so at a round trip of 240 ms we reckon that a thief needs
-about a thousand hosts, or enough that he has made slow to read. The tests go up to 200. If liars or outages leave fewer than seven true lists, every end is disputed, and a fleet of that size is enough.
-
 **Tests.** `TestAThiefCannotKeepADistantServersSignedEndFromBeingHeard`, `TestTheSignedEndBelowAThiefsBatchIsHeardInALongRun`, `TestADistantServerIsNotAskedToProveWhatTheOthersHold` and
 `TestLiarsWhoNeverProveTheirListsDelayARunByABoundedTime` in `internal/investigate/gather`.
 
-**What remains.** A long run gives a distant server [5 s to show its disputed ends](fleet-run-misses-a-disputed-tail.md), once a thief has used up its allowance. With about a thousand of them, the run can miss a tail that seven others have lost. A rebuild of that host alone does not.
+**Later.** Ends that were not shown in those 5 s went unheard, which was [a bug of its own](fleet-run-misses-a-disputed-tail.md).

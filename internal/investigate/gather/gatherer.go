@@ -102,6 +102,12 @@ func (g *Gatherer) countJobs(asking, queued int) {
 	g.fetcher.SetLinger(lingerAmong(g.asking))
 }
 
+func (g *Gatherer) runsOneJob() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.asking+g.queued == 1
+}
+
 func (g *Gatherer) jobsInLine() int {
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -2,6 +2,7 @@ package gather
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,31 +24,45 @@ import (
 // never given up for that. A liar who does not has an allowance of his own, so he cannot use up another's.
 //
 // But a thief can leave badly signed last batches on an honest server, which it lists and cannot back. So a
-// server that has used up its allowance is asked for all its disputed ends at once. From then on the run goes
-// by what the hosts have signed of those, which it has in hand. So there is no false claim left to wait for.
+// server that has used up its allowance is asked for its disputed ends ahead of their hosts' turn.
+//
+// All of this only saves time. Each end that a rebuild of its host alone would ask for is asked for, and gets as
+// long. An end that was not answered ahead stays a claim, and a server that gives no whole list is waited for at each host.
 
 // A headList is where one server has said that all its streams end.
 type headList struct {
-	asked  time.Time
-	came   chan struct{} // closed once ends is set
-	ends   []listedEnd   // in the order of streams
-	wasted atomic.Int64  // the time that the run has lost on claims that were not backed
+	asked   time.Time
+	came    chan struct{} // closed once ends and isWhole are set
+	ends    []listedEnd   // in the order of streams
+	isWhole bool
+	wasted  atomic.Int64 // the time that the run has lost on claims that were not backed
 
 	proving sync.Once
-	proven  *headList                  // see provenList
-	answers map[chain.Stream]*shownEnd // of a proven list: what shows each of its ends
+	proven  *headList // see provenList
+
+	// Only a proven list has these.
+	mu      sync.Mutex
+	answers map[chain.Stream]*shownEnd // to the questions that were put ahead
+	unasked []listedEnd                // may still be asked for ahead
 }
 
 // headLists has the list of each server that was asked for one.
 type headLists struct {
 	mu    sync.Mutex
 	lists [disperse.Servers]*headList
+	begun sync.Map // has the hosts whose turn has come
+}
+
+func (h *headLists) hasHadItsTurn(host string) bool {
+	_, hasBegun := h.begun.Load(host)
+	return hasBegun
 }
 
 func (h *headLists) forget() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.lists = [disperse.Servers]*headList{}
+	h.begun.Clear()
 }
 
 // headListOf returns a server's list, which may still be on its way. It asks for one unless it has done so lately.
@@ -65,7 +80,9 @@ func (g *Gatherer) headListOf(server int) *headList {
 		ctx, cancel := context.WithTimeout(context.Background(), patiencesOfHeadList*g.patience)
 		defer cancel()
 		u := &streamUnion{gatherer: g, covered: func(string) bool { return true }, wholeCuts: map[chain.Stream]*wholeCut{}}
-		list.ends, _ = u.list(ctx, server) // a list that broke off is worth as much, since every claim has to be shown
+		ends, err := u.list(ctx, server)
+		list.ends = ends
+		list.isWhole = err == nil
 	}()
 	return list
 }
@@ -96,8 +113,8 @@ func (l *headList) endsOf(host string) []listedEnd {
 	return l.ends[first:last]
 }
 
-// awaitHeadLists returns the lists of some servers, without those that are late. Of one
-// that has wasted its allowance, it returns only what is proven.
+// awaitHeadLists returns the lists of some servers, without those that are late or broke off. Of one
+// that has wasted its allowance, it returns the proven list.
 func (g *Gatherer) awaitHeadLists(ctx context.Context, servers disperse.Set) (lists [disperse.Servers]*headList) {
 	for server := range servers.All() {
 		lists[server] = g.headListOf(server)
@@ -105,7 +122,7 @@ func (g *Gatherer) awaitHeadLists(ctx context.Context, servers disperse.Set) (li
 	for server := range servers.All() {
 		hasCome := lists[server].await(ctx, g.patience/headListWaitRatio)
 		isSpent := time.Duration(lists[server].wasted.Load()) >= g.patience/headListWasteRatio
-		if !hasCome {
+		if !hasCome || !lists[server].isWhole {
 			lists[server] = nil
 		} else if isSpent {
 			lists[server] = g.provenList(server, lists[server])
@@ -120,40 +137,47 @@ func (g *Gatherer) awaitHeadLists(ctx context.Context, servers disperse.Set) (li
 	return lists
 }
 
-// provenList returns the last signed positions of those streams whose ends in a list are
-// disputed. They may still be on their way. The server is asked for them only once.
+// provenList returns the disputed ends of a list, each lowered to what is signed if its server has answered
+// for it. They may still be on their way. The server is asked for all of them only once.
 func (g *Gatherer) provenList(server int, list *headList) *headList {
 	list.proving.Do(func() {
-		list.proven = &headList{asked: time.Now(), came: make(chan struct{})}
+		list.proven = &headList{asked: time.Now(), came: make(chan struct{}), answers: map[chain.Stream]*shownEnd{}}
 		go func() {
 			defer close(list.proven.came)
-			list.proven.ends, list.proven.answers = g.proveEnds(server, g.disputedEnds(list))
+			g.proveEnds(server, list.ends, list.proven)
 		}()
 	})
 	return list.proven
 }
 
-// disputedEnds leaves out of a list the ends that seven servers' lists reach, which is nearly all.
-// Four honest servers hold those, so any seven statements lead to them.
-func (g *Gatherer) disputedEnds(list *headList) []listedEnd {
-	var asked, lists []*headList
+// allHeadLists returns the lists of all servers that give theirs in time.
+func (g *Gatherer) allHeadLists() (lists []*headList) {
 	for server := range disperse.Servers {
-		asked = append(asked, g.headListOf(server))
+		lists = append(lists, g.headListOf(server))
 	}
-	for _, other := range asked {
-		if other.await(context.Background(), g.patience/headListWaitRatio) {
-			lists = append(lists, other)
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(list.ends), func(end listedEnd) bool {
-		reaching := 0
-		for _, other := range lists {
-			if other.reaches(end) {
-				reaching++
-			}
-		}
-		return reaching >= disperse.Quorum
+	return slices.DeleteFunc(lists, func(list *headList) bool {
+		return !list.await(context.Background(), g.patience/headListWaitRatio)
 	})
+}
+
+// countReaching returns how many lists have a stream go at least as far as an end.
+func countReaching(lists []*headList, end listedEnd) (reaching int) {
+	for _, list := range lists {
+		if list.reaches(end) {
+			reaching++
+		}
+	}
+	return reaching
+}
+
+// countNaming returns how many lists have any stream of a host.
+func countNaming(lists []*headList, host string) (naming int) {
+	for _, list := range lists {
+		if len(list.endsOf(host)) > 0 {
+			naming++
+		}
+	}
+	return naming
 }
 
 // reaches reports whether the list has a stream go at least as far as an end.
@@ -163,36 +187,91 @@ func (l *headList) reaches(end listedEnd) bool {
 	})
 }
 
-// proveEnds has a server show some ends. It returns how far their streams are signed, in the order
-// of streams, and the answers that show it. It leaves out those that are not shown in time.
-func (g *Gatherer) proveEnds(server int, claimed []listedEnd) (proven []listedEnd, answers map[chain.Stream]*shownEnd) {
-	ctx, cancel := context.WithTimeout(context.Background(), g.patience/headListWaitRatio)
-	defer cancel()
-	answers = map[chain.Stream]*shownEnd{}
-	for ends := range slices.Chunk(claimed, showsAtOnce) {
-		if ctx.Err() != nil {
-			break
-		}
+// proveEnds fills a proven list. It leaves out the ends that seven servers' lists reach, which is
+// nearly all. Four honest servers hold those, so any seven statements lead to them.
+func (g *Gatherer) proveEnds(server int, listed []listedEnd, proven *headList) {
+	lists := g.allHeadLists()
+	disputed := slices.DeleteFunc(slices.Clone(listed), func(end listedEnd) bool { return countReaching(lists, end) >= disperse.Quorum })
+
+	ctx, stopAsking := context.WithTimeout(context.Background(), g.patience/headListWaitRatio)
+	defer stopAsking()
+	for ends := range slices.Chunk(disputed, largeAtOnce) {
 		var shown []*shownEnd
 		var requests []fetch.Request
 		for _, end := range ends {
 			answer := &shownEnd{listed: end}
-			request := answer.request(server)
-			request.Size = largePart + 1 // so it is asked alone, and an end that a thief has made slow holds up no other
 			shown = append(shown, answer)
-			requests = append(requests, request)
+			requests = append(requests, answer.requestAlone(server))
 		}
-		g.fetcher.AskAll(ctx, requests) // what came of an answer that failed proves itself all the same
+		stalled := time.AfterFunc(g.patience/headListWasteRatio, stopAsking)
+		failures := g.fetcher.AskAll(ctx, requests)
+		stalled.Stop()
 
-		for _, answer := range shown {
-			signed := answer.keepSigned(g.client.Cluster())
-			if signed.Epoch > 0 {
-				proven = append(proven, listedEnd{Stream: answer.listed.Stream, Position: signed})
-				answers[answer.listed.Stream] = answer
+		for i, failure := range failures {
+			end := ends[i]
+			if failure != nil {
+				proven.ends = append(proven.ends, end)
+				// A liar can invent any number of hosts, and the run will come to none of them.
+				if countNaming(lists, end.Host) >= disperse.Needed && !g.heads.hasHadItsTurn(end.Host) {
+					proven.unasked = append(proven.unasked, end)
+				}
+			} else if signed := shown[i].keepSigned(g.client.Cluster()); signed.Epoch > 0 {
+				proven.ends = append(proven.ends, listedEnd{Stream: end.Stream, Position: signed})
+				proven.answers[end.Stream] = shown[i]
 			}
 		}
 	}
-	return proven, answers
+}
+
+// answerOn returns what came when a stream's end was asked for ahead, or nil if it has yet to be asked for. The list may be nil.
+func (l *headList) answerOn(stream chain.Stream) *shownEnd {
+	if l == nil {
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.answers[stream]
+}
+
+// takeUnasked removes a stream's end from those that may be asked for ahead, and then removes and returns up to so many others.
+func (l *headList) takeUnasked(beside chain.Stream, count int) []listedEnd {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	others := slices.DeleteFunc(l.unasked, func(end listedEnd) bool { return end.Stream == beside })
+	count = min(count, len(others))
+	l.unasked = others[count:]
+	return others[:count]
+}
+
+// askAhead is for a job that is about to wait for a stream's end. It has the server show a few more meanwhile.
+//
+// Those are not asked for again, so each must get as good a try as its own job would give it: a question
+// of its own, and a read at the server. Only a job that runs alone can be sure of that. Others share their waits anyway.
+func (g *Gatherer) askAhead(ctx context.Context, server int, list *headList, beside chain.Stream, asking *sync.WaitGroup) {
+	if list == nil || !g.runsOneJob() {
+		return
+	}
+	for _, end := range list.takeUnasked(beside, slowEpochsAtOnce-1) {
+		asking.Go(func() {
+			answer := &shownEnd{listed: end}
+			err := g.fetcher.Ask(ctx, answer.requestAlone(server))
+			hasHadItsTry := err == nil || errors.Is(err, context.DeadlineExceeded)
+			if !hasHadItsTry {
+				return
+			}
+			answer.keepSigned(g.client.Cluster())
+			list.mu.Lock()
+			defer list.mu.Unlock()
+			list.answers[end.Stream] = answer
+		})
+	}
+}
+
+// requestAlone gives an end a question of its own, so that one which a thief has made slow holds up no other.
+func (s *shownEnd) requestAlone(server int) fetch.Request {
+	request := s.request(server)
+	request.IsAlone = true
+	return request
 }
 
 // keepSigned drops the checkpoints that are not signed or came twice, since the answer may be kept for
