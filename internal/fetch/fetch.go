@@ -61,6 +61,9 @@ type Config struct {
 	// the linger. Its fetches are also held while its lists are arriving. IsBusy must be quick,
 	// and must not call the fetcher. Without it, only a few small parts are held, while lists are arriving.
 	IsBusy func() bool
+	// IsOutOfTime, if it is set, reports whether the caller has no more time to give. An answer then gets no
+	// extra time, and its bytes earn none, unless the link is busy.
+	IsOutOfTime func() bool
 	// LargeAtOnce is how many large parts may be asked of one server at a time. Zero means 16.
 	// A server reads only four at once for a peer, and the others would wait on its time.
 	LargeAtOnce int
@@ -76,6 +79,8 @@ type Request struct {
 	Size int
 	// IsAlone gives the part a question of its own, however small it is.
 	IsAlone bool
+	// ExtraTime is how long the server may rightly wait before it answers, on top of the patience.
+	ExtraTime time.Duration
 	// Each is given the part's own frames, in order, and is never called once the request has
 	// ended. Other parts wait while it runs, so it must be quick. An error from it ends the
 	// request; wire.ErrEnough does so without an error. It has to bound what it accepts.

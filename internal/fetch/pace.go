@@ -79,6 +79,17 @@ func (f *Fetcher) keepingUp(now time.Time) disperse.Set {
 	return keepingUp
 }
 
+// IsLinkBusy reports whether four servers have lately been sending long answers.
+func (f *Fetcher) IsLinkBusy() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.keepingUp(time.Now()) != 0
+}
+
+func (f *Fetcher) isOutOfTime() bool {
+	return f.config.IsOutOfTime != nil && f.config.IsOutOfTime() && !f.IsLinkBusy()
+}
+
 // isLinkIdle reports whether no server has sent much of late. A question that has stalled
 // meanwhile was not crowded out, so fewer at a time would do no better. The mutex is held.
 func (f *Fetcher) isLinkIdle() bool {
@@ -98,8 +109,10 @@ func (f *Fetcher) watch(q *question, answered <-chan error) (isOver bool, err er
 	defer ticker.Stop()
 
 	// Time is counted in looks, so a pause of this process is not held against the server.
-	timeLeft := patience
-	var quiet time.Duration // since the last look that found new bytes
+	extraTime := q.extraTime()
+	timeLeft := patience + extraTime
+	plainTimeLeft := patience // without the extra time, and what bytes have earned
+	var quiet time.Duration   // since the last look that found new bytes
 	var bytesBefore, partsBefore int64
 	for {
 		select {
@@ -124,12 +137,13 @@ func (f *Fetcher) watch(q *question, answered <-chan error) (isOver bool, err er
 
 		// A server with a cold disk takes time over each part, however short.
 		parts := q.partsEnded.Load()
-		timeLeft += time.Duration(parts-partsBefore) * patience / partsInQuestion
+		forParts := time.Duration(parts-partsBefore) * patience / partsInQuestion
 		partsBefore = parts
 
 		// Time that was earned does not excuse a long silence.
-		timeLeft = min(timeLeft-lookEvery, 2*patience)
-		if timeLeft <= 0 {
+		timeLeft = min(timeLeft+forParts-lookEvery, 2*patience+extraTime)
+		plainTimeLeft += forParts - lookEvery
+		if timeLeft <= 0 || plainTimeLeft <= 0 && f.isOutOfTime() {
 			return false, fromServer(q.server, ErrSlow)
 		}
 	}

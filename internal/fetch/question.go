@@ -49,6 +49,14 @@ func newQuestion(server int, calls []*call) *question {
 // bytes returns how much of the answer has come.
 func (q *question) bytes() int64 { return max(q.received.Load(), q.framed.Load()) }
 
+// extraTime returns the most that any of its calls allows.
+func (q *question) extraTime() (most time.Duration) {
+	for _, c := range q.calls {
+		most = max(most, c.ExtraTime)
+	}
+	return most
+}
+
 // meter puts some of the answer's bytes down to a call.
 func (q *question) meter(c *call, bytes int64) error {
 	q.metered += bytes

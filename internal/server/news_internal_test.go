@@ -6,12 +6,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 // R16, R28. Too few peers answer, so each round takes all its time. The server is paused late in each.
 func TestAnOftenPausedServerGivesKeySharesWithinARebuildsPatience(t *testing.T) {
-	const rebuildsPatience = 10 * time.Second
 	var waited time.Duration
 	synctest.Test(t, func(t *testing.T) {
 		var w *newsWatch
@@ -32,10 +31,8 @@ func TestAnOftenPausedServerGivesKeySharesWithinARebuildsPatience(t *testing.T) 
 		}
 		waited = time.Since(began)
 	})
-	knownbug.Expect(t, "a key share waits for longer than a rebuild does", func(t testing.TB) {
-		// The question has had a round of its own before, in hearNews.
-		if total := newsPatience + waited; total >= rebuildsPatience {
-			t.Errorf("it waits for %v", total)
-		}
-	})
+	// The question has had a round of its own before, in hearNews. A rebuild adds its patience to this limit.
+	if total := newsPatience + waited; total > wire.LongestWaitForNews {
+		t.Errorf("it waits for %v", total)
+	}
 }

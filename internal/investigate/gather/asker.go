@@ -19,6 +19,8 @@ type asker struct {
 	lifetime context.Context // of the rebuild
 	host     string
 	cuts     *shownCuts
+
+	isAmongOthers bool // the run has other hosts
 }
 
 // ask puts a part to a server once.
@@ -94,14 +96,14 @@ func (g *Gatherer) learnFile(ctx context.Context, server int, named trust.Digest
 }
 
 // failedAtOnce reports whether a try that began at some moment has ended as one on a lost connection does.
-// Liars gain little time by imitating that.
+// Liars gain little time by imitating that. A try that our own pause has drawn out counts as such.
 func (g *Gatherer) failedAtOnce(began time.Time, err error) bool {
-	return fetch.MayPass(err) && time.Since(began) < g.patience/atOnceRatio
+	wasQuick := time.Since(began) < g.patience/atOnceRatio
+	return fetch.MayPass(err) && (wasQuick || g.pauses.wasPausedSince(began))
 }
 
 // tryAgain repeats an attempt, up to maxTries in all, as long as it asks for that.
-// With only four honest servers up, one lost connection would otherwise leave saved
-// entries unavailable.
+// That makes good a lost connection. See outage for a server that is away for longer.
 func tryAgain(ctx context.Context, attempt func() (again bool)) {
 	for try := 1; ; try++ {
 		again := attempt()

@@ -67,6 +67,8 @@ func (l *lifeReader) checkExistence(ctx context.Context, statements *statementWa
 	}
 	look := time.NewTicker(l.gatherer.patience / looksInPatience)
 	defer look.Stop()
+	wait := l.gatherer.waiting.begin()
+	defer wait.end()
 	for server := range holders.All() {
 		l.challenger.challenge(v.answers[server]) // all at once
 	}

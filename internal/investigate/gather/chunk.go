@@ -26,6 +26,13 @@ type chunk struct {
 	checkpointsOnly bool   // see skim
 	isApart         bool   // see sweep.passOneByOne
 
+	wait   *wait
+	proven int // the most epochs that were proven at any time
+	chunkTry
+}
+
+// A chunkTry is what a chunk forgets when it begins again, after an outage.
+type chunkTry struct {
 	prover     proof.Prover
 	proverSize int64           // what the prover has taken from the account
 	epochs     []*pendingEpoch // settled or not; those that it gives up are cut off the end
@@ -37,6 +44,8 @@ type chunk struct {
 	late       bool          // the first choice of servers has had its time
 
 	misleading disperse.Set // did what fewer than four others did, and it was wrong
+	missed     disperse.Set // were away when an epoch needed them
+	failed     disperse.Set // have not finished an answer
 	anySigned  bool
 	wasTooSlow bool // an answer about several epochs has run out of time
 }
@@ -44,14 +53,16 @@ type chunk struct {
 // A pendingEpoch is an assembly, and how far each server has got with it.
 type pendingEpoch struct {
 	*proof.Assembly
-	number  uint32
-	settled *proof.SignedEpoch // nil until nothing more is to be asked
-	givenUp bool
+	number   uint32
+	settled  *proof.SignedEpoch // nil until nothing more is to be asked
+	givenUp  bool
+	isProven bool // at some time it had something signed, and all of that was open
 
 	asked, inFlight disperse.Set
 	fetched         disperse.Set // have sent all that they have of it
 	unfinished      disperse.Set // stopped short of that, and would send more if asked for less
 	tooLong         disperse.Set // of those: sent more than one answer or one assembly may hold
+	away            disperse.Set // see looksAway
 	states          [disperse.Servers]chain.State
 }
 
@@ -70,6 +81,28 @@ type result struct {
 
 // run settles the epochs, or as many of the first ones as it can.
 func (c *chunk) run(ctx context.Context, numbers []uint32) (result, error) {
+	c.wait = c.reader.gatherer.waiting.begin()
+	defer c.wait.end()
+	outage := &outage{statements: c.reader.statements}
+	for {
+		r, err := c.try(ctx, numbers)
+		if err != nil || c.missed == 0 {
+			return r, err
+		}
+		isBack := outage.awaitReturn(ctx, c.missed, c.missed&^c.failed)
+		if !isBack && ctx.Err() == nil {
+			return r, nil
+		}
+		r.lease.release()
+		if ctx.Err() != nil {
+			return result{}, context.Cause(ctx)
+		}
+		c.chunkTry = chunkTry{}
+	}
+}
+
+// try is run with the servers that answer now.
+func (c *chunk) try(ctx context.Context, numbers []uint32) (result, error) {
 	l := c.reader
 	c.prover = proof.Prover{
 		Admits:         l.admission.admits,
@@ -141,6 +174,7 @@ func (c *chunk) gather(ctx context.Context) error {
 	for {
 		changed := c.page.changed.next()
 		done := c.review(ctx)
+		c.noteProgress()
 		if done {
 			return context.Cause(ctx) // after a cancellation, servers only seemed silent
 		}
@@ -157,6 +191,20 @@ func (c *chunk) gather(ctx context.Context) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
+	}
+}
+
+// noteProgress has the chunk's time given back to the run, each time that a further epoch is proven.
+func (c *chunk) noteProgress() {
+	proven := 0
+	for _, e := range c.epochs {
+		if e.isProven {
+			proven++
+		}
+	}
+	if proven > c.proven {
+		c.proven = proven
+		c.wait.noteProof()
 	}
 }
 
@@ -254,6 +302,9 @@ func (c *chunk) ask(ctx context.Context, server int, epochs []*pendingEpoch) {
 // having, since what is in it proves itself.
 func (c *chunk) take(f *delivery) {
 	f.taken = true
+	if f.err != nil {
+		c.failed = c.failed.With(f.server)
+	}
 	if f.err == nil && !c.reader.health.doubted().Has(f.server) {
 		c.othersTook = time.Since(c.began)
 	}
@@ -289,6 +340,9 @@ func (c *chunk) addPiece(f *delivery, p piece) {
 // noteEnd works out what the end of an answer means for one of its epochs.
 func (c *chunk) noteEnd(f *delivery, e *pendingEpoch) {
 	server := only(f.server)
+	if f.isAway {
+		e.away |= server
+	}
 	whole := f.err == nil || f.stoppedShort() && e.number < f.reached
 	if whole && !e.Excess.Has(f.server) {
 		e.fetched |= server
@@ -359,6 +413,9 @@ func (c *chunk) review(ctx context.Context) (done bool) {
 
 		e.Try(suspects|suspectsOfRun, false)
 		suspects |= e.Wrong
+		if !e.isProven {
+			e.isProven = e.HasSigned() && !e.LacksShares()
+		}
 		answers := c.answersOn(e, &got, doubted)
 		answers.Doubted |= c.reader.statements.notWorthWaitingFor(disperse.Everyone &^ e.Heard(answers))
 		wanted := e.Wanted(answers) &^ c.slice.barredServers()
@@ -460,6 +517,7 @@ func (c *chunk) settle(e *pendingEpoch, answers *proof.Answers, wanted, suspects
 	if e.OutOfRoom {
 		return false
 	}
+	c.missed |= e.missed(answers, wanted)
 	e.settled = e.Close(answers)
 	c.slice.count(e.Assembly)
 	if len(e.settled.Branches) > 0 {
@@ -476,6 +534,18 @@ func (c *chunk) settle(e *pendingEpoch, answers *proof.Answers, wanted, suspects
 	c.reader.health.suspect(wrong)
 	c.blame(wrong)
 	return true
+}
+
+// missed returns the servers that are away, and could give a missing share or make up the seven.
+func (e *pendingEpoch) missed(answers *proof.Answers, wanted disperse.Set) disperse.Set {
+	if e.away == 0 {
+		return 0
+	}
+	heard := e.Heard(answers) & answers.Usable
+	if quorum.HeardEnough(heard.Len()) {
+		return e.away & wanted
+	}
+	return e.away
 }
 
 // blame notes who was wrong about an epoch. If four were, the host may have been.

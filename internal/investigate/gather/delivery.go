@@ -41,6 +41,7 @@ type delivery struct {
 	reached     uint32 // the epoch of the last frame
 	err         error
 	isWithdrawn bool // it was owed another try, and had become needless
+	isAway      bool // its server has gone away since its statement
 }
 
 // A piece is a checkpoint or a run.
@@ -72,9 +73,11 @@ func (f *delivery) run(ctx context.Context, l *lifeReader, p *page, hedge *fetch
 		request := l.asker.request(f.server, &question, f.receive)
 		request.Size = f.expected
 		request.IsAlone = f.isAlone
+		request.ExtraTime = l.timeForNews(&question)
 		wasOutOfTime := l.statements.outOfTime().Has(f.server)
 		tryBegan := time.Now()
 		f.err = hedge.Ask(ctx, request)
+		f.isAway = question.Assumed != chain.Starting && l.gatherer.looksAway(tryBegan, f.state, f.err)
 		if errors.Is(f.err, fetch.ErrSlow) {
 			l.health.noteStall(f.server)
 		}
@@ -99,6 +102,16 @@ func (f *delivery) run(ctx context.Context, l *lifeReader, p *page, hedge *fetch
 		f.isWithdrawn = f.isNeedless.Load()
 		return !f.isWithdrawn
 	})
+}
+
+// timeForNews returns how long an honest server may rightly keep a question waiting. While fewer than
+// seven are up, it asks its peers for revocations in vain before it gives a key share (R28).
+func (l *lifeReader) timeForNews(question *wire.Fetch) time.Duration {
+	v := l.statements.view(0)
+	if question.Want&wire.KeyShares == 0 || v.isEnough() {
+		return 0
+	}
+	return wire.LongestWaitForNews
 }
 
 // isAsGoodAsSilent reports whether a server has run out of time with shares, and still cannot

@@ -3,6 +3,7 @@ package gather
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/fetch"
@@ -20,6 +21,11 @@ type Gatherer struct {
 	memory   *memory
 	standing *standing
 	entrance *entrance
+	waiting  *waitingTime
+
+	pauses       *pauseWatch
+	stopWatching context.CancelFunc
+	wasUsable    [disperse.Servers]atomic.Bool // has given a statement that counts, for any host
 
 	endsStanding *standing // has only the waits for signed ends
 	heads        headLists
@@ -43,13 +49,20 @@ type Gatherer struct {
 // server whose answer is needed.
 func New(client Client, patience time.Duration) *Gatherer {
 	fetching := fetch.Config{Patience: patience, Renewals: lingerRenewals, LargePart: largePart, LargeAtOnce: largeAtOnce}
+	waiting := &waitingTime{patience: patience}
+	fetching.IsOutOfTime = waiting.isSpent
 	g := &Gatherer{
+		waiting:  waiting,
 		client:   client,
 		patience: patience,
 		fetcher:  fetch.New(client, fetching),
 		memory:   newMemory(),
 		standing: &standing{patience: patience},
 	}
+	waiting.isLinkBusy = g.fetcher.IsLinkBusy
+	lifetime, stop := context.WithCancel(context.Background())
+	g.pauses = watchPauses(lifetime)
+	g.stopWatching = stop
 	g.endsStanding = &standing{patience: patience / endsPatienceRatio}
 	g.entrance = newEntrance(g.jobsInLine)
 	g.scouts = make(chan struct{}, firstChunks)
@@ -61,7 +74,10 @@ func New(client Client, patience time.Duration) *Gatherer {
 }
 
 // Close hangs up on the answers that are on their way.
-func (g *Gatherer) Close() { g.fetcher.Close() }
+func (g *Gatherer) Close() {
+	g.stopWatching()
+	g.fetcher.Close()
+}
 
 // Checker returns what remembers the signatures of the statements that were gathered.
 func (g *Gatherer) Checker() *chain.StatementChecker { return g.fetcher.Checker() }
@@ -69,6 +85,7 @@ func (g *Gatherer) Checker() *chain.StatementChecker { return g.fetcher.Checker(
 // Forgive has every server waited for again, however much time it has wasted so far. The one exception
 // is the next gathering of a host for which seven servers have spoken and this one was heard out in vain.
 func (g *Gatherer) Forgive() {
+	g.waiting.forgive()
 	g.standing.forgive()
 	g.endsStanding.forgive()
 	g.heads.forget()

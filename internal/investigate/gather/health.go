@@ -26,6 +26,7 @@ type serverHealth struct {
 	timedOut disperse.Set // have run out of time with any question about epochs
 
 	tally       tally
+	absence     tally     // the time for which each was away, and waited for
 	queuedUntil time.Time // the job stood in line for memory until then, which is no server's fault
 }
 
@@ -46,6 +47,19 @@ func (h *serverHealth) chargeRun(servers disperse.Set, since time.Time) {
 	for server := range servers.All() {
 		h.standing.chargeWaste(&h.charge, server, later(since, h.queuedUntil))
 	}
+}
+
+// noteAbsence counts a wait for servers that are away, and returns those that have had their allowance for that.
+func (h *serverHealth) noteAbsence(away disperse.Set, since time.Time) (exhausted disperse.Set) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for server := range away.All() {
+		h.absence.add(server, since, math.MaxInt64)
+		if h.absence.wasted[server] >= h.allowance {
+			exhausted = exhausted.With(server)
+		}
+	}
+	return exhausted
 }
 
 func (h *serverHealth) noteEndOfQueueing() {

@@ -19,7 +19,7 @@ import (
 //
 // A first reading gives every question for shares one full try. It repeats a try that has used up
 // its time only if the server was not out of time before. So a stall of an honest holder that is
-// shorter than two tries loses nothing.
+// shorter than two tries loses nothing. All of that lasts only as long as the run's waitingTime.
 //
 // They are still asked after that, and get about as long as the others took. What they do not supply is
 // awaited, and never absent, so this can make a verdict incomplete and no other.
@@ -55,8 +55,17 @@ func (l *lifeReader) usedUpItsTime(began time.Time, err error) bool {
 
 // isHurried reports whether a server gets only about as long as the others, even for a share that is missing.
 func (l *lifeReader) isHurried(server int) bool {
+	if l.gatherer.waiting.isSpent() && l.hasWastedItsTime(server) {
+		return true
+	}
 	hearsOut := !l.job.HeadersOnly && !l.readsAgain && !l.health.heardOut.Has(server)
 	return l.health.isHurried(server) || !hearsOut && l.statements.outOfTime().Has(server)
+}
+
+// hasWastedItsTime reports whether a server has used up its allowance for this host, and is doubted or gives no statement.
+func (l *lifeReader) hasWastedItsTime(server int) bool {
+	isOfNoUse := l.health.doubted().Has(server) || l.statements.latest(server) == nil
+	return isOfNoUse && l.health.exhaustedServers().Has(server)
 }
 
 // heardOutServers has, by host, the servers that were out of time when its last gathering ended.

@@ -19,6 +19,7 @@ type listing struct {
 	took     time.Duration // from the beginning of its page
 	through  uint32        // it is complete up to this epoch; 0 if the server gave nothing
 	holdings []holding     // by epoch
+	isAway   bool          // its server has gone away since its statement
 
 	spareSpans int // that may still be kept
 	bytes      int
@@ -91,7 +92,9 @@ func (l *lifeReader) list(ctx context.Context, p *page, server int, epochs chain
 	var err error
 	tryAgain(ctx, func() bool {
 		got = &listing{state: state, began: began, spareSpans: maxSpareSpans * p.width / pageWidth}
+		tryBegan := time.Now()
 		err = l.receiveListing(ctx, server, epochs, p.width, got)
+		got.isAway = state != chain.Starting && l.gatherer.looksAway(tryBegan, got.state, err)
 		l.noteTimeout(p, server, began, err)
 		// An answer that ran out of time is good as far as it got. Asking for the same
 		// again would only meet the same epochs, which a thief has made slow to list.

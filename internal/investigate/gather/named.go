@@ -63,6 +63,8 @@ func (g *gathering) admit(ctx context.Context) error {
 func (w *statementWatcher) awaitNames(ctx context.Context) (view, error) {
 	stragglers := w.asker.watchStragglers(w.began)
 	defer stragglers.end()
+	wait := w.asker.gatherer.waiting.begin()
+	defer wait.end()
 	for {
 		changed := w.changed.next()
 		v := w.view(0)

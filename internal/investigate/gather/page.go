@@ -66,6 +66,35 @@ func (l *lifeReader) pages(ctx context.Context, epochs chain.Range, each func(*p
 // makePage makes the page that starts with the given epochs. It covers fewer if
 // honest servers hold too many of them, or are too slow to list them all.
 func (l *lifeReader) makePage(ctx context.Context, epochs chain.Range, width int) (*page, error) {
+	wait := l.gatherer.waiting.begin()
+	defer wait.end()
+	outage := &outage{statements: l.statements}
+	for {
+		p, err := l.tryPage(ctx, epochs, width)
+		if err != nil || p.turnout.ShowsAllSaved() {
+			return p, err
+		}
+		got, _ := p.snapshot()
+		answered := disperse.Everyone &^ got.shortOf(p.epochs.Last)
+		if !outage.awaitReturn(ctx, got.away(), answered) {
+			return p, context.Cause(ctx)
+		}
+		p.close()
+	}
+}
+
+// away returns the servers that have gone away since their statements.
+func (got *listings) away() (servers disperse.Set) {
+	for server, l := range got {
+		if l != nil && l.isAway {
+			servers = servers.With(server)
+		}
+	}
+	return servers
+}
+
+// tryPage makes a page of what the servers answer now.
+func (l *lifeReader) tryPage(ctx context.Context, epochs chain.Range, width int) (*page, error) {
 	p := &page{width: width}
 	ctx, p.close = context.WithCancel(ctx)
 	var reserveIsAsked context.Context

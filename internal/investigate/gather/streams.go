@@ -140,8 +140,10 @@ func (u *streamUnion) hearServers(ctx context.Context) (heard int, err error) {
 		// With servers down, liars are needed to make seven, and could show their lists one end
 		// at a time. The census is then incomplete, but a holder of every saved host was heard out.
 		if left == disperse.Liars {
-			giveUp := time.AfterFunc(2*time.Since(began)+u.gatherer.patience, stopAsking)
-			defer giveUp.Stop()
+			go func() {
+				defer stopAsking()
+				u.gatherer.pauses.sleep(asking, 2*time.Since(began)+u.gatherer.patience)
+			}()
 		}
 	}
 
@@ -159,7 +161,11 @@ func (u *streamUnion) hear(ctx context.Context, server int) error {
 	began := time.Now()
 	var listed []listedEnd
 	doubt := persist(ctx, errStarting, startGrace, func() (err error) {
-		listed, err = u.list(ctx, server)
+		tryAgain(ctx, func() bool {
+			tryBegan := time.Now()
+			listed, err = u.list(ctx, server)
+			return fetch.MayPass(err) && u.gatherer.pauses.wasPausedSince(tryBegan)
+		})
 		return err
 	})
 	if doubt != nil && !errors.Is(doubt, errStarting) && !errors.Is(doubt, errOtherBranch) {

@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -173,11 +172,9 @@ func TestSlowLiarsCannotHoldUpARebuildOverManyUnsavedEpochs(t *testing.T) {
 		return honest(c)
 	}
 	took := newBacklog(20, chain.More).timeOverUnsaved(t, liar)
-	knownbug.Expect(t, "slow liars are heard out for each unsaved epoch", func(t testing.TB) {
-		if took > time.Minute {
-			t.Errorf("the rebuild took %v", took)
-		}
-	})
+	if took > time.Minute {
+		t.Errorf("the rebuild took %v", took)
+	}
 }
 
 // Six servers deny a stream, so its fourth holder is needed. That one always takes a second for shares, and a thief has made it

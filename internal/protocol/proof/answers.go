@@ -139,6 +139,9 @@ func (a *Assembly) Wanted(answers *Answers) disperse.Set {
 	return wanted
 }
 
+// HasSigned reports whether a signed checkpoint has come.
+func (a *Assembly) HasSigned() bool { return len(a.branches) > 0 }
+
 // LacksShares reports whether something signed has yet to open for want of shares.
 func (a *Assembly) LacksShares() bool {
 	for _, br := range a.branches {
