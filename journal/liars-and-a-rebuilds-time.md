@@ -25,7 +25,7 @@ Once [seven answers are out of reach](waiting-for-liars.md#when-seven-are-out-of
 Questions that run side by side count once, and the time that it takes to check an answer counts with it. So **a liar
 wastes the wait for its statement, 10 s more, and the questions that are then under way,** however long the stream is and
 whatever it lists. Shares that only it could supply are the exception: those are waited for in each epoch. A question has up to three tries. A try ends after 10 s, and the time that its bytes have earned at the pace of the
-link: an answer from a liar that trickles junk can take 5 to 10 minutes.
+link. [One account](one-account-for-waiting.md) bounds the sum of all these waits.
 
 **In a run over many hosts, the count is shared.** One host adds at most 10 s and 4 MiB to it, so a thief needs several.
 
@@ -54,8 +54,7 @@ What is not bounded, because an honest server may need it:
 - With three more servers down, liars can add what a distant server would: a quarter of a second or so to each of a host's three steps, on top of three times
   the others' time. Up to 4,096 hosts wait side by side. Liars can also use up the second in a hundred that is forgiven.
 - Where a signed batch of a host that is rebuilt alone lacks shares, every server that may have one is asked and heard out, doubted or not. Liars can use
-  that to stall, and to have bad signatures checked, in each epoch that honest servers alone cannot open. The only other choice would let a thief's
-  slow epochs cost the host's true ones their only four holders.
+  that to stall, and to have bad signatures checked, in each epoch that honest servers alone cannot open. Once the run's account is spent, they get only about as long as the others for that.
 - Each of the waits for signed ends is free for three times as long as the fourth statement took, and up to 0.1 s more among many hosts. Liars can use that time for every host.
   To show a listed end that the host has really signed, and that fewer than four others reach, is free as well. It takes 0.35 s more at most.
 - Any machine can send packets that nobody asked for, and fill the investigator's link with them. That is for a firewall.

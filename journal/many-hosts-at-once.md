@@ -61,7 +61,8 @@ those again at its end, in growing groups, and stops at the first group of which
 
 ## Syncs
 
-Each host cost three syncs. Now one `syncfs` covers all hosts that were written while the last one ran, and then they are renamed into place. No job waits for it.
+Each host cost three syncs. One `syncfs` then covered all hosts that were written while the last one ran, but that [waited for other programs](bugs/fleets-rebuild-waits-for-other-writers.md).
+Now the files of many hosts are synced side by side, and then renamed into place. No job waits for it.
 Not syncing at all would have been safe for a resumed round, which checks hashes, but not for someone who reads `hosts/` after a crash.
 
 ## What it costs

@@ -60,4 +60,4 @@ The unit test of rivals had only two epochs, and so missed `only-near-rivals` to
 | `rekeying-hidden`, `cut-passes-missing-numbers`, `two-witnesses`, `loss-not-noticed` | **Not caught** by 40 seeds, and no more were played. They once took 247, 371, 34 and 65. | yes |
 
 We did not aim faults at the last five, since that would draw all schedules anew. If no schedule catches such a bug, `make planted` runs the test that `planted/rare.go` names, with the bug and without it.
-It then says `UNREACHED`, and does not count the bug as caught.
+It then says `UNREACHED`, and fails.

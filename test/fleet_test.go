@@ -218,9 +218,8 @@ func (r fleetRig) resume() {
 		defer noteEnd()
 		cmd.Wait()
 	}()
-	// No time is too long: the rebuild syncs the whole file system, and so waits for all that other tests have written.
-	for running.Err() == nil {
-		if done, _ := os.ReadDir(filepath.Join(dir, "hosts")); len(done) >= 2 {
+	for deadline := time.Now().Add(time.Minute); running.Err() == nil; {
+		if done, _ := os.ReadDir(filepath.Join(dir, "hosts")); len(done) >= 2 || time.Now().After(deadline) {
 			cmd.Process.Kill() // which fails only if it has just ended
 		}
 		time.Sleep(100 * time.Microsecond)

@@ -1,19 +1,15 @@
-# `rebuild --all` waits for whatever else writes to its file system
+# `rebuild --all` waited for whatever else wrote to its file system
 
-Open.
+Fixed.
 
-**Kind.** Servers, repair and rebuilds can stall.
+**How it showed.** Three rebuilds had read their entries within seconds, and [ended together up to 76 s after they began](late-saves-grow-a-backlog.md). `TestFleet` and the promise check were then eased.
 
-**Effect.** `rebuild --all` syncs the whole file system of its folder, so other programs' writes can hold it up for over a minute. Give it a file system of its own.
+**Cause.** [One `syncfs`](../many-hosts-at-once.md) took the place of three syncs for each host, and waited for all that other programs had written.
 
-**Breaks.** 43.
+**Fix.** A run syncs only its own files and their folders, for up to 128 hosts at a time and in the background. `TestFleet` and the promise check have their limits again.
 
-**Shown by.** No marked test yet.
+**Cost.** Each host takes three syncs, or four with its evidence.
 
-**Found by** `TestFleet`, which then lost its limit of a minute.
+**Test.** `TestAHostsOwnFilesAreSyncedBeforeItIsShelved` in `internal/investigate/fleet`.
 
-**Evidence.** It showed on the programs: three rebuilds had read their entries within seconds, and [ended together up to 76 s after they began](late-saves-grow-a-backlog.md). The cause is inferred.
-
-**Cause.** [One `syncfs`](../many-hosts-at-once.md) takes the place of three syncs for each host.
-
-**What is left to try.** Sync only the rebuild's own files, many at once, and restore the test's limit. No fix has been tried.
+**Found by** `TestFleet`.

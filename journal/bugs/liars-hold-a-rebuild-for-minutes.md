@@ -1,19 +1,14 @@
-# While honest servers are down, liars can hold a rebuild for many minutes
+# While honest servers were down, liars could hold a rebuild for many minutes
 
-Open.
+Fixed.
 
-**Kind.** Servers, repair and rebuilds can stall.
+**How it showed.** In the simulator's [seed 4103765](one-schedule-hangs.md), a rebuild of one entry took 284 simulated seconds and returned nothing.
 
-**Effect.** While three servers are down, liars who trickle junk can hold up a rebuild for 5 to 10 minutes. Waits for needed shares that do come, and for a thief's large epochs, have no bound.
+**Cause.** [Each wait](../liars-and-a-rebuilds-time.md) had a bound of its own, and their sum had none. Junk earned time as shares do, each question had three tries, and a liar was heard out anew for each listing and each epoch.
 
-**Breaks.** 43.
+**Fix.** All time without proven progress is charged to [one account for the run](../one-account-for-waiting.md), which has the cost and what was tried.
+The simulator now fails any rebuild that takes over 75 s.
 
-**Shown by.** No marked test yet.
+**Tests.** `TestAllTheWaitsOfARebuildShareOneAccount`, `TestQuestionsThatStandInLineEndWithTheAccount` and `TestLiarsWhoSpendTheAccountCostASlowHolderNothing` in `internal/investigate/gather`.
 
 **Found by** a review.
-
-**Evidence.** It was shown in the simulator, and not on the programs. In [seed 4103765](one-schedule-hangs.md), a rebuild of one entry took 284 simulated seconds and returned nothing. The longer times were only read.
-
-**Cause.** [Each wait](../liars-and-a-rebuilds-time.md) has a bound of its own, and their sum has none. Which of them added up in that schedule has not been traced.
-
-**What is left to try.** Charge all time without proven progress to one account for the run, and say `incomplete` when that is spent. No fix has been tried.

@@ -1,19 +1,14 @@
-# A rebuild that is paused during its start calls ready servers silent
+# A rebuild that was paused during its start called ready servers silent
 
-Open.
+Fixed.
 
-**Kind.** A verdict can mislead, or say less than it could.
+**How it showed.** A rebuild with an outdated cluster file was paused for 25 s during its start. In 20 of 60 such rebuilds it said `incomplete`, although ten servers were ready.
 
-**Effect.** A rebuild with an outdated cluster file that is paused for 25 s during its start can say `incomplete`, although ten servers are ready and all entries came back. Run it again.
+**Cause.** The deadlines of the handshakes ran on during the pause, and a try that had taken so long was not repeated before the rebuild went on. Why it took a newer cluster file was not traced.
 
-**Breaks.** 21, 37.
+**Fix.** A run notices its own pauses. A try that one has broken counts as a lost connection, and the next is waited for, also if it is only the seventh server's.
+The list of hosts and the wait for signed ends are repeated after a pause as well.
 
-**Shown by.** No marked test yet.
+**Test.** `TestCallsThatAPauseHasBrokenAreRepeated` in `internal/investigate/gather`.
 
 **Found by** an independent tester.
-
-**Evidence.** It was shown on the programs, in 20 of 60 rebuilds in each of two runs. Pauses of 5 s never showed it, nor did 420 paused commands with a current cluster file.
-
-**Cause.** By reading, the handshake's deadline of 20 s and that of `learnFile` run on during the pause, and `failedAtOnce` allows no second try after a long one. Why it takes a newer file has not been traced.
-
-**What is left to try.** Ask again after a try during which the process was paused, as `fetch.watch` allows for pauses. No fix has been tried.

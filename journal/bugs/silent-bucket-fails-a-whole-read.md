@@ -1,10 +1,10 @@
 # A bucket that is silent for one object fails a server's whole read
 
-Open.
+Open for repair, and for a rebuild that meets many such epochs. It is fixed for a rebuild that meets a few.
 
 **Kind.** Servers, repair and rebuilds can stall.
 
-**Effect.** If a bucket times out or asks for patience on one object, that server withholds the readable entries around it from a rebuild. Any failed object does that to a peer's repair.
+**Effect.** If a bucket fails one object, that server withholds the readable entries around it from a peer's repair. A rebuild gets them, unless the failing epochs use up its time. `--from` then gets round it.
 
 **Breaks.** 4.
 
@@ -12,8 +12,11 @@ Open.
 
 **Found by** a review of [the fix for refused objects](refused-object-hides-its-neighbours.md).
 
-**Evidence.** It was only read.
+**Evidence.** The part about rebuilds was shown on a simulated clock. The rest was only read.
 
 **Cause.** Each further object could cost another wait, and repair takes an answer that has ended for all that the server holds.
 
-**What is left to try.** Let an answer name what it leaves out, so that the caller can ask for the rest. No fix has been tried.
+**Fix.** A rebuild asks epoch by epoch after a read that has failed, as it did after one that was too slow. `TestAnObjectThatCannotBeReadHidesNoOtherEpoch` shows that.
+It stops once the server has wasted its allowance. Without that, 448 epochs of a server that could read nothing took 98 s.
+
+**What is left to try.** Let an answer name what it leaves out, so that the caller can ask for the rest.

@@ -1,14 +1,6 @@
 # Slow liars held up `hosts` and `audit` over one unsaved batch
 
-Open for a rebuild over many unsaved epochs. It is fixed for `hosts` and `audit`, and for a rebuild over one unsaved epoch.
-
-**Kind.** Servers, repair and rebuilds can stall.
-
-**Effect.** Slow liars can hold up a rebuild by 10 s for every four epochs that a dead host has left unsaved, and so by three minutes for the 64 that there can be.
-
-**Breaks.** 43.
-
-**Shown by.** `TestSlowLiarsCannotHoldUpARebuildOverManyUnsavedEpochs`.
+Fixed.
 
 **How it showed.** A dead host's last batch was on three honest servers, and three others answered slowly. Both commands then took one to two minutes, with seven honest servers ready and twenty entries in all. That broke promise 43.
 
@@ -21,20 +13,20 @@ counts as out of time too, since liars could otherwise answer just in time, with
 
 **Cost.** If an honest server has run out of time once, is much slower than the others, and is the fourth holder of something, an audit of that host is `incomplete`. So is a round's second try. A rebuild is `incomplete` if such a holder stalls twice, where it took three times, or if its disk stalls once for over 20 s, where it took 30 to 40. The next command starts afresh.
 
-**What remains.** An audit takes about 11 s in this case and is `incomplete`, because [the batch may have been saved](unsaved-batch-is-incomplete.md). On a simulated clock, a rebuild over one unsaved epoch took 20 to 46 s with nine kinds of liar.
-But liars who stall only on questions for data pass every challenge, and are heard out for each unsaved epoch, four at a time. That costs 2.5 s an epoch, where it cost 20, and a dead host can leave 64.
-`TestSlowLiarsCannotHoldUpARebuildOverManyUnsavedEpochs` allows a minute for 19 epochs. They take 62 s, where they took 382, so it is still expected to fail.
+**Many unsaved epochs.** An audit takes about 11 s in this case and is `incomplete`, because [the batch may have been saved](unsaved-batch-is-incomplete.md). On a simulated clock, a rebuild over one unsaved epoch took 20 to 46 s with nine kinds of liar.
+But liars who stall only on questions for data pass every challenge, and were heard out for each unsaved epoch, four at a time. That came to 182 s for the 64 that a dead host can leave.
+[One account for the run](../one-account-for-waiting.md) now ends that after 44 s.
 
 **What was tried for that.** We built a rebuild that hurries a server once it has stalled on four questions for shares. The test then passes, but an honest fourth holder, which a thief has made choke on six epochs, loses the seventh its entry (R18).
 `TestAFourthHolderThatChokesOnManyEpochsStillGivesTheNext` shows that. To lose a saved entry is worse than to wait, so the change was taken out again.
 
 No other rule can do much better. Such a holder may answer for any one of 64 epochs after 9 s, and for none of the others. Until then it looks like a liar, so every epoch has to be given that long.
-A server is sure to run only four reads for one investigator, so a fifth question could use up its try while it waits. No rule can therefore take less than 160 s for 64 epochs, and ours takes 182.
-`TestUnsavedEpochsAreAskedForFourAtATime` holds that bound, and `TestEpochsThatChokeAHolderDoNotTakeAllItsPlaces` shows the honest holder.
+A server is sure to run only four reads for one investigator, so a fifth question could use up its try while it waits. To hear it out over 64 epochs therefore takes 160 s, and the account says `incomplete` before that.
+`TestEpochsThatChokeAHolderDoNotTakeAllItsPlaces` shows the honest holder.
 Asking one by one and side by side brought the 382 s down to 102. The rest came from not halving the open questions after a stall on an idle link.
 
 **Tests.** `TestSlowLiarsCannotHoldUpAListOrAnAuditOverAnUnsavedBatch` in `test`. `TestLiarsAreHeardOutOnlyOnceOverWhatWasNeverSaved`, `TestSlowLiarsCannotHoldUpARebuildOverAnUnsavedBatch`,
-`TestLiarsWhoNeverRunOutOfTimeAreHeardOutOnlyOnce`, `TestAFourthHolderThatStallsOnceLosesNothing` and `TestAServerThatWasHeardOutInVainStillCountsInASecondTry` in `internal/investigate/gather`.
+`TestSlowLiarsCannotHoldUpARebuildOverManyUnsavedEpochs`, `TestLiarsWhoNeverRunOutOfTimeAreHeardOutOnlyOnce`, `TestAFourthHolderThatStallsOnceLosesNothing` and `TestAServerThatWasHeardOutInVainStillCountsInASecondTry` in `internal/investigate/gather`.
 
 **Found by** someone whom this entry did not record when it was written.
 

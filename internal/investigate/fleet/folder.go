@@ -75,12 +75,7 @@ func (r Round) Rebuild(ctx context.Context, dir string, order Order) (*Summary, 
 	if err != nil {
 		return nil, err
 	}
-	syncer, err := durable.NewSyncer(dir)
-	if err != nil {
-		return nil, err
-	}
-	defer syncer.Close()
-	f.shelver = &shelver{folder: f, syncer: syncer}
+	f.shelver = &shelver{folder: f, disk: durable.OS}
 
 	s, err := r.run(ctx, inFolder, receipts.hosts(), work{admit: f.checkNames, first: f.rebuildHost, again: f.rebuildAgain, settle: f.shelver.wait})
 	if err != nil {

@@ -5,21 +5,24 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 )
 
 // A shelver moves the hosts that are written from partialDir to hostsDir, in the
-// background. One sync covers all that were written while the last one ran, so the number of
-// syncs does not grow with the hosts, and no rebuild waits for one.
+// background. It syncs the files of many hosts at once, so that they share the disk's flushes, and no rebuild
+// waits for that. To sync the whole file system instead would wait for whatever other programs have written there.
 //
 // A crash before the sync leaves a host in partialDir, where the next round deletes it. A
 // crash after it leaves the host whole, in either place.
 type shelver struct {
 	folder *folder
-	syncer *durable.Syncer
+	disk   durable.FS
 
 	mu      sync.Mutex
 	written []string
@@ -79,18 +82,41 @@ func (s *shelver) next(err error) (hosts []string) {
 }
 
 func (s *shelver) shelve(hosts []string) error {
-	if err := s.syncer.Sync(); err != nil {
+	var syncing errgroup.Group
+	syncing.SetLimit(hostsSyncedAtOnce)
+	for _, host := range hosts {
+		syncing.Go(func() error { return s.syncFolder(s.folder.path(partialDir, host)) })
+	}
+	if err := syncing.Wait(); err != nil {
 		return err
 	}
 	for _, host := range hosts {
 		if err := s.setAside(host); err != nil {
 			return err
 		}
-		if err := durable.OS.Rename(s.folder.path(partialDir, host), s.folder.path(hostsDir, host)); err != nil {
+		if err := s.disk.Rename(s.folder.path(partialDir, host), s.folder.path(hostsDir, host)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// syncFolder syncs the files in a folder, and their names.
+func (s *shelver) syncFolder(dir string) error {
+	names, err := s.disk.List(dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		file, err := s.disk.Open(filepath.Join(dir, name), durable.Write)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(file.Sync(), file.Close()); err != nil {
+			return err
+		}
+	}
+	return s.disk.SyncDir(dir)
 }
 
 // setAside keeps an earlier attempt, since the servers may have lost some of it by now.
@@ -100,10 +126,10 @@ func (s *shelver) setAside(host string) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if err := durable.OS.MkdirAll(f.path(EarlierDir)); err != nil {
+	if err := s.disk.MkdirAll(f.path(EarlierDir)); err != nil {
 		return err
 	}
-	return durable.OS.Rename(f.path(hostsDir, host), f.path(EarlierDir, datedName(host, time.Now())))
+	return s.disk.Rename(f.path(hostsDir, host), f.path(EarlierDir, datedName(host, time.Now())))
 }
 
 // datedName names an earlier attempt. If the host's name leaves no room for the date,

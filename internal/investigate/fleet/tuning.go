@@ -9,6 +9,9 @@ const (
 // fileBuffer is the least that is written to one of a host's files at a time.
 const fileBuffer = 16 << 10
 
+// hostsSyncedAtOnce bounds the threads that wait for the disk.
+const hostsSyncedAtOnce = 128
+
 // UsualJobs is how many hosts a round works on at a time. It takes so many to wait for a server
 // that is seconds behind, and lose little by it. Most of them are usually just waiting to begin.
 const UsualJobs = 4096

@@ -43,11 +43,12 @@ type chunkTry struct {
 	othersTook time.Duration // until the last whole answer of a server that is not doubted
 	late       bool          // the first choice of servers has had its time
 
-	misleading disperse.Set // did what fewer than four others did, and it was wrong
-	missed     disperse.Set // were away when an epoch needed them
-	failed     disperse.Set // have not finished an answer
-	anySigned  bool
-	wasTooSlow bool // an answer about several epochs has run out of time
+	misleading   disperse.Set // did what fewer than four others did, and it was wrong
+	missed       disperse.Set // were away when an epoch needed them
+	failed       disperse.Set // have not finished an answer
+	anySigned    bool
+	wasTooSlow   bool         // an answer about several epochs has run out of time
+	failedToRead disperse.Set // could not read all of several epochs
 }
 
 // A pendingEpoch is an assembly, and how far each server has got with it.
@@ -68,10 +69,11 @@ type pendingEpoch struct {
 
 // A result is the epochs that a chunk has settled, which are the first few or all.
 type result struct {
-	epochs     []*proof.SignedEpoch
-	lease      *lease
-	sliced     bool
-	wasTooSlow bool // so the other epochs are better asked for one by one
+	epochs       []*proof.SignedEpoch
+	lease        *lease
+	sliced       bool
+	wasTooSlow   bool         // so the other epochs are better asked for one by one
+	failedToRead disperse.Set // and these servers may give them if they are
 
 	// If there are no epochs, these say why the first epoch was given up.
 	noRoom  bool
@@ -128,6 +130,7 @@ func (c *chunk) try(ctx context.Context, numbers []uint32) (result, error) {
 	c.finish()
 	r := result{lease: &lease{account: l.account, size: c.proverSize, arena: c.prover.Arena, users: 1}}
 	r.wasTooSlow = c.wasTooSlow
+	r.failedToRead = c.failedToRead
 	if err != nil {
 		r.lease.release()
 		return result{}, err
@@ -141,10 +144,11 @@ func (c *chunk) try(ctx context.Context, numbers []uint32) (result, error) {
 	if len(r.epochs) == 0 {
 		r.lease.release()
 		return result{
-			wasTooSlow: c.wasTooSlow,
-			noRoom:     first.OutOfRoom || first.unfinished == 0,
-			tooLong:    first.tooLong & first.unfinished,
-			reached:    first.Reached,
+			wasTooSlow:   c.wasTooSlow,
+			failedToRead: c.failedToRead,
+			noRoom:       first.OutOfRoom || first.unfinished == 0,
+			tooLong:      first.tooLong & first.unfinished,
+			reached:      first.Reached,
 		}, nil
 	}
 	return r, nil
@@ -179,6 +183,7 @@ func (c *chunk) gather(ctx context.Context) error {
 			return context.Cause(ctx) // after a cancellation, servers only seemed silent
 		}
 		c.markNeedless()
+		c.withdrawOverdue()
 		select {
 		case f := <-c.deliveries:
 			c.take(f)
@@ -217,6 +222,19 @@ func (c *chunk) markNeedless() {
 		}
 	}
 }
+
+// withdrawOverdue hurries the questions that were put before the run's time was spent. Many
+// of them may stand in line for one server, and each would otherwise still get a full try.
+func (c *chunk) withdrawOverdue() {
+	overdrawn := c.reader.overdrawn()
+	for _, f := range c.asked {
+		if overdrawn.Has(f.server) && time.Since(f.began) >= c.timeForHurried() {
+			f.withdraw()
+		}
+	}
+}
+
+func (c *chunk) timeForHurried() time.Duration { return 2*c.othersTook + c.reader.gatherer.grace() }
 
 // askFirstChoice asks the best servers for the epochs that enough of them claim.
 func (c *chunk) askFirstChoice(ctx context.Context) {
@@ -278,11 +296,14 @@ func (c *chunk) ask(ctx context.Context, server int, epochs []*pendingEpoch) {
 		limit:    c.limit,
 	}
 	if l.isHurried(server) {
-		f.timeAllowed = 2*c.othersTook + l.gatherer.grace()
+		f.timeAllowed = c.timeForHurried()
 	}
 	c.asked = append(c.asked, f)
+	asking, withdraw := context.WithCancel(ctx)
+	f.withdraw = withdraw
 	go func() {
-		f.run(ctx, l, page, hedge)
+		defer withdraw()
+		f.run(asking, l, page, hedge)
 		// Our own lack of room is nobody's fault. Whether an answer should have been
 		// too long shows only beside the others. And an honest server would have made good
 		// a lost connection in the try that we withdrew: to blame it could cost a later share.
@@ -365,6 +386,9 @@ func (c *chunk) noteEnd(f *delivery, e *pendingEpoch) {
 		return
 	}
 	e.unfinished |= server
+	if f.isPartlyUnreadable {
+		c.failedToRead |= server
+	}
 	if errors.Is(f.err, fetch.ErrSlow) {
 		c.wasTooSlow = true
 	}
@@ -397,7 +421,7 @@ func (c *chunk) review(ctx context.Context) (done bool) {
 	down := disperse.Everyone &^ v.spoke &^ v.pending
 	doubted := c.reader.health.doubted() | down
 	// To wait for the listing of one that is out of time, and only then for its share, would be to wait twice.
-	pending &^= c.reader.statements.outOfTime()
+	pending &^= c.reader.statements.outOfTime() | c.reader.overdrawn()
 	var asks [disperse.Servers][]*pendingEpoch
 	done = true
 	for _, e := range c.epochs {

@@ -27,21 +27,23 @@ type delivery struct {
 	isAlone     bool // it shares its question with no other
 	began       time.Time
 	timeAllowed time.Duration // zero unless its server is hurried
-	taken       bool          // by the chunk
-	isNeedless  atomic.Bool   // all its epochs have been settled or given up without it
+	withdraw    context.CancelFunc
+	taken       bool        // by the chunk
+	isNeedless  atomic.Bool // all its epochs have been settled or given up without it
 
 	// The rest belongs to its own goroutine until it is delivered.
-	account     *account
-	limit       int64 // of the account
-	state       chain.State
-	pieces      []piece
-	arena       proof.Arena
-	size        int64
-	checkpoints int
-	reached     uint32 // the epoch of the last frame
-	err         error
-	isWithdrawn bool // it was owed another try, and had become needless
-	isAway      bool // its server has gone away since its statement
+	account            *account
+	limit              int64 // of the account
+	state              chain.State
+	pieces             []piece
+	arena              proof.Arena
+	size               int64
+	checkpoints        int
+	reached            uint32 // the epoch of the last frame
+	err                error
+	isWithdrawn        bool // it was owed another try, and had become needless
+	isPartlyUnreadable bool // its server has failed to read something, and may yet read the rest
+	isAway             bool // its server has gone away since its statement
 }
 
 // A piece is a checkpoint or a run.
@@ -82,6 +84,10 @@ func (f *delivery) run(ctx context.Context, l *lifeReader, p *page, hedge *fetch
 			l.health.noteStall(f.server)
 		}
 		l.noteTimeout(p, f.server, f.began, f.err)
+		// A server whose whole bucket is away soon uses up its allowance, and is then not asked epoch by epoch.
+		refusal, isRefusal := errors.AsType[*wire.Error](f.err)
+		hasFailedToRead := isRefusal && refusal.Code == wire.CodeFailed
+		f.isPartlyUnreadable = hasFailedToRead && !l.health.exhaustedServers().Has(f.server)
 
 		// A server that gave no listing is probably down, and not worth a second try, unless it may
 		// only have lost two connections. Nor is one that is hurried by now.
@@ -126,8 +132,8 @@ func (l *lifeReader) isAsGoodAsSilent(server int) bool {
 // should be asked for in smaller pieces. A thief may have made one of its epochs
 // long or slow to read, and that must not cost the others.
 func (f *delivery) stoppedShort() bool {
-	tooSlowForAll := errors.Is(f.err, fetch.ErrSlow) && len(f.epochs) > 1
-	return tooSlowForAll || errors.Is(f.err, errTooMuch) || errors.Is(f.err, errNoRoom)
+	mayHaveChokedOnOne := len(f.epochs) > 1 && (errors.Is(f.err, fetch.ErrSlow) || f.isPartlyUnreadable)
+	return mayHaveChokedOnOne || errors.Is(f.err, errTooMuch) || errors.Is(f.err, errNoRoom)
 }
 
 func (f *delivery) receive(frame wire.Frame) error {

@@ -55,17 +55,21 @@ func (l *lifeReader) usedUpItsTime(began time.Time, err error) bool {
 
 // isHurried reports whether a server gets only about as long as the others, even for a share that is missing.
 func (l *lifeReader) isHurried(server int) bool {
-	if l.gatherer.waiting.isSpent() && l.hasWastedItsTime(server) {
+	if l.overdrawn().Has(server) {
 		return true
 	}
 	hearsOut := !l.job.HeadersOnly && !l.readsAgain && !l.health.heardOut.Has(server)
 	return l.health.isHurried(server) || !hearsOut && l.statements.outOfTime().Has(server)
 }
 
-// hasWastedItsTime reports whether a server has used up its allowance for this host, and is doubted or gives no statement.
-func (l *lifeReader) hasWastedItsTime(server int) bool {
-	isOfNoUse := l.health.doubted().Has(server) || l.statements.latest(server) == nil
-	return isOfNoUse && l.health.exhaustedServers().Has(server)
+// overdrawn returns no servers while the run has time to wait. After that it returns those that
+// have wasted their allowance for this host, and are doubted or give no statement.
+func (l *lifeReader) overdrawn() disperse.Set {
+	if !l.gatherer.waiting.isSpent() {
+		return 0
+	}
+	silent := disperse.Everyone &^ l.statements.view(0).spoke
+	return l.health.exhaustedServers() & (l.health.doubted() | silent)
 }
 
 // heardOutServers has, by host, the servers that were out of time when its last gathering ended.

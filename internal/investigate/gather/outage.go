@@ -25,7 +25,8 @@ func (g *Gatherer) looksAway(began time.Time, state chain.State, err error) bool
 	if refusal, isRefusal := errors.AsType[*wire.Error](err); isRefusal && refusal.Code != wire.CodeLater {
 		return false
 	}
-	isOurDoing := errors.Is(err, errNoRoom) || errors.Is(err, errTooMuch) || errors.Is(err, context.DeadlineExceeded)
+	wasWithdrawn := errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
+	isOurDoing := wasWithdrawn || errors.Is(err, errNoRoom) || errors.Is(err, errTooMuch)
 	return !isOurDoing && g.failedAtOnce(began, err)
 }
 

@@ -262,11 +262,12 @@ func (s *sweep) pass(ctx context.Context, t *task, each func(item) error) error 
 		return err
 	}
 	rest := t.numbers[len(t.epochs):]
-	wasTooSlow := t.wasTooSlow
+	mayReadTheRest := t.failedToRead &^ s.reader.health.exhaustedServers()
+	isBetterApart := t.wasTooSlow || mayReadTheRest != 0
 	t.lease.release()
 	t.result = result{}
 
-	if wasTooSlow {
+	if isBetterApart {
 		return s.passOneByOne(ctx, t.page, rest, each)
 	}
 	for len(rest) > 0 {

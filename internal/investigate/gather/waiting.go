@@ -12,7 +12,7 @@ import (
 // waits out an outage, and lets long answers earn time. Once it is spent:
 //
 //   - no question takes longer than the patience, whatever it has brought (see fetch.Config.IsOutOfTime);
-//   - a server that has wasted that much is hurried, even for a share that is missing (see lifeReader.isHurried).
+//   - a server that has wasted that much is hurried, even for a share that is missing (see lifeReader.overdrawn).
 //
 // So the first liar can take the account, and each of the other two one patience more. Whatever the run then goes
 // without is awaited and never absent, so this can make a verdict incomplete and no other.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -39,10 +40,11 @@ func TestAllTheWaitsOfARebuildShareOneAccount(t *testing.T) {
 		servers []group
 		entries int
 	}{
-		"junk for missing shares":   {[]group{{3, atShares}, {4, down}, {3, prompt}}, 0},
-		"junk at different steps":   {[]group{{1, atListing}, {2, atBoast}, {3, down}, {4, prompt}}, len(s.epochs)},
-		"junk for unsaved epochs":   {[]group{{3, atShares}, {4, holdsOnly(1)}, {3, prompt}}, 1},
-		"stalls for unsaved epochs": {[]group{{3, onShares(silent, honest)}, {4, holdsOnly(1)}, {3, prompt}}, 1},
+		"junk for missing shares":     {[]group{{3, atShares}, {4, down}, {3, prompt}}, 0},
+		"junk at different steps":     {[]group{{1, atListing}, {2, atBoast}, {3, down}, {4, prompt}}, len(s.epochs)},
+		"stalls beside three holders": {[]group{{3, on(wire.KindAskStatement, honest, exceptProbes(silent))}, {4, down}, {3, prompt}}, 0},
+		"junk for unsaved epochs":     {[]group{{3, atShares}, {4, holdsOnly(1)}, {3, prompt}}, 1},
+		"stalls for unsaved epochs":   {[]group{{3, onShares(silent, honest)}, {4, holdsOnly(1)}, {3, prompt}}, 1},
 	} {
 		r := s.newTrial(c.servers...)
 		r.run(t, Job{Window: chain.Whole, Among: 1})
@@ -50,6 +52,17 @@ func TestAllTheWaitsOfARebuildShareOneAccount(t *testing.T) {
 		if r.took > aboutAMinute || r.entries != c.entries {
 			t.Errorf("%s: %d of %d entries after %v", name, r.entries, c.entries, r.took)
 		}
+	}
+}
+
+// Promise 43. The questions of all chunks are put at the start, and stand in line for the liars.
+func TestQuestionsThatStandInLineEndWithTheAccount(t *testing.T) {
+	t.Parallel()
+	r := newStream(30*chunkSize/epochCost).newTrial(group{3, onShares(silent, honest)}, group{4, down}, group{3, honest})
+	r.run(t, Job{Window: chain.Whole, Among: 1})
+	t.Log(r.took)
+	if r.took > aboutAMinute {
+		t.Errorf("the rebuild took %v", r.took)
 	}
 }
 
@@ -72,4 +85,10 @@ func TestARebuildOutwaitsHoldersThatAskForNews(t *testing.T) {
 	if r := newStream(1).rebuild(t, group{4, holder}, group{6, down}); r.entries != 1 {
 		t.Errorf("%d entries after %v", r.entries, r.took)
 	}
+	r := newStream(1).rebuild(t, group{4, holder}, group{3, down}, group{3, empty})
+	knownbug.Expect(t, "holders get no time for news if liars make up the seven", func(t testing.TB) {
+		if r.entries != 1 {
+			t.Errorf("beside liars, %d entries after %v", r.entries, r.took)
+		}
+	})
 }

@@ -102,8 +102,8 @@ func huntAll() error {
 		}
 	}
 	fmt.Printf(`{"planted": %d, "caught": %d, "only_by_a_test": %d}`+"\n", hunted, caught, tested)
-	if caught+tested < hunted || hunted == 0 {
-		return errors.New("not every planted bug was caught, or none has such a name")
+	if caught < hunted || hunted == 0 {
+		return errors.New("not every planted bug was caught by a schedule, or none has such a name")
 	}
 	return nil
 }
