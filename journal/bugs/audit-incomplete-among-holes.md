@@ -1,10 +1,10 @@
 # A slow save can make a running host `incomplete` while three servers are out
 
-Open.
+Open for a save that takes longer than `--patience`. It is fixed for a quicker one.
 
 **Kind.** A verdict can mislead, or say less than it could.
 
-**Effect.** While servers are out, an audit or a rebuild can call a running host's newest entries `unavailable`, if some servers store them much later than others. Those entries were not yet confirmed, and nothing is lost. Run it again.
+**Effect.** While servers are out, an audit or a rebuild can call a running host's newest entries `unavailable`, if some servers store them over ten seconds later than others. Those entries were not yet confirmed, and nothing is lost. Run it again.
 
 **Breaks.** 21, 27.
 
@@ -14,8 +14,12 @@ Open.
 We deleted the record by mistake before we had read it. So the cause below is shown on a simulated clock, and only inferred for that audit.
 
 **Cause.** With three servers out, one holder is enough for a batch to be [awaited](unsaved-batch-is-incomplete.md), and every batch is in that state for a moment.
-A rebuild gives it 250 ms, or what is left of [one second that all hosts of a run share](running-host-incomplete-after-a-kill.md). On a starved machine the other servers can take longer.
+A rebuild gave it 250 ms, or what was left of [one second that all hosts of a run share](running-host-incomplete-after-a-kill.md). On a starved machine the other servers can take longer.
 An audit meets this more often than a rebuild, since it reads five hosts, and one of them can use up the second.
+
+**Fix.** Such a hole is now watched until it is filled, for up to the patience. All hosts of a run share that wait, and another can begin a minute later.
+
+**Cost.** While a server is out, a dead host's unsaved batch holds a run up for 10 s, where it took one.
 
 **What was tried.** None of this repeated it with real processes, at 12ec4e76:
 
@@ -24,7 +28,7 @@ An audit meets this more often than a rebuild, since it reads five hosts, and on
 - With three servers dead, we delayed one server's links to four others by 0.5 and 1.5 s. The five audits were right, but four of them took 15 to 18 s, where they had taken 2. We did not trace that.
   At 3 s the one audit called the tails of all five hosts `unavailable`, but fewer than seven servers were then ready.
 
-**No wait is long enough.** A rebuild hears nothing from the host, so a slow save looks like [a frozen host's](frozen-tail-is-incomplete.md). A longer wait would only make this rarer.
+**No wait is long enough.** A rebuild hears nothing from the host, so a slow save looks like [a frozen host's](frozen-tail-is-incomplete.md). A longer wait only makes this rarer.
 
 **The judge** allows an audit an `incomplete` tail only among liars, since an audit's report lists no servers. So it is stricter there than promise 21.
 

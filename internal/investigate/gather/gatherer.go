@@ -42,7 +42,7 @@ type Gatherer struct {
 	asking int // jobs that are under way, and not waiting for memory
 	queued int // jobs that are waiting for memory
 
-	agreedBy time.Time // see timeToBeAgreed; under mu
+	agreementAwaitedAt time.Time // see beginWaitForAgreement; under mu
 }
 
 // New returns a Gatherer, which must be closed. Patience is how long it waits for a

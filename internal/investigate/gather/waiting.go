@@ -41,7 +41,7 @@ type wait struct {
 func (a *waitingTime) begin() *wait {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	w := &wait{account: a, spentBefore: a.spent}
+	w := &wait{account: a, spentBefore: a.balance()}
 	w.nextLook = time.AfterFunc(a.patience/looksInPatience, w.look)
 	return w
 }
@@ -59,11 +59,16 @@ func (w *wait) look() {
 	if isFree {
 		return
 	}
-	uncharged := time.Since(a.chargedUntil)
-	charge := min(uncharged, gap)
-	forgiven := (uncharged - charge) / fadeRatio // so that hiccups do not add up over a run of days
-	a.spent = min(max(a.spent-forgiven, 0)+charge, patiencesOfRun*a.patience)
+	charge := min(time.Since(a.chargedUntil), gap)
+	a.spent = min(a.balance()+charge, patiencesOfRun*a.patience)
 	a.chargedUntil = time.Now()
+}
+
+// balance returns the time that is spent, less what is forgiven since the last charge, so that hiccups
+// do not add up over a run of days. Only whole looks are forgiven. The mutex is held.
+func (a *waitingTime) balance() time.Duration {
+	forgiven := time.Since(a.chargedUntil) / fadeRatio
+	return max(a.spent-forgiven.Truncate(a.patience/looksInPatience), 0)
 }
 
 // noteProof gives back what was charged since the step began.
@@ -84,7 +89,7 @@ func (w *wait) end() {
 func (a *waitingTime) isSpent() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.spent >= patiencesOfRun*a.patience
+	return a.balance() >= patiencesOfRun*a.patience
 }
 
 // forgive leaves the run at least one more patience to wait.

@@ -2,6 +2,7 @@ package gather
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
@@ -89,6 +90,21 @@ func TestARebuildOutwaitsHoldersThatAskForNews(t *testing.T) {
 	knownbug.Expect(t, "holders get no time for news if liars make up the seven", func(t testing.TB) {
 		if r.entries != 1 {
 			t.Errorf("beside liars, %d entries after %v", r.entries, r.took)
+		}
+	})
+}
+
+func TestASpentAccountRecoversInALongRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		account := &waitingTime{patience: patience, isLinkBusy: func() bool { return false }}
+		wait := account.begin()
+		time.Sleep(time.Minute)
+		wait.end()
+		if time.Sleep(time.Minute); !account.isSpent() {
+			t.Error("it has time left after a minute")
+		}
+		if time.Sleep(time.Hour); account.isSpent() {
+			t.Error("it has no time left after an hour")
 		}
 	})
 }
