@@ -41,7 +41,7 @@ type wait struct {
 func (a *waitingTime) begin() *wait {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	w := &wait{account: a, spentBefore: a.balance()}
+	w := &wait{account: a, spentBefore: a.spent}
 	w.nextLook = time.AfterFunc(a.patience/looksInPatience, w.look)
 	return w
 }
