@@ -127,7 +127,7 @@ func (o *exhibitOptions) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	out, err := createResult(o.out)
+	out, err := createEvidence(cmd, o.out)
 	if err != nil {
 		return err
 	}

@@ -46,9 +46,9 @@ With --out it takes many hosts, globs such as 'web-*', or --all. It writes each 
 into a folder of its own, with one summary.json and summary.html.
 Run the same command again to resume: hosts
 that are done are kept, and the rest are rebuilt, as are those that were incomplete,
-had entries on their way, or have been purged since. The verdict is that of the
-worst host. With --slice, several machines share the hosts, each writing a folder
-of its own.
+absent or retired, had entries on their way, or have been purged since. The verdict
+is that of the worst host. With --slice, several machines share the hosts, each
+writing a folder of its own.
 
 ` + verdictHelp,
 		Example: `  shardwitness rebuild --cluster cluster.json --identity me web-1 > web-1.jsonl
@@ -209,7 +209,7 @@ func (o *rebuildOptions) one(cmd *cobra.Command, investigator *rebuild.Investiga
 	}
 	var evidence *resultFile
 	if o.evidence != "" {
-		if evidence, err = createResult(o.evidence); err != nil {
+		if evidence, err = createEvidence(cmd, o.evidence); err != nil {
 			return err
 		}
 		defer evidence.discard()

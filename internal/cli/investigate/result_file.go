@@ -13,6 +13,8 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/spf13/cobra"
+
 	"github.com/shardwitness/shardwitness/internal/cli/command"
 	"github.com/shardwitness/shardwitness/internal/durable"
 )
@@ -30,6 +32,18 @@ type resultFile struct {
 	name    string // as it was given
 	target  string // what keep replaces; empty for a pipe or a device, which is written directly
 	hidden  string // the file's name until then, if it has one
+
+	// onSetAside, if it is set, keeps an earlier file from being replaced, and is told that file's new name.
+	onSetAside func(name string)
+}
+
+// createEvidence is createResult for a file that replaces none: what it finds may be all that a purge has left.
+func createEvidence(cmd *cobra.Command, name string) (*resultFile, error) {
+	r, err := createResult(name)
+	if r != nil {
+		r.onSetAside = func(aside string) { command.Say(cmd, "The earlier %s is kept as %s.", name, aside) }
+	}
+	return r, err
 }
 
 func createResult(name string) (*resultFile, error) {
@@ -212,11 +226,32 @@ func (r *resultFile) keep() error {
 	if err := r.file.Close(); err != nil {
 		return err
 	}
+	if err := r.setEarlierAside(); err != nil {
+		return err
+	}
 	if err := r.disk.Rename(r.hidden, r.target); err != nil {
 		return err
 	}
 	r.hidden = ""
 	return r.syncName(r.target)
+}
+
+func (r *resultFile) setEarlierAside() error {
+	earlier, err := os.Lstat(r.target)
+	if r.onSetAside == nil || err != nil || earlier.Size() == 0 {
+		return nil
+	}
+	for n := 1; ; n++ {
+		aside := fmt.Sprintf("%s.earlier-%d", r.target, n)
+		if _, err := os.Lstat(aside); err == nil {
+			continue
+		}
+		if err := r.disk.Rename(r.target, aside); err != nil {
+			return err
+		}
+		r.onSetAside(aside)
+		return nil
+	}
 }
 
 // syncIfRegular is for a result that is written directly. A descriptor, or a link to a

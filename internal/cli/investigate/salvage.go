@@ -114,6 +114,9 @@ func saySalvaged(cmd *cobra.Command, report *salvage.Report) error {
 	if report.Unknown > 0 {
 		command.Say(cmd, "Records that no checkpoint of this cluster vouches for: %d.", report.Unknown)
 	}
+	if report.Leftovers > 0 {
+		command.Say(cmd, "Batches that the host had saved, and whose checkpoint it has removed since: %d. A rebuild has those.", report.Leftovers)
+	}
 	if len(report.Others) > 0 {
 		command.Say(cmd, "The grant does not cover the spool's other hosts: %s.", strings.Join(report.Others, ", "))
 	}

@@ -43,8 +43,9 @@ func newUsageCommand() *cobra.Command {
 a gibibyte the servers estimate this from a sample, which finds the large ones.
 
 With HOST, list the epochs of one life, exactly. Neighbours of about the same size
-share a row, so a flood begins with a row of its own. Its first epoch is the one
-to give to 'shardwitness purge'. Times are when the servers received an epoch.
+and rate share a row, so a flood of over four times the host's usual rate begins a
+row of its own. Check that row's time, and give its first epoch to 'shardwitness
+purge'. Times are when the servers received an epoch.
 
 Each figure is the fourth highest of the servers' answers, so three liars cannot
 make an honest host look like a flood. A server's identity sees every host, and
@@ -141,19 +142,44 @@ func showEpochs(ctx context.Context, w io.Writer, client *wire.Client, stream ch
 		return fmt.Errorf("the servers hold nothing of %s, life %d", stream.Host, stream.Life)
 	}
 
-	fmt.Fprint(w, "FROM EPOCH\tTO EPOCH\tFIRST ENTRY\tRECEIVED FROM\tEACH EPOCH\tON EACH SERVER\n")
-	for len(epochs) > 0 {
-		count, bytes := 1, epochs[0].Bytes
-		for !eachEpoch && count < len(epochs) && isLikeSized(epochs[count].Bytes, bytes/uint64(count)) {
-			bytes += epochs[count].Bytes
-			count++
-		}
-		first, last := epochs[0], epochs[count-1]
-		received := time.UnixMicro(first.Received).UTC().Format(time.RFC3339)
-		fmt.Fprintf(w, "%d\t%d\t%d\t%s\t%s\t%s\n", first.Epoch, last.Epoch, first.FirstSeq, received, roughSize(bytes/uint64(count)), roughSize(bytes))
-		epochs = epochs[count:]
+	fmt.Fprint(w, "FROM EPOCH\tTO EPOCH\tFIRST ENTRY\tRECEIVED FROM\tIN A MINUTE\tEACH EPOCH\tON EACH SERVER\n")
+	for _, row := range epochRows(epochs, eachEpoch) {
+		received := time.UnixMicro(row.first.Received).UTC().Format(time.RFC3339)
+		fmt.Fprintf(w, "%d\t%d\t%d\t%s\t%s\t%s\t%s\n", row.first.Epoch, row.lastEpoch, row.first.FirstSeq, received,
+			roughSize(row.rates/row.count), roughSize(row.bytes/row.count), roughSize(row.bytes))
 	}
 	return nil
+}
+
+// An epochRow is neighbouring epochs of about one size and one rate.
+type epochRow struct {
+	first               wire.EpochSize
+	lastEpoch           uint32
+	count, bytes, rates uint64 // summed over its epochs
+}
+
+// epochRows goes by rates too, since an epoch ends once it is full. A busy host's flood makes its epochs shorter, and hardly larger.
+func epochRows(epochs []wire.EpochSize, eachEpoch bool) []*epochRow {
+	var rows []*epochRow
+	var row *epochRow
+	length := time.Minute // the last epoch is taken to be as long as the one before
+	for i, epoch := range epochs {
+		if i+1 < len(epochs) {
+			length = time.UnixMicro(epochs[i+1].Received).Sub(time.UnixMicro(epoch.Received))
+		}
+		// No epoch lasts over a minute, and the times of receipt say little below a second.
+		rate := uint64(float64(epoch.Bytes) / min(max(length, time.Second), time.Minute).Minutes())
+		fitsRow := row != nil && isLikeSized(epoch.Bytes, row.bytes/row.count) && isLikeSized(rate, row.rates/row.count)
+		if eachEpoch || !fitsRow {
+			row = &epochRow{first: epoch}
+			rows = append(rows, row)
+		}
+		row.lastEpoch = epoch.Epoch
+		row.count++
+		row.bytes += epoch.Bytes
+		row.rates += rate
+	}
+	return rows
 }
 
 func isLikeSized(a, b uint64) bool { return max(a, b)/likeSized <= min(a, b) }

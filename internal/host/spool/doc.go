@@ -66,6 +66,7 @@ type Record struct {
 	Epoch  uint32
 
 	Checkpoint []byte // if set, the rest is not
+	IsOfState  bool   // Remains has found the checkpoint in the state, and not in the log
 
 	Header     chain.SignedHeader
 	Tickets    [disperse.Servers]seal.Tag

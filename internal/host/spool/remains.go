@@ -58,7 +58,7 @@ func parseCheckpointOfState(body []byte) (*Record, error) {
 	if err != nil || len(state.Checkpoint) == 0 {
 		return nil, err
 	}
-	return &Record{Stream: state.Stream, Epoch: state.Epoch, Checkpoint: state.Checkpoint}, nil
+	return &Record{Stream: state.Stream, Epoch: state.Epoch, Checkpoint: state.Checkpoint, IsOfState: true}, nil
 }
 
 // readRemains returns the good records of a file, and the first thing that is wrong with it.

@@ -31,7 +31,7 @@ func history() (records []Record, states []State) {
 		for i := range 3 {
 			b := h.Batch(chain.More, make([]byte, 700*i))
 			sources := []Source{{fmt.Sprint("file-", i%2), fmt.Append(nil, len(records))}}
-			records = append(records, Record{h.Stream(), c.Epoch, nil, b.SignedHeader, b.Tickets, b.Codeword.Leaves(), sources, b.Codeword.Ciphertext(), c.Epoch * uint32(i%2)})
+			records = append(records, Record{h.Stream(), c.Epoch, nil, false, b.SignedHeader, b.Tickets, b.Codeword.Leaves(), sources, b.Codeword.Ciphertext(), c.Epoch * uint32(i%2)})
 			state.Advance(c.Epoch, nil, &b.SignedHeader, sources)
 			states = append(states, state)
 		}

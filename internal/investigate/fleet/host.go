@@ -38,7 +38,8 @@ func (f *folder) entriesFile() string { return "entries." + f.Format }
 func (f *folder) rebuildHost(ctx context.Context, host string) (*rebuild.Report, error) {
 	final := f.path(hostsDir, host)
 	before := f.load(final, host)
-	needsRebuilding := before == nil || unfinished(before) || before.AwaitsItsHost()
+	// That a host did not exist rests on its retirement, which any later epoch refutes.
+	needsRebuilding := before == nil || unfinished(before) || before.AwaitsItsHost() || before.Verdict.IsGone()
 	if !needsRebuilding {
 		orders, areAll, err := f.purgesOf(ctx, host)
 		if err != nil {

@@ -65,6 +65,9 @@ type Report struct {
 	Damage  []error  // of its files
 	Unknown int      // records that no checkpoint of this cluster vouches for
 	Others  []string // its hosts that the grant does not cover
+	// Leftovers counts the batches that the spool's state calls saved, and whose checkpoints it no longer
+	// has. The emitter removes a file once it is saved, and the next can begin in the middle of an epoch.
+	Leftovers int
 	// Faults says why each server's answer ended early, if it did while some key share was lacking.
 	Faults [disperse.Servers]error
 }
@@ -89,6 +92,8 @@ type salvaging struct {
 	seen   map[chain.Hash]bool // the batches that have been opened
 	names  quorum.Names
 
+	savedBelow map[chain.Stream]uint32 // the epoch that the state has reached
+
 	opener   *chain.Opener // for the epoch of the last batch
 	openerOf *epoch
 }
@@ -99,6 +104,7 @@ func Salvage(ctx context.Context, job Job, each func(verdict.Entry, Fate) error)
 		return nil, fmt.Errorf("the grant of %s opens no spool: ask the authority for one without --since or --no-entries", job.Grant.Holder)
 	}
 	s := &salvaging{Job: job, epochs: map[chain.Hash]*epoch{}, needed: map[chain.Hash]bool{}, others: map[string]bool{}, seen: map[chain.Hash]bool{}}
+	s.savedBelow = map[chain.Stream]uint32{}
 	if _, err := spool.Remains(job.Spool, s.note); err != nil {
 		return nil, err
 	}
@@ -150,6 +156,9 @@ func (s *salvaging) note(record *spool.Record) error {
 		s.others[checkpoint.Enrollment.Host] = true
 	default:
 		s.epochs[checkpoint.Hash()] = &epoch{checkpoint: checkpoint}
+		if record.IsOfState {
+			s.savedBelow[checkpoint.Stream()] = max(s.savedBelow[checkpoint.Stream()], checkpoint.Epoch)
+		}
 	}
 	return nil
 }
@@ -162,6 +171,10 @@ func (s *salvaging) open(record *spool.Record, each func(verdict.Entry, Fate) er
 	}
 	e := s.epochs[header.Checkpoint]
 	if e == nil && s.others[record.Stream.Host] {
+		return nil
+	}
+	if e == nil && record.Epoch < s.savedBelow[record.Stream] {
+		s.report.Leftovers++
 		return nil
 	}
 	if e == nil || !header.WellFormed() || !header.SignedUnder(e.checkpoint, header.Checkpoint) {

@@ -155,6 +155,24 @@ func TestTheStateOpensAnEpochThatBeganInAnEarlierFile(t *testing.T) {
 	}
 }
 
+// The file with the first checkpoint is gone. That is damage only if the state has not passed its epoch.
+func TestSavedBatchesThatOutliveTheirCheckpointAreNoDamage(t *testing.T) {
+	w := fixture.New()
+	h := w.Enroll("web-1", 1)
+	records := seal(h, 2)
+	state := spool.State{Stream: h.Stream(), Position: chain.Position{Epoch: 2}, Checkpoint: records[3].Checkpoint}
+	numbers, report, err := run(t, servers{World: w}, spooled(t, records[2:], state))
+	must(t, err)
+	if !slices.Equal(numbers, []uint64{3, 4}) || report.Unknown > 0 {
+		t.Errorf("beside the state, it has salvaged %v: %+v", numbers, report)
+	}
+	_, report, err = run(t, servers{World: w}, spooled(t, records[2:]))
+	must(t, err)
+	if report.Unknown != 1 {
+		t.Errorf("without the state, it says %+v", report)
+	}
+}
+
 // An intruder can write frames with good checksums.
 func TestAChangedRecordIsNotSalvaged(t *testing.T) {
 	w := fixture.New()
