@@ -204,6 +204,45 @@ func TestAWatcherTakesAStopAndAStartFromTheirOneHonestHolder(t *testing.T) {
 	})
 }
 
+// R39. A host's only run is on three of the servers that answer. The other four say that they are catching up.
+func TestServersThatAreBehindHideNoHostFromAWatcher(t *testing.T) {
+	behind, away := servers(0, 1, 2, 3), servers(4, 5, 6)
+	onSimulatedTime(t, marked, accomplices, func(t *testing.T, s *site) {
+		s.startAll(t)
+		h := s.host("web")
+		h.epoch(t, 1, chain.Stop)
+		h.save(t)
+
+		client, key := s.narrowClient(t, trust.Narrowing{NoEntries: true})
+		w := watch.New(client, watch.Limits{SilentAfter: 2 * time.Minute})
+		defer w.Close()
+		s.tell(behind, key, answering(&wire.Mark{State: chain.CatchingUp}))
+		s.tell(away, key, down)
+		if statuses, err := w.Look(t.Context(), nil); !errors.Is(err, watch.ErrTooFew) {
+			t.Errorf("a watcher says %+v (%v), and not that it cannot see", statuses, err)
+		}
+		expectWatched(t, s.newWatcher(t, behind, answering(&wire.Mark{State: chain.CatchingUp})), watch.Stopped, 1)
+	})
+}
+
+// R39. An emitter crashes every few seconds, and each start opens an epoch.
+func TestANewWatcherFindsACrashLoopQuiet(t *testing.T) {
+	onSimulatedTime(t, marked, accomplices, func(t *testing.T, s *site) {
+		s.startAll(t)
+		h := s.host("web")
+		h.epoch(t, 1, chain.More)
+		h.save(t)
+		for _, state := range []watch.State{watch.Running, watch.Quiet} {
+			for range 18 {
+				time.Sleep(10 * time.Second)
+				h.begin()
+				h.save(t)
+			}
+			expectWatched(t, s.newWatcher(t, accomplices, nil), state, 1)
+		}
+	})
+}
+
 // R25. A host seals the stop for a freeze, and dies before its next checkpoint is saved.
 func TestNoCommandTakesTheStopForAFreezeForAnEnd(t *testing.T) {
 	for name, runsOn := range map[string]bool{"a freeze": true, "an end after trouble": false} {

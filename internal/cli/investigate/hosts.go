@@ -220,9 +220,23 @@ func (list *hostList) addRecentPast(cmd *cobra.Command, investigator *rebuild.In
 		isLastLife := i+1 == len(list.Lives) || list.Lives[i+1].Host != l.Host
 		if isLastLife {
 			l.Lately = describeRecentPast(r)
+		} else if list.hasCrashedLately(l, r) {
+			l.Lately = []string{"crashed, and not recording until its next life"}
 		}
 	}
 	return nil
+}
+
+// hasCrashedLately is for a life that another follows. An audit counts only the crashes after which the same life goes on.
+func (list *hostList) hasCrashedLately(l *listedLife, r *rebuild.Report) bool {
+	isOpen := slices.ContainsFunc(r.Findings, func(f rebuild.Finding) bool {
+		return f.Life == l.Life && f.Kind == rebuild.OpenEnd && f.Since.IsZero() && f.First > l.LastSeq
+	})
+	wasFollowedLately := slices.ContainsFunc(r.Lives, func(next rebuild.Life) bool {
+		return next.Life == l.Life+1 && next.Began.After(list.LookedBackTo)
+	})
+	hasEnded := l.State == "replaced" || l.State == "retired" || l.State == "revoked"
+	return hasEnded && isOpen && !l.Stopped && (l.Sealed.After(list.LookedBackTo) || wasFollowedLately)
 }
 
 func describeRecentPast(r *rebuild.Report) []string {

@@ -138,6 +138,10 @@ func showEpochs(ctx context.Context, w io.Writer, client *wire.Client, stream ch
 		return err
 	}
 	epochs := believedEpochs(lists)
+	isListed := slices.ContainsFunc(lists, func(list []wire.EpochSize) bool { return len(list) > 0 })
+	if len(epochs) == 0 && isListed {
+		return command.ExitError{Code: exitPartial, Err: fmt.Errorf("fewer than four of the servers that answered list %s: see 'shardwitness status'", stream)}
+	}
 	if len(epochs) == 0 {
 		return fmt.Errorf("the servers hold nothing of %s, life %d", stream.Host, stream.Life)
 	}

@@ -105,8 +105,9 @@ func (w *Watcher) askRetirements(ctx context.Context, server int) (map[chain.Str
 
 // A list is where one server says that each host's last life ends.
 type list struct {
-	server int
-	heads  map[string]head
+	server  int
+	heads   map[string]head
+	isReady bool // so what it leaves out is absent
 }
 
 func (w *Watcher) askHeads(ctx context.Context, server int) (list, error) {
@@ -148,7 +149,7 @@ func (w *Watcher) askHeads(ctx context.Context, server int) (list, error) {
 	if err == nil && mark.State == chain.Starting {
 		err = errStarting
 	}
-	return list{server, heads}, err
+	return list{server, heads, mark.State == chain.Ready}, err
 }
 
 // askParts asks one server a part for each of some hosts. Each is given a frame with its host's place among them.
@@ -173,10 +174,8 @@ func (w *Watcher) askParts(ctx context.Context, server int, parts []wire.Part, e
 	return nil
 }
 
-// askEarlierHeads returns where one server says that an earlier epoch of each host ends.
-func (w *Watcher) askEarlierHeads(ctx context.Context, server int, hosts []*host) ([]head, error) {
-	// An epoch lasts for a minute at most, and usually for just that.
-	back := uint32(min(w.QuietAfter/time.Minute+2, 1<<30))
+// askEarlierHeads returns where one server says that each host ended so many epochs back.
+func (w *Watcher) askEarlierHeads(ctx context.Context, server int, hosts []*host, back uint32) ([]head, error) {
 	var parts []wire.Part
 	for _, h := range hosts {
 		epoch := h.end.Epoch - min(back, h.end.Epoch-1)

@@ -6,6 +6,7 @@ package watch
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/investigate/gather"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -135,6 +137,9 @@ func (w *Watcher) findHeads(ctx context.Context, now time.Time) error {
 		if err != nil {
 			return err
 		}
+		if err := checkNoLifeIsOutvoted(lists); err != nil {
+			return err
+		}
 		w.takeLists(lists)
 		w.proveStops(ctx, lists)
 		w.findEnrollments(ctx, now)
@@ -150,6 +155,29 @@ func (w *Watcher) findHeads(ctx context.Context, now time.Time) error {
 			return nil
 		}
 	}
+}
+
+// checkNoLifeIsOutvoted fails if servers that are catching up may hide a life. Their silence says
+// nothing, so a life that under four list can be passed over only beside seven that are ready.
+func checkNoLifeIsOutvoted(lists []list) error {
+	ready := 0
+	for _, l := range lists {
+		if l.isReady {
+			ready++
+		}
+	}
+	if quorum.HeardEnough(ready) {
+		return nil
+	}
+	for _, l := range lists {
+		for name, claim := range l.heads {
+			believedLife := fourthHighest(lists, func(other list) uint32 { return other.heads[name].end.life }, cmp.Compare)
+			if claim.end.life > believedLife {
+				return fmt.Errorf("%w with a whole list of hosts: only %d have caught up", ErrTooFew, ready)
+			}
+		}
+	}
+	return nil
 }
 
 func (w *Watcher) takeLists(lists []list) {
@@ -223,19 +251,41 @@ func (w *Watcher) findLastEntries(ctx context.Context, now time.Time) error {
 	}
 	// Those that are dated stay so, even if a later question fails.
 	for some := range slices.Chunk(idle, 8*partsAtOnce) {
-		answers, err := askServers(ctx, func(ctx context.Context, server int) ([]head, error) { return w.askEarlierHeads(ctx, server, some) })
+		if err := w.dateLastEntries(ctx, some, now); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// dateLastEntries looks back until it meets an entry, or an epoch that is older than QuietAfter.
+// An epoch usually lasts for a minute, but each start of the emitter opens one too.
+func (w *Watcher) dateLastEntries(ctx context.Context, hosts []*host, now time.Time) error {
+	const furthest = 1 << 29
+	for back := uint32(min(w.QuietAfter/time.Minute+2, furthest)); len(hosts) > 0; back = min(4*back, furthest) {
+		answers, err := askServers(ctx, func(ctx context.Context, server int) ([]head, error) {
+			return w.askEarlierHeads(ctx, server, hosts, back)
+		})
 		if err != nil {
 			return err
 		}
-		for place, h := range some {
+		var undated []*host
+		for place, h := range hosts {
 			latest := func(earlier []head) int64 {
 				if earlier[place].entries == h.entries {
 					return earlier[place].received
 				}
 				return h.received
 			}
-			h.lastEntry = time.UnixMicro(fourthHighest(answers, latest, cmp.Compare)).UTC()
+			idleSince := time.UnixMicro(fourthHighest(answers, latest, cmp.Compare)).UTC()
+			mayBeIdleForLonger := idleSince.Before(h.lastHeard()) && back < min(h.end.Epoch-1, furthest)
+			if mayBeIdleForLonger && now.Sub(idleSince) <= w.QuietAfter {
+				undated = append(undated, h)
+			} else {
+				h.lastEntry = idleSince
+			}
 		}
+		hosts = undated
 	}
 	return nil
 }
