@@ -117,13 +117,15 @@ func (g *Gatherer) ShowEnds(ctx context.Context, server int, streams []chain.Str
 func (u *streamUnion) hearServers(ctx context.Context) (heard int, err error) {
 	asking, stopAsking := context.WithCancel(ctx)
 	defer stopAsking()
+	untilSeven, noteSeven := context.WithCancel(asking)
+	defer noteSeven()
 
 	u.wholeCuts = map[chain.Stream]*wholeCut{}
 	var failures [disperse.Servers]error
 	done := make(chan int, disperse.Servers)
 	for server := range disperse.Servers {
 		go func() {
-			failures[server] = u.hear(asking, server)
+			failures[server] = u.hear(asking, untilSeven, server)
 			done <- server
 		}()
 	}
@@ -134,15 +136,20 @@ func (u *streamUnion) hearServers(ctx context.Context) (heard int, err error) {
 		if failures[server] == nil {
 			finished = finished.With(server)
 		}
-		if quorum.HeardEnough(finished.Len()) {
-			stopAsking()
+		if quorum.HeardEnough(finished.Len()) && untilSeven.Err() == nil {
+			noteSeven()
+			go func() {
+				defer stopAsking()
+				u.hearOutTheRest(asking, time.Since(began))
+			}()
 		}
 		// With servers down, liars are needed to make seven, and could show their lists one end
 		// at a time. The census is then incomplete, but a holder of every saved host was heard out.
 		if left == disperse.Liars {
 			go func() {
-				defer stopAsking()
-				u.gatherer.pauses.sleep(asking, 2*time.Since(began)+u.gatherer.patience)
+				if u.gatherer.pauses.sleep(untilSeven, 2*time.Since(began)+u.gatherer.patience) == nil {
+					stopAsking()
+				}
 			}()
 		}
 	}
@@ -155,12 +162,34 @@ func (u *streamUnion) hearServers(ctx context.Context) (heard int, err error) {
 	return finished.Len(), context.Cause(ctx)
 }
 
+// hearOutTheRest waits for the servers that are left once seven have finished, which took some time.
+//
+// If more than three have lost a host, its holders are among the last, since they have more to show. They get the two
+// waits that a rebuild gives a signed end (R35), and as much again whenever they have shown a further stream.
+func (u *streamUnion) hearOutTheRest(ctx context.Context, sevenTook time.Duration) {
+	g := u.gatherer
+	allowance := min(2*3*sevenTook, g.patience/headListWaitRatio) + 2*(farAway+g.grace())
+	for {
+		before := u.countStreams()
+		if g.pauses.sleep(ctx, allowance) != nil || u.countStreams() == before {
+			return
+		}
+	}
+}
+
+func (u *streamUnion) countStreams() int {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return len(u.ends)
+}
+
 // hear returns nil once a server lists nothing beyond what is proven. One that is starting, or
 // is on another branch (R34), adds to the list, but cannot vouch that it is complete.
-func (u *streamUnion) hear(ctx context.Context, server int) error {
+// Once untilSeven has ended, it neither repeats a question nor waits for the lists of others.
+func (u *streamUnion) hear(ctx, untilSeven context.Context, server int) error {
 	began := time.Now()
 	var listed []listedEnd
-	doubt := persist(ctx, errStarting, startGrace, func() (err error) {
+	doubt := persist(untilSeven, errStarting, startGrace, func() (err error) {
 		tryAgain(ctx, func() bool {
 			tryBegan := time.Now()
 			listed, err = u.list(ctx, server)
@@ -174,7 +203,7 @@ func (u *streamUnion) hear(ctx context.Context, server int) error {
 	}
 	if u.namesOnly {
 		u.addList(server, listed)
-		listed = u.leaveOutBelieved(ctx, listed, 2*time.Since(began)+hedgeAfter)
+		listed = u.leaveOutBelieved(untilSeven, listed, 2*time.Since(began)+hedgeAfter)
 	}
 
 	// Each begins at another place, so that most streams are proven only once.
@@ -189,7 +218,7 @@ func (u *streamUnion) hear(ctx context.Context, server int) error {
 			listed = listed[1:]
 		}
 		// An honest server lists a new epoch a moment before it can be read.
-		err := persist(ctx, errNotShown, u.gatherer.patience, func() (err error) {
+		err := persist(untilSeven, errNotShown, u.gatherer.patience, func() (err error) {
 			ends, err = u.show(ctx, server, ends)
 			return err
 		})
