@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -42,16 +43,20 @@ func addGroup(root *cobra.Command, id, title string, commands []*cobra.Command) 
 	}
 }
 
+// oneStop is how far apart two signals may be that ask for the same stop. A wrapper such as
+// timeout or sudo passes on a signal that its whole group has been sent as well.
+const oneStop = 2 * time.Second
+
 // Main runs the program and returns its exit code. The first SIGTERM, SIGINT or SIGHUP
-// ends the command's context, and a second one ends the process.
+// ends the command's context. A SIGTERM or SIGINT that comes over oneStop later ends the process.
 func Main() int {
 	signals := []os.Signal{syscall.SIGTERM, os.Interrupt}
 	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
 		signals = append(signals, syscall.SIGHUP)
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // nobody closes a terminal to hurry a stop
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), signals...)
-	defer stop()
-	context.AfterFunc(ctx, stop)
+	context.AfterFunc(ctx, func() { time.AfterFunc(oneStop, stop) })
 	return Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
 }
 

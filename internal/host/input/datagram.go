@@ -2,10 +2,12 @@ package input
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"time"
 	"unsafe"
@@ -20,40 +22,51 @@ type datagramConn interface {
 	syscall.Conn
 }
 
-// receive calls each for every datagram, cut to size bytes. When stop ends, shut
-// turns new ones away, and receive returns once the socket's queue is empty.
-func receive(stop context.Context, c datagramConn, signs *signs, size int, shut func(fd int) error, each func(message []byte, sender string)) error {
+// A receiver is what differs between the sockets for datagrams.
+type receiver struct {
+	size    int                                                 // to which a datagram is cut
+	each    func(message []byte, sender string, control []byte) // control has what the kernel says of it
+	drained func(fd int)                                        // follows when the queue was empty, and at least at every look
+	shut    func(fd int) error                                  // turns new datagrams away
+}
+
+// receive reads until stop ends. It then shuts the socket, and returns once its queue is empty.
+func (r receiver) receive(stop context.Context, c datagramConn, signs *signs) error {
 	raw, err := c.SyscallConn()
 	if err != nil {
 		return err
 	}
 	signs.beginListening()
 	defer signs.endListening()
-	buf := make([]byte, size)
-	// There is room for the sender's user and no more, so the kernel closes any files that it sends along.
+	buf := make([]byte, r.size)
+	// There is room for the sender's user or a count of drops, and no more, so the kernel closes any files that it sends along.
 	control := make([]byte, unix.CmsgSpace(unix.SizeofUcred))
 	readQueue := func(fd uintptr, more func() bool) {
 		for more() {
 			n, controlSize, _, from, err := unix.Recvmsg(int(fd), buf, control, 0)
 			if err != nil {
+				r.drained(int(fd))
 				return
 			}
 			signs.endListening()
-			each(buf[:n], senderOfDatagram(from, control[:controlSize]))
+			r.each(buf[:n], senderOfDatagram(from, control[:controlSize]), control[:controlSize])
 			signs.beginListening()
 			clear(buf[:n])
 		}
 	}
 	defer context.AfterFunc(stop, func() { c.SetReadDeadline(time.Now()) })()
-	err = raw.Read(func(fd uintptr) bool {
-		readQueue(fd, func() bool { return stop.Err() == nil })
-		return stop.Err() != nil
-	})
-	if stop.Err() == nil {
-		return err
+	for stop.Err() == nil {
+		c.SetReadDeadline(time.Now().Add(lookEvery))
+		err = raw.Read(func(fd uintptr) bool {
+			readQueue(fd, func() bool { return stop.Err() == nil })
+			return stop.Err() != nil
+		})
+		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
 	}
 	raw.Control(func(fd uintptr) {
-		if err = shut(int(fd)); err == nil {
+		if err = r.shut(int(fd)); err == nil {
 			readQueue(fd, func() bool { return true })
 		}
 	})
@@ -92,14 +105,18 @@ func (u unixSyslog) Close() error { return errors.Join(os.Remove(u.file.path), u
 func (u unixSyslog) run(stop context.Context, out *sink) error {
 	endWatch := u.file.watch(stop, out)
 	defer endWatch()
-	shut := func(fd int) error { return unix.Shutdown(fd, unix.SHUT_RD) }
-	return receive(stop, u, &out.signs, chain.MaxEntry+1, shut, func(message []byte, sender string) {
-		if len(message) > chain.MaxEntry {
-			out.refuse(1, errTooLarge)
-		} else if _, err := out.putFrom(out.abort, out.from("", sender), message); err != nil {
-			out.refuse(1, errGaveUp)
-		}
-	})
+	return receiver{
+		size: chain.MaxEntry + 1,
+		each: func(message []byte, sender string, _ []byte) {
+			if len(message) > chain.MaxEntry {
+				out.refuse(1, errTooLarge)
+			} else if _, err := out.putFrom(out.abort, out.from("", sender), message); err != nil {
+				out.refuse(1, errGaveUp)
+			}
+		},
+		drained: func(int) {},
+		shut:    func(fd int) error { return unix.Shutdown(fd, unix.SHUT_RD) },
+	}.receive(stop, u, &out.signs)
 }
 
 // udpSyslog cannot push back, so it counts what it and the kernel have to drop.
@@ -118,34 +135,34 @@ func listenUDP(address string) (adapter, string, error) {
 	}
 	u := &udpSyslog{UDPConn: c.(*net.UDPConn)}
 	u.SetReadBuffer(4 << 20) // or as much as net.core.rmem_max allows
+	if raw, err := u.SyscallConn(); err == nil {
+		// Without this, drops are still counted, but only once the queue is empty.
+		raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RXQ_OVFL, 1) })
+	}
 	return u, "udp://" + c.LocalAddr().String(), nil
 }
 
 func (u *udpSyslog) run(stop context.Context, out *sink) error {
-	reading, done := context.WithCancel(context.Background())
-	counted := make(chan struct{})
-	go func() {
-		defer close(counted)
-		for more := true; more; {
-			more = pause(reading, time.Second)
-			if err := u.sealDrops(out); err != nil {
-				out.log.Warn("datagrams that the kernel drops will not be counted", "error", err)
-				return
+	var warning sync.Once
+	return receiver{
+		size: 1 << 16,
+		each: func(message []byte, sender string, control []byte) {
+			u.sealDropsBefore(control, out)
+			_, err := out.from("", sender).Append(message)
+			if err != nil {
+				out.signs.turnedAway.Store(true)
+				out.warnRefused(err) // Append has counted it
+			} else {
+				out.flushFor(message)
 			}
-		}
-	}()
-	err := receive(stop, u, &out.signs, 1<<16, dropEverything, func(message []byte, sender string) {
-		_, err := out.from("", sender).Append(message)
-		if err != nil {
-			out.signs.turnedAway.Store(true)
-			out.warnRefused(err) // Append has counted it
-		} else {
-			out.flushFor(message)
-		}
-	})
-	done()
-	<-counted
-	return err
+		},
+		drained: func(fd int) {
+			if err := u.sealLastDrops(fd, out); err != nil {
+				warning.Do(func() { out.log.Warn("datagrams that the kernel drops will not be counted", "error", err) })
+			}
+		},
+		shut: dropEverything,
+	}.receive(stop, u, &out.signs)
 }
 
 // dropEverything attaches a filter that passes nothing. The kernel counts what it drops.
@@ -154,27 +171,44 @@ func dropEverything(fd int) error {
 	return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &filter)
 }
 
-// sealDrops asks the kernel for its count. The better known SO_RXQ_OVFL reports
-// it only with the next datagram, and after a burst there may be none.
-func (u *udpSyslog) sealDrops(out *sink) error {
-	raw, err := u.SyscallConn()
-	if err != nil {
-		return err
+// sealDropsBefore seals the drops that came before a datagram. The kernel stamps its count on each
+// as it joins the queue, so they stand at their hole however long the queue is.
+func (u *udpSyslog) sealDropsBefore(control []byte, out *sink) {
+	if len(control) < unix.CmsgLen(4) {
+		return
 	}
+	header, count, _, err := unix.ParseOneSocketControlMessage(control)
+	if err == nil && header.Level == unix.SOL_SOCKET && header.Type == unix.SO_RXQ_OVFL {
+		u.sealDropsUpTo(binary.NativeEndian.Uint32(count), out)
+	}
+}
+
+// sealLastDrops seals those that no datagram has followed, as at the end of a burst.
+func (u *udpSyslog) sealLastDrops(fd int, out *sink) error {
 	var info [unix.SK_MEMINFO_VARS]uint32
-	var errno syscall.Errno
 	size := uint32(unsafe.Sizeof(info))
-	raw.Control(func(fd uintptr) {
-		_, _, errno = unix.Syscall6(unix.SYS_GETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_MEMINFO,
-			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
-	})
+	_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.SOL_SOCKET, unix.SO_MEMINFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
 	if errno != 0 {
 		return fmt.Errorf("SO_MEMINFO: %w", errno)
 	}
-	if n := info[unix.SK_MEMINFO_DROPS] - u.drops; n > 0 {
-		u.drops += n
+	count := info[unix.SK_MEMINFO_DROPS]
+	if count == u.drops {
+		return nil
+	}
+	// The queue is looked at after the count. If it is empty, all that came before these drops is sealed.
+	queued, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+	if queued == 0 || err != nil {
+		u.sealDropsUpTo(count, out)
+	}
+	return nil
+}
+
+// sealDropsUpTo takes a count of the kernel's, which wraps around, and may be older than the last.
+func (u *udpSyslog) sealDropsUpTo(count uint32, out *sink) {
+	if n := int32(count - u.drops); n > 0 {
+		u.drops = count
 		out.noteGap(uint64(n))
 		out.refuse(int(n), refusal("the kernel dropped datagrams: raise net.core.rmem_max, or use TCP or RELP"))
 	}
-	return nil
 }

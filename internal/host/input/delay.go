@@ -27,6 +27,8 @@ type signs struct {
 	blocked    atomic.Int32 // clients and files that are not being read, whatever else flows
 	turnedAway atomic.Bool  // a datagram or a request was refused, and the cause may last
 	unanswered atomic.Int32 // clients that may send nothing more until an entry is saved
+
+	stopIsNoted atomic.Bool // it has been told to stop so long ago that it is reported as held back
 }
 
 // showLife is for an input that has looked at its source, and has dealt with what it found.
@@ -114,6 +116,7 @@ func (s *sink) watchForDelays(ctx, stop context.Context) context.CancelFunc {
 				continue
 			}
 			s.input.Report(emitter.SourceUnreadable, seconds)
+			s.signs.stopIsNoted.Store(stop.Err() != nil)
 			if isNew {
 				// The watch waits for nothing that the input may be stuck on, and so not for the log.
 				go s.log.Warn("the input is not being read promptly, and the stream will say so", "since", current.began)

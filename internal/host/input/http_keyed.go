@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/base64"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -43,7 +44,7 @@ func (k *keyedRequests) load(out *sink) (lastTurn uint64) {
 	k.changed = map[requestID]bool{}
 	host := (*batching.Host)(out.host) // emitter.Host.Position would seal a note after a change of spool
 	const lengths = 4
-	positionSize := len(requestID{}.positionName()) + len(progress{}.appendPosition(nil, false)) + lengths
+	positionSize := len(requestID{}.positionName()) + len(progress{refused: 1}.appendPosition(nil, false)) + lengths
 	host.ExpectPositions(int64(2 * mostKeys * positionSize))
 	for _, name := range host.Sources() {
 		id, isRequest := parseRequestName(name)
@@ -171,16 +172,26 @@ func parseRequestName(name string) (id requestID, isRequest bool) {
 func (p progress) appendPosition(b []byte, isConfirmed bool) []byte {
 	b = codec.U64(b, p.turn)
 	b = codec.U32(b, uint32(p.entries))
-	b = codec.Bool(b, p.hasRefused)
-	return codec.Bool(b, isConfirmed)
+	b = codec.Bool(b, p.refused > 0)
+	b = codec.Bool(b, isConfirmed)
+	if p.refused > 0 {
+		b = codec.U32(b, uint32(p.refused))
+	}
+	return b
 }
 
 func (k *keyedRequest) readPosition(position []byte) error {
 	r := codec.NewReader(position)
 	k.turn = r.U64()
 	k.entries = int(r.U32())
-	k.hasRefused = r.Bool()
+	hasRefused := r.Bool()
 	k.isConfirmed = r.Bool()
+	hasCount := len(position) > len(progress{}.appendPosition(nil, false))
+	if hasCount {
+		k.refused = int(r.U32())
+	} else if hasRefused {
+		k.refused = math.MaxInt32 // an earlier release has counted them all at once
+	}
 	return r.Done()
 }
 

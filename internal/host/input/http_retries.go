@@ -43,8 +43,7 @@ type progress struct {
 	entries int          // that were handed over, from its first
 	last    emitter.Mark // of those
 	turn    uint64       // of the try that handed the last over
-	// hasRefused means that the entries which are too large have been counted.
-	hasRefused bool
+	refused int          // further entries, which are too large and have been counted
 }
 
 // A requestBook remembers the requests of all an emitter's listeners.

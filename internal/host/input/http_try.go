@@ -37,6 +37,9 @@ func (t *try) handOver(ctx context.Context, from emitter.Source, p posted, out *
 		}
 		if len(entry) > chain.MaxEntry {
 			t.tooLarge++
+			if err := t.refuseTooLarge(ctx, out); err != nil {
+				return err
+			}
 			continue
 		}
 		mustFlush = mustFlush || isPicked
@@ -44,7 +47,7 @@ func (t *try) handOver(ctx context.Context, from emitter.Source, p posted, out *
 		if passed <= t.entries {
 			continue
 		}
-		next := progress{entries: passed, turn: t.ownTurn}
+		next := progress{entries: passed, refused: t.refused, turn: t.ownTurn}
 		var err error
 		next.last, err = out.putMoving(ctx, from, entry, t.moveTo(next))
 		if err != nil {
@@ -56,7 +59,7 @@ func (t *try) handOver(ctx context.Context, from emitter.Source, p posted, out *
 	if mustFlush {
 		out.host.Flush()
 	}
-	return t.refuseTooLarge(out)
+	return nil
 }
 
 // moveTo returns nil for a request without a key, which has no position.
@@ -69,23 +72,31 @@ func (t *try) moveTo(next progress) *batching.Move {
 	return &t.move
 }
 
-// refuseTooLarge seals their count, once for all tries.
-func (t *try) refuseTooLarge(out *sink) error {
-	if t.tooLarge == 0 || t.hasRefused {
+// refuseTooLarge seals the refusal of the entry that was just counted, at its place, unless an earlier try has done so.
+func (t *try) refuseTooLarge(ctx context.Context, out *sink) error {
+	if t.tooLarge <= t.refused {
 		return nil
 	}
 	next := t.progress
-	next.hasRefused = true
+	next.refused = t.tooLarge
 	if t.keyed == nil {
-		out.host.Refused(t.tooLarge)
-	} else if out.isBufferFull() {
-		return errBufferFull
-	} else if err := (*batching.Host)(out.host).Move(t.moveTo(next), uint64(t.tooLarge)); err != nil {
+		out.refuse(1, errTooLarge)
+	} else if err := out.refuseOnceThereIsRoom(ctx, errTooLarge, t.moveTo(next)); err != nil {
 		return err
 	}
 	t.progress = next
-	out.warnRefused(errTooLarge)
 	return nil
+}
+
+// refuseOnceThereIsRoom is refuseAt, but waits as the entries around the refused one do.
+func (s *sink) refuseOnceThereIsRoom(ctx context.Context, why error, at *batching.Move) error {
+	for {
+		err := s.refuseAt(why, at)
+		lacksRoom := err == errBufferFull || errors.Is(err, emitter.ErrBackpressure)
+		if !lacksRoom || !pause(ctx, roomRetry) {
+			return err
+		}
+	}
 }
 
 // awaitSave waits until the request's last entry is saved, for as long as that is of use.

@@ -3,8 +3,6 @@ package input
 import (
 	"context"
 	"slices"
-
-	"github.com/shardwitness/shardwitness/emitter"
 )
 
 // Without a key, a repeated request looks like an equal new one. It is taken for a repetition
@@ -110,7 +108,8 @@ func (b *requestBook) endUnkeyed(t *try, how outcome, out *sink) {
 	if how == confirmed {
 		b.lateTries.expect(request.id)
 	}
-	if how == confirmed || how == expired || request.entries == 0 {
+	hasAddedNothing := request.entries+request.refused == 0
+	if how == confirmed || how == expired || hasAddedNothing {
 		b.forgetUnkeyed(request)
 		return
 	}
@@ -129,8 +128,12 @@ func (b *requestBook) release(request *unkeyedRequest, out *sink) {
 
 	var ctx context.Context
 	ctx, request.stopForgetting = context.WithCancel(out.abort)
-	go func(last emitter.Mark) {
-		if _, err := out.host.Wait(ctx, last); err == nil {
+	go func(taken progress) {
+		var err error
+		if taken.entries > 0 {
+			_, err = out.host.Wait(ctx, taken.last)
+		}
+		if err == nil {
 			pause(ctx, keepDigestFor)
 		}
 		b.mu.Lock()
@@ -138,7 +141,7 @@ func (b *requestBook) release(request *unkeyedRequest, out *sink) {
 		if ctx.Err() == nil {
 			b.forgetUnconfirmed(request)
 		}
-	}(request.last)
+	}(request.progress)
 }
 
 // forgetUnconfirmed is forgetUnkeyed for a request that its client may send again. The caller holds b.mu.

@@ -150,10 +150,13 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 	s.watchPresence(e.Hosts()[0], sinks)
 	s.reportPositionsLeftBehind(e.Hosts()[0], sinks)
 	s.lookAtPatternsFolders(stop)
+	order := newStopOrder(stop, sinks)
 	for name, a := range s.adapters {
 		out := sinks[name]
 		out.log.Info("reading")
+		stop := order.stopOf(name)
 		group.Go(func() error {
+			defer order.ended(name)
 			endWatch := out.watchForDelays(watching, stop)
 			var err error
 			if s.isListener(a) {
@@ -174,7 +177,12 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 			return nil
 		})
 	}
-	return group.Wait()
+	err := group.Wait()
+	order.noteEarlyEnds(sinks)
+	if s.stdin != nil && s.stdin.hasGoneOn() {
+		sinks["stdin"].input.Report(emitter.SourceLost, 0)
+	}
+	return err
 }
 
 func (s *Set) isListener(a adapter) bool {

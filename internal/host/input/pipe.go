@@ -34,7 +34,7 @@ func openPipe(r io.Reader) (*pipe, error) {
 	}
 	p := &pipe{watched: f, fd: f.Fd()}
 	if err = unix.SetNonblock(epoll, true); err == nil {
-		err = unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, int(p.fd), &unix.EpollEvent{Events: unix.EPOLLIN})
+		err = p.addTo(epoll)
 	}
 	if err != nil {
 		if unix.Close(epoll); err == unix.EPERM {
@@ -45,6 +45,10 @@ func openPipe(r io.Reader) (*pipe, error) {
 	p.File = os.NewFile(uintptr(epoll), f.Name())
 	p.poller, err = p.SyscallConn()
 	return p, err
+}
+
+func (p *pipe) addTo(epoll int) error {
+	return unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, int(p.fd), &unix.EpollEvent{Events: unix.EPOLLIN})
 }
 
 // Read takes nothing from the pipe if it fails.

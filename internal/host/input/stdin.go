@@ -35,6 +35,8 @@ type stdin struct {
 	hasEnded atomic.Bool  // it was read to its end
 	lastLine lastLine
 	readAt   atomic.Pointer[time.Time] // of the lines that are being handed over; nil between them
+
+	endsInALine bool // the writer of a pipe has gone without ending its last line
 }
 
 // A lastLine is what has been spent on finishing a line since the stop.
@@ -80,6 +82,10 @@ func (s *stdin) run(stop context.Context, out *sink) (err error) {
 		if errors.As(err, new(refusal)) && err != errCut {
 			s.unfit.Add(1)
 		}
+		if s.endsInALine && err == nil {
+			out.log.Warn("the last line has no newline, so the stream says that it may be incomplete")
+			out.noteGap(1)
+		}
 		if mayBeginWithRest && err == nil {
 			out.log.Warn("the last run stopped in the middle of a line, so the first entry may be the rest of that")
 			out.input.Report(emitter.SourceDropped, 0)
@@ -91,7 +97,8 @@ func (s *stdin) run(stop context.Context, out *sink) (err error) {
 		return line, err
 	}
 	err = out.drain(in, counted)
-	if err != io.EOF && s.midLine && stream != nil {
+	leavesRestOfLine := err != io.EOF && s.midLine && !s.endsInALine
+	if leavesRestOfLine && stream != nil {
 		failed := out.host.SetPosition(cutLineSource, stream)
 		if failed != nil {
 			out.input.Report(emitter.SourceDropped, 0) // the next run cannot say it, so this one does
@@ -132,9 +139,15 @@ func (s *stdin) hasMore() bool {
 // isLeftUnread also counts what a writer has added to the pipe since the reading ended.
 func (s *stdin) isLeftUnread() bool {
 	if s.hasEnded.Load() {
-		return false // a file of /proc claims to have bytes even then
+		return s.hasGoneOn()
 	}
 	return s.unread.Load() || s.pipe != nil && s.pipe.hasBytes()
+}
+
+// hasGoneOn reports whether a named pipe has been written to since its end. That takes another
+// process which holds it open, as sudo and timeout do for the command that they run.
+func (s *stdin) hasGoneOn() bool {
+	return s.hasEnded.Load() && s.pipe != nil && s.pipe.isNamed() && s.pipe.hasBytes()
 }
 
 // cutLineSource has the streamID of a standard input that was left in the middle of a line.
@@ -188,10 +201,29 @@ func (s *stdin) Read(p []byte) (int, error) {
 			s.midLine = p[n-1] != '\n'
 			s.readAt.Store(new(time.Now()))
 		}
+		if err == io.EOF && s.pipe != nil {
+			hasEnded := s.pipe.letGoIfEmpty()
+			if !hasEnded {
+				continue
+			}
+			return 0, s.endOfPipe()
+		}
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return n, err
 		}
 	}
+}
+
+// endOfPipe decides what becomes of a last line that has no newline.
+//
+// A writer that is killed leaves half a line, and one that leaves out its last newline looks the
+// same. So such a line gets a note. At a stop it is refused, since Ctrl-C kills the whole pipeline.
+func (s *stdin) endOfPipe() error {
+	s.endsInALine = s.midLine
+	if s.endsInALine && !pause(s.stop, signalLag) {
+		return errStopped
+	}
+	return io.EOF
 }
 
 // readAfterStop reads one more byte of the last line.

@@ -20,6 +20,15 @@ const (
 	smallRELPWindow = 128
 )
 
+// How inputs stop.
+const (
+	// signalLag is how long after the death of a pipe's writer the emitter may hear of the signal that
+	// both were sent. If it takes longer, half a line is sealed with a note instead of being refused.
+	signalLag = 100 * time.Millisecond
+	// usualStop is how long the inputs take to stop if no client is slow, and the servers are up.
+	usualStop = 3 * grace
+)
+
 // longestWaitForOthers is how long a follower's start waits for the others to reserve their files.
 const longestWaitForOthers = time.Second
 
@@ -75,6 +84,8 @@ const (
 	// stallTime is how long a client waits for its turn, or for an emitter that cannot save.
 	// It is half of what OpenTelemetry's exporters wait.
 	stallTime = 5 * time.Second
+	// roomRetry is how often a refusal that moves a request's position asks for room.
+	roomRetry = 20 * time.Millisecond
 	// longestWaitForASave is shorter than the minute after which proxies give up.
 	longestWaitForASave = 10 * stallTime
 	// shortestTimeout is the least that a client waits if it wants an answer at all. It matters only
