@@ -40,6 +40,7 @@ func (in *Input) List() { in.inner().List() }
 
 // Expect gives the longest time that in may go without an entry. A longer silence is sealed, from
 // its beginning and for as long as it lasts, and in counts as unreadable. Zero expects any silence.
+// The first silence begins with this call.
 func (in *Input) Expect(longestSilence time.Duration) { in.inner().Expect(longestSilence) }
 
 // NeedSender says that in should always have a sender from now on. Ten seconds or more

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -62,10 +61,10 @@ func TestTheKernelsDropsStandAtTheirHoles(t *testing.T) {
 		}
 	}
 	for range 2 {
-		must(t, r.cmd.Process.Signal(syscall.SIGSTOP))
-		send(10_000)
-		time.Sleep(1100 * time.Millisecond) // so a look at the kernel's count is due while the queue is full
-		must(t, r.cmd.Process.Signal(syscall.SIGCONT))
+		r.whileFrozen(func() {
+			send(10_000)
+			time.Sleep(1100 * time.Millisecond) // so a look at the kernel's count is due while the queue is full
+		})
 		send(500)
 	}
 	r.stop()

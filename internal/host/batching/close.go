@@ -152,6 +152,7 @@ func (h *Host) refuseMore() {
 	if h.closed {
 		return
 	}
+	h.spoolSilences()
 	now := h.e.config.Now()
 	if h.epoch != nil && h.epoch.sealer().Pending() > 0 {
 		h.cut(now, chain.More, true)

@@ -32,6 +32,11 @@ func (s Source) AppendMoving(ctx context.Context, entry []byte, at *Move) (Mark,
 func (h *Host) Move(at *Move, refused uint64) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	return h.move(at, refused)
+}
+
+// move is Move for a caller that holds h.mu.
+func (h *Host) move(at *Move, refused uint64) error {
 	if err := cmp.Or(h.writable(), h.checkSource(at)); err != nil {
 		return err
 	}

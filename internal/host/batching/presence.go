@@ -24,9 +24,18 @@ type presence struct {
 	longestSilence time.Duration // zero if any is expected
 	heardAt        time.Duration // the last look that found a new entry
 	hasNewEntry    bool
+	excused        time.Duration // the part of this silence in which the emitter was down
+	memory         silenceMemory
 
 	reportedThrough time.Duration
 	isWatched       bool
+}
+
+// silence returns for how long the emitter has listened in vain.
+func (p *presence) silence(now time.Duration) time.Duration { return now - p.heardAt - p.excused }
+
+func (p *presence) isSilenceReported(now time.Duration) bool {
+	return p.silence(now) > p.longestSilence && p.reportedThrough > p.heardAt
 }
 
 // absence says why nothing can come through the input now, and since when.
@@ -36,7 +45,7 @@ func (p *presence) absence(now time.Duration) (cause chain.Cause, since time.Dur
 		return chain.NotConfigured, 0
 	case p.needsSender && p.senders == 0 && now-p.senderLeftAt >= heldBackAfter:
 		return chain.NoSender, p.senderLeftAt
-	case p.longestSilence > 0 && now-p.heardAt > p.longestSilence:
+	case p.longestSilence > 0 && p.silence(now) > p.longestSilence:
 		return chain.Silent, p.heardAt
 	}
 	return chain.NoCause, now
@@ -47,6 +56,7 @@ func (p *presence) look(now time.Duration) (cause chain.Cause, seconds uint64) {
 	if p.hasNewEntry {
 		p.hasNewEntry = false
 		p.heardAt = now
+		p.excused = 0
 	}
 	cause, since := p.absence(now)
 	if cause == chain.NoCause {
@@ -60,12 +70,10 @@ func (p *presence) look(now time.Duration) (cause chain.Cause, seconds uint64) {
 
 // undecided returns how long a silence has lasted that is not too long yet, and may become so.
 func (p *presence) undecided(now time.Duration) time.Duration {
-	silence := now - p.heardAt
-	isReported := silence > p.longestSilence && p.reportedThrough > p.heardAt
-	if p.longestSilence == 0 || p.hasNewEntry || isReported {
+	if p.longestSilence == 0 || p.hasNewEntry || p.isSilenceReported(now) {
 		return 0
 	}
-	return silence
+	return now - p.heardAt
 }
 
 // change applies f to in's presence under the host's lock, and has that looked at from then on.
@@ -94,6 +102,9 @@ func (in *Input) lookAtPresence() {
 	})
 	now := h.e.uptime()
 	cause, seconds := in.presence.look(now)
+	if in.presence.hasSilenceToSpool(now) {
+		in.spoolSilence(now)
+	}
 	if cause == chain.NoCause {
 		return
 	}
@@ -114,7 +125,10 @@ func (in *Input) List() {
 
 // Missing says that an earlier run had this input, and this one has not.
 func (in *Input) Missing() {
-	in.change(func(p *presence, _ time.Duration) { p.isMissing = true })
+	in.change(func(p *presence, _ time.Duration) {
+		p.isMissing = true
+		in.host.countCompeting()
+	})
 }
 
 // Expect gives the longest silence that is no trouble. Zero expects any.
@@ -147,14 +161,7 @@ func (in *Input) SenderCame() (left func()) {
 }
 
 // Part returns a new input whose entries also end a silence of in.
-func (in *Input) Part(name string) *Input {
-	part := in.host.Input(name)
-	in.host.mu.Lock()
-	defer in.host.mu.Unlock()
-	part.whole = in.whole
-	in.whole.pace.parts++
-	return part
-}
+func (in *Input) Part(name string) *Input { return in.host.addInput(name, in.whole) }
 
 // Remove has the host forget an input that is of no more use, once its notes are on their way.
 func (in *Input) Remove() {
@@ -166,6 +173,7 @@ func (in *Input) Remove() {
 	}
 	in.isRemoved = true
 	h.inputs = slices.DeleteFunc(h.inputs, func(other *Input) bool { return other == in })
+	h.countCompeting()
 	for trouble := chain.SourceCut; trouble <= chain.SourceSlowed; trouble++ {
 		in.queueNote(trouble)
 	}

@@ -99,7 +99,7 @@ func (in *Input) unsavedBytes() int64 {
 // The caller holds h.mu.
 func (in *Input) delaysOthers(now time.Time, patient bool) bool {
 	unsaved := in.unsavedBytes()
-	if len(in.host.inputs) < 2 {
+	if in.host.competing < 2 {
 		return false
 	}
 	p := &in.whole.pace

@@ -17,6 +17,9 @@ import (
 // rosterPrefix marks an input among a host's positions. Alone, it says that the spool has such a roster.
 const rosterPrefix = "input "
 
+// silencePrefix marks the position that says for how long an input has been silent.
+const silencePrefix = "silence "
+
 // A standing is what the roster says of an input.
 type standing byte
 
@@ -99,11 +102,13 @@ func (s *Set) lastingName(name string) string {
 func (s *Set) watchPresence(host *emitter.Host, sinks map[string]*sink) {
 	roster := s.readRoster(host)
 	hasAny := len(roster) > 0 || len(s.given) > 0
+	var watched []string
 	for name, out := range sinks {
 		out.input.List()
 		expected, isGiven := s.config.expectationOf(name, s.given[name])
 		if expected.LongestSilence > 0 {
-			out.input.Expect(expected.LongestSilence)
+			(*batching.Input)(out.input).ExpectAcrossRuns(expected.LongestSilence, silencePrefix+s.lastingName(name))
+			watched = append(watched, silencePrefix+s.lastingName(name))
 		}
 		out.expectsNothing = isGiven && expected.LongestSilence == 0
 		if s.adapters[name] == s.stdin {
@@ -125,8 +130,18 @@ func (s *Set) watchPresence(host *emitter.Host, sinks map[string]*sink) {
 		}
 		s.reportMissing(host, name, roster[name])
 	}
+	forgetOtherSilences(host, watched)
 	if hasAny {
 		setStanding(host, "", configured) // if that fails, the next start reads the old positions again
+	}
+}
+
+// forgetOtherSilences drops those that this run could not see end.
+func forgetOtherSilences(host *emitter.Host, watched []string) {
+	for _, source := range host.Sources() {
+		if strings.HasPrefix(source, silencePrefix) && !slices.Contains(watched, source) {
+			host.SetPosition(source, nil) // if that fails, the next start tries again
+		}
 	}
 }
 

@@ -37,23 +37,32 @@ func (s *Set) rosterOfFormat2(host *emitter.Host) map[string]standing {
 	return roster
 }
 
-// reportPositionsLeftBehind seals a note for each file or journal after a change of spool or of keys. Such an
-// input would take this start for its first: it would pass over what was rotated since the last
-// run, and repeat the rest. A run that has no such input leaves the note to the next that has.
+// reportPositionsLeftBehind seals a note for each input that keeps something in the spool, after a change of spool
+// or of keys. A file or a journal would take this start for its first: it would pass over what was rotated since
+// the last run, and repeat the rest. A listener for requests would store a repeated one again. A run that has no
+// input of one of these kinds leaves their note to the next that has.
 func (s *Set) reportPositionsLeftBehind(host *emitter.Host, sinks map[string]*sink) {
 	inner := (*batching.Host)(host)
-	if !inner.HasLeftPositionsBehind() {
-		return
-	}
-	var hasReported bool
+	owed := inner.LeftBehind()
+	stillOwed := owed
 	for name, a := range s.adapters {
-		if _, keepsPosition := a.(resumer); keepsPosition {
-			sinks[name].log.Warn("the last run had another spool or other keys, and its positions are not here: entries may be lost or repeated")
-			sinks[name].input.Report(emitter.SourceLost, 0)
-			hasReported = true
+		_, keepsPosition := a.(resumer)
+		switch {
+		case keepsPosition && owed.Positions:
+			stillOwed.Positions = false
+		case takesRequests(name) && owed.Requests:
+			stillOwed.Requests = false
+		default:
+			continue
 		}
+		sinks[name].log.Warn("the last run had another spool or other keys, and its positions are not here: entries may be lost or repeated")
+		sinks[name].input.Report(emitter.SourceLost, 0)
 	}
-	if hasReported {
-		inner.ForgetMove() // if that fails, the next start only says it again
+	if stillOwed != owed {
+		inner.SetLeftBehind(stillOwed) // if that fails, the next start only says it again
 	}
+}
+
+func takesRequests(name string) bool {
+	return strings.HasPrefix(name, "http ") || strings.HasPrefix(name, "otlp ")
 }
