@@ -87,23 +87,25 @@ func TestASilencedHostIsNeverJustIntact(t *testing.T) {
 	}
 }
 
-// After SIGTERM no input takes anything new, but a RELP client that is owed an answer keeps
+// After SIGTERM only datagrams are still taken, but a RELP client that is owed an answer keeps
 // the emitter from sealing its stop for as long as an outage lasts (R25).
 func TestInputsThatAreSlowToStopAreAFinding(t *testing.T) {
 	t.Parallel()
 	c := labtest.Up(t, "web-1")
 	r := newEmitRig(t, c, "web-1")
-	r.start("--relp", ":0", "--syslog", "udp://:0", "--timeout", "0")
+	r.start("--relp", ":0", "--syslog", "tcp://:0", "--syslog", "udp://:0", "--timeout", "0")
 	must(t, c.Pause(0, 1, 2, 3))
 	r.send("tcp", r.address("relp tcp"), "1 syslog 4 relp\n")
 	r.until("the RELP message", func() bool { return r.metric("entries_accepted_total") == 1 })
 	must(t, r.cmd.Process.Signal(syscall.SIGTERM))
 	since := time.Now()
 	time.Sleep(13 * time.Second)
+	r.send("udp", r.address("syslog udp"), "datagram")
 	must(t, c.Resume(0, 1, 2, 3))
 	r.exited(0)
+	r.expect("relp", "datagram")
 	investigate(t, c, 5, rebuildWindow("web-1", since, since.Add(2*time.Second)), "open, 0 entries proven")
-	investigate(t, c, 0, []string{"rebuild", "web-1"}, "trouble with a source", "syslog udp")
+	investigate(t, c, 0, []string{"rebuild", "web-1"}, "trouble with a source", "syslog tcp")
 }
 
 // Each host writes ten entries at each offset of its clock, all within seconds, and
