@@ -1,13 +1,20 @@
-# A pattern that was a host's only input was held to a rate
+# A pattern of several files is held to a rate, although it is the host's only input
 
-Fixed.
+Open. It is fixed for a pattern of one file.
 
-**How it showed.** In an outage, 6,516 of 30,000 lines were taken, with the buffer nearly empty. The same file, followed by its name, gave them all.
+**Kind.** Writes can stop.
 
-**Cause.** The files of a pattern counted as further inputs, for whose sake the pattern was held back. So did an input that was no longer configured.
+**Effect.** In an outage, such a pattern gets only 5 MiB ahead of its rate, however much of the buffer is free. Its lines wait in their files, with an `unreadable` finding. `--input-rate` raises the rate.
 
-**Fix.** Only whole, configured inputs count.
+**Shown by.** `TestAHostsOnlyPatternIsNotHeldBackForItsOtherFiles`.
 
-**Test.** `TestAHostsOnlyInputIsNotHeldBackForItsPartsOrForAMissingOne`.
+**How it showed.** In an outage, 6,516 of a file's 30,000 lines were taken, with the buffer nearly empty. The same file, followed by its name, gave them all.
+
+**Cause.** A pattern and its file counted as two inputs, and the file was held back for the pattern's sake. An input that was no longer configured counted too.
+
+**Fix.** Only what can bring entries counts. `TestAHostsOnlyFileIsNotHeldBackForItsPatternOrForAMissingInput` shows that.
+
+**What is left.** The first attempt counted a pattern once, whatever it matched. `TestThePartsOfAnInputHaveOneRateTogether` then failed: a second of a flood put 19 MiB ahead of a quiet file's next line.
+Whoever can write to one file could have filled the buffer, and shut out the others. That is worse than lines which wait, so the attempt was taken back.
 
 **Found by** an independent tester.
