@@ -19,6 +19,8 @@ To obey a cut has two parts. A server must refuse offers below it, since peers t
 
 A hold that begins after the cut's date covers nothing below it. That is the usual case of an inquiry into last week, and the cut is then obeyed as before.
 
+A server that had obeyed before the hold [suspends its cut](bugs/held-entries-are-not-refilled.md), and is refilled.
+
 ## The rebuild
 
 | Option | |

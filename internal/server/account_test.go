@@ -14,6 +14,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -107,6 +108,35 @@ func TestALostEndCountsOnceAHolderHasShownItsHeader(t *testing.T) {
 		b.start(0, 1, 2, 3, 7, 8, 9)
 		if account := b.awaitLevel(0); account.Lost != 1 || account.FirstLost != "web-1/1:1-4" {
 			t.Errorf("the account is %+v", account)
+		}
+	})
+}
+
+// Promise 39. A liar with the revoked keys could sign ever later ends, so one acceptance covers them all.
+func TestARevocationDoesNotEndTheAlarmAboutALostEnd(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		b.start(all[:7]...)
+		b.ready(all[:7]...)
+		h := b.Enroll("web-1", 1)
+		b.write(h, all[:7], epoch(h, 3, chain.Stop)...)
+		disk := b.replaceDisks(0, 1, 2, 3)
+		b.start(0, 1, 2, 3, 7, 8, 9)
+		b.publish(func(next *trust.Cluster) {
+			next.Revocations = []trust.Revocation{{ID: "a", Since: next.Version, Lives: []trust.LifeName{h.Enrollment.LifeName()}}}
+		})
+		b.stop(0)
+		b.start(0)
+		if account := b.awaitLevel(0); account.Lost != 1 || account.FirstLost != "web-1/1:1-end" {
+			t.Fatalf("the account is %+v", account)
+		}
+
+		for text, want := range map[string]uint64{"web-1/1:2-end web-1/1:-end": 1, "web-1/1:1-end\n": 0} {
+			if err := durable.WriteFile(disk, filepath.Join(b.data(0), "accepted-losses"), []byte(text)); err != nil {
+				t.Fatal(err)
+			}
+			if account := b.awaitLevel(0); account.Lost != want {
+				t.Errorf("with %q accepted, the account is %+v", text, account)
+			}
 		}
 	})
 }

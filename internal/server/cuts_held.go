@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -94,10 +95,26 @@ func (s *Server) mustKeepBelow(cut *trust.Cut, files []*trust.Cluster) bool {
 	return len(stretches) > 0 && stretches[0].Epochs.First < cut.Epoch
 }
 
-// hasCutWhatIsHeld reports whether the server has obeyed a cut of a life that it would now refuse for a hold.
-func (s *Server) hasCutWhatIsHeld(life chain.Stream) bool {
-	cut := s.store.Cut(life)
-	return cut != nil && mayTakeWhatIsHeld(cut, s.Known().All())
+// reviewObeyedCuts is given the lives of which four peers may keep epochs that this server has cut.
+//
+// If a hold has overtaken such a cut, the server suspends it until the release, and repair refills it. The server
+// then has to compare anew. So all cuts under a hold are suspended together, and liars cannot repeat that life by life.
+func (s *Server) reviewObeyedCuts(keptByPeers []chain.Stream) {
+	isHeld := func(cut *trust.Cut) bool { return mayTakeWhatIsHeld(cut, s.Known().All()) }
+	var err error
+	for _, life := range keptByPeers {
+		if isHeld(s.store.Cut(life)) {
+			err = s.store.SuspendCuts(isHeld)
+			break
+		}
+	}
+	// A server that is starting may have lost its copy of the hold.
+	if s.repairer.State() != chain.Starting {
+		err = cmp.Or(err, s.store.ResumeCuts(isHeld))
+	}
+	if err != nil {
+		s.log.Warn("cannot note which cuts are suspended for a legal hold", "error", err)
+	}
 }
 
 func mayTakeWhatIsHeld(cut *trust.Cut, files []*trust.Cluster) bool {

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-// heldButCutOn starts all ten with a life that is on hold, and of which some have obeyed a cut.
+// heldButCutOn leaves all ten stopped, with a life that is on hold. Some have obeyed a cut, and have nothing below it.
 func (b *bench) heldButCutOn(obeying []int) *cutLife {
 	b.t.Helper()
 	b.start(all...)
@@ -19,36 +20,54 @@ func (b *bench) heldButCutOn(obeying []int) *cutLife {
 	b.placeHold(all...)
 	b.stop(all...)
 	b.putCutOnDisks(life.cut, obeying...)
-	b.start(all...)
+	for _, i := range obeying {
+		b.start(i)
+		time.Sleep(20 * time.Second) // it rewrites its files
+		b.stop(i)
+	}
 	return life
 }
 
-// R24 and R33. Six servers obey a cut, and four get a hold first. One new disk among the four would lose what is on hold.
+// R24 and R33. Six servers have erased what a cut names, and four got a hold first. While one of the four
+// is away the six cannot refill, and one new disk among the four would lose what is on hold.
 func TestAServerThatHasErasedWhatOthersKeepOnHoldIsOutOfTheMargin(t *testing.T) {
 	onSimulatedTime(t, func(t *testing.T, b *bench) {
-		holding, obeying := all[:4], all[4:]
-		expect := func(when string, erased uint64, servers []int) {
-			t.Helper()
-			time.Sleep(time.Minute)
-			for _, i := range servers {
-				account := b.servers[i].Account()
-				claimsAll := account.LevelAgo != wire.Never && b.servers[i].Status().Unsettled == 0
-				if account.ErasedOnHold != erased || claimsAll != (erased == 0) {
-					t.Errorf("%s, server %d should count %d erased lives, and says %+v", when, i, erased, account)
-				}
-			}
-		}
+		holding, obeying := all[:3], all[4:]
+		up := slices.Concat(holding, obeying)
 		b.heldButCutOn(obeying)
-		expect("under the hold", 1, obeying)
-		expect("under the hold", 0, holding)
+		b.start(up...)
+		b.expectToClaimAll("without one of the four", false, obeying)
+		b.expectToClaimAll("without one of the four", true, holding)
 
-		b.stop(all...)
-		b.start(all[1:]...)
-		expect("after a restart without one of the four", 1, obeying)
+		b.stop(up...)
+		b.start(up...)
+		b.expectToClaimAll("after a restart", false, obeying)
 
-		b.start(0)
 		b.publish(func(next *trust.Cluster) { next.Holds = nil })
-		expect("after the release", 0, all)
+		b.expectToClaimAll("after the release", true, up)
+	})
+}
+
+func (b *bench) expectToClaimAll(when string, want bool, servers []int) {
+	b.t.Helper()
+	time.Sleep(time.Minute)
+	for _, i := range servers {
+		account, status := b.servers[i].Account(), b.servers[i].Status()
+		isLevel := account.LevelAgo < time.Minute/2
+		if isLevel != want || (status.Unsettled == 0) != want || (account.ErasedOnHold == 0) != want || account.Lost > 0 {
+			b.t.Errorf("%s, server %d says %+v and %+v", when, i, account, status)
+		}
+	}
+}
+
+// R24. One server has missed a cut, a hold follows, and three others go down.
+func TestAbsentPeersDoNotCountAsKeepersOfWhatWasCut(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		b.heldButCutOn(all[1:])
+		b.start(all...)
+		b.expectToClaimAll("with all ten", true, all)
+		b.stop(all[7:]...)
+		b.expectToClaimAll("with three down", true, all[:7])
 	})
 }
 
@@ -56,6 +75,7 @@ func TestAServerThatHasErasedWhatOthersKeepOnHoldIsOutOfTheMargin(t *testing.T) 
 func TestThreeServersThatKeepWhatWasCutTakeNobodyOutOfTheMargin(t *testing.T) {
 	onSimulatedTime(t, func(t *testing.T, b *bench) {
 		b.heldButCutOn(all[3:])
+		b.start(all...)
 		time.Sleep(time.Minute)
 		for _, i := range all {
 			if account := b.servers[i].Account(); account.LevelAgo == wire.Never {
@@ -86,11 +106,27 @@ func TestNobodyCanHandInCutsThatAQuietHoldHasOutdated(t *testing.T) {
 func TestWhatFourServersKeepOnHoldIsRefilledOnTheOthers(t *testing.T) {
 	onSimulatedTime(t, func(t *testing.T, b *bench) {
 		life := b.heldButCutOn(all[4:])
+		b.start(all...)
+		b.expectToClaimAll("after the refill", true, all)
+		for _, i := range all {
+			b.keeps(i, life)
+		}
+
+		// What they have fetched outlasts a restart, and is enough for four new disks.
+		b.stop(all...)
+		b.start(all[4:]...)
+		time.Sleep(20 * time.Second)
+		b.dir = "/new"
+		b.start(all[:4]...)
 		time.Sleep(time.Minute)
-		knownbug.Expect(t, "a server never fetches below its own cut", func(t testing.TB) {
-			if b.missing(9, life.Stream(), life.expired) > 0 {
-				t.Error("the server still lacks epochs that are on hold")
-			}
-		})
+		for _, i := range all {
+			b.keeps(i, life)
+		}
+
+		b.publish(func(next *trust.Cluster) { next.Holds = nil })
+		time.Sleep(time.Minute)
+		for _, i := range all {
+			b.obeys(i, life)
+		}
 	})
 }

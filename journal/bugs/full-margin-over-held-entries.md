@@ -13,6 +13,6 @@ Peers that are out of touch count towards the four once one lists them, so a res
 
 Leaving out every server with a contested cut would have been simpler. But a hold contests all earlier cuts, so that would alarm after nearly every hold.
 
-**Cost.** One look at memory for each stream of a peer's list. `status --wait` fails until the hold is released, since [the six are not refilled](held-entries-are-not-refilled.md).
+**Cost.** One look at memory for each stream of a peer's list. `status --wait` fails until [the six are refilled](held-entries-are-not-refilled.md).
 
 **Test.** `TestAServerThatHasErasedWhatOthersKeepOnHoldIsOutOfTheMargin` and `TestThreeServersThatKeepWhatWasCutTakeNobodyOutOfTheMargin` in `internal/server`.

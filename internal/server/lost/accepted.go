@@ -40,9 +40,8 @@ func (s *Search) withoutAccepted(holes []Hole) []Hole {
 func parseAccepted(text string) (accepted map[string][]Hole, err error) {
 	accepted = map[string][]Hole{}
 	for line := range strings.FieldsSeq(strings.TrimPrefix(text, "\ufeff")) {
-		var hole Hole
 		colon := strings.LastIndex(line, ":")
-		_, scanErr := fmt.Sscanf(line[colon+1:], "%d-%d", &hole.First, &hole.Last)
+		hole, scanErr := parseNumbers(line[colon+1:])
 		if colon < 0 || scanErr != nil {
 			err = fmt.Errorf("%.80q is not of the form HOST/LIFE:FIRST-LAST", line)
 			continue
@@ -50,6 +49,16 @@ func parseAccepted(text string) (accepted map[string][]Hole, err error) {
 		accepted[line[:colon]] = append(accepted[line[:colon]], hole)
 	}
 	return accepted, err
+}
+
+func parseNumbers(text string) (hole Hole, err error) {
+	if strings.HasSuffix(text, "-end") {
+		hole.Last = toTheEnd
+		_, err = fmt.Sscanf(text, "%d-end", &hole.First)
+	} else {
+		_, err = fmt.Sscanf(text, "%d-%d", &hole.First, &hole.Last)
+	}
+	return hole, err
 }
 
 // list brings the operator's file up to date. After a failure, the next pass tries again.

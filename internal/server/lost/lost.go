@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server/repair"
 	"github.com/shardwitness/shardwitness/internal/server/store"
 )
@@ -30,9 +32,11 @@ type Config struct {
 	Repairer *repair.Repairer
 	// PayForLookUp returns when live writes can spare the time for one read of a stream's indexes.
 	PayForLookUp func(chain.Stream)
-	FS           durable.FS
-	Data         string // the data folder
-	Logger       *slog.Logger
+	// IsClosed reports whether a life can save nothing more.
+	IsClosed func(*trust.Enrollment) bool
+	FS       durable.FS
+	Data     string // the data folder
+	Logger   *slog.Logger
 }
 
 // A Hole is a run of entries that the server lacks, and whose beginning was saved.
@@ -41,7 +45,15 @@ type Hole struct {
 	First, Last uint64
 }
 
-func (h Hole) String() string { return fmt.Sprintf("%v:%d-%d", h.Stream, h.First, h.Last) }
+// toTheEnd is the Last of a hole that has all the rest of its life.
+const toTheEnd = math.MaxUint64
+
+func (h Hole) String() string {
+	if h.Last == toTheEnd {
+		return fmt.Sprintf("%v:%d-end", h.Stream, h.First)
+	}
+	return fmt.Sprintf("%v:%d-%d", h.Stream, h.First, h.Last)
+}
 
 func (h Hole) covers(other Hole) bool { return h.First <= other.First && other.Last <= h.Last }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 // If the end of a stream is lost, the server has no later header of its own. But a peer that still has that end
@@ -16,6 +17,7 @@ import (
 type proof struct {
 	saved    chain.Position
 	firstSeq uint64
+	signer   trust.Enrollment
 }
 
 // provenTails returns the ends of streams that were saved, and that the server lacks. Each peer gets only so long,
@@ -47,7 +49,7 @@ func (s *Search) tailsProvenBy(ctx context.Context, peer int) (tails []Hole) {
 	questions := 0
 	for _, end := range s.config.Repairer.ThinEnds(peer) {
 		own, err := s.ownEnd(end.Stream)
-		if err != nil || end.NextSeq <= own.nextSeq || !s.config.Store.Keepable(end.Stream).Has(end.At.Epoch) {
+		if err != nil || end.NextSeq <= own.nextSeq || s.isOrderedAway(end) {
 			continue
 		}
 		p, isKnown := s.proofs[peer][end]
@@ -59,19 +61,34 @@ func (s *Search) tailsProvenBy(ctx context.Context, peer int) (tails []Hole) {
 			proofs[end] = p
 		}
 		if p.saved.Compare(own.at) > 0 && p.firstSeq > own.nextSeq {
-			tails = append(tails, Hole{Stream: end.Stream, First: own.nextSeq, Last: p.firstSeq - 1})
+			tails = append(tails, Hole{Stream: end.Stream, First: own.nextSeq, Last: s.lastLostBy(&p)})
 		}
 	}
 	s.proofs[peer] = proofs
 	return tails
 }
 
+// isOrderedAway also counts a cut that is suspended, since the other peers may have obeyed it.
+func (s *Search) isOrderedAway(end catchup.ThinEnd) bool {
+	files := s.config.Store
+	return !files.Keepable(end.Stream).Has(end.At.Epoch) || end.At.Epoch < files.Cut(end.Stream).FirstKept()
+}
+
+// lastLostBy leaves the loss of a closed life without an end, so that one acceptance covers it for good.
+// A liar who has its keys could otherwise sign a later header after each.
+func (s *Search) lastLostBy(p *proof) uint64 {
+	if s.config.IsClosed(&p.signer) {
+		return toTheEnd
+	}
+	return p.firstSeq - 1
+}
+
 func (s *Search) askForProof(ctx context.Context, peer int, end catchup.ThinEnd) (p proof, isAnswered bool) {
-	header, err := s.config.Repairer.SignedEnd(ctx, peer, end)
+	header, signer, err := s.config.Repairer.SignedEnd(ctx, peer, end)
 	if header == nil {
 		return proof{}, err == nil
 	}
-	return proof{saved: savedBy(end.At.Epoch, header), firstSeq: header.FirstSeq}, true
+	return proof{saved: savedBy(end.At.Epoch, header), firstSeq: header.FirstSeq, signer: *signer}, true
 }
 
 // ownEnd returns where a walk through all that the store has of a stream would end. It reads no disk.

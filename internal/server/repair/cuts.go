@@ -121,7 +121,7 @@ func (f *follower) doubtHiddenEpochs(cuts []trust.Cut, claims map[chain.Stream]*
 	for i := range cuts {
 		cut := &cuts[i]
 		stream := chain.StreamOf(cut)
-		isObeyed := cut.Epoch <= f.repairer.holder.Keepable(stream).First
+		isObeyed := cut.Epoch <= f.repairer.holder.Cut(stream).FirstKept()
 		if isObeyed {
 			continue
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -15,9 +16,9 @@ func (r *Repairer) ThinEnds(peer int) []catchup.ThinEnd {
 	return r.published.Load().view.ThinEnds(peer)
 }
 
-// SignedEnd asks a peer for the header at such an end. It returns nil if the answer has none that the host
-// has signed, or if the life is revoked. A liar who has its keys could otherwise go on signing for ever.
-func (r *Repairer) SignedEnd(ctx context.Context, peer int, end catchup.ThinEnd) (*chain.Header, error) {
+// SignedEnd asks a peer for the header at such an end, and also returns whose it is. It returns
+// nil if the answer has none that the host has signed, or if a purge may have taken it.
+func (r *Repairer) SignedEnd(ctx context.Context, peer int, end catchup.ThinEnd) (*chain.Header, *trust.Enrollment, error) {
 	var checkpoints []*chain.Checkpoint
 	var headers []chain.SignedHeader
 	question := &wire.Fetch{Stream: end.Stream, Epochs: chain.Only(end.At.Epoch), Indexes: chain.Only(end.At.Index), Want: wire.Checkpoints | wire.Headers}
@@ -35,24 +36,30 @@ func (r *Repairer) SignedEnd(ctx context.Context, peer int, end catchup.ThinEnd)
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 
 	r.holder.PayForSignatures(2*len(checkpoints) + len(headers))
 	cluster := r.client.Cluster()
 	for _, c := range checkpoints {
 		isAskedFor := c.Stream() == end.Stream && c.Epoch == end.At.Epoch
-		if !isAskedFor || c.Verify(cluster, nil) != nil || r.isRefused(&c.Enrollment, cluster) {
+		if !isAskedFor || c.Verify(cluster, nil) != nil || mayBePurged(c, cluster) {
 			continue
 		}
 		hash := c.Hash()
 		for i := range headers {
 			if headers[i].SignedUnder(c, hash) {
-				return &headers[i].Header, nil
+				return &headers[i].Header, &c.Enrollment, nil
 			}
 		}
 	}
-	return nil, nil
+	return nil, nil, nil
+}
+
+// mayBePurged allows for a purge that was carried out before it was suspended.
+func mayBePurged(c *chain.Checkpoint, cluster *trust.Cluster) bool {
+	order, isOrdered := cluster.PurgeOf(c.Enrollment.Digest())
+	return isOrdered && (c.Epoch >= order.FromEpoch || order.FromEpoch == trust.Suspended)
 }
 
 func checkpointIn(frame wire.Frame) (*chain.Checkpoint, error) {

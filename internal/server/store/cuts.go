@@ -110,7 +110,7 @@ func compareCuts(a, b *trust.Cut) int { return chain.StreamOf(a).Compare(chain.S
 func (s *Store) enforceCuts(cuts []*trust.Cut) (anyIsNew bool) {
 	for _, cut := range cuts {
 		st := s.streams.ensure(chain.StreamOf(cut))
-		if cut.Epoch > st.firstKept() {
+		if cut.Epoch > st.cut.Load().FirstKept() {
 			st.cut.Store(cut)
 			s.account.streamChanged(st)
 			anyIsNew = true

@@ -125,7 +125,7 @@ func (s *Store) loadAccount() (unlisted []*file, err error) {
 		if saved.Cut != nil {
 			savedCuts = append(savedCuts, saved.Cut)
 		}
-		if st.firstKept() > saved.Cut.FirstKept() {
+		if st.cut.Load().FirstKept() > saved.Cut.FirstKept() {
 			a.streamChanged(st)
 		}
 		if found {
@@ -136,6 +136,7 @@ func (s *Store) loadAccount() (unlisted []*file, err error) {
 	if anyIsNew {
 		s.cuts.fileIsBehind.Store(true)
 	}
+	s.doubtBelowSuspendedCuts()
 	for _, f := range a.untraced {
 		_, f.counted = segments[f.id]
 	}
@@ -327,7 +328,7 @@ func (s *Store) unlist(f *file) {
 		if err := s.saveAccount(); err != nil {
 			return err
 		}
-		return c.Unlist(f.id, f.possibleTiers(), func(name chain.Stream) uint32 { return s.Cut(name).FirstKept() })
+		return c.Unlist(f.id, f.possibleTiers(), func(name chain.Stream) uint32 { return s.unexpired(name).First })
 	})
 	if err != nil {
 		s.opts.Logger.Debug("rows of a replaced segment stay in the catalogue", "file", f.stem(), "error", err)

@@ -162,7 +162,7 @@ func (s *Store) isAnyLifted(earlier *purgeOrders) bool {
 //
 // Until a checkpoint has come, nothing says whether the peers hold the enrollment that is purged.
 func (s *Store) Keepable(name chain.Stream) chain.Range {
-	keepable := chain.Range{First: s.Cut(name).FirstKept(), Last: s.lastUnpurged(name)}
+	keepable := chain.Range{First: s.unexpired(name).First, Last: s.lastUnpurged(name)}
 	if keepable.Last < math.MaxUint32 && len(s.enrollments.of(name).digests) == 0 {
 		keepable.Last = math.MaxUint32
 	}
@@ -230,24 +230,35 @@ type purgedIndex struct {
 func (s *Store) findPurged(orders *purgeOrders) (map[*file][]purgedIndex, error) {
 	found := map[*file][]purgedIndex{}
 	for name, from := range orders.from {
-		left := chain.Range{First: from, Last: math.MaxUint32}
-		for {
-			parts, done, err := s.parts(name, left, chaptersStep)
-			if err != nil {
-				return nil, err
-			}
-			for _, p := range parts {
-				if p.inLog == nil && len(p.Held(left)) > 0 {
-					found[p.file] = append(found[p.file], purgedIndex{p.index, from})
-				}
-			}
-			if done || len(parts) == 0 {
-				break
-			}
-			left.First = segment.EpochsOf(parts[len(parts)-1].Chapter).Last + 1
+		if err := s.findListing(found, name, chain.Range{First: from, Last: math.MaxUint32}); err != nil {
+			return nil, err
 		}
 	}
 	return found, nil
+}
+
+// findListing adds to found those that list any of some epochs of a stream.
+func (s *Store) findListing(found map[*file][]purgedIndex, name chain.Stream, epochs chain.Range) error {
+	left := epochs
+	for {
+		parts, done, err := s.parts(name, left, chaptersStep)
+		if err != nil {
+			return err
+		}
+		for _, p := range parts {
+			if p.inLog == nil && len(p.Held(left)) > 0 {
+				found[p.file] = append(found[p.file], purgedIndex{p.index, epochs.First})
+			}
+		}
+		if done || len(parts) == 0 {
+			return nil
+		}
+		reached := segment.EpochsOf(parts[len(parts)-1].Chapter).Last
+		if reached >= left.Last {
+			return nil
+		}
+		left.First = reached + 1
+	}
 }
 
 // freePurgedIn punches holes where the purged blocks of a segment lie. A flood

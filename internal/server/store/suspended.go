@@ -39,9 +39,10 @@ func (s *Store) widenPunchable(from map[chain.Stream]uint32) {
 }
 
 // searchAgain is for a remote segment that readers have just got back. It may have holes in any stream with an
-// order. The note is replaced even if it is wide enough, since a search that is under way has passed over
+// order or a suspended cut. The note is replaced even if it is wide enough, since a search that is under way has passed over
 // that segment. The caller holds the account's lock.
 func (s *Store) searchAgain(ordered []chain.Stream) {
+	s.doubtBelowSuspendedCuts()
 	s.widenPunchable(fromFirstEpoch(ordered))
 	s.punchable.Store(&purgeOrders{from: s.punchable.Load().from})
 }
@@ -95,24 +96,29 @@ func (s *Store) verifySuspended() error {
 	if err != nil {
 		return err
 	}
+	areAllRead, err := s.scrubFound(found)
+	if areAllRead {
+		s.narrowPunchable(punchable, orders)
+	}
+	return err
+}
+
+// scrubFound checks the blocks that some indexes list. It passes over a segment that is being worked on.
+func (s *Store) scrubFound(found map[*file][]purgedIndex) (areAllRead bool, err error) {
 	pace, areAllRead := s.behindRewriting(), true
 	for f, indexes := range found {
-		// The claim keeps it from reading a segment while the purge is still punching holes in it.
+		// The claim keeps it from reading a segment while holes are still being punched in it.
 		isRead := false
 		err := s.withClaim([]*file{f}, func() error {
 			isRead = true
 			return s.scrubIndexes(f, indexes, pace)
 		})
 		if err != nil && !errors.Is(err, errNoObject) {
-			return err
+			return false, err
 		}
 		areAllRead = areAllRead && isRead
 	}
-
-	if areAllRead {
-		s.narrowPunchable(punchable, orders)
-	}
-	return nil
+	return areAllRead, nil
 }
 
 // narrowPunchable ends a search that began with this note and these orders, unless either has been replaced.

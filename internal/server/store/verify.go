@@ -96,9 +96,12 @@ func (f *file) hasUnverifiedObject() bool {
 // those of the segments that it has yet to read, and all those in a remote store
 // that did not answer the last check. Losses rises before this falls.
 //
-// A stream that verifySuspended has yet to read counts as one byte.
+// A stream that verifySuspended has yet to read counts as one byte, and so do all suspended cuts together.
 func (s *Store) Unverified() (bytes int64) {
 	bytes = int64(len(s.streamsWithUnseenHoles()))
+	if s.hasUnreadBelowSuspendedCuts() {
+		bytes++
+	}
 	objectsAreChecked, distrusted := s.objectsAreChecked.Load(), s.distrusted.Load()
 	for _, f := range s.view.Load().segments {
 		if !f.ofFile.isVerified() {

@@ -37,6 +37,7 @@ const (
 	Disks
 	Run
 	Headers
+	SuspendedCuts
 )
 
 // ErrDamaged means that bytes fail their checksum, or are not well formed.
