@@ -20,7 +20,7 @@ import (
 const SigningsFile = "cuts.jsonl"
 
 // A Signing is one line of that list. No cut depends on it, since each proves itself, and of two
-// the higher stands. A quiet hold goes by it to learn whether there are cuts to outdate.
+// the higher stands. A quiet hold goes by it to learn which cuts it must contest.
 type Signing struct {
 	Signed      time.Time    `json:"signed"` // by the authority's clock
 	Date        time.Time    `json:"date"`
@@ -52,16 +52,27 @@ func (a *Authority) PlanCuts(answers *expiry.Answers, age Age, now time.Time) (*
 	if err != nil {
 		return nil, err
 	}
+	notes, err := a.readHoldNotes()
+	if err != nil {
+		return nil, err
+	}
+	for _, cut := range plan.Cuts {
+		if notes.coversQuietly(cut.Host) {
+			plan.Spared = append(plan.Spared, cut)
+		}
+	}
 	if err := a.applySightings(plan, answers.Sighted, age, now); err != nil {
 		return nil, err
 	}
-	notes, err := a.readHoldNotes()
+	sealed, err := a.SealedHolds()
 	if err != nil {
 		return nil, err
 	}
 	var unheld []trust.Cut
 	for _, cut := range plan.Cuts {
-		if notes.coversQuietly(cut.Host) {
+		// The servers would refuse a cut whose own date is that early, and asking again would not help.
+		seemsEarlier := sealed.Contest(cut.Date) && !sealed.Contest(plan.Date)
+		if notes.coversQuietly(cut.Host) || seemsEarlier {
 			plan.QuietlyHeld = append(plan.QuietlyHeld, chain.StreamOf(&cut))
 		} else {
 			unheld = append(unheld, cut)
@@ -114,6 +125,13 @@ func (a *Authority) SignCuts(plan *expiry.Plan, now time.Time) ([]trust.Cut, err
 		}
 		if slices.ContainsFunc(plan.Cuts, func(cut trust.Cut) bool { return notes.coversQuietly(cut.Host) }) {
 			return errors.New("nothing was signed, since a quiet hold was placed meanwhile: run the command again")
+		}
+		sealed, err := a.SealedHolds()
+		if err != nil {
+			return err
+		}
+		if sealed.Contest(plan.Date) {
+			return errors.New("nothing was signed, since the servers could not tell these cuts from those before a quiet hold: ask again, with a later date")
 		}
 		cuts, err = plan.Sign(a.key)
 		if err != nil {
@@ -191,33 +209,4 @@ func (a *Authority) LatestCutDate() (time.Time, error) {
 		}
 	}
 	return latest, err
-}
-
-// OutdateCuts returns a cluster file under which no cuts were signed. Once the servers have it, 'expire publish' refuses
-// all that are signed so far. It returns nil if there are none. The authority cannot know which cuts are published.
-//
-// If need be it signs a successor that changes nothing, and so names neither a hold nor a host.
-func (a *Authority) OutdateCuts() (*trust.Cluster, error) {
-	mayHaveSigned := false
-	c, err := a.amendForBreach(func(*trust.Cluster) error {
-		current, err := a.Cluster()
-		if err != nil {
-			return err
-		}
-		signings, err := a.signings()
-		if err != nil {
-			return err
-		}
-		mayHaveForgotten := a.CheckMayDelete(current) != nil
-		mayHaveSigned = mayHaveForgotten || len(signings) > 0
-		isCurrent := func(s Signing) bool { return s.ClusterFile == current.Digest() }
-		if mayHaveForgotten || slices.ContainsFunc(signings, isCurrent) {
-			return nil
-		}
-		return errUnchanged
-	})
-	if err != nil || !mayHaveSigned {
-		return nil, err
-	}
-	return c, nil
 }

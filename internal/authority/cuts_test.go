@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -49,7 +48,7 @@ func TestAQuietHoldThatComesWhileThePlanIsReadStopsTheSigning(t *testing.T) {
 	a := newAuthority(t, faultfs.New())
 	cluster, err := a.Cluster()
 	must(t, err)
-	must(t, a.HoldQuietly(trust.Hold{Name: "case", Hosts: "web"}))
+	holdQuietly(t, a, trust.Hold{Name: "case", Hosts: "web"})
 	_, err = a.SignCuts(planFor(cluster, cutDate), time.Now())
 	refused(t, err, "a quiet hold was placed meanwhile")
 }
@@ -106,7 +105,7 @@ func TestAJoinTakesInNoPurgeOfWhatIsQuietlyHeld(t *testing.T) {
 	restore()
 
 	hold := trust.Hold{Name: "case", Hosts: "web"}
-	must(t, a.HoldQuietly(hold))
+	holdQuietly(t, a, hold)
 	_, err = a.TakeIn([]*trust.Cluster{stray}, trust.ShortDigest{}, func([]Joining) error { return nil })
 	refused(t, err, "without --quiet")
 
@@ -117,29 +116,43 @@ func TestAJoinTakesInNoPurgeOfWhatIsQuietlyHeld(t *testing.T) {
 	}
 }
 
-func TestAVersionIsSignedOnlyIfThereMayBeCutsToOutdate(t *testing.T) {
+func holdQuietly(t *testing.T, a *Authority, h trust.Hold) *expiry.SealedHold {
+	t.Helper()
+	sealed, err := a.HoldQuietly(h, time.Now())
+	must(t, err)
+	return sealed
+}
+
+// Promises 46 and 75.
+func TestAQuietHoldContestsEveryEarlierCutAndSignsNoVersion(t *testing.T) {
 	a := newAuthority(t, faultfs.New())
-	if c, err := a.OutdateCuts(); c != nil || err != nil {
-		t.Fatalf("no cuts were signed, and there is a file to publish (%v)", err)
+	if sealed := holdQuietly(t, a, trust.Hold{Name: "first", Hosts: "none"}); !sealed.CutsUpTo.IsZero() {
+		t.Errorf("no cuts were signed, and it contests those up to %v", sealed.CutsUpTo)
 	}
 	first, err := a.Cluster()
 	must(t, err)
-	backup := readFolder(t, a)
+	restore := backUp(t, a)
 	_, err = a.SignCuts(planFor(first, cutDate), time.Now())
 	must(t, err)
-	outdate := func(when string) {
+	hold := func(when string) {
 		t.Helper()
-		c, err := a.OutdateCuts()
+		sealed := holdQuietly(t, a, trust.Hold{Name: "second", Hosts: "none"})
+		c, err := a.Cluster()
 		must(t, err)
-		if c == nil || c.Version != first.Version+1 {
-			t.Errorf("%s, the file to publish is not the one after that of the cuts", when)
+		if c.Digest() != first.Digest() || !(expiry.SealedHolds{sealed}).Contest(cutDate) {
+			t.Errorf("%s, there is version %d, and cuts are contested up to %v", when, c.Version, sealed.CutsUpTo)
 		}
 	}
-	outdate("at first")
-	outdate("the second time")
+	hold("at first")
+	_, err = a.SignCuts(planFor(first, cutDate), time.Now())
+	refused(t, err, "ask again")
+	_, err = a.SignCuts(planFor(first, cutDate.Add(time.Second)), time.Now())
+	must(t, err)
 
-	must(t, a.fs.Remove(filepath.Join(a.dir, SigningsFile)))
-	name := filepath.Join(a.dir, ClusterFile)
-	must(t, durable.WriteFile(a.fs, name, backup[name]))
-	outdate("after a restore that forgets the cuts")
+	restore()
+	a.fs.Remove(filepath.Join(a.dir, SigningsFile))
+	hold("after a restore that forgets the cuts")
+	join(t, a, first)
+	must(t, a.ConfirmHolds())
+	hold("once that restore is complete")
 }

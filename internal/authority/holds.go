@@ -9,8 +9,10 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -18,7 +20,7 @@ import (
 //
 // Every host gets the cluster file, and so does whoever has taken one. All evidence carries it too.
 // So a hold stands there under an alias, and a quiet hold does not stand there at all. Only the
-// authority orders deletion, so it can keep a quiet hold by itself.
+// authority orders deletion, so it can keep a quiet hold by itself. For what it has signed already, see sealed_holds.go.
 
 // HoldsFile has what the cluster file must not show of the holds.
 const HoldsFile = "holds.json"
@@ -104,6 +106,9 @@ func (a *Authority) Hold(h trust.Hold) (*trust.Cluster, error) {
 		return nil, err
 	}
 	// This comes second, so that a crash leaves both holds and not neither.
+	if err := a.releaseSealed(func(quiet trust.Hold) bool { return quiet == h }); err != nil {
+		return nil, err
+	}
 	return c, a.changeHoldNotes(func(notes *holdNotes) {
 		notes.Quiet = slices.DeleteFunc(notes.Quiet, func(quiet trust.Hold) bool { return quiet == h })
 		if !slices.Contains(notes.Names, h.Name) {
@@ -123,17 +128,27 @@ func suspendPurges(next *trust.Cluster, h trust.Hold) (hasSuspended bool) {
 	return hasSuspended
 }
 
-// HoldQuietly places a legal hold that stays in this folder. The authority then neither cuts nor purges its hosts.
-func (a *Authority) HoldQuietly(h trust.Hold) error {
+// HoldQuietly places a legal hold that no cluster file shows. The authority then neither cuts nor purges its hosts.
+// What it has signed before stands until the servers have the sealed hold that is returned.
+func (a *Authority) HoldQuietly(h trust.Hold, now time.Time) (*expiry.SealedHold, error) {
 	if err := h.Check(); err != nil {
-		return err
+		return nil, err
 	}
 	h.Since, h.Until = h.Since.UTC(), h.Until.UTC()
-	return a.changeHoldNotes(func(notes *holdNotes) {
-		if !slices.Contains(notes.Quiet, h) {
-			notes.Quiet = append(notes.Quiet, h)
-		}
-	})
+	if err := a.changeHoldNotes(func(notes *holdNotes) { notes.addQuiet(h) }); err != nil {
+		return nil, err
+	}
+	sealed, err := a.sealAgainstSignedOrders(h, now)
+	if err != nil {
+		return nil, fmt.Errorf("the hold is placed, but does not stop what is signed already: %w", err)
+	}
+	return sealed, nil
+}
+
+func (notes *holdNotes) addQuiet(h trust.Hold) {
+	if !slices.Contains(notes.Quiet, h) {
+		notes.Quiet = append(notes.Quiet, h)
+	}
 }
 
 // Release lifts every legal hold with the given name or alias, quiet or not. That shortens the
@@ -155,6 +170,9 @@ func (a *Authority) Release(name string) (*trust.Cluster, error) {
 		return nil
 	})
 	if err != nil {
+		return nil, err
+	}
+	if err := a.releaseSealed(func(quiet trust.Hold) bool { return quiet.Name == name }); err != nil {
 		return nil, err
 	}
 	return c, a.changeHoldNotes(func(notes *holdNotes) {
@@ -186,7 +204,20 @@ func (notes holdNotes) coversQuietly(host string) bool {
 	return slices.ContainsFunc(notes.Quiet, func(h trust.Hold) bool { return h.Covers(host) })
 }
 
+// readHoldNotes includes the quiet holds that only the servers had remembered.
 func (a *Authority) readHoldNotes() (holdNotes, error) {
+	notes, err := a.readHoldsFile()
+	if err != nil {
+		return holdNotes{}, err
+	}
+	opened, err := a.openSealed()
+	for _, hold := range opened {
+		notes.addQuiet(hold.terms)
+	}
+	return notes, err
+}
+
+func (a *Authority) readHoldsFile() (holdNotes, error) {
 	name := filepath.Join(a.dir, HoldsFile)
 	file, err := durable.ReadFile(a.fs, name)
 	if errors.Is(err, fs.ErrNotExist) {

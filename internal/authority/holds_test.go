@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"bytes"
 	"path/filepath"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -46,7 +48,7 @@ func TestARestoredAuthorityDeletesNothingUntilItsHoldsAreConfirmed(t *testing.T)
 		t.Run(name, func(t *testing.T) {
 			a, inForce := withRevokedHosts(t)
 			backup := readFolder(t, a)
-			must(t, a.HoldQuietly(holdOnWeb))
+			holdQuietly(t, a, holdOnWeb)
 			must(t, a.fs.Remove(filepath.Join(a.dir, HoldsFile)))
 			for _, name := range putBack {
 				path := filepath.Join(a.dir, name)
@@ -61,7 +63,7 @@ func TestARestoredAuthorityDeletesNothingUntilItsHoldsAreConfirmed(t *testing.T)
 			must(t, a.ConfirmNothingMissed())
 			checkDeletesNothing(t, a)
 
-			must(t, a.HoldQuietly(holdOnWeb))
+			holdQuietly(t, a, holdOnWeb)
 			must(t, a.ConfirmHolds())
 			_, err = a.Purge(purgeOfWeb)
 			refused(t, err, "the legal hold case covers web")
@@ -89,17 +91,65 @@ func TestAnAuthorityWhoseWholeDiskIsPutBackPurgesNothingUnderAQuietHold(t *testi
 	disk := a.fs.(*faultfs.FS)
 	image := disk.Kill()
 	a.fs = disk.Kill()
-	must(t, a.HoldQuietly(holdOnWeb))
+	holdQuietly(t, a, holdOnWeb)
 	_, err := a.Purge(purgeOfWeb)
 	refused(t, err, "the legal hold case covers web")
 
 	a.fs = image
 	_, err = a.Purge(purgeOfWeb)
-	knownbug.Expect(t, "a quiet hold is kept only on the authority's disk", func(t testing.TB) {
+	knownbug.Expect(t, "a purge is signed without the servers' sealed holds", func(t testing.TB) {
 		if err == nil {
 			t.Error("the held host is purged")
 		}
 	})
+}
+
+// Promise 50. The week's answers bring the servers' sealed holds.
+func TestAnAuthorityWhoseWholeDiskIsPutBackGetsAQuietHoldFromTheServers(t *testing.T) {
+	a, _ := withRevokedHosts(t)
+	disk := a.fs.(*faultfs.FS)
+	image := disk.Kill()
+	a.fs = disk.Kill()
+	onServers := expiry.SealedHolds{holdQuietly(t, a, holdOnWeb)}
+	if bytes.Contains(onServers.Marshal(), []byte(`"`+holdOnWeb.Hosts)) {
+		t.Error("the sealed hold shows its hosts")
+	}
+
+	a.fs = image
+	forgotten, err := a.RecallSealedHolds(onServers)
+	if err != nil || len(forgotten) != 1 || forgotten[0] != holdOnWeb {
+		t.Fatalf("it recalls %+v (%v)", forgotten, err)
+	}
+	c, err := a.Cluster()
+	must(t, err)
+	_, err = a.SignCuts(planFor(c, cutDate), time.Now())
+	refused(t, err, "quiet hold")
+	_, err = a.Purge(purgeOfWeb)
+	refused(t, err, "the legal hold case covers web")
+
+	// Servers that have yet to hear of the release do not bring the hold back.
+	_, err = a.Release(holdOnWeb.Name)
+	must(t, err)
+	_, err = a.RecallSealedHolds(onServers)
+	must(t, err)
+	_, err = a.Purge(purgeOfWeb)
+	must(t, err)
+}
+
+func TestTheNextExpirySealsAQuietHoldOfAnEarlierRelease(t *testing.T) {
+	a, _ := withRevokedHosts(t)
+	hold := trust.Hold{Name: "case", Hosts: "web", Since: time.Date(2020, 1, 2, 3, 4, 5, 0, time.FixedZone("", 3600))}
+	holdQuietly(t, a, hold)
+	must(t, a.fs.Remove(a.SealedHoldsPath()))
+	plan := &expiry.Plan{Date: cutDate, Spared: []trust.Cut{{Host: "web", Enrollment: trust.Digest{1}}}}
+	for range 2 {
+		must(t, a.NoteSpared(plan, time.Now()))
+	}
+	sealed, err := a.SealedHolds()
+	must(t, err)
+	if len(sealed) != 1 || !sealed.Spare(trust.Digest{1}) || sealed.Spare(trust.Digest{2}) || sealed.Contest(cutDate) {
+		t.Errorf("the sealed holds are %+v", sealed)
+	}
 }
 
 func TestAHoldSuspendsThePurgesOfItsHosts(t *testing.T) {

@@ -23,7 +23,7 @@ import (
 //
 //   - To revoke a registrar or a relay, it looks up their keys in the cluster file. That needs a join.
 //   - To begin a life, it must know every number that it has given out. That needs a recall too.
-//   - To order a deletion, it must know every legal hold. Nobody else has a quiet one, so that
+//   - To order a deletion, it must know every legal hold. A quiet one may be nowhere else, so that
 //     needs a join, and then the operator's word that no hold is missing.
 //
 // It may sign all else at once, since a breach must be answered, and a join mends a forgetful cluster file (R34).
@@ -39,6 +39,8 @@ type standing struct {
 	NeedsJoin   bool             `json:"needs_join,omitzero"`
 	NeedsRecall bool             `json:"needs_recall,omitzero"`
 	NeedsHolds  bool             `json:"needs_holds,omitzero"`
+	// MayLackSignings stays for good after a restore, since nothing tells the authority which cuts it has forgotten.
+	MayLackSignings bool `json:"may_lack_signings,omitzero"`
 	// Shown has the files that were given to a join, and that the cluster file did not include then.
 	Shown []trust.Digest `json:"shown,omitempty"`
 }
@@ -166,6 +168,7 @@ func (a *Authority) ConfirmHolds() error {
 		if err := s.checkHasJoined(c, "cannot know the published holds"); err != nil {
 			return err
 		}
+		s.MayLackSignings = s.MayLackSignings || s.NeedsHolds
 		s.NeedsHolds = false
 		return a.writeStanding(s)
 	})
@@ -179,7 +182,7 @@ func (a *Authority) ConfirmNothingMissed() error {
 	return a.locked(func(*trust.Cluster) error {
 		return a.changeStanding(func(s *standing) {
 			hasBegunJoining := !s.NeedsJoin || len(s.Shown) > 0
-			*s = standing{NeedsHolds: s.NeedsHolds && hasBegunJoining}
+			*s = standing{NeedsHolds: s.NeedsHolds && hasBegunJoining, MayLackSignings: s.MayLackSignings}
 		})
 	})
 }

@@ -43,12 +43,6 @@ type Asked struct {
 	Faults expiry.Faults
 }
 
-// LatestDate returns the date to ask about, if the operator names none. It is a little
-// earlier than the retention allows, so that a server whose clock is slow does not refuse it.
-func LatestDate(cluster *trust.Cluster, now time.Time) time.Time {
-	return now.Add(-cluster.Retention() - clockMargin).Truncate(time.Second).UTC()
-}
-
 // Ask collects the servers' signed consent to cutting each life as far as a date allows.
 //
 // A server that is silent for as long as patience, or is that much slower than seven others,

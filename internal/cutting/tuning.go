@@ -1,12 +1,7 @@
 package cutting
 
-import "time"
-
 // Tuning. None of it is part of the protocol.
 const (
-	// clockMargin is how far a server's clock may be behind ours before it refuses our date.
-	clockMargin = 10 * time.Minute
-
 	// maxLives bounds what one server can make us remember. It is 25 lives for each of 40,000 hosts.
 	maxLives = 1 << 20
 

@@ -91,7 +91,8 @@ func memoryFor(question wire.Frame, asker *caller, streams int) int {
 	switch question.Kind {
 	case wire.KindClusterFile:
 		return price.QuestionMemory // it is parsed only if the authority has signed it
-	case wire.KindAskStatus, wire.KindAskAbout, wire.KindAskAccount, wire.KindAskTerm, wire.KindAllow, wire.KindAskVoting, wire.KindAskParts, wire.KindAskEchoes, wire.KindAskHoldings:
+	case wire.KindAskStatus, wire.KindAskAbout, wire.KindAskAccount, wire.KindAskTerm, wire.KindAllow, wire.KindAskVoting, wire.KindAskParts, wire.KindAskEchoes, wire.KindAskHoldings,
+		wire.KindAskSealedHolds:
 		return price.QuestionMemory + decoded
 	}
 	if question.Kind == wire.KindAskCuts && asker.isPeer() {

@@ -33,7 +33,7 @@ func (s *Server) adopt(cluster *trust.Cluster) {
 	// The copy is written first, so that a crash does not undo a revocation that was in force.
 	s.keepCluster(cluster)
 	s.known.Store(&known)
-	s.setPolicy(previous, cluster)
+	s.carryOutPurges(s.purgesUnder(previous), cluster)
 	s.repairer.Adopt(cluster)
 	s.link.Adopt(cluster)
 	s.log.Info("new cluster file", "version", cluster.Version)

@@ -11,7 +11,7 @@ import (
 )
 
 // This file is about the cuts that a legal hold contests (R33). The invariant is that a server
-// erases nothing which a hold in one of its cluster files covers, whatever its peers show.
+// erases nothing which a hold that it has may cover, whatever its peers show.
 //
 // To obey a cut has two parts. The server refuses offers below it, since peers that have erased can
 // no longer object to a rival there. And it erases. Four peers can bring about the first part, which
@@ -76,7 +76,7 @@ func (c *contestedCuts) isFenced(cut *trust.Cut) bool {
 // A server with a new disk has nothing to erase, but four peers may have kept those epochs. It
 // lets repair fetch them first, or a few new disks would do what the cut was not allowed to.
 func (s *Server) mustKeepBelow(cut *trust.Cut, files []*trust.Cluster) bool {
-	if !mayTakeWhatIsHeld(cut, files) {
+	if !s.mayTakeWhatIsHeld(cut, files) {
 		return false
 	}
 	life := chain.StreamOf(cut)
@@ -100,7 +100,7 @@ func (s *Server) mustKeepBelow(cut *trust.Cut, files []*trust.Cluster) bool {
 // If a hold has overtaken such a cut, the server suspends it until the release, and repair refills it. The server
 // then has to compare anew. So all cuts under a hold are suspended together, and liars cannot repeat that life by life.
 func (s *Server) reviewObeyedCuts(keptByPeers []chain.Stream) {
-	isHeld := func(cut *trust.Cut) bool { return mayTakeWhatIsHeld(cut, s.Known().All()) }
+	isHeld := func(cut *trust.Cut) bool { return s.mayTakeWhatIsHeld(cut, s.Known().All()) }
 	var err error
 	for _, life := range keptByPeers {
 		if isHeld(s.store.Cut(life)) {
@@ -117,6 +117,13 @@ func (s *Server) reviewObeyedCuts(keptByPeers []chain.Stream) {
 	}
 }
 
-func mayTakeWhatIsHeld(cut *trust.Cut, files []*trust.Cluster) bool {
-	return slices.ContainsFunc(files, func(file *trust.Cluster) bool { return expiry.MayTakeWhatIsHeld(cut, file) })
+// isContested reports whether a cut's signer may not have known of a hold.
+func (s *Server) isContested(cut *trust.Cut, files []*trust.Cluster) bool {
+	return slices.ContainsFunc(files, cut.IsContestedBy) || s.sealedHolds().Contest(cut.Date)
+}
+
+// mayTakeWhatIsHeld cannot know the hosts or the period of a quiet hold.
+func (s *Server) mayTakeWhatIsHeld(cut *trust.Cut, files []*trust.Cluster) bool {
+	holdsSome := func(file *trust.Cluster) bool { return expiry.MayTakeWhatIsHeld(cut, file) }
+	return slices.ContainsFunc(files, holdsSome) || s.sealedHolds().Contest(cut.Date)
 }

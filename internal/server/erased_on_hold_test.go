@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -82,23 +81,6 @@ func TestThreeServersThatKeepWhatWasCutTakeNobodyOutOfTheMargin(t *testing.T) {
 				t.Errorf("server %d says %+v", i, account)
 			}
 		}
-	})
-}
-
-// R33. All that the servers see of a quiet hold is a version of the cluster file that changes nothing.
-func TestNobodyCanHandInCutsThatAQuietHoldHasOutdated(t *testing.T) {
-	onSimulatedTime(t, func(t *testing.T, b *bench) {
-		b.start(all...)
-		life := b.newCutLife("web-1")
-		b.writeLife(life, all)
-		b.publish(func(*trust.Cluster) {})
-		time.Sleep(10 * time.Second)
-		b.publishCuts(0, life.cut) // it should be refused
-		knownbug.Expect(t, "servers obey cuts from before a quiet hold", func(t testing.TB) {
-			if b.missing(0, life.Stream(), life.expired) > 0 {
-				t.Error("the server has deleted epochs that are on hold")
-			}
-		})
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/cutting"
 	"github.com/shardwitness/shardwitness/internal/investigate/gather"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server/store"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -79,7 +80,7 @@ func TestThreeYearsOfChurnLeaveTheListsAsShortAsOneRetention(t *testing.T) {
 		if err != nil || heard < 7 || len(hosts) != ofOneRetention || !slices.Contains(hosts, lastWeek[0].Host) {
 			t.Errorf("%d servers list %d hosts, and should list %d: %v", heard, len(hosts), ofOneRetention, err)
 		}
-		asked, err := cutting.Ask(t.Context(), client, cutting.LatestDate(b.Cluster, time.Now()), time.Minute)
+		asked, err := cutting.Ask(t.Context(), client, expiry.LatestDate(b.Cluster, time.Now()), time.Minute)
 		if err != nil || asked.Lives != ofOneRetention || len(asked.Answers.Obstacles) > 0 {
 			t.Errorf("expiry is about %d lives, with %d obstacles: %v", asked.Lives, len(asked.Answers.Obstacles), err)
 		}

@@ -2,9 +2,11 @@ package server
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // watchOverdue keeps counting the lives that are overdue, for the alert that reminds an
@@ -45,9 +47,26 @@ func (s *Server) countOverdue(pay func(budget.Work) error) (count int64, err err
 		if err != nil {
 			return 0, err
 		}
-		if walk.Reach().PassingOver > 0 {
+		if walk.Reach().PassingOver == 0 {
+			continue
+		}
+		isSpared, err := s.isSpared(id)
+		if err != nil {
+			return 0, err
+		}
+		if !isSpared {
 			count++
 		}
 	}
 	return count, nil
+}
+
+// isSpared reports whether the last expiry has left a life uncut for a quiet hold.
+func (s *Server) isSpared(life chain.Stream) (bool, error) {
+	holds := s.sealedHolds()
+	if len(holds) == 0 {
+		return false, nil
+	}
+	enrollments, err := s.holdersOf(life)
+	return slices.ContainsFunc(enrollments, holds.Spare), err
 }

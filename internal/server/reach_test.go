@@ -106,7 +106,7 @@ func (b *bench) plan() (*expiry.Plan, *cutting.Asked) {
 	var askErr error
 	var allCuts []trust.Cut
 	b.whileAllAreReady(func() {
-		asked, askErr = cutting.Ask(b.t.Context(), b.operator(), cutting.LatestDate(b.Cluster, time.Now()), patience)
+		asked, askErr = cutting.Ask(b.t.Context(), b.operator(), expiry.LatestDate(b.Cluster, time.Now()), patience)
 		if askErr != nil {
 			return
 		}
@@ -370,7 +370,7 @@ func TestThreeSlowClocksAreLeftOutAndFourStopAllCuts(t *testing.T) {
 	slow = 4
 	b.stop(3)
 	b.start(3)
-	_, err := cutting.Ask(t.Context(), b.operator(), cutting.LatestDate(b.Cluster, time.Now()), patience)
+	_, err := cutting.Ask(t.Context(), b.operator(), expiry.LatestDate(b.Cluster, time.Now()), patience)
 	if !errors.Is(err, cutting.ErrTooFew) {
 		t.Errorf("with six servers: %v", err)
 	}

@@ -164,7 +164,7 @@ func (d *delegation) expire() []trust.Cut {
 	d.t.Helper()
 	operator := d.operator()
 	defer operator.Close()
-	asked, err := cutting.Ask(d.t.Context(), operator, cutting.LatestDate(d.Cluster, d.now()), patience)
+	asked, err := cutting.Ask(d.t.Context(), operator, expiry.LatestDate(d.Cluster, d.now()), patience)
 	d.succeeds(err)
 	plan, err := expiry.NewPlan(d.Cluster, asked.Answers, d.now())
 	d.succeeds(err)

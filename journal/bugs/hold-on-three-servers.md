@@ -1,10 +1,10 @@
 # A hold that has reached only three servers protects nothing
 
-Open.
+Open. We hold that no fix is possible, and nobody else has checked that yet.
 
 **Kind.** Saved entries can be lost.
 
-**Effect.** Cuts that were signed before a legal hold can still delete what it covers, until seven servers have the hold. `publish` says so. Publish no cuts until it has reached seven.
+**Effect.** Cuts that were signed before a legal hold can still delete what it covers, until seven servers have the hold. `hold` and `publish` say so. Publish no cuts until it has reached seven.
 
 **Breaks.** 46.
 
@@ -14,6 +14,11 @@ Open.
 
 **Evidence.** It was shown on the programs. A hold reached three servers, which went down. `expire publish` then ran with the older cluster file, and two held entries were gone for good.
 
-**Cause.** Seven servers that never heard of a hold see just what they would without it, and promise 48 has them cut. Only [the warning](publish-is-silent-about-a-hold.md) has been mended.
+**Two histories.** Cuts are signed. In one history a hold then reaches three servers, which go down for good. In the other they go down, and there is no hold.
+The authority is offline, so the seven others, and whoever hands them the cuts, see the same in both. Promise 48 has them erase in the second.
 
-**What is left to try.** No rule of the servers can help. But the authority knows of both orders. It could report a hold as placed only once it has seven servers' word that they have it.
+**What we weighed.** A server could put off erasing until all ten have shown their holds, or until the authority's next visit. That would cover three honest servers that are away, and not three liars, who deny the hold.
+But one dead server would then keep every expiry from freeing room for a week, also on full disks. A shorter wait only moves the loss to a longer absence.
+
+**What is mended.** No command calls such a hold in force. `hold` says that it is not, and [`publish`](publish-is-silent-about-a-hold.md) fails and says the same.
+If it reaches four before the cuts do, [the others are refilled](held-entries-are-not-refilled.md).

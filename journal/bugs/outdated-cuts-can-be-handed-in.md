@@ -1,17 +1,16 @@
-# Whoever has cuts from before a quiet hold can still hand them in
+# Whoever had cuts from before a quiet hold could still hand them in
 
-Open. It is what remains after [the fix of `hold --quiet`](quiet-hold-misses-signed-orders.md).
+Fixed.
 
-**Kind.** Saved entries can be lost.
+**Found by** a review of [the first fix of `hold --quiet`](quiet-hold-misses-signed-orders.md).
 
-**Effect.** `expire publish` refuses cuts from before a quiet hold, but an intruder who has their file can give them to the servers. Place the hold without `--quiet` if one may have it.
+**How it showed.** `expire publish` refused cuts from before a quiet hold, but a server obeyed them from anyone else. That breaks promise 46.
 
-**Breaks.** 46.
+**Cause.** The servers knew nothing of a quiet hold.
 
-**Shown by.** `TestNobodyCanHandInCutsThatAQuietHoldHasOutdated`.
+**Fix.** They get it [sealed](../quiet-holds.md#sealed-holds), and it contests those cuts as a hold in the cluster file would. A server has six peers' sealed holds before it obeys any cut.
+An authority that was ever restored contests all cuts that it could have signed. [A rebuild](liar-shows-a-cut-from-before-a-quiet-hold.md) is another matter.
 
-**Found by** a review of that fix.
+**Cost.** Each ping between servers has one more short question. While a quiet hold lasts, a server that has missed an earlier cut keeps those entries until that life's next cut, or the release.
 
-**Cause.** A cut proves itself unless a hold in a cluster file contests it. By reading, an authority whose restore is complete also fails to outdate cuts that its backup lacked, if the cluster file is still theirs.
-
-**What is left to try.** Servers could treat every cut from under an earlier file as contested. Each new version could then split the servers over a cut that is on its way, so that needs [the refill](held-entries-are-not-refilled.md) first.
+**Tests.** `TestNobodyCanHandInCutsThatAQuietHoldHasOutdated` in `internal/server`, and `TestAQuietHoldContestsEveryEarlierCutAndSignsNoVersion` in `internal/authority`.

@@ -1,17 +1,15 @@
-# A quiet hold keeps the alert `ExpiryOverdue` on
+# A quiet hold kept the alert `ExpiryOverdue` on
 
-Open.
-
-**Kind.** Security.
-
-**Effect.** A quiet hold keeps `ShardWitnessExpiryOverdue` on after a good expiry. The alert then hides a real lapse, and hints at the hold.
-
-**Shown by.** No marked test yet.
+Fixed.
 
 **Found by** an independent tester.
 
-**Evidence.** It was shown on the programs, twice. The alert was pending just after an expiry, and the tester did not wait for its two hours.
+**How it showed.** `ShardWitnessExpiryOverdue` was pending just after a good expiry. It then hid any real lapse, and hinted at the hold.
 
-**Cause.** `countOverdue` counts the lives that could have been cut, and a server cannot know of a quiet hold.
+**Cause.** A server counted every life that could have been cut, and could not know of a quiet hold.
 
-**What is left to try.** Alert on the age of the newest cut. No fix has been tried.
+**Fix.** `expire sign` writes the lives that it has left uncut into [the sealed hold](../quiet-holds.md#sealed-holds), and the servers do not count those.
+
+**Turned down.** An alert on the age of the newest cut would have missed a life with a broken chain, and hosts that the asker's grant leaves out. A hold on all hosts would still have raised it.
+
+**Test.** `TestALifeThatAQuietHoldHasSparedIsNotOverdue` in `test/operator`.

@@ -8,11 +8,8 @@ Fixed.
 
 **Cause.** `expire publish` goes by the cluster file, which a quiet hold left alone.
 
-**Fix.** If cuts were signed under the current file, or a restored authority may have forgotten some, the hold signs a successor that changes nothing. It says that it is not in force against them until that is published.
-A purge stands in the cluster file under its host's name, so nothing can suspend it quietly. The hold is then placed, but exits with 3 and says how to suspend the purge.
-[An intruder who has the file of cuts](outdated-cuts-can-be-handed-in.md) is another matter.
+**Fix.** The servers get the hold [sealed](../quiet-holds.md#sealed-holds), and `hold --quiet` says that it is not in force against earlier orders until seven have it.
 
-**Cost.** The authority cannot know which cuts are published, so most quiet holds now sign that version, unless a revocation has just made one. Hosts see it, and may guess at a hold, though not on whom.
-For that reason this fix was turned down at first. A loss is worse than a hint, so promise 75 now allows that version. The exit code 3 also comes for a purge that was carried out long ago.
+**The first fix** signed a successor of the cluster file that changed nothing. [Hosts saw that](quiet-hold-shows-as-a-version.md), [only the operator's command heeded it](outdated-cuts-can-be-handed-in.md), and it [stopped no purge](quiet-hold-misses-a-signed-purge.md).
 
-**Test.** `TestAQuietHoldStopsCutsThatAreNotYetPublished` and `quiet-hold-after-a-purge.txtar` in `test/operator`, and `TestAVersionIsSignedOnlyIfThereMayBeCutsToOutdate` in `internal/authority`.
+**Test.** `TestAQuietHoldStopsCutsThatAreNotYetPublished` and `quiet-hold-after-a-purge.txtar` in `test/operator`.

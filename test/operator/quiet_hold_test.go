@@ -3,6 +3,7 @@
 package operator
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 )
@@ -14,13 +15,79 @@ func TestAQuietHoldStopsCutsThatAreNotYetPublished(t *testing.T) {
 	s.plantPast([]oldLife{{"web-held", []int{120, 110, 95, 1}}})
 	server.run(askStep)
 	signer.run(signStep + "--by-servers-dates --yes")
-	signer.run("shardwitness hold" + atAuthority + "case-1 --hosts web-held --quiet --yes")
-	signer.run("cp /var/lib/shardwitness-authority/cluster.json /media/exchange/")
-	s.on("the operator's machine")[0].run("shardwitness publish --cluster /media/exchange/cluster.json --identity ~/identity --timeout 3m")
-	server.run(publishStep + "--cluster /media/exchange/cluster.json || test $? = 1")
+	s.holdQuietly("web-held")
+	server.says(fails(publishStep), "without knowing of a legal hold")
+	s.expectAges("web-held", "120 110 95 1")
+}
 
-	left := s.on("the investigator's machine")[0].run(rebuild + "web-held || test $? = 4 -o $? = 5")
-	if got := strings.Join(strings.Fields(left), " "); got != "120 110 95 1" {
-		t.Errorf("the held host has only the entries %q", got)
+// holdQuietly also checks that the cluster file, which every host gets, stays as it is (promise 75).
+func (s *site) holdQuietly(host string) {
+	const folder = "/var/lib/shardwitness-authority/"
+	signer := s.on("the authority")[0]
+	signer.run("cp " + folder + "cluster.json /media/exchange/")
+	signer.run("shardwitness hold" + atAuthority + "case-1 --quiet --yes --hosts " + host)
+	signer.run("cmp " + folder + "cluster.json /media/exchange/cluster.json")
+	signer.run("cp " + folder + "sealed-holds /media/exchange/")
+	s.on("the operator's machine")[0].run("shardwitness expire publish --cluster /media/exchange/cluster.json --identity ~/identity --timeout 3m /media/exchange/sealed-holds")
+}
+
+func (s *site) expectAges(host, want string) {
+	s.t.Helper()
+	left := s.on("the investigator's machine")[0].run(rebuild + host + " || test $? = 4 -o $? = 5")
+	if got := strings.Join(strings.Fields(left), " "); got != want {
+		s.t.Errorf("%s has the entries %q, and should have %q", host, got, want)
 	}
+}
+
+func TestAQuietHoldStopsAPurgeThatIsNotYetPublished(t *testing.T) {
+	t.Parallel()
+	s := deploy(t, 2)
+	signer := s.on("the authority")[0]
+	publish := func() {
+		signer.run("cp /var/lib/shardwitness-authority/cluster.json /media/exchange/")
+		s.on("the operator's machine")[0].run("shardwitness publish --cluster /media/exchange/cluster.json --identity ~/identity --timeout 3m")
+		s.on("the operator's machine")[0].run(awaitLevel)
+	}
+	s.plantPast([]oldLife{{"web-held", []int{3, 2, 1}}})
+	signer.run("shardwitness revoke" + atAuthority + "host web-held")
+	signer.run("shardwitness purge" + atAuthority + "web-held --life 1 --from-epoch 2 --yes")
+	s.holdQuietly("web-held")
+	publish()
+	s.plantPast([]oldLife{{"web-other", []int{1}}}) // which restarts the servers, so that they rewrite their files
+
+	signer.run("shardwitness hold" + atAuthority + "case-1 --hosts web-held --yes")
+	publish()
+	s.expectAges("web-held", "3 2 1")
+}
+
+// Promise 50. The operator's word that nothing was missed stands for an image of the whole disk, which shows no sign of a restore.
+func TestTheWeeklyExpiryRemindsTheAuthorityOfAQuietHold(t *testing.T) {
+	t.Parallel()
+	s := deploy(t, 2)
+	server, signer := s.on("server 3")[0], s.on("the authority")[0]
+	s.plantPast([]oldLife{{"web-held", []int{130, 120, 110, 1}}, {"web-free", []int{130, 120, 110, 1}}})
+	signer.run("cp -a /var/lib/shardwitness-authority /media/backup/image")
+	s.holdQuietly("web-held")
+	signer.run("rm -r /var/lib/shardwitness-authority && cp -a /media/backup/image /var/lib/shardwitness-authority")
+	signer.run("shardwitness recall" + atAuthority + "--nothing-missed")
+
+	server.run(askStep)
+	signer.says(signStep+"--by-servers-dates --yes", "had forgotten the quiet hold case-1")
+	server.run(publishStep + "--timeout 3m")
+	s.expectAges("web-held", "130 120 110 1")
+	s.expectAges("web-free", "110 1")
+}
+
+func TestALifeThatAQuietHoldHasSparedIsNotOverdue(t *testing.T) {
+	t.Parallel()
+	s := deploy(t, 2)
+	server, signer := s.on("server 3")[0], s.on("the authority")[0]
+	s.plantPast([]oldLife{{"web-held", []int{130, 120, 110, 1}}, {"web-broken", []int{130, skipped, 120, 110, 1}}})
+	s.holdQuietly("web-held")
+	server.await(7401, "/metrics", http.StatusOK, "\nshardwitness_server_lives_overdue 2\n")
+
+	server.run(askStep)
+	signer.run(signStep + "--by-servers-dates --yes")
+	server.run(publishStep + "--timeout 3m")
+	server.await(7401, "/metrics", http.StatusOK, "\nshardwitness_server_lives_overdue 1\n")
 }

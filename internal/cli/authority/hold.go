@@ -16,9 +16,6 @@ import (
 // namedHosts is how many hosts a message names before it only counts them.
 const namedHosts = 5
 
-// exitPartial is for a hold that is placed, but does not keep all that it covers.
-const exitPartial = 3
-
 func newHoldCommand() *cobra.Command {
 	var hold trust.Hold
 	var futureHosts, quiet bool
@@ -26,19 +23,15 @@ func newHoldCommand() *cobra.Command {
 		Use:   "hold NAME",
 		Short: "Keep what some hosts wrote from expiring",
 		Long: `Place a legal hold. Repeat it under the same name to cover more hosts or periods.
-A hold keeps the authority from signing cuts. Once the servers have the cluster
-file, 'expire publish' also refuses those that are signed already. With --until,
-it does not keep a life that begins after that time. Unless it is quiet, it
-suspends its hosts' purges.
+A hold keeps the authority from signing cuts, and suspends its hosts' purges. It
+is in force against what is signed already once seven servers have it. With
+--until, it does not keep a life that begins after that time.
 
 Every host gets the cluster file, and so does an intruder on one. The file shows
-a hold's pattern and period, but not its name. With --quiet the hold stays in the
-authority's folder, and keeps all of its hosts' entries whatever the period. Back
-that folder up at once. To publish the hold later, place it again without --quiet.
-
-If there may be unpublished cuts, a quiet hold signs a version of the cluster
-file that changes nothing else, and asks you to publish it. It cannot stop a
-purge, so it exits with 3 if one of its hosts has one. It is placed all the same.
+a hold's pattern and period, but not its name. With --quiet the hold stays out of
+that file, and keeps all of its hosts' entries whatever the period. The servers get
+it sealed: give the file sealed-holds to 'shardwitness expire publish'. To put it
+into the cluster file later, place it again without --quiet.
 
 The command shows which hosts the hold covers, and asks before it signs. A
 pattern that matches no enrolled host is taken for a mistake.`,
@@ -53,8 +46,8 @@ pattern that matches no enrolled host is taken for a mistake.`,
 	// nothing. Turn it on when such hosts are really meant. The gain was not measured. See "A typo could order 81 days
 	// deleted" in journal/bugs.md.
 	cmd.Flags().BoolVar(&futureHosts, "future-hosts", false, "accept a pattern that matches no host yet")
-	// This tells no intruder of the inquiry. It is off because a backup from before the hold forgets it, while the servers
-	// keep a published one. Turn it on while an intruder may still be on any host. See journal/quiet-holds.md.
+	// This tells no intruder of the inquiry. It is off because servers and rebuilds cannot see which hosts such a
+	// hold covers. Turn it on while an intruder may still be on any host. See journal/quiet-holds.md.
 	cmd.Flags().BoolVar(&quiet, "quiet", false, "keep the hold out of the cluster file, which every host gets")
 	confirm := command.ConfirmationFlag(cmd)
 	return command.WithAuthority(cmd, func(a *authority.Authority, args []string) error {
@@ -96,38 +89,24 @@ pattern that matches no enrolled host is taken for a mistake.`,
 			return err
 		}
 		sayAmended(cmd, a, c, signed)
+		command.Say(cmd, "The hold is NOT IN FORCE against what is signed already until 'publish' says that seven servers or more have it.")
 		return nil
 	})
 }
 
 func holdQuietly(cmd *cobra.Command, a *authority.Authority, hold trust.Hold) error {
-	if err := a.HoldQuietly(hold); err != nil {
-		return err
-	}
-	// From here on nothing more is signed against the hold, so what follows misses no order.
-	toPublish, err := a.OutdateCuts()
-	if err != nil {
-		return fmt.Errorf("the hold is placed, but does not stop cuts that are signed already: %w", err)
-	}
-	c, err := a.Cluster()
+	sealed, err := a.HoldQuietly(hold, time.Now())
 	if err != nil {
 		return err
 	}
-	purges := purgesUnder(c, hold)
-	if toPublish == nil && len(purges) == 0 {
-		command.Say(cmd, "The hold is in force, and there is nothing to publish. Only this folder has it: back it up now.")
-		return nil
+	if sealed.CutsUpTo.IsZero() && len(sealed.Purges) == 0 {
+		command.Say(cmd, "The hold is in force.")
+	} else {
+		command.Say(cmd, "The hold is placed. It is NOT IN FORCE against what is signed already until seven servers have it.")
 	}
-
-	command.Say(cmd, "The hold is placed. Only this folder has it: back it up now.")
-	if toPublish != nil {
-		command.Say(cmd, "It is NOT IN FORCE against cuts that are signed already until the servers have version %d of %s: run 'shardwitness publish'.",
-			toPublish.Version, a.ClusterPath())
-		command.Say(cmd, "That file does not show the hold. Delete every unpublished file of cuts too. If an intruder may have one, leave out --quiet.")
-	}
-	if len(purges) > 0 {
-		return command.ExitError{Code: exitPartial, Err: fmt.Errorf("the hold does not keep what is ordered purged, such as %s: "+
-			"to suspend that, place it on that host again without --quiet", command.DescribePurge(purges[0]))}
+	command.Say(cmd, "So far only this folder has it: back it up now, and give %s to 'shardwitness expire publish'. No host gets that.", a.SealedHoldsPath())
+	if len(sealed.Purges) > 0 {
+		command.Say(cmd, "Do so BEFORE you publish the cluster file, which has the purge.")
 	}
 	return nil
 }
@@ -160,7 +139,7 @@ func sayWhatIsCut(cmd *cobra.Command, a *authority.Authority, hold trust.Hold) e
 	if err != nil {
 		return err
 	}
-	command.Say(cmd, "It cannot undo a cut that is already signed.")
+	command.Say(cmd, "It cannot undo a cut that the servers have obeyed.")
 	if !latest.IsZero() && !hold.Since.After(latest) {
 		command.Say(cmd, "Cuts are signed up to %s, so what was received before then may be lost to this hold.", command.Day(latest))
 	}
@@ -170,7 +149,8 @@ func sayWhatIsCut(cmd *cobra.Command, a *authority.Authority, hold trust.Hold) e
 func sayWhatIsPurged(cmd *cobra.Command, c *trust.Cluster, hold trust.Hold, isQuiet bool) {
 	for _, order := range purgesUnder(c, hold) {
 		if isQuiet {
-			command.Say(cmd, "It does not undo the purge of %s, even if that is not published yet. To suspend that, leave out --quiet.", command.DescribePurge(order))
+			command.Say(cmd, "The purge of %s waits for the release. What the servers have erased already stays lost. "+
+				"To read the rest, place the hold without --quiet.", command.DescribePurge(order))
 		} else {
 			command.Say(cmd, "It suspends the purge of %s. What the servers have erased already stays lost.", command.DescribePurge(order))
 		}
@@ -219,6 +199,11 @@ The command shows the effect, and asks before it signs.`,
 		if stillHeld := hostsUnder(released, staying...); len(stillHeld) > 0 {
 			command.Say(cmd, "Other holds still keep their own periods of %s.", describeHosts(stillHeld))
 		}
+		for _, hold := range lifted {
+			for _, order := range purgesUnder(c, hold) {
+				command.Say(cmd, "It will no longer put off the purge of %s.", command.DescribePurge(order))
+			}
+		}
 		if err := confirm.Ask(); err != nil {
 			return err
 		}
@@ -226,10 +211,11 @@ The command shows the effect, and asks before it signs.`,
 		if err != nil {
 			return err
 		}
-		if signed.Digest() == c.Digest() {
-			command.Say(cmd, "The hold was quiet, so there is nothing to publish.")
-		} else {
+		if signed.Digest() != c.Digest() {
 			sayAmended(cmd, a, c, signed)
+		}
+		if slices.ContainsFunc(holds, func(hold authority.Hold) bool { return hold.IsQuiet() && a.IsNamed(hold, name) }) {
+			command.Say(cmd, "The hold was quiet, so there is nothing to publish now. The next expiry tells the servers.")
 		}
 		return nil
 	})

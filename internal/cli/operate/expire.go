@@ -77,7 +77,7 @@ are left, and no file is written then.`,
 			given := client.Cluster()
 			client.Refresh(cmd.Context())
 			if date.IsZero() {
-				date = cutting.LatestDate(given, time.Now())
+				date = expiry.LatestDate(given, time.Now())
 			}
 			if err := expiry.CheckDate(date, given, time.Now()); err != nil {
 				return err
@@ -100,7 +100,11 @@ are left, and no file is written then.`,
 			if err != nil {
 				return err
 			}
-			file := append(askForEnds(cmd, client, s.timeout), asked.Answers.Marshal()...)
+			holds, err := askForSealedHolds(cmd, client, &asked.Faults, s.timeout)
+			if err != nil {
+				return err
+			}
+			file := slices.Concat(holds, askForEnds(cmd, client, s.timeout), asked.Answers.Marshal())
 			if err := durable.WriteFile(durable.OS, out, file); err != nil {
 				return err
 			}
@@ -150,7 +154,8 @@ func newExpirePublishCommand() *cobra.Command {
 		Short: "Hand signed cuts to the servers",
 		Long: `Hand the cuts that 'shardwitness expire sign' wrote to all ten servers. Each
 syncs them, and then deletes what lies below. That cannot be undone. This also
-publishes orders of retirement, and the file that 'shardwitness stop' writes.
+publishes orders of retirement, and the files that 'shardwitness stop' and
+'shardwitness hold --quiet' write. A quiet hold needs seven servers.
 
 No cut is sent unless seven servers are ready, and none shows a cluster file
 that the authority lacked when it signed. Such a file may have a new hold.
@@ -166,34 +171,40 @@ A server that was missed gets them from its peers. The code is 4 if an order of
 			if err != nil {
 				return err
 			}
-			orders, file, err := retiring.SplitOrders(file)
-			var signedUnder trust.Digest
-			var cuts []trust.Cut
-			isFromStop := len(orders) > 0 && len(file) == 0
-			if err == nil && !isFromStop {
-				signedUnder, cuts, err = expiry.ParseCuts(file)
-			}
-			if err != nil {
-				return fmt.Errorf("%s: %w", args[0], err)
-			}
 			client, err := s.connect()
 			if err != nil {
 				return err
 			}
 			defer client.Close()
-			if len(cuts)+len(orders) == 0 {
+			holds, file, err := expiry.SplitSealedHolds(client.Cluster(), file)
+			if err != nil {
+				return fmt.Errorf("%s: %w", args[0], err)
+			}
+			orders, file, err := retiring.SplitOrders(file)
+			var signedUnder trust.Digest
+			var cuts []trust.Cut
+			isFromStop := len(orders) > 0 && len(file) == 0
+			isFromHold := len(holds) > 0 && len(file) == 0
+			if err == nil && !isFromStop && !isFromHold {
+				signedUnder, cuts, err = expiry.ParseCuts(file)
+			}
+			if err != nil {
+				return fmt.Errorf("%s: %w", args[0], err)
+			}
+			if len(cuts)+len(orders)+len(holds) == 0 {
 				command.Say(cmd, "%s has no cuts, so there is nothing to publish.", args[0])
 				return nil
 			}
-			if len(orders) > 0 {
+			if len(orders)+len(holds) > 0 {
 				client.Refresh(cmd.Context())
 			}
 			if isFromStop {
 				return publishStops(cmd, client, orders, s.timeout)
 			}
+			holdsErr := publishSealedHolds(cmd, client, holds, s.timeout)
 			ordersErr := publishRetirements(cmd, client, orders, cuts, s.timeout)
 			cutsErr := s.publishCuts(cmd, client, signedUnder, cuts)
-			return worseOf(cmd, cutsErr, ordersErr)
+			return worseOf(cmd, cutsErr, worseOf(cmd, ordersErr, holdsErr))
 		},
 	}
 	addExpireFlags(cmd, &s)

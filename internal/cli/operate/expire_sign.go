@@ -12,7 +12,6 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/authority"
 	"github.com/shardwitness/shardwitness/internal/cli/command"
-	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
@@ -42,8 +41,8 @@ goes on in a new life.
 It also retires each life that has been silent for a day since a registrar's
 notice, or that is revoked, once the cluster file lists a registrar.
 
-The command shows the effect, and asks before it signs. A signed cut cannot be
-taken back, not even by a legal hold.`,
+The command shows the effect, and asks before it signs. Once the servers have
+obeyed a cut, not even a legal hold can take it back.`,
 		Example: "  shardwitness expire sign --authority /media/vault/authority answers --out cuts",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -60,6 +59,10 @@ taken back, not even by a legal hold.`,
 		file, err := command.ReadInput(cmd, args[0])
 		if err != nil {
 			return err
+		}
+		file, err = recallSealedHolds(cmd, a, file)
+		if err != nil {
+			return fmt.Errorf("%s: %w", args[0], err)
 		}
 		ends, file, err := retiring.SplitAnswers(file)
 		if err != nil {
@@ -105,7 +108,7 @@ taken back, not even by a legal hold.`,
 		}
 		if len(plan.Cuts)+len(retirements.Orders) == 0 {
 			command.Say(cmd, "No life can be cut at %s, so nothing was signed.", command.Day(plan.Date))
-			return durable.WriteFile(durable.OS, out, expiry.MarshalCuts(cluster.Digest(), nil))
+			return writeWithSealedHolds(a, plan, out, expiry.MarshalCuts(cluster.Digest(), nil))
 		}
 		if err := sayEffect(cmd, a, plan, now); err != nil {
 			return err
@@ -122,7 +125,7 @@ taken back, not even by a legal hold.`,
 			return err
 		}
 		signed := append(retiring.MarshalOrders(orders), expiry.MarshalCuts(cluster.Digest(), cuts)...)
-		if err := durable.WriteFile(durable.OS, out, signed); err != nil {
+		if err := writeWithSealedHolds(a, plan, out, signed); err != nil {
 			return err
 		}
 		command.Say(cmd, "%s has the cuts. Nothing is deleted until a server has them: run 'shardwitness expire publish'.", out)

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/cutting"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 )
 
 // dormantThiefFault is a thief whose epochs grow old while their host is silent. It is
@@ -57,7 +57,7 @@ func (w *world) startWithSilentHost(thiefsTargets []*node) {
 		c.start()
 	}
 	w.sleep(settlingTime)
-	asked := w.askWhatToCut(cutting.LatestDate(w.cluster, time.Now()))
+	asked := w.askWhatToCut(expiry.LatestDate(w.cluster, time.Now()))
 	if w.plan.hostWakesBeforeCut {
 		w.result.Faults[wakingHostFault]++
 		w.tell("%s: %s comes back before the cuts are signed", wakingHostFault, w.carriers[0].name)

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/cutting"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -44,7 +44,7 @@ func (w *world) replaceDiskUnderWrongClock() {
 // A server with a wrong clock has only the host's to go by, so nothing is asked of it
 // where that was wrong too.
 func (w *world) checkReachedNothing(n *node) {
-	question := &wire.AskReach{Date: cutting.LatestDate(w.cluster, time.Now())}
+	question := &wire.AskReach{Date: expiry.LatestDate(w.cluster, time.Now())}
 	var reaches []wire.Reach
 	err := w.ask(w.credentials, n, question, func(frame wire.Frame) error {
 		var reach wire.Reach

@@ -93,7 +93,7 @@ func (w *world) publishCuts(cuts []trust.Cut) {
 // expireAmidFaults goes through the three steps twice while the faults strike: for a date
 // before the outage, so that some of what was written then must stay, and for the latest.
 func (w *world) expireAmidFaults(earlierDate time.Time) {
-	for _, date := range []time.Time{earlierDate, cutting.LatestDate(w.cluster, time.Now())} {
+	for _, date := range []time.Time{earlierDate, expiry.LatestDate(w.cluster, time.Now())} {
 		w.sleep(w.dice.between(0, settlingTime))
 		asked := w.askWhatToCut(date)
 		w.sleep(w.dice.between(0, time.Second))

@@ -8,6 +8,7 @@
 //	Plan     the authority judges the answers, and signs (plan.go)
 //	Sighting the authority knows by its own clock how old a cut is (sighting.go)
 //	Showings a cut that may ignore a hold needs four servers (hold.go)
+//	SealedHold a quiet hold takes back what was signed before it (sealed.go)
 //
 // Why a cut takes nothing young is argued at [Walk]. The cut itself is [trust.Cut].
 package expiry

@@ -29,6 +29,8 @@ type Plan struct {
 	// These are the lives that the servers would cut, and the authority does not.
 	Unsighted   []chain.Stream // for want of a sighting that is old enough
 	QuietlyHeld []chain.Stream
+	// Spared has the cuts that the servers would make of the latter.
+	Spared []trust.Cut
 }
 
 // NewPlan judges answers by the authority's own cluster file and clock.

@@ -37,6 +37,15 @@ func CheckDate(date time.Time, cluster *trust.Cluster, now time.Time) error {
 	return nil
 }
 
+// clockMargin is how far a server's clock may be behind the asker's before it refuses the date.
+const clockMargin = 10 * time.Minute
+
+// LatestDate returns the date to ask about, if the operator names none. It is a little
+// earlier than the retention allows, so that a server whose clock is slow does not refuse it.
+func LatestDate(cluster *trust.Cluster, now time.Time) time.Time {
+	return now.Add(-cluster.Retention() - clockMargin).Truncate(time.Second).UTC()
+}
+
 // Times bounds when some records were received by the servers, and when their host claims
 // to have sealed them. All are in microseconds.
 type Times struct {

@@ -20,7 +20,7 @@ import (
 // ErrContestedCut means that a holder has left out a cut until four peers have shown it. An
 // answer about that stream does not count, as with any cut that this server lacks. A list counts
 // for all but the epochs below that cut.
-var ErrContestedCut = errors.New("its cut was signed under another cluster file than one that has a legal hold on it, and fewer than four peers have that cut")
+var ErrContestedCut = errors.New("its cut may have been signed without knowing of a legal hold, and fewer than four peers have that cut")
 
 // ask is Client.Ask for a peer check, whose answer may carry cuts. It takes each cut
 // before it passes on what follows, and fails the answer if it cannot.

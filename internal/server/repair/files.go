@@ -136,3 +136,17 @@ func (r *Repairer) keepAdoptingFiles(ctx context.Context) {
 		r.adoptFiles()
 	}
 }
+
+// takeSealedHolds comes before a peer's cluster file counts as known, so PeersFiles misses no quiet hold either.
+func (f *follower) takeSealedHolds(ctx context.Context) error {
+	r := f.repairer
+	news, err := r.client.ListSealedHolds(ctx, f.peer, r.holder.SealedHolds())
+	if err != nil {
+		return err
+	}
+	if len(news) > 0 {
+		r.adoptFiles() // a quiet hold is released when one in a cluster file takes its place
+	}
+	r.holder.AdoptSealedHolds(news)
+	return nil
+}

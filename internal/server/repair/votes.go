@@ -59,7 +59,7 @@ func (f *follower) restoreVotes(ctx context.Context, askedAt time.Duration) (und
 		}
 		return f.decideVotes(ctx, part.Votes, undecided)
 	})
-	if err != nil && !isUnknownQuestion(err) {
+	if err != nil && !wire.IsUnknownQuestion(err) {
 		return nil, err
 	}
 	f.undecidedRuns++

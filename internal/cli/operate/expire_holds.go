@@ -1,0 +1,88 @@
+package operate
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/authority"
+	"github.com/shardwitness/shardwitness/internal/cli/command"
+	"github.com/shardwitness/shardwitness/internal/cutting"
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// This file has what quiet holds add to each of the three steps of expiry (R33).
+
+// askForSealedHolds returns what goes at the very front of the file of answers.
+func askForSealedHolds(cmd *cobra.Command, client *wire.Client, leftOut *expiry.Faults, patience time.Duration) ([]byte, error) {
+	holds, faults := cutting.AskSealedHolds(cmd.Context(), client, *leftOut, patience)
+	if countFaults(&faults) > disperse.Liars {
+		sayFaults(cmd, &faults)
+		return nil, errors.New("fewer than seven servers have said which legal holds they keep: ask again")
+	}
+	return holds.Marshal(), nil
+}
+
+func countFaults(faults *expiry.Faults) (count int) {
+	for _, fault := range faults {
+		if fault != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// recallSealedHolds takes those off the front of a file of answers, and returns the rest.
+func recallSealedHolds(cmd *cobra.Command, a *authority.Authority, file []byte) ([]byte, error) {
+	cluster, err := a.Cluster()
+	if err != nil {
+		return nil, err
+	}
+	shown, rest, err := expiry.SplitSealedHolds(cluster, file)
+	if err != nil {
+		return nil, err
+	}
+	forgotten, err := a.RecallSealedHolds(shown)
+	for _, hold := range forgotten {
+		command.Say(cmd, "This authority had forgotten the quiet hold %s, and has it back from the servers. "+
+			"Its folder must be an older copy: take the runbook's steps for a restore.", command.DescribeHold(hold))
+	}
+	return rest, err
+}
+
+// writeWithSealedHolds writes a file for 'expire publish'.
+func writeWithSealedHolds(a *authority.Authority, plan *expiry.Plan, name string, orders []byte) error {
+	if err := a.NoteSpared(plan, time.Now()); err != nil {
+		return err
+	}
+	holds, err := a.SealedHolds()
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(durable.OS, name, append(holds.Marshal(), orders...))
+}
+
+// publishSealedHolds fails unless seven servers have them. Any six peers of another then include an honest one of those.
+func publishSealedHolds(cmd *cobra.Command, client *wire.Client, holds expiry.SealedHolds, patience time.Duration) error {
+	if len(holds) == 0 {
+		return nil
+	}
+	faults := cutting.PublishSealedHolds(cmd.Context(), client, holds, patience)
+	lacking := sayFaults(cmd, &faults)
+	having := disperse.Servers - len(lacking)
+	switch {
+	case having == disperse.Servers:
+		command.Say(cmd, "All ten servers have the sealed holds.")
+		return nil
+	case having < disperse.Quorum:
+		return fmt.Errorf("only %d servers have the sealed holds, so a new quiet hold is NOT IN FORCE against what was signed before it: publish again", having)
+	}
+	return command.ExitError{Code: exitPartial, Err: fmt.Errorf("%d of ten servers have the sealed holds, which is enough. The others (%s) get them from their peers",
+		having, strings.Join(lacking, ", "))}
+}
