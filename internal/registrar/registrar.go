@@ -59,7 +59,7 @@ func (r *Registrar) entryFor(host string) (*trust.Registrar, error) {
 }
 
 // Enroll returns the enrollment for a host's keys. It refuses new keys while the host has a life that is not retired,
-// and after one that was revoked. Machines repeat this call, so it must not let a thief on such a host back in.
+// and after one that was revoked or stopped. Machines repeat this call, so it must not let a thief on such a host back in.
 func (r *Registrar) Enroll(ctx context.Context, request identity.Request) (*trust.Enrollment, error) {
 	enrollment, lives, err := r.enrollmentFor(ctx, request)
 	if err != nil {
@@ -79,19 +79,30 @@ func (r *Registrar) Enroll(ctx context.Context, request identity.Request) (*trus
 	if isRevoked {
 		return nil, errors.New("its last life was revoked: once the host is clean, use 'shardwitness registrar reinstall'")
 	}
+	if last := lastBegun(lives); last.hasBegun() {
+		if err := r.checkWasNotStopped(ctx, trust.LifeName(last.stream)); err != nil {
+			return nil, err
+		}
+	}
 	return enrollment, nil
 }
 
-// endsInRevocation reports whether the last life that a host has begun is revoked. Such a life does
-// not stay open: a purge hides its end, or all of it, and the weekly expiry retires it.
-func (r *Registrar) endsInRevocation(ctx context.Context, host string, lives []*life) (bool, error) {
-	cluster := r.client.Cluster()
+// lastBegun returns an empty life if none has begun.
+func lastBegun(lives []*life) *life {
 	last := new(life)
 	for _, l := range lives {
 		if l.hasBegun() {
 			last = l
 		}
 	}
+	return last
+}
+
+// endsInRevocation reports whether the last life that a host has begun is revoked. Such a life does
+// not stay open: a purge hides its end, or all of it, and the weekly expiry retires it.
+func (r *Registrar) endsInRevocation(ctx context.Context, host string, lives []*life) (bool, error) {
+	cluster := r.client.Cluster()
+	last := lastBegun(lives)
 	purgesTheLast := func(order trust.Purge) bool { return order.Life >= last.stream.Life }
 	switch {
 	case slices.ContainsFunc(cluster.PurgesOf(host), purgesTheLast):

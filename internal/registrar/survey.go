@@ -231,6 +231,36 @@ func (r *Registrar) checkCanBeAgreed(ctx context.Context, e *trust.Enrollment) e
 		"have the authority run 'shardwitness stop %s', or use another name", e.Life, e.LifeName())
 }
 
+// checkWasNotStopped fails if any server shows an order of 'stop' for a life. After the weekly expiry, no statement does.
+func (r *Registrar) checkWasNotStopped(ctx context.Context, name trust.LifeName) error {
+	ask := func(ctx context.Context, server int) (wasStopped bool, err error) {
+		ctx, cancel := context.WithTimeout(ctx, r.patience)
+		defer cancel()
+		err = r.client.ListRetirements(ctx, server, &wire.AskStops{Host: name.Host}, func(orders []trust.Retirement) error {
+			for _, order := range orders {
+				if order.IsOrder() && order.Epoch == 0 && order.LifeName() == name {
+					wasStopped = true
+					return order.Verify(r.client.Cluster())
+				}
+			}
+			return nil
+		})
+		if wire.IsUnknownQuestion(err) {
+			return false, nil
+		}
+		return wasStopped, err
+	}
+	areSeven := func(answers []bool) bool { return len(answers) >= disperse.Quorum }
+	answers, _ := askAll(ctx, ask, areSeven, shortGrace)
+	if countTrue(answers) > 0 {
+		return errors.New("its last life was stopped: once the host is clean, use 'shardwitness registrar reinstall'")
+	}
+	if !areSeven(answers) {
+		return fmt.Errorf("fewer than seven servers say that life %d was not stopped: %w", name.Life, ErrTryAgain)
+	}
+	return nil
+}
+
 func countTrue(answers []bool) (count int) {
 	for _, isTrue := range answers {
 		if isTrue {

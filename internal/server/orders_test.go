@@ -88,3 +88,41 @@ func TestANewDiskDoesNotVoteAgainstAnOrderThatItCannotJudge(t *testing.T) {
 		d.refuses(0, host, wire.CodeDenied, "has retired this life")
 	})
 }
+
+// R49. The weekly expiry first puts another order in the place of the stop, and then drops that too.
+func TestRoutineEnrollmentTakesNoNewKeysAfterAStop(t *testing.T) {
+	withRegistrar(t, func(t *testing.T, d *delegation) {
+		d.install("web-stolen")
+		d.install("web-retired")
+		d.succeeds(d.registrar.Retire(t.Context(), "web-retired"))
+		for _, i := range all {
+			d.succeeds(d.give(i, ordering(d.Stop("web-stolen", 1, d.now()))))
+		}
+		expectOnlyTheRetiredHostBack := func() {
+			t.Helper()
+			_, err := d.registrar.Enroll(t.Context(), requestOf(d.Enroll("web-stolen", 1)))
+			d.fails(err, "its last life was stopped")
+			_, err = d.registrar.Enroll(t.Context(), requestOf(d.Enroll("web-retired", 1)))
+			d.succeeds(err)
+		}
+
+		d.skip(trust.NoticePeriod + time.Hour)
+		d.ready(all...)
+		if orders := d.confirmRetirements(); len(orders) != 2 {
+			t.Fatalf("there are %d orders", len(orders))
+		}
+		expectOnlyTheRetiredHostBack()
+
+		d.skip(d.Cluster.Retention() + 24*time.Hour)
+		d.ready(all...)
+		if cuts := d.expire(); len(cuts) != 2 || cuts[1].Epoch != trust.WholeLife {
+			t.Fatalf("the cuts are %+v", cuts)
+		}
+		for _, i := range all {
+			d.replaceDisk(i)
+			d.ready(i)
+		}
+		expectOnlyTheRetiredHostBack()
+		d.install("web-stolen")
+	})
+}

@@ -28,15 +28,21 @@ const ordersPatience = 2 * time.Minute
 const (
 	ordersFile  = "retirement-orders"
 	noticesFile = "retirement-notices"
+	stopsFile   = "stop-orders"
 )
 
 // openRetirements goes on without a file that cannot be read, as it would with a new disk.
 func (s *Server) openRetirements() {
-	var ordersErr, noticesErr error
+	var ordersErr, noticesErr, stopsErr error
 	s.orders, ordersErr = lives.Open(s.fs, filepath.Join(s.config.Data, ordersFile))
 	s.notices, noticesErr = lives.Open(s.fs, filepath.Join(s.config.Data, noticesFile))
-	if err := errors.Join(ordersErr, noticesErr); err != nil {
+	s.stops, stopsErr = lives.Open(s.fs, filepath.Join(s.config.Data, stopsFile))
+	if err := errors.Join(ordersErr, noticesErr, stopsErr); err != nil {
 		s.log.Warn("cannot read the retirements: the peers have the orders", "error", err)
+	}
+	// An earlier release has kept no copies.
+	if err := s.stops.Update(s.orders.List().All, isStop); err != nil {
+		s.log.Warn("cannot write "+stopsFile, "error", err)
 	}
 	s.dropOrdersOfCutLives()
 }
@@ -115,7 +121,9 @@ func (s *Server) takeOrders(peer int, orders []trust.Retirement, charge func(bud
 		if !order.IsOrder() {
 			return refusef(wire.CodeInvalid, "the retirement of %s is a notice, and not an order", order.LifeName())
 		}
-		if !order.Outranks(own.Of(order.LifeName())) || !s.needsOrder(&order) {
+		isHigher := order.Outranks(own.Of(order.LifeName())) && s.needsOrder(&order)
+		isNewStop := isStop(&order) && order.Outranks(s.stops.List().Of(order.LifeName()))
+		if !isHigher && !isNewStop {
 			continue
 		}
 		isUnrefuted := s.isUnrefuted(&order)
@@ -134,7 +142,7 @@ func (s *Server) takeOrders(peer int, orders []trust.Retirement, charge func(bud
 			leftOut = fmt.Errorf("%s: %w", order.LifeName(), errMayBeRefuted)
 		}
 	}
-	if len(higher) == 0 && s.orders.IsSaved() {
+	if len(higher) == 0 && s.orders.IsSaved() && s.stops.IsSaved() {
 		return leftOut
 	}
 	if err := charge(price.KeptCut * budget.Work(len(own.All))); err != nil {
@@ -147,6 +155,7 @@ func (s *Server) takeOrders(peer int, orders []trust.Retirement, charge func(bud
 	err := s.orders.Update(higher, s.needsOrder)
 	s.unobeyed.forget(higher)
 	s.hangUpOnStoppedHosts()
+	err = errors.Join(err, s.stops.Update(higher, isStop))
 	if err != nil {
 		return errors.Join(errUnsavedOrders, err)
 	}
@@ -188,14 +197,18 @@ func (s *Server) followLives(ctx context.Context, peer int, lacking iter.Seq[cha
 	defer cancel()
 	// A peer cannot repeat the work: a true order is new only once, and the first forged one ends its answer.
 	isFree := func(budget.Work) error { return ctx.Err() }
-	question := &wire.AskRetirements{OnlyOrders: true, Unless: s.orders.List().Digest}
-	return s.peers.ListRetirements(ctx, peer, question, func(orders []trust.Retirement) error {
+	take := func(orders []trust.Retirement) error {
 		err := s.takeOrders(peer, orders, isFree)
 		if errors.Is(err, errUnsavedOrders) || errors.Is(err, errMayBeRefuted) {
 			return nil // the peers show them again
 		}
 		return err
-	})
+	}
+	question := &wire.AskRetirements{OnlyOrders: true, Unless: s.orders.List().Digest}
+	if err := s.peers.ListRetirements(ctx, peer, question, take); err != nil {
+		return err
+	}
+	return s.followStops(ctx, peer, take)
 }
 
 // takeOrders answers whoever publishes orders.

@@ -48,6 +48,7 @@ func samples() []wire.Message {
 		&wire.AskAbout{}, &wire.About{SteadyTime: 5, Release: "v1.2.3"},
 		&wire.AskSealedHolds{Unless: trust.Digest{1}}, &wire.SealedHold{SealedHold: expiry.SealedHold{Revised: date, IsReleased: true}},
 		&wire.SealedHold{SealedHold: expiry.SealedHold{Revised: date, Terms: []byte{1}, CutsUpTo: date, Purges: []trust.Digest{{2}}, Spared: []trust.ShortDigest{{3}}}},
+		&wire.AskStops{Unless: trust.Digest{1}}, &wire.AskStops{Host: "web-1"},
 		&wire.AskToken{}, &wire.Token{Token: expiry.Token{3}},
 		&wire.AskConsent{Date: date, Moment: expiry.Moment{9: {3}}, Proposals: []expiry.Proposal{proposal}},
 		&wire.Consent{Answer: expiry.Answer{Server: 9, Date: date, ClusterFile: trust.Digest{2}, Moment: expiry.MomentID{4}, Consents: []expiry.Consent{consent}}},

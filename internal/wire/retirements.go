@@ -22,6 +22,7 @@ const (
 	KindVotedFor
 	KindAskBegun
 	KindBegun
+	KindAskStops
 )
 
 // AskRetirements is answered by Retirements, as many times as it takes to list those of the
@@ -41,6 +42,30 @@ func (m *AskRetirements) Append(b []byte) []byte {
 func (m *AskRetirements) Read(r *codec.Reader) {
 	m.OnlyOrders = r.Bool()
 	r.Fill(m.Unless[:])
+}
+
+// AskStops is answered like AskRetirements, with every order of 'stop' that the server has ever had.
+type AskStops struct {
+	Unless trust.Digest
+	Host   string // empty for all hosts, which only a peer may ask
+}
+
+func (*AskStops) Kind() Kind { return KindAskStops }
+
+func (m *AskStops) Append(b []byte) []byte {
+	b = append(b, m.Unless[:]...)
+	if m.Host == "" {
+		return b
+	}
+	return codec.Bytes(b, m.Host)
+}
+
+func (m *AskStops) Read(r *codec.Reader) {
+	r.Fill(m.Unless[:])
+	m.Host = ""
+	if r.Len() > 0 {
+		m.Host = trust.ReadName(r)
+	}
 }
 
 // MaxRetirements bounds one Retirements.
@@ -66,7 +91,7 @@ const maxRetirementsListed = 1 << 20
 var errRetirementsOutOfOrder = errors.New("lists its retirements out of order, or without end")
 
 // ListRetirements gives each part of one server's list to each. It checks their order, and no signature.
-func (c *Client) ListRetirements(ctx context.Context, server int, question *AskRetirements, each func([]trust.Retirement) error) error {
+func (c *Client) ListRetirements(ctx context.Context, server int, question Message, each func([]trust.Retirement) error) error {
 	var previous trust.Retirement
 	listed := 0
 	return c.Ask(ctx, server, question, func(frame Frame) error {

@@ -1,17 +1,18 @@
-# After `stop` and the weekly expiry, routine enrollment takes a thief's new keys
+# After `stop` and the weekly expiry, routine enrollment took a thief's new keys
 
-Open.
-
-**Kind.** Security.
-
-**Effect.** If a stolen host was ended by `stop` alone, `registrar enroll` takes new keys for it after the weekly expiry. `revoke` keeps them out.
-
-**Shown by.** No marked test yet.
+Fixed.
 
 **Found by** a review of [the fix for purged hosts](purge-lets-a-revoked-host-back-in.md).
 
-**Evidence.** It was only read.
+**How it showed.** A stolen host was ended by `stop` alone. After the weekly expiry, `registrar enroll` took new keys for it.
 
-**Cause.** After the weekly expiry, a stopped life looks like a retired one, whose host may be enrolled again.
+**Cause.** The weekly order took the place of the stop, so the life looked like a retired one.
 
-**What is left to try.** Let the order say that it came from `stop`, and demand `reinstall` after such a one. No fix has been tried.
+**Fix.** Servers keep a copy of each order of `stop` in `stop-orders`, for good, and pass those on. `registrar enroll` asks seven for them, and demands `reinstall` if the host's last life has one.
+A stop that an earlier release has already replaced is not known any more. Revoke such a host.
+
+**Turned down.** A mark in the weekly order would have changed a signed format that evidence carries, and would have gone with that order once the life is cut whole.
+
+**Cost.** One more short question after each list between servers, and one when a name is enrolled again. Each stop takes about 170 bytes for good.
+
+**Test.** `TestRoutineEnrollmentTakesNoNewKeysAfterAStop` in `internal/server`.
