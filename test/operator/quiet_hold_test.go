@@ -28,7 +28,7 @@ func (s *site) holdQuietly(host string) {
 	signer.run("shardwitness hold" + atAuthority + "case-1 --quiet --yes --hosts " + host)
 	signer.run("cmp " + folder + "cluster.json /media/exchange/cluster.json")
 	signer.run("cp " + folder + "sealed-holds /media/exchange/")
-	s.on("the operator's machine")[0].run("shardwitness expire publish --cluster /media/exchange/cluster.json --identity ~/identity --timeout 3m /media/exchange/sealed-holds")
+	s.on("the operator's machine")[0].run("shardwitness publish --cluster /media/exchange/cluster.json --identity ~/identity --timeout 3m")
 }
 
 func (s *site) expectAges(host, want string) {
@@ -42,21 +42,17 @@ func (s *site) expectAges(host, want string) {
 func TestAQuietHoldStopsAPurgeThatIsNotYetPublished(t *testing.T) {
 	t.Parallel()
 	s := deploy(t, 2)
-	signer := s.on("the authority")[0]
-	publish := func() {
-		signer.run("cp /var/lib/shardwitness-authority/cluster.json /media/exchange/")
-		s.on("the operator's machine")[0].run("shardwitness publish --cluster /media/exchange/cluster.json --identity ~/identity --timeout 3m")
-		s.on("the operator's machine")[0].run(awaitLevel)
-	}
+	signer, operator := s.on("the authority")[0], s.on("the operator's machine")[0]
 	s.plantPast([]oldLife{{"web-held", []int{3, 2, 1}}})
 	signer.run("shardwitness revoke" + atAuthority + "host web-held")
 	signer.run("shardwitness purge" + atAuthority + "web-held --life 1 --from-epoch 2 --yes")
 	s.holdQuietly("web-held")
-	publish()
 	s.plantPast([]oldLife{{"web-other", []int{1}}}) // which restarts the servers, so that they rewrite their files
 
 	signer.run("shardwitness hold" + atAuthority + "case-1 --hosts web-held --yes")
-	publish()
+	signer.run("cp /var/lib/shardwitness-authority/cluster.json /var/lib/shardwitness-authority/sealed-holds /media/exchange/")
+	operator.run("shardwitness publish --cluster /media/exchange/cluster.json --identity ~/identity --timeout 3m")
+	operator.run(awaitLevel)
 	s.expectAges("web-held", "3 2 1")
 }
 

@@ -30,8 +30,8 @@ is in force against what is signed already once seven servers have it. With
 Every host gets the cluster file, and so does an intruder on one. The file shows
 a hold's pattern and period, but not its name. With --quiet the hold stays out of
 that file, and keeps all of its hosts' entries whatever the period. The servers get
-it sealed: give the file sealed-holds to 'shardwitness expire publish'. To put it
-into the cluster file later, place it again without --quiet.
+it sealed: carry the file sealed-holds beside the cluster file, and run 'publish'.
+To put it into the cluster file later, place it again without --quiet.
 
 The command shows which hosts the hold covers, and asks before it signs. A
 pattern that matches no enrolled host is taken for a mistake.`,
@@ -104,10 +104,7 @@ func holdQuietly(cmd *cobra.Command, a *authority.Authority, hold trust.Hold) er
 	} else {
 		command.Say(cmd, "The hold is placed. It is NOT IN FORCE against what is signed already until seven servers have it.")
 	}
-	command.Say(cmd, "So far only this folder has it: back it up now, and give %s to 'shardwitness expire publish'. No host gets that.", a.SealedHoldsPath())
-	if len(sealed.Purges) > 0 {
-		command.Say(cmd, "Do so BEFORE you publish the cluster file, which has the purge.")
-	}
+	command.Say(cmd, "So far only this folder has it: back it up now. Then carry %s BESIDE the cluster file, and run 'shardwitness publish'. No host gets it.", a.SealedHoldsPath())
 	return nil
 }
 

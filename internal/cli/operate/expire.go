@@ -154,8 +154,7 @@ func newExpirePublishCommand() *cobra.Command {
 		Short: "Hand signed cuts to the servers",
 		Long: `Hand the cuts that 'shardwitness expire sign' wrote to all ten servers. Each
 syncs them, and then deletes what lies below. That cannot be undone. This also
-publishes orders of retirement, and the files that 'shardwitness stop' and
-'shardwitness hold --quiet' write. A quiet hold needs seven servers.
+publishes orders of retirement, and the file that 'shardwitness stop' writes.
 
 No cut is sent unless seven servers are ready, and none shows a cluster file
 that the authority lacked when it signed. Such a file may have a new hold.
@@ -184,8 +183,7 @@ A server that was missed gets them from its peers. The code is 4 if an order of
 			var signedUnder trust.Digest
 			var cuts []trust.Cut
 			isFromStop := len(orders) > 0 && len(file) == 0
-			isFromHold := len(holds) > 0 && len(file) == 0
-			if err == nil && !isFromStop && !isFromHold {
+			if err == nil && !isFromStop {
 				signedUnder, cuts, err = expiry.ParseCuts(file)
 			}
 			if err != nil {

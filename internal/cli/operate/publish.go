@@ -37,6 +37,9 @@ Those would still open key shares for a revoked investigator, and four are enoug
 A server takes only a file that names the one which it has. If four are on another
 branch, as after a restore of the authority, nothing is published: see 'join'.
 
+If the file sealed-holds lies beside the cluster file, its quiet holds are handed
+to the servers too. A hold of either kind is in force once seven have it.
+
 The exit code is 0 if all ten have this very file, 3 if only some do, and 1 if none
 does. A server that has a later version, or is on another branch, does not count.
 It is 4 if a new revocation names a registrar's host, or a life of one, that has
@@ -50,12 +53,20 @@ never written. The revocation is in force, but its name may be misspelt.`,
 			}
 			defer client.Close()
 			given := client.Cluster()
+			holds, err := readSealedHoldsBeside(s.clusterFile, given)
+			if err != nil {
+				return err
+			}
 			before := s.askSeven(cmd.Context(), client)
 			if err := s.checkBranch(client.Known(), before); err != nil {
 				return err
 			}
 
+			if err := publishHoldsOnPurges(cmd, client, holds, given, s.timeout); err != nil {
+				return err
+			}
 			answers := publishToAll(cmd.Context(), client, given, s.timeout)
+			holdsErr := publishSealedHolds(cmd, client, holds, s.timeout)
 			if cmd.Context().Err() != nil {
 				return errors.New("interrupted: some servers may lack the file")
 			}
@@ -70,7 +81,7 @@ never written. The revocation is in force, but its name may be misspelt.`,
 			}
 			publishErr := reportPublished(cmd, given, answers)
 			matchErr := checkOrdersMatch(cmd, client, takersOf(answers), newlyRevoked(given, before), s.timeout)
-			return worseOf(cmd, matchErr, publishErr)
+			return worseOf(cmd, matchErr, worseOf(cmd, holdsErr, publishErr))
 		},
 	}
 	s.addFlags(cmd, 10*time.Second)

@@ -3,6 +3,10 @@ package operate
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,10 +18,11 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-// This file has what quiet holds add to each of the three steps of expiry (R33).
+// This file has what quiet holds add to 'publish', and to each of the three steps of expiry (R33).
 
 // askForSealedHolds returns what goes at the very front of the file of answers.
 func askForSealedHolds(cmd *cobra.Command, client *wire.Client, leftOut *expiry.Faults, patience time.Duration) ([]byte, error) {
@@ -68,6 +73,38 @@ func writeWithSealedHolds(a *authority.Authority, plan *expiry.Plan, name string
 	return durable.WriteFile(durable.OS, name, append(holds.Marshal(), orders...))
 }
 
+// readSealedHoldsBeside returns none if there is no such file.
+func readSealedHoldsBeside(clusterFile string, cluster *trust.Cluster) (expiry.SealedHolds, error) {
+	name := filepath.Join(filepath.Dir(clusterFile), authority.SealedHoldsFile)
+	file, err := os.ReadFile(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	holds, err := expiry.ParseSealedHolds(cluster, file)
+	if err != nil || len(holds) == 0 {
+		return nil, fmt.Errorf("%s is damaged, or another cluster's: copy it from the authority again, or move it away", name)
+	}
+	return holds, nil
+}
+
+// publishHoldsOnPurges comes before a cluster file is published, for the holds that suspend one of its purges.
+// All others come afterwards, so that silent servers delay no revocation.
+func publishHoldsOnPurges(cmd *cobra.Command, client *wire.Client, holds expiry.SealedHolds, given *trust.Cluster, patience time.Duration) error {
+	suspendsNone := func(hold *expiry.SealedHold) bool {
+		return slices.Equal(expiry.SealedHolds{hold}.Suspend(given.Purges), given.Purges)
+	}
+	err := publishSealedHolds(cmd, client, slices.DeleteFunc(slices.Clone(holds), suspendsNone), patience)
+	if errors.Is(err, errNotInForce) {
+		return fmt.Errorf("the cluster file was not published, since it has a purge under a quiet hold: %w", err)
+	}
+	return nil
+}
+
+var errNotInForce = errors.New("a new quiet hold is NOT IN FORCE against what was signed before it: publish again")
+
 // publishSealedHolds fails unless seven servers have them. Any six peers of another then include an honest one of those.
 func publishSealedHolds(cmd *cobra.Command, client *wire.Client, holds expiry.SealedHolds, patience time.Duration) error {
 	if len(holds) == 0 {
@@ -81,7 +118,7 @@ func publishSealedHolds(cmd *cobra.Command, client *wire.Client, holds expiry.Se
 		command.Say(cmd, "All ten servers have the sealed holds.")
 		return nil
 	case having < disperse.Quorum:
-		return fmt.Errorf("only %d servers have the sealed holds, so a new quiet hold is NOT IN FORCE against what was signed before it: publish again", having)
+		return fmt.Errorf("only %d servers have the sealed holds, so %w", having, errNotInForce)
 	}
 	return command.ExitError{Code: exitPartial, Err: fmt.Errorf("%d of ten servers have the sealed holds, which is enough. The others (%s) get them from their peers",
 		having, strings.Join(lacking, ", "))}
