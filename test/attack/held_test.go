@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -57,6 +58,27 @@ func (s *site) splitByAHold(t *testing.T, cuts ...*trust.Cut) {
 	s.waitReady(t, everyone)
 }
 
+// beforeTheRefill has the erasers show nothing below an epoch, as they do until repair has brought that back.
+func (v *investigator) beforeTheRefill(firstKept uint32, delay time.Duration) *investigator {
+	story := rewriting(func(e *hostile.Epoch) {
+		if e.Number < firstKept {
+			e.Drop(chain.Everything)
+		}
+	})
+	story.Delay = delay
+	return v.hears(erasers, story)
+}
+
+func TestARebuildReadsWhatWasRefilledBelowACut(t *testing.T) {
+	onBothKindsOfSite(t, func(t *testing.T, s *site) {
+		h := s.host("held").fiveEpochs(t)
+		s.splitByAHold(t, h.CutAt(h.at(4, 0).checkpoint))
+		o := s.investigator(t).hears(servers(0, 1, 2), down).rebuild(t, whole(h))
+		o.is(t, "intact; valid 1-100")
+		o.hasExpired(t, "")
+	})
+}
+
 // hasExpired fails the test unless just so much is reported as expired, as in "1-20".
 func (o *outcome) hasExpired(t *testing.T, want string) {
 	t.Helper()
@@ -99,7 +121,7 @@ func testARebuildReadsWhatIsOnHoldBelowAContestedCut(t *testing.T, s *site) {
 
 	read := func(v *investigator, r rebuild.Request, verdict, expired string) {
 		t.Helper()
-		o := v.rebuild(t, r)
+		o := v.beforeTheRefill(4, 0).rebuild(t, r)
 		o.is(t, verdict)
 		o.hasExpired(t, expired)
 	}
@@ -141,7 +163,7 @@ func testLiarsAddNoFindingBelowAContestedCut(t *testing.T, s *site) {
 		"by editing":         s.named(t, "edit", 0),
 		"by mixing the lies": s.named(t, "mixed", 0),
 	} {
-		o := s.investigator(t).hearsFirst(servers(0, 1, 2), story).rebuild(t, whole(h))
+		o := s.investigator(t).hearsFirst(servers(0, 1, 2), story).beforeTheRefill(4, late.Delay).rebuild(t, whole(h))
 		o.is(t, "intact; valid 61-100", "intact; valid 1-20 61-100", "intact; valid 1-40 61-100", "intact; valid 1-100")
 		provenBelow := o.Entries - 40
 		if provenBelow < 60 {
@@ -162,7 +184,7 @@ func testARebuildReadsALifeThatIsOnHoldAndCutWhole(t *testing.T, s *site) {
 	s.splitByAHold(t, h.CutWhole())
 
 	// Nothing follows the last epoch, so only the servers' agreement can vouch for it.
-	o := s.investigator(t).rebuild(t, whole(h))
+	o := s.investigator(t).beforeTheRefill(trust.WholeLife, 0).rebuild(t, whole(h))
 	if h.at(3, 0).checkpoint.Marked {
 		o.is(t, "intact; valid 1-60")
 		o.hasExpired(t, "")
@@ -172,7 +194,7 @@ func testARebuildReadsALifeThatIsOnHoldAndCutWhole(t *testing.T, s *site) {
 	}
 
 	// Three servers show signed ends of what seven deny.
-	o = s.investigator(t).hearsFirst(servers(0, 1, 2), denyAll).rebuild(t, whole(h))
+	o = s.investigator(t).hearsFirst(servers(0, 1, 2), denyAll).beforeTheRefill(trust.WholeLife, late.Delay).rebuild(t, whole(h))
 	o.is(t, "intact; valid")
 	o.hasExpired(t, "1-60")
 }
@@ -197,7 +219,7 @@ func TestAThiefsEpochIsNotValidWhereACutHasErasedItsRival(t *testing.T) {
 	s.splitByAHold(t, h.CutAt(h.at(4, 0).checkpoint))
 
 	f := &theft{site: s, victim: h, thief: thief}
-	o := s.investigator(t).hearsFirst(liars, f.serving(thief.parts...)).rebuild(t, rebuild.Request{Host: h.name(), To: 40})
+	o := s.investigator(t).hearsFirst(liars, f.serving(thief.parts...)).beforeTheRefill(4, late.Delay).rebuild(t, rebuild.Request{Host: h.name(), To: 40})
 	if len(o.valid) > 20 {
 		t.Errorf("the rebuild gives %v", o)
 	}
