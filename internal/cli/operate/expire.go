@@ -202,7 +202,7 @@ A server that was missed gets them from its peers. The code is 4 if an order of
 			holdsErr := publishSealedHolds(cmd, client, holds, s.timeout)
 			ordersErr := publishRetirements(cmd, client, orders, cuts, s.timeout)
 			cutsErr := s.publishCuts(cmd, client, signedUnder, cuts)
-			return worseOf(cmd, cutsErr, worseOf(cmd, ordersErr, holdsErr))
+			return worseWithHolds(cmd, worseOf(cmd, cutsErr, ordersErr), holdsErr)
 		},
 	}
 	addExpireFlags(cmd, &s)

@@ -81,7 +81,7 @@ never written. The revocation is in force, but its name may be misspelt.`,
 			}
 			publishErr := reportPublished(cmd, given, answers)
 			matchErr := checkOrdersMatch(cmd, client, takersOf(answers), newlyRevoked(given, before), s.timeout)
-			return worseOf(cmd, matchErr, worseOf(cmd, holdsErr, publishErr))
+			return worseOf(cmd, matchErr, worseWithHolds(cmd, publishErr, holdsErr))
 		},
 	}
 	s.addFlags(cmd, 10*time.Second)

@@ -123,3 +123,11 @@ func publishSealedHolds(cmd *cobra.Command, client *wire.Client, holds expiry.Se
 	return command.ExitError{Code: exitPartial, Err: fmt.Errorf("%d of ten servers have the sealed holds, which is enough. The others (%s) get them from their peers",
 		having, strings.Join(lacking, ", "))}
 }
+
+// worseWithHolds is worseOf for a command that has also called publishSealedHolds.
+func worseWithHolds(cmd *cobra.Command, err, holdsErr error) error {
+	if errors.Is(holdsErr, errNotInForce) {
+		return worseOf(cmd, holdsErr, err)
+	}
+	return worseOf(cmd, err, holdsErr)
+}
