@@ -161,7 +161,7 @@ class Cluster:
         require(len(self.relays) == len({r.name for r in self.relays}) <= 1024, "too many relays, or one name twice")
         require(not {r.key for r in self.relays} & set(self.revoked), "a relay's key is revoked")
         require(len(self.allowances) == len({a.hosts for a in self.allowances}) <= 1024, "too many allowances, or one twice")
-        require(len(self.purges) == len({p.enrollment for p in self.purges}) <= 4096, "too many purges, or one enrollment twice")
+        require(len(self.purges) == len({p.enrollment for p in self.purges}), "two purges of one enrollment")
         require(len(self.revocations) == len({r.id for r in self.revocations}), "two revocations have one id")
         require(all(r.lives == sorted(r.lives) and r.hosts == sorted(r.hosts) for r in self.revocations), "a revocation is out of order")
         names = [self.name] + [s.site for s in self.servers] + [h.name for h in self.holds] + [p.host for p in self.purges]

@@ -152,6 +152,27 @@ func TestTheNextExpirySealsAQuietHoldOfAnEarlierRelease(t *testing.T) {
 	}
 }
 
+// Promise 120.
+func TestAFloodCanBePurgedHoweverManyCameBefore(t *testing.T) {
+	const before = 4096
+	a, _ := withRevokedHosts(t)
+	_, err := a.amend(func(next *trust.Cluster) error {
+		for i := range before {
+			order := purgeOfDB
+			order.Enrollment = trust.Digest{1, byte(i), byte(i >> 8)}
+			next.Purges = append(next.Purges, order)
+		}
+		return nil
+	})
+	must(t, err)
+	_, err = a.Purge(purgeOfWeb)
+	must(t, err)
+	c, err := a.Cluster()
+	if err != nil || len(c.Purges) != before+1 {
+		t.Fatalf("the file does not read back with all its purges (%v)", err)
+	}
+}
+
 func TestAHoldSuspendsThePurgesOfItsHosts(t *testing.T) {
 	a, _ := withRevokedHosts(t)
 	for _, order := range []trust.Purge{purgeOfWeb, purgeOfDB} {

@@ -148,6 +148,9 @@ func (a *Authority) sealAgainstSignedOrders(h trust.Hold, now time.Time) (sealed
 				sealed.Purges = append(sealed.Purges, order.Enrollment)
 			}
 		}
+		if len(sealed.Purges) > expiry.MaxSuspended {
+			return fmt.Errorf("one quiet hold can suspend at most %d purges: place it in parts", expiry.MaxSuspended)
+		}
 		a.revise(c, sealed, now)
 		return a.addSealed(sealed)
 	})

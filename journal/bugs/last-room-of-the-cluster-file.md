@@ -22,7 +22,7 @@ The authority now lets a re-keying, a move, a hold, a purge, a registrar, and th
 The parser has no bound of its own any more. It checks the signature first, and a restart must read the copy that it kept, however old the file that it is given.
 
 **What remains.** Release 73d2b7d9 refuses a file of over 4 MiB, and a machine whose own is over 2 MiB shorter needs a copy by hand. The reserves keep that day away, and the authority says so when it comes.
-A cluster still has [at most 4,096 purges](only-4096-purges.md). To drop the names of old files was not built: each would become another branch.
+[The bound on purges](only-4096-purges.md) went later. To drop the names of old files was not built: each would become another branch.
 
 **Tests.** `TestABreachCanBeAnsweredHoweverManyCameBefore`, `TestAHostsBreachCanBeAnsweredInAFullFile`, `TestRevokingEveryHostMakesRoomInAFullFile`, `TestFoldingKeepsALifeRevokedThatCountsLostOrders` and
 `TestNoLongOrRoutineChangeTakesTheLastRoom` in `internal/authority`. `TestAServerIsRekeyedAlthoughTheClusterFileIsFull` in `test/operator` has real servers, relays, a host and both verifiers.

@@ -19,7 +19,8 @@ A host that writes once more after the publishing is cut as usual. Too much is k
 [what keeps retired keys from counting](retired-keys-in-a-window.md). The server reads no checkpoint to find out. The asker then steps back by 1, 8, 64 epochs and so on, and so also passes over some epochs from before the re-keying.
 
 **What is left to try.** A server could read the checkpoints that it has received since the re-keying, and refuse only if one names it. That has to hold for rivals and for lost checkpoints too, and a mistake would let a thief forge dates.
-It has not been built.
+We weighed that again, and did not build it. A day between signing and publishing leaves 1,440 checkpoints of each such life, which may lie in a remote store by then.
+A server that read those could outlast the asker's 15 s, and the whole fleet's expiry would fail. The indexes would first have to say which version each epoch names.
 
 **Test.** `TestALifeThatEndedBetweenARekeyingAndItsPublishingIsCutUpToTheDate` in `internal/server` is expected to fail.
 

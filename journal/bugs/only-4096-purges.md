@@ -1,19 +1,17 @@
-# A cluster can have only 4,096 purges
+# A cluster could have only 4,096 purges
 
-Open.
+Fixed.
 
-**Kind.** Writes can stop.
+**Found by** a review. An independent tester then showed it on the programs.
 
-**Effect.** A cluster's 4,097th purge is refused, so a later flood cannot be removed before it expires. Release 73d2b7d9 also refuses a cluster file of over 4 MiB.
+**How it showed.** The 4,097th purge was refused, so a later flood could not be removed before it expired. That breaks promise 120.
 
-**Breaks.** 68, 120.
+**Cause.** The purges had a bound of their own, from the time when the cluster file had a fixed one.
 
-**Shown by.** No marked test yet.
+**Fix.** That bound is gone, in both verifiers. [The file's own](last-room-of-the-cluster-file.md) grows with what the authority has signed.
 
-**Found by** a review.
+**Turned down.** To drop an order once its life is cut whole would let a purged stream pass for one that has merely expired.
 
-**Evidence.** An independent tester showed the refused purge on the programs, once. The older release's refusal was only read.
+**Cost.** Release 93b3c97c refuses a file with more purges, so every machine needs the upgrade before the 4,097th.
 
-**Cause.** Each order stays in [the cluster file](last-room-of-the-cluster-file.md) for good, and `MaxPurges` bounds them.
-
-**What is left to try.** Drop a purge's order once its life is cut whole. No fix has been tried.
+**Test.** `TestAFloodCanBePurgedHoweverManyCameBefore` in `internal/authority`.

@@ -17,6 +17,7 @@ import (
 const (
 	MaxSealedHolds = 1 << 16 // in one list
 	MaxSpared      = 1 << 16 // in one hold
+	MaxSuspended   = 1 << 16 // likewise
 	maxSealedTerms = 1 << 14
 )
 
@@ -122,7 +123,7 @@ func (h *SealedHold) Read(r *codec.Reader) {
 	if r.Bool() {
 		h.CutsUpTo = ReadDate(r)
 	}
-	for i := range r.Count(trust.MaxPurges, len(trust.Digest{})) {
+	for i := range r.Count(MaxSuspended, len(trust.Digest{})) {
 		h.Purges = append(h.Purges, trust.Digest{})
 		r.Fill(h.Purges[i][:])
 	}

@@ -29,9 +29,6 @@ type Purge struct {
 // servers may have carried it out before.
 const Suspended = math.MaxUint32
 
-// MaxPurges bounds the orders in one cluster file.
-const MaxPurges = 4096
-
 // LifeName returns the order's host and the number of its life.
 func (p Purge) LifeName() LifeName { return LifeName{Host: p.Host, Life: p.Life} }
 
@@ -67,9 +64,6 @@ func (p Purge) Check() error {
 }
 
 func checkPurges(purges []Purge) error {
-	if len(purges) > MaxPurges {
-		return fmt.Errorf("a cluster has at most %d purges", MaxPurges)
-	}
 	seen := make(map[Digest]bool, len(purges))
 	for _, p := range purges {
 		if err := p.Check(); err != nil {
