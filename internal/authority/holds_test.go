@@ -49,6 +49,7 @@ func TestARestoredAuthorityDeletesNothingUntilItsHoldsAreConfirmed(t *testing.T)
 			a, inForce := withRevokedHosts(t)
 			backup := readFolder(t, a)
 			holdQuietly(t, a, holdOnWeb)
+			must(t, a.fs.Remove(a.SealedHoldsPath())) // or it would not forget the hold at all
 			must(t, a.fs.Remove(filepath.Join(a.dir, HoldsFile)))
 			for _, name := range putBack {
 				path := filepath.Join(a.dir, name)
