@@ -100,7 +100,7 @@ func (s *script) revokeUnknownKey(t *testing.T) {
 func (s *script) beginGrant(t *testing.T) {
 	s.grant.Since = time.UnixMicro(s.Now + minute).UTC().Truncate(time.Second)
 	check(t, s.grant.Sign(s.World.Cluster, s.World.Authority))
-	s.isBeforeGrant = true
+	s.beforeGrant = len(s.epochs)
 }
 
 func lastMoments(s *script) chain.Window { return times(s.Now-2000, s.Now-1) }
@@ -154,6 +154,16 @@ var careers = []struct {
 	{"only its clock ends a life before the grant", "open; valid 4-5; open-end 1", func(t *testing.T, c *career) chain.Window {
 		c.dated(chain.Stop).beginGrant(t)
 		return lastMoments(c.enrollAgain(c.Now + hour).dated(chain.Stop))
+	}},
+	{"withheld entries claim a time after the retirement", "incomplete; valid; unavailable 1-6; stopped 13", func(t *testing.T, c *career) chain.Window {
+		now := c.wait(hour)
+		c.dated(chain.Stop)
+		c.Now = now
+		c.beginGrant(t)
+		c.wait(2 * minute)
+		c.dated(chain.Stop)
+		c.show(4, c.notice(minute))
+		return since(now + hour/2)
 	}},
 	{"only three liars show the notice", "open; valid; open-end 7", func(_ *testing.T, c *career) chain.Window {
 		c.dated(chain.More)

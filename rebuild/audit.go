@@ -13,7 +13,7 @@ import (
 const auditCaveat = "An audit checks checkpoints and signed headers, and takes four servers' word that they hold the shares. " +
 	"Of an uneventful epoch that seven servers outline alike, and whose end the next checkpoint names, it reads only the checkpoint. " +
 	"Only a rebuild finds shares or key shares that were spoiled, entries whose tags fail, " +
-	"and the receipts that decide a fork. Only an audit of a period finds a log that was rewritten during a stop. " +
+	"and the receipts that decide a fork. Only an audit of a period finds a log that was rewritten during a stop, or tells a clock that stays behind from a backlog. " +
 	"Before it says unbroken, an audit rebuilds the period's first and last moment, and any part in which headers or receipts give a sign of a delay or of a wrong clock."
 
 const sayReceiptsAwaited = "too few servers supplied the epochs whose receipts could show when a life was revoked: try again when more are up"
@@ -29,8 +29,9 @@ const sayReceiptsAwaited = "too few servers supplied the epochs whose receipts c
 // moment are rebuilt, which opens a few epochs each. If their receipts put the clock in doubt, all of it is.
 // AuditHeaders says what else may be opened.
 func (v *Investigator) Audit(ctx context.Context, host string, since, until time.Time) (*Report, error) {
-	report, isRebuilt, err := v.auditHeaders(ctx, host, since, until)
-	req := Request{Host: host, Since: since, Until: until, SkipWitnessed: true}
+	audit := newAudit(host, since, until)
+	req := audit.req
+	report, isRebuilt, err := v.auditHeaders(ctx, audit)
 	switch {
 	case err != nil || isRebuilt:
 	case report.Verdict == Intact || report.Verdict == Retired:
@@ -39,6 +40,9 @@ func (v *Investigator) Audit(ctx context.Context, host string, since, until time
 		err = v.checkStart(ctx, report, req)
 	}
 	mayOpenEpochs := !since.IsZero() || !until.IsZero()
+	if err == nil && mayOpenEpochs {
+		err = v.checkClock(ctx, report, audit.fold.DoubtedEpochs())
+	}
 	if err == nil && mayOpenEpochs {
 		err = v.checkRestarts(ctx, report, since, until)
 	}
@@ -99,6 +103,24 @@ func (v *Investigator) checkStart(ctx context.Context, report *Report, req Reque
 	return nil
 }
 
+// checkClock rebuilds the epochs that begin at some times, until the report has a wrong clock.
+func (v *Investigator) checkClock(ctx context.Context, report *Report, epochs []time.Time) error {
+	for _, began := range epochs {
+		if report.Count(Clock) > 0 {
+			break
+		}
+		req := Request{Host: report.Host, Since: began, Until: began.Add(time.Minute), SkipWitnessed: true}
+		rebuilt, err := v.Rebuild(ctx, req, func(Entry) error { return nil })
+		if err != nil {
+			return err
+		}
+		if i := slices.IndexFunc(rebuilt.Findings, Finding.IsOfASkewedClock); i >= 0 {
+			report.Findings = append(report.Findings, rebuilt.Findings[i])
+		}
+	}
+	return nil
+}
+
 // rebuildMoment rebuilds one microsecond of a period, and discards the entries.
 func (v *Investigator) rebuildMoment(ctx context.Context, req Request, moment int64) (_ *Report, doubtsClock bool, err error) {
 	req.Since = verdict.TimeOf(moment)
@@ -119,14 +141,17 @@ func (v *Investigator) rebuildMoment(ctx context.Context, req Request, moment in
 // that an input was held back at its end, or that the clock has moved an edge (R25): that part of it is rebuilt first.
 // Nor is it called open for a time that the servers' dates refute (R23): a rebuild then judges all of it.
 func (v *Investigator) AuditHeaders(ctx context.Context, host string, since, until time.Time) (*Report, error) {
-	report, _, err := v.auditHeaders(ctx, host, since, until)
+	report, _, err := v.auditHeaders(ctx, newAudit(host, since, until))
 	return asAudit(report, err)
 }
 
+func newAudit(host string, since, until time.Time) *run {
+	return &run{req: Request{Host: host, Since: since, Until: until, SkipWitnessed: true}, isAudit: true}
+}
+
 // auditHeaders also reports whether it has rebuilt the whole period.
-func (v *Investigator) auditHeaders(ctx context.Context, host string, since, until time.Time) (_ *Report, isRebuilt bool, _ error) {
-	req := Request{Host: host, Since: since, Until: until, SkipWitnessed: true}
-	audit := &run{req: req, isAudit: true}
+func (v *Investigator) auditHeaders(ctx context.Context, audit *run) (_ *Report, isRebuilt bool, _ error) {
+	req := audit.req
 	report, err := v.perform(ctx, audit)
 	if err == nil && audit.fold.Revocations().LeaveWindowOpen {
 		report, err = v.auditWithReceipts(ctx, audit)
@@ -146,7 +171,7 @@ func (v *Investigator) auditHeaders(ctx context.Context, host string, since, unt
 		if err := v.addRebuilt(ctx, report, req, from); err != nil {
 			return nil, false, err
 		}
-		isRebuilt = from.Equal(since)
+		isRebuilt = from.Equal(req.Since)
 	}
 	report.Caveats = []string{auditCaveat}
 	for _, life := range report.Lives {

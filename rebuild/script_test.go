@@ -29,7 +29,7 @@ type script struct {
 	key   ed25519.PrivateKey
 	grant *trust.Grant
 
-	isBeforeGrant bool // so servers withhold its key shares
+	beforeGrant int // servers withhold the key shares of so many epochs
 
 	epochs []*epoch
 	obeyed [disperse.Servers]uint32 // the version of the cluster file that each server's receipts name
@@ -180,7 +180,7 @@ func (s *script) signedEpochs() (signedEpochs []*proof.SignedEpoch) {
 		}
 		for server := range (up &^ e.lacking).All() {
 			keyShare := &e.keyShares[server]
-			if s.isBeforeGrant {
+			if int(n) <= s.beforeGrant {
 				keyShare = nil
 				cases[n].AddOutsideGrant(server)
 			}

@@ -28,6 +28,7 @@ type lifeRecord struct {
 	restart          *restart // nil unless one is still to be dated
 
 	hasMissedOthers bool // than epochs from before the grant and the window
+	doubtedEpochs   int  // in a row, up to the last: see auditClock
 
 	retirement *Retirement // nil unless one stands
 	existence  existence
