@@ -98,6 +98,7 @@ func (s *spread) outlines(server int) (outlines []chain.Outline) {
 		if last := len(outlines) - 1; last >= 0 && outlines[last].Epoch == number {
 			outline, outlines = outlines[last], outlines[:last] // it is a rival
 		}
+		outline.Received = max(outline.Received, e.checkpoint.Time)
 		if s.dateOf != nil {
 			outline.Received = s.dateOf(server, e)
 		}

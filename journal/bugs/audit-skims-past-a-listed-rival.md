@@ -1,20 +1,17 @@
-# An audit skims an epoch although three servers list a rival checkpoint
+# An audit skimmed an epoch although three servers listed a rival checkpoint
 
-Open.
-
-**Kind.** A verdict can mislead, or say less than it could.
-
-**Effect.** If seven servers agree on an epoch, an audit does not fetch a rival checkpoint that only the other three list, and so does not report it. That rival cannot have been saved.
-
-**Breaks.** 67.
-
-**Shown by.** `TestAnAuditReadsTheHeadersOfAnEpochWhoseRivalIsOnlyListed`.
-
-**Evidence.** Only that test shows it. No run of the programs is on record.
-
-**Cause.** A rebuild asks nobody further once seven servers are heard (R18), and counts a server whose outline it cannot explain as not heard. Promise 67 holds in that sense of "hears", but not in the plain one.
-An audit does read the headers if a server from which it fetches the checkpoint supplies a second one, as `TestAnAuditReadsTheHeadersOfAnEpochWithARivalCheckpoint` shows.
-
-**What was considered.** To fetch every listed rival would let three liars cost an audit a further question for each epoch. It may be better to narrow the promise.
+Fixed.
 
 **Found by** the first test of promise 67.
+
+**How it showed.** Seven servers agreed on an epoch, and the other three listed a rival checkpoint. The audit did not fetch that, and so did not report it. No run of the programs is on record.
+
+**Cause.** Nobody further was asked once seven servers were heard (R18). Such a rival cannot have been saved, but it shows that the host's keys are stolen.
+
+**Fix.** An audit also asks each server whose outline has a second checkpoint that it does not know. If that is signed, it reads the epoch's headers.
+
+**Options that lost.** To read the headers whenever a rival is listed would let one liar end all skimming.
+
+**Cost.** A liar who lists false rivals is asked for them, and waited for, until it is doubted like any other that wastes time.
+
+**Tests.** `TestAnAuditReadsTheHeadersOfAnEpochWhoseRivalIsOnlyListed` and `TestLiarsWhoListFalseRivalsCostAnAuditNoEntry`.

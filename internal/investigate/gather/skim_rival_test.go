@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -49,6 +49,23 @@ func TestAnAuditReadsTheHeadersOfAnEpochWithARivalCheckpoint(t *testing.T) {
 	a.expectHeadersRead(t, 2)
 }
 
+// listsRivalsTogether gives one outline for each epoch, as a server does. A second would end its listing.
+func listsRivalsTogether(c *call) error {
+	var answers []wire.Message
+	last := new(wire.Listed)
+	for _, m := range c.truth() {
+		listed := m.(*wire.Listed)
+		if listed.Outline.Epoch != last.Outline.Epoch {
+			answers, last = append(answers, listed), listed
+			continue
+		}
+		for _, span := range listed.Outline.Spans {
+			last.Outline.Add(span)
+		}
+	}
+	return c.send(answers...)
+}
+
 // Promise 67. The three servers that have the rival are the first to answer.
 func TestAnAuditReadsTheHeadersOfAnEpochWhoseRivalIsOnlyListed(t *testing.T) {
 	t.Parallel()
@@ -56,8 +73,32 @@ func TestAnAuditReadsTheHeadersOfAnEpochWhoseRivalIsOnlyListed(t *testing.T) {
 	a := &auditee{headersRead: map[uint32]bool{}}
 	showsTheRival := func(c *call) error {
 		c.stream = forked
-		return a.serve(c)
+		return on(wire.KindAskOutlines, listsRivalsTogether, a.serve)(c)
 	}
 	s.newTrial(group{3, showsTheRival}, group{7, after(20*time.Millisecond, a.serve)}).run(t, Job{Window: chain.Whole, HeadersOnly: true, Among: 1})
-	knownbug.Expect(t, "an audit does not fetch a rival that seven deny", func(t testing.TB) { a.expectHeadersRead(t, 2) })
+	a.expectHeadersRead(t, 2)
+}
+
+func TestLiarsWhoListFalseRivalsCostAnAuditNoEntry(t *testing.T) {
+	t.Parallel()
+	listsRivals := func(c *call) error {
+		answers := c.truth()
+		for _, m := range answers {
+			o := &m.(*wire.Listed).Outline
+			o.Spans = append(o.Spans, chain.Span{Checkpoint: chain.Hash{1}, Tip: chain.Hash{1}})
+		}
+		return c.send(answers...)
+	}
+	for name, whenAsked := range map[string]conduct{"empty": empty, "flooding": floods, "silent": after(time.Hour, empty)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := &auditee{headersRead: map[uint32]bool{}}
+			lies := on(wire.KindAskOutlines, listsRivals, on(wire.KindFetch, whenAsked, a.serve))
+			r := newStream(5).newTrial(group{3, lies}, group{7, after(20*time.Millisecond, a.serve)})
+			r.run(t, Job{Window: chain.Whole, HeadersOnly: true, Among: 1})
+			if r.entries != 5 || r.heard < disperse.Quorum {
+				t.Errorf("it has %d entries, on the word of %d servers", r.entries, r.heard)
+			}
+		})
+	}
 }

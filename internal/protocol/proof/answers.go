@@ -1,6 +1,8 @@
 package proof
 
 import (
+	"slices"
+
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
@@ -113,7 +115,7 @@ func (a *Assembly) shownSpan(server int, span *chain.Span) bool {
 
 // Wanted returns the servers whose answers could still change what is proven. It is
 // empty once seven have been heard (R18), and everything signed is either opened
-// or beyond the reach of all who remain.
+// or beyond the reach of all who remain. Only an audit then still asks for a rival that is listed.
 //
 // A doubted server is not asked just to make up the seven. But it is asked for any share
 // that is missing, since it may be honest, and one of only four holders.
@@ -122,6 +124,9 @@ func (a *Assembly) Wanted(answers *Answers) disperse.Set {
 	heard := a.Heard(answers)
 	if !quorum.HeardEnough((heard & answers.Usable).Len()) {
 		wanted = disperse.Everyone &^ heard &^ answers.Doubted
+	}
+	if a.prover.HeadersOnly {
+		wanted |= a.listingRivals(answers) &^ heard &^ answers.Doubted
 	}
 	for _, br := range a.branches {
 		if !br.unlocked {
@@ -141,6 +146,21 @@ func (a *Assembly) Wanted(answers *Answers) disperse.Set {
 
 // HasSigned reports whether a signed checkpoint has come.
 func (a *Assembly) HasSigned() bool { return len(a.branches) > 0 }
+
+// listingRivals returns the servers whose outline has a second checkpoint that is not known yet. One that seven deny
+// was not saved, and changes no entry. But it shows that the host's keys are stolen, which is what an audit looks for.
+func (a *Assembly) listingRivals(answers *Answers) (servers disperse.Set) {
+	if !a.HasSigned() {
+		return 0
+	}
+	isUnknownCheckpoint := func(span chain.Span) bool { return span.Indexes.First == 0 && a.findBranch(span.Checkpoint) == nil }
+	for server, outline := range answers.Outlines {
+		if outline != nil && slices.ContainsFunc(outline.Spans, isUnknownCheckpoint) {
+			servers = servers.With(server)
+		}
+	}
+	return servers
+}
 
 // LacksShares reports whether something signed has yet to open for want of shares.
 func (a *Assembly) LacksShares() bool {

@@ -4,6 +4,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+	"github.com/shardwitness/shardwitness/internal/protocol/recording"
 )
 
 // This file lets an audit pass an ordinary epoch without reading its headers. No entry is
@@ -40,7 +41,8 @@ func IsOrdinary(span *chain.Span, window chain.Window) bool {
 	isWhole := span.Indexes.First == 0 && span.Indexes.Last > 0 && span.End != chain.More
 	byNumber := window.From <= span.FirstSeq && span.NextSeq <= window.To
 	byTime := window.Since <= span.MinTime && span.MaxTime <= window.Until
-	return isWhole && !span.Eventful && byNumber && byTime
+	mayJump := recording.Lead(span.MaxTime, span.MinTime) > recording.Skew
+	return isWhole && !span.Eventful && !mayJump && byNumber && byTime
 }
 
 // SumUp gives an epoch, of which only the checkpoints were read, one batch that stands for
