@@ -10,6 +10,8 @@ Fixed.
 
 **Fix.** An audit also asks each server whose outline has a second checkpoint that it does not know. If that is signed, it reads the epoch's headers.
 
+**A wrong test.** The first test's servers listed the rival in a second outline of the same epoch, which no server does, and which ends a listing. With one outline, the rival was missed only if none of its holders happened to be asked for the checkpoint. The test now tries each place for them.
+
 **Options that lost.** To read the headers whenever a rival is listed would let one liar end all skimming.
 
 **Cost.** A liar who lists false rivals is asked for them, and waited for, until it is doubted like any other that wastes time.

@@ -66,17 +66,24 @@ func listsRivalsTogether(c *call) error {
 	return c.send(answers...)
 }
 
-// Promise 67. The three servers that have the rival are the first to answer.
+// Promise 67. The servers that have the rival are the first to answer, and may be any.
 func TestAnAuditReadsTheHeadersOfAnEpochWhoseRivalIsOnlyListed(t *testing.T) {
 	t.Parallel()
 	s, forked := newForked(t)
-	a := &auditee{headersRead: map[uint32]bool{}}
-	showsTheRival := func(c *call) error {
-		c.stream = forked
-		return on(wire.KindAskOutlines, listsRivalsTogether, a.serve)(c)
+	for _, holders := range []int{1, 3} {
+		others := disperse.Servers - holders
+		for first := range others + 1 {
+			a := &auditee{headersRead: map[uint32]bool{}}
+			showsTheRival := func(c *call) error {
+				c.stream = forked
+				return on(wire.KindAskOutlines, listsRivalsTogether, a.serve)(c)
+			}
+			later := after(20*time.Millisecond, a.serve)
+			r := s.newTrial(group{first, later}, group{holders, showsTheRival}, group{others - first, later})
+			r.run(t, Job{Window: chain.Whole, HeadersOnly: true, Among: 1})
+			a.expectHeadersRead(t, 2)
+		}
 	}
-	s.newTrial(group{3, showsTheRival}, group{7, after(20*time.Millisecond, a.serve)}).run(t, Job{Window: chain.Whole, HeadersOnly: true, Among: 1})
-	a.expectHeadersRead(t, 2)
 }
 
 func TestLiarsWhoListFalseRivalsCostAnAuditNoEntry(t *testing.T) {
