@@ -68,9 +68,9 @@ func (d doubt) remains(b *binding) bool { return d == doubtOfOffer || !b.cleared
 var errNotCleared = &wire.Error{Code: wire.CodeLater, Text: "this server is catching up, and fewer than six peers have said that the position is free"}
 
 // answerOnceStored returns the call of answerAfterPeerCheck for a record that has to be agreed first.
-func (in *intake) answerOnceStored(b *binding, stream *ledger.StreamState, bid wire.Bid, doubt doubt, answer commit.Answer) func() {
+func (in *intake) answerOnceStored(b *binding, stream *ledger.StreamState, record agree.Vote, doubt doubt, answer commit.Answer) func() {
 	return func() {
-		if err := in.answerAfterPeerCheck(b, stream, bid, doubt, answer); err != nil {
+		if err := in.answerAfterPeerCheck(b, stream, record, doubt, answer); err != nil {
 			in.server.putOff(&answer, asWireError(err))
 		}
 	}
@@ -79,12 +79,18 @@ func (in *intake) answerOnceStored(b *binding, stream *ledger.StreamState, bid w
 // answerAfterPeerCheck queues a receipt once six peers have said that they hold no rival. A saved
 // rival is on seven servers, of which at most three are faulty, so one of any six of nine peers
 // would object, or else show the cut under which it was deleted (R33).
-func (in *intake) answerAfterPeerCheck(b *binding, stream *ledger.StreamState, bid wire.Bid, doubt doubt, answer commit.Answer) error {
+func (in *intake) answerAfterPeerCheck(b *binding, stream *ledger.StreamState, record agree.Vote, doubt doubt, answer commit.Answer) error {
 	isNeeded := func() bool { return doubt.remains(b) }
-	queued := in.server.repairer.CheckWithPeers(bid, isNeeded, func(hasPassed bool) {
-		refusal := stream.CheckNotCut(bid.Position.Epoch)
+	queued := in.server.repairer.CheckWithPeers(bidFor(&record), isNeeded, func(hasPassed bool) {
+		refusal := stream.CheckNotCut(record.Position.Epoch)
 		if refusal == nil && !hasPassed {
 			refusal = errNotCleared
+		}
+		if refusal == nil {
+			b.cleared.Store(true)
+			offer := ledger.Offer{Vote: record, Answer: answer, Enrollment: b.enrollment}
+			burst := ledger.Burst{Cluster: in.server.Cluster(), Uptime: in.server.uptime(), WaitsForAgreement: in.server.waitsForAgreement()}
+			refusal = stream.AnswerWithheld(&offer, &burst)
 		}
 		if refusal != nil {
 			var fine budget.Work
@@ -92,10 +98,7 @@ func (in *intake) answerAfterPeerCheck(b *binding, stream *ledger.StreamState, b
 			in.outbox.Flush()
 			b.queue.tab.Add(in.server.uptime(), fine)
 			in.from.account.Charge(fine)
-			return
 		}
-		b.cleared.Store(true)
-		in.server.committer.Add(nil, &answer)
 	})
 	if !queued {
 		return refusef(wire.CodeLater, "this server is catching up")

@@ -44,7 +44,7 @@ func (try attempt) listIn(word *chain.Word) (group uint64, err error) {
 	case isChallenge && !try.mayWait:
 		return 0, ledger.ErrWouldWait
 	case isChallenge:
-		return b.stream.AnswerChallenge(word, b.epochNumber, try.nonce, &try.burst.Bill)
+		return b.stream.AnswerChallenge(word, b.epochNumber, b.isMarked, try.nonce, &try.burst.Bill)
 	case try.mayWait:
 		lookUp = b.stream.Held
 	}

@@ -1,33 +1,30 @@
-# Before the switch to agreement, a frozen host can count stale receipts
+# Before the switch to agreement, a frozen host could count stale receipts
 
-Open. Only a cluster of release e74b3cf8 has it, and only until `switch-to-agreement`.
+Fixed, once every server has this release. A server signs for an unmarked record, or lists it in a word, only when seven have stored it (R41).
 
-**Kind.** Saved entries can be lost.
+**Found by** a review of [the same bug in marked epochs](frozen-host-counts-stale-receipts.md). Only a test of the servers' side has shown it.
 
-**Effect.** Until a cluster has switched to agreement, a host that is frozen with its clocks in the middle of a save can count a receipt whose disk was replaced meanwhile. With three liars, that entry is lost.
+**Cause.** Without agreement a server signed as soon as it had stored a batch. Four honest servers sign, the network keeps repair from spreading the batch, and one of the four disks is replaced.
+All servers are whole again, with the batch on three. The host thaws, and three liars give it the other receipts. No rule for the host can tell.
+The words of R36 had the same flaw, since a host can be frozen while it collects those.
 
-**Breaks.** 2, 6.
+**Fix.** Every receipt now waits until its record is secured, also after a peer check. A server already echoed what it had stored without agreement. It now adds that it is stored, and counts its peers' words as for a marked record.
+A word for an unmarked epoch lists only what the server remembers as secured. It forgets that at a start, and hosts of every release then offer the record again, which has the peers asked. No message changed.
 
-**Shown by.** `TestAFrozenHostsUnmarkedReceiptsDoNotOutliveTheirDisks`.
+A peer of release e74b3cf8 has no echoes, and to wait for it would stop writes during an upgrade. So a peer that refuses an echo link counts as storing everything, but only for offers from before the switch.
+A liar gains nothing by posing as one, since he could say "stored" anyway.
 
-**Evidence.** Only that test shows it. No run of the programs is on record.
+**A mistake on the way.** With such peers a record can be secured before six have echoed it. The sixth echo then handed the ledger a ballot that was gone, and the server panicked. A rolling upgrade of the real programs showed that.
 
-**Cause.** Without agreement a server signs as soon as it has stored a batch. Four honest servers sign, the network keeps repair from spreading the batch, and one of the four disks is replaced.
-All servers are whole again, with the batch on three. The host thaws, and three liars give it the other receipts. [The first entry](frozen-host-counts-stale-receipts.md) shows that no rule for the host can tell.
+**Cost.** Before the switch, a save takes one more crossing between sites, and servers must reach each other, as they must after it.
+Peers of 73d2b7d9 and 93b3c97c do not say by themselves that an unmarked record is stored. While they are needed they have to be asked, which takes a quarter of a second more. So a cluster of those releases should switch first.
 
-**Why it stays.** The fix is that a server signs only for what seven have stored (R41), which takes the echoes that come with agreement. While a cluster may still have servers of the old release, waiting for those would stop all writes.
-Once all ten are upgraded, nothing stands in the way of the switch but the relays, hosts and investigators. To apply R41 to unmarked epochs in that interval was not built.
-
-**No fix exists while four servers and the host are of e74b3cf8.** Only old code then signs and counts. New code could act only in the replaced disk's probation, which sees the same in two histories:
+**Servers of an earlier release keep the bug until they are upgraded.** With four of those, only old code signs. New code could act only in the replaced disk's probation, which sees the same in two histories:
 
 1. A host offers a batch to servers 1 to 3 only, and dies. Disk 0 is replaced.
 2. Servers 0 to 3 sign for a batch, and the host is frozen. Disk 0 is replaced.
 
 If the probation ends, the second loses the entry. If it does not, no new disk is ever whole after the first, since not even a revocation reaches a frozen host.
 
-**A fix exists for the time after the tenth upgrade,** so this is no limit. A server could apply R41 to unmarked records, and count a peer that speaks the old protocol as having stored them. A liar gains nothing by posing as one, since it could say "stored" anyway.
-But the words of R36 must then list only secured records. A server forgets those at each start, and old hosts save every backlog by words.
-
-**What to do.** Switch soon, and until then replace no disk while a host is suspended.
-
-**The test** plays only the servers' side.
+**Tests.** `TestAFrozenHostsUnmarkedReceiptsDoNotOutliveTheirDisks` and `TestAWordListsAnUnmarkedBatchOnlyOnceSevenHaveStoredIt` fail without the fix.
+`TestServersWithoutEchoesHoldUpNoReceiptBeforeTheSwitch` and `TestAServerWithoutEchoesCountsForNothingAfterTheSwitch` are about earlier releases. The simulator now holds unmarked receipts to R41 too.

@@ -1,6 +1,6 @@
 # A host that is frozen with its clocks can count stale receipts
 
-Fixed. In a marked epoch a server [signs only for what seven have stored](../secured-receipts.md) (R41). A cluster of release e74b3cf8 gets that with its switch to agreement.
+Fixed. In a marked epoch a server [signs only for what seven have stored](../secured-receipts.md) (R41). [Unmarked epochs got that later](frozen-host-before-the-switch.md).
 
 **Effect.** A virtual machine that is frozen with both of its clocks, in the middle of a save, can count a receipt whose disk was replaced meanwhile. The entry is lost only if the network has kept repair from spreading it, the other signers lie, and the host dies before it has resent it.
 

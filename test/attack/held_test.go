@@ -205,6 +205,7 @@ func TestAThiefsEpochIsNotValidWhereACutHasErasedItsRival(t *testing.T) {
 	s := unmarked.ownSite(t, everyone) // servers that agree store no rival
 	const liars, laggards disperse.Set = 0b000111, 0b111000
 	h := s.host("stolen")
+	s.vouch(everyone, h.name()) // so each signs for what it alone has, as earlier releases do (R37)
 	s.noRepair(h.name())
 	h.epoch(t, 4, chain.Turn)
 	h.save(t)

@@ -155,6 +155,16 @@ func (h *host) save(t *testing.T) {
 	}
 }
 
+// leave is save for too few servers to sign (R41). Without agreement each of them must still store all that is new.
+func (h *host) leave(t *testing.T) {
+	t.Helper()
+	for _, p := range h.offer(t) {
+		if holders := h.site.holdersOf(t, h.to, p); holders != h.to {
+			t.Fatalf("%v: stored on %010b, want %010b; refusals %v: %s", h.Stream(), holders, h.to, p.refusals, p.lastReason)
+		}
+	}
+}
+
 // offer offers what is new, and returns it once every server has answered.
 func (h *host) offer(t *testing.T) []*part {
 	t.Helper()

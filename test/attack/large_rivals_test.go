@@ -30,7 +30,7 @@ func besideRivals(t *testing.T, batches, size int) (*theft, *investigator) {
 		for range batches - 2 {
 			thief.batch(perBatch, chain.More)
 		}
-		thief.save(t)
+		thief.leave(t)
 		rivals = append(rivals, thief.parts[len(f.thief.parts):]...)
 	}
 	slices.SortStableFunc(rivals, func(a, b *part) int { return int(a.batch.Index) - int(b.batch.Index) })

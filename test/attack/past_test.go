@@ -405,6 +405,7 @@ func TestAServerOnProbationGivesAThiefNoSeventhReceipt(t *testing.T) {
 	earlyLiars := servers(0, 1)
 	s := unmarked.ownSite(t, accomplices)
 	h := s.host("probation")
+	s.vouch(everyone, h.name()) // so each signs for what it alone has, as earlier releases do (R37)
 	isHeld := s.holdRepair(everyone, h.name())
 	h.epoch(t, 1, chain.More)
 	h.save(t)

@@ -20,7 +20,7 @@ func TestAnOldRivalIsNotTakenForAgreed(t *testing.T) {
 		f := newTheft(t, s, "old", 0)
 		f.thief.to = servers(9)
 		rival := f.thief.batch(perBatch, chain.More)
-		f.thief.save(t)
+		f.thief.leave(t)
 		f.victim.batch(perBatch, chain.More)
 		f.victim.save(t)
 		rebuildWithAHolderAway := func() *outcome {
@@ -54,7 +54,7 @@ func TestAnOldRivalGetsNoNewReceipt(t *testing.T) {
 		f := steal(t, h)
 		f.thief.to = laggards
 		rival := f.thief.batch(perBatch, chain.More)
-		f.thief.save(t)
+		f.thief.leave(t)
 		h.to = everyone &^ laggards
 		h.batch(perBatch, chain.More)
 		h.save(t)

@@ -100,6 +100,9 @@ func (s *session) serveLink(listen wire.Frame) error {
 			return err
 		}
 		story := s.story("")
+		if story != nil && story.KnowsNoEchoes {
+			return s.conn.Send(&wire.Error{Code: wire.CodeInvalid})
+		}
 		manner := story.manner(wire.KindListen)
 		switch manner {
 		case HangUp:

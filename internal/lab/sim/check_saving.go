@@ -56,12 +56,9 @@ func (w *world) checkSynced(n *node, it *item) {
 	}
 }
 
-// checkSecured is R41: a server signs for a marked record only once seven have synced it.
+// checkSecured is R41: a server signs for a record only once seven have synced it.
 // Any that lies, or has had a loss since the record was written, may have said so too.
 func (w *world) checkSecured(n *node, it *item) {
-	if !it.checkpoint.Marked {
-		return
-	}
 	isFirst := it.securedBy == 0
 	it.securedBy = it.securedBy.With(n.index)
 	if !isFirst {

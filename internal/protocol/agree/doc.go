@@ -22,7 +22,7 @@
 //
 // # Receipts
 //
-// A marked record is secured at a server that has synced it, and has the fresh word of six peers that they have too.
+// A record is secured at a server that has synced it, and has the fresh word of six peers that they have too.
 // Only then does the server sign for it (R41). So one honest receipt, however old, shows that the record cannot be lost.
 //
 // Let those seven be counted at time s. From then on, each is one of the three faults or holds the record. That is so

@@ -265,11 +265,13 @@ type unagreedNames struct {
 // StoredNames are the names of records that were stored without agreement.
 type StoredNames struct {
 	Names []chain.Hash
+	Owed  []*Ballot     // for those whose receipts wait until they are secured (R41)
 	Since time.Duration // the uptime at which the first of them was found to have no rival
 	Group uint64        // the commit that makes them all durable
 }
 
-func (u *unagreedNames) add(name *chain.Hash, group uint64, now time.Duration) {
+// add takes a record, and the ballot that carries its receipt, if there is one.
+func (u *unagreedNames) add(name *chain.Hash, owed *Ballot, group uint64, now time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if len(u.names.Names) == 0 {
@@ -277,6 +279,10 @@ func (u *unagreedNames) add(name *chain.Hash, group uint64, now time.Duration) {
 		signal(u.wake)
 	}
 	u.names.Names = append(u.names.Names, *name)
+	if owed != nil {
+		owed.storedIn.Store(group + 1)
+		u.names.Owed = append(u.names.Owed, owed)
+	}
 	u.names.Group = max(u.names.Group, group)
 }
 

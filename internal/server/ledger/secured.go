@@ -5,12 +5,13 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/server/commit"
 	"github.com/shardwitness/shardwitness/internal/server/price"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-// This file holds back the receipts for a marked record until seven servers have stored it (R41). However the
+// This file holds back the receipts for a record until seven servers have stored it (R41). However the
 // record has come, a receipt has two ways out: settleOwed, and answerRepeat for what that has found secured before.
 
 var errNotSecured = &wire.Error{Code: wire.CodeLater, Text: "fewer than seven servers have stored this"}
@@ -76,24 +77,68 @@ func (s *StreamState) answerRepeat(e *EpochState, offer *Offer, burst *Burst) er
 		return nil
 	}
 
-	from := writer{enrollment: offer.Enrollment, clusterVersion: burst.Cluster.Version}
 	for _, b := range s.unsecured {
 		if b.vote.Name == offer.Vote.Name && b.owed.epoch == e {
-			s.owe(b, e, from, &answer)
+			s.owe(b, e, writerOf(offer, burst), &answer)
 			return nil
 		}
 	}
 	if !s.hasRoomToWait(offer) {
 		return s.crowding(burst.Uptime)
 	}
+	s.ledger.syncing.add(s.oweWithoutVote(e, offer, burst), e.lastGroup)
+	return nil
+}
+
+// oweWithoutVote returns a new ballot, which carries the receipt for a record that is stored or queued.
+func (s *StreamState) oweWithoutVote(e *EpochState, offer *Offer, burst *Burst) *Ballot {
 	if s.waitingBytes == 0 {
 		s.movedAt = burst.Uptime
 	}
-	b := &Ballot{vote: offer.Vote, stream: s, origin: unvoted, isKnownAsMarked: true}
+	b := &Ballot{vote: offer.Vote, stream: s, lane: uint8(s.lane), origin: unvoted, isKnownAsMarked: offer.IsMarked, predatesSwitch: !burst.WaitsForAgreement}
 	b.vote.Stream = s.id
-	s.owe(b, e, from, &answer)
-	s.ledger.syncing.add(b, e.lastGroup)
-	return nil
+	s.owe(b, e, writerOf(offer, burst), &offer.Answer)
+	return b
+}
+
+func writerOf(offer *Offer, burst *Burst) writer {
+	return writer{enrollment: offer.Enrollment, clusterVersion: burst.Cluster.Version}
+}
+
+// AnswerWithheld answers an offer that has passed its peer check (R16), once its record is secured. It takes the lock itself.
+func (s *StreamState) AnswerWithheld(offer *Offer, burst *Burst) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	record := &offer.Vote
+	e := s.loaded[record.Position.Epoch]
+	if e == nil || e.isStale || !e.outline.Holds(record.Checkpoint, record.Position.Index) {
+		return ErrNeedCheckpoint
+	}
+	err := s.answerRepeat(e, offer, burst)
+	if _, isCrowded := err.(*Crowded); isCrowded {
+		return errNotSecured
+	}
+	return err
+}
+
+// securedOf returns the parts of some spans that a nonce asks about, and that are known to be secured.
+// A host offers the rest again, which has the peers asked.
+func (e *EpochState) securedOf(held []chain.Span, nonce chain.WordNonce) (secured []chain.Span) {
+	for _, span := range held {
+		asked, isAsked := nonce.Asked(span.Indexes)
+		for index := asked.First; isAsked && index <= asked.Last; index++ {
+			if !e.secured.has(index) {
+				continue
+			}
+			if index > asked.First && e.secured.has(index-1) {
+				secured[len(secured)-1].Indexes.Last = index
+				continue
+			}
+			span.Indexes = chain.Only(index)
+			secured = append(secured, span)
+		}
+	}
+	return secured
 }
 
 // settleOwed carries out a decision about a ballot whose record is stored or queued.

@@ -100,18 +100,26 @@ func (v *Voter) ask(ctx context.Context, peer int, queue <-chan question) {
 		if !slices.ContainsFunc(q.inquiry.Ballots, (*ledger.Ballot).IsWaiting) {
 			continue
 		}
-		var answer wire.Standings
-		asking, stop := context.WithTimeout(ctx, linkPatience)
-		err := v.config.Client.AskOne(asking, peer, q.message, &answer)
-		stop()
+		standings, err := v.standingsOf(ctx, peer, q)
 		if err != nil {
 			continue
 		}
 		now := v.lockInquirer()
-		agreed, secured := v.inquirer.TakeAnswer(q.inquiry, peer, answer.Standings, now)
+		agreed, secured := v.inquirer.TakeAnswer(q.inquiry, peer, standings, now)
 		v.ledger.NoteAgreed(agreed)
 		v.ledger.NoteSecured(secured)
 		v.inquiring.Unlock()
 		v.answered.Add(int64(len(agreed) + len(secured)))
 	}
+}
+
+func (v *Voter) standingsOf(ctx context.Context, peer int, q question) ([]agree.Standing, error) {
+	if presumed := v.presumedStandings(peer, q.inquiry.Ballots); presumed != nil {
+		return presumed, nil
+	}
+	ctx, stop := context.WithTimeout(ctx, linkPatience)
+	defer stop()
+	var answer wire.Standings
+	err := v.config.Client.AskOne(ctx, peer, q.message, &answer)
+	return answer.Standings, err
 }

@@ -186,17 +186,6 @@ func (v *Voter) askAboutOverdue(proposals []ledger.Proposal) {
 	}
 }
 
-// echoUnagreed echoes the records that the server stores without agreement, for the peers that know of the switch already.
-func (v *Voter) echoUnagreed(ctx context.Context) {
-	for {
-		stored, err := v.ledger.AwaitStoredNames(ctx)
-		if err != nil {
-			return
-		}
-		v.echo(utterance{names: stored.Names}, stored.Since)
-	}
-}
-
 // echo sends names that were found unrivalled at an uptime, unless that is too long ago.
 func (v *Voter) echo(said utterance, foundAt time.Duration) (first uint32, isSent bool) {
 	if len(said.names) == 0 || v.config.Uptime()-foundAt >= agree.EchoedWithin {

@@ -72,6 +72,8 @@ type Voter struct {
 	redial   [disperse.Servers]chan struct{} // has an element if the peer has shown that it is up
 	asking   chan struct{}                   // has an element if there may be something to ask about
 	asked    atomic.Uint64
+	// refusesEchoes is about the last attempt at a link to each peer: see unmarked.go.
+	refusesEchoes [disperse.Servers]atomic.Bool
 
 	mu           sync.Mutex
 	clock        clock
