@@ -363,6 +363,9 @@ func TestWithoutAgreementAThiefsEpochPassesWhileEveryHonestHolderOfTheHostsIsAwa
 		t.Fatalf("four servers are away, and the rebuild gives %v", o)
 	}
 	o.reports(t, Incomplete, "unavailable 13")
+	if detail := o.Findings[0].Detail; !strings.Contains(detail, "may be its thief's") {
+		t.Errorf("the finding says only: %s", detail)
+	}
 	o.keepsThePast(t)
 	knownbug.Expect(t, "a thief's unmarked epoch is valid while the holders of the host's are away", o.hasNothingOfTheThiefs)
 }
