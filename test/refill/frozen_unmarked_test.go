@@ -75,7 +75,7 @@ func TestServersWithoutEchoesHoldUpNoReceiptBeforeTheSwitch(t *testing.T) {
 				// A server that starts again has to ask its peers.
 				s.stop(servers(0))
 				s.start(servers(0))
-				time.Sleep(time.Minute)
+				time.Sleep(linksAreMade)
 				s.save(h, servers(0), checkpoint, batch)
 			})
 		})
@@ -93,6 +93,8 @@ func TestAServerWithoutEchoesCountsForNothingAfterTheSwitch(t *testing.T) {
 	})
 }
 
+const linksAreMade = 3 * time.Second
+
 // besideEarlierReleases has some servers treat their peers as release e74b3cf8 does, stops others, and returns all that are up.
 func (s *site) besideEarlierReleases(earlier, down disperse.Set) (up disperse.Set) {
 	story := silentAbout(wire.KindAskEchoes)
@@ -100,7 +102,7 @@ func (s *site) besideEarlierReleases(earlier, down disperse.Set) (up disperse.Se
 	s.tell(earlier, story)
 	s.takeOver(earlier)
 	s.stop(down)
-	time.Sleep(time.Minute)
+	time.Sleep(linksAreMade)
 	return everyone &^ down
 }
 
