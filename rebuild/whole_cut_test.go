@@ -24,3 +24,19 @@ func TestAWholeCutThatIsDatedTooEarlyIsStillReported(t *testing.T) {
 		}
 	})
 }
+
+// The cut's date is true, and its entries claim a time that is a year later.
+func TestAnExpiredEntryThatClaimsAFutureTimeIsReportedInItsWindow(t *testing.T) {
+	s := host(t)
+	now := s.wait(365 * 24 * hour)
+	s.dated(chain.Stop)
+	s.Now = now
+	cut := s.dated(chain.Stop).cutAt(2)
+
+	o := s.showing(cut, oneServer).without(at(1, 0)).run(t, since(s.Now+hour), nil)
+	knownbug.Expect(t, "a cut does not carry the latest time that its entries claim", func(t testing.TB) {
+		if o.Count(Expired) == 0 {
+			t.Errorf("entries that claim a time in the window have expired, yet: %v", o)
+		}
+	})
+}

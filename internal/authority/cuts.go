@@ -137,7 +137,7 @@ func (a *Authority) SignCuts(plan *expiry.Plan, now time.Time) ([]trust.Cut, err
 		if err != nil {
 			return err
 		}
-		if err := a.forgetOldSightings(c, plan.Date); err != nil {
+		if err := a.forgetOldSightings(c, plan.EarliestDate()); err != nil {
 			return err
 		}
 		return a.recordSigning(signingOf(plan, now))

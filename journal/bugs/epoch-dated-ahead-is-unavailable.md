@@ -16,4 +16,5 @@ Open.
 
 **Cause.** A key share is withheld [if both dates are after the grant's end](date-from-a-clock-that-was-ahead.md), and neither is ever revised.
 
-**What is left to try.** Also open a key share if the epoch's witnessed time, from seven receipts, lies within the grant. No fix has been tried.
+**What is left to try.** Also open a key share if the epoch's witnessed time, from seven receipts, lies within the grant. But receipts are sealed, so a server would need them from the investigator, or its peers' dates instead.
+To open whatever it holds while a grant is in force would give up the last defence against clocks that are set back. No fix has been built.

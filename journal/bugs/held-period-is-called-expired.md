@@ -1,17 +1,17 @@
-# A held period of which nothing was deleted is reported as expired
+# A held period of which nothing was deleted was reported as expired
 
-Open.
-
-**Kind.** A verdict can mislead, or say less than it could.
-
-**Effect.** A window inside a dated hold gets an `expired` finding for earlier entries, and `search` calls a part of it deleted.
-
-**Breaks.** 24, 47.
-
-**Shown by.** `TestAPeriodOnHoldIsNotReportedAsExpired`.
+Fixed.
 
 **Found by** an independent tester.
 
-**Cause.** By reading, a cut that a hold or a sighting has lowered keeps the plan's date.
+**How it showed.** A window inside a dated hold got an `expired` finding for entries from five days earlier, and `search` called a part of it deleted.
 
-**What is left to try.** Date each cut by what it takes, such as the hold's start. That was not attempted: servers also group their cuts by date, and the authority would have to know which hold has stopped each life.
+**Cause.** A cut that a hold had stopped kept the date of the whole plan.
+
+**Fix.** The authority dates such a cut by the last second before the hold. It already cut no further than a sighting from before then, and the servers consent to nothing later either.
+A whole cut still says [by which later date the life was retired](delegation-makes-a-silent-host-absent.md). A cut that was signed earlier keeps its date.
+So does one that only the servers' dates back, if the hold ended before the plan's date: the life may have begun after that hold.
+
+**Options that lost.** Our first try went only by sightings, and missed `--by-servers-dates`. A rebuild could go by the first checkpoint that is kept. But then a host's time would take a doubt away.
+
+**Tests.** `TestAPeriodOnHoldIsNotReportedAsExpired` and `TestACutGoesNoFurtherThanASightingThatIsOldEnough`.

@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 )
 
 func TestAPeriodOnHoldIsNotReportedAsExpired(t *testing.T) {
@@ -28,9 +26,7 @@ func TestAPeriodOnHoldIsNotReportedAsExpired(t *testing.T) {
 		t.Fatalf("the cut has left the entries %q", got)
 	}
 	said := investigator.run(rebuild + "web-held --since " + daysAgo(101) + " --until " + daysAgo(99) + " 2>&1 || test $? = 4 -o $? = 5")
-	knownbug.Expect(t, "a cut that a hold has lowered keeps the plan's date", func(t testing.TB) {
-		if strings.Contains(said, "expired") {
-			t.Errorf("nothing of the window was deleted, and the rebuild says:\n%s", said)
-		}
-	})
+	if strings.Contains(said, "expired") {
+		t.Errorf("nothing of the window was deleted, and the rebuild says:\n%s", said)
+	}
 }

@@ -95,7 +95,7 @@ obeyed a cut, not even a legal hold can take it back.`,
 			return fmt.Errorf("nothing was signed: %w", err)
 		}
 
-		if err := writePlan(cmd.OutOrStdout(), plan, answers.Obstacles, listCuts); err != nil {
+		if err := writePlan(cmd.OutOrStdout(), plan, listCuts); err != nil {
 			return err
 		}
 		if len(plan.Unsighted) > 0 {
@@ -171,9 +171,9 @@ func checkPlan(cmd *cobra.Command, plan *expiry.Plan) error {
 }
 
 // writePlan lists the lives that are not cut up to the date, and on request the cuts.
-func writePlan(w io.Writer, plan *expiry.Plan, obstacles []expiry.Obstacle, listCuts bool) error {
+func writePlan(w io.Writer, plan *expiry.Plan, listCuts bool) error {
 	rows := map[chain.Stream]string{}
-	for _, obstacle := range obstacles {
+	for _, obstacle := range plan.Obstacles {
 		rows[obstacle.Stream] = describeObstacle(obstacle.Stop)
 	}
 	for _, life := range plan.Unsighted {

@@ -26,6 +26,9 @@ type Plan struct {
 	// Answered has the servers of which an answer was counted. By their clocks, Date is a retention ago.
 	Answered disperse.Set
 
+	// Obstacles are the asker's, less those that a sighting has overcome.
+	Obstacles []Obstacle
+
 	// These are the lives that the servers would cut, and the authority does not.
 	Unsighted   []chain.Stream // for want of a sighting that is old enough
 	QuietlyHeld []chain.Stream
@@ -41,7 +44,10 @@ func NewPlan(cluster *trust.Cluster, answers *Answers, now time.Time) (*Plan, er
 	if err := CheckDate(answers.Date, cluster, now); err != nil {
 		return nil, err
 	}
-	return countAnswers(cluster, answers.Date, answers), nil
+	plan := countAnswers(cluster, answers.Date, answers)
+	plan.Obstacles = slices.Clone(answers.Obstacles)
+	plan.dateByLastingHolds()
+	return plan, nil
 }
 
 func countAnswers(cluster *trust.Cluster, date time.Time, answers *Answers) *Plan {

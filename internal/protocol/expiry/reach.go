@@ -260,10 +260,11 @@ func (w *Walk) reasonToKeep(t Times) (stop Stop, mustBeKept bool) {
 	wasReceivedLater := t.LastReceived > w.date
 	claimsToBeYoung := w.isYoungClaim(t.FirstSealed) || w.isYoungClaim(t.LastSealed)
 	beganLongBefore := t.FirstReceived < w.date-usualDelay
+	wasAhead := !wasReceivedLater && t.LastSealed > t.LastReceived+sealedSlack
 	switch {
 	case wasReceivedLater && beganLongBefore:
 		return AtLate, true
-	case claimsToBeYoung && beganLongBefore:
+	case claimsToBeYoung && (beganLongBefore || wasAhead):
 		return AtClaim, true
 	case wasReceivedLater || claimsToBeYoung:
 		return AtYoung, true

@@ -53,6 +53,7 @@ func (p *Plan) LimitTo(sightings Sightings) error {
 		return err
 	}
 	highest := map[trust.Digest]trust.Cut{}
+	highestDated := map[trust.Digest]uint32{}
 	for sighting, err := range sightings {
 		if err != nil {
 			return err
@@ -62,6 +63,9 @@ func (p *Plan) LimitTo(sightings Sightings) error {
 			isOldEnough := isPlanned && !sighting.Taken.After(date)
 			if isOldEnough && seen.Epoch > highest[seen.Enrollment].Epoch {
 				highest[seen.Enrollment] = seen
+			}
+			if isOldEnough && !sighting.Taken.Equal(Undated) {
+				highestDated[seen.Enrollment] = max(highestDated[seen.Enrollment], seen.Epoch)
 			}
 		}
 	}
@@ -80,19 +84,12 @@ func (p *Plan) LimitTo(sightings Sightings) error {
 		}
 	}
 	for i := range limited {
-		p.dateByHold(&limited[i], dates[limited[i].Enrollment])
+		if cut := &limited[i]; cut.Epoch <= highestDated[cut.Enrollment] {
+			p.dateByHold(cut, dates[cut.Enrollment])
+		}
 	}
 	p.Cuts = limited
 	return nil
-}
-
-// dateByHold gives a cut the last second before a hold as its date, if that hold begins before the
-// plan's date. A rebuild would otherwise report the held period as expired.
-func (p *Plan) dateByHold(cut *trust.Cut, heldSince time.Time) {
-	before := heldSince.Add(-time.Nanosecond).Truncate(time.Second)
-	if heldSince.Before(p.Date) && before.Unix() > 0 {
-		cut.Backdate(p.Cluster, before)
-	}
 }
 
 // datesOfLives returns, for the enrollment of each planned cut, the time by which its sighting must have been taken.

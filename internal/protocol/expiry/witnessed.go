@@ -3,6 +3,7 @@ package expiry
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -17,6 +18,9 @@ import (
 // this date is a retention ago. To delete early still takes a wrong clock on the authority and on four honest servers.
 //
 // A sighting ignores holds, so a life that any hold names is left to the servers' consent.
+//
+// Entries that claim a time after the date would leave the windows that have them without a finding, since a
+// rebuild goes by the cut's date. So their life waits, but only for one more retention: a thief can claim any time.
 func (p *Plan) RaiseTo(sightings Sightings, today *Sighting) error {
 	if p.Answered.Len() < disperse.Quorum {
 		return nil
@@ -25,6 +29,10 @@ func (p *Plan) RaiseTo(sightings Sightings, today *Sighting) error {
 	mayRise := map[trust.Digest]bool{}
 	for _, seen := range today.Cuts {
 		mayRise[seen.Enrollment] = !slices.ContainsFunc(p.Cluster.Holds, func(h trust.Hold) bool { return h.Covers(seen.Host) })
+	}
+	claimsLater, raised := map[chain.Stream]bool{}, map[chain.Stream]bool{}
+	for _, obstacle := range p.Obstacles {
+		claimsLater[obstacle.Stream] = obstacle.Stop == AtClaim
 	}
 	highest := map[chain.Stream]trust.Cut{}
 	for _, cut := range p.Cuts {
@@ -39,14 +47,29 @@ func (p *Plan) RaiseTo(sightings Sightings, today *Sighting) error {
 		}
 		for _, seen := range sighting.Cuts {
 			life := chain.StreamOf(&seen)
+			if claimsLater[life] && sighting.Taken.After(p.dateForClaims()) {
+				continue
+			}
 			if mayRise[seen.Enrollment] && !seen.Date.After(p.Date) && seen.Epoch > highest[life].Epoch {
 				seen.Date, seen.ClusterFile = p.Date, p.Cluster.Digest()
 				highest[life] = seen
+				raised[life] = true
 			}
 		}
 	}
 	p.setCuts(highest)
+	p.Obstacles = slices.DeleteFunc(p.Obstacles, func(o Obstacle) bool { return raised[o.Stream] && (o.Stop == AtClaim || o.Stop == AtLate) })
 	return nil
+}
+
+func (p *Plan) dateForClaims() time.Time { return p.Date.Add(-p.Cluster.Retention()) }
+
+// EarliestDate returns the earliest by which the plan wants a sighting to have been taken, apart from holds.
+func (p *Plan) EarliestDate() time.Time {
+	if slices.ContainsFunc(p.Obstacles, func(o Obstacle) bool { return o.Stop == AtClaim }) {
+		return p.dateForClaims()
+	}
+	return p.Date
 }
 
 func (p *Plan) setCuts(byLife map[chain.Stream]trust.Cut) {
