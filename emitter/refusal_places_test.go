@@ -50,3 +50,30 @@ func TestARefusalStandsAtItsPlaceInEveryRangeThatHoldsIt(t *testing.T) {
 		}
 	})
 }
+
+// Only the first few of these get a batch cut for them.
+func TestEachDropBeforeAPositionIsInTheRangeThatHoldsIt(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		w := up(t, "a")
+		e := w.open(w.config("a"))
+		in := e.Hosts()[0].Input("journal")
+		for i, entry := range entries("a", 1000, 4) {
+			if seq := i + 1; seq%2 == 0 {
+				in.Report(chain.SourceDropped, 1)
+			}
+			must(in.AppendAt(w.ctx, entry, "journal", fmt.Append(nil, i)))(t)
+		}
+		check(t, e.Close(w.ctx))
+
+		v := must(rebuild.ConnectOn(testMachine{}, w.File(), w.Investigator()))(t)
+		defer v.Close()
+		for seq, want := range map[uint64]bool{2: true, 3: false, 100: true, 101: false, 900: true} {
+			request := rebuild.Request{Host: "a", From: seq, To: seq}
+			report := must(v.Rebuild(w.ctx, request, func(rebuild.Entry) error { return nil }))(t)
+			isDropped := func(f rebuild.Finding) bool { return f.Trouble == rebuild.SourceDropped }
+			if slices.ContainsFunc(report.Findings, isDropped) != want {
+				t.Errorf("entry %d has the findings %+v", seq, report.Findings)
+			}
+		}
+	})
+}

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
@@ -198,16 +197,14 @@ func TestARangeThatEndsAmongManyCutMessagesHasAFinding(t *testing.T) {
 	r.stop()
 	_, report := r.rebuilt(0)
 	findings := r.sourceFindings(report)
-	seq := messages
-	for seq > 1 && slices.ContainsFunc(findings, func(f rebuild.Finding) bool { return f.First == uint64(seq) }) {
-		seq--
-	}
-	isShown := r.rangeShowsDropped(seq, seq)
-	knownbug.Expect(t, "a range that ends within a batch lacks the notes of that batch", func(t testing.TB) {
-		if !isShown {
-			t.Errorf("entry %d is cut short, and its range has no finding", seq)
+	for seq := uint64(1); seq <= messages; seq++ {
+		if !slices.ContainsFunc(findings, func(f rebuild.Finding) bool { return f.First == seq }) {
+			t.Fatalf("entry %d is cut short, and has no finding", seq)
 		}
-	})
+	}
+	if !r.rangeShowsDropped(messages, messages) {
+		t.Error("the last entry is cut short, and its range has no finding")
+	}
 }
 
 func (r *emitRig) hasDropped(report string) bool {

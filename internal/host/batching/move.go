@@ -24,7 +24,7 @@ func moveTo(source string, position []byte) *Move {
 
 // AppendMoving is AppendAt, for a position that may have a bookmark.
 func (s Source) AppendMoving(ctx context.Context, entry []byte, at *Move) (Mark, error) {
-	return s.in.appendWait(ctx, s.origin, entry, at)
+	return s.in.appendWait(ctx, s.origin, entry, attached{move: at})
 }
 
 // Move records a position without an entry, and seals a count of the entries that its source has had

@@ -26,10 +26,10 @@ func (s Source) Append(entry []byte) (Mark, error) { return s.in.appendOrRefuse(
 
 // AppendWait is Input.AppendWait.
 func (s Source) AppendWait(ctx context.Context, entry []byte) (Mark, error) {
-	return s.in.appendWait(ctx, s.origin, entry, nil)
+	return s.in.appendWait(ctx, s.origin, entry, attached{})
 }
 
 // AppendAt is Input.AppendAt.
 func (s Source) AppendAt(ctx context.Context, entry []byte, key string, position []byte) (Mark, error) {
-	return s.in.appendWait(ctx, s.origin, entry, moveTo(key, position))
+	return s.in.appendWait(ctx, s.origin, entry, attached{move: moveTo(key, position)})
 }

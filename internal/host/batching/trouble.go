@@ -116,6 +116,9 @@ func (h *Host) notesBeforePosition(inputs ...*Input) (room int64, _ error) {
 		if getsOwnBatch {
 			h.cutForSourceNotes()
 		}
+		if len(h.sourceNotes) > 0 {
+			in.markGap()
+		}
 	}
 	// One place stays free, so that a note which comes later can still have the batch cut.
 	if len(h.open.sourceNotes)+len(h.sourceNotes) >= mostSourceNotes {

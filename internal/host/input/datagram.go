@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shardwitness/shardwitness/internal/host/batching"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
@@ -208,7 +209,7 @@ func (u *udpSyslog) sealLastDrops(fd int, out *sink) error {
 func (u *udpSyslog) sealDropsUpTo(count uint32, out *sink) {
 	if n := int32(count - u.drops); n > 0 {
 		u.drops = count
-		out.noteGap(uint64(n))
-		out.refuse(int(n), refusal("the kernel dropped datagrams: raise net.core.rmem_max, or use TCP or RELP"))
+		(*batching.Input)(out.input).RefuseGap(uint64(n))
+		out.warnRefused(refusal("the kernel dropped datagrams: raise net.core.rmem_max, or use TCP or RELP"))
 	}
 }

@@ -82,10 +82,6 @@ func (s *stdin) run(stop context.Context, out *sink) (err error) {
 		if errors.As(err, new(refusal)) && err != errCut {
 			s.unfit.Add(1)
 		}
-		if s.endsInALine && err == nil {
-			out.log.Warn("the last line has no newline, so the stream says that it may be incomplete")
-			out.noteGap(1)
-		}
 		if mayBeginWithRest && err == nil {
 			out.log.Warn("the last run stopped in the middle of a line, so the first entry may be the rest of that")
 			out.input.Report(emitter.SourceDropped, 0)
@@ -93,6 +89,10 @@ func (s *stdin) run(stop context.Context, out *sink) (err error) {
 		if mayBeginWithRest && err != errStopped {
 			out.host.SetPosition(cutLineSource, nil) // if that fails, the next start only says it again
 			mayBeginWithRest = false
+		}
+		if s.endsInALine && err == nil {
+			out.log.Warn("the last line has no newline, so the stream says that it may be incomplete")
+			return line, errSeemsCutShort
 		}
 		return line, err
 	}

@@ -41,9 +41,8 @@ func serveSyslog(_ context.Context, c net.Conn, from emitter.Source, out *sink) 
 	}
 	next := func() ([]byte, error) {
 		message, err := stream.next()
-		// The note comes first. So it has the message's own number, and no kill keeps the message without it.
 		if err == nil && stream.seemsCutShort {
-			out.noteGap(1)
+			return message, errSeemsCutShort
 		}
 		return message, err
 	}

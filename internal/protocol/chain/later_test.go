@@ -151,6 +151,9 @@ func resultOf(notes *Notes, entries int) map[string]any {
 	for _, place := range later.Refusals {
 		add("refusals", []any{place.Before, place.Count})
 	}
+	for _, drop := range later.Drops {
+		add("drops", []any{drop.Before, drop.Source})
+	}
 	if later.RunsOn {
 		result["runs_on"] = true
 	}

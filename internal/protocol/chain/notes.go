@@ -80,5 +80,5 @@ func (n *Notes) read(r *codec.Reader, entries uint32, recent *recentOrigins) (cl
 // areTroubled reports whether the notes say something that a reader of headers has to be told of.
 func (n *Notes) areTroubled() bool {
 	showsPause := n.Later.Uptime != nil && n.Later.Uptime.ShowsPause
-	return len(n.Sources) > 0 || n.Refused > 0 || showsPause || n.Later.RunsOn
+	return len(n.Sources)+len(n.Later.Drops) > 0 || n.Refused > 0 || showsPause || n.Later.RunsOn
 }

@@ -20,11 +20,11 @@ func (l *lifeFold) takeEntries(br *proof.Branch, b *proof.Batch) error {
 	}
 
 	rest := b.Contents.Entries
-	refusals := b.Contents.Notes.Later.Refusals
+	among := notesAmongEntries{b.Contents.Notes.Later.Refusals, b.Contents.Notes.Later.Drops}
 	for origin, n := range b.Contents.Notes.Later.Origins.Runs(len(rest)) {
 		out.Source, out.Sender = origin.Name, origin.Sender
 		validBefore := l.entries
-		if err := l.takeRun(br, b, rest[:n], &refusals, &out); err != nil {
+		if err := l.takeRun(br, b, rest[:n], &among, &out); err != nil {
 			return err
 		}
 		l.outcome.routes.addEntries(origin.Name, l.entries-validBefore)
@@ -44,14 +44,33 @@ func (l *lifeFold) reportRefusals(b *proof.Batch, seq, count uint64) {
 	}
 }
 
+// reportDrop is for what an input may have dropped just before the entry with the given number, or of it.
+func (l *lifeFold) reportDrop(b *proof.Batch, seq uint64, source string) {
+	if seq >= l.window.From && l.edges.mayBeInside(b.MaxTime) {
+		finding := l.sourceFinding(b, chain.SourceNote{Trouble: chain.SourceDropped, Source: source})
+		finding.First = seq
+		l.outcome.findings.addSource(finding)
+	}
+}
+
+// notesAmongEntries has those of a batch whose place the fold has yet to reach.
+type notesAmongEntries struct {
+	refusals []chain.Refusals
+	drops    []chain.Drop
+}
+
 // takeRun takes some entries of a batch that have one source. Out is their template.
-// It reports the refusals among them, and takes those off the list.
-func (l *lifeFold) takeRun(br *proof.Branch, b *proof.Batch, entries []chain.Entry, refusals *[]chain.Refusals, out *Entry) error {
+// It reports the notes among them, and takes those off the lists.
+func (l *lifeFold) takeRun(br *proof.Branch, b *proof.Batch, entries []chain.Entry, among *notesAmongEntries, out *Entry) error {
 	for i := range entries {
 		e := &entries[i]
-		if places := *refusals; len(places) > 0 && b.FirstSeq+uint64(places[0].Before) == e.Seq {
+		if places := among.refusals; len(places) > 0 && b.FirstSeq+uint64(places[0].Before) == e.Seq {
 			l.reportRefusals(b, e.Seq, places[0].Count)
-			*refusals = places[1:]
+			among.refusals = places[1:]
+		}
+		for len(among.drops) > 0 && b.FirstSeq+uint64(among.drops[0].Before) == e.Seq {
+			l.reportDrop(b, e.Seq, among.drops[0].Source)
+			among.drops = among.drops[1:]
 		}
 		if e.Valid {
 			if err := l.takeEntry(e, out, br.Receipts); err != nil {

@@ -271,6 +271,7 @@ def later(case: dict, result: dict) -> None:
         result["uptime"] = [u.run, u.at_checkpoint // 1000, u.cut, u.at_cut // 1000, *save]
     result["bookmarks"] = [list(mark) for mark in got.bookmarks]
     result["refusals"] = [list(place) for place in got.refusals.items()]
+    result["drops"] = [list(drop) for drop in got.drops]
     if got.runs_on:
         result["runs_on"] = True
     require(not got.malformed, "")
