@@ -8,10 +8,10 @@ Fixed.
 
 **Cause.** Every server that was past starting counted as a vote against the host.
 
-**Fix.** A life that under four list is passed over only beside seven servers that say `ready`. Otherwise the watcher says that it cannot see. `usage` exits with 3 for a life that only some list.
+**Fix.** A host that under four list is reported if one server shows its checkpoint, none shows a cut of that life, and it is dark by its own signatures. `usage` exits with 3 for a life that only some list.
 
-Taking a host on one signed end was weighed and dropped: liars could then raise an alert for any host that has long expired. Counting only ready servers would blind the watcher for all of a refill with one more server down.
+The first fix made the watcher blind unless seven lists said `ready`. Its test passed, but the real programs still showed the bug: a server is `ready` once it has all that repair can get.
 
-**Cost.** None.
+**Cost.** One more question in a look in which some host is in under four lists.
 
-**Test.** `TestServersThatAreBehindHideNoHostFromAWatcher`.
+**Test.** `TestServersThatAreBehindHideNoHostFromAWatcher`, `TestLiarsCannotShowAWatcherAHostThatHasExpired`.

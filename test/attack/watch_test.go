@@ -204,7 +204,7 @@ func TestAWatcherTakesAStopAndAStartFromTheirOneHonestHolder(t *testing.T) {
 	})
 }
 
-// R39. A host's only run is on three of the servers that answer. The other four say that they are catching up.
+// R39. A host's only run is on three of the servers that answer. The other four hold all that repair could get them.
 func TestServersThatAreBehindHideNoHostFromAWatcher(t *testing.T) {
 	behind, away := servers(0, 1, 2, 3), servers(4, 5, 6)
 	onSimulatedTime(t, marked, accomplices, func(t *testing.T, s *site) {
@@ -216,12 +216,34 @@ func TestServersThatAreBehindHideNoHostFromAWatcher(t *testing.T) {
 		client, key := s.narrowClient(t, trust.Narrowing{NoEntries: true})
 		w := watch.New(client, watch.Limits{SilentAfter: 2 * time.Minute})
 		defer w.Close()
-		s.tell(behind, key, answering(&wire.Mark{State: chain.CatchingUp}))
+		s.tell(behind, key, claiming(chain.More, 1, nil))
 		s.tell(away, key, down)
-		if statuses, err := w.Look(t.Context(), nil); !errors.Is(err, watch.ErrTooFew) {
-			t.Errorf("a watcher says %+v (%v), and not that it cannot see", statuses, err)
+		expectWatched(t, w, watch.Stopped, 1)
+	})
+}
+
+// R39. Liars have kept the checkpoint of a life that has wholly expired.
+func TestLiarsCannotShowAWatcherAHostThatHasExpired(t *testing.T) {
+	onSimulatedTime(t, marked, accomplices, func(t *testing.T, s *site) {
+		s.startAll(t)
+		h := s.host("web")
+		h.epoch(t, 1, chain.Stop)
+		h.save(t)
+		name := h.Stream().Host
+		cut := h.CutWhole()
+		client, _ := s.narrowClient(t, trust.Narrowing{})
+		for server := range everyone.All() {
+			check(t, client.PublishCuts(t.Context(), server, []trust.Cut{*cut}))
 		}
-		expectWatched(t, s.newWatcher(t, behind, answering(&wire.Mark{State: chain.CatchingUp})), watch.Stopped, 1)
+		time.Sleep(3 * time.Minute)
+
+		listing, showing := claiming(chain.More, 1, []string{name}), showingCheckpoint(h.Epoch.Checkpoint)
+		story := &hostile.Story{Instead: func(server int, question wire.Message) []wire.Message {
+			return append(listing.Instead(server, question), showing.Instead(server, question)...)
+		}}
+		if statuses, err := s.newWatcher(t, accomplices, story).Look(t.Context(), nil); err != nil || len(statuses) > 0 {
+			t.Errorf("a watcher says %+v (%v)", statuses, err)
+		}
 	})
 }
 

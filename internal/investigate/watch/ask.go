@@ -105,9 +105,8 @@ func (w *Watcher) askRetirements(ctx context.Context, server int) (map[chain.Str
 
 // A list is where one server says that each host's last life ends.
 type list struct {
-	server  int
-	heads   map[string]head
-	isReady bool // so what it leaves out is absent
+	server int
+	heads  map[string]head
 }
 
 func (w *Watcher) askHeads(ctx context.Context, server int) (list, error) {
@@ -149,7 +148,7 @@ func (w *Watcher) askHeads(ctx context.Context, server int) (list, error) {
 	if err == nil && mark.State == chain.Starting {
 		err = errStarting
 	}
-	return list{server, heads, mark.State == chain.Ready}, err
+	return list{server, heads}, err
 }
 
 // askParts asks one server a part for each of some hosts. Each is given a frame with its host's place among them.
@@ -192,16 +191,20 @@ func (w *Watcher) askEarlierHeads(ctx context.Context, server int, hosts []*host
 }
 
 // askCheckpoints returns what one server shows as the last checkpoint of each host. None is verified.
-func (w *Watcher) askCheckpoints(ctx context.Context, server int, hosts []*host) ([][]byte, error) {
+func (w *Watcher) askCheckpoints(ctx context.Context, server int, hosts []*host) ([]showing, error) {
 	var parts []wire.Part
 	for _, h := range hosts {
 		parts = append(parts, &wire.Fetch{Stream: h.stream(h.name), Epochs: chain.Only(h.end.Epoch), Indexes: chain.Only(0), Want: wire.Checkpoints})
 	}
-	checkpoints := make([][]byte, len(hosts))
-	return checkpoints, w.askParts(ctx, server, parts, func(place int, f wire.Frame) error {
+	shown := make([]showing, len(hosts))
+	return shown, w.askParts(ctx, server, parts, func(place int, f wire.Frame) error {
 		var m wire.HeldCheckpoint
 		if f.Kind == wire.KindHeldCheckpoint && f.Decode(&m) == nil {
-			checkpoints[place] = slices.Clone(m.Checkpoint)
+			shown[place].checkpoint = slices.Clone(m.Checkpoint)
+		}
+		var cut wire.Cut
+		if f.Kind == wire.KindCut && f.Decode(&cut) == nil {
+			shown[place].cut = &cut.Cut
 		}
 		return nil
 	})

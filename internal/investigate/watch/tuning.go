@@ -19,4 +19,6 @@ const (
 	partsAtOnce = 512
 	// stopsAtOnce are shown by one server. Each costs six signatures.
 	stopsAtOnce = 128
+	// outvotedOfAList are asked about in one look. If there are more, each look takes others.
+	outvotedOfAList = 128
 )

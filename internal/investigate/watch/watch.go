@@ -6,7 +6,6 @@ package watch
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/investigate/gather"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
-	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -70,6 +68,7 @@ type host struct {
 	head
 	signed     signedEnd
 	isListed   bool              // in the last look
+	isOutvoted bool              // see addOutvoted
 	lastEntry  time.Time         // zero until the watcher has looked for it
 	enrollment *trust.Enrollment // of the last life; nil until it is needed
 }
@@ -137,11 +136,10 @@ func (w *Watcher) findHeads(ctx context.Context, now time.Time) error {
 		if err != nil {
 			return err
 		}
-		if err := checkNoLifeIsOutvoted(lists); err != nil {
-			return err
-		}
 		w.takeLists(lists)
+		displaced := w.addOutvoted(ctx, lists)
 		w.proveStops(ctx, lists)
+		w.dropOutvotedThatRun(displaced, now)
 		w.findEnrollments(ctx, now)
 
 		known := len(w.revoked)
@@ -157,30 +155,8 @@ func (w *Watcher) findHeads(ctx context.Context, now time.Time) error {
 	}
 }
 
-// checkNoLifeIsOutvoted fails if servers that are catching up may hide a life. Their silence says
-// nothing, so a life that under four list can be passed over only beside seven that are ready.
-func checkNoLifeIsOutvoted(lists []list) error {
-	ready := 0
-	for _, l := range lists {
-		if l.isReady {
-			ready++
-		}
-	}
-	if quorum.HeardEnough(ready) {
-		return nil
-	}
-	for _, l := range lists {
-		for name, claim := range l.heads {
-			believedLife := fourthHighest(lists, func(other list) uint32 { return other.heads[name].end.life }, cmp.Compare)
-			if claim.end.life > believedLife {
-				return fmt.Errorf("%w with a whole list of hosts: only %d have caught up", ErrTooFew, ready)
-			}
-		}
-	}
-	return nil
-}
-
 func (w *Watcher) takeLists(lists []list) {
+	maps.DeleteFunc(w.hosts, func(_ string, h *host) bool { return h.isOutvoted })
 	for _, h := range w.hosts {
 		h.isListed = false
 	}
@@ -306,10 +282,10 @@ func (w *Watcher) findEnrollments(ctx context.Context, now time.Time) {
 	if len(wanted) == 0 {
 		return
 	}
-	answers, _ := askServers(ctx, func(ctx context.Context, server int) ([][]byte, error) { return w.askCheckpoints(ctx, server, wanted) })
-	for _, checkpoints := range answers {
+	answers, _ := askServers(ctx, func(ctx context.Context, server int) ([]showing, error) { return w.askCheckpoints(ctx, server, wanted) })
+	for _, shown := range answers {
 		for place, h := range wanted {
-			h.takeEnrollment(checkpoints[place], cluster)
+			h.takeEnrollment(shown[place].checkpoint, cluster)
 		}
 	}
 }
@@ -318,10 +294,18 @@ func (h *host) takeEnrollment(shown []byte, cluster *trust.Cluster) {
 	if h.enrollment != nil {
 		return
 	}
-	checkpoint, err := chain.ParseCheckpoint(shown)
-	if err == nil && checkpoint.Stream() == h.stream(h.name) && checkpoint.Verify(cluster, nil) == nil {
+	if checkpoint := h.ownCheckpoint(shown, cluster); checkpoint != nil {
 		h.enrollment = new(checkpoint.Enrollment)
 	}
+}
+
+// ownCheckpoint returns nil unless h's life has signed what a server has shown.
+func (h *host) ownCheckpoint(shown []byte, cluster *trust.Cluster) *chain.Checkpoint {
+	checkpoint, err := chain.ParseCheckpoint(shown)
+	if err != nil || checkpoint.Stream() != h.stream(h.name) || checkpoint.Verify(cluster, nil) != nil {
+		return nil
+	}
+	return checkpoint
 }
 
 func (h *host) isRevoked(cluster *trust.Cluster) bool {
