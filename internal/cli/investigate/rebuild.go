@@ -94,6 +94,12 @@ writing a folder of its own.
 }
 
 func (o *rebuildOptions) check(cmd *cobra.Command, hosts []string) error {
+	// An unset variable in a script must not leave a rebuild without its receipts or its evidence.
+	for _, name := range []string{"receipts", "evidence"} {
+		if flag := cmd.Flags().Lookup(name); flag.Changed && flag.Value.String() == "" {
+			return command.UsageError("--%s was given an empty name", name)
+		}
+	}
 	switch req := o.request; {
 	case cmd.Flags().Changed("to") && req.To < max(req.From, 1) || !req.Until.IsZero() && req.Until.Before(req.Since):
 		return command.UsageError("the range ends before it begins; sequence numbers start at 1")

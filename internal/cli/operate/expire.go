@@ -270,6 +270,18 @@ func addExpireFlags(cmd *cobra.Command, s *survey) {
 func outFileFlag(cmd *cobra.Command, file *string, usage string) {
 	cmd.Flags().StringVar(file, "out", "", usage)
 	cmd.MarkFlagRequired("out")
+	cmd.PreRunE = func(*cobra.Command, []string) error { return checkOverwritesNoStop(*file) }
+}
+
+// checkOverwritesNoStop protects the file of 'stop', which may not be published yet. The authority
+// keeps no copy of its orders, whereas next week's steps make a lost file of cuts again.
+func checkOverwritesNoStop(name string) error {
+	file, _ := durable.ReadFile(durable.OS, name) // there may be none
+	orders, cuts, _ := retiring.SplitOrders(file) // nobody could publish a damaged one
+	if len(orders) > 0 && len(cuts) == 0 {
+		return fmt.Errorf("%s has an order that stops %s: remove it once that is published, or choose another name", name, orders[0].LifeName())
+	}
+	return nil
 }
 
 // sayFaults names the servers that were left out, and returns their numbers.
