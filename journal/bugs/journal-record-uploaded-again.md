@@ -17,6 +17,7 @@ An upload that is merely behind the others gets no note.
 **What that left.** The dates get only the room that the numbers leave in a position: enough for about 90 machines. With more, a start forgets some, and a run remembers 512. A machine that is forgotten can repeat records without a note.
 So can one that sends only the records of its very last instant again into the same file, which looks just like equal records that came in together. Records without `_MACHINE_ID`, which journald always sets, are judged only where a new series begins.
 
-**The rest of the fix.** [Each series and each machine now has a position of its own](../journal-files.md). Beyond 4,096 machines the quietest is forgotten, and that is sealed as a note. The same change ended a second fault: a collector of some hundred machines had no room for its numbers, and passed over late records at each start. Records of the very last instant that are sent again into the same file still cannot be told from equal records that came in together.
+**The rest of the fix.** [Each series and each machine now has a position of its own](../journal-files.md). Beyond 4,096 machines the quietest is forgotten, and that is sealed as a note. The same change ended a second fault: a collector of some hundred machines had no room for its numbers, and passed over late records at each start.
+A record without `_MACHINE_ID` now gets the note too, if its date goes back and its series has an equal record before it. [Records of the very last instant](last-journal-record-uploaded-again.md) are a bug of their own.
 
-**Tests.** `TestARecordThatIsUploadedAgainAfterItsOriginalIsGoneIsNotRepeatedInSilence` and `TestACollectorOfManyMachinesMissesNoLateRecordAndNoRepeat`.
+**Tests.** `TestARecordThatIsUploadedAgainAfterItsOriginalIsGoneIsNotRepeatedInSilence`, `TestRecordsWithoutAMachineThatAreSentAgainAreNoted` and `TestACollectorOfManyMachinesMissesNoLateRecordAndNoRepeat`.

@@ -1,6 +1,14 @@
 # With systemd 256 and later, a removal from memory in the middle of a boot leaves no finding
 
-Limit. While the emitter is down, records can be removed from a series in memory that it has never seen. If the boot's first and last records reach the disk, no `source` finding says so.
+Open.
+
+**Kind.** Lines can be lost before they are sealed.
+
+**Effect.** With systemd 256 and later, journal records can be removed from memory while the emitter is down, before it has seen their series. If the boot's records on the disk begin with a start of journald and end with a stop, no `source` finding says so.
+
+**Shown by.** `TestARemovalFromMemoryInTheMiddleOfABootIsNoted`.
+
+We know of no fix. [One case that was taken for this](journald-restart-passes-for-a-boots-start.md) did leave a trace, and is fixed.
 
 These two histories leave the same records with the same numbers, and the same spool:
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 )
 
 // Records that journald has only in memory can go before the emitter has seen their series, and no number need
@@ -73,10 +74,17 @@ func (r *Reader) lacksItsStop(last record) bool {
 }
 
 // lacksItsStart reports whether a client's record comes before journald's start, from the next record of s on.
-// Only the kernel's and its own can do so.
+// Only the kernel's and its own can do so. A record of another journald shows that this start was not the boot's first.
 func (r *Reader) lacksItsStart(s *series) bool {
+	writers := map[int]bool{} // by their process ids
 	for ahead := *s; ahead.hasNext; ahead.moveTo(place{ahead.nextAt.file, ahead.nextAt.record + 1}) {
 		transport, said := r.originOf(ahead.next)
+		if transport == fromJournald {
+			writers[r.processOf(ahead.next)] = true
+		}
+		if len(writers) > 1 {
+			return true
+		}
 		if said == saysStarted || transport == "" {
 			return false
 		}
@@ -88,4 +96,16 @@ func (r *Reader) lacksItsStart(s *series) bool {
 		}
 	}
 	return false
+}
+
+// processOf returns the id of the process that has logged a record, or -1.
+func (r *Reader) processOf(about record) int {
+	process := -1
+	seal.Erasing(func() {
+		defer r.fields.wipe()
+		if r.fields.load(about) == nil {
+			process = r.fields.number("_PID")
+		}
+	})
+	return process
 }

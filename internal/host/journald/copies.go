@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 )
 
 // A record can be in two series: journald copies what it had in memory to the disk, and a machine
@@ -21,7 +22,7 @@ import (
 // order of their times. So a record on the disk is a copy if its time lies within a stretch that
 // was read in memory. The copy of the stretch's last record shows that the flush has left nothing
 // out after it, and so closes that series.
-func (s *series) flushedFrom() (memory *series, isLast bool) {
+func (r *Reader) flushedFrom(s *series) (memory *series, isLast bool) {
 	if !s.takesFlushes() {
 		return nil, false
 	}
@@ -30,23 +31,38 @@ func (s *series) flushedFrom() (memory *series, isLast bool) {
 	if last := s.last(); last.instant == next.instant {
 		nth += last.together
 	}
-	for _, memory := range s.writer.series {
+	for _, memory := range r.inMemory {
 		read, isKnown := memory.stretchOf(next.boot)
-		if !memory.isInMemory || !isKnown || next.monotonic < read.began {
+		if !isKnown || next.monotonic < read.began {
 			continue
 		}
 		isOfLastInstant := next.instant == read.instant
-		if next.monotonic < read.monotonic || isOfLastInstant && nth <= read.together {
+		isWithin := next.monotonic < read.monotonic || isOfLastInstant && nth <= read.together
+		if isWithin && (memory.writer == s.writer || r.wasTakenBy(memory, next)) {
 			return memory, isOfLastInstant && nth == read.together
 		}
 	}
 	return nil, false
 }
 
+// wasTakenBy reports whether a record names the journald of s as the one that took it.
+//
+// The initrd may have another machine id than the system, whose journald flushes the records of both.
+// The time alone would not do for those, since a container's journald may share the boot.
+func (r *Reader) wasTakenBy(s *series, about record) (was bool) {
+	seal.Erasing(func() {
+		defer r.fields.wipe()
+		if r.fields.load(about) == nil {
+			was = string(r.fields.first("_MACHINE_ID")) == s.machine() && string(r.fields.first("_NAMESPACE")) == s.namespace()
+		}
+	})
+	return was
+}
+
 // closeFlushedUnread closes any series in memory of which nothing was read, if the next
 // record of s is the copy of its first. The flush has then left nothing out.
-func (s *series) closeFlushedUnread() {
-	for _, memory := range s.writer.series {
+func (r *Reader) closeFlushedUnread(s *series) {
+	for _, memory := range r.inMemory {
 		if memory.firstUnread == s.next.instant && s.takesFlushes() && !memory.isClosed {
 			memory.isClosed, memory.isSaved = true, false
 		}
@@ -84,7 +100,7 @@ func (s *series) countEqual(to record, through uint64) (count int) {
 		if to.date < f.firstDate || to.date > f.lastDate {
 			continue
 		}
-		for i := f.search(func(r record) bool { return r.date < to.date }); i < f.records; i++ {
+		for i := f.search(func(r record) bool { return r.date < to.date && r.number <= through }); i < f.records; i++ {
 			r, isSound := f.record(i)
 			if !isSound || r.date != to.date || r.number > through {
 				break
@@ -118,23 +134,25 @@ func (fs *fields) machine(r record) (number uint64, namesMachine bool) {
 // machineKey names the position of a machine.
 func machineKey(number uint64) string { return machinePrefix + strconv.FormatUint(number, 16) }
 
-// mayBeSentAgain reports whether an uploaded record may repeat one that was read. lastDate is
+// mayBeSentAgain reports whether the next record of an upload may repeat one that was read. lastDate is
 // that of its machine's last record, or zero.
 //
-// Records that came in together have one date, so an equal date counts only in a new series.
-// Containers share a boot, so the same holds for an earlier date if the record names no machine.
-func mayBeSentAgain(r record, lastDate uint64, namesMachine bool) bool {
-	beginsSeries := r.number == 1
+// Records that came in together have one date, so an equal date counts only in a new series. Containers
+// share a boot, so an earlier date of a record that names no machine counts only with an equal record before it.
+func (s *series) mayBeSentAgain(lastDate uint64, namesMachine bool) bool {
+	next := s.next
+	beginsSeries := next.number == 1
 	if beginsSeries {
-		return r.date <= lastDate
+		return next.date <= lastDate
 	}
-	return namesMachine && r.date < lastDate
+	return next.date < lastDate && (namesMachine || s.countEqual(next, next.number-1) > 0)
 }
 
 // noteUpload comes before the record's entry. So a kill in between can cause a note, and cannot prevent one.
-func (r *Reader) noteUpload(ctx context.Context, next record, machine string, namesMachine bool) error {
+func (r *Reader) noteUpload(ctx context.Context, s *series, machine string, namesMachine bool) error {
+	next := s.next
 	lastDate, isKnown := r.dates[machine]
-	if mayBeSentAgain(next, lastDate, namesMachine) {
+	if s.mayBeSentAgain(lastDate, namesMachine) {
 		r.stream.Note(chain.SourceDropped, 0, "the dates of a machine's upload go back, so its records may be in the stream twice")
 	}
 	if !isKnown && len(r.dates) >= mostMachines {

@@ -7,7 +7,9 @@
 //
 //	file.go, fields.go, blocks.go   systemd's "Journal File Format"
 //	folders.go                      which files there are
+//	identity.go                     which series a file is of, in whichever folder it lies
 //	series.go, position.go          how far a series has been read
+//	late.go                         files that come after later ones were read
 //	reader.go                       a round of reading, and a record's way into the stream
 //	order.go                        whose turn it is
 //	gaps.go                         records that were removed before they were read

@@ -12,13 +12,14 @@ type id [16]byte
 
 // A header is what the start of a file says.
 type header struct {
-	id, machine, numbering id
-	isCompact              bool
-	isArchived             bool
-	records                int
-	firstNumber            uint64
-	firstDate, lastDate    uint64 // in microseconds
-	firstArray             uint64
+	id, machine, numbering  id
+	isCompact               bool
+	isArchived              bool
+	records                 int
+	firstNumber, lastNumber uint64
+	firstDate, lastDate     uint64 // in microseconds
+	firstArray              uint64
+	lacking                 uint64 // how many bytes the file is too short, as while it is being copied
 }
 
 // Where a header has its fields. They have never moved.
@@ -30,7 +31,10 @@ const (
 	atFileID      = 24
 	atMachine     = 40
 	atNumbering   = 72
+	atHeaderSize  = 88
+	atArenaSize   = 96
 	atRecords     = 152
+	atLastNumber  = 160
 	atFirstNumber = 168
 	atFirstArray  = 176
 	atFirstDate   = 184
@@ -101,6 +105,7 @@ func (f *file) readHeader() error {
 		return err
 	}
 	mostRecords := uint64(info.Size()) / recordHead
+	wholeSize := le.Uint64(b[atHeaderSize:]) + le.Uint64(b[atArenaSize:])
 	found := header{
 		id:          id(b[atFileID:]),
 		machine:     id(b[atMachine:]),
@@ -109,9 +114,11 @@ func (f *file) readHeader() error {
 		isArchived:  b[atState] == stateArchived,
 		records:     int(min(le.Uint64(b[atRecords:]), mostRecords)),
 		firstNumber: le.Uint64(b[atFirstNumber:]),
+		lastNumber:  le.Uint64(b[atLastNumber:]),
 		firstDate:   le.Uint64(b[atFirstDate:]),
 		lastDate:    le.Uint64(b[atLastDate:]),
 		firstArray:  le.Uint64(b[atFirstArray:]),
+		lacking:     wholeSize - min(wholeSize, uint64(info.Size())),
 	}
 	if found != f.header {
 		f.header, f.hasChanged, f.arrays = found, true, f.arrays[:0]

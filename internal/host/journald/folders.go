@@ -189,6 +189,12 @@ func namespaceOf(folder string) (namespace string, isOfMachine bool) {
 	return namespace, true
 }
 
+// folderSuffix returns what follows the machine in the name of f's folder.
+func (f *file) folderSuffix() string {
+	suffix, _ := namespaceOf(filepath.Dir(f.path))
+	return suffix
+}
+
 // open returns the file that a path leads to, which may be open already.
 func (s *shelf) open(path string) (*file, error) {
 	// A plain open of a named pipe would never return.

@@ -9,30 +9,34 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 )
 
-// Three things show that records were removed before they were read, and each is sealed as a note
+// Four things show that records were removed before they were read, and each is sealed as a note
 // before a position moves past it: the last record read is gone from a series that was not closed,
-// a file is damaged, or the numbers skip.
+// the first start's backlog has shrunk, a file is damaged, or the numbers skip.
 
 // findPlace has s go on after its last record. If that is lost, it goes back to the last one that is
 // known to have been dealt with, since the numbers after that may have been given out again.
 func (r *Reader) findPlace(s *series) {
 	at, isFound := s.findLast()
 	// Nothing in memory is ever put back. But journald begins there anew after a flush, with any numbers.
-	s.isBegunAnew = !isFound && s.isInMemory
 	if isFound || s.isInMemory || len(s.files) == 0 {
 		s.moveTo(at)
+		beginsElsewhere := s.firstUnread != (instant{}) && s.firstUnread != s.next.instant
+		s.isBegunAnew = s.isInMemory && (!isFound || beginsElsewhere)
 		return
 	}
 	last := s.last()
 	isNumberedAsRead := func(other record) bool { return other.number <= last.number }
-	_, _, hasLowerNumbers := s.lastSuch(isNumberedAsRead, anyRecord)
-	kept, at, hasKept := s.lastSuch(isNumberedAsRead, s.covers)
+	// Nothing is added to a backup, so none of its numbers was given out again. Its boots may be forgotten.
+	wasRead := func(other record) bool { return s.covers(other) || s.isBackup(other.file) && other.date <= last.date }
+	_, afterLowerNumbers, hasLowerNumbers := s.lastSuch(isNumberedAsRead, anyRecord)
+	kept, at, hasKept := s.lastSuch(isNumberedAsRead, wasRead)
 	s.moveTo(at)
 	if s.failure() != nil {
 		return
 	}
 
-	if !hasLowerNumbers { // old files were removed, as they are to make room
+	isOnlyBackupLeft := hasKept && at == afterLowerNumbers && s.isBackup(kept.file)
+	if !hasLowerNumbers || isOnlyBackupLeft { // old files were removed, as they are to make room
 		r.noteGoneUnlessSeamless(s)
 		return
 	}
@@ -42,13 +46,55 @@ func (r *Reader) findPlace(s *series) {
 	} else {
 		s.stretches = nil
 	}
-	s.backlogThrough, s.isClosed, s.isLossNoted, s.isSaved = 0, false, true, false
+	s.forgetSkipsAfter(s.last().number)
+	s.backlogThrough, s.backlogLeft = 0, 0
+	s.isClosed, s.isLossNoted, s.isSaved = false, true, false
 }
 
 func (r *Reader) noteGoneUnlessSeamless(s *series) {
-	if s.files[0].firstNumber != s.last().number+1 {
+	goesOn := func(f *file) bool { return f.firstNumber == s.last().number+1 }
+	if s.last().number == 0 || !slices.ContainsFunc(s.files, goesOn) {
 		r.noteGone(s)
 	}
+}
+
+// countBacklog returns how many records of the first start's backlog s still has to deal with.
+func (s *series) countBacklog() uint64 {
+	count := s.damaged
+	for i := s.nextAt.file; i < len(s.files); i++ {
+		f := s.files[i]
+		end := f.records
+		if f.lastNumber > s.backlogThrough {
+			end = f.search(func(r record) bool { return r.number <= s.backlogThrough })
+		}
+		if i == s.nextAt.file {
+			end -= min(end, s.nextAt.record)
+		}
+		count += uint64(end)
+	}
+	return count
+}
+
+// noteGoneBacklog is for records that were there at the first start, whose numbers may skip without a note.
+// A series that is gone or begun anew may have been flushed, and is judged by noteGone.
+func (r *Reader) noteGoneBacklog(s *series) {
+	if s.backlogThrough == 0 || len(s.files) == 0 || s.isBegunAnew {
+		return
+	}
+	left := s.countBacklog()
+	if left == s.backlogLeft || s.failure() != nil {
+		return
+	}
+	if left < s.backlogLeft {
+		r.stream.Note(chain.SourceDropped, s.backlogLeft-left, "records that were in the journal at the first start are gone unread")
+	}
+	s.backlogLeft, s.isSaved = left, false
+}
+
+// isInExcusedBacklog reports whether numbers may skip before the next record of s without a note.
+// That takes room for the skip, since their file may yet come.
+func (s *series) isInExcusedBacklog() bool {
+	return s.next.number <= s.backlogThrough && len(s.skips) < mostSkips
 }
 
 // noteGone is for a series whose last record read has been removed, with all before it.
@@ -65,8 +111,11 @@ func (r *Reader) noteGone(s *series) {
 func (r *Reader) noteGoneSeries(hasReadAllDue bool) {
 	mayHaveCopies := func(s *series) bool { return s.takesFlushes() && (s.hasNext && !hasReadAllDue || s.failure() != nil) }
 	for _, s := range r.series {
-		isAwaited := s.isInMemory && slices.ContainsFunc(s.writer.series, mayHaveCopies)
-		if len(s.files) == 0 && !isAwaited {
+		if len(s.files) > 0 || s.isClosed {
+			continue
+		}
+		mayHaveItsCopies := func(disk *series) bool { return disk.namespace() == s.namespace() && mayHaveCopies(disk) }
+		if !s.isInMemory || !slices.ContainsFunc(r.series, mayHaveItsCopies) {
 			r.noteGone(s)
 		}
 	}
@@ -75,7 +124,7 @@ func (r *Reader) noteGoneSeries(hasReadAllDue bool) {
 // noteRemovalInUse is for a series that has been read. A file that is gone is then closed, although
 // journald goes on writing to it for some seconds. Only in memory does it remove such files itself.
 func (r *Reader) noteRemovalInUse(s *series) {
-	wasInUse := func(f *file) bool { return f.isGone && !f.isFinished() }
+	wasInUse := func(f *file) bool { return f.isGone && !f.isFinished() && !s.isBackup(f) }
 	if !s.isInMemory && slices.ContainsFunc(s.files, wasInUse) {
 		r.stream.Note(chain.SourceLost, 0, "a journal file was removed before it was rotated, so any records that are still added to it are lost")
 		s.isClosed, s.isSaved = true, false
@@ -106,7 +155,7 @@ func (r *Reader) noteGap(s *series) {
 func (r *Reader) missingBeforeNext(s *series) uint64 {
 	next := s.next
 	expected := max(s.last().number, s.writer.counts[next.boot]) + 1
-	if next.number <= expected || next.number <= s.backlogThrough || s.isLossNoted {
+	if next.number <= expected || s.isInExcusedBacklog() || s.isLossNoted {
 		return 0
 	}
 	// A file that is rotated hands on its last number. Since systemd 254 the next may be of another series.
@@ -115,7 +164,13 @@ func (r *Reader) missingBeforeNext(s *series) uint64 {
 			return 0
 		}
 	}
-	if memory, _ := s.flushedFrom(); memory != nil {
+	// The initrd's journald hands it on too, although it may have another machine id.
+	for _, other := range r.inMemory {
+		if other.numbering == s.numbering && other.writer != s.writer && other.last().number+1 == next.number {
+			return 0
+		}
+	}
+	if memory, _ := r.flushedFrom(s); memory != nil {
 		return 0
 	}
 	return r.missingDespiteFlush(s, next.number-expected)
@@ -126,7 +181,13 @@ func (r *Reader) missingBeforeNext(s *series) uint64 {
 func (r *Reader) countAfter(s *series) uint64 {
 	next := s.next
 	count := s.writer.counts[next.boot]
-	if next.number >= count || s.last().number == 0 {
+	if next.number >= count {
+		return next.number
+	}
+	if s.comesLate() {
+		return count
+	}
+	if s.last().number == 0 {
 		return next.number
 	}
 	if said := r.saidByJournald(next); said == saysStarted || flushReport.MatchString(said) {

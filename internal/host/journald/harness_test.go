@@ -160,8 +160,8 @@ func unpack(t testing.TB, name string) (moments []moment) {
 
 // A madeFile is a journal file of a test's own making, with only the parts that a Reader looks at.
 type madeFile struct {
-	id, numbering int
-	records       []madeRecord
+	id, numbering, machine int
+	records                []madeRecord
 }
 
 type madeRecord struct {
@@ -217,6 +217,7 @@ func (m madeFile) encode() []byte {
 	first, last := m.records[0], m.records[len(m.records)-1]
 	copy(b, signature)
 	put(atFileID, uint64(m.id))
+	put(atMachine, uint64(m.machine))
 	put(atNumbering+8, uint64(m.numbering)<<32)
 	put(atRecords, uint64(len(m.records)), uint64(last.number), uint64(first.number), list, uint64(first.second)*1e6, uint64(last.second)*1e6)
 	return b

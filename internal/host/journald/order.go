@@ -55,8 +55,9 @@ func (r *Reader) readDue(ctx context.Context, until time.Time) (isBehind bool, _
 	return len(busy) > 0, nil
 }
 
+// byDate puts an original in memory before its copy.
 func byDate(a, b *series) int {
-	return cmp.Or(cmp.Compare(a.next.date, b.next.date), strings.Compare(a.key, b.key))
+	return cmp.Or(cmp.Compare(a.next.date, b.next.date), trueFirst(a.isInMemory, b.isInMemory), strings.Compare(a.key, b.key))
 }
 
 // choose returns the series that has the writer's earliest record, or nil if none is due.

@@ -20,6 +20,10 @@ type position struct {
 	// backlogThrough is the last number that the series had at the first start. What had been
 	// removed by then is no loss of the stream's.
 	backlogThrough uint64
+	// backlogLeft is how many records up to that number were there, and are still to be dealt with.
+	backlogLeft uint64
+	// skips are the numbers that were passed between files, lowest first.
+	skips []skip
 	// isClosed says that the series can have no further record: its files were rotated and read
 	// to their ends, or were flushed. So it is no loss if they are removed.
 	isClosed bool
@@ -76,14 +80,23 @@ func (p *position) pass(r record, count uint64) {
 	p.stretches = append(p.stretches, next)
 	p.firstUnread = instant{}
 	p.isClosed, p.isLossNoted = false, false
+	p.forgetSkipsAfter(r.number)
 	if r.number >= p.backlogThrough {
-		p.backlogThrough = 0
+		p.backlogThrough, p.backlogLeft = 0, 0
 	}
 }
 
-// goBackTo has p end in r, which it covers.
+// forgetSkipsAfter is for numbers that may be given out again.
+func (p *position) forgetSkipsAfter(number uint64) {
+	p.skips = slices.DeleteFunc(p.skips, func(k skip) bool { return k.before > number })
+}
+
+// goBackTo has p end in r, which was dealt with.
 func (p *position) goBackTo(r record) {
 	i := slices.IndexFunc(p.stretches, func(s stretch) bool { return s.boot == r.boot })
+	if i < 0 {
+		i, p.stretches = 0, []stretch{{began: r.monotonic}}
+	}
 	p.stretches = p.stretches[:i+1]
 	p.stretches[i] = stretch{instant: r.instant, number: r.number, together: 1, began: p.stretches[i].began, count: r.number}
 }
@@ -107,6 +120,16 @@ func (p *position) append(b []byte) []byte {
 			b = codec.Uvarint(b, *n)
 		}
 	}
+	if p.backlogLeft == 0 && len(p.skips) == 0 {
+		return b // as do the positions of earlier releases
+	}
+	b = codec.Uvarint(b, p.backlogLeft)
+	b = codec.Uvarint(b, len(p.skips))
+	for _, k := range p.skips {
+		b = codec.Uvarint(b, k.after)
+		b = codec.Uvarint(b, k.before)
+		b = codec.Bool(b, k.isInBacklog)
+	}
 	return b
 }
 
@@ -124,6 +147,12 @@ func decodePosition(b []byte) (p position, _ error) {
 			*n = r.Uvarint(math.MaxUint64)
 		}
 		p.stretches = append(p.stretches, s)
+	}
+	if len(b) > len(p.append(nil)) {
+		p.backlogLeft = r.Uvarint(math.MaxUint64)
+		for range r.Count(mostSkips, 1) {
+			p.skips = append(p.skips, skip{after: r.Uvarint(math.MaxUint64), before: r.Uvarint(math.MaxUint64), isInBacklog: r.Bool()})
+		}
 	}
 	if r.Done() != nil {
 		return position{}, errBadPosition

@@ -47,6 +47,9 @@ type Reader struct {
 	shelf  shelf
 
 	series     []*series // in the order of their keys
+	inMemory   []*series // those of them that are or were in memory
+	byIdentity map[seriesName]*series
+	spareKeys  []string // of second positions of one series, which are to be forgotten
 	writers    map[string]*writer
 	dates      map[string]uint64 // of the last record of each machine that uploads
 	earlier    *earlierPosition
@@ -60,9 +63,10 @@ type Reader struct {
 
 // NewReader takes the positions that a Stream has kept, by their keys. It does not look at the folders yet.
 func NewReader(folders Folders, positions map[string][]byte, stream Stream) (*Reader, error) {
-	r := &Reader{stream: stream, writers: map[string]*writer{}, dates: map[string]uint64{}}
+	r := &Reader{stream: stream, byIdentity: map[seriesName]*series{}, writers: map[string]*writer{}, dates: map[string]uint64{}}
 	r.shelf.Folders, r.shelf.files = folders, map[inode]*file{}
-	for key, encoded := range positions {
+	for _, key := range slices.Sorted(maps.Keys(positions)) {
+		encoded := positions[key]
 		name, isOfSeries := parseSeriesKey(key)
 		switch {
 		case isOfSeries:
@@ -70,8 +74,7 @@ func NewReader(folders Folders, positions map[string][]byte, stream Stream) (*Re
 			if err != nil {
 				return nil, err
 			}
-			s := r.addSeries(name)
-			s.position, s.isSaved = p, true
+			r.resume(name, p)
 		case strings.HasPrefix(key, machinePrefix):
 			r.dates[key] = codec.NewReader(encoded).U64()
 		case key == begunKey:
@@ -96,6 +99,10 @@ func (r *Reader) addSeries(name seriesName) *series {
 	s.writer.series = append(s.writer.series, s)
 	i, _ := slices.BinarySearchFunc(r.series, s, func(a, b *series) int { return strings.Compare(a.key, b.key) })
 	r.series = slices.Insert(r.series, i, s)
+	r.byIdentity[name.identity()] = s
+	if name.isInMemory {
+		r.inMemory = append(r.inMemory, s)
+	}
 	r.hasUploads = r.hasUploads || name.isUpload()
 	return s
 }
@@ -127,6 +134,9 @@ func (r *Reader) Read(ctx context.Context, limit time.Duration) (round Round, er
 		return round, err
 	}
 	r.noteGoneSeries(false)
+	for _, s := range r.series {
+		r.noteGoneBacklog(s)
+	}
 	round.IsBehind, err = r.readDue(ctx, time.Now().Add(limit))
 	if err != nil {
 		return round, err
@@ -175,41 +185,6 @@ func (r *Reader) look() error {
 	return trouble
 }
 
-// sortFiles gives each series its files, and returns those in which anything has changed.
-func (r *Reader) sortFiles() (changed []*series) {
-	hasChanged := func(f *file) bool { return f.hasChanged }
-	all := slices.Collect(maps.Values(r.shelf.files))
-	if !r.hasClosed && !slices.ContainsFunc(all, hasChanged) {
-		return nil
-	}
-	byName := map[seriesName][]*file{}
-	for _, f := range all {
-		if f.records > 0 {
-			name := r.shelf.nameOf(f)
-			byName[name] = append(byName[name], f)
-		}
-	}
-	for _, s := range r.series {
-		files := oldestFirst(byName[s.seriesName])
-		delete(byName, s.seriesName)
-		if !slices.Equal(files, s.files) || slices.ContainsFunc(files, hasChanged) {
-			s.files = files
-			changed = append(changed, s)
-		}
-	}
-	for name, files := range byName {
-		s := r.addSeries(name)
-		s.files = oldestFirst(files)
-		r.convert(s)
-		changed = append(changed, s)
-	}
-	for _, f := range all {
-		f.hasChanged = false
-	}
-	r.hasClosed = false
-	return changed
-}
-
 // begin is for the first start.
 func (r *Reader) begin(ctx context.Context) error {
 	if r.hasBegun {
@@ -220,6 +195,7 @@ func (r *Reader) begin(ctx context.Context) error {
 		isNewToUs := r.earlier == nil || strings.Contains(s.journald, ".") // that release read no namespace
 		if newest, _, isFound := s.lastSuch(anyRecord, anyRecord); isFound && isNewToUs && !s.isSaved {
 			s.backlogThrough = newest.number
+			s.backlogLeft = s.countBacklog()
 		}
 	}
 	if err := r.savePositions(ctx); err != nil {
@@ -236,8 +212,8 @@ func (r *Reader) take(ctx context.Context, s *series) error {
 	}
 	r.noteDamage(s)
 	r.noteEndsOfBoots(s)
-	s.closeFlushedUnread()
-	if memory, isLast := s.flushedFrom(); memory != nil {
+	r.closeFlushedUnread(s)
+	if memory, isLast := r.flushedFrom(s); memory != nil {
 		if isLast && !memory.isClosed {
 			memory.isClosed, memory.isSaved = true, false
 		}
@@ -288,7 +264,7 @@ func (r *Reader) take(ctx context.Context, s *series) error {
 		return err
 	}
 	if isLoaded && s.isUpload() {
-		if err := r.noteUpload(ctx, next, machineKey(machine), namesMachine); err != nil {
+		if err := r.noteUpload(ctx, s, machineKey(machine), namesMachine); err != nil {
 			return err
 		}
 	}
@@ -303,8 +279,10 @@ func (r *Reader) take(ctx context.Context, s *series) error {
 // passNext moves s past its next record.
 func (r *Reader) passNext(s *series) {
 	if s.isBegunAnew {
-		s.stretches, s.isBegunAnew = nil, false
+		s.stretches, s.backlogLeft, s.isBegunAnew = nil, 0, false
 	}
+	s.keepSkip()
+	s.backlogLeft -= min(s.backlogLeft, s.damaged+1)
 	count := r.countAfter(s)
 	s.writer.counts[s.next.boot] = count
 	s.pass(s.next, count)
@@ -324,14 +302,16 @@ func (r *Reader) endRoundOf(s *series) {
 	}
 }
 
-// saveOthers keeps the positions of the series that have the same writer as s.
+// saveOthers keeps the positions of the series that are in memory, or have the same writer as s.
 func (r *Reader) saveOthers(ctx context.Context, s *series) error {
-	for _, other := range s.writer.series {
-		if other == s {
-			continue
-		}
-		if err := r.save(ctx, other); err != nil {
-			return err
+	for _, others := range [...][]*series{r.inMemory, s.writer.series} {
+		for _, other := range others {
+			if other == s {
+				continue
+			}
+			if err := r.save(ctx, other); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -349,6 +329,12 @@ func (r *Reader) savePositions(ctx context.Context) error {
 			}
 		}
 	}
+	for _, key := range r.spareKeys {
+		if err := r.stream.SetPosition(ctx, key, nil); err != nil {
+			return err
+		}
+	}
+	r.spareKeys = nil
 	return nil
 }
 
@@ -385,6 +371,8 @@ func (r *Reader) forgetOldSeries(ctx context.Context) error {
 		}
 		isIt := func(other *series) bool { return other == s }
 		r.series = slices.DeleteFunc(r.series, isIt)
+		r.inMemory = slices.DeleteFunc(r.inMemory, isIt)
+		delete(r.byIdentity, s.identity())
 		s.writer.series = slices.DeleteFunc(s.writer.series, isIt)
 	}
 	maps.DeleteFunc(r.writers, func(_ string, w *writer) bool { return len(w.series) == 0 })

@@ -4,6 +4,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 )
 
 // Whoever chooses a part of a message pads it with control characters, whose escapes take six bytes each.
@@ -50,9 +52,9 @@ func TestABootThatLeftNoRecordCannotBeToldFromNone(t *testing.T) {
 const fromAClient = "_TRANSPORT=stdout"
 
 // says appends a record of journald's own.
-func (m madeFile) says(boot, second int, message string) madeFile {
+func (m madeFile) says(boot, second int, message string, fields ...string) madeFile {
 	m = m.add(boot, second, second+1)
-	m.records[len(m.records)-1].fields = []string{"MESSAGE=" + message, "_TRANSPORT=" + fromJournald}
+	m.records[len(m.records)-1].fields = append([]string{"MESSAGE=" + message, "_TRANSPORT=" + fromJournald}, fields...)
 	return m
 }
 
@@ -61,6 +63,7 @@ func TestABootThatLacksEitherEndOnTheDiskIsNoted(t *testing.T) {
 	read := madeFile{}.says(1, 0, saysStarted).add(1, 1, 3, fromAClient)
 	stopped := read.says(1, 3, saysStopped)
 	kernelFirst := stopped.add(2, 4, 5, "_TRANSPORT="+fromKernel)
+	ownFirst := stopped.says(2, 4, "Runtime Journal is 8M", "_PID=400000")
 	const flushed = "Time spent on flushing to /var/log/journal is 1ms for 1 entries."
 	for name, c := range map[string]struct {
 		before madeFile
@@ -68,6 +71,8 @@ func TestABootThatLacksEitherEndOnTheDiskIsNoted(t *testing.T) {
 	}{
 		"whole":                       {stopped.says(2, 4, saysStarted), nil},
 		"the kernel's come first":     {kernelFirst.says(2, 5, saysStarted), nil},
+		"its own come first":          {ownFirst.says(2, 5, saysStarted, "_PID=400000"), nil},
+		"only a later start is left":  {ownFirst.says(2, 5, saysStarted, "_PID=400001"), []string{lost(0)}},
 		"a boot takes the memory":     {read.says(2, 4, saysStarted), []string{lost(0)}},
 		"removed before the flush":    {stopped, []string{lost(0)}},
 		"only the kernel's were left": {kernelFirst.says(2, 5, flushed).says(2, 6, saysStarted), []string{lost(0)}},
@@ -108,4 +113,44 @@ func TestARemovalFromMemoryInTheMiddleOfABootCannotBeToldFromNone(t *testing.T) 
 	if originals, copies := numbersOf(inMemory), numbersOf(flushed); originals[0] != "23" || copies[0] != "14" {
 		t.Errorf("the copies have the numbers %v, and may tell of those of the originals, %v", copies, originals)
 	}
+}
+
+// R25. While the emitter is down, journald takes three records in memory. The file of the first is removed before the flush.
+func TestARemovalFromMemoryInTheMiddleOfABootIsNoted(t *testing.T) {
+	read := madeFile{}.says(1, 0, saysStarted).add(1, 1, 3, fromAClient)
+	f, s := newFolder(t), newSpool()
+	f.write("system.journal", read)
+	s.run(t, f.folders())
+	f.write("system.journal", read.add(1, 4, 6, fromAClient).says(1, 6, "Time spent on flushing to /var/log/journal is 1ms for 2 entries."))
+	s.run(t, f.folders())
+	knownbug.Expect(t, "a removal from memory in the middle of a boot leaves no finding", func(t testing.TB) {
+		if len(s.notes) == 0 {
+			t.Errorf("the stream has %q, and no note", s.messages(t))
+		}
+	})
+}
+
+// R25. A machine sends its last record again, and the collector adds it to the same file.
+func TestALastRecordThatIsUploadedAgainIsNotRepeatedInSilence(t *testing.T) {
+	f, s := newFolder(t), newSpool()
+	f.write("remote-a.journal", madeFile{}.add(1, 0, 2, "_MACHINE_ID=a").add(1, 1, 3, "_MACHINE_ID=a"))
+	s.run(t, f.folders())
+	knownbug.Expect(t, "an upload's last records can be repeated without a finding", func(t testing.TB) {
+		if len(s.entries) > 3 && len(s.notes) == 0 {
+			t.Errorf("the stream has %q, and no note", s.messages(t))
+		}
+	})
+}
+
+func TestAUsersRotatedFileWithLowerNumbersOfALaterBootIsRead(t *testing.T) {
+	before := madeFile{}.add(1, 0, 7)
+	f, s := newFolder(t), newSpool()
+	f.write("user-1000@1.journal", before.part(0, 5))
+	f.write("user-1000@6.journal", before.part(5, 7))
+	s.run(t, f.folders())
+	f.write("user-1000@3.journal", before.part(0, 2).add(2, 7, 9).part(2, 4))
+	s.run(t, f.folders())
+	knownbug.Expect(t, "a user's rotated file with lower numbers goes unread", func(t testing.TB) {
+		s.expect(t, "a later boot", numbered(0, 9))
+	})
 }

@@ -1,7 +1,6 @@
 package journald
 
 import (
-	"cmp"
 	"encoding/hex"
 	"path/filepath"
 	"slices"
@@ -17,6 +16,7 @@ type seriesName struct {
 	whose      string // "system" or "user-1000", or empty for an upload
 	isInMemory bool
 	journald   string // the machine and the namespace of the one that wrote it, or empty for an upload
+	lateFile   string // the id of its only file, if that came late
 }
 
 const (
@@ -25,7 +25,7 @@ const (
 	onDisk   = "disk"
 )
 
-// nameOf returns the series that f is of.
+// nameOf returns the identity of the series that f is of.
 func (s *shelf) nameOf(f *file) seriesName {
 	name := seriesName{numbering: hex.EncodeToString(f.numbering[:])}
 	whose, _, _ := strings.Cut(filepath.Base(f.path), "@")
@@ -37,9 +37,6 @@ func (s *shelf) nameOf(f *file) seriesName {
 	}
 	name.whose, name.isInMemory = whose, s.isInMemory(f)
 	name.journald = hex.EncodeToString(f.machine[:])
-	if namespace, _ := namespaceOf(filepath.Dir(f.path)); namespace != "" {
-		name.journald += "." + namespace
-	}
 	return name
 }
 
@@ -51,23 +48,28 @@ func (n seriesName) takesFlushes() bool { return n.whose == ofSystem && !n.isInM
 
 // key names the series' position.
 func (n seriesName) key() string {
+	numbering := n.numbering
+	if n.isLate() {
+		numbering += "+" + n.lateFile
+	}
 	if n.isUpload() {
-		return seriesPrefix + n.numbering
+		return seriesPrefix + numbering
 	}
 	where := onDisk
 	if n.isInMemory {
 		where = inMemory
 	}
-	return seriesPrefix + strings.Join([]string{n.numbering, n.whose, where, n.journald}, "/")
+	return seriesPrefix + strings.Join([]string{numbering, n.whose, where, n.journald}, "/")
 }
 
-func parseSeriesKey(key string) (_ seriesName, isOne bool) {
+func parseSeriesKey(key string) (name seriesName, isOne bool) {
 	rest, isOne := strings.CutPrefix(key, seriesPrefix)
 	parts := strings.Split(rest, "/")
-	if len(parts) != 4 {
-		return seriesName{numbering: rest}, isOne
+	name.numbering, name.lateFile, _ = strings.Cut(parts[0], "+")
+	if len(parts) == 4 {
+		name.whose, name.isInMemory, name.journald = parts[1], parts[2] == inMemory, parts[3]
 	}
-	return seriesName{numbering: parts[0], whose: parts[1], isInMemory: parts[2] == inMemory, journald: parts[3]}, isOne
+	return name, isOne
 }
 
 // A series is one file and those that it was rotated to, with how far they have been read.
@@ -90,16 +92,6 @@ type series struct {
 
 // A place is the index of a file in a series, and that of a record in the file.
 type place struct{ file, record int }
-
-// oldestFirst orders the files of one series, and leaves out second copies of one, such as backups.
-func oldestFirst(files []*file) []*file {
-	slices.SortFunc(files, func(a, b *file) int {
-		return cmp.Or(
-			cmp.Compare(a.firstNumber, b.firstNumber), cmp.Compare(a.firstDate, b.firstDate), slices.Compare(a.id[:], b.id[:]),
-			cmp.Compare(b.lastDate, a.lastDate), cmp.Compare(b.records, a.records), strings.Compare(a.path, b.path))
-	})
-	return slices.CompactFunc(files, func(a, b *file) bool { return a.id == b.id })
-}
 
 // moveTo has the reading go on from a place.
 func (s *series) moveTo(at place) {
@@ -163,6 +155,9 @@ func anyRecord(record) bool { return true }
 
 // isReadToItsEnd reports whether the series can have no record that is still to be read.
 func (s *series) isReadToItsEnd() bool {
-	isOpen := func(f *file) bool { return !f.isFinished() }
+	isOpen := func(f *file) bool {
+		isOutdated := s.isBackup(f) && f != s.files[len(s.files)-1]
+		return !f.isFinished() && !isOutdated
+	}
 	return len(s.files) > 0 && !s.hasNext && !slices.ContainsFunc(s.files, isOpen) && s.failure() == nil
 }

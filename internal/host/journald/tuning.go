@@ -17,6 +17,10 @@ const (
 	mostMachines = 4096
 	// mostBoots is of how many boots a position keeps the last record.
 	mostBoots = 4
+	// mostSkips is how many runs of skipped numbers a position keeps. So many fit in the spool's 4 KiB for one.
+	mostSkips = 160
+	// longestNamespace is the length of the longest name of a folder.
+	longestNamespace = 255
 	// mostFields is four times what journald takes from a client for one record.
 	mostFields = 4096
 )

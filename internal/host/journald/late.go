@@ -1,0 +1,109 @@
+package journald
+
+import (
+	"encoding/hex"
+	"slices"
+)
+
+// A file can come after later ones of its series have been read, as when a journal is being copied.
+// So a position keeps the numbers that it has skipped between files. A file that ends in
+// one of those was not read to its end, and gets a series of its own.
+
+// A skip is the numbers between the end of one file and the first record that was read after it.
+type skip struct {
+	after, before uint64
+	isInBacklog   bool // so no note speaks of them
+}
+
+// keepSkip comes before s moves past its next record. If there is no room for the skip,
+// a note has been sealed of what is missing in it: see isInExcusedBacklog.
+func (s *series) keepSkip() {
+	if s.nextAt.record > 0 || s.isInMemory || s.isLate() {
+		return
+	}
+	isOutlived := func(k skip) bool { return !k.isInBacklog && k.before < s.files[0].firstNumber }
+	s.skips = slices.DeleteFunc(s.skips, isOutlived)
+
+	after := s.last().number
+	for _, f := range s.files[:s.nextAt.file] {
+		after = max(after, f.lastNumber)
+	}
+	if after < s.next.number-1 && len(s.skips) < mostSkips {
+		s.skips = append(s.skips, skip{after: after, before: s.next.number, isInBacklog: s.next.number <= s.backlogThrough})
+	}
+}
+
+// skippedEndOf reports whether s has skipped the last records of f. If it had read the
+// others while f still grew, it returns the last of those.
+func (s *series) skippedEndOf(f *file) (lastRead record, hasSkipped bool) {
+	for _, k := range s.skips {
+		if f.lastNumber <= k.after || f.lastNumber >= k.before {
+			continue
+		}
+		if f.firstNumber > k.after {
+			return record{}, true
+		}
+		lastRead, _, hasSkipped = f.numbered(k.after)
+		return lastRead, hasSkipped
+	}
+	return record{}, false
+}
+
+// forLate returns the name of the series that f has if it came late.
+func (n seriesName) forLate(f *file) seriesName {
+	n.lateFile = hex.EncodeToString(f.id[:])
+	return n
+}
+
+func (n seriesName) isLate() bool { return n.lateFile != "" }
+
+// isNumberedAgain reports whether f is unread, and was begun after the file of s that has the highest numbers.
+//
+// A user's new file takes its first number from journald's count, which can go back at a flush or a boot.
+// A date alone proves nothing, since a clock can be set back.
+func (s *series) isNumberedAgain(f, highest *file) bool {
+	if s.isUpload() || s.whose == ofSystem || f.firstDate <= highest.firstDate || f.firstNumber == highest.firstNumber {
+		return false
+	}
+	first, isSound := f.record(0)
+	other, isOtherSound := highest.record(0)
+	if !isSound || !isOtherSound {
+		return false
+	}
+	isLater := !f.isFinished() && !s.isBackup(f)
+	if first.boot == other.boot {
+		isLater = first.monotonic > other.monotonic
+	}
+	read, _ := s.stretchOf(first.boot)
+	isUnread := first.monotonic > read.monotonic && first.date > s.last().date
+	return isLater && isUnread
+}
+
+// addSeriesIfLate takes a file of s, and the one that has the highest numbers.
+func (r *Reader) addSeriesIfLate(s *series, f, highest *file) {
+	if r.find(s.forLate(f)) != nil {
+		return
+	}
+	if s.isNumberedAgain(f, highest) {
+		r.addSeries(s.forLate(f))
+		return
+	}
+	lastRead, hasSkipped := s.skippedEndOf(f)
+	if !hasSkipped {
+		return
+	}
+	late := r.addSeries(s.forLate(f))
+	late.backlogThrough = f.lastNumber // the numbers around its records were judged when s skipped them
+	if lastRead.number > 0 {
+		late.pass(lastRead, lastRead.number)
+	}
+}
+
+// comesLate reports whether a later record than the next one of s has been read on the disk.
+// The next one then says nothing of how far journald has counted by now.
+func (s *series) comesLate() bool {
+	return slices.ContainsFunc(s.writer.series, func(other *series) bool {
+		read, _ := other.stretchOf(s.next.boot)
+		return !other.isInMemory && read.monotonic > s.next.monotonic
+	})
+}
