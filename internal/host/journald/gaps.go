@@ -37,6 +37,7 @@ func (r *Reader) findPlace(s *series) {
 
 	isOnlyBackupLeft := hasKept && at == afterLowerNumbers && s.isBackup(kept.file)
 	if !hasLowerNumbers || isOnlyBackupLeft { // old files were removed, as they are to make room
+		s.passEmptiedFiles()
 		r.noteGoneUnlessSeamless(s)
 		return
 	}
@@ -49,6 +50,17 @@ func (r *Reader) findPlace(s *series) {
 	s.forgetSkipsAfter(s.last().number)
 	s.backlogThrough, s.backlogLeft = 0, 0
 	s.isClosed, s.isLossNoted, s.isSaved = false, true, false
+}
+
+// passEmptiedFiles is for removed files before the next record of s. A vacuum frees their blocks even
+// while they are open, and the records that were read must not count as damaged.
+func (s *series) passEmptiedFiles() {
+	for i, f := range slices.Backward(s.files[:s.nextAt.file]) {
+		if f.lastNumber <= s.last().number && !f.hasName() {
+			s.moveTo(place{file: i + 1})
+			return
+		}
+	}
 }
 
 func (r *Reader) noteGoneUnlessSeamless(s *series) {

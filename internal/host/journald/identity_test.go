@@ -317,3 +317,17 @@ func TestRecordsWithoutAMachineThatAreSentAgainAreNoted(t *testing.T) {
 	s.run(t, f.folders())
 	s.expect(t, "sent again", slices.Concat(numbered(0, 4), numbered(1, 4)), dropped(0))
 }
+
+// A vacuum frees the blocks of the file that it removes, so whoever has that open reads zeros.
+func TestAFileThatIsVacuumedAfterItWasReadIsNoDamage(t *testing.T) {
+	all := madeFile{}.add(1, 0, 6)
+	f, s := newFolder(t), newSpool()
+	read := s.follow(t, f.folders())
+	f.write("system@0.journal", all.part(0, 3))
+	read()
+	f.writeBytes("system@0.journal", make([]byte, len(all.part(0, 3).encode())))
+	f.remove("system@0.journal")
+	f.write("system.journal", all.part(3, 6))
+	read()
+	s.expect(t, "vacuumed", numbered(0, 6))
+}
