@@ -22,7 +22,7 @@ The specification, both verifiers and the vectors changed. Evidence gained `cont
 **Cost.** The unmarked epoch just before a purge is no longer valid, even if no thief touched it. That is a minute at most, and `--apart` has it.
 Its twin is above: the same batches are left whether the purge took a flood or the host's next checkpoint. To keep that epoch valid, purge from one epoch later. Marked epochs lose nothing.
 
-**A wrong first attempt** applied the rule to old evidence too, which failed `TestOldEvidenceGivesTheSameAnswers`. A bundle repeats the rebuild that its investigator signed, so it keeps its verdict.
+**A wrong first attempt** applied the rule to old evidence too, which `TestOldEvidenceGivesTheSameAnswers` forbids. A bundle repeats the rebuild that its investigator signed, so it keeps its verdict.
 A forger gains nothing by posing as an earlier release, since he could always leave out one branch of a fork. Rebuild a purged host again to get the new answer.
 
 **What was not chosen.**
