@@ -17,4 +17,4 @@ A claim to a file that is not open holds only for the same birth time, and a rem
 **Wrong guesses.** We suspected a shared listing from the middle of the renamings, and studied the histories of the logs that lacked lines. But the removal was in another log's history.
 A build with random stalls in its calls showed the loss once in 1,600 histories, with the message that another input reads the file, although no two paths led to one.
 
-**Test.** `TestAClaimDoesNotPassToTheNextFileWithItsInode`. `TestHistoriesOfFollowedLogs` no longer excuses such a loss.
+**Test.** `TestAClaimDoesNotPassToTheNextFileWithItsInode`. `TestHistoriesOfFollowedLogs` no longer excuses such a loss, and found none in 12,000 histories, of which 1,600 had those stalls.
