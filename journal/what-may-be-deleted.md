@@ -28,7 +28,7 @@ A drain [deleted the sound copy of an object](bugs/drain-deletes-the-sound-copy.
 | `retryKeptFile` | a kept file | Two passes without a failed read found each record held, cut, purged or lost. |
 | `freePurgedIn` | blocks, by holes | Each is purged. That proof was missing. |
 | `punchExpired` | blocks, by holes | Each is cut. |
-| `removeUnwanted` | a remote object and its versions | Its note was written by a move that did not end, or by `replace` or `absorbStray`, and its segment is not in force. |
+| `removeUnwanted` | a remote object and its versions | In this very run its move has failed, or `replace` or `absorbStray` has had the proof, and nothing was lost since. A note used to be enough, which [was wrong](bugs/old-note-deletes-an-object.md). |
 | `listSegments`, at a start | the indexes of a replaced segment that has moved | Its object becomes a stray. A replaced segment in the data folder is kept. Both used to go by their names alone. |
 | `listLogs`, at a start | a log that has been rewritten | A segment with its number gets its name only once it is synced. |
 | `listLogs` | an empty log, or an index without its log | Neither has a record. |

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"syscall"
 )
 
 // ErrLocked means that another process is using a folder.
@@ -65,6 +66,12 @@ type File interface {
 	Sync() error
 	Truncate(size int64) error
 	Size() (int64, error)
+}
+
+// EndsWithinBlock reports whether a read of n bytes has only met the end of a file that was cut in the
+// middle of a block. A Direct file refuses to go on from there, since that offset is not aligned.
+func EndsWithinBlock(mode Mode, n int, err error) bool {
+	return mode == Direct && n%Block != 0 && errors.Is(err, syscall.EINVAL)
 }
 
 // ReadFile returns a whole file.

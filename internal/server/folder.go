@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"syscall"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/identity"
@@ -71,7 +70,7 @@ func (s *Server) readFolder() error {
 	}
 	// A server with a full disk must still serve. checkFolder writes the file later.
 	err = s.checkOwner(cluster.ID())
-	if err != nil && !errors.Is(err, syscall.ENOSPC) {
+	if err != nil && !durable.IsFull(err) {
 		return err
 	}
 	if !bytes.Equal(kept, cluster.Marshal()) {
@@ -83,7 +82,7 @@ func (s *Server) readFolder() error {
 // explainFullDisk says what to do about a start that has failed for lack of room. A store
 // that exists starts with none, but its folders cannot be made without any.
 func explainFullDisk(err error, dir string) error {
-	if !errors.Is(err, syscall.ENOSPC) {
+	if !durable.IsFull(err) {
 		return err
 	}
 	return fmt.Errorf("the disk is too full to set up the data folder %s: free some room on it, and start the server again: %w", dir, err)

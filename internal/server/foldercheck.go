@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 )
@@ -35,7 +34,7 @@ func (s *Server) checkFolder() {
 		s.fail(err)
 		return
 	}
-	if !errors.Is(err, syscall.ENOSPC) {
+	if !durable.IsFull(err) {
 		s.log.Warn("cannot check the data folder", "error", err)
 	}
 }

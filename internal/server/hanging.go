@@ -1,10 +1,8 @@
 package server
 
 import (
-	"errors"
 	"path/filepath"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
@@ -90,7 +88,8 @@ func (s *Server) probeDisk() {
 			p.wroteAt.Store(&began)
 		}
 
-		fails := err != nil && !errors.Is(err, syscall.ENOSPC)
+		s.store.NoteFailedWrite(err)
+		fails := err != nil && !durable.IsFull(err)
 		failedBefore := p.hasFailed.Swap(fails)
 		if fails && !failedBefore {
 			s.log.Error("cannot write to the data folder", "error", err)

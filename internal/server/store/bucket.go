@@ -57,10 +57,8 @@ func isNoObject(err error) bool {
 	return code == minio.NoSuchKey || code == minio.NoSuchBucket
 }
 
-// errWebPage is for a proxy that gives its own page in the place of every object.
-var errWebPage = fmt.Errorf("%w: the answer is a web page, and not an object", ErrRemote)
-
-func isWebPage(info minio.ObjectInfo) bool { return strings.HasPrefix(info.ContentType, "text/html") }
+// errNotTheObject is for a proxy that gives its own page in the place of every object.
+var errNotTheObject = fmt.Errorf("%w: the answer has another length than the object, and may be a proxy's page", ErrRemote)
 
 // Remote configures an S3-compatible store for old segments. It belongs to one server.
 type Remote struct {
@@ -135,13 +133,14 @@ func remoteError(err error) error {
 }
 
 // readAt returns fewer bytes than buf holds only if the store says that there are no more.
-func (b *bucket) readAt(ctx context.Context, name string, buf []byte, offset int64) ([]byte, error) {
+// The size is the one that the object should have.
+func (b *bucket) readAt(ctx context.Context, name string, size int64, buf []byte, offset int64) ([]byte, error) {
 	parts := slices.Collect(slices.Chunk(buf, partSize))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(partsAtOnce)
 	for i := range parts {
 		reads.Go(func() (err error) {
-			parts[i], err = b.readPart(ctx, name, parts[i], offset+int64(i)*partSize)
+			parts[i], err = b.readPart(ctx, name, size, parts[i], offset+int64(i)*partSize)
 			return err
 		})
 	}
@@ -157,7 +156,7 @@ func (b *bucket) readAt(ctx context.Context, name string, buf []byte, offset int
 }
 
 // readPart is readAt in one request.
-func (b *bucket) readPart(ctx context.Context, name string, buf []byte, offset int64) ([]byte, error) {
+func (b *bucket) readPart(ctx context.Context, name string, size int64, buf []byte, offset int64) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, b.timeout)
 	defer cancel()
 	var o minio.GetObjectOptions
@@ -174,15 +173,42 @@ func (b *bucket) readPart(ctx context.Context, name string, buf []byte, offset i
 		return nil, remoteError(err)
 	}
 	defer body.Close()
-	if isWebPage(info) {
-		return nil, errWebPage
+	first, last, total := int64(0), info.Size-1, info.Size
+	if sent := header.Get("Content-Range"); sent != "" {
+		if _, err := fmt.Sscanf(sent, "bytes %d-%d/%d", &first, &last, &total); err != nil {
+			return nil, errOtherRange
+		}
 	}
-	whole := offset == 0 && header.Get("Content-Range") == ""
-	if info.Size < 0 || !whole && !strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-", offset)) {
-		return nil, remoteError(errors.New("it sent another range than was asked for"))
+	if err := b.confirmSize(ctx, name, size, total); err != nil {
+		return nil, err
 	}
-	n, err := io.ReadFull(body, buf[:min(int64(len(buf)), info.Size)])
+	length := min(int64(len(buf)), total-offset)
+	if first != offset || length < 0 {
+		return nil, errOtherRange
+	}
+	n, err := io.ReadFull(body, buf[:length])
 	return buf[:n], remoteError(err)
+}
+
+var errOtherRange = remoteError(errors.New("it sent another range than was asked for"))
+
+// confirmSize fails unless an answer that gives an object some size is about that object.
+//
+// Any web server can answer a read, and its bytes would pass for damage. But only the store can list
+// the object. So an answer with an unexpected size counts only if the listing has that size too.
+func (b *bucket) confirmSize(ctx context.Context, name string, expected, answered int64) error {
+	if answered == expected {
+		return nil
+	}
+	for object := range b.listUnder(ctx, minio.ListObjectsOptions{Prefix: b.key(name)}) {
+		if object.Err != nil {
+			return fmt.Errorf("%w: %v", errNotTheObject, object.Err)
+		}
+		if path.Base(object.Key) == name && object.Size == answered {
+			return nil
+		}
+	}
+	return errNotTheObject
 }
 
 // An objectInfo is what the remote store says of an object. It is zero for one that is missing.
@@ -223,25 +249,25 @@ func (b *bucket) list(ctx context.Context, each func(name string, found objectIn
 	return remoteError(ctx.Err())
 }
 
-// stat asks for one object by its name.
-func (b *bucket) stat(ctx context.Context, name string) (objectInfo, error) {
+// stat asks for one object by its name. The size is the one that it should have.
+func (b *bucket) stat(ctx context.Context, name string, size int64) (objectInfo, error) {
 	ctx, cancel := context.WithTimeout(ctx, b.timeout)
 	defer cancel()
 	info, err := b.client.StatObject(ctx, b.name, b.key(name), minio.StatObjectOptions{})
-	if err == nil && isWebPage(info) {
-		return objectInfo{}, errWebPage
+	if err == nil {
+		return b.infoOf(info), b.confirmSize(ctx, name, size, info.Size)
 	}
 	if isNoObject(err) {
 		return objectInfo{}, nil
 	}
 	if minio.ToErrorResponse(err).StatusCode == http.StatusNotFound {
 		// This answer never has a document, and some stores give no ids. Only a read shows whose it is.
-		_, readErr := b.readAt(ctx, name, make([]byte, 1), 0)
+		_, readErr := b.readAt(ctx, name, size, make([]byte, 1), 0)
 		if errors.Is(readErr, errNoObject) {
 			return objectInfo{}, nil
 		}
 	}
-	return b.infoOf(info), remoteError(err)
+	return objectInfo{}, remoteError(err)
 }
 
 func (b *bucket) put(ctx context.Context, name string, r io.Reader, size int64) error {
@@ -257,18 +283,25 @@ func (b *bucket) put(ctx context.Context, name string, r io.Reader, size int64) 
 	return remoteError(err)
 }
 
+// endUpload drops the parts of an upload that was cut off, and leaves a finished object alone.
+func (b *bucket) endUpload(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, b.timeout)
+	defer cancel()
+	return remoteError(b.client.RemoveIncompleteUpload(ctx, b.name, b.key(name)))
+}
+
 // errVersionStays means that an object is hidden, and that the store has refused to remove a version of it.
 var errVersionStays = fmt.Errorf("%w: it keeps a version of an object that was removed", ErrRemote)
 
 // remove also drops the parts of an upload that was cut off, and all versions of the object.
 // A bucket that keeps versions would otherwise only hide what has expired or was purged.
 func (b *bucket) remove(ctx context.Context, name string) error {
+	if err := b.endUpload(ctx, name); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, b.timeout)
 	defer cancel()
 	key := b.key(name)
-	if err := b.client.RemoveIncompleteUpload(ctx, b.name, key); err != nil {
-		return remoteError(err)
-	}
 	info, err := b.client.StatObject(ctx, b.name, key, minio.StatObjectOptions{})
 	isMissing := minio.ToErrorResponse(err).StatusCode == http.StatusNotFound
 	if err != nil && !isMissing && !isRefusedForGood(err) {

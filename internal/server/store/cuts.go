@@ -5,9 +5,9 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/gate"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
@@ -91,7 +91,7 @@ func (s *Store) AddCuts(cuts []trust.Cut) error {
 	}
 	all = append(all, rising...)
 	err := s.writeCuts(all)
-	if errors.Is(err, syscall.ENOSPC) {
+	if durable.IsFull(err) {
 		s.cuts.fileIsBehind.Store(true)
 	} else if err != nil {
 		return err

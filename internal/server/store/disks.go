@@ -1,10 +1,12 @@
 package store
 
 import (
+	"errors"
 	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/gate"
@@ -146,6 +148,12 @@ type diskAway struct{}
 func (diskAway) Error() string        { return "the disk with those records is away" }
 func (diskAway) Is(target error) bool { return target == errNoObject }
 
+// isDetached reports whether an error says that a whole device or mount has gone.
+func isDetached(err error) bool {
+	number, _ := errors.AsType[syscall.Errno](err)
+	return slices.Contains([]syscall.Errno{syscall.ENODEV, syscall.ENXIO, syscall.ENOTCONN, syscall.ESTALE}, number)
+}
+
 // readFromDisk is readAt for an object. A bad sector is damage like any other.
 func (s *Store) readFromDisk(f *file, buf []byte, offset int64, mode durable.Mode) (b []byte, err error) {
 	err = fs.ErrNotExist
@@ -157,7 +165,7 @@ func (s *Store) readFromDisk(f *file, buf []byte, offset int64, mode durable.Mod
 		return nil, errRetired
 	case err == nil || durable.IsShortage(err):
 		return b, err
-	case isUnreadable(err):
+	case isUnreadable(err) && !isDetached(err):
 		f.failedReads.Add(1)
 		return b, nil
 	}

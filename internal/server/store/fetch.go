@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"slices"
 	"syscall"
 	"time"
@@ -37,10 +38,21 @@ func isLoss(err error) bool {
 	return errors.Is(err, io.EOF) || isMissing(err) || isUnreadable(err)
 }
 
-// isUnreadable reports whether the disk has failed a call, or the file system has found its own
-// records damaged. Readers take that for a loss, but it may pass: the bytes can still be there.
+// isUnreadable reports whether the disk or the file system has failed a call. Readers take that
+// for a loss, but it may pass: the bytes can still be there.
+//
+// Drives, controllers and file systems have many errors for that, such as ENODATA for a bad sector.
+// So every error of the system counts, unless it is known to mean something else.
 func isUnreadable(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EUCLEAN) || errors.Is(err, syscall.EBADMSG)
+	_, isOfTheSystem := errors.AsType[syscall.Errno](err)
+	if !isOfTheSystem || isMissing(err) || durable.IsShortage(err) {
+		return false
+	}
+	if call, ok := errors.AsType[*fs.PathError](err); ok && call.Op == "read" {
+		return true
+	}
+	isRefused := errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || durable.IsFull(err)
+	return !isRefused
 }
 
 // readAt returns what can be read of f at an offset, in buf. Bytes that are
@@ -57,10 +69,9 @@ func (s *Store) readAt(f *file, buf []byte, offset int64, mode durable.Mode) ([]
 		return nil, errRetired
 	case isMissing(err):
 		s.loseFile(f)
+	case durable.EndsWithinBlock(mode, n, err):
 	case isUnreadable(err):
 		f.failedReads.Add(1)
-	case mode == durable.Direct && n%durable.Block != 0:
-		// The end of a file that was cut in the middle of a block.
 	case !isLoss(err):
 		return nil, err
 	}
@@ -89,7 +100,7 @@ func (s *Store) readBlocksUntil(ctx context.Context, f *file, buf []byte, offset
 	if !f.remote {
 		return s.readAt(f, buf, offset, mode)
 	}
-	b, err := s.bucket.readAt(ctx, f.object(), buf, offset)
+	b, err := s.bucket.readAt(ctx, f.object(), f.RemoteSize, buf, offset)
 	if len(b) < len(buf) && f.retired.Load() {
 		return nil, errRetired
 	}

@@ -8,8 +8,8 @@ import (
 	"github.com/minio/minio-go/v7"
 )
 
-// Under Object Lock an unwanted object is first hidden by a marker, and only a note in the data folder has it
-// removed later. That note can be lost. But a marker does not prove that its object may go: anyone who may
+// Under Object Lock an unwanted object is first hidden by a marker, and is removed when its lock has ended.
+// A restart in between forgets it. But a marker does not prove that its object may go: anyone who may
 // delete can place one, and then the version is what the lock is there to save. So such an object is
 // shown again, and is settled like any other stray.
 
@@ -21,7 +21,7 @@ func (s *Store) revealHiddenStrays() error {
 			return false
 		}
 		f.remote = true
-		return !s.view.Load().hasID(f.id) && !s.hasFileOf(f)
+		return !s.view.Load().hasID(f.id) && !s.isSeenTo(f)
 	}
 	objects, err := s.bucket.listVersions(s.ctx, isStray)
 	if err != nil {

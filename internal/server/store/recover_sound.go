@@ -35,10 +35,10 @@ func (s *Store) recoverIfSound(f *file, isLast bool) (isDone bool, err error) {
 		err = again.End()
 	}
 	if errors.Join(err, again.Close()) != nil {
-		return false, s.remove(tmp)
+		return false, unlessFull(s.remove(tmp))
 	}
 	if err := s.fs.Rename(tmp, s.path(f)); err != nil {
-		return false, s.remove(tmp)
+		return false, unlessFull(s.remove(tmp))
 	}
 	if err := s.fs.SyncDir(filepath.Join(s.dir, logDir)); err != nil {
 		return false, unlessFull(err)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -92,9 +91,8 @@ func (s *Store) AwaitsMoves() bool {
 }
 
 // move replaces a segment with a copy in the remote store and a local file of
-// its indexes, so that only reading share data ever waits for that store. Until
-// that file is safe, a note says that the copy is unwanted: whatever a crash
-// leaves in the bucket is then removed.
+// its indexes, so that only reading share data ever waits for that store. A crash
+// leaves a stray, or the parts of an upload, which a note then has dropped.
 func (s *Store) move(old *file) error {
 	f := s.newFile(old.first, old.last, old.generation+1)
 	f.remote, f.RemoteSize = true, old.blockBytes()
@@ -102,7 +100,8 @@ func (s *Store) move(old *file) error {
 	if err != nil || old.hurt.Load() {
 		return err // damage is mended first
 	}
-	s.unwanted.Store(true)
+	losses := s.Losses()
+	s.mayHaveUploads.Store(true)
 	if err := durable.WriteFile(s.fs, s.pathOf(f, unwantedExt), nil); err != nil {
 		return err
 	}
@@ -110,7 +109,7 @@ func (s *Store) move(old *file) error {
 		if err := s.bucket.put(s.ctx, f.object(), &sweepReader{in: s.sweepBlocks(old, pace)}, f.RemoteSize); err != nil {
 			return err
 		}
-		sent, err := s.bucket.stat(s.ctx, f.object()) // before the reading, so that a change during it counts
+		sent, err := s.bucket.stat(s.ctx, f.object(), f.RemoteSize) // before the reading, so that a change during it counts
 		if err != nil {
 			return err
 		}
@@ -118,10 +117,13 @@ func (s *Store) move(old *file) error {
 		return s.verifyCopy(f, old, pace)
 	})
 	if err != nil {
+		if isInForce := old.retired.Load(); !isInForce {
+			s.unwanted.add(f, losses)
+		}
 		return err
 	}
 	err = s.withClaim([]*file{f}, func() error { return s.writeLastHeaders(f, headers) })
-	return errors.Join(err, s.keepObject(f))
+	return errors.Join(err, s.remove(s.pathOf(f, unwantedExt)))
 }
 
 // moveAs has send write and check the object of f, and then puts f in the place of old.
@@ -160,12 +162,6 @@ func (f *file) inheritDamagedBlocks(original *file) {
 	}
 }
 
-// keepObject removes the note on a segment that is in force. The claim keeps
-// it from being replaced meanwhile, which would need the note again.
-func (s *Store) keepObject(f *file) error {
-	return s.withClaim([]*file{f}, func() error { return s.remove(s.pathOf(f, unwantedExt)) })
-}
-
 type sweepReader struct {
 	in     *sweep
 	offset int64
@@ -186,7 +182,7 @@ func (s *Store) verifyCopy(f, old *file, pace pacer) error {
 	buffer := make([]byte, min(partsAtOnce*partSize, f.RemoteSize))
 	for from := int64(0); from < f.RemoteSize; from += int64(len(buffer)) {
 		wanted := buffer[:min(int64(len(buffer)), f.RemoteSize-from)]
-		got, err := s.bucket.readAt(s.ctx, f.object(), wanted, from)
+		got, err := s.bucket.readAt(s.ctx, f.object(), f.RemoteSize, wanted, from)
 		if err != nil {
 			return err
 		}
@@ -344,38 +340,4 @@ func (s *Store) repeatFailedReads(segments []*file) error {
 		f.notGiven.CompareAndSwap(failed, nil) // another read may have failed meanwhile
 	}
 	return nil
-}
-
-// removeUnwanted removes the objects of failed moves and of replaced segments.
-func (s *Store) removeUnwanted() error {
-	dir := filepath.Join(s.dir, segmentDir)
-	if !s.unwanted.Swap(false) {
-		return nil
-	}
-	var stillLocked error // of an object that may go later, and need not keep the others
-	names, err := s.fs.List(dir)
-	for _, name := range names {
-		f, ext := s.parseOwnName(name)
-		if f == nil || ext != unwantedExt || err != nil {
-			continue
-		}
-		if live := s.view.Load().byID[f.id]; live != nil {
-			err = s.keepObject(live)
-			continue
-		}
-		// No crash may bring back a file whose object has gone.
-		if err = errors.Join(s.remove(s.pathOf(f, remoteExt)), s.fs.SyncDir(dir)); err == nil {
-			err = s.bucket.remove(s.ctx, f.object())
-		}
-		if errors.Is(err, errVersionStays) {
-			stillLocked, err = err, nil
-		} else if err == nil {
-			err = s.remove(filepath.Join(dir, name))
-		}
-	}
-	err = cmp.Or(err, stillLocked)
-	if err != nil {
-		s.unwanted.Store(true)
-	}
-	return err
 }

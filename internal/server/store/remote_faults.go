@@ -29,7 +29,7 @@ func (s *Store) probeRemote() (err error) {
 	if err := s.bucket.put(s.ctx, probeObject, bytes.NewReader(sent), int64(len(sent))); err != nil {
 		return fmt.Errorf("putting an object: %w", err)
 	}
-	got, err := s.bucket.readAt(s.ctx, probeObject, make([]byte, len(sent)), 0)
+	got, err := s.bucket.readAt(s.ctx, probeObject, int64(len(sent)), make([]byte, len(sent)), 0)
 	if err != nil {
 		return fmt.Errorf("reading an object: %w", err)
 	}

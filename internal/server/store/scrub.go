@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/server/store/frame"
 	"github.com/shardwitness/shardwitness/internal/server/store/segment"
@@ -188,7 +189,8 @@ func (s *Store) scrubAgain(segments []*file, pace pacer) ([]*file, error) {
 	return segments, nil
 }
 
-// tryToScrub puts a segment off if the remote store fails.
+// tryToScrub puts a segment off if the remote store fails. One that cannot be opened becomes
+// unverified, so that the server is not ready until it has been read, and the pass goes on.
 func (s *Store) tryToScrub(f *file, pace pacer) (isPutOff bool, err error) {
 	if f.lacksObject() {
 		return false, nil
@@ -200,8 +202,12 @@ func (s *Store) tryToScrub(f *file, pace pacer) (isPutOff bool, err error) {
 	case errors.Is(err, ErrRemote):
 		s.opts.Logger.Warn("a segment in the remote store cannot be scrubbed", "file", f.stem(), "error", err)
 		return true, nil
+	case err == nil, errors.Is(err, ErrClosed), durable.IsShortage(err):
+		return false, err
 	}
-	return false, err
+	s.opts.Logger.Warn("a segment cannot be scrubbed", "file", f.stem(), "error", err)
+	s.distrustSegment(f)
+	return false, nil
 }
 
 func (s *Store) scrubSegment(f *file, pace pacer) error {

@@ -160,7 +160,7 @@ func (s *Store) findStrays() (strays []*file) {
 		}
 		f.remote, f.onDisk, f.RemoteSize = d == nil, d != nil, size
 		f.disk.Store(d)
-		if !s.hasFileOf(f) {
+		if !s.isSeenTo(f) {
 			strays = append(strays, f)
 		}
 	}
@@ -178,12 +178,10 @@ func (s *Store) findStrays() (strays []*file) {
 	return strays
 }
 
-// hasFileOf reports whether the data folder has an object's indexes or a note about it, so that other work will see to it.
-func (s *Store) hasFileOf(f *file) bool {
-	return slices.ContainsFunc([]string{s.path(f), s.pathOf(f, unwantedExt)}, func(path string) bool {
-		_, err := s.fs.Stat(path)
-		return !isMissing(err)
-	})
+// isSeenTo reports whether other work will see to an object: the data folder has its indexes, or it is about to be removed.
+func (s *Store) isSeenTo(f *file) bool {
+	_, err := s.fs.Stat(s.path(f))
+	return !isMissing(err) || s.unwanted.has(f)
 }
 
 // indexStray writes the indexes of an object that fits into a gap, and takes them in like a file that was put back.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -97,6 +98,7 @@ type stretchDisk struct {
 	durable.FS
 	path    string
 	failing bool
+	number  syscall.Errno // EIO if zero
 }
 
 type stretchFile struct {
@@ -114,7 +116,7 @@ func (d *stretchDisk) Open(name string, mode durable.Mode) (durable.File, error)
 
 func (f stretchFile) ReadAt(b []byte, offset int64) (int, error) {
 	if f.disk.failing && offset < durable.Block {
-		return 0, &fs.PathError{Op: "read", Path: f.disk.path, Err: syscall.EIO}
+		return 0, &fs.PathError{Op: "read", Path: f.disk.path, Err: cmp.Or(f.disk.number, syscall.EIO)}
 	}
 	return f.File.ReadAt(b, offset)
 }

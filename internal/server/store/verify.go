@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -132,8 +133,8 @@ func (f *file) on(d *dataDisk) (*vouching, int64) {
 	return nil, 0
 }
 
-// verifyOn is verifySegments for any disk.
-func (s *Store) verifyOn(d *dataDisk) error {
+// verifyOn is verifySegments for any disk. A segment that fails holds up no other.
+func (s *Store) verifyOn(d *dataDisk) (failure error) {
 	var due []*file
 	var total int64
 	for _, f := range s.view.Load().segments {
@@ -147,11 +148,12 @@ func (s *Store) verifyOn(d *dataDisk) error {
 	for _, f := range due {
 		// The claim keeps it from reading a segment while a purge punches holes in it.
 		err := s.withClaim([]*file{f}, func() error { return s.verify(f, d, float64(s.opts.sampled)/float64(total), pace) })
-		if err := unlessAway(unlessRetired(err)); err != nil {
+		failure = cmp.Or(failure, unlessAway(unlessRetired(err)))
+		if err := s.sleep(0); err != nil {
 			return err
 		}
 	}
-	return nil
+	return failure
 }
 
 // verify reads what a disk has of f. If that has only been mounted anew, it reads just a part of it.
@@ -250,10 +252,15 @@ func (s *Store) distrust(d *dataDisk) {
 // distrustAll has the data folder and all disks read again, even those that are away just now.
 func (s *Store) distrustAll() {
 	for _, f := range s.view.Load().segments {
-		s.vouchFor(f, &f.ofFile, neverVerified)
-		if f.onDisk {
-			s.vouchFor(f, &f.ofObject, neverVerified)
-		}
+		s.distrustSegment(f)
+	}
+}
+
+// distrustSegment has what the data folder and the disks hold of f read again.
+func (s *Store) distrustSegment(f *file) {
+	s.vouchFor(f, &f.ofFile, neverVerified)
+	if f.onDisk {
+		s.vouchFor(f, &f.ofObject, neverVerified)
 	}
 }
 

@@ -19,7 +19,7 @@ var notRecorded = version{}
 
 // lookAtObject notes how the object of a remote segment is now.
 func (s *Store) lookAtObject(f *file) error {
-	found, err := s.bucket.stat(s.ctx, f.object())
+	found, err := s.bucket.stat(s.ctx, f.object(), f.RemoteSize)
 	if err != nil {
 		return err
 	}

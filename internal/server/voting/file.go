@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
-	"syscall"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
@@ -176,7 +175,7 @@ func (f *file) shrinkOther() {
 func (f *file) writeFrame(of turn, votes []byte) error {
 	frame := f.encodeFrame(of, votes)
 	_, err := f.open.WriteAt(frame, f.end)
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if durable.IsFull(err) {
 		f.close() // a rewrite may fit into the room that the other file has
 		return fmt.Errorf("%w: %w", errNotWritten, err)
 	}

@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"runtime"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -165,7 +164,7 @@ func (c *Catalogue) Open(isDiskFull bool, fill func() error) (err error) {
 		if c.ranShort(shortages, err) || errors.As(err, new(SegmentError)) {
 			break
 		}
-		if errors.Is(err, syscall.ENOSPC) {
+		if durable.IsFull(err) {
 			isDiskFull = true
 		} else {
 			c.noteDamage(err)

@@ -36,7 +36,7 @@ func (d *Disk) Look() (hasChanged bool) {
 		return false // that says nothing about the disk
 	case errors.Is(err, ErrHung):
 		found.State = Hung
-	case errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.ENOSPC):
+	case errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || durable.IsFull(err):
 		found.State, found.Cause = Unwritable, err
 	case err != nil:
 		found.State, found.Cause = Failed, err

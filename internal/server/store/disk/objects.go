@@ -29,8 +29,7 @@ func (d *Disk) read(name string, length int, offset int64, mode durable.Mode) ([
 		defer in.Close()
 		b := durable.Aligned(length)
 		n, err := in.ReadAt(b, offset)
-		endsWithinBlock := mode == durable.Direct && n%durable.Block != 0
-		if errors.Is(err, io.EOF) || endsWithinBlock {
+		if errors.Is(err, io.EOF) || durable.EndsWithinBlock(mode, n, err) {
 			err = nil
 		}
 		return b[:n], err

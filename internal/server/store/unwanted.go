@@ -1,0 +1,122 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+)
+
+// This file removes the remote objects of failed moves and of replaced segments.
+//
+// The proof that an object may go is that the store holds what is wanted of it. No file can carry that
+// proof, since a data folder may be put back from any earlier moment. So it is kept in memory, and ends
+// with the run or with the next loss. An object that outlasts it is a stray, and is compared anew (strays.go).
+
+// An unwantedObject may be removed for as long as Store.Losses stays the same.
+type unwantedObject struct {
+	file   *file
+	losses uint64
+}
+
+// unwantedObjects are those that wait for their removal.
+type unwantedObjects struct {
+	mu   sync.Mutex
+	byID map[uint64]unwantedObject
+}
+
+func (u *unwantedObjects) add(f *file, losses uint64) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.byID == nil {
+		u.byID = map[uint64]unwantedObject{}
+	}
+	u.byID[f.id] = unwantedObject{file: f, losses: losses}
+}
+
+func (u *unwantedObjects) drop(f *file) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	delete(u.byID, f.id)
+}
+
+func (u *unwantedObjects) has(f *file) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	_, found := u.byID[f.id]
+	return found
+}
+
+func (u *unwantedObjects) oldestFirst() []unwantedObject {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return slices.SortedFunc(maps.Values(u.byID), func(a, b unwantedObject) int { return compareFiles(a.file, b.file) })
+}
+
+// removeUnwanted must not run during a move, whose upload it would end.
+func (s *Store) removeUnwanted() error {
+	var stillLocked error // of an object that may go later, and need not keep the others
+	for _, object := range s.unwanted.oldestFirst() {
+		err := s.removeIfStillUnwanted(object)
+		if errors.Is(err, errVersionStays) {
+			stillLocked = err
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		s.unwanted.drop(object.file)
+	}
+	return cmp.Or(s.endUploads(), stillLocked)
+}
+
+func (s *Store) removeIfStillUnwanted(object unwantedObject) error {
+	if s.view.Load().hasID(object.file.id) {
+		return nil // its indexes have been put back
+	}
+	// No crash may bring back a file whose object has gone.
+	if err := s.remove(s.path(object.file)); err != nil {
+		return err
+	}
+	if err := s.fs.SyncDir(filepath.Join(s.dir, segmentDir)); err != nil {
+		return err
+	}
+	if s.Losses() != object.losses {
+		return nil
+	}
+	return s.bucket.remove(s.ctx, object.file.object())
+}
+
+// endUploads drops the parts of uploads that were cut off, which no listing of objects shows. It removes no object.
+func (s *Store) endUploads() error {
+	if !s.mayHaveUploads.Swap(false) {
+		return nil
+	}
+	err := s.endNotedUploads()
+	if err != nil {
+		s.mayHaveUploads.Store(true)
+	}
+	return err
+}
+
+func (s *Store) endNotedUploads() error {
+	names, err := s.sortedSegmentNames()
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		f, ext := s.parseOwnName(name)
+		if f == nil || ext != unwantedExt {
+			continue
+		}
+		if err := s.bucket.endUpload(s.ctx, f.object()); err != nil {
+			return err
+		}
+		if err := s.remove(s.pathOf(f, unwantedExt)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
