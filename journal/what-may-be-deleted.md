@@ -27,8 +27,9 @@ A drain [deleted the sound copy of an object](bugs/drain-deletes-the-sound-copy.
 | `absorbStray` | a stray | Each record is in verified files, cut, purged or lost, and no read has failed. With damaged indexes it must also be replaced, or have stopped changing. |
 | `retryKeptFile` | a kept file | Two passes without a failed read found each record held, cut, purged or lost. |
 | `freePurgedIn` | blocks, by holes | Each is purged. That proof was missing. |
+| `freePurgedInLog` | frames, by holes | Each is purged. |
 | `punchExpired` | blocks, by holes | Each is cut. |
-| `removeUnwanted` | a remote object and its versions | In this very run its move has failed, or `replace` or `absorbStray` has had the proof, and nothing was lost since. A note used to be enough, which [was wrong](bugs/old-note-deletes-an-object.md). |
+| `removeUnwanted` | a remote object and its versions | In this very run its move has failed, or `replace` or `absorbStray` has had the proof, and no loss since can have touched its replacement. A note used to be enough, which [was wrong](bugs/old-note-deletes-an-object.md). |
 | `listSegments`, at a start | the indexes of a replaced segment that has moved | Its object becomes a stray. A replaced segment in the data folder is kept. Both used to go by their names alone. |
 | `listLogs`, at a start | a log that has been rewritten | A segment with its number gets its name only once it is synced. |
 | `listLogs` | an empty log, or an index without its log | Neither has a record. |

@@ -175,11 +175,10 @@ func (s *Store) freePurged() error {
 	for _, name := range s.orderedStreams() {
 		firstErr = cmp.Or(firstErr, s.examine(name, true))
 	}
-	return errors.Join(firstErr, s.freePurgedSegments())
+	return errors.Join(firstErr, s.freePurgedSegments(), s.freePurgedLogs())
 }
 
 // freePurgedSegments looks at each segment that was written before the orders came.
-// Logs need nothing: they are about to be rewritten.
 func (s *Store) freePurgedSegments() error {
 	orders := s.purges.Load()
 	if len(orders.from) == 0 {

@@ -6,7 +6,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 func TestAPurgeFreesAFloodThatIsStillInALog(t *testing.T) {
@@ -32,9 +33,47 @@ func TestAPurgeFreesAFloodThatIsStillInALog(t *testing.T) {
 	s.SetPolicy(purging(flooder.stream, 2))
 	must(t, s.freePurged())
 	after := taken()
-	knownbug.Expect(t, "a purge frees nothing of a log until there is room to rewrite it", func(t testing.TB) {
-		if after > before/2 {
-			t.Errorf("%d bytes of %d are still taken", after, before)
+	if after > before/2 {
+		t.Errorf("%d bytes of %d are still taken", after, before)
+	}
+}
+
+func TestHolesInALogSpareTheRestAndAreNeverClaimed(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{false, true} {
+		dir, flooder, other, m := t.TempDir(), newHost(0), newHost(2), model{}
+		s := open(t, dir, Options{manual: true})
+		for range 5 {
+			records := append(flooder.epochs(30, 8), other.epochs(1, 2)...)
+			must(t, s.Append(records))
+			m.add(records...)
 		}
-	})
+		s.opts.Reserve = 1 << 60
+		s.SetPolicy(purging(flooder.stream, 2))
+		must(t, s.freePurged())
+		s.opts.Reserve = 0
+		if s.Losses() > 0 || s.Stats().Damaged > 0 {
+			t.Error("the holes pass for damage")
+		}
+
+		suspended := purging(flooder.stream, trust.Suspended)
+		if restarts {
+			must(t, s.Close())
+			s = open(t, dir, Options{manual: true, Policy: suspended})
+		} else {
+			s.SetPolicy(suspended)
+		}
+		for range 2 {
+			if vouchesFor(t, s, flooder.stream, 45) {
+				t.Error("it vouches for a hole")
+			}
+			tellsTheTruth(t, s, m)
+			m.checkRange(t, s, flooder.stream, chain.Only(1))
+			m.checkRange(t, s, other.stream, chain.Everything)
+			records := other.epochs(1, 2)
+			must(t, s.Append(records))
+			m.add(records...)
+			settle(t, s)
+		}
+	}
 }

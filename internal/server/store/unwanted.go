@@ -13,9 +13,9 @@ import (
 //
 // The proof that an object may go is that the store holds what is wanted of it. No file can carry that
 // proof, since a data folder may be put back from any earlier moment. So it is kept in memory, and ends
-// with the run or with the next loss. An object that outlasts it is a stray, and is compared anew (strays.go).
+// with the run or with a loss. An object that outlasts it is a stray, and is compared anew (strays.go).
 
-// An unwantedObject may be removed for as long as Store.Losses stays the same.
+// An unwantedObject has the count of Store.Losses at which it was found unwanted.
 type unwantedObject struct {
 	file   *file
 	losses uint64
@@ -72,6 +72,13 @@ func (s *Store) removeUnwanted() error {
 	return cmp.Or(s.endUploads(), stillLocked)
 }
 
+// isStillUnwanted reports whether the store has lost nothing since, or at least nothing of the object's replacement.
+func (s *Store) isStillUnwanted(object unwantedObject) bool {
+	replacement := object.file.replacement
+	isReplacementWhole := replacement != nil && !replacement.hurt.Load() && !replacement.retired.Load()
+	return isReplacementWhole || s.Losses() == object.losses
+}
+
 func (s *Store) removeIfStillUnwanted(object unwantedObject) error {
 	if s.view.Load().hasID(object.file.id) {
 		return nil // its indexes have been put back
@@ -83,7 +90,7 @@ func (s *Store) removeIfStillUnwanted(object unwantedObject) error {
 	if err := s.fs.SyncDir(filepath.Join(s.dir, segmentDir)); err != nil {
 		return err
 	}
-	if s.Losses() != object.losses {
+	if !s.isStillUnwanted(object) {
 		return nil
 	}
 	return s.bucket.remove(s.ctx, object.file.object())

@@ -3,6 +3,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"net/http"
 	"os"
@@ -12,6 +13,8 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 )
 
 func TestADataFolderFromTheMiddleOfAMoveDeletesNoObject(t *testing.T) {
@@ -99,4 +102,24 @@ func TestAMaintenancePageOfAnyKindIsNoDamage(t *testing.T) {
 	remote.first.Store(nil)
 	must(t, s.checkObjects())
 	m.check(t, s)
+}
+
+func TestASmallPurgeLeavesNothingInTheBucket(t *testing.T) {
+	t.Parallel()
+	remote, h := startS3(t), newHost(0)
+	s := open(t, t.TempDir(), remote.options())
+	records := h.epochs(20, 5)
+	must(t, s.Append(records))
+	settle(t, s)
+	must(t, s.moveSegments())
+	s.SetPolicy(purging(h.stream, 20))
+	must(t, errors.Join(s.freePurged(), s.moveSegments()))
+
+	object, err := os.ReadFile(remote.segments("server")[0])
+	must(t, err)
+	knownbug.Expect(t, "a remote segment is rewritten only once a quarter of it is purged", func(t testing.TB) {
+		if bytes.Contains(object, records[len(records)-1].Share.Data) {
+			t.Error("the bucket still has a purged share")
+		}
+	})
 }

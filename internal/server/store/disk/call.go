@@ -1,6 +1,10 @@
 package disk
 
-import "time"
+import (
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+)
 
 // A disk hangs once a call has waited for so many ticks. A process that is paused or starved misses
 // its ticks, and so does not blame the disk. A drive may take 7 s to give up on a sector.
@@ -10,7 +14,7 @@ const (
 )
 
 // call runs work on the disk, and stops waiting for it if the disk hangs. The work may then finish at any
-// later time, so it must share no memory with the caller. Until it has, all calls fail at once, which
+// later time, so it must share no memory and no open file with the caller. Until it has, all calls fail at once, which
 // bounds the threads that a disk can hold.
 func call[Result any](d *Disk, work func() (Result, error)) (none Result, _ error) {
 	if d.abandoned.Load() > 0 {
@@ -19,10 +23,15 @@ func call[Result any](d *Disk, work func() (Result, error)) (none Result, _ erro
 	var result Result
 	var err error
 	done := make(chan struct{})
-	go func() {
+	run := func() {
 		defer close(done)
 		result, err = work()
-	}()
+	}
+	if d.fs == durable.OS {
+		goApart(run)
+	} else {
+		go run() // a simulated disk may use any descriptor
+	}
 
 	ticks := time.NewTicker(tick)
 	defer ticks.Stop()

@@ -43,11 +43,9 @@ func (d *Disk) Put(name string, from io.Reader, size int64) error {
 		return errors.ErrUnsupported
 	}
 	path := filepath.Join(d.folder, name)
-	out, err := call(d, func() (durable.File, error) { return d.fs.Open(path+tmpExt, durable.Create|durable.Direct) })
-	if err != nil {
-		return d.NoteWrite(err)
+	if err := d.write(path+tmpExt, durable.Create, func(durable.File) error { return nil }); err != nil {
+		return err
 	}
-	defer d.do(out.Close) // on a disk that hangs, the collector closes it
 	buf := durable.Aligned(int(min(chunkSize, size)))
 	for offset := int64(0); offset < size; offset += chunkSize {
 		chunk := buf[:min(chunkSize, size-offset)]
@@ -58,12 +56,16 @@ func (d *Disk) Put(name string, from io.Reader, size int64) error {
 		if !isLast && !slices.ContainsFunc(chunk, func(b byte) bool { return b != 0 }) {
 			continue
 		}
-		if _, err := call(d, func() (int, error) { return out.WriteAt(chunk, offset) }); err != nil {
-			return d.NoteWrite(err)
+		writeChunk := func(out durable.File) error {
+			_, err := out.WriteAt(chunk, offset)
+			if err == nil && isLast {
+				err = out.Sync()
+			}
+			return err
 		}
-	}
-	if err := d.do(out.Sync); err != nil {
-		return d.NoteWrite(err)
+		if err := d.write(path+tmpExt, durable.Write, writeChunk); err != nil {
+			return err
+		}
 	}
 	return d.change(name, func() error {
 		if err := d.fs.Rename(path+tmpExt, path); err != nil {
@@ -71,6 +73,21 @@ func (d *Disk) Put(name string, from io.Reader, size int64) error {
 		}
 		return d.fs.SyncDir(d.folder)
 	})
+}
+
+// write opens a file for one step, since no open file may outlast a call.
+func (d *Disk) write(path string, mode durable.Mode, step func(durable.File) error) error {
+	err := d.do(func() error {
+		out, err := d.fs.Open(path, mode|durable.Direct)
+		if err != nil {
+			return err
+		}
+		return errors.Join(step(out), out.Close())
+	})
+	if err != nil {
+		return d.NoteWrite(err)
+	}
+	return nil
 }
 
 // Remove needs no sync. If a crash undoes it, the store finds the object again.
