@@ -157,7 +157,8 @@ func isDetached(err error) bool {
 // readFromDisk is readAt for an object. A bad sector is damage like any other.
 func (s *Store) readFromDisk(f *file, buf []byte, offset int64, mode durable.Mode) (b []byte, err error) {
 	err = fs.ErrNotExist
-	if d := f.disk.Load(); d != nil && !f.lacksObject() {
+	d := f.disk.Load()
+	if d != nil && !f.lacksObject() {
 		b, err = d.ReadAt(f.object(), buf, offset, mode)
 	}
 	switch {
@@ -167,7 +168,11 @@ func (s *Store) readFromDisk(f *file, buf []byte, offset int64, mode durable.Mod
 		return b, err
 	case isUnreadable(err) && !isDetached(err):
 		f.failedReads.Add(1)
-		return b, nil
+		n := readAroundBadBlocks(buf, offset, len(b), func(block []byte, at int64) (int, error) {
+			got, err := d.ReadAt(f.object(), block, at, mode)
+			return len(got), err
+		})
+		return buf[:n], nil
 	}
 	s.loseBlocks(f, 0)
 	s.disks.mustPlace.Store(true)

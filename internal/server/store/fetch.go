@@ -18,6 +18,8 @@ const (
 	readGap   = 32 << 10  // reading over a gap this small is cheaper than another read
 	ioChunk   = 512 << 10 // the most background I/O that a commit can find ahead of it
 	sweepSize = 1 << 20
+
+	mostBadBlocks = 8 // that one read goes around
 )
 
 var errRetired = errors.New("the file was replaced while it was being read")
@@ -56,7 +58,7 @@ func isUnreadable(err error) bool {
 }
 
 // readAt returns what can be read of f at an offset, in buf. Bytes that are
-// lost make the result short, so they fail their checksum like any others.
+// lost make the result short or are zeros, so they fail their checksum like any others.
 func (s *Store) readAt(f *file, buf []byte, offset int64, mode durable.Mode) ([]byte, error) {
 	read := s.readCached
 	if mode == durable.Direct {
@@ -72,10 +74,32 @@ func (s *Store) readAt(f *file, buf []byte, offset int64, mode durable.Mode) ([]
 	case durable.EndsWithinBlock(mode, n, err):
 	case isUnreadable(err):
 		f.failedReads.Add(1)
+		n = readAroundBadBlocks(buf, offset, n, func(b []byte, at int64) (int, error) { return read(f, b, at) })
 	case !isLoss(err):
 		return nil, err
 	}
 	return buf[:n], nil
+}
+
+// readAroundBadBlocks finishes, block by block, a read that has failed after some bytes, and returns how far it has come.
+// A disk fails all of a long read for one bad sector, and other hosts' shares lie beside that. What fails again
+// is left as zeros. A drive may take seconds for each such block, so it gives up after a few.
+func readAroundBadBlocks(buf []byte, offset int64, done int, read func([]byte, int64) (int, error)) (reached int) {
+	reached = done
+	for failures := 0; done < len(buf) && failures < mostBadBlocks; {
+		at := offset + int64(done)
+		block := buf[done:min(done+int(durable.Block-at%durable.Block), len(buf))]
+		n, _ := read(block, at)
+		if n > 0 {
+			reached = done + n
+		}
+		if n < len(block) {
+			clear(block[n:])
+			failures++
+		}
+		done += len(block)
+	}
+	return reached
 }
 
 func (s *Store) readDirect(f *file, buf []byte, offset int64) (int, error) {

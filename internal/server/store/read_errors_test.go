@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // sectorErrors are what Linux gives for a failed read, besides EIO.
@@ -56,6 +57,23 @@ func TestAMediumErrorOnADiskIsNoMissingObject(t *testing.T) {
 	must(t, r.store.scrub(r.store.disks.all[0], r.store.unpaced()))
 	if f := r.store.view.Load().segments[0]; f.lacksObject() || f.failedReads.Load() == 0 {
 		t.Errorf("that the object is missing is %t, after %d failed reads", f.lacksObject(), f.failedReads.Load())
+	}
+}
+
+func TestABadSectorCostsOnlyTheRecordsInIt(t *testing.T) {
+	t.Parallel()
+	for _, disks := range [][]string{nil, {t.TempDir()}} {
+		disk := &stretchDisk{FS: roomyDisk{durable.OS}}
+		r := &rack{T: t, disks: disks, host: newHost(0), model: model{}}
+		r.store = open(t, t.TempDir(), Options{FS: disk, Disks: disks, DiskAfter: -time.Hour, manual: true})
+		r.append(r.host.epochs(20, 10))
+		f := r.store.view.Load().segments[0]
+		disk.path, disk.failing = r.store.path(f), true
+		if f.onDisk {
+			disk.path = r.objects(0)[0]
+		}
+		must(t, r.store.scrub(f.disk.Load(), r.store.unpaced()))
+		r.model.checkRange(t, r.store, r.host.stream, chain.Range{First: 2, Last: 20})
 	}
 }
 
