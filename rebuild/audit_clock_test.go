@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
@@ -40,4 +41,16 @@ func TestAnAuditListsAWrongClockInsideItsPeriod(t *testing.T) {
 			t.Errorf("%s: the audit finds %+v", name, report.Findings)
 		}
 	}
+}
+
+func TestAnAuditWithoutAPeriodListsAClockThatStaysBehind(t *testing.T) {
+	t.Parallel()
+	s := newScript(fixture.New(), "web-1").datedBy(time.Hour, chain.Turn).datedBy(time.Hour, chain.Stop)
+	servers := &spread{script: s, dateOf: func(_ int, e *epoch) int64 { return e.checkpoint.Time + e.seenAfter }}
+	report := servers.audit(t, chain.Whole.Since, chain.Whole.Until)
+	knownbug.Expect(t, "headers cannot tell a clock that is behind from a backlog", func(t testing.TB) {
+		if report.Count(Clock) == 0 {
+			t.Errorf("the audit finds %+v", report.Findings)
+		}
+	})
 }

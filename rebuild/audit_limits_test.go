@@ -69,12 +69,15 @@ func (s *spread) audit(t *testing.T, since, until int64) (report *Report) {
 		time.Sleep(time.Until(verdict.TimeOf(s.Now)))
 		v.made.Do(func() { v.gathers = gather.New(s, DefaultPatience) })
 		defer v.gathers.Close()
-		var end time.Time
+		var start, end time.Time
+		if since != chain.Whole.Since {
+			start = verdict.TimeOf(since)
+		}
 		if until != chain.Whole.Until {
 			end = verdict.TimeOf(until)
 		}
 		var err error
-		report, err = v.Audit(t.Context(), "web-1", verdict.TimeOf(since), end)
+		report, err = v.Audit(t.Context(), "web-1", start, end)
 		check(t, err)
 	})
 	return report

@@ -40,3 +40,13 @@ func TestAnExpiredEntryThatClaimsAFutureTimeIsReportedInItsWindow(t *testing.T) 
 		}
 	})
 }
+
+func TestAWindowAcrossAKilledHostsWholeCutIsOpen(t *testing.T) {
+	s := host(t).dated(chain.More)
+	o := s.showing(s.CutWhole(), oneServer).without(at(1, 0)).run(t, since(s.Now-hour), nil)
+	knownbug.Expect(t, "a whole cut does not say how its life ended", func(t testing.TB) {
+		if o.Verdict != Open {
+			t.Errorf("the window is %v", o)
+		}
+	})
+}

@@ -1,6 +1,14 @@
 # An audit did not list a wrong clock that never ran backwards
 
-Fixed.
+Open. The case that showed it is fixed, and so is every audit of a period.
+
+**Kind.** A verdict can mislead, or say less than it could.
+
+**Effect.** An audit without `--since` or `--until` does not list a clock that is behind, unless that jumps in an epoch with entries. Give a period.
+
+**Breaks.** 27.
+
+**Shown by.** `TestAnAuditWithoutAPeriodListsAClockThatStaysBehind`.
 
 **Found by** an independent tester.
 
@@ -13,5 +21,7 @@ An audit of a period also rebuilds the first and the last of each row of epochs 
 One without a period opens nothing, and says in its caveat that it cannot tell a clock that stays behind from a backlog: both leave the same headers and dates.
 
 **Cost.** An audit of a period opens a few more epochs of each host for each outage of over two minutes.
+
+**What is left to try.** A host that is an hour behind, and one whose epochs each arrive an hour late, leave the same headers and dates. Such an audit would have to open an epoch, which it promises not to do.
 
 **Test.** `TestAnAuditListsAWrongClockInsideItsPeriod`.

@@ -1,6 +1,14 @@
 # A held period of which nothing was deleted was reported as expired
 
-Fixed.
+Open. The case that showed it is fixed.
+
+**Kind.** A verdict can mislead, or say less than it could.
+
+**Effect.** If a cut goes by the servers' dates alone, and a hold ended before its date, a window inside that hold still gets an `expired` finding for earlier entries.
+
+**Breaks.** 24, 47.
+
+**Shown by.** `TestConsentsAloneDateACutBeforeAHoldThatHasEnded`.
 
 **Found by** an independent tester.
 
@@ -13,5 +21,7 @@ A whole cut still says [by which later date the life was retired](delegation-mak
 So does one that only the servers' dates back, if the hold ended before the plan's date: the life may have begun after that hold.
 
 **Options that lost.** Our first try went only by sightings, and missed `--by-servers-dates`. A rebuild could go by the first checkpoint that is kept. But then a host's time would take a doubt away.
+
+**What is left to try.** A consent could carry the start of the hold that has stopped it, which changes its format.
 
 **Tests.** `TestAPeriodOnHoldIsNotReportedAsExpired` and `TestACutGoesNoFurtherThanASightingThatIsOldEnough`.

@@ -1,6 +1,14 @@
 # Expiry turned a killed host's later windows from open into intact
 
-Fixed.
+Open. It is fixed for windows that begin after the cut's date.
+
+**Kind.** A verdict can mislead, or say less than it could.
+
+**Effect.** Once a killed host's life is cut whole, a rebuild that reaches back before the cut's date is `intact`, with the finding `expired`. It was `open`, and a search still is.
+
+**Breaks.** 19.
+
+**Shown by.** `TestAWindowAcrossAKilledHostsWholeCutIsOpen`.
 
 **Found by** an independent tester.
 
@@ -12,5 +20,7 @@ Fixed.
 If the host has a later life, that one answers for the window.
 
 **Cost.** The same holds for a life that had stopped cleanly, since nothing is left to show that. The servers could say so in their consents, but they need not agree on a life's last batches.
+
+**What is left to try.** The consents and the cut could say whether the life's last header is a stop. Without that, every life that has expired after a clean stop would be `open` too.
 
 **Tests.** `TestExpiryLeavesAKilledHostsLaterWindowOpen`. `TestALifeThatIsCutWhole` had asserted the wrong answer.
