@@ -63,6 +63,18 @@ func (s *series) passEmptiedFiles() {
 	}
 }
 
+// wasRotatedAtLast reports whether s has a file without records that began right after the last
+// record read. A rotation hands the last number on to the new file, so the old one had no more.
+func (r *Reader) wasRotatedAtLast(s *series) bool {
+	for _, f := range r.shelf.files {
+		isEmptySuccessor := f.records == 0 && f.lastNumber == s.last().number && r.shelf.nameOf(f) == s.identity()
+		if isEmptySuccessor && !f.isGone && !s.isBackup(f) {
+			return true
+		}
+	}
+	return false
+}
+
 func (r *Reader) noteGoneUnlessSeamless(s *series) {
 	goesOn := func(f *file) bool { return f.firstNumber == s.last().number+1 }
 	if s.last().number == 0 || !slices.ContainsFunc(s.files, goesOn) {
@@ -114,7 +126,9 @@ func (r *Reader) noteGone(s *series) {
 	if s.isClosed {
 		return
 	}
-	r.stream.Note(chain.SourceLost, 0, "the last record read is no longer in the journal, so later ones may be gone unread too")
+	if s.isInMemory || !r.wasRotatedAtLast(s) {
+		r.stream.Note(chain.SourceLost, 0, "the last record read is no longer in the journal, so later ones may be gone unread too")
+	}
 	s.isClosed, s.isSaved = true, false
 }
 

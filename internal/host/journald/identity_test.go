@@ -331,3 +331,18 @@ func TestAFileThatIsVacuumedAfterItWasReadIsNoDamage(t *testing.T) {
 	read()
 	s.expect(t, "vacuumed", numbered(0, 6))
 }
+
+// A user's file is rotated and vacuumed at once. The new one has no record yet, and has the last number of the old one.
+func TestAnEmptyFileShowsWhetherTheOneBeforeItHadMore(t *testing.T) {
+	for handedOn, notes := range map[uint64][]string{3: nil, 4: {lost(0)}} {
+		f, s := newFolder(t), newSpool()
+		b := madeFile{}.add(1, 0, 3).encode()
+		f.writeBytes("user-1000.journal", b)
+		s.run(t, f.folders())
+		le.PutUint64(b[atRecords:], 0)
+		le.PutUint64(b[atLastNumber:], handedOn)
+		f.writeBytes("user-1000.journal", b)
+		s.runWithKills(t, f.folders())
+		s.expect(t, handedOn, numbered(0, 3), notes...)
+	}
+}

@@ -154,3 +154,17 @@ func TestAUsersRotatedFileWithLowerNumbersOfALaterBootIsRead(t *testing.T) {
 		s.expect(t, "a later boot", numbered(0, 9))
 	})
 }
+
+// The last record before the rotation is a user's, so the numbers of the system's files skip.
+func TestAVacuumRightAfterAUsersRecordCausesNoNote(t *testing.T) {
+	all := madeFile{}.add(1, 0, 4)
+	f, s := newFolder(t), newSpool()
+	f.write("system.journal", all.part(0, 2))
+	f.write("user-1000.journal", all.part(2, 3))
+	s.run(t, f.folders())
+	f.write("system.journal", all.part(3, 4))
+	s.run(t, f.folders())
+	knownbug.Expect(t, "a vacuum right after a rotation can report a loss that is none", func(t testing.TB) {
+		s.expect(t, "vacuumed", numbered(0, 4))
+	})
+}
