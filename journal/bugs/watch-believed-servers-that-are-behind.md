@@ -12,6 +12,8 @@ Fixed.
 
 The first fix made the watcher blind unless seven lists said `ready`. Its test passed, but the real programs still showed the bug: a server is `ready` once it has all that repair can get.
 
+The second took any checkpoint of the life. An independent tester showed that a liar could then list an expired host at an epoch for which nobody sends the cut.
+
 **Cost.** One more question in a look in which some host is in under four lists.
 
 **Test.** `TestServersThatAreBehindHideNoHostFromAWatcher`, `TestLiarsCannotShowAWatcherAHostThatHasExpired`.

@@ -74,6 +74,18 @@ func showingCheckpoint(c *chain.Checkpoint) *hostile.Story {
 	}}
 }
 
+// listingAt returns the story that a host's first life ends in some epoch, and has the given checkpoint there.
+func listingAt(host string, epoch uint32, c *chain.Checkpoint) *hostile.Story {
+	return &hostile.Story{Instead: func(server int, question wire.Message) []wire.Message {
+		if question.Kind() != wire.KindAskHeads {
+			return showingCheckpoint(c).Instead(server, question)
+		}
+		span := chain.Span{Indexes: chain.Range{Last: 1}, FirstSeq: 1, NextSeq: 2}
+		outline := chain.Outline{Epoch: epoch, Received: time.Now().UnixMicro(), Spans: []chain.Span{span}}
+		return []wire.Message{&wire.Listed{Stream: chain.Stream{Host: host, Life: 1}, Outline: outline}, &wire.Mark{State: chain.Ready}}
+	}}
+}
+
 // R39. Every watcher hears other lies, and all must say the same: those that have watched all along, and new ones.
 func TestThreeLiarsNeitherRaiseNorSilenceAnAlert(t *testing.T) {
 	onSimulatedTime(t, marked, accomplices, func(t *testing.T, s *site) {
@@ -219,6 +231,8 @@ func TestServersThatAreBehindHideNoHostFromAWatcher(t *testing.T) {
 		s.tell(behind, key, claiming(chain.More, 1, nil))
 		s.tell(away, key, down)
 		expectWatched(t, w, watch.Stopped, 1)
+		s.tell(servers(0), key, listingAt("invented", 1, h.Epoch.Checkpoint))
+		expectWatched(t, w, watch.Stopped, 1)
 	})
 }
 
@@ -237,12 +251,11 @@ func TestLiarsCannotShowAWatcherAHostThatHasExpired(t *testing.T) {
 		}
 		time.Sleep(3 * time.Minute)
 
-		listing, showing := claiming(chain.More, 1, []string{name}), showingCheckpoint(h.Epoch.Checkpoint)
-		story := &hostile.Story{Instead: func(server int, question wire.Message) []wire.Message {
-			return append(listing.Instead(server, question), showing.Instead(server, question)...)
-		}}
-		if statuses, err := s.newWatcher(t, accomplices, story).Look(t.Context(), nil); err != nil || len(statuses) > 0 {
-			t.Errorf("a watcher says %+v (%v)", statuses, err)
+		for _, epoch := range []uint32{1, 2, trust.WholeLife} {
+			story := listingAt(name, epoch, h.Epoch.Checkpoint)
+			if statuses, err := s.newWatcher(t, accomplices, story).Look(t.Context(), nil); err != nil || len(statuses) > 0 {
+				t.Errorf("told of epoch %d, a watcher says %+v (%v)", epoch, statuses, err)
+			}
 		}
 	})
 }

@@ -37,8 +37,7 @@ func (w *Watcher) addOutvoted(ctx context.Context, lists []list) (displaced map[
 			continue
 		}
 		for _, shown := range answers {
-			if checkpoint := h.ownCheckpoint(shown[place].checkpoint, cluster); checkpoint != nil {
-				h.end.Epoch = checkpoint.Epoch
+			if checkpoint := h.ownCheckpoint(shown[place].checkpoint, cluster); checkpoint != nil && checkpoint.Epoch == h.end.Epoch {
 				h.received = checkpoint.Time
 				h.enrollment = &checkpoint.Enrollment
 				displaced[h.name] = w.hosts[h.name]
