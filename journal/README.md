@@ -130,6 +130,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [no-epoch-costs-another.md](no-epoch-costs-another.md) | Doubt that loses no entry, swollen epochs, and a rebuild's memory |
 | [not-recording.md](not-recording.md) | Stops and clocks: when "intact" misleads |
 | [old-verdicts.md](old-verdicts.md) | Why `verify` of e74b3cf8 and of today differ on some bundles |
+| [one-account-for-waiting.md](one-account-for-waiting.md) | How the sum of a rebuild's waits is bounded, and what a run does while it has time and when it has none |
 | [one-allowance.md](one-allowance.md) | What liars may cost a round, and why a slow honest server cannot be told from them |
 | [parts.md](parts.md) | Questions of many parts, and one fetcher that asks them |
 | [rebuild-all-cores.md](rebuild-all-cores.md) | What the servers cost a long rebuild |

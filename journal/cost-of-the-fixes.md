@@ -71,3 +71,20 @@ The last two rows are for one host, which sent 400,000 lines of 300 bytes from a
 
 Saving differs by less than its runs do. A rebuild takes about 6% more processor time, and the search about 9% more time. We did not trace either to one fix.
 Not timed were followed files, requests with keys, a search of JSON, a cluster without agreement, and the servers' search for lost entries at the size of a fleet.
+
+A later comparison was made in the same way, and had no violation. The last two rows are for ten seconds of 100 hosts with 5,000 entries a second, in a cluster without agreement.
+
+| | 93b3c97c | e0a54b51 |
+|---|---|---|
+| p99 to saved, ms | 623, 121, 121 | 120, 137, 116 |
+| The servers' processor seconds | 592, 515, 531 | 521, 546, 530 |
+| The emitters' processor seconds | 344, 326, 334 | 330, 344, 336 |
+| Seconds to catch up | 22, 13, 14 | 14, 14, 15 |
+| Million entries rebuilt in a second | 2.4, 2.8, 2.6 | 2.4, 2.2, 2.4 |
+| The rebuild's processor seconds | 45.4, 47.8, 46.7 | 47.9, 50.2, 44.6 |
+| Without agreement, the median to saved, ms | 42, 42, 42 | 46, 46, 46 |
+| Without agreement, the servers' processor seconds | 12.4, 12.8, 11.8 | 22.6, 23.2, 26.5 |
+
+With agreement, saving again differs by less than its runs do, and a rebuild is about a tenth slower. Without it, the servers use nearly twice the processor time.
+They now check every batch's signature, and [wait for seven stores](bugs/frozen-host-before-the-switch.md). We did not time the two apart.
+The rebuild of those 100 hosts went from about 50,000 entries a second to 36,000. Followed files, the journal's reader, reads from a further disk and the syncs of `rebuild --all` were not timed.

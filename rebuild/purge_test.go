@@ -136,6 +136,15 @@ func TestAPurgeOfTheHostsReceiptsDoesNotMakeAThiefsRivalValid(t *testing.T) {
 	}
 }
 
+func TestWithoutAgreementAPurgeLeavesTheEpochBeforeItValid(t *testing.T) {
+	o := unmarkedHost(t).dated(chain.Turn).dated(chain.Turn).purgedFrom(t, 3).run(t, chain.Whole, nil)
+	knownbug.Expect(t, "the unmarked epoch before a purge comes only apart, although no thief has touched it", func(t testing.TB) {
+		if len(o.valid) != 12 {
+			t.Errorf("twelve entries were saved and not purged, and the rebuild gives %v", o)
+		}
+	})
+}
+
 // An honest host's purge withholds one unmarked epoch at most, and none that receipts of its own settle.
 func TestAPurgeWithholdsOnlyTheUnmarkedEpochBeforeIt(t *testing.T) {
 	s := unmarkedHost(t).dated(chain.Turn).dated(chain.Turn)

@@ -6,51 +6,43 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 
 | Open, in whole or in part | |
 |---|---|
-| [absent-peers-count-as-keepers.md](absent-peers-count-as-keepers.md) | Servers can say that they have erased held entries which only one peer keeps |
 | [audit-incomplete-among-holes.md](audit-incomplete-among-holes.md) | A slow save can make a running host `incomplete` while three servers are out |
-| [audit-misses-a-misdated-stop.md](audit-misses-a-misdated-stop.md) | An audit does not name a stop that an old clock has dated before its period |
-| [audit-misses-a-rewritten-rotated-file.md](audit-misses-a-rewritten-rotated-file.md) | An audit misses the rewriting of a rotated file that stood still through a run |
-| [audit-skims-past-a-listed-rival.md](audit-skims-past-a-listed-rival.md) | An audit skims an epoch although three servers list a rival checkpoint |
+| [audit-misses-a-clock-that-never-runs-backwards.md](audit-misses-a-clock-that-never-runs-backwards.md) | An audit did not list a wrong clock that never ran backwards |
+| [audit-without-a-period-misses-a-rewritten-log.md](audit-without-a-period-misses-a-rewritten-log.md) | `audit` without a period, and `hosts`, do not name a rewritten log |
 | [batch-opens-in-two-ways.md](batch-opens-in-two-ways.md) | A thief can make a batch that opens in two ways in an exhibit |
 | [busy-host-falls-behind-slow-saves.md](busy-host-falls-behind-slow-saves.md) | A host that writes over 2 MiB in the time of one save falls behind |
 | [copied-host-runs-on.md](copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
-| [copies-without-a-key-or-finding.md](copies-without-a-key-or-finding.md) | A request without a key can be stored twice with no finding |
+| [copies-without-a-key-or-finding.md](copies-without-a-key-or-finding.md) | A request without a key can be stored twice |
 | [cut-link-stops-a-sites-hosts.md](cut-link-stops-a-sites-hosts.md) | Without relays, one cut link stops the hosts of a small site |
-| [cut-message-reported-elsewhere.md](cut-message-reported-elsewhere.md) | A range can lack the finding of a message that was cut short |
-| [damaged-enrollment-ends-the-emitter.md](damaged-enrollment-ends-the-emitter.md) | The packaged emitter exits on a damaged enrollment, and does not wait |
-| [dated-grant-and-an-earlier-life.md](dated-grant-and-an-earlier-life.md) | A grant with `--since` leaves every window of a host with an earlier life `incomplete` |
 | [default-allowance-is-large.md](default-allowance-is-large.md) | Thirty stolen hosts may write as much as a whole fleet |
-| [delegation-makes-a-silent-host-absent.md](delegation-makes-a-silent-host-absent.md) | After `delegate`, a host that was silent is said not to have existed |
-| [disk-image-forgets-a-quiet-hold.md](disk-image-forgets-a-quiet-hold.md) | An authority whose whole disk is put back can delete what was under a quiet hold |
+| [disk-image-forgets-a-quiet-hold.md](disk-image-forgets-a-quiet-hold.md) | An authority whose whole disk is put back can purge what was under a quiet hold |
 | [endless-lists-cost-an-idle-server.md](endless-lists-cost-an-idle-server.md) | Liars who list invented streams without end keep an idle server busy |
 | [epoch-dated-ahead-is-unavailable.md](epoch-dated-ahead-is-unavailable.md) | An epoch that two clocks have dated ahead needs a grant that ends later |
 | [epoch-secret-stays-on-the-heap.md](epoch-secret-stays-on-the-heap.md) | An epoch's secret can stay on the heap after its use |
 | [epoch-wrapped-to-lost-keys.md](epoch-wrapped-to-lost-keys.md) | One start with an old cluster file can block a host |
+| [expired-entry-with-a-later-claim.md](expired-entry-with-a-later-claim.md) | An entry that claims a later time expires, and its window has no finding |
 | [false-hosts-take-half-a-relay.md](false-hosts-take-half-a-relay.md) | A stolen registrar's false hosts take half of a relay's places |
 | [few-true-clocks-misdate-records.md](few-true-clocks-misdate-records.md) | Records get wrong dates while fewer than five peers tell the true time |
-| [findings-for-files-without-lost-lines.md](findings-for-files-without-lost-lines.md) | Two harmless changes of a folder give findings |
-| [fleet-run-misses-a-disputed-tail.md](fleet-run-misses-a-disputed-tail.md) | A run over the fleet says `intact` when its time for disputed ends runs out |
+| [findings-for-files-without-lost-lines.md](findings-for-files-without-lost-lines.md) | Harmless changes of a folder can give findings |
 | [fleets-grant-buries-a-read.md](fleets-grant-buries-a-read.md) | A grant for the whole fleet can push the record of a read out of the log |
-| [fleets-rebuild-waits-for-other-writers.md](fleets-rebuild-waits-for-other-writers.md) | `rebuild --all` waits for whatever else writes to its file system |
 | [flood-within-its-declared-rate.md](flood-within-its-declared-rate.md) | A flood within its declared rate can fill a host's buffer |
 | [floods-share-a-full-link.md](floods-share-a-full-link.md) | A flood gets a quarter of a link that the other hosts alone would fill |
-| [frozen-host-before-the-switch.md](frozen-host-before-the-switch.md) | Before the switch to agreement, a frozen host can count stale receipts |
 | [grants-grow-slowly-far-apart.md](grants-grow-slowly-far-apart.md) | Repair is slow between sites that are very far apart |
 | [held-back-life-is-not-repaired.md](held-back-life-is-not-repaired.md) | A server whose disk is nearly full stays behind on a life that it holds back |
-| [held-entries-are-not-refilled.md](held-entries-are-not-refilled.md) | Servers that obeyed a cut before a hold never get those entries back |
-| [held-period-is-called-expired.md](held-period-is-called-expired.md) | A held period of which nothing was deleted is reported as expired |
+| [held-period-is-called-expired.md](held-period-is-called-expired.md) | A held period of which nothing was deleted was reported as expired |
 | [hold-on-three-servers.md](hold-on-three-servers.md) | A hold that has reached only three servers protects nothing |
 | [hung-relays-stop-a-running-host.md](hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
 | [image-on-the-same-device.md](image-on-the-same-device.md) | An image with holes that is put back onto the same device is ready at once |
 | [input-tests-under-overload.md](input-tests-under-overload.md) | Tests of the inputs fail on an overloaded machine |
 | [judges-excuse-broken-promises.md](judges-excuse-broken-promises.md) | The judges of the promise check and of the simulator excuse broken promises |
 | [killed-starts.md](killed-starts.md) | On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew |
+| [last-journal-record-uploaded-again.md](last-journal-record-uploaded-again.md) | An upload's last journal records can be repeated without a finding |
 | [late-liars-slow-repairs-tries.md](late-liars-slow-repairs-tries.md) | Liars who end each slice late make repair's three tries take many minutes |
-| [liars-hold-a-rebuild-for-minutes.md](liars-hold-a-rebuild-for-minutes.md) | While honest servers are down, liars can hold a rebuild for many minutes |
+| [liar-shows-a-cut-from-before-a-quiet-hold.md](liar-shows-a-cut-from-before-a-quiet-hold.md) | A liar who has cuts from before a quiet hold can have a rebuild call held entries expired |
 | [liars-keep-servers-unsettled.md](liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
+| [liars-slow-a-run-of-few-jobs.md](liars-slow-a-run-of-few-jobs.md) | Liars can take a moment at every host of a run with few jobs |
 | [life-between-rekeying-and-publishing.md](life-between-rekeying-and-publishing.md) | A life that ends between a re-keying and its publishing is not cut up to the date |
 | [life-number-given-out-again.md](life-number-given-out-again.md) | A restored authority can give a life's number out again |
-| [link-moves-away-and-back.md](link-moves-away-and-back.md) | A link that moves away and back during a stop hides a log |
 | [log-moved-in-and-removed-unseen.md](log-moved-in-and-removed-unseen.md) | A log can still come and go between two looks without a finding |
 | [long-rival-forks-later-epochs.md](long-rival-forks-later-epochs.md) | A thief's long branch forks what a host saves in later epochs |
 | [lost-bucket-beside-three-faults.md](lost-bucket-beside-three-faults.md) | A server that has lost its bucket waits on while three peers are faulty |
@@ -58,53 +50,41 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [lost-site-loses-an-outages-entries.md](lost-site-loses-an-outages-entries.md) | The loss of the site with four servers loses all that was saved while another site was down |
 | [many-holes-cannot-be-matched.md](many-holes-cannot-be-matched.md) | A stream with more holes than a list has stretches cannot be matched |
 | [memory-beyond-its-bound.md](memory-beyond-its-bound.md) | Thieves or large messages can take a server or an emitter past its memory bound |
-| [needless-loss-after-a-flush.md](needless-loss-after-a-flush.md) | A start after a short run and a flush of the journal can report a loss that is none |
+| [needless-loss-after-a-vacuum.md](needless-loss-after-a-vacuum.md) | A vacuum of the journal right after a rotation can report a loss that is none |
 | [no-start-on-a-disk-that-takes-no-change.md](no-start-on-a-disk-that-takes-no-change.md) | An emitter does not start while its disk refuses even to overwrite |
-| [old-clock-hides-a-stop-between-lives.md](old-clock-hides-a-stop-between-lives.md) | A new life that starts with an old clock and no network hides the stop before it |
 | [old-offer-needs-the-bucket.md](old-offer-needs-the-bucket.md) | While remote stores are down, an offer of an old batch gets no receipt |
-| [only-4096-purges.md](only-4096-purges.md) | A cluster can have only 4,096 purges |
-| [outdated-cuts-can-be-handed-in.md](outdated-cuts-can-be-handed-in.md) | Whoever has cuts from before a quiet hold can still hand them in |
+| [only-pattern-held-to-a-rate.md](only-pattern-held-to-a-rate.md) | A pattern of several files is held to a rate, although it is the host's only input |
 | [paused-holders-outwait-a-rebuild.md](paused-holders-outwait-a-rebuild.md) | A holder that is often paused waits for longer than a rebuild does |
-| [paused-rebuild-calls-servers-silent.md](paused-rebuild-calls-servers-silent.md) | A rebuild that is paused during its start calls ready servers silent |
-| [planted-bugs-go-unreached.md](planted-bugs-go-unreached.md) | The simulator does not reach some planted bugs, and `make planted` passes |
+| [planted-bugs-go-unreached.md](planted-bugs-go-unreached.md) | The simulator does not reach some planted bugs |
 | [promises-without-a-test.md](promises-without-a-test.md) | Some promises and ordinary faults have never been tested |
-| [purge-cannot-free-a-log.md](purge-cannot-free-a-log.md) | A purge frees nothing of a log that there is no room to rewrite |
-| [purge-makes-a-thiefs-batch-valid.md](purge-makes-a-thiefs-batch-valid.md) | A purge of the epoch after a crash makes a thief's batch valid |
+| [purge-withholds-the-epoch-before-it.md](purge-withholds-the-epoch-before-it.md) | A purge withholds the unmarked epoch before it |
 | [purged-bytes-can-stay.md](purged-bytes-can-stay.md) | Some purged or expired bytes stay on a disk or in a bucket |
-| [quiet-hold-keeps-expiry-overdue.md](quiet-hold-keeps-expiry-overdue.md) | A quiet hold keeps the alert `ExpiryOverdue` on |
-| [quiet-hold-shows-as-a-version.md](quiet-hold-shows-as-a-version.md) | A quiet hold can show as a cluster file that changes nothing |
 | [ready-on-an-old-comparison.md](ready-on-an-old-comparison.md) | Among 40,000 hosts, a server says `ready` on a comparison that is older than half a minute |
-| [refuted-order-can-be-handed-in.md](refuted-order-can-be-handed-in.md) | Whoever has the week's file can stop a host that has come back |
 | [relay-cannot-tell-a-host-from-thieves.md](relay-cannot-tell-a-host-from-thieves.md) | A crowded relay turns away the largest batch of a host that looks like the thieves |
 | [relays-clocks-slow-repair.md](relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
 | [relays-keep-three-servers-unsettled.md](relays-keep-three-servers-unsettled.md) | Relays that deliver to seven servers keep the others unsettled under load |
+| [removal-from-memory-within-a-boot.md](removal-from-memory-within-a-boot.md) | With systemd 256 and later, a removal from memory in the middle of a boot leaves no finding |
 | [removed-log-written-to-later.md](removed-log-written-to-later.md) | Lines that were added to a removed log after it was closed left later windows intact |
 | [retiring-leaves-windows-open.md](retiring-leaves-windows-open.md) | Two rare cases kept a registrar's host `open` |
-| [revocation-ends-the-alarm-of-a-loss.md](revocation-ends-the-alarm-of-a-loss.md) | A revocation and a restart end the alarm about a stream's lost end |
 | [rival-valid-while-all-holders-are-away.md](rival-valid-while-all-holders-are-away.md) | A thief's epoch is valid while every honest holder of the host's is away |
 | [rival-valid-while-the-epoch-after-a-crash-is-awaited.md](rival-valid-while-the-epoch-after-a-crash-is-awaited.md) | A thief's batch is valid while the host's epoch after a crash is awaited |
-| [rotation-during-a-start.md](rotation-during-a-start.md) | A rotation during a start made it give up a file that was still there |
-| [rotations-within-a-pattern-reorder-lines.md](rotations-within-a-pattern-reorder-lines.md) | Some rotations within a pattern reorder a log's lines |
 | [rsyslog-discards-in-a-burst.md](rsyslog-discards-in-a-burst.md) | The documented rsyslog action still lost messages of a burst |
-| [saved-entries-are-called-given-up.md](saved-entries-are-called-given-up.md) | After a crash and an expiry, `emit` says that saved entries were never saved |
-| [search-misses-a-long-backlog.md](search-misses-a-long-backlog.md) | A search exited with 0 although a line of its window was stored behind a long backlog |
 | [search-misses-an-early-cut.md](search-misses-an-early-cut.md) | A search exited with 0 over a hit that an early cut had taken |
 | [server-needs-mending-by-hand.md](server-needs-mending-by-hand.md) | Two faults leave a server in need of mending by hand |
 | [servers-must-reach-each-other.md](servers-must-reach-each-other.md) | Nothing is saved while the servers in a host's reach do not reach each other |
-| [short-outage-leaves-holes-in-a-rebuild.md](short-outage-leaves-holes-in-a-rebuild.md) | An outage of two seconds leaves holes in a running rebuild |
-| [sibling-log-under-another-name.md](sibling-log-under-another-name.md) | Another live log is sealed under a followed log's name |
+| [sibling-log-under-another-name.md](sibling-log-under-another-name.md) | Another live log can be sealed under a followed log's name |
 | [silent-bucket-fails-a-whole-read.md](silent-bucket-fails-a-whole-read.md) | A bucket that is silent for one object fails a server's whole read |
 | [silent-liars-withhold-after-a-theft.md](silent-liars-withhold-after-a-theft.md) | Silent liars withhold what a host saves after a theft |
-| [slow-liars-hold-an-audit.md](slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
 | [small-cluster-waits-a-round.md](small-cluster-waits-a-round.md) | Behind useless relays, a small cluster's hosts resume half a minute after an outage |
 | [stop-on-a-full-disk-that-copies.md](stop-on-a-full-disk-that-copies.md) | A stop on a full disk that copies on write can lose accepted entries |
-| [stopped-host-gets-new-keys.md](stopped-host-gets-new-keys.md) | After `stop` and the weekly expiry, routine enrollment takes a thief's new keys |
+| [stop-order-is-not-a-revocation-everywhere.md](stop-order-is-not-a-revocation-everywhere.md) | An exhibit and the watcher do not treat `stop` as a revocation |
+| [suspended-purge-leaves-a-thiefs-epoch.md](suspended-purge-leaves-a-thiefs-epoch.md) | A purge that was suspended half way can leave a thief's epoch valid |
 | [tests-depend-on-the-machine.md](tests-depend-on-the-machine.md) | Some tests fail on an overloaded machine, and others were eased so that they do not |
-| [thiefs-receipts-file.md](thiefs-receipts-file.md) | A thief's receipts file makes his rival valid |
+| [thiefs-receipts-file-forks.md](thiefs-receipts-file-forks.md) | A thief's receipts file can fork what was saved |
 | [thieves-put-off-larger-batches.md](thieves-put-off-larger-batches.md) | Thieves who fill the waiting room put off honest hosts' batches |
-| [two-paths-reorder-a-log.md](two-paths-reorder-a-log.md) | Two paths to one log reordered its lines |
+| [users-journal-numbered-again-and-rotated.md](users-journal-numbered-again-and-rotated.md) | A user's journal file with lower numbers goes unread if it is of a later boot and was rotated unseen |
 | [watchers-key-takes-an-investigators-places.md](watchers-key-takes-an-investigators-places.md) | A watcher's key has an investigator's places at a server |
-| [whole-cut-makes-a-killed-host-intact.md](whole-cut-makes-a-killed-host-intact.md) | Expiry turns a killed host's later windows from open into intact |
+| [whole-cut-makes-a-killed-host-intact.md](whole-cut-makes-a-killed-host-intact.md) | Expiry turned a killed host's later windows from open into intact |
 | [whole-cuts-stay-for-ever.md](whole-cuts-stay-for-ever.md) | The cuts of lives that have wholly expired are kept for ever |
 | [windows-files-are-open-to-others.md](windows-files-are-open-to-others.md) | On Windows, rebuilt entries get the rights of their folder |
 
@@ -117,7 +97,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [missed-revocation.md](missed-revocation.md) | Four servers that have missed a revocation still open key shares |
 | [refusals-lost-in-a-power-cut.md](refusals-lost-in-a-power-cut.md) | On a full disk, a count of refused entries can still be lost |
 | [relp-refusal-repeats-its-neighbours.md](relp-refusal-repeats-its-neighbours.md) | An oversize RELP message doubled those after it |
-| [removal-from-memory-within-a-boot.md](removal-from-memory-within-a-boot.md) | With systemd 256 and later, a removal from memory in the middle of a boot leaves no finding |
 | [rewritten-lines-are-not-read.md](rewritten-lines-are-not-read.md) | Lines that fit the position of a log that was rewritten during a stop are not read |
 | [signed-ends-can-be-misused.md](signed-ends-can-be-misused.md) | Liars can misuse the question for a signed end |
 | [strays-are-written-apart.md](strays-are-written-apart.md) | A window does not hold the entries that follow a clock which had passed its end |
@@ -125,6 +104,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 
 | Fixed | |
 |---|---|
+| [absent-peers-count-as-keepers.md](absent-peers-count-as-keepers.md) | Servers said that they had erased held entries which only one peer kept |
 | [advice-skips-the-recall.md](advice-skips-the-recall.md) | The advice to give up a branch skipped the recall |
 | [at-risk-and-exit-zero.md](at-risk-and-exit-zero.md) | `status` said that saved entries were at risk, and exited with 0 |
 | [audit-calls-a-saved-epoch-inserted.md](audit-calls-a-saved-epoch-inserted.md) | An audit called a saved epoch an insertion |
@@ -132,9 +112,12 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [audit-drops-refusals.md](audit-drops-refusals.md) | An audit that had to rebuild a host left its refusals out of the list |
 | [audit-misses-a-delay-at-the-end.md](audit-misses-a-delay-at-the-end.md) | An audit called a period intact although a full disk held the log back at its end |
 | [audit-misses-a-jump-of-the-clock.md](audit-misses-a-jump-of-the-clock.md) | An audit called a period intact although the clock had jumped over its end |
+| [audit-misses-a-misdated-stop.md](audit-misses-a-misdated-stop.md) | An audit did not name a stop that an old clock had dated before its period |
 | [audit-misses-a-rewritten-log.md](audit-misses-a-rewritten-log.md) | An audit or a short window missed a log that was rewritten during a stop |
+| [audit-misses-a-rewritten-rotated-file.md](audit-misses-a-rewritten-rotated-file.md) | An audit missed the rewriting of a rotated file that stood still through a run |
 | [audit-misses-a-wrong-clock.md](audit-misses-a-wrong-clock.md) | An audit called a period intact although a wrong clock had moved its edge |
 | [audit-said-intact.md](audit-said-intact.md) | An audit said intact of entries that it had not opened |
+| [audit-skims-past-a-listed-rival.md](audit-skims-past-a-listed-rival.md) | An audit skimmed an epoch although three servers listed a rival checkpoint |
 | [audit-skims-the-proof-of-a-loss.md](audit-skims-the-proof-of-a-loss.md) | An audit calls a loss an open end because it skims the epoch that proves it |
 | [audit-waits-for-receipts.md](audit-waits-for-receipts.md) | An audit from a life's start read on to the end of the run |
 | [awaited-checkpoint-beats-the-file.md](awaited-checkpoint-beats-the-file.md) | A rival checkpoint on one server held back what the receipts file stood for |
@@ -142,6 +125,8 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [awaiting-servers-ask-for-ever.md](awaiting-servers-ask-for-ever.md) | Servers that await the same batch ask each other for ever |
 | [backdated-life-in-a-range.md](backdated-life-in-a-range.md) | A range of numbers did not show that a life was dated back |
 | [backlog-before-first-save.md](backlog-before-first-save.md) | A flood's backlog had no bound until a run's first save |
+| [bad-sector-hides-its-neighbours.md](bad-sector-hides-its-neighbours.md) | One bad sector hides up to a megabyte of sound shares |
+| [bad-sector-is-never-repaired.md](bad-sector-is-never-repaired.md) | A bad sector, as a real drive reports it, is not repaired, and stops the scrub or a start |
 | [ballast-gave-just-enough.md](ballast-gave-just-enough.md) | A ballast gave up just enough room, and accepted entries were lost |
 | [behind-in-nothing-while-unsettled.md](behind-in-nothing-while-unsettled.md) | `status` showed "ready" and 0 behind for a server that lacked a saved batch |
 | [braces-cost-the-authority.md](braces-cost-the-authority.md) | A request of nothing but braces cost the authority thousands of times its size |
@@ -160,40 +145,53 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [containers-late-records.md](containers-late-records.md) | Late records of a container were dropped without a note |
 | [copied-bucket-is-not-read.md](copied-bucket-is-not-read.md) | A server was ready on a copy of its bucket that had holes |
 | [copied-host-strips-signatures.md](copied-host-strips-signatures.md) | A copy of a running host's memory strips the signatures of what that host saves next |
+| [copied-journal-folder.md](copied-journal-folder.md) | A copy of the journal's folder doubled every record |
 | [copies-of-a-log.md](copies-of-a-log.md) | Copies beside a log were sealed as new lines |
 | [copies-out-of-order.md](copies-out-of-order.md) | A restart could read the copies of a log out of order |
 | [crash-ends-at-a-future-time.md](crash-ends-at-a-future-time.md) | A crash or a stop that ended at a future time was reported in later windows |
 | [crash-loop-raises-no-alert.md](crash-loop-raises-no-alert.md) | Servers in a crash loop raised no alert |
 | [cut-answer-taken-for-junk.md](cut-answer-taken-for-junk.md) | One liar's overlong answers made repair take a saved batch for junk |
 | [cut-just-after-a-hold.md](cut-just-after-a-hold.md) | A cut that comes within 30 s after a hold deletes what is on hold, on every server |
+| [cut-message-reported-elsewhere.md](cut-message-reported-elsewhere.md) | A range could lack the finding of a message that was cut short |
 | [cut-of-a-late-batch.md](cut-of-a-late-batch.md) | A batch that was saved between asking and publishing was cut |
 | [cut-on-a-server-that-missed-a-hold.md](cut-on-a-server-that-missed-a-hold.md) | One new disk let three liars delete what was on hold, on every server |
 | [cut-spreads-past-a-hold.md](cut-spreads-past-a-hold.md) | Three liars could spread a cut that one honest server obeyed before a hold |
 | [cut-that-ignores-a-hold.md](cut-that-ignores-a-hold.md) | A restored authority's cut deleted what was on hold |
 | [cuts-of-an-earlier-release.md](cuts-of-an-earlier-release.md) | A store dropped the cuts of an earlier release |
+| [cuts-overwrote-a-stop.md](cuts-overwrote-a-stop.md) | `expire sign` overwrote a stop that was not yet published |
+| [damaged-enrollment-ends-the-emitter.md](damaged-enrollment-ends-the-emitter.md) | The packaged emitter exited on a damaged enrollment, and did not wait |
 | [damaged-unwrap-key-counts-for-writes.md](damaged-unwrap-key-counts-for-writes.md) | A server with a damaged unwrap key counted towards the margins |
+| [datagrams-lost-during-a-stop.md](datagrams-lost-during-a-stop.md) | Datagrams vanished uncounted while a slow client held up a stop |
 | [date-from-a-clock-that-was-ahead.md](date-from-a-clock-that-was-ahead.md) | A server whose clock was ahead withheld key shares for good |
+| [dated-grant-and-an-earlier-life.md](dated-grant-and-an-earlier-life.md) | A grant with `--since` left every window of a host with an earlier life `incomplete` |
 | [deaf-input-is-ready.md](deaf-input-is-ready.md) | An input that reads nothing looks healthy |
+| [delegation-makes-a-silent-host-absent.md](delegation-makes-a-silent-host-absent.md) | After `delegate`, a host that was silent was said not to have existed |
 | [detour-through-helpers-that-are-down.md](detour-through-helpers-that-are-down.md) | A detour kept calling helpers that were down |
 | [distance-is-taken-for-a-queue.md](distance-is-taken-for-a-queue.md) | Repair crawls if the fourth slowest peer is far away |
 | [distant-servers-are-doubted.md](distant-servers-are-doubted.md) | The wait for signed ends had distant honest servers doubted |
+| [distant-servers-were-unreachable.md](distant-servers-were-unreachable.md) | At a round trip of 300 ms, `status` called healthy servers unreachable |
 | [doubted-epoch-keeps-a-life.md](doubted-epoch-keeps-a-life.md) | One liar kept a dead host's whole life from being cut |
 | [drain-deletes-the-sound-copy.md](drain-deletes-the-sound-copy.md) | A drain deletes the sound copy of an object, and keeps a bad one |
 | [drain-never-begins.md](drain-never-begins.md) | A drain never begins while the data folder's disk is two thirds full |
 | [earlier-format-is-called-damage.md](earlier-format-is-called-damage.md) | A spool of format 1 was called damaged, and its credential another's |
 | [emit-limit-without-margin.md](emit-limit-without-margin.md) | An emitter's limit on its heap left no margin within 64 MB |
 | [empty-batch-ends-a-window.md](empty-batch-ends-a-window.md) | A copy's empty batch with a late time ends a window |
+| [empty-file-name-was-ignored.md](empty-file-name-was-ignored.md) | An empty `--evidence` or `--receipts` was ignored |
+| [empty-mark-was-called-expired.md](empty-mark-was-called-expired.md) | The mark of a refused entry was called expired |
 | [empty-slice.md](empty-slice.md) | A slice without hosts was an error |
 | [end-of-a-whole-cut.md](end-of-a-whole-cut.md) | Three liars could make the cut of a whole life name too low an end |
 | [ended-grant-and-clocks-set-back.md](ended-grant-and-clocks-set-back.md) | An ended grant worked again where most clocks were set back |
 | [enrollment-ends.md](enrollment-ends.md) | A host whose enrollment ends while it runs never writes again |
+| [evidence-replaced-evidence.md](evidence-replaced-evidence.md) | A repeated rebuild replaced the only evidence |
 | [exhibit-discloses-thousands.md](exhibit-discloses-thousands.md) | By default an exhibit disclosed thousands of entries that nobody had named |
 | [exhibit-shows-another-line.md](exhibit-shows-another-line.md) | An exhibit showed another text than its list had |
 | [expiry-on-a-full-disk.md](expiry-on-a-full-disk.md) | Expiry cannot free a full disk if more than 3% of the old data must stay |
 | [expiry-stops-a-returned-host.md](expiry-stops-a-returned-host.md) | The weekly expiry stopped a host that had come back |
 | [failed-hole-asks-for-all.md](failed-hole-asks-for-all.md) | A failed fetch of a hole asked for the whole epoch |
+| [failed-read-was-called-tampering.md](failed-read-was-called-tampering.md) | A failed read of evidence was called tampering |
 | [false-statements-in-the-guides.md](false-statements-in-the-guides.md) | The guides could lose a host's last entries, and said things that were not so |
 | [far-rival-forks-the-rest-of-a-life.md](far-rival-forks-the-rest-of-a-life.md) | A rival checkpoint at a far number forked all the rest of a life |
+| [farthest-time-overflowed.md](farthest-time-overflowed.md) | A request with a very distant end returned no entries |
 | [fast-clock-before-the-first-receipts.md](fast-clock-before-the-first-receipts.md) | A fast clock still hid a stop of a host that had carried no receipts |
 | [fast-clock-behind-held-receipts.md](fast-clock-behind-held-receipts.md) | A fast clock hid a stop from a rebuild that had read no receipts |
 | [first-epoch-ticket-keys.md](first-epoch-ticket-keys.md) | For seconds after an epoch is prepared, a thief can recover all its ticket keys |
@@ -201,6 +199,9 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [first-receipts-end-the-search.md](first-receipts-end-the-search.md) | A thief could end the search for the host's receipts |
 | [first-start-without-the-log.md](first-start-without-the-log.md) | A first start without the log did not read what was added to its rotated files |
 | [first-syslog-message-cut-short.md](first-syslog-message-cut-short.md) | A first syslog message that is cut short passes for a whole one |
+| [fleet-run-misses-a-disputed-tail.md](fleet-run-misses-a-disputed-tail.md) | A run over the fleet said `intact` when its time for disputed ends ran out |
+| [fleet-run-omits-a-lost-host.md](fleet-run-omits-a-lost-host.md) | Runs over the fleet left out a host that a rebuild calls damaged |
+| [fleets-rebuild-waits-for-other-writers.md](fleets-rebuild-waits-for-other-writers.md) | `rebuild --all` waited for whatever else wrote to its file system |
 | [flood-after-a-start-in-an-outage.md](flood-after-a-start-in-an-outage.md) | A flood can fill the buffer of a run that begins in an outage |
 | [flood-in-an-outage.md](flood-in-an-outage.md) | A flood during an outage delays other inputs afterwards |
 | [flood-on-a-narrow-link.md](flood-on-a-narrow-link.md) | On a narrow link, a flood of datagrams passed the time between its batches off as outages |
@@ -216,11 +217,13 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [fork-at-higher-numbers-cleared-the-way.md](fork-at-higher-numbers-cleared-the-way.md) | A fork at higher numbers made an insertion of the host's next epoch, and a thief's was valid |
 | [fork-at-higher-numbers-made-a-gap.md](fork-at-higher-numbers-made-a-gap.md) | A thief's batch at higher numbers made a gap of what all servers held |
 | [four-clocks-date-a-repair.md](four-clocks-date-a-repair.md) | Three liars and one wrong clock dated a repaired epoch in the future |
+| [frozen-host-before-the-switch.md](frozen-host-before-the-switch.md) | Before the switch to agreement, a frozen host could count stale receipts |
 | [frozen-host-counts-stale-receipts.md](frozen-host-counts-stale-receipts.md) | A host that is frozen with its clocks can count stale receipts |
 | [full-disk-cannot-move.md](full-disk-cannot-move.md) | A server's disk without a free byte cannot free itself by moves |
 | [full-disk-under-the-keys.md](full-disk-under-the-keys.md) | A full disk under the keys ended a running emitter |
 | [full-margin-over-held-entries.md](full-margin-over-held-entries.md) | The margin was full over held entries that only four servers had |
 | [full-margin-over-lost-entries.md](full-margin-over-lost-entries.md) | `status --wait` gave the full margin over saved entries that were lost |
+| [full-quota-ends-a-server.md](full-quota-ends-a-server.md) | A full quota stops a server, and it does not start again |
 | [full-quota-ends-the-emitter.md](full-quota-ends-the-emitter.md) | A full quota of Btrfs ended a running emitter, and lost what it had accepted |
 | [future-time-empties-later-windows.md](future-time-empties-later-windows.md) | One entry with a future time emptied every later window of time |
 | [future-time-keeps-later-periods-open.md](future-time-keeps-later-periods-open.md) | One entry with a future time keeps later periods open after its life has ended |
@@ -228,10 +231,12 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [gone-logs-fill-a-pattern.md](gone-logs-fill-a-pattern.md) | Logs that were gone used up a pattern's bound |
 | [grep-misses-journal-text.md](grep-misses-journal-text.md) | One control character hid a journal message from grep |
 | [habit-lost-in-a-long-outage.md](habit-lost-in-a-long-outage.md) | After a long outage, a steady input passed for a flood in the next one |
+| [half-a-line-of-a-killed-writer.md](half-a-line-of-a-killed-writer.md) | Half a line of a killed writer was sealed as a valid entry |
 | [half-a-relp-message-uncounted.md](half-a-relp-message-uncounted.md) | Half a RELP message was dropped uncounted |
 | [handshakes-keep-hosts-from-a-relay.md](handshakes-keep-hosts-from-a-relay.md) | Handshakes from thousands of addresses keep new hosts from a relay |
 | [hang-ups-behind-a-buffer.md](hang-ups-behind-a-buffer.md) | A host still hung up on a slow link whose bytes it could not see move |
 | [hanging-disk-counts-in-the-margin.md](hanging-disk-counts-in-the-margin.md) | A server whose disk hung counted towards the margin of writes |
+| [held-entries-are-not-refilled.md](held-entries-are-not-refilled.md) | Servers that obeyed a cut before a hold never got those entries back |
 | [hold-misses-another-case.md](hold-misses-another-case.md) | A hold on `web-*` left out `WEB-2` |
 | [hold-with-an-end-promises-too-much.md](hold-with-an-end-promises-too-much.md) | `hold --until` said that it kept more than it does |
 | [holder-blamed-for-a-withdrawn-question.md](holder-blamed-for-a-withdrawn-question.md) | An honest holder was blamed for a question that the rebuild had not repeated |
@@ -243,11 +248,14 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [holes-of-a-suspended-purge.md](holes-of-a-suspended-purge.md) | Servers claimed what a suspended purge had punched out |
 | [hopeless-votes-delay-a-question.md](hopeless-votes-delay-a-question.md) | A thief's hopeless votes delayed the question about a lost echo |
 | [host-keeps-what-servers-have-lost.md](host-keeps-what-servers-have-lost.md) | A host that still had a batch did not put it back, and a clean stop discarded it |
+| [hosts-missed-a-crash-before-a-new-life.md](hosts-missed-a-crash-before-a-new-life.md) | `hosts` did not list a crash that a reinstallation followed |
 | [http-redirection.md](http-redirection.md) | A POST to an unclean path was neither saved nor refused |
+| [hung-disk-blocks-a-restart.md](hung-disk-blocks-a-restart.md) | With one hung disk, a killed server cannot start again |
 | [hung-file-system-holds-a-stop.md](hung-file-system-holds-a-stop.md) | A file system that hung kept `emit` from stopping |
 | [idle-callers-blind-metrics.md](idle-callers-blind-metrics.md) | Eight idle callers blinded the monitoring |
 | [ignored-case-rewrites-a-range.md](ignored-case-rewrites-a-range.md) | `search -i -E` changed the ends of a range |
 | [image-on-another-device.md](image-on-another-device.md) | An image of a disk, with holes, is ready at once on another device |
+| [initrd-records-twice.md](initrd-records-twice.md) | The initrd's journal records were stored twice |
 | [inode-used-again.md](inode-used-again.md) | Without birth times, a rotated file that had an old file's inode was passed over with no finding |
 | [intact-just-after-a-thaw.md](intact-just-after-a-thaw.md) | A host that had only been frozen could be `intact` |
 | [interrupted-backup-put-back-in-part.md](interrupted-backup-put-back-in-part.md) | A backup of an interrupted command was not noticed if only what differed was put back |
@@ -264,16 +272,20 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [journal-after-a-power-cut-and-an-old-clock.md](journal-after-a-power-cut-and-an-old-clock.md) | After a power cut, a boot whose clock is behind can have its first journal records passed over |
 | [journal-after-a-power-cut.md](journal-after-a-power-cut.md) | After a power cut, the first journal records of the next boot were never read |
 | [journal-after-the-clock-is-set-back.md](journal-after-the-clock-is-set-back.md) | The journal is repeated or skipped after the clock is set back |
+| [journal-archives-come-late.md](journal-archives-come-late.md) | Journal archives that came after their newest file were never read |
+| [journal-backlog-removed-unread.md](journal-backlog-removed-unread.md) | Journal files that were removed during the first backlog left no finding |
 | [journal-flush-repeats-records.md](journal-flush-repeats-records.md) | A flush of the journal repeats records |
 | [journal-goes-deaf.md](journal-goes-deaf.md) | `--journal` can miss records with no finding |
 | [journal-memory-removed-before-a-flush.md](journal-memory-removed-before-a-flush.md) | Journal records that left the memory unseen went without a finding |
 | [journal-namespaces-unread.md](journal-namespaces-unread.md) | Journal namespaces were never read, and nothing said so |
 | [journal-of-newer-systemd.md](journal-of-newer-systemd.md) | With systemd 254 and later, boots and flushes gave false findings and repeats |
 | [journal-record-uploaded-again.md](journal-record-uploaded-again.md) | A journal record that was uploaded again could be repeated without a finding |
+| [journald-restart-passes-for-a-boots-start.md](journald-restart-passes-for-a-boots-start.md) | A restart of journald hid that a boot's first records were gone |
 | [junk-that-was-never-fetched.md](junk-that-was-never-fetched.md) | Repair called batches junk that it had not asked for |
 | [kept-connections-shut-others-out.md](kept-connections-shut-others-out.md) | 256 HTTP clients that kept their connections shut out the next |
 | [kept-disk-without-its-keys.md](kept-disk-without-its-keys.md) | A server that kept its disk and lost its old keys counted as whole |
 | [kept-file-is-read-once.md](kept-file-is-read-once.md) | One wrong read of a kept file has it deleted |
+| [kernel-drops-reported-elsewhere.md](kernel-drops-reported-elsewhere.md) | The kernel's drops of datagrams were reported thousands of entries from their hole |
 | [key-in-two-roles.md](key-in-two-roles.md) | A key with two roles could stop all writes |
 | [keys-wedge-a-full-spool.md](keys-wedge-a-full-spool.md) | Keys that came in an outage kept a full spool from being freed |
 | [kill-forgets-margin.md](kill-forgets-margin.md) | A killed emitter forgot what it owed to the last three servers |
@@ -295,8 +307,10 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [later-receipts-file-settles-nothing.md](later-receipts-file-settles-nothing.md) | A receipts file settled only the rivals of its own epoch |
 | [liar-and-a-narrow-link.md](liar-and-a-narrow-link.md) | One liar keeps a large epoch from a very narrow link, or keeps that server unready |
 | [liar-keeps-a-revoked-life-open.md](liar-keeps-a-revoked-life-open.md) | One liar keeps later windows open for a life that crashed and was revoked |
+| [liars-hold-a-rebuild-for-minutes.md](liars-hold-a-rebuild-for-minutes.md) | While honest servers were down, liars could hold a rebuild for many minutes |
 | [liars-lengthen-a-step.md](liars-lengthen-a-step.md) | Three liars made one step of the tracker as long as a pause |
 | [library-loses-positions-in-silence.md](library-loses-positions-in-silence.md) | A program that uses the library lost its positions to a change of spool, with no note |
+| [link-moves-away-and-back.md](link-moves-away-and-back.md) | A link that moved away and back during a stop hid a log |
 | [link-to-another-file.md](link-to-another-file.md) | A link in a log's folder could put another file into the stream |
 | [link-to-the-keys.md](link-to-the-keys.md) | A link in a log's folder put the host's keys into its stream |
 | [listener-takes-memory.md](listener-takes-memory.md) | A local user can make `emit` hold hundreds of MiB for each listener |
@@ -322,6 +336,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [lost-bucket-is-not-forgotten.md](lost-bucket-is-not-forgotten.md) | A server that has lost its bucket keeps the indexes of what was in it |
 | [lost-vote-returns-at-a-start.md](lost-vote-returns-at-a-start.md) | A vote for another enrollment came back at a start |
 | [loud-hosts-alarm-waits-for-a-slow-spare.md](loud-hosts-alarm-waits-for-a-slow-spare.md) | A loud host's alarm waits for a slow spare |
+| [maintenance-page-is-damage.md](maintenance-page-is-damage.md) | A proxy's maintenance page is taken for a damaged object |
 | [many-grants-take-memory.md](many-grants-take-memory.md) | Many stolen grants could take a server past its memory limit |
 | [many-thieves-behind-a-relay.md](many-thieves-behind-a-relay.md) | Many stolen hosts behind one relay can slow its other hosts |
 | [many-thieves-delay-repair.md](many-thieves-delay-repair.md) | Many stolen hosts and one liar delay the repair of other hosts |
@@ -333,12 +348,15 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [missing-log-comes-and-is-rotated.md](missing-log-comes-and-is-rotated.md) | A missing log that came and was rotated between two looks lost lines |
 | [misspelt-order-succeeds.md](misspelt-order-succeeds.md) | A misspelt revocation or stop of a registrar's host succeeded |
 | [move-forgets-damage.md](move-forgets-damage.md) | A move to the remote store forgets damage that is found meanwhile |
+| [named-pipe-loses-later-writers.md](named-pipe-loses-later-writers.md) | `emit` on a named pipe destroyed the lines of later writers, and exited with 0 |
+| [needless-loss-after-a-flush.md](needless-loss-after-a-flush.md) | A start after a short run and a flush of the journal reported a loss that was none |
 | [needless-question-holds-up-a-rebuild.md](needless-question-holds-up-a-rebuild.md) | A question that was no longer needed was put to a slow liar again |
 | [never-direct-to-slow-servers.md](never-direct-to-slow-servers.md) | With hostile relays and slow servers, a host never went direct |
 | [new-data-disk-fills-with-the-bucket.md](new-data-disk-fills-with-the-bucket.md) | A new data disk fills up with the server's own bucket |
 | [new-disk-while-peers-await-objects.md](new-disk-while-peers-await-objects.md) | A new disk said that it lacked nothing while its peers' objects were missing |
 | [new-life-loses-positions.md](new-life-loses-positions.md) | After new keys, the lines of a rotated log were passed over without a note |
 | [new-spool-after-a-rekeying.md](new-spool-after-a-rekeying.md) | After a re-keying, a host that had stopped cleanly refused a new spool |
+| [new-spool-forgets-keys.md](new-spool-forgets-keys.md) | A new spool forgot the keys of requests, with no finding |
 | [new-spool-loses-positions.md](new-spool-loses-positions.md) | After a change of spool, followed lines were lost and repeated without a note |
 | [no-alert-for-a-waiting-emitter.md](no-alert-for-a-waiting-emitter.md) | No alert fired for an emitter that waited for an enrollment |
 | [no-habit-after-a-start-in-an-outage.md](no-habit-after-a-start-in-an-outage.md) | A steady input of a run that began in an outage was refused in the next one |
@@ -347,21 +365,27 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [null-version-stays-in-the-bucket.md](null-version-stays-in-the-bucket.md) | A purge leaves its data in a versioned bucket, in silence |
 | [number-given-out-again.md](number-given-out-again.md) | A restored authority can give a life's number out again |
 | [objects-that-are-not-given-out.md](objects-that-are-not-given-out.md) | A server stayed in the margin although it could read only its oldest remote object |
+| [old-clock-hides-a-stop-between-lives.md](old-clock-hides-a-stop-between-lives.md) | A new life that started with an old clock and no network hid the stop before it |
 | [old-cluster-file-hides-a-moved-server.md](old-cluster-file-hides-a-moved-server.md) | With an old cluster file, a server that had moved was taken for one that is down |
 | [old-edition-undoes-a-renewal.md](old-edition-undoes-a-renewal.md) | Installing an older edition of an enrollment undid its renewal |
 | [old-files-replace-new-ones.md](old-files-replace-new-ones.md) | Old files that are copied into a store delete its new records |
+| [old-note-deletes-an-object.md](old-note-deletes-an-object.md) | A data folder from a snapshot deletes the only copy in the bucket |
 | [old-request-passes-for-a-rekeying.md](old-request-passes-for-a-rekeying.md) | An old request passed for a re-keying |
 | [old-segments-without-their-keys.md](old-segments-without-their-keys.md) | A server without its old keys counted as whole once its old segments were copied in |
 | [one-batch-a-minute-behind-a-hostile-relay.md](one-batch-a-minute-behind-a-hostile-relay.md) | A host can save only one batch a minute behind a hostile relay |
 | [one-batch-swallowed.md](one-batch-swallowed.md) | Relays that swallowed one batch kept a host from the servers |
 | [one-liar-raises-the-frontier.md](one-liar-raises-the-frontier.md) | One liar put all live writes of a returning server under peer checks |
 | [one-schedule-hangs.md](one-schedule-hangs.md) | The simulator said that a schedule's clock stood still, although it ran |
+| [one-stop-as-two-signals.md](one-stop-as-two-signals.md) | Closing the terminal could kill `emit` |
+| [only-4096-purges.md](only-4096-purges.md) | A cluster could have only 4,096 purges |
 | [orphan-rule-cleared-the-way-for-a-thief.md](orphan-rule-cleared-the-way-for-a-thief.md) | With four servers away, the host's checkpoint was taken for an orphan, and a thief's epoch was valid |
 | [other-branch-counts-for-writes.md](other-branch-counts-for-writes.md) | Servers on another branch counted towards the margin of writes |
 | [otlp-batch-loses-small-records.md](otlp-batch-loses-small-records.md) | Small OTLP records were refused under a 200 |
 | [otlp-name-takes-memory.md](otlp-name-takes-memory.md) | A long name in an OTLP request took 400 MiB |
 | [outage-beyond-the-window.md](outage-beyond-the-window.md) | An outage during a search beyond the window was not reported |
+| [outdated-cuts-can-be-handed-in.md](outdated-cuts-can-be-handed-in.md) | Whoever had cuts from before a quiet hold could still hand them in |
 | [overlayfs-doubles-lines.md](overlayfs-doubles-lines.md) | On overlayfs, every line was sealed twice |
+| [oversize-line-reported-at-the-requests-end.md](oversize-line-reported-at-the-requests-end.md) | An oversize line of a request was reported at the request's end, or never |
 | [own-link-taken-for-relays.md](own-link-taken-for-relays.md) | A host takes its own slow link for hostile relays |
 | [padded-message-hides-from-grep.md](padded-message-hides-from-grep.md) | A long journal message could hide from grep |
 | [panic-on-too-few-receipts.md](panic-on-too-few-receipts.md) | The emitter would have panicked if two counts of the same receipts differed |
@@ -371,6 +395,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [pattern-splits-a-line.md](pattern-splits-a-line.md) | Under a pattern, a rotation split a line in two |
 | [patterns-log-comes-and-goes.md](patterns-log-comes-and-goes.md) | A pattern's log that came and went during a stop left no finding |
 | [paused-machine-was-intact.md](paused-machine-was-intact.md) | A window that ended in a pause of the machine, or in a misdated stop, was intact |
+| [paused-rebuild-calls-servers-silent.md](paused-rebuild-calls-servers-silent.md) | A rebuild that was paused during its start called ready servers silent |
 | [peer-check.md](peer-check.md) | A thief blinds or ends a server's peer checks, and three liars stall them |
 | [position-spooled-before-its-note.md](position-spooled-before-its-note.md) | A position was spooled past a loss before its note was |
 | [position-with-two-encodings.md](position-with-two-encodings.md) | A followed file's position had two encodings |
@@ -383,8 +408,10 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [publish-is-silent-about-a-hold.md](publish-is-silent-about-a-hold.md) | `publish` did not say that a hold was not yet in force |
 | [punched-segment-is-not-rewritten.md](punched-segment-is-not-rewritten.md) | Expired epochs that holes could not free stay although there is room again |
 | [purge-blocks-cluster-files.md](purge-blocks-cluster-files.md) | A purge on a full disk blocks all later cluster files |
+| [purge-cannot-free-a-log.md](purge-cannot-free-a-log.md) | A purge frees nothing of a log that there is no room to rewrite |
 | [purge-ignores-a-later-hold.md](purge-ignores-a-later-hold.md) | A purge erased what a later hold in the same file covered |
 | [purge-lets-a-revoked-host-back-in.md](purge-lets-a-revoked-host-back-in.md) | After a purge, the routine enrollment let a revoked host back in |
+| [purge-makes-a-thiefs-batch-valid.md](purge-makes-a-thiefs-batch-valid.md) | A purge of the epoch after a crash made a thief's batch valid |
 | [purge-of-a-twin-after-a-failed-read.md](purge-of-a-twin-after-a-failed-read.md) | A purge of a twin deletes the holder's saved data, if a start has not seen the holder's checkpoints |
 | [purge-of-a-twin.md](purge-of-a-twin.md) | A purge of a twin deletes the holder's saved data, if that has moved to the remote store |
 | [purged-data-moves-to-the-bucket.md](purged-data-moves-to-the-bucket.md) | Purged data stays in the bucket if its segment moves during or after the purge |
@@ -392,7 +419,10 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [questions-follow-the-clock.md](questions-follow-the-clock.md) | On a slow machine, a rebuild of all hosts asked many small questions |
 | [questions-take-memory.md](questions-take-memory.md) | Questions could take a server past its memory limit |
 | [queued-checkpoints-count-too-little.md](queued-checkpoints-count-too-little.md) | A checkpoint on its way to the disk counted for a fifth of its size |
+| [quiet-hold-keeps-expiry-overdue.md](quiet-hold-keeps-expiry-overdue.md) | A quiet hold kept the alert `ExpiryOverdue` on |
+| [quiet-hold-misses-a-signed-purge.md](quiet-hold-misses-a-signed-purge.md) | A quiet hold did not stop a purge that was signed already |
 | [quiet-hold-misses-signed-orders.md](quiet-hold-misses-signed-orders.md) | A quiet hold reported success while signed orders could still delete what it covered |
+| [quiet-hold-shows-as-a-version.md](quiet-hold-shows-as-a-version.md) | A quiet hold showed as a cluster file that changed nothing |
 | [quiet-log-called-lost.md](quiet-log-called-lost.md) | A quiet log got a false finding at an ordinary rotation |
 | [race-detector-crashes.md](race-detector-crashes.md) | The race detector crashed in tests with a fake clock |
 | [read-only-file-system.md](read-only-file-system.md) | A server does not start on a file system that has turned read-only |
@@ -417,6 +447,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [refused-line-exits-zero.md](refused-line-exits-zero.md) | `emit` exits with 0 after refusing a line of its input |
 | [refused-object-hides-its-neighbours.md](refused-object-hides-its-neighbours.md) | One object that the bucket refuses makes a server withhold the entries around it |
 | [refused-purge-hides-a-hold.md](refused-purge-hides-a-hold.md) | One server could hide all that was on hold, with a purge that the others had refused |
+| [refuted-order-can-be-handed-in.md](refuted-order-can-be-handed-in.md) | Whoever had the week's file could stop a host that had come back |
 | [rekey-under-the-wrong-number.md](rekey-under-the-wrong-number.md) | `rekey` takes one server's request under another's number |
 | [relay-and-large-cluster-file.md](relay-and-large-cluster-file.md) | A relay could not pass on a large cluster file |
 | [relay-draws-out-an-overload.md](relay-draws-out-an-overload.md) | After a long overload, a hostile main relay can stay slow for up to 30 s |
@@ -448,6 +479,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [reset-syslog-connection.md](reset-syslog-connection.md) | A syslog connection that was reset lost messages without a note |
 | [rest-of-a-line-sealed-without-a-note.md](rest-of-a-line-sealed-without-a-note.md) | The rest of a line that a stop had cut was sealed as an entry, without a note |
 | [restart-after-a-failed-sync.md](restart-after-a-failed-sync.md) | After a failed fsync, a restart shows records that are not on the disk |
+| [restart-hides-a-silence.md](restart-hides-a-silence.md) | A restart hid a silence that was longer than expected |
 | [restart-reads-old-logs.md](restart-reads-old-logs.md) | A clean restart read old rotated files again |
 | [restore-forgets-a-quiet-hold.md](restore-forgets-a-quiet-hold.md) | A restored authority deleted what was under a quiet hold |
 | [restore-from-the-keys-alone.md](restore-from-the-keys-alone.md) | An authority that was restored from its keys alone gave a life's number out again |
@@ -460,11 +492,13 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [results-can-still-overwrite-files.md](results-can-still-overwrite-files.md) | A report could overwrite the cluster file or the investigator's keys, and the Python verifier's could overwrite anything |
 | [results-lost-in-a-power-cut.md](results-lost-in-a-power-cut.md) | A power cut could empty the evidence of a rebuild that had succeeded |
 | [results-synced-too-late-or-not-at-all.md](results-synced-too-late-or-not-at-all.md) | Some results were still not synced, and a kill during the sync left hidden evidence |
+| [resumed-rebuild-kept-an-absence.md](resumed-rebuild-kept-an-absence.md) | A repeated `rebuild --all` said that a host with entries did not exist |
 | [resumed-round-ignores-apart.md](resumed-round-ignores-apart.md) | A resumed round kept a host whose entries apart were gone |
 | [retired-keys-in-a-window.md](retired-keys-in-a-window.md) | In a window, retired keys forge a date or a fork |
 | [retry-after-a-restart.md](retry-after-a-restart.md) | A retry was stored again after a restart, or after two minutes |
 | [retry-after-a-short-try.md](retry-after-a-short-try.md) | A retry was stored again after a short try, or a pause of the emitter |
 | [retry-beside-its-first-try.md](retry-beside-its-first-try.md) | A retry was stored again while its first try still waited |
+| [revocation-ends-the-alarm-of-a-loss.md](revocation-ends-the-alarm-of-a-loss.md) | A revocation and a restart ended the alarm about a stream's lost end |
 | [revocation-hides-a-lost-tail.md](revocation-hides-a-lost-tail.md) | A revocation made a window intact although its entries were lost |
 | [revocation-makes-a-gap.md](revocation-makes-a-gap.md) | A revocation makes an honest host `damaged` |
 | [revoked-key-keeps-windows-open.md](revoked-key-keeps-windows-open.md) | A crashed life that is revoked by its key keeps later windows open |
@@ -477,23 +511,29 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [rivals-fill-the-memory.md](rivals-fill-the-memory.md) | One stolen host takes a server far beyond its memory limit |
 | [root-follows-an-emitters-links.md](root-follows-an-emitters-links.md) | Run as root, `install` and `keygen` follow the links of the emitter's user |
 | [rotated-file-passed-over-at-the-first-start.md](rotated-file-passed-over-at-the-first-start.md) | A first start passed over a rotated file that it could not open, and said nothing |
+| [rotation-during-a-start.md](rotation-during-a-start.md) | A rotation during a start made it give up a file that was still there |
 | [rotation-out-of-sight.md](rotation-out-of-sight.md) | A rotation during a stop or a pause could hide a file without a note |
 | [rotation-to-a-date-reorders-lines.md](rotation-to-a-date-reorders-lines.md) | A rotation to a wholly new name during a stop reordered lines |
 | [rotations-of-other-names.md](rotations-of-other-names.md) | Dated, moved and Kubernetes rotations lost lines and gave false findings |
+| [rotations-within-a-pattern-reorder-lines.md](rotations-within-a-pattern-reorder-lines.md) | Some rotations within a pattern reordered a log's lines |
 | [rsyslog-action-loses-messages.md](rsyslog-action-loses-messages.md) | The documented rsyslog action lost messages |
 | [rsyslog-restart-loses-messages.md](rsyslog-restart-loses-messages.md) | A clean restart of rsyslog lost messages with no finding |
 | [runbook-recalls-too-little.md](runbook-recalls-too-little.md) | The runbook for a restored authority recalled only some of the forgotten lives |
 | [running-host-incomplete-after-a-kill.md](running-host-incomplete-after-a-kill.md) | A running host was `incomplete` just after three servers had died |
 | [running-host-is-incomplete.md](running-host-is-incomplete.md) | An honest running host was `incomplete` for one rebuild |
 | [runs-had-a-second-encoding.md](runs-had-a-second-encoding.md) | A frame of echoes had a second encoding |
+| [salvage-called-leftovers-damage.md](salvage-called-leftovers-damage.md) | `salvage` called a sound spool damaged |
+| [saved-entries-are-called-given-up.md](saved-entries-are-called-given-up.md) | After a crash and an expiry, `emit` said that saved entries were never saved |
 | [saved-files-are-refused.md](saved-files-are-refused.md) | A cluster file or a credential was refused as people save it |
 | [schedule-near-its-limit.md](schedule-near-its-limit.md) | One schedule of the simulator came near its limit |
 | [scrub-skips-the-bucket.md](scrub-skips-the-bucket.md) | One failed request makes the scrub skip the rest of a bucket |
+| [search-calls-a-new-host-absent.md](search-calls-a-new-host-absent.md) | A search without an end said that a new host did not exist |
 | [search-covers-a-host-before-it-began.md](search-covers-a-host-before-it-began.md) | A search called a host covered for hours before it began to record |
 | [search-covers-a-stopped-host.md](search-covers-a-stopped-host.md) | A search called a host covered whose emitter had been stopped |
 | [search-drops-a-host.md](search-drops-a-host.md) | A search dropped a host of the inventory, and exited with 0 |
 | [search-keeps-an-earlier-releases-result.md](search-keeps-an-earlier-releases-result.md) | A search kept an earlier release's false "covered in full" |
 | [search-knows-only-ascii-words.md](search-knows-only-ascii-words.md) | The advised `\b` did not find a word that begins or ends beyond ASCII |
+| [search-misses-a-long-backlog.md](search-misses-a-long-backlog.md) | A search exited with 0 although a line of its window was stored behind a long backlog |
 | [search-misses-an-escaped-message.md](search-misses-an-escaped-message.md) | A search missed what grep finds in the message as it was logged |
 | [search-over-expired-entries.md](search-over-expired-entries.md) | A search over expired entries said that nothing sealed matches |
 | [search-test-misses-its-fast-clock.md](search-test-misses-its-fast-clock.md) | A test of `search` under a fast clock failed by chance |
@@ -507,6 +547,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [setup-keeps-a-dead-enrollment.md](setup-keeps-a-dead-enrollment.md) | `setup host` called a host enrolled that could never save |
 | [short-freezes.md](short-freezes.md) | Freezes of under two seconds could be repeated unseen |
 | [short-lines-fail-the-fuzzers.md](short-lines-fail-the-fuzzers.md) | Very short lines failed the fuzzers of the framings |
+| [short-outage-leaves-holes-in-a-rebuild.md](short-outage-leaves-holes-in-a-rebuild.md) | An outage of two seconds left holes in a running rebuild |
 | [signal-exits-0-with-unread-input.md](signal-exits-0-with-unread-input.md) | After a signal, `emit` exited with 0 although standard input was unread |
 | [signed-end-misses-a-long-tail.md](signed-end-misses-a-long-tail.md) | A lost tail is `open` if its last run is long, or if its last epochs were never saved |
 | [signed-end-of-a-revoked-life.md](signed-end-of-a-revoked-life.md) | A thief and one liar made a revoked life truncated in every later window |
@@ -522,6 +563,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [slow-disk-fills-a-rebuild.md](slow-disk-fills-a-rebuild.md) | A rebuild of many hosts could pass 1 GiB |
 | [slow-disk-never-counts.md](slow-disk-never-counts.md) | With a slow disk, `status --wait` never succeeded under load |
 | [slow-flush-repeats-records.md](slow-flush-repeats-records.md) | A slow or failed flush of the journal repeats records |
+| [slow-liars-hold-an-audit.md](slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
 | [slow-link-large-entry.md](slow-link-large-entry.md) | A host on a slow link might never save a large entry |
 | [slow-to-go-direct.md](slow-to-go-direct.md) | With hostile relays and slow servers, a host took too long to go direct |
 | [spans-beyond-the-bound.md](spans-beyond-the-bound.md) | Over 1,024 spans hid saved batches from repair |
@@ -543,6 +585,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [stop-inside-a-long-line.md](stop-inside-a-long-line.md) | A stop inside a long line lost it, and the next emitter sealed its tail |
 | [stop-put-off.md](stop-put-off.md) | A local user can keep SIGTERM from ending `emit` |
 | [stopped-host-drops-its-open-batch.md](stopped-host-drops-its-open-batch.md) | A host that was stopped dropped its open batch |
+| [stopped-host-gets-new-keys.md](stopped-host-gets-new-keys.md) | After `stop` and the weekly expiry, routine enrollment took a thief's new keys |
 | [stops-in-a-backlog-add-up.md](stops-in-a-backlog-add-up.md) | Each clean stop in a backlog held up all later entries |
 | [stray-with-a-damaged-index-stays.md](stray-with-a-damaged-index-stays.md) | An object with a damaged end is never settled after the loss of the data folder |
 | [stuck-input-looks-quiet.md](stuck-input-looks-quiet.md) | An input that was stuck looked like a quiet one |
@@ -563,11 +606,13 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [thief-strips-signatures.md](thief-strips-signatures.md) | A thief strips the signatures of saved batches, or forks them in an audit |
 | [thief-uses-up-a-distant-server.md](thief-uses-up-a-distant-server.md) | A thief with many hosts could keep a distant server's signed end from being heard |
 | [thiefs-batches-keep-servers-behind.md](thiefs-batches-keep-servers-behind.md) | A thief's unsigned batches keep servers behind |
+| [thiefs-receipts-file.md](thiefs-receipts-file.md) | A thief's receipts file made his rival valid |
 | [thieves-fill-a-relay.md](thieves-fill-a-relay.md) | A few stolen hosts made a relay turn away others' large batches |
 | [thieves-fill-the-waiting-room.md](thieves-fill-the-waiting-room.md) | A hundred thieves left an honest host no room to wait for agreement |
 | [three-that-return-slow-each-other.md](three-that-return-slow-each-other.md) | Three servers that return together slow each other's repair |
 | [too-many-cut-findings.md](too-many-cut-findings.md) | One truncation, or a full disk, gave too many `cut` findings |
 | [truncation-behind-a-backlog.md](truncation-behind-a-backlog.md) | Lines that were cut off behind a backlog left no finding |
+| [two-paths-reorder-a-log.md](two-paths-reorder-a-log.md) | Two paths to one log reordered its lines |
 | [two-relays-hold-batches.md](two-relays-hold-batches.md) | Two hostile relays can hold every batch for seconds |
 | [unfinished-join.md](unfinished-join.md) | A join that stopped halfway left a restored authority believing that it was whole |
 | [unfinished-results.md](unfinished-results.md) | A run that failed replaced earlier results, or left secrets in a hidden file |
@@ -582,7 +627,10 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [unwritable-disk-is-called-failed.md](unwritable-disk-is-called-failed.md) | A new disk with the wrong owner is called `failed` |
 | [upgrade-loses-everything.md](upgrade-loses-everything.md) | An upgrade started without a word, and lost every saved entry |
 | [upload-from-a-disk-was-not-read-back.md](upload-from-a-disk-was-not-read-back.md) | An upload from a disk was not read back |
+| [usage-hid-a-flood.md](usage-hid-a-flood.md) | `usage` put a flood in one row with the honest epochs before it |
+| [users-journal-numbered-again.md](users-journal-numbered-again.md) | With systemd 257, a user's new journal file could go unread |
 | [users-records-look-dropped.md](users-records-look-dropped.md) | Any user's journal records make false `dropped` findings |
+| [vacuumed-journal-passes-for-damage.md](vacuumed-journal-passes-for-damage.md) | A journal file that was vacuumed right after its rotation gave a false finding |
 | [vague-list-lowers-the-frontier.md](vague-list-lowers-the-frontier.md) | One holder's vague list took a saved batch out of the peer checks |
 | [verifiers-disagree.md](verifiers-disagree.md) | The two verifiers disagreed on a few forged bundles |
 | [vote-unknown-just-after-a-start.md](vote-unknown-just-after-a-start.md) | A server that had just started did not know its own votes |
@@ -591,10 +639,13 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [wait-for-signed-ends.md](wait-for-signed-ends.md) | Liars could hold up a run by the wait for signed ends, for every host anew |
 | [wait-on-old-lists.md](wait-on-old-lists.md) | `status --wait` succeeded on lists that were older than a saved batch |
 | [waiting-emitter-exits-0.md](waiting-emitter-exits-0.md) | An emitter that waited for an enrollment exited with 0, whatever it had left unsaved |
+| [watch-believed-servers-that-are-behind.md](watch-believed-servers-that-are-behind.md) | `watch` left out a host on the word of servers that were catching up |
+| [watch-missed-a-crash-loop.md](watch-missed-a-crash-loop.md) | `watch --once` called a crash loop `running` |
 | [watch-misses-a-stop-on-three-holders.md](watch-misses-a-stop-on-three-holders.md) | The watcher showed a stopped host as `running` while only three honest holders answered |
 | [whole-servers-doubt-what-peers-await.md](whole-servers-doubt-what-peers-await.md) | Servers that hold everything can doubt what their peers await |
 | [window-begins-in-what-is-unsaved.md](window-begins-in-what-is-unsaved.md) | One liar makes a window of an honest host `damaged` |
 | [window-without-room.md](window-without-room.md) | A window in which every entry was refused was intact |
+| [withheld-entries-leave-a-window-intact.md](withheld-entries-leave-a-window-intact.md) | Entries that a dated grant withheld left their window `intact` or `absent` |
 | [word-for-a-batch-with-a-rival.md](word-for-a-batch-with-a-rival.md) | A server's word spoke for a batch whose rival it also held |
 | [word-for-an-unsigned-copy.md](word-for-an-unsigned-copy.md) | Seven words could save a batch whose signature no server has |
 | [words-out-of-step.md](words-out-of-step.md) | On a slow link, seven words were never fresh at one moment |
