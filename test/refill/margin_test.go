@@ -39,16 +39,20 @@ func TestOneDeadHostAndOneDeadServerRaiseNoAlarm(t *testing.T) {
 	})
 }
 
-// R24. Servers 0 to 2 hold a batch, and server 9 is down. In one history nobody else ever had it. In the other, it was
-// saved on those four and on three liars, who keep nothing. Servers 6 to 8 hear the same in both, and must
+// R24. Servers 0 to 2 hold a batch, and server 9 is down. In one history nobody else ever had it. In the other, an earlier release
+// saved it on those four and on three liars, who keep nothing. Servers 6 to 8 hear the same in both, and must
 // say that they may lack it, since one more lost disk would lose it in the second. They name the life.
 func TestABatchOnThreeServersIsAtRiskWhileAFourthIsDown(t *testing.T) {
-	for name, signers := range map[string]disperse.Set{"never saved": servers(0, 1, 2), "saved": servers(0, 1, 2, 9)} {
+	for name, holders := range map[string]disperse.Set{"never saved": servers(0, 1, 2), "saved": servers(0, 1, 2, 9)} {
 		t.Run(name, func(t *testing.T) {
 			onSite(t, false, func(t *testing.T, s *site) {
 				h, checkpoint := s.begin("dead")
 				s.deafen(everyone, servers(9))
-				s.save(h, signers, checkpoint, h.Batch(chain.More, []byte("last words")))
+				batch := h.Batch(chain.More, []byte("last words"))
+				s.offer(h, holders, checkpoint, batch)
+				if got := s.holders(h, batch); got != holders {
+					t.Fatalf("the batch is on the servers %010b, and not on %010b", got, holders)
+				}
 				s.stop(servers(9))
 				time.Sleep(quorum.Probation)
 				for i := range servers(6, 7, 8).All() {
