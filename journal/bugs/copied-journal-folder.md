@@ -13,5 +13,6 @@ Of two positions that an earlier release has kept of one series, the further one
 
 **What failed.** At first the removal of a backup gave a false `lost`, since its last file looks like one that journald still writes to. A backup also must not stand in for its original while it is half made,
 or pass for a file that was put back once the original is vacuumed.
+The fix also caused two losses: [a restored journal was skipped](restored-journal-beside-its-backup.md), and [a backup hid a removal](journal-backup-hides-a-removal.md).
 
 **Tests.** `TestACopyOfTheFolderRepeatsNothingAndCausesNoNote` and `TestTwoPositionsOfOneSeriesBecomeOne`.

@@ -9,6 +9,7 @@
 //	folders.go                      which files there are
 //	identity.go                     which series a file is of, in whichever folder it lies
 //	series.go, position.go          how far a series has been read
+//	backups.go                      when a copy of a file cannot stand in for it
 //	late.go                         files that come after later ones were read
 //	reader.go                       a round of reading, and a record's way into the stream
 //	order.go                        whose turn it is

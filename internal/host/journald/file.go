@@ -201,6 +201,10 @@ func (f *file) record(index int) (_ record, isSound bool) {
 	offset := f.offsetAt(a.offset + arrayHead + uint64(index-a.first)*f.offsetSize())
 	var head [recordHead]byte
 	size, isSound := f.object(offset, kindRecord, head[:])
+	if isSound && f.lacking > 0 { // the file may end within the record, whose rest may yet come
+		var lastByte [1]byte
+		isSound = f.read(lastByte[:], offset+size-1)
+	}
 	r := record{
 		number:  le.Uint64(head[16:]),
 		instant: instant{date: le.Uint64(head[24:]), monotonic: le.Uint64(head[32:]), boot: id(head[40:])},

@@ -87,6 +87,12 @@ func (r *Reader) groupBySeries(all []*file) map[*series][]*file {
 			filesOf[its] = append(filesOf[its], f)
 		}
 	}
+	for _, s := range slices.Clone(r.series) {
+		if files := filesOf[s]; len(files) > 0 && s.seriesName != s.forFork(files[0]) {
+			r.splitOffForks(s, filesOf)
+			r.noteGoneOriginal(s, filesOf[s])
+		}
+	}
 	return filesOf
 }
 
@@ -123,6 +129,7 @@ func (r *Reader) resume(name seriesName, p position) {
 	r.spareKeys = append(r.spareKeys, name.key())
 	if cmp.Or(cmp.Compare(p.last().date, s.last().date), cmp.Compare(p.last().number, s.last().number)) > 0 {
 		s.position, s.isSaved = p, false
+		s.endsInBackup = true // that release has judged the original by itself
 	}
 }
 

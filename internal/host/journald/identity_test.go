@@ -169,6 +169,26 @@ func TestALateFileThatIsCopiedSlowlyIsReadWhole(t *testing.T) {
 	s.expectInAnyOrder(t, "late", numbered(0, 12))
 }
 
+func TestAFileThatIsHalfCopiedWhenTheNextIsReadIsFinished(t *testing.T) {
+	all := madeFile{}.add(1, 0, 12)
+	half := all.part(2, 10).encode()
+	le.PutUint64(half[atArenaSize:], uint64(len(half)))
+	for _, copied := range []uint64{0, 4} {
+		for _, hasKills := range []bool{false, true} {
+			f, s := newFolder(t), newSpool()
+			read := s.reader(t, f.folders(), hasKills)
+			f.write("system@0.journal", all.part(0, 2))
+			f.write("system.journal", all.part(10, 12))
+			cut := le.Uint64(half[le.Uint64(half[atFirstArray:])+arrayHead+copied*8:])
+			for _, size := range []int{int(cut) + recordHead, len(half)} {
+				f.writeBytes("system@2.journal", half[:size])
+				read()
+			}
+			s.expectInAnyOrder(t, copied, numbered(0, 12))
+		}
+	}
+}
+
 func TestAFileThatWasReadAndIsPutBackIsNotLate(t *testing.T) {
 	all := madeFile{}.add(1, 0, 6)
 	f, s := newFolder(t), newSpool()

@@ -26,7 +26,9 @@ func (s *series) keepSkip() {
 
 	after := s.last().number
 	for _, f := range s.files[:s.nextAt.file] {
-		after = max(after, f.lastNumber)
+		if f.lacking == 0 { // or else its end may yet come
+			after = max(after, f.lastNumber)
+		}
 	}
 	if after < s.next.number-1 && len(s.skips) < mostSkips {
 		s.skips = append(s.skips, skip{after: after, before: s.next.number, isInBacklog: s.next.number <= s.backlogThrough})
@@ -43,8 +45,9 @@ func (s *series) skippedEndOf(f *file) (lastRead record, hasSkipped bool) {
 		if f.firstNumber > k.after {
 			return record{}, true
 		}
-		lastRead, _, hasSkipped = f.numbered(k.after)
-		return lastRead, hasSkipped
+		lastRead, index, isFound := f.numbered(k.after)
+		_, hasMore := f.record(index + 1)
+		return lastRead, isFound && (hasMore || f.lacking == 0)
 	}
 	return record{}, false
 }
@@ -94,6 +97,7 @@ func (r *Reader) addSeriesIfLate(s *series, f, highest *file) {
 	}
 	late := r.addSeries(s.forLate(f))
 	late.backlogThrough = f.lastNumber // the numbers around its records were judged when s skipped them
+	late.endsInBackup = s.isBackup(f)
 	if lastRead.number > 0 {
 		late.pass(lastRead, lastRead.number)
 	}

@@ -29,6 +29,8 @@ type position struct {
 	isClosed bool
 	// isLossNoted says that a note covers what may be missing after the last record.
 	isLossNoted bool
+	// endsInBackup says that the newest file is known to be only in a backup: see noteGoneOriginal.
+	endsInBackup bool
 }
 
 // A stretch is the records of one boot that were dealt with in one series.
@@ -120,9 +122,10 @@ func (p *position) append(b []byte) []byte {
 			b = codec.Uvarint(b, *n)
 		}
 	}
-	if p.backlogLeft == 0 && len(p.skips) == 0 {
+	if p.backlogLeft == 0 && len(p.skips) == 0 && !p.endsInBackup {
 		return b // as do the positions of earlier releases
 	}
+	b = codec.Bool(b, p.endsInBackup)
 	b = codec.Uvarint(b, p.backlogLeft)
 	b = codec.Uvarint(b, len(p.skips))
 	for _, k := range p.skips {
@@ -149,6 +152,7 @@ func decodePosition(b []byte) (p position, _ error) {
 		p.stretches = append(p.stretches, s)
 	}
 	if len(b) > len(p.append(nil)) {
+		p.endsInBackup = r.Bool()
 		p.backlogLeft = r.Uvarint(math.MaxUint64)
 		for range r.Count(mostSkips, 1) {
 			p.skips = append(p.skips, skip{after: r.Uvarint(math.MaxUint64), before: r.Uvarint(math.MaxUint64), isInBacklog: r.Bool()})

@@ -156,7 +156,7 @@ func anyRecord(record) bool { return true }
 // isReadToItsEnd reports whether the series can have no record that is still to be read.
 func (s *series) isReadToItsEnd() bool {
 	isOpen := func(f *file) bool {
-		isOutdated := s.isBackup(f) && f != s.files[len(s.files)-1]
+		isOutdated := s.isBackup(f) && (f != s.files[len(s.files)-1] || s.seriesName == s.forFork(f))
 		return !f.isFinished() && !isOutdated
 	}
 	return len(s.files) > 0 && !s.hasNext && !slices.ContainsFunc(s.files, isOpen) && s.failure() == nil
