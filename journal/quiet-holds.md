@@ -33,3 +33,6 @@ That the authority can keep a hold alone was wrong in two ways. It cannot take b
 A sealed hold contests cuts by their date and for all hosts, so neither a cut's format nor its signature changes, and it names nobody. The authority refuses to sign further cuts with such a date.
 
 A lying server learns that there is a quiet hold, and which purges it suspends. After the next expiry it sees which lives were left uncut, as it always did.
+
+We were wrong to drop the empty version. Sealed holds protect nothing if [their file is left behind](bugs/sealed-holds-left-behind.md), or on [servers of an earlier release](bugs/old-servers-ignore-a-quiet-hold.md).
+So it is signed again, beside them: a loss is worse than that hint.

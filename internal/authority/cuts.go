@@ -210,3 +210,33 @@ func (a *Authority) LatestCutDate() (time.Time, error) {
 	}
 	return latest, err
 }
+
+// OutdateCuts returns a cluster file under which no cuts were signed. Once the servers have it, 'expire publish' refuses
+// all that are signed so far. It returns nil if there are none. The authority cannot know which cuts are published.
+//
+// If need be it signs a successor that changes nothing, and so names neither a hold nor a host.
+// A sealed hold cannot take its place: its file may be left behind, and servers of an earlier release ignore it.
+func (a *Authority) OutdateCuts() (*trust.Cluster, error) {
+	mayHaveSigned := false
+	c, err := a.amendForBreach(func(*trust.Cluster) error {
+		current, err := a.Cluster()
+		if err != nil {
+			return err
+		}
+		signings, err := a.signings()
+		if err != nil {
+			return err
+		}
+		mayHaveForgotten := a.CheckMayDelete(current) != nil
+		mayHaveSigned = mayHaveForgotten || len(signings) > 0
+		isCurrent := func(s Signing) bool { return s.ClusterFile == current.Digest() }
+		if mayHaveForgotten || slices.ContainsFunc(signings, isCurrent) {
+			return nil
+		}
+		return errUnchanged
+	})
+	if err != nil || !mayHaveSigned {
+		return nil, err
+	}
+	return c, nil
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -123,8 +124,8 @@ func holdQuietly(t *testing.T, a *Authority, h trust.Hold) *expiry.SealedHold {
 	return sealed
 }
 
-// Promises 46 and 75.
-func TestAQuietHoldContestsEveryEarlierCutAndSignsNoVersion(t *testing.T) {
+// Promise 46.
+func TestASealedHoldContestsEveryEarlierCut(t *testing.T) {
 	a := newAuthority(t, faultfs.New())
 	if sealed := holdQuietly(t, a, trust.Hold{Name: "first", Hosts: "none"}); !sealed.CutsUpTo.IsZero() {
 		t.Errorf("no cuts were signed, and it contests those up to %v", sealed.CutsUpTo)
@@ -155,4 +156,31 @@ func TestAQuietHoldContestsEveryEarlierCutAndSignsNoVersion(t *testing.T) {
 	join(t, a, first)
 	must(t, a.ConfirmHolds())
 	hold("once that restore is complete")
+}
+
+func TestAVersionIsSignedOnlyIfThereMayBeCutsToOutdate(t *testing.T) {
+	a := newAuthority(t, faultfs.New())
+	if c, err := a.OutdateCuts(); c != nil || err != nil {
+		t.Fatalf("no cuts were signed, and there is a file to publish (%v)", err)
+	}
+	first, err := a.Cluster()
+	must(t, err)
+	backup := readFolder(t, a)
+	_, err = a.SignCuts(planFor(first, cutDate), time.Now())
+	must(t, err)
+	outdate := func(when string) {
+		t.Helper()
+		c, err := a.OutdateCuts()
+		must(t, err)
+		if c == nil || c.Version != first.Version+1 {
+			t.Errorf("%s, the file to publish is not the one after that of the cuts", when)
+		}
+	}
+	outdate("at first")
+	outdate("the second time")
+
+	must(t, a.fs.Remove(filepath.Join(a.dir, SigningsFile)))
+	name := filepath.Join(a.dir, ClusterFile)
+	must(t, durable.WriteFile(a.fs, name, backup[name]))
+	outdate("after a restore that forgets the cuts")
 }

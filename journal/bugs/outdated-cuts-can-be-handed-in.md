@@ -13,4 +13,4 @@ An authority that was ever restored contests all cuts that it could have signed.
 
 **Cost.** Each ping between servers has one more short question. While a quiet hold lasts, a server that has missed an earlier cut keeps those entries until that life's next cut, or the release.
 
-**Tests.** `TestNobodyCanHandInCutsThatAQuietHoldHasOutdated` in `internal/server`, and `TestAQuietHoldContestsEveryEarlierCutAndSignsNoVersion` in `internal/authority`.
+**Tests.** `TestNobodyCanHandInCutsThatAQuietHoldHasOutdated` in `internal/server`, and `TestASealedHoldContestsEveryEarlierCut` in `internal/authority`.

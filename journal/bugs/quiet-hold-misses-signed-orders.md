@@ -10,6 +10,6 @@ Fixed.
 
 **Fix.** The servers get the hold [sealed](../quiet-holds.md#sealed-holds), and `hold --quiet` says that it is not in force against earlier orders until seven have it.
 
-**The first fix** signed a successor of the cluster file that changed nothing. [Hosts saw that](quiet-hold-shows-as-a-version.md), [only the operator's command heeded it](outdated-cuts-can-be-handed-in.md), and it [stopped no purge](quiet-hold-misses-a-signed-purge.md).
+**The first fix,** which [is still needed](sealed-holds-left-behind.md), signs a successor of the cluster file that changes nothing. [Hosts see that](quiet-hold-shows-as-a-version.md), [only the operator's command heeds it](outdated-cuts-can-be-handed-in.md), and it [stops no purge](quiet-hold-misses-a-signed-purge.md).
 
 **Test.** `TestAQuietHoldStopsCutsThatAreNotYetPublished` and `quiet-hold-after-a-purge.txtar` in `test/operator`.

@@ -1,13 +1,19 @@
-# A quiet hold showed as a cluster file that changed nothing
+# A quiet hold can show as a cluster file that changes nothing
 
-Fixed.
+Open.
 
-**Found by** a review of [the fix that caused it](quiet-hold-misses-signed-orders.md).
+**Kind.** Security.
 
-**How it showed.** If there might be unpublished cuts, `hold --quiet` signed a new version. An intruder on a host could see that nothing else had changed, and guess why. That breaks promise 75.
+**Effect.** If there may be unpublished cuts, `hold --quiet` signs a new version of the cluster file. It names no hold and no host, but an intruder on a host can see that nothing else has changed, and guess why.
 
-**Cause.** The cluster file was the only way to tell the servers anything, and every host gets it.
+**Breaks.** 75.
 
-**Fix.** That version is gone. The servers get [a sealed hold](../quiet-holds.md#sealed-holds), and refuse to show it to a host or a relay.
+**Shown by.** `TestAQuietHoldLeavesTheClusterFileAsItIs`.
 
-**Tests.** `TestAQuietHoldContestsEveryEarlierCutAndSignsNoVersion` in `internal/authority`, and `TestAHostLearnsNothingOfSealedHoldsAndNobodyForgesARelease` in `internal/server`.
+**Cause.** Only a newer file [makes those cuts outdated](quiet-hold-misses-signed-orders.md). We chose that hint over the loss of held entries.
+
+**What to do.** Sign another change, such as a revocation, before you publish.
+
+**Found by** a review of that fix.
+
+**What failed.** We put [sealed holds](../quiet-holds.md#sealed-holds) in that version's place. Held entries were then lost if [their file was left behind](sealed-holds-left-behind.md), or [servers ran an earlier release](old-servers-ignore-a-quiet-hold.md). So both are signed now.

@@ -4,10 +4,14 @@ package operator
 
 import (
 	"net/http"
+	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 )
 
+// Only the cluster file is carried. No server knows of the hold, as none of an earlier release can.
 func TestAQuietHoldStopsCutsThatAreNotYetPublished(t *testing.T) {
 	t.Parallel()
 	s := deploy(t, 2)
@@ -15,17 +19,38 @@ func TestAQuietHoldStopsCutsThatAreNotYetPublished(t *testing.T) {
 	s.plantPast([]oldLife{{"web-held", []int{120, 110, 95, 1}}})
 	server.run(askStep)
 	signer.run(signStep + "--by-servers-dates --yes")
-	s.holdQuietly("web-held")
-	server.says(fails(publishStep), "without knowing of a legal hold")
+	signer.run("shardwitness hold" + atAuthority + "case-1 --hosts web-held --quiet --yes")
+	signer.run("cp /var/lib/shardwitness-authority/cluster.json /media/exchange/")
+	s.on("the operator's machine")[0].run("shardwitness publish --cluster /media/exchange/cluster.json --identity ~/identity --timeout 3m")
+	server.run(publishStep + "--cluster /media/exchange/cluster.json || test $? = 1")
 	s.expectAges("web-held", "120 110 95 1")
 }
 
-// holdQuietly also checks that the cluster file, which every host gets, stays as it is (promise 75).
-func (s *site) holdQuietly(host string) {
+// Promise 75. Every host gets the cluster file.
+func TestAQuietHoldLeavesTheClusterFileAsItIs(t *testing.T) {
+	t.Parallel()
+	s := deploy(t, 2)
+	server, signer := s.on("server 3")[0], s.on("the authority")[0]
+	s.plantPast([]oldLife{{"web-held", []int{120, 110, 95, 1}}})
+	server.run(askStep)
+	signer.run(signStep + "--by-servers-dates --yes")
+	const read = "cat /var/lib/shardwitness-authority/cluster.json"
+	before := signer.run(read)
+	signer.run("shardwitness hold" + atAuthority + "case-1 --hosts web-held --quiet --yes")
+	after := signer.run(read)
+	knownbug.Expect(t, "a quiet hold signs a version to outdate earlier cuts", func(t testing.TB) {
+		if after != before {
+			t.Error("the cluster file has changed")
+		}
+	})
+}
+
+// holdQuietly is for a site without cuts, and checks that the cluster file stays as it is (promise 75).
+func (s *site) holdQuietly(host string, wantExit int) {
 	const folder = "/var/lib/shardwitness-authority/"
 	signer := s.on("the authority")[0]
 	signer.run("cp " + folder + "cluster.json /media/exchange/")
-	signer.run("shardwitness hold" + atAuthority + "case-1 --quiet --yes --hosts " + host)
+	signer.run("shardwitness hold" + atAuthority + "case-1 --quiet --yes --hosts " + host + " && code=0 || code=$?; test $code = " + strconv.Itoa(wantExit))
 	signer.run("cmp " + folder + "cluster.json /media/exchange/cluster.json")
 	signer.run("cp " + folder + "sealed-holds /media/exchange/")
 	s.on("the operator's machine")[0].run("shardwitness publish --cluster /media/exchange/cluster.json --identity ~/identity --timeout 3m")
@@ -46,7 +71,7 @@ func TestAQuietHoldStopsAPurgeThatIsNotYetPublished(t *testing.T) {
 	s.plantPast([]oldLife{{"web-held", []int{3, 2, 1}}})
 	signer.run("shardwitness revoke" + atAuthority + "host web-held")
 	signer.run("shardwitness purge" + atAuthority + "web-held --life 1 --from-epoch 2 --yes")
-	s.holdQuietly("web-held")
+	s.holdQuietly("web-held", 3)
 	s.plantPast([]oldLife{{"web-other", []int{1}}}) // which restarts the servers, so that they rewrite their files
 
 	signer.run("shardwitness hold" + atAuthority + "case-1 --hosts web-held --yes")
@@ -63,7 +88,7 @@ func TestTheWeeklyExpiryRemindsTheAuthorityOfAQuietHold(t *testing.T) {
 	server, signer := s.on("server 3")[0], s.on("the authority")[0]
 	s.plantPast([]oldLife{{"web-held", []int{130, 120, 110, 1}}, {"web-free", []int{130, 120, 110, 1}}})
 	signer.run("cp -a /var/lib/shardwitness-authority /media/backup/image")
-	s.holdQuietly("web-held")
+	s.holdQuietly("web-held", 0)
 	signer.run("rm -r /var/lib/shardwitness-authority && cp -a /media/backup/image /var/lib/shardwitness-authority")
 	signer.run("shardwitness recall" + atAuthority + "--nothing-missed")
 
@@ -79,7 +104,7 @@ func TestALifeThatAQuietHoldHasSparedIsNotOverdue(t *testing.T) {
 	s := deploy(t, 2)
 	server, signer := s.on("server 3")[0], s.on("the authority")[0]
 	s.plantPast([]oldLife{{"web-held", []int{130, 120, 110, 1}}, {"web-broken", []int{130, skipped, 120, 110, 1}}})
-	s.holdQuietly("web-held")
+	s.holdQuietly("web-held", 0)
 	server.await(7401, "/metrics", http.StatusOK, "\nshardwitness_server_lives_overdue 2\n")
 
 	server.run(askStep)

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,6 +16,9 @@ import (
 
 // namedHosts is how many hosts a message names before it only counts them.
 const namedHosts = 5
+
+// exitPartial is for a hold that is placed, while the cluster file by itself would delete some of what it covers.
+const exitPartial = 3
 
 func newHoldCommand() *cobra.Command {
 	var hold trust.Hold
@@ -32,6 +36,10 @@ a hold's pattern and period, but not its name. With --quiet the hold stays out o
 that file, and keeps all of its hosts' entries whatever the period. The servers get
 it sealed: carry the file sealed-holds beside the cluster file, and run 'publish'.
 To put it into the cluster file later, place it again without --quiet.
+
+If there may be unpublished cuts, a quiet hold also signs a version of the cluster
+file that changes nothing else. If one of its hosts has a purge, it exits with 3,
+since only sealed-holds stops that. It is placed all the same.
 
 The command shows which hosts the hold covers, and asks before it signs. A
 pattern that matches no enrolled host is taken for a mistake.`,
@@ -99,12 +107,24 @@ func holdQuietly(cmd *cobra.Command, a *authority.Authority, hold trust.Hold) er
 	if err != nil {
 		return err
 	}
-	if sealed.CutsUpTo.IsZero() && len(sealed.Purges) == 0 {
+	// From here on nothing more is signed against the hold, so this misses no cut.
+	toPublish, err := a.OutdateCuts()
+	if err != nil {
+		return fmt.Errorf("the hold is placed, but does not stop cuts that are signed already: %w", err)
+	}
+	if toPublish == nil && sealed.CutsUpTo.IsZero() && len(sealed.Purges) == 0 {
 		command.Say(cmd, "The hold is in force.")
 	} else {
 		command.Say(cmd, "The hold is placed. It is NOT IN FORCE against what is signed already until seven servers have it.")
 	}
 	command.Say(cmd, "So far only this folder has it: back it up now. Then carry %s BESIDE the cluster file, and run 'shardwitness publish'. No host gets it.", a.SealedHoldsPath())
+	if toPublish != nil {
+		command.Say(cmd, "The servers also need version %d of %s, which does not show the hold. Delete every unpublished file of cuts.", toPublish.Version, a.ClusterPath())
+	}
+	if len(sealed.Purges) > 0 {
+		return command.ExitError{Code: exitPartial, Err: errors.New("the cluster file orders a purge of what the hold covers: " +
+			"unless that was carried out before, publishing the file without sealed-holds DELETES held entries")}
+	}
 	return nil
 }
 
