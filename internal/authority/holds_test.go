@@ -222,3 +222,26 @@ func TestAJoinKeepsAHoldAndARetentionThatWereOrderedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAPurgeThatIsOrderedAgainAfterAReleaseNeedsOnlyTheClusterFile(t *testing.T) {
+	a, _ := withRevokedHosts(t)
+	first, err := a.Purge(purgeOfWeb)
+	must(t, err)
+	sealed, err := a.HoldQuietly(holdOnWeb, purgeOfWeb.Ordered.Add(-time.Hour)) // the clock was set back
+	must(t, err)
+	_, err = a.Release(holdOnWeb.Name)
+	must(t, err)
+	second, err := a.Purge(purgeOfWeb)
+	must(t, err)
+
+	onServers := expiry.SealedHolds{sealed}
+	if onServers.Suspend(first.Purges)[0].FromEpoch != trust.Suspended {
+		t.Error("the hold does not suspend the order from before it")
+	}
+	if onServers.Suspend(second.Purges)[0].FromEpoch != purgeOfWeb.FromEpoch {
+		t.Error("the hold suspends the order from after its release")
+	}
+	if onServers.With(holdQuietly(t, a, holdOnWeb)).Suspend(second.Purges)[0].FromEpoch != trust.Suspended {
+		t.Error("a new hold does not suspend that order")
+	}
+}

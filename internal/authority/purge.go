@@ -3,6 +3,7 @@ package authority
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -27,13 +28,18 @@ func (a *Authority) Purge(order trust.Purge) (*trust.Cluster, error) {
 		if err != nil {
 			return err
 		}
+		unheldFrom, err := a.firstDateAfterReleases()
+		if err != nil {
+			return err
+		}
 		earlier, found := c.PurgeOf(order.Enrollment)
 		switch {
 		case !found:
 			c.Purges = append(c.Purges, order)
-		case earlier.FromEpoch == order.FromEpoch:
+		case earlier.FromEpoch == order.FromEpoch && !earlier.Ordered.Before(unheldFrom):
 			return errUnchanged
 		default:
+			order.Ordered = slices.MaxFunc([]time.Time{order.Ordered, unheldFrom}, time.Time.Compare)
 			c.Purges[slices.Index(c.Purges, earlier)] = order
 		}
 		return nil

@@ -146,6 +146,8 @@ func (a *Authority) sealAgainstSignedOrders(h trust.Hold, now time.Time) (sealed
 		for _, order := range c.Purges {
 			if h.Covers(order.Host) && order.FromEpoch != trust.Suspended {
 				sealed.Purges = append(sealed.Purges, order.Enrollment)
+				// It suspends no later order, and the clock may have been set back.
+				sealed.Revised = slices.MaxFunc([]time.Time{sealed.Revised, wholeSeconds(order.Ordered)}, time.Time.Compare)
 			}
 		}
 		if len(sealed.Purges) > expiry.MaxSuspended {
@@ -188,6 +190,17 @@ func (a *Authority) releaseSealed(isMeant func(trust.Hold) bool) error {
 		}
 		return a.addSealed(releases...)
 	})
+}
+
+// firstDateAfterReleases returns the earliest date of a purge that no released hold suspends on a server that lacks the release.
+func (a *Authority) firstDateAfterReleases() (first time.Time, err error) {
+	holds, err := a.SealedHolds()
+	for _, hold := range holds {
+		if hold.IsReleased && !hold.Revised.Before(first) {
+			first = hold.Revised.Add(time.Second).UTC()
+		}
+	}
+	return first, err
 }
 
 // RecallSealedHolds takes in the servers' sealed holds, and returns the quiet holds that this folder had forgotten.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -11,7 +12,7 @@ import (
 
 func (b *bench) publishSealed(hold expiry.SealedHold, servers ...int) {
 	b.t.Helper()
-	hold.Revised = time.Unix(1, 0)
+	hold.Revised = time.Now().Truncate(time.Second)
 	hold.Sign(b.Cluster, b.Authority)
 	for _, i := range servers {
 		if err := b.asPeer().Ask(b.t.Context(), i, &wire.SealedHold{SealedHold: hold}, nil); err != nil {
@@ -74,10 +75,10 @@ func TestAQuietHoldKeepsAnEarlierPurgeWaiting(t *testing.T) {
 		life := b.newCutLife("web-1")
 		b.writeLife(life, all)
 		b.stop(all[7:]...)
-		enrollment := life.Enrollment.Digest()
+		enrollment, ordered := life.Enrollment.Digest(), time.Now().Truncate(time.Second).UTC()
 		b.publishSealed(expiry.SealedHold{Purges: []trust.Digest{enrollment}}, all[:7]...)
 		b.publish(func(next *trust.Cluster) {
-			next.Purges = []trust.Purge{{Host: "web-1", Life: 1, Enrollment: enrollment, FromEpoch: 3, Ordered: time.Now().Truncate(time.Second).UTC()}}
+			next.Purges = []trust.Purge{{Host: "web-1", Life: 1, Enrollment: enrollment, FromEpoch: 3, Ordered: ordered}}
 		})
 		b.Cluster = b.servers[0].Cluster()
 		b.stop(all[:7]...)
@@ -107,6 +108,33 @@ func TestAHostLearnsNothingOfSealedHoldsAndNobodyForgesARelease(t *testing.T) {
 		holds, err := b.asPeer().ListSealedHolds(t.Context(), 0, nil)
 		if err != nil || len(holds) != 1 || holds[0].IsReleased {
 			t.Errorf("a peer is told of %+v (%v)", holds, err)
+		}
+	})
+}
+
+// R24. Three servers have missed a cut of a host that the hold does not cover. The rest restart while one is down.
+func TestAQuietHoldUnsettlesNoOtherHost(t *testing.T) {
+	var unsettled uint64
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		b.start(all...)
+		life := b.newCutLife("db-1")
+		b.writeLife(life, all)
+		b.ready(all...)
+		b.publishSealed(expiry.SealedHold{CutsUpTo: life.cut.Date}, all...)
+		b.stop(all...)
+		b.putCutOnDisks(life.cut, all[:7]...)
+		for _, i := range all[:7] {
+			b.start(i)
+			time.Sleep(20 * time.Second) // it rewrites its files
+			b.stop(i)
+		}
+		b.start(all[1:]...)
+		time.Sleep(time.Minute)
+		unsettled = b.servers[1].Status().Unsettled
+	})
+	knownbug.Expect(t, "a server cannot tell which hosts a quiet hold covers", func(t testing.TB) {
+		if unsettled > 0 {
+			t.Error("a server doubts that it has all that is saved")
 		}
 	})
 }

@@ -94,6 +94,17 @@ func (c *Client) LearnFile(ctx context.Context, server int) error {
 	return nil
 }
 
+// OtherFileOf returns a server's cluster file, even an older one. It fails if the server shows
+// none, as it does if it has the one that c goes by.
+func (c *Client) OtherFileOf(ctx context.Context, server int) (*trust.Cluster, error) {
+	conn, welcome, err := c.dial(ctx, c.Cluster(), server)
+	if err != nil {
+		return nil, err
+	}
+	conn.Close()
+	return c.Cluster().ParseVersion(welcome.Cluster)
+}
+
 // Ask sends a question and calls each for every answer until Done. A server can
 // answer slowly or for ever: it is for ctx and each to set the limits.
 //

@@ -112,3 +112,32 @@ func TestALifeThatAQuietHoldHasSparedIsNotOverdue(t *testing.T) {
 	server.run(publishStep + "--timeout 3m")
 	server.await(7401, "/metrics", http.StatusOK, "\nshardwitness_server_lives_overdue 1\n")
 }
+
+// Promises 34 and 35.
+func TestAQuietHoldOverAPublishedPurgeKeepsBackNoRevocation(t *testing.T) {
+	t.Parallel()
+	s := deploy(t, 2)
+	signer, operator := s.on("the authority")[0], s.on("the operator's machine")[0]
+	const carry = "cp /var/lib/shardwitness-authority/cluster.json /var/lib/shardwitness-authority/sealed-holds /media/exchange/"
+	const publish = "shardwitness publish --cluster /media/exchange/cluster.json --identity ~/identity"
+	s.plantPast([]oldLife{{"web-flood", []int{3, 2, 1}}, {"web-taken", []int{2, 1}}})
+	signer.run("shardwitness revoke" + atAuthority + "host web-flood")
+	signer.run("shardwitness purge" + atAuthority + "web-flood --life 1 --from-epoch 2 --yes")
+	signer.run("cp /var/lib/shardwitness-authority/cluster.json /media/exchange/")
+	operator.run(publish + " --timeout 3m")
+	for server := 6; server < 10; server++ {
+		s.on("server " + strconv.Itoa(server))[0].stop()
+	}
+
+	signer.run("shardwitness revoke" + atAuthority + "host web-taken")
+	signer.run("shardwitness hold" + atAuthority + "case-1 --hosts 'web-*' --quiet --yes || test $? = 3")
+	signer.run(carry)
+	operator.says("{ "+publish+" || test $? = 1; }", "6 of ten servers have version")
+
+	// A purge that no server has yet still keeps the file back.
+	signer.run("shardwitness release" + atAuthority + "case-1 --yes")
+	signer.run("shardwitness purge" + atAuthority + "web-taken --life 1 --from-epoch 2 --yes")
+	signer.run("shardwitness hold" + atAuthority + "case-2 --hosts 'web-*' --quiet --yes || test $? = 3")
+	signer.run(carry)
+	operator.says(fails(publish), "the cluster file was not published")
+}

@@ -232,10 +232,18 @@ The command shows the effect, and asks before it signs.`,
 			sayAmended(cmd, a, c, signed)
 		}
 		if slices.ContainsFunc(holds, func(hold authority.Hold) bool { return hold.IsQuiet() && a.IsNamed(hold, name) }) {
-			command.Say(cmd, "The hold was quiet, so there is nothing to publish now. The next expiry tells the servers.")
+			command.Say(cmd, "%s", adviseOnQuietRelease(a, c, lifted))
 		}
 		return nil
 	})
+}
+
+func adviseOnQuietRelease(a *authority.Authority, c *trust.Cluster, lifted []trust.Hold) string {
+	if slices.ContainsFunc(lifted, func(hold trust.Hold) bool { return len(purgesUnder(c, hold)) > 0 }) {
+		return fmt.Sprintf("The hold was quiet, so its purges wait until the next expiry tells the servers. To free their room now, "+
+			"order them again, or carry %s beside the cluster file. Then run 'shardwitness publish'.", a.SealedHoldsPath())
+	}
+	return "The hold was quiet, so there is nothing to publish now. The next expiry tells the servers."
 }
 
 func clusterAndHosts(a *authority.Authority) (*trust.Cluster, []string, error) {

@@ -62,7 +62,7 @@ never written. The revocation is in force, but its name may be misspelt.`,
 				return err
 			}
 
-			if err := publishHoldsOnPurges(cmd, client, holds, given, s.timeout); err != nil {
+			if err := publishHoldsOnPurges(cmd, client, holds, given, before, s.timeout); err != nil {
 				return err
 			}
 			answers := publishToAll(cmd.Context(), client, given, s.timeout)

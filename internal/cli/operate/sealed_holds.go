@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -8,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -92,15 +95,49 @@ func readSealedHoldsBeside(clusterFile string, cluster *trust.Cluster) (expiry.S
 
 // publishHoldsOnPurges comes before a cluster file is published, for the holds that suspend one of its purges.
 // All others come afterwards, so that silent servers delay no revocation.
-func publishHoldsOnPurges(cmd *cobra.Command, client *wire.Client, holds expiry.SealedHolds, given *trust.Cluster, patience time.Duration) error {
+func publishHoldsOnPurges(cmd *cobra.Command, client *wire.Client, holds expiry.SealedHolds, given *trust.Cluster, before []answer, patience time.Duration) error {
 	suspendsNone := func(hold *expiry.SealedHold) bool {
 		return slices.Equal(expiry.SealedHolds{hold}.Suspend(given.Purges), given.Purges)
 	}
 	err := publishSealedHolds(cmd, client, slices.DeleteFunc(slices.Clone(holds), suspendsNone), patience)
-	if errors.Is(err, errNotInForce) {
+	if errors.Is(err, errNotInForce) && !areHeldPurgesPublished(cmd.Context(), client, holds, given, before, patience) {
+		command.Say(cmd, "If this file cannot wait for seven servers, place the hold on the purged host without --quiet. That suspends the purge in the file itself.")
 		return fmt.Errorf("the cluster file was not published, since it has a purge under a quiet hold: %w", err)
 	}
 	return nil
+}
+
+// areHeldPurgesPublished reports whether the servers already have all purges of a file that the holds suspend.
+// One server that shows a signed file with them is enough, since it can pass that on, whether or not it lies.
+// That a server has the given file is only its word, so it takes four.
+func areHeldPurgesPublished(ctx context.Context, client *wire.Client, holds expiry.SealedHolds, given *trust.Cluster, before []answer, patience time.Duration) bool {
+	lacksGiven := func(a answer) bool { return a.ClusterDigest != given.Digest() }
+	if len(slices.DeleteFunc(slices.Clone(before), lacksGiven)) > disperse.Liars {
+		return true
+	}
+	var held []trust.Purge
+	for i, order := range holds.Suspend(given.Purges) {
+		if order != given.Purges[i] {
+			held = append(held, given.Purges[i])
+		}
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var asking sync.WaitGroup
+	var areShown atomic.Bool
+	for server := range disperse.Servers {
+		asking.Go(func() {
+			file, err := client.OtherFileOf(ctx, server)
+			isMissing := func(order trust.Purge) bool { return !slices.Contains(file.Purges, order) }
+			if err == nil && !slices.ContainsFunc(held, isMissing) {
+				areShown.Store(true)
+				cancel()
+			}
+		})
+	}
+	asking.Wait()
+	return areShown.Load()
 }
 
 var errNotInForce = errors.New("a new quiet hold is NOT IN FORCE against what was signed before it: publish again")

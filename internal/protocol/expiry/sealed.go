@@ -55,6 +55,11 @@ func (h *SealedHold) outranks(other *SealedHold) bool {
 	return h.Revised.After(other.Revised)
 }
 
+// suspends passes over a later order. The authority signs that only after the release, which may be yet to arrive.
+func (h *SealedHold) suspends(order trust.Purge) bool {
+	return slices.Contains(h.Purges, order.Enrollment) && !order.Ordered.After(h.Revised)
+}
+
 // Compare sorts by ID.
 func (h *SealedHold) Compare(other *SealedHold) int { return bytes.Compare(h.ID[:], other.ID[:]) }
 
@@ -185,7 +190,7 @@ func (holds SealedHolds) Spare(enrollment trust.Digest) bool {
 func (holds SealedHolds) Suspend(purges []trust.Purge) []trust.Purge {
 	purges = slices.Clone(purges)
 	for i, order := range purges {
-		if slices.ContainsFunc(holds, func(h *SealedHold) bool { return slices.Contains(h.Purges, order.Enrollment) }) {
+		if slices.ContainsFunc(holds, func(h *SealedHold) bool { return h.suspends(order) }) {
 			purges[i].FromEpoch = trust.Suspended
 		}
 	}

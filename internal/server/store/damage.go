@@ -76,9 +76,12 @@ func (s *Store) hurt(f *file, loss Loss, what string, mark func()) {
 		f.mark(mark) // nobody reads it yet
 		return
 	}
-	if !f.hurt.Load() {
-		s.counts.damaged.Add(1)
-		s.opts.Logger.Warn(what+": what is lost will be repaired", "file", f.stem())
+	if !f.hurt.Load() || f.lacksOnlyPurged {
+		f.lacksOnlyPurged = loss != lossOfAnything && loss.Epochs.First > s.punchable.Load().lastUnpurged(loss.Stream)
+		if !f.lacksOnlyPurged {
+			s.counts.damaged.Add(1)
+			s.opts.Logger.Warn(what+": what is lost will be repaired", "file", f.stem())
+		}
 	}
 	s.losses.begin()
 	f.mark(mark)

@@ -265,6 +265,9 @@ func suspendAfterPunching(t *testing.T, options Options, isAtStart bool) {
 	if unverified := s.Unverified(); unverified > 0 {
 		t.Errorf("it has yet to verify %d bytes", unverified)
 	}
+	if count := s.counts.damaged.Load(); count > 0 {
+		t.Errorf("it takes the holes in %d files for damage", count)
+	}
 	// Each segment has 150 epochs of the flood. A hole spares the blocks at its edges.
 	for epoch, isHeld := range map[uint32]bool{299: true, 375: false, 525: false, 675: false} {
 		hasIt := func(stretch chain.Stretch) bool { return stretch.Epochs.Has(epoch) }
@@ -346,5 +349,18 @@ func TestAPurgeThatStandsIsNoReasonToReadAtAStart(t *testing.T) {
 	must(t, s.Close())
 	if unverified := open(t, dir, options).Unverified(); unverified > 0 {
 		t.Errorf("it has yet to verify %d bytes", unverified)
+	}
+}
+
+func TestDamageCountsInAFileThatASuspendedPurgeHasPunched(t *testing.T) {
+	t.Parallel()
+	s, thief, _ := punchedFrom300(t, t.TempDir())
+	s.SetPolicy(purging(thief, trust.Suspended))
+	must(t, s.verifySuspended())
+	segments := s.view.Load().segments
+	punched := segments[slices.IndexFunc(segments, func(f *file) bool { return f.hurt.Load() })]
+	s.report(punched, 1, Loss{thief, chain.Only(299)})
+	if count := s.counts.damaged.Load(); count != 1 {
+		t.Errorf("%d files count as damaged, and one is", count)
 	}
 }

@@ -1,0 +1,14 @@
+# A purge freed nothing after the release of a quiet hold
+
+Fixed.
+
+**Found by** an independent tester.
+
+**How it showed.** A quiet hold kept a purge waiting. The runbook's `release`, `purge` and `publish` all exited with 0, and the store stayed at 2,104 KiB, where a public hold left 52.
+
+**Cause.** The second `purge` changed nothing in the cluster file, and the servers would hear of the release only at the next expiry.
+
+**Fix.** A sealed hold suspends only orders that are no later than itself, and `purge` gives a repeated order a date after all released holds. `release` says how to free the room at once.
+We did not just add `sealed-holds` to the runbook, since its earlier steps must keep working.
+
+**Test.** `TestAPurgeThatIsOrderedAgainAfterAReleaseNeedsOnlyTheClusterFile`.

@@ -1,0 +1,19 @@
+# A quiet hold can make servers doubt the expired entries of other hosts
+
+Open.
+
+**Kind.** Servers, repair and rebuilds can stall.
+
+**Effect.** If three servers miss an expiry and a quiet hold follows, servers that later restart while another is down stay unsettled. `status` can then say that saved entries are at risk, although only hosts outside the hold were cut. Writes and rebuilds work. Bring that server back.
+
+**Breaks.** 39.
+
+**Shown by.** `TestAQuietHoldUnsettlesNoOtherHost`.
+
+**Found by** an independent tester.
+
+**Cause.** A [sealed hold](../quiet-holds.md#sealed-holds) contests the earlier cuts of every host. A server that has not heard a peer since its start counts it as a fourth keeper of what was cut.
+
+**What we weighed.** Leaving out that peer would silence the true alarm, when the host is on hold and the peer is the fourth keeper. Naming the held lives in the sealed hold would tell a lying server at once who is suspected.
+
+**What is left to try.** A server could keep on its disk which peers have listed nothing below a cut, so that a restart does not bring the doubt back.
