@@ -64,6 +64,9 @@ type Config struct {
 	// IsOutOfTime, if it is set, reports whether the caller has no more time to give. An answer then gets no
 	// extra time, and its bytes earn none, unless the link is busy.
 	IsOutOfTime func() bool
+	// SharedRate, unless it is zero, is how many bytes a second are enough for all fetches from one server together.
+	// It is for a caller that bounds with IsOutOfTime what junk can earn.
+	SharedRate float64
 	// LargeAtOnce is how many large parts may be asked of one server at a time. Zero means 16.
 	// A server reads only four at once for a peer, and the others would wait on its time.
 	LargeAtOnce int

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 // This file decides when an answer is too slow. A question has the fetcher's patience, and the
@@ -48,6 +49,19 @@ func (f *Fetcher) notePace(server int, bytes int64, took time.Duration) float64 
 		}
 	}
 	return leastRate(paces)
+}
+
+// partOfSharedRate returns a rate that is enough for a question. Our own questions share
+// a server's link, and it is no fault of that server if each gets less of it.
+func (f *Fetcher) partOfSharedRate(q *question) float64 {
+	isFetch := len(q.calls) > 0 && q.calls[0].Part.Kind() == wire.KindFetch
+	if !isFetch || f.config.SharedRate == 0 {
+		return ampleRate
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	lanes := &f.servers[q.server].lanes
+	return f.config.SharedRate / float64(max(lanes[fetchesLane].open+lanes[aloneFetchesLane].open, 1))
 }
 
 // noteWholeAnswer keeps a pace from outlasting the trouble that caused it.
@@ -127,7 +141,7 @@ func (f *Fetcher) watch(q *question, answered <-chan error) (isOver bool, err er
 			bytes = bytesBefore
 		}
 		quiet += lookEvery
-		rate := f.notePace(q.server, bytes-bytesBefore, quiet)
+		rate := min(f.notePace(q.server, bytes-bytesBefore, quiet), f.partOfSharedRate(q))
 		if bytes > bytesBefore {
 			quiet = 0
 		}

@@ -43,6 +43,8 @@ type chunkTry struct {
 	othersTook time.Duration // until the last whole answer of a server that is not doubted
 	late       bool          // the first choice of servers has had its time
 
+	previewedAt time.Time // see noteArrivals
+
 	misleading   disperse.Set // did what fewer than four others did, and it was wrong
 	missed       disperse.Set // were away when an epoch needed them
 	failed       disperse.Set // have not finished an answer
@@ -182,6 +184,7 @@ func (c *chunk) gather(ctx context.Context) error {
 		if done {
 			return context.Cause(ctx) // after a cancellation, servers only seemed silent
 		}
+		c.noteArrivals()
 		c.markNeedless()
 		c.withdrawOverdue()
 		select {

@@ -3,6 +3,7 @@ package gather
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,9 @@ type delivery struct {
 	withdraw    context.CancelFunc
 	taken       bool        // by the chunk
 	isNeedless  atomic.Bool // all its epochs have been settled or given up without it
+
+	arrivalsMu sync.Mutex
+	arrivals   map[uint32]*proof.Arrival // the runs of this try, by epoch
 
 	// The rest belongs to its own goroutine until it is delivered.
 	account            *account
@@ -156,6 +160,9 @@ func (f *delivery) receive(frame wire.Frame) error {
 	f.size += size
 	p.bytes = f.arena.Copy(p.bytes)
 	f.pieces = append(f.pieces, p)
+	if !p.checkpoint && f.question.Epochs.Has(p.epoch) {
+		f.showRun(p)
+	}
 	return nil
 }
 
@@ -185,6 +192,7 @@ func (f *delivery) decode(frame wire.Frame) (piece, error) {
 
 // free forgets the answer, and gives back its memory.
 func (f *delivery) free() {
+	f.hideRuns()
 	f.account.giveBack(f.size)
 	f.arena.Free()
 	f.pieces = nil

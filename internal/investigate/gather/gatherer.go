@@ -51,6 +51,7 @@ func New(client Client, patience time.Duration) *Gatherer {
 	fetching := fetch.Config{Patience: patience, Renewals: lingerRenewals, LargePart: largePart, LargeAtOnce: largeAtOnce}
 	waiting := &waitingTime{patience: patience}
 	fetching.IsOutOfTime = waiting.isSpent
+	fetching.SharedRate = sharesWorthASecond
 	g := &Gatherer{
 		waiting:  waiting,
 		client:   client,

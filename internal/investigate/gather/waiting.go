@@ -8,8 +8,8 @@ import (
 // A waitingTime is a run's one account of the time that it has waited for servers without proving anything.
 //
 // Every step that waits for answers is charged here, and steps that wait side by side count once. A step that
-// proves an epoch gets its time back, so a slow server that delivers costs nothing. While the account lasts, a run
-// waits out an outage, and lets long answers earn time. Once it is spent:
+// proves an epoch gets its time back, and true shares earn time as they arrive, so a slow server that delivers costs nothing.
+// While the account lasts, a run waits out an outage, and lets long answers earn time. Once it is spent:
 //
 //   - no question takes longer than the patience, whatever it has brought (see fetch.Config.IsOutOfTime);
 //   - a server that has wasted that much is hurried, even for a share that is missing (see lifeReader.overdrawn).
@@ -26,6 +26,7 @@ type waitingTime struct {
 	mu           sync.Mutex
 	spent        time.Duration
 	chargedUntil time.Time
+	extra        time.Duration // see allowForShare
 }
 
 // A wait is one step's use of the account. It must be ended.
@@ -60,7 +61,7 @@ func (w *wait) look() {
 		return
 	}
 	charge := min(time.Since(a.chargedUntil), gap)
-	a.spent = min(a.balance()+charge, patiencesOfRun*a.patience)
+	a.spent = min(a.balance()+charge, a.size())
 	a.chargedUntil = time.Now()
 }
 
@@ -79,6 +80,32 @@ func (w *wait) noteProof() {
 	a.spent = min(a.spent, w.spentBefore)
 }
 
+// noteShares gives back the time that some bytes of true shares are worth.
+func (a *waitingTime) noteShares(bytes int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.spent = max(a.spent-worthOf(bytes), 0)
+}
+
+// allowForShare enlarges the account for a missing share that may take longer than the patience to arrive,
+// beside those of other questions. Until it is whole, nothing tells it from junk.
+func (a *waitingTime) allowForShare(bytes int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.extra = max(a.extra, worthOf(sharesOnTheirWay*bytes)-a.patience)
+}
+
+func worthOf(bytes int) time.Duration { return time.Duration(bytes) * time.Second / sharesWorthASecond }
+
+// size returns how much may be spent. The mutex is held.
+func (a *waitingTime) size() time.Duration { return patiencesOfRun*a.patience + a.extra }
+
+func (a *waitingTime) isCharged() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.balance() > 0
+}
+
 func (w *wait) end() {
 	w.account.mu.Lock()
 	defer w.account.mu.Unlock()
@@ -89,7 +116,7 @@ func (w *wait) end() {
 func (a *waitingTime) isSpent() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.balance() >= patiencesOfRun*a.patience
+	return a.balance() >= a.size()
 }
 
 // forgive leaves the run at least one more patience to wait.
