@@ -127,21 +127,20 @@ func TestALinkThatMovesAwayAndBackUnseenIsNoted(t *testing.T) {
 
 func TestAnotherLiveLogIsNotTakenForAFollowedOne(t *testing.T) {
 	t.Parallel()
-	beside := func(sibling string, isOlder bool) func(*emitRig) {
+	beside := func(log, sibling string) func(*emitRig) {
 		return func(r *emitRig) {
-			l := &rotatedLog{emitRig: r}
-			if isOlder {
-				r.appendTo(sibling, "")
-				time.Sleep(fileTick)
-			}
-			for range 2 {
-				l.writeTo("access_log")
-				r.start("--follow", r.path("access_log"))
-				r.untilRebuilt(l.lines[len(l.lines)-1])
-				r.appendTo(sibling, "other\n")
-				r.stop()
-			}
-			r.expectKinds(r.expect(l.lines...))
+			r.appendTo(sibling, "")
+			time.Sleep(fileTick)
+			r.appendTo(log, "own\n")
+			r.start("--follow", r.path(log))
+			r.untilSaved(1)
+			r.appendTo(sibling, "other\n")
+			counts := r.stop()
+			knownbug.Expect(r, "a live log that is named like a rotated file is read as one", func(t testing.TB) {
+				if counts.Saved != 1 {
+					t.Error("the other log's line is sealed")
+				}
+			})
 		}
 	}
 	beginInAPause := func(r *emitRig, logs ...string) (report string) {
@@ -160,9 +159,9 @@ func TestAnotherLiveLogIsNotTakenForAFollowedOne(t *testing.T) {
 		return r.expect("first", "web.log")
 	}
 	runOnHosts(t, map[string]func(*emitRig){
-		"older":             beside("access_log_8080", true),
-		"younger":           beside("access_log_8080", false),
-		"hyphen":            beside("access_log-443", true),
+		"underscore":        beside("access_log", "access_log_8080"),
+		"hyphen":            beside("access_log", "access_log-443"),
+		"named-as-a-count":  beside("web", "web-2"),
 		"begins-in-a-pause": func(r *emitRig) { r.expectKinds(beginInAPause(r, "web.log", "web-2.log")) },
 		"begins-first-in-a-pause": func(r *emitRig) {
 			findings := r.sourceFindings(beginInAPause(r, "web-2.log", "web.log"))
@@ -172,20 +171,99 @@ func TestAnotherLiveLogIsNotTakenForAFollowedOne(t *testing.T) {
 				}
 			})
 		},
-		"named-as-a-count": func(r *emitRig) {
-			r.appendTo("web-2", "")
+	})
+}
+
+func TestRotationsToAnHourOrACountLoseNoLine(t *testing.T) {
+	t.Parallel()
+	twoRotations := func(names ...string) func(*emitRig) {
+		return whileDown(func(l *rotatedLog) {
+			for _, name := range names {
+				l.write()
+				l.rename("app.log", name)
+			}
+		}, "", "lost at 2") // as for any rotation in a stop
+	}
+	lateWriter := func(rotated string) func(*emitRig) {
+		return func(r *emitRig) {
+			l := &rotatedLog{emitRig: r}
+			r.appendTo("app.log", "")
 			time.Sleep(fileTick)
-			r.appendTo("web", "own\n")
-			r.start("--follow", r.path("web"))
+			l.rename("app.log", rotated)
+			l.write()
+			r.start("--follow", r.path("app.log"))
 			r.untilSaved(1)
-			r.appendTo("web-2", "other\n")
-			counts := r.stop()
-			knownbug.Expect(r, "a live log that is named like a rotated file is read as one", func(t testing.TB) {
-				if counts.Saved != 1 {
-					t.Error("the other log's line is sealed")
+			l.writeTo(rotated)
+			r.stop()
+			r.expectKinds(r.expect(l.lines...))
+		}
+	}
+	runOnHosts(t, map[string]func(*emitRig){
+		"hours":             twoRotations("app.log-09", "app.log-10"),
+		"counts":            twoRotations("app.log-9", "app.log-10"),
+		"writer-hour":       lateWriter("app.log-13"),
+		"writer-underscore": lateWriter("app.log_1"),
+	})
+}
+
+func TestALinkThatKeepsItsInodeIsNotedOnlyIfItWasAway(t *testing.T) {
+	t.Parallel()
+	tests := map[string]func(*emitRig){}
+	for name, c := range map[string]struct {
+		commands string
+		notes    int
+	}{
+		"owner":        {"chown -R $(id -u) .", 0},
+		"backup":       {"cp -al . ../backup", 0},
+		"renamed-back": {"mv link kept; ln -s other link; echo unseen >>link; mv kept link", 1},
+	} {
+		for _, fault := range []string{"stop", "pause"} {
+			tests[name+"-"+fault] = func(r *emitRig) {
+				r.makeFolder("logs")
+				r.appendTo("logs/real", "first\n")
+				must(r, os.Symlink("real", r.path("logs/link")))
+				time.Sleep(2 * fileTick)
+				r.start("--follow", r.path("logs/link"))
+				r.untilSaved(1)
+				meddle := func() { r.program("", "sh", "-ec", `cd "$0"; `+c.commands, r.path("logs")) }
+				if fault == "pause" {
+					r.inALongPause(meddle)
+				} else {
+					r.stop()
+					meddle()
+					r.start("--follow", r.path("logs/link"))
 				}
-			})
-		},
+				r.appendTo("logs/link", "second\n")
+				r.untilRebuilt("second")
+				r.stop()
+				if report := r.expect("first", "second"); r.countTroubles(report, rebuild.SourceLost) != c.notes {
+					r.Errorf("want %d notes, and the findings are %v", c.notes, r.sourceFindings(report))
+				}
+			}
+		}
+	}
+	runOnHosts(t, tests)
+}
+
+func TestALogThatIsMovedAwayAndBackAndRotatedIsNoLoss(t *testing.T) {
+	l := &rotatedLog{emitRig: oneHostRig(t)}
+	l.write()
+	l.start("--follow", l.path("app.log"))
+	l.untilSaved(1)
+	time.Sleep(time.Second) // so that the file was opened several looks before it moves
+	l.betweenTwoLooks(func() {
+		l.rename("app.log", "aside")
+		l.rename("aside", "app.log")
+		l.rename("app.log", "app.log.1")
+		l.write()
+	})
+	l.untilSaved(2)
+	l.stop()
+	findings := l.sourceFindings(l.expect(l.lines...))
+	knownbug.ExpectAtTimes(t, "a log that comes back to its name passes for another file", func(t testing.TB) {
+		if len(findings) > 0 {
+			t.Errorf("the findings are %v", findings)
+		}
 	})
 }
 

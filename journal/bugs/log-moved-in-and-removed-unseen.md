@@ -17,6 +17,7 @@ Open. Part of it is fixed.
 **Fix.** A file that is moved in begins a visit too, and a visit goes with its file to another followed name. A new folder with a newly compressed log gives a note.
 
 **What is left.** `mkdir q; echo x >q/b.log; rm q/b.log` leaves the same empty folder, with the same times, as those steps with `b.tmp`, which is no log.
-inotify reports nothing of a folder before it is watched, and a watch of a whole file system takes root. A note for every new folder would be a false alarm in plain use.
+inotify reports nothing of a folder before it is watched, and a watch of a whole file system takes root.
+But a new folder that has changed after its last entry was made shows that something was removed. A note for only those folders, as after a stop, is a fix that has not been tried. It would come for `b.tmp` too.
 
 **Shown by.** `TestWhatComesAndGoesInAPauseIsNotedOnlyIfItHadLines`, whose case `removed-in-a-new-folder` shows what is left.

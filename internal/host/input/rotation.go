@@ -123,12 +123,6 @@ func (l label) isAfter(other label) bool {
 // rotatedSuffix fits app.log.1 and app.log-20270131, but nothing compressed.
 var rotatedSuffix = regexp.MustCompile(`^[._-][0-9][0-9._-]*$`)
 
-// siblingSuffix fits access_log_8080 and worker_2, and their rotated files. Those are logs of their own. A
-// follower still finds a file of its own that has got such a name, and that file's successors (see moved.go).
-var siblingSuffix = regexp.MustCompile(`^(_[1-9][0-9]{0,4}|-[1-9][0-9]{1,4})([.][0-9]+|-[0-9]{8})?([.][A-Za-z].*)?$`)
-
-var yearSuffix = regexp.MustCompile(`^.20[0-9]{2}($|[^0-9])`)
-
 var errRotating = errors.New("the file is being rotated")
 
 // A logName says which names in a folder are those of one log.
@@ -171,9 +165,7 @@ func (n logName) countedNames() (names []string) {
 }
 
 func isSuffixOfRotation(suffix string) bool {
-	hasLabel := rotatedSuffix.MatchString(suffix) || compressedSuffix.MatchString(suffix)
-	isOfSibling := siblingSuffix.MatchString(suffix) && !yearSuffix.MatchString(suffix)
-	return hasLabel && !isOfSibling
+	return rotatedSuffix.MatchString(suffix) || compressedSuffix.MatchString(suffix)
 }
 
 func (n logName) isOfOtherLog(suffix string) bool {
