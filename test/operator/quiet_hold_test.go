@@ -125,8 +125,8 @@ func TestAQuietHoldOverAPublishedPurgeKeepsBackNoRevocation(t *testing.T) {
 	signer.run("shardwitness purge" + atAuthority + "web-flood --life 1 --from-epoch 2 --yes")
 	signer.run("cp /var/lib/shardwitness-authority/cluster.json /media/exchange/")
 	operator.run(publish + " --timeout 3m")
-	for server := 6; server < 10; server++ {
-		s.on("server " + strconv.Itoa(server))[0].stop()
+	for _, server := range s.on("each server")[6:] {
+		server.stop()
 	}
 
 	signer.run("shardwitness revoke" + atAuthority + "host web-taken")
