@@ -86,7 +86,32 @@ func writeAbsenceVectors(t *testing.T) {
 	c.predatesAbsence = true
 	earlier := c.runLives(t, times(c.Now-2*hour, c.Now-hour)).is(t, "open; valid; open-end 1")
 	vectors = append(vectors, vectorOf(t, "a newcomer in the evidence of an earlier release", earlier.evidence.Bytes()))
-	writeVectors(t, absenceVectors, vectors)
+	writeVectors(t, absenceVectors, append(vectors, earlierEvidenceUnderADatedGrant(t)...))
+}
+
+func earlierEvidenceUnderADatedGrant(t *testing.T) (vectors []absenceVector) {
+	for _, one := range careers {
+		c := newCareer(fixture.New())
+		if window := one.play(t, c); c.beforeGrant > 0 {
+			c.predatesUngranted = true
+			evidence := c.runLives(t, window, c.later...).evidence.Bytes()
+			vectors = append(vectors, vectorOf(t, one.name+", in the evidence of an earlier release", evidence))
+		}
+	}
+	return vectors
+}
+
+// Promises 29 and 68.
+func TestEarlierEvidenceOfALifeBeforeTheGrantStaysIncomplete(t *testing.T) {
+	vectors := earlierEvidenceUnderADatedGrant(t)
+	if len(vectors) == 0 {
+		t.Fatal("no career has a life before its grant")
+	}
+	for _, v := range vectors {
+		if v.Result.Verdict != Incomplete {
+			t.Errorf("%s: got %s %+v", v.Name, v.Expect, v.Result)
+		}
+	}
 }
 
 func writeVectors(t *testing.T, path string, vectors []absenceVector) {

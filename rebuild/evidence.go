@@ -69,15 +69,19 @@ func appendParameters(b []byte, p *verdict.Parameters) []byte {
 	for _, saved := range p.LastSaved {
 		b = codec.Bytes(b, saved.Append(nil))
 	}
+	rules := uint8(asInEarlierReleases)
 	switch {
 	case p.PredatesAbsence:
 		return b
 	case len(p.LastSaved) > 0 && !p.TrustsReceipts:
-		return append(b, receiptsInDoubt)
+		rules = receiptsInDoubt
 	case hasPurges(p) && !p.PredatesUncheckable:
-		return append(b, receiptsTrusted)
+		rules = receiptsTrusted
 	}
-	return append(b, asInEarlierReleases)
+	if !p.Grant.Since.IsZero() && !p.PredatesUngranted {
+		rules |= knowsUngranted
+	}
+	return append(b, rules)
 }
 
 func hasPurges(p *verdict.Parameters) bool { return len(p.Cluster.PurgesOf(p.Question.Host)) > 0 }
@@ -87,6 +91,8 @@ const (
 	asInEarlierReleases = 1 // any receipts are trusted, and a purge withholds nothing before it
 	receiptsInDoubt     = 2
 	receiptsTrusted     = 3 // or there are none
+
+	knowsUngranted = 4 // is added under a grant with a beginning: a life from before that is not awaited
 )
 
 // parseParameters accepts only a cluster file that the trusted authority has signed.
@@ -110,8 +116,10 @@ func parseParameters(trusted *trust.Cluster, body []byte) (p verdict.Parameters,
 	p.PredatesAbsence = r.Len() == 0
 	word := uint8(asInEarlierReleases)
 	if !p.PredatesAbsence {
-		word = r.U8(receiptsTrusted)
+		word = r.U8(receiptsTrusted | knowsUngranted)
 	}
+	p.PredatesUngranted = word&knowsUngranted == 0
+	word &^= knowsUngranted
 	if word == 0 {
 		r.Fail()
 	}

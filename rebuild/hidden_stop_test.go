@@ -65,6 +65,42 @@ func TestAnOldClockDoesNotShortenAStopOrACrash(t *testing.T) {
 	}
 }
 
+// runBehind seals an epoch whose clock stays behind by lag.
+func (s *script) runBehind(lag int64, sealsUptimes bool) *script {
+	run := s.begin().lastCheckpoint().Epoch
+	notes := s.witnessed(s.epochs[len(s.epochs)-1], s.Now+lag)
+	if sealsUptimes {
+		notes.Later.Uptime = &recording.Uptime{Run: run, Cut: s.Now, Save: &recording.Save{Witnessed: s.Now + lag}}
+	}
+	s.batch(1, chain.More, notes).wait(5 * second)
+	return s.batch(1, chain.Stop)
+}
+
+// Promise 26.
+func TestAClockThatStaysBehindLengthensNoStop(t *testing.T) {
+	t.Parallel()
+	for _, lag := range []int64{0, minute, hour} {
+		for _, sealsUptimes := range []bool{false, true} {
+			check := func(what string, o *outcome, count uint64) {
+				if n := o.NotRecording; n.Stops+n.Crashes != count || n.Seconds > 5 {
+					t.Errorf("%s, %d s behind, uptimes %t: %+v", what, lag/second, sealsUptimes, n)
+				}
+			}
+			old := newScript(fixture.New(), "web-1").runBehind(lag, sealsUptimes)
+			check("a reinstallation", old.runLives(t, chain.Whole, old.nextLife(old.Now+second).runBehind(lag, sealsUptimes)), 1)
+			check("lives that overlap", old.runLives(t, chain.Whole, old.nextLife(old.Now-3*second).runBehind(lag, sealsUptimes)), 0)
+
+			stopped := old.wait(second)
+			old.runBehind(lag, sealsUptimes)
+			check("a restart", old.run(t, chain.Whole, nil), 1)
+			check("a window that begins in a stop", old.run(t, since(stopped+lag), nil), 1)
+
+			killed := newScript(fixture.New(), "web-1").begin()
+			check("a crash before any save", killed.runBehind(lag, sealsUptimes).run(t, chain.Whole, nil), 1)
+		}
+	}
+}
+
 // Promise 80. The entry was sealed in the window, and claims a time before it.
 func TestAWindowIsOpenIfAnOldClockHasDatedABootsEntriesBeforeIt(t *testing.T) {
 	t.Parallel()

@@ -108,6 +108,7 @@ func (s *script) runLives(t *testing.T, w chain.Window, others ...*script) *outc
 	t.Helper()
 	o, lives := new(outcome), append([]*script{s}, others...)
 	r := &run{req: Request{Evidence: &o.evidence}, each: o.each, key: s.key, params: verdict.Parameters{Grant: s.grant, Now: s.Now + 9*hour, PredatesAbsence: s.predatesAbsence}}
+	r.params.PredatesUngranted = s.predatesUngranted
 	question := chain.Question{Host: s.Enrollment.Host, Window: w}
 	check(t, r.Begin(s.World.Cluster, question))
 	for server := range disperse.Servers {

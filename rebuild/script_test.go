@@ -39,6 +39,8 @@ type script struct {
 	testifies       func(*chain.Statement) // likewise: it changes each before it is signed
 	predatesAbsence bool                   // likewise
 
+	predatesUngranted bool // its evidence is that of a release which awaited a life from before the grant
+
 	trustsReceipts bool // the investigator vouches for the receipts file
 
 	hidden map[chain.Position]bool

@@ -36,7 +36,9 @@ class Brief:
         self.now = r.time()
         self.last_saved = r.list(lambda r: whole(LastSaved, r.bytes()), 4096)
         self.knows_absence: bool = not r.done()  # evidence from before R51 keeps its verdict
-        rules = 1 if r.done() else r.uint(1, 1, 3)
+        knows_ungranted, rules = divmod(1 if r.done() else r.uint(1, 1, 7), 4)
+        require(rules, "the parameters name no rules")
+        self.knows_ungranted: bool = bool(knows_ungranted)
         self.trusts_receipts: bool = rules != 2
         self.knows_uncheckable: bool = rules != 1 or all(p.host != self.question.host for p in self.cluster.purges)
 

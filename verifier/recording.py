@@ -4,7 +4,7 @@ from collections import namedtuple
 from functools import partial
 
 from chain import STOP, TURN, Header, SourceNote
-from later import FARTHEST, NOTE_REACH, SECOND, STEP, Bookmarks, Later, Uptimes, clamp
+from later import FARTHEST, NOTE_REACH, SECOND, STEP, Bookmarks, Later, Uptimes, beyond, clamp
 from notation import QUORUM, THRESHOLD, ZEROS
 
 EPOCH, SKEW, JITTER = 60 * SECOND, 120 * SECOND, SECOND // 1000
@@ -130,6 +130,7 @@ class Watch:
         """close is that of the epoch which br adjoins, or 0."""
         life, c = self.life, br.checkpoint
         lead = None if br.begun is None else clamp(c.time) - clamp(br.begun)
+        self.uptimes.checkpoint(lead, close == TURN)
         if close == STOP and life.resumes_inside(br) and life.passes_on_hosts_word(br):
             life.passing = partial(self.report_stop, life.next, self.stop_times(life.clock, c.time, None))
         elif close == STOP and life.resumes_inside(br):
@@ -139,7 +140,8 @@ class Watch:
         if self.earlier_stop and br.witnessed is not None:
             place, times, run = self.earlier_stop
             if began_late(times["until"], br.witnessed) and clamp(br.witnessed) >= self.since:
-                self.report_restart(place, times | {"until": br.witnessed}, run, times["until"])
+                until = max(times["until"], clamp(br.witnessed) - (self.uptimes.lag_before or 0))
+                self.report_restart(place, times | {"until": until}, run, times["until"])
             self.earlier_stop = None
         if self.first is None:
             self.first = self.last = clamp(c.time)
@@ -262,6 +264,17 @@ class Watch:
     def began(self) -> int:
         return self.begun_by() if self.set_back is None else self.first + self.set_back
 
+    def without(self, lag: int, began: int) -> int:
+        """Takes the lag of another life's clock out of a time at which this one began."""
+        return self.first + beyond(lag, began - self.first)
+
+    def lags_at_stop(self) -> tuple[int, int]:
+        """How far the clock was behind at the end, and as much of that as checked receipts bear out."""
+        lag = beyond(0, self.uptimes.lag or 0)
+        if self.last_witnessed is None:
+            return lag, 0
+        return lag, min(lag, max(0, clamp(self.last_witnessed) - clamp(self.stopped_at) + EPOCH + STEP))
+
     def stop_times(self, since, until, until_witnessed):
         return {"since": since, "until": until, "since_witnessed": self.last_witnessed, "until_witnessed": until_witnessed}
 
@@ -318,12 +331,14 @@ def stops_between(watches):
             continue
         stop = clamp(a.stopped_at)
         others = [b for b in watches if b is not a and b.first is not None and not (a.answers_for_itself and b.may_be_decoy)]
-        if any(b.begun_by() <= stop < b.last for b in others):
+        lag, witnessed_lag = a.lags_at_stop()
+        begun_by = {b: b.without(witnessed_lag, b.begun_by()) for b in others}
+        if any(begun_by[b] <= stop < b.last for b in others):
             continue  # another life went on
-        b = min((b for b in others if b.begun_by() > stop), key=Watch.begun_by, default=None)
+        b = min((b for b in others if begun_by[b] > stop), key=begun_by.get, default=None)
         if b:
             if b.from_start and b.begun_by() >= a.since:
-                a.stop(stop, max(b.began(), stop), b.first_witnessed)
+                a.stop(stop, max(b.without(lag, b.began()), stop), b.first_witnessed)
         elif stop < a.since or a.has_until and stop < a.until:
             a.stop(stop, max(a.now, stop), None, ongoing=True)
 

@@ -306,9 +306,11 @@ class Cut:
 
     def retired_by(self, cluster: Cluster) -> int:
         """R51: the date by which a life that is cut whole was retired, or 0 if the cut shows none."""
+        if not cluster.registrars:
+            return 0
         if date := int.from_bytes(self.checkpoint[:8], signed=True):
             return date
-        return self.date if cluster.registrars and not cluster.may_have_revoked_before_registrars(self.host, self.life) else 0
+        return self.date if not cluster.may_have_revoked_before_registrars(self.host, self.life) else 0
 
     def is_contested_by(self, cluster):
         """Whether the file has a hold on this host that the cut's signer may not have known."""

@@ -14,6 +14,8 @@ type Span struct {
 	// SetBack is as Uptimes.SetBack, for the life's first run, if IsDated.
 	SetBack int64
 	IsDated bool
+	// Lag is how far its clock was behind at the end, and WitnessedLag as much of that as checked receipts bear out.
+	Lag, WitnessedLag int64
 }
 
 // Began returns when the life began, as far as its uptimes or else its receipts show.
@@ -26,6 +28,16 @@ func (s Span) Began() int64 {
 
 // begunBy returns the latest time at which the life may have begun. Uptimes are the host's own word, so they cannot make it earlier.
 func (s Span) begunBy() int64 { return Clamp(s.First) + max(s.Unwitnessed, s.SetBack) }
+
+// BeganAfter is Began by the clock of a life that has stopped. It is before neither that stop nor the life's own claim.
+func (s Span) BeganAfter(stopped Span) int64 {
+	return max(s.without(stopped.Lag, s.Began()), stopped.StoppedAt)
+}
+
+// without takes the lag of another life's clock out of a time at which this one began.
+func (s Span) without(lag, began int64) int64 {
+	return Clamp(s.First) + beyond(lag, began-Clamp(s.First))
+}
 
 // Unresumed is what StopAfter returns for a stop that no life has followed.
 const Unresumed = -1
@@ -42,16 +54,17 @@ func StopAfter(w Window, lives []Span, i int) (resumedBy int, isFinding bool) {
 		return Unresumed, false
 	}
 	stop := Clamp(lives[i].StoppedAt)
+	begunBy := func(other Span) int64 { return other.without(lives[i].WitnessedLag, other.begunBy()) }
 	resumedBy = Unresumed
 	for j, other := range lives {
 		if j == i || !other.Seen {
 			continue
 		}
-		first := other.begunBy()
+		first := begunBy(other)
 		if first <= stop && stop < Clamp(other.Last) {
 			return Unresumed, false
 		}
-		isEarliest := resumedBy == Unresumed || first < lives[resumedBy].begunBy()
+		isEarliest := resumedBy == Unresumed || first < begunBy(lives[resumedBy])
 		if first > stop && isEarliest {
 			resumedBy = j
 		}

@@ -64,8 +64,10 @@ type UptimeDoubts struct {
 type Uptimes struct {
 	window Window
 	doubts UptimeDoubts
-	run    *run  // nil unless the last epoch has sealed its uptimes
-	lag    int64 // how far the clock was behind in the last note that a save has dated
+	run    *run // nil unless the last epoch has sealed its uptimes
+
+	lag, lagBefore              ClockLag // see Lags
+	hasCheckpoint, hasDatedNote bool
 }
 
 // A run is what is known of one run of the emitter.
@@ -103,10 +105,10 @@ func (u *Uptimes) Note(note *Uptime, checkpointTime int64, place uint64, hasPass
 	}
 	var pause Pause
 	if note.Save != nil {
-		pause = u.takeSave(note.Save, place)
+		pause = u.takeSave(note, place)
 	}
 	if u.run.isDated {
-		u.lag = max(0, micros(note.AtCut)+u.run.floor-Clamp(note.Cut))
+		u.lag, u.hasDatedNote = ClockLag{By: u.run.lagAt(note)}, true
 	}
 	if !hasPassed {
 		if isNewRun {
@@ -119,8 +121,8 @@ func (u *Uptimes) Note(note *Uptime, checkpointTime int64, place uint64, hasPass
 }
 
 // takeSave moves the offset's bounds, unless the save was too slow to say whether the offset has changed.
-func (u *Uptimes) takeSave(save *Save, place uint64) (pause Pause) {
-	r := u.run
+func (u *Uptimes) takeSave(note *Uptime, place uint64) (pause Pause) {
+	r, save := u.run, note.Save
 	witnessed := Clamp(save.Witnessed)
 	floor, ceiling := offsetBounds(save)
 	switch {
@@ -139,19 +141,18 @@ func (u *Uptimes) takeSave(save *Save, place uint64) (pause Pause) {
 	claimedOffset := r.floor
 	r.floor, r.ceiling, r.provenThrough = floor, ceiling, witnessed
 	if !r.isDated {
-		u.dateRun(claimedOffset)
+		u.dateRun(claimedOffset, r.lagAt(note))
 	}
 	return pause
 }
 
 // dateRun follows the run's first save, which dates all that the run has sealed before it. The
 // clock may have been put right by then, so that no later note shows how wrong it was.
-func (u *Uptimes) dateRun(claimedOffset int64) {
+// If nothing has dated the clock before this run, the lag that it still has is taken to be steady.
+func (u *Uptimes) dateRun(claimedOffset, lag int64) {
 	r := u.run
 	r.isDated = true
-	if setBack := r.floor - claimedOffset - u.lag; setBack > Step {
-		r.setBack = setBack
-	}
+	r.setBack = beyond(u.lagBefore.Or(lag), r.floor-claimedOffset)
 	if beganByTheEnd := r.floor <= u.window.Until; beganByTheEnd {
 		u.checkLastClaimBefore()
 	}

@@ -28,7 +28,7 @@ func (c *Cut) Backdate(cluster *Cluster, date time.Time) {
 
 // RetiredBy returns a date by which c's life was retired, if c shows one.
 func (c *Cut) RetiredBy(cluster *Cluster) (date time.Time, isShown bool) {
-	if c.FirstKept() != WholeLife {
+	if c.FirstKept() != WholeLife || !cluster.HasRegistrars() {
 		return time.Time{}, false
 	}
 	if seconds := binary.BigEndian.Uint64(c.Checkpoint[:]); seconds != 0 {
@@ -36,7 +36,7 @@ func (c *Cut) RetiredBy(cluster *Cluster) (date time.Time, isShown bool) {
 	}
 	// Earlier releases left that out. Their cut has waited for a retirement if it cannot be older than the first registrar.
 	life := LifeName{Host: c.Host, Life: c.Life}
-	return c.Date, cluster.HasRegistrars() && !cluster.mayHaveRevokedBeforeRegistrars(life)
+	return c.Date, !cluster.mayHaveRevokedBeforeRegistrars(life)
 }
 
 // mayHaveRevokedBeforeRegistrars is for a file with registrars, and a life whose keys are not known.

@@ -25,6 +25,8 @@ type Parameters struct {
 	PredatesAbsence bool
 	// PredatesUncheckable is the same for evidence of a purged host from before the rule in unmarked_purged.go.
 	PredatesUncheckable bool
+	// PredatesUngranted is the same for evidence under a grant with a beginning, from before the rule in ungranted.go.
+	PredatesUngranted bool
 }
 
 // asksFor reports whether a life is part of the question.

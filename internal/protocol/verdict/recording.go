@@ -68,6 +68,7 @@ func (l *lifeFold) watchCheckpoint(br *proof.Branch, join recording.Join) {
 	if c.Dated && recording.Lead(c.Time, c.Begun) > recording.Step {
 		l.outcome.doubtsClock = true
 	}
+	l.uptimes.Checkpoint(c, join)
 	if join == recording.AfterStop {
 		l.watchStop(br)
 	}
@@ -141,7 +142,8 @@ func (l *lifeFold) dateEarlierStop(br *proof.Branch) {
 	isLate := recording.BeganLate(recording.AfterStop, l.earlierStop.resumed, witnessedAt)
 	if isLate && !recording.Anchors(witnessedAt, l.window.Since) {
 		stop := l.earlierStop
-		stop.finding.Until = TimeOf(witnessedAt)
+		lag, _ := l.uptimes.Lags()
+		stop.finding.Until = TimeOf(max(stop.resumed, recording.Clamp(witnessedAt)-lag.By))
 		l.reportEarlierStop()
 		l.noteRestart(stop.run, stop.resumed, stop.finding)
 	}
@@ -372,7 +374,7 @@ func (o *outcome) reportRecording(params *Parameters, records []lifeRecord, revo
 			stop.Ongoing = true
 		} else {
 			stop.Detail = sayStoppedBetweenLives
-			stop.Until = TimeOf(max(spans[resumedBy].Began(), record.span.StoppedAt))
+			stop.Until = TimeOf(spans[resumedBy].BeganAfter(record.span))
 			stop.UntilWitnessed = witnessed(records[resumedBy].firstReceipts)
 		}
 		if record.isCutWhole {

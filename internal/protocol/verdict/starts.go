@@ -62,6 +62,19 @@ func (l *lifeFold) dateStartByUptime(run uint32) {
 	}
 }
 
+// noteLagAtStop is for a life that is read to its end. Uptimes are the host's word, and may not hide that it stopped.
+func (l *lifeFold) noteLagAtStop() {
+	span := &l.record.span
+	_, lag := l.uptimes.Lags()
+	if !span.Stopped || lag.By <= recording.Step {
+		return
+	}
+	span.Lag = lag.By
+	if witnessedAt, isSaved := l.record.lastReceipts.WitnessedTime(); isSaved {
+		span.WitnessedLag = min(lag.By, max(0, recording.Lag(span.StoppedAt, witnessedAt)+recording.LongestEpoch))
+	}
+}
+
 // moveEnd changes the end of a stop or a crash that n has counted.
 func (n *Interruptions) moveEnd(f *Finding, until time.Time) {
 	before := f.seconds()

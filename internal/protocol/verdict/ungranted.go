@@ -19,7 +19,7 @@ func (l *lifeFold) noteMissedByGrant(br *proof.Branch) {
 	reachesWindow := func(b *proof.Batch) bool { return b.MaxTime >= l.window.Since }
 	isBeforeWindow := c.Time < l.window.Since && !slices.ContainsFunc(br.Batches, reachesWindow)
 	isBeforeGrant := br.Lack == proof.Awaited && !l.params.Grant.CoversEpochSince(c.Time)
-	if !isBeforeWindow || !isBeforeGrant || !l.place.isAtStart() {
+	if !isBeforeWindow || !isBeforeGrant || !l.place.isAtStart() || l.params.PredatesUngranted {
 		l.record.hasMissedOthers = true
 		return
 	}
