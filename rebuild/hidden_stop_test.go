@@ -3,6 +3,7 @@ package rebuild
 import (
 	"math"
 	"testing"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -60,6 +61,9 @@ func TestAnOldClockDoesNotShortenAStopOrACrash(t *testing.T) {
 			s.wait(5 * minute)
 			check(what, s.bootWithUptimes(lag).run(t, chain.Whole, nil))
 		}
+		late := newScript(fixture.New(), "web-1").datedBy(7*time.Minute, chain.More)
+		late.wait(5 * minute)
+		check("a crash with late receipts", late.bootWithUptimes(lag).run(t, chain.Whole, nil))
 		old := newScript(fixture.New(), "web-1").dated(chain.Stop)
 		check("a reinstallation", old.runLives(t, chain.Whole, old.nextLife(old.Now+5*minute).bootWithUptimes(lag)))
 	}

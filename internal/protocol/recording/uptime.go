@@ -148,11 +148,15 @@ func (u *Uptimes) takeSave(note *Uptime, place uint64) (pause Pause) {
 
 // dateRun follows the run's first save, which dates all that the run has sealed before it. The
 // clock may have been put right by then, so that no later note shows how wrong it was.
-// If nothing has dated the clock before this run, the lag that it still has is taken to be steady.
+// If no save has dated an earlier run, the lag that the clock still has counts as steady, as far as receipts allow.
 func (u *Uptimes) dateRun(claimedOffset, lag int64) {
 	r := u.run
 	r.isDated = true
-	r.setBack = beyond(u.lagBefore.Or(lag), r.floor-claimedOffset)
+	lagBefore := u.lagBefore.Or(lag)
+	if !u.hasDatedNote {
+		lagBefore = min(lagBefore, lag) // the last run's receipts may have come only after the stop
+	}
+	r.setBack = beyond(lagBefore, r.floor-claimedOffset)
 	if beganByTheEnd := r.floor <= u.window.Until; beganByTheEnd {
 		u.checkLastClaimBefore()
 	}

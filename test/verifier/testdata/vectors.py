@@ -9,6 +9,7 @@ import io
 import json
 import sys
 from collections import defaultdict, namedtuple
+from fnmatch import fnmatchcase
 from itertools import combinations
 from pathlib import Path
 
@@ -217,6 +218,12 @@ def read_answers(r):
     return date, moment, given
 
 
+def date_of_cut(host: bytes, date: int) -> int:
+    """A hold that lasts until the plan's date gives a cut the last second before that hold."""
+    lasting = [h for h in CLUSTER.holds if fnmatchcase(host.lower(), h.hosts.lower()) and not 0 < h.until < date]
+    return min([date] + [h.since - 1 for h in lasting if 1 < h.since < date])
+
+
 def answers(case, result):
     date, moment, given = whole(read_answers, unhex(case["bytes"]))
     seen, votes = set(), defaultdict(list)
@@ -231,7 +238,7 @@ def answers(case, result):
     highest = {}
     for c, first_seqs in sorted(votes.items(), key=lambda vote: (vote[0][:3], not vote[0].passes_over)):
         if len(first_seqs) >= 7:
-            highest[c.host, c.life] = (sized(c.host) + u32(c.life) + c.enrollment + u64(date) + u32(c.epoch)
+            highest[c.host, c.life] = (sized(c.host) + u32(c.life) + c.enrollment + u64(date_of_cut(c.host, date)) + u32(c.epoch)
                                        + c.checkpoint + u64(sorted(first_seqs)[-4]) + u8(c.passes_over)
                                        + u8(max(first_seqs) > sorted(first_seqs)[-4]) + CLUSTER.digest)
     result["cuts"] = [body.hex() for body in highest.values()]
