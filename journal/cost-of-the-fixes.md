@@ -88,3 +88,4 @@ A later comparison was made in the same way, and had no violation. The last two 
 With agreement, saving again differs by less than its runs do, and a rebuild is about a tenth slower. Without it, the servers use nearly twice the processor time.
 They now check every batch's signature, and [wait for seven stores](bugs/frozen-host-before-the-switch.md). We did not time the two apart.
 The rebuild of those 100 hosts went from about 50,000 entries a second to 36,000. Followed files, the journal's reader, reads from a further disk and the syncs of `rebuild --all` were not timed.
+Nor was the later change to how a rebuild judges slow holders.

@@ -39,6 +39,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [last-journal-record-uploaded-again.md](last-journal-record-uploaded-again.md) | An upload's last journal records can be repeated without a finding |
 | [late-liars-slow-repairs-tries.md](late-liars-slow-repairs-tries.md) | Liars who end each slice late make repair's three tries take many minutes |
 | [liar-shows-a-cut-from-before-a-quiet-hold.md](liar-shows-a-cut-from-before-a-quiet-hold.md) | A liar who has cuts from before a quiet hold can have a rebuild call held entries expired |
+| [liars-get-the-time-of-a-large-share.md](liars-get-the-time-of-a-large-share.md) | Liars get the time that a large share needs on a narrow link |
 | [liars-keep-servers-unsettled.md](liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
 | [liars-slow-a-run-of-few-jobs.md](liars-slow-a-run-of-few-jobs.md) | Liars can take a moment at every host of a run with few jobs |
 | [life-between-rekeying-and-publishing.md](life-between-rekeying-and-publishing.md) | A life that ends between a re-keying and its publishing is not cut up to the date |
@@ -59,6 +60,8 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [promises-without-a-test.md](promises-without-a-test.md) | Some promises and ordinary faults have never been tested |
 | [purge-withholds-the-epoch-before-it.md](purge-withholds-the-epoch-before-it.md) | A purge withholds the unmarked epoch before it |
 | [purged-bytes-can-stay.md](purged-bytes-can-stay.md) | Some purged or expired bytes stay on a disk or in a bucket |
+| [quiet-hold-shows-as-a-version.md](quiet-hold-shows-as-a-version.md) | A quiet hold can show as a cluster file that changes nothing |
+| [quiet-hold-unsettles-other-hosts.md](quiet-hold-unsettles-other-hosts.md) | A quiet hold can make servers doubt the expired entries of other hosts |
 | [ready-on-an-old-comparison.md](ready-on-an-old-comparison.md) | Among 40,000 hosts, a server says `ready` on a comparison that is older than half a minute |
 | [relay-cannot-tell-a-host-from-thieves.md](relay-cannot-tell-a-host-from-thieves.md) | A crowded relay turns away the largest batch of a host that looks like the thieves |
 | [relays-clocks-slow-repair.md](relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
@@ -72,6 +75,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [search-misses-an-early-cut.md](search-misses-an-early-cut.md) | A search exited with 0 over a hit that an early cut had taken |
 | [server-needs-mending-by-hand.md](server-needs-mending-by-hand.md) | Two faults leave a server in need of mending by hand |
 | [servers-must-reach-each-other.md](servers-must-reach-each-other.md) | Nothing is saved while the servers in a host's reach do not reach each other |
+| [seven-liars-outlast-the-account.md](seven-liars-outlast-the-account.md) | Seven liars hold a rebuild for longer than its account of waiting |
 | [sibling-log-under-another-name.md](sibling-log-under-another-name.md) | Another live log can be sealed under a followed log's name |
 | [silent-bucket-fails-a-whole-read.md](silent-bucket-fails-a-whole-read.md) | A bucket that is silent for one object fails a server's whole read |
 | [silent-liars-withhold-after-a-theft.md](silent-liars-withhold-after-a-theft.md) | Silent liars withhold what a host saves after a theft |
@@ -233,6 +237,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [habit-lost-in-a-long-outage.md](habit-lost-in-a-long-outage.md) | After a long outage, a steady input passed for a flood in the next one |
 | [half-a-line-of-a-killed-writer.md](half-a-line-of-a-killed-writer.md) | Half a line of a killed writer was sealed as a valid entry |
 | [half-a-relp-message-uncounted.md](half-a-relp-message-uncounted.md) | Half a RELP message was dropped uncounted |
+| [half-copied-journal-file.md](half-copied-journal-file.md) | A journal file that was half copied when it was read was never finished |
 | [handshakes-keep-hosts-from-a-relay.md](handshakes-keep-hosts-from-a-relay.md) | Handshakes from thousands of addresses keep new hosts from a relay |
 | [hang-ups-behind-a-buffer.md](hang-ups-behind-a-buffer.md) | A host still hung up on a slow link whose bytes it could not see move |
 | [hanging-disk-counts-in-the-margin.md](hanging-disk-counts-in-the-margin.md) | A server whose disk hung counted towards the margin of writes |
@@ -244,6 +249,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [hole-after-copytruncate.md](hole-after-copytruncate.md) | Under a writer without O_APPEND, each copytruncate cost a line |
 | [hole-called-sound.md](hole-called-sound.md) | A report with a hole called the record sound |
 | [holes-of-a-narrowed-purge.md](holes-of-a-narrowed-purge.md) | A server that missed a purge's suspension could claim what it had punched out |
+| [holes-of-a-purge-count-as-damage.md](holes-of-a-purge-count-as-damage.md) | A hold over an old purge raised the alert for damaged disks |
 | [holes-of-a-segment-that-is-put-back.md](holes-of-a-segment-that-is-put-back.md) | A remote segment that came back could hide the holes of a suspended purge |
 | [holes-of-a-suspended-purge.md](holes-of-a-suspended-purge.md) | Servers claimed what a suspended purge had punched out |
 | [hopeless-votes-delay-a-question.md](hopeless-votes-delay-a-question.md) | A thief's hopeless votes delayed the question about a lost echo |
@@ -274,6 +280,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [journal-after-the-clock-is-set-back.md](journal-after-the-clock-is-set-back.md) | The journal is repeated or skipped after the clock is set back |
 | [journal-archives-come-late.md](journal-archives-come-late.md) | Journal archives that came after their newest file were never read |
 | [journal-backlog-removed-unread.md](journal-backlog-removed-unread.md) | Journal files that were removed during the first backlog left no finding |
+| [journal-backup-hides-a-removal.md](journal-backup-hides-a-removal.md) | A stale backup of the journal hid the removal of unread records |
 | [journal-flush-repeats-records.md](journal-flush-repeats-records.md) | A flush of the journal repeats records |
 | [journal-goes-deaf.md](journal-goes-deaf.md) | `--journal` can miss records with no finding |
 | [journal-memory-removed-before-a-flush.md](journal-memory-removed-before-a-flush.md) | Journal records that left the memory unseen went without a finding |
@@ -368,10 +375,12 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [old-clock-hides-a-stop-between-lives.md](old-clock-hides-a-stop-between-lives.md) | A new life that started with an old clock and no network hid the stop before it |
 | [old-cluster-file-hides-a-moved-server.md](old-cluster-file-hides-a-moved-server.md) | With an old cluster file, a server that had moved was taken for one that is down |
 | [old-edition-undoes-a-renewal.md](old-edition-undoes-a-renewal.md) | Installing an older edition of an enrollment undid its renewal |
+| [old-evidence-became-more-reassuring.md](old-evidence-became-more-reassuring.md) | Earlier evidence under a grant with `--since` went from `incomplete` to `intact` or `absent` |
 | [old-files-replace-new-ones.md](old-files-replace-new-ones.md) | Old files that are copied into a store delete its new records |
 | [old-note-deletes-an-object.md](old-note-deletes-an-object.md) | A data folder from a snapshot deletes the only copy in the bucket |
 | [old-request-passes-for-a-rekeying.md](old-request-passes-for-a-rekeying.md) | An old request passed for a re-keying |
 | [old-segments-without-their-keys.md](old-segments-without-their-keys.md) | A server without its old keys counted as whole once its old segments were copied in |
+| [old-servers-ignore-a-quiet-hold.md](old-servers-ignore-a-quiet-hold.md) | In a rolling upgrade, old servers were sent cuts from before a quiet hold |
 | [one-batch-a-minute-behind-a-hostile-relay.md](one-batch-a-minute-behind-a-hostile-relay.md) | A host can save only one batch a minute behind a hostile relay |
 | [one-batch-swallowed.md](one-batch-swallowed.md) | Relays that swallowed one batch kept a host from the servers |
 | [one-liar-raises-the-frontier.md](one-liar-raises-the-frontier.md) | One liar put all live writes of a returning server under peer checks |
@@ -407,6 +416,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [proxys-404-passes-for-a-lost-bucket.md](proxys-404-passes-for-a-lost-bucket.md) | A proxy's 404 page passed for the loss of the whole bucket |
 | [publish-is-silent-about-a-hold.md](publish-is-silent-about-a-hold.md) | `publish` did not say that a hold was not yet in force |
 | [punched-segment-is-not-rewritten.md](punched-segment-is-not-rewritten.md) | Expired epochs that holes could not free stay although there is room again |
+| [purge-after-a-quiet-release.md](purge-after-a-quiet-release.md) | A purge freed nothing after the release of a quiet hold |
 | [purge-blocks-cluster-files.md](purge-blocks-cluster-files.md) | A purge on a full disk blocks all later cluster files |
 | [purge-cannot-free-a-log.md](purge-cannot-free-a-log.md) | A purge frees nothing of a log that there is no room to rewrite |
 | [purge-ignores-a-later-hold.md](purge-ignores-a-later-hold.md) | A purge erased what a later hold in the same file covered |
@@ -419,10 +429,10 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [questions-follow-the-clock.md](questions-follow-the-clock.md) | On a slow machine, a rebuild of all hosts asked many small questions |
 | [questions-take-memory.md](questions-take-memory.md) | Questions could take a server past its memory limit |
 | [queued-checkpoints-count-too-little.md](queued-checkpoints-count-too-little.md) | A checkpoint on its way to the disk counted for a fifth of its size |
+| [quiet-hold-blocks-a-revocation.md](quiet-hold-blocks-a-revocation.md) | A quiet hold over an old purge kept a revocation from being published |
 | [quiet-hold-keeps-expiry-overdue.md](quiet-hold-keeps-expiry-overdue.md) | A quiet hold kept the alert `ExpiryOverdue` on |
 | [quiet-hold-misses-a-signed-purge.md](quiet-hold-misses-a-signed-purge.md) | A quiet hold did not stop a purge that was signed already |
 | [quiet-hold-misses-signed-orders.md](quiet-hold-misses-signed-orders.md) | A quiet hold reported success while signed orders could still delete what it covered |
-| [quiet-hold-shows-as-a-version.md](quiet-hold-shows-as-a-version.md) | A quiet hold showed as a cluster file that changed nothing |
 | [quiet-log-called-lost.md](quiet-log-called-lost.md) | A quiet log got a false finding at an ordinary rotation |
 | [race-detector-crashes.md](race-detector-crashes.md) | The race detector crashed in tests with a fake clock |
 | [read-only-file-system.md](read-only-file-system.md) | A server does not start on a file system that has turned read-only |
@@ -486,6 +496,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [restore-not-noticed.md](restore-not-noticed.md) | Two kinds of restore were not noticed |
 | [restore-revokes-an-old-key-of-a-registrar.md](restore-revokes-an-old-key-of-a-registrar.md) | A restored authority revoked the wrong key of a stolen registrar |
 | [restored-authority-revokes.md](restored-authority-revokes.md) | A restored authority's revocations can fail to hold |
+| [restored-journal-beside-its-backup.md](restored-journal-beside-its-backup.md) | The new records of a journal that was restored beside its backup were skipped |
 | [result-overwrites-the-entries.md](result-overwrites-the-entries.md) | A report could overwrite the entries or the evidence |
 | [result-overwrites-the-warnings.md](result-overwrites-the-warnings.md) | A report could replace the warnings |
 | [result-overwrites-through-a-link.md](result-overwrites-through-a-link.md) | The evidence could replace a report that was named by a link or a descriptor |
@@ -527,6 +538,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [saved-files-are-refused.md](saved-files-are-refused.md) | A cluster file or a credential was refused as people save it |
 | [schedule-near-its-limit.md](schedule-near-its-limit.md) | One schedule of the simulator came near its limit |
 | [scrub-skips-the-bucket.md](scrub-skips-the-bucket.md) | One failed request makes the scrub skip the rest of a bucket |
+| [sealed-holds-left-behind.md](sealed-holds-left-behind.md) | Held entries were deleted if only the cluster file was carried after a quiet hold |
 | [search-calls-a-new-host-absent.md](search-calls-a-new-host-absent.md) | A search without an end said that a new host did not exist |
 | [search-covers-a-host-before-it-began.md](search-covers-a-host-before-it-began.md) | A search called a host covered for hours before it began to record |
 | [search-covers-a-stopped-host.md](search-covers-a-stopped-host.md) | A search called a host covered whose emitter had been stopped |
@@ -559,10 +571,12 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [six-clocks-behind.md](six-clocks-behind.md) | Clocks that were behind got young entries cut |
 | [size-with-a-short-unit.md](size-with-a-short-unit.md) | `--buffer 512M` was refused |
 | [slow-body-gets-400.md](slow-body-gets-400.md) | A body that took over 30 s got 400 |
+| [slow-clock-lengthens-a-stop.md](slow-clock-lengthens-a-stop.md) | A clock that was steadily behind turned seconds of downtime into an hour |
 | [slow-cluster-file-is-a-pause.md](slow-cluster-file-is-a-pause.md) | A cluster file on a slow disk put all ten servers on probation |
 | [slow-disk-fills-a-rebuild.md](slow-disk-fills-a-rebuild.md) | A rebuild of many hosts could pass 1 GiB |
 | [slow-disk-never-counts.md](slow-disk-never-counts.md) | With a slow disk, `status --wait` never succeeded under load |
 | [slow-flush-repeats-records.md](slow-flush-repeats-records.md) | A slow or failed flush of the journal repeats records |
+| [slow-holder-is-given-up.md](slow-holder-is-given-up.md) | A rebuild gave up on a needed holder whose shares were arriving |
 | [slow-liars-hold-an-audit.md](slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
 | [slow-link-large-entry.md](slow-link-large-entry.md) | A host on a slow link might never save a large entry |
 | [slow-to-go-direct.md](slow-to-go-direct.md) | With hostile relays and slow servers, a host took too long to go direct |
