@@ -1,6 +1,6 @@
 # While honest servers were down, liars could hold a rebuild for many minutes
 
-Fixed.
+Fixed. [Waits for shares that do arrive](waits-for-arriving-shares-have-no-bound.md) are a bug of their own.
 
 **How it showed.** In the simulator's [seed 4103765](one-schedule-hangs.md), a rebuild of one entry took 284 simulated seconds and returned nothing.
 
