@@ -25,7 +25,7 @@ The server chooses the word's nonce, and makes it zeros. If the asker chose it, 
 A rebuild checks only the last signature of a chain, so it may hold a liar's worthless signature for a good header. Each server's answer therefore has the signature that it stores, and the words are counted for each signature apart.
 
 AES-GCM does not commit to its key, so a thief can make a batch of his own that opens in two ways. A commitment in the plaintext would not help, since the false reading would pose as an older batch that has none.
-We accepted that, and the page says it.
+We accepted that at first. [The commitment now stands in the ciphertext](bugs/batch-opens-in-two-ways.md), where both readings see it.
 
 A model that had not written the code found two omissions: retired keys could date a line without a warning, and a revoked life was not named. The report now has both.
 

@@ -86,6 +86,7 @@ func (v *Investigator) Exhibit(ctx context.Context, req ExhibitRequest) (file []
 
 // VerifyExhibit checks an exhibit with no server and no secret. Any version of the cluster file
 // will do, but only the newest shows which keys have been retired or revoked since.
+// The lines are proven only if Uncommitted is 0.
 func VerifyExhibit(clusterFile string, file []byte) (*Exhibit, error) {
 	cluster, err := identity.LoadCluster(clusterFile)
 	if err != nil {

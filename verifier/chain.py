@@ -13,6 +13,7 @@ from trust import Enrollment, read_receipts
 
 LEVELS = 7
 TURN, STOP = 1, 2
+KEY_MARKER = b"key commitment\x00\x01"
 
 Seat = namedtuple("Seat", "encapsulation wrapped commitment")
 
@@ -159,7 +160,13 @@ def read_notes(r, count):
     return notes
 
 
+def key_commitment(ciphertext: bytes) -> bytes | None:
+    """The hash of the only key that may open a ciphertext, if it has one."""
+    return ciphertext[-48:-16] if ciphertext[-64:-48] == KEY_MARKER else None
+
+
 def decrypt(key: bytes, header: Header, ciphertext: bytes) -> bytes:
+    require(key_commitment(ciphertext) in (None, H(b"\x19" + key)), "a batch commits to another key", "decrypt")
     try:
         return AESGCM(key).decrypt(ciphertext[:12], ciphertext[12:], header.bound)
     except InvalidTag:

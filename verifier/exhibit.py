@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from typing import NamedTuple
 
-from chain import Checkpoint, Entry, Header, decrypt, read_entry, read_notes
+from chain import Checkpoint, Entry, Header, decrypt, key_commitment, read_entry, read_notes
 from later import read_text
 from notation import H, L, QUORUM, SERVERS, THRESHOLD, Reader, Refused, climb, require, share_root, signed, u8, whole
 from trust import Cluster, Grant, read_receipts, rising, witnessed_time
@@ -140,6 +140,7 @@ class Exhibit:
         require(signed(self.grant.link, signature, L("exhibit") + H(body)), "the exhibit is not signed by its investigator", "signature")
         self.lines = [line for epoch in self.epochs for line in epoch.open(self.cluster, self.grant)]
         self.sha256: bytes = H(file)
+        self.uncommitted: int = sum(len(b.chosen) for epoch in self.epochs for b in epoch.batches if key_commitment(b.ciphertext) is None)
 
         newest = self.cluster if self.cluster.includes(trusted.digest) else trusted
         revoked = sorted({epoch.stream for epoch in self.epochs if epoch.is_revoked(newest)})

@@ -2,7 +2,8 @@
 """Proves a ShardWitness evidence bundle or exhibit again, and writes its valid entries to standard output.
 
 Exit codes: 0 intact, 1 the bundle was refused, 2 bad usage, 3 incomplete, 4 damaged, 5 open, absent or retired.
-After exit code 1, discard whatever was written. An exhibit gives 0 if all of it is proven, and otherwise 1.
+After exit code 1, discard whatever was written. An exhibit gives 0 if all of it is proven,
+5 if a batch does not commit to its key, and otherwise 1.
 """
 
 import argparse
@@ -338,6 +339,9 @@ def show_exhibit(x: Exhibit, trusted: Cluster, args: argparse.Namespace, out: Bi
               "entries": len(chosen), "extra_entries": len(x.lines) - len(chosen), "investigator": x.grant.holder.decode(),
               "made": rfc3339(x.made), "made_with": x.program, "exhibit_sha256": x.sha256.hex(),
               "cluster": x.cluster.name.decode(), "authority": x.cluster.authority.hex()}
+    if x.uncommitted:
+        report.update(verdict="open", uncommitted_entries=x.uncommitted)
+        print(f"The batches of {x.uncommitted} of the lines do not commit to their keys. If a thief sealed one, it may have a second reading.", file=sys.stderr)
     if is_revoked:
         report["signer_revoked"] = True
         print("The authority has revoked the key that signed this exhibit.", file=sys.stderr)
@@ -357,7 +361,7 @@ def show_exhibit(x: Exhibit, trusted: Cluster, args: argparse.Namespace, out: Bi
     write_report(args.report, report)
     print("{verdict}: {entries} entries, chosen by {investigator}, and {extra_entries} others are disclosed; "
           "an exhibit does not show that nothing else was logged".format(**report), file=sys.stderr)
-    return 0
+    return EXIT["open"] if x.uncommitted else 0
 
 
 def main(arguments, out):

@@ -53,7 +53,8 @@ An exhibit shows that each line was sealed by its host and is stored by seven
 servers. It does not show that nothing is missing: 'rebuild --evidence' does that.
 
 It exits with 3 if too few servers have answered, and with 1 if a line is not
-proven or --max-extra is passed. No file is written then.`,
+proven or --max-extra is passed. No file is written then. It writes the file but
+exits with 5, as 'verify' will, if an earlier release has sealed one of the lines.`,
 		Example: `  shardwitness exhibit --case 42 --out 42.exhibit bastion-1/1:1571 db-02/1:2445
   shardwitness search -w -e 203.0.113.66 --since 6h --format jsonl > hits.jsonl
   shardwitness exhibit --case 42 --out 42.exhibit --lines hits.jsonl --max-extra 50 --report 42.html`,
@@ -215,5 +216,8 @@ func reportOnExhibit(cmd *cobra.Command, shows *rebuild.Exhibit, to *resultFile)
 	}
 	command.Say(cmd, "%s: %d entries of %d hosts, chosen by %s; an exhibit does not show that nothing else was logged",
 		report.Verdict, report.Entries, len(report.Hosts), report.Investigator)
+	if report.Uncommitted > 0 {
+		return command.ExitError{Code: rebuild.Open.ExitCode()}
+	}
 	return nil
 }

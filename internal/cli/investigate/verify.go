@@ -31,8 +31,9 @@ cluster file that you know to be the authority's. Evidence that was changed
 ends in an error, with exit code 1.
 
 Given a file from 'exhibit', it writes the exhibited entries and exits with 0 if all
-of them are proven. Otherwise it writes none, and exits with 1. A page from --report
-then has the lines, and says what they do and do not prove.
+of them are proven. It writes them and exits with 5 if a batch does not commit to its
+key, like those of earlier releases. Otherwise it writes none, and exits with 1. A page
+from --report has the lines, and says what they do and do not prove.
 
 ` + verdictHelp,
 		Example: `  shardwitness verify --cluster cluster.json web-1.evidence --report report.json > web-1.jsonl

@@ -21,6 +21,8 @@ type Report struct {
 	Hosts   []string `json:"hosts"`
 	Entries uint64   `json:"entries"`
 	Extra   uint64   `json:"extra_entries"` // which the file discloses too
+	// Uncommitted counts the entries whose batches do not commit to their keys. With any, the verdict is "open".
+	Uncommitted uint64 `json:"uncommitted_entries,omitzero"`
 
 	Investigator string    `json:"investigator"`
 	Made         time.Time `json:"made"`
@@ -45,6 +47,7 @@ func NewReport(x *rebuild.Exhibit, program string) *Report {
 		Case:          x.Case,
 		Entries:       uint64(len(x.Entries) - x.Extra()),
 		Extra:         uint64(x.Extra()),
+		Uncommitted:   uint64(x.Uncommitted()),
 		Investigator:  x.Grant.Holder,
 		Made:          x.Made,
 		MadeWith:      x.Program,
@@ -55,6 +58,9 @@ func NewReport(x *rebuild.Exhibit, program string) *Report {
 		SignerRevoked: x.SignerRevoked,
 		Registered:    x.Registered,
 		RetiredKeys:   slices.Collect(x.RetiredKeys.All()),
+	}
+	if r.Uncommitted > 0 {
+		r.Verdict = string(rebuild.Open)
 	}
 	for _, life := range x.RevokedLives {
 		r.RevokedLives = append(r.RevokedLives, fmt.Sprintf("%s/%d", life.Host, life.Life))
@@ -70,8 +76,12 @@ func NewReport(x *rebuild.Exhibit, program string) *Report {
 	return r
 }
 
-// Warnings are what the authority has done since the exhibit was made, as far as that bears on it, and whose word its hosts rest on.
+// Warnings say which texts are not proven, what the authority has done since the exhibit was made, as far as that bears on it, and whose word its hosts rest on.
 func (r *Report) Warnings() (sentences []string) {
+	if r.Uncommitted > 0 {
+		sentences = append(sentences, fmt.Sprintf("The records of %d of the lines are signed and stored, but do not commit to their keys, as those of earlier releases never do. "+
+			"If an intruder sealed one, it may have a second reading. Evidence from 'rebuild --evidence' proves which text counts.", r.Uncommitted))
+	}
 	if r.SignerRevoked {
 		sentences = append(sentences, "The authority has revoked the key of "+r.Investigator+
 			" that signed this exhibit. The lines are still proven, but their choice, the case and the date are only that key's word.")

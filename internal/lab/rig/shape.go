@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/workload"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
@@ -15,7 +16,7 @@ import (
 const (
 	tick          = 4 * time.Millisecond
 	fullBatch     = 256 << 10
-	batchOverhead = 12 + 16 + 1 // the nonce, GCM's tag, and the longer time of the first entry
+	batchOverhead = 12 + 16 + 1 + chain.LeastPadding // with the nonce, GCM's tag, and the longer time of the first entry
 	tagSize       = 16
 )
 

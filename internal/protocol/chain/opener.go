@@ -64,7 +64,8 @@ func (o *Opener) Open(h *Header, ciphertext, plaintext []byte, entries []Entry) 
 	if !h.Within(o.firstSeq) || len(ciphertext) != int(h.Size) {
 		return Contents{}, ErrDecrypt
 	}
-	plaintext, err := o.batchKey(h.Index).Cipher().Open(plaintext[:0], ciphertext[:nonceSize], ciphertext[nonceSize:], h.appendBound(o.bound[:0]))
+	key := o.CipherKey(h.Index)
+	plaintext, err := key.Open(plaintext[:0], ciphertext[:nonceSize], ciphertext[nonceSize:], h.appendBound(o.bound[:0]))
 	if err != nil {
 		return Contents{}, ErrDecrypt
 	}

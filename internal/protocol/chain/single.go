@@ -21,7 +21,7 @@ func OpenSingle(c *Checkpoint, h *Header, ciphertext []byte, key *seal.CipherKey
 	if len(ciphertext) != int(h.Size) {
 		return nil, Notes{}, ErrDecrypt
 	}
-	plaintext, err := key.Cipher().Open(nil, ciphertext[:nonceSize], ciphertext[nonceSize:], h.appendBound(nil))
+	plaintext, err := key.Open(nil, ciphertext[:nonceSize], ciphertext[nonceSize:], h.appendBound(nil))
 	if err != nil {
 		return nil, Notes{}, ErrDecrypt
 	}

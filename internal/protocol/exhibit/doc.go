@@ -6,7 +6,7 @@
 // the header key alone could forge one. The servers' words take the tags' place: one of seven servers is honest,
 // an honest server stores a marked batch only once it is agreed, and no rival of a saved batch is ever agreed (R9).
 //
-// The header commits to the ciphertext, but not to its key. Finding a second key for an honest ciphertext takes
-// about 2^128 tries. A thief can make a batch of his own that opens under two keys, but he could as well have
-// sealed either reading. The epoch's bundle shows which one the ratchet gives.
+// The header commits to the ciphertext, and the ciphertext to its key, so a batch has one reading. Those of earlier
+// releases do not commit to their keys, and a thief's need not. He can make such a batch open under two keys,
+// and only the epoch's secret shows which one counts. So its entries are given out, but are not proven.
 package exhibit

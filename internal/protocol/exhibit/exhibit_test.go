@@ -100,9 +100,11 @@ func (d *draft) changeWord(change func(*chain.Word)) {
 }
 
 // rewrite puts another plaintext at the batch's position. That takes nothing but the header key.
-func (d *draft) rewrite(plaintext []byte) {
+func (d *draft) rewrite(plaintext []byte) { d.rewriteUnder(seal.CipherKey{1}, plaintext) }
+
+func (d *draft) rewriteUnder(key seal.CipherKey, plaintext []byte) {
 	b := d.batch
-	b.Key = seal.CipherKey{1}
+	b.Key = key
 	nonce, padded := make([]byte, 12), make([]byte, b.Size-28)
 	copy(padded, plaintext)
 	b.Ciphertext = b.Key.Cipher().Seal(nonce, nonce, padded, b.Bound())
@@ -219,6 +221,10 @@ var cases = []struct {
 	{"no epoch", "malformed", func(d *draft) { d.Epochs = nil }},
 	{"a case that steers a terminal", "malformed", func(d *draft) { d.Case = "\x1b[2J" }},
 	{"a byte more", "malformed", func(d *draft) { d.edit = func(file []byte) []byte { return append(file, 0) } }},
+
+	{"a batch that two keys decrypt, under the one that it commits to", "ok", func(d *draft) { d.batch.Key = d.sealForTwoKeys(ratchetsKey)[ratchetsKey] }},
+	{"a batch that two keys decrypt, under the other", "decrypt", func(d *draft) { d.batch.Key = d.sealForTwoKeys(ratchetsKey)[thiefsKey] }},
+	{"a batch that two keys decrypt, and that commits to neither", "ok", func(d *draft) { d.batch.Key = d.sealForTwoKeys(noKey)[ratchetsKey] }},
 }
 
 // A vector's exhibit is so many bytes of the first one's, and then its own.
@@ -238,6 +244,8 @@ type result struct {
 	Rekeyed   []int    `json:"rekeyed,omitempty"`
 	Revoked   int      `json:"revoked,omitzero"`
 	InDoubt   bool     `json:"in_doubt,omitzero"`
+
+	Uncommitted int `json:"uncommitted,omitzero"`
 }
 
 var steps = map[error]string{
@@ -257,6 +265,7 @@ func outcome(trusted *trust.Cluster, file []byte) (step string, got result) {
 		return err.Error(), got
 	}
 	got = result{Extra: p.Extra(), Rekeyed: slices.Collect(p.RetiredKeys.All()), Revoked: len(p.RevokedLives), InDoubt: p.Entries[0].DateIsInDoubt}
+	got.Uncommitted = p.Uncommitted()
 	for _, e := range p.Entries {
 		if e.IsChosen {
 			got.Lines = append(got.Lines, fmt.Sprintf("%s/%d:%d %d [%s] [%s] %s", e.Host, e.Life, e.Seq, e.Time.UnixMicro(), e.Source, e.Sender, e.Data))

@@ -4,41 +4,93 @@ import (
 	"bytes"
 	"crypto/subtle"
 	"encoding/binary"
+	"maps"
 	"math/big"
+	"slices"
 	"testing"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 )
 
-// Promise 85. A thief seals one batch, which seven servers store, and exhibits it under each of two keys.
+// The keys under which a thief's batch decrypts, and to which he can have it commit.
+const (
+	ratchetsKey = iota
+	thiefsKey
+	noKey
+)
+
+// Promise 85. A thief seals one batch, which seven servers store. It is rebuilt, and exhibited under each of two keys.
 func TestAThiefsBatchOpensInOnlyOneWay(t *testing.T) {
+	for name, committed := range map[string]int{"the ratchet's key": ratchetsKey, "the thief's key": thiefsKey, "no key": noKey} {
+		t.Run("it commits to "+name, func(t *testing.T) {
+			d := newDraft(t)
+			readings := map[string]bool{}
+			for _, key := range d.sealForTwoKeys(committed) {
+				d.batch.Key = key
+				if p, err := Verify(d.trusted, d.file()); err == nil && p.Uncommitted() == 0 {
+					readings[string(p.Entries[0].Data)] = true
+				}
+			}
+			opener, err := chain.NewOpener(d.epoch.Checkpoint, new(d.world.Secret(d.epoch.Checkpoint)))
+			must(t, err)
+			if rebuilt, err := opener.Open(&d.batch.Header, d.batch.Ciphertext, nil, nil); err == nil {
+				readings[string(rebuilt.Entries[0].Data)] = true
+			}
+			if len(readings) != 1 {
+				t.Errorf("entry %d is proven as %q", d.batch.FirstSeq, slices.Sorted(maps.Keys(readings)))
+			}
+		})
+	}
+}
+
+// Earlier releases decrypt with plain AES-GCM, and take no notice of what follows the notes' two zeros.
+func TestAnHonestBatchOfAnySizeCommitsToItsKey(t *testing.T) {
 	d := newDraft(t)
+	for size := range disperse.Unit + 1 {
+		line := bytes.Repeat([]byte("x"), size)
+		b := d.show(d.host.Batch(chain.More, line), 0)
+		entries, notes, err := chain.OpenSingle(d.epoch.Checkpoint, &b.Header, b.Ciphertext, &b.Key)
+		must(t, err)
+		if !seal.CommitsToKey(b.Ciphertext) || !bytes.Equal(entries[0].Data, line) || notes.Later.Malformed {
+			t.Fatalf("a batch of %d bytes has the entries %v and the notes %+v, in %x", size, entries, notes, b.Ciphertext)
+		}
+		plaintext, err := b.Key.Cipher().Open(nil, b.Ciphertext[:12], b.Ciphertext[12:], b.Bound())
+		must(t, err)
+		if !bytes.HasPrefix(plaintext[len(plaintext)-chain.LeastPadding:], []byte{0, 0}) {
+			t.Fatalf("nothing ends the notes of %x", plaintext)
+		}
+	}
+}
+
+// sealForTwoKeys puts a batch in the draft that seven servers store, and that plain AES-GCM decrypts under both of the keys.
+func (d *draft) sealForTwoKeys(committed int) (keys [2]seal.CipherKey) {
 	b := d.batch
 	b.Count, b.Chosen, b.MinTime = 1, []uint32{0}, d.epoch.Checkpoint.Time
 	const line = "root logs in"
 	lengthAndTime := codec.Varint(codec.Uvarint(nil, len(line)), 0)
 	plaintext := make([]byte, b.Size-28)
 	copy(plaintext, append(lengthAndTime, line...))
-	d.rewrite(plaintext)
+	keys[ratchetsKey] = b.Key
+	keys[thiefsKey] = keyWithTheSameStart(b.Key, len(lengthAndTime))
 
-	other := keyWithTheSameStart(b.Key, len(lengthAndTime))
+	if committed != noKey {
+		commitment := keys[committed].Commitment()
+		start := len(plaintext) - len(commitment)
+		ofZeros, _ := encrypt(b.Key, plaintext, nil)
+		subtle.XORBytes(plaintext[start:], ofZeros[start:], commitment[:])
+	}
 	padding := plaintext[64:80]
-	solve(padding, func() *big.Int { return differenceOfTags(b.Key, other, plaintext, b.Bound()) })
-	d.rewrite(plaintext)
+	solve(padding, func() *big.Int { return differenceOfTags(b.Key, keys[thiefsKey], plaintext, b.Bound()) })
+	d.rewriteUnder(b.Key, plaintext)
 	d.vouch(b, disperse.Quorum)
-	first, err := Verify(d.trusted, d.file())
-	must(t, err)
-
-	b.Key = other
-	second, err := Verify(d.trusted, d.file())
-	knownbug.Expect(t, "a header does not commit to its batch's key", func(t testing.TB) {
-		if err == nil {
-			t.Errorf("entry %d is proven as %q, and as %q", b.FirstSeq, first.Entries[0].Data, second.Entries[0].Data)
-		}
-	})
+	for _, key := range keys {
+		_, err := key.Cipher().Open(nil, b.Ciphertext[:12], b.Ciphertext[12:], b.Bound())
+		must(d.t, err)
+	}
+	return keys
 }
 
 // encrypt uses the nonce of zeros, as rewrite does.

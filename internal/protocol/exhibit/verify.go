@@ -12,6 +12,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
 )
@@ -60,6 +61,18 @@ type Entry struct {
 	Held     time.Time // the fourth earliest time of their words
 	// DateIsInDoubt means that the receipts under the servers' present keys do not bear Witnessed out.
 	DateIsInDoubt bool
+	// IsUncommitted means that its batch does not commit to its key. If a thief sealed it, a rebuild may give another text.
+	IsUncommitted bool
+}
+
+// Uncommitted counts the chosen entries whose text is not proven. Only an exhibit without any proves its lines.
+func (p *Proven) Uncommitted() (count int) {
+	for i := range p.Entries {
+		if p.Entries[i].IsChosen && p.Entries[i].IsUncommitted {
+			count++
+		}
+	}
+	return count
 }
 
 // Extra counts the entries that are disclosed only because they share a batch with a chosen one.
@@ -213,6 +226,8 @@ func (p *Proven) addBatch(c *chain.Checkpoint, batch *Batch, entry Entry) (err e
 	if err != nil {
 		return err
 	}
+
+	entry.IsUncommitted = !seal.CommitsToKey(batch.Ciphertext)
 
 	p.Batches++
 	first := len(p.Entries)

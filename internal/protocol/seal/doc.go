@@ -16,6 +16,7 @@ const (
 	stepTicket
 	useTicket
 	useStamp
+	commitCipher
 )
 
 func derive(prefix byte, key *[32]byte) [32]byte {

@@ -95,12 +95,6 @@ func (k *CipherKey) Cipher() cipher.AEAD {
 	return gcm
 }
 
-// Seal is Cipher().Seal, and leaves no copy of the key on the heap.
-func (k *BatchKey) Seal(dst, nonce, plaintext, bound []byte) []byte {
-	key := derive(useBatch, (*[32]byte)(k))
-	return sealOnce(&key, dst, nonce, plaintext, bound)
-}
-
 // A Stamp shows that a header was made by someone who had the batch key of its index. It is a MAC that is cut
 // to 8 bytes, which is enough since a thief cannot test a guess without an investigator's rebuild.
 type Stamp [8]byte

@@ -177,7 +177,7 @@ def exhibits(case: dict, result: dict) -> None:
     lines = [f"{host}/{life}:{e.seq} {e.time} [{e.origin.source}] [{e.origin.sender}] {e.data.decode()}"
              for host, life, e, _, is_chosen in x.lines if is_chosen]
     result.update(lines=lines, extra=len(x.lines) - len(lines), witnessed=x.lines[-1].witnessed, rekeyed=x.rekeyed_since(trusted))
-    result.update(revoked=len(x.revoked_lives), in_doubt=x.dates_in_doubt > 0)
+    result.update(revoked=len(x.revoked_lives), in_doubt=x.dates_in_doubt > 0, uncommitted=x.uncommitted)
 
 
 def cuts(case, result):

@@ -40,8 +40,8 @@ var inTheEmitter = []Bug{
 	{"entry-in-the-clear", "a batch's entries are not encrypted", []Edit{{
 		`s.BatchKey.Seal(nonce, nonce, s.body[nonceSize:], bound)`,
 		`_ = bound`}, {
-		`o.batchKey(h.Index).Cipher().Open(plaintext[:0], ciphertext[:nonceSize], ciphertext[nonceSize:], h.appendBound(o.bound[:0]))`,
-		`append(plaintext[:0], ciphertext[nonceSize:len(ciphertext)-gcmTagSize]...), error(nil)`}}},
+		`plaintext, err := key.Open(plaintext[:0], ciphertext[:nonceSize], ciphertext[nonceSize:], h.appendBound(o.bound[:0]))`,
+		`plaintext, err, _ := append(plaintext[:0], ciphertext[nonceSize:len(ciphertext)-gcmTagSize]...), error(nil), key`}}},
 }
 
 var aboutRelays = []Bug{
