@@ -9,7 +9,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [audit-incomplete-among-holes.md](audit-incomplete-among-holes.md) | A slow save can make a running host `incomplete` while three servers are out |
 | [audit-misses-a-clock-that-never-runs-backwards.md](audit-misses-a-clock-that-never-runs-backwards.md) | An audit did not list a wrong clock that never ran backwards |
 | [audit-without-a-period-misses-a-rewritten-log.md](audit-without-a-period-misses-a-rewritten-log.md) | `audit` without a period, and `hosts`, do not name a rewritten log |
-| [batch-opens-in-two-ways.md](batch-opens-in-two-ways.md) | A thief can make a batch that opens in two ways in an exhibit |
 | [busy-host-falls-behind-slow-saves.md](busy-host-falls-behind-slow-saves.md) | A host that writes over 2 MiB in the time of one save falls behind |
 | [copied-host-runs-on.md](copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
 | [copies-without-a-key-or-finding.md](copies-without-a-key-or-finding.md) | A request without a key can be stored twice |
@@ -81,7 +80,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [silent-bucket-fails-a-whole-read.md](silent-bucket-fails-a-whole-read.md) | A bucket that is silent for one object fails a server's whole read |
 | [silent-liars-withhold-after-a-theft.md](silent-liars-withhold-after-a-theft.md) | Silent liars withhold what a host saves after a theft |
 | [small-cluster-waits-a-round.md](small-cluster-waits-a-round.md) | Behind useless relays, a small cluster's hosts resume half a minute after an outage |
-| [stale-receipt-tests-are-blind.md](stale-receipt-tests-are-blind.md) | Three cases of the tests of stale receipts would miss a host that counts them |
 | [stop-on-a-full-disk-that-copies.md](stop-on-a-full-disk-that-copies.md) | A stop on a full disk that copies on write can lose accepted entries |
 | [stop-order-is-not-a-revocation-everywhere.md](stop-order-is-not-a-revocation-everywhere.md) | An exhibit and the watcher do not treat `stop` as a revocation |
 | [suspended-purge-leaves-a-thiefs-epoch.md](suspended-purge-leaves-a-thiefs-epoch.md) | A purge that was suspended half way can leave a thief's epoch valid |
@@ -135,6 +133,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bad-sector-hides-its-neighbours.md](bad-sector-hides-its-neighbours.md) | One bad sector hides up to a megabyte of sound shares |
 | [bad-sector-is-never-repaired.md](bad-sector-is-never-repaired.md) | A bad sector, as a real drive reports it, is not repaired, and stops the scrub or a start |
 | [ballast-gave-just-enough.md](ballast-gave-just-enough.md) | A ballast gave up just enough room, and accepted entries were lost |
+| [batch-opens-in-two-ways.md](batch-opens-in-two-ways.md) | A thief could make a batch that opened in two ways in an exhibit |
 | [behind-in-nothing-while-unsettled.md](behind-in-nothing-while-unsettled.md) | `status` showed "ready" and 0 behind for a server that lacked a saved batch |
 | [braces-cost-the-authority.md](braces-cost-the-authority.md) | A request of nothing but braces cost the authority thousands of times its size |
 | [brief-reads-end-a-slow-one.md](brief-reads-end-a-slow-one.md) | Three stolen grants could end every slow read of an honest one |
@@ -588,6 +587,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [spool-cannot-free-itself.md](spool-cannot-free-itself.md) | A spool that has filled its disk cannot free itself |
 | [spool-without-its-end.md](spool-without-its-end.md) | A spool that had lost its end started without a word |
 | [stale-receipt-overrules.md](stale-receipt-overrules.md) | A thief's stale receipt overrules what a host saves after the theft |
+| [stale-receipt-tests-are-blind.md](stale-receipt-tests-are-blind.md) | Three cases of the tests of stale receipts would have missed a host that counts them |
 | [stale-receipts.md](stale-receipts.md) | A receipt outlived the disk that gave it, and a saved entry was lost |
 | [standard-error-ends-or-holds-emit.md](standard-error-ends-or-holds-emit.md) | Standard error could still kill `emit`, or keep it from exiting |
 | [standard-output-holds-emit.md](standard-output-holds-emit.md) | Standard output could keep `emit` from exiting |
