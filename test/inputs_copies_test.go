@@ -47,3 +47,18 @@ func TestATryThatComesAfterItsConfirmedRetryIsNoted(t *testing.T) {
 		t.Errorf("the stream has %q, and no finding", entries)
 	}
 }
+
+func TestARequestWhoseClientHasNotReadItsAnswerIsNotRepeatedInSilence(t *testing.T) {
+	r := oneHostRig(t)
+	r.start("--http", ":0")
+	first := r.begin("", "paid")
+	_, err := first.Read(make([]byte, 1))
+	must(t, err)
+	first.Close()
+	r.confirm("", "other")
+	r.confirm("", "paid")
+	r.stop()
+	if entries, report := r.rebuilt(0); len(entries) > 2 && !r.hasDropped(report) {
+		t.Errorf("the stream has %q, and no finding", entries)
+	}
+}

@@ -46,6 +46,15 @@ func TestAWriteToARemovedLogIsNotedAfterARestart(t *testing.T) {
 			}
 		}
 	}
+	isNotedBesideABusyDecoy := func(r *emitRig) bool {
+		writer := restart(r, "app.log", func() { r.stop() })
+		r.betweenTwoLooks(func() {
+			fmt.Fprintln(writer, "unread")
+			r.appendTo("app.log", "c\n")
+		})
+		r.untilRebuilt("c\n")
+		return isNoted(r, "c")
+	}
 	runOnHosts(t, map[string]func(*emitRig){
 		"name":    afterAStop("app.log"),
 		"pattern": afterAStop("ap*.log"),
@@ -61,18 +70,66 @@ func TestAWriteToARemovedLogIsNotedAfterARestart(t *testing.T) {
 			}
 		},
 		"busy-decoy": func(r *emitRig) {
-			writer := restart(r, "app.log", func() { r.stop() })
-			r.betweenTwoLooks(func() {
-				fmt.Fprintln(writer, "unread")
-				r.appendTo("app.log", "c\n")
-			})
-			r.untilRebuilt("c\n")
-			hasNote := isNoted(r, "c")
-			knownbug.Expect(r, "a write to the new log hides one to the removed log", func(t testing.TB) {
+			if !isNotedBesideABusyDecoy(r) {
+				r.Error("no finding follows the third entry")
+			}
+		},
+		"no-fanotify": func(r *emitRig) {
+			r.under = withoutFanotify
+			afterAStop("app.log")(r)
+		},
+		"busy-decoy-no-fanotify": func(r *emitRig) {
+			r.under = withoutFanotify
+			hasNote := isNotedBesideABusyDecoy(r)
+			knownbug.Expect(r, "without fanotify, a write to the new log hides one to the removed log", func(t testing.TB) {
 				if !hasNote {
 					t.Error("no finding follows the third entry")
 				}
 			})
 		},
 	})
+}
+
+// withoutFanotify runs a program in a user namespace of its own, which allows no instance of fanotify.
+var withoutFanotify = []string{"unshare", "--user", "--map-root-user", "sh", "-ec", `echo 0 >/proc/sys/user/max_fanotify_groups; exec "$@"`, "sh"}
+
+// No position tells a start of these files.
+func TestAWriteToALogThatWasRemovedInAStopIsNoted(t *testing.T) {
+	t.Parallel()
+	tests := map[string]func(*emitRig){}
+	for name, c := range map[string]struct{ followed, commands string }{
+		"gone":       {"*.log", "rm app.log"},
+		"compressed": {"app.log", "mv app.log app.log.1; gzip app.log.1; : >app.log"},
+		"linked":     {"link", "rm app.log; : >app.log"},
+	} {
+		for _, isWritten := range []bool{true, false} {
+			tests[fmt.Sprint(name, "-", isWritten)] = func(r *emitRig) {
+				r.makeFolder("logs")
+				must(r, os.Symlink("app.log", r.path("logs/link")))
+				writer := r.keepOpen("logs/app.log")
+				fmt.Fprintln(writer, "a")
+				r.start("--follow", r.path("logs/"+c.followed))
+				r.untilSaved(1)
+				r.stop()
+				r.program("", "sh", "-ec", `cd "$0"; `+c.commands, r.path("logs"))
+
+				r.start("--follow", r.path("logs/"+c.followed))
+				for _, line := range []string{"b\n", "c\n"} { // the start's own notes come before the second
+					r.appendTo("logs/"+strings.Replace(c.followed, "*", "other", 1), line)
+					r.untilRebuilt(line)
+				}
+				if isWritten {
+					fmt.Fprintln(writer, "unread")
+				}
+				r.stop()
+				entries, report := r.rebuilt(0, 5)
+				r.same(entries, []string{"a", "b", "c"})
+				findings := r.sourceFindings(report)
+				if slices.ContainsFunc(findings, func(f rebuild.Finding) bool { return f.First > 3 }) != isWritten {
+					r.Errorf("the findings are %v", findings)
+				}
+			}
+		}
+	}
+	runOnHosts(t, tests)
 }

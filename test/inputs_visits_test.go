@@ -3,12 +3,18 @@
 package test
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -64,8 +70,16 @@ func TestWhatComesAndGoesInAPauseIsNotedOnlyIfItHadLines(t *testing.T) {
 			fmt.Fprintln(writer, "unseen")
 			r.untilTrouble(rebuild.SourceLost)
 		},
-		"removed-in-a-new-folder": func(r *emitRig) {
-			hasNote := isNoted(r, "mkdir ../q; echo unseen >../q/b.log; rm ../q/b.log")
+		"removed-in-a-new-folder": inAPause("mkdir ../q; echo unseen >../q/b.log; sleep 0.05; rm ../q/b.log", true),
+		"removed-beside-another":  inAPause("mkdir ../q; : >../q/c; echo unseen >../q/b.log; sleep 0.05; mv ../q/b.log ..", true),
+		"folder-removed":          inAPause("mkdir ../q; echo unseen >../q/b.log; rm -r ../q", true),
+		"folder-made-again":       inAPause("mkdir ../q; echo unseen >../q/b.log; rm -r ../q; mkdir ../q", true),
+		"folder-moved-out":        inAPause("mkdir ../q; echo unseen >../q/b.log; mv ../q ../r; mv ../r ../..", true),
+		"folder-renamed":          inAPause("mkdir ../q; mv ../q ../r", false),
+		"folder-hidden":           inAPause("mkdir ../.q q; rmdir ../.q q", false),
+		"renamed-in-a-new-folder": inAPause("mkdir ../q; echo 1 >../q/pid.new; sleep 0.05; mv ../q/pid.new ../q/pid", false),
+		"replaced-in-a-new-folder": func(r *emitRig) {
+			hasNote := isNoted(r, "mkdir ../q; echo unseen >../q/b.log; rm ../q/b.log; echo 1 >../q/pid")
 			knownbug.Expect(r, "a log that comes and goes in a new folder leaves no finding", func(t testing.TB) {
 				if !hasNote {
 					t.Error("no loss is noted")
@@ -135,12 +149,16 @@ func TestAnotherLiveLogIsNotTakenForAFollowedOne(t *testing.T) {
 			r.start("--follow", r.path(log))
 			r.untilSaved(1)
 			r.appendTo(sibling, "other\n")
-			counts := r.stop()
-			knownbug.Expect(r, "a live log that is named like a rotated file is read as one", func(t testing.TB) {
-				if counts.Saved != 1 {
-					t.Error("the other log's line is sealed")
-				}
-			})
+			r.stop()
+			type entry struct{ Message, Sender string }
+			var got []entry
+			for line := range bytes.Lines(labtest.Rebuild(r, r.c, r.host).Stdout) {
+				got = append(got, entry{})
+				must(r, json.Unmarshal(line, &got[len(got)-1]))
+			}
+			if want := []entry{{"own", ""}, {"other", "file " + r.path(sibling)}}; !slices.Equal(got, want) {
+				r.Errorf("the stream has %q, want %q", got, want)
+			}
 		}
 	}
 	beginInAPause := func(r *emitRig, logs ...string) (report string) {
@@ -260,11 +278,32 @@ func TestALogThatIsMovedAwayAndBackAndRotatedIsNoLoss(t *testing.T) {
 	l.untilSaved(2)
 	l.stop()
 	findings := l.sourceFindings(l.expect(l.lines...))
-	knownbug.ExpectAtTimes(t, "a log that comes back to its name passes for another file", func(t testing.TB) {
-		if len(findings) > 0 {
-			t.Errorf("the findings are %v", findings)
-		}
+	if len(findings) > 0 {
+		t.Errorf("the findings are %v", findings)
+	}
+}
+
+// inotify reports an exchange as the same two moves as a log's going away and coming back.
+func TestAFileThatIsExchangedWithALogUnseenIsNoted(t *testing.T) {
+	l := &rotatedLog{emitRig: oneHostRig(t)}
+	l.appendTo("aside", "")
+	l.write()
+	l.start("--follow", l.path("app.log"))
+	l.untilSaved(1)
+	time.Sleep(time.Second)
+	exchange := func() {
+		must(t, unix.Renameat2(unix.AT_FDCWD, l.path("app.log"), unix.AT_FDCWD, l.path("aside"), unix.RENAME_EXCHANGE))
+	}
+	l.betweenTwoLooks(func() {
+		exchange()
+		l.appendTo("app.log", "unseen\n")
+		exchange()
+		l.rename("app.log", "app.log.1")
+		l.write()
 	})
+	l.untilSaved(2)
+	l.stop()
+	l.expectKinds(l.expect(l.lines...), rebuild.SourceLost)
 }
 
 func TestTwoQuickRotationsInAFolderThatCannotBeListedLoseNoLine(t *testing.T) {

@@ -25,7 +25,7 @@ import (
 //
 // This file has its main loop. rotation.go and moved.go find its files, succession.go decides which
 // it opens, and owners.go keeps it from those of other followers. read.go reads them, copies.go,
-// unseen.go and recheck.go deal with truncation, left.go closes them, closed.go and removed.go watch them after that, and resume.go is for a start.
+// unseen.go and recheck.go deal with truncation, left.go closes them, closed.go, nameless.go and removed.go watch them after that, and resume.go is for a start.
 // renamed.go, order.go and surveys.go are for a log whose files are with several followers, and traces.go and relinked.go for a time without looks.
 
 const (
@@ -51,6 +51,7 @@ type following struct {
 	names    *names
 	surveys  *surveys
 	visits   *visits
+	written  *writtenFiles
 	logCount atomic.Int32 // the members whose names are there
 }
 
@@ -62,6 +63,7 @@ type follower struct {
 	names    *names
 	surveys  *surveys
 	visits   *visits
+	written  *writtenFiles
 	logCount *atomic.Int32
 	maxFiles int
 	isMember bool // of a pattern
@@ -100,7 +102,8 @@ type follower struct {
 	gaps       []gap         // that have yet to be searched for traces
 	closed     []*closedFile // that were removed, and that another program still has open
 
-	removed removedWatch
+	removed    removedWatch
+	writeWatch writeWatch
 
 	leftReadAt    time.Time
 	recheckedAt   time.Time
@@ -150,6 +153,7 @@ func newFollowing(c *Config) *following {
 	}
 	if len(c.Follow) > 0 {
 		all.visits = newVisits(all.given)
+		all.written = newWrittenFiles()
 	}
 	return all
 }
@@ -174,7 +178,7 @@ func (all *following) newFollower(path string, maxFiles int) *follower {
 	name := logName{path: path, given: all.given, folders: all.folders}
 	return &follower{
 		logName: name, private: all.private, maxFiles: maxFiles,
-		owners: all.owners, names: all.names, surveys: all.surveys, visits: all.visits, logCount: &all.logCount,
+		owners: all.owners, names: all.names, surveys: all.surveys, visits: all.visits, written: all.written, logCount: &all.logCount,
 	}
 }
 
@@ -249,6 +253,9 @@ func (f *follower) step(stop context.Context) (trouble, failed error) {
 	lookTrouble := f.lookAndAccount(now)
 	lookTrouble = cmp.Or(f.watchClosedFiles(), lookTrouble)
 	f.noteWritesToRemovedLog()
+	if f.writeWatch.isDue() {
+		f.noteNamelessWrites()
+	}
 	f.closeSpentFiles(now)
 	if lookTrouble == nil && f.retireIfDone() {
 		return nil, errRetired
@@ -335,6 +342,7 @@ func (f *follower) finish() {
 	}
 	f.forgetClosedFiles()
 	f.noteWritesToRemovedLog()
+	f.writeWatch.end(f.written, f.out)
 	f.noteMovedLinks(true)
 	f.syncFiles()
 	f.savePositions(true) // if the disk has no room for them, those of the last entries will do

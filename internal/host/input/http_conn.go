@@ -3,9 +3,11 @@ package input
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -36,6 +38,8 @@ type requestConn struct {
 	hasWaited atomic.Bool // its client was still there after shortestTimeout
 	isOver    atomic.Bool // the handler has returned, so nothing more of it will be taken
 
+	confirmation atomic.Pointer[confirmation] // of the last request, if that had no key
+
 	// buffer is the one that net/http reads this connection through. It has the ends of bodies,
 	// and goes to a pool when the connection ends.
 	buffer []byte
@@ -48,11 +52,19 @@ func (c *requestConn) Read(p []byte) (int, error) {
 		clear(p)
 	}
 	n, err := c.Conn.Read(p)
+	c.watchForReset(err)
 	if c.buffer == nil {
 		c.buffer = p
 		c.isTLS = newScanner(bytes.NewReader(p[:n]), 8).speaksTLS()
 	}
 	return n, err
+}
+
+func (c *requestConn) watchForReset(err error) {
+	wasReset := errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+	if last := c.confirmation.Load(); last != nil && wasReset {
+		last.isMissed.Store(true)
+	}
 }
 
 // wipe is for a connection of which nothing more will be taken. The buffer may have bytes that
@@ -67,6 +79,7 @@ func (c *requestConn) wipe() { clear(c.buffer) }
 func (c *requestConn) Write(p []byte) (int, error) {
 	c.hasBegun.Store(true)
 	n, err := c.Conn.Write(p)
+	c.watchForReset(err)
 	if err != nil && c.isOver.Load() {
 		c.wipe()
 	}
@@ -87,6 +100,7 @@ func (c *requestConn) wantsNoAnswer() bool { return c.hasLeft() && !c.hasWaited.
 func (c *requestConn) enter(state http.ConnState) {
 	switch state {
 	case http.StateActive:
+		c.confirmation.Store(nil)
 		c.hasBegun.Store(true)
 	case http.StateIdle:
 		c.hasBegun.Store(false)

@@ -3,35 +3,57 @@ package input
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// lateTries has the digests of the last confirmed requests without a key, of which an earlier try may
-// still be on its way. They are wiped within seconds, as the requests' texts are (P4).
+// lateTries has the digests of the last confirmed requests without a key, of which another try may still come: an
+// earlier one that is on its way, or a later one of a client that has not read its 200. They are
+// wiped within seconds, as the requests' texts are (P4), unless the answer is known by then to have been missed.
 type lateTries struct {
 	mu    sync.Mutex
-	ids   [maxConnections]requestID
+	last  [maxConnections]*confirmation
 	count int
 }
 
-func (l *lateTries) expect(id requestID) {
+// A confirmation is the 200 of one such request.
+type confirmation struct {
+	id requestID // under the lock of the lateTries
+	// isMissed says that its connection was reset before the next request. The kernel
+	// does that when a client closes with the answer unread, or before that has come.
+	isMissed atomic.Bool
+}
+
+func (l *lateTries) expect(id requestID, client *requestConn) {
+	c := &confirmation{id: id}
+	client.confirmation.Store(c)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	slot := &l.ids[l.count%len(l.ids)]
-	*slot = id
+	slot := &l.last[l.count%len(l.last)]
+	if *slot != nil {
+		(*slot).id = requestID{}
+	}
+	*slot = c
 	l.count++
-	count := l.count
-	time.AfterFunc(stallTime, func() {
+	wipe := func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		if isReplaced := l.count-count >= len(l.ids); !isReplaced {
-			*slot = requestID{}
+		c.id = requestID{}
+	}
+	time.AfterFunc(stallTime, func() {
+		if c.isMissed.Load() {
+			time.AfterFunc(keepDigestFor, wipe)
+		} else {
+			wipe()
 		}
 	})
 }
 
-func (l *lateTries) has(id requestID) bool {
+// mayBeRepeatedBy reports whether a try may be of a request that was confirmed.
+func (l *lateTries) mayBeRepeatedBy(t *try, id requestID) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return slices.Contains(l.ids[:], id)
+	return slices.ContainsFunc(l.last[:], func(c *confirmation) bool {
+		return c != nil && c.id == id && (t.client.hasLeft() || c.isMissed.Load())
+	})
 }

@@ -34,8 +34,7 @@ type unkeyedRequest struct {
 // beginUnkeyed is begin for a request without a key. The caller holds b.mu.
 func (b *requestBook) beginUnkeyed(t *try, id requestID, isDated bool, out *sink) error {
 	var original *unkeyedRequest
-	// A try that was given up can even come after its retry was confirmed.
-	mayBeACopy := b.lateTries.has(id) && t.client.hasLeft()
+	mayBeACopy := b.lateTries.mayBeRepeatedBy(t, id)
 	for _, request := range b.unkeyed {
 		if request.id != id {
 			continue
@@ -106,7 +105,7 @@ func (b *requestBook) endUnkeyed(t *try, how outcome, out *sink) {
 		return
 	}
 	if how == confirmed {
-		b.lateTries.expect(request.id)
+		b.lateTries.expect(request.id, t.client)
 	}
 	hasAddedNothing := request.entries+request.refused == 0
 	if how == confirmed || how == expired || hasAddedNothing {

@@ -31,8 +31,10 @@ type pattern struct {
 	since   time.Time
 	changes folderChanges
 	watch   visitWatch
-	watched map[string]bool // folders
+	watched map[string]int32 // the watches of the folders that the last look has searched
 	group   *errgroup.Group
+
+	writeWatch writeWatch
 
 	matches map[string]bool // at the last look
 	logs    int32           // its part of logCount
@@ -80,6 +82,7 @@ func (p *pattern) run(stop context.Context, out *sink) error {
 		p.watchFolders(searched)
 		p.watchVisits(searched)
 		p.accountForVisits(p.visits.all())
+		p.writeWatch.end(p.written, out)
 	}
 	p.saveSince(true) // if that fails, the last will do
 
@@ -139,6 +142,9 @@ func (p *pattern) look(stop context.Context) error {
 	paths, searched, trouble := p.glob.expand(p.folders)
 	p.watchFolders(searched)
 	p.watchVisits(searched)
+	if p.writeWatch.isDue() {
+		p.noteNamelessWrites()
+	}
 	if p.since.IsZero() && len(paths) == 0 {
 		p.out.log.Warn("no file matches the pattern yet")
 	}

@@ -15,6 +15,7 @@ import (
 // A log that was removed under its writer can be neither opened nor watched by a later run. But the kernel still
 // reports its writes to its folder, under its last name. So a follower remembers that name until the machine boots.
 // A write that is reported while nothing with that name changes has gone to the removed file (R25).
+// nameless.go needs no such guess, but takes fanotify, which old kernels and most containers refuse.
 
 // removedWatches has a place for each instance of inotify, of which a user may have only 128.
 var removedWatches = make(chan struct{}, mostRemovedWatches)

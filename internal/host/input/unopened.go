@@ -1,9 +1,7 @@
 package input
 
 import (
-	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
@@ -22,11 +20,14 @@ type visitWatch struct {
 	hasFailed bool
 }
 
-func (w *visitWatch) watch(all *visits, folder string, out *sink) {
-	if err := all.watch(folder); err != nil && !w.hasFailed {
+// watch returns the number of the folder's watch, which is zero if it has none.
+func (w *visitWatch) watch(all *visits, folder string, out *sink) int32 {
+	watch, err := all.watch(folder)
+	if err != nil && !w.hasFailed {
 		w.hasFailed = true
 		out.log.Warn("inotify cannot watch a folder, so a file that comes and goes between two looks may go unseen", "folder", folder, "error", err)
 	}
+	return watch
 }
 
 // lookAndAccount is look, and then checks what the kernel had reported before it.
@@ -61,6 +62,11 @@ func (f *follower) lookAndAccount(now time.Time) error {
 
 // accountFor reports whether a file is open that may be that of an ended visit. The one that has the name is not.
 func (f *follower) accountFor(v *visit, named *logFile) bool {
+	file, isKnown := f.visits.fileOf(v)
+	if l := f.fileOf(file); isKnown && l != nil && l.rank() != fromItsEnd {
+		l.hasVisit = true // it may have had one before, if it was moved away and back
+		return true
+	}
 	isNewEnough := func(born int64) bool { return born == 0 || born >= v.cameAfter }
 	for _, l := range f.files {
 		mayBeIt := isNewEnough(l.born) || v.wasMovedIn && l.openedAt >= v.cameAfter
@@ -77,38 +83,21 @@ func (f *follower) accountFor(v *visit, named *logFile) bool {
 // watchVisits takes the folders that a look has searched.
 func (p *pattern) watchVisits(searched []string) {
 	before := p.watched
-	p.watched = map[string]bool{}
+	p.watched = map[string]int32{}
 	for _, folder := range searched {
-		if glob(filepath.Dir(string(p.glob))).matches(folder) {
-			p.watched[folder] = true
-			p.watch.watch(p.visits, folder, p.out)
+		p.watched[folder] = p.watch.watch(p.visits, folder, p.out)
+		if p.glob.hasLogsIn(folder) {
 			p.visits.watchWrites(folder)
-			if isNew := before != nil && !before[folder]; isNew {
-				p.notePackedLogs(folder)
-			}
+		}
+		earlier, wasSearched := before[folder]
+		isNew := !wasSearched || earlier != p.watched[folder]
+		if isNew && before != nil {
+			p.noteLossInNewFolder(folder)
 		}
 	}
 	for folder := range before {
-		if !p.watched[folder] {
+		if _, isSearched := p.watched[folder]; !isSearched {
 			p.visits.unwatch(folder)
-		}
-	}
-}
-
-// notePackedLogs is for a folder that has only just got its watch. A log may have been made and compressed there before that.
-func (p *pattern) notePackedLogs(folder string) {
-	names, _ := p.folders.names(folder) // expand has reported any trouble
-	for _, name := range names {
-		unpacked := strings.TrimSuffix(name, filepath.Ext(name))
-		original := filepath.Join(folder, unpacked)
-		isOfLog := isPacked(name) && (p.glob.finds(original) || p.glob.logOf(original) != "")
-		if !isOfLog {
-			continue
-		}
-		if v, isRegular := versionAt(filepath.Join(folder, name)); isRegular && v.modified > p.since.Add(-fileTimeLag).UnixNano() {
-			p.out.warn(whyUnopened + ": " + original)
-			p.out.input.Report(emitter.SourceLost, 0)
-			return
 		}
 	}
 }
@@ -129,6 +118,9 @@ func (p *pattern) accountForVisits(ended []string, present map[string]*visit) {
 			why = whyUnopened + ": " + path
 		}
 	}
+	if folder, hasGone := p.visits.takeGoneFolder(p.glob); hasGone {
+		why = "a folder has come and gone before it could be watched, so any log in it is lost: " + folder
+	}
 	if p.visits.haveOverflowed(&p.watch.overflows) {
 		why = whyOverflowed
 	}
@@ -141,11 +133,13 @@ func (p *pattern) accountForVisits(ended []string, present map[string]*visit) {
 // Close ends the watches of all followers.
 func (f *follower) Close() error {
 	f.visits.close()
+	f.written.close()
 	return nil
 }
 
 // Close ends the watches of all followers.
 func (p *pattern) Close() error {
 	p.visits.close()
+	p.written.close()
 	return nil
 }

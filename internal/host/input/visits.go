@@ -16,34 +16,38 @@ import (
 
 // A visit is the time for which one file that is new to the followers has had followed names.
 type visit struct {
-	cameAfter  int64 // as files' times go
-	wasMovedIn bool  // so it may be of any age
-	activity         // see writes.go
+	cameAfter  int64  // as files' times go
+	wasMovedIn bool   // so it may be of any age
+	wentTo     string // its next path, if it was renamed to one that is not followed
+	activity          // see writes.go
 }
 
 // visits keeps those that no follower has accounted for yet.
 type visits struct {
 	given *givenPaths
 
-	mu        sync.Mutex
-	inotify   int
-	failure   error              // why there is no instance of inotify
-	watches   map[string]int32   // by folder
-	folders   map[int32][]string // by watch, as they are spelled
-	present   map[string]*visit  // by path
-	ended     map[string][]*visit
-	overflows int // how often the kernel has dropped reports
-	readAt    time.Time
-	writes    writes
-	buffer    [4096]byte
+	mu         sync.Mutex
+	inotify    int
+	failure    error              // why there is no instance of inotify
+	watches    map[string]int32   // by folder
+	folders    map[int32][]string // by watch, as they are spelled
+	present    map[string]*visit  // by path
+	ended      map[string][]*visit
+	departed   map[string]*visit // by wentTo, for as long as the file has that path
+	overflows  int               // how often the kernel has dropped reports
+	readAt     time.Time
+	writes     writes
+	newFolders newFolders
+	buffer     [4096]byte
 }
 
 func newVisits(given *givenPaths) *visits {
 	v := &visits{
 		given: given, watches: map[string]int32{}, folders: map[int32][]string{},
-		present: map[string]*visit{}, ended: map[string][]*visit{}, readAt: time.Now(),
+		present: map[string]*visit{}, ended: map[string][]*visit{}, departed: map[string]*visit{}, readAt: time.Now(),
 	}
 	v.writes.empty = map[string]*visit{}
+	v.newFolders = newFolders{patterns: given.patterns, unwatched: map[string]bool{}, moving: map[uint32]movingFolder{}, gone: map[glob]string{}}
 	v.inotify, v.failure = unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
 	return v
 }
@@ -59,17 +63,17 @@ func (v *visits) close() {
 }
 
 // watch is for the folder that a path leads to at present.
-func (v *visits) watch(folder string) error {
+func (v *visits) watch(folder string) (int32, error) {
 	v.mu.Lock()
 	failure := v.failure
 	v.mu.Unlock()
 	if failure != nil {
-		return failure
+		return 0, failure
 	}
 	watch, err := unix.InotifyAddWatch(v.inotify, folder, unix.IN_CREATE|unix.IN_DELETE|unix.IN_MOVE|folderWatch)
 	if err == unix.ENOENT || err == unix.ENOTDIR {
 		v.unwatch(folder)
-		return nil
+		return 0, nil
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -77,8 +81,10 @@ func (v *visits) watch(folder string) error {
 		v.endWatch(folder)
 		v.watches[folder] = int32(watch)
 		v.folders[int32(watch)] = append(v.folders[int32(watch)], folder)
+		v.read()
 	}
-	return err
+	delete(v.newFolders.unwatched, folder)
+	return v.watches[folder], err
 }
 
 func (v *visits) unwatch(folder string) {
@@ -117,7 +123,15 @@ func (v *visits) read() {
 		from := movedFrom[event.Cookie]
 		for _, folder := range v.folders[event.Wd] {
 			path := filepath.Join(folder, string(name))
-			if event.Mask&unix.IN_ISDIR != 0 || !v.given.finds(path) {
+			if event.Mask&unix.IN_ISDIR != 0 {
+				v.newFolders.add(event, path)
+				continue
+			}
+			if !v.given.finds(path) {
+				delete(v.departed, path)
+				if event.Mask == unix.IN_MOVED_TO && len(from) > 0 {
+					v.depart(from[0].visit, path)
+				}
 				continue
 			}
 			before := namedVisit{path, v.present[path]}
@@ -141,6 +155,7 @@ func (v *visits) read() {
 			}
 		}
 	}
+	v.newFolders.endMoves()
 	for _, movedOut := range movedFrom {
 		v.end(movedOut...)
 	}
@@ -160,6 +175,27 @@ func (v *visits) end(over ...namedVisit) {
 			v.ended[named.path] = append(v.ended[named.path], named.visit)
 		}
 	}
+}
+
+// depart remembers where the file of a visit has gone. The caller holds v.mu.
+func (v *visits) depart(over *visit, to string) {
+	if over == nil || !over.wasMovedIn {
+		return
+	}
+	if len(v.departed) == mostGoneMembers {
+		clear(v.departed)
+	}
+	over.wentTo = to
+	v.departed[to] = over
+}
+
+// fileOf returns that of an ended visit, if it is still where it went.
+func (v *visits) fileOf(over *visit) (_ version, isKnown bool) {
+	file, isRegular := versionAt(over.wentTo)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.read()
+	return file, isRegular && v.departed[over.wentTo] == over
 }
 
 func (v *visits) events(yield func(unix.InotifyEvent, []byte) bool) {
