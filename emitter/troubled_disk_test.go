@@ -1,6 +1,7 @@
 package emitter_test
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"sync/atomic"
@@ -99,6 +100,22 @@ func TestAnEmitterStartsOnADiskThatTakesNoChangeAtAll(t *testing.T) {
 		e.Kill()
 		knownbug.Expect(t, "an emitter does not start while its disk refuses even to overwrite", func(t testing.TB) {
 			must(emitter.Open(w.ctx, w.config("a").WithFS(disk)))(t).Kill()
+		})
+	})
+}
+
+// Promise 8. A snapshot takes the room that was set aside for an accepted entry.
+func TestAStopOnADiskThatTakesNoChangeAtAllLosesNothing(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		w, e, _ := openOnTroubledDisk(t, "/spool/", func() error { return syscall.ENOSPC })
+		must(e.Hosts()[0].Append([]byte("accepted")))(t)
+		patience, cancel := context.WithTimeout(w.ctx, time.Minute)
+		defer cancel()
+		err := e.Close(patience)
+		knownbug.Expect(t, "a file system that copies on write keeps no reservation", func(t testing.TB) {
+			if lost, _ := errors.AsType[*emitter.LostError](err); lost != nil {
+				t.Error(err)
+			}
 		})
 	})
 }

@@ -74,7 +74,13 @@ func aLastLineWithoutANewlineIsNoted(r *emitRig) {
 	defer r.source.Close()
 	r.start()
 	r.exited(0)
-	r.expectTroubles(r.expect("paid 1000", "paid 10", "a file has no writer to lose"), "dropped at 2")
+	report := r.expect("paid 1000", "paid 10", "a file has no writer to lose")
+	r.expectTroubles(report, "dropped at 2")
+	for _, f := range r.sourceFindings(report) {
+		if f.Count > 0 || !strings.Contains(f.Detail, "may be incomplete") {
+			r.Errorf("the finding claims a loss that nobody can know of: %+v", f)
+		}
+	}
 }
 
 // untilStopping waits until the HTTP listener is closed.

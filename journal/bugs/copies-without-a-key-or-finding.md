@@ -4,7 +4,7 @@ Open. Part of it is fixed.
 
 **Kind.** A verdict can mislead, or say less than it could.
 
-**Effect.** A request without an `Idempotency-Key` is stored again with no finding if its client misses the 200. After a kill, the crash is the only finding.
+**Effect.** A request without an `Idempotency-Key` is stored again with no finding if its client misses the 200 and its connection is not reset, as behind a proxy. After a kill, the crash is the only finding.
 It is stored again with a `dropped` finding after a clean stop, two minutes after its save, or if a later request of its sender was confirmed first.
 
 **Breaks.** 79.
@@ -19,6 +19,7 @@ So it was missed if the live try was handled first, or if none was confirmed.
 **Fix.** The note is sealed whenever a request is taken beside an equal, unconfirmed one, unless both clients are still waiting. `TestAPossibleCopyOfARequestWithoutAKeyIsNoted` shows that.
 It is also sealed when an unconfirmed request is forgotten whose client had waited for an answer: at a stop, after two minutes, or at the bound.
 The digests of the last 256 confirmed requests are kept for five seconds, so that a try which was given up, and comes after its retry, gets the note too. `TestATryThatComesAfterItsConfirmedRetryIsNoted` shows that.
+If the connection is reset in that time, its client has left the 200 unread. The digest then stays for two minutes, and an equal request gets the note (`TestARequestWhoseClientHasNotReadItsAnswerIsNotRepeatedInSilence`).
 
 **Cost.** A client that waits for no answer gets that finding for equal requests, unless it gives them keys. One that gives up on a request and never repeats it gets one too.
 

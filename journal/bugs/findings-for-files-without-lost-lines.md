@@ -4,7 +4,7 @@ Open. Part of it is fixed.
 
 **Effect.** There is a `cut` finding if, in one pause or stop, a log such as `web-2.log` begins and an empty `web.log` then gets its first line.
 An empty file that comes and goes between two looks still gives `lost` under a path that was given, if it was moved, or if it was opened only for reading.
-So does a log that is moved away and back, and then rotated, in one pause. So does `chown -R` or `cp -al` over a followed link in a stop or pause, if names in its folder change too.
+So does `chown -R` or `cp -al` over a followed link in a stop or pause, if names in its folder change too.
 
 **Breaks.** 10.
 
@@ -26,7 +26,8 @@ A file that was made after the log's last change is no trace, since a copy comes
 **What is left.** If `web-2.log` begins first in a stop, or in the same tick of the clock, the folder is just as if `web.log` had been copied there and emptied. Leaving out the note would hide that loss.
 That does not hold for a pause, which the test uses. There a watch for writes would show whether `web.log` was written to before `web-2.log` was made. That fix has not been tried.
 
-A log that comes back to its name counts as a file that was [moved in](log-moved-in-and-removed-unseen.md), and after its rotation no newly opened file accounts for that. 2187ff76 gives no finding.
+**A log that was moved away and back** counted as a file that was [moved in](log-moved-in-and-removed-unseen.md), and after its rotation no newly opened file accounted for that.
 Following the renamings through the other name is not enough: inotify reports an exchange of two files as the same two moves, and the lines of the second would then be lost in silence.
+So the emitter now looks where the file went in the end. If nothing has happened to that name since, and the file there is being read, there is no note.
 
-**Shown by.** `TestAnotherLiveLogIsNotTakenForAFollowedOne`, whose case `begins-first-in-a-pause` shows what is left. `TestWhatComesAndGoesInAPauseIsNotedOnlyIfItHadLines` has the empty file. `TestALogThatIsMovedAwayAndBackAndRotatedIsNoLoss` has the log that comes back.
+**Shown by.** `TestAnotherLiveLogIsNotTakenForAFollowedOne`, whose case `begins-first-in-a-pause` shows what is left. `TestWhatComesAndGoesInAPauseIsNotedOnlyIfItHadLines` has the empty file. `TestALogThatIsMovedAwayAndBackAndRotatedIsNoLoss` has the log that comes back, and `TestAFileThatIsExchangedWithALogUnseenIsNoted` the exchange.

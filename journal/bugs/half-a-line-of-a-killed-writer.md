@@ -11,7 +11,7 @@ If none comes, the line is sealed with a `dropped` note. A regular file has no w
 
 To refuse at a stop was not enough: a writer can be killed alone. To refuse every such line would have broken `printf text | emit`.
 
-**Cost.** That command now gets the note too, and takes a tenth of a second longer. It puts the same bytes into the pipe as a writer that dies, so nothing can tell them apart.
+**Cost.** That command now gets the note too, and takes a tenth of a second longer. It puts the same bytes into the pipe as a writer that dies, so nothing can tell them apart. The finding [says so](findings-claim-unknown-losses.md).
 
 **Test.** `TestTheEndOfAnInputLosesNothingUnseen`, in its cases `killed-pipeline` and `killed-writer`.
 

@@ -12,6 +12,6 @@ power cut while the emitter is down too. A host with a separate `/var` gets the 
 **Options that lost.** We hoped for a record in which journald says that it gives up the disk. The recordings of 252 and 257 have none.
 A note for every flush whose originals were not seen would come at every boot, since the emitter starts after the flush.
 
-**What remains** is [a removal that leaves both ends of the boot](removal-from-memory-within-a-boot.md).
+[A removal that leaves both ends of the boot](removal-from-memory-within-a-boot.md) was a bug of its own.
 
 **Test.** `TestABootThatLacksEitherEndOnTheDiskIsNoted`, with files of its own making. The recorded journals of four versions still give no note.

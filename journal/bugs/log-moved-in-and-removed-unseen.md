@@ -2,7 +2,7 @@
 
 Open. Part of it is fixed.
 
-**Effect.** A new log that matches a pattern is lost without a finding if its folder is made, and the log is made and then removed or moved away, all between two looks.
+**Effect.** A new log that matches a pattern is lost without a finding if its folder is made, the log is made and then removed or moved away, and another file there is made or written to, all between two looks.
 
 **Breaks.** 10.
 
@@ -16,8 +16,12 @@ Open. Part of it is fixed.
 
 **Fix.** A file that is moved in begins a visit too, and a visit goes with its file to another followed name. A new folder with a newly compressed log gives a note.
 
-**What is left.** `mkdir q; echo x >q/b.log; rm q/b.log` leaves the same empty folder, with the same times, as those steps with `b.tmp`, which is no log.
-inotify reports nothing of a folder before it is watched, and a watch of a whole file system takes root.
-But a new folder that has changed after its last entry was made shows that something was removed. A note for only those folders, as after a stop, is a fix that has not been tried. It would come for `b.tmp` too.
+A new folder also gives one if its last change is later than its birth and than the changes of all its files, since that change took a name away.
+And the folders above are watched too, so a folder that comes and goes before it has a watch gives one. That loss had been silent as well.
 
-**Shown by.** `TestWhatComesAndGoesInAPauseIsNotedOnlyIfItHadLines`, whose case `removed-in-a-new-folder` shows what is left.
+**Cost.** Those notes also come for a file that was no log, and for a folder that was empty. A pattern takes a watch for each folder on its way.
+
+**What is left.** `mkdir q; echo x >q/b.log; rm q/b.log; echo 1 >q/pid` leaves the same folder, with the same times, as `mkdir q; sleep 0.1; echo 1 >q/pid`. So does a removal within one tick of the folder's birth, or within 20 ms of another file's change.
+The kernel reports nothing of a folder before it is watched, and a watch of a whole file system takes `CAP_SYS_ADMIN`. A note for every new folder would be a false alarm for every new container. We know of no fix.
+
+**Shown by.** `TestWhatComesAndGoesInAPauseIsNotedOnlyIfItHadLines`, whose case `replaced-in-a-new-folder` shows what is left.

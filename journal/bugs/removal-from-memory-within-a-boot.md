@@ -1,22 +1,22 @@
-# With systemd 256 and later, a removal from memory in the middle of a boot leaves no finding
+# With systemd 256 and later, a removal from memory in the middle of a boot left no finding
 
-Open.
+Fixed.
 
-**Kind.** Lines can be lost before they are sealed.
+**How it showed.** With systemd 256 and later, journal records could be removed from memory while the emitter was down, before it had seen their series. If the boot's records on the disk began with a start of journald and ended with a stop, no `source` finding said so.
 
-**Effect.** With systemd 256 and later, journal records can be removed from memory while the emitter is down, before it has seen their series. If the boot's records on the disk begin with a start of journald and end with a stop, no `source` finding says so.
-
-**Shown by.** `TestARemovalFromMemoryInTheMiddleOfABootIsNoted`.
-
-We know of no fix. [One case that was taken for this](journald-restart-passes-for-a-boots-start.md) did leave a trace, and is fixed.
-
-These two histories leave the same records with the same numbers, and the same spool:
+**Cause.** These two histories leave the same records with the same numbers, and the same spool:
 
 1. journald gives up the disk, takes two records, and flushes them.
 2. It gives up the disk, takes three records, has their file rotated and removed, takes the two, and flushes.
 
-A flush numbers its copies from the last record on the disk. So a finding for the second would be one for every flush during a stop, as at each boot. The time for which the emitter was down is on record in both.
+A flush numbers its copies from the last record on the disk.
 
-**Test.** `TestARemovalFromMemoryInTheMiddleOfABootCannotBeToldFromNone` shows with the recording of 257 that the copies keep nothing of the originals' numbers, and that the first history gets no note.
+**A wrong guess.** We held that a finding for the second would be one for every boot, and so knew of no fix. But a boot's first flush has no record of that boot before its copies.
+
+**Fix.** A later flush gets a `lost` note if no number skips around its copies, and the emitter never saw their series in memory.
+
+**Cost.** The first history gets the note too, as after `journalctl --relinquish-var` and `--flush` in a stop. A soft reboot should do the same, and was not tried. The tests on the recording of 257 now expect exactly that note for runs that miss its second time in memory.
+
+**Tests.** `TestARemovalFromMemoryInTheMiddleOfABootIsNoted`. `TestARemovalFromMemoryInTheMiddleOfABootCannotBeToldFromNone` shows with that recording that the copies keep nothing of the originals' numbers.
 
 **Found by** a reading of the journal's reader.

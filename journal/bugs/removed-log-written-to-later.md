@@ -2,8 +2,8 @@
 
 Open. Part of it is fixed.
 
-**Effect.** If a log is removed under its writer and the emitter is then restarted, the writer's further lines are not read. The stop has a `lost` finding. Later windows lack one
-while a new log of that name is written just as often, or if a pattern's log was gone after a kill or removed during a stop.
+**Effect.** If a log is removed under its writer and the emitter is then restarted, the writer's further lines are not read. The stop has a `lost` finding. A later window lacks one if all its writes come within two seconds
+of another file's leaving that name. Without fanotify, as before Linux 5.13 or in most containers, it also lacks one while a new log of that name is written just as often, or if a pattern's log is gone.
 
 **Breaks.** 10.
 
@@ -19,9 +19,17 @@ while a new log of that name is written just as often, or if a pattern's log was
 A later run cannot watch the file, but the kernel reports its writes to its folder, under its last name. A position keeps that name until the next boot, for up to 32 logs.
 A write that is reported while no file of that name changes gives a `lost` note.
 
-**Options that lost.** The packaged emitter can neither see other programs' open files, nor call fanotify, which would tell two files of one name apart.
-To call the input unreadable until the next boot would be a false alarm as soon as the writer has ended.
+inotify gives only the name, and merges equal reports, so a write to the new log hid one to the removed log. fanotify also says which file was written to. Each log's folder now has such a mark.
+A write under a log's name or a rotated one gives a note if its file neither has that name nor is open. That needs no position, and holds for any number of removed files.
 
-**What is left.** inotify gives only the name, and merges equal reports. So a write to the new log hides one to the removed log between the same two looks. Only a log's last removed file is watched.
+**A wrong guess.** We had held that the packaged emitter cannot call fanotify. Since Linux 5.13 that takes no capability, and only our own unit forbade it.
 
-**Shown by.** `TestAWriteToARemovedFileShowsAfterItWasClosed` and `TestAWriteToARemovedLogIsNotedAfterARestart`, whose case `busy-decoy` shows what is left.
+**Options that lost.** The packaged emitter cannot see other programs' open files. To call the input unreadable until the next boot would be a false alarm as soon as the writer has ended.
+An inotify watch on the new log itself does not keep the reports apart, since the folder's comes first and is merged.
+
+**Cost.** The unit allows two more system calls. The kernel queues a report for each write in a log's folder, and merges those of one process and file.
+
+**What is left.** Where fanotify is refused, or the file system has no handles, only inotify watches, and only a log's last removed file.
+And a write that is reported around a rotation or a removal is passed over, since its file may still have had the name. So are all after the kernel's queue has overflowed.
+
+**Shown by.** `TestAWriteToARemovedFileShowsAfterItWasClosed`, `TestAWriteToALogThatWasRemovedInAStopIsNoted` and `TestAWriteToARemovedLogIsNotedAfterARestart`, whose case `busy-decoy-no-fanotify` shows what is left.

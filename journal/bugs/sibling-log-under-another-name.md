@@ -1,12 +1,6 @@
-# Another live log can be sealed under a followed log's name
+# Another live log could pass for a followed one
 
-Open.
-
-**Effect.** A live log that nobody follows, and that is named as a rotation names a followed one's files, such as `web-2`, `web_8080` or `web.8080` beside `web`, is taken for one of those. Follow both to keep them apart.
-
-**Breaks.** 72.
-
-**Kind.** A verdict can mislead, or say less than it could.
+Fixed.
 
 **How it showed.** A line was added to `access_log_8080` after the first start, and was sealed as one of `access_log`.
 
@@ -19,9 +13,13 @@ An independent tester showed that this lost the lines of `app.log-10` and up, as
 We had also wrongly held that the successors of a known file would still be found: after rotations to `-09` and `-10` in one stop, all of `-10` was left unread.
 The rule was taken back, and `TestRotationsToAnHourOrACountLoseNoLine` guards those names.
 
-**What is left.** All of it. Two histories look the same at a first start, if the file has been written to since `web` was made. In one, `web` was renamed to `web-2` under a writer that goes on with it. In the other, a second program has always written `web-2`.
-Each write wipes out the time of a renaming. That is as true of `web-13` and `web_8080`, so no rule of names can tell them apart. We read the file, since a lost line is worse than one under a neighbour's name.
+**Fix.** Two histories look the same at a first start, if the file has been written to since `web` was made. In one, `web` was renamed to `web-2` under a writer that goes on with it. In the other, a second program has always written `web-2`.
+Each write wipes out the time of a renaming. That is as true of `web-13` and `web_8080`, so no rule of names can tell them apart. So the emitter still reads the file, and no longer claims that its lines are the log's:
+each line from a file that does not have the log's name has that file as its `sender`, such as `file /var/log/web-2`. That is true in both histories.
 
-Not every case is in doubt. The test's other log is empty, and its time of change is that of its birth, so it was never renamed. The emitter does not yet use that.
+**Options that lost.** With the file as its `source`, the last lines of a rotated log would be missed by whoever selects that log's source.
+An empty file whose time of change is that of its birth seems never to have been renamed. But so does one that was renamed within a tick of the clock, and its lines would be lost.
 
-**Shown by.** `TestAnotherLiveLogIsNotTakenForAFollowedOne`, in its cases `underscore`, `hyphen` and `named-as-a-count`.
+**Cost.** Lines that are read after an ordinary rotation have a `sender` too.
+
+**Test.** `TestAnotherLiveLogIsNotTakenForAFollowedOne`, in its cases `underscore`, `hyphen` and `named-as-a-count`.

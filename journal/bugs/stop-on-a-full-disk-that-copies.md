@@ -8,10 +8,11 @@ Open.
 
 **Breaks.** 8.
 
-**Shown by.** No marked test yet. This comes from reading.
+**Shown by.** `TestAStopOnADiskThatTakesNoChangeAtAllLosesNothing`.
 
 **Cause.** An entry counts as accepted once room is reserved for it, and such a file system keeps no reservation.
 
-**What is left to try.** Accepting nothing there while the free room is below a floor.
+**What is left to try.** A floor of free room was worked out and not built. It would only narrow the case, since another program can take any room between an entry's acceptance and its write.
+Nor may the entries go to the servers unspooled, since the next start would use their numbers again. A fix has to count an entry as accepted only once it is written.
 
 **Found by** a review.

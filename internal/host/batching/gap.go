@@ -31,9 +31,9 @@ func (in *Input) RefuseGap(count uint64) {
 }
 
 // AppendCutShort is AppendWait for an entry that may lack its end. A note stands right before it,
-// also if other entries overtake it while it waits.
+// also if other entries overtake it while it waits. It has no count, since nothing is known to be lost.
 func (s Source) AppendCutShort(ctx context.Context, entry []byte) (Mark, error) {
-	s.in.ReportGap(1)
+	s.in.ReportGap(0)
 	return s.in.appendWait(ctx, s.origin, entry, attached{isCutShort: true})
 }
 

@@ -76,11 +76,12 @@ func TestWhoseLinksAreFollowed(t *testing.T) {
 		if !isRoot {
 			continue
 		}
-		f := newFollowing(new(Config)).newFollower(c.path, maxOpenFiles)
+		f := newFollowing(&Config{Follow: []string{c.path}}).newFollower(c.path, maxOpenFiles)
 		all, err := f.versions()
 		must(err)
 		file, err := f.open(all[0])
 		file.Close()
+		f.Close()
 		expect(err)
 
 		// Or the intruder's link could keep another follower from its file.

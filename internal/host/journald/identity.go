@@ -80,7 +80,7 @@ func (r *Reader) groupBySeries(all []*file) map[*series][]*file {
 	for s, files := range withLate {
 		highest := slices.MaxFunc(files, func(a, b *file) int { return cmp.Compare(a.firstNumber, b.firstNumber) })
 		for _, f := range files {
-			r.addSeriesIfLate(s, f, highest)
+			r.addSeriesIfLate(s, f, highest, files)
 		}
 		for _, f := range files {
 			its := cmp.Or(r.find(s.forLate(f)), s)

@@ -2,6 +2,7 @@ package journald
 
 import (
 	"encoding/hex"
+	"maps"
 	"slices"
 )
 
@@ -64,7 +65,7 @@ func (n seriesName) isLate() bool { return n.lateFile != "" }
 //
 // A user's new file takes its first number from journald's count, which can go back at a flush or a boot.
 // A date alone proves nothing, since a clock can be set back.
-func (s *series) isNumberedAgain(f, highest *file) bool {
+func (r *Reader) isNumberedAgain(s *series, f, highest *file, files []*file) bool {
 	if s.isUpload() || s.whose == ofSystem || f.firstDate <= highest.firstDate || f.firstNumber == highest.firstNumber {
 		return false
 	}
@@ -73,21 +74,56 @@ func (s *series) isNumberedAgain(f, highest *file) bool {
 	if !isSound || !isOtherSound {
 		return false
 	}
-	isLater := !f.isFinished() && !s.isBackup(f)
-	if first.boot == other.boot {
-		isLater = first.monotonic > other.monotonic
-	}
 	read, _ := s.stretchOf(first.boot)
-	isUnread := first.monotonic > read.monotonic && first.date > s.last().date
-	return isLater && isUnread
+	if isUnread := first.monotonic > read.monotonic && first.date > s.last().date; !isUnread {
+		return false
+	}
+	if first.boot == other.boot {
+		return first.monotonic > other.monotonic
+	}
+	isInUse := !f.isFinished() && !s.isBackup(f)
+	return isInUse || r.isOfNewBoot(s, files, first)
 }
 
-// addSeriesIfLate takes a file of s, and the one that has the highest numbers.
-func (r *Reader) addSeriesIfLate(s *series, f, highest *file) {
+// isOfNewBoot reports whether a file's first record is of a boot that s has not come to yet. It takes all files of s.
+func (r *Reader) isOfNewBoot(s *series, files []*file, first record) bool {
+	if _, isKnown := s.stretchOf(first.boot); isKnown {
+		return false
+	}
+	// A position forgets its oldest boot first. So one that has the boot of an earlier file would have this one too.
+	isEarlierAndKnown := func(f *file) bool {
+		its, isSound := f.record(0)
+		return isSound && its.number <= first.number && s.covers(its)
+	}
+	if slices.ContainsFunc(files, isEarlierAndKnown) {
+		return true
+	}
+	boots := r.bootsOfSystem(s)
+	return slices.Index(boots, first.boot) > slices.Index(boots, s.last().boot) // old files are removed first
+}
+
+// bootsOfSystem returns those in the system's files that share the numbering of s, oldest first. Their numbers never go back.
+func (r *Reader) bootsOfSystem(s *series) (boots []id) {
+	name := s.identity()
+	name.whose = ofSystem
+	isOthers := func(f *file) bool { return r.shelf.nameOf(f) != name || s.isBackup(f) }
+	for _, f := range s.oldestFirst(slices.DeleteFunc(slices.Collect(maps.Values(r.shelf.files)), isOthers)) {
+		for i := 0; i < f.records; i++ {
+			if next, isSound := f.record(i); isSound {
+				boots = append(boots, next.boot)
+				i = max(i, f.search(func(other record) bool { return other.number < next.number || other.boot == next.boot })-1)
+			}
+		}
+	}
+	return boots
+}
+
+// addSeriesIfLate takes a file of s, the one that has the highest numbers, and all of them.
+func (r *Reader) addSeriesIfLate(s *series, f, highest *file, files []*file) {
 	if r.find(s.forLate(f)) != nil {
 		return
 	}
-	if s.isNumberedAgain(f, highest) {
+	if r.isNumberedAgain(s, f, highest, files) {
 		r.addSeries(s.forLate(f))
 		return
 	}

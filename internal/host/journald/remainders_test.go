@@ -2,6 +2,7 @@ package journald
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -92,17 +93,17 @@ func TestABootThatLacksEitherEndOnTheDiskIsNoted(t *testing.T) {
 	}
 }
 
-// R25, and a limit of the threat model. In the middle of a boot, while the emitter is down, journald keeps
+// R25. In the middle of a boot, while the emitter is down, journald keeps
 // records in memory and flushes them again. systemd 257 numbers the copies from the last on the disk.
 func TestARemovalFromMemoryInTheMiddleOfABootCannotBeToldFromNone(t *testing.T) {
 	moments := unpack(t, "systemd-257")
 	onDisk, inMemory, flushed := moments[2], moments[4], moments[5]
-	numbersOf := func(m moment) (numbers []string) {
+	numbersOf := func(m moment, notes ...string) (numbers []string) {
 		s := newSpool()
 		s.run(t, onDisk.folders())
 		s.entries = nil
 		s.run(t, m.folders())
-		if len(s.notes) > 0 {
+		if !slices.EqualFunc(s.notes, notes, strings.HasPrefix) {
 			t.Errorf("%v: the notes are %q", m, s.notes)
 		}
 		for _, entry := range s.entries {
@@ -110,7 +111,7 @@ func TestARemovalFromMemoryInTheMiddleOfABootCannotBeToldFromNone(t *testing.T) 
 		}
 		return numbers
 	}
-	if originals, copies := numbersOf(inMemory), numbersOf(flushed); originals[0] != "23" || copies[0] != "14" {
+	if originals, copies := numbersOf(inMemory), numbersOf(flushed, lost(0)); originals[0] != "23" || copies[0] != "14" {
 		t.Errorf("the copies have the numbers %v, and may tell of those of the originals, %v", copies, originals)
 	}
 }
@@ -123,11 +124,7 @@ func TestARemovalFromMemoryInTheMiddleOfABootIsNoted(t *testing.T) {
 	s.run(t, f.folders())
 	f.write("system.journal", read.add(1, 4, 6, fromAClient).says(1, 6, "Time spent on flushing to /var/log/journal is 1ms for 2 entries."))
 	s.run(t, f.folders())
-	knownbug.Expect(t, "a removal from memory in the middle of a boot leaves no finding", func(t testing.TB) {
-		if len(s.notes) == 0 {
-			t.Errorf("the stream has %q, and no note", s.messages(t))
-		}
-	})
+	s.expect(t, "removed", append(numbered(1, 3), numbered(4, 6)...), lost(0))
 }
 
 // R25. A machine sends its last record again, and the collector adds it to the same file.
@@ -142,6 +139,7 @@ func TestALastRecordThatIsUploadedAgainIsNotRepeatedInSilence(t *testing.T) {
 	})
 }
 
+// The later boot's first two numbers have gone to the system's file, without which they are missing.
 func TestAUsersRotatedFileWithLowerNumbersOfALaterBootIsRead(t *testing.T) {
 	before := madeFile{}.add(1, 0, 7)
 	f, s := newFolder(t), newSpool()
@@ -149,10 +147,31 @@ func TestAUsersRotatedFileWithLowerNumbersOfALaterBootIsRead(t *testing.T) {
 	f.write("user-1000@6.journal", before.part(5, 7))
 	s.run(t, f.folders())
 	f.write("user-1000@3.journal", before.part(0, 2).add(2, 7, 9).part(2, 4))
-	s.run(t, f.folders())
-	knownbug.Expect(t, "a user's rotated file with lower numbers goes unread", func(t testing.TB) {
-		s.expect(t, "a later boot", numbered(0, 9))
-	})
+	without := s.clone()
+	without.run(t, f.folders())
+	without.expect(t, "no file of the system", numbered(0, 9), dropped(2))
+
+	f.write("system.journal", madeFile{id: 99}.says(2, 5, "Runtime Journal is 8M").says(2, 6, saysStarted))
+	s.runWithKills(t, f.folders())
+	s.expect(t, "a later boot", numbered(0, 9))
+}
+
+// The user's first archive has been vacuumed, so only the system's file shows which boot came first.
+func TestTheSystemsBootsSayWhetherAUsersFileWithLowerNumbersIsNew(t *testing.T) {
+	highest := madeFile{}.add(1, 0, 7).part(5, 7)
+	lower := madeFile{}.add(2, 5, 9).part(2, 4)
+	for firstBoot, want := range map[int][]string{1: numbered(7, 9), 2: nil} {
+		f, s := newFolder(t), newSpool()
+		f.write("system.journal", madeFile{id: 99}.says(firstBoot, 0, saysStopped).says(3-firstBoot, 1, saysStarted))
+		f.write("user-1000@1.journal", madeFile{}.add(1, 0, 5))
+		f.write("user-1000@6.journal", highest)
+		s.run(t, f.folders())
+		s.entries = nil
+		f.remove("user-1000@1.journal")
+		f.write("user-1000@3.journal", lower)
+		s.runWithKills(t, f.folders())
+		s.expect(t, firstBoot, want)
+	}
 }
 
 // The last record before the rotation is a user's, so the numbers of the system's files skip.

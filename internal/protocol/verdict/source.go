@@ -33,17 +33,21 @@ const (
 	Paused        Cause = "paused"
 )
 
-// describeTrouble returns a trouble's name and what a finding says of it.
-func describeTrouble(trouble chain.SourceTrouble) (Trouble, string) {
-	switch trouble {
+// describeTrouble returns a trouble's name and what a finding says of it. A host also seals
+// a note where it cannot know, so only one that counts entries claims a loss.
+func describeTrouble(note chain.SourceNote) (Trouble, string) {
+	switch note.Trouble {
 	case chain.SourceCut:
-		return SourceCut, "an input was truncated or rewritten: whatever had been added to it since it was last read, and is in no copy of it, is missing here"
+		return SourceCut, "an input may have been truncated or rewritten: if so, whatever had been added to it since it was last read, and is in no copy of it, is missing here"
 	case chain.SourceLost:
-		return SourceLost, "an input was removed, replaced or left unread: whatever had been added to it since it was last read is missing here"
+		return SourceLost, "an input may have been removed, replaced or left unread: if so, whatever had been added to it since it was last read is missing here"
 	case chain.SourceUnreadable:
 		return SourceUnreadable, "an input could not be read, or was held back, at this time: its entries come late, or never"
 	case chain.SourceDropped:
-		return SourceDropped, "entries of an input were dropped before the host could seal them, or a sender closed its connection in the middle of one"
+		if note.Count == 0 {
+			return SourceDropped, "an entry of an input may be incomplete, repeated or dropped here, as when a sender leaves without ending its last line"
+		}
+		return SourceDropped, "entries of an input were dropped before the host could seal them"
 	}
 	return SourceSlowed, "the host was over its allowance, and held an input back: its entries come late, or were refused"
 }
@@ -109,7 +113,7 @@ func (l *lifeFold) reportNotes(b *proof.Batch) {
 }
 
 func (l *lifeFold) sourceFinding(b *proof.Batch, note chain.SourceNote) Finding {
-	trouble, detail := describeTrouble(note.Trouble)
+	trouble, detail := describeTrouble(note)
 	cause, detailOfCause := describeCause(note.Cause)
 	finding := l.findingFrom(Source, b.NextSeq(), cmp.Or(detailOfCause, detail))
 	finding.Count = note.Count
