@@ -66,7 +66,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [relay-cannot-tell-a-host-from-thieves.md](relay-cannot-tell-a-host-from-thieves.md) | A crowded relay turns away the largest batch of a host that looks like the thieves |
 | [relays-clocks-slow-repair.md](relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
 | [relays-keep-three-servers-unsettled.md](relays-keep-three-servers-unsettled.md) | Relays that deliver to seven servers keep the others unsettled under load |
-| [removal-from-memory-within-a-boot.md](removal-from-memory-within-a-boot.md) | With systemd 256 and later, a removal from memory in the middle of a boot leaves no finding |
 | [removed-log-written-to-later.md](removed-log-written-to-later.md) | Lines that were added to a removed log after it was closed left later windows intact |
 | [retiring-leaves-windows-open.md](retiring-leaves-windows-open.md) | Two rare cases kept a registrar's host `open` |
 | [rival-valid-while-all-holders-are-away.md](rival-valid-while-all-holders-are-away.md) | A thief's epoch is valid while every honest holder of the host's is away |
@@ -76,7 +75,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [server-needs-mending-by-hand.md](server-needs-mending-by-hand.md) | Two faults leave a server in need of mending by hand |
 | [servers-must-reach-each-other.md](servers-must-reach-each-other.md) | Nothing is saved while the servers in a host's reach do not reach each other |
 | [seven-liars-outlast-the-account.md](seven-liars-outlast-the-account.md) | Seven liars hold a rebuild for longer than its account of waiting |
-| [sibling-log-under-another-name.md](sibling-log-under-another-name.md) | Another live log can be sealed under a followed log's name |
 | [silent-bucket-fails-a-whole-read.md](silent-bucket-fails-a-whole-read.md) | A bucket that is silent for one object fails a server's whole read |
 | [silent-liars-withhold-after-a-theft.md](silent-liars-withhold-after-a-theft.md) | Silent liars withhold what a host saves after a theft |
 | [small-cluster-waits-a-round.md](small-cluster-waits-a-round.md) | Behind useless relays, a small cluster's hosts resume half a minute after an outage |
@@ -86,7 +84,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [tests-depend-on-the-machine.md](tests-depend-on-the-machine.md) | Some tests fail on an overloaded machine, and others were eased so that they do not |
 | [thiefs-receipts-file-forks.md](thiefs-receipts-file-forks.md) | A thief's receipts file can fork what was saved |
 | [thieves-put-off-larger-batches.md](thieves-put-off-larger-batches.md) | Thieves who fill the waiting room put off honest hosts' batches |
-| [users-journal-numbered-again-and-rotated.md](users-journal-numbered-again-and-rotated.md) | A user's journal file with lower numbers goes unread if it is of a later boot and was rotated unseen |
 | [waits-for-arriving-shares-have-no-bound.md](waits-for-arriving-shares-have-no-bound.md) | A rebuild's waits for shares that do arrive have no bound |
 | [watchers-key-takes-an-investigators-places.md](watchers-key-takes-an-investigators-places.md) | A watcher's key has an investigator's places at a server |
 | [whole-cut-makes-a-killed-host-intact.md](whole-cut-makes-a-killed-host-intact.md) | Expiry turned a killed host's later windows from open into intact |
@@ -200,6 +197,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [farthest-time-overflowed.md](farthest-time-overflowed.md) | A request with a very distant end returned no entries |
 | [fast-clock-before-the-first-receipts.md](fast-clock-before-the-first-receipts.md) | A fast clock still hid a stop of a host that had carried no receipts |
 | [fast-clock-behind-held-receipts.md](fast-clock-behind-held-receipts.md) | A fast clock hid a stop from a rebuild that had read no receipts |
+| [findings-claim-unknown-losses.md](findings-claim-unknown-losses.md) | Findings claimed losses that nobody could know of |
 | [first-epoch-ticket-keys.md](first-epoch-ticket-keys.md) | For seconds after an epoch is prepared, a thief can recover all its ticket keys |
 | [first-moment-is-no-bound.md](first-moment-is-no-bound.md) | The first moment of the year 1 was taken as no bound |
 | [first-receipts-end-the-search.md](first-receipts-end-the-search.md) | A thief could end the search for the host's receipts |
@@ -475,6 +473,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [relp-outage-repeats-the-window.md](relp-outage-repeats-the-window.md) | An outage repeated rsyslog's whole window, with no finding |
 | [remote-file-without-trailer-hides-a-loss.md](remote-file-without-trailer-hides-a-loss.md) | A `.remote` file without its trailer hid the loss of its object |
 | [remote-outage-stops-a-crashed-host.md](remote-outage-stops-a-crashed-host.md) | While remote stores are down, a host that had crashed saves nothing |
+| [removal-from-memory-within-a-boot.md](removal-from-memory-within-a-boot.md) | With systemd 256 and later, a removal from memory in the middle of a boot left no finding |
 | [renamed-log-keeps-its-name.md](renamed-log-keeps-its-name.md) | A log that was renamed within a pattern kept its old name |
 | [repair-floods-a-narrow-link.md](repair-floods-a-narrow-link.md) | Repair drowns a narrow link in its own queue |
 | [repair-stalls-on-a-narrow-link.md](repair-stalls-on-a-narrow-link.md) | Repair of a large epoch over a very narrow link stopped short of its end |
@@ -562,6 +561,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [short-freezes.md](short-freezes.md) | Freezes of under two seconds could be repeated unseen |
 | [short-lines-fail-the-fuzzers.md](short-lines-fail-the-fuzzers.md) | Very short lines failed the fuzzers of the framings |
 | [short-outage-leaves-holes-in-a-rebuild.md](short-outage-leaves-holes-in-a-rebuild.md) | An outage of two seconds left holes in a running rebuild |
+| [sibling-log-under-another-name.md](sibling-log-under-another-name.md) | Another live log could pass for a followed one |
 | [signal-exits-0-with-unread-input.md](signal-exits-0-with-unread-input.md) | After a signal, `emit` exited with 0 although standard input was unread |
 | [signed-end-misses-a-long-tail.md](signed-end-misses-a-long-tail.md) | A lost tail is `open` if its last run is long, or if its last epochs were never saved |
 | [signed-end-of-a-revoked-life.md](signed-end-of-a-revoked-life.md) | A thief and one liar made a revoked life truncated in every later window |
@@ -645,6 +645,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [upgrade-loses-everything.md](upgrade-loses-everything.md) | An upgrade started without a word, and lost every saved entry |
 | [upload-from-a-disk-was-not-read-back.md](upload-from-a-disk-was-not-read-back.md) | An upload from a disk was not read back |
 | [usage-hid-a-flood.md](usage-hid-a-flood.md) | `usage` put a flood in one row with the honest epochs before it |
+| [users-journal-numbered-again-and-rotated.md](users-journal-numbered-again-and-rotated.md) | A user's journal file with lower numbers went unread if it was of a later boot and was rotated unseen |
 | [users-journal-numbered-again.md](users-journal-numbered-again.md) | With systemd 257, a user's new journal file could go unread |
 | [users-records-look-dropped.md](users-records-look-dropped.md) | Any user's journal records make false `dropped` findings |
 | [vacuumed-journal-passes-for-damage.md](vacuumed-journal-passes-for-damage.md) | A journal file that was vacuumed right after its rotation gave a false finding |
