@@ -10,6 +10,10 @@ Open.
 
 **Cause.** The vacuum empties the file before the emitter has seen where it ends. Only the next file's first number can then show that it had no more, and that skips the numbers of the other user's records.
 
-We did not let those records excuse the skip. After a restart, journald can give one number to records in two files, so a true loss could then go without a finding. A fix must also show that journald was not restarted.
+We did not let those records excuse the skip. After a restart, journald can give one number to records in two files, so a true loss could then go without a finding.
+These two histories leave the same files: the system has the numbers 1 and 2, a user 3, and the system's next file 4. Or journald's count also goes back after the user's record, and the vacuumed file gets a 3 of its own.
+
+We worked out a rule that compares the process ids in journald's own records before and after the skip. It would rule out a restart. But with systemd 257 a flush takes the count back too, within one process, so the rule would hide a loss.
+The finding now says only that records may be missing.
 
 **Found by** the developer of [the fix for the other false findings of a vacuum](vacuumed-journal-passes-for-damage.md).

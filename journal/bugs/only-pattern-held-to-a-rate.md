@@ -16,5 +16,6 @@ Open. It is fixed for a pattern of one file.
 
 **What is left.** The first attempt counted a pattern once, whatever it matched. `TestThePartsOfAnInputHaveOneRateTogether` then failed: a second of a flood put 19 MiB ahead of a quiet file's next line.
 Whoever can write to one file could have filled the buffer, and shut out the others. That is worse than lines which wait, so the attempt was taken back.
+That test and the marked one have the same history: an outage, one pattern, a quiet file and a loud one. Nothing shows whether the quiet one will have a line. So no rule passes both while a stream is saved in order.
 
 **Found by** an independent tester.
