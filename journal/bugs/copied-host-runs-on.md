@@ -37,6 +37,11 @@ Three more ways were judged on paper, and none is enough.
 - Servers could keep the seven receipts of each checkpoint, and prefer one that has them. With new disks the thief gets seven for each of his too, unless a second round refuses stale ones.
 - A server could drop a rival that seven servers deny, to make room. That would pass the test below, in which no peer has the rivals. A thief whose liars serve them is not hindered by it at all.
 
+**After the switch** no further rival of a saved batch is stored, so ten servers hold at most 100 records at one position. That many places would do, and were sized on paper.
+A reader would have to take the shares of 1,600 MiB for one epoch before it blamed a server, where it now takes those of 160 MiB. An epoch's outline could have 64 MB, and a frame has 12 MiB.
+More places within the same total for an epoch gain nothing, since each new disk takes a whole epoch from the thief.
+One more place for the ancestors of the life's first marked checkpoint would help only if the host, and not its copy, has saved that. None of these was built.
+
 What is left is unbounded room, with readers that page through a position, or an agreement among the servers that a rival will never be saved.
 The eleven histories also differ once [servers keep the seven receipts of what was saved](stale-receipt-overrules.md#what-is-left-to-try). So this is no proof that the bug cannot be fixed.
 

@@ -29,6 +29,15 @@ To return the later epochs would make his entries valid at the numbers of saved 
 What is left is to tell the two histories apart, which takes [proof that a batch was saved](stale-receipt-overrules.md#what-is-left-to-try).
 That [was built](thiefs-receipts-file.md#a-second-round-was-built-and-left-out), and made the test below pass, but was left out for what it broke.
 
+A later epoch was also allowed to stand in a fork if it had receipts. That ended this bug, and made 18 of the thief's entries valid in the twin. `TestNoCopyDisplacesWhatItsHostHasSaved` failed too.
+
+**The two histories.** Servers 7 to 9 lie. In the end all ten hold the long batch *L* of epoch 1, and the epochs 2 to 4, which take its numbers. Epoch 2 has the sealed receipts of servers 0 and 4 to 9.
+
+1. The host crashes, and saves epoch 2 on 0 and 4 to 9. The thief gives *L* to server 1, which lacks epoch 2, and to the liars. Repair spreads both, and the host saves 3 and 4.
+2. The thief gets server 0's receipt for epoch 2, and that server gets a new disk. The host saves *L* on 0 to 3 and 7 to 9, and dies. The thief has 4 to 9 sign for epoch 2. Repair spreads both, and he saves 3 and 4.
+
+The receipts of *L* are only on the host. `TestTheTwinOfALongRival` plays both.
+
 No new proof can be added to epochs that are stored already. For those, a fork is the most that can be said truly.
 
 **In detail.** A thief with a copy of a host's memory, and three liars, can fork what the host saves after the theft. Both branches are exported apart, and neither is valid, since [the histories look alike](../../docs/threat-model.md#a-thief-on-a-host).

@@ -27,6 +27,14 @@ A rebuild returns the thief's entries as valid, with the verdict `incomplete`. W
 Every answer is the same, and promise 4 demands those entries. With seven statements one honest holder is heard, and the thief's epoch [is withheld](rival-valid-while-holders-are-away.md).
 
 The twin needs no fault among the servers that answer, and fits every unmarked entry of every honest host. So the only rule that ends this bug returns no unmarked entry from fewer than seven servers.
-That takes promise 4 away from all that release e74b3cf8 has stored, and was not built.
+That takes promise 4 away from all that release e74b3cf8 has stored. It was built in one line. It ended the bug, and the twin then had no valid entry at all, so it was left out.
+To apply it only to revoked lives would miss every theft that nobody has noticed, and take promise 4 from just the hosts that an investigator needs most.
+
+**The two histories.** Servers 0 to 3 are silent. Servers 6 to 9 serve the epoch *A*, which has the sealed receipts of servers 0 and 4 to 9. Servers 4 and 5 serve it too. Nobody shows a rival.
+
+1. The thief gets server 0's receipt for *A*, and that server gets a new disk. The host then saves *B* on 0 to 3 and on the liars 7 to 9. The thief has 4 to 9 sign for *A*. Then 0 to 3 go down.
+2. There is no thief and no liar. The host saves *A* on 0 and 4 to 9, and 0 to 3 are destroyed.
+
+The first takes seven servers that lie or are down. `TestTheTwinOfARivalWhoseHoldersAreAllAway` plays the answers, and holds any fix to promise 4.
 
 **What is done.** The finding used to say only that there may be more than was found. If unmarked entries were returned, it now also says that those may be a thief's.

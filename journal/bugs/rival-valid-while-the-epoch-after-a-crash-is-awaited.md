@@ -67,6 +67,7 @@ But `TestAThiefsFileAndAnAwaitedCheckpointReplaceNothingFromBeforeTheTheft` then
 
 The twin needs only three faults. Let servers 0 to 2 be the liars, of which 0 is silent, and let server 3 be honest, and have taken the thief's checkpoint while it lacked the batch.
 So that rule breaks promises 2 and 31 within the margin, for entries from before the break-in. This bug takes a fourth fault, concerns only what was sealed after the theft, and ends when that server is back.
+`TestTheTwinOfAnAwaitedEpochAfterACrash` plays the answers of both histories. The ways in the table above would help only hosts of a new release, which can have agreement instead.
 
 **Tests.** `TestTheReceiptsFileWithholdsAThiefsBatchWhileTheEpochAfterACrashIsAwaited` and `TestTheAwaitedEpochAfterACrashIsNotAGap` show the fixes, in `rebuild`.
 `TestWithTheReceiptsFileNoCopyIsValidAtTheNumbersOfWhatIsAwaited` plays random histories with crashes, and 1,200 of them were played once.

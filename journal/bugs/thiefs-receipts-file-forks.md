@@ -19,3 +19,8 @@ Open, for unmarked epochs only.
 
 The second is beyond the margin, but promise 25 has the file speak however many servers fail. To return the epoch would make a thief's entries valid there, which 93b3c97c does not.
 So the rebuild reports a fork, and the finding says to rebuild without the file.
+
+In the first, three liars and four honest servers sign for his batch, and each of the four then gets a new disk before the next signs. In the second, the servers that have lost or hidden the host's batch sign for his checkpoint.
+The file, its seven receipts and every server's answers are the same. `TestTheTwinOfAThiefsReceiptsFile` plays both.
+
+**What was tried.** A file that is not trusted was kept from forking a later epoch. That ended this bug. In the twin, the thief's entries 7 to 12 were then valid, and the verdict fell from `damaged` to `open`, so it was left out.
