@@ -137,6 +137,14 @@ func (a *Authority) SignCuts(plan *expiry.Plan, now time.Time) ([]trust.Cut, err
 		if err != nil {
 			return err
 		}
+		err = a.reviseAll(c, now, func(hold openedHold) {
+			for _, cut := range cuts {
+				hold.sealed.PassCuts(cut.Date, cut.ClusterFile)
+			}
+		})
+		if err != nil {
+			return err
+		}
 		if err := a.forgetOldSightings(c, plan.EarliestDate()); err != nil {
 			return err
 		}

@@ -3,12 +3,12 @@ package authority
 import (
 	"bytes"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
@@ -92,17 +92,54 @@ func TestAnAuthorityWhoseWholeDiskIsPutBackPurgesNothingUnderAQuietHold(t *testi
 	disk := a.fs.(*faultfs.FS)
 	image := disk.Kill()
 	a.fs = disk.Kill()
-	holdQuietly(t, a, holdOnWeb)
+	onServers := expiry.SealedHolds{holdQuietly(t, a, holdOnWeb)}
 	_, err := a.Purge(purgeOfWeb)
 	refused(t, err, "the legal hold case covers web")
 
 	a.fs = image
 	_, err = a.Purge(purgeOfWeb)
-	knownbug.Expect(t, "a purge is signed without the servers' sealed holds", func(t testing.TB) {
-		if err == nil {
-			t.Error("the held host is purged")
+	must(t, err)
+	c, err := a.Purge(purgeOfDB)
+	must(t, err)
+	cuts, err := a.SignCuts(planFor(c, cutDate), time.Now())
+	must(t, err)
+	expectStopped := func(when string) {
+		if onServers.Suspend(c.Purges)[0].FromEpoch != trust.Suspended || !onServers.ContestCut(&cuts[0]) {
+			t.Errorf("%s, the servers purge or cut the held host", when)
 		}
-	})
+	}
+	expectStopped("while the hold is forgotten")
+
+	_, err = a.RecallSealedHolds(onServers)
+	must(t, err)
+	must(t, a.NoteSpared(&expiry.Plan{Date: cutDate}, time.Now()))
+	onServers, err = a.SealedHolds()
+	must(t, err)
+	expectStopped("after the next expiry")
+	if onServers.Suspend(c.Purges)[1] != c.Purges[1] || slices.ContainsFunc(c.Purges, onServers.PredatePurge) {
+		t.Error("the next expiry has not settled which purges the hold covers")
+	}
+}
+
+func TestAQuietHoldLetsPassWhatIsSignedForOtherHosts(t *testing.T) {
+	for _, isOfAnEarlierRelease := range []bool{false, true} {
+		a, c := withRevokedHosts(t)
+		sealed := holdQuietly(t, a, trust.Hold{Name: "case", Hosts: "other"})
+		cuts, err := a.SignCuts(planFor(c, cutDate), time.Now())
+		must(t, err)
+		if isOfAnEarlierRelease {
+			sealed.StopsOthers = false
+			sealed.Sign(c, a.key)
+			must(t, durable.WriteFile(a.fs, a.SealedHoldsPath(), expiry.SealedHolds{sealed}.Marshal()))
+		}
+		c, err = a.Purge(purgeOfDB)
+		must(t, err)
+		holds, err := a.SealedHolds()
+		must(t, err)
+		if !holds[0].StopsOthers || holds.ContestCut(&cuts[0]) || !slices.Equal(holds.Suspend(c.Purges), c.Purges) {
+			t.Errorf("the hold is %+v", holds[0])
+		}
+	}
 }
 
 // Promise 50. The week's answers bring the servers' sealed holds.
@@ -223,7 +260,8 @@ func TestAJoinKeepsAHoldAndARetentionThatWereOrderedAgain(t *testing.T) {
 	}
 }
 
-func TestAPurgeThatIsOrderedAgainAfterAReleaseNeedsOnlyTheClusterFile(t *testing.T) {
+// An authority that had forgotten the hold would sign the same cluster file, so only the release may end the suspension.
+func TestAPurgeThatIsOrderedAgainWaitsOnlyForTheRelease(t *testing.T) {
 	a, _ := withRevokedHosts(t)
 	first, err := a.Purge(purgeOfWeb)
 	must(t, err)
@@ -238,6 +276,11 @@ func TestAPurgeThatIsOrderedAgainAfterAReleaseNeedsOnlyTheClusterFile(t *testing
 	if onServers.Suspend(first.Purges)[0].FromEpoch != trust.Suspended {
 		t.Error("the hold does not suspend the order from before it")
 	}
+	if onServers.Suspend(second.Purges)[0].FromEpoch != trust.Suspended || !onServers.PredatePurge(second.Purges[0]) {
+		t.Error("without the release, the second order is obeyed, or waits unnoticed")
+	}
+	onServers, err = a.SealedHolds()
+	must(t, err)
 	if onServers.Suspend(second.Purges)[0].FromEpoch != purgeOfWeb.FromEpoch {
 		t.Error("the hold suspends the order from after its release")
 	}

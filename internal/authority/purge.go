@@ -22,7 +22,17 @@ func (a *Authority) PreparePurge(order trust.Purge) (trust.Purge, error) {
 // Purge orders the servers to drop a revoked life from an epoch on (R27). A life
 // that is purged already can be purged from an earlier epoch, and never from a later one.
 // The order may leave out its enrollment, unless the register has two under that number.
+//
+// It revises the sealed holds too, since those stop every purge that they do not name.
 func (a *Authority) Purge(order trust.Purge) (*trust.Cluster, error) {
+	signed, err := a.signPurge(order)
+	if err != nil {
+		return nil, err
+	}
+	return signed, a.locked(func(c *trust.Cluster) error { return a.reviseAll(c, order.Ordered, func(openedHold) {}) })
+}
+
+func (a *Authority) signPurge(order trust.Purge) (*trust.Cluster, error) {
 	return a.amendForBreach(func(c *trust.Cluster) error {
 		order, err := a.preparePurge(c, order)
 		if err != nil {

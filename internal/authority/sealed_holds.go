@@ -88,15 +88,60 @@ func (a *Authority) newSealed(h trust.Hold, cutsUpTo time.Time) (*expiry.SealedH
 		return nil, err
 	}
 	terms = append(terms, bytes.Repeat([]byte(" "), termsPaddedTo-len(terms)%termsPaddedTo)...)
-	sealed := &expiry.SealedHold{Terms: aead.Seal(nil, nil, terms, nil), CutsUpTo: cutsUpTo}
+	sealed := &expiry.SealedHold{Terms: aead.Seal(nil, nil, terms, nil), CutsUpTo: cutsUpTo, StopsOthers: true}
 	rand.Read(sealed.ID[:])
 	return sealed, nil
 }
 
-// revise signs a sealed hold so that it outranks what it was, even if the clock has been set back.
-func (a *Authority) revise(c *trust.Cluster, sealed *expiry.SealedHold, now time.Time) {
-	sealed.Revised = slices.MaxFunc([]time.Time{wholeSeconds(now), sealed.Revised.Add(time.Second)}, time.Time.Compare)
+// revise says in a sealed hold which purges it covers and which it lets pass. It then
+// signs the hold so that it outranks what it was, even if the clock has been set back.
+func (a *Authority) revise(c *trust.Cluster, hold openedHold, now time.Time) error {
+	sealed := hold.sealed
+	if !sealed.StopsOthers {
+		// An earlier release has sealed it. The signings from before the hold stay contested by their dates.
+		signings, err := a.signings()
+		if err != nil {
+			return err
+		}
+		for _, signing := range signings {
+			sealed.PassCuts(signing.Date, signing.ClusterFile)
+		}
+		sealed.StopsOthers = true
+	}
+
+	times := []time.Time{wholeSeconds(now), sealed.Revised.Add(time.Second)}
+	sealed.Purges = nil
+	for _, order := range c.Purges {
+		if !hold.terms.Covers(order.Host) {
+			sealed.PassPurge(order)
+		} else if order.FromEpoch != trust.Suspended {
+			sealed.Purges = append(sealed.Purges, order.Enrollment)
+			times = append(times, wholeSeconds(order.Ordered)) // a server of an earlier release suspends no later order
+		}
+	}
+	if len(sealed.Orders()) > expiry.MaxOrders {
+		return fmt.Errorf("a quiet hold can name at most %d orders: place %s without --quiet", expiry.MaxOrders, hold.terms.Name)
+	}
+	sealed.Revised = slices.MaxFunc(times, time.Time.Compare)
 	sealed.Sign(c, a.key)
+	return nil
+}
+
+// reviseAll makes a change to each sealed hold that is not released. The caller has locked the folder.
+func (a *Authority) reviseAll(c *trust.Cluster, now time.Time, change func(openedHold)) error {
+	opened, err := a.openSealed()
+	if err != nil {
+		return err
+	}
+	var revised []*expiry.SealedHold
+	for _, hold := range opened {
+		change(hold)
+		if err := a.revise(c, hold, now); err != nil {
+			return err
+		}
+		revised = append(revised, hold.sealed)
+	}
+	return a.addSealed(revised...)
 }
 
 // An openedHold is a sealed hold that is not released, with its terms.
@@ -143,17 +188,9 @@ func (a *Authority) sealAgainstSignedOrders(h trust.Hold, now time.Time) (sealed
 		if err != nil {
 			return err
 		}
-		for _, order := range c.Purges {
-			if h.Covers(order.Host) && order.FromEpoch != trust.Suspended {
-				sealed.Purges = append(sealed.Purges, order.Enrollment)
-				// It suspends no later order, and the clock may have been set back.
-				sealed.Revised = slices.MaxFunc([]time.Time{sealed.Revised, wholeSeconds(order.Ordered)}, time.Time.Compare)
-			}
+		if err := a.revise(c, openedHold{sealed: sealed, terms: h}, now); err != nil {
+			return err
 		}
-		if len(sealed.Purges) > expiry.MaxSuspended {
-			return fmt.Errorf("one quiet hold can suspend at most %d purges: place it in parts", expiry.MaxSuspended)
-		}
-		a.revise(c, sealed, now)
 		return a.addSealed(sealed)
 	})
 	return sealed, err
@@ -221,31 +258,41 @@ func (a *Authority) RecallSealedHolds(shown expiry.SealedHolds) (forgotten []tru
 	return forgotten, err
 }
 
-// NoteSpared writes into the sealed holds which lives a plan leaves uncut for them. It first seals any quiet hold
-// that an earlier release has placed.
+// sealUnsealed seals any quiet hold that an earlier release has placed. The caller has locked the folder.
+func (a *Authority) sealUnsealed(c *trust.Cluster, cutsUpTo, now time.Time) error {
+	notes, err := a.readHoldNotes()
+	if err != nil {
+		return err
+	}
+	opened, err := a.openSealed()
+	if err != nil {
+		return err
+	}
+	var added []*expiry.SealedHold
+	for _, h := range notes.Quiet {
+		if slices.ContainsFunc(opened, func(hold openedHold) bool { return hold.terms == h }) {
+			continue
+		}
+		sealed, err := a.newSealed(h, cutsUpTo)
+		if err != nil {
+			return err
+		}
+		sealed.StopsOthers = false // so that revise lets the later cuts pass that are signed already
+		if err := a.revise(c, openedHold{sealed: sealed, terms: h}, now); err != nil {
+			return err
+		}
+		added = append(added, sealed)
+	}
+	return a.addSealed(added...)
+}
+
+// NoteSpared writes into the sealed holds which lives a plan leaves uncut for them.
 func (a *Authority) NoteSpared(plan *expiry.Plan, now time.Time) error {
 	return a.locked(func(c *trust.Cluster) error {
-		notes, err := a.readHoldNotes()
-		if err != nil {
+		if err := a.sealUnsealed(c, plan.Date.Add(-time.Second), now); err != nil {
 			return err
 		}
-		opened, err := a.openSealed()
-		if err != nil {
-			return err
-		}
-		for _, h := range notes.Quiet {
-			if slices.ContainsFunc(opened, func(hold openedHold) bool { return hold.terms == h }) {
-				continue
-			}
-			sealed, err := a.newSealed(h, plan.Date.Add(-time.Second))
-			if err != nil {
-				return err
-			}
-			opened = append(opened, openedHold{sealed: sealed, terms: h})
-		}
-
-		var revised []*expiry.SealedHold
-		for _, hold := range opened {
+		return a.reviseAll(c, now, func(hold openedHold) {
 			var spared []trust.Digest
 			for _, cut := range plan.Spared {
 				if hold.terms.Covers(cut.Host) {
@@ -253,9 +300,6 @@ func (a *Authority) NoteSpared(plan *expiry.Plan, now time.Time) error {
 				}
 			}
 			hold.sealed.SetSpared(spared)
-			a.revise(c, hold.sealed, now)
-			revised = append(revised, hold.sealed)
-		}
-		return a.addSealed(revised...)
+		})
 	})
 }

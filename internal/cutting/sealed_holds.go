@@ -11,14 +11,10 @@ import (
 )
 
 // AskSealedHolds collects the servers' sealed holds. Any seven answers have each one that seven servers have taken.
-// It passes over the servers that Ask has left out, since one that is not ready may have a new disk.
-func AskSealedHolds(ctx context.Context, client *wire.Client, leftOut expiry.Faults, patience time.Duration) (expiry.SealedHolds, expiry.Faults) {
+func AskSealedHolds(ctx context.Context, client *wire.Client, asked disperse.Set, patience time.Duration) (expiry.SealedHolds, expiry.Faults) {
 	var lists [disperse.Servers]expiry.SealedHolds
-	servers := newPanel(patience)
+	servers := &panel{patience: patience, answering: asked}
 	servers.round(ctx, func(ctx context.Context, server int, _ func()) (err error) {
-		if leftOut[server] != nil {
-			return leftOut[server]
-		}
 		lists[server], err = client.ListSealedHolds(ctx, server, nil)
 		return err
 	})

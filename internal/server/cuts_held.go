@@ -101,7 +101,8 @@ func (s *Server) mustKeepBelow(cut *trust.Cut, files []*trust.Cluster) bool {
 // then has to compare anew. So all cuts under a hold are suspended together, and liars cannot repeat that life by life.
 func (s *Server) reviewObeyedCuts(keptByPeers []chain.Stream) {
 	isHeld := func(cut *trust.Cut) bool { return s.mayTakeWhatIsHeld(cut, s.Known().All()) }
-	var err error
+	s.eraseIfAllAreHeard()
+	err := s.suspendUnerasedCuts(isHeld)
 	for _, life := range keptByPeers {
 		if isHeld(s.store.Cut(life)) {
 			err = s.store.SuspendCuts(isHeld)
@@ -117,13 +118,27 @@ func (s *Server) reviewObeyedCuts(keptByPeers []chain.Stream) {
 	}
 }
 
+// suspendUnerasedCuts brings back what is on hold, and was only hidden. It can then be read, and repaired on new disks.
+func (s *Server) suspendUnerasedCuts(isHeld func(*trust.Cut) bool) error {
+	overtaken := map[*trust.Cut]bool{}
+	for _, cut := range s.store.UnerasedCuts() {
+		if isHeld(cut) {
+			overtaken[cut] = true
+		}
+	}
+	if len(overtaken) == 0 {
+		return nil
+	}
+	return s.store.SuspendCuts(func(cut *trust.Cut) bool { return overtaken[cut] })
+}
+
 // isContested reports whether a cut's signer may not have known of a hold.
 func (s *Server) isContested(cut *trust.Cut, files []*trust.Cluster) bool {
-	return slices.ContainsFunc(files, cut.IsContestedBy) || s.sealedHolds().Contest(cut.Date)
+	return slices.ContainsFunc(files, cut.IsContestedBy) || s.sealedHolds().ContestCut(cut)
 }
 
 // mayTakeWhatIsHeld cannot know the hosts or the period of a quiet hold.
 func (s *Server) mayTakeWhatIsHeld(cut *trust.Cut, files []*trust.Cluster) bool {
 	holdsSome := func(file *trust.Cluster) bool { return expiry.MayTakeWhatIsHeld(cut, file) }
-	return slices.ContainsFunc(files, holdsSome) || s.sealedHolds().Contest(cut.Date)
+	return slices.ContainsFunc(files, holdsSome) || s.sealedHolds().ContestCut(cut)
 }

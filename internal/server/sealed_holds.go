@@ -15,7 +15,7 @@ import (
 )
 
 // This file takes in what the servers get of quiet holds, and passes it on (R33). A sealed hold
-// spreads as a cluster file does, but never to a host. It contests earlier cuts, and suspends earlier purges.
+// spreads as a cluster file does, but never to a host. It stops the cuts and purges whose signer may not have known of it.
 
 const sealedHoldsFile = "sealed-holds"
 
@@ -73,7 +73,7 @@ func (r *response) takeSealedHold(m *wire.SealedHold) error {
 	if err := r.checkMayKnowOfHolds(); err != nil {
 		return err
 	}
-	if err := r.charge(price.Signature + priceOfSpared(&m.SealedHold)); err != nil {
+	if err := r.charge(price.Signature + priceOfLists(&m.SealedHold)); err != nil {
 		return err
 	}
 	if err := m.Verify(r.server.Cluster()); err != nil {
@@ -95,7 +95,7 @@ func (r *response) sealedHolds(q *wire.AskSealedHolds) error {
 		return nil
 	}
 	for _, hold := range holds {
-		if err := r.send(&wire.SealedHold{SealedHold: *hold}, priceOfSpared(hold)); err != nil {
+		if err := r.send(&wire.SealedHold{SealedHold: *hold}, priceOfLists(hold)); err != nil {
 			return err
 		}
 	}
@@ -109,7 +109,7 @@ func (r *response) checkMayKnowOfHolds() error {
 	return nil
 }
 
-// priceOfSpared goes by the length of that list. A cut is about as long as 25 of its items.
-func priceOfSpared(hold *expiry.SealedHold) budget.Work {
-	return price.KeptCut * budget.Work(1+len(hold.Spared)/25)
+// priceOfLists goes by their length. A cut is about as long as 25 spared lives, or 6 orders.
+func priceOfLists(hold *expiry.SealedHold) budget.Work {
+	return price.KeptCut * budget.Work(1+len(hold.Spared)/25+(len(hold.Purges)+len(hold.Passed))/6)
 }

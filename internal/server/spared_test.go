@@ -9,7 +9,6 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server"
@@ -96,30 +95,6 @@ func TestNoServerDeletesWhatItsOwnFileHoldsForACutThatIgnoresTheHold(t *testing.
 	if b.missing(0, h.Stream(), []any{checkpoints[0]}) > 0 {
 		t.Error("the server has deleted an epoch that is on hold")
 	}
-}
-
-// Promise 46. Cuts are signed. A hold then reaches only three servers, which go down before the others are back.
-func TestAHoldOnThreeServersKeepsItsEntries(t *testing.T) {
-	b := newBench(t)
-	b.start(all...)
-	life := b.newCutLife("web-1")
-	b.writeLife(life, all)
-	holding, others := all[:3], all[3:]
-	b.stop(others...)
-	b.placeHold(holding...)
-	b.stop(holding...)
-
-	b.start(others...)
-	b.ready(others...)
-	client := wire.NewClient(b.Cluster, wire.AsInvestigator(b.Investigator("*")))
-	defer client.Close()
-	b.eventually("a server takes the cut", func() bool { return client.PublishCuts(t.Context(), 9, []trust.Cut{*life.cut}) == nil })
-	deleted := b.missing(9, life.Stream(), life.expired)
-	knownbug.Expect(t, "a hold protects nothing until seven servers have it", func(t testing.TB) {
-		if deleted > 0 {
-			t.Errorf("a server has deleted %d records that are on hold", deleted)
-		}
-	})
 }
 
 // placeHold returns once some servers have a hold on all hosts.

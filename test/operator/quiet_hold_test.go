@@ -141,3 +141,50 @@ func TestAQuietHoldOverAPublishedPurgeKeepsBackNoRevocation(t *testing.T) {
 	signer.run(carry)
 	operator.says(fails(publish), "the cluster file was not published")
 }
+
+// Promises 46 and 50. The operator wrongly says that the restored authority has missed nothing.
+func TestTheServersStopThePurgeOfAnAuthorityThatHasForgottenAQuietHold(t *testing.T) {
+	t.Parallel()
+	s := deploy(t, 2)
+	server, signer, operator := s.on("server 3")[0], s.on("the authority")[0], s.on("the operator's machine")[0]
+	const carry = "cp /var/lib/shardwitness-authority/cluster.json /media/exchange/"
+	const publish = "shardwitness publish --cluster /media/exchange/cluster.json --identity ~/identity --timeout 3m"
+	s.plantPast([]oldLife{{"web-held", []int{3, 2, 1}}})
+	signer.run("cp -a /var/lib/shardwitness-authority /media/backup/image")
+	s.holdQuietly("web-held", 0)
+	signer.run("rm -r /media/exchange/sealed-holds /var/lib/shardwitness-authority && cp -a /media/backup/image /var/lib/shardwitness-authority")
+	signer.run("shardwitness recall" + atAuthority + "--nothing-missed")
+	signer.run("shardwitness revoke" + atAuthority + "host web-held")
+	signer.run("shardwitness purge" + atAuthority + "web-held --life 1 --from-epoch 2 --yes")
+	signer.run(carry)
+	operator.says("{ "+publish+" || test $? = 3; }", "is NOT CARRIED OUT")
+	s.plantPast([]oldLife{{"web-other", []int{1}}}) // which restarts the servers, so that they rewrite their files
+
+	server.run(askStep)
+	signer.says(signStep+"--yes", "had forgotten the quiet hold case-1")
+	signer.run("shardwitness hold" + atAuthority + "case-1 --hosts web-held --yes")
+	signer.run(carry)
+	operator.run(publish)
+	operator.run(awaitLevel)
+	s.expectAges("web-held", "3 2 1")
+}
+
+// Promise 48.
+func TestWithThreeServersDownASecondRoundOfExpiryErases(t *testing.T) {
+	t.Parallel()
+	s := deploy(t, 2)
+	server, signer := s.on("server 3")[0], s.on("the authority")[0]
+	s.plantPast([]oldLife{{"web-old", []int{120, 110, 95, 1}}})
+	server.run(askStep)
+	signer.run(signStep + "--by-servers-dates --yes")
+	for _, away := range s.on("each server")[7:] {
+		away.stop()
+	}
+	server.says("{ "+publishStep+"--timeout 3m || test $? = 3; }", "On 7 of ten servers, what has expired is hidden but not yet erased")
+	s.expectAges("web-old", "95 1")
+
+	server.run(askStep + " --only-erasing")
+	signer.says(signStep+"--yes", "clears them to ERASE")
+	server.says(publishStep+"--timeout 3m", "are now erasing")
+	server.says(fails(askStep+" --only-erasing"), "no server that has answered is waiting")
+}

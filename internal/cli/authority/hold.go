@@ -156,7 +156,7 @@ func sayWhatIsCut(cmd *cobra.Command, a *authority.Authority, hold trust.Hold) e
 	if err != nil {
 		return err
 	}
-	command.Say(cmd, "It cannot undo a cut that the servers have obeyed.")
+	command.Say(cmd, "It cannot undo a cut that the servers have obeyed, unless they have yet to erase.")
 	if !latest.IsZero() && !hold.Since.After(latest) {
 		command.Say(cmd, "Cuts are signed up to %s, so what was received before then may be lost to this hold.", command.Day(latest))
 	}
@@ -241,7 +241,7 @@ The command shows the effect, and asks before it signs.`,
 func adviseOnQuietRelease(a *authority.Authority, c *trust.Cluster, lifted []trust.Hold) string {
 	if slices.ContainsFunc(lifted, func(hold trust.Hold) bool { return len(purgesUnder(c, hold)) > 0 }) {
 		return fmt.Sprintf("The hold was quiet, so its purges wait until the next expiry tells the servers. To free their room now, "+
-			"order them again, or carry %s beside the cluster file. Then run 'shardwitness publish'.", a.SealedHoldsPath())
+			"carry %s beside the cluster file, and run 'shardwitness publish'.", a.SealedHoldsPath())
 	}
 	return "The hold was quiet, so there is nothing to publish now. The next expiry tells the servers."
 }

@@ -54,6 +54,9 @@ The command shows the effect, and asks before it signs.`,
 		if err := confirm.Ask(); err != nil {
 			return nil, err
 		}
+		if holds, err := a.SealedHolds(); err == nil && len(holds) > 0 {
+			command.Say(cmd, "Carry %s BESIDE the cluster file. A quiet hold on the servers stops every purge until they have that.", a.SealedHoldsPath())
+		}
 		return a.Purge(order)
 	})
 }

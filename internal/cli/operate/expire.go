@@ -49,6 +49,7 @@ func newExpireAskCommand() *cobra.Command {
 	var s survey
 	var date time.Time
 	var out string
+	var onlyErasing bool
 	cmd := &cobra.Command{
 		Use:   "ask",
 		Short: "Ask the servers how far each life may be cut",
@@ -61,7 +62,11 @@ name that file. A server's identity sees every host, and an investigator's those
 that the grant covers. An identity that sees none is an error.
 
 A server that fails is named and left out. The exit code is 1 if fewer than seven
-are left, and no file is written then.`,
+are left, and no file is written then.
+
+A server that cannot hear all its peers hides what is cut or purged, and erases it
+only after the next round of these steps. With --only-erasing, that round cuts
+nothing more, and works with any number of servers.`,
 		Example: "  shardwitness expire ask --cluster cluster.json --identity /etc/shardwitness/server --out answers",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -76,6 +81,9 @@ are left, and no file is written then.`,
 			}
 			given := client.Cluster()
 			client.Refresh(cmd.Context())
+			if onlyErasing {
+				return askOnlyForWaits(cmd, client, out, s.timeout)
+			}
 			if date.IsZero() {
 				date = expiry.LatestDate(given, time.Now())
 			}
@@ -104,7 +112,8 @@ are left, and no file is written then.`,
 			if err != nil {
 				return err
 			}
-			file := slices.Concat(holds, askForEnds(cmd, client, s.timeout), asked.Answers.Marshal())
+			waits := askForWaits(cmd, client, &asked.Faults, s.timeout)
+			file := slices.Concat(holds, waits.Marshal(), askForEnds(cmd, client, s.timeout), asked.Answers.Marshal())
 			if err := durable.WriteFile(durable.OS, out, file); err != nil {
 				return err
 			}
@@ -117,6 +126,10 @@ are left, and no file is written then.`,
 	addExpireFlags(cmd, &s)
 	cmd.Flags().Lookup("identity").Usage = "the `DIR` of a server or an investigator"
 	command.TimeFlag(cmd, &date, "date", "keep all that came after this (default as late as the retention allows)")
+	// This frees room at once after an expiry or a purge with a server away, and needs no ready server. It is off
+	// because it cuts nothing, and the weekly steps do the same. See journal/bugs/hold-on-three-servers.md.
+	cmd.Flags().BoolVar(&onlyErasing, "only-erasing", false, "ask only what the servers have hidden and not yet erased")
+	cmd.MarkFlagsMutuallyExclusive("only-erasing", "date")
 	outFileFlag(cmd, &out, "write the answers to this `FILE`")
 	return cmd
 }
@@ -179,6 +192,10 @@ A server that was missed gets them from its peers. The code is 4 if an order of
 			if err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)
 			}
+			clearance, file, err := expiry.SplitClearance(file)
+			if err != nil {
+				return fmt.Errorf("%s: %w", args[0], err)
+			}
 			orders, file, err := retiring.SplitOrders(file)
 			var signedUnder trust.Digest
 			var cuts []trust.Cut
@@ -189,18 +206,19 @@ A server that was missed gets them from its peers. The code is 4 if an order of
 			if err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)
 			}
-			if len(cuts)+len(orders)+len(holds) == 0 {
+			if len(cuts)+len(orders)+len(holds) == 0 && clearance == nil {
 				command.Say(cmd, "%s has no cuts, so there is nothing to publish.", args[0])
 				return nil
 			}
-			if len(orders)+len(holds) > 0 {
+			if len(orders)+len(holds) > 0 || clearance != nil {
 				client.Refresh(cmd.Context())
 			}
 			if isFromStop {
 				return publishStops(cmd, client, orders, s.timeout)
 			}
 			holdsErr := publishSealedHolds(cmd, client, holds, s.timeout)
-			ordersErr := publishRetirements(cmd, client, orders, cuts, s.timeout)
+			clearanceErr := publishClearance(cmd, client, clearance, s.timeout)
+			ordersErr := worseOf(cmd, publishRetirements(cmd, client, orders, cuts, s.timeout), clearanceErr)
 			cutsErr := s.publishCuts(cmd, client, signedUnder, cuts)
 			return worseWithHolds(cmd, worseOf(cmd, cutsErr, ordersErr), holdsErr)
 		},
@@ -224,6 +242,7 @@ func (s *survey) publishCuts(cmd *cobra.Command, client *wire.Client, signedUnde
 	client.Adopt(known.Own) // a server may have moved since the given file
 	faults := cutting.Publish(cmd.Context(), client, cuts, s.timeout)
 	lacking := sayFaults(cmd, &faults)
+	sayIfErasingWaits(cmd, client, &faults, s.timeout)
 	switch len(lacking) {
 	case 0:
 		command.Say(cmd, "All ten servers have the cuts of %s.", countLives(len(cuts)))

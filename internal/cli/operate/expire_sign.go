@@ -42,7 +42,7 @@ It also retires each life that has been silent for a day since a registrar's
 notice, or that is revoked, once the cluster file lists a registrar.
 
 The command shows the effect, and asks before it signs. Once the servers have
-obeyed a cut, not even a legal hold can take it back.`,
+erased for a cut, not even a legal hold can take it back.`,
 		Example: "  shardwitness expire sign --authority /media/vault/authority answers --out cuts",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -63,6 +63,13 @@ obeyed a cut, not even a legal hold can take it back.`,
 		file, err = recallSealedHolds(cmd, a, file)
 		if err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		waits, file, err := expiry.SplitWaits(file)
+		if err != nil {
+			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		if waits.Servers() != 0 && len(file) == 0 {
+			return signOnlyClearance(cmd, a, waits, confirm.Ask, out)
 		}
 		ends, file, err := retiring.SplitAnswers(file)
 		if err != nil {
@@ -91,8 +98,11 @@ obeyed a cut, not even a legal hold can take it back.`,
 		if err := recordSighting(cmd, a, answers.Sighted, now); err != nil {
 			return err
 		}
-		if err := a.CheckMayDelete(cluster); err != nil && len(plan.Cuts) > 0 {
-			return fmt.Errorf("nothing was signed: %w", err)
+		if err := a.CheckMayDelete(cluster); err != nil {
+			if len(plan.Cuts) > 0 {
+				return fmt.Errorf("nothing was signed: %w", err)
+			}
+			waits = expiry.Waits{} // they go on waiting, and lives can still be retired
 		}
 
 		if err := writePlan(cmd.OutOrStdout(), plan, listCuts); err != nil {
@@ -106,14 +116,19 @@ obeyed a cut, not even a legal hold can take it back.`,
 		if err := sayRetirements(cmd, retirements); err != nil {
 			return err
 		}
-		if len(plan.Cuts)+len(retirements.Orders) == 0 {
+		if len(plan.Cuts)+len(retirements.Orders) == 0 && waits.Servers() == 0 {
 			command.Say(cmd, "No life can be cut at %s, so nothing was signed.", command.Day(plan.Date))
 			return writeWithSealedHolds(a, plan, out, expiry.MarshalCuts(cluster.Digest(), nil))
 		}
 		if err := sayEffect(cmd, a, plan, now); err != nil {
 			return err
 		}
+		sayWhatIsCleared(cmd, waits)
 		if err := confirm.Ask(); err != nil {
+			return err
+		}
+		clearance, err := a.SignClearance(waits, now)
+		if err != nil {
 			return err
 		}
 		cuts, err := a.SignCuts(plan, now)
@@ -124,7 +139,7 @@ obeyed a cut, not even a legal hold can take it back.`,
 		if err != nil {
 			return err
 		}
-		signed := append(retiring.MarshalOrders(orders), expiry.MarshalCuts(cluster.Digest(), cuts)...)
+		signed := slices.Concat(clearance.Marshal(), retiring.MarshalOrders(orders), expiry.MarshalCuts(cluster.Digest(), cuts))
 		if err := writeWithSealedHolds(a, plan, out, signed); err != nil {
 			return err
 		}

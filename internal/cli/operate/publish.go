@@ -42,6 +42,7 @@ to the servers too. A hold of either kind is in force once seven have it.
 
 The exit code is 0 if all ten have this very file, 3 if only some do, and 1 if none
 does. A server that has a later version, or is on another branch, does not count.
+It is also 3 if a purge waits because the servers lack the newest sealed-holds.
 It is 4 if a new revocation names a registrar's host, or a life of one, that has
 never written. The revocation is in force, but its name may be misspelt.`,
 		Example: "  shardwitness publish --cluster cluster.json --identity ~/operator",
@@ -79,7 +80,7 @@ never written. The revocation is in force, but its name may be misspelt.`,
 				return fmt.Errorf("%s has version %d, and the servers have version %d, which replaces it: get a fresh copy",
 					s.clusterFile, given.Version, newest.Version)
 			}
-			publishErr := reportPublished(cmd, given, answers)
+			publishErr := worseOf(cmd, reportPublished(cmd, given, answers), checkPurges(cmd, client, takersOf(answers), s.timeout))
 			matchErr := checkOrdersMatch(cmd, client, takersOf(answers), newlyRevoked(given, before), s.timeout)
 			return worseOf(cmd, matchErr, worseWithHolds(cmd, publishErr, holdsErr))
 		},
@@ -192,8 +193,8 @@ func reportPublished(cmd *cobra.Command, given *trust.Cluster, answers []answer)
 		return nil
 	}
 	if len(given.Holds) > 0 && len(answers)-len(lacking) < disperse.Quorum {
-		command.Say(cmd, "A new legal hold is NOT IN FORCE until seven servers have it. Until then, cuts that are signed already can delete what it covers: "+
-			"publish none, and delete their files.")
+		command.Say(cmd, "A new legal hold is NOT IN FORCE until seven servers have it. Until then, cuts that are signed already can hide what it covers, "+
+			"and erase it if the servers that have the hold are lost or lie: publish none, and delete their files.")
 	}
 	if len(lacking) == len(answers) {
 		return errors.New("no server has taken the cluster file")

@@ -28,22 +28,23 @@ import (
 // This file has what quiet holds add to 'publish', and to each of the three steps of expiry (R33).
 
 // askForSealedHolds returns what goes at the very front of the file of answers.
+// It passes over the servers that were left out, since one that is not ready may have a new disk.
 func askForSealedHolds(cmd *cobra.Command, client *wire.Client, leftOut *expiry.Faults, patience time.Duration) ([]byte, error) {
-	holds, faults := cutting.AskSealedHolds(cmd.Context(), client, *leftOut, patience)
-	if countFaults(&faults) > disperse.Liars {
+	holds, faults := cutting.AskSealedHolds(cmd.Context(), client, faultless(leftOut), patience)
+	if answered := faultless(leftOut) & faultless(&faults); answered.Len() < disperse.Quorum {
 		sayFaults(cmd, &faults)
 		return nil, errors.New("fewer than seven servers have said which legal holds they keep: ask again")
 	}
 	return holds.Marshal(), nil
 }
 
-func countFaults(faults *expiry.Faults) (count int) {
-	for _, fault := range faults {
-		if fault != nil {
-			count++
+func faultless(faults *expiry.Faults) (servers disperse.Set) {
+	for server, fault := range faults {
+		if fault == nil {
+			servers = servers.With(server)
 		}
 	}
-	return count
+	return servers
 }
 
 // recallSealedHolds takes those off the front of a file of answers, and returns the rest.

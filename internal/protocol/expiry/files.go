@@ -76,10 +76,12 @@ func ParseAnswers(file []byte) (*Answers, error) {
 		a.Sighted = readAnswers(r)
 	}
 	if r.Done() != nil {
-		return nil, errors.New("the file of answers is damaged: copy it again")
+		return nil, errDamagedAnswers
 	}
 	return a, nil
 }
+
+var errDamagedAnswers = errors.New("the file of answers is damaged: copy it again")
 
 func readAnswers(r *codec.Reader) *Answers {
 	a := &Answers{Date: ReadDate(r)}

@@ -17,7 +17,7 @@ import (
 const (
 	MaxSealedHolds = 1 << 16 // in one list
 	MaxSpared      = 1 << 16 // in one hold
-	MaxSuspended   = 1 << 16 // likewise
+	MaxOrders      = 1 << 16 // likewise
 	maxSealedTerms = 1 << 14
 )
 
@@ -29,7 +29,7 @@ const (
 // A SealedHold is what the servers get of a quiet hold (R33). No host gets it.
 //
 // The authority signs nothing against a hold that it knows. This takes back what it has
-// signed before, and reminds it of the hold if its disk is put back.
+// signed before. If its disk is put back, this stops what it signs next, and reminds it of the hold.
 type SealedHold struct {
 	ID         [16]byte // random
 	Revised    time.Time
@@ -40,6 +40,10 @@ type SealedHold struct {
 	CutsUpTo time.Time
 	// Purges has the enrollments whose purges wait for the release.
 	Purges []trust.Digest
+	// Passed has, in order, the names of the orders that were signed in knowledge of this hold, and take nothing
+	// that it covers. If StopsOthers is set, the hold stops all other orders. An earlier release does not set it.
+	Passed      []trust.Digest
+	StopsOthers bool
 	// Spared has, in order, the enrollments that the last expiry has left uncut for this hold.
 	// A server would see that anyway, and needs it only to tell them from overdue ones.
 	Spared []trust.ShortDigest
@@ -55,8 +59,11 @@ func (h *SealedHold) outranks(other *SealedHold) bool {
 	return h.Revised.After(other.Revised)
 }
 
-// suspends passes over a later order. The authority signs that only after the release, which may be yet to arrive.
+// suspends has no list to go by in the hold of an earlier release, and then takes a later order for a sign of the release.
 func (h *SealedHold) suspends(order trust.Purge) bool {
+	if h.StopsOthers {
+		return !h.passes(nameOfPurge(order))
+	}
 	return slices.Contains(h.Purges, order.Enrollment) && !order.Ordered.After(h.Revised)
 }
 
@@ -87,9 +94,10 @@ func (h *SealedHold) appendBody(b []byte) []byte {
 	if !h.CutsUpTo.IsZero() {
 		b = AppendDate(b, h.CutsUpTo)
 	}
-	b = codec.Uvarint(b, len(h.Purges))
-	for _, enrollment := range h.Purges {
-		b = append(b, enrollment[:]...)
+	orders := h.Orders()
+	b = codec.Uvarint(b, len(orders))
+	for _, order := range orders {
+		b = append(b, order[:]...)
 	}
 	b = codec.Uvarint(b, len(h.Spared))
 	for _, enrollment := range h.Spared {
@@ -128,10 +136,12 @@ func (h *SealedHold) Read(r *codec.Reader) {
 	if r.Bool() {
 		h.CutsUpTo = ReadDate(r)
 	}
-	for i := range r.Count(MaxSuspended, len(trust.Digest{})) {
-		h.Purges = append(h.Purges, trust.Digest{})
-		r.Fill(h.Purges[i][:])
+	var orders []trust.Digest
+	for i := range r.Count(MaxOrders, len(trust.Digest{})) {
+		orders = append(orders, trust.Digest{})
+		r.Fill(orders[i][:])
 	}
+	h.setOrders(orders)
 	for i := range r.Count(MaxSpared, len(trust.ShortDigest{})) {
 		h.Spared = append(h.Spared, trust.ShortDigest{})
 		r.Fill(h.Spared[i][:])
@@ -176,6 +186,21 @@ func (holds SealedHolds) Digest() trust.Digest {
 // That goes for the cuts of all hosts, so that it shows nobody which are on hold.
 func (holds SealedHolds) Contest(date time.Time) bool {
 	return slices.ContainsFunc(holds, func(h *SealedHold) bool { return !date.After(h.CutsUpTo) })
+}
+
+// ContestCut reports whether a cut's signer may not have known of one of the holds.
+func (holds SealedHolds) ContestCut(cut *trust.Cut) bool {
+	stops := func(h *SealedHold) bool { return h.StopsOthers && !h.passes(nameOfCuts(cut.Date, cut.ClusterFile)) }
+	return holds.Contest(cut.Date) || slices.ContainsFunc(holds, stops)
+}
+
+// PredatePurge reports whether a hold stops a purge only because the authority has not revised it for that order.
+func (holds SealedHolds) PredatePurge(order trust.Purge) bool {
+	predates := func(h *SealedHold) bool {
+		isMeant := slices.Contains(h.Purges, order.Enrollment) && !order.Ordered.After(h.Revised)
+		return h.suspends(order) && !isMeant
+	}
+	return order.FromEpoch != trust.Suspended && slices.ContainsFunc(holds, predates)
 }
 
 // Spare reports whether the last expiry has left a life uncut for one of the holds.

@@ -14,9 +14,12 @@ import (
 // The order matters. Once an epoch is hidden its positions look free, and a rival of what
 // was saved there would get a receipt (R9). A search for rivals holds its stream's lock,
 // so it has either ended before anything is hidden, or it begins by seeing the cut.
-func (l *Ledger) AddCuts(cuts []trust.Cut) error {
+func (l *Ledger) AddCuts(cuts []trust.Cut, mayErase bool) error {
 	for _, cut := range cuts {
 		l.Stream(chain.StreamOf(&cut)).raiseCut(&cut)
+	}
+	if !mayErase {
+		return l.store.AddCutsWithoutErasing(cuts)
 	}
 	return l.store.AddCuts(cuts)
 }

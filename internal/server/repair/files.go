@@ -74,6 +74,18 @@ func (p *peerFiles) haveAnswered(call uint64) bool {
 	return answered >= catchup.Witnesses
 }
 
+// lookAtAll reports whether each of some peers has answered the latest call, and whether each has answered lately.
+func (p *peerFiles) lookAtAll(peers disperse.Set) (haveAnswered, areInTouch bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	haveAnswered, areInTouch = true, true
+	for peer := range peers.All() {
+		haveAnswered = haveAnswered && !p.knownAt[peer].IsZero() && p.knownAfter[peer] == p.calls
+		areInTouch = areInTouch && time.Since(p.knownAt[peer]) <= 2*pingEvery
+	}
+	return haveAnswered, areInTouch
+}
+
 // restBeforeAsking waits until a peer's next ping is due or wanted, and reports whether ctx is still alive.
 func (p *peerFiles) restBeforeAsking(ctx context.Context, peer int) bool {
 	timer := time.NewTimer(pingEvery)
@@ -114,6 +126,29 @@ func (r *Repairer) PeersFiles(ctx context.Context) ([]*trust.Cluster, error) {
 		}
 	}
 	return r.client.Known().All(), nil
+}
+
+// AskForFiles has all peers asked for their cluster files and sealed holds, and does not wait.
+func (r *Repairer) AskForFiles() { r.files.callPeers() }
+
+// HasAllPeersFiles reports whether the holder has the cluster files and sealed holds that all nine
+// peers have had since the start, and since the last call of PeersFiles or AskForFiles.
+func (r *Repairer) HasAllPeersFiles() bool {
+	haveAnswered, _ := r.files.lookAtAll(r.peers)
+	r.adoptFiles() // afterwards, so that none of theirs is missing
+	return haveAnswered
+}
+
+// AwaitAllPeersFiles is HasAllPeersFiles, and gives the slower peers a moment unless one is out of touch.
+func (r *Repairer) AwaitAllPeersFiles(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, pingEvery)
+	defer cancel()
+	for {
+		haveAnswered, areInTouch := r.files.lookAtAll(r.peers)
+		if haveAnswered || !areInTouch || !sleep(ctx, lookForFilesEvery) {
+			return r.HasAllPeersFiles()
+		}
+	}
 }
 
 // RecentFiles is PeersFiles for a caller that does not wait, and that says how lately six peers

@@ -41,7 +41,8 @@ type cutKeeper struct {
 	// set changes together with the streams' own cuts, under the account's lock.
 	set *CutSet
 	// fileIsBehind means that a cut is in force which the cuts file lacks.
-	fileIsBehind atomic.Bool
+	fileIsBehind      atomic.Bool
+	isUnerasedUnsaved bool // under writing
 }
 
 // Cut returns a stream's highest cut, or nil. Nobody may change it.
@@ -68,6 +69,10 @@ func (s *Store) Cuts() *CutSet {
 func (s *Store) AddCuts(cuts []trust.Cut) error {
 	s.cuts.writing.Lock()
 	defer s.cuts.writing.Unlock()
+	return s.addCuts(cuts)
+}
+
+func (s *Store) addCuts(cuts []trust.Cut) error {
 	higher := map[chain.Stream]*trust.Cut{}
 	for _, cut := range cuts {
 		name := chain.StreamOf(&cut)
@@ -147,6 +152,9 @@ func (s *Store) collectCuts() *CutSet {
 
 // writeCuts replaces the cuts file. The caller holds cuts.writing.
 func (s *Store) writeCuts(cuts []*trust.Cut) error {
+	if err := s.saveUnerased(); err != nil {
+		return err
+	}
 	var fields []byte
 	for _, cut := range cuts {
 		fields = cut.Append(fields)

@@ -132,6 +132,9 @@ func (s *Store) verifyBelowSuspendedCuts() error {
 			continue
 		}
 		below := chain.Range{First: 1, Last: st.cut.Load().Epoch}
+		if from := st.unerasedFrom.Load(); from != 0 {
+			below.Last = from // nothing above was ever punched
+		}
 		if err := s.findListing(found, st.name, below); err != nil {
 			return err
 		}
@@ -145,7 +148,13 @@ func (s *Store) verifyBelowSuspendedCuts() error {
 
 // loadSuspendedCuts comes before anything is listed.
 func (s *Store) loadSuspendedCuts() error {
-	r, err := s.readState(suspendedCutsFile, frame.SuspendedCuts)
+	const warning = "the file of suspended cuts is damaged: what is on hold below them will be repaired again"
+	return s.loadEpochs(suspendedCutsFile, frame.SuspendedCuts, warning, func(st *stream, epoch uint32) { st.suspendedAt.Store(epoch) })
+}
+
+// loadEpochs reads a file that has one epoch for each of some streams.
+func (s *Store) loadEpochs(file string, kind byte, warningIfDamaged string, each func(*stream, uint32)) error {
+	r, err := s.readState(file, kind)
 	if r == nil {
 		return err
 	}
@@ -153,11 +162,11 @@ func (s *Store) loadSuspendedCuts() error {
 		var name chain.Stream
 		name.Read(r)
 		if epoch := r.U32(); r.Err() == nil {
-			s.streams.ensure(name).suspendedAt.Store(epoch)
+			each(s.streams.ensure(name), epoch)
 		}
 	}
 	if r.Err() != nil {
-		s.opts.Logger.Warn("the file of suspended cuts is damaged: what is on hold below them will be repaired again")
+		s.opts.Logger.Warn(warningIfDamaged)
 	}
 	return nil
 }

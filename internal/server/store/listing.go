@@ -328,7 +328,7 @@ func (s *Store) unlist(f *file) {
 		if err := s.saveAccount(); err != nil {
 			return err
 		}
-		return c.Unlist(f.id, f.possibleTiers(), func(name chain.Stream) uint32 { return s.unexpired(name).First })
+		return c.Unlist(f.id, f.possibleTiers(), func(name chain.Stream) uint32 { return s.unerased(name).First })
 	})
 	if err != nil {
 		s.opts.Logger.Debug("rows of a replaced segment stay in the catalogue", "file", f.stem(), "error", err)

@@ -25,7 +25,10 @@ import (
 var errNoRoomToPurge = errors.New("this file system cannot free a part of a file, and there is no room to rewrite one: free some room")
 
 // purgeOrders gives the first purged epoch of each purged stream. It never changes.
-type purgeOrders struct{ from map[chain.Stream]uint32 }
+type purgeOrders struct {
+	from     map[chain.Stream]uint32
+	unerased map[chain.Stream]bool // see SetUnerasedPurges
+}
 
 // lastSpared returns the highest epoch of a stream that stays, given the orders that
 // bear its number and the enrollments of which it has records.
@@ -108,7 +111,7 @@ func (s *Store) isRecovered() bool { return s.view.Load() != nil }
 // applyPurges works out what is purged. It keeps what it has if that is the same, so that no
 // segment is looked at again for nothing. The caller holds the lock of the enrollments.
 func (s *Store) applyPurges() {
-	orders := &purgeOrders{from: map[chain.Stream]uint32{}}
+	orders := &purgeOrders{from: map[chain.Stream]uint32{}, unerased: s.enrollments.unerased}
 	for name := range s.enrollments.orders {
 		if last := s.lastToKeep(name); last < math.MaxUint32 {
 			orders.from[name] = last + 1
@@ -117,7 +120,7 @@ func (s *Store) applyPurges() {
 	s.account.mu.Lock()
 	defer s.account.mu.Unlock()
 	old := s.purges.Load()
-	if old == nil || !maps.Equal(old.from, orders.from) {
+	if old == nil || !maps.Equal(old.from, orders.from) || !maps.Equal(old.unerased, orders.unerased) {
 		s.purges.Store(orders)
 		for _, st := range s.streams.inOrder() {
 			s.followPurge(st, old.lastUnpurged(st.name))

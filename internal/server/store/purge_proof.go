@@ -37,7 +37,8 @@ func (t *enrollmentTable) ofCheckpoint(checkpoint chain.Hash) (enrollment trust.
 
 // isProvenPurged reports whether a piece may be deleted for a purge. It goes by what provePurged has found.
 func (s *Store) isProvenPurged(name chain.Stream, p *segment.Piece) bool {
-	if p.Epoch <= s.lastUnpurged(name) {
+	orders := s.purges.Load()
+	if p.Epoch <= orders.lastUnpurged(name) || orders.unerased[name] {
 		return false
 	}
 	enrollment, isKnown := s.enrollments.ofCheckpoint(p.Span.Checkpoint)

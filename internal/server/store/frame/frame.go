@@ -38,6 +38,7 @@ const (
 	Run
 	Headers
 	SuspendedCuts
+	Unerased
 )
 
 // ErrDamaged means that bytes fail their checksum, or are not well formed.

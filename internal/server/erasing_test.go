@@ -1,0 +1,112 @@
+package server_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/cutting"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+var threeAway, sevenLeft = all[:3], all[3:]
+
+// holdOnThree stores a life on all ten, and has only three servers see a hold being placed. It leaves the other seven running.
+func (b *bench) holdOnThree(place func(*cutLife)) *cutLife {
+	b.start(all...)
+	life := b.newCutLife("web-1")
+	b.writeLife(life, all)
+	b.stop(sevenLeft...)
+	place(life)
+	b.stop(threeAway...)
+	b.start(sevenLeft...)
+	b.ready(sevenLeft...)
+	return life
+}
+
+// letErase gives servers every chance to erase. A start rewrites their logs.
+func (b *bench) letErase(servers ...int) {
+	time.Sleep(10 * time.Second)
+	b.stop(servers...)
+	b.start(servers...)
+	time.Sleep(20 * time.Second)
+}
+
+// clearance returns an unsigned one for the servers' present waits.
+func (b *bench) clearance() *expiry.Clearance {
+	waits, _ := cutting.AskWaits(b.t.Context(), b.asPeer(), disperse.Everyone, time.Second)
+	return &expiry.Clearance{Waits: waits}
+}
+
+func (b *bench) publishClearance(c *expiry.Clearance, under *trust.Cluster) {
+	c.Sign(under, b.Authority)
+	cutting.PublishClearance(b.t.Context(), b.asPeer(), c, time.Second)
+}
+
+// Promise 46. Cuts are signed. A hold then reaches only three servers, which go down before the others are back.
+// Neither a clearance from before the cut nor one that names the hold may have the seven erase.
+func TestAHoldOnThreeServersKeepsItsEntries(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		var holding *trust.Cluster
+		life := b.holdOnThree(func(*cutLife) {
+			b.placeHold(threeAway...)
+			holding = b.servers[0].Cluster()
+		})
+		b.mustPublish(9, b.newCutLife("web-2").cut)
+		time.Sleep(5 * time.Second)
+		stale := b.clearance()
+
+		b.mustPublish(9, life.cut)
+		b.expectToLack("after the cut", len(life.expired), life, life.expired, sevenLeft)
+		b.publishClearance(stale, b.Cluster)
+		b.publishClearance(b.clearance(), holding)
+		b.letErase(sevenLeft...)
+		b.start(threeAway...)
+		b.expectToLack("with the hold", 0, life, life.expired, all)
+		for _, i := range all {
+			b.keeps(i, life)
+		}
+
+		b.publish(func(next *trust.Cluster) { next.Holds = nil })
+		b.expectToLack("after the release", len(life.expired), life, life.expired, all)
+		if waiting := b.clearance().Waits.Servers(); waiting != 0 {
+			t.Errorf("with all ten up, the servers %v still wait", waiting)
+		}
+	})
+}
+
+func TestAQuietHoldOnThreeServersKeepsWhatIsCutOrPurged(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		life := b.holdOnThree(func(life *cutLife) { b.publishSealed(expiry.SealedHold{StopsOthers: true}, threeAway...) })
+		b.mustPublish(9, life.cut)
+		b.publish(purgeFrom(life.Host, 3))
+		b.expectToLack("after the purge", len(life.kept), life, life.kept, sevenLeft)
+		naming := b.clearance()
+		naming.SealedHolds = [][16]byte{{}}
+		b.publishClearance(naming, b.Cluster)
+		b.letErase(sevenLeft...)
+		b.start(threeAway...)
+		b.expectToLack("with the hold", 0, life, append(life.expired, life.kept...), all)
+	})
+}
+
+// Promise 48. A hold that the authority does not name shows whether anything was left.
+func TestAClearanceHasSevenServersErase(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		life := b.holdOnThree(func(life *cutLife) { b.publishSealed(expiry.SealedHold{StopsOthers: true}, threeAway...) })
+		b.mustPublish(9, life.cut)
+		b.publish(purgeFrom(life.Host, 3))
+		time.Sleep(5 * time.Second)
+		clearance := b.clearance()
+		if waiting := clearance.Waits.Servers(); waiting.Len() != len(sevenLeft) {
+			t.Fatalf("the servers %v wait", waiting)
+		}
+		b.letErase(sevenLeft...) // the waits outlast a restart
+		b.publishClearance(clearance, b.Cluster)
+		b.letErase(sevenLeft...)
+		b.start(threeAway...)
+		records := append(life.expired, life.kept...)
+		b.expectToLack("after the clearance", len(records), life, records, sevenLeft)
+	})
+}
