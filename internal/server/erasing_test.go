@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/cutting"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 var threeAway, sevenLeft = all[:3], all[3:]
@@ -23,6 +25,18 @@ func (b *bench) holdOnThree(place func(*cutLife)) *cutLife {
 	b.start(sevenLeft...)
 	b.ready(sevenLeft...)
 	return life
+}
+
+// purgeOnSeven purges what the life's cut keeps.
+func (b *bench) purgeOnSeven(life *cutLife) {
+	next := b.Cluster.Successor()
+	purgeFrom(life.Host, life.cut.Epoch)(next)
+	if err := next.Sign(b.Authority); err != nil {
+		b.t.Fatal(err)
+	}
+	if err := b.asPeer().Ask(b.t.Context(), sevenLeft[0], &wire.ClusterFile{File: next.Marshal()}, nil); err != nil {
+		b.t.Fatal(err)
+	}
 }
 
 // letErase gives servers every chance to erase. A start rewrites their logs.
@@ -80,7 +94,7 @@ func TestAQuietHoldOnThreeServersKeepsWhatIsCutOrPurged(t *testing.T) {
 	onSimulatedTime(t, func(t *testing.T, b *bench) {
 		life := b.holdOnThree(func(life *cutLife) { b.publishSealed(expiry.SealedHold{StopsOthers: true}, threeAway...) })
 		b.mustPublish(9, life.cut)
-		b.publish(purgeFrom(life.Host, 3))
+		b.purgeOnSeven(life)
 		b.expectToLack("after the purge", len(life.kept), life, life.kept, sevenLeft)
 		naming := b.clearance()
 		naming.SealedHolds = [][16]byte{{}}
@@ -96,7 +110,7 @@ func TestAClearanceHasSevenServersErase(t *testing.T) {
 	onSimulatedTime(t, func(t *testing.T, b *bench) {
 		life := b.holdOnThree(func(life *cutLife) { b.publishSealed(expiry.SealedHold{StopsOthers: true}, threeAway...) })
 		b.mustPublish(9, life.cut)
-		b.publish(purgeFrom(life.Host, 3))
+		b.purgeOnSeven(life)
 		time.Sleep(5 * time.Second)
 		clearance := b.clearance()
 		if waiting := clearance.Waits.Servers(); waiting.Len() != len(sevenLeft) {
@@ -108,5 +122,25 @@ func TestAClearanceHasSevenServersErase(t *testing.T) {
 		b.start(threeAway...)
 		records := append(life.expired, life.kept...)
 		b.expectToLack("after the clearance", len(records), life, records, sevenLeft)
+	})
+}
+
+func TestAHoldOutlastsTheDisksOfAllServersThatHaveIt(t *testing.T) {
+	var erased int
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		life := b.holdOnThree(func(*cutLife) { b.placeHold(threeAway...) })
+		b.replaceDisks(threeAway...)
+		b.start(threeAway...)
+		b.ready(all...)
+		b.mustPublish(9, life.cut)
+		b.letErase(all...)
+		b.placeHold(all...)
+		time.Sleep(20 * time.Second)
+		erased = b.missing(9, life.Stream(), life.expired)
+	})
+	knownbug.Expect(t, "only the authority knows of a hold that all its servers have lost", func(t testing.TB) {
+		if erased > 0 {
+			t.Errorf("a server has erased %d records that are on hold", erased)
+		}
 	})
 }

@@ -8,7 +8,7 @@ them to a server, which then deleted what its own cluster file held. One liar co
 **Cause.** A cut did not say which holds its signer knew.
 
 **Fix.** A cut names the cluster file under which it was signed. If another file holds its host, the cut is contested, and a server or a rebuild obeys it only once
-four servers show it (`expiry.Showings`). Cuts that were obeyed before the hold pass that way. What remains is that [a hold protects nothing](hold-on-three-servers.md) until
+four servers show it (`expiry.Showings`). Cuts that were obeyed before the hold pass that way. What remained was that [a hold protected nothing](hold-on-three-servers.md) until
 [seven servers have it](cut-just-after-a-hold.md). If one honest server obeys the cut first, three liars can take it to all.
 
 **Cost.** The format of a cut changes, in the store too: it has 33 bytes more. While a hold is in force, a server that lacks older cuts fails its first comparison with up to three peers, and a rebuild needs four

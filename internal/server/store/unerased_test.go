@@ -1,0 +1,69 @@
+package store
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
+
+func TestNothingErasesWhatAnOrderMayOnlyHide(t *testing.T) {
+	t.Parallel()
+	dir, h := t.TempDir(), newHost(0).sealsAgo(100*day)
+	options := clockAt(at(today))
+	s := open(t, dir, options)
+	inSegment, inLog := aged(100*day, h.epochs(2, 50)), aged(100*day, h.epochs(4, 50))
+	m := model{}
+	m.add(inSegment...)
+	m.add(inLog...)
+	must(t, s.Append(inSegment))
+	settle(t, s)
+	must(t, errors.Join(s.Append(inLog), s.AddCutsWithoutErasing(cutOf(h, 4, 90*day)), s.Close()))
+
+	options.Policy, options.UnerasedPurges = purging(h.stream, 5), map[chain.Stream]bool{h.stream: true}
+	s = open(t, dir, options)
+	eraseAll := func() {
+		settle(t, s)
+		must(t, errors.Join(s.freePurged(), s.punchExpired(s.view.Load().segments[0]), s.expire()))
+		must(t, s.merge(s.view.Load().segments, s.behindCommits()))
+	}
+	eraseAll()
+	if shown := outlines(t, s, h.stream, chain.Everything); len(shown) != 1 || shown[0].Epoch != 4 {
+		t.Fatalf("it shows %d epochs", len(shown))
+	}
+
+	must(t, s.SuspendCuts(isAlwaysHeld))
+	s.SetPolicy(nil)
+	must(t, s.verifySuspended())
+	wantListedFrom(t, s, h.stream, 1)
+	if got := len(readBack(t, s, m, h.stream, chain.Everything)); got != len(inSegment)+len(inLog) {
+		t.Fatalf("it has %d records", got)
+	}
+
+	before := segmentBytes(t, dir)
+	must(t, s.ResumeCuts(isNeverHeld))
+	s.SetPolicy(options.Policy)
+	s.SetUnerasedPurges(nil)
+	s.AllowErasing(s.UnerasedCuts())
+	eraseAll()
+	if after := segmentBytes(t, dir); after > before/3 {
+		t.Errorf("%d of %d bytes are left", after, before)
+	}
+}
+
+func TestACutThatCameAfterTheLeaveToEraseGoesOnWaiting(t *testing.T) {
+	t.Parallel()
+	dir, h := t.TempDir(), newHost(0).sealsAgo(100*day)
+	s := open(t, dir, clockAt(at(today)))
+	must(t, s.Append(aged(100*day, h.epochs(6, 50))))
+	settle(t, s)
+	must(t, s.AddCutsWithoutErasing(cutOf(h, 3, 90*day)))
+	first := s.UnerasedCuts()
+	must(t, s.AddCutsWithoutErasing(cutOf(h, 5, 90*day)))
+	s.AllowErasing(first)
+	must(t, errors.Join(s.punchExpired(s.view.Load().segments[0]), s.Close()))
+
+	s = open(t, dir, clockAt(at(today)))
+	must(t, s.SuspendCuts(isAlwaysHeld))
+	wantListedFrom(t, s, h.stream, 3)
+}
