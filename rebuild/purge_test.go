@@ -184,11 +184,10 @@ func TestNoPurgeLetsACopyDisplaceWhatItsHostHasSaved(t *testing.T) {
 }
 
 // Six honest servers had carried out a purge from epoch 2 before a hold suspended it. The seventh had not, and has only the thief's epochs.
-func TestWithoutAgreementASuspendedPurgeLeavesAThiefsEpochUncontested(t *testing.T) {
+func TestWithoutAgreementASuspendedPurgeMakesNoThiefsEpochValid(t *testing.T) {
 	own := unmarkedHost(t).dated(chain.Turn)
 	thief := own.thief().dated(chain.Turn).dated(chain.Stop)
 	onFourServers(thief.epochs...)
 	o := own.with(thief).purgedFrom(t, trust.Suspended).run(t, numbers(7, 8), nil)
-	o.reports(t, Damaged, "purged 19")
-	knownbug.Expect(t, "a suspended purge that six servers had carried out makes a thief's unmarked epoch valid", o.hasNothingOfTheThiefs)
+	o.is(t, "damaged; valid; purged 7-8; purged 19; 2 apart")
 }

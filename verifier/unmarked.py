@@ -31,7 +31,7 @@ class Contests:
         """Purged epochs could have made a fork of a batch that ends above this number."""
         if not self.purges or not self.needs_later_epochs(br):
             return 2**64
-        precedes = any(p.from_epoch == d.epoch + 1 for p in self.purges) or self.has_suspended_purge() and d.epoch >= self.head()
+        precedes = any(p.from_epoch == d.epoch + 1 for p in self.purges) or self.has_suspended_purge()
         has_rival = any(other is not br and not other.lack for other in d.branches) and not self.unbeatable(d)
         return 0 if precedes or has_rival else d.contested_from or 2**64
 

@@ -169,7 +169,8 @@ func sayWhatIsPurged(cmd *cobra.Command, c *trust.Cluster, hold trust.Hold, isQu
 			command.Say(cmd, "The purge of %s waits for the release. What the servers have erased already stays lost. "+
 				"To read the rest, place the hold without --quiet.", command.DescribePurge(order))
 		} else {
-			command.Say(cmd, "It suspends the purge of %s. What the servers have erased already stays lost.", command.DescribePurge(order))
+			command.Say(cmd, "It suspends the purge of %s. What the servers have erased already stays lost. "+
+				"Any entries of that life from before the switch to agreement will come only with 'rebuild --apart', so rebuild them first.", command.DescribePurge(order))
 		}
 	}
 }

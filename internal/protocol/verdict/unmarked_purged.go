@@ -40,10 +40,10 @@ func (l *lifeFold) needsLaterEpochs(br *proof.Branch) bool {
 }
 
 // mayPrecedePurge reports whether a purge may have taken the very next epoch. A suspended order no
-// longer names its epoch. If the servers have carried it out, it began after the last that they have.
+// longer names its epoch, and the servers that had the rivals may have carried it out, from any epoch on.
 func (l *lifeFold) mayPrecedePurge(epoch uint32) bool {
 	isNext := func(order PurgeOrder) bool { return order.FromEpoch == epoch+1 }
-	return slices.ContainsFunc(l.purges, isNext) || l.hasSuspendedPurge() && epoch >= l.attested.lastEpoch
+	return slices.ContainsFunc(l.purges, isNext) || l.hasSuspendedPurge()
 }
 
 func (l *lifeFold) hasSuspendedPurge() bool {
