@@ -144,3 +144,18 @@ func TestAHoldOutlastsTheDisksOfAllServersThatHaveIt(t *testing.T) {
 		}
 	})
 }
+
+// R24. Three servers miss an expiry, and a quiet hold follows. The others then restart while one of them is down.
+func TestAQuietHoldAfterAMissedExpiryUnsettlesNoServer(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		life := b.holdOnThree(func(*cutLife) {})
+		b.mustPublish(9, life.cut)
+		b.letErase(sevenLeft...)
+		b.publishSealed(expiry.SealedHold{CutsUpTo: life.cut.Date}, sevenLeft...)
+		b.start(threeAway...)
+		time.Sleep(20 * time.Second)
+		b.stop(all...)
+		b.start(all[:9]...)
+		b.expectToClaimAll("after the restart", true, all[:9])
+	})
+}

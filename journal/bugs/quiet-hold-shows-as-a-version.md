@@ -17,3 +17,5 @@ Open.
 **Found by** a review of that fix.
 
 **What failed.** We put [sealed holds](../quiet-holds.md#sealed-holds) in that version's place. Held entries were then lost if [their file was left behind](sealed-holds-left-behind.md), or [servers ran an earlier release](old-servers-ignore-a-quiet-hold.md). So both are signed now.
+
+**What we weighed.** Each `expire sign` could be followed by an empty version, so that one more tells nothing. But it would have to be published after each week's cuts and never before them, which adds a step to every expiry.

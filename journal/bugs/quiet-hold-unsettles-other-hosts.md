@@ -1,10 +1,10 @@
 # A quiet hold can make servers doubt the expired entries of other hosts
 
-Open.
+Open, in part.
 
 **Kind.** Servers, repair and rebuilds can stall.
 
-**Effect.** If three servers miss an expiry and a quiet hold follows, servers that later restart while another is down stay unsettled. `status` can then say that saved entries are at risk, although only hosts outside the hold were cut. Writes and rebuilds work. Bring that server back.
+**Effect.** If three servers miss an expiry and its clearance, and a quiet hold follows, servers that later restart while another is down stay unsettled. `status` can then say that saved entries are at risk, although only hosts outside the hold were cut. Writes and rebuilds work. Bring that server back.
 
 **Breaks.** 39.
 
@@ -13,6 +13,9 @@ Open.
 **Found by** an independent tester.
 
 **Cause.** A [sealed hold](../quiet-holds.md#sealed-holds) contests the earlier cuts of every host. A server that has not heard a peer since its start counts it as a fourth keeper of what was cut.
+
+**What is mended.** The seven no longer [erase while three are away](hold-on-three-servers.md), so after one missed expiry they lack nothing. `TestAQuietHoldAfterAMissedExpiryUnsettlesNoServer` shows that.
+It now takes three servers that stay away for a second round too, or that lie.
 
 **What we weighed.** Leaving out that peer would silence the true alarm, when the host is on hold and the peer is the fourth keeper. Naming the held lives in the sealed hold would tell a lying server at once who is suspected.
 
