@@ -157,5 +157,6 @@ func (r *response) ordersToClear() (unerasedOrders, error) {
 	if err := r.charge(price.KeptCut * budget.Work(r.server.store.StreamCount())); err != nil {
 		return unerasedOrders{}, err
 	}
+	r.server.eraseIfAllAreHeard() // or an order that has just come would seem to need a clearance
 	return r.server.withoutHeld(r.server.unerasedOrders()), nil
 }
