@@ -14,7 +14,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [copies-without-a-key-or-finding.md](copies-without-a-key-or-finding.md) | A request without a key can be stored twice |
 | [cut-link-stops-a-sites-hosts.md](cut-link-stops-a-sites-hosts.md) | Without relays, one cut link stops the hosts of a small site |
 | [default-allowance-is-large.md](default-allowance-is-large.md) | Thirty stolen hosts may write as much as a whole fleet |
-| [disk-image-forgets-a-quiet-hold.md](disk-image-forgets-a-quiet-hold.md) | An authority whose whole disk is put back can purge what was under a quiet hold |
 | [endless-lists-cost-an-idle-server.md](endless-lists-cost-an-idle-server.md) | Liars who list invented streams without end keep an idle server busy |
 | [epoch-dated-ahead-is-unavailable.md](epoch-dated-ahead-is-unavailable.md) | An epoch that two clocks have dated ahead needs a grant that ends later |
 | [epoch-secret-stays-on-the-heap.md](epoch-secret-stays-on-the-heap.md) | An epoch's secret can stay on the heap after its use |
@@ -29,7 +28,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [grants-grow-slowly-far-apart.md](grants-grow-slowly-far-apart.md) | Repair is slow between sites that are very far apart |
 | [held-back-life-is-not-repaired.md](held-back-life-is-not-repaired.md) | A server whose disk is nearly full stays behind on a life that it holds back |
 | [held-period-is-called-expired.md](held-period-is-called-expired.md) | A held period of which nothing was deleted was reported as expired |
-| [hold-on-three-servers.md](hold-on-three-servers.md) | A hold that has reached only three servers protects nothing |
+| [hold-that-no-honest-server-keeps.md](hold-that-no-honest-server-keeps.md) | A hold that no honest server keeps does not stop a deletion that is signed already |
 | [hung-relays-stop-a-running-host.md](hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
 | [image-on-the-same-device.md](image-on-the-same-device.md) | An image with holes that is put back onto the same device is ready at once |
 | [input-tests-under-overload.md](input-tests-under-overload.md) | Tests of the inputs fail on an overloaded machine |
@@ -80,7 +79,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [small-cluster-waits-a-round.md](small-cluster-waits-a-round.md) | Behind useless relays, a small cluster's hosts resume half a minute after an outage |
 | [stop-on-a-full-disk-that-copies.md](stop-on-a-full-disk-that-copies.md) | A stop on a full disk that copies on write can lose accepted entries |
 | [stop-order-is-not-a-revocation-everywhere.md](stop-order-is-not-a-revocation-everywhere.md) | An exhibit and the watcher do not treat `stop` as a revocation |
-| [suspended-purge-leaves-a-thiefs-epoch.md](suspended-purge-leaves-a-thiefs-epoch.md) | A purge that was suspended half way can leave a thief's epoch valid |
 | [tests-depend-on-the-machine.md](tests-depend-on-the-machine.md) | Some tests fail on an overloaded machine, and others were eased so that they do not |
 | [thiefs-receipts-file-forks.md](thiefs-receipts-file-forks.md) | A thief's receipts file can fork what was saved |
 | [thieves-put-off-larger-batches.md](thieves-put-off-larger-batches.md) | Thieves who fill the waiting room put off honest hosts' batches |
@@ -170,6 +168,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [deaf-input-is-ready.md](deaf-input-is-ready.md) | An input that reads nothing looks healthy |
 | [delegation-makes-a-silent-host-absent.md](delegation-makes-a-silent-host-absent.md) | After `delegate`, a host that was silent was said not to have existed |
 | [detour-through-helpers-that-are-down.md](detour-through-helpers-that-are-down.md) | A detour kept calling helpers that were down |
+| [disk-image-forgets-a-quiet-hold.md](disk-image-forgets-a-quiet-hold.md) | An authority whose whole disk was put back could purge what was under a quiet hold |
 | [distance-is-taken-for-a-queue.md](distance-is-taken-for-a-queue.md) | Repair crawls if the fourth slowest peer is far away |
 | [distant-servers-are-doubted.md](distant-servers-are-doubted.md) | The wait for signed ends had distant honest servers doubted |
 | [distant-servers-were-unreachable.md](distant-servers-were-unreachable.md) | At a round trip of 300 ms, `status` called healthy servers unreachable |
@@ -243,6 +242,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [hanging-disk-counts-in-the-margin.md](hanging-disk-counts-in-the-margin.md) | A server whose disk hung counted towards the margin of writes |
 | [held-entries-are-not-refilled.md](held-entries-are-not-refilled.md) | Servers that obeyed a cut before a hold never got those entries back |
 | [hold-misses-another-case.md](hold-misses-another-case.md) | A hold on `web-*` left out `WEB-2` |
+| [hold-on-three-servers.md](hold-on-three-servers.md) | A hold that had reached only three servers protected nothing |
 | [hold-with-an-end-promises-too-much.md](hold-with-an-end-promises-too-much.md) | `hold --until` said that it kept more than it does |
 | [holder-blamed-for-a-withdrawn-question.md](holder-blamed-for-a-withdrawn-question.md) | An honest holder was blamed for a question that the rebuild had not repeated |
 | [holder-that-loses-connections.md](holder-that-loses-connections.md) | A rebuild could give up on a holder that lost its connections |
@@ -610,6 +610,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [summary-takes-numbers.md](summary-takes-numbers.md) | A server refuses the cut of an honest host, for numbers that nothing has taken |
 | [summary-with-unknown-host.md](summary-with-unknown-host.md) | A summary with an unknown host was intact |
 | [suspended-purge-is-not-refilled.md](suspended-purge-is-not-refilled.md) | Servers never refilled what a suspended purge had taken, and counted as whole |
+| [suspended-purge-leaves-a-thiefs-epoch.md](suspended-purge-leaves-a-thiefs-epoch.md) | A purge that was suspended half way could leave a thief's epoch valid |
 | [syslog-lost-at-stop.md](syslog-lost-at-stop.md) | A clean stop throws away waiting syslog messages uncounted |
 | [taken-port-stops-start.md](taken-port-stops-start.md) | A port that is taken keeps the emitter from starting |
 | [test-counts-epochs-of-a-late-stop.md](test-counts-epochs-of-a-late-stop.md) | A test of epochs needed servers that answer within five seconds |

@@ -22,7 +22,7 @@ A hold that comes first suspends the order, and the entries are served and repai
 | Have the authority say in each cut that no hold follows | It cannot know. Any word that is older than the obeying can be followed by a hold. |
 | **A clearance that repeats a name which the server made after it obeyed** | Chosen. It travels in the weekly files, and needs no clock. |
 
-**Cost.** With all ten up, a cut waits for the slowest peer's answer, for at most a second, and a purge for the next list of a peer. No save and no rebuild takes a new path.
+**Cost.** With all ten up, a cut waits for the slowest peer's answer, for at most a second, and a purge for the next pings. (To ping at once spread the purge so fast that servers hung up on its publisher.) No save and no rebuild takes a new path.
 
 - With a server down or silent, expired entries vanish from all answers within the two weeks, as before. Their bytes stay until the next expiry, which is 8% more storage at 90 days.
   To keep the bytes within the two weeks too, the operator takes the steps twice, the second time with `--only-erasing`.

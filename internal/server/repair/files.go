@@ -19,7 +19,7 @@ type peerFiles struct {
 	mu      sync.Mutex
 	knownAt [disperse.Servers]time.Time
 
-	// calls counts the calls of PeersFiles, and knownAfter is that count when each peer was last asked.
+	// calls counts the calls of PeersFiles and OutdatePeersFiles, and knownAfter is that count when each peer was last asked.
 	// A clock could not order two things that happen at the same instant.
 	calls      uint64
 	knownAfter [disperse.Servers]uint64
@@ -128,11 +128,15 @@ func (r *Repairer) PeersFiles(ctx context.Context) ([]*trust.Cluster, error) {
 	return r.client.Known().All(), nil
 }
 
-// AskForFiles has all peers asked for their cluster files and sealed holds, and does not wait.
-func (r *Repairer) AskForFiles() { r.files.callPeers() }
+// OutdatePeersFiles has HasAllPeersFiles wait for each peer's next ping.
+func (r *Repairer) OutdatePeersFiles() {
+	r.files.mu.Lock()
+	defer r.files.mu.Unlock()
+	r.files.calls++
+}
 
 // HasAllPeersFiles reports whether the holder has the cluster files and sealed holds that all nine
-// peers have had since the start, and since the last call of PeersFiles or AskForFiles.
+// peers have had since the start, and since the last call of PeersFiles or OutdatePeersFiles.
 func (r *Repairer) HasAllPeersFiles() bool {
 	haveAnswered, _ := r.files.lookAtAll(r.peers)
 	r.adoptFiles() // afterwards, so that none of theirs is missing
