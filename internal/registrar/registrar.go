@@ -79,12 +79,30 @@ func (r *Registrar) Enroll(ctx context.Context, request identity.Request) (*trus
 	if isRevoked {
 		return nil, errors.New("its last life was revoked: once the host is clean, use 'shardwitness registrar reinstall'")
 	}
+	if wasEndedUnwritten(r.client.Cluster(), enrollment.LifeName(), lives) {
+		return nil, errors.New("its last life was revoked or stopped before it had written: once the host is clean and has new keys, use 'shardwitness registrar reinstall'")
+	}
 	if last := lastBegun(lives); last.hasBegun() {
 		if err := r.checkWasNotStopped(ctx, trust.LifeName(last.stream)); err != nil {
 			return nil, err
 		}
 	}
 	return enrollment, nil
+}
+
+// wasEndedUnwritten reports whether an order names a host, and has ended a life of it after the last
+// that began. No server knows the keys of such a life, so any request may be for those.
+func wasEndedUnwritten(cluster *trust.Cluster, next trust.LifeName, lives []*life) bool {
+	last := lastBegun(lives)
+	if !last.hasBegun() && isRevokedByName(cluster, next.Host) {
+		return true
+	}
+	isSkipped := func(name trust.LifeName) bool {
+		return name.Host == next.Host && last.stream.Life < name.Life && name.Life < next.Life
+	}
+	isStopped := func(l *life) bool { return l.order != nil && isSkipped(trust.LifeName(l.stream)) }
+	revokesOne := func(order trust.Revocation) bool { return slices.ContainsFunc(order.Lives, isSkipped) }
+	return slices.ContainsFunc(lives, isStopped) || slices.ContainsFunc(cluster.Revocations, revokesOne)
 }
 
 // lastBegun returns an empty life if none has begun.

@@ -228,7 +228,7 @@ func (r *Registrar) checkCanBeAgreed(ctx context.Context, e *trust.Enrollment) e
 		return fmt.Errorf("fewer than seven servers say that life %d can begin: %w", e.Life, ErrTryAgain)
 	}
 	return fmt.Errorf("other keys have begun to write life %d, and have saved nothing. If their machine is gone, "+
-		"have the authority run 'shardwitness stop %s', or use another name", e.Life, e.LifeName())
+		"have the authority run 'shardwitness stop %s' and then use 'shardwitness registrar reinstall', or use another name", e.Life, e.LifeName())
 }
 
 // checkWasNotStopped fails if any server shows an order of 'stop' for a life. After the weekly expiry, no statement does.

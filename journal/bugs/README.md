@@ -23,6 +23,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [few-true-clocks-misdate-records.md](few-true-clocks-misdate-records.md) | Records get wrong dates while fewer than five peers tell the true time |
 | [findings-for-files-without-lost-lines.md](findings-for-files-without-lost-lines.md) | Harmless changes of a folder can give findings |
 | [fleets-grant-buries-a-read.md](fleets-grant-buries-a-read.md) | A grant for the whole fleet can push the record of a read out of the log |
+| [fleets-revocation-misses-an-unwritten-host.md](fleets-revocation-misses-an-unwritten-host.md) | After `revoke host '*'`, a registrar signs the keys of a host that had not yet written |
 | [flood-within-its-declared-rate.md](flood-within-its-declared-rate.md) | A flood within its declared rate can fill a host's buffer |
 | [floods-share-a-full-link.md](floods-share-a-full-link.md) | A flood gets a quarter of a link that the other hosts alone would fill |
 | [grants-grow-slowly-far-apart.md](grants-grow-slowly-far-apart.md) | Repair is slow between sites that are very far apart |
@@ -66,6 +67,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [relays-clocks-slow-repair.md](relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
 | [relays-keep-three-servers-unsettled.md](relays-keep-three-servers-unsettled.md) | Relays that deliver to seven servers keep the others unsettled under load |
 | [removed-log-written-to-later.md](removed-log-written-to-later.md) | Lines that were added to a removed log after it was closed left later windows intact |
+| [repeated-publish-forgets-a-misspelt-order.md](repeated-publish-forgets-a-misspelt-order.md) | A repeated `publish` succeeds although an earlier revocation matches no life |
 | [retiring-leaves-windows-open.md](retiring-leaves-windows-open.md) | Two rare cases kept a registrar's host `open` |
 | [rival-valid-while-all-holders-are-away.md](rival-valid-while-all-holders-are-away.md) | A thief's epoch is valid while every honest holder of the host's is away |
 | [rival-valid-while-the-epoch-after-a-crash-is-awaited.md](rival-valid-while-the-epoch-after-a-crash-is-awaited.md) | A thief's batch is valid while the host's epoch after a crash is awaited |
@@ -481,6 +483,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [repeated-enrolling.md](repeated-enrolling.md) | Repeating the steps that enroll hosts can leave new ones out |
 | [repeated-flag.md](repeated-flag.md) | `hold --hosts a --hosts b` held only b |
 | [repeated-search-covers-a-stopped-host.md](repeated-search-covers-a-stopped-host.md) | A repeated search named no stop after the end of its first run |
+| [repeated-search-keeps-a-refuted-result.md](repeated-search-keeps-a-refuted-result.md) | A repeated search said `intact` with no hit, over a saved match |
 | [repeated-search-misses-a-hit.md](repeated-search-misses-a-hit.md) | A repeated search exited with 0 over a match that was saved before it began |
 | [repeated-search-overwrites-hits.md](repeated-search-overwrites-hits.md) | A repeated search overwrote the last copy of its hits |
 | [repeats-while-a-commit-hangs.md](repeats-while-a-commit-hangs.md) | Repeated offers took memory without bound while a commit hung |
@@ -643,6 +646,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [unreadable-list.md](unreadable-list.md) | One stolen host makes an honest server's whole list unreadable to its peers |
 | [unusable-log-stops-start.md](unusable-log-stops-start.md) | One unusable log kept the emitter from starting |
 | [unwritable-disk-is-called-failed.md](unwritable-disk-is-called-failed.md) | A new disk with the wrong owner is called `failed` |
+| [unwritten-revoked-host-is-enrolled-again.md](unwritten-revoked-host-is-enrolled-again.md) | Routine enrollment let revoked keys back in, if their host had not yet written |
 | [upgrade-loses-everything.md](upgrade-loses-everything.md) | An upgrade started without a word, and lost every saved entry |
 | [upload-from-a-disk-was-not-read-back.md](upload-from-a-disk-was-not-read-back.md) | An upload from a disk was not read back |
 | [usage-hid-a-flood.md](usage-hid-a-flood.md) | `usage` put a flood in one row with the honest epochs before it |

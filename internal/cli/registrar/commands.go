@@ -52,7 +52,7 @@ func newEnrollCommand() *cobra.Command {
 		Short: "Sign enrollments for new hosts",
 		Long: `Sign an enrollment for every request in the given files ("-" is standard input),
 and print them. New keys are refused while their host has a life that is not retired,
-and if its last life was revoked. Use 'registrar reinstall' then.
+and if its last life was revoked or stopped. Use 'registrar reinstall' then.
 
 A life begins when its host first writes. Until then, other keys of that name
 get the same number, and only the first to write can save.`,

@@ -41,18 +41,21 @@ func (f *folder) rebuildHost(ctx context.Context, host string) (*rebuild.Report,
 	// That a host did not exist rests on its retirement, which any later epoch refutes.
 	needsRebuilding := before == nil || unfinished(before) || before.AwaitsItsHost() || before.Verdict.IsGone()
 	if !needsRebuilding {
-		orders, areAll, err := f.purgesOf(ctx, host)
+		present, isSure, err := f.presentOf(ctx, host)
 		if err != nil {
 			return nil, err
 		}
-		if !f.wasPurgedSince(before, orders) {
-			if !areAll {
+		// Too few servers show no retirement, which does not refute one.
+		isRefuted := isSure && f.Request.Life == 0 && !PremisesOf(before).HoldIn(present)
+		if f.wasPurgedSince(before, present.Purges) {
+			f.purgedSince.Add(1)
+		} else if !isRefuted {
+			if !isSure {
 				markUnconfirmed(before)
 			}
 			f.kept.Add(1)
 			return before, nil
 		}
-		f.purgedSince.Add(1)
 	}
 
 	report, err := f.write(ctx, host)
@@ -72,16 +75,16 @@ func (f *folder) rebuildAgain(ctx context.Context, host string) (*rebuild.Report
 	return report, f.shelver.add(host)
 }
 
-// purgesOf returns the orders for a host that the servers know of. areAll says that seven have
+// presentOf returns a report with the lives and purges of a host that the servers know of. isSure says that seven have
 // answered, so that three liars cannot have hidden one.
 //
 // The investigator's own cluster file may be old. An audit of one moment is the least that
 // has the servers show theirs, and it lists all of a host's orders.
-func (f *folder) purgesOf(ctx context.Context, host string) (orders []rebuild.PurgeOrder, areAll bool, err error) {
+func (f *folder) presentOf(ctx context.Context, host string) (present *rebuild.Report, isSure bool, err error) {
 	now := time.Now().Truncate(time.Second)
-	present, err := f.investigator.AuditHeaders(ctx, host, now, now)
+	present, err = f.investigator.AuditHeaders(ctx, host, now, now)
 	if errors.Is(err, rebuild.ErrUnknownHost) {
-		return nil, true, nil // seven say so, and a purged host is known by its order
+		return new(rebuild.Report), true, nil // seven say so, and a purged host is known by its order
 	}
 	if err != nil {
 		return nil, false, fmt.Errorf("asking whether %s was purged: %w", host, err)
@@ -92,7 +95,7 @@ func (f *folder) purgesOf(ctx context.Context, host string) (orders []rebuild.Pu
 			heard++
 		}
 	}
-	return present.Purges, quorum.HeardEnough(heard), nil
+	return present, quorum.HeardEnough(heard), nil
 }
 
 // markUnconfirmed changes a kept report for this round's summary. The host's folder stays as it

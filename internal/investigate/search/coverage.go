@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -72,6 +73,7 @@ type hostResult struct {
 	LastStop *BlindSpot           `json:"last_stop,omitzero"`
 	Ends     []lifeEnd            `json:"ends,omitempty"`
 	Purges   []rebuild.PurgeOrder `json:"purges,omitempty"`
+	Premises fleet.Premises       `json:"premises,omitempty"`
 
 	sending  span // see noteSender
 	hitsPath string
@@ -109,6 +111,7 @@ func (h *hostResult) judge(report *rebuild.Report, o *order) {
 	h.IsFinal = !report.AwaitsItsHost() && (report.Verdict != rebuild.Open || o.Until.IsZero())
 	h.IsFinal = h.IsFinal && !report.Verdict.IsGone() // a later epoch would refute a retirement
 	h.Purges = report.Purges
+	h.Premises = fleet.PremisesOf(report)
 	if stop, isStopped := report.StopAtEnd(); isStopped && !report.Verdict.IsGone() {
 		h.LastStop = new(spotOf(stop, report))
 		h.Ends = endsOf(report)

@@ -57,9 +57,14 @@ func (r *run) canKeep(ctx context.Context, earlier *hostResult) (bool, error) {
 	return earlier.agreesWith(present), nil
 }
 
-// agreesWith reports whether the host has had no new purge, and has not been started again after its last stop.
+// agreesWith reports whether the host has had no new purge or life, has refuted no retirement, and has not been started again after its last stop.
 func (h *hostResult) agreesWith(present *rebuild.Report) bool {
 	if present.Count(rebuild.Unavailable) > 0 || len(present.Lives) == 0 {
+		return false
+	}
+	// Earlier releases noted no premises. A final result of a host's only life rests on none.
+	needsPremises := h.Premises != nil || len(present.Lives) > 1
+	if needsPremises && !h.Premises.HoldIn(present) {
 		return false
 	}
 	isSameOrder := func(a, b rebuild.PurgeOrder) bool { return a.Life == b.Life && a.FromEpoch == b.FromEpoch }
