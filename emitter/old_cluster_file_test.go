@@ -43,15 +43,35 @@ func TestAHostThatHasLearntOfARekeyingGoesOnWithANewSpool(t *testing.T) {
 	})
 }
 
+// loseKeysOfServer0 returns its request for new ones.
+func (w *world) loseKeysOfServer0() identity.Request {
+	name := must(identity.Load(w.Identity(0)))(w.t).Name
+	check(w.t, os.RemoveAll(w.Identity(0)))
+	_, request, err := identity.Create(w.Identity(0), identity.Server, name)
+	check(w.t, err)
+	return request
+}
+
 func TestAStartWithAnOldClusterFileNeedsNoKeyThatAServerHasLost(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {
 		w := newWorld(t, "a")
-		name := must(identity.Load(w.Identity(0)))(t).Name
-		check(t, os.RemoveAll(w.Identity(0)))
-		_, request, err := identity.Create(w.Identity(0), identity.Server, name)
-		check(t, err)
-		e := w.open(w.startAfterRekeying(request))
+		e := w.open(w.startAfterRekeying(w.loseKeysOfServer0()))
 		mark := must(e.Hosts()[0].Append([]byte("an entry")))(t)
+		ctx, cancel := context.WithTimeout(w.ctx, patience)
+		defer cancel()
+		must(e.Hosts()[0].Wait(ctx, mark))(t)
+	})
+}
+
+func TestWhatIsSealedInAnOutageNeedsNoKeyThatAServerHasLost(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		w := newWorld(t, "a")
+		config := w.startAfterRekeying(w.loseKeysOfServer0())
+		seven := cluster.All()[:7]
+		w.stop(seven...)
+		e := w.open(config)
+		mark := must(e.Hosts()[0].Append([]byte("an entry")))(t)
+		w.start(seven...)
 		ctx, cancel := context.WithTimeout(w.ctx, patience)
 		defer cancel()
 		knownbug.Expect(t, "an epoch that is wrapped to a lost key gets no receipt from that server", func(t testing.TB) {

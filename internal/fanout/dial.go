@@ -197,11 +197,11 @@ func (f *Fanout) frameLimit() int {
 	if allowsLarge {
 		return wire.MaxWelcome
 	}
-	return usualFrame(f.config.Carrier.Known().Own)
+	return UsualFrame(f.config.Carrier.Known().Own)
 }
 
-// usualFrame returns the largest frame that an honest server sends under a cluster
+// UsualFrame returns the largest frame that an honest server sends under a cluster
 // file: an acknowledgment of a whole commit, or a newer file of up to twice the size.
-func usualFrame(cluster *trust.Cluster) int {
+func UsualFrame(cluster *trust.Cluster) int {
 	return min(largestAck+2*len(cluster.Marshal()), wire.MaxWelcome)
 }

@@ -145,7 +145,7 @@ func (s *socket) takeClusterFile(ctx context.Context, file []byte) error {
 		return fmt.Errorf("%w: it shows a cluster file that the authority has not signed", errProtocol)
 	}
 	current := carrier.Known().Own
-	s.conn.Limit = max(s.conn.Limit, usualFrame(current))
+	s.conn.Limit = max(s.conn.Limit, UsualFrame(current))
 	s.filesShown++
 	newVersions := current.Version - s.dialled.Version
 	if s.filesShown > newVersions+1 { // the one in the Welcome may come again

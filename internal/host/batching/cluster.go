@@ -1,6 +1,7 @@
 package batching
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"path/filepath"
@@ -49,6 +50,24 @@ func (e *Emitter) withCopiesOfHosts(known trust.Known) trust.Known {
 		}
 	}
 	return known
+}
+
+// learnNewestCluster comes before a run's first epoch. A checkpoint cannot be wrapped again (R6), and a server that
+// has lost the key to which it is wrapped can never sign for it. All later epochs would wait behind that one.
+func (e *Emitter) learnNewestCluster(ctx context.Context) {
+	for _, cluster := range e.sender.NewerClusterFiles(ctx) {
+		before := e.known.Load()
+		if before.Includes(cluster.Digest()) {
+			continue
+		}
+		known := before.With(cluster)
+		e.known.Store(&known)
+		if known.Own == before.Own {
+			e.warnOfOtherBranch(cluster)
+		} else {
+			e.log.Info("using a newer cluster file", "version", cluster.Version)
+		}
+	}
 }
 
 // writeOwnClusterCopy comes before each writing of h's receipts file.

@@ -38,6 +38,7 @@ func (e *Emitter) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	e.learnNewestCluster(ctx)
 
 	// A host with a full disk must still start. The tidier then writes the copy later.
 	err = e.writeClusterCopy()

@@ -198,14 +198,15 @@ func (s *Sender) noteFallBack(hasFallenBack bool) {
 
 func (s *Sender) cluster() *trust.Cluster { return s.config.Hosts.Known().Own }
 
-// listRelays tells the Outbox which relays it may use. An emitter of several hosts uses
+func (s *Sender) listRelays(o *outbound.Outbox) { o.RelaysListed(s.rankedRelays(), time.Now()) }
+
+// rankedRelays returns the relays that may be used. An emitter of several hosts uses
 // none: it already merges them, which is all that a relay would do.
-func (s *Sender) listRelays(o *outbound.Outbox) {
-	var ranked []trust.Relay
-	if s.config.HostCount == 1 {
-		ranked = outbound.Rank(s.cluster().Relays, s.config.Hosts.Enrollment(0).Link, s.config.Site)
+func (s *Sender) rankedRelays() []trust.Relay {
+	if s.config.HostCount > 1 {
+		return nil
 	}
-	o.RelaysListed(ranked, time.Now())
+	return outbound.Rank(s.cluster().Relays, s.config.Hosts.Enrollment(0).Link, s.config.Site)
 }
 
 // ClusterChanged ends the connections that the newest cluster file makes stale.

@@ -23,3 +23,7 @@ const (
 
 // resendingsReadAtOnce is how many of one route may be reading the spool, or waiting to be written.
 const resendingsReadAtOnce = 4
+
+// newsPatience is how long a start waits for its relays to show a newer cluster file, and then for the servers.
+// The host records nothing meanwhile.
+const newsPatience = time.Second
