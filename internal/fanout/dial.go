@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -20,6 +21,10 @@ type dialler struct {
 	isDown bool // the operator has been told that there is no connection
 
 	fleetPause time.Duration // see pauseInAFleet
+
+	// See useDetours.
+	detourPause  time.Duration
+	nextDetourAt time.Time
 }
 
 // A socket is a connection that a dialler has made.
@@ -30,25 +35,33 @@ type socket struct {
 	dialled *trust.Cluster // the cluster file that it was made under
 	hangUp  context.CancelCauseFunc
 
+	isDetoured bool
+
 	filesShown uint32 // only for the goroutine that reads
 }
 
 func (d *dialler) run(ctx context.Context) {
+	config := &d.fanout.config
 	var backoff time.Duration
 	for ctx.Err() == nil {
 		began := time.Now()
-		lasted, err := d.connect(ctx)
+		lasted, err := d.connect(ctx, config.Machine, config.Carrier.Credentials(d.server))
 		if ctx.Err() != nil {
 			return
 		}
 		d.noteEnd(err)
 		if lasted > redialLate {
 			backoff = 0
+			d.detourPause = 0
 		}
 		if d.hasLied(err) {
 			sleep(ctx, redialLate) // a liar gets no quick second chance to make us work
 		}
-		if d.fanout.config.DialSpread > 0 {
+		if lasted == 0 && d.needsDetour(err) {
+			d.useDetours(ctx)
+			backoff = 0
+		}
+		if config.DialSpread > 0 {
 			d.pauseInAFleet(ctx, time.Since(began), lasted, err)
 			continue
 		}
@@ -58,13 +71,12 @@ func (d *dialler) run(ctx context.Context) {
 }
 
 // connect makes one connection, and uses it until it breaks.
-func (d *dialler) connect(ctx context.Context) (lasted time.Duration, err error) {
+func (d *dialler) connect(ctx context.Context, from machine.Machine, credentials *wire.Credentials) (lasted time.Duration, err error) {
 	f := d.fanout
 	defer d.detach()
 	f.do(func(state *dispatcher) { state.dialling(d.server, time.Now()) })
 	cluster := f.config.Carrier.Known().Own
-	credentials := f.config.Carrier.Credentials(d.server)
-	conn, welcome, err := wire.DialWithLimit(ctx, f.config.Machine, cluster, d.server, credentials, f.frameLimit())
+	conn, welcome, err := wire.DialWithLimit(ctx, from, cluster, d.server, credentials, f.frameLimit())
 	if err != nil {
 		return 0, err
 	}
@@ -75,6 +87,7 @@ func (d *dialler) connect(ctx context.Context) (lasted time.Duration, err error)
 	// not begin with offers that are stale.
 	context.AfterFunc(ctx, func() { conn.Reset() })
 	s := &socket{fanout: f, server: d.server, conn: conn, dialled: cluster, hangUp: hangUp}
+	_, s.isDetoured = from.(detour)
 	if len(welcome.Cluster) > 0 {
 		err := s.takeClusterFile(ctx, welcome.Cluster)
 		if err != nil {

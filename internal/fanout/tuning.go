@@ -134,3 +134,19 @@ const (
 	// connected count as too few.
 	savesStalledAfter = 150 * time.Millisecond
 )
+
+// When a host calls a server through another.
+const (
+	detourAfter = 3 * time.Second // without a save
+
+	// Between two rounds in which no helper got through.
+	shortestDetourPause = 5 * time.Second
+	longestDetourPause  = 20 * time.Second
+
+	reviewDetourEvery = 4 * time.Second
+	directWayPatience = 2 * time.Second
+
+	// How long an offer may wait for the far server before the next helper is tried.
+	firstDetourPatience   = 5 * time.Second
+	longestDetourPatience = 80 * time.Second
+)

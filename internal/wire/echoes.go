@@ -164,7 +164,7 @@ func (m *Standings) Read(r *codec.Reader) {
 	}
 }
 
-// Detour asks a peer to call another server for the asker. After the peer's Done, the connection carries
+// Detour asks a server to call another for the asker. After its Done, the connection carries
 // the bytes of that call both ways, without frames.
 type Detour struct{ Server uint8 }
 

@@ -6,7 +6,6 @@ package detour
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"net"
 	"slices"
@@ -76,7 +75,7 @@ func (r *Router) nextHelper(cluster *trust.Cluster, peer int) (helper int, lasts
 	defer r.mu.Unlock()
 	candidates := r.helpersFor(cluster, site)
 	if candidates&r.heard != 0 {
-		candidates &= r.heard // a call through one that is paused would cost all of openPatience
+		candidates &= r.heard // a call through one that is paused would take seconds
 	}
 	helpers := slices.Collect(candidates.All())
 	d := r.detours[site]
@@ -101,24 +100,10 @@ func (r *Router) helpersFor(cluster *trust.Cluster, site string) disperse.Set {
 }
 
 func (r *Router) dialThrough(ctx context.Context, cluster *trust.Cluster, helper, peer int, lasts context.Context) (net.Conn, error) {
-	ctx, stop := context.WithTimeout(ctx, openPatience)
-	defer stop()
-	conn, _, err := wire.DialWithLimit(ctx, r.Machine, cluster, helper, r.credentials, wire.MaxWelcome)
+	conn, err := wire.OpenDetour(ctx, r.Machine, cluster, helper, peer, r.credentials, wire.MaxWelcome)
 	if err != nil {
 		return nil, err
 	}
-	deadline, _ := ctx.Deadline()
-	conn.SetDeadline(deadline)
-	err = conn.Send(&wire.Detour{Server: uint8(peer)})
-	if err == nil {
-		err = conn.Expect(&wire.Done{})
-	}
-	if err != nil {
-		conn.Close()
-		// The helper's refusal is not wrapped, or it could pass for the far server's.
-		return nil, fmt.Errorf("through server %d: %v", helper, err)
-	}
-	conn.SetDeadline(time.Time{})
 	return tunnel{Conn: conn, forget: context.AfterFunc(lasts, func() { conn.Close() })}, nil
 }
 

@@ -7,6 +7,4 @@ const (
 	reviewEvery = time.Second
 	// probePatience is for a peer's word on whom it hears, and for a handshake by the direct way.
 	probePatience = 1500 * time.Millisecond
-	// openPatience is for the handshake with a helper, and its call to the far server.
-	openPatience = 3 * time.Second
 )
