@@ -28,6 +28,7 @@ type calls struct {
 	unanswered uint // calls that saved nothing in their time
 
 	isInOutage bool // the last was unanswered, and nothing has been saved since
+	foundRoom  bool // the last save was a call's, by servers that signed for less than a full load
 
 	roundBegan time.Time // with a relay's last save, or the end of the last call
 }
@@ -39,9 +40,13 @@ func (o *Outbox) fleetSpread() time.Duration {
 }
 
 // round returns the time between two calls. Each host of a fleet has one turn in it. It is no shorter in a small fleet
-// than busy servers may need, after an outage, to get to each host of a relay.
+// than busy servers may need to get to each host of a relay, unless the last call has found them away, or with room.
 func (o *Outbox) round() time.Duration {
-	return max(stalledAfter+furtherRelayTrial+o.fleetSpread(), longestTrial)
+	oneTurnEach := stalledAfter + furtherRelayTrial + o.fleetSpread()
+	if o.calls.isInOutage || o.calls.foundRoom {
+		return oneTurnEach
+	}
+	return max(oneTurnEach, longestTrial)
 }
 
 // turnToCallServers returns when the host opens the direct route, unless it makes progress.

@@ -152,3 +152,31 @@ func TestAHostThatIsAboutToGiveUpExcusesNoRelay(t *testing.T) {
 	n.write(31 * time.Second)
 	n.expectMain(direct)
 }
+
+// Promise 41. No relay reaches the servers, and the host's first calls meet an outage.
+func TestASmallClustersHostResumesSoonBehindDeafRelays(t *testing.T) {
+	t.Parallel()
+	const stated = 12 * time.Second
+	for outage := 15 * time.Second; outage < 30*time.Second; outage += 3 * time.Second {
+		n := newNetwork(t, 2)
+		n.box.progress.turn = 1
+		back := n.now.Add(outage)
+		n.takes = func(route string, _ *Item) time.Duration {
+			if route != direct {
+				return never
+			}
+			n.box.standby.hasReachedSeven = n.box.IsTryingServers() && !n.now.Before(back)
+			return max(back.Sub(n.now), 0) + quick
+		}
+		n.write(outage)
+		settled := n.box.hosts[0].settled
+		n.write(stated)
+		if n.box.hosts[0].settled == settled {
+			t.Errorf("it has saved nothing %v after an outage of %v", stated, outage)
+		}
+		n.write(stated)
+		if wait := n.box.hosts[0].oldestWait(n.now); wait > goodTime {
+			t.Errorf("it is still %v behind, %v after an outage of %v", wait, 2*stated, outage)
+		}
+	}
+}

@@ -204,11 +204,18 @@ func TestAHostWithLargeBatchesKeepsPaceAlthoughEverySaveTakesFiveSeconds(t *test
 	n.checkWaits(t, 2*time.Minute)
 }
 
-// Promise 40. The host writes more in the time of one save than a route may have open.
+// Promise 40. The host writes more in the time of one save than it can keep in memory.
 func TestABusyHostKeepsPaceAlthoughEverySaveTakesEightSeconds(t *testing.T) {
 	t.Parallel()
 	n := writeLargeBatches(t, 1<<20, 0, 8*time.Second)
-	knownbug.Expect(t, "a route's window does not grow with the time of a save", func(t testing.TB) { n.checkWaits(t, 2*time.Minute) })
+	n.checkWaits(t, 2*time.Minute)
+}
+
+// Promise 40. The host writes more in the time of one save than a route may have open.
+func TestAVeryBusyHostKeepsPaceAlthoughEverySaveTakesEightSeconds(t *testing.T) {
+	t.Parallel()
+	n := writeLargeBatches(t, 2<<20, 0, 8*time.Second)
+	knownbug.Expect(t, "a route's window has a bound, however long a save takes", func(t testing.TB) { n.checkWaits(t, 2*time.Minute) })
 }
 
 func TestAHostKeepsPaceAlthoughEverySaveTakesNineSeconds(t *testing.T) {

@@ -17,7 +17,8 @@ import (
 // A directLink is the route without a relay. It is the Carrier of a Fanout, and the Owner of
 // a stream in it for each host.
 type directLink struct {
-	link *link
+	link   *link
+	shares shareReader
 
 	hosts []directHost // only for the goroutine that pumps
 
@@ -67,7 +68,18 @@ func (d *directLink) streamFor(request *outbound.Request) (*fanout.Stream, *fano
 
 func (d *directLink) offer(request *outbound.Request, batch *chain.Batch) error {
 	stream, checkpoint := d.streamFor(request)
-	stream.Offer(request.ID, fanout.Offer{Checkpoint: checkpoint, Batch: batch, Urgent: request.Item.Urgent})
+	offer := fanout.Offer{Checkpoint: checkpoint, Batch: batch, Urgent: request.Item.Urgent}
+	if request.StaysInSpool {
+		spooled := &outbound.Request{ID: request.ID, Item: request.Item}
+		offer.ReadShare = func(server int) (*wire.OfferedShare, error) {
+			share, err := d.shares.read(d.link.sender, spooled.Item, server)
+			if err != nil {
+				d.link.withdraw(spooled, err)
+			}
+			return share, err
+		}
+	}
+	stream.Offer(request.ID, offer)
 	return nil
 }
 

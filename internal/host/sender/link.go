@@ -121,6 +121,9 @@ func (l *link) handAll(requests []outbound.Request, to carrier, reader *resendRe
 }
 
 func (l *link) offer(request *outbound.Request, to carrier) error {
+	if request.StaysInSpool {
+		return to.offer(request, &chain.Batch{SignedHeader: request.Item.Header})
+	}
 	if request.Item.IsCheckpoint() || request.Shares != nil {
 		return to.offer(request, request.Shares)
 	}
