@@ -8,11 +8,13 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/server/store"
@@ -74,6 +76,33 @@ func TestACrashedHostsLastBatchesGetReceiptsWhileTheRemoteStoreIsDown(t *testing
 	l.takes(items...)
 	l.refuses(wire.CodeRival, rival)
 	l.takes(epoch(h, 1, chain.Stop)...)
+}
+
+func TestAnOldBatchGetsAReceiptWhileTheRemoteStoreIsDown(t *testing.T) {
+	b := newBench(t)
+	h := b.Enroll("web-1", 1)
+	old := epoch(h, 1, chain.Turn)
+	items := slices.Clone(old)
+	for range 20 {
+		items = append(items, epoch(h, 1, chain.Turn)...)
+	}
+	b.plant(all, items...)
+	refused := b.withRefusingStore()
+	b.start(all...)
+	b.awaitObjects(1)
+	b.stop(0)
+	refused.Store(new("/"))
+	b.start(0)
+	b.eventually("it has heard its peers", func() bool { return b.servers[0].Status().State != chain.Starting })
+
+	l := b.dial(h, 0)
+	knownbug.Expect(t, "the stored signature of an old batch is only in the bucket", func(t testing.TB) {
+		for _, item := range old {
+			if refusal := l.offer(item); refusal != nil {
+				t.Fatalf("it is refused: %s", refusal.Reason.Text)
+			}
+		}
+	})
 }
 
 func TestAnObjectThatIsRefusedHidesNoOtherAndIsNotDenied(t *testing.T) {

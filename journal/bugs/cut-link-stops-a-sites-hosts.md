@@ -1,19 +1,21 @@
 # Without relays, one cut link stops the hosts of a small site
 
-Open.
+Fixed.
 
-**Kind.** Writes can stop.
+**How it showed.** In a cluster without relays, the link to the site of four servers was cut. A host at its other end reached six servers, and saved nothing in 100 s, while `status` from the third site showed a margin for writes. That broke promise 84.
 
-**Effect.** In a cluster without relays, a cut link to the site of four servers stops the writes of the hosts at its other end, while `status` from the third site shows a full margin. Their entries wait in the spool.
+**Cause.** Only servers' calls could go [through a third site](../detours.md).
 
-**Breaks.** 84.
+**Fix.** A server now passes on a host's calls too. A host asks for that once it reaches nobody in a site, and has saved nothing for three seconds. It tries the servers that it reaches in turn, leaves one
+through which an offer waits for over five seconds, and returns to the direct way when that works. So hosts can save whenever the servers can, and the margin of `status` holds for them.
+In the tester's script the host now saves, and the margin for writes is 2.
 
-**Shown by.** `TestAHostBehindACutLinkSavesWithoutRelays`.
+A server of the host's own site could have used its own detour, so that any helper would do. But the third site would charge the host's bytes to that server, and a flood would delay its echoes. So such a server refuses at once.
+
+**Cost.** A site that is down looks the same. Each direct host then makes four handshakes with each other server, at first after five seconds and later every twenty.
+A detour takes two of the helper's places for hosts. Its bytes are charged to the host's key, which has about 500 KB a second before it waits in a line. None of this has been measured with a fleet.
+
+**Test.** `TestAHostBehindACutLinkSavesWithoutRelays` and `TestLiarsInTheThirdSiteCannotKeepAHostOnASlowDetour`, in `emitter`. The first replaces a test whose far servers hung up on the host's *key*,
+by whatever way it came. That played four faulty servers, and no cut link.
 
 **Found by** an independent tester.
-
-**Evidence.** It was shown on the programs, twice. A host reached six servers, and saved nothing in 100 s. With four relays in each site, all hosts went on within 24 s.
-
-**Cause.** Only servers' calls can go through a third site.
-
-**What is left to try.** Let a host that reaches under seven servers call through a third site too. No fix has been tried.

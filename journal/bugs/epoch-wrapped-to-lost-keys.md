@@ -1,19 +1,35 @@
-# One start with an old cluster file can block a host
+# An epoch that is sealed to lost server keys can block its host
 
 Open.
 
 **Kind.** Writes can stop.
 
-**Effect.** A server that got new keys without its old ones cannot sign for the first epoch of a host that starts with the earlier cluster file. Everything later waits behind that epoch. With four such servers the host saves nothing until it gets new keys, although `emit` says that its next start will.
+**Effect.** A server that got new keys without its old ones cannot sign for an epoch that a host sealed before it could hear of that. Everything later waits behind that epoch. With four such servers the host saves nothing until it gets new keys, although `emit` says that its next start will.
 
 **Breaks.** 6, 8, 36 and 40.
 
-**Shown by.** `TestAStartWithAnOldClusterFileNeedsNoKeyThatAServerHasLost`.
+**Shown by.** `TestWhatIsSealedInAnOutageNeedsNoKeyThatAServerHasLost`.
 
-**Cause.** A run opens its first epoch before it has heard any server, so the key shares are wrapped to the keys of the file that it was given. The checkpoint's key is erased before
+**How it showed.** One start with an old cluster file was enough, with all servers in reach. That is fixed.
+
+**Cause.** A run opened its first epoch before it had heard any server, so the key shares were wrapped to the keys of the file that it was given. The checkpoint's key is erased before
 it is sent (R6), so it cannot be signed again with other wrappings. A server must not sign for a key share that it cannot open.
 
-**What a fix needs.** Nothing was built. Asking for the newest file before the first epoch would mend only a start with a server in reach, and would make each start in an outage wait.
-To stop the host after four refusals would let three liars and one such server close its inputs. A whole fix has to let a life pass over an epoch that cannot be saved, which changes the protocol.
+**Fix.** Before its first epoch, a run asks its two relays for a newer file. If it has none, or neither answers, it asks the servers, until four have answered.
+`TestAStartWithAnOldClusterFileNeedsNoKeyThatAServerHasLost` shows it.
+
+**Cost.** Two more handshakes for each start, or up to ten without relays. A start takes one round of those longer, and up to two seconds if all calls hang.
+
+**What remains.** Epochs that are sealed with no news to be had: in an outage, between the loss and the re-keying, behind two relays that hide the file, or where a handshake takes over a second.
+
+**No fix can save those entries,** in the worst case. Servers 0 to 3 have lost their keys, 4 to 6 are honest, and 7 to 9 are silent for ever. In one history the host has sealed the entry A,
+and in the other B, of the same length. Take the spool, the host's memory, and all that the seven honest servers have. That opens three key shares, and has no earlier ratchet. A thief with three servers has just as much,
+and must not tell A from B (P3, P4). So the seven can store nothing from which a rebuild could, and their receipts would be false.
+
+**What is left to try.** That does not excuse the wait of *later* epochs. A life could pass over an epoch that cannot be saved. Its rebuild must then show the gap, and a thief must gain nothing by it, which changes the protocol.
+To stop the host after four refusals would let three liars and one such server close its inputs.
+
+Two more ways were weighed, and not built. A server could sign without its key share, since any other can open its own from the checkpoint. That is safe only while at most three have lost their keys, and then the other seven suffice anyway.
+Or four peers could make the lost share again, each under a mask. That is new cryptography around the secret, and does not bring the tickets back (R10).
 
 **Found by** an independent tester.

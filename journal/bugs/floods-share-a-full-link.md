@@ -18,6 +18,10 @@ It takes a link that is overloaded without the flood, and loses nothing. This ha
 **What is left to try.** To serve quiet streams first without that share would pass the test. That is how it once was, and [honest busy hosts then got next to nothing and refused entries](../small-machines.md),
 which is worse. `TestALoudHostGetsAPartOfALinkThatQuietHostsFill` forbids it. A fix needs something else to tell the two apart, such as an allowance that is close to what each host needs. None has been built.
 
+**No fix is possible** that keeps promise 64 too, if these two histories hold. In both, a hundred quiet hosts fill a link, and one more sends the same ciphertext at the same times, within the same allowance.
+In the first it is an honest, busy host, and promise 64 gives it a quarter of the link. In the second it floods, and promise 14 gives it nothing, since each of its bytes delays a quiet host.
+Relays and servers cannot read entries, and a stolen host signs whatever an honest one does. So they act alike, and one promise breaks. Only the operator knows more, and can say so by an allowance.
+
 **Test.** `TestAFloodTakesNothingFromQuietHostsThatFillALink` in `internal/fanout` is expected to fail.
 
 **Found by** a reviewer of the promises.

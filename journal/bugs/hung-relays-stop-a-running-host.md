@@ -36,7 +36,12 @@ Calling one server first was tried in the model of those two tests, and not on r
 That catches relays that drop everything: none of 100 hosts then took over 12 s. But 66 still did if the relays passed the item to six servers, and 89 if they passed it to all ten and kept the receipts.
 One server's answer is then just what it is in an outage of others. The outage of 30 s also cost 123 such questions, besides 46 calls. So that is not in either.
 
-What is left is to make a call so cheap that the servers can take a whole fleet's at once, which is a new protocol.
+**Two histories.** In the first, forty honest relays welcome their hosts, and the servers save nothing for 30 s. In the second, the servers are well, and forty hostile relays send the very same bytes.
+`TestAFleetRecoversFromAServerThatWasTooSlow` lets half of the hosts call in the first, and the marked test wants all to call within 12 s in the second. With today's messages, no host can pass both.
+
+**What is left to try** is a new message, so those histories do not show that no fix is possible. A relay could have to *prove* an outage, by fresh signed words of four servers that they cannot save in good time.
+Three liars cannot give those, and if under four servers are up, calls cost little. But a relay whose link is full gets such words late, and the whole fleet would then call at the worst moment. That has to be measured with a fleet, and was not built.
+Or a call could be made so cheap that the servers can take a whole fleet's at once.
 
 **Cost.** If all relays are away for over six seconds, a whole fleet calls the servers within six more. After an outage, the hosts that are direct call a returning server within about seven seconds.
 Neither has been measured with 40,000 hosts.

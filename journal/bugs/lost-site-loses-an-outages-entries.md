@@ -16,4 +16,9 @@ Open.
 
 **Cause.** Seven receipts can include only three from outside one site. A host now [puts back what it still has](host-keeps-what-servers-have-lost.md), but it may never run again, and its spool drops saved batches to make room.
 
-**What is left to try.** While a site is away, the servers of the third could each keep a second share. That would let fewer than four servers read those entries, so it needs a design.
+**What is left to try.** While a site is away, the servers of the third could each keep one of its shares too, before they sign.
+
+*Wrong guess:* that this would let three servers read the entries, so that no fix is possible. Shares are ciphertext, of which a relay sees all. The checkpoint has the absent servers' key shares, wrapped to their keys.
+So the six that are left would have six key shares and six shares, and three would still learn nothing.
+
+It needs an offer, a stored record and a receipt for another server's share, and repair and rebuilds that ask for one. Each of those is a change of format. It was not built.

@@ -8,12 +8,12 @@ Open.
 
 **Breaks.** 40.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestAnOldBatchGetsAReceiptWhileTheRemoteStoreIsDown`.
 
 **Found by** a review of [the fix for its last batches](remote-outage-stops-a-crashed-host.md).
 
-**Evidence.** It was only read.
+**Evidence.** That test shows it on one server. It was not tried on the programs.
 
 **Cause.** The data folder keeps only the last headers of each life, and fewer if over 256 lives end in one segment. A server must compare the stored signature before it signs.
 
-**What is left to try.** Keep a digest of each signature in the index, which changes a format. No fix has been tried.
+**What is left to try.** Keep a digest of each signature in the index, which changes a format. To check the *offered* signature would not do, since the stored one may be a thief's spoiled copy. No fix has been built.

@@ -16,4 +16,7 @@ Open.
 
 **Cause.** A server stores a record only once it is agreed (R9), and only servers carry votes.
 
-**What is left to try.** Let the host or its relay carry the servers' connections to each other, as a third site does. To store without agreement would let thieves' rivals back in. No fix has been tried.
+**What is left to try.** Let the host or its relay carry the servers' connections to each other, as a third site does. To store without agreement would let thieves' rivals back in. No fix has been tried, and nothing shows that none is possible.
+
+[A host's detour](cut-link-stops-a-sites-hosts.md) does not help, since servers never call hosts. A carried link would also bear the echoes of the whole fleet, over a host that may be stolen or stop at any moment.
+So each host would have to carry signed votes for its own records alone, and signed word that they are stored (R41). That is a second protocol of agreement.
