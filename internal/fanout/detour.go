@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -112,17 +113,14 @@ func (d *dialler) connectThrough(ctx context.Context, helper int, patience time.
 	defer watcher.Wait()
 	defer end(nil)
 	watcher.Go(func() { end(f.watchDetour(ctx, d.server, credentials, patience)) })
-	return d.connect(ctx, through, credentials)
+	lasted, err = d.connect(ctx, through, credentials)
+	return lasted, cmp.Or(context.Cause(ctx), err)
 }
 
 // watchDetour returns why a detour should end.
 func (f *Fanout) watchDetour(ctx context.Context, server int, credentials *wire.Credentials, patience time.Duration) error {
 	began := time.Now()
-	for {
-		sleep(ctx, reviewDetourEvery)
-		if ctx.Err() != nil {
-			return nil
-		}
+	for ctx.Err() == nil {
 		if f.reachesDirectly(ctx, server, credentials) {
 			return errLinkIsBack
 		}
@@ -131,7 +129,9 @@ func (f *Fanout) watchDetour(ctx context.Context, server int, credentials *wire.
 		if min(owedFor, time.Since(began)) > patience {
 			return errSlowDetour
 		}
+		sleep(ctx, reviewDetourEvery)
 	}
+	return nil
 }
 
 func (f *Fanout) reachesDirectly(ctx context.Context, server int, credentials *wire.Credentials) bool {

@@ -23,8 +23,8 @@ func OpenDetour(ctx context.Context, from machine.Machine, cluster *trust.Cluste
 	if err != nil {
 		return nil, fmt.Errorf("through %v", err)
 	}
-	deadline, _ := ctx.Deadline()
-	conn.SetDeadline(deadline)
+	keepOpen := context.AfterFunc(ctx, func() { conn.Close() })
+	defer keepOpen()
 	err = conn.Send(&Detour{Server: uint8(far)})
 	if err == nil {
 		err = conn.Expect(&Done{})
@@ -33,6 +33,5 @@ func OpenDetour(ctx context.Context, from machine.Machine, cluster *trust.Cluste
 		conn.Close()
 		return nil, fmt.Errorf("through server %d: %v", helper, err)
 	}
-	conn.SetDeadline(time.Time{})
 	return conn, nil
 }
