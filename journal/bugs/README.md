@@ -9,15 +9,14 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [audit-incomplete-among-holes.md](audit-incomplete-among-holes.md) | A slow save can make a running host `incomplete` while three servers are out |
 | [audit-misses-a-clock-that-never-runs-backwards.md](audit-misses-a-clock-that-never-runs-backwards.md) | An audit did not list a wrong clock that never ran backwards |
 | [audit-without-a-period-misses-a-rewritten-log.md](audit-without-a-period-misses-a-rewritten-log.md) | `audit` without a period, and `hosts`, do not name a rewritten log |
-| [busy-host-falls-behind-slow-saves.md](busy-host-falls-behind-slow-saves.md) | A host that writes over 2 MiB in the time of one save falls behind |
+| [busy-host-falls-behind-slow-saves.md](busy-host-falls-behind-slow-saves.md) | A host that writes over 12 MiB in the time of one save falls behind |
 | [copied-host-runs-on.md](copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
 | [copies-without-a-key-or-finding.md](copies-without-a-key-or-finding.md) | A request without a key can be stored twice |
-| [cut-link-stops-a-sites-hosts.md](cut-link-stops-a-sites-hosts.md) | Without relays, one cut link stops the hosts of a small site |
 | [default-allowance-is-large.md](default-allowance-is-large.md) | Thirty stolen hosts may write as much as a whole fleet |
 | [endless-lists-cost-an-idle-server.md](endless-lists-cost-an-idle-server.md) | Liars who list invented streams without end keep an idle server busy |
 | [epoch-dated-ahead-is-unavailable.md](epoch-dated-ahead-is-unavailable.md) | An epoch that two clocks have dated ahead needs a grant that ends later |
 | [epoch-secret-stays-on-the-heap.md](epoch-secret-stays-on-the-heap.md) | An epoch's secret can stay on the heap after its use |
-| [epoch-wrapped-to-lost-keys.md](epoch-wrapped-to-lost-keys.md) | One start with an old cluster file can block a host |
+| [epoch-wrapped-to-lost-keys.md](epoch-wrapped-to-lost-keys.md) | An epoch that is sealed to lost server keys can block its host |
 | [expired-entry-with-a-later-claim.md](expired-entry-with-a-later-claim.md) | An entry that claims a later time expires, and its window has no finding |
 | [false-hosts-take-half-a-relay.md](false-hosts-take-half-a-relay.md) | A stolen registrar's false hosts take half of a relay's places |
 | [few-true-clocks-misdate-records.md](few-true-clocks-misdate-records.md) | Records get wrong dates while fewer than five peers tell the true time |
@@ -78,7 +77,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [seven-liars-outlast-the-account.md](seven-liars-outlast-the-account.md) | Seven liars hold a rebuild for longer than its account of waiting |
 | [silent-bucket-fails-a-whole-read.md](silent-bucket-fails-a-whole-read.md) | A bucket that is silent for one object fails a server's whole read |
 | [silent-liars-withhold-after-a-theft.md](silent-liars-withhold-after-a-theft.md) | Silent liars withhold what a host saves after a theft |
-| [small-cluster-waits-a-round.md](small-cluster-waits-a-round.md) | Behind useless relays, a small cluster's hosts resume half a minute after an outage |
 | [stop-on-a-full-disk-that-copies.md](stop-on-a-full-disk-that-copies.md) | A stop on a full disk that copies on write can lose accepted entries |
 | [stop-order-is-not-a-revocation-everywhere.md](stop-order-is-not-a-revocation-everywhere.md) | An exhibit and the watcher do not treat `stop` as a revocation |
 | [tests-depend-on-the-machine.md](tests-depend-on-the-machine.md) | Some tests fail on an overloaded machine, and others were eased so that they do not |
@@ -155,6 +153,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [crash-loop-raises-no-alert.md](crash-loop-raises-no-alert.md) | Servers in a crash loop raised no alert |
 | [cut-answer-taken-for-junk.md](cut-answer-taken-for-junk.md) | One liar's overlong answers made repair take a saved batch for junk |
 | [cut-just-after-a-hold.md](cut-just-after-a-hold.md) | A cut that comes within 30 s after a hold deletes what is on hold, on every server |
+| [cut-link-stops-a-sites-hosts.md](cut-link-stops-a-sites-hosts.md) | Without relays, one cut link stops the hosts of a small site |
 | [cut-message-reported-elsewhere.md](cut-message-reported-elsewhere.md) | A range could lack the finding of a message that was cut short |
 | [cut-of-a-late-batch.md](cut-of-a-late-batch.md) | A batch that was saved between asking and publishing was cut |
 | [cut-on-a-server-that-missed-a-hold.md](cut-on-a-server-that-missed-a-hold.md) | One new disk let three liars delete what was on hold, on every server |
@@ -585,6 +584,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [slow-liars-hold-an-audit.md](slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
 | [slow-link-large-entry.md](slow-link-large-entry.md) | A host on a slow link might never save a large entry |
 | [slow-to-go-direct.md](slow-to-go-direct.md) | With hostile relays and slow servers, a host took too long to go direct |
+| [small-cluster-waits-a-round.md](small-cluster-waits-a-round.md) | Behind useless relays, a small cluster's hosts resume half a minute after an outage |
 | [spans-beyond-the-bound.md](spans-beyond-the-bound.md) | Over 1,024 spans hid saved batches from repair |
 | [split-by-a-contested-cut.md](split-by-a-contested-cut.md) | Servers that obeyed a contested cut count as down for the others |
 | [spool-cannot-free-itself.md](spool-cannot-free-itself.md) | A spool that has filled its disk cannot free itself |
