@@ -49,6 +49,7 @@ The command shows the effect, and asks before it signs.`,
 			command.Say(cmd, "That is ALL that this life ever wrote. The host's other lives stay.")
 		} else {
 			command.Say(cmd, "Its epochs up to %d stay, and so do the host's other lives.", order.FromEpoch-1)
+			command.Say(cmd, "If that epoch is from before a switch to agreement, its entries will no longer be proven. To keep them so, purge from one epoch later.")
 		}
 		command.Say(cmd, "Every rebuild will show this order, and call the life damaged.")
 		if err := confirm.Ask(); err != nil {
