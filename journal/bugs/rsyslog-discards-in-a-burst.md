@@ -6,7 +6,7 @@ Open.
 
 **Effect.** While rsyslog's queue is full and its own disk stalls, it discards a message every two seconds, and no finding says so.
 
-**Shown by.** No test shows it reliably.
+**Shown by.** No test shows it reliably. One that put a named pipe in the place of the queue's file saw no discard within a minute.
 
 **How it showed.** rsyslog followed a busy file, and the emitter was killed and stopped, with outages between. In each of four runs, 11 to 39 of 450,000 messages were lost. A proxy showed that rsyslog had never sent them. No finding counted them.
 
