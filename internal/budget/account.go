@@ -132,7 +132,7 @@ func (a *Account) Pace(ctx context.Context, work Work) error {
 }
 
 func (a *Account) pacer() *Pacer {
-	if a.class == Investigator {
+	if a.class.hasGrant() {
 		return a.budget.rebuildPacer
 	}
 	return a.budget.pacer

@@ -46,7 +46,10 @@ const (
 	Investigator
 	Peer
 	Relay
+	Watcher // its grant opens no entries, and its key is always online
 )
+
+func (c Class) hasGrant() bool { return c == Investigator || c == Watcher }
 
 // A Key identifies a caller after the handshake.
 type Key = [32]byte
@@ -67,7 +70,7 @@ type Budget struct {
 	rebuildPacer *Pacer // for investigators: see Observe
 	usualCommit  usualCommit
 	bulk         *semaphore.Weighted // room in the next commit for those who bring much
-	spareReads   places              // for investigators: see BeginRead
+	spareReads   map[Class]places    // see BeginRead
 	grantReads   grantReads
 
 	// mu guards who holds what: the pools, the maps, and those fields of accounts
@@ -104,15 +107,18 @@ func New(limits Limits, uptime func() time.Duration) *Budget {
 		pacer:        pacer,
 		rebuildPacer: newPacer(limits.Cores, uptime),
 		bulk:         semaphore.NewWeighted(bulkRoom),
-		spareReads:   make(places, limits.Memory/memoryPerSpareRead),
-		grantReads:   grantReads{limit: int(limits.Memory / memoryPerGrantRead)},
-		silent:       newPool(),
-		speaking:     newPool(),
-		guests:       newPool(),
-		relays:       newPool(),
-		peers:        newPool(),
-		byOrigin:     map[origin]*Account{},
-		byHolder:     map[Holder]*Account{},
+		spareReads: map[Class]places{
+			Investigator: make(places, limits.Memory/memoryPerSpareRead),
+			Watcher:      make(places, limits.Memory/memoryPerWatchersSpareRead),
+		},
+		grantReads: grantReads{limit: int(limits.Memory / memoryPerGrantRead)},
+		silent:     newPool(),
+		speaking:   newPool(),
+		guests:     newPool(),
+		relays:     newPool(),
+		peers:      newPool(),
+		byOrigin:   map[origin]*Account{},
+		byHolder:   map[Holder]*Account{},
 	}
 }
 

@@ -317,7 +317,7 @@ func (b *Budget) maxConnections(class Class) int64 {
 	switch class {
 	case Peer:
 		return b.split.connectionsByPeer
-	case Investigator:
+	case Investigator, Watcher:
 		return maxConnectionsByInvestigator
 	case Relay:
 		return maxConnectionsByRelay

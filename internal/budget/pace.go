@@ -147,7 +147,7 @@ func (p *Pacer) reserve(now time.Duration, work Work) time.Duration {
 // reserveOverdraft takes one turn towards what a caller owes.
 func (p *Pacer) reserveOverdraft(class Class, owed Work) (paid Work, wait time.Duration) {
 	now := p.uptime()
-	if class == Peer || class == Investigator {
+	if class == Peer || class.hasGrant() {
 		paid = min(owed, longestTurn)
 		return paid, p.reserve(now, paid)
 	}

@@ -56,10 +56,11 @@ func (p *readPlaces) count(host string, change int) int {
 //
 // A rebuild needs more reads at once than a peer does, so investigators also share some spare
 // places. A stolen grant can take all of those, and other grants are then left with their own.
+// Watchers share fewer among themselves, and take none of the investigators'.
 // Many grants together have a bound as well: see grantReads.
 func (c *Connection) BeginRead(ctx context.Context, kind ReadKind, host string) (end func(), err error) {
 	leaveOwnPlace, err := c.account.takeReadPlace(ctx, kind, host)
-	if err != nil || c.account.class != Investigator {
+	if err != nil || !c.account.class.hasGrant() {
 		return leaveOwnPlace, err
 	}
 	endGrantRead, err := c.budget.grantReads.begin(ctx, c)
@@ -79,14 +80,11 @@ func (a *Account) takeReadPlace(ctx context.Context, kind ReadKind, host string)
 	if p == nil {
 		return nil, errMayNotRead
 	}
-	var spare, kept places
-	if a.class == Investigator {
-		spare = a.budget.spareReads
-	}
+	var kept places
 	if p.count(host, +1) == 1 {
 		kept = p.kept
 	}
-	taken, err := takePlace(ctx, p.own, spare, kept)
+	taken, err := takePlace(ctx, p.own, a.budget.spareReads[a.class], kept)
 	if err != nil {
 		p.count(host, -1)
 		return nil, err
@@ -122,7 +120,7 @@ func takePlace(ctx context.Context, own, spare, kept places) (places, error) {
 
 // newReadPlaces returns the places of one caller. Hosts and relays may read nothing, and have none.
 func newReadPlaces(class Class) (byKind [readKinds]*readPlaces) {
-	if class != Peer && class != Investigator {
+	if class != Peer && !class.hasGrant() {
 		return byKind
 	}
 	for kind := range byKind {

@@ -189,3 +189,22 @@ func TestThievesWithBriefReadsCannotEndAnHonestGrantsOnlyRead(t *testing.T) {
 		}
 	})
 }
+
+func TestAWatcherTakesNoPlaceFromAnInvestigator(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(Limits{OpenFiles: 20_000, Memory: 16 * MinMemory}, startClock())
+		stolen, _ := admit(t, b, Watcher, 0)
+		for kind := range readKinds {
+			if taken := takeAllPlaces(t, stolen, kind); taken < maxReadsByCaller {
+				t.Errorf("the watcher has only %d reads of kind %d under way", taken, kind)
+			}
+		}
+		honest, _ := admit(t, b, Investigator, 1)
+		if taken := takeAllPlaces(t, honest, LongRead); taken != maxReadsByCaller+16*MinMemory/memoryPerSpareRead {
+			t.Errorf("the investigator has %d reads under way", taken)
+		}
+		if b.guests.greediest(connections).class != Watcher {
+			t.Error("the investigator would lose a connection before the watcher")
+		}
+	})
+}

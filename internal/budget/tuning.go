@@ -46,6 +46,11 @@ func (c Class) terms() terms {
 			weight: 64, buffers: 1 << 40,
 			handshakes: 512, handshakesPerSecond: 100,
 		}
+	case Watcher:
+		// Its key is the easier one to steal, so it gives way to investigators when room runs short.
+		lighter := Investigator.terms()
+		lighter.weight /= 4
+		return lighter
 	case Peer:
 		// The burst is for a peer that starts, and asks about every stream at once.
 		return terms{
@@ -180,7 +185,8 @@ const (
 	keptReadsByCaller = 2
 	// The investigators share one more place for so many bytes of the server's memory. A read
 	// of a loud host, or of a thief's fragments, takes up to a fifth of that.
-	memoryPerSpareRead = 32 << 20
+	memoryPerSpareRead         = 32 << 20
+	memoryPerWatchersSpareRead = 4 * memoryPerSpareRead
 	// All grants together have one read under way for so many bytes. On the smallest server, that
 	// is more than one grant can use.
 	memoryPerGrantRead = 10 << 20

@@ -15,7 +15,7 @@ import (
 // This file has as much of a file system as an investigator needs on macOS and Windows. No host or server runs there.
 
 func (osFS) Open(name string, mode Mode) (File, error) {
-	f, err := os.OpenFile(name, mode.flag(), 0o600)
+	f, err := OpenPrivate(name, mode.flag())
 	if err != nil {
 		return nil, err
 	}

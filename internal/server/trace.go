@@ -15,10 +15,18 @@ import (
 // Every key share is covered by a line in the log that names its grant, its stream and its epoch.
 // But a grant gets only a few lines a minute for one stream. The last of them names all epochs,
 // and so covers whatever else it reads of that stream in that minute.
+//
+// A fleet has many streams, so a grant also gets only so many such lines a day. After those, it
+// gets one for each stream, which covers the rest of that day.
 type readTrace struct {
-	mu     gate.Lock
+	mu gate.Lock
+
 	minute time.Duration
 	lines  map[tracedRead]int // in that minute
+
+	day          time.Duration
+	linesOfGrant map[trust.Key]int   // in that day
+	isCovered    map[tracedRead]bool // for the rest of it
 }
 
 type tracedRead struct {
@@ -26,22 +34,33 @@ type tracedRead struct {
 	stream chain.Stream
 }
 
-// note counts a read, and returns the epochs that its line has to name, if it needs one.
-// The caller holds t.mu.
-func (t *readTrace) note(read tracedRead, asked chain.Range, uptime time.Duration) (named chain.Range, needsLine bool) {
-	minute := uptime.Truncate(time.Minute)
-	if t.lines == nil || minute > t.minute {
-		t.minute = minute
+// note counts a read, and reports whether it needs a line. If that line is to cover
+// later reads too, note returns for how long. The caller holds t.mu.
+func (t *readTrace) note(read tracedRead, uptime time.Duration) (covers time.Duration, needsLine bool) {
+	const day = 24 * time.Hour
+	if t.lines == nil || uptime >= t.minute+time.Minute {
+		t.minute = uptime.Truncate(time.Minute)
 		t.lines = map[tracedRead]int{}
 	}
-	if t.lines[read] == tracedReadsInMinute {
-		return chain.Range{}, false
+	if t.isCovered == nil || uptime >= t.day+day {
+		t.day = uptime.Truncate(day)
+		t.linesOfGrant = map[trust.Key]int{}
+		t.isCovered = map[tracedRead]bool{}
 	}
+
+	if t.isCovered[read] || t.lines[read] == tracedReadsInMinute {
+		return 0, false
+	}
+	if t.linesOfGrant[read.grant] == tracedReadsInDay {
+		t.isCovered[read] = true
+		return t.day + day - uptime, true
+	}
+	t.linesOfGrant[read.grant]++
 	t.lines[read]++
 	if t.lines[read] == tracedReadsInMinute {
-		return chain.Everything, true
+		return t.minute + time.Minute - uptime, true
 	}
-	return asked, true
+	return 0, true
 }
 
 // traceRead logs a fetch, before its first key share is sent.
@@ -49,13 +68,18 @@ func (s *Server) traceRead(to *admittedConn, q *wire.Fetch) {
 	// The lock is kept until the line is written, since another read may rely on that line.
 	s.trace.mu.Lock()
 	defer s.trace.mu.Unlock()
-	epochs, needsLine := s.trace.note(tracedRead{grant: to.key, stream: q.Stream}, q.Epochs, s.uptime())
+	covers, needsLine := s.trace.note(tracedRead{grant: to.key, stream: q.Stream}, s.uptime())
 	if !needsLine {
 		return
 	}
 	// This goes to the handler itself, so that no choice of a log level leaves it out.
 	line := slog.NewRecord(time.Now(), slog.LevelInfo, "opening key shares", 0)
 	line.Add("investigator", to.name, "key", to.key, "from", to.conn.RemoteAddr(),
-		"host", q.Stream.Host, "life", q.Stream.Life, "first_epoch", epochs.First, "last_epoch", epochs.Last)
+		"host", q.Stream.Host, "life", q.Stream.Life)
+	if covers > 0 {
+		line.Add("first_epoch", chain.Everything.First, "last_epoch", chain.Everything.Last, "covers_reads_until", line.Time.Add(covers))
+	} else {
+		line.Add("first_epoch", q.Epochs.First, "last_epoch", q.Epochs.Last)
+	}
 	s.log.Handler().Handle(s.ctx, line)
 }

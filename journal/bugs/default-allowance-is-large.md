@@ -4,14 +4,30 @@ Open.
 
 **Kind.** Security.
 
-**Effect.** With the default allowance, one stolen host can put 450 GB a day on each server, so a few can fill every disk and stop all writes. Lower it with `allowance set`.
+**Effect.** With the default allowance, thirty stolen hosts can nearly fill every disk. That leaves two days to revoke them, but only hours if the servers are restarted meanwhile. Lower it with `allowance set`.
 
 **Breaks.** 14, 40.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestStolenHostsLeaveTheOperatorTwoDays` in `internal/budget`.
 
-**Evidence.** It was only read, and the figures are arithmetic. This page once called it a limit, but the argument below is about rates.
-A default budget of bytes for each host and day, sized from the disks, would protect the others without telling a thief from a busy host. It has not been tried.
+**Evidence.** This page once said, by arithmetic, that a few stolen hosts fill every disk. That left out R27, which holds back those who have written most.
+The test plays the servers' accounts on a made-up clock, with a hundred equal honest hosts that have filled 70% of a disk in 90 days. No real disk was filled.
+These are the hours from the alert at 15% free until an honest host is held back. A loud one would be held back sooner.
+
+| Stolen hosts | 1 TB | 1 TB, restarted an hour after the alert | 16 TB | 16 TB, restarted |
+|---|---|---|---|---|
+| 3 | 143 | 96 | 135 | 120 |
+| 5 | 118 | 64 | 114 | 95 |
+| 10 | 90 | 26 | 89 | 66 |
+| 30 | 52 | 4 | 52 | 25 |
+| 100 | 18 | 1 | 18 | 3 |
+
+**What was tried.** A restart forgets what each life has written. Scaling the counts up by how little of a day the server has seen made the 4 hours 17.
+It was left out: that is still too few, and after each restart it would hold back honest bursts up to 32 times as small.
+Two budgets were weighed by arithmetic. One for each host, of the disk divided by the retention, slows an honest import on an empty disk, and lets thirty thieves take two thirds at once.
+One for all hosts together slows an honest fleet that has three days of room and an expiry tomorrow.
+
+**What is left to try.** Keep the counts of the loudest lives across a restart.
 
 No default can slow thirty stolen hosts and spare thirty busy ones. Where the default lies between the two is our choice.
 

@@ -1,17 +1,16 @@
-# A watcher's key has an investigator's places at a server
+# A watcher's key had an investigator's places at a server
 
-Open.
+Fixed.
 
-**Kind.** Security.
+**Found by** a review of [the watcher's design](../watch.md).
 
-**Effect.** A watcher's key is always online, yet whoever steals it can take as many places at a server as an investigator can. It opens no entry.
+**How it showed.** By reading: a watcher's key is always online, yet its thief could take all the spare places for reads that investigators share.
 
-**Shown by.** No marked test yet.
+**Cause.** Servers gave the same places to every grant, with or without entries.
 
-**Found by** a review.
+**Fix.** Grants without entries, which registrars have too, are a class of their own. They share other spare places, a quarter as many, and take none of the investigators'.
+When connections or memory run short, such a grant has a quarter of an investigator's weight. The bound on the reads of all grants together is unchanged.
 
-**Evidence.** It was only read, in [the watcher's design](../watch.md).
+**Cost.** A watcher has fewer reads under way at once. That was not timed on a large fleet.
 
-**Cause.** Servers give the same places to every grant, with or without entries.
-
-**What is left to try.** Give grants without entries a smaller share of their own. No fix has been tried.
+**Test.** `TestAWatcherTakesNoPlaceFromAnInvestigator` in `internal/budget`, and `TestAGrantWithoutEntriesHasNotAnInvestigatorsPlaces` in `internal/server`.

@@ -42,7 +42,8 @@ file that changes nothing else. If one of its hosts has a purge, it exits with 3
 since only sealed-holds stops that. It is placed all the same.
 
 The command shows which hosts the hold covers, and asks before it signs. A
-pattern that matches no enrolled host is taken for a mistake.`,
+pattern that matches no enrolled host is taken for a mistake. The authority knows
+a registrar's hosts from the weekly expiry, so a newer one needs --future-hosts.`,
 		Example: "  shardwitness hold --authority /media/vault/authority case-17 --hosts 'web-*' --since 2027-01-01T00:00:00Z",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -69,9 +70,10 @@ pattern that matches no enrolled host is taken for a mistake.`,
 		}
 		covered := hostsUnder(enrolled, hold)
 		isDelegated := mayCoverDelegatedHosts(c, hold)
-		if len(covered) == 0 && !futureHosts && !isDelegated {
-			return fmt.Errorf("no enrolled host matches %s, so this hold would keep nothing: "+
-				"check the spelling with 'shardwitness show' on the authority's folder, or add --future-hosts", hold.Hosts)
+		if len(covered) == 0 && !futureHosts {
+			if err := checkCoversADelegatedHost(a, c, hold); err != nil {
+				return err
+			}
 		}
 
 		command.Say(cmd, "This places the hold %s.", command.DescribeHold(hold))
@@ -256,10 +258,31 @@ func clusterAndHosts(a *authority.Authority) (*trust.Cluster, []string, error) {
 	return c, hosts, err
 }
 
+// checkCoversADelegatedHost is for a hold that covers none of the authority's own hosts. A misspelt one would keep nothing.
+func checkCoversADelegatedHost(a *authority.Authority, c *trust.Cluster, hold trust.Hold) error {
+	if !mayCoverDelegatedHosts(c, hold) {
+		return fmt.Errorf("no enrolled host matches %s, so this hold would keep nothing: "+
+			"check the spelling with 'shardwitness show' on the authority's folder, or add --future-hosts", hold.Hosts)
+	}
+	isCovered := func(order trust.Purge) bool { return hold.Covers(order.Host) }
+	if takesInARegistrar(c, hold) || slices.ContainsFunc(c.Purges, isCovered) {
+		return nil
+	}
+	if isSighted, err := a.HasSighted(hold.Covers); isSighted || err != nil {
+		return err
+	}
+	return fmt.Errorf("no expiry has shown this authority a host that matches %s, so the hold was NOT placed: "+
+		"check the spelling with 'shardwitness hosts', and add --future-hosts if the host is newer than the last expiry", hold.Hosts)
+}
+
+// takesInARegistrar reports whether a hold covers all hosts of one of a registrar's patterns.
+func takesInARegistrar(c *trust.Cluster, hold trust.Hold) bool {
+	return slices.ContainsFunc(c.Registrars, func(r trust.Registrar) bool { return slices.ContainsFunc(r.Hosts, hold.Covers) })
+}
+
 // mayCoverDelegatedHosts reports whether a hold's pattern lies within a registrar's, or takes one in.
 func mayCoverDelegatedHosts(c *trust.Cluster, hold trust.Hold) bool {
-	isTakenIn := func(r trust.Registrar) bool { return slices.ContainsFunc(r.Hosts, hold.Covers) }
-	return c.IsDelegated(hold.Hosts) || slices.ContainsFunc(c.Registrars, isTakenIn)
+	return c.IsDelegated(hold.Hosts) || takesInARegistrar(c, hold)
 }
 
 // hostsUnder returns the hosts that any of the holds covers.

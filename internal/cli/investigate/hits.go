@@ -37,6 +37,9 @@ func (o *hitsOutput) produce(cmd *cobra.Command, dir string, read []string, find
 		if err := os.MkdirAll(dir, 0o700); err != nil {
 			return err
 		}
+		if err := o.checkSparesSearches(dir); err != nil {
+			return err
+		}
 	}
 	reportFile, err := createResult(o.report)
 	if err != nil {
@@ -76,6 +79,17 @@ func (o *hitsOutput) produce(cmd *cobra.Command, dir string, read []string, find
 	}
 	sayCoverage(cmd, &outcome.Report)
 	return exitOn(outcome.Report.Verdict)
+}
+
+// checkSparesSearches refuses a report that would take the place of a file of the search in one of some folders.
+func (o *hitsOutput) checkSparesSearches(dirs ...string) error {
+	target := destination(o.report)
+	for _, dir := range dirs {
+		if target != "" && search.IsPartOf(dir, target) {
+			return command.UsageError("%s belongs to the search in %s: choose another name for the report", o.report, dir)
+		}
+	}
+	return nil
 }
 
 // writeHits also adds them to the page, unless that is nil. It is no error if their reader has had enough.

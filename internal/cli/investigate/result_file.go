@@ -87,7 +87,7 @@ func (r *resultFile) open() (err error) {
 	// A closed pipe would end the process before discard has removed the hidden file.
 	signal.Ignore(syscall.SIGPIPE)
 	hidden := r.newHiddenName()
-	r.file, err = os.OpenFile(hidden, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	r.file, err = durable.OpenPrivate(hidden, os.O_WRONLY|os.O_CREATE|os.O_EXCL)
 	if err == nil {
 		r.hidden = hidden
 	}
@@ -102,7 +102,7 @@ func openDirectly(name string) (*os.File, error) {
 			return duplicate(standard, name)
 		}
 	}
-	return os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	return durable.OpenPrivate(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
 }
 
 // isOpenAs reports whether a name stands for the regular file that is open as file.

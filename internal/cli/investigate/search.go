@@ -222,6 +222,9 @@ server, and trusts the folders. A slice that is missing makes it incomplete.
 		Example: "  shardwitness merge-searches slice-0 slice-1 slice-2 --report hits.html",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, dirs []string) error {
+			if err := output.checkSparesSearches(dirs...); err != nil {
+				return err
+			}
 			process.ShapeRebuildHeap()
 			return output.produce(cmd, "", nil, func(string) (*search.Outcome, error) { return search.Merge(dirs...) })
 		},

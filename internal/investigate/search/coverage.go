@@ -224,6 +224,10 @@ func spotOf(f rebuild.Finding, report *rebuild.Report) BlindSpot {
 	} else {
 		spot.Until = cmp.Or(f.Until, nextProven(f, report), report.Until)
 	}
+	// Times that contradict each other date nothing, so all of the window is in doubt.
+	if !spot.Until.IsZero() && spot.Until.Before(spot.Since) {
+		spot.Since, spot.Until = report.Since, report.Until
+	}
 	return spot
 }
 

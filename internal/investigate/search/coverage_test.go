@@ -269,3 +269,11 @@ func TestAHostThatBeganAfterTheChosenEndIsNotCalledAbsent(t *testing.T) {
 		t.Errorf("the report is %+v", got)
 	}
 }
+
+func TestABlindSpotNeverEndsBeforeItBegins(t *testing.T) {
+	report := &rebuild.Report{Since: time.Unix(100, 0), Until: time.Unix(200, 0)}
+	spot := spotOf(rebuild.Finding{Kind: rebuild.Unavailable, Time: time.Unix(269, 0)}, report)
+	if !spot.Since.Equal(report.Since) || !spot.Until.Equal(report.Until) {
+		t.Errorf("it lasts from %v to %v", spot.Since, spot.Until)
+	}
+}

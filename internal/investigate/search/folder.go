@@ -35,6 +35,17 @@ const (
 // EarlierDir, in a search's folder, has the hits of results that a later run has replaced by others.
 const EarlierDir = "earlier"
 
+// IsPartOf reports whether a file, which need not exist yet, belongs to the search in dir.
+func IsPartOf(dir, file string) bool {
+	liesIn := func(folder string) bool {
+		parent, parentErr := os.Stat(filepath.Dir(file))
+		own, ownErr := os.Stat(filepath.Join(dir, folder))
+		return parentErr == nil && ownErr == nil && os.SameFile(parent, own)
+	}
+	hasOwnName := slices.Contains([]string{orderFile, partFile}, filepath.Base(file))
+	return hasOwnName && liesIn(".") || liesIn(hostsDir) || liesIn(EarlierDir)
+}
+
 // An order is what all results in a folder answer.
 type order struct {
 	// Digest stands for the cluster and the whole question, apart from its window.
@@ -302,7 +313,12 @@ func writeJSON(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, encoded, 0o600)
+	file, err := durable.OpenPrivate(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(encoded)
+	return cmp.Or(err, file.Close())
 }
 
 func writeJSONDurably(path string, value any) error {

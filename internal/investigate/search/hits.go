@@ -10,6 +10,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/rebuild"
@@ -77,7 +78,7 @@ type hitsFile struct {
 
 func (f *hitsFile) write(h *Hit) (err error) {
 	if f.file == nil {
-		if f.file, err = os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600); err != nil {
+		if f.file, err = durable.OpenPrivate(f.path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC); err != nil {
 			return err
 		}
 		to, err := f.key.writer(f.file)

@@ -109,7 +109,7 @@ func (f *folder) setAside(ctx context.Context, earlier *hostResult, newer *hitsF
 		return err
 	}
 	name := filepath.Base(hostPath(f.dir, earlier.Host, fmt.Sprintf("-%08x.jsonl", earlier.HitsSum)))
-	file, err := os.OpenFile(filepath.Join(dir, name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := durable.OpenPrivate(filepath.Join(dir, name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
 	if err != nil {
 		return err
 	}
