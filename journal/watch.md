@@ -35,4 +35,4 @@ The test has a watcher for each of 30 stories, from false positions and dates to
 
 ## Not done
 
-A grant without entries has the same places at a server as any investigator's, although its key is always online. There is no systemd unit for the watcher.
+A grant without entries has [fewer places at a server](bugs/watchers-key-takes-an-investigators-places.md) than an investigator's, since its key is always online. There is no systemd unit for the watcher.

@@ -9,8 +9,7 @@ Fixed.
 **Fix.** The line is written before the first key share that is really sent, whatever the level. True reads could still be repeated, so a grant gets at most 32 lines a minute
 for one life. The last of them names all epochs, and covers the rest. The server's unit lifts journald's limit, which an honest rebuild of a fleet would pass too.
 
-**Cost.** Beyond 31 reads of a life in a minute, the log no longer says which epochs were read. A grant for the whole fleet [can still write 32 lines a minute for each host](fleets-grant-buries-a-read.md), and journald keeps only
-so many bytes. Each of those lines records a true read by that grant. This was not tried with a real journald.
+**Cost.** Beyond 31 reads of a life in a minute, the log no longer says which epochs were read. A grant for the whole fleet has [a second bound](fleets-grant-buries-a-read.md). This was not tried with a real journald.
 
 **Test.** `TestAnInvestigatorCannotBuryTheRecordOfARead` and `TestRepeatedReadsAddFewLinesAndHideNoOtherRead`.
 

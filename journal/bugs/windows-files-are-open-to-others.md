@@ -4,7 +4,7 @@ Open.
 
 **Kind.** Security.
 
-**Effect.** On Windows, the entries and evidence that an investigator writes get the rights of their folder, so others may be able to read them. Use a private folder.
+**Effect.** On Windows, the entries and evidence that an investigator writes are meant for their user alone, but the code for that has never been run there. Use a private folder.
 
 **Shown by.** No marked test yet.
 
@@ -12,6 +12,9 @@ Open.
 
 **Evidence.** It was only read. The builds for Windows are not tested there.
 
-**Cause.** The files are protected by a Unix mode, which Windows does not apply.
+**Cause.** The files were protected by a Unix mode, which Windows does not apply.
 
-**What is left to try.** Create the files with an access list for their owner alone. No fix has been tried.
+**What was tried.** `durable.OpenPrivate` now creates each such file, keys included, with an access list for its user alone. It compiles for Windows.
+Wine 8 cannot start a program of this version of Go, so no test has run it.
+
+**What is left to try.** Run `rebuild --out` and `search --out` on Windows, and read the files' lists with `icacls`.

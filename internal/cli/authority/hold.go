@@ -264,8 +264,13 @@ func checkCoversADelegatedHost(a *authority.Authority, c *trust.Cluster, hold tr
 		return fmt.Errorf("no enrolled host matches %s, so this hold would keep nothing: "+
 			"check the spelling with 'shardwitness show' on the authority's folder, or add --future-hosts", hold.Hosts)
 	}
+	placed, err := a.Holds()
+	if err != nil {
+		return err
+	}
+	hasItsPattern := func(other authority.Hold) bool { return other.Hosts == hold.Hosts }
 	isCovered := func(order trust.Purge) bool { return hold.Covers(order.Host) }
-	if takesInARegistrar(c, hold) || slices.ContainsFunc(c.Purges, isCovered) {
+	if takesInARegistrar(c, hold) || slices.ContainsFunc(placed, hasItsPattern) || slices.ContainsFunc(c.Purges, isCovered) {
 		return nil
 	}
 	if isSighted, err := a.HasSighted(hold.Covers); isSighted || err != nil {
