@@ -21,7 +21,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [false-hosts-take-half-a-relay.md](false-hosts-take-half-a-relay.md) | A stolen registrar's false hosts take half of a relay's places |
 | [few-true-clocks-misdate-records.md](few-true-clocks-misdate-records.md) | Records get wrong dates while fewer than five peers tell the true time |
 | [findings-for-files-without-lost-lines.md](findings-for-files-without-lost-lines.md) | Harmless changes of a folder can give findings |
-| [fleets-grant-buries-a-read.md](fleets-grant-buries-a-read.md) | A grant for the whole fleet can push the record of a read out of the log |
 | [fleets-revocation-misses-an-unwritten-host.md](fleets-revocation-misses-an-unwritten-host.md) | After `revoke host '*'`, a registrar signs the keys of a host that had not yet written |
 | [flood-within-its-declared-rate.md](flood-within-its-declared-rate.md) | A flood within its declared rate can fill a host's buffer |
 | [floods-share-a-full-link.md](floods-share-a-full-link.md) | A flood gets a quarter of a link that the other hosts alone would fill |
@@ -83,7 +82,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [thiefs-receipts-file-forks.md](thiefs-receipts-file-forks.md) | A thief's receipts file can fork what was saved |
 | [thieves-put-off-larger-batches.md](thieves-put-off-larger-batches.md) | Thieves who fill the waiting room put off honest hosts' batches |
 | [waits-for-arriving-shares-have-no-bound.md](waits-for-arriving-shares-have-no-bound.md) | A rebuild's waits for shares that do arrive have no bound |
-| [watchers-key-takes-an-investigators-places.md](watchers-key-takes-an-investigators-places.md) | A watcher's key has an investigator's places at a server |
 | [whole-cut-makes-a-killed-host-intact.md](whole-cut-makes-a-killed-host-intact.md) | Expiry turned a killed host's later windows from open into intact |
 | [whole-cuts-stay-for-ever.md](whole-cuts-stay-for-ever.md) | The cuts of lives that have wholly expired are kept for ever |
 | [windows-files-are-open-to-others.md](windows-files-are-open-to-others.md) | On Windows, rebuilt entries get the rights of their folder |
@@ -130,6 +128,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [ballast-gave-just-enough.md](ballast-gave-just-enough.md) | A ballast gave up just enough room, and accepted entries were lost |
 | [batch-opens-in-two-ways.md](batch-opens-in-two-ways.md) | A thief could make a batch that opened in two ways in an exhibit |
 | [behind-in-nothing-while-unsettled.md](behind-in-nothing-while-unsettled.md) | `status` showed "ready" and 0 behind for a server that lacked a saved batch |
+| [blind-spot-ends-before-it-begins.md](blind-spot-ends-before-it-begins.md) | A blind spot could end before it began |
 | [braces-cost-the-authority.md](braces-cost-the-authority.md) | A request of nothing but braces cost the authority thousands of times its size |
 | [brief-reads-end-a-slow-one.md](brief-reads-end-a-slow-one.md) | Three stolen grants could end every slow read of an honest one |
 | [buried-record-of-a-read.md](buried-record-of-a-read.md) | An investigator could bury the record of a read |
@@ -205,6 +204,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [first-syslog-message-cut-short.md](first-syslog-message-cut-short.md) | A first syslog message that is cut short passes for a whole one |
 | [fleet-run-misses-a-disputed-tail.md](fleet-run-misses-a-disputed-tail.md) | A run over the fleet said `intact` when its time for disputed ends ran out |
 | [fleet-run-omits-a-lost-host.md](fleet-run-omits-a-lost-host.md) | Runs over the fleet left out a host that a rebuild calls damaged |
+| [fleets-grant-buries-a-read.md](fleets-grant-buries-a-read.md) | A grant for the whole fleet could push the record of a read out of the log |
 | [fleets-rebuild-waits-for-other-writers.md](fleets-rebuild-waits-for-other-writers.md) | `rebuild --all` waited for whatever else wrote to its file system |
 | [flood-after-a-start-in-an-outage.md](flood-after-a-start-in-an-outage.md) | A flood can fill the buffer of a run that begins in an outage |
 | [flood-in-an-outage.md](flood-in-an-outage.md) | A flood during an outage delays other inputs afterwards |
@@ -243,6 +243,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [hanging-disk-counts-in-the-margin.md](hanging-disk-counts-in-the-margin.md) | A server whose disk hung counted towards the margin of writes |
 | [held-entries-are-not-refilled.md](held-entries-are-not-refilled.md) | Servers that obeyed a cut before a hold never got those entries back |
 | [hold-misses-another-case.md](hold-misses-another-case.md) | A hold on `web-*` left out `WEB-2` |
+| [hold-on-a-misspelt-registrars-host.md](hold-on-a-misspelt-registrars-host.md) | A misspelt hold on a registrar's host succeeded, and kept nothing |
 | [hold-on-three-servers.md](hold-on-three-servers.md) | A hold that had reached only three servers protected nothing |
 | [hold-with-an-end-promises-too-much.md](hold-with-an-end-promises-too-much.md) | `hold --until` said that it kept more than it does |
 | [holder-blamed-for-a-withdrawn-question.md](holder-blamed-for-a-withdrawn-question.md) | An honest holder was blamed for a question that the rebuild had not repeated |
@@ -486,6 +487,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [repeated-search-misses-a-hit.md](repeated-search-misses-a-hit.md) | A repeated search exited with 0 over a match that was saved before it began |
 | [repeated-search-overwrites-hits.md](repeated-search-overwrites-hits.md) | A repeated search overwrote the last copy of its hits |
 | [repeats-while-a-commit-hangs.md](repeats-while-a-commit-hangs.md) | Repeated offers took memory without bound while a commit hung |
+| [report-replaces-a-searchs-file.md](report-replaces-a-searchs-file.md) | The report of a search could replace one of that search's files |
 | [request-confirmed-at-an-older-place.md](request-confirmed-at-an-older-place.md) | A request was confirmed at the place of an older, equal one |
 | [request-stored-as-nuls.md](request-stored-as-nuls.md) | The start of a request was stored as NULs |
 | [request-stored-in-part.md](request-stored-in-part.md) | Most of a request was thrown away if its client closed |
@@ -665,6 +667,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [watch-believed-servers-that-are-behind.md](watch-believed-servers-that-are-behind.md) | `watch` left out a host on the word of servers that were catching up |
 | [watch-missed-a-crash-loop.md](watch-missed-a-crash-loop.md) | `watch --once` called a crash loop `running` |
 | [watch-misses-a-stop-on-three-holders.md](watch-misses-a-stop-on-three-holders.md) | The watcher showed a stopped host as `running` while only three honest holders answered |
+| [watchers-key-takes-an-investigators-places.md](watchers-key-takes-an-investigators-places.md) | A watcher's key had an investigator's places at a server |
 | [whole-servers-doubt-what-peers-await.md](whole-servers-doubt-what-peers-await.md) | Servers that hold everything can doubt what their peers await |
 | [window-begins-in-what-is-unsaved.md](window-begins-in-what-is-unsaved.md) | One liar makes a window of an honest host `damaged` |
 | [window-without-room.md](window-without-room.md) | A window in which every entry was refused was intact |
