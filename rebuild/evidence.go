@@ -42,6 +42,7 @@ const (
 	recordClusterFile
 	recordSignedEnd
 	recordRemainder
+	recordSealedHold
 )
 
 // ErrEvidence means that evidence is not as its investigator signed it, or holds

@@ -3,10 +3,11 @@
 from chain import Checkpoint, Contents, Header, Ratchets
 from notation import H, L, SERVERS, THRESHOLD, ZEROS, Refused, require, share_root, signed, u8, whole
 from recording import seen_at
+from sealed_hold import SealedHold
 from trust import Cluster, Cut, Grant, Statement, read_question, read_receipts, rising, witnessed_time
 
 MAGIC = b"shardwitness/2 evidence\n"
-BRIEF, STATEMENT, DOSSIER, BLANK, END, CUT, FURTHER_FILE, SIGNED_END, REMAINDER = 1, 2, 3, 4, 5, 6, 7, 8, 9
+BRIEF, STATEMENT, DOSSIER, BLANK, END, CUT, FURTHER_FILE, SIGNED_END, REMAINDER, SEALED_HOLD = range(1, 11)
 ABSENT, DOUBTFUL, SPOILED, AWAITED, SHUT = 1, 2, 3, 4, 5
 
 
@@ -272,6 +273,11 @@ class Bundle:
                     for held in statement.lives.values():
                         self.namers.setdefault(held.enrollment, set()).add(statement.server)
                     yield statement
+                continue
+            if kind == SEALED_HOLD:
+                hold = whole(SealedHold, body)
+                require(hold.verifies(cluster) and not hold.is_released, "a sealed hold is released, or not signed by the authority")
+                yield hold
                 continue
             if kind == CUT:
                 cut = whole(Cut, body)

@@ -24,6 +24,7 @@ from later import NOTE_REACH, Routes
 from life import End, Life, settle_revoked
 from notation import QUORUM, THRESHOLD, Refused, require
 from recording import nobody_recording, stops_between
+from sealed_hold import SealedHold
 from trust import Cluster, Cut, Statement
 
 EXIT = {"intact": 0, "incomplete": 3, "damaged": 4, "open": 5, "absent": 5, "retired": 5}
@@ -41,6 +42,7 @@ class Case:
         self.orders, self.order_versions = [], {}  # the purges, and by enrollment the version of the file that each is from
         self.statements = {}  # by server
         self.cuts = {}  # the highest of each life
+        self.has_sealed_hold: bool = False
         self.signed_ends = {}  # what those that came before all lives show, by life
         self.disclosures = Disclosures()
         self.latest = 0  # the life of the last dossier
@@ -139,6 +141,8 @@ class Case:
 
     def take_statement(self, statement):
         self.statements[statement.server] = statement
+        if self.has_sealed_hold:
+            return
         for held in statement.lives.values():
             if held.cut and not held.cut.is_contested_by(self.brief.cluster) and not self.take_cut(held.cut):
                 break
@@ -148,6 +152,9 @@ class Case:
         for item in self.bundle:
             if isinstance(item, Cluster):
                 self.take_orders(item, life)
+                continue
+            if isinstance(item, SealedHold):
+                self.has_sealed_hold = True
                 continue
             if isinstance(item, Remainder):
                 self.disclosures.add_remainder(item)

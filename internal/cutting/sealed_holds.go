@@ -15,7 +15,7 @@ func AskSealedHolds(ctx context.Context, client *wire.Client, asked disperse.Set
 	var lists [disperse.Servers]expiry.SealedHolds
 	servers := &panel{patience: patience, answering: asked}
 	servers.round(ctx, func(ctx context.Context, server int, _ func()) (err error) {
-		lists[server], err = client.ListSealedHolds(ctx, server, nil)
+		lists[server], err = wire.ListSealedHolds(ctx, client, server, nil)
 		return err
 	})
 	var holds expiry.SealedHolds

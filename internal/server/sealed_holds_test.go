@@ -98,14 +98,14 @@ func TestAHostLearnsNothingOfSealedHoldsAndNobodyForgesARelease(t *testing.T) {
 		h := b.Enroll("web-1", 1)
 		host := wire.NewClientOn(b.machine, b.Cluster, wire.AsEmitter(h.Key, h.Enrollment))
 		defer host.Close()
-		if holds, err := host.ListSealedHolds(t.Context(), 0, nil); err == nil {
+		if holds, err := wire.ListSealedHolds(t.Context(), host, 0, nil); err == nil {
 			t.Errorf("a host is told of %d holds", len(holds))
 		}
 
 		forged := expiry.SealedHold{Revised: time.Unix(2, 0), IsReleased: true}
 		forged.Sign(b.Cluster, b.Servers[9].Keys[0].Sign)
 		b.asPeer().Ask(t.Context(), 0, &wire.SealedHold{SealedHold: forged}, nil) // it should be refused
-		holds, err := b.asPeer().ListSealedHolds(t.Context(), 0, nil)
+		holds, err := wire.ListSealedHolds(t.Context(), b.asPeer(), 0, nil)
 		if err != nil || len(holds) != 1 || holds[0].IsReleased {
 			t.Errorf("a peer is told of %+v (%v)", holds, err)
 		}

@@ -33,9 +33,15 @@ func (*SealedHold) Kind() Kind { return KindSealedHold }
 
 var errSealedHoldsOutOfOrder = errors.New("lists its sealed holds out of order")
 
+// An Asker puts questions to the servers, as a Client does.
+type Asker interface {
+	Cluster() *trust.Cluster
+	Ask(ctx context.Context, server int, question Message, each func(Frame) error) error
+}
+
 // ListSealedHolds returns those of a server's sealed holds that a list lacks, once it has checked their signatures.
 // A liar's answer comes to an end: each ID comes once, and one that is not in the list must be signed.
-func (c *Client) ListSealedHolds(ctx context.Context, server int, known expiry.SealedHolds) (expiry.SealedHolds, error) {
+func ListSealedHolds(ctx context.Context, c Asker, server int, known expiry.SealedHolds) (expiry.SealedHolds, error) {
 	var news expiry.SealedHolds
 	var previous *expiry.SealedHold
 	err := c.Ask(ctx, server, &AskSealedHolds{Unless: known.Digest()}, func(frame Frame) error {

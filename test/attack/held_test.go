@@ -11,6 +11,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server/store"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -225,4 +226,44 @@ func TestAThiefsEpochIsNotValidWhereACutHasErasedItsRival(t *testing.T) {
 		t.Errorf("the rebuild gives %v", o)
 	}
 	o.is(t, o.String())
+}
+
+// Promise 47. The servers have obeyed the cut of one host. Only liars have those of the other, from before a quiet hold.
+func TestLiarsCannotExpireWhatAQuietHoldKeeps(t *testing.T) {
+	t.Parallel()
+	s := ownSite(t, everyone)
+	cut, held := s.host("cut").usual(t), s.host("held").usual(t)
+	s.publish(t, cut.CutAt(cut.at(2, 0).checkpoint), everyone)
+	hold := expiry.SealedHold{Revised: time.Now().Truncate(time.Second), StopsOthers: true}
+	hold.Sign(s.Cluster, s.Authority)
+	client := wire.NewClient(s.Cluster, wire.AsInvestigator(s.Investigator("*")))
+	defer client.Close()
+	for server := range everyone.All() {
+		check(t, client.Ask(patient(t), server, &wire.SealedHold{SealedHold: hold}, nil))
+	}
+
+	liars := servers(0, 1, 2)
+	for _, shown := range []*trust.Cut{held.CutAt(held.at(3, 0).checkpoint), held.CutWhole()} {
+		o := s.investigator(t).hearsFirst(liars, showCut(shown)).rebuild(t, whole(held))
+		o.is(t, "intact; valid 1-60")
+		o.hasExpired(t, "")
+	}
+	for _, shown := range []*trust.Cut{nil, cut.CutWhole()} {
+		o := s.investigator(t).hearsFirst(liars, showCut(shown)).rebuild(t, whole(cut))
+		o.is(t, "intact; valid 21-60")
+		o.hasExpired(t, "1-20")
+	}
+
+	wholeCut := &wire.Cut{Cut: *held.CutWhole()}
+	listsWholeCut := &hostile.Story{Instead: func(_ int, question wire.Message) []wire.Message {
+		if question.Kind() != wire.KindAskHeads {
+			return nil
+		}
+		return []wire.Message{wholeCut}
+	}}
+	census, err := s.investigator(t).hearsFirst(liars, listsWholeCut).Hosts(patient(t))
+	check(t, err)
+	if len(census.Heads) != 2 || census.Heads[0].Expired || census.Heads[1].Expired {
+		t.Errorf("the census has %+v", census.Heads)
+	}
 }

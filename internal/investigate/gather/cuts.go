@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/shardwitness/shardwitness/internal/fetch"
+	"github.com/shardwitness/shardwitness/internal/gate"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
@@ -25,10 +26,13 @@ import (
 // That is in time too, since nothing is missing until seven have left it out. It is then put off
 // for as long as the epochs below it can still be proven: see held.go.
 type shownCuts struct {
-	host string
+	host        string
+	askForHolds func() expiry.SealedHolds
+	learning    gate.Once // of those, before the first cut is weighed
 
 	mu      sync.Mutex
 	cluster *trust.Cluster
+	sealed  expiry.SealedHolds
 	cuts    *proof.Cuts // that count
 	shown   map[uint32]*shownOfLife
 }
@@ -41,8 +45,38 @@ type shownOfLife struct {
 	isDone   bool         // the life has been read without those
 }
 
-func newShownCuts(cluster *trust.Cluster, host string) *shownCuts {
-	return &shownCuts{host: host, cluster: cluster, cuts: proof.NewCuts(cluster, host), shown: map[uint32]*shownOfLife{}}
+func newShownCuts(cluster *trust.Cluster, host string, askForHolds func() expiry.SealedHolds) *shownCuts {
+	return &shownCuts{host: host, askForHolds: askForHolds, cluster: cluster, cuts: proof.NewCuts(cluster, host), shown: map[uint32]*shownOfLife{}}
+}
+
+func (s *shownCuts) learnSealedHolds() {
+	holds := s.askForHolds()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sealed = holds
+}
+
+// isContested is called with s.mu held.
+func (s *shownCuts) isContested(cut *trust.Cut) bool {
+	return cut.IsContestedBy(s.cluster) || s.sealed.ContestCut(cut)
+}
+
+// sealedHoldAgainst returns a sealed hold if only such holds keep one of a statement's cuts from counting, and otherwise nil.
+func (s *shownCuts) sealedHoldAgainst(statement *chain.Statement) *expiry.SealedHold {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, life := range statement.Lives {
+		cut := life.Cut
+		if cut == nil || cut.Epoch <= s.cuts.Of(cut.Life).FirstKept() || cut.IsContestedBy(s.cluster) {
+			continue
+		}
+		for _, hold := range s.sealed {
+			if (expiry.SealedHolds{hold}).ContestCut(cut) {
+				return hold
+			}
+		}
+	}
+	return nil
 }
 
 // judgeBy weighs all that was shown again, if the verdict will go by a newer cluster file. That
@@ -87,11 +121,12 @@ func (s *shownCuts) addFrom(statement *chain.Statement) {
 
 // add takes a cut that a server has shown. It fails for one that would be the highest of its life, and is forged.
 func (s *shownCuts) add(server int, cut *trust.Cut) error {
+	s.learning.Do(s.learnSealedHolds)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	keeper := s.cuts
 	isNew := cut.Epoch > s.cuts.Of(cut.Life).FirstKept()
-	if isNew && cut.IsContestedBy(s.cluster) {
+	if isNew && s.isContested(cut) {
 		keeper = proof.NewCuts(s.cluster, s.host) // it is only checked for now
 	}
 	if err := keeper.Add(cut); err != nil {
@@ -115,7 +150,7 @@ func (s *shownCuts) add(server int, cut *trust.Cut) error {
 // have shown. One that is forged is left out. The caller holds s.mu.
 func (s *shownCuts) weigh(life *shownOfLife) {
 	for _, cut := range life.cuts {
-		if cut != nil && !cut.IsContestedBy(s.cluster) {
+		if cut != nil && !s.isContested(cut) {
 			s.cuts.Add(cut)
 		}
 	}
@@ -174,11 +209,14 @@ func (s *shownCuts) count(cut *trust.Cut) {
 	s.dropCounted(s.shown[cut.Life])
 }
 
-// contested returns the cuts that count although a hold contests them.
-func (s *shownCuts) contested() []*trust.Cut {
+// notFromStatements returns the cuts that count, and that a sink may not take from a statement. After a sealed hold it takes none.
+func (s *shownCuts) notFromStatements(hasSealedHold bool) []*trust.Cut {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.DeleteFunc(s.cuts.All(), func(cut *trust.Cut) bool { return !cut.IsContestedBy(s.cluster) })
+	if hasSealedHold {
+		return s.cuts.All()
+	}
+	return slices.DeleteFunc(s.cuts.All(), func(cut *trust.Cut) bool { return !s.isContested(cut) })
 }
 
 // of returns the highest cut of a life, or nil.

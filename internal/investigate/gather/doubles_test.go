@@ -12,6 +12,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/proof"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -194,6 +195,7 @@ func (r *trial) Ask(ctx context.Context, server int, question wire.Message, each
 
 func (*trial) ClusterFile(*trust.Cluster) error           { return nil }
 func (*trial) Begin(*trust.Cluster, chain.Question) error { return nil }
+func (*trial) SealedHold(*expiry.SealedHold) error        { return nil }
 func (*trial) Statement(*chain.Statement) error           { return nil }
 func (*trial) ShutRivals() map[chain.Hash]uint32          { return nil }
 func (*trial) Remainder(*proof.SignedEpoch) error         { return nil }

@@ -30,6 +30,7 @@ type Gatherer struct {
 	endsStanding *standing // has only the waits for signed ends
 	heads        headLists
 	heardOut     heardOutServers
+	holds        knownHolds
 
 	learning [disperse.Servers]chan struct{} // each holds a token while its server is asked for its cluster file
 

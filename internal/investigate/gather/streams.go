@@ -158,7 +158,7 @@ func (u *streamUnion) hearServers(ctx context.Context) (heard int, err error) {
 	if refusal != nil && !quorum.CanRebuild(finished) {
 		return 0, fmt.Errorf("%w: %w", ErrDenied, refusal)
 	}
-	u.addWholeCuts()
+	u.addWholeCuts(ctx)
 	return finished.Len(), context.Cause(ctx)
 }
 
@@ -367,11 +367,15 @@ func (u *streamUnion) takeWholeCut(server int, cut *trust.Cut) error {
 }
 
 // addWholeCuts comes last, since any server may bring a cluster file with a hold that contests a cut.
-func (u *streamUnion) addWholeCuts() {
+func (u *streamUnion) addWholeCuts(ctx context.Context) {
 	files := u.gatherer.client.Known().All()
+	sealed := sync.OnceValue(func() expiry.SealedHolds { return u.gatherer.sealedHolds(ctx, time.Now()) })
+	isContested := func(cut *trust.Cut) bool {
+		return slices.ContainsFunc(files, cut.IsContestedBy) || sealed().ContestCut(cut)
+	}
 	for stream, shown := range u.wholeCuts {
 		cut := shown.cut
-		if shown.showings.Confirm(cut) || !slices.ContainsFunc(files, cut.IsContestedBy) {
+		if shown.showings.Confirm(cut) || !isContested(cut) {
 			u.add(LastSigned{Stream: stream, Position: chain.Position{Epoch: cut.Epoch}, NextSeq: cut.FirstSeq, EndIsUnsure: cut.EndIsUnsure})
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 // ErrOutOfTouch means that the peers may have a cluster file which this server has missed.
@@ -179,7 +180,7 @@ func (r *Repairer) keepAdoptingFiles(ctx context.Context) {
 // takeSealedHolds comes before a peer's cluster file counts as known, so PeersFiles misses no quiet hold either.
 func (f *follower) takeSealedHolds(ctx context.Context) error {
 	r := f.repairer
-	news, err := r.client.ListSealedHolds(ctx, f.peer, r.holder.SealedHolds())
+	news, err := wire.ListSealedHolds(ctx, r.client, f.peer, r.holder.SealedHolds())
 	if err != nil {
 		return err
 	}
