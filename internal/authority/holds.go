@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
@@ -154,6 +155,7 @@ func (notes *holdNotes) addQuiet(h trust.Hold) {
 // Release lifts every legal hold with the given name or alias, quiet or not. That shortens the
 // cluster file, so it is not kept out of the last reserve.
 func (a *Authority) Release(name string) (*trust.Cluster, error) {
+	isMeant := func(h trust.Hold) bool { return h.Name == name || h.Name == a.aliasOf(name) }
 	c, err := a.amendForBreach(func(c *trust.Cluster) error {
 		holds, err := a.holdsBeside(c)
 		if err != nil {
@@ -162,12 +164,16 @@ func (a *Authority) Release(name string) (*trust.Cluster, error) {
 		if !slices.ContainsFunc(holds, func(h Hold) bool { return a.IsNamed(h, name) }) {
 			return fmt.Errorf("there is no hold named %q: 'shardwitness show %s' lists them", name, a.dir)
 		}
-		before := len(c.Holds)
-		c.Holds = slices.DeleteFunc(c.Holds, func(h trust.Hold) bool { return h.Name == name || h.Name == a.aliasOf(name) })
-		if len(c.Holds) == before {
+		if !slices.ContainsFunc(c.Holds, isMeant) {
 			return errUnchanged
 		}
-		return nil
+		err = a.reviseAll(c, time.Now(), func(quiet openedHold) {
+			if slices.ContainsFunc(c.Holds, func(h trust.Hold) bool { return isMeant(h) && MayOverlap(h, quiet.terms) }) {
+				quiet.sealed.Precede(c.Version)
+			}
+		})
+		c.Holds = slices.DeleteFunc(c.Holds, isMeant)
+		return err
 	})
 	if err != nil {
 		return nil, err
@@ -179,6 +185,12 @@ func (a *Authority) Release(name string) (*trust.Cluster, error) {
 		notes.Quiet = slices.DeleteFunc(notes.Quiet, func(quiet trust.Hold) bool { return quiet.Name == name })
 		notes.Names = slices.DeleteFunc(notes.Names, func(noted string) bool { return noted == name })
 	})
+}
+
+// MayOverlap is false only if no host can be under both holds.
+func MayOverlap(a, b trust.Hold) bool {
+	areBothPatterns := strings.Contains(a.Hosts, "*") && strings.Contains(b.Hosts, "*")
+	return areBothPatterns || a.Covers(b.Hosts) || b.Covers(a.Hosts)
 }
 
 // checkPurgesNothingQuietlyHeld is for files that are about to be taken in. Only a hold in the cluster file can suspend their purges (R34).

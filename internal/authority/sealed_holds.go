@@ -221,6 +221,9 @@ func (a *Authority) releaseSealed(isMeant func(trust.Hold) bool) error {
 		for _, hold := range opened {
 			if isMeant(hold.terms) {
 				release := &expiry.SealedHold{ID: hold.sealed.ID, Revised: hold.sealed.Revised, IsReleased: true}
+				if len(c.Holds) > 0 {
+					release.AwaitFile(c)
+				}
 				release.Sign(c, a.key)
 				releases = append(releases, release)
 			}

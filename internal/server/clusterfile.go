@@ -32,6 +32,7 @@ func (s *Server) adopt(cluster *trust.Cluster) {
 	}
 	// The copy is written first, so that a crash does not undo a revocation that was in force.
 	s.keepCluster(cluster)
+	s.repairer.OutdatePeersFiles() // it may release a hold, of which a peer has the quiet successor
 	s.known.Store(&known)
 	s.carryOutPurges(s.purgesUnder(previous), cluster)
 	s.repairer.Adopt(cluster)

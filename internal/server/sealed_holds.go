@@ -49,7 +49,7 @@ func (s *Server) adoptSealedHolds(signed ...*expiry.SealedHold) error {
 	defer s.adopting.Unlock()
 	holds := s.sealedHolds()
 	for _, hold := range signed {
-		if holds.Lacks(hold) {
+		if holds.Lacks(hold) && !hold.AwaitsLaterFile(s.Cluster()) {
 			holds = holds.With(hold)
 			s.holds.isUnsaved.Store(true)
 		}
@@ -78,6 +78,9 @@ func (r *response) takeSealedHold(m *wire.SealedHold) error {
 	}
 	if err := m.Verify(r.server.Cluster()); err != nil {
 		return refusef(wire.CodeInvalid, "%v", err)
+	}
+	if m.AwaitsLaterFile(r.server.Cluster()) {
+		return refusef(wire.CodeInvalid, "a quiet hold was released under a cluster file that this server lacks: publish the authority's newest")
 	}
 	return r.server.adoptSealedHolds(&m.SealedHold)
 }

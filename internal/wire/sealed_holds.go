@@ -57,7 +57,9 @@ func ListSealedHolds(ctx context.Context, c Asker, server int, known expiry.Seal
 		if !known.Lacks(hold) {
 			return nil
 		}
-		news = append(news, hold)
+		if !hold.AwaitsLaterFile(c.Cluster()) {
+			news = append(news, hold)
+		}
 		return hold.Verify(c.Cluster())
 	})
 	if IsUnknownQuestion(err) {

@@ -35,7 +35,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [killed-starts.md](killed-starts.md) | On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew |
 | [last-journal-record-uploaded-again.md](last-journal-record-uploaded-again.md) | An upload's last journal records can be repeated without a finding |
 | [late-liars-slow-repairs-tries.md](late-liars-slow-repairs-tries.md) | Liars who end each slice late make repair's three tries take many minutes |
-| [liar-shows-a-cut-from-before-a-quiet-hold.md](liar-shows-a-cut-from-before-a-quiet-hold.md) | A liar who has cuts from before a quiet hold can have a rebuild call held entries expired |
 | [liars-get-the-time-of-a-large-share.md](liars-get-the-time-of-a-large-share.md) | Liars get the time that a large share needs on a narrow link |
 | [liars-keep-servers-unsettled.md](liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
 | [liars-slow-a-run-of-few-jobs.md](liars-slow-a-run-of-few-jobs.md) | Liars can take a moment at every host of a run with few jobs |
@@ -316,6 +315,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [later-receipts-file-settles-nothing.md](later-receipts-file-settles-nothing.md) | A receipts file settled only the rivals of its own epoch |
 | [liar-and-a-narrow-link.md](liar-and-a-narrow-link.md) | One liar keeps a large epoch from a very narrow link, or keeps that server unready |
 | [liar-keeps-a-revoked-life-open.md](liar-keeps-a-revoked-life-open.md) | One liar keeps later windows open for a life that crashed and was revoked |
+| [liar-shows-a-cut-from-before-a-quiet-hold.md](liar-shows-a-cut-from-before-a-quiet-hold.md) | A liar who had cuts from before a quiet hold could have a rebuild call held entries expired |
 | [liars-hold-a-rebuild-for-minutes.md](liars-hold-a-rebuild-for-minutes.md) | While honest servers were down, liars could hold a rebuild for many minutes |
 | [liars-lengthen-a-step.md](liars-lengthen-a-step.md) | Three liars made one step of the tracker as long as a pause |
 | [library-loses-positions-in-silence.md](library-loses-positions-in-silence.md) | A program that uses the library lost its positions to a change of spool, with no note |
@@ -470,6 +470,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [relays-hang-up-on-a-backlog.md](relays-hang-up-on-a-backlog.md) | Honest relays hung up on a host that was saving its backlog |
 | [relays-hold-a-host.md](relays-hold-a-host.md) | Hostile relays could delay a host without bound |
 | [relays-that-save-a-little.md](relays-that-save-a-little.md) | Relays that all save a little hold a batch for minutes |
+| [release-overtakes-the-next-hold.md](release-overtakes-the-next-hold.md) | Making a quiet hold public could purge the held entries |
 | [relp-drops-what-a-dead-client-sent.md](relp-drops-what-a-dead-client-sent.md) | The unread messages of a RELP client that died were dropped with no note |
 | [relp-messages-lost-at-a-shutdown.md](relp-messages-lost-at-a-shutdown.md) | RELP messages were lost at a shutdown with no note |
 | [relp-outage-repeats-the-window.md](relp-outage-repeats-the-window.md) | An outage repeated rsyslog's whole window, with no finding |

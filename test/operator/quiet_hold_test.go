@@ -81,6 +81,25 @@ func TestAQuietHoldStopsAPurgeThatIsNotYetPublished(t *testing.T) {
 	s.expectAges("web-held", "3 2 1")
 }
 
+// Promise 75. The hold is made public, and the new sealed-holds is carried beside the old cluster file.
+func TestTheReleaseOfAQuietHoldWaitsForTheHoldThatReplacesIt(t *testing.T) {
+	t.Parallel()
+	s := deploy(t, 2)
+	signer, operator := s.on("the authority")[0], s.on("the operator's machine")[0]
+	const publish = "shardwitness publish --cluster /media/exchange/cluster.json --identity ~/identity --timeout 3m"
+	s.plantPast([]oldLife{{"web-held", []int{3, 2, 1}}})
+	signer.run("shardwitness revoke" + atAuthority + "host web-held")
+	signer.run("shardwitness purge" + atAuthority + "web-held --life 1 --from-epoch 2 --yes")
+	s.holdQuietly("web-held", 3)
+
+	signer.run("shardwitness hold" + atAuthority + "case-1 --hosts web-held --yes")
+	signer.run("cp /var/lib/shardwitness-authority/sealed-holds /media/exchange/")
+	operator.says(fails(publish), "released under a cluster file that this server lacks")
+	signer.run("cp /var/lib/shardwitness-authority/cluster.json /media/exchange/")
+	operator.run(publish)
+	s.expectAges("web-held", "3 2 1")
+}
+
 // Promise 50. The operator's word that nothing was missed stands for an image of the whole disk, which shows no sign of a restore.
 func TestTheWeeklyExpiryRemindsTheAuthorityOfAQuietHold(t *testing.T) {
 	t.Parallel()

@@ -233,12 +233,22 @@ The command shows the effect, and asks before it signs.`,
 		}
 		if signed.Digest() != c.Digest() {
 			sayAmended(cmd, a, c, signed)
+			sayIfQuietHoldTakesOver(cmd, a, holds, lifted)
 		}
 		if slices.ContainsFunc(holds, func(hold authority.Hold) bool { return hold.IsQuiet() && a.IsNamed(hold, name) }) {
 			command.Say(cmd, "%s", adviseOnQuietRelease(a, c, lifted))
 		}
 		return nil
 	})
+}
+
+func sayIfQuietHoldTakesOver(cmd *cobra.Command, a *authority.Authority, holds []authority.Hold, lifted []trust.Hold) {
+	for _, hold := range holds {
+		overlaps := func(other trust.Hold) bool { return authority.MayOverlap(hold.Hold, other) }
+		if hold.IsQuiet() && !slices.Contains(lifted, hold.Hold) && slices.ContainsFunc(lifted, overlaps) {
+			command.Say(cmd, "Carry %s BESIDE the cluster file, or the servers may not know of the quiet hold %s.", a.SealedHoldsPath(), hold.Name)
+		}
+	}
 }
 
 func adviseOnQuietRelease(a *authority.Authority, c *trust.Cluster, lifted []trust.Hold) string {

@@ -66,6 +66,9 @@ never written. The revocation is in force, but its name may be misspelt.`,
 			if err := publishHoldsOnPurges(cmd, client, holds, given, before, s.timeout); err != nil {
 				return err
 			}
+			if err := publishHoldsBeforeReleases(cmd, client, holds, given, before, s.timeout); err != nil {
+				return err
+			}
 			answers := publishToAll(cmd.Context(), client, given, s.timeout)
 			holdsErr := publishSealedHolds(cmd, client, holds, s.timeout)
 			if cmd.Context().Err() != nil {

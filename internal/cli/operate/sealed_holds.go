@@ -21,6 +21,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -104,6 +105,23 @@ func publishHoldsOnPurges(cmd *cobra.Command, client *wire.Client, holds expiry.
 	if errors.Is(err, errNotInForce) && !areHeldPurgesPublished(cmd.Context(), client, holds, given, before, patience) {
 		command.Say(cmd, "If this file cannot wait for seven servers, place the hold on the purged host without --quiet. That suspends the purge in the file itself.")
 		return fmt.Errorf("the cluster file was not published, since it has a purge under a quiet hold: %w", err)
+	}
+	return nil
+}
+
+// publishHoldsBeforeReleases is the same for the holds that take the place of one which the file releases.
+func publishHoldsBeforeReleases(cmd *cobra.Command, client *wire.Client, holds expiry.SealedHolds, given *trust.Cluster, before []answer, patience time.Duration) error {
+	var versions [disperse.Servers]uint32
+	for server, a := range before {
+		versions[server] = a.ClusterVersion
+	}
+	mayFollow := func(hold *expiry.SealedHold) bool {
+		return !hold.PrecedesAny(quorum.BelievedValue(versions), given.Version)
+	}
+	err := publishSealedHolds(cmd, client, slices.DeleteFunc(slices.Clone(holds), mayFollow), patience)
+	if errors.Is(err, errNotInForce) {
+		command.Say(cmd, "If this file cannot wait for seven servers, place the quiet hold again without --quiet.")
+		return fmt.Errorf("the cluster file was not published, since it releases hosts that a quiet hold must go on keeping: %w", err)
 	}
 	return nil
 }

@@ -33,7 +33,7 @@ const (
 type SealedHold struct {
 	ID         [16]byte // random
 	Revised    time.Time
-	IsReleased bool // all that follows is then empty
+	IsReleased bool // all that follows is then empty, but see AwaitFile
 
 	Terms []byte // which only the authority can decrypt
 	// CutsUpTo is the latest date of any cut that may have been signed before the hold, or zero.
