@@ -40,10 +40,11 @@ func (o *Outbox) fleetSpread() time.Duration {
 }
 
 // round returns the time between two calls. Each host of a fleet has one turn in it. It is no shorter in a small fleet
-// than busy servers may need to get to each host of a relay, unless the last call has found them away, or with room.
+// than busy servers may need to get to each host of a relay. Only a fleet that the servers could take directly does
+// without that time, if the last call has found them away, or with room.
 func (o *Outbox) round() time.Duration {
 	oneTurnEach := stalledAfter + furtherRelayTrial + o.fleetSpread()
-	if o.calls.isInOutage || o.calls.foundRoom {
+	if len(o.choice.relays) <= relaysOfASmallFleet && (o.calls.isInOutage || o.calls.foundRoom) {
 		return oneTurnEach
 	}
 	return max(oneTurnEach, longestTrial)

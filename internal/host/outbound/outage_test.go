@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 )
 
 // R32. Every host's turn to call the servers comes during the outage. The servers are slow
@@ -156,9 +158,20 @@ func TestAHostThatIsAboutToGiveUpExcusesNoRelay(t *testing.T) {
 // Promise 41. No relay reaches the servers, and the host's first calls meet an outage.
 func TestASmallClustersHostResumesSoonBehindDeafRelays(t *testing.T) {
 	t.Parallel()
+	checkResumingBehindDeafRelays(t, t, 2)
+}
+
+func TestAHostResumesSoonBehindFourDeafRelays(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "with over two relays, a round lasts at least half a minute", func(judge testing.TB) {
+		checkResumingBehindDeafRelays(t, judge, 4)
+	})
+}
+
+func checkResumingBehindDeafRelays(t *testing.T, judge testing.TB, relays int) {
 	const stated = 12 * time.Second
 	for outage := 15 * time.Second; outage < 30*time.Second; outage += 3 * time.Second {
-		n := newNetwork(t, 2)
+		n := newNetwork(t, relays)
 		n.box.progress.turn = 1
 		back := n.now.Add(outage)
 		n.takes = func(route string, _ *Item) time.Duration {
@@ -172,11 +185,11 @@ func TestASmallClustersHostResumesSoonBehindDeafRelays(t *testing.T) {
 		settled := n.box.hosts[0].settled
 		n.write(stated)
 		if n.box.hosts[0].settled == settled {
-			t.Errorf("it has saved nothing %v after an outage of %v", stated, outage)
+			judge.Errorf("it has saved nothing %v after an outage of %v", stated, outage)
 		}
 		n.write(stated)
 		if wait := n.box.hosts[0].oldestWait(n.now); wait > goodTime {
-			t.Errorf("it is still %v behind, %v after an outage of %v", wait, 2*stated, outage)
+			judge.Errorf("it is still %v behind, %v after an outage of %v", wait, 2*stated, outage)
 		}
 	}
 }
