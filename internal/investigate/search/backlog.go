@@ -19,9 +19,13 @@ const (
 	sayUndrained = "senders were still bringing entries where the reading ended, and some may have been logged while the host was not recording: give a later --until, or none"
 )
 
+func mayLeaveBacklog(f rebuild.Finding) bool {
+	return !f.Since.IsZero() && !f.Until.IsZero() && !f.Ongoing
+}
+
 // noteBacklog takes a finding that may be about such a time.
 func (h *hostResult) noteBacklog(f rebuild.Finding, o *order) {
-	if f.Since.IsZero() || f.Until.IsZero() || f.Ongoing {
+	if !mayLeaveBacklog(f) {
 		return
 	}
 	backlog := span{Since: f.Until, Until: f.Until.Add(max(leastBacklog, f.Until.Sub(f.Since)))}
@@ -35,6 +39,37 @@ func (h *hostResult) noteBacklog(f rebuild.Finding, o *order) {
 		return
 	}
 	h.Backlogs = append(h.Backlogs, backlog)
+}
+
+// lastReturn returns when the last of a report's backlogs began to be sealed.
+func lastReturn(report *rebuild.Report) (backAt time.Time) {
+	for _, f := range report.Findings {
+		if mayLeaveBacklog(f) {
+			backAt = later(backAt, f.Until)
+		}
+	}
+	return backAt
+}
+
+// prolongBacklog takes a report from beyond the window, and returns when the host was back for good.
+//
+// A host that stops again just after its return may have neither read its files nor sealed that it is
+// behind. So that stop carries the backlog on, and so does a time in which an input is behind.
+func (h *hostResult) prolongBacklog(backAt time.Time, further *rebuild.Report, o *order) time.Time {
+	byBeginning := func(a, b rebuild.Finding) int { return a.Since.Compare(b.Since) }
+	for _, f := range slices.SortedFunc(slices.Values(further.Findings), byBeginning) {
+		if f.Since.Sub(backAt) > longestSilence {
+			break
+		}
+		if f.Ongoing {
+			h.IsFinal = false
+		}
+		if mayLeaveBacklog(f) && f.Until.After(backAt) {
+			h.noteBacklog(f, o)
+			backAt = f.Until
+		}
+	}
+	return backAt
 }
 
 // readsOnUntil returns up to when the host is searched. That may be after the window's end, if it has one.
@@ -56,9 +91,16 @@ func isSender(name string) bool {
 	return kind != "follow" && kind != "journal"
 }
 
-func mayHaveSenders(report *rebuild.Report) bool {
+func mayHaveSenders(report *rebuild.Report) bool { return mayHaveInput(report, isSender) }
+
+// mayHaveFiles counts the journal's too.
+func mayHaveFiles(report *rebuild.Report) bool {
+	return mayHaveInput(report, func(name string) bool { return !isSender(name) })
+}
+
+func mayHaveInput(report *rebuild.Report, isWanted func(name string) bool) bool {
 	isUnknown := len(report.Inputs) == 0 || report.HasOtherInputs
-	return isUnknown || slices.ContainsFunc(report.Inputs, func(input rebuild.Input) bool { return isSender(input.Name) })
+	return isUnknown || slices.ContainsFunc(report.Inputs, func(input rebuild.Input) bool { return isWanted(input.Name) })
 }
 
 // noteSender keeps the last time in which senders brought entries without a pause.

@@ -198,7 +198,8 @@ func (r *run) searchHost(ctx context.Context, host string, hits *hitsFile) (*hos
 		report.Findings = slices.DeleteFunc(report.Findings, fleet.SaysOnlyGone)
 	}
 	result.judge(report, o)
-	hasSenders := mayHaveSenders(report)
+	hasSenders, hasFiles := mayHaveSenders(report), mayHaveFiles(report)
+	backAt := lastReturn(report)
 
 	request.Since, request.Until = o.Until.Add(time.Microsecond), result.readsOnUntil(o)
 	if o.hasChosenItsEnd() {
@@ -209,18 +210,24 @@ func (r *run) searchHost(ctx context.Context, host string, hits *hitsFile) (*hos
 		request.Since = o.Since
 		scanner.beginAgainAfter(report)
 	}
-	if o.hasChosenItsEnd() || request.Until.After(o.Until) {
+	for readsOn := o.hasChosenItsEnd() || request.Until.After(o.Until); readsOn; {
 		report, err := r.investigator.Rebuild(ctx, request, scanner.take)
-		switch {
-		case errors.Is(err, rebuild.ErrUnknownHost): // too few servers had answered to say so before
+		if errors.Is(err, rebuild.ErrUnknownHost) { // too few servers had answered to say so before
 			result.addDoubt(rebuild.OpenEnd, fleet.SayNeverWrote, o)
-		case err != nil:
+			break
+		}
+		if err != nil {
 			return nil, err
-		default:
-			if o.hasChosenItsEnd() {
-				result.judgeNewcomer(report, o)
-			}
-			result.judgeFurther(report)
+		}
+		if o.hasChosenItsEnd() {
+			result.judgeNewcomer(report, o)
+		} else if hasFiles {
+			backAt = result.prolongBacklog(backAt, report, o)
+		}
+		result.judgeFurther(report)
+		readsOn = o.wasAskedToEnd() && result.readsOnUntil(o).After(request.Until) && request.Until.Before(report.Rebuilt)
+		if readsOn {
+			request.Since, request.Until = request.Until.Add(time.Microsecond), result.readsOnUntil(o)
 		}
 	}
 	if readUntil := later(o.Until, request.Until); o.wasAskedToEnd() && readUntil.Before(report.Rebuilt) {

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -25,10 +26,17 @@ func (m *Matcher) matchesWrapped(text []byte, depth int) bool {
 	if depth == deepestWrapping {
 		return false
 	}
-	if restored, isEscaped := withSyslogControls(text); isEscaped && m.matchesText(restored) {
+	if restored, isEscaped := withSyslogControls(text); isEscaped && m.matchesWrapped(restored, depth+1) {
 		return true
 	}
-	finder := valueFinder{rest: fromFirstObject(text), wantsPlain: m.hasAnchor}
+	// A pattern may reach from one string into the next.
+	if restored, isEscaped := withoutJSONEscapes(text); isEscaped && m.matchesText(restored) {
+		return true
+	}
+	finder := valueFinder{rest: text}
+	if m.hasAnchor {
+		finder.plainWithin = len(fromStartOfJSON(text))
+	}
 	for value := range finder.each {
 		if m.matchesWrapped(value, depth+1) {
 			return true
@@ -37,14 +45,12 @@ func (m *Matcher) matchesWrapped(text []byte, depth int) bool {
 	return false
 }
 
-var (
-	syslogPriority = regexp.MustCompile(`^<[0-9]{1,3}>`)
-	syslogControl  = regexp.MustCompile(`#0[0-3][0-7]`)
-)
+var syslogControl = regexp.MustCompile(`#0[0-3][0-7]`)
 
 // withSyslogControls puts back the control characters that rsyslog has written in octal.
+// Any text may be its work, since a template decides what its files look like.
 func withSyslogControls(text []byte) (restored []byte, isEscaped bool) {
-	if !bytes.Contains(text, []byte("#0")) || !syslogPriority.Match(text) {
+	if !bytes.Contains(text, []byte("#0")) || !syslogControl.Match(text) {
 		return nil, false
 	}
 	return syslogControl.ReplaceAllFunc(text, func(escape []byte) []byte {
@@ -52,58 +58,68 @@ func withSyslogControls(text []byte) (restored []byte, isEscaped bool) {
 	}), true
 }
 
+// withoutJSONEscapes undoes all that come after a quote.
+func withoutJSONEscapes(text []byte) (restored []byte, isEscaped bool) {
+	_, quoted, _ := bytes.Cut(text, []byte(`"`))
+	if bytes.IndexByte(quoted, '\\') < 0 {
+		return nil, false
+	}
+	return slices.Concat(text[:len(text)-len(quoted)], unescape(quoted)), true
+}
+
 const jsonSpace = " \t\r\n"
 
-// fromFirstObject returns a text from where a JSON object seems to begin, or nil. A header
-// may come before that object, and its end may have been cut off.
-func fromFirstObject(text []byte) []byte {
-	for {
-		_, after, hasBrace := bytes.Cut(text, []byte("{"))
-		if !hasBrace {
-			return nil
-		}
-		text = bytes.TrimLeft(after, jsonSpace)
-		if bytes.HasPrefix(text, []byte(`"`)) {
-			return text
-		}
+// startOfJSON fits an object or an array up to its first quote, and a text that is one string.
+var startOfJSON = regexp.MustCompile(`(?:\{|\[(?:\s*[-+.\w]+\s*,)*)\s*"|^"(?:[^"\\\x00-\x1f]|\\.)*"\s*$`)
+
+// fromStartOfJSON returns a text from where JSON seems to begin, or nil. A header
+// may come before that, and its end may have been cut off.
+func fromStartOfJSON(text []byte) []byte {
+	if bytes.IndexByte(text, '"') < 0 {
+		return nil
 	}
+	if found := startOfJSON.FindIndex(text); found != nil {
+		return text[found[0]:]
+	}
+	return nil
 }
 
 // A valueFinder goes through JSON. Unlike encoding/json, it does not give up on all for one fault.
+// It knows a string by what comes just before its quote, so a stray quote cannot put it out of step.
 type valueFinder struct {
 	rest []byte
-	// wantsPlain asks for the strings without an escape too. Only ^ and $ can tell those from the text around them.
-	wantsPlain bool
+	// plainWithin asks for the strings without an escape too, in so many bytes at the text's
+	// end. Only ^ and $ can tell those from the text around them.
+	plainWithin int
 }
 
 // each passes on the strings without their escapes, and the bytes that a record has as numbers or in base64.
 func (f *valueFinder) each(yield func([]byte) bool) {
 	isOfJournal := bytes.Contains(f.rest, []byte(`"__CURSOR"`))
-	var before []byte // the last string, which names the member
-	for {
-		at := bytes.IndexAny(f.rest, `"[`)
-		if at < 0 {
+	var member []byte
+	before := f.takeUpToQuote()
+	for len(f.rest) > 0 {
+		wantsPlain := len(f.rest) <= f.plainWithin
+		written := f.takeUpToQuote()
+		if mayPrecedeString(before) {
+			if value := valueOf(member, written, wantsPlain); len(value) > 0 && !yield(value) {
+				return
+			}
+		}
+		if isOfJournal && !eachArrayOfBytes(written, yield) {
 			return
 		}
-		isString := f.rest[at] == '"'
-		f.rest = f.rest[at+1:]
-
-		var value []byte
-		if isString {
-			written := f.takeString()
-			value = f.valueOf(before, written)
-			before = written
-		} else if isOfJournal {
-			value = f.takeBytes()
-		}
-		if len(value) > 0 && !yield(value) {
-			return
-		}
+		member, before = before, written
 	}
 }
 
-// takeString returns what stands before the closing quote, or before the end of a text that was cut off.
-func (f *valueFinder) takeString() (written []byte) {
+func mayPrecedeString(text []byte) bool {
+	text = bytes.TrimRight(text, jsonSpace)
+	return len(text) == 0 || strings.IndexByte("{[:,=", text[len(text)-1]) >= 0
+}
+
+// takeUpToQuote returns what stands before the next quote that is not escaped, or before the end.
+func (f *valueFinder) takeUpToQuote() (written []byte) {
 	for i := 0; i < len(f.rest); i++ {
 		switch f.rest[i] {
 		case '\\':
@@ -117,22 +133,28 @@ func (f *valueFinder) takeString() (written []byte) {
 	return written
 }
 
-// takeBytes reads the array of numbers in which the journal has a value that is not text. It returns nil for any other array.
-func (f *valueFinder) takeBytes() (value []byte) {
-	after := bytes.TrimLeft(f.rest, "0123456789,"+jsonSpace)
-	numbers := f.rest[:len(f.rest)-len(after)]
-	f.rest = after
-	if len(numbers) == 0 || json.Unmarshal([]byte("["+string(numbers)+"]"), &value) != nil {
-		return nil
+// eachArrayOfBytes passes on the arrays of numbers in which the journal has values that are not text.
+func eachArrayOfBytes(text []byte, yield func([]byte) bool) (goesOn bool) {
+	for {
+		_, inside, hasArray := bytes.Cut(text, []byte("["))
+		if !hasArray {
+			return true
+		}
+		text = bytes.TrimLeft(inside, "0123456789,"+jsonSpace)
+		numbers := inside[:len(inside)-len(text)]
+		var value []byte
+		isBytes := len(numbers) > 0 && json.Unmarshal([]byte("["+string(numbers)+"]"), &value) == nil
+		if isBytes && len(value) > 0 && !yield(value) {
+			return false
+		}
 	}
-	return value
 }
 
 // OTLP/JSON allows both alphabets of base64, with or without padding.
 var toRawBase64 = strings.NewReplacer("-", "+", "_", "/", "=", "")
 
 // valueOf returns what a string stands for, or nil if that need not be searched.
-func (f *valueFinder) valueOf(member, written []byte) []byte {
+func valueOf(member, written []byte, wantsPlain bool) []byte {
 	if string(member) == "bytesValue" || string(member) == "protobuf" {
 		if value, err := base64.RawStdEncoding.DecodeString(toRawBase64.Replace(string(unescape(written)))); err == nil {
 			return value
@@ -141,7 +163,7 @@ func (f *valueFinder) valueOf(member, written []byte) []byte {
 	if bytes.IndexByte(written, '\\') >= 0 {
 		return unescape(written)
 	}
-	if f.wantsPlain {
+	if wantsPlain {
 		return written
 	}
 	return nil

@@ -19,6 +19,12 @@ func quoted(text string) string {
 	return string(encoded)
 }
 
+var controls = regexp.MustCompile(`[\x00-\x1f]`)
+
+func byRsyslog(text string) string {
+	return controls.ReplaceAllStringFunc(text, func(control string) string { return fmt.Sprintf("#%03o", control[0]) })
+}
+
 // wrappings are the forms in which a message reaches an entry.
 var wrappings = map[string]func(message string) string{
 	"as it is":       func(m string) string { return m },
@@ -29,6 +35,12 @@ var wrappings = map[string]func(message string) string{
 	"in base64": func(m string) string {
 		return `{"body":{"bytesValue":"` + base64.StdEncoding.EncodeToString([]byte(m)) + `"}}`
 	},
+	"in an array":          func(m string) string { return `app[7]: [1700,` + quoted(m) + `,{"a":1}]` },
+	"as a string":          quoted,
+	"after a stray quote":  func(m string) string { return `{"a":1} 5" disk {"m":` + quoted(m) + `}` },
+	"in rsyslog's file":    byRsyslog,
+	"by rsyslog, in JSON":  func(m string) string { return `{"m":` + quoted(byRsyslog(m)) + `}` },
+	"in JSON, by rsyslog":  func(m string) string { return byRsyslog("<13>x {\n\t\"m\": " + quoted(m) + "}") },
 	"twice in JSON":        func(m string) string { return `{"body":` + quoted(`{"log":`+quoted(m)+`}`) + `}` },
 	"in JSON that was cut": func(m string) string { return `stdout F { "log": ` + strings.TrimSuffix(quoted(m), `"`) },
 	"with every letter escaped": func(m string) (entry string) {
@@ -110,9 +122,24 @@ func TestEscapesAreUndoneOnlyWhereTheyAreEscapes(t *testing.T) {
 		t.Fatal(err)
 	}
 	for entry, want := range map[string]bool{
-		"<13>app: from#01110.0.0.8": true, "ticket #01110.0.0.8": false,
+		"<13>app: from#01110.0.0.8": true, "ticket #04110.0.0.8": false,
 		`{"m":"C:\temp"}`: true, `C:\temp`: false, `{"m":"C:\\temp"}`: false,
 		`{"m":"\t10.0.0.81"}`: false, `{"m":[101,109,112]}`: false, `{"m":"\`: false,
+	} {
+		if m.Matches([]byte(entry)) != want {
+			t.Errorf("%s: want %t", entry, want)
+		}
+	}
+}
+
+func TestAPatternMayReachAcrossStringsAndBeginsAtNoOtherQuote(t *testing.T) {
+	m, err := New(Options{Patterns: []string{`"user":"jürgen"`, `^GET`, `^:`}, AreExpressions: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for entry, want := range map[string]bool{
+		`{"user":"j\u00fcrgen"}`: true, `{"request":"GET /"}`: true, `{"user":"root"}`: false,
+		`10.0.0.8 [09/Jan/2027] "GET /" 200`: false, `[error] request: "GET /", host: "a"`: false,
 	} {
 		if m.Matches([]byte(entry)) != want {
 			t.Errorf("%s: want %t", entry, want)
