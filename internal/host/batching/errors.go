@@ -16,7 +16,11 @@ var (
 	ErrRival        = errors.New("something else has written with this host's keys")
 )
 
-var errNoEntry = errors.New("this mark stands for no entry: check the error that Append has returned with it")
+var (
+	errNoEntry   = errors.New("this mark stands for no entry: check the error that Append has returned with it")
+	errOtherHost = errors.New("this mark is of another host or life: call Wait on the host that has returned it")
+	errOtherRun  = errors.New("this mark is of another run, and its entry was not in the spool when this one began")
+)
 
 // A LostError says that entries were accepted and could not be written to the
 // spool after all. That takes a disk which fails, or a file system which cannot set room aside.
