@@ -12,6 +12,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [busy-host-falls-behind-slow-saves.md](busy-host-falls-behind-slow-saves.md) | A host that writes over 12 MiB in the time of one save falls behind |
 | [copied-host-runs-on.md](copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
 | [copies-without-a-key-or-finding.md](copies-without-a-key-or-finding.md) | A request without a key can be stored twice |
+| [copy-of-an-empty-log-is-not-found.md](copy-of-an-empty-log-is-not-found.md) | `copytruncate` of a log that was empty can lose lines without a finding |
 | [default-allowance-is-large.md](default-allowance-is-large.md) | Thirty stolen hosts may write as much as a whole fleet |
 | [endless-lists-cost-an-idle-server.md](endless-lists-cost-an-idle-server.md) | Liars who list invented streams without end keep an idle server busy |
 | [epoch-dated-ahead-is-unavailable.md](epoch-dated-ahead-is-unavailable.md) | An epoch that two clocks have dated ahead needs a grant that ends later |
@@ -162,6 +163,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [cuts-overwrote-a-stop.md](cuts-overwrote-a-stop.md) | `expire sign` overwrote a stop that was not yet published |
 | [damaged-enrollment-ends-the-emitter.md](damaged-enrollment-ends-the-emitter.md) | The packaged emitter exited on a damaged enrollment, and did not wait |
 | [damaged-unwrap-key-counts-for-writes.md](damaged-unwrap-key-counts-for-writes.md) | A server with a damaged unwrap key counted towards the margins |
+| [dangling-link-hides-a-log.md](dangling-link-hides-a-log.md) | A log behind a link that led nowhere was lost without a finding |
 | [datagrams-lost-during-a-stop.md](datagrams-lost-during-a-stop.md) | Datagrams vanished uncounted while a slow client held up a stop |
 | [date-from-a-clock-that-was-ahead.md](date-from-a-clock-that-was-ahead.md) | A server whose clock was ahead withheld key shares for good |
 | [dated-grant-and-an-earlier-life.md](dated-grant-and-an-earlier-life.md) | A grant with `--since` left every window of a host with an earlier life `incomplete` |
@@ -212,6 +214,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [floods-delay-a-large-entry.md](floods-delay-a-large-entry.md) | A hundred floods kept a quiet host's large entry waiting |
 | [floods-fill-the-backlog.md](floods-fill-the-backlog.md) | A hundred stolen hosts at the default allowance got an honest host refused |
 | [fold-drops-an-order-for-a-skipped-life.md](fold-drops-an-order-for-a-skipped-life.md) | `revoke host '*'` dropped the order for a life that the register had skipped |
+| [folder-replaced-twice-in-a-pause.md](folder-replaced-twice-in-a-pause.md) | A log whose folder was replaced twice in a pause was lost without a finding |
 | [followed-file-after-a-power-cut.md](followed-file-after-a-power-cut.md) | After a power cut, the first lines of the next boot were skipped with no finding |
 | [followed-log-behind-a-link-of-another-name.md](followed-log-behind-a-link-of-another-name.md) | A log that was followed by a link of another name could be read twice |
 | [followed-log-loses-lines.md](followed-log-loses-lines.md) | A followed log could lose lines with no finding |
@@ -296,6 +299,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [kept-file-is-read-once.md](kept-file-is-read-once.md) | One wrong read of a kept file has it deleted |
 | [kernel-drops-reported-elsewhere.md](kernel-drops-reported-elsewhere.md) | The kernel's drops of datagrams were reported thousands of entries from their hole |
 | [key-in-two-roles.md](key-in-two-roles.md) | A key with two roles could stop all writes |
+| [keyed-request-repeated-across-the-upgrade.md](keyed-request-repeated-across-the-upgrade.md) | A request with a key was stored twice across the upgrade, with no finding |
 | [keys-wedge-a-full-spool.md](keys-wedge-a-full-spool.md) | Keys that came in an outage kept a full spool from being freed |
 | [kill-forgets-margin.md](kill-forgets-margin.md) | A killed emitter forgot what it owed to the last three servers |
 | [killed-search-leaves-hits.md](killed-search-leaves-hits.md) | A killed search left its hits in clear |
@@ -351,6 +355,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [many-thieves-behind-a-relay.md](many-thieves-behind-a-relay.md) | Many stolen hosts behind one relay can slow its other hosts |
 | [many-thieves-delay-repair.md](many-thieves-delay-repair.md) | Many stolen hosts and one liar delay the repair of other hosts |
 | [many-thieves-fill-a-relay.md](many-thieves-fill-a-relay.md) | Many stolen hosts made a relay turn away others' largest batches |
+| [mapped-log-is-not-read.md](mapped-log-is-not-read.md) | A log that has its size beforehand was not read |
 | [margin-of-writes-ignores-cut-links.md](margin-of-writes-ignores-cut-links.md) | The margin of writes ignored cut links |
 | [margin-with-missing-objects.md](margin-with-missing-objects.md) | Servers that await their objects count towards the margin |
 | [margin-without-a-saved-batch.md](margin-without-a-saved-batch.md) | A server counted towards the margin while it lacked a saved batch |
@@ -409,6 +414,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [paused-machine-was-intact.md](paused-machine-was-intact.md) | A window that ended in a pause of the machine, or in a misdated stop, was intact |
 | [paused-rebuild-calls-servers-silent.md](paused-rebuild-calls-servers-silent.md) | A rebuild that was paused during its start called ready servers silent |
 | [peer-check.md](peer-check.md) | A thief blinds or ends a server's peer checks, and three liars stall them |
+| [pipelined-requests-vanish.md](pipelined-requests-vanish.md) | The pipelined requests of a client that left were lost without a finding |
 | [position-spooled-before-its-note.md](position-spooled-before-its-note.md) | A position was spooled past a loss before its note was |
 | [position-with-two-encodings.md](position-with-two-encodings.md) | A followed file's position had two encodings |
 | [positions-outgrow-the-buffer.md](positions-outgrow-the-buffer.md) | Empty rotations in an outage made the spool outgrow its buffer |
@@ -554,11 +560,13 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [search-knows-only-ascii-words.md](search-knows-only-ascii-words.md) | The advised `\b` did not find a word that begins or ends beyond ASCII |
 | [search-misses-a-long-backlog.md](search-misses-a-long-backlog.md) | A search exited with 0 although a line of its window was stored behind a long backlog |
 | [search-misses-an-escaped-message.md](search-misses-an-escaped-message.md) | A search missed what grep finds in the message as it was logged |
+| [search-misses-escapes-in-other-forms.md](search-misses-escapes-in-other-forms.md) | A search missed escaped text in rsyslog's files, and in JSON that is no object |
 | [search-over-expired-entries.md](search-over-expired-entries.md) | A search over expired entries said that nothing sealed matches |
 | [search-test-misses-its-fast-clock.md](search-test-misses-its-fast-clock.md) | A test of `search` under a fast clock failed by chance |
 | [search-withholds-after-a-fast-clock.md](search-withholds-after-a-fast-clock.md) | A search without an end withheld matches after a clock that was ahead |
 | [second-copy-keeps-a-drain-from-ending.md](second-copy-keeps-a-drain-from-ending.md) | A second copy of an object, or an empty one, keeps a drain from ending |
 | [second-path-spoils-moves.md](second-path-spoils-moves.md) | With two paths to one disk, every long move to it fails |
+| [second-stop-hides-a-backlog.md](second-stop-hides-a-backlog.md) | A second stop hid the backlog of the first from `search --until` |
 | [segment-put-back.md](segment-put-back.md) | A segment that is put back leaves the ledger stale, and a rival gets a receipt |
 | [segment-that-came-back-lost-its-rows.md](segment-that-came-back-lost-its-rows.md) | A segment that came back lost its rows |
 | [setup-cannot-mend-an-enrollment.md](setup-cannot-mend-an-enrollment.md) | `setup host` could not mend a damaged enrollment |
@@ -661,6 +669,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [verifiers-disagree.md](verifiers-disagree.md) | The two verifiers disagreed on a few forged bundles |
 | [vote-unknown-just-after-a-start.md](vote-unknown-just-after-a-start.md) | A server that had just started did not know its own votes |
 | [votes-that-cannot-be-written.md](votes-that-cannot-be-written.md) | A server that could not write its votes looked healthy |
+| [wait-confirms-another-hosts-mark.md](wait-confirms-another-hosts-mark.md) | `Wait` confirmed the mark of another host |
 | [wait-for-a-host-with-nothing.md](wait-for-a-host-with-nothing.md) | A server waited for a host that had nothing to resend |
 | [wait-for-signed-ends.md](wait-for-signed-ends.md) | Liars could hold up a run by the wait for signed ends, for every host anew |
 | [wait-on-old-lists.md](wait-on-old-lists.md) | `status --wait` succeeded on lists that were older than a saved batch |

@@ -24,7 +24,7 @@ import (
 //     it moves a position. So a crash in between repeats the note, and does not lose it.
 //
 // This file has its main loop. rotation.go and moved.go find its files, succession.go decides which
-// it opens, and owners.go keeps it from those of other followers. read.go reads them, copies.go,
+// it opens, and owners.go keeps it from those of other followers. read.go and padding.go read them, copies.go,
 // unseen.go and recheck.go deal with truncation, left.go closes them, closed.go, nameless.go and removed.go watch them after that, and resume.go is for a start.
 // renamed.go, order.go and surveys.go are for a log whose files are with several followers, and traces.go and relinked.go for a time without looks.
 
@@ -89,6 +89,7 @@ type follower struct {
 	nameWasOthers bool // at the last look
 	isNameless    bool // at the last look the name was another's, or a member's name was free
 
+	hasLog    atomic.Bool // a file had the name at the last listing
 	isSurplus atomic.Bool // its pattern has too many members whose logs are gone
 	isStalled atomic.Bool // it has sealed that it cannot read, so no other waits for it
 
@@ -136,6 +137,8 @@ type logFile struct {
 	hasVisit     bool      // it has accounted for one
 	blindUntil   int64     // up to this time of the file, it may have been emptied without its text showing that
 	seen         stamp
+	padding      padding
+	paddedSize   int64 // outlasts the padding by one look, which sees the time of the write that has used it up
 	check        recheck
 	lag          lag
 	leftFile

@@ -184,10 +184,18 @@ func (h *web) handle(stop context.Context, w http.ResponseWriter, r *http.Reques
 	}
 
 	// A client that is told to close loses nothing by it, and its connection goes to the one that waits.
-	anotherWaits := out.signs.blocked.Load() > 0
-	if r.Close || anotherWaits || r.Context().Err() != nil || stop.Err() != nil {
+	// One that has left cannot be told, and may have sent further requests. So its connection is read to the end.
+	conn := connOf(r)
+	hasLeft := conn.hasLeft()
+	givesWay := out.signs.blocked.Load() > 0 && !hasLeft
+	mayBeHalfRead := hasLeft && taken == nil
+	if r.Close || givesWay || mayBeHalfRead || stop.Err() != nil || out.abort.Err() != nil {
 		w.Header().Set("Connection", "close")
-		connOf(r).wipe()
+		conn.wipe()
+		if hasLeft && !r.Close {
+			w.Header().Set("Transfer-Encoding", "identity") // so that the answer is whole once it is flushed
+			defer h.noteUnreadRequests(client, out)
+		}
 	}
 	client.SetWriteDeadline(time.Now().Add(answerTimeout))
 	if err == nil {
@@ -203,6 +211,25 @@ func (h *web) handle(stop context.Context, w http.ResponseWriter, r *http.Reques
 		w.Header().Set("Allow", http.MethodPost)
 	}
 	h.format.reject(w, r, no)
+}
+
+// noteUnreadRequests closes the connection of a client that has left, and seals a note if that had sent more.
+func (h *web) noteUnreadRequests(client *http.ResponseController, out *sink) {
+	client.Flush() // it may have closed only its own direction
+	if awaitPlace(h.unpacking, out) != nil {
+		return
+	}
+	defer func() { <-h.unpacking }() // a stop waits for this, and not for a connection that net/http has given up
+	conn, buffered, err := client.Hijack()
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	defer conn.(*requestConn).wipe()
+	if rest, _ := buffered.Peek(len("POST")); len(rest) == len("POST") {
+		out.warn("a client has left, and its further requests are not taken")
+		out.noteGap(0)
+	}
 }
 
 func asRejection(err error) (no rejection) {

@@ -71,6 +71,11 @@ func (k *keyedRequests) begin(t *try, id requestID, out *sink) error {
 		if k.unconfirmed.size >= mostKeys && !out.isSettled(k.unconfirmed.firstToGo().last) {
 			return errBusy
 		}
+		if out.mayLackKeys {
+			out.mayLackKeys = false
+			out.warn("an earlier release kept no keys, so a request that it has taken is stored again if it is repeated")
+			out.noteGap(0)
+		}
 		request = &keyedRequest{id: id, name: id.positionName()}
 		delete(k.changed, id) // it may have been forgotten, and now its entries will move its position
 	}

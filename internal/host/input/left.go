@@ -42,7 +42,7 @@ func (f *follower) leave(l *logFile, now time.Time) {
 		l.isLeft, l.activeAt = true, now
 	}
 	// File times are coarse, so only a time that is well past shows a later write by changing.
-	l.isAtRest = l.at.offset == l.size && now.Sub(time.Unix(0, l.modified)) >= rotationQuiet && !l.hasGrown() && l.isChecked()
+	l.isAtRest = l.at.offset == l.size && now.Sub(time.Unix(0, l.modified)) >= rotationQuiet && !l.hasGrown() && l.isChecked() && !l.isPadded()
 }
 
 func isRemoved(info fs.FileInfo) bool { return info.Sys().(*syscall.Stat_t).Nlink == 0 }
@@ -53,7 +53,7 @@ func (f *follower) watchLeft(l *logFile, info fs.FileInfo, now time.Time) {
 		l.removedAt = now
 		l.hurriedBytes = 2 * info.Size() // for the recheck that is under way, and one more
 	}
-	if !l.isLeft || info.Size() <= l.size {
+	if !l.isLeft || l.textSize(info) <= l.size {
 		return
 	}
 	if !l.grewLate {

@@ -28,11 +28,13 @@ type pattern struct {
 
 	// since is a time by which each log that matched had a member. What was rotated
 	// since then is read, although its log was not known yet. It is zero at the first start.
-	since   time.Time
-	changes folderChanges
-	watch   visitWatch
-	watched map[string]int32 // the watches of the folders that the last look has searched
-	group   *errgroup.Group
+	since    time.Time
+	changes  folderChanges
+	watch    visitWatch
+	watched  map[string]int32 // the watches of the folders that the last look has searched
+	dangling map[string]bool  // the links without a member whose targets are watched
+	lookedAt time.Time        // when the last look began
+	group    *errgroup.Group
 
 	writeWatch writeWatch
 
@@ -78,8 +80,8 @@ func (p *pattern) run(stop context.Context, out *sink) error {
 		}
 	}
 	if p.changes.hasLooked {
-		_, searched, _ := p.glob.expand(p.folders) // the last look has reported any trouble
-		p.watchFolders(searched)
+		paths, searched, _ := p.glob.expand(p.folders) // the last look has reported any trouble
+		p.watchFolders(withFoldersOfTargets(searched, danglingLinks(paths)))
 		p.watchVisits(searched)
 		p.accountForVisits(p.visits.all())
 		p.writeWatch.end(p.written, out)
@@ -140,7 +142,8 @@ func (p *pattern) look(stop context.Context) error {
 	began := time.Now()
 	endedVisits, presentVisits := p.visits.all()
 	paths, searched, trouble := p.glob.expand(p.folders)
-	p.watchFolders(searched)
+	dangling := danglingLinks(p.withoutPresentLogs(paths))
+	p.watchFolders(withFoldersOfTargets(searched, dangling))
 	p.watchVisits(searched)
 	if p.writeWatch.isDue() {
 		p.noteNamelessWrites()
@@ -167,7 +170,9 @@ func (p *pattern) look(stop context.Context) error {
 			trouble = cmp.Or(trouble, p.add(stop, path))
 		}
 	}
+	p.watchTargets(dangling)
 	p.accountForVisits(endedVisits, presentVisits)
+	p.lookedAt = began
 	if trouble == nil || p.since.IsZero() {
 		p.since = began
 	}
@@ -270,6 +275,7 @@ func (p *pattern) start(stop context.Context, f *follower, prepare func() []stor
 func (p *pattern) retire(f *follower) {
 	f.out.input.Remove()
 	p.owners.keepOnly(f, nil)
+	p.visits.unwatch(targetKey(f.path))
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	delete(p.members, f.path)

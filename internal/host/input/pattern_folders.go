@@ -48,14 +48,15 @@ func (s *Set) lookAtPatternsFolders(stop context.Context) {
 		looking, done := context.WithCancel(patience)
 		go func() {
 			defer done()
-			_, searched, _ := p.glob.expand(p.folders)
-			p.changes.atStart.Store(timesOf(searched))
+			paths, searched, _ := p.glob.expand(p.folders)
+			p.changes.atStart.Store(timesOf(withFoldersOfTargets(searched, danglingLinks(paths))))
 		}()
 		<-looking.Done()
 	}
 }
 
-// watchFolders takes those that a look has searched. They may have been mounted only after the start.
+// watchFolders takes those that a look has searched, and those that its dangling links lead into.
+// They may have been mounted only after the start.
 func (p *pattern) watchFolders(searched []string) {
 	c := &p.changes
 	c.last = timesOf(searched)

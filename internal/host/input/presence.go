@@ -27,6 +27,7 @@ const (
 	configured standing = iota + 1
 	hadSender           // and should always have one
 	missing             // a note has said that it is no longer configured
+	keepsKeys           // of the roster itself: no request has been taken whose key the spool may lack without a note
 )
 
 // An Expectation says how long some inputs may be silent.
@@ -101,10 +102,12 @@ func (s *Set) lastingName(name string) string {
 // watchPresence sets up what is expected of each input, and seals which inputs of earlier runs are missing.
 func (s *Set) watchPresence(host *emitter.Host, sinks map[string]*sink) {
 	roster := s.readRoster(host)
+	lacksKeys := mayLackKeys(host)
 	hasAny := len(roster) > 0 || len(s.given) > 0
 	var watched []string
 	for name, out := range sinks {
 		out.input.List()
+		out.mayLackKeys = lacksKeys
 		expected, isGiven := s.config.expectationOf(name, s.given[name])
 		if expected.LongestSilence > 0 {
 			(*batching.Input)(out.input).ExpectAcrossRuns(expected.LongestSilence, silencePrefix+s.lastingName(name))
@@ -131,9 +134,25 @@ func (s *Set) watchPresence(host *emitter.Host, sinks map[string]*sink) {
 		s.reportMissing(host, name, roster[name])
 	}
 	forgetOtherSilences(host, watched)
-	if hasAny {
-		setStanding(host, "", configured) // if that fails, the next start reads the old positions again
+	ofRoster := keepsKeys
+	if lacksKeys {
+		ofRoster = configured
 	}
+	if hasAny {
+		setStanding(host, "", ofRoster) // if that fails, the next start reads the old positions again
+	}
+}
+
+// mayLackKeys reports whether a release that kept no keys may have taken requests for this spool, and no note says so
+// yet. The first request with a key gets that note, so the position of any request shows that it is sealed.
+func mayLackKeys(host *emitter.Host) bool {
+	isOfListener := func(source string) bool {
+		return takesRequests(strings.TrimPrefix(source, rosterPrefix)) || takesRequests(strings.TrimPrefix(source, "listener "))
+	}
+	isOfRequest := func(source string) bool { return strings.HasPrefix(source, requestPrefix) }
+	sources := host.Sources()
+	mayHaveTakenAny := host.FirstSeq() > 1 && slices.ContainsFunc(sources, isOfListener)
+	return standingOf(host, "") != keepsKeys && mayHaveTakenAny && !slices.ContainsFunc(sources, isOfRequest)
 }
 
 // forgetOtherSilences drops those that this run could not see end.

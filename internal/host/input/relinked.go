@@ -76,8 +76,7 @@ func (f *follower) noteMovedLinks(isSameFile bool) {
 	if err != nil {
 		return // the look reports a path that leads nowhere
 	}
-	wasAway := len(f.gaps) > 0 || time.Since(f.glancedAt) > longestGap
-	if f.links.last != (linkState{}) && state.hasMovedSince(f.links.last, renamedBy) && wasAway && isSameFile && f.headHasName() {
+	if f.links.last != (linkState{}) && state.hasMovedSince(f.links.last, renamedBy) && f.wasAway() && isSameFile && f.headHasName() {
 		f.note(emitter.SourceLost, "a link to the log was replaced while the emitter did not look: nothing shows whether it has led to another file in between")
 	}
 	f.links.last = state

@@ -241,7 +241,7 @@ func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []v
 		}
 	}
 	f.nameWasOthers = f.nameIsOthers && f.othersBorn <= head.horizon // the last run has left this very file to the other
-	f.gaps = []gap{gapSince(last.position, all)}
+	f.gaps = []gap{gapSince(last.position, head.at.offset, all)}
 	own, isListed := head.versionIn(all)
 	if own.current {
 		if err := f.checkHead(stop, last.position, slices.Contains(truncated, len(files)-1)); err != nil {

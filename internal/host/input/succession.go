@@ -44,6 +44,7 @@ func (f *follower) look(now time.Time) error {
 	if !f.isMember {
 		f.watch.watch(f.visits, filepath.Dir(f.path), f.out)
 	}
+	f.watchTarget()
 	all, err := f.versions()
 	if err != nil {
 		return err
@@ -51,6 +52,7 @@ func (f *follower) look(now time.Time) error {
 	f.folder.versions, f.folder.listedAt, f.folder.modified = all, now, modified
 
 	_, hasName := currentOf(all)
+	f.hasLog.Store(hasName || f.nameIsOthers)
 	f.isNameless = false
 	before := f.head()
 	if before != nil {

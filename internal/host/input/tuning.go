@@ -44,6 +44,8 @@ const (
 	mostReadingsOfAFolder = 5
 	// longestGap is the longest time between two looks after which the folders nearby are not searched.
 	longestGap = 250 * time.Millisecond
+	// longestBanner is how much of a log may be the same after a truncation, for a copy to be searched for after a gap.
+	longestBanner = 4 << 10
 	// A member whose log has not changed for dormantAfter looks less often, for every filesAtFullPace that are open.
 	dormantAfter    = 5 * time.Second
 	filesAtFullPace = 128

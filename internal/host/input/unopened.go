@@ -10,8 +10,9 @@ import (
 // Each visit is accounted for by a file that some follower has opened, or else by a note (R25).
 
 const (
-	whyUnopened   = "a file got a log's name, and had gone before it could be opened"
-	whyOverflowed = "too many files have come and gone to tell whether all were read"
+	whyUnopened        = "a file got a log's name, and had gone before it could be opened"
+	whyOverflowed      = "too many files have come and gone to tell whether all were read"
+	whyFolderIsAnother = "a log's folder was replaced while the emitter did not look: it may have been rotated unseen more than once"
 )
 
 // A visitWatch is an input's use of the visits.
@@ -22,7 +23,11 @@ type visitWatch struct {
 
 // watch returns the number of the folder's watch, which is zero if it has none.
 func (w *visitWatch) watch(all *visits, folder string, out *sink) int32 {
-	watch, err := all.watch(folder)
+	return w.watchAs(all, folder, folder, out)
+}
+
+func (w *visitWatch) watchAs(all *visits, folder, key string, out *sink) int32 {
+	watch, err := all.watch(folder, key)
 	if err != nil && !w.hasFailed {
 		w.hasFailed = true
 		out.log.Warn("inotify cannot watch a folder, so a file that comes and goes between two looks may go unseen", "folder", folder, "error", err)
@@ -94,6 +99,11 @@ func (p *pattern) watchVisits(searched []string) {
 		if isNew && before != nil {
 			p.noteLossInNewFolder(folder)
 		}
+		// No watch shows a folder above the root, or where a link has led.
+		isReplaced := isNew && earlier != 0 && p.watched[folder] != 0
+		if isReplaced && p.wasAway() && (folder == p.glob.root() || isLink(folder)) {
+			p.noteLoss(whyFolderIsAnother)
+		}
 	}
 	for folder := range before {
 		if _, isSearched := p.watched[folder]; !isSearched {
@@ -125,10 +135,17 @@ func (p *pattern) accountForVisits(ended []string, present map[string]*visit) {
 		why = whyOverflowed
 	}
 	if why != "" {
-		p.out.warn(why)
-		p.out.input.Report(emitter.SourceLost, 0)
+		p.noteLoss(why)
 	}
 }
+
+func (p *pattern) noteLoss(why string) {
+	p.out.warn(why)
+	p.out.input.Report(emitter.SourceLost, 0)
+}
+
+// wasAway reports whether the look that is under way is late.
+func (p *pattern) wasAway() bool { return time.Since(p.lookedAt) > patternInterval+longestGap }
 
 // Close ends the watches of all followers.
 func (f *follower) Close() error {

@@ -22,12 +22,16 @@ type stamp struct{ size, modified int64 }
 func stampOf(info fs.FileInfo) stamp { return stamp{info.Size(), info.ModTime().UnixNano()} }
 
 // hasChangedWithoutGrowth takes what l is like now, and compares that with the last look.
-// A copy has no writer, and may still be given its original's time.
+// A copy has no writer, and may still be given its original's time. A file with padding is filled without growing.
 func (l *logFile) hasChangedWithoutGrowth(info fs.FileInfo) bool {
 	before, now := l.seen, stampOf(info)
 	l.seen = now
 	isFirstLook := before == stamp{}
-	if l.isCopy || now == before || now.size != before.size && !isFirstLook {
+	isBeingFilled := now.size > 0 && now.size == l.paddedSize
+	if !l.isPadded() {
+		l.paddedSize = 0
+	}
+	if l.isCopy || isBeingFilled || now == before || now.size != before.size && !isFirstLook {
 		return false
 	}
 	canTell := awaitWrites(l.file)

@@ -28,10 +28,11 @@ type visits struct {
 
 	mu         sync.Mutex
 	inotify    int
-	failure    error              // why there is no instance of inotify
-	watches    map[string]int32   // by folder
-	folders    map[int32][]string // by watch, as they are spelled
-	present    map[string]*visit  // by path
+	failure    error                  // why there is no instance of inotify
+	watches    map[string]int32       // by folder
+	folders    map[int32][]string     // by watch, as they are spelled
+	targets    map[string]targetWatch // by targetKey
+	present    map[string]*visit      // by path
 	ended      map[string][]*visit
 	departed   map[string]*visit // by wentTo, for as long as the file has that path
 	overflows  int               // how often the kernel has dropped reports
@@ -43,7 +44,7 @@ type visits struct {
 
 func newVisits(given *givenPaths) *visits {
 	v := &visits{
-		given: given, watches: map[string]int32{}, folders: map[int32][]string{},
+		given: given, watches: map[string]int32{}, folders: map[int32][]string{}, targets: map[string]targetWatch{},
 		present: map[string]*visit{}, ended: map[string][]*visit{}, departed: map[string]*visit{}, readAt: time.Now(),
 	}
 	v.writes.empty = map[string]*visit{}
@@ -62,8 +63,8 @@ func (v *visits) close() {
 	v.writes.close()
 }
 
-// watch is for the folder that a path leads to at present.
-func (v *visits) watch(folder string) (int32, error) {
+// watch is for the folder that a path leads to at present. Its key is that path, or a targetKey.
+func (v *visits) watch(folder, key string) (int32, error) {
 	v.mu.Lock()
 	failure := v.failure
 	v.mu.Unlock()
@@ -72,25 +73,26 @@ func (v *visits) watch(folder string) (int32, error) {
 	}
 	watch, err := unix.InotifyAddWatch(v.inotify, folder, unix.IN_CREATE|unix.IN_DELETE|unix.IN_MOVE|folderWatch)
 	if err == unix.ENOENT || err == unix.ENOTDIR {
-		v.unwatch(folder)
+		v.unwatch(key)
 		return 0, nil
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if err == nil && v.watches[folder] != int32(watch) {
-		v.endWatch(folder)
-		v.watches[folder] = int32(watch)
-		v.folders[int32(watch)] = append(v.folders[int32(watch)], folder)
+	if err == nil && v.watches[key] != int32(watch) {
+		v.endWatch(key)
+		v.watches[key] = int32(watch)
+		v.folders[int32(watch)] = append(v.folders[int32(watch)], key)
 		v.read()
 	}
-	delete(v.newFolders.unwatched, folder)
-	return v.watches[folder], err
+	delete(v.newFolders.unwatched, key)
+	return v.watches[key], err
 }
 
 func (v *visits) unwatch(folder string) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.endWatch(folder)
+	delete(v.targets, folder)
 }
 
 // endWatch is unwatch for a caller that holds v.mu.
@@ -122,7 +124,10 @@ func (v *visits) read() {
 		}
 		from := movedFrom[event.Cookie]
 		for _, folder := range v.folders[event.Wd] {
-			path := filepath.Join(folder, string(name))
+			path, isWanted := v.pathOf(folder, string(name))
+			if !isWanted {
+				continue
+			}
 			if event.Mask&unix.IN_ISDIR != 0 {
 				v.newFolders.add(event, path)
 				continue
