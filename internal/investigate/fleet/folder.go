@@ -186,7 +186,7 @@ func (f *folder) summarize(s *Summary) error {
 	for _, host := range s.Unknown {
 		reports = append(reports, standIn(host, rebuild.Unavailable, rebuild.ErrUnknownHost.Error()))
 	}
-	round := report.Round{Warnings: append(s.ReceiptWarnings(), s.Gone.Sentences()...), Excuses: s.Excuses}
+	round := report.Round{Warnings: slices.Concat(s.ReceiptWarnings(), s.Gone.Sentences(), GrantWarnings(f.investigator.Patterns())), Excuses: s.Excuses}
 	if s.Slice != (Slice{}) {
 		round.Slice = s.Slice.String()
 	}

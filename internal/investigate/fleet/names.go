@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/shardwitness/shardwitness/internal/glob"
@@ -75,4 +76,12 @@ func (f *folder) checkNames(hosts []string) error {
 		byLowerCase[lower] = host
 	}
 	return nil
+}
+
+// GrantWarnings has a sentence if the patterns of a grant leave hosts out.
+func GrantWarnings(patterns []string) []string {
+	if slices.Contains(patterns, "*") {
+		return nil
+	}
+	return []string{fmt.Sprintf("The grant covers only %.200q: the verdict says nothing of other hosts.", strings.Join(patterns, " "))}
 }
