@@ -156,7 +156,7 @@ func (s *Server) advance(search *awaitedSearch) (hasEnded bool) {
 		if !s.stopAwaitingUnsaved(id) {
 			if search.logged != id {
 				search.logged = id
-				s.log.Warn("a missing object had entries that may have been saved, and too few peers can supply them: check --remote", "stream", id)
+				s.log.Warn("a missing object had entries that may have been saved, and too few peers can supply them: check the disks and the remote store", "stream", id)
 			}
 			search.nextAsking = time.Now().Add(s.config.AskAboutAwaitedEvery)
 			return false

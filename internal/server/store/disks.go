@@ -25,7 +25,7 @@ type dataDisk struct {
 	*disk.Disk
 	role        diskRole
 	isTaking    atomic.Bool   // a move to it is under way
-	unremovable sync.Map      // the names of unwanted objects that it has failed to remove
+	unremovable sync.Map      // the names of unwanted objects that it has failed to remove, with Store.Losses at that time
 	unverified  chan struct{} // wakes the reading of its objects
 	isForgotten bool          // it is left out of the roster
 	reported    disk.State    // the last that was logged; only its looks use this
@@ -202,8 +202,9 @@ func (s *Store) punchObject(f *file, blocks []frame.Extent) error {
 // may be sounder than that, and is found later, as a stray.
 func (s *Store) removeFromItsDisk(f *file) {
 	d, name := f.disk.Load(), f.object()
+	losses := s.Losses()
 	if d != nil && d.Has(name) && d.Remove(name) != nil {
-		d.unremovable.Store(name, true) // the failure shows in the disk's health
+		d.unremovable.Store(name, losses) // the failure shows in the disk's health
 	}
 }
 
@@ -283,10 +284,11 @@ func (s *Store) isDuplicate(d *dataDisk) bool {
 	return folder != [2]uint64{} && slices.ContainsFunc(s.disks.all[:slices.Index(s.disks.all, d)], isSame)
 }
 
-// mayHaveWantedObject also counts the strays that are not settled yet.
+// mayHaveWantedObject also counts the strays that are not settled yet, or not since the last loss.
 func (s *Store) mayHaveWantedObject(d *dataDisk) bool {
 	return slices.ContainsFunc(d.Names(), func(name string) bool {
-		_, isUnwanted := d.unremovable.Load(name)
+		losses, _ := d.unremovable.Load(name)
+		isUnwanted := losses == s.Losses()
 		f, _ := s.parseOwnName(name)
 		return f != nil && !isUnwanted
 	})

@@ -145,6 +145,7 @@ func (s *Store) loadAccount() (unlisted []*file, err error) {
 		saved, f.counted = segments[f.id]
 		delete(segments, f.id)
 		if f.counted && f.isMoved() && saved.Cut {
+			s.noteAway(f)
 			s.losses.begin() // an older catalogue may not know that the object is back
 			defer s.disks.mustPlace.Store(true)
 		}

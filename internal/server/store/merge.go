@@ -36,6 +36,7 @@ func (s *Store) mergeSegments() error {
 // mendSegments rewrites damaged segments, to be rid of their marks. A remote
 // one gets time first, in case its store stops giving wrong bytes. One whose
 // object is missing is left as it is, so that the object can be put back.
+// So is one whose object is cut short, until the rest is repaired.
 func (s *Store) mendSegments(pace pacer) error {
 	for _, f := range s.view.Load().segments {
 		if !f.hurt.Load() || isGone(f) || f.lacksObject() || f.Size+f.RemoteSize > s.free.Load()-s.reserve() {
@@ -103,6 +104,9 @@ func (s *Store) paceOn(d *dataDisk) pacer {
 func (s *Store) merge(group []*file, pace pacer) error {
 	f := s.newFile(group[0].first, group[len(group)-1].last, 0)
 	for _, g := range group {
+		if isAwaited, err := s.awaitsRestOfObject(g); isAwaited || err != nil {
+			return err
+		}
 		f.generation = max(f.generation, g.generation+1)
 	}
 	err := s.replace(f, group, pace)

@@ -35,7 +35,7 @@ func (s *Store) forgetRepaired() (failure error) {
 		}
 		err := s.withClaim([]*file{f}, func() error {
 			isAwaited, err := s.isAnyAwaited(f)
-			if isAwaited || err != nil {
+			if isAwaited || err != nil || !f.lacksObject() {
 				return err
 			}
 			return s.forget(f)
@@ -64,7 +64,16 @@ func (s *Store) isAnyAwaited(f *file) (bool, error) {
 	if err == errAwaited {
 		return true, nil
 	}
-	return f.failedReads.Load() > failedReads || !f.lacksObject(), err
+	return f.failedReads.Load() > failedReads, err
+}
+
+// awaitsRestOfObject reports whether f's object is cut short, and what it lacks is not yet held elsewhere.
+// No rewrite may then replace f, whose indexes alone say what that is.
+func (s *Store) awaitsRestOfObject(f *file) (bool, error) {
+	if !f.lacksSomeOfObject() || f.lacksObject() {
+		return false, nil
+	}
+	return s.isAnyAwaited(f)
 }
 
 // forget leaves the object alone, wherever that is. The caller has claimed f.
@@ -209,8 +218,8 @@ func (s *Store) indexStray(f *file) error {
 // absorbStray appends what the store lacks of an object, and then removes that.
 // As in a rewrite, bytes that are wrong for the first time are read again.
 //
-// An object with damaged indexes looks like one that is still being copied. So it goes only if it is
-// unchanged since an earlier attempt, or if it has been replaced, which was done with those indexes.
+// A damaged object looks like one that is still being copied. So it goes only if it is unchanged since
+// an earlier attempt. That it has been replaced shows nothing: the replacement has only what could be read then.
 func (s *Store) absorbStray(f *file, isUnchanged bool) error {
 	for {
 		marks, losses, purges := f.marks(), s.Losses(), s.purges.Load()
@@ -221,16 +230,21 @@ func (s *Store) absorbStray(f *file, isUnchanged bool) error {
 		if err != nil && err != errNoIndex {
 			return unlessAway(err)
 		}
+		if f.marks() > marks {
+			continue
+		}
 		isReplaced := s.view.Load().hasReplaced(f)
-		if isDamaged && !isReplaced && !isUnchanged {
-			s.counts.damaged.Add(1)
-			s.opts.Logger.Warn("an object's own indexes are damaged: what is lost will be repaired", "file", f.stem())
+		if (isDamaged || f.marks() > 0) && !isUnchanged {
+			if isDamaged && !isReplaced {
+				s.counts.damaged.Add(1)
+				s.opts.Logger.Warn("an object's own indexes are damaged: what is lost will be repaired", "file", f.stem())
+			}
 			return nil
 		}
 		if err == errNoIndex && !isReplaced {
 			return err
 		}
-		isAllHeld := f.marks() == marks && s.Losses() == losses && !s.isAnyLifted(purges)
+		isAllHeld := s.Losses() == losses && !s.isAnyLifted(purges)
 		if isAllHeld {
 			break
 		}
