@@ -13,6 +13,7 @@ import (
 // The search for rivals goes by outlines, and those leave out what is on a disk or in a bucket that is
 // away. The peers cannot make up for that (R16) if theirs are away too, as after a power cut. But the
 // indexes are still here, and a span is enough to find every rival but one at a batch's own position.
+// There the server takes only a batch from which the chain of fingerprints leads to the span's tip.
 
 var errUnseen = &wire.Error{Code: wire.CodeLater, Text: "what this server holds at that position is on a disk or in a remote store that is away"}
 
@@ -39,9 +40,22 @@ func (s *StreamState) isKnownToBeClear(record *agree.Vote) bool {
 
 // checkUnseen returns errUnseen if a search may have missed a rival of a record, whose own epoch is e.
 // It must come after that search, so that it covers an object which has gone missing meanwhile.
+func (s *StreamState) checkUnseen(e *EpochState, record *agree.Vote, bill *budget.Work) error {
+	return s.compareWithUnseen(e, record, bill, func() {})
+}
+
+// checkUnseenOffer is checkUnseen for a record whose fingerprint this server has worked out itself.
+func (s *StreamState) checkUnseenOffer(e *EpochState, offer *Offer, bill *budget.Work) error {
+	return s.compareWithUnseen(e, &offer.Vote, bill, func() {
+		offer.IsAtMissingPosition = true
+		s.ledger.links.add(&offer.Vote) // even if it is held again, since those before it may not be
+	})
+}
+
+// compareWithUnseen calls atMissingPosition before it compares a batch with a span that has its position.
 //
 // Like findRival, it looks no further than the nearest epochs on either side.
-func (s *StreamState) checkUnseen(e *EpochState, record *agree.Vote, bill *budget.Work) (err error) {
+func (s *StreamState) compareWithUnseen(e *EpochState, record *agree.Vote, bill *budget.Work, atMissingPosition func()) (err error) {
 	if s.isKnownToBeClear(record) {
 		return nil
 	}
@@ -58,8 +72,16 @@ func (s *StreamState) checkUnseen(e *EpochState, record *agree.Vote, bill *budge
 
 	isBeyondAll := true
 	err = files.SpansOnceAway(s.id, epochs, func(epoch uint32, span *chain.Span) error {
-		if mayHideRival(span, epoch, e, record) {
+		if _, hasRival := agree.RivalIn(span, epoch, record); hasRival {
 			return errUnseen
+		}
+		index := record.Position.Index
+		if epoch == e.number() && span.Indexes.Has(index) && !record.IsForCheckpoint() {
+			atMissingPosition()
+			wasCompared := e.candidates(index) > 0 // repair has brought it back
+			if !wasCompared && !s.ledger.links.showIn(span, record) {
+				return errUnseen
+			}
 		}
 		end := chain.Position{Epoch: epoch, Index: span.Indexes.Last}
 		isBeyondAll = isBeyondAll && end.Compare(record.Position) < 0
@@ -75,19 +97,6 @@ func (s *StreamState) checkUnseen(e *EpochState, record *agree.Vote, bill *budge
 		s.cleared = &clearance{absences: absences, record: *record}
 	}
 	return nil
-}
-
-// mayHideRival reports whether a span of some epoch, of which only the index is known, may have a rival of a record.
-//
-// An index has no batch's name. So a batch at a position of the span can be compared only
-// if its own epoch, e, shows that position too, as it does once repair has brought it back.
-func mayHideRival(span *chain.Span, epoch uint32, e *EpochState, record *agree.Vote) bool {
-	if _, hasRival := agree.RivalIn(span, epoch, record); hasRival {
-		return true
-	}
-	index := record.Position.Index
-	isAtItsPosition := epoch == e.number() && span.Indexes.Has(index)
-	return isAtItsPosition && !record.IsForCheckpoint() && e.candidates(index) == 0
 }
 
 // checkUnseenFor is checkUnseen for the test from before the switch (R37). A part does not say

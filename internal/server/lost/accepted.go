@@ -18,27 +18,35 @@ const (
 	acceptedFile = "accepted-losses"
 )
 
-// withoutAccepted accepts nothing by a line that it cannot read.
 func (s *Search) withoutAccepted(holes []Hole) []Hole {
 	if len(holes) == 0 {
 		return nil
 	}
+	return slices.DeleteFunc(holes, s.readAccepted().covers)
+}
+
+// acceptedHoles has the numbers that are accepted, by the name of their stream.
+type acceptedHoles map[string][]Hole
+
+func (a acceptedHoles) covers(hole Hole) bool {
+	return slices.ContainsFunc(a[hole.Stream.String()], func(accepted Hole) bool { return accepted.covers(hole) })
+}
+
+// readAccepted accepts nothing by a line that it cannot read.
+func (s *Search) readAccepted() acceptedHoles {
 	text, err := durable.ReadFile(s.config.FS, filepath.Join(s.config.Data, acceptedFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return holes
+		return nil
 	}
 	accepted, badLine := parseAccepted(string(text))
 	if err := errors.Join(err, badLine); err != nil {
 		s.complaints.Do(func() { s.config.Logger.Warn("cannot read all of "+acceptedFile, "error", err) })
 	}
-	return slices.DeleteFunc(holes, func(hole Hole) bool {
-		return slices.ContainsFunc(accepted[hole.Stream.String()], func(a Hole) bool { return a.covers(hole) })
-	})
+	return accepted
 }
 
-// parseAccepted returns the numbers that are accepted, by the name of their stream.
-func parseAccepted(text string) (accepted map[string][]Hole, err error) {
-	accepted = map[string][]Hole{}
+func parseAccepted(text string) (accepted acceptedHoles, err error) {
+	accepted = acceptedHoles{}
 	for line := range strings.FieldsSeq(strings.TrimPrefix(text, "\ufeff")) {
 		colon := strings.LastIndex(line, ":")
 		hole, scanErr := parseNumbers(line[colon+1:])
@@ -62,7 +70,8 @@ func parseNumbers(text string) (hole Hole, err error) {
 }
 
 // list brings the operator's file up to date. After a failure, the next pass tries again.
-func (s *Search) list(holes []Hole) {
+func (s *Search) list(lost []Hole) {
+	holes := slices.Concat(lost, s.awaited)
 	if s.hasListed && slices.Equal(holes, s.listed) {
 		return
 	}
@@ -78,8 +87,8 @@ func (s *Search) list(holes []Hole) {
 			return
 		}
 	}
-	if len(holes) > 0 {
-		s.config.Logger.Error("saved entries are missing, and fewer than four peers have them", "runs", len(holes), "first", holes[0].String(), "list", name)
+	if len(lost) > 0 {
+		s.config.Logger.Error("saved entries are missing, and fewer than four peers have them", "runs", len(lost), "first", lost[0].String(), "list", name)
 	}
 	s.listed, s.hasListed = holes, true
 }

@@ -34,6 +34,8 @@ type Config struct {
 	PayForLookUp func(chain.Stream)
 	// IsClosed reports whether a life can save nothing more.
 	IsClosed func(*trust.Enrollment) bool
+	// MayAwait reports whether anything may be awaited of a missing object.
+	MayAwait func() bool
 	FS       durable.FS
 	Data     string // the data folder
 	Logger   *slog.Logger
@@ -79,6 +81,9 @@ type Search struct {
 	tails   map[chain.Stream]suspect
 	proofs  [disperse.Servers]map[catchup.ThinEnd]proof
 
+	awaited       []Hole    // see awaited.go
+	nextAwaitedAt time.Time // when those are looked for again
+
 	listed     []Hole // in the file for the operator
 	hasListed  bool
 	complaints rate.Sometimes
@@ -106,7 +111,7 @@ type suspect struct {
 
 // New returns a Search that has found nothing out yet.
 func New(c Config) *Search {
-	s := &Search{config: c, complaints: rate.Sometimes{Interval: time.Minute}}
+	s := &Search{config: c, nextAwaitedAt: time.Now().Add(awaitedRest), complaints: rate.Sometimes{Interval: time.Minute}}
 	s.findings.Store(new(Findings))
 	return s
 }
@@ -130,6 +135,7 @@ func (s *Search) Run(ctx context.Context) {
 			return
 		case <-time.After(rest):
 		}
+		s.reviewAwaited(ctx)
 		round, _ := s.config.Repairer.Token()
 		if round != s.round {
 			s.round, s.levelAt = round, time.Time{}

@@ -8,6 +8,11 @@ const (
 	restForStream = 100 * time.Microsecond
 	shortestRest  = 250 * time.Millisecond
 
+	// What is awaited is first listed after awaitedRest. The rest between two such passes is longer by
+	// awaitedRestFactor times as long as the first of them took.
+	awaitedRest       = 10 * time.Second
+	awaitedRestFactor = 4
+
 	// maxHoles bounds what a stolen host can make a server remember of one stream. The last stands for all further ones.
 	maxHoles = 64
 	// maxEpochsRead bounds the work that it can cause in one pass.

@@ -20,6 +20,15 @@ type Awaited struct {
 	pieces []piece
 }
 
+// Numbers returns the first sequence number of the awaited pieces, and the one after their last.
+func (a *Awaited) Numbers() (first, next uint64) {
+	first = a.pieces[0].Span.FirstSeq
+	for _, p := range a.pieces {
+		first, next = min(first, p.Span.FirstSeq), max(next, p.Span.NextSeq)
+	}
+	return first, next
+}
+
 // AwaitsObject reports whether something of a stream is awaited.
 func (s *Store) AwaitsObject(name chain.Stream) (bool, error) {
 	awaited, err := s.FirstAwaited(name, 0)
@@ -48,11 +57,23 @@ func (s *Store) FirstAwaited(name chain.Stream, from uint32) (*Awaited, error) {
 }
 
 // FirstAwaitedIn is FirstAwaited for a range of epochs.
-func (s *Store) FirstAwaitedIn(name chain.Stream, epochs chain.Range) (awaited *Awaited, err error) {
-	if !s.LacksObjects() {
-		return nil, nil
+func (s *Store) FirstAwaitedIn(name chain.Stream, epochs chain.Range) (first *Awaited, err error) {
+	err = s.EachAwaited(name, epochs, func(awaited *Awaited) error {
+		first = awaited
+		return errAwaited
+	})
+	if err == errAwaited {
+		return first, nil
 	}
-	err = s.walk(name, epochs, func(parts []part, left *chain.Range) error {
+	return nil, err
+}
+
+// EachAwaited calls each for every epoch of which something is awaited, in their order.
+func (s *Store) EachAwaited(name chain.Stream, epochs chain.Range, each func(*Awaited) error) error {
+	if !s.LacksObjects() {
+		return nil
+	}
+	return s.walk(name, epochs, func(parts []part, left *chain.Range) error {
 		missing, err := s.piecesOfMissingObjects(parts, *left)
 		if err != nil || len(missing) == 0 {
 			return err
@@ -63,17 +84,16 @@ func (s *Store) FirstAwaitedIn(name chain.Stream, epochs chain.Range) (awaited *
 		}
 		slices.SortFunc(missing, comparePieces)
 		for epoch := range byEpoch(missing) {
-			awaited = awaitedAmong(epoch, held)
-			if awaited != nil {
-				return errAwaited
+			awaited := awaitedAmong(epoch, held)
+			if awaited == nil {
+				continue
+			}
+			if err := each(awaited); err != nil {
+				return err
 			}
 		}
 		return nil
 	})
-	if err == errAwaited {
-		return awaited, nil
-	}
-	return nil, err
 }
 
 // AwaitedStretches returns the stretches that the awaited epochs of a stream would have, if the objects were back.
@@ -152,8 +172,8 @@ func awaitedAmong(missing, held []piece) *Awaited {
 	return awaited
 }
 
-// StopAwaiting is for what the caller has shown never to have been saved. It deletes nothing,
-// and lasts until the object is back or the store is closed.
+// StopAwaiting is for what the caller has shown never to have been saved, or the operator has given up.
+// It deletes nothing, and lasts until the object is back or the store is closed.
 func (s *Store) StopAwaiting(awaited *Awaited) {
 	for _, p := range awaited.pieces {
 		p.file.stopAwaiting(p.Extents[0].Offset)

@@ -14,24 +14,20 @@ const (
 )
 
 // call runs work on the disk, and stops waiting for it if the disk hangs. The work may then finish at any
-// later time, so it must share no memory and no open file with the caller. Until it has, all calls fail at once, which
-// bounds the threads that a disk can hold.
+// later time, so it must share no memory and no open file with the caller. Until it has, all calls to that mount fail
+// at once, which bounds the threads that a disk can hold.
 func call[Result any](d *Disk, work func() (Result, error)) (none Result, _ error) {
-	if d.abandoned.Load() > 0 {
+	m := d.mount.Load()
+	if m.hangs() {
 		return none, ErrHung
 	}
 	var result Result
 	var err error
 	done := make(chan struct{})
-	run := func() {
+	d.start(func() {
 		defer close(done)
 		result, err = work()
-	}
-	if d.fs == durable.OS {
-		goApart(run)
-	} else {
-		go run() // a simulated disk may use any descriptor
-	}
+	})
 
 	ticks := time.NewTicker(tick)
 	defer ticks.Stop()
@@ -42,12 +38,20 @@ func call[Result any](d *Disk, work func() (Result, error)) (none Result, _ erro
 		case <-ticks.C:
 		}
 	}
-	d.abandoned.Add(1)
+	m.abandoned.Add(1)
 	go func() {
 		<-done
-		d.abandoned.Add(-1)
+		m.abandoned.Add(-1)
 	}()
 	return none, ErrHung
+}
+
+func (d *Disk) start(work func()) {
+	if d.fs == durable.OS {
+		goApart(work)
+	} else {
+		go work() // a simulated disk may use any descriptor
+	}
 }
 
 // do is call for work without a result.

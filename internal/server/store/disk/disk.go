@@ -68,7 +68,7 @@ type Disk struct {
 	fs     durable.FS
 	folder string
 
-	abandoned atomic.Int64 // calls that have not returned in time, and are still under way
+	mount atomic.Pointer[mount]
 
 	// changing is held for a look, and to change a name. A look thus never undoes what is newer than it.
 	changing gate.Lock
@@ -83,7 +83,9 @@ type Disk struct {
 
 // New returns a disk that counts as missing until its first look.
 func New(o Options) *Disk {
-	return &Disk{opts: o, fs: o.FS, folder: filepath.Join(o.Path, o.Owner), health: Health{State: Missing, MountPoint: o.MountPoint}}
+	d := &Disk{opts: o, fs: o.FS, folder: filepath.Join(o.Path, o.Owner), health: Health{State: Missing, MountPoint: o.MountPoint}}
+	d.mount.Store(new(mount))
+	return d
 }
 
 // Path returns the path that the operator has given.
@@ -97,7 +99,7 @@ func (d *Disk) Health() Health {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	h := d.health
-	if d.abandoned.Load() > 0 {
+	if d.mount.Load().hangs() {
 		h.State = Hung
 	} else if h.State == Sound && d.writeFailure != nil {
 		h.State, h.Cause = Unwritable, d.writeFailure

@@ -36,6 +36,7 @@ func (d *Disk) Look() (hasChanged bool) {
 		return false // that says nothing about the disk
 	case errors.Is(err, ErrHung):
 		found.State = Hung
+		d.lookForNewMount()
 	case errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || durable.IsFull(err):
 		found.State, found.Cause = Unwritable, err
 	case err != nil:
@@ -68,6 +69,7 @@ func (d *Disk) survey(found *Health) (objects map[string]durable.Info, err error
 	if err != nil {
 		return nil, err
 	}
+	d.mount.Load().fileSystem.Store(folder.FileSystem)
 
 	objects = d.objects // only the holder of changing writes it
 	isListed := d.Health().IsListed
