@@ -3,6 +3,7 @@ package server_test
 import (
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,7 +20,9 @@ func TestAServerTakesAgainWhatTheIndexOfALostDiskVouchesFor(t *testing.T) {
 		b.ready(all...)
 		checkpoint, first := h.Begin(), h.Batch(chain.More, []byte("first"))
 		copied := clone(h)
-		second, last := h.Batch(chain.More, []byte("second")), h.Batch(chain.More, []byte("last"))
+		second := h.Batch(chain.More, []byte("second"))
+		thief := clone(h)
+		last := h.Batch(chain.More, []byte("last"))
 		b.write(h, all, checkpoint, first, second, last)
 		time.Sleep(10 * time.Second)
 		// After a restart and a later write, the files of votes have none of this host's.
@@ -38,6 +41,14 @@ func TestAServerTakesAgainWhatTheIndexOfALostDiskVouchesFor(t *testing.T) {
 		for _, rival := range slices.Repeat(rivals, 2) {
 			l.refuses(wire.CodeLater, rival)
 		}
+		spoiled := *last
+		spoiled.Signature[0]++
+		spoiled.Tickets[0] = spoiled.Ticket(&thief.Epoch.Signer.Tickets[0])
+		if refusal := l.offer(&spoiled); refusal == nil || !strings.Contains(refusal.Reason.Text, "not signed") {
+			t.Fatalf("the answer to a spoiled signature is %+v", refusal)
+		}
+		l = b.dial(h, 0)
+		l.takes(checkpoint)
 		l.offer(first) // these two may be put off until the last is known
 		l.offer(second)
 		l.takes(last, first, second)

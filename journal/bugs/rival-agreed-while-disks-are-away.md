@@ -12,7 +12,7 @@ Asking what is awaited at that moment, as was first proposed, would not do. For 
 
 The other places that say "nothing is held" were read, and were right. Lists, statements, fetches and consents to cuts ask what is awaited. A life's enrollment and its last epoch, which registrars and retirement go by, come from the indexes. A block that is found damaged, or a file that is lost with its index, still makes its server one of the three faulty ones (R16).
 
-**Cost.** Nothing but one atomic load for each offer, until an object goes missing. After that, each life takes one more look at its indexes. A host that offers a batch again whose position is away on four or more servers waits until repair or the disks bring it back. If that is lost for good on seven, the host needs a new life.
+**Cost.** Nothing but one atomic load for each offer, until an object goes missing. After that, each life takes one more look at its indexes. At first this fix [could stop a crashed host](lost-disk-stops-a-crashed-host.md), and [did not outlast a second start](second-start-forgets-an-absence.md).
 
 **Test.** `TestAServerVotesForNoRivalOfWhatIsOnADiskThatIsAway` in `internal/server`.
 

@@ -293,6 +293,31 @@ func (b *bucket) endUpload(ctx context.Context, name string) error {
 // errVersionStays means that an object is hidden, and that the store has refused to remove a version of it.
 var errVersionStays = fmt.Errorf("%w: it keeps a version of an object that was removed", ErrRemote)
 
+// removeNewest is for a damaged object, which may have been written over a sound one. That then shows as a stray.
+func (b *bucket) removeNewest(ctx context.Context, name string) error {
+	brief, cancel := context.WithTimeout(ctx, b.timeout)
+	defer cancel()
+	info, err := b.client.StatObject(brief, b.name, b.key(name), minio.StatObjectOptions{})
+	isMissing := minio.ToErrorResponse(err).StatusCode == http.StatusNotFound
+	switch {
+	case isMissing || isRefusedForGood(err):
+		return nil // whatever is there shows as a stray too
+	case err != nil:
+		return remoteError(err)
+	case info.VersionID == "":
+		return b.remove(ctx, name)
+	}
+	return b.removeVersion(brief, b.key(name), info.VersionID)
+}
+
+func (b *bucket) removeVersion(ctx context.Context, key, id string) error {
+	err := b.client.RemoveObject(ctx, b.name, key, minio.RemoveObjectOptions{VersionID: id})
+	if codeOf(err) != "" {
+		return fmt.Errorf("%w: %s: %v", errVersionStays, key, err)
+	}
+	return remoteError(err)
+}
+
 // remove also drops the parts of an upload that was cut off, and all versions of the object.
 // A bucket that keeps versions would otherwise only hide what has expired or was purged.
 func (b *bucket) remove(ctx context.Context, name string) error {
@@ -344,12 +369,8 @@ func (b *bucket) removeVersions(ctx context.Context, key string, isVersioned boo
 		}
 	}
 	for _, id := range append(data, markers...) {
-		err := b.client.RemoveObject(ctx, b.name, key, minio.RemoveObjectOptions{VersionID: id})
-		if codeOf(err) != "" {
-			return fmt.Errorf("%w: %s: %v", errVersionStays, key, err)
-		}
-		if err != nil {
-			return remoteError(err)
+		if err := b.removeVersion(ctx, key, id); err != nil {
+			return err
 		}
 	}
 	return remoteError(ctx.Err())

@@ -230,11 +230,14 @@ func (s *Store) absorbStray(f *file, isUnchanged bool) error {
 		if err != nil && err != errNoIndex {
 			return unlessAway(err)
 		}
+		if isDamaged {
+			s.report(f, segment.UnknownMark, lossOfAnything)
+		}
 		if f.marks() > marks {
 			continue
 		}
 		isReplaced := s.view.Load().hasReplaced(f)
-		if (isDamaged || f.marks() > 0) && !isUnchanged {
+		if f.marks() > 0 && !isUnchanged {
 			if isDamaged && !isReplaced {
 				s.counts.damaged.Add(1)
 				s.opts.Logger.Warn("an object's own indexes are damaged: what is lost will be repaired", "file", f.stem())

@@ -93,6 +93,9 @@ func (s *Store) removeIfStillUnwanted(object unwantedObject) error {
 	if !s.isStillUnwanted(object) {
 		return nil
 	}
+	if object.file.hurt.Load() {
+		return s.bucket.removeNewest(s.ctx, object.file.object())
+	}
 	return s.bucket.remove(s.ctx, object.file.object())
 }
 

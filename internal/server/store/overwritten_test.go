@@ -1,0 +1,29 @@
+//go:build integration
+
+package store
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+)
+
+func TestMendingAnOverwrittenObjectUsesItsSoundVersion(t *testing.T) {
+	t.Parallel()
+	s := open(t, t.TempDir(), withLockedBucket(t, startS3(t)))
+	m := history(t, s, newHost(0))
+	must(t, s.moveSegments())
+	f := s.view.Load().segments[0]
+	for range 2 {
+		must(t, s.bucket.put(t.Context(), f.object(), bytes.NewReader(make([]byte, f.RemoteSize)), f.RemoteSize))
+	}
+	must(t, errors.Join(s.scrubSegment(f, s.unpaced()), s.mergeSegments()))
+	for range 5 {
+		must(t, errors.Join(s.removeUnwanted(), s.checkObjects(), s.settleObjects()))
+	}
+	m.check(t, s)
+	if slices.Contains(versionsIn(t, s), s.bucket.key(f.object())) {
+		t.Error("a version of it stays, where expiry would not reach it")
+	}
+}
