@@ -14,6 +14,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [copied-host-runs-on.md](copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
 | [copies-without-a-key-or-finding.md](copies-without-a-key-or-finding.md) | A request without a key can be stored twice |
 | [copy-of-an-empty-log-is-not-found.md](copy-of-an-empty-log-is-not-found.md) | `copytruncate` of a log that was empty can lose lines without a finding |
+| [damaged-blocks-are-forgotten.md](damaged-blocks-are-forgotten.md) | Servers forget what the damaged blocks of an object had |
 | [default-allowance-is-large.md](default-allowance-is-large.md) | Thirty stolen hosts may write as much as a whole fleet |
 | [endless-lists-cost-an-idle-server.md](endless-lists-cost-an-idle-server.md) | Liars who list invented streams without end keep an idle server busy |
 | [epoch-dated-ahead-is-unavailable.md](epoch-dated-ahead-is-unavailable.md) | An epoch that two clocks have dated ahead needs a grant that ends later |
@@ -179,6 +180,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [doubted-epoch-keeps-a-life.md](doubted-epoch-keeps-a-life.md) | One liar kept a dead host's whole life from being cut |
 | [drain-deletes-the-sound-copy.md](drain-deletes-the-sound-copy.md) | A drain deletes the sound copy of an object, and keeps a bad one |
 | [drain-never-begins.md](drain-never-begins.md) | A drain never begins while the data folder's disk is two thirds full |
+| [drained-disk-has-the-only-copy.md](drained-disk-has-the-only-copy.md) | A disk stays drained after the disk that took its objects has died |
 | [earlier-format-is-called-damage.md](earlier-format-is-called-damage.md) | A spool of format 1 was called damaged, and its credential another's |
 | [emit-limit-without-margin.md](emit-limit-without-margin.md) | An emitter's limit on its heap left no margin within 64 MB |
 | [empty-batch-ends-a-window.md](empty-batch-ends-a-window.md) | A copy's empty batch with a late time ends a window |
@@ -264,6 +266,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [hosts-missed-a-crash-before-a-new-life.md](hosts-missed-a-crash-before-a-new-life.md) | `hosts` did not list a crash that a reinstallation followed |
 | [http-redirection.md](http-redirection.md) | A POST to an unclean path was neither saved nor refused |
 | [hung-disk-blocks-a-restart.md](hung-disk-blocks-a-restart.md) | With one hung disk, a killed server cannot start again |
+| [hung-disk-cannot-be-replaced.md](hung-disk-cannot-be-replaced.md) | A hung disk cannot be replaced without a restart |
 | [hung-file-system-holds-a-stop.md](hung-file-system-holds-a-stop.md) | A file system that hung kept `emit` from stopping |
 | [idle-callers-blind-metrics.md](idle-callers-blind-metrics.md) | Eight idle callers blinded the monitoring |
 | [ignored-case-rewrites-a-range.md](ignored-case-rewrites-a-range.md) | `search -i -E` changed the ends of a range |
@@ -348,8 +351,10 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [long-run-misses-a-lost-tail.md](long-run-misses-a-lost-tail.md) | A long run missed a lost tail that only distant servers held |
 | [longer-rival-hides-an-awaited-batch.md](longer-rival-hides-an-awaited-batch.md) | A rival that starts inside an awaited batch has it called a gap |
 | [loss-after-a-statement-counts-as-denial.md](loss-after-a-statement-counts-as-denial.md) | The first rebuild after a loss took it for the denial of a ready server |
+| [loss-on-a-disk-cannot-be-accepted.md](loss-on-a-disk-cannot-be-accepted.md) | A loss on a further disk can never be accepted |
 | [lost-bucket-is-awaited.md](lost-bucket-is-awaited.md) | A batch that was never saved, in a lost bucket, keeps a server's statements about its host from counting |
 | [lost-bucket-is-not-forgotten.md](lost-bucket-is-not-forgotten.md) | A server that has lost its bucket keeps the indexes of what was in it |
+| [lost-disk-stops-a-crashed-host.md](lost-disk-stops-a-crashed-host.md) | One lost disk stops a crashed host |
 | [lost-vote-returns-at-a-start.md](lost-vote-returns-at-a-start.md) | A vote for another enrollment came back at a start |
 | [loud-hosts-alarm-waits-for-a-slow-spare.md](loud-hosts-alarm-waits-for-a-slow-spare.md) | A loud host's alarm waits for a slow spare |
 | [maintenance-page-is-damage.md](maintenance-page-is-damage.md) | A proxy's maintenance page is taken for a damaged object |
@@ -361,6 +366,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [margin-of-writes-ignores-cut-links.md](margin-of-writes-ignores-cut-links.md) | The margin of writes ignored cut links |
 | [margin-with-missing-objects.md](margin-with-missing-objects.md) | Servers that await their objects count towards the margin |
 | [margin-without-a-saved-batch.md](margin-without-a-saved-batch.md) | A server counted towards the margin while it lacked a saved batch |
+| [mend-removes-the-sound-version.md](mend-removes-the-sound-version.md) | Mending an overwritten remote object removes its sound version |
 | [misdated-rekeying.md](misdated-rekeying.md) | A wrong clock on the authority misdates a re-keying for good |
 | [missing-log-comes-and-is-rotated.md](missing-log-comes-and-is-rotated.md) | A missing log that came and was rotated between two looks lost lines |
 | [misspelt-order-succeeds.md](misspelt-order-succeeds.md) | A misspelt revocation or stop of a registrar's host succeeded |
@@ -381,6 +387,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [notes-counted-too-few-journal-records.md](notes-counted-too-few-journal-records.md) | Once, the notes counted 38 of 40 journal records that a test had removed |
 | [null-version-stays-in-the-bucket.md](null-version-stays-in-the-bucket.md) | A purge leaves its data in a versioned bucket, in silence |
 | [number-given-out-again.md](number-given-out-again.md) | A restored authority can give a life's number out again |
+| [object-deleted-while-it-is-copied.md](object-deleted-while-it-is-copied.md) | Servers delete an object that is still being copied |
 | [objects-that-are-not-given-out.md](objects-that-are-not-given-out.md) | A server stayed in the margin although it could read only its oldest remote object |
 | [old-clock-hides-a-stop-between-lives.md](old-clock-hides-a-stop-between-lives.md) | A new life that started with an old clock and no network hid the stop before it |
 | [old-cluster-file-hides-a-moved-server.md](old-cluster-file-hides-a-moved-server.md) | With an old cluster file, a server that had moved was taken for one that is down |
@@ -568,6 +575,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [search-withholds-after-a-fast-clock.md](search-withholds-after-a-fast-clock.md) | A search without an end withheld matches after a clock that was ahead |
 | [second-copy-keeps-a-drain-from-ending.md](second-copy-keeps-a-drain-from-ending.md) | A second copy of an object, or an empty one, keeps a drain from ending |
 | [second-path-spoils-moves.md](second-path-spoils-moves.md) | With two paths to one disk, every long move to it fails |
+| [second-start-forgets-an-absence.md](second-start-forgets-an-absence.md) | After a second start without their disks, servers agree on a rival |
 | [second-stop-hides-a-backlog.md](second-stop-hides-a-backlog.md) | A second stop hid the backlog of the first from `search --until` |
 | [segment-put-back.md](segment-put-back.md) | A segment that is put back leaves the ledger stale, and a rival gets a receipt |
 | [segment-that-came-back-lost-its-rows.md](segment-that-came-back-lost-its-rows.md) | A segment that came back lost its rows |
@@ -576,6 +584,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [setup-keeps-a-dead-enrollment.md](setup-keeps-a-dead-enrollment.md) | `setup host` called a host enrolled that could never save |
 | [short-freezes.md](short-freezes.md) | Freezes of under two seconds could be repeated unseen |
 | [short-lines-fail-the-fuzzers.md](short-lines-fail-the-fuzzers.md) | Very short lines failed the fuzzers of the framings |
+| [short-objects-are-forgotten.md](short-objects-are-forgotten.md) | Servers forget what a short object had, and claim a full margin |
 | [short-outage-leaves-holes-in-a-rebuild.md](short-outage-leaves-holes-in-a-rebuild.md) | An outage of two seconds left holes in a running rebuild |
 | [sibling-log-under-another-name.md](sibling-log-under-another-name.md) | Another live log could pass for a followed one |
 | [signal-exits-0-with-unread-input.md](signal-exits-0-with-unread-input.md) | After a signal, `emit` exited with 0 although standard input was unread |

@@ -2,7 +2,7 @@
 
 Open.
 
-**Kind.** A verdict can mislead, or say less than it could.
+**Kind.** Saved entries can be lost.
 
 **Effect.** If seven or more servers have wrong bytes in objects of the right length, as after copies that set the length first and were cut off, they forget what those blocks had. If all ten lack a host's last entries in that way, `status --wait` succeeds and a rebuild says `open`. Compare a copy with its source before you erase that.
 

@@ -31,7 +31,7 @@ func TestAThreadThatCallsADiskDoesNotHoldTheServersLock(t *testing.T) {
 	}
 	defer lock.Close()
 
-	d := &Disk{fs: durable.OS}
+	d := New(Options{FS: durable.OS})
 	var calls errgroup.Group
 	for range 50 {
 		calls.Go(func() error {
