@@ -63,3 +63,11 @@ With a higher priority it passed in 113 s at 93b3c97c, and in 128 s at 939b2f1d,
 We did not trace that difference. The test and its limit are unchanged, and the queue now runs it with only background jobs beside it.
 
 `TestFilesMayBeHarmedWhileAllTheBackgroundIsAtWork` ran out of time once, at a load of over 1,000. That is not traced.
+
+## Two limits in the tests' own tools
+
+- The simulator's runner called a process asleep if it had used no processor time lately, and a starved one uses none either. We infer that `TestAScheduleThatSpinsOrSleepsIsHung/spins` failed once for that, since it looks back only 200 ms.
+  A process with a thread that wants a core, or waits for the disk, is no longer asleep. That test is unchanged, and `TestAScheduleThatGetsNoCoreAtAllIsNotAsleep` is new.
+- The guides' tests gave themselves one second to copy the output of a block that had ended, and a restored authority's runbook once failed for that. It timed the test's process, and not the product. It is now as long as the block's own limit.
+
+`TestNoAttackStopsAServerOrTakesItPastItsMemory`, `TestServersWithMoreCallersThanFilesSurviveAPause` and `TestClientsAreConfirmedWithoutCopiesAlthoughSavesAreSlow` each failed once under heavy load. We found no output of those runs, and reading the tests gave no cause.

@@ -13,6 +13,6 @@ Open.
 **Found by** repeated runs of those tests.
 
 **Cause.** An emitter with `--timeout 1s` gave up at its stop, and a starved follower said that it was late. Other runs waited a minute in vain.
-An earlier exit of an idle emitter was not seen again. By reading, standard input counts all the time since its last read as waiting for room, so a stall of a second would do that.
+An earlier exit of an idle emitter was not seen again. Its [likely cause](freeze-uses-up-the-timeout.md) is fixed. The other failures are not.
 
 **Shown by.** Those two tests, under such a load.

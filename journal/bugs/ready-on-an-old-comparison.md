@@ -8,7 +8,7 @@ Open.
 
 **Breaks.** 39.
 
-**Shown by.** No test. It was seen once, in a run of `many-hosts.json` on a crowded machine.
+**Shown by.** `TestNoServerIsReadyOnAComparisonOfAlmostAMinuteAgo`. With real processes it was seen once, in a run of `many-hosts.json` on a crowded machine.
 
 **Found by** a review of [a fix that had changed only the lab](lab-judged-an-old-comparison.md).
 
@@ -18,3 +18,4 @@ Open.
 A bound of 30 s would be a false alarm, since a healthy server's comparison reaches that age in every turn.
 
 **What is left.** Reading the lists more often would take more of a fleet's links, and was not tried. Why the running server had missed those batches is not traced, and the lab still allows two minutes.
+It cannot be held to 30 s before the product is, or `many-hosts.json` would fail by chance.

@@ -134,7 +134,8 @@ func (m *machine) run(block string) string {
 		t.Fatalf("this would reach the real systemd:\n%s", script)
 	}
 	cmd := labtest.Command(ctx, "bash", "-euo", "pipefail", "-c", m.localize(script))
-	cmd.Dir, cmd.WaitDelay = m.root, time.Second
+	// WaitDelay also runs while this process is too starved to copy the output of a block that has ended.
+	cmd.Dir, cmd.WaitDelay = m.root, patience
 	cmd.Env = []string{"PATH=" + m.root + "/usr/local/bin:" + os.Getenv("PATH"), "HOME=" + m.root, "HOSTNAME=" + m.name, "N=" + strings.TrimPrefix(m.name, "witness-")}
 	var stdout, stderr strings.Builder
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr

@@ -273,10 +273,12 @@ func (o *emitOptions) feed(ctx context.Context, inputs *input.Set, e *emitter.Em
 // watch returns when waiting for the emitter is no longer any use. An outage
 // alone is no reason: while there is room, or clients can be pushed back, it is sat out.
 func (o *emitOptions) watch(stop, abort context.Context, inputs *input.Set, e *emitter.Emitter) error {
-	tick := time.NewTicker(max(o.timeout/10, 100*time.Millisecond))
+	lookEvery := max(o.timeout/10, 100*time.Millisecond)
+	tick := time.NewTicker(lookEvery)
 	defer tick.Stop()
 	tryServersAfter := lastChance(o.timeout)
 	var triedServersAt time.Time
+	var waited time.Duration // for room, by standard input
 	for lastRunning, running := time.Now(), stop.Done(); ; {
 		select {
 		case <-abort.Done():
@@ -295,7 +297,9 @@ func (o *emitOptions) watch(stop, abort context.Context, inputs *input.Set, e *e
 			lastRunning = time.Now()
 		}
 		s, stopping := e.Stats(), time.Since(lastRunning)
-		waiting := inputs.Waiting()
+		// A freeze counts as one look, since no server could be tried in it.
+		waited = min(inputs.Waiting(), waited+lookEvery)
+		waiting := waited
 		if waitsForItsAllowance(s) {
 			waiting = 0 // under a small allowance, one large entry can take longer than the timeout
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -45,6 +46,17 @@ func TestTheTableTheMarginAndReadyzAgree(t *testing.T) {
 			t.Errorf("%s: /readyz says %v, the margin is %+v, and the table has %+v", c.name, readyz, status.Margin, shown)
 		}
 	}
+}
+
+func TestNoServerIsReadyOnAComparisonOfAlmostAMinuteAgo(t *testing.T) {
+	answers := healthyAnswers()
+	answers[0].ComparedAgo = 58 * time.Second
+	shown := summarize(trust.Known{Own: fixture.New().Cluster}, answers, 0).Servers[0]
+	knownbug.Expect(t, "a comparison counts for a minute, and not for half of one", func(t testing.TB) {
+		if shown.State == "ready" {
+			t.Errorf("the table has %+v", shown)
+		}
+	})
 }
 
 func TestAWaitCountsAServerThatLacksOnlyWhatWasSavedSince(t *testing.T) {

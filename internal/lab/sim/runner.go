@@ -11,6 +11,7 @@ import (
 	"maps"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -97,10 +98,19 @@ func (r *Runner) hasUsedItsTime(ended *os.ProcessState) bool {
 func (r *Runner) watchForHang(ctx context.Context, pid int, giveUp func()) {
 	var watch hangWatch
 	for cluster.Sleep(ctx, r.Patience/looksInPatience) == nil {
-		if watch.isHung(cluster.ProcessorTime(pid), r.Patience) {
+		if watch.isHung(cluster.ProcessorTime(pid), r.Patience, waitsForTheMachine(pid)) {
 			giveUp()
 		}
 	}
+}
+
+// waitsForTheMachine reports whether a thread of a process wants a core, or waits for the disk.
+func waitsForTheMachine(pid int) bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid)) // the pattern is sound
+	return slices.ContainsFunc(threads, func(path string) bool {
+		status, _ := os.ReadFile(path) // a thread that has ended waits for nothing
+		return bytes.Contains(status, []byte("State:\tR")) || bytes.Contains(status, []byte("State:\tD"))
+	})
 }
 
 const (
@@ -112,12 +122,12 @@ const (
 // A hangWatch has the processor time that a process had used at each look so far.
 type hangWatch struct{ used []time.Duration }
 
-func (w *hangWatch) isHung(used, patience time.Duration) bool {
+func (w *hangWatch) isHung(used, patience time.Duration, isStarved bool) bool {
 	w.used = append(w.used, used)
 	if used > patience {
 		return true
 	}
-	if len(w.used) <= looksInPatience {
+	if isStarved || len(w.used) <= looksInPatience {
 		return false
 	}
 	usedLately := used - w.used[len(w.used)-1-looksInPatience]

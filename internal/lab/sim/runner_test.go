@@ -12,8 +12,17 @@ func TestAScheduleThatIsOnlyStarvedIsNotHung(t *testing.T) {
 	const inOneLook = patience / looksInPatience / 100 // a hundredth of a core
 	var watch hangWatch
 	for used := inOneLook; used < needed; used += inOneLook {
-		if watch.isHung(used, patience) {
+		if watch.isHung(used, patience, false) {
 			t.Fatalf("it is hung after %v of processor time", used)
+		}
+	}
+}
+
+func TestAScheduleThatGetsNoCoreAtAllIsNotAsleep(t *testing.T) {
+	var watch hangWatch
+	for look := range 3 * looksInPatience {
+		if watch.isHung(time.Millisecond, time.Second, true) {
+			t.Fatalf("it is hung at look %d", look)
 		}
 	}
 }
