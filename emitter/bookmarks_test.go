@@ -43,7 +43,9 @@ func TestAnAuditAndAShortWindowFindALogThatWasRewritten(t *testing.T) {
 			v := must(rebuild.ConnectOn(testMachine{}, w.File(), w.Investigator()))(t)
 			defer v.Close()
 			audit := must(v.Audit(w.ctx, "a", ended.Add(-time.Hour), time.Time{}))(t)
-			for _, report := range []*rebuild.Report{audit, w.window(ended.Add(-2*time.Minute), time.Time{})} {
+			withoutAPeriod := must(v.Audit(w.ctx, "a", time.Time{}, time.Time{}))(t)
+			ofHosts := must(v.LookBack(w.ctx, "a", ended.Add(-time.Hour)))(t)
+			for _, report := range []*rebuild.Report{audit, withoutAPeriod, ofHosts, w.window(ended.Add(-2*time.Minute), time.Time{})} {
 				found := slices.DeleteFunc(report.Findings, func(f rebuild.Finding) bool { return f.Source != "follow app.log" })
 				if len(found) != files/rewrittenEvery {
 					t.Errorf("%d of %d logs are found", len(found), files/rewrittenEvery)

@@ -135,6 +135,24 @@ var careers = []struct {
 		c.cutWhole(false)
 		return since(c.Now + hour)
 	}},
+	{"a killed host is cut whole", "open; valid; expired 1-6; open-end 7", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.More)
+		c.cutWhole(true)
+		return chain.Whole
+	}},
+	{"a host that stopped cleanly is cut whole", "intact; valid; expired 1-6", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.Stop)
+		c.cutWhole(true)
+		return chain.Whole
+	}},
+	{"a whole cut says nothing of the end", "open; valid; expired 7; stopped 7; open-end 7", func(t *testing.T, c *career) chain.Window {
+		c.dated(chain.Stop).revokeUnknownKey(t)
+		registrars := c.World.Cluster.Registrars
+		c.World.Cluster.Registrars = nil
+		c.cut = c.CutWholeWith(trust.EndUnsaid)
+		c.World.Cluster.Registrars = registrars
+		return since(c.Now + hour)
+	}},
 	{"a new life boots with an old clock", "intact; valid 1-6; stopped 7", func(_ *testing.T, c *career) chain.Window {
 		c.dated(chain.Stop)
 		c.show(4, c.notice(minute))

@@ -13,7 +13,7 @@ import (
 const auditCaveat = "An audit checks checkpoints and signed headers, and takes four servers' word that they hold the shares. " +
 	"Of an uneventful epoch that seven servers outline alike, and whose end the next checkpoint names, it reads only the checkpoint. " +
 	"Only a rebuild finds shares or key shares that were spoiled, entries whose tags fail, " +
-	"and the receipts that decide a fork. Only an audit of a period finds a log that was rewritten during a stop, or tells a clock that stays behind from a backlog. " +
+	"and the receipts that decide a fork. " +
 	"Before it says unbroken, an audit rebuilds the period's first and last moment, and any part in which headers or receipts give a sign of a delay or of a wrong clock."
 
 const sayReceiptsAwaited = "too few servers supplied the epochs whose receipts could show when a life was revoked: try again when more are up"
@@ -27,7 +27,8 @@ const sayReceiptsAwaited = "too few servers supplied the epochs whose receipts c
 // But receipts and notes are encrypted, and only they show whether the host was recording, with a right
 // clock, at the period's edges (R25). So before a period is called unbroken, its first and its last
 // moment are rebuilt, which opens a few epochs each. If their receipts put the clock in doubt, all of it is.
-// AuditHeaders says what else may be opened.
+// The epochs around each restart are rebuilt too, and some of those that came late, since only their notes show
+// a rewritten log, or a clock that stays behind. AuditHeaders says what else may be opened.
 func (v *Investigator) Audit(ctx context.Context, host string, since, until time.Time) (*Report, error) {
 	audit := newAudit(host, since, until)
 	req := audit.req
@@ -39,12 +40,23 @@ func (v *Investigator) Audit(ctx context.Context, host string, since, until time
 	case report.Verdict == Open && !since.IsZero():
 		err = v.checkStart(ctx, report, req)
 	}
-	mayOpenEpochs := !since.IsZero() || !until.IsZero()
-	if err == nil && mayOpenEpochs {
+	if err == nil && since.IsZero() {
+		since = v.fromGranted(report, since)
+	}
+	if err == nil {
 		err = v.checkClock(ctx, report, audit.fold.DoubtedEpochs())
 	}
-	if err == nil && mayOpenEpochs {
+	if err == nil {
 		err = v.checkRestarts(ctx, report, since, until)
+	}
+	return asAudit(report, err)
+}
+
+// LookBack is AuditHeaders up to now, and also finds the logs that were rewritten during a stop.
+func (v *Investigator) LookBack(ctx context.Context, host string, since time.Time) (*Report, error) {
+	report, err := v.AuditHeaders(ctx, host, since, time.Time{})
+	if err == nil {
+		err = v.checkRestarts(ctx, report, v.fromGranted(report, since), time.Time{})
 	}
 	return asAudit(report, err)
 }

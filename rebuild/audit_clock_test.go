@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
@@ -48,9 +47,7 @@ func TestAnAuditWithoutAPeriodListsAClockThatStaysBehind(t *testing.T) {
 	s := newScript(fixture.New(), "web-1").datedBy(time.Hour, chain.Turn).datedBy(time.Hour, chain.Stop)
 	servers := &spread{script: s, dateOf: func(_ int, e *epoch) int64 { return e.checkpoint.Time + e.seenAfter }}
 	report := servers.audit(t, chain.Whole.Since, chain.Whole.Until)
-	knownbug.Expect(t, "headers cannot tell a clock that is behind from a backlog", func(t testing.TB) {
-		if report.Count(Clock) == 0 {
-			t.Errorf("the audit finds %+v", report.Findings)
-		}
-	})
+	if report.Count(Clock) == 0 {
+		t.Errorf("the audit finds %+v", report.Findings)
+	}
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 // How much around a stop an audit rebuilds.
@@ -18,7 +20,10 @@ const (
 	longestReach = 30 * 24 * time.Hour
 )
 
-const sayRestartUnread = "too few servers supplied the epochs around a restart: try again when more are up"
+const (
+	sayRestartUnread     = "too few servers supplied the epochs around a restart: try again when more are up"
+	sayRestartsUngranted = "Before the grant's beginning, neither a rewritten log nor a clock that stays behind was looked for."
+)
 
 // checkRestarts adds the followed files that were rewritten during the stops which an audit has found (R38).
 // The host cannot know of that, so no header shows it. Only the bookmarks on both sides of the stop do.
@@ -60,6 +65,17 @@ func (v *Investigator) checkRestarts(ctx context.Context, report *Report, since,
 		return cmp.Or(cmp.Compare(a.Life, b.Life), cmp.Compare(a.First, b.First))
 	})
 	return nil
+}
+
+// fromGranted is for a period whose start the investigator has not chosen. No try would open what
+// lies before the grant's beginning, so the report says that this was left out, and is not incomplete for it.
+func (v *Investigator) fromGranted(report *Report, since time.Time) time.Time {
+	granted := v.grant.Since.Add(trust.EdgeOfAGrant)
+	if v.grant.Since.IsZero() || !since.Before(granted) {
+		return since
+	}
+	report.Caveats = append(report.Caveats, sayRestartsUngranted)
+	return granted
 }
 
 // rebuildWithBookmarks rebuilds a window. If a start in it has found a file whose last bookmark is older,

@@ -221,10 +221,10 @@ func TestALifeThatIsCutWhole(t *testing.T) {
 	s := host(t).dated(chain.Turn).dated(chain.More)
 	began := s.epochs[0].checkpoint.Time
 	shown := s.showing(s.CutWhole(), oneServer)
-	shown.run(t, chain.Whole, s.lastSaved()).is(t, "intact; valid; expired 1-12")
+	shown.run(t, chain.Whole, s.lastSaved()).is(t, "open; valid; expired 1-12; open-end 13")
 
 	shown = shown.without(at(1, 0), at(2, 0))
-	shown.run(t, chain.Whole, nil).is(t, "intact; valid; expired 1-12")
+	shown.run(t, chain.Whole, nil).is(t, "open; valid; expired 1-12; open-end 13")
 	shown.run(t, times(began, s.Now), nil).is(t, "intact; valid; expired 1-12")
 	// It must not pass for a host that was recording, and had nothing to say.
 	shown.run(t, times(s.Now+hour, s.Now+2*hour), nil).is(t, "open; valid; stopped 13; open-end 13")
@@ -282,7 +282,7 @@ func TestAWholeCutWithAnUnsureEndAccountsForAllLaterNumbers(t *testing.T) {
 	cut.EndIsUnsure = true
 	check(t, cut.Sign(s.World.Cluster, s.World.Authority))
 	shown := s.showing(cut, oneServer).without(at(1, 0), at(2, 0))
-	shown.run(t, chain.Whole, nil).is(t, "intact; valid; expired 1-6; expired 7")
-	shown.run(t, numbers(9, 12), nil).is(t, "intact; valid; expired 9")
+	shown.run(t, chain.Whole, nil).is(t, "open; valid; expired 1-6; expired 7; open-end 7")
+	shown.run(t, numbers(9, 12), nil).is(t, "open; valid; expired 9; open-end 9")
 	shown.run(t, numbers(1, 3), nil).is(t, "intact; valid; expired 1-3")
 }

@@ -96,6 +96,7 @@ func (s *script) batch(entries int, end chain.End, notes ...chain.Notes) *script
 	}
 	b, e := s.Epoch.Signer.Sign(s.Epoch.Sealer.Cut(s.Now, append(notes, chain.Notes{})[0], end)), s.epochs[len(s.epochs)-1]
 	s.Tip.Batch, s.Tip.NextSeq, e.batches = b.Fingerprint, b.NextSeq(), append(e.batches, b)
+	s.Stopped = b.EndsRun()
 	return s
 }
 

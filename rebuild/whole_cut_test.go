@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 func TestAWholeCutThatIsDatedTooEarlyIsStillReported(t *testing.T) {
@@ -13,12 +14,15 @@ func TestAWholeCutThatIsDatedTooEarlyIsStillReported(t *testing.T) {
 	s := host(t).dated(chain.Turn).dated(chain.Stop)
 	all := times(s.epochs[0].checkpoint.Time, s.Now)
 	s.Now -= months.Microseconds()
-	cut := s.CutWhole()
+	cut := s.CutWholeWith(trust.EndUnsaid) // only an earlier release consents to it
 	s.Now += months.Microseconds()
-	s.World.AddRegistrar("provisioning", "*")
 
-	o := s.showing(cut, oneServer).without(at(1, 0), at(2, 0)).run(t, all, nil)
-	knownbug.Expect(t, "a life that was cut whole under slow clocks is not reported as expired", func(t testing.TB) {
+	shown := s.showing(cut, oneServer).without(at(1, 0), at(2, 0))
+	shown.run(t, all, nil).is(t, "open; valid; expired 13; stopped 13; open-end 13")
+
+	s.World.AddRegistrar("provisioning", "*")
+	o := shown.run(t, all, nil)
+	knownbug.Expect(t, "a life that an earlier release has retired and cut under slow clocks is absent", func(t testing.TB) {
 		if o.Count(Expired) == 0 {
 			t.Errorf("all entries of the window have expired, yet: %v", o)
 		}
@@ -41,12 +45,22 @@ func TestAnExpiredEntryThatClaimsAFutureTimeIsReportedInItsWindow(t *testing.T) 
 	})
 }
 
+// Promise 19.
 func TestAWindowAcrossAKilledHostsWholeCutIsOpen(t *testing.T) {
 	s := host(t).dated(chain.More)
-	o := s.showing(s.CutWhole(), oneServer).without(at(1, 0)).run(t, since(s.Now-hour), nil)
-	knownbug.Expect(t, "a whole cut does not say how its life ended", func(t testing.TB) {
-		if o.Verdict != Open {
-			t.Errorf("the window is %v", o)
-		}
-	})
+	for _, cut := range []*trust.Cut{s.CutWhole(), s.CutWholeWith(trust.EndUnsaid)} {
+		shown := s.showing(cut, oneServer).without(at(1, 0))
+		shown.run(t, since(s.Now-hour), nil).is(t, "open; valid; expired 1-6; open-end 7")
+		shown.run(t, chain.Whole, nil).is(t, "open; valid; expired 1-6; open-end 7")
+		shown.run(t, numbers(2, 6), nil).is(t, "intact; valid; expired 2-6")
+	}
+}
+
+// Promise 21.
+func TestAHostThatStoppedCleanlyStaysIntactWhenItIsCutWhole(t *testing.T) {
+	s := host(t).dated(chain.Stop)
+	shown := s.showing(s.CutWhole(), oneServer).without(at(1, 0))
+	shown.run(t, chain.Whole, nil).is(t, "intact; valid; expired 1-6")
+	shown.run(t, since(s.Now+hour), nil).is(t, "intact; valid; stopped 7")
+	shown.run(t, times(s.Now+hour, s.Now+2*hour), nil).is(t, "open; valid; stopped 7; open-end 7")
 }

@@ -6,6 +6,7 @@ from functools import partial
 from chain import STOP, TURN, Header, SourceNote
 from later import FARTHEST, NOTE_REACH, SECOND, STEP, Bookmarks, Later, Uptimes, beyond, clamp
 from notation import QUORUM, THRESHOLD, ZEROS
+from trust import Cut
 
 EPOCH, SKEW, JITTER = 60 * SECOND, 120 * SECOND, SECOND // 1000
 
@@ -279,6 +280,8 @@ class Watch:
         return {"since": since, "until": until, "since_witnessed": self.last_witnessed, "until_witnessed": until_witnessed}
 
     def stop(self, since, until, until_witnessed, ongoing=False):
+        if self.life.kept == Cut.WHOLE and self.life.cut.ending() == Cut.END_UNSAID and since < self.since:
+            self.doubt("expired", self.life.next)  # nobody has compared the cut's date with the life's own times
         self.report_stop(self.life.next, self.stop_times(since, until, until_witnessed), ongoing)
 
     def report_stop(self, place, times, ongoing=False, more=None):

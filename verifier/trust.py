@@ -290,6 +290,7 @@ class Grant:
 class Cut:
     """The authority's order to delete the beginning of a life."""
     WHOLE = 2**32 - 1  # the epoch of a cut that keeps nothing
+    END_UNSAID, END_IS_OLD, END_IS_STOP = range(3)
 
     def __init__(self, r):
         start = r.at
@@ -303,6 +304,10 @@ class Cut:
 
     def verifies(self, cluster):
         return signed(cluster.authority, self.signature, L("cut") + cluster.id + self.body)
+
+    def ending(self) -> int:
+        """What the cut of a whole life says of how that ended."""
+        return min(self.checkpoint[8], Cut.END_IS_STOP)
 
     def retired_by(self, cluster: Cluster) -> int:
         """R51: the date by which a life that is cut whole was retired, or 0 if the cut shows none."""

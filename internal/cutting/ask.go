@@ -62,6 +62,9 @@ func Ask(ctx context.Context, client *wire.Client, date time.Time, patience time
 	// An answer without any consent still says that the date is old by that server's clock.
 	a.panel.round(ctx, func(ctx context.Context, server int, _ func()) error { return a.askConsent(ctx, server, nil) })
 	agreed := a.runSearches(ctx, searches)
+	for _, hold := range expiry.EndedHolds(asked.Cluster, date) {
+		a.askBefore(ctx, asked.Cluster, hold)
+	}
 
 	asked.Faults = a.panel.faults
 	if err := context.Cause(ctx); err != nil {
@@ -88,6 +91,7 @@ type asker struct {
 	date   time.Time
 	panel  *panel
 	moment expiry.Moment
+	agreed []expiry.Proposal
 
 	mu     sync.Mutex // guards the rest during a round
 	tally  *expiry.Tally
@@ -171,6 +175,9 @@ func (a *asker) runSearches(ctx context.Context, searches []*expiry.Search) map[
 		var unfinished []*expiry.Search
 		for i, p := range proposals {
 			consenting := a.tally.Consenting(p)
+			if consenting.Len() >= disperse.Quorum {
+				a.agreed = append(a.agreed, p)
+			}
 			switch {
 			case consenting.Len() < disperse.Quorum:
 				if searches[i].StepBack(consenting, a.panel.answering) {
@@ -183,6 +190,17 @@ func (a *asker) runSearches(ctx context.Context, searches []*expiry.Search) map[
 		searches = unfinished
 	}
 	return agreed
+}
+
+// askBefore asks which of the agreed cuts take nothing from a hold's start on. The authority can
+// then date those before the hold, and a rebuild does not call its period expired.
+func (a *asker) askBefore(ctx context.Context, cluster *trust.Cluster, hold trust.Hold) {
+	held := slices.DeleteFunc(slices.Clone(a.agreed), func(p expiry.Proposal) bool { return !hold.Covers(p.Stream.Host) })
+	a.date = hold.Since
+	a.tally = expiry.NewTally(cluster, a.date, a.moment.ID())
+	a.panel.round(ctx, func(ctx context.Context, server int, heard func()) error {
+		return a.propose(ctx, server, held, heard)
+	})
 }
 
 // propose puts all proposals to one server, a few questions at a time.

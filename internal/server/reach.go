@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
@@ -274,8 +275,43 @@ func (q *inquiry) consentToWhole(id chain.Stream, walk *expiry.Walk) (*expiry.Co
 	if !expiry.IsOverSince(q.date, q.cluster, &checkpoint.Enrollment, order) {
 		return nil, nil
 	}
+	ending, err := q.endingOf(id)
+	if err != nil {
+		return nil, err
+	}
+	if _, isPurged := q.cluster.PurgeOf(checkpoint.Enrollment.Digest()); isPurged {
+		ending = trust.EndIsOld // a purge hides the true end
+	}
 	whole := expiry.Proposal{Stream: id, Epoch: trust.WholeLife}
-	return &expiry.Consent{Proposal: whole, Enrollment: checkpoint.Enrollment.Digest(), FirstSeq: nextSeq}, nil
+	return &expiry.Consent{Proposal: whole, Enrollment: checkpoint.Enrollment.Digest(), Checkpoint: ending.AsCheckpoint(), FirstSeq: nextSeq}, nil
+}
+
+// endingOf is for a life that is all old. Its cut will be all that is left to say whether it stopped cleanly (R22).
+func (q *inquiry) endingOf(id chain.Stream) (trust.Ending, error) {
+	if err := q.charge(2 * price.LookUp); err != nil {
+		return trust.EndUnsaid, err
+	}
+	files := q.server.store
+	epoch := files.Last(id)
+	var spans []chain.Span
+	err := files.Outlines(id, chain.Only(epoch), func(outline chain.Outline) error {
+		spans = slices.Clone(outline.Spans)
+		return nil
+	})
+	ending := trust.EndIsOld
+	if err != nil || len(spans) != 1 || spans[0].End != chain.Stop {
+		return ending, err
+	}
+
+	// Only the header tells a run's last stop from the stop for a freeze (R25).
+	err = files.ReadHeaders(id, epoch, chain.Only(spans[0].Indexes.Last), func(block store.Block) error {
+		shares, err := chain.ParseRun(nil, block.Bytes)
+		if slices.ContainsFunc(shares, func(s chain.Share) bool { return s.Fingerprint == spans[0].Tip && s.EndsRun() }) {
+			ending = trust.EndIsStop
+		}
+		return err
+	})
+	return ending, err
 }
 
 // checkpointAt returns one of an epoch's checkpoints, or nil if the files have none.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/investigate/watch"
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -333,5 +334,32 @@ func TestARevokedLifeHidesNoEarlierOneFromAWatcher(t *testing.T) {
 		s.amend(t, everyone, func(c *trust.Cluster) { c.Revoked = append(c.Revoked, first.link()) })
 		time.Sleep(3 * time.Minute)
 		expectWatched(t, s.newWatcher(t, accomplices, nil), watch.Retired, 2)
+	})
+}
+
+// R39 and R50. Such an order is not in the cluster file.
+func TestAWatcherTakesAnOrderToStopForARevocation(t *testing.T) {
+	onSimulatedTime(t, marked, accomplices, func(t *testing.T, s *site) {
+		s.AddRegistrar("provisioning", "other-*")
+		check(t, durable.WriteFile(s.office.Disk(), s.file, s.Cluster.Marshal()))
+		s.startAll(t)
+		h := s.host("web")
+		h.epoch(t, 1, chain.Stop)
+		h.save(t)
+		orders := &wire.Retirements{List: []trust.Retirement{*s.Stop(h.name(), 1, time.Now())}}
+
+		claimingTheOrder := &hostile.Story{Instead: func(_ int, question wire.Message) []wire.Message {
+			if question.Kind() != wire.KindAskRetirements {
+				return nil
+			}
+			return []wire.Message{orders}
+		}}
+		expectWatched(t, s.newWatcher(t, accomplices, claimingTheOrder), watch.Stopped, 1)
+
+		client, _ := s.narrowClient(t, trust.Narrowing{})
+		for server := range everyone.All() {
+			check(t, client.Ask(t.Context(), server, orders, func(wire.Frame) error { return nil }))
+		}
+		expectWatched(t, s.newWatcher(t, accomplices, nil), watch.Retired, 1)
 	})
 }

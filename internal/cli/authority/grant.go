@@ -12,9 +12,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
-// edgeOfAGrant is how much earlier a grant begins than was asked. To prove a window's edge, a rebuild opens the epoch before it.
-const edgeOfAGrant = 3 * time.Minute
-
 func newGrantCommand() *cobra.Command {
 	var narrowing trust.Narrowing
 	var hosts []string
@@ -53,7 +50,7 @@ A narrow grant takes back no wider one that the same keys have. Give it to new k
 			return command.UsageError("the grant would end before it begins")
 		}
 		if !narrowing.Since.IsZero() {
-			narrowing.Since = narrowing.Since.Add(-edgeOfAGrant)
+			narrowing.Since = narrowing.Since.Add(-trust.EdgeOfAGrant)
 		}
 		g, err := a.GrantNarrowly(request, hosts, until, narrowing)
 		if err != nil {

@@ -40,7 +40,8 @@ expired is counted in the last line, and listed only with --since.
 It asks for no key shares and no data, and takes four servers' word that they hold
 them. So only 'rebuild' finds shares that were spoiled and entries whose tags fail.
 Of an uneventful epoch that seven servers outline alike it reads only the checkpoint.
-Three cases need receipts or notes, which are encrypted. Of a host that began after
+Some cases need receipts or notes, which are encrypted. It opens the few epochs around
+each restart, and at both ends of each outage. Of a host that began after
 the period, it opens the first epochs. Of a life that crashed and was
 revoked, it opens the few epochs around --since. And before it calls a period unbroken,
 it rebuilds the few epochs around --since and --until, all from a jump of the clock on,

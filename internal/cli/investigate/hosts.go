@@ -74,6 +74,7 @@ and three cannot hide one. The states are:
 A host that runs now may have been stopped a while ago. The last column gives the
 stops, crashes and troubles with inputs of the period that --look-back sets. By
 default that is a day for up to 4 hosts, an hour for 100, and none above 1,200.
+To find a rewritten log it opens the epochs around each restart, which the servers log.
 
 It exits with 3 if fewer than seven servers answered, with 1 if no server holds a
 host that the grant covers, and otherwise with 0.`,

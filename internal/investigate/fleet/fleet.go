@@ -109,10 +109,10 @@ func (r Round) Audit(ctx context.Context, since, until time.Time) (*Summary, err
 	return summary, nil
 }
 
-// LookBack reads each host's headers from a time on: see rebuild.Investigator.AuditHeaders.
+// LookBack reads each host's headers from a time on: see rebuild.Investigator.LookBack.
 func (r Round) LookBack(ctx context.Context, since time.Time) (*Summary, error) {
 	audit := func(ctx context.Context, host string) (*rebuild.Report, error) {
-		return r.Investigator.AuditHeaders(ctx, host, since, time.Time{})
+		return r.Investigator.LookBack(ctx, host, since)
 	}
 	return r.run(ctx, nil, nil, work{first: audit, again: audit, settle: func() error { return nil }})
 }

@@ -72,8 +72,9 @@ func askServers[Answer any](ctx context.Context, ask func(ctx context.Context, s
 
 // A retirement is what one server says of a life's orders and notices.
 type retirement struct {
-	epoch    uint32
-	hasOrder bool
+	epoch        uint32
+	hasOrder     bool
+	hasStopOrder bool // which names no end
 }
 
 // askRetirements returns what one server says of each life that is retired or stopped. Like its
@@ -97,7 +98,11 @@ func (w *Watcher) askRetirements(ctx context.Context, server int) (map[chain.Str
 			}
 			life := chain.Stream{Host: r.Host, Life: r.Life}
 			before := retirements[life]
-			retirements[life] = retirement{epoch: max(before.epoch, r.Epoch), hasOrder: before.hasOrder || r.IsOrder()}
+			retirements[life] = retirement{
+				epoch:        max(before.epoch, r.Epoch),
+				hasOrder:     before.hasOrder || r.IsOrder(),
+				hasStopOrder: before.hasStopOrder || r.IsOrder() && r.Epoch == 0,
+			}
 		}
 		return nil
 	})
@@ -137,6 +142,9 @@ func (w *Watcher) askHeads(ctx context.Context, server int) (list, error) {
 		}
 		listed := headOf(m.Stream.Life, &m.Outline)
 		listed.isClosed = retirements[m.Stream].hasOrder || w.revoked[m.Stream]
+		if retirements[m.Stream].hasStopOrder {
+			listed.orderedToStop = listed.end.life
+		}
 		if retirements[m.Stream].epoch >= listed.end.Epoch {
 			listed.retired = listed.end
 		}

@@ -46,6 +46,8 @@ type head struct {
 	beforeEpoch count // the entries before the last epoch
 	received    int64 // when the newest part of that epoch came
 
+	orderedToStop uint32 // the life, if the authority has stopped it, which is a revocation (R50)
+
 	// Only in one server's claim.
 	endsInStop bool // of either kind
 	isClosed   bool // the authority has ordered that nobody may write this life
@@ -84,6 +86,8 @@ func believe(claims []head) head {
 		entries:     fourthHighest(claims, func(h head) count { return h.entries }, count.compare),
 		beforeEpoch: fourthHighest(claims, func(h head) count { return h.beforeEpoch }, count.compare),
 		received:    fourthHighest(claims, func(h head) int64 { return h.received }, cmp.Compare),
+
+		orderedToStop: fourthHighest(claims, func(h head) uint32 { return h.orderedToStop }, cmp.Compare),
 	}
 }
 

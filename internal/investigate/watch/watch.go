@@ -116,7 +116,8 @@ func (w *Watcher) Look(ctx context.Context, inventory []string) ([]Status, error
 		if s.State == Quiet {
 			s.Since = h.lastEntry
 		}
-		if h.isRetired() || w.isDark(h, now) && h.isRevoked(cluster) {
+		isRefused := h.isRevoked(cluster) || h.orderedToStop == h.end.life
+		if h.isRetired() || w.isDark(h, now) && isRefused {
 			s.State = Retired
 		}
 		s.NeedsLook = s.State != Running && (s.State != Retired || isExpected[name])

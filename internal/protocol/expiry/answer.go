@@ -88,7 +88,7 @@ func (p *Proposal) Read(r *codec.Reader) {
 type Consent struct {
 	Proposal
 	Enrollment trust.Digest
-	Checkpoint chain.Hash // zeros for a whole life
+	Checkpoint chain.Hash // for a whole life, a trust.Ending
 	FirstSeq   uint64     // the checkpoint's; for a whole life, the number after its last entry
 }
 

@@ -47,14 +47,19 @@ func NewPlan(cluster *trust.Cluster, answers *Answers, now time.Time) (*Plan, er
 	plan := countAnswers(cluster, answers.Date, answers)
 	plan.Obstacles = slices.Clone(answers.Obstacles)
 	plan.dateByLastingHolds()
+	plan.dateByEndedHolds(answers)
 	return plan, nil
 }
 
 func countAnswers(cluster *trust.Cluster, date time.Time, answers *Answers) *Plan {
 	plan := &Plan{Cluster: cluster, Date: date}
 	tally := NewTally(cluster, date, answers.Moment)
+	endedHolds := EndedHolds(cluster, date)
 	for i := range answers.Signed {
 		answer := &answers.Signed[i]
+		if slices.ContainsFunc(endedHolds, func(hold trust.Hold) bool { return hold.Since.Equal(answer.Date) }) {
+			continue // see dateByEndedHolds
+		}
 		if err := tally.Count(answer); err != nil {
 			plan.Faults.Note(int(answer.Server), err)
 			continue

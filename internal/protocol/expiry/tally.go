@@ -33,7 +33,8 @@ type vote struct {
 	consent   Consent
 	servers   disperse.Set
 	firstSeqs [disperse.Servers]uint64
-	clocks    []time.Time // of those servers
+	clocks    []time.Time    // of those servers
+	endings   []trust.Ending // that they name, if the proposal is whole
 }
 
 // NewTally returns a tally that has counted nothing.
@@ -79,15 +80,16 @@ func (t *Tally) countConsent(server int, consent Consent, clock time.Time) {
 	votes[place].servers = votes[place].servers.With(server)
 	votes[place].firstSeqs[server] = consent.FirstSeq
 	votes[place].clocks = append(votes[place].clocks, clock)
+	votes[place].endings = append(votes[place].endings, trust.EndingIn(consent.Checkpoint))
 }
 
 // isSame compares two consents to one proposal.
 //
-// Honest servers need not agree on where a whole life ends, since its last batches may have
+// Honest servers need not agree on where and how a whole life ends, since its last batches may have
 // reached too few of them to be saved or repaired. To ask them to would give liars a veto.
 func isSame(a, b Consent) bool {
 	if a.IsWhole() {
-		a.FirstSeq = b.FirstSeq
+		a.FirstSeq, a.Checkpoint = b.FirstSeq, b.Checkpoint
 	}
 	return a == b
 }
@@ -102,6 +104,7 @@ func isSame(a, b Consent) bool {
 // ones. Three liars can make it the lowest of those, which falls short of the last saved entry if
 // that signer lacks it. But the witness among the seven holds that entry and names its number. So
 // the end is sure unless a signer names a higher one, and the cut says if one does.
+// Its ending is the most that seven say, since only the witness is sure to know of a start after a stop.
 //
 // In a sighting, the cut's date is one by which seven servers had seen it, each by its own clock.
 func (t *Tally) Agreed(p Proposal) (trust.Cut, bool) {
@@ -123,6 +126,10 @@ func (t *Tally) Agreed(p Proposal) (trust.Cut, bool) {
 	}
 	if t.date.Equal(SightingDate) {
 		cut.Date = slices.SortedFunc(slices.Values(v.clocks), time.Time.Compare)[disperse.Quorum-1]
+	}
+	if p.IsWhole() {
+		endings := slices.Sorted(slices.Values(v.endings))
+		cut.Checkpoint = endings[len(endings)-disperse.Quorum].AsCheckpoint()
 	}
 	cut.EndIsUnsure = slices.Max(v.firstSeqs[:]) > cut.FirstSeq
 	return cut, true

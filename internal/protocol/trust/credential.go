@@ -314,3 +314,6 @@ func inForce(isRevoked bool, notAfter, now time.Time) error {
 	}
 	return nil
 }
+
+// EdgeOfAGrant is how much earlier a grant begins than was asked. To prove a window's edge, a rebuild opens the epoch before it.
+const EdgeOfAGrant = 3 * time.Minute

@@ -18,10 +18,11 @@ import (
 type lifeRecord struct {
 	number     uint32
 	span       recording.Span
-	next       uint64 // the number after its last entry
-	absent     uint64 // Absent or else Unwitnessed, of recording.Doubts
-	isUnsure   bool   // it is the latter
-	isCutWhole bool   // its span ends at the date of the cut, and not at a sealed stop
+	next       uint64       // the number after its last entry
+	absent     uint64       // Absent or else Unwitnessed, of recording.Doubts
+	isUnsure   bool         // it is the latter
+	isCutWhole bool         // its span ends at the date of the cut, and not at a sealed stop
+	ending     trust.Ending // by that cut
 
 	firstEpoch       uint32   // that was accepted
 	isStartWitnessed bool     // some checkpoint has had receipts
@@ -379,6 +380,7 @@ func (o *outcome) reportRecording(params *Parameters, records []lifeRecord, revo
 		}
 		if record.isCutWhole {
 			stop.Detail = sayCutWhole
+			o.doubtWholeCutsDate(params, record)
 		}
 		o.reportStop(params.Question.Window, record.number, record.next, stop)
 	}
