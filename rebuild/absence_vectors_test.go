@@ -83,6 +83,9 @@ func writeAbsenceVectors(t *testing.T) {
 	c := newCareer(fixture.New())
 	c.dated(chain.Stop)
 	vectors = append(vectors, vectorOf(t, "only three servers name the enrollment", c.forge(t, 3).evidence.Bytes()))
+	whole := c.runLives(t, chain.Whole).evidence.Bytes()
+	vectors = append(vectors, vectorOf(t, "the signer has recorded no verdict", c.withEnd(t, whole, 10)))
+	vectors = append(vectors, vectorOf(t, "the signer has recorded a verdict that does not exist", c.withEnd(t, whole, 10, 6)))
 	c.predatesAbsence = true
 	earlier := c.runLives(t, times(c.Now-2*hour, c.Now-hour)).is(t, "open; valid; open-end 1")
 	vectors = append(vectors, vectorOf(t, "a newcomer in the evidence of an earlier release", earlier.evidence.Bytes()))

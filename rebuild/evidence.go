@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
 )
@@ -134,6 +135,26 @@ func parseParameters(trusted *trust.Cluster, body []byte) (p verdict.Parameters,
 	}
 	p.PredatesUncheckable = word == asInEarlierReleases && hasPurges(&p)
 	return p, nil
+}
+
+// recordedVerdicts are numbered by their places in the last record.
+var recordedVerdicts = []Verdict{Intact, Retired, Absent, Open, Incomplete, Damaged}
+
+// appendEnd is given a nil report if the rebuild came to no verdict.
+func appendEnd(b []byte, heard int, report *Report) []byte {
+	b = append(b, byte(heard))
+	if report == nil {
+		return b
+	}
+	return append(b, byte(slices.Index(recordedVerdicts, report.Verdict)))
+}
+
+func readEnd(r *codec.Reader) (heard int, signers Verdict) {
+	heard = int(r.U8(disperse.Servers))
+	if r.Len() == 0 {
+		return heard, verdict.Unrecorded
+	}
+	return heard, recordedVerdicts[r.U8(uint8(len(recordedVerdicts)-1))]
 }
 
 type evidenceWriter struct {

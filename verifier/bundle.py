@@ -8,6 +8,7 @@ from trust import Cluster, Cut, Grant, Statement, read_question, read_receipts, 
 
 MAGIC = b"shardwitness/2 evidence\n"
 BRIEF, STATEMENT, DOSSIER, BLANK, END, CUT, FURTHER_FILE, SIGNED_END, REMAINDER, SEALED_HOLD = range(1, 11)
+VERDICTS: list[str] = ["intact", "retired", "absent", "open", "incomplete", "damaged"]
 ABSENT, DOUBTFUL, SPOILED, AWAITED, SHUT = 1, 2, 3, 4, 5
 
 
@@ -207,11 +208,12 @@ class Bundle:
     """Checks the brief at once. Iterating gives the further cluster files, statements, signed ends, dossiers, remainders and blanks,
     each after its checks, and the cuts, whose signatures are checked when they are taken.
 
-    `heard` is set once the last record has passed.
+    `heard` and the signer's `verdict` are set once the last record has passed.
     """
 
     def __init__(self, file, trusted):
         self.file, self.link, self.heard = file, ZEROS, None
+        self.verdict: str | None = None  # earlier releases record none
         require(file.read(len(MAGIC)) == MAGIC, "this is not a bundle of evidence in the format shardwitness/2")
         kind, body, signature = self.record()
         require(kind == BRIEF, "the bundle does not begin with its brief")
@@ -311,4 +313,6 @@ class Bundle:
                 self.check_named(item)
             yield item
         require(not self.file.read(1), "something follows the end of the bundle")
-        self.heard = whole(lambda r: r.uint(1, high=SERVERS), body)
+        self.heard = whole(lambda r: r.uint(1, high=SERVERS), body[:1])
+        if body[1:]:
+            self.verdict = VERDICTS[whole(lambda r: r.uint(1, high=len(VERDICTS) - 1), body[1:])]

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from chain import Checkpoint, Entry, Header, decrypt, key_commitment, read_entry, read_notes
 from later import read_text
 from notation import H, L, QUORUM, SERVERS, THRESHOLD, Reader, Refused, climb, require, share_root, signed, u8, whole
-from trust import Cluster, Grant, read_receipts, rising, witnessed_time
+from trust import Cluster, Grant, Retirement, read_receipts, rising, witnessed_time
 
 MAGIC = b"shardwitness/2 exhibit\n"
 MAX_SIZE, MAX_ENTRIES = 2**28, 2**20
@@ -132,18 +132,25 @@ class Exhibit:
         self.case, self.program = read_text(r, 1024), read_text(r, 1024)
         self.made: int = r.time()
         self.epochs: list[Epoch] = r.list(Epoch, MAX_ENTRIES)
+        stops: list[Retirement] = []
+        if not r.done():
+            stops = r.list(Retirement, len(self.epochs))
+            require(stops, "the exhibit has an empty list of stops")
         require(self.epochs and r.done(), "the exhibit is empty, or bytes are left over")
         self.check_order()
 
         self.cluster = Cluster(cluster_file, trusted)
         require(self.grant.verifies(self.cluster) and self.grant.entries, "the grant is not this authority's, or is only for watching", "grant")
         require(signed(self.grant.link, signature, L("exhibit") + H(body)), "the exhibit is not signed by its investigator", "signature")
+        require(all(not order.registrar and not order.epoch and order.verifies(self.cluster) for order in stops),
+                "the authority has not signed an order to stop a life", "stop")
         self.lines = [line for epoch in self.epochs for line in epoch.open(self.cluster, self.grant)]
         self.sha256: bytes = H(file)
         self.uncommitted: int = sum(len(b.chosen) for epoch in self.epochs for b in epoch.batches if key_commitment(b.ciphertext) is None)
 
         newest = self.cluster if self.cluster.includes(trusted.digest) else trusted
-        revoked = sorted({epoch.stream for epoch in self.epochs if epoch.is_revoked(newest)})
+        stopped = {(order.host, order.life) for order in stops}
+        revoked = sorted({epoch.stream for epoch in self.epochs if epoch.is_revoked(newest) or epoch.stream in stopped})
         self.revoked_lives = [f"{host.decode()}/{life}" for host, life in revoked]
         in_doubt = [epoch for epoch in self.epochs if epoch.date_is_in_doubt(self.cluster, newest)]
         self.dates_in_doubt = sum(len(batch.chosen) for epoch in in_doubt for batch in epoch.batches)

@@ -220,7 +220,7 @@ class Case:
             stops_between(watches)
         if lives and lives[-1].kept == Cut.WHOLE and lives[-1].existence == Existence.MAY_EXIST:
             last = watches[-1]
-            if last.stopped_at is not None and last.stopped_at < last.since and not last.has_until:
+            if last.stopped_at is not None and last.life.cut.ending() != Cut.END_IS_STOP and not last.has_until:
                 last.doubt("open-end", last.life.next)  # the cut does not say that the life ended in a clean stop
         if verdict not in ("absent", "retired"):
             nobody_recording(watches)
@@ -237,6 +237,8 @@ class Case:
                   for p in self.orders]
         cuts = [describe_cut(self.cuts[life]) for life in sorted(self.cuts) if self.brief.asks_for(life)]
         optional = {"life": self.brief.only_life, "purges": purges, "cuts": cuts, "evidence_discloses": self.disclosures.report()}
+        if self.bundle.verdict != verdict and (self.bundle.verdict or verdict != "intact"):
+            optional["signers_verdict"] = self.bundle.verdict or "unrecorded"
         optional |= self.routes.report(self.findings)
         return {name: value for name, value in optional.items() if value} | {
                 "host": self.host, "verdict": verdict, "entries": self.entries,
@@ -411,6 +413,10 @@ def main(arguments, out):
         print("The authority has let life {life} expire below number {first_seq}, as older than {date}.".format(**order), file=sys.stderr)
     if bundle.brief.grant.link in trusted.revoked or bundle.brief.grant.holder in trusted.revoked_holders:
         print("The authority has revoked the key that signed this evidence.", file=sys.stderr)
+    if report.get("signers_verdict") == "unrecorded":
+        print("An earlier release wrote this evidence, and may have shown its signer a more reassuring verdict.", file=sys.stderr)
+    elif "signers_verdict" in report:
+        print(f"The signer of this evidence recorded another verdict: {report['signers_verdict']}.", file=sys.stderr)
     for sentence in case.disclosures.sentences():
         print(sentence, file=sys.stderr)
     print(verdict_line(report, case.has_hole), file=sys.stderr)

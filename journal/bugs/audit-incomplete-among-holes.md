@@ -28,7 +28,12 @@ An audit meets this more often than a rebuild, since it reads five hosts, and on
 - With three servers dead, we delayed one server's links to four others by 0.5 and 1.5 s. The five audits were right, but four of them took 15 to 18 s, where they had taken 2. We did not trace that.
   At 3 s the one audit called the tails of all five hosts `unavailable`, but fewer than seven servers were then ready.
 
-**No wait is long enough.** A rebuild hears nothing from the host, so a slow save looks like [a frozen host's](frozen-tail-is-incomplete.md). A longer wait only makes this rarer.
+**No wait is long enough.** A rebuild hears nothing from the host, so a slow save looks like [a frozen host's](frozen-tail-is-incomplete.md). For any wait, one server shows the batch throughout, six deny it, and three are silent, in both of these:
+
+1. Three servers are down, nobody lies, and six will store the batch a moment after the wait. Promise 21 allows `incomplete` only for a host that is dead, frozen or cut off, and this one is merely slow.
+2. The batch was saved on the one, on the three that have crashed since, and on three liars. A confirmed entry is missing, and will come when the three are back, so the answer must be `incomplete` (promises 3 and 18).
+
+Every command must end (promise 43), so there is always such a wait. Nobody else has checked this argument yet.
 
 **The judge** allows an audit an `incomplete` tail only among liars, since an audit's report lists no servers. So it is stricter there than promise 21.
 

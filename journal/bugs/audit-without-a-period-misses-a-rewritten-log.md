@@ -1,15 +1,13 @@
 # `audit` without a period, and `hosts`, do not name a rewritten log
 
-Open.
-
-**Kind.** A verdict can mislead, or say less than it could.
-
-**Effect.** If a log is rewritten during a stop, they name only the stop, and do not say that they have not looked further. A rebuild finds it.
-
-**Shown by.** No marked test yet.
+Fixed.
 
 **Found by** an independent tester.
 
 **Cause.** They read only headers, and the note is inside a batch.
 
-**What is left to try.** Open the first epoch after each stop, or say what was not looked at. No fix has been tried.
+**Fix.** Every audit rebuilds the epochs around each restart, as one of a period did, and so does the look-back of `hosts`. Under a grant with a beginning they leave out what lies before that, and the audit's report says so.
+
+**Cost.** About three epochs are opened for each restart, and the servers log that.
+
+**Test.** `TestAnAuditAndAShortWindowFindALogThatWasRewritten`.

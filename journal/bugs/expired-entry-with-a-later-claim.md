@@ -18,7 +18,9 @@ Open. It is fixed for claims that lie before the day of the expiry.
 
 **Fix.** No sighting raises the cut of a life at which such a claim has stopped the servers, until it is two retentions old. `expire sign` names no obstacle that it has passed.
 
-**What is left to try.** A claim that lies in the future keeps nothing, or a thief could put expiry off for ever. Nor does one that is ahead by under an hour keep a sighting from cutting. The cut could carry the latest time that its epochs claim, which changes the consents and the cut.
-That has not been tried. It has a price: one entry that claims the year 2100 would make every later search of its host `open`.
+**What is left to try.** A claim that lies in the future keeps nothing, or a thief could put expiry off for ever. Nor does one that is ahead by under an hour keep a sighting from cutting.
+The cut could carry the earliest and the latest of the claims that lie after its date. With both, an entry that claims the year 2100 would not open every later search, since a search judges only up to the present.
+That was designed, and has not been built. Each cut must take over the claims of the one before it, and a sighting would have to read the epochs that it now passes by their summaries.
+Unlike a whole cut, one that keeps an epoch has no spare bytes. A server or an investigator of an earlier release could then read no answer that carries it, so the new form needs a switch in the cluster file.
 
 **Tests.** `TestASightingPassesAYoungClaimOnlyAfterAnotherRetention` and `TestAClockThatWasAheadJustBeforeTheDateIsAnObstacle`.

@@ -1,14 +1,6 @@
 # A held period of which nothing was deleted was reported as expired
 
-Open. The case that showed it is fixed.
-
-**Kind.** A verdict can mislead, or say less than it could.
-
-**Effect.** If a cut goes by the servers' dates alone, and a hold ended before its date, a window inside that hold still gets an `expired` finding for earlier entries.
-
-**Breaks.** 24, 47.
-
-**Shown by.** `TestConsentsAloneDateACutBeforeAHoldThatHasEnded`.
+Fixed.
 
 **Found by** an independent tester.
 
@@ -18,10 +10,10 @@ Open. The case that showed it is fixed.
 
 **Fix.** The authority dates such a cut by the last second before the hold. It already cut no further than a sighting from before then, and the servers consent to nothing later either.
 A whole cut still says [by which later date the life was retired](delegation-makes-a-silent-host-absent.md). A cut that was signed earlier keeps its date.
-So does one that only the servers' dates back, if the hold ended before the plan's date: the life may have begun after that hold.
+If the hold ended before the plan's date, the life may have begun after it. So `expire ask` proposes the same cuts again, with the hold's start for a date, and seven consents to that date the cut.
+They do not consent to the whole cut of a life that was retired only after the hold's start. That life was part of the held window's answer, so the finding is right.
 
 **Options that lost.** Our first try went only by sightings, and missed `--by-servers-dates`. A rebuild could go by the first checkpoint that is kept. But then a host's time would take a doubt away.
+A consent could name the hold that has stopped it, but that changes its format, and asking again works with the servers of earlier releases too.
 
-**What is left to try.** A consent could carry the start of the hold that has stopped it, which changes its format.
-
-**Tests.** `TestAPeriodOnHoldIsNotReportedAsExpired` and `TestACutGoesNoFurtherThanASightingThatIsOldEnough`.
+**Tests.** `TestAPeriodOnHoldIsNotReportedAsExpired`, `TestACutGoesNoFurtherThanASightingThatIsOldEnough`, `TestConsentsAloneDateACutBeforeAHoldThatHasEnded` and `TestOnlyACutThatAnEndedHoldHasStoppedIsDatedBeforeIt`.

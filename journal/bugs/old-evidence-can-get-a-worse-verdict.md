@@ -1,15 +1,20 @@
 # Old evidence can get a worse verdict than its signer saw
 
-Open.
+Open for the evidence of earlier releases. New evidence records its verdict.
 
 **Kind.** A verdict can mislead, or say less than it could.
 
-**Effect.** Evidence of an earlier release that was wrongly `intact`, as after the whole cut of a killed host, now verifies as `open` or worse. Nothing tells the reader that its verdict has changed, which promise 29 does not allow.
+**Effect.** Evidence of an earlier release that was wrongly `intact`, as after the whole cut of a killed host, now verifies as `open` or worse. `verify` says that its signer may have seen a better verdict, but cannot say which.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestEarlierEvidenceNamesTheVerdictThatItsSignerSaw`.
 
 **Found by** an independent tester.
 
-**Cause.** The [corrected rules](whole-cut-makes-a-killed-host-intact.md) apply to old evidence too, on purpose.
+**Cause.** The [corrected rules](whole-cut-makes-a-killed-host-intact.md) apply to old evidence too, on purpose, and evidence did not record its verdict.
 
-**What is left to try.** Report both verdicts. No fix has been tried.
+**What is left to try.** Nothing is known. Take a killed host that is cut whole, and a window after the cut. 93b3c97c showed its signer `intact`, and 77ee9e86 `open`. Both write the same bytes, so no verifier can give each the verdict that it saw.
+To give `intact` would also break promise 19. A second set of rules could say what 93b3c97c would have shown, but each verifier would have to keep every mistake for ever.
+
+**Fix.** The last record now has the signer's verdict, and both verifiers report it if theirs differs. If there is none and the verdict is not `intact`, they say that the signer may have seen a better one. Earlier releases refuse the new evidence.
+
+**Test.** `TestEvidenceSaysIfItsSignerMayHaveSeenAnotherVerdict`.

@@ -1,10 +1,10 @@
 # A search exited with 0 over a hit that an early cut had taken
 
-Open. It is fixed for every cut but the whole ones that earlier releases have made.
+Open. It is fixed for every cut but some whole ones that earlier releases have made.
 
 **Kind.** A verdict can mislead, or say less than it could.
 
-**Effect.** If an earlier release has cut a life whole with `--by-servers-dates` while the servers' clocks were behind, a window after the cut's date does not report its entries as expired. The host is called stopped or `absent` for a time in which it wrote.
+**Effect.** An earlier release may have cut a life whole with `--by-servers-dates` while the servers' clocks were behind. If that life was also retired by those clocks, or another life of its host ran beside it, a window after the cut's date does not report its entries as expired.
 
 **Breaks.** 80.
 
@@ -19,8 +19,9 @@ And no server consents by its own dates to the whole cut of a life whose last ep
 
 **Options that lost.** A cut could say that no sighting backs its date. Each host that the first expiry after an upgrade takes whole would then be `expired` in every window of the retention.
 
-**What is left to try.** Nothing is known for a whole cut that is signed already. A life that ended in November under right clocks, and one that ended in January while the servers' clocks showed November, leave the same cut and nothing else.
-Such a window is at least [never `intact`](whole-cut-makes-a-killed-host-intact.md) unless the host has a later life.
+**What is left to try.** A whole cut now [says how its life ended](whole-cut-makes-a-killed-host-intact.md), so those of earlier releases can be told apart. Wherever a window is called stopped because of one, it now also gets an `expired` finding.
+Nothing is known for the rest. A life that ended and was retired in November under right clocks, and one that did so in January while the clocks showed November, leave the same cut and nothing else.
+A finding for both would make every search of the fleet `open`, for as long as any retired host of an earlier release is listed.
 
 **Tests.** `TestACutThatIsDatedTooEarlyIsStillReported` and `TestALifeThatClaimsToEndAfterTheDateKeepsItsLastEpoch`.
 

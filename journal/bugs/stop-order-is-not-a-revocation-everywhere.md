@@ -1,15 +1,14 @@
 # An exhibit and the watcher do not treat `stop` as a revocation
 
-Open.
-
-**Kind.** A verdict can mislead, or say less than it could.
-
-**Effect.** An exhibit of a life that the authority has ended with `stop` has no warning that its keys may have been stolen. `watch` calls that life `stopped`, and in need of a look, until the weekly expiry.
-
-**Shown by.** No marked test yet.
+Fixed.
 
 **Found by** an independent tester.
 
 **Cause.** Both go by the cluster file, which does not have such orders.
 
-**What is left to try.** Put the order into the exhibit, and let the watcher believe an order that four servers list. No fix has been tried.
+**Fix.** The watcher takes an order that four servers list for a revocation. `exhibit` asks seven servers for the orders of `stop` that they keep for good, and puts those of its lives into the file. Both verifiers then name the life as revoked.
+The order in a rebuild's statements would not do, since the weekly expiry replaces that by a retirement.
+
+**Cost.** Earlier releases refuse an exhibit that has such an order. An exhibit cannot show an order that was given after it was made.
+
+**Tests.** `TestAWatcherAndAnExhibitTakeAnOrderToStopForARevocation`, and two cases of `exhibits.json`.

@@ -1,14 +1,6 @@
 # Expiry turned a killed host's later windows from open into intact
 
-Open. It is fixed for windows that begin after the cut's date.
-
-**Kind.** A verdict can mislead, or say less than it could.
-
-**Effect.** Once a killed host's life is cut whole, a rebuild that reaches back before the cut's date is `intact`, with the finding `expired`. It was `open`, and a search still is.
-
-**Breaks.** 19.
-
-**Shown by.** `TestAWindowAcrossAKilledHostsWholeCutIsOpen`.
+Fixed.
 
 **Found by** an independent tester.
 
@@ -16,11 +8,13 @@ Open. It is fixed for windows that begin after the cut's date.
 
 **Cause.** A whole cut counted as a clean stop at its date.
 
-**Fix.** A window that begins after the whole cut of a host's last life is `open`, with or without an end, unless the host was retired. Both verifiers say so. The last line says that nothing was recorded since some time before that date.
-If the host has a later life, that one answers for the window.
+**Fix.** Each server says in its consent whether the last thing that it holds of the life is a run's last stop, and the cut says so if seven do. Four would not be enough, since they may all have missed a later start.
+A window without an end is `open` if the host's last life is cut whole without that word, unless it was retired before the window. Both verifiers say so. If the host has a later life, that one answers for the window.
+The word stands in bytes that were zeros, so earlier releases read such a cut as before.
 
-**Cost.** The same holds for a life that had stopped cleanly, since nothing is left to show that. The servers could say so in their consents, but they need not agree on a life's last batches.
+**Cost.** A life that an earlier release has cut whole is `open` even if it had stopped cleanly, since nothing is left to show that. So is one that is cut while under seven honest servers of this release consent.
 
-**What is left to try.** The consents and the cut could say whether the life's last header is a stop. Without that, every life that has expired after a clean stop would be `open` too.
+**Tests.** `TestAWindowAcrossAKilledHostsWholeCutIsOpen`, `TestAHostThatStoppedCleanlyStaysIntactWhenItIsCutWhole`, `TestAWholeCutSaysWhetherItsLifeStoppedCleanly`, `TestACleanStopTakesSevenServersWord` and
+`TestExpiryLeavesAKilledHostsLaterWindowOpen`. `TestALifeThatIsCutWhole` had asserted the wrong answer.
 
-**Tests.** `TestExpiryLeavesAKilledHostsLaterWindowOpen`. `TestALifeThatIsCutWhole` had asserted the wrong answer.
+**The first fix** opened only the windows that begin after the cut's date, and did so after a clean stop too. A wider window then hid what a narrower one showed.

@@ -102,6 +102,7 @@ func (h *host) batch(n int, end chain.End) *part {
 	h.log(n)
 	b := h.Epoch.Signer.Sign(h.Epoch.Sealer.Cut(h.Now, h.notes, end))
 	h.notes, h.Tip.Batch, h.Tip.NextSeq = chain.Notes{}, b.Fingerprint, b.NextSeq()
+	h.Stopped = b.EndsRun()
 	h.parts = append(h.parts, &part{checkpoint: h.Epoch.Checkpoint, batch: b})
 	return h.parts[len(h.parts)-1]
 }

@@ -338,7 +338,7 @@ func TestARevokedLifeHidesNoEarlierOneFromAWatcher(t *testing.T) {
 }
 
 // R39 and R50. Such an order is not in the cluster file.
-func TestAWatcherTakesAnOrderToStopForARevocation(t *testing.T) {
+func TestAWatcherAndAnExhibitTakeAnOrderToStopForARevocation(t *testing.T) {
 	onSimulatedTime(t, marked, accomplices, func(t *testing.T, s *site) {
 		s.AddRegistrar("provisioning", "other-*")
 		check(t, durable.WriteFile(s.office.Disk(), s.file, s.Cluster.Marshal()))
@@ -361,5 +361,11 @@ func TestAWatcherTakesAnOrderToStopForARevocation(t *testing.T) {
 			check(t, client.Ask(t.Context(), server, orders, func(wire.Frame) error { return nil }))
 		}
 		expectWatched(t, s.newWatcher(t, accomplices, nil), watch.Retired, 1)
+
+		_, shows, err := s.investigator(t).Exhibit(t.Context(), rebuild.ExhibitRequest{Places: []rebuild.Place{{Host: h.name(), Life: 1, Seq: 1}}})
+		check(t, err)
+		if len(shows.RevokedLives) != 1 {
+			t.Error("an exhibit does not say that the life is revoked")
+		}
 	})
 }

@@ -130,6 +130,9 @@ func sayFindings(cmd *cobra.Command, report *rebuild.Report) {
 		command.Say(cmd, "WARNING: the authority has revoked the key of %s that signed this evidence. The entries are still proven, "+
 			"but that nothing was left out is only that key's word.", report.Investigator)
 	}
+	if report.SignersVerdict != "" {
+		command.Say(cmd, "%s", report.OfSignersVerdict())
+	}
 	sayDisclosed(cmd, report)
 	command.Say(cmd, "%s", verdictLine(report))
 }

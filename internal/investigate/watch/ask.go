@@ -101,7 +101,7 @@ func (w *Watcher) askRetirements(ctx context.Context, server int) (map[chain.Str
 			retirements[life] = retirement{
 				epoch:        max(before.epoch, r.Epoch),
 				hasOrder:     before.hasOrder || r.IsOrder(),
-				hasStopOrder: before.hasStopOrder || r.IsOrder() && r.Epoch == 0,
+				hasStopOrder: before.hasStopOrder || r.IsStop(),
 			}
 		}
 		return nil

@@ -45,6 +45,7 @@ type Exhibit struct {
 	Program     string // that made it, with its version
 	Made        int64  // by the investigator's clock
 	Epochs      []*Epoch
+	Stops       []trust.Retirement // the authority's orders to stop exhibited lives, which no cluster file has
 }
 
 // An Epoch has the batches that are shown under one checkpoint.
@@ -97,6 +98,9 @@ func (x *Exhibit) append(b []byte) []byte {
 			b = batch.append(b)
 		}
 	}
+	if len(x.Stops) > 0 {
+		b = trust.AppendRetirements(b, x.Stops)
+	}
 	return b
 }
 
@@ -129,6 +133,11 @@ func parse(body []byte) (*Exhibit, error) {
 			return nil, err
 		}
 		x.Epochs = append(x.Epochs, epoch)
+	}
+	if r.Len() > 0 {
+		if x.Stops = trust.ReadRetirements(r, len(x.Epochs)); len(x.Stops) == 0 {
+			r.Fail()
+		}
 	}
 	if r.Done() != nil || grant.Done() != nil || CheckText(x.Case) != nil || CheckText(x.Program) != nil {
 		return nil, codec.ErrMalformed

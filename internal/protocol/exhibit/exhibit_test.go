@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
@@ -137,6 +138,12 @@ func (d *draft) rekey(servers ...int) *trust.Cluster {
 func (d *draft) signGrant() { must(d.t, d.Grant.Sign(d.world.Cluster, d.world.Authority)) }
 
 // Unless it says otherwise, each case is signed again by the investigator.
+func (d *draft) stop() *trust.Retirement {
+	life := d.epoch.Checkpoint.Enrollment.LifeName()
+	d.Stops = []trust.Retirement{*d.world.Stop(life.Host, life.Life, time.Now())}
+	return &d.Stops[0]
+}
+
 var cases = []struct {
 	name, expect string
 	change       func(d *draft)
@@ -146,6 +153,8 @@ var cases = []struct {
 	{"three batches", "ok", func(d *draft) {
 		d.epoch.Batches = []*Batch{d.show(d.sealed[0], 0), d.show(d.sealed[1], 0, 1), d.show(d.sealed[2], 0)}
 	}},
+	{"the authority has stopped the life", "ok", func(d *draft) { d.stop() }},
+	{"an order to stop with another date", "stop", func(d *draft) { d.stop().Date = time.Unix(1, 0) }},
 	{"a server was re-keyed since", "ok", func(d *draft) { d.trusted = d.rekey(2) }},
 	{"four servers were re-keyed since, whose old keys could set the date", "ok", func(d *draft) { d.trusted = d.rekey(0, 1, 2, 3) }},
 	{"the host was revoked since", "ok", func(d *draft) {
@@ -251,7 +260,7 @@ type result struct {
 var steps = map[error]string{
 	codec.ErrMalformed: "malformed", trust.ErrOtherCluster: "malformed", ErrGrant: "grant", ErrUnsigned: "signature",
 	trust.ErrForeign: "enrollment", chain.ErrCheckpointSignature: "checkpoint-signature", ErrUnmarked: "unmarked", ErrReceipts: "not-saved",
-	ErrHeader: "header-signature", ErrWords: "words", ErrRoot: "root", chain.ErrDecrypt: "decrypt", chain.ErrEntry: "entry",
+	ErrHeader: "header-signature", ErrWords: "words", ErrRoot: "root", ErrStop: "stop", chain.ErrDecrypt: "decrypt", chain.ErrEntry: "entry",
 }
 
 func outcome(trusted *trust.Cluster, file []byte) (step string, got result) {

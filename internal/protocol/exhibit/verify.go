@@ -25,6 +25,7 @@ var (
 	ErrReceipts = errors.New("its receipts are not those of seven servers")
 	ErrHeader   = errors.New("the host has not signed this batch")
 	ErrWords    = errors.New("it lacks the word of seven servers that they store this batch")
+	ErrStop     = errors.New("it has an order to stop a life that the authority has not signed")
 	ErrRoot     = errors.New("the ciphertext is not the one that the host signed")
 )
 
@@ -107,6 +108,13 @@ func Verify(trusted *trust.Cluster, file []byte) (*Proven, error) {
 	if !x.Grant.Link.Signed(signedFor(body), signature) {
 		return nil, ErrUnsigned
 	}
+	isStopped := map[trust.LifeName]bool{}
+	for _, order := range x.Stops {
+		if !order.IsStop() || order.Verify(cluster) != nil {
+			return nil, ErrStop
+		}
+		isStopped[order.LifeName()] = true
+	}
 
 	p := &Proven{
 		Cluster:       cluster,
@@ -131,7 +139,7 @@ func Verify(trusted *trust.Cluster, file []byte) (*Proven, error) {
 			p.noteRegistrar(&c.Enrollment, newest)
 		}
 		known = c
-		if c.Enrollment.IsRevoked(newest) {
+		if c.Enrollment.IsRevoked(newest) || isStopped[c.Enrollment.LifeName()] {
 			p.RevokedLives = append(p.RevokedLives, c.Enrollment.LifeName())
 		}
 	}

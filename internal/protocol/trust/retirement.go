@@ -43,6 +43,9 @@ type Retirement struct {
 // IsOrder reports whether r claims to be the authority's.
 func (r *Retirement) IsOrder() bool { return r.Registrar == 0 }
 
+// IsStop reports whether r claims to be an order that only stops its life. That is a revocation.
+func (r *Retirement) IsStop() bool { return r.IsOrder() && r.Epoch == 0 }
+
 // LifeName returns r's host and the number of its life.
 func (r *Retirement) LifeName() LifeName { return LifeName{Host: r.Host, Life: r.Life} }
 

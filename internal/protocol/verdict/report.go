@@ -19,6 +19,9 @@ const (
 	Damaged    Verdict = "damaged"    // at least one gap, alteration, insertion, truncation, fork or purge
 )
 
+// Unrecorded stands for the verdict that the signer of an earlier release's evidence saw.
+const Unrecorded Verdict = "unrecorded"
+
 // ExitCode returns the status with which the commands exit on v.
 func (v Verdict) ExitCode() int {
 	switch v {
@@ -192,6 +195,10 @@ type Report struct {
 	SignerRevoked bool     `json:"signer_revoked,omitzero"`
 	Servers       []Server `json:"servers,omitempty"`
 
+	// SignersVerdict is set by Verify if the evidence records another verdict than it gives now. It is
+	// Unrecorded if the evidence has none, and the rules of its time may have given a better one.
+	SignersVerdict Verdict `json:"signers_verdict,omitzero"`
+
 	// OutsideGrant counts the epochs that servers would not open, because they received them after
 	// the end of the grant (R28), or before its beginning (R40). Their entries are unavailable. Evidence does not carry the count.
 	OutsideGrant uint64 `json:"epochs_outside_grant,omitzero"`
@@ -213,6 +220,17 @@ type Report struct {
 
 // Subject names what the verdict is about: the host, or one life of it.
 func (r *Report) Subject() string { return subject(r.Host, r.Life) }
+
+// OfSignersVerdict returns a sentence about SignersVerdict, or nothing if that is not set.
+func (r *Report) OfSignersVerdict() string {
+	switch r.SignersVerdict {
+	case "":
+		return ""
+	case Unrecorded:
+		return "An earlier release wrote this evidence. It overlooked some doubts, and so may have shown its signer a more reassuring verdict."
+	}
+	return fmt.Sprintf("The signer of this evidence recorded the verdict %s, but by this release's rules it is %s.", r.SignersVerdict, r.Verdict)
+}
 
 func subject(host string, onlyLife uint32) string {
 	if onlyLife == 0 {

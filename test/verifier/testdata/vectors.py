@@ -224,23 +224,29 @@ def date_of_cut(host: bytes, date: int) -> int:
     return min([date] + [h.since - 1 for h in lasting if 1 < h.since < date])
 
 
-def answers(case, result):
-    date, moment, given = whole(read_answers, unhex(case["bytes"]))
+def agreed_for(date: int, moment: bytes, given: list[Answer]) -> dict[Consent, list[Consent]]:
+    """The consents of seven servers or more, by what they agree on."""
     seen, votes = set(), defaultdict(list)
     for answer in given:
         for consent in answer.consents if answer.counts(date, moment) else []:
             proposal = consent[:4]
             if (answer.server, proposal) not in seen:
                 seen.add((answer.server, proposal))
-                what_must_agree = consent._replace(first_seq=0) if consent.epoch == Cut.WHOLE else consent
-                votes[what_must_agree].append(consent.first_seq)
+                what_must_agree = consent._replace(checkpoint=b"", first_seq=0) if consent.epoch == Cut.WHOLE else consent
+                votes[what_must_agree].append(consent)
+    return {c: consents for c, consents in votes.items() if len(consents) >= 7}
 
+
+def answers(case, result):
+    date, moment, given = whole(read_answers, unhex(case["bytes"]))
     highest = {}
-    for c, first_seqs in sorted(votes.items(), key=lambda vote: (vote[0][:3], not vote[0].passes_over)):
-        if len(first_seqs) >= 7:
-            highest[c.host, c.life] = (sized(c.host) + u32(c.life) + c.enrollment + u64(date_of_cut(c.host, date)) + u32(c.epoch)
-                                       + c.checkpoint + u64(sorted(first_seqs)[-4]) + u8(c.passes_over)
-                                       + u8(max(first_seqs) > sorted(first_seqs)[-4]) + CLUSTER.digest)
+    for c, consents in sorted(agreed_for(date, moment, given).items(), key=lambda vote: (vote[0][:3], not vote[0].passes_over)):
+        first_seqs, endings = sorted(one.first_seq for one in consents), sorted(min(one.checkpoint[8], 2) for one in consents)
+        ended = [h for h in CLUSTER.holds if fnmatchcase(c.host.lower(), h.hosts.lower()) and 0 < h.until < date and h.since > 1]
+        dates = [date_of_cut(c.host, date)] + [h.since - 1 for h in ended if c in agreed_for(h.since, moment, given)]
+        highest[c.host, c.life] = (sized(c.host) + u32(c.life) + c.enrollment + u64(min(dates)) + u32(c.epoch)
+                                   + (c.checkpoint or bytes(8) + u8(endings[-7]) + bytes(23)) + u64(first_seqs[-4]) + u8(c.passes_over)
+                                   + u8(first_seqs[-1] > first_seqs[-4]) + CLUSTER.digest)
     result["cuts"] = [body.hex() for body in highest.values()]
 
 

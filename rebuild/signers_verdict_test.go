@@ -1,0 +1,66 @@
+package rebuild
+
+import (
+	"bytes"
+	"io"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// withEnd signs a bundle again, with another last record.
+func (s *script) withEnd(t *testing.T, bundle []byte, end ...byte) []byte {
+	reader, err := newEvidenceReader(bytes.NewReader(bundle))
+	check(t, err)
+	var changed bytes.Buffer
+	w := newEvidenceWriter(&changed, s.key)
+	for {
+		r, err := reader.next()
+		if err == io.EOF {
+			return changed.Bytes()
+		}
+		check(t, err)
+		if r.kind == recordEnd {
+			r.body = end
+		}
+		check(t, w.write(r.kind, func(b []byte) []byte { return append(b, r.body...) }))
+	}
+}
+
+// Promise 29.
+func TestEvidenceSaysIfItsSignerMayHaveSeenAnotherVerdict(t *testing.T) {
+	for _, c := range []struct {
+		close chain.End
+		end   []byte
+		want  Verdict
+	}{
+		{chain.More, []byte{10}, "unrecorded"},
+		{chain.More, []byte{10, 0}, Intact},
+		{chain.More, []byte{10, 3}, ""},
+		{chain.Stop, []byte{10}, ""},
+	} {
+		s := newScript(fixture.New(), "web-1").dated(c.close)
+		o := s.run(t, chain.Whole, nil)
+		report, err := verify(t.Context(), s.World.Cluster, bytes.NewReader(s.withEnd(t, o.evidence.Bytes(), c.end...)), new(outcome).each, nil)
+		check(t, err)
+		if report.Verdict != o.Verdict || report.SignersVerdict != c.want {
+			t.Errorf("with the end %v it is %s, and its signer's verdict is %q", c.end, report.Verdict, report.SignersVerdict)
+		}
+	}
+}
+
+// Promise 29. An earlier release called this intact.
+func TestEarlierEvidenceNamesTheVerdictThatItsSignerSaw(t *testing.T) {
+	s := host(t).dated(chain.More)
+	o := s.showing(s.CutWholeWith(trust.EndUnsaid), oneServer).without(at(1, 0)).run(t, chain.Whole, nil)
+	report, err := verify(t.Context(), s.World.Cluster, bytes.NewReader(s.withEnd(t, o.evidence.Bytes(), 10)), new(outcome).each, nil)
+	check(t, err)
+	knownbug.Expect(t, "the evidence of an earlier release does not record its verdict", func(t testing.TB) {
+		if report.SignersVerdict != Intact {
+			t.Errorf("its signer's verdict is %q", report.SignersVerdict)
+		}
+	})
+}
