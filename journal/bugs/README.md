@@ -8,8 +8,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 |---|---|
 | [audit-and-rebuild-differ-before-a-grant.md](audit-and-rebuild-differ-before-a-grant.md) | A host that stopped before a grant's beginning is `open` to a rebuild, and `unbroken` to an audit |
 | [audit-incomplete-among-holes.md](audit-incomplete-among-holes.md) | A slow save can make a running host `incomplete` while three servers are out |
-| [audit-misses-a-clock-that-never-runs-backwards.md](audit-misses-a-clock-that-never-runs-backwards.md) | An audit did not list a wrong clock that never ran backwards |
-| [audit-without-a-period-misses-a-rewritten-log.md](audit-without-a-period-misses-a-rewritten-log.md) | `audit` without a period, and `hosts`, do not name a rewritten log |
 | [busy-host-falls-behind-slow-saves.md](busy-host-falls-behind-slow-saves.md) | A host that writes over 12 MiB in the time of one save falls behind |
 | [copied-host-runs-on.md](copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
 | [copies-without-a-key-or-finding.md](copies-without-a-key-or-finding.md) | A request without a key can be stored twice |
@@ -29,7 +27,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [floods-share-a-full-link.md](floods-share-a-full-link.md) | A flood gets a quarter of a link that the other hosts alone would fill |
 | [grants-grow-slowly-far-apart.md](grants-grow-slowly-far-apart.md) | Repair is slow between sites that are very far apart |
 | [held-back-life-is-not-repaired.md](held-back-life-is-not-repaired.md) | A server whose disk is nearly full stays behind on a life that it holds back |
-| [held-period-is-called-expired.md](held-period-is-called-expired.md) | A held period of which nothing was deleted was reported as expired |
 | [hold-that-no-honest-server-keeps.md](hold-that-no-honest-server-keeps.md) | A hold that no honest server keeps does not stop a deletion that is signed already |
 | [hung-relays-stop-a-running-host.md](hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
 | [image-on-the-same-device.md](image-on-the-same-device.md) | An image with holes that is put back onto the same device is ready at once |
@@ -81,12 +78,10 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [silent-liars-withhold-after-a-theft.md](silent-liars-withhold-after-a-theft.md) | Silent liars withhold what a host saves after a theft |
 | [small-cluster-waits-a-round.md](small-cluster-waits-a-round.md) | Behind useless relays, a small cluster's hosts resume half a minute after an outage |
 | [stop-on-a-full-disk-that-copies.md](stop-on-a-full-disk-that-copies.md) | A stop on a full disk that copies on write can lose accepted entries |
-| [stop-order-is-not-a-revocation-everywhere.md](stop-order-is-not-a-revocation-everywhere.md) | An exhibit and the watcher do not treat `stop` as a revocation |
 | [tests-depend-on-the-machine.md](tests-depend-on-the-machine.md) | Some tests fail on an overloaded machine, and others were eased so that they do not |
 | [thiefs-receipts-file-forks.md](thiefs-receipts-file-forks.md) | A thief's receipts file can fork what was saved |
 | [thieves-put-off-larger-batches.md](thieves-put-off-larger-batches.md) | Thieves who fill the waiting room put off honest hosts' batches |
 | [waits-for-arriving-shares-have-no-bound.md](waits-for-arriving-shares-have-no-bound.md) | A rebuild's waits for shares that do arrive have no bound |
-| [whole-cut-makes-a-killed-host-intact.md](whole-cut-makes-a-killed-host-intact.md) | Expiry turned a killed host's later windows from open into intact |
 | [whole-cuts-stay-for-ever.md](whole-cuts-stay-for-ever.md) | The cuts of lives that have wholly expired are kept for ever |
 | [windows-files-are-open-to-others.md](windows-files-are-open-to-others.md) | On Windows, rebuilt entries get the rights of their folder |
 
@@ -112,6 +107,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [audit-calls-a-saved-epoch-inserted.md](audit-calls-a-saved-epoch-inserted.md) | An audit called a saved epoch an insertion |
 | [audit-can-still-miss-a-wrong-clock.md](audit-can-still-miss-a-wrong-clock.md) | An audit could still call a period intact whose edge a wrong clock has moved |
 | [audit-drops-refusals.md](audit-drops-refusals.md) | An audit that had to rebuild a host left its refusals out of the list |
+| [audit-misses-a-clock-that-never-runs-backwards.md](audit-misses-a-clock-that-never-runs-backwards.md) | An audit did not list a wrong clock that never ran backwards |
 | [audit-misses-a-delay-at-the-end.md](audit-misses-a-delay-at-the-end.md) | An audit called a period intact although a full disk held the log back at its end |
 | [audit-misses-a-jump-of-the-clock.md](audit-misses-a-jump-of-the-clock.md) | An audit called a period intact although the clock had jumped over its end |
 | [audit-misses-a-misdated-stop.md](audit-misses-a-misdated-stop.md) | An audit did not name a stop that an old clock had dated before its period |
@@ -122,6 +118,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [audit-skims-past-a-listed-rival.md](audit-skims-past-a-listed-rival.md) | An audit skimmed an epoch although three servers listed a rival checkpoint |
 | [audit-skims-the-proof-of-a-loss.md](audit-skims-the-proof-of-a-loss.md) | An audit calls a loss an open end because it skims the epoch that proves it |
 | [audit-waits-for-receipts.md](audit-waits-for-receipts.md) | An audit from a life's start read on to the end of the run |
+| [audit-without-a-period-misses-a-rewritten-log.md](audit-without-a-period-misses-a-rewritten-log.md) | `audit` without a period, and `hosts`, do not name a rewritten log |
 | [awaited-checkpoint-beats-the-file.md](awaited-checkpoint-beats-the-file.md) | A rival checkpoint on one server held back what the receipts file stood for |
 | [awaited-rival-unreported.md](awaited-rival-unreported.md) | A thief's entries were called intact while the host's were awaited |
 | [awaiting-servers-ask-for-ever.md](awaiting-servers-ask-for-ever.md) | Servers that await the same batch ask each other for ever |
@@ -250,6 +247,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [hang-ups-behind-a-buffer.md](hang-ups-behind-a-buffer.md) | A host still hung up on a slow link whose bytes it could not see move |
 | [hanging-disk-counts-in-the-margin.md](hanging-disk-counts-in-the-margin.md) | A server whose disk hung counted towards the margin of writes |
 | [held-entries-are-not-refilled.md](held-entries-are-not-refilled.md) | Servers that obeyed a cut before a hold never got those entries back |
+| [held-period-is-called-expired.md](held-period-is-called-expired.md) | A held period of which nothing was deleted was reported as expired |
 | [hold-misses-another-case.md](hold-misses-another-case.md) | A hold on `web-*` left out `WEB-2` |
 | [hold-on-a-misspelt-registrars-host.md](hold-on-a-misspelt-registrars-host.md) | A misspelt hold on a registrar's host succeeded, and kept nothing |
 | [hold-on-three-servers.md](hold-on-three-servers.md) | A hold that had reached only three servers protected nothing |
@@ -626,6 +624,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [stop-hidden-by-a-fast-clock.md](stop-hidden-by-a-fast-clock.md) | A clock that is put ahead before a stop hid that stop from the windows inside it |
 | [stop-hidden-by-an-old-clock.md](stop-hidden-by-an-old-clock.md) | A restart with an old clock and no network hides a stop from the windows inside it |
 | [stop-inside-a-long-line.md](stop-inside-a-long-line.md) | A stop inside a long line lost it, and the next emitter sealed its tail |
+| [stop-order-is-not-a-revocation-everywhere.md](stop-order-is-not-a-revocation-everywhere.md) | An exhibit and the watcher do not treat `stop` as a revocation |
 | [stop-put-off.md](stop-put-off.md) | A local user can keep SIGTERM from ending `emit` |
 | [stopped-host-drops-its-open-batch.md](stopped-host-drops-its-open-batch.md) | A host that was stopped dropped its open batch |
 | [stopped-host-gets-new-keys.md](stopped-host-gets-new-keys.md) | After `stop` and the weekly expiry, routine enrollment took a thief's new keys |
@@ -690,6 +689,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [watch-missed-a-crash-loop.md](watch-missed-a-crash-loop.md) | `watch --once` called a crash loop `running` |
 | [watch-misses-a-stop-on-three-holders.md](watch-misses-a-stop-on-three-holders.md) | The watcher showed a stopped host as `running` while only three honest holders answered |
 | [watchers-key-takes-an-investigators-places.md](watchers-key-takes-an-investigators-places.md) | A watcher's key had an investigator's places at a server |
+| [whole-cut-makes-a-killed-host-intact.md](whole-cut-makes-a-killed-host-intact.md) | Expiry turned a killed host's later windows from open into intact |
 | [whole-servers-doubt-what-peers-await.md](whole-servers-doubt-what-peers-await.md) | Servers that hold everything can doubt what their peers await |
 | [window-begins-in-what-is-unsaved.md](window-begins-in-what-is-unsaved.md) | One liar makes a window of an honest host `damaged` |
 | [window-without-room.md](window-without-room.md) | A window in which every entry was refused was intact |
