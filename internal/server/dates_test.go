@@ -128,29 +128,79 @@ func TestFourClocksThatAreAheadDoNotSetTheDateOfWhatIsRepaired(t *testing.T) {
 	}
 }
 
-// R28. The server has a right clock, and since its start has heard only the four whose clocks are ahead.
-func TestTheOnlyFourPeersDoNotSetTheDateOfWhatIsRepaired(t *testing.T) {
-	b := newBench(t)
+// A misdating is an epoch of today that servers 3 to 9 hold, and that server 0 has to repair.
+type misdating struct {
+	ahead     [10]time.Duration // each server's clock
+	hostAhead time.Duration
+}
+
+// play starts server 0 while some holders are away. The function that it returns says how wrong that server's date is.
+func (m misdating) play(b *bench, away ...int) func() (wrongBy time.Duration, isRepaired bool) {
 	b.tune = func(i int, c *server.Config) {
-		if i >= 6 {
-			c.Now = func() time.Time { return time.Now().Add(100 * oneDay) }
-		}
+		c.Now = func() time.Time { return time.Now().Add(m.ahead[i]) }
 	}
 	h := b.Enroll("web-1", 1)
+	h.Now = time.Now().Add(m.hostAhead).UnixMicro()
 	b.start(all[3:]...)
 	b.write(h, all[3:], epoch(h, 1, chain.Turn)...)
-	b.stop(all[3:6]...)
+	b.stop(away...)
 	b.start(0)
+	time.Sleep(20 * time.Second)
 
-	var listed wire.Listed
 	peer := b.asPeer()
-	b.eventually("the epoch is repaired", func() bool {
-		return peer.AskOne(t.Context(), 0, &wire.AskOutlines{Stream: h.Stream(), Epochs: chain.Everything}, &listed) == nil
-	})
-	knownbug.ExpectAtTimes(t, "repair goes by four clocks while it has heard no fifth", func(t testing.TB) {
-		if ahead := time.Until(time.UnixMicro(listed.Outline.Received)); ahead > time.Hour {
-			t.Errorf("an epoch of today is dated %d days ahead", ahead/oneDay)
+	return func() (time.Duration, bool) {
+		var listed wire.Listed
+		err := peer.AskOne(b.t.Context(), 0, &wire.AskOutlines{Stream: h.Stream(), Epochs: chain.Everything}, &listed)
+		return time.Since(time.UnixMicro(listed.Outline.Received)).Abs(), err == nil
+	}
+}
+
+// R28 and R33. Since its start the server has heard only four peers, whose clocks are far ahead of its own.
+func TestTheOnlyFourPeersDoNotSetTheDateOfWhatIsRepaired(t *testing.T) {
+	const far = 100 * oneDay
+	for name, c := range map[string]struct {
+		misdating
+		mayWait bool
+	}{
+		"the four are ahead":                 {misdating{ahead: [10]time.Duration{6: far, far, far, far}}, true},
+		"the server and the host are behind": {misdating{ahead: [10]time.Duration{-far}, hostAhead: -far}, true},
+		"only the server is behind":          {misdating{ahead: [10]time.Duration{-far}}, false},
+		"only the host is behind":            {misdating{hostAhead: -far}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onSimulatedTime(t, func(t *testing.T, b *bench) {
+				look := c.play(b, all[3:6]...)
+				if _, isRepaired := look(); !isRepaired && c.mayWait {
+					b.start(5)
+					time.Sleep(20 * time.Second)
+				}
+				wrongBy, isRepaired := look()
+				if !isRepaired {
+					t.Fatal("the epoch is not repaired")
+				}
+				if wrongBy > time.Hour {
+					t.Errorf("its date is wrong by %v", wrongBy)
+				}
+			})
+		})
+	}
+}
+
+// R33. Three liars agree with the server's wrong clock, and two servers are down. It sees just what it
+// sees in TestFourClocksThatAreAheadDoNotSetTheDateOfWhatIsRepaired.
+func TestFourTrueClocksDateWhatIsRepaired(t *testing.T) {
+	const far = 100 * oneDay
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		look := misdating{ahead: [10]time.Duration{0: -far, 3: -far, -far, -far}, hostAhead: -far}.play(b)
+		wrongBy, isRepaired := look()
+		if !isRepaired {
+			t.Fatal("the epoch is not repaired")
 		}
+		knownbug.Expect(t, "four true clocks look like four that are ahead", func(t testing.TB) {
+			if wrongBy > time.Hour {
+				t.Errorf("its date is wrong by %v", wrongBy)
+			}
+		})
 	})
 }
 

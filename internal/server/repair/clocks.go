@@ -1,12 +1,14 @@
 package repair
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
@@ -27,6 +29,8 @@ type peerClocks struct {
 	known   disperse.Set
 
 	latestFirst atomic.Pointer[[]int64] // of the known ones, so that writes take no lock
+
+	warning sync.Once // that a fifth is needed
 }
 
 // note takes the time that a peer has just told.
@@ -62,14 +66,25 @@ func (r *Repairer) TimeOfMostPeers() int64 {
 	return r.clocks.reachedBy(r.peers.Len()/2+1, r.uptime())
 }
 
-// TimeForRepair returns the time up to which repair believes its peers' dates, whatever this
-// server's clock says. It is TimeOfMostPeers, but repair can begin when only four peers have
-// answered. Until a fifth has, it is the time that those four have reached.
-func (r *Repairer) TimeForRepair() int64 {
+var errNoFifthClock = errors.New("the only four peers that have answered date an epoch ahead of this server's clock")
+
+// DateOf returns the date for what repair has rebuilt. The peers' dates are believed up to this server's
+// clock, or up to a time that five other clocks have nearly reached.
+//
+// Repair can begin when only four peers have answered. The host's signed time is then the fifth clock. If that
+// does not bear them out, either side may be wrong. A date stays for good, so the epoch has to wait.
+func (r *Repairer) DateOf(rebuilt Rebuilt, now int64, within time.Duration) (int64, error) {
 	if most := r.TimeOfMostPeers(); most != unknownTime {
-		return most
+		return catchup.DateOfRepair(rebuilt.Dates, max(now, most)), nil
 	}
-	return r.TimeOfFourPeers()
+	date := catchup.DateOfRepair(rebuilt.Dates, max(now, r.TimeOfFourPeers()))
+	if date <= now || date-within.Microseconds() <= max(now, rebuilt.Checkpoint.Time) {
+		return date, nil
+	}
+	r.clocks.warning.Do(func() {
+		r.log.Warn("repair waits for a fifth peer, or for the clocks to be set right", "error", errNoFifthClock)
+	})
+	return 0, errNoFifthClock
 }
 
 // TimeOfFourPeers returns a time that four peers' clocks have reached, and so that of an honest one.
