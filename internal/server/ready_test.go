@@ -132,7 +132,7 @@ func (b *bench) plant(servers []int, items ...any) {
 			record.Epoch = epoch.Epoch
 			records = append(records, record)
 		}
-		disk, err := store.Open(filepath.Join(b.data(i), "store"), store.Options{Owner: store.OwnerOf(b.Cluster.ID(), i)})
+		disk, err := store.Open(filepath.Join(b.data(i), "store"), store.Options{Owner: store.OwnerOf(b.Cluster.ID(), i), FS: b.machine.Disk()})
 		if err != nil {
 			b.t.Fatal(err)
 		}

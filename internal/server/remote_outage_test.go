@@ -23,6 +23,10 @@ import (
 
 // withRefusingStore gives server 0 a remote store, which refuses all requests whose path has the returned text.
 func (b *bench) withRefusingStore() *atomic.Pointer[string] {
+	return b.withFailingStore(http.StatusForbidden)
+}
+
+func (b *bench) withFailingStore(status int) *atomic.Pointer[string] {
 	bucket, _ := b.startS3()
 	address, err := url.Parse(bucket)
 	b.must(err)
@@ -30,7 +34,7 @@ func (b *bench) withRefusingStore() *atomic.Pointer[string] {
 	var refused atomic.Pointer[string]
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if text := refused.Load(); text != nil && strings.Contains(r.URL.Path, *text) {
-			w.WriteHeader(http.StatusForbidden)
+			w.WriteHeader(status)
 			return
 		}
 		next.ServeHTTP(w, r)

@@ -1,8 +1,10 @@
 package gather
 
 import (
+	"context"
 	"crypto/rand"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -118,4 +120,64 @@ func TestRepeatedAndFalseSharesEarnNoTime(t *testing.T) {
 			t.Errorf("%s shares held the rebuild for %v", name, r.took)
 		}
 	}
+}
+
+// A counterFinder gets at the counters that wire.CountReceived keeps in a context.
+type counterFinder struct {
+	context.Context
+	counters []*atomic.Int64
+}
+
+func (f *counterFinder) Value(key any) any {
+	value := f.Context.Value(key)
+	f.counters, _ = value.([]*atomic.Int64)
+	return value
+}
+
+// packetByPacket is inFrontOf, but counts the bytes of a frame before it is whole, as a real client does.
+func (l *link) packetByPacket(server conduct) conduct {
+	return func(c *call) error {
+		finder := &counterFinder{Context: c.Context}
+		wire.CountReceived(finder, nil)
+		each := c.each
+		c.each = func(f wire.Frame) error {
+			for packet := range slices.Chunk(f.Body, 4<<10) {
+				if err := l.carry(c, len(packet)); err != nil {
+					return err
+				}
+				for _, counter := range finder.counters {
+					counter.Add(int64(len(packet)))
+				}
+			}
+			return each(f)
+		}
+		return server(c)
+	}
+}
+
+// Promise 4. Several of the largest shares are on the link together, and none is whole for over a minute.
+func TestTheLargestSharesMayShareAVeryNarrowLink(t *testing.T) {
+	t.Parallel()
+	s, d, entries := bulkyHost(5, 1, 2000)
+	r := s.newTrial(group{3, d.serve}, group{1, (&link{bytesPerSecond: 20 << 10}).packetByPacket(d.serve)}, group{6, down})
+	r.run(t, Job{Window: chain.Whole, Among: 1})
+	if r.entries != entries {
+		t.Errorf("%d of %d entries after %v", r.entries, entries, r.took)
+	}
+}
+
+// Promise 43. The fourth holder gives every share, but as slowly as a narrow link would.
+func TestANeededLiarCannotHoldARebuildWithSlowTrueShares(t *testing.T) {
+	t.Parallel()
+	s, d, entries := bulkyHost(2, 25, 200)
+	r := s.newTrial(group{3, d.serve}, group{1, (&link{bytesPerSecond: 20 << 10}).packetByPacket(d.serve)}, group{6, down})
+	r.run(t, Job{Window: chain.Whole, Among: 1})
+	if r.entries != entries {
+		t.Errorf("%d of %d entries", r.entries, entries)
+	}
+	knownbug.Expect(t, "true shares earn time without a bound", func(t testing.TB) {
+		if r.took > aboutAMinute {
+			t.Errorf("the rebuild took %v", r.took)
+		}
+	})
 }

@@ -21,8 +21,8 @@ type slicer struct {
 }
 
 // moveOn takes the answers about a slice that began at some index. It reports whether
-// there has to be another slice.
-func (s *slicer) moveOn(began uint32, cut *cutAnswers) bool {
+// there has to be another slice. If the fetch is overdue, the peer that has ended this one is dropped at once.
+func (s *slicer) moveOn(began uint32, cut *cutAnswers, isOverdue bool) bool {
 	shortest := -1
 	for peer := range cut.peers.All() {
 		// All that an honest peer has at one index fits into an answer.
@@ -40,7 +40,7 @@ func (s *slicer) moveOn(began uint32, cut *cutAnswers) bool {
 
 	s.first = cut.wholeBelow[shortest]
 	s.ended[shortest]++
-	if s.ended[shortest] > maxSlicesEnded {
+	if s.ended[shortest] > maxSlicesEnded || isOverdue {
 		s.dropped = s.dropped.With(shortest)
 	}
 	return true

@@ -1,0 +1,91 @@
+//go:build integration
+
+package server_test
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// Promise 42. Only this server had the last epoch, and it has lost that object. Three peers go down before it asks.
+func TestALostUnsavedBatchSilencesNoServerWhileThreePeersAreDown(t *testing.T) {
+	b := newBench(t)
+	id := b.loseLastEpoch(all[:1], all[:1], oneDay)
+	b.stop(all[7:]...)
+	b.servers[0].StopAwaitingUnsaved(id)
+	state := b.stateFor(0, "web-1")
+	knownbug.Expect(t, "a statement cannot name what its server has lost, and count for all else", func(t testing.TB) {
+		if state == chain.Starting {
+			t.Error("its statements about the host do not count")
+		}
+	})
+}
+
+// Promise 42. Seven servers await the older part of a life that is full of holes. Server 9 holds all that they had.
+func TestAServerThatHoldsAllOfAStreamWithManyHolesStaysInTheMargin(t *testing.T) {
+	const timeForLists = 8 * time.Second
+	b := newBench(t)
+	old, young := &past{b: b}, &past{b: b}
+	h := b.Enroll("web-1", 1)
+	for _, p := range []*past{old, young} {
+		for range chain.MaxStretches + 20 {
+			p.epoch(h, daysAgo(10), all)
+			p.epoch(h, daysAgo(10), nil)
+		}
+	}
+	b.loseObjects(old)
+	for i := range all {
+		young.write(i)
+	}
+	b.start(all...)
+	b.ready(all...)
+
+	isSettled := false
+	for end := time.Now().Add(timeForLists); !isSettled && time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		status := b.servers[9].Status()
+		isSettled = status.State == chain.Ready && status.Unsettled == 0
+	}
+	knownbug.Expect(t, "awaited stretches that sum up many holes cannot be matched", func(t testing.TB) {
+		if !isSettled {
+			t.Errorf("a server that holds everything says that it may lack saved entries: %+v", b.servers[9].Status())
+		}
+	})
+}
+
+// Promise 4. The bucket fails every read of the second of three objects.
+func TestAnObjectThatFailsHidesNoOtherFromAPeer(t *testing.T) {
+	b := newBench(t)
+	h := b.Enroll("web-1", 1)
+	for range 3 {
+		b.plant(all, epoch(h, 1, chain.Turn)...)
+	}
+	failing := b.withFailingStore(http.StatusServiceUnavailable)
+	b.start(all...)
+	objects := b.awaitObjects(3)
+	b.level(0)
+	failing.Store(&objects[1])
+
+	var served []uint32
+	question := &wire.Fetch{Stream: h.Stream(), Epochs: chain.Everything, Indexes: chain.Everything, Want: wire.Headers | wire.Data}
+	err := b.asPeer().Ask(t.Context(), 0, question, func(f wire.Frame) error {
+		if run := new(wire.HeldRun); f.Decode(run) == nil {
+			served = append(served, run.Epoch)
+		}
+		return nil
+	})
+	t.Log(served, err, slices.Contains(served, 3))
+
+	b.stop(all[4:]...)
+	b.wipe(9)
+	b.start(9)
+	for range 20 {
+		time.Sleep(2*time.Second)
+		t.Log(b.servers[9].RepairedEntries())
+	}
+}
