@@ -4,13 +4,11 @@ package server_test
 
 import (
 	"net/http"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 // Promise 42. Only this server had the last epoch, and it has lost that object. Three peers go down before it asks.
@@ -58,8 +56,8 @@ func TestAServerThatHoldsAllOfAStreamWithManyHolesStaysInTheMargin(t *testing.T)
 	})
 }
 
-// Promise 4. The bucket fails every read of the second of three objects.
-func TestAnObjectThatFailsHidesNoOtherFromAPeer(t *testing.T) {
+// Promise 4. The bucket of one of four holders fails every read of the second of three objects.
+func TestAnObjectThatFailsHidesNoOtherEpochFromRepair(t *testing.T) {
 	b := newBench(t)
 	h := b.Enroll("web-1", 1)
 	for range 3 {
@@ -71,21 +69,9 @@ func TestAnObjectThatFailsHidesNoOtherFromAPeer(t *testing.T) {
 	b.level(0)
 	failing.Store(&objects[1])
 
-	var served []uint32
-	question := &wire.Fetch{Stream: h.Stream(), Epochs: chain.Everything, Indexes: chain.Everything, Want: wire.Headers | wire.Data}
-	err := b.asPeer().Ask(t.Context(), 0, question, func(f wire.Frame) error {
-		if run := new(wire.HeldRun); f.Decode(run) == nil {
-			served = append(served, run.Epoch)
-		}
-		return nil
-	})
-	t.Log(served, err, slices.Contains(served, 3))
-
 	b.stop(all[4:]...)
 	b.wipe(9)
 	b.start(9)
-	for range 20 {
-		time.Sleep(2*time.Second)
-		t.Log(b.servers[9].RepairedEntries())
-	}
+	const readableEntries = 4
+	b.eventually("the other two epochs are repaired", func() bool { return b.servers[9].RepairedEntries() == readableEntries })
 }

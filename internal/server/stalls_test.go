@@ -92,8 +92,13 @@ func TestEndlessListsAreReadSeldomAndSetOffNoQuestions(t *testing.T) {
 		lists.Store(0)
 		time.Sleep(30 * time.Second)
 		const liars, readers = 3, 3
-		if lists.Load() == 0 || lists.Load() > 2*liars*readers || questions.Load() > 0 {
+		if lists.Load() > 2*liars*readers || questions.Load() > 0 {
 			t.Errorf("%d endless lists were read, and an honest server got %d questions about them", lists.Load(), questions.Load())
 		}
+		knownbug.Expect(t, "a list is read as often, however long it has been fruitless", func(t testing.TB) {
+			if lists.Load() > liars*readers/2 {
+				t.Errorf("%d fruitless lists were read again within half a minute", lists.Load())
+			}
+		})
 	})
 }

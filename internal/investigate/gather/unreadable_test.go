@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -35,4 +36,21 @@ func TestAServerThatCanReadNothingIsNotAskedForEachEpoch(t *testing.T) {
 	if r.took > 3*patience {
 		t.Errorf("the rebuild took %v", r.took)
 	}
+}
+
+// Promise 4. The bucket of the fourth holder is silent for the objects of the first 40 epochs.
+func TestManySilentObjectsHideNoLaterEpoch(t *testing.T) {
+	t.Parallel()
+	holder := func(c *call) error {
+		if c.question.(*wire.Fetch).Epochs.First <= 40 {
+			return silent(c)
+		}
+		return after(2*time.Second, honest)(c)
+	}
+	r := newStream(60).rebuild(t, group{3, honest}, group{1, onShares(holder, honest)}, group{6, down})
+	knownbug.Expect(t, "epochs that cannot be read use up the time of those that can", func(t testing.TB) {
+		if r.entries != 20 {
+			t.Errorf("%d entries, and 20 can be read", r.entries)
+		}
+	})
 }
