@@ -34,7 +34,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [judges-excuse-broken-promises.md](judges-excuse-broken-promises.md) | The judges of the promise check and of the simulator excuse broken promises |
 | [killed-starts.md](killed-starts.md) | On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew |
 | [last-journal-record-uploaded-again.md](last-journal-record-uploaded-again.md) | An upload's last journal records can be repeated without a finding |
-| [late-liars-slow-repairs-tries.md](late-liars-slow-repairs-tries.md) | Liars who end each slice late make repair's three tries take many minutes |
 | [liars-get-the-time-of-a-large-share.md](liars-get-the-time-of-a-large-share.md) | Liars get the time that a large share needs on a narrow link |
 | [liars-keep-servers-unsettled.md](liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
 | [liars-slow-a-run-of-few-jobs.md](liars-slow-a-run-of-few-jobs.md) | Liars can take a moment at every host of a run with few jobs |
@@ -317,6 +316,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [large-rivals.md](large-rivals.md) | A copy's large rivals take the host's saved batches out of a rebuild |
 | [last-room-of-the-cluster-file.md](last-room-of-the-cluster-file.md) | The cluster file's last room can be used up |
 | [late-burst-in-an-outage.md](late-burst-in-an-outage.md) | A burst late in an outage is taken for a flood |
+| [late-liars-slow-repairs-tries.md](late-liars-slow-repairs-tries.md) | Liars who ended each slice late made repair's three tries take many minutes |
 | [late-receipts-hide-a-freeze.md](late-receipts-hide-a-freeze.md) | Receipts from after a freeze could hide it behind a fast clock |
 | [late-saves-grow-a-backlog.md](late-saves-grow-a-backlog.md) | While every message takes over eight seconds, a host's backlog grows |
 | [late-saves-starve-a-host.md](late-saves-starve-a-host.md) | A host fell ever further behind while each save took three seconds |

@@ -4,14 +4,14 @@ Open.
 
 **Kind.** Security.
 
-**Effect.** Three liars who list invented streams without end can cost an idle server about half a core and 350 MB.
+**Effect.** Three liars who list invented streams without end cost an idle server about 4% of a core and 130 MB.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestEndlessListsAreReadSeldomAndSetOffNoQuestions`.
 
 **Found by** [the attacks](../attacks.md).
 
-**Evidence.** It was measured in one early run on a busy machine, and not since: 46% of a core and 350 MB, against 1% and 48 MB.
+**Evidence.** In one run of two minutes beside three `garbage` servers, an idle server used 5% of a core and at most 216 MB, against 1% and 82 MB before. An early run, with an older repair, gave 46% and 350 MB.
 
-**Cause.** Repair tries what a peer lists. It rests after 1,024 fruitless tries, which still allows each liar 120 a second.
+**Cause.** A server reads up to 65,536 unknown stretches of each peer every 30 s, and keeps them. It asks no honest peer about them.
 
-**What is left to try.** Measure it again, and lengthen the rest for as long as a peer's lists stay fruitless. No fix has been tried.
+**What is left to try.** Lengthen the rest for as long as a peer's lists stay fruitless. That must not slow a new disk, to which honest lists look the same until four peers are up. No fix has been tried.

@@ -4,11 +4,11 @@ Open.
 
 **Kind.** Servers, repair and rebuilds can stall.
 
-**Effect.** A server can date records wrongly for good if under five of its peers tell the true time, or only four have answered since its start. Grants and expiry go by those dates.
+**Effect.** A server can date records wrongly for good if under five of its peers tell the true time, and its own clock is wrong or five peers are ahead. Grants and expiry go by those dates.
 
 **Breaks.** 4, 48.
 
-**Shown by.** `TestTheOnlyFourPeersDoNotSetTheDateOfWhatIsRepaired`.
+**Shown by.** `TestFourTrueClocksDateWhatIsRepaired`.
 
 **Found by** a review.
 
@@ -16,4 +16,11 @@ Open.
 
 **Cause.** A date rests on the fifth latest of the peers' clocks, and is never revised.
 
-**What is left to try.** Date an epoch by the seven receipts that its host seals, and let repair wait for a fifth clock. No fix has been tried.
+**What is left to try.** Date an epoch by the seven receipts that its host seals, or revise a date once the clocks agree. Neither has been tried.
+
+**What is fixed.** While only four peers had answered since a start, repair went by those four, so three liars and one wrong clock could date an epoch far ahead.
+A date more than a minute beyond the server's own clock now needs a fifth clock: a peer's, or the time that the host has signed. Without one, that stream's repair waits, and the log says why.
+`TestTheOnlyFourPeersDoNotSetTheDateOfWhatIsRepaired` shows it. To take the server's own time instead would make the epoch old for good where it and the host are both behind.
+
+**Why no count of clocks settles the rest.** A server hears three peers that agree with its clock, and four that are 100 days later. In one history the four are three liars and a wrong clock.
+In the other the three are liars, and the wrong clock is its own. To wait would let three liars stop the repair in the first.

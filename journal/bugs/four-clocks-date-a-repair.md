@@ -12,7 +12,7 @@ a date up to the fourth latest of its peers' clocks, which was a late one too.
 
 **Cost.** A server whose own clock is behind needs five peers with a right one, and not four.
 
-**What remains.** While only four peers have answered since a start, [repair goes by those four](few-true-clocks-misdate-records.md).
+**What remains.** [Four true clocks do not correct a server that is behind](few-true-clocks-misdate-records.md).
 
 **Test.** `TestFourClocksThatAreAheadDoNotSetTheDateOfWhatIsRepaired`.
 

@@ -1,19 +1,17 @@
-# Liars who end each slice late make repair's three tries take many minutes
+# Liars who ended each slice late made repair's three tries take many minutes
 
-Open.
-
-**Kind.** Servers, repair and rebuilds can stall.
-
-**Effect.** With a stolen host's bad epochs, liars who answer as late as they may can keep a refilling server from being ready for many minutes.
-
-**Breaks.** 42.
-
-**Shown by.** No marked test yet.
+Fixed.
 
 **Found by** a review.
 
-**Evidence.** It was only read.
+**How it showed.** A thief left an epoch of 100 badly signed batches on one honest server and three liars. The liars answered after 1.9 s, at too great a length, and one index further each time.
+On a simulated clock, a new server was not ready after eight minutes. With the epoch on six honest servers too, it was ready at once.
 
-**Cause.** A stream counts as tried only after [three tries](thief-and-liar-starve-repair.md), and each slice of a try has its own time.
+**Cause.** A stream counts as tried only after [three tries](thief-and-liar-starve-repair.md), and each slice of a try had its own time.
 
-**What is left to try.** Bound the time that one stream may take without progress. No fix has been tried.
+**Fix.** The slices of a fetch that bring nothing share the visit's one patience. After that, a peer that ends such a slice is left out of that try, and counts as not having answered. The server is now ready after 90 s.
+The bound ends with the sixth try, since an honest peer on a slow link may need longer to get past a thief's rivals.
+
+**Cost.** Such a peer's epoch may be repaired only at the sixth try. Until then its stream is unsettled, and the server is out of the margin.
+
+**Test.** `TestLiarsWhoEndEachSliceLateCannotKeepAServerUnready` in `internal/server`.

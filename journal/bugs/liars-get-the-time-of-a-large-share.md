@@ -17,3 +17,7 @@ Open.
 **Cause.** A share has up to 512 KiB, and looks like junk until it is whole. So the run's account grows by the time that four such shares need at 16 KiB/s. We chose to lose time, and not entries.
 
 **What is left to try.** Put one question at a time to a slow server, and grow the account only by what its measured pace needs.
+
+**What was tried.** Growing the account by one share's time, and not four, ends the liars' hold after 63 s, and the tests of slow links then still passed.
+But an honest holder behind 20 KiB/s gave 0 of its 10,000 entries, since four shares were on its link together. `TestTheLargestSharesMayShareAVeryNarrowLink` now guards that.
+Opening only one question to each server also gave 63 s. It was not kept, since an epoch that a thief has made slow would then hold up the others.

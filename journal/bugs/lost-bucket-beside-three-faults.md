@@ -8,11 +8,11 @@ Open.
 
 **Breaks.** 42.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestALostUnsavedBatchSilencesNoServerWhileThreePeersAreDown`.
 
 **Found by** a review.
 
-**Evidence.** Only `TestAServerGoesOnAwaitingWhatFourMayHaveHeld` shows it, and it was not tried on the programs. That test demands the wait, since the batch may have been saved.
+**Evidence.** Only that test shows it, and it was not tried on the programs. `TestAServerGoesOnAwaitingWhatFourMayHaveHeld` demands the wait where the batch may have been saved.
 
 **Cause.** Only [seven denials](lost-bucket-is-awaited.md) prove that a batch was never saved.
 

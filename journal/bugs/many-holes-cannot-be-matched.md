@@ -8,11 +8,11 @@ Open.
 
 **Breaks.** 42.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestAServerThatHoldsAllOfAStreamWithManyHolesStaysInTheMargin`.
 
 **Found by** a review.
 
-**Evidence.** It was only read.
+**Evidence.** Only that test shows it, with 148 holes in the awaited part.
 
 **Cause.** A list has a bounded number of stretches for each stream, so [the lookup of what peers await](whole-servers-doubt-what-peers-await.md) cannot match them all.
 

@@ -1,18 +1,18 @@
 # A bucket that is silent for one object fails a server's whole read
 
-Open for repair, and for a rebuild that meets many such epochs. It is fixed for a rebuild that meets a few.
+Open for an epoch that lies in several objects, and for a rebuild that meets many such epochs. It is fixed for a rebuild that meets a few.
 
 **Kind.** Servers, repair and rebuilds can stall.
 
-**Effect.** If a bucket fails one object, that server withholds the readable entries around it from a peer's repair. A rebuild gets them, unless the failing epochs use up its time. `--from` then gets round it.
+**Effect.** If a bucket fails one object, that server withholds the other parts of the epochs in it. A rebuild gets the other epochs, unless the failing ones use up its time. `--from` then gets round it.
 
 **Breaks.** 4.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestManySilentObjectsHideNoLaterEpoch`.
 
 **Found by** a review of [the fix for refused objects](refused-object-hides-its-neighbours.md).
 
-**Evidence.** The part about rebuilds was shown on a simulated clock. The rest was only read.
+**Evidence.** The part about rebuilds was shown on a simulated clock. We had also read that repair loses the epochs around the object. It does not, since it asks for each alone, as `TestAnObjectThatFailsHidesNoOtherEpochFromRepair` shows. An epoch that lies in two objects was not tried.
 
 **Cause.** Each further object could cost another wait, and repair takes an answer that has ended for all that the server holds.
 

@@ -14,7 +14,7 @@ So the three tries are at the first bad epoch and a few more. The honest host is
 The first version ended pages of small epochs early too, and went on with fetches beyond a page's end. A thief's 400 small epochs then took over three times as long. A page of those now always fits.
 
 **Cost.** One loud host alone is refilled with four of the largest epochs in flight and not eight, and with one after a failure. That was not measured on a long link.
-Liars who end each slice late can still make the three tries [take many minutes](late-liars-slow-repairs-tries.md), but no longer 64 times that. Several thieves each take their turn at the memory.
+Liars who end each slice late [have a bound of their own](late-liars-slow-repairs-tries.md). Several thieves each take their turn at the memory.
 
 **Test.** `TestOneThiefAndOneLiarCannotStarveRepair` in `test/attack` (tag `slow`), and `window_test.go` in `internal/server/repair`.
 

@@ -8,11 +8,11 @@ Open.
 
 **Breaks.** 125.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestTheCutsOfWhollyExpiredLivesDoNotPileUp`.
 
 **Found by** a review.
 
-**Evidence.** It was only read. The figure is [arithmetic](../registrars.md).
+**Evidence.** That test shows that a store keeps them all. The figure is [arithmetic](../registrars.md).
 
 **Cause.** Such a cut is what keeps its life from being written again, and all cuts are in one file.
 

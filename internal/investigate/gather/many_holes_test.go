@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -46,4 +47,35 @@ func TestManyHolesDoNotHaveTheLaterEpochsFetchedForEach(t *testing.T) {
 			t.Errorf("%s: one server is asked %d times for one epoch", name, most)
 		}
 	}
+}
+
+// Promise 43. All servers say that a window begins far later than it does, so the walk has to go back again and again.
+func TestAWalkThatGoesBackDoesNotFetchItsWindowEachTime(t *testing.T) {
+	t.Parallel()
+	const epochs = 60
+	var fetches atomic.Int64
+	states := func(c *call) error {
+		life := c.life()
+		life.Start = epochs - 10
+		return c.send(c.statement(life))
+	}
+	counts := func(c *call) error {
+		if c.question.(*wire.Fetch).Epochs.Has(epochs) {
+			fetches.Add(1)
+		}
+		return honest(c)
+	}
+	window := chain.Whole
+	window.From = 3
+	r := newStream(epochs).newTrial(group{1, on(wire.KindAskStatement, states, onShares(counts, honest))},
+		group{3, on(wire.KindAskStatement, states, honest)}, group{6, down})
+	r.run(t, Job{Window: window, Among: 1})
+	if r.entries < epochs-2 {
+		t.Errorf("%d entries", r.entries)
+	}
+	knownbug.Expect(t, "each rewind fetches the whole window again", func(t testing.TB) {
+		if fetches.Load() > 2 {
+			t.Errorf("one server is asked %d times for the last epoch", fetches.Load())
+		}
+	})
 }
