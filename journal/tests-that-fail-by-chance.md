@@ -70,4 +70,5 @@ We did not trace that difference. The test and its limit are unchanged, and the 
   A process with a thread that wants a core, or waits for the disk, is no longer asleep. That test is unchanged, and `TestAScheduleThatGetsNoCoreAtAllIsNotAsleep` is new.
 - The guides' tests gave themselves one second to copy the output of a block that had ended, and a restored authority's runbook once failed for that. It timed the test's process, and not the product. It is now as long as the block's own limit.
 
-`TestNoAttackStopsAServerOrTakesItPastItsMemory`, `TestServersWithMoreCallersThanFilesSurviveAPause` and `TestClientsAreConfirmedWithoutCopiesAlthoughSavesAreSlow` each failed once under heavy load. We found no output of those runs, and reading the tests gave no cause.
+At a load of 250, the rebuild in `TestNoAttackStopsAServerOrTakesItPastItsMemory/cluster_file_bombs` gave all entries, but heard fewer than seven servers. Its output does not say which one was missing, or why.
+`TestServersWithMoreCallersThanFilesSurviveAPause` and `TestClientsAreConfirmedWithoutCopiesAlthoughSavesAreSlow` each failed once under heavy load. We found no output of those runs, and reading the tests gave no cause.

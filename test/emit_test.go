@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
@@ -141,14 +142,41 @@ func TestEmitCallsTheServersAgainBeforeItGivesUp(t *testing.T) {
 	}
 }
 
+// hastyTimeout is shorter than the outage. A busy machine can need longer for any save.
+const hastyTimeout = time.Second
+
+// stopWithin demands a clean stop. Only a hasty emitter may give up, once its timeout has passed. Its next run must then stop cleanly.
+func (r *emitRig) stopWithin(timeout time.Duration) {
+	r.Helper()
+	told := time.Now()
+	must(r, r.cmd.Process.Signal(syscall.SIGTERM))
+	if err := r.cmd.Wait(); err == nil || timeout != hastyTimeout || time.Since(told) < timeout {
+		r.exited(0)
+		return
+	}
+	if counts := r.exited(75); counts.Saved != counts.Accepted {
+		r.Errorf("more than the stop is unsaved: %+v", counts)
+	}
+	r.start()
+	r.stop()
+}
+
 func TestEmitWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	for _, timeout := range []time.Duration{hastyTimeout, 30 * time.Second} {
+		t.Run(timeout.String(), func(t *testing.T) { emitWithoutAQuorum(t, timeout) })
+	}
+}
+
+// emitWithoutAQuorum gives the timeout to the two emitters that must sit the outage out.
+func emitWithoutAQuorum(t *testing.T, timeout time.Duration) {
 	t.Parallel()
 	c := labtest.Up(t, "blocked", "closing", "idle", "web")
 	blocked, closing, idle, web := newEmitRig(t, c, "blocked"), newEmitRig(t, c, "closing"), newEmitRig(t, c, "idle"), newEmitRig(t, c, "web")
 	must(idle, c.Stop(0, 1, 2, 3))
 	lines := numberedEntries(0, 100_000)
 
-	idle.start("--timeout", "1s")
+	idle.start("--timeout", timeout.String())
 	io.WriteString(idle.stdin, "patient\n")
 	closing.start("--timeout", "1s")
 	closing.feed("a\nb\n")
@@ -164,14 +192,14 @@ func TestEmitWithoutAQuorum(t *testing.T) {
 	if status, _ := idle.monitor("/readyz"); status != 503 {
 		t.Errorf("/readyz says %d with six servers", status)
 	}
-	afterwards := networkInputsPushBack(web)
+	afterwards := networkInputsPushBack(web, timeout)
 
 	must(idle, c.Start(t.Context(), 0))
 	idle.untilSaved(1)
 	if status, _ := idle.monitor("/readyz"); status != 200 {
 		t.Errorf("/readyz says %d with seven servers", status)
 	}
-	idle.stop()
+	idle.stopWithin(timeout)
 	afterwards()
 	for r, want := range map[*emitRig][]string{blocked: lines[:taken.Accepted], closing: {"a", "b"}} {
 		r.start()

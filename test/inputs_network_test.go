@@ -280,8 +280,8 @@ func openTelemetryExports(r *emitRig) {
 }
 
 // networkInputsPushBack runs while six servers are up, and its result once seven are.
-func networkInputsPushBack(r *emitRig) (afterwards func()) {
-	r.start("--http", ":0", "--relp", ":0", "--timeout", "1s")
+func networkInputsPushBack(r *emitRig, timeout time.Duration) (afterwards func()) {
+	r.start("--http", ":0", "--relp", ":0", "--timeout", timeout.String())
 	relp := r.send("tcp", r.address("relp tcp"), "1 syslog 4 relp\n")
 	r.until("the RELP message", func() bool { return r.metric("entries_accepted_total") == 1 })
 	url := "http://" + r.address("http http")
@@ -304,7 +304,7 @@ func networkInputsPushBack(r *emitRig) (afterwards func()) {
 		if status, _, _ := r.request("POST", url, []byte("taken\n")); status != 200 {
 			r.Errorf("got %d with seven servers", status)
 		}
-		r.stop()
+		r.stopWithin(timeout)
 		r.expect("relp", "retried", "taken")
 	}
 }

@@ -13,6 +13,10 @@ Open.
 **Found by** repeated runs of those tests.
 
 **Cause.** An emitter with `--timeout 1s` gave up at its stop, and a starved follower said that it was late. Other runs waited a minute in vain.
-An earlier exit of an idle emitter was not seen again. Its [likely cause](freeze-uses-up-the-timeout.md) is fixed. The other failures are not.
+An earlier exit of an idle emitter was not seen again. Its [likely cause](freeze-uses-up-the-timeout.md) is fixed.
+
+**What is fixed.** The first test demanded that an emitter with `--timeout 1s` save its stop within that second. A pause of one of its seven servers brings about the same exit with 75.
+The test now plays twice. With the usual timeout each stop must be clean. With one second an emitter may give up, but only after that second and with all its entries saved, and its next run must stop cleanly.
+The late follower and the waits in vain are not traced.
 
 **Shown by.** Those two tests, under such a load.

@@ -4,19 +4,29 @@ Open.
 
 **Kind.** The tests can miss a bug, or fail by chance.
 
-**Effect.** The promise check and the simulator let some wrong answers and long waits pass, so a clean run does not show that every promise holds in its full words.
+**Effect.** The promise check cannot count the holders of an unsaved batch, so it can put a needless `incomplete` down to a known bug. The simulator lets a thief fork what a host saves in an epoch from before the switch to agreement.
 
-**Shown by.** No marked test yet.
+**Shown by.** No marked test. The promise check prints `KNOWN BUG` wherever it uses that excuse, and the thief's bugs have marked tests of their own.
 
 **Found by** a review.
 
-**Evidence.** It was only read, at 93b3c97c.
-
-- `test/promises/judge.py` allows 30 s without a save, 45 s for a command, and 120 s of a wrong clock without a finding.
-- It allows a search to omit a backdated entry or to name no cut, and a life that was cut whole to leave the lists.
-- Since ad847812, its `tail_is_in_doubt` excuses `incomplete` for a paused or cut-off host beside one faulty server.
-- The simulator fails no rebuild for its slowness. Without agreement, it lets entries after a theft be forked. No schedule has a host that saves beside a rival and then lives through the switch.
-
 **Cause.** Judges were eased where the product failed them.
 
-**What is left to try.** Take each excuse out, or tie it to an open bug. Excuse `incomplete` only where the holders and the unheard servers could make four.
+**What is fixed.**
+
+- `incomplete` with seven honest servers passes only as promise 21 says: beside liars, for the unsaved tail of a dead host. For a [paused or cut-off host](audit-incomplete-among-holes.md),
+  or [beside a server that is only away](unsaved-batch-is-incomplete.md), the promise is shown as broken by that bug. Once its entry says "Fixed", the check fails.
+- Beside any liar, an audit's `incomplete` with no `unavailable` finding at all used to pass. The self-test now plants one.
+- A clock may be wrong by 15 s without a finding, as the limits say, and not by 120. The scenario `near-clocks` tries errors in between.
+- A search must name a cut, and not only a clock.
+- In the simulator, a theft before the switch used to excuse all later entries. Those of marked epochs must now come back as valid. With the fault `unmarked-rivals`, a host saves beside a rival and lives through the switch.
+
+**What we kept, and do not take for excuses.**
+
+- Promise 40 names no time, and the check allows 30 s. Its 45 s for a command are less than the minute of promise 43.
+- A search that was given no end may choose one 91 s back. It reports that end, and is judged up to it.
+- A stray (R23) may be missing from a window only if it is named by its number, and the window is not `intact`. A rebuild must also count it, and write it apart.
+- An entry that a wrong clock dates back into a window may be missing if it was sent after that window, and was not yet confirmed when the command began.
+- A life may leave the lists a retention after all of it was due to expire. Promise 125 demands that, although the words of 27 have no such exception.
+
+**What is left to try.** Have the promise check ask each server what it holds beyond a dead host's last save. Take out the simulator's excuse with [the](silent-liars-withhold-after-a-theft.md) [bugs](rival-valid-while-all-holders-are-away.md) that it covers.

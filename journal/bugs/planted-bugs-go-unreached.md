@@ -1,17 +1,25 @@
-# The simulator does not reach some planted bugs
+# The simulator did not reach five planted bugs
 
-Open.
+Fixed.
 
-**Kind.** The tests can miss a bug, or fail by chance.
-
-**Effect.** The simulator's schedules miss five of the planted bugs, so those paths are hardly tried. `make planted` says `UNREACHED`, and fails.
-
-**Shown by.** No marked test yet.
+**How it showed.** The schedules missed `believes-any-rival` in about 100 seeds, and the other four below in 40.
 
 **Found by** a review.
 
-**Evidence.** It was only read, from earlier runs. They missed `believes-any-rival` in about 100 seeds, and `rekeying-hidden`, `cut-passes-missing-numbers`, `two-witnesses` and `loss-not-noticed` in 40.
+**Cause.** No fault was aimed at them. `make planted` used to pass if an ordinary test caught them instead.
 
-**Cause.** No fault is aimed at them. `make planted` used to pass if an ordinary test caught them instead.
+**Fix.** Any 40 seeds in a row have each of five new faults. Four strike before all others, so that no other fault spoils their case. The fifth adds an outage.
 
-**What is left to try.** Aim a fault at each of the five.
+| Bug | Fault | Caught by seed |
+|---|---|---|
+| `cut-passes-missing-numbers` | `far-epochs` | 11 |
+| `believes-any-rival` | `false-rival` | 13 |
+| `rekeying-hidden` | `hidden-re-key` | 18 |
+| `two-witnesses` | `island` | 20 |
+| `loss-not-noticed` | `loss-without-room` | 28 |
+
+Seed 20 at first failed without its planted bug too, since [ten liars held a rebuild](seven-liars-outlast-the-account.md) for 82 s.
+
+**Cost.** The seeds with `false-rival` have no relays, and in those with `hidden-re-key` all relays begin with that lie.
+
+**Test.** `make planted`. `TestSchedules` demands that each of the faults strikes.

@@ -4,7 +4,7 @@ Open.
 
 **Kind.** The tests can miss a bug, or fail by chance.
 
-**Effect.** Tests on the real clock can fail on an overloaded machine. Some were moved to a fake clock, given a wider limit or left out of the race run for that, and may now hide a fault.
+**Effect.** Tests on the real clock can fail on an overloaded machine. Some were moved to a fake clock or given a wider limit for that, and may now hide a fault.
 
 **Shown by.** No marked test yet.
 
@@ -14,7 +14,7 @@ Open.
 
 - Nine tests failed [at a load of 250](../last-checks.md), and starvation was not shown to be the cause. About 140 tests of `internal/server` use the real clock.
 - The limit of `TestRepairFillsWhatLinksHaveToSpareAndNoMore` was raised from 30 ms.
-- Some tests of `test/refill` are left out of the race run, and plain `go test -race` [can crash](race-detector-crashes.md).
+- The tests of probation, margin and lists of votes in `test/refill` are in the race run again, each in its own process. Plain `go test -race` [can crash](race-detector-crashes.md).
 - The simulator allowed a fourth fault in 2 of 1,200 schedules, and it and the lab have [three known false alarms](../lab.md).
 
 **Cause.** Much of it has not been traced.

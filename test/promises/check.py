@@ -98,10 +98,13 @@ def totals_of(events):
 def show(verdicts, totals):
     for number, title in PROMISES.items():
         complaints, checks = verdicts.broken.get(number, []), verdicts.checks[number]
-        state = "BROKEN" if complaints else "held" if checks else "not reached"
+        bugs = {bug: count for (promise, bug), count in verdicts.known.items() if promise == number}
+        state = "BROKEN" if complaints else "KNOWN BUG" if bugs else "held" if checks else "not reached"
         print(f"{number:3} {state:11} {title} ({f'{len(complaints)} of ' if complaints else ''}{checks} checks)")
         for complaint in complaints[:3]:
             print(f"{'':18}{complaint}")
+        for bug, count in bugs.items():
+            print(f"{'':18}broken {count} times by journal/bugs/{bug}.md")
     print(", ".join(f"{name} {count}" for name, count in sorted({**totals, **verdicts.figures}.items()) if count))
 
 
@@ -154,6 +157,8 @@ def main():
                 errors.append(traceback.format_exc())
             record.expected_digest.cache_clear()
             outcome = f"BROKEN {sorted(verdicts.broken)}" if verdicts.broken else "held"
+            if verdicts.known:
+                outcome += f", but known bugs broke {sorted({promise for promise, _ in verdicts.known})}"
             if errors:
                 failed, outcome = True, f"{outcome}, but the HARNESS FAILED:\n{errors[0]}"
             if verdicts.broken or errors or args.keep:
@@ -164,13 +169,15 @@ def main():
             print(f"{name} --seed {seed}: {outcome}", flush=True)
             totals += totals_of(events)
             overall.checks += verdicts.checks
+            overall.known += verdicts.known
             for number, complaints in verdicts.broken.items():
                 overall.broken[number] += [f"{name} {seed}: {complaint}" for complaint in complaints]
             for figure, value in verdicts.figures.items():
                 overall.figures[figure] = max(value, overall.figures.get(figure, 0))
             if args.json:
                 with open(args.json, "a") as out:
-                    print(json.dumps({"scenario": name, "seed": seed, "errors": errors, "totals": totals_of(events), **vars(verdicts)}), file=out)
+                    print(json.dumps({"scenario": name, "seed": seed, "errors": errors, "totals": totals_of(events), **vars(verdicts),
+                                      "known": [[*key, count] for key, count in verdicts.known.items()]}), file=out)
     show(overall, totals)
     for name, lack in left_out.items():
         print(f"LEFT OUT: {name}, since {lack}. Nothing above shows what it checks: {SCENARIOS[name].__doc__}")

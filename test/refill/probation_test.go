@@ -1,7 +1,3 @@
-// The tests of votes cover the same code under the race detector, which makes these ten times as heavy.
-
-//go:build !race
-
 package refill
 
 import (

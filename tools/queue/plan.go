@@ -16,7 +16,7 @@ import (
 // their heap. So each gets a process of its own, as each slow test does.
 var crowded = []string{
 	"emitter", "rebuild", "internal/server", "internal/relay", "internal/lab/sim",
-	"test", "test/attack", "test/callers", "test/operator",
+	"test", "test/attack", "test/callers", "test/operator", "test/refill",
 }
 
 // onlyComputes matches the long tests that have no deadline on the real clock, and so run in the background.

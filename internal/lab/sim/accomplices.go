@@ -19,7 +19,9 @@ type loot struct {
 // script returns what a liar tells about each host. The product's goroutines call it, without w.mu.
 func (n *node) script() hostile.Script {
 	w, own := n.world, new(hostile.Story)
-	if n.lie != accompliceLie {
+	if n.lie == accuserLie {
+		own.Receipts = func(f *hostile.Forger, ack *wire.Ack) []wire.Message { return append(f.FalseRival(ack), ack) }
+	} else if n.lie != accompliceLie {
 		var err error
 		own, err = hostile.Named(n.lie, &w.ring, n.index)
 		check(err)

@@ -16,6 +16,9 @@ const (
 	// earlyMarksFault is a thief who marks two rivals before the switch, in the hope that both are stored at once.
 	earlyMarksFault = "early-marks"
 
+	// unmarkedRivalsFault is a host that saves beside a thief's rivals before the switch, and lives through it.
+	unmarkedRivalsFault = "unmarked-rivals"
+
 	// withoutAgreement is no fault, but can be left out like one. No cluster then ever has agreement.
 	withoutAgreement = "agreement"
 )
@@ -51,6 +54,9 @@ func (w *world) strikeAgainstAgreement(length time.Duration) {
 // switchToAgreement is the last step of an upgrade.
 func (w *world) switchToAgreement() {
 	w.sleep(w.agreementDice.between(0, w.plan.length/2))
+	if w.plan.hasUnmarkedRivals {
+		w.offerUnmarkedRivals()
+	}
 	if w.plan.hasEarlyMarks {
 		w.offerEarlyMarks()
 	}
@@ -60,6 +66,17 @@ func (w *world) switchToAgreement() {
 	w.result.Faults[switchFault]++
 	w.tell("%s: version %d of the cluster file has agreement", switchFault, next.Version)
 	w.putInForce(next)
+}
+
+func (w *world) offerUnmarkedRivals() {
+	victim := w.carriers[0]
+	plot := pick(w.agreementDice, slices.DeleteFunc(slices.Clone(schemes), func(s scheme) bool { return !s.meetsTheHost })...)
+	t := w.newThief(victim, victim.writers[0].stream)
+	t.flipsMarks = false
+	f := &fault{world: w, kind: unmarkedRivalsFault}
+	f.announce("before the switch, a thief has the keys of %s, and %s", t.stream.name, plot.name)
+	t.work(w.thieving, plot)
+	w.sleep(writingTime)
 }
 
 func (w *world) offerEarlyMarks() {
@@ -90,9 +107,9 @@ func (c *carrier) isUnderAgreement() bool {
 }
 
 // isBeforeSwitch reports whether a rival of what c's hosts save next would be one from before agreement.
-// Nothing is promised of such entries, and the judge excuses no loss. So a schedule that switches has none.
+// Only a schedule with unmarkedRivalsFault has such rivals, so there it holds nobody back.
 func (c *carrier) isBeforeSwitch() bool {
-	return c.world.plan.switchesToAgreement && !c.isUnderAgreement()
+	return c.world.plan.switchesToAgreement && !c.world.plan.hasUnmarkedRivals && !c.isUnderAgreement()
 }
 
 // awaitSwitch holds back a thief or a clone who would sign such a rival. It reports false if he has to give up.

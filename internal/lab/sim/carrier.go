@@ -376,6 +376,9 @@ func (c *carrier) noteSaved(p *process, saved emitter.Saved) {
 		if before, isSaved := s.saved[seq]; isSaved && before != entry {
 			w.violated("R9", "entry %d of %s was saved twice: as %.60q, and as %.60q", seq, s.name, before, entry)
 		}
+		if batch.checkpoint.Marked && s.firstMarked == 0 {
+			s.firstMarked = seq
+		}
 		s.saved[seq], s.savedThrough, wr.saved = entry, max(s.savedThrough, seq), max(wr.saved, seq)
 	}
 }

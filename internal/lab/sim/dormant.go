@@ -31,12 +31,17 @@ func (w *world) plantEpochs() (targets []*node) {
 	victim := w.carriers[0]
 	t := w.newThief(victim, victim.writers[len(victim.writers)-1].stream)
 	ahead := pick[uint32](w.dice, 0, farEpochs)
-	if victim.isBeforeSwitch() {
+	isAimed := w.plan.aimedFault == farEpochsFault
+	if victim.isBeforeSwitch() || isAimed {
 		ahead = farEpochs
 	}
 	epoch, lower := t.open(ahead, farSeq)
 	_, higher := t.open(ahead+1, epoch.Sealer.NextSeq())
 	targets = shuffled(w.dice, w.nodes)[:pick(w.dice, 1, 2, disperse.Liars, disperse.Quorum)]
+	if isAimed {
+		w.result.Faults[farEpochsFault]++
+		targets = w.nodes
+	}
 
 	w.result.Faults[dormantThiefFault]++
 	w.tell("%s: %s leaves epochs of %s from %d on with %d servers",

@@ -161,6 +161,8 @@ type stream struct {
 	safeThrough uint64
 	// isStolenUnmarked says that this was before the host was under agreement.
 	isStolenUnmarked bool
+	// firstMarked is the first entry that was saved in a marked epoch, or zero.
+	firstMarked uint64
 
 	crashes []*crash // that its emitters have found at their starts
 

@@ -49,6 +49,12 @@ func (w *world) foundRelays() {
 	}
 	count := pick(w.relayDice, 0, 0, 0, 1, 2, 3)
 	allBeginHostile := w.relayDice.oneIn(3) && !slices.Contains(w.options.Without, hostileRelayFault)
+	hidesRekeying := w.plan.aimedFault == hiddenRekeyingFault
+	if hidesRekeying {
+		count = max(count, 1)
+	} else if w.plan.aimedFault == falseRivalFault {
+		count = 0 // so that each lie reaches its host
+	}
 	for i := range count {
 		r := &relayBox{computer: w.newComputer(fmt.Sprint("relay-", i))}
 		keys, request, err := identity.CreateOn(r.disk, relayDir, identity.Relay, r.name)
@@ -56,6 +62,9 @@ func (w *world) foundRelays() {
 		r.keys = keys
 		if allBeginHostile {
 			r.lie = pick(w.relayDice, badrelay.Hows...)
+		}
+		if hidesRekeying {
+			r.lie = badrelay.HideRekey
 		}
 		w.relays = append(w.relays, r)
 		w.cluster.Relays = append(w.cluster.Relays, trust.Relay{Name: r.name, Address: r.address.String(), Site: "site", Key: request.Link})

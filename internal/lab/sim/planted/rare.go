@@ -6,14 +6,9 @@ type Test struct{ Package, Name string }
 // seldomReached has the bugs that few schedules reach, so that any change to the product
 // may draw a run in which none does. Each has a test that sets up just that case.
 var seldomReached = map[string]Test{
-	"believes-any-rival":         {"./emitter", "TestThreeLiarsNeitherSaveNorStopAnything"},
-	"rekeying-hidden":            {"./emitter", "TestAHiddenRekeyingStopsSavesUntilTheHostHasLearnedOfIt"},
-	"receipt-for-a-fingerprint":  {"./internal/protocol/chain", "TestOnlyInAMarkedEpochIsAReceiptForTheSignatureToo"},
-	"only-near-rivals":           {"./internal/protocol/agree", "TestRecordsThatAreNoRivalsShareNoNumber"},
-	"votes-not-copied":           {"./test/refill", "TestARefillCopiesAVoteThatFourPeersHaveEvenBesideARival"},
-	"loss-not-noticed":           {"./internal/server", "TestARunningServerRefillsItsDeletedDataFolder"},
-	"two-witnesses":              {"./internal/protocol/catchup", "TestEveryMixOfHoldersAndSilentPeers"},
-	"cut-passes-missing-numbers": {"./internal/server", "TestNoServerConsentsToPassOverNumbersThatAHostMayYetUse"},
+	"receipt-for-a-fingerprint": {"./internal/protocol/chain", "TestOnlyInAMarkedEpochIsAReceiptForTheSignatureToo"},
+	"only-near-rivals":          {"./internal/protocol/agree", "TestRecordsThatAreNoRivalsShareNoNumber"},
+	"votes-not-copied":          {"./test/refill", "TestARefillCopiesAVoteThatFourPeersHaveEvenBesideARival"},
 }
 
 // OrdinaryTest returns the test that must fail with b, if few schedules reach b.
