@@ -17,7 +17,7 @@ Open.
 - `incomplete` with seven honest servers passes only as promise 21 says: beside liars, for the unsaved tail of a dead host. For a [paused or cut-off host](audit-incomplete-among-holes.md),
   or [beside a server that is only away](unsaved-batch-is-incomplete.md), the promise is shown as broken by that bug. Once its entry says "Fixed", the check fails.
 - Beside any liar, an audit's `incomplete` with no `unavailable` finding at all used to pass. The self-test now plants one.
-- A clock may be wrong by 15 s without a finding, as the limits say, and not by 120. The scenario `near-clocks` tries errors in between.
+- A clock may be wrong by 15 s without a finding, as the limits say, and not by 120. The scenario `near-clocks` tries errors in between, and [has found a bug](first-clock-error-counts-as-usual.md).
 - A search must name a cut, and not only a clock.
 - In the simulator, a theft before the switch used to excuse all later entries. Those of marked epochs must now come back as valid. With the fault `unmarked-rivals`, a host saves beside a rival and lives through the switch.
 
