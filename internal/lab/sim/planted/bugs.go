@@ -216,7 +216,7 @@ var inTheRebuild = []Bug{
 		`byNumber := w.From < e.Seq`}}},
 	{"evidence-overstates", "evidence is verified as if all servers had been heard", []Edit{{
 		`report, err := v.fold.Finish(v.heard)`,
-		`report, err := v.fold.Finish(disperse.Servers)`}}},
+		`report, err := v.fold.Finish(10)`}}},
 	{"silence-is-a-gap", "a rebuild calls missing what silent servers may have", []Edit{{
 		`case !h.turnout.ProvesAbsence(): return proof.Awaited`,
 		`case h.turnout.Ready < 4: return proof.Awaited`}, {
