@@ -29,7 +29,7 @@ gave 539 and 574 ms for the two cold hours, 1.2M/s cold and 0.8M/s warm.
 
 Peak memory, on a busy machine, with three `garbage` liars, evidence, and a reader that stalls for 5 s: 682 MiB for 1.2 GB
 of 1 MB entries that follow small ones, 745 MiB for 20M empty entries, and 721 MiB to verify the latter. The commands
-set the collector's limit to 800 MiB. A program that uses the package should do the same.
+set the collector's limit to 800 MiB, and [now to 768](bugs/starved-rebuild-passes-its-memory.md). A program that uses the package should do the same.
 
 ## What was done
 

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/tune/brake"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -137,6 +138,7 @@ func (f *Fetcher) converse(ctx context.Context, q *question) error {
 
 func (f *Fetcher) route(q *question, frame wire.Frame) error {
 	q.framed.Add(int64(len(frame.Body)))
+	brake.Pace(len(frame.Body) + frameCost)
 	number, end, err := q.reader.Next(frame)
 	if err != nil || frame.Kind == wire.KindBeginPart {
 		return err

@@ -1,17 +1,15 @@
 # An audit does not say that the grant covers only some hosts
 
-Open.
+Fixed.
 
-**Kind.** A verdict can mislead, or say less than it could.
-
-**Effect.** Under a grant for some hosts, `audit` says `unbroken` without naming that grant. Its verdict says nothing of the other hosts.
-
-**Shown by.** `TestAuditsUnderALateAndNarrowGrant` in `test/operator`.
-
-**Found by** an independent tester.
+**How it showed.** Under a grant for some hosts, `audit` said `unbroken` without naming that grant, though its verdict says nothing of the other hosts. `rebuild --all` and its `summary.html` did likewise.
 
 **Cause.** Only `search` looked at the grant's patterns.
 
-**What was tried.** `rebuild --all` and its `summary.html` had the same bug, and now name them. `narrow-runs.txtar` tests that.
+**Fix.** All three name the patterns, by `fleet.GrantWarnings`. A first fix left out `audit`.
 
-**What is left to try.** Have `audit` say `fleet.GrantWarnings` too.
+**Cost.** One more line on standard error under such a grant.
+
+**Test.** `TestAuditsUnderALateAndNarrowGrant` and `narrow-runs.txtar` in `test/operator`.
+
+**Found by** an independent tester.

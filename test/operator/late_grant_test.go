@@ -26,9 +26,7 @@ func TestAuditsUnderALateAndNarrowGrant(t *testing.T) {
 			t.Errorf("the audit exits with %d, and the rebuild with %d", audited.Exit, rebuilt.Exit)
 		}
 	})
-	knownbug.Expect(t, "an audit does not name a narrow grant", func(t testing.TB) {
-		if !strings.Contains(string(audited.Stderr), "grant covers only") {
-			t.Errorf("it says: %s", audited.Stderr)
-		}
-	})
+	if !strings.Contains(string(audited.Stderr), "grant covers only") {
+		t.Errorf("the audit does not name the narrow grant: %s", audited.Stderr)
+	}
 }

@@ -113,6 +113,7 @@ func (o *auditOptions) run(cmd *cobra.Command, hosts []string) error {
 	if summary.Reservations[rebuild.Source] > 0 {
 		command.Say(cmd, "in an audit, trouble with a source can also mean that the host refused entries or was paused: a rebuild shows which")
 	}
+	sayNarrowGrant(cmd, investigator)
 	return conclude(cmd, summary)
 }
 

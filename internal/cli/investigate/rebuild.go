@@ -200,11 +200,15 @@ func (o *rebuildOptions) many(cmd *cobra.Command, round fleet.Round, req rebuild
 	if req.Life != 0 {
 		command.Say(cmd, "only life %d was asked for: the verdict says nothing of other lives", req.Life)
 	}
-	for _, warning := range fleet.GrantWarnings(round.Investigator.Patterns()) {
-		command.Say(cmd, "%s", warning)
-	}
+	sayNarrowGrant(cmd, round.Investigator)
 	command.Say(cmd, "%d entries proven: see %s", summary.Entries, filepath.Join(o.out, fleet.SummaryPage))
 	return conclude(cmd, summary)
+}
+
+func sayNarrowGrant(cmd *cobra.Command, investigator *rebuild.Investigator) {
+	for _, warning := range fleet.GrantWarnings(investigator.Patterns()) {
+		command.Say(cmd, "%s", warning)
+	}
 }
 
 func (o *rebuildOptions) one(cmd *cobra.Command, investigator *rebuild.Investigator, req rebuild.Request) (err error) {

@@ -192,7 +192,7 @@ func liveBytes() int64 {
 }
 
 // A rebuild of 200 hosts has all of them proven at once, and the disk takes none of it.
-// The jobs' shares are 384 MiB, and the collector's limit is 800.
+// The jobs' shares are 384 MiB, and the collector's limit is 768.
 func TestManyWritersHoldLittleWhileTheDiskIsStalled(t *testing.T) {
 	const hosts, entries, limit = 200, 2500, 200 << 20
 	data := make([]byte, 330)
@@ -222,4 +222,22 @@ func TestManyWritersHoldLittleWhileTheDiskIsStalled(t *testing.T) {
 		close(disk)
 		writing.Wait()
 	})
+}
+
+// Each of these entries takes 6 MiB in JSON, and the room lasts as long as the whole rebuild.
+func TestLargeEntriesDoNotSwellAllOfTheRoom(t *testing.T) {
+	data := bytes.Repeat([]byte{1}, 1<<20)
+	before := liveBytes()
+	room := NewRoom()
+	w := NewWriter(io.Discard, Options{Format: JSONL, Among: 100, Room: room})
+	for seq := range uint64(blocksInRoom) {
+		w.Add(rebuild.Entry{Host: "web-1", Life: 1, Seq: seq + 1, Time: noon, Data: data})
+	}
+	if _, err := w.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if held := liveBytes() - before; held > 64<<20 {
+		t.Errorf("the room holds %d MiB", held>>20)
+	}
+	runtime.KeepAlive(room)
 }

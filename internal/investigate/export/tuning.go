@@ -15,5 +15,11 @@ const (
 	blocksInRoom   = 32
 )
 
+// A block is large if its last entry has brought it above largeBlock. A Room has few buffers for those.
+const (
+	largeBlock        = blockBytes + 64<<10
+	largeBlocksInRoom = 3
+)
+
 // mixedStretch is how many bytes go through appendForms after one that is not ASCII.
 const mixedStretch = 64

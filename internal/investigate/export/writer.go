@@ -27,26 +27,40 @@ const (
 // Options say how to write.
 type Options struct {
 	Format   string
-	Terminal bool // raw entries are shown with their control characters escaped
-	Hash     bool // compute the SHA-256 of all that is written
-	Among    int  // so many writers run side by side, and divide the memory that one would have
-	Room     Room // is shared by those writers; nil gives this one a room of its own
+	Terminal bool  // raw entries are shown with their control characters escaped
+	Hash     bool  // compute the SHA-256 of all that is written
+	Among    int   // so many writers run side by side, and divide the memory that one would have
+	Room     *Room // is shared by those writers; nil gives this one a room of its own
 }
 
 // A Room has the buffers into which full blocks are formatted, and so bounds the blocks that wait
 // to be written. Each of hundreds of writers would otherwise keep a few while the disk is slow,
 // and those take several times the memory that their hosts' jobs have booked.
-type Room chan []byte
+//
+// A buffer keeps the size that it has grown to, and one entry of binary data can take 7 MiB in JSON.
+// So large blocks have a few buffers of their own, and cannot swell all the others in turn.
+type Room struct{ usual, large chan []byte }
 
 // NewRoom returns a room for any number of writers.
-func NewRoom() Room { return newRoom(blocksInRoom) }
+func NewRoom() *Room { return newRoom(blocksInRoom) }
 
-func newRoom(blocks int) Room {
-	room := make(Room, blocks)
-	for range blocks {
-		room <- nil
+func newRoom(blocks int) *Room {
+	return &Room{usual: emptyBuffers(blocks), large: emptyBuffers(min(blocks, largeBlocksInRoom))}
+}
+
+func emptyBuffers(n int) chan []byte {
+	buffers := make(chan []byte, n)
+	for range n {
+		buffers <- nil
 	}
-	return room
+	return buffers
+}
+
+func (r *Room) buffersFor(b *block) chan []byte {
+	if len(b.data) > largeBlock {
+		return r.large
+	}
+	return r.usual
 }
 
 // A Writer formats blocks of entries on all cores, and writes them in order.
@@ -123,7 +137,7 @@ func (w *Writer) flush() {
 		go w.drain()
 	}
 	b := w.open
-	b.out = <-w.options.Room
+	b.out = <-w.options.Room.buffersFor(b)
 	b.formatted = make(chan struct{})
 	if w.verbatim() {
 		close(b.formatted)
@@ -160,9 +174,9 @@ func (w *Writer) drain() {
 		if w.err() == nil && len(out) > 0 {
 			w.write(out)
 		}
+		w.options.Room.buffersFor(b) <- b.out[:0]
 		b.entries = b.entries[:0]
 		b.data = b.data[:0]
-		w.options.Room <- b.out[:0]
 		b.out = nil
 		blocks.Put(b)
 	}

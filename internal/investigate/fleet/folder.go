@@ -50,7 +50,7 @@ type folder struct {
 	receipts     *joinedReceipts
 	slice        Slice
 	shelver      *shelver
-	room         export.Room
+	room         *export.Room
 	kept         atomic.Int64 // hosts that an earlier round had finished
 	purgedSince  atomic.Int64 // the same, but they were purged afterwards
 }

@@ -3,6 +3,8 @@ package process
 import (
 	"os"
 	"runtime/debug"
+
+	"github.com/shardwitness/shardwitness/internal/tune/brake"
 )
 
 // heapPiece is the size of the objects by which a heap is given its shape.
@@ -10,9 +12,10 @@ const heapPiece = 8 << 20
 
 // The heap of a rebuild, an audit or a verification.
 const (
-	rebuildLimit = 800 << 20 // the collector works harder before 1 GiB is reached
-	rebuildHuge  = 512 << 20 // short of the limit, since the kernel refills the holes in huge pages
-	rebuildFloor = 32 << 20
+	rebuildLimit   = 768 << 20 // the collector works harder before 1 GiB is reached
+	rebuildCeiling = 800 << 20 // and here the servers' answers wait for it
+	rebuildHuge    = 512 << 20 // short of the limit, since the kernel refills the holes in huge pages
+	rebuildFloor   = 32 << 20
 )
 
 // ballast is never touched, so it takes no memory. It spares a rebuild the ten
@@ -26,5 +29,6 @@ func ShapeRebuildHeap() {
 		}
 		adviseHugeHeap(rebuildHuge)
 		debug.SetMemoryLimit(rebuildLimit)
+		brake.Set(rebuildCeiling)
 	}
 }
