@@ -7,9 +7,9 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/shardwitness/shardwitness/internal/budget/brake"
 	"github.com/shardwitness/shardwitness/internal/fetch"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
-	"github.com/shardwitness/shardwitness/internal/tune/brake"
 )
 
 // It acts on the whole process, and so runs alone.

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/tune/brake"
+	"github.com/shardwitness/shardwitness/internal/budget/brake"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 

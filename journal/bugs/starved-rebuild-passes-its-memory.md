@@ -11,14 +11,14 @@ Fixed.
 - The 32 buffers for JSON lines are used in turn, and keep their size. Each large binary entry swelled another one to 7 MiB, for the rest of the run.
   They held 155 MiB, and growing them left 1 GB of garbage.
 
-**Fix.** No frame of a fetch, a listing or a statement is taken in while garbage keeps the runtime's memory above 800 MiB: `internal/tune/brake` has the readers wait for a collection.
+**Fix.** No frame of a fetch, a listing or a statement is taken in while garbage keeps the runtime's memory above 800 MiB: `internal/budget/brake` has the readers wait for a collection.
 The collector's limit is 768 MiB, so that this is rare. Large blocks of entries have three buffers of their own.
 
 These are single runs of that test's first rebuild, with 32 threads on four cores.
 
 | Peak in MiB | Before | After |
 |---|---|---|
-| Evenly loaded, also on one core or at a low priority (five runs) | 798 to 806 | |
+| Evenly loaded, also on one core or at a low priority (five runs before, one after) | 798 to 806 | 754 |
 | Some threads at the lowest priority, beside a busy loop | 863 | 847 |
 | The collector never starts by itself | | 862 |
 
@@ -30,6 +30,6 @@ An even load does not show the bug, since it slows the readers as much as the co
 **Cost.** The collector has 32 MiB less room, and large entries are formatted on three cores at a time. A stop took 0.02 to 1.1 s, which counts against the patience for servers.
 There is no brake if `GOMEMLIMIT` is set, nor in other programs that use the package `rebuild`.
 
-**Test.** `TestInputWaitsForACollectorThatIsBehind` in `internal/tune/brake`, `TestLargeEntriesDoNotSwellAllOfTheRoom` in `internal/investigate/export`, and `TestAnswersWaitForTheCollector` in `internal/fetch`.
+**Test.** `TestInputWaitsForACollectorThatIsBehind` in `internal/budget/brake`, `TestLargeEntriesDoNotSwellAllOfTheRoom` in `internal/investigate/export`, and `TestAnswersWaitForTheCollector` in `internal/fetch`.
 
 **Found by** `TestStolenHostsAndLiarsCannotFillARebuildsMemory`.

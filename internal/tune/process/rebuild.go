@@ -4,7 +4,7 @@ import (
 	"os"
 	"runtime/debug"
 
-	"github.com/shardwitness/shardwitness/internal/tune/brake"
+	"github.com/shardwitness/shardwitness/internal/budget/brake"
 )
 
 // heapPiece is the size of the objects by which a heap is given its shape.
