@@ -72,3 +72,5 @@ We did not trace that difference. The test and its limit are unchanged, and the 
 
 At a load of 250, the rebuild in `TestNoAttackStopsAServerOrTakesItPastItsMemory/cluster_file_bombs` gave all entries, but heard fewer than seven servers. Its output does not say which one was missing, or why.
 `TestServersWithMoreCallersThanFilesSurviveAPause` and `TestClientsAreConfirmedWithoutCopiesAlthoughSavesAreSlow` each failed once under heavy load. We found no output of those runs, and reading the tests gave no cause.
+
+At 76972555 the simulator's seed 65 broke P1: a batch below a cut was reported as saved with no receipts. The seed passes after unrelated changes, which proves nothing. It is not traced.
