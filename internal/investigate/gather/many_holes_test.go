@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -73,9 +72,7 @@ func TestAWalkThatGoesBackDoesNotFetchItsWindowEachTime(t *testing.T) {
 	if r.entries < epochs-2 {
 		t.Errorf("%d entries", r.entries)
 	}
-	knownbug.Expect(t, "each rewind fetches the whole window again", func(t testing.TB) {
-		if fetches.Load() > 2 {
-			t.Errorf("one server is asked %d times for the last epoch", fetches.Load())
-		}
-	})
+	if fetches.Load() > 2 {
+		t.Errorf("one server is asked %d times for the last epoch", fetches.Load())
+	}
 }
