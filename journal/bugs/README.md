@@ -71,7 +71,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [search-misses-an-early-cut.md](search-misses-an-early-cut.md) | A search exited with 0 over a hit that an early cut had taken |
 | [server-needs-mending-by-hand.md](server-needs-mending-by-hand.md) | Two faults leave a server in need of mending by hand |
 | [servers-must-reach-each-other.md](servers-must-reach-each-other.md) | Nothing is saved while the servers in a host's reach do not reach each other |
-| [seven-liars-outlast-the-account.md](seven-liars-outlast-the-account.md) | Seven liars hold a rebuild for longer than its account of waiting |
 | [silent-bucket-fails-a-whole-read.md](silent-bucket-fails-a-whole-read.md) | A bucket that is silent for one object fails a server's whole read |
 | [silent-liars-withhold-after-a-theft.md](silent-liars-withhold-after-a-theft.md) | Silent liars withhold what a host saves after a theft |
 | [small-cluster-waits-a-round.md](small-cluster-waits-a-round.md) | Behind useless relays, a small cluster's hosts resume half a minute after an outage |
@@ -582,6 +581,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [setup-cannot-mend-an-enrollment.md](setup-cannot-mend-an-enrollment.md) | `setup host` could not mend a damaged enrollment |
 | [setup-goes-by-an-old-cluster-file.md](setup-goes-by-an-old-cluster-file.md) | `setup host` judged a registrar by an old cluster file |
 | [setup-keeps-a-dead-enrollment.md](setup-keeps-a-dead-enrollment.md) | `setup host` called a host enrolled that could never save |
+| [seven-liars-outlast-the-account.md](seven-liars-outlast-the-account.md) | Seven liars held a rebuild for longer than its account of waiting |
 | [short-freezes.md](short-freezes.md) | Freezes of under two seconds could be repeated unseen |
 | [short-lines-fail-the-fuzzers.md](short-lines-fail-the-fuzzers.md) | Very short lines failed the fuzzers of the framings |
 | [short-objects-are-forgotten.md](short-objects-are-forgotten.md) | Servers forget what a short object had, and claim a full margin |
