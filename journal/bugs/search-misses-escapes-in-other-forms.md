@@ -8,7 +8,7 @@ Fixed.
 
 **Cause.** Escapes were undone only if the entry began with a syslog priority, or from its first JSON object on. Quotes were counted in pairs.
 
-**Fix.** rsyslog's escapes are undone in any text, and the result counts as one more wrapping. JSON's are undone in all that follows a quote, so a pattern may also reach across strings. A string is known by the character before its quote.
+**Fix.** rsyslog's escapes are undone in any text, and the result counts as one more wrapping. JSON's are undone in all that follows a quote, so a pattern may also reach across strings. A string was then known only by the character before its quote, which [caused a new miss](search-misses-strings-of-other-languages.md).
 
 **What failed.** To take all that stands between two quotes for a string made `^` and `$` match in plain text, where grep's do not.
 

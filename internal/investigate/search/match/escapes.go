@@ -33,7 +33,7 @@ func (m *Matcher) matchesWrapped(text []byte, depth int) bool {
 	if restored, isEscaped := withoutJSONEscapes(text); isEscaped && m.matchesText(restored) {
 		return true
 	}
-	finder := valueFinder{rest: text}
+	finder := valueFinder{rest: text, onlyStrings: m.hasAnchor}
 	if m.hasAnchor {
 		finder.plainWithin = len(fromStartOfJSON(text))
 	}
@@ -85,9 +85,12 @@ func fromStartOfJSON(text []byte) []byte {
 }
 
 // A valueFinder goes through JSON. Unlike encoding/json, it does not give up on all for one fault.
-// It knows a string by what comes just before its quote, so a stray quote cannot put it out of step.
+// It passes on whatever follows a quote and has an escape, so neither a stray quote nor another language's syntax hides that.
 type valueFinder struct {
 	rest []byte
+	// onlyStrings keeps ^ and $ from matching at any quote of plain text. A string is known by
+	// what comes just before its quote, or by counting quotes from the start of the JSON.
+	onlyStrings bool
 	// plainWithin asks for the strings without an escape too, in so many bytes at the text's
 	// end. Only ^ and $ can tell those from the text around them.
 	plainWithin int
@@ -97,11 +100,13 @@ type valueFinder struct {
 func (f *valueFinder) each(yield func([]byte) bool) {
 	isOfJournal := bytes.Contains(f.rest, []byte(`"__CURSOR"`))
 	var member []byte
+	isInPair := false
 	before := f.takeUpToQuote()
 	for len(f.rest) > 0 {
 		wantsPlain := len(f.rest) <= f.plainWithin
 		written := f.takeUpToQuote()
-		if mayPrecedeString(before) {
+		isInPair = wantsPlain && !isInPair
+		if !f.onlyStrings || isInPair || mayPrecedeString(before) {
 			if value := valueOf(member, written, wantsPlain); len(value) > 0 && !yield(value) {
 				return
 			}
@@ -115,7 +120,7 @@ func (f *valueFinder) each(yield func([]byte) bool) {
 
 func mayPrecedeString(text []byte) bool {
 	text = bytes.TrimRight(text, jsonSpace)
-	return len(text) == 0 || strings.IndexByte("{[:,=", text[len(text)-1]) >= 0
+	return len(text) == 0 || strings.IndexByte("{[:,=>", text[len(text)-1]) >= 0
 }
 
 // takeUpToQuote returns what stands before the next quote that is not escaped, or before the end.

@@ -146,3 +146,22 @@ func TestAPatternMayReachAcrossStringsAndBeginsAtNoOtherQuote(t *testing.T) {
 		}
 	}
 }
+
+// Promise 80.
+func TestAStringIsUnwrappedWhateverComesBeforeIt(t *testing.T) {
+	for _, before := range []string{`Parameters: {"v"=>`, `5" disk: {"v" => `, `{"v" `, `{"v": Some(`, `{"v": b`} {
+		for pattern, value := range map[string]string{
+			`\bcurl\b`:       `"{\"cmd\": \"id\\ncurl\"}"`,
+			`C:\\Temp\\evil`: `"{\"path\": \"C:\\\\Temp\\\\evil\"}"`,
+			`^mallory$`:      `"mallory"`,
+		} {
+			m, err := New(Options{Patterns: []string{pattern}, AreExpressions: true})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if entry := before + value + "}"; !m.Matches([]byte(entry)) {
+				t.Errorf("%s is not found in %s", pattern, entry)
+			}
+		}
+	}
+}
