@@ -23,6 +23,7 @@ const (
 const (
 	sayRestartUnread     = "too few servers supplied the epochs around a restart: try again when more are up"
 	sayRestartsUngranted = "Before the grant's beginning, neither a rewritten log nor a clock that stays behind was looked for."
+	sayStopUngranted     = "The grant does not open both sides of a stop, so a log may have been rewritten during that unseen."
 )
 
 // checkRestarts adds the followed files that were rewritten during the stops which an audit has found (R38).
@@ -46,7 +47,7 @@ func (v *Investigator) checkRestarts(ctx context.Context, report *Report, since,
 		if window.Until.Before(window.Since) {
 			continue
 		}
-		rebuilt, err := v.rebuildWithBookmarks(ctx, window)
+		rebuilt, lacksServers, err := v.rebuildWithBookmarks(ctx, window)
 		if err != nil {
 			return err
 		}
@@ -56,7 +57,10 @@ func (v *Investigator) checkRestarts(ctx context.Context, report *Report, since,
 				report.Findings = append(report.Findings, f)
 			}
 		}
-		if rebuilt.Verdict == Incomplete && report.Verdict.Worse(Incomplete) != report.Verdict {
+		if rebuilt.OutsideGrant > 0 && !slices.Contains(report.Caveats, sayStopUngranted) {
+			report.Caveats = append(report.Caveats, sayStopUngranted)
+		}
+		if lacksServers && report.Verdict.Worse(Incomplete) != report.Verdict {
 			report.Findings = append(report.Findings, Finding{Kind: Unavailable, Detail: sayRestartUnread})
 			report.Verdict = Incomplete
 		}
@@ -80,13 +84,14 @@ func (v *Investigator) fromGranted(report *Report, since time.Time) time.Time {
 
 // rebuildWithBookmarks rebuilds a window. If a start in it has found a file whose last bookmark is older,
 // it looks further and further back for that, and adds what the comparison finds in the window.
-func (v *Investigator) rebuildWithBookmarks(ctx context.Context, window Request) (*Report, error) {
+func (v *Investigator) rebuildWithBookmarks(ctx context.Context, window Request) (_ *Report, lacksServers bool, _ error) {
 	discard := func(Entry) error { return nil }
 	r := &run{req: window, each: discard}
 	report, err := v.perform(ctx, r)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
+	lacksServers = r.lacksServers(report)
 	wider := window
 	for reach := reachGrowth * beforeAStop; r.fold.LacksBookmarkSince(window.Since) && !wider.Since.IsZero(); reach *= reachGrowth {
 		wider.Since = window.Since.Add(-reach)
@@ -96,7 +101,7 @@ func (v *Investigator) rebuildWithBookmarks(ctx context.Context, window Request)
 		r = &run{req: wider, each: discard}
 		found, err := v.perform(ctx, r)
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		for _, f := range found.Findings {
 			if f.IsOfARewrittenFile() && !f.Time.Before(window.Since) && !slices.Contains(report.Findings, f) {
@@ -104,13 +109,17 @@ func (v *Investigator) rebuildWithBookmarks(ctx context.Context, window Request)
 			}
 		}
 		if found.Count(Unavailable) > 0 {
-			if found.OutsideGrant == 0 { // otherwise no other try would open more
-				report.Verdict = Incomplete
-			}
+			lacksServers = lacksServers || r.lacksServers(found)
 			break
 		}
 	}
-	return report, nil
+	return report, lacksServers, nil
+}
+
+// lacksServers reports whether another try could add to a run's report. None opens what the grant bars.
+func (r *run) lacksServers(report *Report) bool {
+	lacksSome := report.Verdict == Incomplete || report.Count(Unavailable) > 0
+	return lacksSome && (r.outsideGrant == 0 || r.awaitsShares)
 }
 
 // joinWindows keeps a host that restarts again and again from having the same minutes rebuilt for each time.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -185,6 +186,18 @@ func TestFleet(t *testing.T) {
 	}
 }
 
+// epochsOf matches a server's log of a read that stays within the epochs which a host's first life has.
+func (r fleetRig) epochsOf(host string) *regexp.Regexp {
+	var census struct{ Lives []rebuild.Head }
+	must(r, json.Unmarshal(r.run(0, "hosts", "--json", neverSilent), &census))
+	head := census.Lives[slices.IndexFunc(census.Lives, func(h rebuild.Head) bool { return h.Host == host })]
+	var epochs []string
+	for epoch := range head.Epoch {
+		epochs = append(epochs, fmt.Sprint(epoch+1))
+	}
+	return regexp.MustCompile(fmt.Sprintf(` host=%s life=1 first_epoch=(%[2]s) last_epoch=(%[2]s)\n`, host, strings.Join(epochs, "|")))
+}
+
 func (r fleetRig) listAndAudit() {
 	r.checkListAndAudit()
 	r.is(r.hosts(0, "--silent-after=1us"), "crashed/1 40 stopped true; cut/1 100 stopped true; gap/1 200 stopped true; running/1 30 silent true; whole/1 100 stopped true; ")
@@ -197,8 +210,10 @@ func (r fleetRig) listAndAudit() {
 		}
 	}
 	// One host has restarted, and only its notes show whether a log was rewritten meanwhile.
+	// TestAnAuditOpensOnlyTheEpochsAroundARestart has a host with more epochs than those.
+	aroundRestart := r.epochsOf("crashed")
 	opensAnother := func(line []byte) bool {
-		return bytes.Contains(line, []byte("opening key shares")) && !bytes.Contains(line, []byte("crashed"))
+		return bytes.Contains(line, []byte("opening key shares")) && !aroundRestart.Match(line)
 	}
 	opened := func(n int) bool {
 		return slices.ContainsFunc(slices.Collect(bytes.Lines(r.read(r.c.Log(n)))), opensAnother)
