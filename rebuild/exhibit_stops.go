@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,6 +23,8 @@ import (
 // A stopSearch is the state of one call of gatherStops.
 type stopSearch struct {
 	cluster *trust.Cluster
+	// metOldServer is set if one did not know a question.
+	metOldServer atomic.Bool
 
 	mu     sync.Mutex
 	wanted map[trust.LifeName]bool
@@ -38,35 +41,42 @@ func (v *Investigator) gatherStops(ctx context.Context, cluster *trust.Cluster, 
 		life := epoch.Checkpoint.Enrollment.LifeName()
 		s.wanted[life], hosts[life.Host] = true, true
 	}
-	questions, ctx := errgroup.WithContext(ctx)
+	questions, asking := errgroup.WithContext(ctx)
 	questions.SetLimit(max(v.Among, wordQuestionsAtOnce))
 	for host := range maps.Keys(hosts) {
-		questions.Go(func() error { return v.askForStops(ctx, host, s.take) })
+		questions.Go(func() error { return v.askForStops(asking, s, &wire.AskStops{Host: host}, host) })
 	}
 	err := questions.Wait()
+	if err == nil && s.metOldServer.Load() {
+		// Such a server has them only among the orders in force.
+		err = v.askForStops(ctx, s, &wire.AskRetirements{OnlyOrders: true}, "an exhibited life")
+	}
 	slices.SortFunc(s.found, func(a, b trust.Retirement) int { return a.Compare(&b) })
 	return s.found, err
 }
 
 // askForStops puts one question to all servers, and waits for seven.
-func (v *Investigator) askForStops(ctx context.Context, host string, take func([]trust.Retirement) error) error {
+func (v *Investigator) askForStops(ctx context.Context, s *stopSearch, question wire.Message, subject string) error {
 	asking, stop := context.WithTimeout(ctx, v.patience())
 	defer stop()
 	outcomes := make(chan error)
 	for server := range disperse.Servers {
-		go func() { outcomes <- v.client.ListRetirements(asking, server, &wire.AskStops{Host: host}, take) }()
+		go func() { outcomes <- v.client.ListRetirements(asking, server, question, s.take) }()
 	}
 	heard := 0
 	for range disperse.Servers {
-		if err := <-outcomes; err == nil || wire.IsUnknownQuestion(err) {
+		if err := <-outcomes; err == nil {
 			heard++
+		} else if wire.IsUnknownQuestion(err) {
+			heard++
+			s.metOldServer.Store(true)
 		}
 		if quorum.HeardEnough(heard) {
 			stop()
 		}
 	}
 	if !quorum.HeardEnough(heard) && ctx.Err() == nil {
-		return fmt.Errorf("nothing shows whether the authority has stopped %s: %w", host, ErrTooFewServers)
+		return fmt.Errorf("nothing shows whether the authority has stopped %s: %w", subject, ErrTooFewServers)
 	}
 	return context.Cause(ctx)
 }

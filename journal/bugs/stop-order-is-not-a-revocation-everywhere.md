@@ -1,6 +1,6 @@
 # An exhibit and the watcher do not treat `stop` as a revocation
 
-Fixed.
+Fixed for the orders that servers still have. [One that old servers have forgotten](exhibit-misses-a-stop-from-old-servers.md) is an open bug.
 
 **Found by** an independent tester.
 
