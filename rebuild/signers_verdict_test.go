@@ -64,3 +64,14 @@ func TestEarlierEvidenceNamesTheVerdictThatItsSignerSaw(t *testing.T) {
 		}
 	})
 }
+
+// Promise 29. An earlier version did not read the cut's word of a clean stop, and called this open.
+func TestEarlierEvidenceSaysIfItsSignerMayHaveSeenAWorseVerdict(t *testing.T) {
+	s := host(t).dated(chain.Stop)
+	o := s.showing(s.CutWhole(), oneServer).without(at(1, 0)).run(t, since(s.Now+hour), nil)
+	report, err := verify(t.Context(), s.World.Cluster, bytes.NewReader(s.withEnd(t, o.evidence.Bytes(), 10)), new(outcome).each, nil)
+	check(t, err)
+	if report.Verdict != Intact || report.SignersVerdict != "unrecorded" {
+		t.Errorf("it is %s, and its signer's verdict is %q", report.Verdict, report.SignersVerdict)
+	}
+}

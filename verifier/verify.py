@@ -237,7 +237,8 @@ class Case:
                   for p in self.orders]
         cuts = [describe_cut(self.cuts[life]) for life in sorted(self.cuts) if self.brief.asks_for(life)]
         optional = {"life": self.brief.only_life, "purges": purges, "cuts": cuts, "evidence_discloses": self.disclosures.report()}
-        if self.bundle.verdict != verdict and (self.bundle.verdict or verdict != "intact"):
+        has_cut_of_a_stop = any(cut.epoch == Cut.WHOLE and cut.ending() == Cut.END_IS_STOP for cut in self.cuts.values())
+        if self.bundle.verdict != verdict and (self.bundle.verdict or verdict != "intact" or has_cut_of_a_stop):
             optional["signers_verdict"] = self.bundle.verdict or "unrecorded"
         optional |= self.routes.report(self.findings)
         return {name: value for name, value in optional.items() if value} | {
@@ -414,7 +415,7 @@ def main(arguments, out):
     if bundle.brief.grant.link in trusted.revoked or bundle.brief.grant.holder in trusted.revoked_holders:
         print("The authority has revoked the key that signed this evidence.", file=sys.stderr)
     if report.get("signers_verdict") == "unrecorded":
-        print("An earlier release wrote this evidence, and may have shown its signer a more reassuring verdict.", file=sys.stderr)
+        print("An earlier release wrote this evidence, and may have shown its signer a better or a worse verdict.", file=sys.stderr)
     elif "signers_verdict" in report:
         print(f"The signer of this evidence recorded another verdict: {report['signers_verdict']}.", file=sys.stderr)
     for sentence in case.disclosures.sentences():

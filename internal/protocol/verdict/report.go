@@ -196,7 +196,7 @@ type Report struct {
 	Servers       []Server `json:"servers,omitempty"`
 
 	// SignersVerdict is set by Verify if the evidence records another verdict than it gives now. It is
-	// Unrecorded if the evidence has none, and the rules of its time may have given a better one.
+	// Unrecorded if the evidence has none, and the rules of its time may have given another.
 	SignersVerdict Verdict `json:"signers_verdict,omitzero"`
 
 	// OutsideGrant counts the epochs that servers would not open, because they received them after
@@ -227,7 +227,7 @@ func (r *Report) OfSignersVerdict() string {
 	case "":
 		return ""
 	case Unrecorded:
-		return "An earlier release wrote this evidence. It overlooked some doubts, and so may have shown its signer a more reassuring verdict."
+		return "An earlier release wrote this evidence. Its rules differed, so it may have shown its signer a better or a worse verdict."
 	}
 	return fmt.Sprintf("The signer of this evidence recorded the verdict %s, but by this release's rules it is %s.", r.SignersVerdict, r.Verdict)
 }
