@@ -31,10 +31,12 @@ An audit meets this more often than a rebuild, since it reads five hosts, and on
 **No wait is long enough.** A rebuild hears nothing from the host, so a slow save looks like [a frozen host's](frozen-tail-is-incomplete.md). For any wait, one server shows the batch throughout, six deny it, and three are silent, in both of these:
 
 1. Three servers are down, nobody lies, and six will store the batch a moment after the wait. Promise 21 allows `incomplete` only for a host that is dead, frozen or cut off, and this one is merely slow.
-2. The batch was saved on the one, on the three that have crashed since, and on three liars. A confirmed entry is missing, and will come when the three are back, so the answer must be `incomplete` (promises 3 and 18).
+2. The batch was saved on the one, on the three that have crashed since, and on three liars. A confirmed entry is missing, and will come when the three are back, so there must be a finding (promises 3 and 18). The verdict must then be `incomplete` if `open` is taken to mean that all confirmed entries came.
 
-Every command must end (promise 43), so there is always such a wait. Nobody else has checked this argument yet.
+Every command must end (promise 43), so there is always such a wait.
 
 **The judge** allows an audit an `incomplete` tail only among liars, since an audit's report lists no servers. So it is stricter there than promise 21.
 
 **Found by** the promise check.
+
+**An independent tester checked the argument,** by reading. The histories are alike. But the promises force only a finding, and promise 60 has holes that are merely named. So it is sound only with that meaning of `open`, which this entry had left unsaid.

@@ -54,3 +54,5 @@ The eleven histories also differ once [servers keep the seven receipts of what w
 something leaves the stream unsettled and does not count towards the margin, but it never gets it, and cannot tell whether it was saved. Replacing further disks against the margin can lose such a batch.
 Revoking the life makes no room. What is left is to rebuild the host with `--evidence`, and then to purge the life from that epoch on, which also deletes what the
 host had saved earlier in that epoch. All this takes a life that is not revoked, and about ten replacements with three liars, or four times as many with none. Revoke a stolen host before replacing disks.
+
+**An independent tester checked the argument,** by reading. It is no proof that the bug cannot be fixed.

@@ -46,3 +46,5 @@ With only its disk, he and three silent liars can have [all its later epochs wit
 With the host's receipts file its own entries are valid, unless the file is from before the theft, or more than
 262,144 epochs later, or he has also written megabytes of rivals into that epoch, or the host died before it had sealed the receipts of its next checkpoint.
 While servers that hold the host's epoch after a crash are away, a rebuild without that file can [return as valid what he has added to the epoch before](rival-valid-while-the-epoch-after-a-crash-is-awaited.md), with the verdict `incomplete` or `damaged`. Given a file of his own, it can meanwhile withhold the last epoch from before the theft, and says to rebuild without the file. With over 16,384 false receipts he can make the part after the theft very slow to rebuild.
+
+**An independent tester checked the argument,** by reading. It is sound for unmarked epochs that are already stored. The quorums and the faults were checked, but the histories were not replayed on e74b3cf8. A test that plays both histories makes them from the same copy of the host, so its comparison of the two can hardly fail. Only its pinned outcomes test anything.

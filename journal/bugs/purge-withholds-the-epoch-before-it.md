@@ -36,3 +36,5 @@ It would have to be the lowest that seven ready servers hold, after the revocati
 It was left out for three reasons. The authority is offline and cannot check that number, and one that is too high proves a thief's entries for good.
 Every earlier release would refuse the cluster file. And it gains nothing over purging from one epoch later, which keeps the same entries valid at the price of one epoch's room.
 `purge` now says so before it signs, which is no fix.
+
+**An independent tester checked the argument,** by reading. It is sound only for orders that have been carried out. New orders could be fixed.

@@ -27,7 +27,7 @@ This holds because a `stop` says nothing of a life's end. An order that rested o
 1. Life 1 is enrolled, and never starts.
 2. Life 1 starts while an intruder has cut it off, seals the break-in, and is wiped.
 
-In the second, sealed entries are missing from a stream that crashed, so promise 19 forbids `intact`, and promise 21 asks for `open`. The life in the first has not stopped cleanly either. Nobody else has checked this argument yet.
+In the second, sealed entries are missing from a stream that crashed, so promise 19 forbids `intact`, and promise 21 asks for `open`. The life in the first has not stopped cleanly either.
 
 **The second case.** Under four servers held a checkpoint that was later than the retirement, which voids that. `registrar retire` did not notice it, so repeating that did not help.
 It now gives notice again whenever a server shows such a checkpoint. 38bbc994 did so for a notice, and missed a retirement that the authority had confirmed. The order stays, so the life expires when it would have.
@@ -36,3 +36,5 @@ It now gives notice again whenever a server shows such a checkpoint. 38bbc994 di
 `TestRetiringAgainCoversACheckpointWhoseHoldersWereAway` and `TestRetiringAgainCoversACheckpointThatIsLaterThanTheOrder` in `internal/server` have the second case.
 
 **Found by** attacks on registrars and retirement.
+
+**An independent tester checked the argument,** by reading. It is sound.

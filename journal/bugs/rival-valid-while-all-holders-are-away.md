@@ -38,3 +38,5 @@ To apply it only to revoked lives would miss every theft that nobody has noticed
 The first takes seven servers that lie or are down. `TestTheTwinOfARivalWhoseHoldersAreAllAway` plays the answers, and holds any fix to promise 4.
 
 **What is done.** The finding used to say only that there may be more than was found. If unmarked entries were returned, it now also says that those may be a thief's.
+
+**An independent tester checked the argument,** by reading. It is sound for unmarked epochs that are already stored. The quorums and the faults were checked, but the histories were not replayed on e74b3cf8. A test that plays both histories makes them from the same copy of the host, so its comparison of the two can hardly fail. Only its pinned outcomes test anything.

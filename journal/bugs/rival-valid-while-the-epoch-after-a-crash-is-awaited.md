@@ -72,3 +72,5 @@ So that rule breaks promises 2 and 31 within the margin, for entries from before
 **Tests.** `TestTheReceiptsFileWithholdsAThiefsBatchWhileTheEpochAfterACrashIsAwaited` and `TestTheAwaitedEpochAfterACrashIsNotAGap` show the fixes, in `rebuild`.
 `TestWithTheReceiptsFileNoCopyIsValidAtTheNumbersOfWhatIsAwaited` plays random histories with crashes, and 1,200 of them were played once.
 `TestAThiefsFileAndAnAwaitedCheckpointReplaceNothingFromBeforeTheTheft` shows the cost.
+
+**An independent tester checked the argument,** by reading. It is sound for unmarked epochs that are already stored. The quorums and the faults were checked, but the histories were not replayed on e74b3cf8. A test that plays both histories makes them from the same copy of the host, so its comparison of the two can hardly fail. Only its pinned outcomes test anything.

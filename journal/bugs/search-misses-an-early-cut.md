@@ -20,9 +20,11 @@ And no server consents by its own dates to the whole cut of a life whose last ep
 **Options that lost.** A cut could say that no sighting backs its date. Each host that the first expiry after an upgrade takes whole would then be `expired` in every window of the retention.
 
 **What is left to try.** A whole cut now [says how its life ended](whole-cut-makes-a-killed-host-intact.md), so those of earlier releases can be told apart. Wherever a window is called stopped because of one, it now also gets an `expired` finding.
-Nothing is known for the rest. A life that ended and was retired in November under right clocks, and one that did so in January while the clocks showed November, leave the same cut and nothing else.
-A finding for both would make every search of the fleet `open`, for as long as any retired host of an earlier release is listed.
+For a retired life there is no exact answer. A life that ended and was retired in November under right clocks, and one that did so in January while the clocks showed November, leave the same cut and nothing else.
+A finding for both would end the silent miss, but make every search of the fleet `open`, for as long as any retired host of an earlier release is listed.
 
 **Tests.** `TestACutThatIsDatedTooEarlyIsStillReported` and `TestALifeThatClaimsToEndAfterTheDateKeepsItsLastEpoch`.
 
 **Found by** the promise check, and traced by an independent tester.
+
+**An independent tester checked the argument,** by reading. It is no proof. The two cuts are alike, but a finding for both was left out only for its cost. And there is no argument about a life beside which another ran.

@@ -76,3 +76,5 @@ Only a change of the protocol removes the twin: [a stale receipt](stale-receipt-
 
 **Tests.** `TestAnAwaitedCheckpointWithoutAParentWithholdsNothing` shows the fix, with a mark on its rebuild from four servers, and `TestAnAwaitedCheckpointWhoseParentHasLostStillWithholds` its limit. `TestAnAwaitedRivalLooksTheSameWhoeverSignedIt` plays the answers of both histories.
 `TestSilentLiarsDoNotWithholdWhatAHostSavesAfterATheft` shows what is open, and is marked as expected to fail.
+
+**An independent tester checked the argument,** by reading. It is sound for unmarked epochs that are already stored. The quorums and the faults were checked, but the histories were not replayed on e74b3cf8. A test that plays both histories makes them from the same copy of the host, so its comparison of the two can hardly fail. Only its pinned outcomes test anything.

@@ -24,3 +24,5 @@ In the first, three liars and four honest servers sign for his batch, and each o
 The file, its seven receipts and every server's answers are the same. `TestTheTwinOfAThiefsReceiptsFile` plays both.
 
 **What was tried.** A file that is not trusted was kept from forking a later epoch. That ended this bug. In the twin, the thief's entries 7 to 12 were then valid, and the verdict fell from `damaged` to `open`, so it was left out.
+
+**An independent tester checked the argument,** by reading. It is a trade-off, and no proof. The bug is within the margin, while its twin is beyond it, and there a rebuild without the file gives the thief's entries anyway. A test that plays both histories makes them from the same copy of the host, so its comparison of the two can hardly fail. Only its pinned outcomes test anything.
