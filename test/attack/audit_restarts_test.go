@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 	"github.com/shardwitness/shardwitness/rebuild"
@@ -84,5 +86,35 @@ func TestAnAuditOpensOnlyTheEpochsAroundARestart(t *testing.T) {
 		if !hasOpened.Load() {
 			t.Error("no epoch is opened")
 		}
+	})
+}
+
+func TestAnAuditReportsTheDamageThatItMeetsAroundARestart(t *testing.T) {
+	onSimulatedTime(t, marked, 0, func(t *testing.T, s *site) {
+		s.startAll(t)
+		dir, _ := s.enroll(t, "web")
+		for seq := uint64(1); seq <= 2; seq++ {
+			w := s.writer(t, dir)
+			w.save(t, seq, seq)
+			check(t, w.close(patient(t)))
+			time.Sleep(5 * time.Second)
+		}
+		v := s.investigator(t).hears(everyone, &hostile.Story{Epoch: func(e *hostile.Epoch) {
+			for i := range e.Checkpoints {
+				e.Checkpoints[i].KeyShare = new(disperse.Secret)
+			}
+		}})
+		rebuilt, err := v.Rebuild(t.Context(), hostIn(dir), func(rebuild.Entry) error { return nil })
+		check(t, err)
+		if rebuilt.Verdict != rebuild.Damaged {
+			t.Fatalf("a rebuild is %s", rebuilt.Verdict)
+		}
+		audit, err := v.Audit(t.Context(), hostIn(dir).Host, time.Time{}, time.Time{})
+		check(t, err)
+		knownbug.Expect(t, "an audit drops the damage that its rebuild of a restart finds", func(t testing.TB) {
+			if audit.Verdict == rebuild.Unbroken {
+				t.Error("the audit is unbroken")
+			}
+		})
 	})
 }

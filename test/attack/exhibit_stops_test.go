@@ -25,10 +25,10 @@ func TestAnExhibitWarnsOfAStopThatOldServersWereGiven(t *testing.T) {
 
 		warns := func(inForce *trust.Retirement) bool {
 			old := &hostile.Story{Instead: func(_ int, question wire.Message) []wire.Message {
-				switch question.(type) {
-				case *wire.AskStops:
+				switch question.Kind() {
+				case wire.KindAskStops:
 					return []wire.Message{&wire.Error{Code: wire.CodeInvalid, Text: "unknown question"}}
-				case *wire.AskRetirements:
+				case wire.KindAskRetirements:
 					return []wire.Message{&wire.Retirements{List: []trust.Retirement{*inForce}}}
 				}
 				return nil
