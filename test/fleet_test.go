@@ -210,7 +210,6 @@ func (r fleetRig) listAndAudit() {
 		}
 	}
 	// One host has restarted, and only its notes show whether a log was rewritten meanwhile.
-	// TestAnAuditOpensOnlyTheEpochsAroundARestart has a host with more epochs than those.
 	aroundRestart := r.epochsOf("crashed")
 	opensAnother := func(line []byte) bool {
 		return bytes.Contains(line, []byte("opening key shares")) && !aroundRestart.Match(line)

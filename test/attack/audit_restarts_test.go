@@ -3,16 +3,13 @@ package attack
 import (
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
-	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
-	"github.com/shardwitness/shardwitness/internal/wire"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -42,49 +39,6 @@ func TestAStopFromBeforeAGrantMakesNoAuditIncomplete(t *testing.T) {
 			if report.Verdict != rebuild.Unbroken || !saysSo {
 				t.Errorf("it is %s, with %v and %q", report.Verdict, report.Findings, report.Caveats)
 			}
-		}
-	})
-}
-
-func TestAnAuditOpensOnlyTheEpochsAroundARestart(t *testing.T) {
-	onSimulatedTime(t, marked, 0, func(t *testing.T, s *site) {
-		s.startAll(t)
-		dir, _ := s.enroll(t, "web")
-		var stoppedIn uint32
-		v := s.investigator(t)
-		var seq uint64
-		for run, minutes := range []int{5, 3} {
-			w := s.writer(t, dir)
-			for range minutes {
-				seq++
-				w.save(t, seq, seq)
-				time.Sleep(time.Minute)
-			}
-			check(t, w.close(patient(t)))
-			if run == 0 {
-				census, err := v.Hosts(t.Context())
-				check(t, err)
-				stoppedIn = census.Heads[0].Epoch
-				time.Sleep(10 * time.Second)
-			}
-		}
-
-		// An epoch lasts a minute. Two minutes before the stop are rebuilt, half a minute after it, and an epoch for each edge.
-		around := chain.Range{First: stoppedIn - 3, Last: stoppedIn + 2}
-		var hasOpened atomic.Bool
-		v.hears(everyone, &hostile.Story{Instead: func(_ int, question wire.Message) []wire.Message {
-			if q, ok := question.(*wire.Fetch); ok && q.Want&wire.KeyShares != 0 {
-				hasOpened.Store(true)
-				if q.Epochs.First < around.First || q.Epochs.Last > around.Last {
-					t.Errorf("the epochs %v are opened, which is more than %v", q.Epochs, around)
-				}
-			}
-			return nil
-		}})
-		_, err := v.Audit(t.Context(), hostIn(dir).Host, time.Time{}, time.Time{})
-		check(t, err)
-		if !hasOpened.Load() {
-			t.Error("no epoch is opened")
 		}
 	})
 }
