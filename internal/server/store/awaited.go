@@ -10,7 +10,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
-// An Awaited is what one epoch had in objects that are missing or cut short, and has
+// An Awaited is what one epoch had in objects that are missing, cut short or damaged, and has
 // not been repaired. The objects may yet come back with it.
 type Awaited struct {
 	Epoch uint32
@@ -35,7 +35,7 @@ func (s *Store) AwaitsObject(name chain.Stream) (bool, error) {
 	return awaited != nil, err
 }
 
-// LacksObjects reports whether any object, on a disk or in the remote store, is missing or cut short.
+// LacksObjects reports whether any object, on a disk or in the remote store, is missing, cut short or damaged.
 //
 // Every answer asks this. So the segments are looked through only after a loss, and only until none is lacking.
 func (s *Store) LacksObjects() bool {
@@ -44,7 +44,7 @@ func (s *Store) LacksObjects() bool {
 		return false
 	}
 	s.awaitLossUnderWay()
-	if slices.ContainsFunc(s.view.Load().segments, (*file).lacksSomeOfObject) {
+	if slices.ContainsFunc(s.view.Load().segments, (*file).mayBeAwaited) {
 		return true
 	}
 	s.objectsWholeAt.Store(losses + 1)
@@ -134,7 +134,7 @@ func (s *Store) AwaitedStretches(name chain.Stream) ([]chain.Stretch, error) {
 func besideMissing(parts []part) (beside []part) {
 	var missing segment.Summary
 	for i := range parts {
-		if parts[i].file.lacksSomeOfObject() {
+		if parts[i].file.mayBeAwaited() {
 			missing.Join(&parts[i].Summary)
 		}
 	}
@@ -183,7 +183,7 @@ func (s *Store) StopAwaiting(awaited *Awaited) {
 func (f *file) stopAwaiting(block int64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if !f.cut {
+	if !f.cut && !f.bad[block|awaitedBit] {
 		return // it has come back meanwhile
 	}
 	if f.neverSaved == nil {
@@ -205,7 +205,7 @@ func (f *file) lacksSomeOfObject() bool {
 // piecesOfMissingObjects reads the indexes that such segments still have on the local disk.
 func (s *Store) piecesOfMissingObjects(parts []part, epochs chain.Range) (missing []piece, err error) {
 	for _, p := range parts {
-		if !p.file.lacksSomeOfObject() {
+		if !p.file.mayBeAwaited() {
 			continue
 		}
 		encoded, err := s.readExtent(p.file, p.index)
@@ -217,7 +217,7 @@ func (s *Store) piecesOfMissingObjects(parts []part, epochs chain.Range) (missin
 			continue // without its index, the object would bring nothing back
 		}
 		for _, listed := range x.Pieces {
-			if epochs.Has(listed.Epoch) && p.file.hasLost(&listed) && !p.file.wasNeverSaved(listed.Extents[0].Offset) {
+			if epochs.Has(listed.Epoch) && p.file.awaits(&listed) {
 				missing = append(missing, piece{Piece: listed, file: p.file})
 			}
 		}

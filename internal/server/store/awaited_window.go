@@ -24,7 +24,7 @@ func (s *Store) AwaitsFor(name chain.Stream, life *chain.Life, w chain.Window, c
 	}
 	isOfNoConcern := func(p part) bool {
 		box := chain.Span{FirstSeq: p.FirstSeq, NextSeq: p.NextSeq, MinTime: p.MinTime, MaxTime: p.MaxTime}
-		return !p.file.lacksSomeOfObject() || changesNothing(p.Bounds(), &box)
+		return !p.file.mayBeAwaited() || changesNothing(p.Bounds(), &box)
 	}
 	search := func(parts []part, left *chain.Range) error {
 		if err := charge(Effort{Chapters: 1, Rows: len(parts)}); err != nil {

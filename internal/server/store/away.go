@@ -10,7 +10,7 @@ import (
 // Every read leaves out what a missing object has, and a reader may remember the result beyond the
 // object's return. This file tells such a reader what it may have missed (R43).
 
-// noteAway must be called before any reader can find that f's object is missing or cut short.
+// noteAway must be called before any reader can find that f's object is missing, cut short or damaged.
 func (s *Store) noteAway(f *file) {
 	if f.isMoved() {
 		f.wasAway.Store(true)

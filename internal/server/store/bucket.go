@@ -81,6 +81,8 @@ const (
 )
 
 type bucket struct {
+	versionID string // see inVersion
+
 	client       minio.Core
 	name, prefix string
 	timeout      time.Duration
@@ -159,7 +161,7 @@ func (b *bucket) readAt(ctx context.Context, name string, size int64, buf []byte
 func (b *bucket) readPart(ctx context.Context, name string, size int64, buf []byte, offset int64) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, b.timeout)
 	defer cancel()
-	var o minio.GetObjectOptions
+	o := minio.GetObjectOptions{VersionID: b.versionID}
 	o.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(buf))-1))
 	body, info, header, err := b.client.GetObject(ctx, b.name, b.key(name), o)
 	switch {

@@ -124,7 +124,7 @@ func (s *Store) readBlocksUntil(ctx context.Context, f *file, buf []byte, offset
 	if !f.remote {
 		return s.readAt(f, buf, offset, mode)
 	}
-	b, err := s.bucket.readAt(ctx, f.object(), f.RemoteSize, buf, offset)
+	b, err := s.bucket.inVersion(f.versionID).readAt(ctx, f.object(), f.RemoteSize, buf, offset)
 	if len(b) < len(buf) && f.retired.Load() {
 		return nil, errRetired
 	}

@@ -97,3 +97,28 @@ func (b *bucket) reveal(ctx context.Context, name string, versions objectVersion
 	}
 	return nil
 }
+
+// earlierVersions returns the ids of those with some size that a later one has overwritten.
+func (b *bucket) earlierVersions(ctx context.Context, name string, size int64) (ids []string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, b.timeout)
+	defer cancel()
+	for version := range b.listUnder(ctx, minio.ListObjectsOptions{Prefix: b.key(name), WithVersions: true}) {
+		if isRefusedForGood(version.Err) || isNoObject(version.Err) {
+			return nil, nil
+		}
+		if version.Err != nil {
+			return nil, remoteError(version.Err)
+		}
+		if path.Base(version.Key) == name && !version.IsLatest && version.Size == size {
+			ids = append(ids, version.VersionID)
+		}
+	}
+	return ids, nil
+}
+
+// inVersion returns a bucket whose reads ask for one version. An empty id stands for the newest.
+func (b *bucket) inVersion(id string) *bucket {
+	pinned := *b
+	pinned.versionID = id
+	return &pinned
+}

@@ -149,6 +149,10 @@ func (s *Store) loadAccount() (unlisted []*file, err error) {
 			s.losses.begin() // an older catalogue may not know that the object is back
 			defer s.disks.mustPlace.Store(true)
 		}
+		if f.counted && len(saved.Marks) > 0 && slices.Max(saved.Marks) >= awaitedBit {
+			s.noteAway(f)
+			s.losses.begin()
+		}
 		if f.counted {
 			f.restore(saved)
 		} else if !f.gone.Load() {
@@ -182,7 +186,7 @@ func (f *file) restore(saved *catalogue.Segment) {
 	}
 	f.mark(func() {
 		for _, mark := range saved.Marks {
-			f.bad[mark] = true
+			f.addMark(mark)
 		}
 		if saved.Cut {
 			f.cutAt(saved.CutTo)

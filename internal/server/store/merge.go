@@ -36,7 +36,7 @@ func (s *Store) mergeSegments() error {
 // mendSegments rewrites damaged segments, to be rid of their marks. A remote
 // one gets time first, in case its store stops giving wrong bytes. One whose
 // object is missing is left as it is, so that the object can be put back.
-// So is one whose object is cut short, until the rest is repaired.
+// So is one whose object is cut short or damaged, until the rest is repaired.
 func (s *Store) mendSegments(pace pacer) error {
 	for _, f := range s.view.Load().segments {
 		if !f.hurt.Load() || isGone(f) || f.lacksObject() || f.Size+f.RemoteSize > s.free.Load()-s.reserve() {
@@ -113,7 +113,7 @@ func (s *Store) merge(group []*file, pace pacer) error {
 	if errors.Is(err, errGone) {
 		return nil // tidySegments takes it out of the view
 	}
-	if errors.Is(err, errNoObject) {
+	if errors.Is(err, errNoObject) || errors.Is(err, errAwaited) {
 		return nil // it stays until its object is back, or nothing in it is wanted
 	}
 	return err

@@ -157,7 +157,7 @@ func (f *file) inheritDamagedBlocks(original *file) {
 	for mark := range original.bad {
 		isOfBlock := mark > segment.UnknownMark
 		if isOfBlock {
-			f.mark(func() { f.bad[mark] = true })
+			f.mark(func() { f.addMark(mark) })
 		}
 	}
 }

@@ -25,7 +25,9 @@ import (
 // disk that was away without any note of it.
 
 // settleObjects runs when the objects have changed, and now and then.
-func (s *Store) settleObjects() error { return errors.Join(s.forgetRepaired(), s.settleStrays()) }
+func (s *Store) settleObjects() error {
+	return errors.Join(s.forgetRepaired(), s.settleStrays(), s.rereadDamagedObjects())
+}
 
 // forgetRepaired puts an empty segment in the place of each whose object is missing, once nothing of it is awaited.
 func (s *Store) forgetRepaired() (failure error) {
@@ -65,15 +67,6 @@ func (s *Store) isAnyAwaited(f *file) (bool, error) {
 		return true, nil
 	}
 	return f.failedReads.Load() > failedReads, err
-}
-
-// awaitsRestOfObject reports whether f's object is cut short, and what it lacks is not yet held elsewhere.
-// No rewrite may then replace f, whose indexes alone say what that is.
-func (s *Store) awaitsRestOfObject(f *file) (bool, error) {
-	if !f.lacksSomeOfObject() || f.lacksObject() {
-		return false, nil
-	}
-	return s.isAnyAwaited(f)
 }
 
 // forget leaves the object alone, wherever that is. The caller has claimed f.

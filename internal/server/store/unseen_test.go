@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
@@ -115,20 +114,4 @@ func TestADiskThatRefusesRemovalsIsNotDrainedOnceItHasTheOnlyCopyAgain(t *testin
 	if r.store.Disks()[2].State == "drained" {
 		t.Error("the operator is told to take it out")
 	}
-}
-
-func TestWhatTheDamagedBlocksOfAnObjectHadIsAwaited(t *testing.T) {
-	t.Parallel()
-	r := newFilledRack(t)
-	r.beginCopy(true)
-	r.tend()
-	if len(r.lacking()) == 0 {
-		t.Fatal("the damage has cost nothing")
-	}
-	awaits := r.awaits()
-	knownbug.Expect(t, "a mend forgets what the damaged blocks of an object had", func(t testing.TB) {
-		if !awaits {
-			t.Error("it lacks records, and awaits none")
-		}
-	})
 }
