@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server/store"
 )
 
 // awaitsObject reports whether a missing object had something of a stream, from an epoch on, that
@@ -13,7 +14,7 @@ import (
 // in the background. If many wait for that already, the next question about it will do. A peer's
 // question sets nothing off, or two servers that await the same batch would ask each other for ever.
 func (s *Server) awaitsObject(id chain.Stream, from uint32, isAskedByPeer bool) (bool, error) {
-	awaited, err := s.store.FirstAwaited(id, from)
+	awaited, err := s.firstAwaitedIn(id, chain.Range{First: from, Last: chain.Everything.Last}, isAskedByPeer)
 	if awaited == nil || isAskedByPeer {
 		return awaited != nil, err
 	}
@@ -22,6 +23,14 @@ func (s *Server) awaitsObject(id chain.Stream, from uint32, isAskedByPeer bool) 
 	default:
 	}
 	return true, nil
+}
+
+// firstAwaitedIn denies no accepted loss to a peer, which would take that for never saved and forget it.
+func (s *Server) firstAwaitedIn(id chain.Stream, epochs chain.Range, isAskedByPeer bool) (*store.Awaited, error) {
+	if isAskedByPeer {
+		return s.store.FirstAwaitedIn(id, epochs)
+	}
+	return s.store.FirstUnexplainedIn(id, epochs)
 }
 
 // askAboutAwaited runs until the server stops.
@@ -41,7 +50,7 @@ func (s *Server) askAboutAwaited() {
 func (s *Server) stopAwaitingUnsaved(id chain.Stream) bool {
 	for s.repairer.StateFor(id.Host) == chain.Ready {
 		losses := s.store.Losses()
-		awaited, err := s.store.FirstAwaited(id, 0)
+		awaited, err := s.store.FirstUnaccepted(id, 0)
 		if awaited == nil || err != nil {
 			return err == nil
 		}
@@ -141,7 +150,7 @@ func (s *Server) watchAwaited() {
 func (s *Server) advance(search *awaitedSearch) (hasEnded bool) {
 	for len(search.streams) > 0 {
 		id := search.streams[0]
-		awaited, err := s.store.FirstAwaited(id, search.epoch)
+		awaited, err := s.store.FirstUnaccepted(id, search.epoch)
 		if err != nil || s.ctx.Err() != nil {
 			return false
 		}

@@ -95,3 +95,50 @@ func TestTheLossOfSevenServersDisksCanBeAccepted(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAcceptedLossChangesOnlyTheMarginAndOnlyOnce(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		mounts, h := b.startWithDisks(), b.Enroll("web-1", 1)
+		b.ready(all...)
+		checkpoint := h.Begin()
+		snapshot := clone(h)
+		b.write(h, all, checkpoint, h.Batch(chain.Stop, []byte("confirmed")))
+		time.Sleep(10 * time.Second)
+		restart := func(disks faultfs.Trouble) {
+			b.stop(all...)
+			setAllDisks(mounts, disks)
+			b.start(all...)
+			time.Sleep(time.Minute)
+		}
+		// After a restart and a later write, the files of votes have none of this host's.
+		restart(faultfs.None)
+		other := b.Enroll("web-2", 1)
+		b.write(other, all, other.Begin(), other.Batch(chain.Stop, []byte("later")))
+		time.Sleep(10 * time.Second)
+
+		restart(faultfs.Unmounted)
+		for _, i := range all {
+			if err := durable.WriteFile(mounts, filepath.Join(b.data(i), "accepted-losses"), []byte("web-1/1:1-1\nweb-2/1:1-1\n")); err != nil {
+				t.Fatal(err)
+			}
+		}
+		time.Sleep(time.Minute)
+		if account := b.awaitLevel(0); account.AwaitsFiles {
+			t.Fatalf("the account is %+v", account)
+		}
+		if state := b.stateFor(0, "web-1"); state != chain.Starting {
+			t.Errorf("it denies the lost end to a rebuild, as %v", state)
+		}
+		l := b.dial(h, 0)
+		l.takes(checkpoint)
+		l.refuses(wire.CodeLater, snapshot.Batch(chain.Stop, []byte("rival")))
+
+		restart(faultfs.None)
+		b.awaitLevel(0)
+		restart(faultfs.Unmounted)
+		time.Sleep(time.Minute)
+		if !b.servers[0].Account().AwaitsFiles {
+			t.Error("the old acceptance hides a second loss")
+		}
+	})
+}

@@ -32,7 +32,7 @@ func (b *bench) readyAndHolding(server int, stream chain.Stream, items []any) {
 // stateFor returns the state in a server's statement about a host.
 func (b *bench) stateFor(server int, host string) chain.State {
 	b.t.Helper()
-	client := wire.NewClient(b.Cluster, wire.AsInvestigator(b.Investigator("*")))
+	client := wire.NewClientOn(b.machine, b.Cluster, wire.AsInvestigator(b.Investigator("*")))
 	defer client.Close()
 	var answer wire.Statement
 	question := &wire.AskStatement{Question: chain.Question{Host: host, Window: chain.Whole}}

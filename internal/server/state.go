@@ -47,7 +47,7 @@ func (t *stateTeller) lowerIfAwaiting() {
 	if t.state == chain.Starting {
 		return
 	}
-	awaited, err := t.response.server.store.FirstAwaitedIn(t.stream, t.epochs)
+	awaited, err := t.response.server.firstAwaitedIn(t.stream, t.epochs, t.response.to.isPeer())
 	if awaited != nil || err != nil {
 		t.state = chain.Starting
 	}

@@ -1,19 +1,27 @@
-# Servers forget what the damaged blocks of an object had
+# Servers forget what damaged blocks had, if a cut or a purge could explain them
 
 Open.
 
 **Kind.** Saved entries can be lost.
 
-**Effect.** If seven or more servers have wrong bytes in objects of the right length, as after copies that set the length first and were cut off, they forget what those blocks had. If all ten lack a host's last entries in that way, `status --wait` succeeds and a rebuild says `open`. Compare a copy with its source before you erase that.
+**Effect.** If seven or more servers have the same blocks of an object wrong, as after copies that set the length first and were cut off, they forget those that lie below a suspended cut. They may also forget those of a life that has a purge order. `status --wait` can then succeed without those entries. Compare a copy with its source before you erase that.
 
 **Breaks.** 39, 90.
 
-**Shown by.** `TestWhatTheDamagedBlocksOfAnObjectHadIsAwaited`.
+**Shown by.** `TestDamageBelowASuspendedCutIsAwaited`.
 
 **Found by** an independent tester, by reading, beside [the same bug for short objects](short-objects-are-forgotten.md).
 
-**Evidence.** That test shows it on one store. It was not tried on the programs.
+**Evidence.** That test shows what is left on one store.
 
-**Cause.** Only what lies beyond an object's end is awaited. A damaged block passes for rot, and the mend drops its index. The server then also votes at that position like one that has lost its data folder.
+**Cause.** Only what lay beyond an object's end was awaited. A damaged block passed for rot, and the mend dropped its index. The server then also voted at that position like one that has lost its data folder.
 
-**What is left to try.** Await damaged blocks too, and read them again when the object changes. That was designed and not built, since the holes of a purge or a cut are the same zeros. Once a legal hold has suspended the order, all ten servers would await those, and none of their statements about the held host would count. So the store must first record which holes it has made itself.
+**What is fixed.** Any other damaged block of an object is awaited, and no rewrite drops its index. It is read again whenever the object changes, and every five minutes. `TestWhatTheDamagedBlocksOfAnObjectHadIsAwaited` and `TestARewriteThatIsFirstToFindDamageInAnObjectKeepsItsIndexes` show that.
+
+The holes of a purge or a cut are the same zeros, and all ten servers would await those once a hold has suspended the order. The store knows which epochs may have a hole that is not marked yet. So it decides as it marks a block, and gives an awaited one a second mark (`TestTheHolesOfASuspendedOrderAreNotAwaited`).
+
+A first design cleared the marks of blocks that had become sound. It would have missed a sound copy on another disk, and an earlier version in a bucket, which used to be read as strays after the mend. So the blocks are taken back from every copy instead.
+
+**Cost.** Rot in an object keeps its server out of the margin until it is repaired, and expiry in that object waits as long.
+
+**What is left to try.** Record each hole's place before it is punched, somewhere that outlasts the data folder. Damage to a segment in the data folder is not awaited either: it counts as a loss of that folder.

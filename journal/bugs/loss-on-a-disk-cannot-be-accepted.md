@@ -6,7 +6,7 @@ Fixed.
 
 **Cause.** The search for losses waits until nothing is awaited, and the waiting ended only with repair or with seven denials.
 
-**Fix.** Once repair has brought all that it can, a server lists in `lost-entries` what it still awaits, and stops awaiting what `accepted-losses` covers. `status` does not call those entries lost, since the disk may only be unmounted. Accepting deletes nothing: an object that comes back is a stray, and is taken back. The log names the disks too.
+**Fix.** Once repair has brought all that it can, a server lists in `lost-entries` what it still awaits, and counts towards the margin again once `accepted-losses` covers that. `status` does not call those entries lost, since the disk may only be unmounted. Accepting deletes nothing: an object that comes back counts again. The log names the disks too.
 
 **Cost.** While something is awaited, the server reads the indexes of the missing objects every 10 s, for at most a fifth of its time.
 

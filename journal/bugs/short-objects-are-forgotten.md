@@ -8,7 +8,7 @@ Fixed.
 
 **Fix.** No rewrite replaces a segment whose object is short while anything of it is awaited. Expiry and purges could drop those indexes in the same way, so the check is in the merge that all three use. [Damage within an object of full length](damaged-blocks-are-forgotten.md) is another matter.
 
-**Cost.** What has expired in such an object is erased only once the rest is repaired, has expired, or is accepted as lost.
+**Cost.** What has expired in such an object is erased only once the rest is repaired or has expired.
 
 **Test.** `TestWhatAShortObjectLacksIsAwaitedUntilItsCopyEnds` and `TestAShortObjectGoesOnceItIsRepaired` in `internal/server/store`.
 

@@ -7,12 +7,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // Both files are in the data folder, and have one hole on each line. The server writes the first. An
-// operator who has given up on those entries appends it to the second, which the server only reads.
+// operator who has given up on those entries appends it to the second.
 const (
 	lostFile     = "lost-entries"
 	acceptedFile = "accepted-losses"
@@ -43,6 +45,62 @@ func (s *Search) readAccepted() acceptedHoles {
 		s.complaints.Do(func() { s.config.Logger.Warn("cannot read all of "+acceptedFile, "error", err) })
 	}
 	return accepted
+}
+
+// dropSpentAcceptances takes out the lines whose entries are held again, so that a second loss of them shows.
+func (s *Search) dropSpentAcceptances() {
+	began := time.Now()
+	if began.Before(s.nextSpentAt) {
+		return
+	}
+	defer func() { s.nextSpentAt = time.Now().Add(awaitedRestFactor * time.Since(began)) }()
+
+	name := filepath.Join(s.config.Data, acceptedFile)
+	text, err := durable.ReadFile(s.config.FS, name)
+	if err != nil || len(text) == 0 {
+		return // most servers never have one
+	}
+	streams := map[string]chain.Stream{}
+	for _, stream := range s.config.Store.Streams("") {
+		streams[stream.String()] = stream
+	}
+	isSpent := func(line string) bool {
+		accepted, err := parseAccepted(line)
+		for life, holes := range accepted {
+			stream, isKnown := streams[life]
+			if !isKnown || slices.ContainsFunc(holes, func(h Hole) bool { return !s.isFilled(stream, h) }) {
+				return false
+			}
+		}
+		return err == nil && len(accepted) > 0
+	}
+	kept := strings.Join(slices.DeleteFunc(slices.Collect(strings.Lines(string(text))), isSpent), "")
+	if len(kept) == len(text) {
+		return
+	}
+	if err := durable.WriteFile(s.config.FS, name, []byte(kept)); err != nil {
+		s.complaints.Do(func() { s.config.Logger.Warn("cannot write "+acceptedFile, "error", err) })
+	}
+}
+
+// isFilled reports whether one unbroken stretch of a stream has all the entries of a hole.
+func (s *Search) isFilled(stream chain.Stream, hole Hole) bool {
+	stretches, _ := s.config.Store.Stretches(stream) // after a failure, the next pass tries again
+	spanOf := func(epoch uint32) (span *chain.Span) {
+		s.config.PayForLookUp(stream)
+		_ = s.config.Store.Outlines(stream, chain.Only(epoch), func(o chain.Outline) error {
+			span = new(o.Spans[0])
+			return nil
+		})
+		return span
+	}
+	return slices.ContainsFunc(stretches, func(stretch chain.Stretch) bool {
+		if !stretch.Whole {
+			return false
+		}
+		first, last := spanOf(stretch.Epochs.First), spanOf(stretch.Epochs.Last)
+		return first != nil && last != nil && first.FirstSeq <= hole.First && hole.Last < last.NextSeq
+	})
 }
 
 func parseAccepted(text string) (accepted acceptedHoles, err error) {

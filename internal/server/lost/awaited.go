@@ -9,7 +9,7 @@ import (
 )
 
 // What a missing object had is not called lost, since only the operator knows whether its disk will come back (R43).
-// But it is listed with the losses once repair has brought all that it can, and is no longer awaited if it is accepted.
+// But it is listed with the losses once repair has brought all that it can, and leaves the margin alone once it is accepted.
 
 // reviewAwaited does that from time to time. After a failure, it begins again the next time.
 func (s *Search) reviewAwaited(ctx context.Context) {
@@ -29,7 +29,7 @@ func (s *Search) reviewAwaited(ctx context.Context) {
 	accepted := s.readAccepted()
 	var all []Hole
 	for _, stream := range s.config.Store.Streams("") {
-		holes, err := s.stopAwaitingAccepted(stream, accepted)
+		holes, err := s.applyAccepted(stream, accepted)
 		if err != nil || ctx.Err() != nil {
 			return
 		}
@@ -43,8 +43,8 @@ func (s *Search) listAwaited(holes []Hole) {
 	s.list(s.findings.Load().Lost)
 }
 
-// stopAwaitingAccepted returns the runs of entries that are still awaited.
-func (s *Search) stopAwaitingAccepted(stream chain.Stream, accepted acceptedHoles) (holes []Hole, err error) {
+// applyAccepted returns the runs of entries that are still awaited.
+func (s *Search) applyAccepted(stream chain.Stream, accepted acceptedHoles) (holes []Hole, err error) {
 	s.config.PayForLookUp(stream)
 	err = s.config.Store.EachAwaited(stream, chain.Everything, func(awaited *store.Awaited) error {
 		first, next := awaited.Numbers()
@@ -52,7 +52,7 @@ func (s *Search) stopAwaitingAccepted(stream chain.Stream, accepted acceptedHole
 		last := len(holes) - 1
 		switch {
 		case accepted.covers(hole):
-			s.config.Store.StopAwaiting(awaited)
+			s.config.Store.AcceptLoss(awaited)
 		case last >= 0 && (hole.First <= holes[last].Last+1 || len(holes) == maxHoles):
 			holes[last].First, holes[last].Last = min(holes[last].First, hole.First), max(holes[last].Last, hole.Last)
 		default:

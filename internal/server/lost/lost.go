@@ -83,6 +83,7 @@ type Search struct {
 
 	awaited       []Hole    // see awaited.go
 	nextAwaitedAt time.Time // when those are looked for again
+	nextSpentAt   time.Time // see dropSpentAcceptances
 
 	listed     []Hole // in the file for the operator
 	hasListed  bool
@@ -177,6 +178,7 @@ func (s *Search) pass(ctx context.Context, levelAt time.Time) {
 	if found.LevelAt.IsZero() {
 		return // it takes a second pass to judge what the first has found
 	}
+	s.dropSpentAcceptances()
 	found.Lost = s.withoutAccepted(found.Lost)
 	slices.SortStableFunc(found.Lost, func(a, b Hole) int { return a.Stream.Compare(b.Stream) })
 	s.list(found.Lost)

@@ -57,8 +57,12 @@ func (s *Store) FirstAwaited(name chain.Stream, from uint32) (*Awaited, error) {
 }
 
 // FirstAwaitedIn is FirstAwaited for a range of epochs.
-func (s *Store) FirstAwaitedIn(name chain.Stream, epochs chain.Range) (first *Awaited, err error) {
-	err = s.EachAwaited(name, epochs, func(awaited *Awaited) error {
+func (s *Store) FirstAwaitedIn(name chain.Stream, epochs chain.Range) (*Awaited, error) {
+	return s.firstAwaited(name, epochs, (*file).awaits)
+}
+
+func (s *Store) firstAwaited(name chain.Stream, epochs chain.Range, isWanted filter) (first *Awaited, err error) {
+	err = s.eachAwaited(name, epochs, isWanted, func(awaited *Awaited) error {
 		first = awaited
 		return errAwaited
 	})
@@ -70,11 +74,15 @@ func (s *Store) FirstAwaitedIn(name chain.Stream, epochs chain.Range) (first *Aw
 
 // EachAwaited calls each for every epoch of which something is awaited, in their order.
 func (s *Store) EachAwaited(name chain.Stream, epochs chain.Range, each func(*Awaited) error) error {
+	return s.eachAwaited(name, epochs, (*file).awaits, each)
+}
+
+func (s *Store) eachAwaited(name chain.Stream, epochs chain.Range, isWanted filter, each func(*Awaited) error) error {
 	if !s.LacksObjects() {
 		return nil
 	}
 	return s.walk(name, epochs, func(parts []part, left *chain.Range) error {
-		missing, err := s.piecesOfMissingObjects(parts, *left)
+		missing, err := s.piecesOfMissingObjects(parts, *left, isWanted)
 		if err != nil || len(missing) == 0 {
 			return err
 		}
@@ -101,7 +109,7 @@ func (s *Store) AwaitedStretches(name chain.Stream) ([]chain.Stretch, error) {
 	s.awaitLossUnderWay()
 	var wouldHold chain.Holdings
 	err := s.walk(name, chain.Everything, func(parts []part, left *chain.Range) error {
-		missing, err := s.piecesOfMissingObjects(parts, *left)
+		missing, err := s.piecesOfMissingObjects(parts, *left, (*file).awaits)
 		if err != nil || len(missing) == 0 {
 			return err
 		}
@@ -172,7 +180,7 @@ func awaitedAmong(missing, held []piece) *Awaited {
 	return awaited
 }
 
-// StopAwaiting is for what the caller has shown never to have been saved, or the operator has given up.
+// StopAwaiting is for what the caller has shown never to have been saved.
 // It deletes nothing, and lasts until the object is back or the store is closed.
 func (s *Store) StopAwaiting(awaited *Awaited) {
 	for _, p := range awaited.pieces {
@@ -203,7 +211,7 @@ func (f *file) lacksSomeOfObject() bool {
 }
 
 // piecesOfMissingObjects reads the indexes that such segments still have on the local disk.
-func (s *Store) piecesOfMissingObjects(parts []part, epochs chain.Range) (missing []piece, err error) {
+func (s *Store) piecesOfMissingObjects(parts []part, epochs chain.Range, isWanted filter) (missing []piece, err error) {
 	for _, p := range parts {
 		if !p.file.mayBeAwaited() {
 			continue
@@ -217,7 +225,7 @@ func (s *Store) piecesOfMissingObjects(parts []part, epochs chain.Range) (missin
 			continue // without its index, the object would bring nothing back
 		}
 		for _, listed := range x.Pieces {
-			if epochs.Has(listed.Epoch) && p.file.awaits(&listed) {
+			if epochs.Has(listed.Epoch) && isWanted(p.file, &listed) {
 				missing = append(missing, piece{Piece: listed, file: p.file})
 			}
 		}

@@ -37,7 +37,7 @@ func (s *Store) AwaitsFor(name chain.Stream, life *chain.Life, w chain.Window, c
 		if err := charge(effortOfIndexes(parts, *left)); err != nil {
 			return err
 		}
-		missing, err := s.piecesOfMissingObjects(concerned, *left)
+		missing, err := s.piecesOfMissingObjects(concerned, *left, (*file).awaits)
 		if err != nil {
 			return err
 		}

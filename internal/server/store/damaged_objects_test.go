@@ -11,7 +11,7 @@ import (
 
 func TestWhatTheDamagedBlocksOfAnObjectHadIsAwaited(t *testing.T) {
 	t.Parallel()
-	for _, ending := range []string{"the copy ends", "another disk has it", "it is repaired", "its loss is accepted"} {
+	for _, ending := range []string{"the copy ends", "another disk has it", "it is repaired", "it was never saved"} {
 		t.Run(ending, func(t *testing.T) {
 			r := newFilledRack(t)
 			path := r.objects(0)[0]
@@ -32,7 +32,7 @@ func TestWhatTheDamagedBlocksOfAnObjectHadIsAwaited(t *testing.T) {
 				must(t, os.WriteFile(filepath.Join(filepath.Dir(r.objects(1)[0]), filepath.Base(path)), sound, 0o600))
 			case "it is repaired":
 				r.append(r.lacking())
-			case "its loss is accepted":
+			case "it was never saved":
 				for range 2 { // epochs in an object
 					if awaited, _ := r.store.FirstAwaited(r.host.stream, 0); awaited != nil {
 						r.store.StopAwaiting(awaited)
