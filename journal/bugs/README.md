@@ -13,7 +13,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [copied-host-runs-on.md](copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
 | [copies-without-a-key-or-finding.md](copies-without-a-key-or-finding.md) | A request without a key can be stored twice |
 | [copy-of-an-empty-log-is-not-found.md](copy-of-an-empty-log-is-not-found.md) | `copytruncate` of a log that was empty can lose lines without a finding |
-| [damaged-blocks-are-forgotten.md](damaged-blocks-are-forgotten.md) | Servers forget what the damaged blocks of an object had |
+| [damaged-blocks-are-forgotten.md](damaged-blocks-are-forgotten.md) | Servers forget what damaged blocks had, if a cut or a purge could explain them |
 | [default-allowance-is-large.md](default-allowance-is-large.md) | Thirty stolen hosts may write as much as a whole fleet |
 | [endless-lists-cost-an-idle-server.md](endless-lists-cost-an-idle-server.md) | Liars who list invented streams without end keep an idle server busy |
 | [epoch-dated-ahead-is-unavailable.md](epoch-dated-ahead-is-unavailable.md) | An epoch that two clocks have dated ahead needs a grant that ends later |
@@ -102,6 +102,8 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | Fixed | |
 |---|---|
 | [absent-peers-count-as-keepers.md](absent-peers-count-as-keepers.md) | Servers said that they had erased held entries which only one peer kept |
+| [accepted-loss-lets-a-rival-in.md](accepted-loss-lets-a-rival-in.md) | After a loss is accepted, servers agree on a rival of a confirmed entry |
+| [accepted-lost-end-is-intact.md](accepted-lost-end-is-intact.md) | A host whose lost end was accepted is called intact |
 | [advice-skips-the-recall.md](advice-skips-the-recall.md) | The advice to give up a branch skipped the recall |
 | [at-risk-and-exit-zero.md](at-risk-and-exit-zero.md) | `status` said that saved entries were at risk, and exited with 0 |
 | [audit-calls-a-saved-epoch-inserted.md](audit-calls-a-saved-epoch-inserted.md) | An audit called a saved epoch an insertion |
@@ -391,6 +393,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [number-given-out-again.md](number-given-out-again.md) | A restored authority can give a life's number out again |
 | [object-deleted-while-it-is-copied.md](object-deleted-while-it-is-copied.md) | Servers delete an object that is still being copied |
 | [objects-that-are-not-given-out.md](objects-that-are-not-given-out.md) | A server stayed in the margin although it could read only its oldest remote object |
+| [old-acceptance-hides-a-second-loss.md](old-acceptance-hides-a-second-loss.md) | An old acceptance hides a second loss of the same entries |
 | [old-clock-hides-a-stop-between-lives.md](old-clock-hides-a-stop-between-lives.md) | A new life that started with an old clock and no network hid the stop before it |
 | [old-cluster-file-hides-a-moved-server.md](old-cluster-file-hides-a-moved-server.md) | With an old cluster file, a server that had moved was taken for one that is down |
 | [old-edition-undoes-a-renewal.md](old-edition-undoes-a-renewal.md) | Installing an older edition of an enrollment undid its renewal |

@@ -20,7 +20,7 @@ Open.
 
 The holes of a purge or a cut are the same zeros, and all ten servers would await those once a hold has suspended the order. The store knows which epochs may have a hole that is not marked yet. So it decides as it marks a block, and gives an awaited one a second mark (`TestTheHolesOfASuspendedOrderAreNotAwaited`).
 
-A first design cleared the marks of blocks that had become sound. It would have missed a sound copy on another disk, and an earlier version in a bucket, which used to be read as strays after the mend. So the blocks are taken back from every copy instead.
+A block that has become sound loses its marks. That alone would miss a sound copy on another disk, and an earlier version in a bucket, which used to be read as strays after the mend. So blocks are taken back from those. A first attempt took them back from the object itself too, and the mend then stored them a second time.
 
 **Cost.** Rot in an object keeps its server out of the margin until it is repaired, and expiry in that object waits as long.
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -23,8 +24,11 @@ const awaitedBit = 1 << 62
 // reportBlock records that a piece of a stream is damaged.
 func (s *Store) reportBlock(name chain.Stream, p *piece) {
 	f, block := p.file, p.Extents[0].Offset
+	if f.isBad(block) {
+		return
+	}
 	loss := Loss{name, chain.Only(p.Epoch)}
-	if !f.isMoved() || !s.view.Load().has(f) || f.isBad(block) || s.mayHavePunched(name, p.Epoch) {
+	if !f.isMoved() || !s.view.Load().has(f) || s.mayHavePunched(name, p.Epoch) {
 		s.report(f, block, loss)
 		return
 	}
@@ -112,9 +116,46 @@ func (s *Store) beginRereading(f *file) bool {
 	return true
 }
 
-// takeBackDamaged appends what the store lacks of f's damaged blocks, from any copy in which they are sound now.
+// regainBlocks takes the marks off the awaited blocks that are sound now. Like a loss, that has the server compare anew.
+func (s *Store) regainBlocks(f *file) error {
+	in := s.sweepBlocks(f, s.paceOn(f.disk.Load()))
+	d := decoder{source: func(_ *file, e frame.Extent) ([]byte, error) { return in.get(e) }}
+	var sound []int64
+	_, err := s.eachIndex(f, s.behindCommits(), func(x *segment.Index, _ frame.Extent) error {
+		for _, p := range x.Pieces {
+			if !f.isBad(p.Extents[0].Offset | awaitedBit) {
+				continue
+			}
+			_, err := d.fromSegment(&piece{Piece: p, file: f})
+			if err == nil {
+				sound = append(sound, p.Extents[0].Offset)
+			} else if !errors.Is(err, frame.ErrDamaged) {
+				return err
+			}
+		}
+		return nil
+	})
+	if len(sound) == 0 {
+		return unlessAway(err)
+	}
+	s.hurt(f, lossOfAnything, "an object has changed", func() {
+		for _, block := range sound {
+			delete(f.bad, block)
+			delete(f.bad, block|awaitedBit)
+			delete(f.neverSaved, block)
+			f.accepted.Delete(block)
+		}
+		s.absences.Add(1) // what was never saved counts again
+	})
+	return unlessAway(err)
+}
+
+// takeBackDamaged reads f's damaged blocks again. It appends those that are sound only in another copy, and lacking.
 func (s *Store) takeBackDamaged(f *file) error {
-	copies, failure := s.copiesOfObject(f)
+	if err := s.regainBlocks(f); err != nil {
+		return err
+	}
+	copies, failure := s.otherCopiesOf(f)
 	for _, from := range copies {
 		_, err := s.eachIndex(f, s.behindCommits(), func(x *segment.Index, _ frame.Extent) error {
 			damaged := *x
@@ -126,8 +167,8 @@ func (s *Store) takeBackDamaged(f *file) error {
 	return failure
 }
 
-// copiesOfObject returns a file outside the view for each disk that has f's object, or for each of its versions in the bucket.
-func (s *Store) copiesOfObject(f *file) (copies []*file, err error) {
+// otherCopiesOf returns a file outside the view for each further disk that has f's object, or for each earlier version in the bucket.
+func (s *Store) otherCopiesOf(f *file) (copies []*file, err error) {
 	add := func(d *dataDisk, versionID string) {
 		c := &file{first: f.first, last: f.last, generation: f.generation, id: f.id, owner: f.owner,
 			remote: f.remote, onDisk: f.onDisk, Info: f.Info, versionID: versionID}
@@ -136,13 +177,12 @@ func (s *Store) copiesOfObject(f *file) (copies []*file, err error) {
 	}
 	if f.onDisk {
 		for _, d := range s.disks.all {
-			if d.Has(f.object()) {
+			if d != f.disk.Load() && d.Has(f.object()) {
 				add(d, "")
 			}
 		}
 		return copies, nil
 	}
-	add(nil, "")
 	earlier, err := s.bucket.earlierVersions(s.ctx, f.object(), f.RemoteSize)
 	for _, id := range earlier {
 		add(nil, id)
