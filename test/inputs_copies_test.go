@@ -1,6 +1,7 @@
 package test
 
 import (
+	"io"
 	"net"
 	"testing"
 
@@ -61,4 +62,22 @@ func TestARequestWhoseClientHasNotReadItsAnswerIsNotRepeatedInSilence(t *testing
 	if entries, report := r.rebuilt(0); len(entries) > 2 && !r.hasDropped(report) {
 		t.Errorf("the stream has %q, and no finding", entries)
 	}
+}
+
+func TestOneMissedAnswerCastsDoubtOnOnlyOneEqualRequest(t *testing.T) {
+	r := oneHostRig(t)
+	r.start("--http", ":0")
+	first := r.begin("", "beat")
+	_, err := first.Read(make([]byte, 1))
+	must(t, err)
+	first.Close()
+	later := []string{"other", "beat", "beat", "beat"}
+	for _, line := range later {
+		// The whole answer is read, so that closing resets nothing.
+		c := r.send("tcp", r.address("http http"), postText("Connection: close\r\n", line))
+		_, err := io.ReadAll(c)
+		must(t, err)
+	}
+	r.stop()
+	r.expectTroubles(r.expect(append([]string{"beat"}, later...)...), "dropped at 3")
 }

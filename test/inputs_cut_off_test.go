@@ -16,6 +16,7 @@ func TestLinesThatAreCutOffUnseenAreNotedByTheirTraces(t *testing.T) {
 	runOnHosts(t, map[string]func(*emitRig){
 		"cut-back":               logIsCutBackBetweenTwoLooks,
 		"copied-elsewhere":       emptyLogIsRotatedBetweenTwoLooks("copytruncate\nolddir old\ncreateolddir"),
+		"copied-slowly":          emptyLogIsRotatedBetweenTwoLooks("copytruncate\nolddir old\ncreateolddir\npostrotate\nsleep 0.5\nendscript"),
 		"compressed":             emptyLogIsRotatedBetweenTwoLooks("copytruncate\ncompress"),
 		"compressed-and-written": emptyLogIsRotatedBetweenTwoLooks("copytruncate\ncompress", "a", "b"),
 		"refilled-after-a-kill":  logIsCompressedAndRefilledAfterAKill,
@@ -130,7 +131,7 @@ func emptyLogIsRotatedBetweenTwoLooks(directives string, later ...string) func(*
 				r.appendTo("app.log", line+"\n")
 			}
 		})
-		r.logged(`(changed without growing|a compressed copy)`)
+		r.logged(`(changed without growing|a compressed copy|rotated unseen to)`) // only the first warning of a second is logged
 		r.untilSaved(3 + len(later))
 		r.stop()
 		r.start("--follow", r.path("app.log")) // this start must not say it again

@@ -37,6 +37,15 @@ func TestAllRequestsOfAClientThatLeavesAreTakenOrNoted(t *testing.T) {
 			r.start("--http", ":0")
 			sendAndLeave(r, "tcp", r.address("http http"))
 		},
+		"expecting-100": func(r *emitRig) {
+			r.start("--http", ":0")
+			address := r.address("http http")
+			requests := strings.ReplaceAll(pipelined(lines...), "Host: h", "Expect: 100-continue\r\nHost: h")
+			r.betweenTwoLooks(func() { must(r, r.send("tcp", address, requests).Close()) })
+			r.untilSaved(len(lines))
+			r.stop()
+			r.expectKinds(r.expect(lines...))
+		},
 		"after-a-refusal": func(r *emitRig) {
 			r.start("--http", ":0")
 			address := r.address("http http")

@@ -77,6 +77,7 @@ func TestWhatNoWatchHasSeenIsNoted(t *testing.T) {
 		"banner":             {"app/a.log", banner, copiedTo("app/old/a.log.1") + `; printf 'banner\nseen\n' >>app/a.log`, cut},
 		"backup":             {"app/a.log", banner, `cp app/a.log app/old/a.log.1; echo other >app/a-2.log; echo seen >>app/a.log`, nil},
 		"dangling":           {"links/*.log", dangling, `echo unseen >pods/web/0.log; gzip pods/web/0.log`, lost},
+		"dangling-and-other": {"links/*.log", dangling, `echo unseen >pods/web/0.log; rm pods/web/0.log; echo 1 >pods/web/pid`, lost},
 		"still-dangling":     {"links/*.log", dangling, `:`, nil},
 		"target-twice":       {"links/*.log", dangling + `; : >pods/web/0.log`, `cd pods/web; mv 0.log 0.log.1; echo unseen >0.log; rm 0.log`, lost},
 	} {
@@ -98,6 +99,15 @@ func TestWhatNoWatchHasSeenIsNoted(t *testing.T) {
 		knownbug.Expect(r, "a copy far from an empty log leaves no finding", func(t testing.TB) {
 			if len(findings) == 0 {
 				t.Error("no loss is noted")
+			}
+		})
+	}
+	tests["stale-link"] = func(r *emitRig) {
+		stale := absence{followed: "links/*.log", before: dangling, during: `echo 1 >pods/web/pid`}
+		findings := r.sourceFindings(stale.play(r, true))
+		knownbug.Expect(r, "a new file beside a stale link's target passes for a lost log", func(t testing.TB) {
+			if len(findings) > 0 {
+				t.Errorf("the findings are %v", findings)
 			}
 		})
 	}

@@ -78,6 +78,14 @@ func TestWhatComesAndGoesInAPauseIsNotedOnlyIfItHadLines(t *testing.T) {
 		"folder-renamed":          inAPause("mkdir ../q; mv ../q ../r", false),
 		"folder-hidden":           inAPause("mkdir ../.q q; rmdir ../.q q", false),
 		"renamed-in-a-new-folder": inAPause("mkdir ../q; echo 1 >../q/pid.new; sleep 0.05; mv ../q/pid.new ../q/pid", false),
+		"removed-at-once-in-a-new-folder": func(r *emitRig) {
+			hasNote := isNoted(r, "mkdir ../q; echo unseen >../q/b.log; rm ../q/b.log")
+			knownbug.ExpectAtTimes(r, "a log that is removed in its folder's first tick leaves no finding", func(t testing.TB) {
+				if !hasNote {
+					t.Error("no loss is noted")
+				}
+			})
+		},
 		"replaced-in-a-new-folder": func(r *emitRig) {
 			hasNote := isNoted(r, "mkdir ../q; echo unseen >../q/b.log; rm ../q/b.log; echo 1 >../q/pid")
 			knownbug.Expect(r, "a log that comes and goes in a new folder leaves no finding", func(t testing.TB) {
@@ -156,9 +164,16 @@ func TestAnotherLiveLogIsNotTakenForAFollowedOne(t *testing.T) {
 				got = append(got, entry{})
 				must(r, json.Unmarshal(line, &got[len(got)-1]))
 			}
-			if want := []entry{{"own", ""}, {"other", "file " + r.path(sibling)}}; !slices.Equal(got, want) {
-				r.Errorf("the stream has %q, want %q", got, want)
+			want := []entry{{"own", ""}}
+			labelled := []entry{want[0], {"other", "file " + r.path(sibling)}}
+			if !slices.Equal(got, want) && !slices.Equal(got, labelled) {
+				r.Errorf("the stream has %q, want %q or at worst %q", got, want, labelled)
 			}
+			knownbug.Expect(r, "another live log is sealed under a followed one's source", func(t testing.TB) {
+				if !slices.Equal(got, want) {
+					t.Errorf("the stream has %q, want %q", got, want)
+				}
+			})
 		}
 	}
 	beginInAPause := func(r *emitRig, logs ...string) (report string) {

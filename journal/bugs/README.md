@@ -43,12 +43,14 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [life-between-rekeying-and-publishing.md](life-between-rekeying-and-publishing.md) | A life that ends between a re-keying and its publishing is not cut up to the date |
 | [life-number-given-out-again.md](life-number-given-out-again.md) | A restored authority can give a life's number out again |
 | [log-moved-in-and-removed-unseen.md](log-moved-in-and-removed-unseen.md) | A log can still come and go between two looks without a finding |
+| [log-sized-by-another-byte.md](log-sized-by-another-byte.md) | A log that is given its size by a last byte other than NUL is not read as it is filled |
 | [long-rival-forks-later-epochs.md](long-rival-forks-later-epochs.md) | A thief's long branch forks what a host saves in later epochs |
 | [lost-bucket-beside-three-faults.md](lost-bucket-beside-three-faults.md) | A server that has lost its bucket waits on while three peers are faulty |
 | [lost-disk-silences-an-untouched-window.md](lost-disk-silences-an-untouched-window.md) | A server that has lost a disk does not testify for some windows of which that disk had nothing |
 | [lost-site-loses-an-outages-entries.md](lost-site-loses-an-outages-entries.md) | The loss of the site with four servers loses all that was saved while another site was down |
 | [many-holes-cannot-be-matched.md](many-holes-cannot-be-matched.md) | A stream with more holes than a list has stretches cannot be matched |
 | [memory-beyond-its-bound.md](memory-beyond-its-bound.md) | Thieves or large messages can take a server or an emitter past its memory bound |
+| [needless-loss-after-a-later-flush.md](needless-loss-after-a-later-flush.md) | An unseen flush of the journal in the middle of a boot reports a loss that is none |
 | [needless-loss-after-a-vacuum.md](needless-loss-after-a-vacuum.md) | A vacuum of the journal right after a rotation can report a loss that is none |
 | [no-start-on-a-disk-that-takes-no-change.md](no-start-on-a-disk-that-takes-no-change.md) | An emitter does not start while its disk refuses even to overwrite |
 | [old-evidence-can-get-a-worse-verdict.md](old-evidence-can-get-a-worse-verdict.md) | Old evidence can get a worse verdict than its signer saw |
@@ -74,16 +76,20 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [search-misses-an-early-cut.md](search-misses-an-early-cut.md) | A search exited with 0 over a hit that an early cut had taken |
 | [server-needs-mending-by-hand.md](server-needs-mending-by-hand.md) | Two faults leave a server in need of mending by hand |
 | [servers-must-reach-each-other.md](servers-must-reach-each-other.md) | Nothing is saved while the servers in a host's reach do not reach each other |
+| [sibling-log-under-another-name.md](sibling-log-under-another-name.md) | Another live log can pass for a followed one |
 | [silent-bucket-fails-a-whole-read.md](silent-bucket-fails-a-whole-read.md) | A bucket that is silent for one object fails a server's whole read |
 | [silent-liars-withhold-after-a-theft.md](silent-liars-withhold-after-a-theft.md) | Silent liars withhold what a host saves after a theft |
 | [small-cluster-waits-a-round.md](small-cluster-waits-a-round.md) | Behind useless relays, a small cluster's hosts resume half a minute after an outage |
+| [stale-link-gives-a-finding.md](stale-link-gives-a-finding.md) | A stale link in a pattern can give a needless finding at a start |
 | [stop-on-a-full-disk-that-copies.md](stop-on-a-full-disk-that-copies.md) | A stop on a full disk that copies on write can lose accepted entries |
 | [tests-depend-on-the-machine.md](tests-depend-on-the-machine.md) | Some tests fail on an overloaded machine, and others were eased so that they do not |
 | [thiefs-receipts-file-forks.md](thiefs-receipts-file-forks.md) | A thief's receipts file can fork what was saved |
 | [thieves-put-off-larger-batches.md](thieves-put-off-larger-batches.md) | Thieves who fill the waiting room put off honest hosts' batches |
+| [unfilled-padding-gives-a-finding.md](unfilled-padding-gives-a-finding.md) | A mapped log can get a needless finding when its writer closes it |
 | [waits-for-arriving-shares-have-no-bound.md](waits-for-arriving-shares-have-no-bound.md) | A rebuild's waits for shares that do arrive have no bound |
 | [whole-cuts-stay-for-ever.md](whole-cuts-stay-for-ever.md) | The cuts of lives that have wholly expired are kept for ever |
 | [windows-files-are-open-to-others.md](windows-files-are-open-to-others.md) | On Windows, rebuilt entries get the rights of their folder |
+| [wiped-line-passes-for-padding.md](wiped-line-passes-for-padding.md) | A line that is overwritten with NULs passes for padding |
 
 | Limits of what can be known | |
 |---|---|
@@ -366,6 +372,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [many-thieves-delay-repair.md](many-thieves-delay-repair.md) | Many stolen hosts and one liar delay the repair of other hosts |
 | [many-thieves-fill-a-relay.md](many-thieves-fill-a-relay.md) | Many stolen hosts made a relay turn away others' largest batches |
 | [mapped-log-is-not-read.md](mapped-log-is-not-read.md) | A log that has its size beforehand was not read |
+| [mapped-log-is-sealed-twice.md](mapped-log-is-sealed-twice.md) | A mapped log that was closed during a stop was sealed twice |
 | [margin-of-writes-ignores-cut-links.md](margin-of-writes-ignores-cut-links.md) | The margin of writes ignored cut links |
 | [margin-with-missing-objects.md](margin-with-missing-objects.md) | Servers that await their objects count towards the margin |
 | [margin-without-a-saved-batch.md](margin-without-a-saved-batch.md) | A server counted towards the margin while it lacked a saved batch |
@@ -407,6 +414,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [one-batch-a-minute-behind-a-hostile-relay.md](one-batch-a-minute-behind-a-hostile-relay.md) | A host can save only one batch a minute behind a hostile relay |
 | [one-batch-swallowed.md](one-batch-swallowed.md) | Relays that swallowed one batch kept a host from the servers |
 | [one-liar-raises-the-frontier.md](one-liar-raises-the-frontier.md) | One liar put all live writes of a returning server under peer checks |
+| [one-reset-taints-equal-requests.md](one-reset-taints-equal-requests.md) | One reset connection gave every later equal request a finding |
 | [one-schedule-hangs.md](one-schedule-hangs.md) | The simulator said that a schedule's clock stood still, although it ran |
 | [one-stop-as-two-signals.md](one-stop-as-two-signals.md) | Closing the terminal could kill `emit` |
 | [only-4096-purges.md](only-4096-purges.md) | A cluster could have only 4,096 purges |
@@ -429,6 +437,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [paused-machine-was-intact.md](paused-machine-was-intact.md) | A window that ended in a pause of the machine, or in a misdated stop, was intact |
 | [paused-rebuild-calls-servers-silent.md](paused-rebuild-calls-servers-silent.md) | A rebuild that was paused during its start called ready servers silent |
 | [peer-check.md](peer-check.md) | A thief blinds or ends a server's peer checks, and three liars stall them |
+| [pipelined-requests-vanish-after-expect.md](pipelined-requests-vanish-after-expect.md) | Pipelined requests with `Expect: 100-continue` were lost without a finding |
 | [pipelined-requests-vanish.md](pipelined-requests-vanish.md) | The pipelined requests of a client that left were lost without a finding |
 | [planted-bugs-go-unreached.md](planted-bugs-go-unreached.md) | The simulator did not reach five planted bugs |
 | [position-spooled-before-its-note.md](position-spooled-before-its-note.md) | A position was spooled past a loss before its note was |
@@ -595,7 +604,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [short-lines-fail-the-fuzzers.md](short-lines-fail-the-fuzzers.md) | Very short lines failed the fuzzers of the framings |
 | [short-objects-are-forgotten.md](short-objects-are-forgotten.md) | Servers forget what a short object had, and claim a full margin |
 | [short-outage-leaves-holes-in-a-rebuild.md](short-outage-leaves-holes-in-a-rebuild.md) | An outage of two seconds left holes in a running rebuild |
-| [sibling-log-under-another-name.md](sibling-log-under-another-name.md) | Another live log could pass for a followed one |
 | [signal-exits-0-with-unread-input.md](signal-exits-0-with-unread-input.md) | After a signal, `emit` exited with 0 although standard input was unread |
 | [signed-end-misses-a-long-tail.md](signed-end-misses-a-long-tail.md) | A lost tail is `open` if its last run is long, or if its last epochs were never saved |
 | [signed-end-of-a-revoked-life.md](signed-end-of-a-revoked-life.md) | A thief and one liar made a revoked life truncated in every later window |
@@ -654,6 +662,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [test-of-false-receipts-waits.md](test-of-false-receipts-waits.md) | The test of false receipts could wait for ever on a slow machine |
 | [test-port-is-taken-twice.md](test-port-is-taken-twice.md) | A test's server now and then finds its port taken |
 | [test-waits-behind-its-attackers.md](test-waits-behind-its-attackers.md) | A test's own questions waited behind its attackers |
+| [test-waits-for-a-suppressed-warning.md](test-waits-for-a-suppressed-warning.md) | A test of an unseen truncation waited for a warning that was not logged |
 | [thief-and-liar-starve-repair.md](thief-and-liar-starve-repair.md) | One stolen host and one liar starve repair, and keep a server unready |
 | [thief-replaces-saved-entries.md](thief-replaces-saved-entries.md) | A thief replaces entries that were saved before the theft |
 | [thief-stops-resending.md](thief-stops-resending.md) | One stolen host stopped all resending through a relay |

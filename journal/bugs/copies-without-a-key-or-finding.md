@@ -28,3 +28,5 @@ A client that has missed its 200 sends the same bytes as one that has heard it a
 93b3c97c stored an overtaken request once, but thereby confirmed a new, equal one at the old place. [No rule gets both right](../repeated-requests.md#without-a-key).
 
 **Found by** an independent tester.
+
+**The argument was checked** by an independent tester, by reading. It is sound for a missed 200. It does not cover the forgetting of unconfirmed requests at a stop or after two minutes, which is a choice.

@@ -24,6 +24,8 @@ To take any name with the log's stem, or any folder so far away, would take othe
 1. `x` is appended, the log is copied to `/backup/a.log.1` and truncated, and `y` is appended.
 2. `y` is appended, and another program writes `x` to `/backup/a.log.1`.
 
-A note for every empty log that has grown would be a false alarm in plain use. We know of no fix.
+A note for every empty log that has grown would be a false alarm in plain use. We know of no fix for a stop.
 
 **Shown by.** `TestWhatNoWatchHasSeenIsNoted`, whose case `far-copy` shows what is left.
+
+**The argument was checked** by an independent tester, by reading. It is sound for a stop, but not for a pause, in which the kernel queues reports of writes and opens that it leaves out of account.

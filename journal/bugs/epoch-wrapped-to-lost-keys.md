@@ -33,3 +33,5 @@ Two more ways were weighed, and not built. A server could sign without its key s
 Or four peers could make the lost share again, each under a mask. That is new cryptography around the secret, and does not bring the tickets back (R10).
 
 **Found by** an independent tester.
+
+**The argument was checked** by an independent tester, by reading. It is sound for that epoch with four lost keys and three silent servers, which is beyond the margin. It does not cover the marked test, which has one lost key, nor later epochs, nor `emit`'s false message.

@@ -27,3 +27,5 @@ Relays and servers cannot read entries, and a stolen host signs whatever an hone
 **Found by** a reviewer of the promises.
 
 **In detail.** Floods can slow other hosts on a link that those alone would fill. Loud hosts get a quarter of such a link, since honest ones were otherwise shut out. [More](floods-share-a-full-link.md). (`TestAFloodTakesNothingFromQuietHostsThatFillALink`)
+
+**The argument was checked** by an independent tester, by reading. It is sound.

@@ -16,3 +16,5 @@ Open.
 Passing over the second record would lose a line in the first history, and a note would be a false finding in plain use. So the stream has what the collector's file has. We know of no fix.
 
 **Found by** the developer of [the fix for other repeated uploads](journal-record-uploaded-again.md).
+
+**The argument was checked** by an independent tester, by reading. It is sound for a reader of the collector's file.

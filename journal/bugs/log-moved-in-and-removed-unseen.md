@@ -2,7 +2,7 @@
 
 Open. Part of it is fixed.
 
-**Effect.** A new log that matches a pattern is lost without a finding if its folder is made, the log is made and then removed or moved away, and another file there is made or written to, all between two looks.
+**Effect.** A new log that matches a pattern is lost without a finding if its folder is made, the log is made and then removed or moved away, all between two looks, and either that takes less than a tick of the clock or another file there is made or written to.
 
 **Breaks.** 10.
 
@@ -22,6 +22,8 @@ And the folders above are watched too, so a folder that comes and goes before it
 **Cost.** Those notes also come for a file that was no log, and for a folder that was empty. A pattern takes a watch for each folder on its way.
 
 **What is left.** `mkdir q; echo x >q/b.log; rm q/b.log; echo 1 >q/pid` leaves the same folder, with the same times, as `mkdir q; sleep 0.1; echo 1 >q/pid`. So does a removal within one tick of the folder's birth, or within 20 ms of another file's change.
-The kernel reports nothing of a folder before it is watched, and a watch of a whole file system takes `CAP_SYS_ADMIN`. A note for every new folder would be a false alarm for every new container. We know of no fix.
+The kernel reports nothing of a folder before it is watched, and a watch of a whole file system takes `CAP_SYS_ADMIN`. A note for every new folder would be a false alarm for every new container. We know of no fix without that privilege.
 
-**Shown by.** `TestWhatComesAndGoesInAPauseIsNotedOnlyIfItHadLines`, whose case `replaced-in-a-new-folder` shows what is left.
+**Shown by.** `TestWhatComesAndGoesInAPauseIsNotedOnlyIfItHadLines`, whose cases `replaced-in-a-new-folder` and `removed-at-once-in-a-new-folder` show what is left.
+
+**The argument was checked** by an independent tester, by reading. It is sound only for an emitter without privilege. With `CAP_SYS_ADMIN` a fix is possible, and none has been built.

@@ -8,7 +8,7 @@ Fixed.
 
 **Cause.** The follower counted the NULs at the end as searched, and waited for the file to grow.
 
-**Fix.** A file that ends in four or more NULs is taken to end before them, and each round looks for text there. Its writer may cut them off at its end without a finding.
+**Fix.** A file that ends in four or more NULs is taken to end before them, and each round looks for text there. Its writer may cut them off at its end without a finding, [once they are known to be padding](wiped-line-passes-for-padding.md).
 
 **What failed.** The test first restarted the emitter with two NULs left. A start takes so few for text, as in UTF-16, so a line that just fits into them is read only once the file grows.
 

@@ -17,3 +17,5 @@ We worked out a rule that compares the process ids in journald's own records bef
 The finding now says only that records may be missing.
 
 **Found by** the developer of [the fix for the other false findings of a vacuum](vacuumed-journal-passes-for-damage.md).
+
+**The argument was checked** by an independent tester, by reading. It is no proof. A restart and a flush leave journald's own records, and it is not shown that those are always gone. The rejected rule is faulted only for systemd 257.

@@ -19,3 +19,5 @@ Whoever can write to one file could have filled the buffer, and shut out the oth
 That test and the marked one have the same history: an outage, one pattern, a quiet file and a loud one. Nothing shows whether the quiet one will have a line. So no rule passes both while a stream is saved in order.
 
 **Found by** an independent tester.
+
+**The argument was checked** by an independent tester, by reading. It is sound for those two tests while saves are in order. It does not show that 5 MiB is the needed bound.

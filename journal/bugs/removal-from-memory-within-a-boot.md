@@ -15,7 +15,7 @@ A flush numbers its copies from the last record on the disk.
 
 **Fix.** A later flush gets a `lost` note if no number skips around its copies, and the emitter never saw their series in memory.
 
-**Cost.** The first history gets the note too, as after `journalctl --relinquish-var` and `--flush` in a stop. A soft reboot should do the same, and was not tried. The tests on the recording of 257 now expect exactly that note for runs that miss its second time in memory.
+**Cost.** The first history gets the note too, as after `journalctl --relinquish-var` and `--flush` in a stop. A soft reboot should do the same, and was not tried. That needless note is [an open bug](needless-loss-after-a-later-flush.md).
 
 **Tests.** `TestARemovalFromMemoryInTheMiddleOfABootIsNoted`. `TestARemovalFromMemoryInTheMiddleOfABootCannotBeToldFromNone` shows with that recording that the copies keep nothing of the originals' numbers.
 

@@ -1,6 +1,10 @@
-# Another live log could pass for a followed one
+# Another live log can pass for a followed one
 
-Fixed.
+Open. Part of it is fixed.
+
+**Effect.** The new lines of another log that is named like a rotated one, such as `web-2` beside `web`, are sealed with the followed log as their `source`. Only their `sender` names the true file.
+
+**Kind.** A verdict can mislead, or say less than it could.
 
 **How it showed.** A line was added to `access_log_8080` after the first start, and was sealed as one of `access_log`.
 
@@ -22,4 +26,5 @@ An empty file whose time of change is that of its birth seems never to have been
 
 **Cost.** Lines that are read after an ordinary rotation have a `sender` too.
 
-**Test.** `TestAnotherLiveLogIsNotTakenForAFollowedOne`, in its cases `underscore`, `hyphen` and `named-as-a-count`.
+**Shown by.** `TestAnotherLiveLogIsNotTakenForAFollowedOne`, in its cases `underscore`, `hyphen` and `named-as-a-count`.
+An independent tester judged that the label only lessens the bug. So these cases want the line unsealed again, and are marked.

@@ -138,6 +138,7 @@ type logFile struct {
 	blindUntil   int64     // up to this time of the file, it may have been emptied without its text showing that
 	seen         stamp
 	padding      padding
+	nuls         nulRun
 	paddedSize   int64 // outlasts the padding by one look, which sees the time of the write that has used it up
 	check        recheck
 	lag          lag

@@ -74,14 +74,14 @@ func (c *requestConn) wipe() { clear(c.buffer) }
 // Write shows a request too. net/http does not call a connection active again for
 // one that has arrived whole, but it answers it.
 //
-// If the client has left, the answer passes for written, so that net/http goes on to any further requests.
-// Any other answer that cannot be written ends the connection. A "100 Continue" that cannot be
+// If the client has left, an answer or a "100 Continue" passes for written, so that net/http goes on to any further requests.
+// Otherwise an answer that cannot be written ends the connection. A "100 Continue" that cannot be
 // written does not: the handler goes on to read the body, and wipes the buffer afterwards.
 func (c *requestConn) Write(p []byte) (int, error) {
 	c.hasBegun.Store(true)
 	n, err := c.Conn.Write(p)
 	c.watchForReset(err)
-	if err != nil && c.isOver.Load() && isReset(c.Conn) {
+	if err != nil && isReset(c.Conn) {
 		return len(p), nil
 	}
 	if err != nil && c.isOver.Load() {

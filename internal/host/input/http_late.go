@@ -35,11 +35,7 @@ func (l *lateTries) expect(id requestID, client *requestConn) {
 	}
 	*slot = c
 	l.count++
-	wipe := func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		c.id = requestID{}
-	}
+	wipe := func() { l.wipe(c) }
 	time.AfterFunc(stallTime, func() {
 		if c.isMissed.Load() {
 			time.AfterFunc(keepDigestFor, wipe)
@@ -56,4 +52,22 @@ func (l *lateTries) mayBeRepeatedBy(t *try, id requestID) bool {
 	return slices.ContainsFunc(l.last[:], func(c *confirmation) bool {
 		return c != nil && c.id == id && (t.client.hasLeft() || c.isMissed.Load())
 	})
+}
+
+// missed returns a confirmation of a request that its client has not read, if there is one.
+func (l *lateTries) missed(id requestID) *confirmation {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, c := range l.last {
+		if c != nil && c.id == id && c.isMissed.Load() {
+			return c
+		}
+	}
+	return nil
+}
+
+func (l *lateTries) wipe(c *confirmation) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c.id = requestID{}
 }

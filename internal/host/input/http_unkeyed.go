@@ -24,6 +24,7 @@ type unkeyedRequest struct {
 	firstTurn uint64
 	out       *sink // of its listener
 	isDated   bool
+	mayRepeat *confirmation // a missed one, for which it has got a note, and which its own replaces
 
 	holder         *try // the try that is under way, if any
 	wantsNoAnswer  bool // so its client repeats nothing
@@ -75,6 +76,9 @@ func (b *requestBook) beginUnkeyed(t *try, id requestID, isDated bool, out *sink
 		out.noteGap(0)
 	}
 	t.unkeyed = &unkeyedRequest{id: id, out: out, firstTurn: t.ownTurn, isDated: isDated, holder: t, stopForgetting: func() {}}
+	if mayBeACopy {
+		t.unkeyed.mayRepeat = b.lateTries.missed(id)
+	}
 	b.unkeyed = append(b.unkeyed, t.unkeyed)
 	return nil
 }
@@ -106,6 +110,9 @@ func (b *requestBook) endUnkeyed(t *try, how outcome, out *sink) {
 	}
 	if how == confirmed {
 		b.lateTries.expect(request.id, t.client)
+		if request.mayRepeat != nil {
+			b.lateTries.wipe(request.mayRepeat)
+		}
 	}
 	hasAddedNothing := request.entries+request.refused == 0
 	if how == confirmed || how == expired || hasAddedNothing {

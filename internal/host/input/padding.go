@@ -5,6 +5,8 @@ import (
 	"io"
 	"io/fs"
 	"os"
+
+	"github.com/shardwitness/shardwitness/emitter"
 )
 
 // Some writers give their log its size beforehand, and then fill it, perhaps through a mapping. That changes
@@ -16,6 +18,8 @@ const (
 	leastHole = 4
 	// paddingBlock is how much is read at once in the search for the end of the text.
 	paddingBlock = 16 << 10
+	// leastPage divides the size of a new log that is made for a mapping.
+	leastPage = 4 << 10
 )
 
 // A padding is what the last look has found of a file that ends in NULs. It is zero for any other.
@@ -42,6 +46,32 @@ func (l *logFile) textSize(info fs.FileInfo) int64 {
 		p.begins, p.searchedAt = endOfLastText(l.file, known, size), stampOf(info)
 	}
 	return p.begins
+}
+
+// A nulRun is where the NULs at a file's end were when its text was last checked.
+type nulRun struct{ from, to int64 }
+
+// watchNULs takes l's present sizes, without and with those NULs. A line that was overwritten with NULs looks like
+// padding. So they may go without a note only if text has come in their place, or if l has had whole pages from its first text on.
+func (f *follower) watchNULs(l *logFile, textSize, size int64) {
+	before := l.nuls
+	hadNULs := before.from < before.to
+	l.nuls, l.endsInNULs = nulRun{textSize, size}, textSize < size
+
+	isFilled := hadNULs && textSize > before.from && size == before.to
+	isFirstText := before.from == 0 && l.at.offset == 0 && textSize > 0
+	if isFilled || isFirstText && l.endsInNULs && size%leastPage == 0 {
+		l.isSizedAhead = true
+	}
+	if hadNULs && size < before.to {
+		f.noteNULsCutOff(l.fileFacts)
+	}
+}
+
+func (f *follower) noteNULsCutOff(file fileFacts) {
+	if !file.isSizedAhead {
+		f.note(emitter.SourceCut, "the file no longer ends in the NULs that it had: any lines that they had overwritten are lost")
+	}
 }
 
 func (l *logFile) isPadded() bool { return l.padding != padding{} }

@@ -57,6 +57,9 @@ type fileFacts struct {
 	// hasUnnotedChange says that a note is put off (see noteChangeWithoutGrowth). It is in the
 	// position so that the next start seals that note if the emitter is killed first.
 	hasUnnotedChange bool
+
+	endsInNULs   bool // so cutting those off gives it a new time, and no new text
+	isSizedAhead bool // such NULs are its writer's padding (see watchNULs)
 }
 
 func roundUp(offset int64) int64 { return (offset + sizeStep - 1) / sizeStep * sizeStep }
@@ -100,25 +103,30 @@ func (p *position) flags() [5]*bool {
 	return [...]*bool{&p.unended, &p.exact, &p.isCopy, &p.isLeft, &p.isAtRest}
 }
 
-// A position ends after its flags, after hasUnnotedChange or after boot: as early as it can.
+// A position ends after its flags, hasUnnotedChange, boot or isSizedAhead: as early as it can.
 const (
 	positionSize         = 69
 	positionSizeWithBoot = positionSize + 1 + 8
+	positionSizeWithNULs = positionSizeWithBoot + 2
 )
 
 func (p position) encode() []byte {
-	b := codec.U64(make([]byte, 0, positionSizeWithBoot), p.inode)
+	b := codec.U64(make([]byte, 0, positionSizeWithNULs), p.inode)
 	for _, n := range p.numbers() {
 		b = codec.I64(b, *n)
 	}
 	for _, flag := range p.flags() {
 		b = codec.Bool(b, *flag)
 	}
-	if p.hasUnnotedChange || p.boot != 0 {
+	tellsOfNULs := p.endsInNULs || p.isSizedAhead
+	if p.hasUnnotedChange || p.boot != 0 || tellsOfNULs {
 		b = codec.Bool(b, p.hasUnnotedChange)
 	}
-	if p.boot != 0 {
+	if p.boot != 0 || tellsOfNULs {
 		b = codec.U64(b, p.boot)
+	}
+	if tellsOfNULs {
+		b = codec.Bool(codec.Bool(b, p.endsInNULs), p.isSizedAhead)
 	}
 	return b
 }
@@ -137,8 +145,11 @@ func decodePosition(b []byte) (p position, err error) {
 	if len(b) > positionSize {
 		p.hasUnnotedChange = r.Bool()
 	}
-	if len(b) == positionSizeWithBoot {
+	if len(b) >= positionSizeWithBoot {
 		p.boot = r.U64()
+	}
+	if len(b) == positionSizeWithNULs {
+		p.endsInNULs, p.isSizedAhead = r.Bool(), r.Bool()
 	}
 	hasNeedlessEnd := len(b) > len(p.encode())
 	if r.Done() != nil || hasNeedlessEnd || p.start < 0 || p.lines < 0 || p.size < p.start {

@@ -314,7 +314,12 @@ func (f *follower) checkHead(stop context.Context, p position, isTruncated bool)
 	// A position has no checksum, so other lines of about the same length fit it too.
 	head.blindUntil = info.ModTime().UnixNano()
 	head.seen = stampOf(info)
-	if !isTruncated && !wasCopied && !changedInPlace {
+	stillFits := !isTruncated && !wasCopied
+	if stillFits && p.endsInNULs && (changedInPlace || !head.endsInPadding(info.Size())) {
+		f.noteNULsCutOff(p.fileFacts)
+		return nil
+	}
+	if stillFits && !changedInPlace {
 		return nil
 	}
 	return f.goOnAfterTruncation(head, all, p.size, func(copied *logFile) (place, bool, error) {

@@ -2,7 +2,6 @@ package journald
 
 import (
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
@@ -98,14 +97,12 @@ func TestABootThatLacksEitherEndOnTheDiskIsNoted(t *testing.T) {
 func TestARemovalFromMemoryInTheMiddleOfABootCannotBeToldFromNone(t *testing.T) {
 	moments := unpack(t, "systemd-257")
 	onDisk, inMemory, flushed := moments[2], moments[4], moments[5]
-	numbersOf := func(m moment, notes ...string) (numbers []string) {
+	numbersOf := func(m moment, needless ...string) (numbers []string) {
 		s := newSpool()
 		s.run(t, onDisk.folders())
 		s.entries = nil
 		s.run(t, m.folders())
-		if !slices.EqualFunc(s.notes, notes, strings.HasPrefix) {
-			t.Errorf("%v: the notes are %q", m, s.notes)
-		}
+		s.expectNoLoss(t, m, s.messages(t), needless...)
 		for _, entry := range s.entries {
 			numbers = append(numbers, regexp.MustCompile(`"__SEQNUM":"(\d+)"`).FindStringSubmatch(entry)[1])
 		}

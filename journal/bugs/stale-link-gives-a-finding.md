@@ -1,0 +1,16 @@
+# A stale link in a pattern can give a needless finding at a start
+
+Open.
+
+**Effect.** If a link that matches a pattern leads to no file, and any other file is made in its target's folder during a stop, `lost` is sealed although no line is missing. Remove the link.
+
+**Kind.** A verdict can mislead, or say less than it could.
+
+**Cause.** That folder's time is [the only trace of a target that came and went](dangling-link-hides-a-log.md).
+
+**Attempt.** We worked out a rule that excuses the folder's time if it is that of a new file's birth. But `echo x >0.log; rm 0.log; echo 1 >pid` leaves the same names and times as `echo 1 >pid`.
+So the rule would hide a loss, and so would undoing the earlier fix. The case `dangling-and-other` guards that history. Nobody else has checked this argument.
+
+**Shown by.** `TestWhatNoWatchHasSeenIsNoted`, in its case `stale-link`.
+
+**Found by** an independent tester.
