@@ -70,6 +70,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [removed-log-written-to-later.md](removed-log-written-to-later.md) | Lines that were added to a removed log after it was closed left later windows intact |
 | [repeated-publish-forgets-a-misspelt-order.md](repeated-publish-forgets-a-misspelt-order.md) | A repeated `publish` succeeds although an earlier revocation matches no life |
 | [retiring-leaves-windows-open.md](retiring-leaves-windows-open.md) | Two rare cases kept a registrar's host `open` |
+| [revoked-keys-return-after-a-retirement.md](revoked-keys-return-after-a-retirement.md) | A registrar can sign keys again that were revoked before they had written |
 | [rival-valid-while-all-holders-are-away.md](rival-valid-while-all-holders-are-away.md) | A thief's epoch is valid while every honest holder of the host's is away |
 | [rival-valid-while-the-epoch-after-a-crash-is-awaited.md](rival-valid-while-the-epoch-after-a-crash-is-awaited.md) | A thief's batch is valid while the host's epoch after a crash is awaited |
 | [rsyslog-discards-in-a-burst.md](rsyslog-discards-in-a-burst.md) | The documented rsyslog action still lost messages of a burst |
@@ -465,6 +466,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [queued-checkpoints-count-too-little.md](queued-checkpoints-count-too-little.md) | A checkpoint on its way to the disk counted for a fifth of its size |
 | [quiet-hold-blocks-a-revocation.md](quiet-hold-blocks-a-revocation.md) | A quiet hold over an old purge kept a revocation from being published |
 | [quiet-hold-keeps-expiry-overdue.md](quiet-hold-keeps-expiry-overdue.md) | A quiet hold kept the alert `ExpiryOverdue` on |
+| [quiet-hold-misses-a-registrars-host.md](quiet-hold-misses-a-registrars-host.md) | A rebuild called the quietly held entries of a registrar's host expired |
 | [quiet-hold-misses-a-signed-purge.md](quiet-hold-misses-a-signed-purge.md) | A quiet hold did not stop a purge that was signed already |
 | [quiet-hold-misses-signed-orders.md](quiet-hold-misses-signed-orders.md) | A quiet hold reported success while signed orders could still delete what it covered |
 | [quiet-log-called-lost.md](quiet-log-called-lost.md) | A quiet log got a false finding at an ordinary rotation |

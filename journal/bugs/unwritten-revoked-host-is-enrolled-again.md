@@ -1,6 +1,6 @@
 # Routine enrollment let revoked keys back in, if their host had not yet written
 
-Fixed.
+Fixed, until the name is reinstalled. [What follows that](revoked-keys-return-after-a-retirement.md) has its own entry.
 
 **Found by** an independent tester.
 

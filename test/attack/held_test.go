@@ -3,6 +3,7 @@ package attack
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -234,13 +235,7 @@ func TestLiarsCannotExpireWhatAQuietHoldKeeps(t *testing.T) {
 	s := ownSite(t, everyone)
 	cut, held := s.host("cut").usual(t), s.host("held").usual(t)
 	s.publish(t, cut.CutAt(cut.at(2, 0).checkpoint), everyone)
-	hold := expiry.SealedHold{Revised: time.Now().Truncate(time.Second), StopsOthers: true}
-	hold.Sign(s.Cluster, s.Authority)
-	client := wire.NewClient(s.Cluster, wire.AsInvestigator(s.Investigator("*")))
-	defer client.Close()
-	for server := range everyone.All() {
-		check(t, client.Ask(patient(t), server, &wire.SealedHold{SealedHold: hold}, nil))
-	}
+	s.placeQuietHold(t)
 
 	liars := servers(0, 1, 2)
 	for _, shown := range []*trust.Cut{held.CutAt(held.at(3, 0).checkpoint), held.CutWhole()} {
@@ -265,5 +260,33 @@ func TestLiarsCannotExpireWhatAQuietHoldKeeps(t *testing.T) {
 	check(t, err)
 	if len(census.Heads) != 2 || census.Heads[0].Expired || census.Heads[1].Expired {
 		t.Errorf("the census has %+v", census.Heads)
+	}
+}
+
+func TestLiarsCannotExpireWhatAQuietHoldKeepsOfARegistrarsHost(t *testing.T) {
+	t.Parallel()
+	s := marked.stoppedSite(t, everyone)
+	registrar := s.AddRegistrar("provisioning", "held*")
+	check(t, os.WriteFile(s.file, s.Cluster.Marshal(), 0o600))
+	s.start(t, everyone)
+	s.waitReady(t, everyone)
+	held := s.host("held")
+	held.Host = registrar.Enroll(held.name(), 1)
+	held.usual(t)
+	s.placeQuietHold(t)
+
+	o := s.investigator(t).hearsFirst(servers(0, 1, 2), showCut(held.CutAt(held.at(3, 0).checkpoint))).rebuild(t, whole(held))
+	o.is(t, "intact; valid 1-60")
+	o.hasExpired(t, "")
+}
+
+func (s *site) placeQuietHold(t *testing.T) {
+	t.Helper()
+	hold := expiry.SealedHold{Revised: time.Now().Truncate(time.Second), StopsOthers: true}
+	hold.Sign(s.Cluster, s.Authority)
+	client := wire.NewClient(s.Cluster, wire.AsInvestigator(s.Investigator("*")))
+	defer client.Close()
+	for server := range everyone.All() {
+		check(t, client.Ask(patient(t), server, &wire.SealedHold{SealedHold: hold}, nil))
 	}
 }

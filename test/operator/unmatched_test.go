@@ -40,3 +40,23 @@ func TestOrdersThatMatchNoLife(t *testing.T) {
 		}
 	})
 }
+
+func TestKeysThatWereRevokedUnwrittenAreNeverSignedAgain(t *testing.T) {
+	p := newProvisioner(t)
+	must(t, p.Up(t.Context()))
+	p.delegate()
+	request := p.run(nil, "keygen", "host", "web-1", "--identity", filepath.Join(p.dir, "web-1"))
+	p.as(p.registrar(), request, "registrar", "enroll", "-")
+	p.run(nil, "revoke", "host", "web-1", "--authority", p.Authority())
+	file := filepath.Join(p.Authority(), "cluster.json")
+	published := labtest.Run(t, nil, p.Programs.Shardwitness(), "publish", "--cluster", file, "--identity", p.Investigator(), "--timeout", "2m")
+	if published.Exit != 4 {
+		t.Fatalf("publishing the revocation of an unwritten host exits with %d", published.Exit)
+	}
+	again := p.try(p.registrar(), string(request), "registrar", "reinstall", "--timeout", "2m", "-")
+	knownbug.Expect(t, "nobody knows the keys of a life that was revoked unwritten", func(t testing.TB) {
+		if again.Exit == 0 {
+			t.Error("the registrar signs the revoked keys")
+		}
+	})
+}

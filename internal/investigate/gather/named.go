@@ -51,8 +51,7 @@ func (g *gathering) admit(ctx context.Context) error {
 		return err
 	}
 	for server := range v.spoke.All() {
-		g.basis.passedOn[server] = v.answers[server].statement
-		if err := g.sink.Statement(v.answers[server].statement); err != nil {
+		if err := g.basis.passOn(server, v.answers[server].statement); err != nil {
 			return err
 		}
 	}
