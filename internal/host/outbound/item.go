@@ -63,7 +63,6 @@ type Item struct {
 	finished      bool          // it needs no more receipts: it is saved or cut, or its host has stopped
 	firstAnswer   answer        // of the two routes that it went by
 
-	savedBeforeCut bool         // see Outbox.Cut
 	refusedAsRival disperse.Set // by servers that the host has called directly (R7)
 
 	// For the margin (R31).
