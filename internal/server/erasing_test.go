@@ -159,3 +159,62 @@ func TestAQuietHoldAfterAMissedExpiryUnsettlesNoServer(t *testing.T) {
 		b.expectToClaimAll("after the restart", true, all[:9])
 	})
 }
+
+// Promise 46. A cut has only hidden two epochs when a hold on their period overtakes it.
+func TestNoCutPassesAHeldPeriodBelowTheLastCut(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		p := &past{b: b}
+		held, other := b.Enroll("held", 1), b.Enroll("other", 1)
+		ofHeld, ofOther := p.epochs(held, 100, 99, 96, 95, 94), p.epochs(other, 100, 99, 96, 95, 94)
+		p.start(all...)
+		b.stop(9)
+		cut := held.CutAt(ofHeld[2])
+		b.mustPublish(0, cut)
+		b.mustPublish(0, other.CutAt(ofOther[2]))
+		time.Sleep(20 * time.Second)
+		b.publish(func(next *trust.Cluster) {
+			next.Holds = []trust.Hold{{Name: "case", Hosts: "held", Until: daysAgo(98)}}
+		})
+		time.Sleep(20 * time.Second)
+		b.start(9)
+		time.Sleep(20 * time.Second)
+
+		b.Cluster = b.servers[0].Cluster()
+		plan, asked := b.plan()
+		wantCut(t, plan, held, nil)
+		wantCut(t, plan, other, ofOther[4])
+		wantObstacles(t, asked, expiry.Obstacle{Stream: held.Stream(), Stop: expiry.AtHold})
+	})
+}
+
+func TestWhatIsOnlyHiddenOutlastsNewDisks(t *testing.T) {
+	var lost int
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		b.start(all...)
+		life := b.newCutLife("web-1")
+		b.writeLife(life, all)
+		nine := all[1:]
+		b.stop(nine...)
+		b.placeHold(0)
+		b.stop(0)
+		b.start(nine...)
+		b.ready(nine...)
+		b.mustPublish(9, life.cut)
+		for _, i := range sevenLeft {
+			time.Sleep(20 * time.Second)
+			b.stop(i)
+			b.replaceDisks(i)
+			b.start(i)
+			b.ready(i)
+		}
+		time.Sleep(20 * time.Second)
+		b.start(0)
+		time.Sleep(time.Minute)
+		lost = b.missing(9, life.Stream(), life.expired)
+	})
+	knownbug.Expect(t, "nobody repairs what an order only hides", func(t testing.TB) {
+		if lost > 0 {
+			t.Errorf("a server cannot get back %d records that are on hold", lost)
+		}
+	})
+}

@@ -224,6 +224,12 @@ func (q *inquiry) walk(id chain.Stream, last uint32) (*expiry.Walk, error) {
 	if err := q.charge(price.LookUp); err != nil {
 		return nil, err
 	}
+	// The walk would never meet a held period that lies below the cut, and a higher cut would erase that.
+	isHeldBelow := cut != nil && expiry.MayTakeWhatIsHeld(cut, q.cluster) && files.KeepsBelowCut(id)
+	if isHeldBelow && !q.date.Equal(expiry.SightingDate) {
+		walk.StopAtHold()
+		return walk, nil
+	}
 	err := files.Ages(id, chain.Range{First: cut.FirstKept(), Last: last}, walk, func(rows, indexes int) error {
 		return q.charge(price.CatalogueRow*budget.Work(rows) + price.LookUp*budget.Work(indexes))
 	})

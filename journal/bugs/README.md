@@ -30,6 +30,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [floods-share-a-full-link.md](floods-share-a-full-link.md) | A flood gets a quarter of a link that the other hosts alone would fill |
 | [grants-grow-slowly-far-apart.md](grants-grow-slowly-far-apart.md) | Repair is slow between sites that are very far apart |
 | [held-back-life-is-not-repaired.md](held-back-life-is-not-repaired.md) | A server whose disk is nearly full stays behind on a life that it holds back |
+| [hidden-entries-are-not-repaired.md](hidden-entries-are-not-repaired.md) | New disks can lose entries whose hold has reached only servers that are away |
 | [hold-that-no-honest-server-keeps.md](hold-that-no-honest-server-keeps.md) | A hold that no honest server keeps does not stop a deletion that is signed already |
 | [hung-relays-stop-a-running-host.md](hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
 | [image-on-the-same-device.md](image-on-the-same-device.md) | An image with holes that is put back onto the same device is ready at once |
@@ -74,6 +75,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [rival-valid-while-all-holders-are-away.md](rival-valid-while-all-holders-are-away.md) | A thief's epoch is valid while every honest holder of the host's is away |
 | [rival-valid-while-the-epoch-after-a-crash-is-awaited.md](rival-valid-while-the-epoch-after-a-crash-is-awaited.md) | A thief's batch is valid while the host's epoch after a crash is awaited |
 | [rsyslog-discards-in-a-burst.md](rsyslog-discards-in-a-burst.md) | The documented rsyslog action still lost messages of a burst |
+| [saved-entries-are-called-given-up.md](saved-entries-are-called-given-up.md) | After a crash and an expiry, `emit` gives up entries that had been saved |
 | [search-misses-an-early-cut.md](search-misses-an-early-cut.md) | A search exited with 0 over a hit that an early cut had taken |
 | [server-needs-mending-by-hand.md](server-needs-mending-by-hand.md) | Two faults leave a server in need of mending by hand |
 | [servers-must-reach-each-other.md](servers-must-reach-each-other.md) | Nothing is saved while the servers in a host's reach do not reach each other |
@@ -162,6 +164,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [crash-ends-at-a-future-time.md](crash-ends-at-a-future-time.md) | A crash or a stop that ended at a future time was reported in later windows |
 | [crash-loop-raises-no-alert.md](crash-loop-raises-no-alert.md) | Servers in a crash loop raised no alert |
 | [cut-answer-taken-for-junk.md](cut-answer-taken-for-junk.md) | One liar's overlong answers made repair take a saved batch for junk |
+| [cut-confirms-without-receipts.md](cut-confirms-without-receipts.md) | A host confirmed expired entries on the word of a cut, without receipts |
 | [cut-just-after-a-hold.md](cut-just-after-a-hold.md) | A cut that comes within 30 s after a hold deletes what is on hold, on every server |
 | [cut-link-stops-a-sites-hosts.md](cut-link-stops-a-sites-hosts.md) | Without relays, one cut link stops the hosts of a small site |
 | [cut-message-reported-elsewhere.md](cut-message-reported-elsewhere.md) | A range could lack the finding of a message that was cut short |
@@ -393,6 +396,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [new-spool-after-a-rekeying.md](new-spool-after-a-rekeying.md) | After a re-keying, a host that had stopped cleanly refused a new spool |
 | [new-spool-forgets-keys.md](new-spool-forgets-keys.md) | A new spool forgot the keys of requests, with no finding |
 | [new-spool-loses-positions.md](new-spool-loses-positions.md) | After a change of spool, followed lines were lost and repeated without a note |
+| [next-cut-takes-a-held-period.md](next-cut-takes-a-held-period.md) | The next expiry could erase a held period that lay below the last cut |
 | [no-alert-for-a-waiting-emitter.md](no-alert-for-a-waiting-emitter.md) | No alert fired for an emitter that waited for an enrollment |
 | [no-habit-after-a-start-in-an-outage.md](no-habit-after-a-start-in-an-outage.md) | A steady input of a run that began in an outage was refused in the next one |
 | [no-room-for-a-cut.md](no-room-for-a-cut.md) | A server with no room for a cut does not testify |
@@ -574,7 +578,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [running-host-is-incomplete.md](running-host-is-incomplete.md) | An honest running host was `incomplete` for one rebuild |
 | [runs-had-a-second-encoding.md](runs-had-a-second-encoding.md) | A frame of echoes had a second encoding |
 | [salvage-called-leftovers-damage.md](salvage-called-leftovers-damage.md) | `salvage` called a sound spool damaged |
-| [saved-entries-are-called-given-up.md](saved-entries-are-called-given-up.md) | After a crash and an expiry, `emit` said that saved entries were never saved |
 | [saved-files-are-refused.md](saved-files-are-refused.md) | A cluster file or a credential was refused as people save it |
 | [schedule-near-its-limit.md](schedule-near-its-limit.md) | One schedule of the simulator came near its limit |
 | [scrub-skips-the-bucket.md](scrub-skips-the-bucket.md) | One failed request makes the scrub skip the rest of a bucket |

@@ -192,6 +192,9 @@ func NewWalk(cluster *trust.Cluster, stream chain.Stream, cut *trust.Cut, date, 
 	return w
 }
 
+// StopAtHold ends a walk before its first step, because something below the life's cut is on hold.
+func (w *Walk) StopAtHold() { w.isOver, w.reach.Stop = true, AtHold }
+
 // IsPlainlyOld reports whether nothing within some times can be a reason to stop. Such
 // epochs need not be looked at one by one.
 func (w *Walk) IsPlainlyOld(t Times) bool { return t.last() <= w.date && !w.isOnHold(t) }

@@ -54,6 +54,12 @@ func (s *Store) UnerasedCuts() (cuts []*trust.Cut) {
 	return cuts
 }
 
+// KeepsBelowCut reports whether a stream's cut is suspended, or has yet to erase.
+func (s *Store) KeepsBelowCut(name chain.Stream) bool {
+	st := s.streams.find(name)
+	return st != nil && (st.isCutSuspended() || st.firstUnerased() < st.cut.Load().FirstKept())
+}
+
 // AllowErasing takes cuts from UnerasedCuts. A higher cut that has come since then goes on waiting.
 func (s *Store) AllowErasing(cuts []*trust.Cut) {
 	if len(cuts) == 0 {
