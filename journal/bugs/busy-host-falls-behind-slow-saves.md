@@ -17,7 +17,7 @@ Open.
 **Cause.** The direct route kept the shares of every open offer in memory, so a lone host had [only 2 MiB](starved-emitter-passes-its-memory.md) open.
 
 **Fix of a part.** While saves take over a second, further offers stay in the spool, and each share is read back as it is written. The window grows with a save's time, as it did by a relay.
-In `TestABusyHostWithoutRelaysKeepsPaceWithSlowDisks`, a host writes 800 KiB a second for a minute, to servers whose syncs take 2 s. Its last entry waited for 76 s, and now does for 4.
+In `TestABusyHostWithoutRelaysKeepsPaceWithSlowDisks`, a host writes 800 KiB a second for a minute, to servers whose syncs take 2 s. Its last entry waited for 76 s, and now mostly does for 4. In 3 of 12 runs under load it waited for over 40 s. That is not traced, so the test is marked.
 
 **Cost.** Such a batch is read and coded up to ten times, if the servers are far apart.
 
