@@ -62,6 +62,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [promises-without-a-test.md](promises-without-a-test.md) | Some promises and ordinary faults have never been tested |
 | [purge-withholds-the-epoch-before-it.md](purge-withholds-the-epoch-before-it.md) | A purge withholds the unmarked epoch before it |
 | [purged-bytes-can-stay.md](purged-bytes-can-stay.md) | Some purged or expired bytes stay on a disk or in a bucket |
+| [purged-version-stays-behind-a-marker.md](purged-version-stays-behind-a-marker.md) | A purged version stays behind a delete marker |
 | [quiet-hold-shows-as-a-version.md](quiet-hold-shows-as-a-version.md) | A quiet hold can show as a cluster file that changes nothing |
 | [quiet-hold-unsettles-other-hosts.md](quiet-hold-unsettles-other-hosts.md) | A quiet hold can make servers doubt the expired entries of other hosts |
 | [ready-on-an-old-comparison.md](ready-on-an-old-comparison.md) | Among 40,000 hosts, a server says `ready` on a comparison that is older than half a minute |
@@ -72,6 +73,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [repeated-publish-forgets-a-misspelt-order.md](repeated-publish-forgets-a-misspelt-order.md) | A repeated `publish` succeeds although an earlier revocation matches no life |
 | [retiring-leaves-windows-open.md](retiring-leaves-windows-open.md) | Two rare cases kept a registrar's host `open` |
 | [revoked-keys-return-after-a-retirement.md](revoked-keys-return-after-a-retirement.md) | A registrar can sign keys again that were revoked before they had written |
+| [rewritten-mapped-log-is-not-read.md](rewritten-mapped-log-is-not-read.md) | A mapped log that is rewritten to the same length in a stop is not read again |
 | [rival-valid-while-all-holders-are-away.md](rival-valid-while-all-holders-are-away.md) | A thief's epoch is valid while every honest holder of the host's is away |
 | [rival-valid-while-the-epoch-after-a-crash-is-awaited.md](rival-valid-while-the-epoch-after-a-crash-is-awaited.md) | A thief's batch is valid while the host's epoch after a crash is awaited |
 | [rsyslog-discards-in-a-burst.md](rsyslog-discards-in-a-burst.md) | The documented rsyslog action still lost messages of a burst |
