@@ -89,3 +89,18 @@ With agreement, saving again differs by less than its runs do, and a rebuild is 
 They now check every batch's signature, and [wait for seven stores](bugs/frozen-host-before-the-switch.md). We did not time the two apart.
 The rebuild of those 100 hosts went from about 50,000 entries a second to 36,000. Followed files, the journal's reader, reads from a further disk and the syncs of `rebuild --all` were not timed.
 Nor was the later change to how a rebuild judges slow holders.
+
+The next comparison was made in the same way, and had no violation. Other tenants disturbed the first two runs of 93b3c97c and the first of 4896868c.
+
+| | 93b3c97c | 4896868c |
+|---|---|---|
+| p99 to saved, ms | 938, 167, 139 | 301, 185, 109 |
+| The servers' processor seconds | 581, 579, 521 | 513, 534, 520 |
+| The emitters' processor seconds | 344, 363, 328 | 333, 350, 334 |
+| Seconds to catch up | 30, 20, 21 | 28, 14, 11 |
+| Stored bytes a byte | 3.65, 3.73, 3.74 | 3.80, 3.87, 3.88 |
+| Million entries rebuilt in a second | 2.7, 2.5, 2.4 | 2.3, 2.6, 2.5 |
+| The rebuild's processor seconds | 44.5, 45.6, 45.8 | 50.0, 49.9, 46.8 |
+
+Saving differs by less than its runs do. The servers store about 4% more, which fits the 50 bytes of [a batch's commitment to its key](bugs/batch-opens-in-two-ways.md) in batches of five entries.
+A rebuild takes about 8% more processor time.
