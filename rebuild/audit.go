@@ -1,7 +1,6 @@
 package rebuild
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -16,7 +15,11 @@ const auditCaveat = "An audit checks checkpoints and signed headers, and takes f
 	"and the receipts that decide a fork. " +
 	"Before it says unbroken, an audit rebuilds the period's first and last moment, and any part in which headers or receipts give a sign of a delay or of a wrong clock."
 
-const sayReceiptsAwaited = "too few servers supplied the epochs whose receipts could show when a life was revoked: try again when more are up"
+const (
+	sayReceiptsAwaited = "too few servers supplied the epochs whose receipts could show when a life was revoked: try again when more are up"
+	sayStartUnread     = "too few servers supplied the epochs at the period's start: try again when more are up"
+	sayClockUnread     = "too few servers supplied the epochs whose receipts could show a wrong clock: try again when more are up"
+)
 
 // Audit checks a host's chain of checkpoints and headers for a period, whose
 // sides are open where they are zero. It gathers and proves as Rebuild does, but
@@ -107,7 +110,9 @@ func (v *Investigator) checkEdges(ctx context.Context, report *Report, req Reque
 // checkStart rebuilds the first moment of a period that is open anyway, as that of each running host
 // is if it has no end. Only receipts show a stop that an old clock has dated before the period.
 func (v *Investigator) checkStart(ctx context.Context, report *Report, req Request) error {
-	first, _, err := v.rebuildMoment(ctx, req, req.Since.UnixMicro())
+	req.Since = verdict.TimeOf(req.Since.UnixMicro())
+	req.Until = req.Since
+	first, err := v.rebuildPart(ctx, report, req, sayStartUnread)
 	if err != nil {
 		return err
 	}
@@ -122,7 +127,7 @@ func (v *Investigator) checkClock(ctx context.Context, report *Report, epochs []
 			break
 		}
 		req := Request{Host: report.Host, Since: began, Until: began.Add(time.Minute), SkipWitnessed: true}
-		rebuilt, err := v.Rebuild(ctx, req, func(Entry) error { return nil })
+		rebuilt, err := v.rebuildPart(ctx, report, req, sayClockUnread)
 		if err != nil {
 			return err
 		}
@@ -220,9 +225,7 @@ func addReasons(report, rebuilt *Report) {
 			report.Findings = append(report.Findings, f)
 		}
 	}
-	slices.SortStableFunc(report.Findings, func(a, b Finding) int {
-		return cmp.Or(cmp.Compare(a.Life, b.Life), cmp.Compare(a.First, b.First))
-	})
+	sortFindings(report)
 }
 
 // auditWithReceipts learns from a rebuild of a period's first moment which lives the

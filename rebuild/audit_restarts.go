@@ -1,7 +1,6 @@
 package rebuild
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -23,6 +22,7 @@ const (
 const (
 	sayRestartUnread     = "too few servers supplied the epochs around a restart: try again when more are up"
 	sayRestartsUngranted = "Before the grant's beginning, neither a rewritten log nor a clock that stays behind was looked for."
+	sayBookmarksDamaged  = "Epochs before the period are damaged, so a log may have been rewritten during a stop unseen. A rebuild of the whole host shows that damage."
 	sayStopUngranted     = "The grant does not open both sides of a stop, so a log may have been rewritten during that unseen."
 )
 
@@ -47,7 +47,7 @@ func (v *Investigator) checkRestarts(ctx context.Context, report *Report, since,
 		if window.Until.Before(window.Since) {
 			continue
 		}
-		rebuilt, lacksServers, err := v.rebuildWithBookmarks(ctx, window)
+		rebuilt, err := v.rebuildWithBookmarks(ctx, report, window, since)
 		if err != nil {
 			return err
 		}
@@ -60,14 +60,8 @@ func (v *Investigator) checkRestarts(ctx context.Context, report *Report, since,
 		if rebuilt.OutsideGrant > 0 && !slices.Contains(report.Caveats, sayStopUngranted) {
 			report.Caveats = append(report.Caveats, sayStopUngranted)
 		}
-		if lacksServers && report.Verdict.Worse(Incomplete) != report.Verdict {
-			report.Findings = append(report.Findings, Finding{Kind: Unavailable, Detail: sayRestartUnread})
-			report.Verdict = Incomplete
-		}
 	}
-	slices.SortStableFunc(report.Findings, func(a, b Finding) int {
-		return cmp.Or(cmp.Compare(a.Life, b.Life), cmp.Compare(a.First, b.First))
-	})
+	sortFindings(report)
 	return nil
 }
 
@@ -84,14 +78,16 @@ func (v *Investigator) fromGranted(report *Report, since time.Time) time.Time {
 
 // rebuildWithBookmarks rebuilds a window. If a start in it has found a file whose last bookmark is older,
 // it looks further and further back for that, and adds what the comparison finds in the window.
-func (v *Investigator) rebuildWithBookmarks(ctx context.Context, window Request) (_ *Report, lacksServers bool, _ error) {
+// The audit, whose period begins at since, gets the damage and the lack of servers that it meets.
+func (v *Investigator) rebuildWithBookmarks(ctx context.Context, audit *Report, window Request, since time.Time) (*Report, error) {
 	discard := func(Entry) error { return nil }
 	r := &run{req: window, each: discard}
 	report, err := v.perform(ctx, r)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
-	lacksServers = r.lacksServers(report)
+	addDamage(audit, report)
+	lacksServers, isDamagedEarlier := r.lacksServers(report), false
 	wider := window
 	for reach := reachGrowth * beforeAStop; r.fold.LacksBookmarkSince(window.Since) && !wider.Since.IsZero(); reach *= reachGrowth {
 		wider.Since = window.Since.Add(-reach)
@@ -101,8 +97,9 @@ func (v *Investigator) rebuildWithBookmarks(ctx context.Context, window Request)
 		r = &run{req: wider, each: discard}
 		found, err := v.perform(ctx, r)
 		if err != nil {
-			return nil, false, err
+			return nil, err
 		}
+		isDamagedEarlier = found.Verdict == Damaged
 		for _, f := range found.Findings {
 			if f.IsOfARewrittenFile() && !f.Time.Before(window.Since) && !slices.Contains(report.Findings, f) {
 				report.Findings = append(report.Findings, f)
@@ -113,13 +110,28 @@ func (v *Investigator) rebuildWithBookmarks(ctx context.Context, window Request)
 			break
 		}
 	}
-	return report, lacksServers, nil
+	if lacksServers {
+		addLackOfServers(audit, sayRestartUnread)
+	}
+	if isDamagedEarlier {
+		err = v.addEarlierDamage(ctx, audit, wider, since)
+	}
+	return report, err
 }
 
-// lacksServers reports whether another try could add to a run's report. None opens what the grant bars.
-func (r *run) lacksServers(report *Report) bool {
-	lacksSome := report.Verdict == Incomplete || report.Count(Unavailable) > 0
-	return lacksSome && (r.outsideGrant == 0 || r.awaitsShares)
+// addEarlierDamage is for a look for bookmarks that has met damage. What lies before the period does not decide its verdict.
+func (v *Investigator) addEarlierDamage(ctx context.Context, audit *Report, looked Request, since time.Time) error {
+	if looked.Since.Before(since) {
+		looked.Since = since
+	}
+	within, err := v.rebuildPart(ctx, audit, looked, sayRestartUnread)
+	if err != nil {
+		return err
+	}
+	if within.Verdict != Damaged && !slices.Contains(audit.Caveats, sayBookmarksDamaged) {
+		audit.Caveats = append(audit.Caveats, sayBookmarksDamaged)
+	}
+	return nil
 }
 
 // joinWindows keeps a host that restarts again and again from having the same minutes rebuilt for each time.

@@ -29,6 +29,9 @@ type (
 // ErrTooFewServers means that another try may succeed, once more servers answer or have caught up.
 var ErrTooFewServers = errors.New("too few servers answered")
 
+// ErrUncommitted means that an exhibit passes, but does not prove the text of all its lines: see ExhibitEntry.IsUncommitted.
+var ErrUncommitted = errors.New("a batch of the exhibit does not commit to its key, so it may have a second reading: ask for the evidence of a rebuild")
+
 var errExhibitTooLarge = fmt.Errorf("an exhibit holds at most %d MiB and opens at most %d entries: divide the lines among several",
 	exhibit.MaxSize>>20, exhibit.MaxEntries)
 
@@ -89,7 +92,7 @@ func (v *Investigator) Exhibit(ctx context.Context, req ExhibitRequest) (file []
 
 // VerifyExhibit checks an exhibit with no server and no secret. Any version of the cluster file
 // will do, but only the newest shows which keys have been retired or revoked since.
-// The lines are proven only if Uncommitted is 0.
+// The lines are proven only if the error is nil. With ErrUncommitted, it returns them all the same.
 func VerifyExhibit(clusterFile string, file []byte) (*Exhibit, error) {
 	cluster, err := identity.LoadCluster(clusterFile)
 	if err != nil {
@@ -98,6 +101,9 @@ func VerifyExhibit(clusterFile string, file []byte) (*Exhibit, error) {
 	shows, err := exhibit.Verify(cluster, file)
 	if err != nil {
 		return nil, refusal(err)
+	}
+	if shows.Uncommitted() > 0 {
+		return shows, ErrUncommitted
 	}
 	return shows, nil
 }

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/recording"
 )
 
 // Promise 26. The fourth epoch is sealed inside the window, by a clock that is a minute behind, and is then put right.
@@ -12,10 +14,118 @@ func TestAClockThatWasAMinuteBehindLeavesNoWindowIntact(t *testing.T) {
 	s := host(t)
 	began := s.Now
 	s.later = 9 * time.Hour
-	o := s.stepped(-time.Minute, -time.Minute, -time.Minute, -time.Minute, 0, 0).run(t, times(began+3500_000, began+5500_000), nil)
-	knownbug.Expect(t, "the first error that a rebuild sees counts as the clock's usual one", func(t testing.TB) {
-		if o.Verdict == Intact {
-			t.Errorf("the window lacks the fourth epoch, and is %s with %+v", o.Verdict, o.Findings)
+	s.stepped(-time.Minute, -time.Minute, -time.Minute, -time.Minute, 0, 0)
+	s.run(t, times(began+3500_000, began+5500_000), nil).is(t, "open; valid 25-30; open-end 19")
+	s.run(t, times(began+5500_000, s.Now), nil).is(t, "intact; valid 31-36")
+}
+
+// Promise 26. The last epoch is sealed inside the window, by a clock that is less far ahead than it was at first.
+func TestAClockThatWasPutRightMayNotGoAheadAgain(t *testing.T) {
+	s := host(t)
+	began := s.Now
+	s.later = 9 * time.Hour
+	s.stepped(20*time.Second, 0, 25*time.Second)
+	if o := s.run(t, times(began, began+25*second), nil); o.Verdict != Open {
+		t.Errorf("the window lacks the last epoch, and is %v", o)
+	}
+}
+
+// logsWithUptimes has a new host log once in so many seconds, for four minutes, and seal its uptimes as an emitter does.
+// errorAt gives its clock's error at each millisecond since its start. It returns the true time at which each entry was logged.
+func (s *script) logsWithUptimes(every int64, errorAt func(uptime int64) int64) (logged []int64) {
+	began := s.Now
+	setClock := func(uptime int64) { s.Now = began + uptime*1000 + errorAt(uptime) }
+	var atCheckpoint, noteIsDue int64
+	for uptime := int64(0); uptime < 240_000; uptime += 1000 {
+		var notes chain.Notes
+		if uptime%60_000 == 0 {
+			setClock(uptime)
+			s.Now -= second // begin waits for so long
+			s.begin()
+			notes = s.witnessed(s.epochs[len(s.epochs)-1], began+uptime*1000)
+			atCheckpoint, noteIsDue = uptime, uptime
 		}
-	})
+		end, entries := chain.More, 0
+		if uptime%60_000 == 59_000 {
+			end = chain.Turn
+		}
+		if uptime%(every*1000) == 0 {
+			entries = 1
+			logged = append(logged, began+uptime*1000)
+		}
+		if entries == 0 && end == chain.More && uptime != atCheckpoint {
+			continue
+		}
+		if cut := uptime + 100; uptime >= noteIsDue || end != chain.More {
+			save := &recording.Save{Witnessed: began + uptime*1000, AtOffer: uint64(uptime), AtAnswer: uint64(uptime)}
+			notes.Later.Uptime = &recording.Uptime{Run: 1, AtCheckpoint: uint64(atCheckpoint), Cut: began + cut*1000 + errorAt(cut), AtCut: uint64(cut), Save: save}
+			noteIsDue = uptime + 3000
+		}
+		setClock(uptime)
+		s.batch(entries, end, notes)
+	}
+	return logged
+}
+
+// Promise 26. The clock is already wrong at the first checkpoint, so no step shows that.
+func TestNoWindowIsIntactWithoutAnEntryThatAWrongClockHasMoved(t *testing.T) {
+	t.Parallel()
+	until := func(putRight, by int64) func(int64) int64 {
+		return func(uptime int64) int64 {
+			if uptime < putRight {
+				return by
+			}
+			return 0
+		}
+	}
+	for name, c := range map[string]struct {
+		every     int64
+		errorAt   func(int64) int64
+		rightFrom int64 // windows that begin so long after the start are intact
+	}{
+		"right":                            {1, until(0, 0), 0},
+		"right, and quiet":                 {25, until(0, 0), 0},
+		"behind, and put right":            {1, until(80_000, -minute), 90 * second},
+		"behind, and put right in a batch": {25, until(100_050, -minute), 111 * second},
+		"always behind":                    {61, until(240_000, -30*second), hour},
+		"always ahead":                     {61, until(240_000, 30*second), hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := host(t)
+			began := s.Now
+			s.later = 9 * time.Hour
+			logged := s.logsWithUptimes(c.every, c.errorAt)
+			for since := began + 60500_000; since < began+115*second; since += 2 * second {
+				end := since + 40*second
+				o := s.run(t, times(since, end), nil)
+				returned := map[uint64]bool{}
+				for _, e := range o.valid {
+					returned[e.Seq] = true
+				}
+				for i, when := range logged {
+					if o.Verdict == Intact && since <= when && when <= end && !returned[uint64(i+1)] {
+						t.Errorf("the window from %d s on lacks entry %d, and is %v", (since-began)/second, i+1, o)
+						break
+					}
+				}
+				if o.Verdict != Intact && since-began >= c.rightFrom {
+					t.Errorf("the window from %d s on is %v", (since-began)/second, o)
+				}
+			}
+		})
+	}
+}
+
+func TestAClockThatIsAFewSecondsWrongOpensNoWindow(t *testing.T) {
+	t.Parallel()
+	for _, by := range []int64{-9 * second, 9 * second} {
+		s := newScript(fixture.New(), "web-1")
+		began := s.Now
+		s.logsWithUptimes(1, func(int64) int64 { return by })
+		for since := began + 62500_000; since < began+70*second; since += second {
+			if o := s.run(t, times(since, since+40*second), nil); o.Verdict != Intact {
+				t.Errorf("with an error of %d s, a window is %v", by/second, o)
+			}
+		}
+	}
 }

@@ -56,6 +56,10 @@ class Watch:
 
     def forget_clock(self):
         self.usual, self.lead = None, 0  # how far ahead the first checkpoint claimed to be, and the last
+        self.seals_uptimes: bool = False  # then no steady error is forgiven
+        self.forgiven: int = 0  # a lag that counts as the usual one
+        self.moved: int | None = None  # the first entry that it puts before the window
+        self.unsteady: int | None = None  # the same, once that lag has gone away
         self.opened, self.busy = None, False  # the time of the open epoch's checkpoint; whether it has had an entry
         self.not_before = -FARTHEST  # the true time is at least this
         self.start = None  # the time of the last run's first checkpoint, and whether it begins the life, until receipts date it
@@ -75,6 +79,9 @@ class Watch:
     def is_ahead(self, lead):
         return lead > (SKEW if self.usual is None else tolerance(self.usual))
 
+    def moves_the_end(self, lead: int) -> bool:
+        return self.is_ahead(lead) or self.seals_uptimes and lead > STEP
+
     def is_behind(self, lag):
         return lag > (SKEW if self.usual is None else tolerance(-self.usual))
 
@@ -89,6 +96,8 @@ class Watch:
         time = clamp(time)
         self.busy |= is_entry
         self.last = max(self.last, time)
+        if is_entry and self.life.next >= self.life.window.first and time < self.since <= time + self.forgiven:
+            self.moved = self.moved or self.life.next
         if self.is_after_window(time):
             self.pass_the_end(time)
         elif time < self.not_before - JITTER:
@@ -105,7 +114,7 @@ class Watch:
             self.uptimes.run.passed = self.life.next
         overran = self.opened is not None and time > self.opened + EPOCH + STEP
         impossible = overran and self.busy and self.until > self.opened + EPOCH + STEP
-        was_ahead = self.is_ahead(self.lead) and time - self.lead <= self.until
+        was_ahead = self.moves_the_end(self.lead) and time - self.lead <= self.until
         if impossible or was_ahead or self.until > self.now + SKEW:
             self.early = self.life.next
         else:
@@ -124,8 +133,13 @@ class Watch:
 
     def receipts(self, seen, max_time):
         self.carried = seen
-        if self.is_behind(clamp(seen) - clamp(max_time)):
+        lag = clamp(seen) - clamp(max_time)
+        if self.is_behind(lag):
             self.not_before = max(self.not_before, clamp(seen))
+        elif lag > STEP and not self.seals_uptimes:
+            self.forgiven = max(self.forgiven, lag)
+        if self.usual is not None:
+            self.usual = min(self.usual, max(0, -lag))  # a lead that has gone away was not the usual one
 
     def checkpoint(self, br, close):
         """close is that of the epoch which br adjoins, or 0."""
@@ -166,6 +180,10 @@ class Watch:
                 self.opened, self.lead = None, 0
         life.see(c.time)
         self.run_has_ended |= bool(self.unheard) and close != TURN
+        if lead is not None and self.forgiven + lead > STEP:  # that lag has gone away
+            if clamp(br.begun) >= self.since:
+                self.unsteady = self.unsteady or self.moved
+            self.forgiven, self.moved = 0, None
         self.confirm_by_checkpoint(lead)
         if not life.passed:
             self.opened, self.busy = clamp(c.time), False
@@ -184,7 +202,7 @@ class Watch:
         if not edge or edge.suspect or lead is None and edge.overran:
             return
         self.edge = None
-        if lead is not None and self.is_ahead(lead) and edge.time - lead >= edge.earliest:
+        if lead is not None and self.moves_the_end(lead) and edge.time - lead >= edge.earliest:
             if edge.time - lead <= self.until:
                 self.early, self.unheard = edge.place, None
             else:
@@ -230,7 +248,9 @@ class Watch:
         for mark in later.bookmarks:
             if self.bookmarks.take(mark) and is_inside:
                 life.case.add_source(life.number, place, SourceNote("cut", 0, mark.resumed))
-        if later.uptime and (pause := self.uptimes.note(later.uptime, checkpoint_time, place, life.passed)):
+        if later.uptime:
+            self.seals_uptimes, self.forgiven = True, 0
+        if later.uptime and (pause := self.uptimes.note(later.uptime, checkpoint_time, header.min_time, place, life.passed)):
             since, until, seconds = pause
             self.report_stop(place, {"since": since, "until": until}, more={"cause": "paused", "count": seconds})
         if later.uptime and self.uptimes.run.set_back is not None:
@@ -301,6 +321,7 @@ class Watch:
             self.life.open_end(self.broken)
         uptimes = self.uptimes
         uptimes.end_run()
+        self.displaced = self.displaced or self.unsteady
         if uptimes.displaced and uptimes.displaced >= self.life.window.first:
             self.displaced = self.displaced or uptimes.displaced
         if self.displaced:

@@ -7,7 +7,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | Open, in whole or in part | |
 |---|---|
 | [audit-and-rebuild-differ-before-a-grant.md](audit-and-rebuild-differ-before-a-grant.md) | A host that stopped before a grant's beginning is `open` to a rebuild, and `unbroken` to an audit |
-| [audit-drops-what-its-rebuilds-find.md](audit-drops-what-its-rebuilds-find.md) | An audit drops some of what its own rebuilds find |
 | [audit-incomplete-among-holes.md](audit-incomplete-among-holes.md) | A slow save can make a running host `incomplete` while three servers are out |
 | [busy-host-falls-behind-slow-saves.md](busy-host-falls-behind-slow-saves.md) | A host that writes over 12 MiB in the time of one save falls behind |
 | [copied-host-runs-on.md](copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
@@ -24,7 +23,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [false-hosts-take-half-a-relay.md](false-hosts-take-half-a-relay.md) | A stolen registrar's false hosts take half of a relay's places |
 | [few-true-clocks-misdate-records.md](few-true-clocks-misdate-records.md) | Records get wrong dates while fewer than five peers tell the true time |
 | [findings-for-files-without-lost-lines.md](findings-for-files-without-lost-lines.md) | Harmless changes of a folder can give findings |
-| [first-clock-error-counts-as-usual.md](first-clock-error-counts-as-usual.md) | A clock that is put back by under two minutes can leave a window `intact` without its entries |
 | [fleets-revocation-misses-an-unwritten-host.md](fleets-revocation-misses-an-unwritten-host.md) | After `revoke host '*'`, a registrar signs the keys of a host that had not yet written |
 | [flood-within-its-declared-rate.md](flood-within-its-declared-rate.md) | A flood within its declared rate can fill a host's buffer |
 | [floods-share-a-full-link.md](floods-share-a-full-link.md) | A flood gets a quarter of a link that the other hosts alone would fill |
@@ -120,6 +118,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [audit-calls-a-saved-epoch-inserted.md](audit-calls-a-saved-epoch-inserted.md) | An audit called a saved epoch an insertion |
 | [audit-can-still-miss-a-wrong-clock.md](audit-can-still-miss-a-wrong-clock.md) | An audit could still call a period intact whose edge a wrong clock has moved |
 | [audit-drops-refusals.md](audit-drops-refusals.md) | An audit that had to rebuild a host left its refusals out of the list |
+| [audit-drops-what-its-rebuilds-find.md](audit-drops-what-its-rebuilds-find.md) | An audit dropped some of what its own rebuilds found |
 | [audit-incomplete-under-a-late-grant.md](audit-incomplete-under-a-late-grant.md) | An audit under a grant with a beginning was `incomplete` with ten healthy servers |
 | [audit-misses-a-clock-that-never-runs-backwards.md](audit-misses-a-clock-that-never-runs-backwards.md) | An audit did not list a wrong clock that never ran backwards |
 | [audit-misses-a-delay-at-the-end.md](audit-misses-a-delay-at-the-end.md) | An audit called a period intact although a full disk held the log back at its end |
@@ -215,6 +214,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [fast-clock-before-the-first-receipts.md](fast-clock-before-the-first-receipts.md) | A fast clock still hid a stop of a host that had carried no receipts |
 | [fast-clock-behind-held-receipts.md](fast-clock-behind-held-receipts.md) | A fast clock hid a stop from a rebuild that had read no receipts |
 | [findings-claim-unknown-losses.md](findings-claim-unknown-losses.md) | Findings claimed losses that nobody could know of |
+| [first-clock-error-counts-as-usual.md](first-clock-error-counts-as-usual.md) | A clock that was wrong by under two minutes could leave a window `intact` without its entries |
 | [first-epoch-ticket-keys.md](first-epoch-ticket-keys.md) | For seconds after an epoch is prepared, a thief can recover all its ticket keys |
 | [first-moment-is-no-bound.md](first-moment-is-no-bound.md) | The first moment of the year 1 was taken as no bound |
 | [first-receipts-end-the-search.md](first-receipts-end-the-search.md) | A thief could end the search for the host's receipts |
@@ -252,6 +252,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [future-time-empties-later-windows.md](future-time-empties-later-windows.md) | One entry with a future time emptied every later window of time |
 | [future-time-keeps-later-periods-open.md](future-time-keeps-later-periods-open.md) | One entry with a future time keeps later periods open after its life has ended |
 | [gives-up-after-servers-return.md](gives-up-after-servers-return.md) | `emit` gave up although the servers had returned |
+| [go-caller-takes-an-open-exhibit-for-proven.md](go-caller-takes-an-open-exhibit-for-proven.md) | A Go program could take an exhibit with two readings for proven |
 | [gone-logs-fill-a-pattern.md](gone-logs-fill-a-pattern.md) | Logs that were gone used up a pattern's bound |
 | [grep-misses-journal-text.md](grep-misses-journal-text.md) | One control character hid a journal message from grep |
 | [habit-lost-in-a-long-outage.md](habit-lost-in-a-long-outage.md) | After a long outage, a steady input passed for a flood in the next one |

@@ -1,15 +1,17 @@
-# An audit drops some of what its own rebuilds find
+# An audit dropped some of what its own rebuilds found
 
-Open.
+Fixed.
 
-**Kind.** A verdict can mislead, or say less than it could.
+**Found by** an independent tester, by reading.
 
-**Effect.** An audit can say `unbroken` although the epochs that it opened around a restart were damaged, or those that it opened for a doubtful clock were damaged or unavailable. It may then have missed a rewritten log or a wrong clock. A rebuild reports the damage.
+**How it showed.** With every key share spoiled, a rebuild of a host that had restarted said `damaged`. Its audit opened the same epochs, and said `unbroken`.
+Tests then showed the same for the epochs that it opens for a doubtful clock, and at the start of a running host's period. There it also dropped a lack of servers.
 
-**Shown by.** `TestAnAuditReportsTheDamageThatItMeetsAroundARestart`.
+**Cause.** Each of those rebuilds was made to answer one question, and the audit took only that answer from it.
 
-**Found by** an independent tester, by reading. The test shows the restart, with every key share spoiled. Nothing has shown the clock's case yet.
+**Fix.** The invariant is that an audit's verdict is no better than the damage, or the lack of servers, that it has met in its period. All three now add those, as the rebuilds of the edges did.
+A search for an old bookmark can go back beyond the period. Damage there gives a caveat, since one old gap would otherwise make each later audit `damaged`.
 
-**Cause.** `checkRestarts` takes from its rebuilds only rewritten logs and the lack of servers, and `checkClock` only a wrong clock.
+**Cost.** If that search meets damage, its part within the period is rebuilt once more.
 
-**What is left to try.** Both could add the findings that make such a rebuild `incomplete` or `damaged`. That was not tried, for lack of time to run the promise check, which judges audits under faults.
+**Tests.** `TestAnAuditReportsWhatItsRebuildsMeet` in `rebuild`, and `TestAnAuditReportsTheDamageThatItMeetsAroundARestart` in `test/attack`.

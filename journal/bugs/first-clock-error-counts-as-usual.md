@@ -1,17 +1,27 @@
-# A clock that is put back by under two minutes can leave a window `intact` without its entries
+# A clock that was wrong by under two minutes could leave a window `intact` without its entries
 
-Open.
+Fixed.
 
-**Kind.** A verdict can mislead, or say less than it could.
+**Found by** the scenario `near-clocks` of the promise check.
 
-**Effect.** If a host's clock is put back by under two minutes, a window that begins while it is wrong can be `intact`, with no `clock` finding, and lack entries that were sealed in it. They have their false times, and a rebuild of the whole host returns them. Begin a window two minutes early.
+**How it showed.** A host restarted with its clock 60 s behind, which was put right 4.6 s later. A window from the middle of that time was `intact`, and lacked the entries 8378 to 9068.
 
-**Breaks.** 26.
+**Cause.** Two rules watch a window's start, and each had an allowance. Receipts forgave the first error that a rebuild saw, up to two minutes, as the clock's usual one. We first blamed only that.
+But uptimes forgive no error, and should have caught it. They let a false time pass if it was sealed within ten seconds of the start, which was meant for a clock that is nearly right.
+A clock that is far behind, and is put right in those seconds, fell between the two. A test of every window then found the same on a quiet host whose clock stays wrong, at either edge.
 
-**Shown by.** `TestAClockThatWasAMinuteBehindLeavesNoWindowIntact`.
+**Fix.** The invariant is that an allowance is only for a clock that is within ten seconds of the truth.
 
-**Found by** the scenario `near-clocks` of the promise check, in its one run, with seed 1 and `--seconds 25`. A host restarted with its clock 60 s behind, which was put right 4.6 s later. A window from the middle of that time lacked the entries 8378 to 9068.
+- If uptimes show that the clock is further behind, a false time opens each window that may have begun before the next uptime.
+- A life with uptimes is forgiven no lead of over ten seconds at a window's end.
+- Without uptimes, an error stops being the usual one when it goes away. The entries that it has moved then open the window.
 
-**Cause.** By reading, `tolerance` in `internal/protocol/recording` forgives the error that a rebuild sees first, up to 120 s, so that a steadily wrong clock does not open every window. The test shows that for a clock that is then put right. For the real run it is inferred: that clock had also been ahead shortly before, and 120 s are forgiven too while no error has been seen. The limits name only 15 s.
+Both verifiers do so. No format has changed.
 
-**What is left to try.** No fix has been tried. An error is not steady if it goes away within the rebuild, so the least error that was seen could be the usual one. That changes R25, the vectors and the second verifier.
+**Cost.** A window that begins within ten seconds after a clock was last seen to be behind is `open`, even if it lacks nothing. Old evidence of such a window becomes `open` too, and `verify` says that.
+
+**What was not chosen.** Receipts could forgive nothing. But they come once a minute, so an idle host that is half a minute behind would have every window `open`, although none lacks an entry.
+An emitter of e74b3cf8 seals no uptimes, and keeps the allowance that [the limits](../../docs/limits.md#how-exact-times-are) give it.
+
+**Tests.** `TestNoWindowIsIntactWithoutAnEntryThatAWrongClockHasMoved`, `TestAClockThatWasAMinuteBehindLeavesNoWindowIntact` and `TestAClockThatWasPutRightMayNotGoAheadAgain`.
+`TestAClockThatIsAFewSecondsWrongOpensNoWindow` has the honest case, and `TestBundlesWithLaterNotes` compares the verifiers.

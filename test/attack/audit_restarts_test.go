@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/rebuild"
@@ -65,10 +64,12 @@ func TestAnAuditReportsTheDamageThatItMeetsAroundARestart(t *testing.T) {
 		}
 		audit, err := v.Audit(t.Context(), hostIn(dir).Host, time.Time{}, time.Time{})
 		check(t, err)
-		knownbug.Expect(t, "an audit drops the damage that its rebuild of a restart finds", func(t testing.TB) {
-			if audit.Verdict == rebuild.Unbroken {
-				t.Error("the audit is unbroken")
+		lookBack, err := v.LookBack(t.Context(), hostIn(dir).Host, time.Now().Add(-time.Hour))
+		check(t, err)
+		for _, report := range []*rebuild.Report{audit, lookBack} {
+			if report.Verdict != rebuild.Damaged || report.Count(rebuild.Altered) != rebuilt.Count(rebuild.Altered) {
+				t.Errorf("it is %s with %+v, and a rebuild has %+v", report.Verdict, report.Findings, rebuilt.Findings)
 			}
-		})
+		}
 	})
 }

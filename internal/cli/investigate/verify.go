@@ -3,6 +3,7 @@ package investigate
 import (
 	"bufio"
 	"cmp"
+	"errors"
 	"io"
 	"os"
 
@@ -84,7 +85,7 @@ func (o *verifyOptions) verifyExhibit(cmd *cobra.Command, from io.Reader) error 
 		return err
 	}
 	shows, err := rebuild.VerifyExhibit(o.cluster, file)
-	if err != nil {
+	if err != nil && !errors.Is(err, rebuild.ErrUncommitted) { // the report says that, with its own exit code
 		return err
 	}
 

@@ -51,7 +51,7 @@ type Pause struct {
 
 // UptimeDoubts are the reasons that uptimes give why a window is not proven. Each is a place, as in Doubts.
 type UptimeDoubts struct {
-	// Displaced is where the clock claims a time before the window, more than Step after the window has begun.
+	// Displaced is where the clock claims a time before the window, although that may have begun: see checkLastClaimBefore.
 	Displaced uint64
 	// Early is where the clock has passed the window's end, more than Step before that end.
 	Early uint64
@@ -79,8 +79,9 @@ type run struct {
 	// Until a save has settled the offset, only the host's clock dates the run.
 	isDated bool
 	setBack int64 // see Uptimes.SetBack
-	// The last uptime at which the clock claimed a time before the window, and its place, or zero.
+	// The last uptime at which the clock claimed a time before the window, that time, and its place, or zero.
 	beforeUptime, beforePlace uint64
+	beforeClaim               int64
 
 	passed       uint64 // the place at which its clock passed the window's end, or zero
 	isBeyond     bool   // it has sealed an uptime with a time after that end
@@ -93,9 +94,9 @@ func NewUptimes(window Window) *Uptimes { return &Uptimes{window: window} }
 // AreSealed reports whether the last epoch has sealed its uptimes.
 func (u *Uptimes) AreSealed() bool { return u.run != nil }
 
-// Note takes a batch's note, before the batch's times. It returns the pause that the note
+// Note takes a batch's note and its earliest time, before its other times. It returns the pause that the note
 // proves, if that may reach into the window.
-func (u *Uptimes) Note(note *Uptime, checkpointTime int64, place uint64, hasPassed bool) (_ Pause, isFinding bool) {
+func (u *Uptimes) Note(note *Uptime, checkpointTime, minTime int64, place uint64, hasPassed bool) (_ Pause, isFinding bool) {
 	isNewRun := u.run == nil || u.run.number != note.Run
 	if isNewRun {
 		u.EndRun()
@@ -103,6 +104,7 @@ func (u *Uptimes) Note(note *Uptime, checkpointTime int64, place uint64, hasPass
 		claimed := Clamp(checkpointTime)
 		u.run = &run{number: note.Run, floor: claimed - micros(note.AtCheckpoint), ceiling: 2 * farthest, provenThrough: claimed}
 	}
+	wasBehind := u.run.isDated && u.lag.By > Step
 	var pause Pause
 	if note.Save != nil {
 		pause = u.takeSave(note, place)
@@ -113,6 +115,9 @@ func (u *Uptimes) Note(note *Uptime, checkpointTime int64, place uint64, hasPass
 	if !hasPassed {
 		if isNewRun {
 			u.checkStart(checkpointTime, note.AtCheckpoint, place) // for the epochs before it, which were not read
+		}
+		if wasBehind {
+			u.checkStart(minTime, note.AtCut, place) // it may have been put right while the batch was open
 		}
 		u.checkStart(note.Cut, note.AtCut, place)
 	}
@@ -173,15 +178,23 @@ func (u *Uptimes) SetBack() (by int64, isDated bool) {
 
 func (u *Uptimes) checkStart(claimed int64, uptime, place uint64) {
 	if Clamp(claimed) < u.window.Since {
-		u.run.beforeUptime, u.run.beforePlace = uptime, place
+		u.run.beforeUptime, u.run.beforeClaim, u.run.beforePlace = uptime, Clamp(claimed), place
 		u.checkLastClaimBefore()
 	}
 }
 
+// checkLastClaimBefore lets a clock that is nearly right move the window's start by Step. One that is further
+// behind gets no such allowance, or it could be put right in that time, and hide all that it had dated until then.
+// It also dates the entries that follow its claim, and the next note comes within Step of those.
 func (u *Uptimes) checkLastClaimBefore() {
-	earliest := micros(u.run.beforeUptime) + u.run.floor
-	if u.doubts.Displaced == 0 && earliest > u.window.Since+Step {
-		u.doubts.Displaced = u.run.beforePlace
+	r := u.run
+	earliest := micros(r.beforeUptime) + r.floor
+	inDoubtAfter := u.window.Since + Step
+	if r.isDated && earliest-r.beforeClaim > Step {
+		inDoubtAfter = u.window.Since - Step
+	}
+	if u.doubts.Displaced == 0 && earliest > inDoubtAfter {
+		u.doubts.Displaced = r.beforePlace
 	}
 }
 

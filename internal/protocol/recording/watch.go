@@ -58,6 +58,9 @@ type Watch struct {
 	hasUsualLead bool
 	lead         int64
 
+	steady       steadyLag
+	sealsUptimes bool // see SealsUptimes
+
 	// The open epoch, if the emitter has been running since its checkpoint.
 	running    bool
 	opened     int64
@@ -106,6 +109,18 @@ func (w *Watch) isBehind(lag int64) bool {
 		return lag > Skew
 	}
 	return lag > tolerance(-w.usualLead)
+}
+
+// SealsUptimes says that the life has sealed an uptime. Those show exactly which windows a steady error has
+// moved, so nothing needs to be forgiven: Uptimes follows a lag, and any lead of over Step counts here.
+func (w *Watch) SealsUptimes() {
+	w.sealsUptimes = true
+	w.steady.forgiven = 0
+}
+
+// movesTheEnd reports whether a lead is large enough to put the window's end in doubt.
+func (w *Watch) movesTheEnd(lead int64) bool {
+	return w.isAhead(lead) || w.sealsUptimes && lead > Step
 }
 
 // IsRunning reports whether the emitter has run on since the last checkpoint that was opened.
@@ -180,9 +195,15 @@ func (w *Watch) Open(c Checkpoint) {
 func (w *Watch) Receipts(seen, claimed int64) {
 	w.carried = Clamp(seen)
 	w.hasCarried = true
-	if w.isBehind(Lag(claimed, seen)) {
+	switch lag := Lag(claimed, seen); {
+	case w.isBehind(lag):
 		w.notBefore = max(w.notBefore, Clamp(seen))
+	case lag > Step && !w.sealsUptimes:
+		w.steady.forgiven = max(w.steady.forgiven, lag)
 	}
+	// The clock is now ahead by at most this much. A lead that has gone away was not the usual one.
+	mostLead := max(0, Lead(claimed, seen))
+	w.usualLead = min(w.usualLead, mostLead)
 }
 
 // Time takes a time that the host sealed.
@@ -190,6 +211,9 @@ func (w *Watch) Time(claimed int64, isEntry bool, place uint64) {
 	claimed = Clamp(claimed)
 	w.clock = claimed
 	w.hasEntries = w.hasEntries || isEntry
+	if isEntry && place >= w.firstSeq {
+		w.steady.entry(w.window, claimed, place)
+	}
 	switch {
 	case w.window.endsBefore(claimed):
 		w.pass(claimed, place)
@@ -211,7 +235,7 @@ func (w *Watch) Time(claimed int64, isEntry bool, place uint64) {
 // judged without a later checkpoint.
 func (w *Watch) pass(claimed int64, place uint64) {
 	outlastsItsEpoch := w.running && w.hasEntries && overruns(w.opened, w.window.Until)
-	wasAhead := w.isAhead(w.lead) && passedTooSoon(w.window, claimed, w.lead)
+	wasAhead := w.movesTheEnd(w.lead) && passedTooSoon(w.window, claimed, w.lead)
 	if outlastsItsEpoch || wasAhead || w.window.endsInTheFuture() {
 		w.doubts.Early = place
 		return
@@ -252,6 +276,7 @@ func (w *Watch) AwaitsReceipts() bool {
 // One without receipts ends the wait, unless the clock seemed to jump. Then the
 // wait lasts through a backlog, whose receipts come only once the outage is over.
 func (w *Watch) ConfirmByCheckpoint(c Checkpoint) {
+	w.steady.checkpoint(w.window, c)
 	if w.unheard != 0 && c.Join != AfterTurn {
 		w.runHasEnded = true
 	}
@@ -266,7 +291,7 @@ func (w *Watch) ConfirmByCheckpoint(c Checkpoint) {
 	}
 	lead := Lead(c.Time, c.Begun)
 	switch {
-	case !w.isAhead(lead) || steppedAfterwards(w.edge.claimed, lead, w.edge.earliest):
+	case !w.movesTheEnd(lead) || steppedAfterwards(w.edge.claimed, lead, w.edge.earliest):
 		w.edge = nil
 	case passedTooSoon(w.window, w.edge.claimed, lead):
 		w.endEarly()
@@ -327,6 +352,9 @@ func (w *Watch) StopForGood(place uint64) {
 // Doubts returns what stands when no more of the life is to come.
 func (w *Watch) Doubts() Doubts {
 	doubts := w.doubts
+	if doubts.Displaced == 0 {
+		doubts.Displaced = w.steady.displaced
+	}
 	if w.edge != nil && (w.edge.overran || w.edge.suspect) {
 		doubts.Unconfirmed = w.edge.place
 	}

@@ -43,7 +43,7 @@ func (l *lifeFold) takeLaterNotes(br *proof.Branch, b *proof.Batch) {
 	}
 	l.takeBookmarks(b, isInside)
 	if later.Uptime != nil {
-		l.takeUptime(later.Uptime, br.Checkpoint.Time, b.FirstSeq)
+		l.takeUptime(later.Uptime, br.Checkpoint.Time, b)
 	}
 
 	if later.Inputs != nil || b.Index == 1 {
@@ -56,8 +56,10 @@ func (l *lifeFold) takeLaterNotes(br *proof.Branch, b *proof.Batch) {
 	}
 }
 
-func (l *lifeFold) takeUptime(note *recording.Uptime, checkpointTime int64, place uint64) {
-	pause, isFinding := l.uptimes.Note(note, checkpointTime, place, l.edges.passed)
+func (l *lifeFold) takeUptime(note *recording.Uptime, checkpointTime int64, b *proof.Batch) {
+	place := b.FirstSeq
+	l.watch.SealsUptimes()
+	pause, isFinding := l.uptimes.Note(note, checkpointTime, b.MinTime, place, l.edges.passed)
 	l.dateStartByUptime(note.Run)
 	if isFinding {
 		stop := Finding{Detail: sayPaused, Cause: Paused, Count: pause.Seconds, Since: TimeOf(pause.Since), Until: TimeOf(pause.Until)}
