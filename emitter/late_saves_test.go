@@ -9,7 +9,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -60,12 +59,9 @@ func TestABusyHostWithoutRelaysKeepsPaceWithSlowDisks(t *testing.T) {
 		}
 		began := time.Now()
 		must(h.Wait(w.ctx, mark))(t)
-		behind := time.Since(began)
-		knownbug.ExpectAtTimes(t, "a busy host without relays at times falls behind slow saves", func(t testing.TB) {
-			if behind > 20*time.Second {
-				t.Errorf("after a minute it is %v behind", behind)
-			}
-		})
+		if behind := time.Since(began); behind > 20*time.Second {
+			t.Errorf("after a minute it is %v behind", behind)
+		}
 		isLate.Store(false)
 		check(t, e.Close(w.ctx))
 		w.expect("a", rebuild.Intact, written)

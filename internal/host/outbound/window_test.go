@@ -257,3 +257,34 @@ func TestReceiptsOfAnyAgeSaveAMarkedItem(t *testing.T) {
 	r.save(r.box.main, offers...)
 	r.expectSaved(items...)
 }
+
+// Promise 40. The first slow save has the disks to itself. Each later one waits for a sync that is under
+// way at both of its steps, and so takes nearly twice as long, however little the host has open.
+func TestABusyHostKeepsPaceAlthoughOnlyItsFirstSaveFindsTheDisksIdle(t *testing.T) {
+	t.Parallel()
+	const every = 250 * time.Millisecond
+	for _, idle := range []time.Duration{3 * time.Second, 4 * time.Second, 6 * time.Second} {
+		t.Run(idle.String(), func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t, 0)
+			n.spool(n.newBatch(0, 200<<10), nil)
+			n.run(time.Second)
+			began := n.now
+			n.takes = func(string, *Item) time.Duration {
+				if n.now.Sub(began) < every {
+					return idle
+				}
+				return 2*idle - 10*time.Millisecond
+			}
+			for range 5 {
+				n.worst = 0
+				for range time.Minute / every {
+					n.spool(n.newBatch(0, 200<<10), nil)
+					n.run(every)
+				}
+				n.open(0, n.hosts[0].checkpoint.Epoch+1)
+			}
+			n.expectNoWaitOver(3 * idle)
+		})
+	}
+}
