@@ -67,8 +67,9 @@ We did not trace that difference. The test and its limit are unchanged, and the 
 ## Two limits in the tests' own tools
 
 - The simulator's runner called a process asleep if it had used no processor time lately, and a starved one uses none either. We infer that `TestAScheduleThatSpinsOrSleepsIsHung/spins` failed once for that, since it looks back only 200 ms.
-  A process with a thread that wants a core, or waits for the disk, is no longer asleep. That test is unchanged, and `TestAScheduleThatGetsNoCoreAtAllIsNotAsleep` is new.
-- The guides' tests gave themselves one second to copy the output of a block that had ended, and a restored authority's runbook once failed for that. It timed the test's process, and not the product. It is now as long as the block's own limit.
+  A process with a thread that wants a core, is no longer asleep. Nor is one that waits for the disk in its first minute, which is less than the usual patience. That test is unchanged, and `TestAScheduleThatGetsNoCoreAtAllIsNotAsleep` is new.
+- The guides' tests gave themselves one second to copy the output of a block that had ended, and a restored authority's runbook once failed for that. It timed the test's process, and not the product. A longer limit let a block leave a process behind unnoticed.
+  Now the block writes to files that it locks, and nothing may hold those locks a second after its end.
 
 At a load of 250, the rebuild in `TestNoAttackStopsAServerOrTakesItPastItsMemory/cluster_file_bombs` gave all entries, but heard fewer than seven servers. Its output does not say which one was missing, or why.
 `TestServersWithMoreCallersThanFilesSurviveAPause` and `TestClientsAreConfirmedWithoutCopiesAlthoughSavesAreSlow` each failed once under heavy load. We found no output of those runs, and reading the tests gave no cause.

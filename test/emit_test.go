@@ -142,7 +142,8 @@ func TestEmitCallsTheServersAgainBeforeItGivesUp(t *testing.T) {
 	}
 }
 
-// hastyTimeout is shorter than the outage. A busy machine can need longer for any save.
+// hastyTimeout is shorter than the outage. A busy machine can need longer for any save, so the clean stop within
+// it is demanded on a fake clock, by TestAShortTimeoutSitsAnOutageOutAndLetsAStopEndCleanly.
 const hastyTimeout = time.Second
 
 // stopWithin demands a clean stop. Only a hasty emitter may give up, once its timeout has passed. Its next run must then stop cleanly.

@@ -199,6 +199,11 @@ func (r fleetRig) epochsOf(host string) *regexp.Regexp {
 }
 
 func (r fleetRig) listAndAudit() {
+	r.run(0, "hosts", neverSilent)
+	r.run(0, "audit", "whole", "cut")
+	if slices.ContainsFunc(cluster.All(), func(n int) bool { return bytes.Contains(r.read(r.c.Log(n)), []byte("opening key shares")) }) {
+		r.Error("a server was asked for key shares, although no restart was audited")
+	}
 	r.checkListAndAudit()
 	r.is(r.hosts(0, "--silent-after=1us"), "crashed/1 40 stopped true; cut/1 100 stopped true; gap/1 200 stopped true; running/1 30 silent true; whole/1 100 stopped true; ")
 	r.is(r.audit(5, "running", "whole", "--silent-after=1us"), "open 130; running open-end 31-0")
@@ -210,6 +215,7 @@ func (r fleetRig) listAndAudit() {
 		}
 	}
 	// One host has restarted, and only its notes show whether a log was rewritten meanwhile.
+	// All its epochs lie near that. TestAnAuditOpensOnlyTheEpochsAroundARestart has a longer life.
 	aroundRestart := r.epochsOf("crashed")
 	opensAnother := func(line []byte) bool {
 		return bytes.Contains(line, []byte("opening key shares")) && !aroundRestart.Match(line)

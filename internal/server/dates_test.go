@@ -160,7 +160,7 @@ func TestTheOnlyFourPeersDoNotSetTheDateOfWhatIsRepaired(t *testing.T) {
 	const far = 100 * oneDay
 	for name, c := range map[string]struct {
 		misdating
-		mayWait bool
+		waits bool
 	}{
 		"the four are ahead":                 {misdating{ahead: [10]time.Duration{6: far, far, far, far}}, true},
 		"the server and the host are behind": {misdating{ahead: [10]time.Duration{-far}, hostAhead: -far}, true},
@@ -170,7 +170,12 @@ func TestTheOnlyFourPeersDoNotSetTheDateOfWhatIsRepaired(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			onSimulatedTime(t, func(t *testing.T, b *bench) {
 				look := c.play(b, all[3:6]...)
-				if _, isRepaired := look(); !isRepaired && c.mayWait {
+				if _, isRepaired := look(); c.waits {
+					knownbug.Expect(t, "repair waits for a fifth clock", func(t testing.TB) {
+						if !isRepaired {
+							t.Error("four holders do not repair the epoch")
+						}
+					})
 					b.start(5)
 					time.Sleep(20 * time.Second)
 				}

@@ -17,9 +17,15 @@ Open.
 **Cause.** The direct route kept the shares of every open offer in memory, so a lone host had [only 2 MiB](starved-emitter-passes-its-memory.md) open.
 
 **Fix of a part.** While saves take over a second, further offers stay in the spool, and each share is read back as it is written. The window grows with a save's time, as it did by a relay.
-In `TestABusyHostWithoutRelaysKeepsPaceWithSlowDisks`, a host writes 800 KiB a second for a minute, to servers whose syncs take 2 s. Its last entry waited for 76 s, and now mostly does for 4. In 3 of 12 runs under load it waited for over 40 s. That is not traced, so the test is marked.
+In `TestABusyHostWithoutRelaysKeepsPaceWithSlowDisks`, a host writes 800 KiB a second for a minute, to servers whose syncs take 2 s. Its last entry waited for 76 s, and now does for 4 to 12.
 
-**Cost.** Such a batch is read and coded up to ten times, if the servers are far apart.
+**A window that stood still.** At first that test failed in 3 of 12 runs, and later in 1 of 48, with waits of about 40 s. The first slow save found the disks idle, and its 4 s became the route's own delay.
+In the bad runs each later save waited for a sync at both of its steps, and took 8 s. That was just the time allowed, so the window neither grew nor shrank, and stayed at 4 MiB where 6.4 were needed.
+Now `waitForSyncs` works out the part of the own delay that the link cannot account for. Busy disks may double that part, and a third of it is allowed on top, so the window grows by a sixth in each round.
+Half on top overfilled the link of `TestSlowDisksDoNotMakeAHostOverfillANarrowLink`. So did applying it to delays of a second, in the test of a pause, so it starts at two seconds.
+`TestABusyHostKeepsPaceAlthoughOnlyItsFirstSaveFindsTheDisksIdle` waited for three minutes without it.
+
+**Cost.** Such a batch is read and coded up to ten times, if the servers are far apart. Where disks are slow and the link is narrow too, the link's queue is somewhat longer.
 
 **What remains.** A connection has at most 3 MiB of one host's shares unanswered, which is 12 MiB of batches. A server keeps an offer in memory until it is agreed, so some bound must stay until waiting offers go to its disk.
 Receipts of unmarked epochs expire, which caps their window.

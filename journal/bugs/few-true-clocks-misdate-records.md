@@ -4,11 +4,11 @@ Open.
 
 **Kind.** Servers, repair and rebuilds can stall.
 
-**Effect.** A server can date records wrongly for good if under five of its peers tell the true time, and its own clock is wrong or five peers are ahead. Grants and expiry go by those dates.
+**Effect.** A server can date records wrongly for good if under five of its peers tell the true time, and its own clock is wrong or five peers are ahead. Grants and expiry go by those dates. While it hears only four peers, and both its clock and the host's are far behind theirs, its repair of that host waits for a fifth.
 
 **Breaks.** 4, 48.
 
-**Shown by.** `TestFourTrueClocksDateWhatIsRepaired`.
+**Shown by.** `TestFourTrueClocksDateWhatIsRepaired`, and `TestTheOnlyFourPeersDoNotSetTheDateOfWhatIsRepaired` for the wait.
 
 **Found by** a review.
 

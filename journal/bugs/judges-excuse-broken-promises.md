@@ -18,6 +18,7 @@ Open.
   or [beside a server that is only away](unsaved-batch-is-incomplete.md), the promise is shown as broken by that bug. Once its entry says "Fixed", the check fails.
 - Beside any liar, an audit's `incomplete` with no `unavailable` finding at all used to pass. The self-test now plants one.
 - A clock may be wrong by 15 s without a finding, as the limits say, and not by 120. The scenario `near-clocks` tries errors in between, and [has found a bug](first-clock-error-counts-as-usual.md).
+- A life that had expired long ago could be missing from `hosts`, which promise 27 does not allow. That is now shown as broken by [its own bug](expired-life-leaves-the-lists.md).
 - A search must name a cut, and not only a clock.
 - In the simulator, a theft before the switch used to excuse all later entries. Those of marked epochs must now come back as valid. With the fault `unmarked-rivals`, a host saves beside a rival and lives through the switch.
 
@@ -27,6 +28,5 @@ Open.
 - A search that was given no end may choose one 91 s back. It reports that end, and is judged up to it.
 - A stray (R23) may be missing from a window only if it is named by its number, and the window is not `intact`. A rebuild must also count it, and write it apart.
 - An entry that a wrong clock dates back into a window may be missing if it was sent after that window, and was not yet confirmed when the command began.
-- A life may leave the lists a retention after all of it was due to expire. Promise 125 demands that, although the words of 27 have no such exception.
 
 **What is left to try.** Have the promise check ask each server what it holds beyond a dead host's last save. Take out the simulator's excuse with [the](silent-liars-withhold-after-a-theft.md) [bugs](rival-valid-while-all-holders-are-away.md) that it covers.

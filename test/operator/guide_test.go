@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -133,21 +134,55 @@ func (m *machine) run(block string) string {
 	if strings.Contains(script, "systemctl") {
 		t.Fatalf("this would reach the real systemd:\n%s", script)
 	}
-	cmd := labtest.Command(ctx, "bash", "-euo", "pipefail", "-c", m.localize(script))
-	// WaitDelay also runs while this process is too starved to copy the output of a block that has ended.
-	cmd.Dir, cmd.WaitDelay = m.root, patience
+	// The block opens and locks its outputs itself, so only what it has started can keep them locked.
+	outputs := t.TempDir()
+	redirect := fmt.Sprintf("exec >>'%s/out' 2>>'%[1]s/err'; flock 1; flock 2; ", outputs)
+	cmd := labtest.Command(ctx, "bash", "-euo", "pipefail", "-c", redirect+m.localize(script))
+	cmd.Dir = m.root
 	cmd.Env = []string{"PATH=" + m.root + "/usr/local/bin:" + os.Getenv("PATH"), "HOME=" + m.root, "HOSTNAME=" + m.name, "N=" + strings.TrimPrefix(m.name, "witness-")}
-	var stdout, stderr strings.Builder
-	cmd.Stdout, cmd.Stderr = &stdout, &stderr
-	if err := cmd.Run(); err != nil {
-		t.Fatalf("on %s: %v\n%s\n%.3000s%s", m.name, err, block, &stdout, &stderr)
+	err := errors.Join(cmd.Run(), checkClosed(outputs+"/out"), checkClosed(outputs+"/err"))
+	stdout := readFile(t, outputs, "out")
+	if err != nil {
+		t.Fatalf("on %s: %v\n%s\n%.3000s%s", m.name, err, block, stdout, readFile(t, outputs, "err"))
 	}
 	if call := systemctl.FindStringSubmatch(block); call != nil && call[1] == "stop" {
 		m.stop()
 	} else if call != nil && m.service == nil {
 		m.start(call[2])
 	}
-	return stdout.String()
+	return stdout
+}
+
+// checkClosed fails if a block that has ended has left a process behind that keeps an output open for over a second.
+func checkClosed(output string) error {
+	file, err := os.Open(output)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil {
+		return nil
+	}
+	time.Sleep(time.Second)
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return fmt.Errorf("the block has left a process behind that keeps its output open: %w", err)
+	}
+	return nil
+}
+
+func TestABlockMayLeaveNoProcessBehind(t *testing.T) {
+	t.Parallel()
+	output := filepath.Join(t.TempDir(), "out")
+	child := labtest.Command(t.Context(), "bash", "-c", `exec 3<&0 >>"$0"; flock 1; cat <&3 &`, output)
+	stdin, keepsItRunning, err := os.Pipe()
+	must(t, err)
+	defer stdin.Close()
+	defer keepsItRunning.Close()
+	child.Stdin = stdin
+	must(t, child.Run())
+	if checkClosed(output) == nil {
+		t.Error("a process that keeps the output open is not noticed")
+	}
 }
 
 // settingsOf returns each value that a unit gives a key.

@@ -97,20 +97,30 @@ func (r *Runner) hasUsedItsTime(ended *os.ProcessState) bool {
 // alone would not tell, since a busy machine can keep a sound schedule waiting for minutes.
 func (r *Runner) watchForHang(ctx context.Context, pid int, giveUp func()) {
 	var watch hangWatch
+	began := time.Now()
 	for cluster.Sleep(ctx, r.Patience/looksInPatience) == nil {
-		if watch.isHung(cluster.ProcessorTime(pid), r.Patience, waitsForTheMachine(pid)) {
+		if watch.isHung(cluster.ProcessorTime(pid), r.Patience, waitsForTheMachine(threadStates(pid), time.Since(began))) {
 			giveUp()
 		}
 	}
 }
 
-// waitsForTheMachine reports whether a thread of a process wants a core, or waits for the disk.
-func waitsForTheMachine(pid int) bool {
+// threadStates returns the kernel's letter for each thread of a process.
+func threadStates(pid int) (states string) {
 	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid)) // the pattern is sound
-	return slices.ContainsFunc(threads, func(path string) bool {
-		status, _ := os.ReadFile(path) // a thread that has ended waits for nothing
-		return bytes.Contains(status, []byte("State:\tR")) || bytes.Contains(status, []byte("State:\tD"))
-	})
+	for _, path := range threads {
+		status, _ := os.ReadFile(path) // a thread that has ended has no state
+		if _, rest, _ := strings.Cut(string(status), "State:\t"); rest != "" {
+			states += rest[:1]
+		}
+	}
+	return states
+}
+
+// waitsForTheMachine reports whether a thread of a process wants a core, which it is sure to get. A wait for the disk
+// may never end, so it counts only while the process is young. That matters only to a very short patience.
+func waitsForTheMachine(states string, age time.Duration) bool {
+	return strings.Contains(states, "R") || strings.Contains(states, "D") && age < time.Minute
 }
 
 const (

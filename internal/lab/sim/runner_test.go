@@ -27,6 +27,17 @@ func TestAScheduleThatGetsNoCoreAtAllIsNotAsleep(t *testing.T) {
 	}
 }
 
+func TestAScheduleThatWaitsForTheDiskForGoodIsHung(t *testing.T) {
+	const patience = 3 * time.Minute
+	var watch hangWatch
+	for look := range time.Duration(looksInPatience + 1) {
+		if watch.isHung(time.Second, patience, waitsForTheMachine("SDS", look*patience/looksInPatience)) {
+			return
+		}
+	}
+	t.Errorf("it is not hung after %v", patience)
+}
+
 func TestAScheduleThatSpinsOrSleepsIsHung(t *testing.T) {
 	t.Parallel()
 	for name, script := range map[string]string{"spins": "while :; do :; done", "sleeps": "exec sleep 3600"} {
