@@ -199,10 +199,11 @@ func (r fleetRig) epochsOf(host string) *regexp.Regexp {
 }
 
 func (r fleetRig) listAndAudit() {
-	r.run(0, "hosts", neverSilent)
+	r.run(0, "hosts", neverSilent, "--look-back=0")
+	r.run(0, "hosts", neverSilent, "whole", "cut", "running")
 	r.run(0, "audit", "whole", "cut")
 	if slices.ContainsFunc(cluster.All(), func(n int) bool { return bytes.Contains(r.read(r.c.Log(n)), []byte("opening key shares")) }) {
-		r.Error("a server was asked for key shares, although no restart was audited")
+		r.Error("a server was asked for key shares, although no restart was looked at")
 	}
 	r.checkListAndAudit()
 	r.is(r.hosts(0, "--silent-after=1us"), "crashed/1 40 stopped true; cut/1 100 stopped true; gap/1 200 stopped true; running/1 30 silent true; whole/1 100 stopped true; ")

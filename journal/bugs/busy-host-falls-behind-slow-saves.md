@@ -21,8 +21,9 @@ In `TestABusyHostWithoutRelaysKeepsPaceWithSlowDisks`, a host writes 800 KiB a s
 
 **A window that stood still.** At first that test failed in 3 of 12 runs, and later in 1 of 48, with waits of about 40 s. The first slow save found the disks idle, and its 4 s became the route's own delay.
 In the bad runs each later save waited for a sync at both of its steps, and took 8 s. That was just the time allowed, so the window neither grew nor shrank, and stayed at 4 MiB where 6.4 were needed.
-Now `waitForSyncs` works out the part of the own delay that the link cannot account for. Busy disks may double that part, and a third of it is allowed on top, so the window grows by a sixth in each round.
-Half on top overfilled the link of `TestSlowDisksDoNotMakeAHostOverfillANarrowLink`. So did applying it to delays of a second, in the test of a pause, so it starts at two seconds.
+Now `waitForSyncs` works out the part of the own delay that the link cannot account for. Busy disks may double that part. If it is most of the delay, up to five more seconds are allowed, and that window grows by a third in each round.
+Allowing a third of that part was too slow: one run in 100 still waited for 18 s. A half, or all of it up to five seconds, overfilled the link of `TestSlowDisksDoNotMakeAHostOverfillANarrowLink`.
+Applying it to delays of a second overfilled one after a pause, so it starts at two seconds.
 `TestABusyHostKeepsPaceAlthoughOnlyItsFirstSaveFindsTheDisksIdle` waited for three minutes without it.
 
 **Cost.** Such a batch is read and coded up to ten times, if the servers are far apart. Where disks are slow and the link is narrow too, the link's queue is somewhat longer.
