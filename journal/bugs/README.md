@@ -20,6 +20,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [epoch-wrapped-to-lost-keys.md](epoch-wrapped-to-lost-keys.md) | An epoch that is sealed to lost server keys can block its host |
 | [exhibit-misses-a-stop-from-old-servers.md](exhibit-misses-a-stop-from-old-servers.md) | An exhibit does not warn of a `stop` that old servers have forgotten |
 | [expired-entry-with-a-later-claim.md](expired-entry-with-a-later-claim.md) | An entry that claims a later time expires, and its window has no finding |
+| [expired-life-leaves-the-lists.md](expired-life-leaves-the-lists.md) | A life that expired long ago is left out of the lists of the fleet |
 | [false-hosts-take-half-a-relay.md](false-hosts-take-half-a-relay.md) | A stolen registrar's false hosts take half of a relay's places |
 | [few-true-clocks-misdate-records.md](few-true-clocks-misdate-records.md) | Records get wrong dates while fewer than five peers tell the true time |
 | [findings-for-files-without-lost-lines.md](findings-for-files-without-lost-lines.md) | Harmless changes of a folder can give findings |

@@ -17,7 +17,7 @@ Open.
 **Cause.** The direct route kept the shares of every open offer in memory, so a lone host had [only 2 MiB](starved-emitter-passes-its-memory.md) open.
 
 **Fix of a part.** While saves take over a second, further offers stay in the spool, and each share is read back as it is written. The window grows with a save's time, as it did by a relay.
-In `TestABusyHostWithoutRelaysKeepsPaceWithSlowDisks`, a host writes 800 KiB a second for a minute, to servers whose syncs take 2 s. Its last entry waited for 76 s, and now does for 4 to 12.
+In `TestABusyHostWithoutRelaysKeepsPaceWithSlowDisks`, a host writes 800 KiB a second for a minute, to servers whose syncs take 2 s. Its last entry waited for 76 s, and now does for 4 to 9, in 60 runs.
 
 **A window that stood still.** At first that test failed in 3 of 12 runs, and later in 1 of 48, with waits of about 40 s. The first slow save found the disks idle, and its 4 s became the route's own delay.
 In the bad runs each later save waited for a sync at both of its steps, and took 8 s. That was just the time allowed, so the window neither grew nor shrank, and stayed at 4 MiB where 6.4 were needed.
