@@ -25,6 +25,11 @@ func AskSealedHolds(ctx context.Context, client *wire.Client, asked disperse.Set
 	return holds, servers.faults
 }
 
+// A ReleaseFault is that of a server which has taken all holds, and not all releases.
+type ReleaseFault struct{ error }
+
+func (f ReleaseFault) Unwrap() error { return f.error }
+
 // PublishSealedHolds is Publish for sealed holds. Releases go last, since a new hold may cover what an old one did.
 func PublishSealedHolds(ctx context.Context, client *wire.Client, holds expiry.SealedHolds, patience time.Duration) expiry.Faults {
 	var placed, released []*expiry.SealedHold
@@ -39,7 +44,11 @@ func PublishSealedHolds(ctx context.Context, client *wire.Client, holds expiry.S
 	servers := newPanel(patience)
 	servers.round(ctx, func(ctx context.Context, server int, heard func()) error {
 		for _, hold := range slices.Concat(placed, released) {
-			if err := client.Ask(ctx, server, &wire.SealedHold{SealedHold: *hold}, expectOnlyDone); err != nil {
+			err := client.Ask(ctx, server, &wire.SealedHold{SealedHold: *hold}, expectOnlyDone)
+			if err != nil && hold.IsReleased {
+				return ReleaseFault{err}
+			}
+			if err != nil {
 				return err
 			}
 			heard()

@@ -1,7 +1,7 @@
 // Package registrar enrolls, reinstalls and retires hosts without the authority (R49, R50).
 //
-// A registrar remembers nothing, and so cannot be restored from an old backup. It asks the
-// servers each time which lives a host has had. That is also why every call is safe to repeat.
+// A registrar asks the servers each time which lives a host has had, so an old backup cannot mislead it.
+// That is also why every call is safe to repeat. It remembers only the keys that it has signed (signed.go).
 package registrar
 
 import (
@@ -30,6 +30,7 @@ type Registrar struct {
 	key      ed25519.PrivateKey
 	patience time.Duration
 	now      func() time.Time
+	copies   copies
 }
 
 // New returns a registrar, which must be closed. The client presents its grant, and should
@@ -65,8 +66,7 @@ func (r *Registrar) Enroll(ctx context.Context, request identity.Request) (*trus
 	if err != nil {
 		return nil, err
 	}
-	isNew := len(lives) == 0 || lives[len(lives)-1].stream.Life < enrollment.Life
-	if !isNew {
+	if !isNew(enrollment, lives) {
 		return enrollment, nil
 	}
 	if open := r.openBefore(enrollment.Life, lives); len(open) > 0 {
@@ -87,8 +87,14 @@ func (r *Registrar) Enroll(ctx context.Context, request identity.Request) (*trus
 			return nil, err
 		}
 	}
+	if err := r.copies.checkAndKeep(r.client.Cluster(), enrollment, lives); err != nil {
+		return nil, err
+	}
 	return enrollment, nil
 }
+
+// isNew goes by the lives that have begun, since an order may have closed any later number.
+func isNew(e *trust.Enrollment, lives []*life) bool { return lastBegun(lives).stream.Life < e.Life }
 
 // wasEndedUnwritten reports whether an order names a host, and has ended a life of it after the last
 // that began. No server knows the keys of such a life, so any request may be for those.
@@ -148,6 +154,11 @@ func (r *Registrar) Reinstall(ctx context.Context, request identity.Request) (*t
 	enrollment, lives, err := r.enrollmentFor(ctx, request)
 	if err != nil {
 		return nil, err
+	}
+	if isNew(enrollment, lives) {
+		if err := r.copies.checkAndKeep(r.client.Cluster(), enrollment, lives); err != nil {
+			return nil, err
+		}
 	}
 	if err := r.retireBefore(ctx, request.Name, enrollment.Life, lives); err != nil {
 		return nil, err
@@ -326,6 +337,7 @@ func (r *Registrar) noticesFor(ctx context.Context, host string, lives []*life, 
 		if err != nil {
 			return nil, err
 		}
+		r.copies.forget(&last.Enrollment)
 		notice := chain.RetirementAt(last, r.now())
 		notice.Registrar = entry.ID()
 		if err := notice.Sign(r.client.Cluster(), r.key); err != nil {

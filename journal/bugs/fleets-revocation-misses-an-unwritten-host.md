@@ -1,20 +1,15 @@
-# After `revoke host '*'`, a registrar signs the keys of a host that had not yet written
+# After `revoke host '*'`, a registrar signed the keys of a host that had not yet written
 
-Open.
-
-**Kind.** Security.
-
-**Effect.** If a registrar's host had never written when `revoke host '*'` was published, `registrar enroll` signs its old request again. Delete the old requests after such an order.
-
-**Breaks.** 35.
-
-**Shown by.** `TestOrdersThatMatchNoLife` in `test/operator`.
+Fixed, for a registrar that keeps its folder. [One that does not](registrar-without-its-copies.md) has its own entry.
 
 **Found by** a review of [the fix for orders that name their host](unwritten-revoked-host-is-enrolled-again.md).
 
-**Cause.** A registrar remembers nothing, and no server has heard of such a host.
+**How it showed.** A registrar's host had never written when the fleet was revoked, and `registrar enroll` signed its old request again. That breaks promise 35.
 
-**The two histories.** In one, a request is signed, the fleet is revoked, and the request comes again. In the other it comes for the first time after the revocation.
-The request, the cluster file and the servers' answers are the same. To refuse the first is to refuse every new name for ever, since the order stays in the file.
+**Cause.** A registrar remembered nothing, and no server has heard of such a host.
 
-**What is left to try.** Only memory tells them apart: the registrar would have to tell the servers of each enrollment as it signs it.
+**A wrong proof.** We had held that to refuse the old request is to refuse every new name for ever. An independent tester pointed out that a request could show that it is newer than the order.
+
+**Fix.** The registrar [keeps what it has signed](revoked-keys-return-after-a-retirement.md), and that entry weighs the tester's idea too.
+
+**Test.** `TestOrdersThatMatchNoLife` in `test/operator`.

@@ -10,4 +10,5 @@ Fixed.
 
 **Fix.** All statements take one way, `basis.passOn`.
 
-**Test.** The tester's script on the real programs fails without the fix, and passes with it. `TestLiarsCannotExpireWhatAQuietHoldKeepsOfARegistrarsHost` in `test/attack` also passes without the fix, so a test that shows the bug is still wanted.
+**Test.** The tester's script on the real programs fails without the fix, and passes with it. So does `TestAQuietHoldBringsBackTheHiddenEntriesOfARegistrarsHost` in `test/attack`.
+Our first test, in which only liars show the cut, passed without the fix, since their statements never took that second way.

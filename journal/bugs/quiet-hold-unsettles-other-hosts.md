@@ -19,4 +19,7 @@ It now takes three servers that stay away for a second round too, or that lie.
 
 **What we weighed.** Leaving out that peer would silence the true alarm, when the host is on hold and the peer is the fourth keeper. Naming the held lives in the sealed hold would tell a lying server at once who is suspected.
 
-**What is left to try.** A server could keep on its disk which peers have listed nothing below a cut, so that a restart does not bring the doubt back.
+**Two histories.** Three peers list epochs below a cut, and a fourth has not been heard since that cut. In one history the quiet hold covers that host, and the fourth keeps those epochs too. In the other it covers another host, and the fourth has erased.
+The server sees the same in both, for as long as it cannot read the hold. The test is such a case.
+
+**What is left to try.** A server could keep on its disk which peers have listed nothing below a cut. That would help only where it had heard the fourth before its restart, and was not built.

@@ -1,18 +1,18 @@
-# A repeated `publish` succeeds although an earlier revocation matches no life
+# A repeated `publish` succeeded although an earlier revocation matched no life
 
-Open.
-
-**Kind.** Security.
-
-**Effect.** If a misspelt revocation is published together with a later change, `publish` exits with 4 only the first time. Act on that code, and do not just repeat the command.
-
-**Shown by.** `TestOrdersThatMatchNoLife` in `test/operator`.
+Fixed.
 
 **Found by** an independent tester.
 
-**Cause.** `publish` [checks the revocations](misspelt-order-succeeds.md) of the file's last change, and those that the servers lacked.
+**How it showed.** A misspelt revocation was published together with a later change, and `publish` exited with 4 only the first time. If that run was interrupted, no run would check the name.
 
-**The two histories.** In one, the revocation and a hold are published together, and the command is repeated. In the other, the operator has heeded the 4 and found that the host is meant but has not written, and then
-publishes the same file again, for a server that was away. The file and the servers' answers are the same. To fail both is to fail every later `publish`, since a revocation is never taken back.
+**Cause.** `publish` [checked the revocations](misspelt-order-succeeds.md) of the file's last change, and those that the servers lacked. At a repeat they lack none.
 
-**What is left to try.** The authority could note in the cluster file that an order which matches nothing was meant.
+**A wrong proof.** We had held that to fail the repeat is to fail every later `publish`. An independent tester doubted that. It only fails that one file, as was always so when the revocation is its last change.
+
+**Fix.** Before it sends such a file, `publish` notes the servers' version in its identity folder, as `unchecked-orders`. A repeat with that file checks the same orders. A later file does not.
+We turned down a note in the cluster file that an order was meant, since earlier releases refuse a file with a new field.
+
+**Cost.** The note belongs to one identity. Another operator who publishes the same file afterwards is told only of its last change. If the note cannot be written, `publish` says so, and goes on.
+
+**Test.** `TestOrdersThatMatchNoLife` in `test/operator`.

@@ -1,17 +1,25 @@
-# A registrar can sign keys again that were revoked before they had written
+# A registrar signed keys again that were revoked before they had written
 
-Open.
+Fixed, for a registrar that keeps its folder. [One that does not](registrar-without-its-copies.md) has its own entry.
 
-**Kind.** Security.
+**Found by** an independent tester.
 
-**Effect.** If a host was revoked before its first write, `registrar reinstall` signs its old request. So does `registrar enroll`, once a later life of that name has written and been retired. Delete a host's old request when you revoke it.
+**How it showed.** A host was revoked before its first write. `registrar reinstall` signed its old request, and so did `registrar enroll` once a later life had written and been retired.
+A copy of the revoked keys saved as life 2, and the rebuild was `intact` with its line. That breaks promise 35.
 
-**Breaks.** 35.
+**Cause.** No server knows the keys of an unwritten life, and a registrar remembered nothing. [The earlier fix](unwritten-revoked-host-is-enrolled-again.md) therefore refused the name, and only until another life began.
 
-**Shown by.** `TestKeysThatWereRevokedUnwrittenAreNeverSignedAgain` in `test/operator`.
+**Fix.** A registrar keeps each new enrollment in its folder, under `signed`, before it hands that out. It refuses keys whose enrollment has since been revoked or stopped.
+The copy goes when the life is given notice, since the servers then know its keys. A copy can only cause a refusal, so an old folder leads to no wrong number.
 
-**Found by** an independent tester. A copy of the revoked keys saved as life 2, and the rebuild was `intact` with its line. The test takes the shorter way, by `reinstall`.
+| Option | |
+|---|---|
+| A request names the cluster file that it was made under | `keygen` has no such file, and a host's copy may be old. No earlier release's request could be signed after a revocation of the fleet. An order of `stop` is in no cluster file. |
+| A request and an order each have a date | An offline authority whose clock is a year ahead would shut new hosts out for a year. |
+| The servers keep what was signed | That covers every folder. But it is one more list that servers must store, pass on and bound against a stolen registrar, which was too much for a fix. |
+| **The registrar keeps it** | Chosen. It needs no clock, and changes no request and no message. |
 
-**Cause.** No server knows the keys of an unwritten life. [The earlier fix](unwritten-revoked-host-is-enrolled-again.md) therefore refuses the name, and only until another life begins.
+**Cost.** Each new enrollment is one small synced file. A host that was enrolled between the signing of its revocation and the publishing needs new keys, even if it has not installed that enrollment.
+If the folder cannot be written, the registrar says so and signs all the same, since earlier releases could run from one that is read-only.
 
-**What is left to try.** There was no time for an attempt. `enroll` could refuse such a name for ever, but that leaves `reinstall`. To cover both, the registrar would have to tell the servers of each enrollment as it signs it, as for [the fleet's revocation](fleets-revocation-misses-an-unwritten-host.md).
+**Tests.** `TestKeysThatWereRevokedUnwrittenAreNeverSignedAgain` and `unwritten-host-stays-out.txtar` in `test/operator`.

@@ -11,6 +11,6 @@ Fixed, until the name is reinstalled. [What follows that](revoked-keys-return-af
 **Fix.** `enroll` also refuses a name that is revoked and has no life, and one whose next number comes after an unwritten life that an order names. It takes `reinstall` then.
 An order for every host names none, and is [another matter](fleets-revocation-misses-an-unwritten-host.md).
 
-**Cost.** A name that was revoked by a slip needs `reinstall` for its first life. No server knows the keys of an unwritten life, so `reinstall` cannot check that the new ones differ.
+**Cost.** A name that was revoked by a slip needs `reinstall` for its first life.
 
 **Test.** `unwritten-host-stays-out.txtar` in `test/operator`.

@@ -235,7 +235,7 @@ func TestLiarsCannotExpireWhatAQuietHoldKeeps(t *testing.T) {
 	s := ownSite(t, everyone)
 	cut, held := s.host("cut").usual(t), s.host("held").usual(t)
 	s.publish(t, cut.CutAt(cut.at(2, 0).checkpoint), everyone)
-	s.placeQuietHold(t)
+	s.placeQuietHold(t, everyone)
 
 	liars := servers(0, 1, 2)
 	for _, shown := range []*trust.Cut{held.CutAt(held.at(3, 0).checkpoint), held.CutWhole()} {
@@ -273,20 +273,55 @@ func TestLiarsCannotExpireWhatAQuietHoldKeepsOfARegistrarsHost(t *testing.T) {
 	held := s.host("held")
 	held.Host = registrar.Enroll(held.name(), 1)
 	held.usual(t)
-	s.placeQuietHold(t)
+	s.placeQuietHold(t, everyone)
 
 	o := s.investigator(t).hearsFirst(servers(0, 1, 2), showCut(held.CutAt(held.at(3, 0).checkpoint))).rebuild(t, whole(held))
 	o.is(t, "intact; valid 1-60")
 	o.hasExpired(t, "")
 }
 
-func (s *site) placeQuietHold(t *testing.T) {
+// Promises 2 and 47. One server is down, so a cut only hides. A quiet hold overtakes it, and the servers' statements still show the cut.
+func TestAQuietHoldBringsBackTheHiddenEntriesOfARegistrarsHost(t *testing.T) {
+	t.Parallel()
+	s := marked.stoppedSite(t, everyone)
+	registrar := s.AddRegistrar("provisioning", "held*")
+	check(t, os.WriteFile(s.file, s.Cluster.Marshal(), 0o600))
+	s.start(t, everyone)
+	s.waitReady(t, everyone)
+	held := s.host("held")
+	held.Host = registrar.Enroll(held.name(), 1)
+	held.usual(t)
+
+	nine := everyone.Without(9)
+	s.stop(servers(9))
+	s.publish(t, held.CutAt(held.at(3, 0).checkpoint), nine)
+	s.placeQuietHold(t, nine)
+	for server := range nine.All() {
+		eventually(t, "a server has suspended the cut", func() bool {
+			epochs := 0
+			s.fetch(t, server, held.Stream(), wire.Checkpoints, func(f wire.Frame) error {
+				if f.Kind == wire.KindHeldCheckpoint {
+					epochs++
+				}
+				return nil
+			})
+			return epochs == 3
+		})
+	}
+	s.waitReady(t, nine)
+
+	o := s.investigator(t).rebuild(t, whole(held))
+	o.is(t, "intact; valid 1-60")
+	o.hasExpired(t, "")
+}
+
+func (s *site) placeQuietHold(t *testing.T, to disperse.Set) {
 	t.Helper()
 	hold := expiry.SealedHold{Revised: time.Now().Truncate(time.Second), StopsOthers: true}
 	hold.Sign(s.Cluster, s.Authority)
 	client := wire.NewClient(s.Cluster, wire.AsInvestigator(s.Investigator("*")))
 	defer client.Close()
-	for server := range everyone.All() {
+	for server := range to.All() {
 		check(t, client.Ask(patient(t), server, &wire.SealedHold{SealedHold: hold}, nil))
 	}
 }

@@ -94,7 +94,10 @@ func TestTheReleaseOfAQuietHoldWaitsForTheHoldThatReplacesIt(t *testing.T) {
 
 	signer.run("shardwitness hold" + atAuthority + "case-1 --hosts web-held --yes")
 	signer.run("cp /var/lib/shardwitness-authority/sealed-holds /media/exchange/")
-	operator.says(fails(publish), "released under a cluster file that this server lacks")
+	operator.says(fails(publish), "released under a cluster file that this server lacks", "was released may still be in force")
+	if said := operator.run("exec 2>&1\n" + fails(publish)); strings.Contains(said, "NOT IN FORCE") {
+		t.Errorf("no quiet hold is new, and publish says: %s", said)
+	}
 	signer.run("cp /var/lib/shardwitness-authority/cluster.json /media/exchange/")
 	operator.run(publish)
 	s.expectAges("web-held", "3 2 1")
@@ -206,4 +209,24 @@ func TestWithThreeServersDownASecondRoundOfExpiryErases(t *testing.T) {
 	signer.says(signStep+"--yes", "clears them to ERASE")
 	server.says(publishStep+"--timeout 3m", "are now erasing")
 	server.says(fails(askStep+" --only-erasing"), "no server that has answered is waiting")
+}
+
+// Promise 46. A clearance is signed, and then a hold that no server gets. Whoever publishes the clearance has that hold's file.
+func TestAClearanceIsNotPublishedBesideALaterHold(t *testing.T) {
+	t.Parallel()
+	s := deploy(t, 2)
+	server, signer := s.on("server 3")[0], s.on("the authority")[0]
+	s.plantPast([]oldLife{{"web-old", []int{120, 110, 95, 1}}})
+	server.run(askStep)
+	signer.run(signStep + "--by-servers-dates --yes")
+	away := s.on("each server")[9]
+	away.stop()
+	server.run(publishStep + "--timeout 3m || test $? = 3")
+	server.run(askStep + " --only-erasing")
+	signer.run(signStep + "--yes")
+
+	signer.run("shardwitness hold" + atAuthority + "case-1 --hosts web-old --yes")
+	signer.run("cp /var/lib/shardwitness-authority/cluster.json /media/exchange/")
+	server.says(fails(publishStep+"--cluster /media/exchange/cluster.json --timeout 3m"), "the clearance to erase was not published")
+	server.says(askStep+" --only-erasing", "Erasing waits on 9 of ten servers")
 }

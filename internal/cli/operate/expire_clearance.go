@@ -15,6 +15,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -83,6 +84,9 @@ func publishClearance(cmd *cobra.Command, client *wire.Client, clearance *expiry
 	if clearance == nil {
 		return nil
 	}
+	if err := checkClearanceIsCurrent(clearance, client.Known()); err != nil {
+		return err
+	}
 	faults := cutting.PublishClearance(cmd.Context(), client, clearance, patience)
 	lacking := sayFaults(cmd, &faults)
 	if len(lacking) > 0 {
@@ -93,6 +97,17 @@ func publishClearance(cmd *cobra.Command, client *wire.Client, clearance *expiry
 		command.Say(cmd, "Erasing still waits on %d of ten servers, for orders that are not in this clearance: 'expire ask --only-erasing' begins a new one.", waiting)
 	} else {
 		command.Say(cmd, "The servers that were waiting are now erasing.")
+	}
+	return nil
+}
+
+// checkClearanceIsCurrent refuses a clearance that may be older than a hold which the publisher can see. The servers may lack that hold.
+func checkClearanceIsCurrent(clearance *expiry.Clearance, known trust.Known) error {
+	for _, file := range known.All() {
+		if file.Digest() != clearance.ClusterFile && len(file.Holds) > 0 {
+			return fmt.Errorf("the clearance to erase was not published: it was signed under the cluster file %s, but there is also %s, which has a legal hold. "+
+				"Publish the authority's newest, and begin again with 'shardwitness expire ask'", clearance.ClusterFile.Short(), command.DescribeFile(file))
+		}
 	}
 	return nil
 }

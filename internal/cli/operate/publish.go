@@ -69,6 +69,7 @@ never written. The revocation is in force, but its name may be misspelt.`,
 			if err := publishHoldsBeforeReleases(cmd, client, holds, given, before, s.timeout); err != nil {
 				return err
 			}
+			newlyRevoked := ordersToCheck(cmd, s.identity, given, before)
 			answers := publishToAll(cmd.Context(), client, given, s.timeout)
 			holdsErr := publishSealedHolds(cmd, client, holds, s.timeout)
 			if cmd.Context().Err() != nil {
@@ -84,7 +85,7 @@ never written. The revocation is in force, but its name may be misspelt.`,
 					s.clusterFile, given.Version, newest.Version)
 			}
 			publishErr := worseOf(cmd, reportPublished(cmd, given, answers), checkPurges(cmd, client, takersOf(answers), s.timeout))
-			matchErr := checkOrdersMatch(cmd, client, takersOf(answers), newlyRevoked(given, before), s.timeout)
+			matchErr := checkOrdersMatch(cmd, client, takersOf(answers), newlyRevoked, s.timeout)
 			return worseOf(cmd, matchErr, worseWithHolds(cmd, publishErr, holdsErr))
 		},
 	}

@@ -3,6 +3,7 @@ package operate
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/cli/command"
 	"github.com/shardwitness/shardwitness/internal/cutting"
+	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -21,10 +23,37 @@ import (
 // exitUnmatched is the exit code for an order that is published, and matches no life.
 const exitUnmatched = 4
 
-// newlyRevoked returns the registrars' lives that a file revokes by its last change, or
-// by one that the servers lacked in their answers. The number zero stands for a whole host.
-func newlyRevoked(given *trust.Cluster, before []answer) (lives []trust.LifeName) {
+// uncheckedFile is in the publisher's identity folder. It has the digest of a cluster file,
+// and the version that the servers had before that file was first published.
+const uncheckedFile = "unchecked-orders"
+
+// ordersToCheck returns the lives that a file revokes by its last change, or by one that the servers lacked
+// when this identity first published it. So a repeat checks the same orders, although the servers now have them.
+//
+// It comes before the file is sent, since the command may then be interrupted. A note that cannot be kept delays no revocation.
+func ordersToCheck(cmd *cobra.Command, identityDir string, given *trust.Cluster, before []answer) []trust.LifeName {
+	name, digest := filepath.Join(identityDir, uncheckedFile), given.Digest()
 	lastOld := min(versionInForce(before), given.Version-1)
+	note, _ := durable.ReadFile(durable.OS, name) // there may be none
+	var notedFile string
+	var notedVersion uint32
+	if _, err := fmt.Sscan(string(note), &notedFile, &notedVersion); err == nil && notedFile == digest.String() {
+		return revokedAfter(given, min(lastOld, notedVersion))
+	}
+
+	lives := revokedAfter(given, lastOld)
+	// Without answers every old order would count as new, and a repeat would fail for slips that were dealt with long ago.
+	isWorthNoting := len(before) > 0 && len(lives) > len(revokedAfter(given, given.Version-1))
+	if isWorthNoting {
+		if err := durable.WriteFile(durable.OS, name, fmt.Appendf(nil, "%s %d\n", digest, lastOld)); err != nil {
+			command.Say(cmd, "A repeat of this command will not check the names in all new revocations again: %v.", err)
+		}
+	}
+	return lives
+}
+
+// revokedAfter returns the registrars' lives that a file revokes since a version. The number zero stands for a whole host.
+func revokedAfter(given *trust.Cluster, lastOld uint32) (lives []trust.LifeName) {
 	for _, order := range given.Revocations {
 		if order.Since <= lastOld {
 			continue

@@ -159,7 +159,10 @@ func areHeldPurgesPublished(ctx context.Context, client *wire.Client, holds expi
 	return areShown.Load()
 }
 
-var errNotInForce = errors.New("a new quiet hold is NOT IN FORCE against what was signed before it: publish again")
+var (
+	errNotInForce  = errors.New("a new quiet hold is NOT IN FORCE against what was signed before it: publish again")
+	errNotReleased = errors.New("a quiet hold that was released may still be in force: publish again, with the authority's newest cluster file")
+)
 
 // publishSealedHolds fails unless seven servers have them. Any six peers of another then include an honest one of those.
 func publishSealedHolds(cmd *cobra.Command, client *wire.Client, holds expiry.SealedHolds, patience time.Duration) error {
@@ -173,16 +176,30 @@ func publishSealedHolds(cmd *cobra.Command, client *wire.Client, holds expiry.Se
 	case having == disperse.Servers:
 		command.Say(cmd, "All ten servers have the sealed holds.")
 		return nil
-	case having < disperse.Quorum:
+	case !arePlacedOnSeven(holds, &faults):
 		return fmt.Errorf("only %d servers have the sealed holds, so %w", having, errNotInForce)
+	case having < disperse.Quorum:
+		return fmt.Errorf("only %d servers have the sealed holds, so %w", having, errNotReleased)
 	}
 	return command.ExitError{Code: exitPartial, Err: fmt.Errorf("%d of ten servers have the sealed holds, which is enough. The others (%s) get them from their peers",
 		having, strings.Join(lacking, ", "))}
 }
 
+// arePlacedOnSeven leaves the releases out. A server that lacks one only keeps too much.
+func arePlacedOnSeven(holds expiry.SealedHolds, faults *expiry.Faults) bool {
+	having := 0
+	for _, fault := range faults {
+		if _, lacksOnlyReleases := errors.AsType[cutting.ReleaseFault](fault); fault == nil || lacksOnlyReleases {
+			having++
+		}
+	}
+	isPlaced := func(hold *expiry.SealedHold) bool { return !hold.IsReleased }
+	return having >= disperse.Quorum || !slices.ContainsFunc(holds, isPlaced)
+}
+
 // worseWithHolds is worseOf for a command that has also called publishSealedHolds.
 func worseWithHolds(cmd *cobra.Command, err, holdsErr error) error {
-	if errors.Is(holdsErr, errNotInForce) {
+	if errors.Is(holdsErr, errNotInForce) || errors.Is(holdsErr, errNotReleased) {
 		return worseOf(cmd, holdsErr, err)
 	}
 	return worseOf(cmd, err, holdsErr)

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardwitness/shardwitness/internal/cli/command"
+	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/registrar"
@@ -32,7 +34,8 @@ func Commands() []*cobra.Command {
 		Short: "Enroll, reinstall or retire hosts, while the authority stays offline",
 		Long: `A registrar is a key that a provisioning system holds. Make it with 'keygen
 registrar', have the authority run 'delegate', and 'install' what that prints.
-It keeps no state, and asks the servers each time.
+It asks the servers each time which lives a host has had. They do not know keys
+that have yet to write, so it keeps what it signs in its folder, under 'signed'.
 
 Each command is safe to repeat. A host that fails is named, and keeps no other
 from succeeding. The exit code is then 3 if too few servers have answered, and
@@ -179,6 +182,12 @@ func withRegistrar(cmd *cobra.Command, run func(r *registrar.Registrar, args []s
 		client.Refresh(cmd.Context())
 		r := registrar.New(client, id.Link(), patience, time.Now)
 		defer r.Close()
+		var said sync.Once
+		r.KeepCopiesIn(durable.OS, dir, func(err error) {
+			said.Do(func() {
+				command.Say(cmd, "What is signed cannot be kept (%v). So if a host is revoked before it has written, delete its request, which could be signed again.", err)
+			})
+		})
 		return run(r, args)
 	}
 	return cmd
