@@ -24,7 +24,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [false-hosts-take-half-a-relay.md](false-hosts-take-half-a-relay.md) | A stolen registrar's false hosts take half of a relay's places |
 | [few-true-clocks-misdate-records.md](few-true-clocks-misdate-records.md) | Records get wrong dates while fewer than five peers tell the true time |
 | [findings-for-files-without-lost-lines.md](findings-for-files-without-lost-lines.md) | Harmless changes of a folder can give findings |
-| [fleets-revocation-misses-an-unwritten-host.md](fleets-revocation-misses-an-unwritten-host.md) | After `revoke host '*'`, a registrar signs the keys of a host that had not yet written |
 | [flood-within-its-declared-rate.md](flood-within-its-declared-rate.md) | A flood within its declared rate can fill a host's buffer |
 | [floods-share-a-full-link.md](floods-share-a-full-link.md) | A flood gets a quarter of a link that the other hosts alone would fill |
 | [grants-grow-slowly-far-apart.md](grants-grow-slowly-far-apart.md) | Repair is slow between sites that are very far apart |
@@ -65,13 +64,12 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [quiet-hold-shows-as-a-version.md](quiet-hold-shows-as-a-version.md) | A quiet hold can show as a cluster file that changes nothing |
 | [quiet-hold-unsettles-other-hosts.md](quiet-hold-unsettles-other-hosts.md) | A quiet hold can make servers doubt the expired entries of other hosts |
 | [ready-on-an-old-comparison.md](ready-on-an-old-comparison.md) | Among 40,000 hosts, a server says `ready` on a comparison that is older than half a minute |
+| [registrar-without-its-copies.md](registrar-without-its-copies.md) | A registrar that lacks its copies can sign revoked keys that had not yet written |
 | [relay-cannot-tell-a-host-from-thieves.md](relay-cannot-tell-a-host-from-thieves.md) | A crowded relay turns away the largest batch of a host that looks like the thieves |
 | [relays-clocks-slow-repair.md](relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
 | [relays-keep-three-servers-unsettled.md](relays-keep-three-servers-unsettled.md) | Relays that deliver to seven servers keep the others unsettled under load |
 | [removed-log-written-to-later.md](removed-log-written-to-later.md) | Lines that were added to a removed log after it was closed left later windows intact |
-| [repeated-publish-forgets-a-misspelt-order.md](repeated-publish-forgets-a-misspelt-order.md) | A repeated `publish` succeeds although an earlier revocation matches no life |
 | [retiring-leaves-windows-open.md](retiring-leaves-windows-open.md) | Two rare cases kept a registrar's host `open` |
-| [revoked-keys-return-after-a-retirement.md](revoked-keys-return-after-a-retirement.md) | A registrar can sign keys again that were revoked before they had written |
 | [rewritten-mapped-log-is-not-read.md](rewritten-mapped-log-is-not-read.md) | A mapped log that is rewritten to the same length in a stop is not read again |
 | [rival-valid-while-all-holders-are-away.md](rival-valid-while-all-holders-are-away.md) | A thief's epoch is valid while every honest holder of the host's is away |
 | [rival-valid-while-the-epoch-after-a-crash-is-awaited.md](rival-valid-while-the-epoch-after-a-crash-is-awaited.md) | A thief's batch is valid while the host's epoch after a crash is awaited |
@@ -153,6 +151,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [census-with-a-contested-cut.md](census-with-a-contested-cut.md) | One liar could have `hosts` call a life on hold expired |
 | [census-with-missing-objects.md](census-with-missing-objects.md) | `hosts` can show an earlier last entry than was saved, if objects are missing |
 | [challenges-of-many-hosts-collapse.md](challenges-of-many-hosts-collapse.md) | An emitter of thousands of hosts that fell 10 s behind never saved again |
+| [clearance-goes-out-beside-a-later-hold.md](clearance-goes-out-beside-a-later-hold.md) | `expire publish` sent a clearance although its own cluster file had a later hold |
 | [clock-ahead-puts-off-expiry.md](clock-ahead-puts-off-expiry.md) | Four clocks that were ahead put off a life's expiry |
 | [clock-ahead-stops-moves.md](clock-ahead-stops-moves.md) | A clock that was ahead for one commit keeps all later segments from moving |
 | [cluster-file-fills.md](cluster-file-fills.md) | Revocations can fill the cluster file, and then no breach can be answered |
@@ -225,6 +224,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [fleet-run-omits-a-lost-host.md](fleet-run-omits-a-lost-host.md) | Runs over the fleet left out a host that a rebuild calls damaged |
 | [fleets-grant-buries-a-read.md](fleets-grant-buries-a-read.md) | A grant for the whole fleet could push the record of a read out of the log |
 | [fleets-rebuild-waits-for-other-writers.md](fleets-rebuild-waits-for-other-writers.md) | `rebuild --all` waited for whatever else wrote to its file system |
+| [fleets-revocation-misses-an-unwritten-host.md](fleets-revocation-misses-an-unwritten-host.md) | After `revoke host '*'`, a registrar signed the keys of a host that had not yet written |
 | [flood-after-a-start-in-an-outage.md](flood-after-a-start-in-an-outage.md) | A flood can fill the buffer of a run that begins in an outage |
 | [flood-in-an-outage.md](flood-in-an-outage.md) | A flood during an outage delays other inputs afterwards |
 | [flood-on-a-narrow-link.md](flood-on-a-narrow-link.md) | On a narrow link, a flood of datagrams passed the time between its batches off as outages |
@@ -340,6 +340,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [late-saves-starve-a-host.md](late-saves-starve-a-host.md) | A host fell ever further behind while each save took three seconds |
 | [later-epoch-takes-a-forks-numbers.md](later-epoch-takes-a-forks-numbers.md) | A thief's later epoch was valid at the numbers of a fork |
 | [later-receipts-file-settles-nothing.md](later-receipts-file-settles-nothing.md) | A receipts file settled only the rivals of its own epoch |
+| [later-stop-lets-other-keys-in.md](later-stop-lets-other-keys-in.md) | After a `stop` of a later number, routine enrollment signed any keys for that host |
 | [liar-and-a-narrow-link.md](liar-and-a-narrow-link.md) | One liar keeps a large epoch from a very narrow link, or keeps that server unready |
 | [liar-keeps-a-revoked-life-open.md](liar-keeps-a-revoked-life-open.md) | One liar keeps later windows open for a life that crashed and was revoked |
 | [liar-shows-a-cut-from-before-a-quiet-hold.md](liar-shows-a-cut-from-before-a-quiet-hold.md) | A liar who had cuts from before a quiet hold could have a rebuild call held entries expired |
@@ -512,6 +513,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [relays-hang-up-on-a-backlog.md](relays-hang-up-on-a-backlog.md) | Honest relays hung up on a host that was saving its backlog |
 | [relays-hold-a-host.md](relays-hold-a-host.md) | Hostile relays could delay a host without bound |
 | [relays-that-save-a-little.md](relays-that-save-a-little.md) | Relays that all save a little hold a batch for minutes |
+| [release-is-called-a-hold-not-in-force.md](release-is-called-a-hold-not-in-force.md) | `publish` said that a new quiet hold was not in force, when only a release was refused |
 | [release-overtakes-the-next-hold.md](release-overtakes-the-next-hold.md) | Making a quiet hold public could purge the held entries |
 | [relp-drops-what-a-dead-client-sent.md](relp-drops-what-a-dead-client-sent.md) | The unread messages of a RELP client that died were dropped with no note |
 | [relp-messages-lost-at-a-shutdown.md](relp-messages-lost-at-a-shutdown.md) | RELP messages were lost at a shutdown with no note |
@@ -525,6 +527,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [repaired-entries-outlive-their-cut.md](repaired-entries-outlive-their-cut.md) | Repaired entries stay in the files after their cut |
 | [repeated-enrolling.md](repeated-enrolling.md) | Repeating the steps that enroll hosts can leave new ones out |
 | [repeated-flag.md](repeated-flag.md) | `hold --hosts a --hosts b` held only b |
+| [repeated-publish-forgets-a-misspelt-order.md](repeated-publish-forgets-a-misspelt-order.md) | A repeated `publish` succeeded although an earlier revocation matched no life |
 | [repeated-search-covers-a-stopped-host.md](repeated-search-covers-a-stopped-host.md) | A repeated search named no stop after the end of its first run |
 | [repeated-search-keeps-a-refuted-result.md](repeated-search-keeps-a-refuted-result.md) | A repeated search said `intact` with no hit, over a saved match |
 | [repeated-search-misses-a-hit.md](repeated-search-misses-a-hit.md) | A repeated search exited with 0 over a match that was saved before it began |
@@ -561,6 +564,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [revocation-hides-a-lost-tail.md](revocation-hides-a-lost-tail.md) | A revocation made a window intact although its entries were lost |
 | [revocation-makes-a-gap.md](revocation-makes-a-gap.md) | A revocation makes an honest host `damaged` |
 | [revoked-key-keeps-windows-open.md](revoked-key-keeps-windows-open.md) | A crashed life that is revoked by its key keeps later windows open |
+| [revoked-keys-return-after-a-retirement.md](revoked-keys-return-after-a-retirement.md) | A registrar signed keys again that were revoked before they had written |
 | [revoked-life-hid-a-running-one.md](revoked-life-hid-a-running-one.md) | A revoked life hid the true one from `watch` and `hosts` |
 | [rewritten-between-the-same-ends.md](rewritten-between-the-same-ends.md) | A log that was rewritten between the same ends left no finding |
 | [rival-agreed-while-disks-are-away.md](rival-agreed-while-disks-are-away.md) | While their disks are not mounted, servers agree on a rival of a confirmed entry |

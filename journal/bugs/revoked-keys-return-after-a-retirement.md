@@ -19,7 +19,7 @@ The copy goes when the life is given notice, since the servers then know its key
 | The servers keep what was signed | That covers every folder. But it is one more list that servers must store, pass on and bound against a stolen registrar, which was too much for a fix. |
 | **The registrar keeps it** | Chosen. It needs no clock, and changes no request and no message. |
 
-**Cost.** Each new enrollment is one small synced file. A host that was enrolled between the signing of its revocation and the publishing needs new keys, even if it has not installed that enrollment.
+**Cost.** Each new enrollment is one small synced file. On four cores of a busy machine, 10,000 in one command took 46 s, against 32 s before, in one run each. A host that was enrolled between the signing of its revocation and the publishing needs new keys, even if it has not installed that enrollment.
 If the folder cannot be written, the registrar says so and signs all the same, since earlier releases could run from one that is read-only.
 
 **Tests.** `TestKeysThatWereRevokedUnwrittenAreNeverSignedAgain` and `unwritten-host-stays-out.txtar` in `test/operator`.
