@@ -13,12 +13,20 @@ import (
 
 // R25. Lines come and go while the emitter is not looking, and the log still fits its position afterwards.
 func TestLinesThatAreCutOffUnseenAreNotedByTheirTraces(t *testing.T) {
+	const (
+		changed      = "changed without growing"
+		orCompressed = changed + "|a compressed copy"
+		// A long pause has the copy searched for too, and only the first warning of a second is logged.
+		orFound   = changed + "|rotated unseen to"
+		elsewhere = "copytruncate\nolddir old\ncreateolddir"
+	)
 	runOnHosts(t, map[string]func(*emitRig){
 		"cut-back":               logIsCutBackBetweenTwoLooks,
-		"copied-elsewhere":       emptyLogIsRotatedBetweenTwoLooks("copytruncate\nolddir old\ncreateolddir"),
-		"copied-slowly":          emptyLogIsRotatedBetweenTwoLooks("copytruncate\nolddir old\ncreateolddir\npostrotate\nsleep 0.5\nendscript"),
-		"compressed":             emptyLogIsRotatedBetweenTwoLooks("copytruncate\ncompress"),
-		"compressed-and-written": emptyLogIsRotatedBetweenTwoLooks("copytruncate\ncompress", "a", "b"),
+		"copied-elsewhere":       emptyLogIsRotatedBetweenTwoLooks(orFound, elsewhere),
+		"copied-slowly":          emptyLogIsRotatedBetweenTwoLooks(orFound, elsewhere+"\npostrotate\nsleep 0.5\nendscript"),
+		"copy-removed":           emptyLogIsRotatedBetweenTwoLooks(changed, elsewhere+"\npostrotate\nrm \"$2\"\nendscript"),
+		"compressed":             emptyLogIsRotatedBetweenTwoLooks(orCompressed, "copytruncate\ncompress"),
+		"compressed-and-written": emptyLogIsRotatedBetweenTwoLooks(orCompressed, "copytruncate\ncompress", "a", "b"),
 		"refilled-after-a-kill":  logIsCompressedAndRefilledAfterAKill,
 		"renamed":                renamingAndCompressingLeavesNoNote,
 	})
@@ -121,7 +129,7 @@ func logIsCutBackBetweenTwoLooks(r *emitRig) {
 	r.expectTroubles(r.expect("a", "b"), "cut at 2")
 }
 
-func emptyLogIsRotatedBetweenTwoLooks(directives string, later ...string) func(*emitRig) {
+func emptyLogIsRotatedBetweenTwoLooks(warnings, directives string, later ...string) func(*emitRig) {
 	return func(r *emitRig) {
 		r.followAnEmptyLog()
 		r.betweenTwoLooks(func() {
@@ -131,7 +139,7 @@ func emptyLogIsRotatedBetweenTwoLooks(directives string, later ...string) func(*
 				r.appendTo("app.log", line+"\n")
 			}
 		})
-		r.logged(`(changed without growing|a compressed copy|rotated unseen to)`) // only the first warning of a second is logged
+		r.logged("(" + warnings + ")")
 		r.untilSaved(3 + len(later))
 		r.stop()
 		r.start("--follow", r.path("app.log")) // this start must not say it again

@@ -3,8 +3,12 @@
 package test
 
 import (
+	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -102,37 +106,143 @@ func TestNULsThatAreCutOffAreNotedUnlessTheyWerePadding(t *testing.T) {
 			}
 		})
 	}
-	tests["wiped-and-left"] = func(r *emitRig) {
-		wiped := absence{followed: "a.log", before: `echo banner >a.log`, during: `echo unseen >>a.log; dd if=/dev/zero of=a.log bs=7 seek=1 count=1 conv=notrunc status=none`}
-		findings := r.sourceFindings(wiped.play(r, true))
-		knownbug.Expect(r, "a wiped line has no finding while its NULs stay", func(t testing.TB) {
-			if len(findings) == 0 {
-				t.Error("no loss is noted")
-			}
-		})
-	}
 	runOnHosts(t, tests)
 }
 
-func TestALogThatIsSizedByASpaceIsReadAsItIsFilled(t *testing.T) {
-	r := oneHostRig(t)
-	file, err := os.Create(r.path("app.log"))
-	must(t, err)
-	defer file.Close()
-	write := func(text string, at int) {
-		_, err := file.WriteAt([]byte(text), int64(at))
-		must(t, err)
+func TestALineThatIsOverwrittenWithNULsIsNotedWhileTheyStay(t *testing.T) {
+	t.Parallel()
+	const wipe = `echo unseen >>a.log; dd if=/dev/zero of=a.log bs=7 seek=1 count=1 conv=notrunc status=none`
+	after := func(r *emitRig, commands string, isStop bool) (report string) {
+		return absence{followed: "a.log", before: `echo banner >a.log`, during: commands}.play(r, isStop)
 	}
-	write(" ", 4095)
-	write("first\n", 0)
-	r.start("--follow", file.Name())
-	r.untilRebuilt("first")
-	write("second\n", len("first\n"))
-	r.stop()
-	entries, _ := r.rebuilt(0)
-	knownbug.Expect(t, "a log that is sized by a space is not read as it is filled", func(t testing.TB) {
-		if len(entries) < 2 {
-			t.Errorf("the stream has %q", entries)
-		}
+	runOnHosts(t, map[string]func(*emitRig){
+		"stopped":        func(r *emitRig) { r.expectKinds(after(r, wipe, true), rebuild.SourceCut) },
+		"room-to-a-page": func(r *emitRig) { r.expectKinds(after(r, `truncate -s 4096 a.log`, true)) },
+		"room-of-a-page": func(r *emitRig) {
+			r.expectKinds(after(r, `truncate -s +4096 a.log; echo b | dd of=a.log bs=7 seek=1 conv=notrunc status=none`, true))
+		},
+		"room-of-no-page": func(r *emitRig) { r.expectKinds(after(r, `truncate -s 1000000 a.log`, true)) },
+		"running": func(r *emitRig) {
+			r.appendTo("app.log", "first\n")
+			r.start("--follow", r.path("app.log"))
+			r.untilSaved(1)
+			r.appendTo("app.log", "second\n\x00\x00\x00\x00\x00\x00")
+			r.logged(`(has grown by NULs)`)
+			r.stop()
+			r.start("--follow", r.path("app.log")) // this start must not say it again
+			r.untilRebuilt("second")
+			r.stop()
+			if cuts := r.countTroubles(r.expect("first", "second"), rebuild.SourceCut); cuts != 1 {
+				r.Errorf("there are %d notes", cuts)
+			}
+		},
+		"made-to-look-like-room": func(r *emitRig) {
+			findings := r.sourceFindings(after(r, wipe+`; truncate -s 4096 a.log`, true))
+			knownbug.Expect(r, "a wiped line has no finding while its NULs look like room for later ones", func(t testing.TB) {
+				if len(findings) == 0 {
+					t.Error("no loss is noted")
+				}
+			})
+		},
 	})
+}
+
+func TestALogThatIsSizedByAnyByteIsReadAsItIsFilled(t *testing.T) {
+	t.Parallel()
+	fill := func(lastByte string, sizes ...int) func(*emitRig) {
+		return func(r *emitRig) {
+			file, err := os.Create(r.path("app.log"))
+			must(r, err)
+			defer file.Close()
+			var lines []string
+			end := 0
+			write := func(text string, at int) {
+				_, err := file.WriteAt([]byte(text), int64(at))
+				must(r, err)
+			}
+			log := func(line string) {
+				write(line+"\n", end)
+				lines, end = append(lines, line), end+len(line)+1
+			}
+			write(lastByte, sizes[0]-1)
+			log("first")
+			r.start("--follow", file.Name())
+			r.untilRebuilt("first")
+			for _, size := range sizes {
+				write(lastByte, size-1)
+				log(fmt.Sprint("in ", size))
+				r.untilRebuilt(lines[len(lines)-1])
+			}
+			r.stop()
+			log("while down")
+			r.start("--follow", file.Name())
+			r.untilRebuilt("while down")
+			must(r, file.Truncate(int64(end)))
+			log("last")
+			r.untilRebuilt("last")
+			r.stop()
+			r.expectKinds(r.expect(lines...))
+		}
+	}
+	runOnHosts(t, map[string]func(*emitRig){
+		"space":   fill(" ", 4096),
+		"grown":   fill("x", 4097, 8193, 1<<20+1),
+		"newline": fill("\n", 32<<20),
+		"line-that-ends-in-nuls": func(r *emitRig) {
+			lines := []string{"a" + strings.Repeat("\x00", 8191), strings.Repeat("\x00", 8)}
+			r.appendTo("app.log", "")
+			r.start("--follow", r.path("app.log"))
+			for i, line := range lines {
+				r.appendTo("app.log", line+"\n")
+				r.untilSaved(i + 1)
+			}
+			r.stop()
+			r.expectKinds(r.expect(lines...))
+		},
+	})
+}
+
+func TestAMappedLogThatIsRewrittenAndClosedInAStopIsReadAgain(t *testing.T) {
+	t.Parallel()
+	rewrite := func(isEmptiedFirst bool) func(*emitRig) {
+		return func(r *emitRig) {
+			const oldText, newText = "old line\n", "new line\n"
+			file, err := os.Create(r.path("app.log"))
+			must(r, err)
+			defer file.Close()
+			write := func(text string, size int) {
+				_, err := file.WriteAt([]byte(text), 0)
+				must(r, err)
+				must(r, file.Truncate(int64(size)))
+			}
+			write(oldText, 1<<20)
+			r.start("--follow", file.Name())
+			r.untilSaved(1)
+			r.stop()
+			time.Sleep(fileTick)
+			if isEmptiedFirst {
+				must(r, file.Truncate(0))
+			}
+			write(newText, len(newText))
+			r.start("--follow", file.Name())
+			r.untilTrouble(rebuild.SourceCut)
+			r.appendTo("app.log", "last\n")
+			r.untilRebuilt("last")
+			r.stop()
+			entries, _ := r.rebuilt(0)
+			isReadAgain := func(t testing.TB) {
+				if !slices.Equal(entries, []string{"old line", "new line", "last"}) {
+					t.Errorf("the stream has %q", entries)
+				}
+			}
+			var system unix.Statfs_t
+			must(r, unix.Statfs(file.Name(), &system))
+			if isEmptiedFirst && system.Type == unix.EXT4_SUPER_MAGIC {
+				isReadAgain(r)
+			} else {
+				knownbug.Expect(r, "a start takes a rewritten mapped log for one that was only closed", isReadAgain)
+			}
+		}
+	}
+	runOnHosts(t, map[string]func(*emitRig){"begun-anew": rewrite(true), "in-place": rewrite(false)})
 }

@@ -9,7 +9,7 @@ Fixed.
 **Fix.** The position says whether the file ends in NULs, and whether those are known to be padding. Such a start then goes on at its offset. NULs that are not known to be padding [give a note](unfilled-padding-gives-a-finding.md), and no repetition.
 
 **Cost.** The position of such a file has 80 bytes, which earlier releases refuse. Their positions lack the two flags, so the stop for the upgrade itself is not covered.
-A line that is put into the padding and cut off with it in one stop is [like none](line-cut-off-unseen.md).
+A line that is put into the padding and cut off with it in one stop is [like none](line-cut-off-unseen.md). A log that was also rewritten to the same length [is not always read again](rewritten-mapped-log-is-not-read.md).
 
 **Test.** `TestNULsThatAreCutOffAreNotedUnlessTheyWerePadding`, in its case `padding-stopped`.
 

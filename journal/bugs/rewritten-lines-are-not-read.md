@@ -11,7 +11,7 @@ The spools must be the same (`TestAPositionTellsNothingOfTheText`). A thief has 
 two apart would tell him whether A, which is gone, was his guess. No key or short checksum changes that.
 
 To read B in the second history is therefore to repeat it in the first. Every restart would then seal each busy log again from its start, and promise 10 would mean nothing.
-The file's blocks on the disk would be a sign that does not depend on the text. But a file system may give the same ones out again or move them, so we did not build on that.
+The file's blocks on the disk would be a sign that does not depend on the text. But a file system may give the same ones out again or move them, so we built on that [only for mapped logs](rewritten-mapped-log-is-not-read.md).
 
 **Test.** `TestALogThatIsRewrittenWhileTheEmitterIsDownIsNoted`, and `TestALogThatHasOnlyGrownIsNeverTakenForRewritten` for the first history.
 

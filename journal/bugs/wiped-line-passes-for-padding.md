@@ -2,7 +2,7 @@
 
 Open. Part of it is fixed.
 
-**Effect.** If a log's last lines are overwritten with NULs before they are read, there is no finding until those are cut off. In a log that is known to have its size beforehand, there is none at all.
+**Effect.** If a log's last lines are overwritten with NULs before they are read, and those look like room for later lines, there is no finding until they are cut off. They look so if they are 4 KiB or more, make up whole pages, or are in a log that was empty. In a log that is known to have its size beforehand, there is none at all.
 
 **Breaks.** 10.
 
@@ -15,12 +15,21 @@ Open. Part of it is fixed.
 **Fix.** NULs that are cut off give `cut`, unless text has been seen to come in their place, or the file had a whole number of 4 KiB pages when its first text was found. No line is repeated.
 The first exception alone would give a false finding for a mapped log that gets no line after the emitter's first look.
 
+A second fix notes NULs that stay. They give `cut` after a second, or at a stop, unless they may be a writer's room: the log was empty or is known to have its size beforehand, they are 4 KiB or more,
+or its size or its growth is a whole number of pages. The second's wait is for a writer that makes room for each line, and fills it at once.
+
 **What failed.** At first a start noted that only if the log had not grown. The test then appended a line before the first look, and got no note.
 
-**Cost.** [Some honest padding gives `cut` too](unfilled-padding-gives-a-finding.md).
+**Cost.** [Some honest padding gives `cut` too](unfilled-padding-gives-a-finding.md). So does room of under 4 KiB that a writer leaves unused for a second, until the emitter has once seen it filled.
 
-**What is left.** While the NULs stay, the file is the same as one whose writer has made room and not used it yet. A note after some time would be a false alarm for every quiet mapped log, and was not built.
+**What is left.** These two histories, each between two looks at a log that has `a`, leave the same bytes and size, and any times:
 
-**Shown by.** `TestNULsThatAreCutOffAreNotedUnlessTheyWerePadding`, whose case `wiped-and-left` shows what is left.
+1. `x` is appended and overwritten with NULs, and the log is made a page long.
+2. A writer makes the log a page long, to map it.
+
+A note for the first would be a false alarm for every quiet mapped log. Likewise, a line that is put into a mapping and wiped there leaves nothing. Nobody else has checked this argument.
+A wiped line that another follows before the next look is sealed as NULs before that one, like any text that is changed before it is read.
+
+**Shown by.** `TestALineThatIsOverwrittenWithNULsIsNotedWhileTheyStay`, whose case `made-to-look-like-room` shows what is left. `TestNULsThatAreCutOffAreNotedUnlessTheyWerePadding` shows the first fix.
 
 **Found by** an independent tester.

@@ -125,7 +125,7 @@ func (f *follower) goOnAfterTruncation(l *logFile, all []version, readSize int64
 	l.at, l.size, l.longest, l.searched = place{}, 0, 0, 0
 	l.isDue, l.isAtRest = false, false
 	l.seen, l.check, l.padding = stamp{}, recheck{}, padding{}
-	l.nuls, l.endsInNULs, l.isSizedAhead = nulRun{}, false, false
+	l.nuls, l.wipedSince, l.endsInNULs, l.isSizedAhead = nulRun{}, time.Time{}, false, false
 	l.hasUnnotedChange, l.resumed = false, nil // this note covers them
 	l.horizon = horizon
 	if info, err := l.file.Stat(); err == nil { // or the next start would see this change again

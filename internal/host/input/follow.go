@@ -25,7 +25,7 @@ import (
 //
 // This file has its main loop. rotation.go and moved.go find its files, succession.go decides which
 // it opens, and owners.go keeps it from those of other followers. read.go and padding.go read them, copies.go,
-// unseen.go and recheck.go deal with truncation, left.go closes them, closed.go, nameless.go and removed.go watch them after that, and resume.go is for a start.
+// unseen.go and recheck.go deal with truncation, left.go closes them, closed.go, nameless.go and removed.go watch them after that, and resume.go and blocks.go are for a start.
 // renamed.go, order.go and surveys.go are for a log whose files are with several followers, and traces.go and relinked.go for a time without looks.
 
 const (
@@ -125,6 +125,8 @@ type logFile struct {
 	isStored bool           // the slot has been written to
 	isSynced bool           // the follower is stopping, and all that it has read is on the disk
 
+	blockAtStop uint64 // see position.firstBlock
+
 	isDue        bool      // it has yet to be read up to size in this round
 	dueAt        time.Time // just before its size was taken
 	readAsOf     time.Time // all that it had then has had its turn
@@ -145,6 +147,7 @@ type logFile struct {
 	leftFile
 
 	changeNotedAt time.Time     // see noteChangeWithoutGrowth
+	wipedSince    time.Time     // see watchNULs
 	splitNotedAt  place         // see noteRestOfLine
 	earlier       *earlierFiles // see awaitEarlierFiles
 }
@@ -340,6 +343,7 @@ func (f *follower) finish() {
 	f.readRound(ctx)
 	for _, l := range slices.Clone(f.files) {
 		f.noteOwedChange(l)
+		f.noteWipedLines(l)
 		if l.isLeft && !l.removedAt.IsZero() {
 			f.giveUp(l) // the next start could not tell whether it still had a writer
 		}

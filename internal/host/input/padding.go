@@ -5,13 +5,15 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
 )
 
 // Some writers give their log its size beforehand, and then fill it, perhaps through a mapping. That changes
 // neither its size nor, for a while, its time. So the NULs at a file's end are not text yet. A follower
-// takes the file to end before them, and looks there in each round (R25).
+// takes the file to end before them, and looks there in each round (R25). A writer may have set the size by writing
+// one byte at the end, so a lone byte after the NULs is padding too.
 
 const (
 	// leastHole is how many NULs in a row are no text. Fewer may be, as in UTF-16.
@@ -25,25 +27,30 @@ const (
 // A padding is what the last look has found of a file that ends in NULs. It is zero for any other.
 type padding struct {
 	begins     int64
+	ends       int64 // before any lone byte
 	searchedAt stamp // when all of it was last searched for text
 }
 
 // textSize takes what l is like now, and returns its size without any padding.
 func (l *logFile) textSize(info fs.FileInfo) int64 {
 	p, size := &l.padding, info.Size()
-	if size <= l.size || !l.endsInPadding(size) {
+	end, isPadded := size, size > l.size
+	if isPadded {
+		end, isPadded = l.endOfPadding(size)
+	}
+	if !isPadded {
 		*p = padding{}
 		return size
 	}
 	l.paddedSize = size
-	known := min(max(p.begins, l.size), size)
-	p.begins = known
+	known := min(max(p.begins, l.size), end)
+	p.begins, p.ends = known, end
 	if p.searchedAt.size == size {
-		p.begins = endOfTextAt(l.file, known, size)
+		p.begins = endOfTextAt(l.file, known, end)
 	}
 	// A writer that has not gone on where it was may have left a hole.
 	if p.begins == known && p.searchedAt != stampOf(info) {
-		p.begins, p.searchedAt = endOfLastText(l.file, known, size), stampOf(info)
+		p.begins, p.searchedAt = endOfLastText(l.file, known, end), stampOf(info)
 	}
 	return p.begins
 }
@@ -56,15 +63,44 @@ type nulRun struct{ from, to int64 }
 func (f *follower) watchNULs(l *logFile, textSize, size int64) {
 	before := l.nuls
 	hadNULs := before.from < before.to
-	l.nuls, l.endsInNULs = nulRun{textSize, size}, textSize < size
+	l.nuls = nulRun{textSize, size}
+	hasNULs := textSize < size
 
 	isFilled := hadNULs && textSize > before.from && size == before.to
 	isFirstText := before.from == 0 && l.at.offset == 0 && textSize > 0
-	if isFilled || isFirstText && l.endsInNULs && size%leastPage == 0 {
+	if isFilled || isFirstText && hasNULs && isWholePages(size) {
 		l.isSizedAhead = true
 	}
 	if hadNULs && size < before.to {
 		f.noteNULsCutOff(l.fileFacts)
+	}
+	if l.nuls != before {
+		l.wipedSince = time.Time{}
+		areNew := hasNULs && !l.endsInNULs
+		if areNew && !l.isSizedAhead && !l.nuls.mayBeRoom(max(before.to, l.at.offset)) {
+			l.wipedSince = time.Now()
+		}
+	}
+	// Until the note is sealed, the position leaves these NULs for the next start to find.
+	l.endsInNULs = hasNULs && l.wipedSince.IsZero()
+	// A writer that makes room for one line at a time fills it at once.
+	if time.Since(l.wipedSince) >= rotationQuiet {
+		f.noteWipedLines(l)
+	}
+}
+
+// mayBeRoom reports whether a writer may have made n for later lines, in a file that last had a given size.
+func (n nulRun) mayBeRoom(lastSize int64) bool {
+	return lastSize == 0 || n.to-n.from >= leastPage || isWholePages(n.to) || isWholePages(n.to-lastSize)
+}
+
+// isWholePages allows for a writer that seeks to such a size, and writes one byte there.
+func isWholePages(size int64) bool { return size%leastPage <= 1 }
+
+func (f *follower) noteWipedLines(l *logFile) {
+	if !l.wipedSince.IsZero() {
+		f.note(emitter.SourceCut, "the file has grown by NULs: any lines that they have overwritten are lost")
+		l.wipedSince, l.endsInNULs = time.Time{}, true
 	}
 }
 
@@ -76,16 +112,34 @@ func (f *follower) noteNULsCutOff(file fileFacts) {
 
 func (l *logFile) isPadded() bool { return l.padding != padding{} }
 
-func (l *logFile) endsInPadding(size int64) bool {
-	var buffer [leastHole]byte
+// endOfPadding reports whether l, at a given size, ends in NULs and perhaps a lone byte, and where those NULs end.
+func (l *logFile) endOfPadding(size int64) (end int64, isPadded bool) {
+	var buffer [leastHole + 1]byte
 	defer clear(buffer[:])
-	last := buffer[:]
-	if l.padding.searchedAt.size == size { // it may be nearly used up
-		last = last[:1]
+	last := buffer[:min(size, int64(len(buffer)))]
+	if _, err := l.file.ReadAt(last, size-int64(len(last))); err != nil || size == 0 {
+		isJustCutOff := err == io.EOF && l.isPadded()
+		return size, isJustCutOff
 	}
-	_, err := l.file.ReadAt(last, size-int64(len(last)))
-	isJustCutOff := err == io.EOF && l.isPadded()
-	return isJustCutOff || err == nil && buffer == [leastHole]byte{}
+	end = size
+	lastByte := last[len(last)-1]
+	if lastByte != 0 {
+		end, last = size-1, last[:len(last)-1]
+	}
+	if l.padding.searchedAt.size == size && l.padding.ends == end { // it may be nearly used up
+		return end, bytes.HasSuffix(last, leastNULs[:1])
+	}
+	return end, bytes.HasSuffix(last, leastNULs[:]) && (lastByte != '\n' || !l.isEndOfALine(end))
+}
+
+var leastNULs [leastHole]byte
+
+// isEndOfALine is for a newline after NULs. A line may end so, and must not wait for the next. If a few NULs are
+// taken for a line and then filled, the sample of the place shows that.
+func (l *logFile) isEndOfALine(newlineAt int64) bool {
+	from := endOfLastText(l.file, max(newlineAt-paddingBlock, 0), newlineAt)
+	count := newlineAt - from
+	return count < sampleSize || count < paddingBlock && endsWithinALine(l.file, from)
 }
 
 // endOfTextAt returns the end of the text that goes on at an offset, or that offset.
@@ -119,13 +173,19 @@ func endOfLastText(f *os.File, floor, end int64) int64 {
 	return floor
 }
 
-// endOfTextIn takes a block that cannot be read for text, so that the reading of its lines meets the error.
+// endOfTextIn passes over the lone bytes by which the file was given earlier sizes. It takes a block
+// that cannot be read for text, so that the reading of its lines meets the error.
 func endOfTextIn(f *os.File, from, to int64) int64 {
-	block := make([]byte, to-from)
+	first := max(from-leastHole, 0)
+	block := make([]byte, to-first)
 	defer clear(block)
-	n, err := f.ReadAt(block, from)
+	n, err := f.ReadAt(block, first)
 	if err != nil && err != io.EOF {
 		return to
 	}
-	return from + int64(len(bytes.TrimRight(block[:n], "\x00")))
+	text := bytes.TrimRight(block[:n], "\x00")
+	for len(text) > 0 && !bytes.HasSuffix(text, newline) && bytes.HasSuffix(text[:len(text)-1], leastNULs[:]) {
+		text = bytes.TrimRight(text[:len(text)-1], "\x00")
+	}
+	return max(from, first+int64(len(text)))
 }

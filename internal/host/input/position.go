@@ -40,6 +40,8 @@ type position struct {
 	// boot is the one in which the lines were counted, while they may have been only in the
 	// machine's memory. It is zero if they are known to be on the disk (see powercut.go).
 	boot uint64
+
+	firstBlock uint64 // zero but at a clean stop, in a file that ends in NULs (see blocks.go)
 }
 
 // fileFacts are what a follower knows of a file, besides how far it has read.
@@ -66,7 +68,7 @@ func roundUp(offset int64) int64 { return (offset + sizeStep - 1) / sizeStep * s
 
 // positionAt returns the position of l if it is read up to a place.
 func (l *logFile) positionAt(at place, exact bool) position {
-	p := position{fileFacts: l.fileFacts, start: at.start, lines: at.lines, unended: at.unended}
+	p := position{fileFacts: l.fileFacts, start: at.start, lines: at.lines, unended: at.unended, firstBlock: l.blockAtStop}
 	if !l.isSynced {
 		p.boot = thisBoot()
 	}
@@ -103,22 +105,23 @@ func (p *position) flags() [5]*bool {
 	return [...]*bool{&p.unended, &p.exact, &p.isCopy, &p.isLeft, &p.isAtRest}
 }
 
-// A position ends after its flags, hasUnnotedChange, boot or isSizedAhead: as early as it can.
+// A position ends after its flags, hasUnnotedChange, boot, isSizedAhead or firstBlock: as early as it can.
 const (
-	positionSize         = 69
-	positionSizeWithBoot = positionSize + 1 + 8
-	positionSizeWithNULs = positionSizeWithBoot + 2
+	positionSize          = 69
+	positionSizeWithBoot  = positionSize + 1 + 8
+	positionSizeWithNULs  = positionSizeWithBoot + 2
+	positionSizeWithBlock = positionSizeWithNULs + 8
 )
 
 func (p position) encode() []byte {
-	b := codec.U64(make([]byte, 0, positionSizeWithNULs), p.inode)
+	b := codec.U64(make([]byte, 0, positionSizeWithBlock), p.inode)
 	for _, n := range p.numbers() {
 		b = codec.I64(b, *n)
 	}
 	for _, flag := range p.flags() {
 		b = codec.Bool(b, *flag)
 	}
-	tellsOfNULs := p.endsInNULs || p.isSizedAhead
+	tellsOfNULs := p.endsInNULs || p.isSizedAhead || p.firstBlock != 0
 	if p.hasUnnotedChange || p.boot != 0 || tellsOfNULs {
 		b = codec.Bool(b, p.hasUnnotedChange)
 	}
@@ -127,6 +130,9 @@ func (p position) encode() []byte {
 	}
 	if tellsOfNULs {
 		b = codec.Bool(codec.Bool(b, p.endsInNULs), p.isSizedAhead)
+	}
+	if p.firstBlock != 0 {
+		b = codec.U64(b, p.firstBlock)
 	}
 	return b
 }
@@ -148,8 +154,11 @@ func decodePosition(b []byte) (p position, err error) {
 	if len(b) >= positionSizeWithBoot {
 		p.boot = r.U64()
 	}
-	if len(b) == positionSizeWithNULs {
+	if len(b) >= positionSizeWithNULs {
 		p.endsInNULs, p.isSizedAhead = r.Bool(), r.Bool()
+	}
+	if len(b) == positionSizeWithBlock {
+		p.firstBlock = r.U64()
 	}
 	hasNeedlessEnd := len(b) > len(p.encode())
 	if r.Done() != nil || hasNeedlessEnd || p.start < 0 || p.lines < 0 || p.size < p.start {

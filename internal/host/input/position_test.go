@@ -28,9 +28,11 @@ func TestAPositionHasOnlyOneEncoding(t *testing.T) {
 	if _, err := decodePosition(append(p.encode(), 0)); err == nil {
 		t.Error("a position with a needless last byte was accepted")
 	}
-	for _, p.hasUnnotedChange = range []bool{false, true} {
-		if got, err := decodePosition(p.encode()); err != nil || got != p {
-			t.Errorf("%+v came back as %+v, %v", p, got, err)
+	for _, p.firstBlock = range []uint64{0, 1 << 40} {
+		for _, p.hasUnnotedChange = range []bool{false, true} {
+			if got, err := decodePosition(p.encode()); err != nil || got != p {
+				t.Errorf("%+v came back as %+v, %v", p, got, err)
+			}
 		}
 	}
 }

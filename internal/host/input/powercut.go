@@ -53,6 +53,9 @@ func (f *follower) syncFiles() {
 		err := l.file.Sync()
 		hasNothingToSync := errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS)
 		l.isSynced = err == nil || hasNothingToSync
+		if l.isSynced && l.endsInNULs {
+			l.blockAtStop = firstBlockOf(l.file)
+		}
 		f.out.signs.showLife()
 	}
 }

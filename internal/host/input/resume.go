@@ -216,6 +216,9 @@ func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []v
 		if err != nil {
 			return err
 		}
+		if fits && stored[i].wasEmptiedSince(l.file) {
+			at, fits = place{}, false
+		}
 		if fits && stored[i].mayCountLostLines(l.file) {
 			f.out.log.Warn("the machine has crashed, which may have taken the file's end, so it is read again from its start")
 			at, fits = place{}, false
@@ -315,7 +318,9 @@ func (f *follower) checkHead(stop context.Context, p position, isTruncated bool)
 	head.blindUntil = info.ModTime().UnixNano()
 	head.seen = stampOf(info)
 	stillFits := !isTruncated && !wasCopied
-	if stillFits && p.endsInNULs && (changedInPlace || !head.endsInPadding(info.Size())) {
+	// A writer that cuts its padding off leaves the same as one that has first rewritten the text to the same length.
+	// Unless its blocks have shown that, only a rebuild can tell, by the bookmark.
+	if _, isPadded := head.endOfPadding(info.Size()); stillFits && p.endsInNULs && (changedInPlace || !isPadded) {
 		f.noteNULsCutOff(p.fileFacts)
 		return nil
 	}
