@@ -42,7 +42,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [life-between-rekeying-and-publishing.md](life-between-rekeying-and-publishing.md) | A life that ends between a re-keying and its publishing is not cut up to the date |
 | [life-number-given-out-again.md](life-number-given-out-again.md) | A restored authority can give a life's number out again |
 | [log-moved-in-and-removed-unseen.md](log-moved-in-and-removed-unseen.md) | A log can still come and go between two looks without a finding |
-| [log-sized-by-another-byte.md](log-sized-by-another-byte.md) | A log that is given its size by a last byte other than NUL is not read as it is filled |
 | [long-rival-forks-later-epochs.md](long-rival-forks-later-epochs.md) | A thief's long branch forks what a host saves in later epochs |
 | [lost-bucket-beside-three-faults.md](lost-bucket-beside-three-faults.md) | A server that has lost its bucket waits on while three peers are faulty |
 | [lost-disk-silences-an-untouched-window.md](lost-disk-silences-an-untouched-window.md) | A server that has lost a disk does not testify for some windows of which that disk had nothing |
@@ -70,11 +69,10 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [relays-keep-three-servers-unsettled.md](relays-keep-three-servers-unsettled.md) | Relays that deliver to seven servers keep the others unsettled under load |
 | [removed-log-written-to-later.md](removed-log-written-to-later.md) | Lines that were added to a removed log after it was closed left later windows intact |
 | [retiring-leaves-windows-open.md](retiring-leaves-windows-open.md) | Two rare cases kept a registrar's host `open` |
-| [rewritten-mapped-log-is-not-read.md](rewritten-mapped-log-is-not-read.md) | A mapped log that is rewritten to the same length in a stop is not read again |
+| [rewritten-mapped-log-is-not-read.md](rewritten-mapped-log-is-not-read.md) | A mapped log that is rewritten to the same length in a stop is not always read again |
 | [rival-valid-while-all-holders-are-away.md](rival-valid-while-all-holders-are-away.md) | A thief's epoch is valid while every honest holder of the host's is away |
 | [rival-valid-while-the-epoch-after-a-crash-is-awaited.md](rival-valid-while-the-epoch-after-a-crash-is-awaited.md) | A thief's batch is valid while the host's epoch after a crash is awaited |
 | [rsyslog-discards-in-a-burst.md](rsyslog-discards-in-a-burst.md) | The documented rsyslog action still lost messages of a burst |
-| [saved-entries-are-called-given-up.md](saved-entries-are-called-given-up.md) | After a crash and an expiry, `emit` gives up entries that had been saved |
 | [search-misses-an-early-cut.md](search-misses-an-early-cut.md) | A search exited with 0 over a hit that an early cut had taken |
 | [server-needs-mending-by-hand.md](server-needs-mending-by-hand.md) | Two faults leave a server in need of mending by hand |
 | [servers-must-reach-each-other.md](servers-must-reach-each-other.md) | Nothing is saved while the servers in a host's reach do not reach each other |
@@ -357,6 +355,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [log-in-a-snapshot.md](log-in-a-snapshot.md) | After a rollback to a snapshot, a log was no longer read |
 | [log-made-and-removed-unseen.md](log-made-and-removed-unseen.md) | A log that came and went between two looks left no finding |
 | [log-rewritten-while-down.md](log-rewritten-while-down.md) | A log that was rewritten while the emitter was down lost its first lines without a finding |
+| [log-sized-by-another-byte.md](log-sized-by-another-byte.md) | A log that was given its size by a last byte other than NUL was not read as it was filled |
 | [log-with-nothing-read.md](log-with-nothing-read.md) | A log that was empty or missing at a stop could lose lines with no finding |
 | [log-with-two-names.md](log-with-two-names.md) | A second name for a rotated log made the follower loop |
 | [logger-stalls-sealing.md](logger-stalls-sealing.md) | A logger that blocked stalled the sealing of a program that uses package `emitter` |
@@ -586,6 +585,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [running-host-is-incomplete.md](running-host-is-incomplete.md) | An honest running host was `incomplete` for one rebuild |
 | [runs-had-a-second-encoding.md](runs-had-a-second-encoding.md) | A frame of echoes had a second encoding |
 | [salvage-called-leftovers-damage.md](salvage-called-leftovers-damage.md) | `salvage` called a sound spool damaged |
+| [saved-entries-are-called-given-up.md](saved-entries-are-called-given-up.md) | After a crash and an expiry, `emit` gave up entries that had been saved |
 | [saved-files-are-refused.md](saved-files-are-refused.md) | A cluster file or a credential was refused as people save it |
 | [schedule-near-its-limit.md](schedule-near-its-limit.md) | One schedule of the simulator came near its limit |
 | [scrub-skips-the-bucket.md](scrub-skips-the-bucket.md) | One failed request makes the scrub skip the rest of a bucket |

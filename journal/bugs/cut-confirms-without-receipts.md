@@ -10,6 +10,6 @@ Fixed.
 
 **Fix.** That change is undone. Only seven checked receipts confirm an entry. We did not teach the judge to accept a cut, since that would have weakened the promise.
 
-**Cost.** The false alarm is back, in truthful words.
+**Cost.** The false alarm came back, until such entries were counted apart.
 
 **Test.** `TestACutConfirmsNoEntry`. It replaces a test that demanded the confirmation.

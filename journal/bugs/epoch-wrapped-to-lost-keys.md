@@ -4,7 +4,7 @@ Open.
 
 **Kind.** Writes can stop.
 
-**Effect.** A server that got new keys without its old ones cannot sign for an epoch that a host sealed before it could hear of that. Everything later waits behind that epoch. With four such servers the host saves nothing until it gets new keys, although `emit` says that its next start will.
+**Effect.** A server that got new keys without its old ones cannot sign for an epoch that a host sealed before it could hear of that. Everything later waits behind that epoch. With four such servers the host saves nothing until it gets new keys.
 
 **Breaks.** 6, 8, 36 and 40.
 
@@ -20,6 +20,9 @@ it is sent (R6), so it cannot be signed again with other wrappings. A server mus
 
 **Cost.** Two more handshakes for each start, or up to ten without relays. A start takes one round of those longer, and up to two seconds if all calls hang.
 
+**A second fix.** At exit code 75, `emit` said that its next start would save the spool. It now says what that takes. If it knows of servers that got new keys after the oldest unsaved epoch was sealed,
+it says how many, and what to do if their old keys are gone. It cannot know whether they are. The script `lost-server-keys.txtar` shows both messages.
+
 **What remains.** Epochs that are sealed with no news to be had: in an outage, between the loss and the re-keying, behind two relays that hide the file, or where a handshake takes over a second.
 
 **No fix can save those entries,** in the worst case. Servers 0 to 3 have lost their keys, 4 to 6 are honest, and 7 to 9 are silent for ever. In one history the host has sealed the entry A,
@@ -34,4 +37,4 @@ Or four peers could make the lost share again, each under a mask. That is new cr
 
 **Found by** an independent tester.
 
-**The argument was checked** by an independent tester, by reading. It is sound for that epoch with four lost keys and three silent servers, which is beyond the margin. It does not cover the marked test, which has one lost key, nor later epochs, nor `emit`'s false message.
+**The argument was checked** by an independent tester, by reading. It is sound for that epoch with four lost keys and three silent servers, which is beyond the margin. It does not cover the marked test, which has one lost key, nor later epochs.

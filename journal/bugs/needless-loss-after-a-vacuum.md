@@ -19,3 +19,4 @@ The finding now says only that records may be missing.
 **Found by** the developer of [the fix for the other false findings of a vacuum](vacuumed-journal-passes-for-damage.md).
 
 **The argument was checked** by an independent tester, by reading. It is no proof. A restart and a flush leave journald's own records, and it is not shown that those are always gone. The rejected rule is faulted only for systemd 257.
+A later review adds that journald puts its own records into the system's file, so in the second history they go with the vacuum. A rule for older versions would have to know the writer's version, and was not built.

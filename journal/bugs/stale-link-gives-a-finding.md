@@ -9,8 +9,10 @@ Open.
 **Cause.** That folder's time is [the only trace of a target that came and went](dangling-link-hides-a-log.md).
 
 **Attempt.** We worked out a rule that excuses the folder's time if it is that of a new file's birth. But `echo x >0.log; rm 0.log; echo 1 >pid` leaves the same names and times as `echo 1 >pid`.
-So the rule would hide a loss, and so would undoing the earlier fix. The case `dangling-and-other` guards that history. Nobody else has checked this argument.
+So the rule would hide a loss, and so would undoing the earlier fix. The case `dangling-and-other` guards that history.
 
 **Shown by.** `TestWhatNoWatchHasSeenIsNoted`, in its case `stale-link`.
 
 **Found by** an independent tester.
+
+**The argument was checked** by a review, by reading. It is sound for a stop: the folder's times are those of its last change in both histories, and the new file may get the removed one's inode.

@@ -56,7 +56,7 @@ entry is sealed with its sender's user.
 
 It exits 0 once its input has ended, or on SIGTERM, with everything saved. If
 nothing can be saved for --timeout while standard input is waiting for room, or
-while it is stopping, it exits 75 and the next start saves what is in the spool.
+while it is stopping, it exits 75 and leaves the spool for the next start to save.
 It exits 74 if a signal has left some of standard input unread, and 65 if it has
 refused a line of standard input, and saved all others.
 In each case its last line gives this run's counts in JSON.`,
@@ -212,6 +212,9 @@ func (o *emitOptions) emitOneLife(cmd *cobra.Command, log *slog.Logger) error {
 	if s.GivenUp > 0 {
 		counts += fmt.Sprintf(`, "given_up": %d`, s.GivenUp)
 	}
+	if s.ExpiredOnServers > 0 {
+		counts += fmt.Sprintf(`, "expired_on_servers": %d`, s.ExpiredOnServers)
+	}
 	o.messages.Flush() // the counts come last, also where both outputs go to one place
 	printCounts(cmd.OutOrStdout(), counts)
 	o.account.givenUp += s.GivenUp
@@ -314,8 +317,8 @@ func (o *emitOptions) watch(stop, abort context.Context, inputs *input.Set, e *e
 		}
 		if max(waiting, stopping) >= o.timeout && sinceSave >= o.timeout {
 			return command.ExitError{Code: exitNotSaved, Err: fmt.Errorf(
-				"nothing could be saved for %v (%s): what was accepted is in the spool, and the next start will save it",
-				o.timeout, whyNotSaved(s))}
+				"nothing could be saved for %v (%s): what was accepted is in the spool, and %s",
+				o.timeout, whyNotSaved(s), outlook(s))}
 		}
 	}
 }
@@ -335,6 +338,16 @@ const lastTriesPerTimeout = 12
 // servers, the fleet keeps to its turns. If all of it is stopped at once, this spreads its calls.
 func lastChance(timeout time.Duration) time.Duration {
 	return timeout/6 + rand.N(timeout/2+1)
+}
+
+// outlook says what will become of the spool. A checkpoint cannot be wrapped again (R6), and a host that
+// has heard no server does not know who has got new keys.
+func outlook(s emitter.Stats) string {
+	if s.Rekeyed == 0 {
+		return "the next start will save it, provided that seven servers answer and still have the keys to which it is sealed"
+	}
+	return fmt.Sprintf("%d of the servers got new keys after it was sealed. No start can save it unless seven servers answer that still have the earlier ones. "+
+		"If those cannot be restored, keep the spool for 'shardwitness salvage', and give this host new keys", s.Rekeyed)
 }
 
 func whyNotSaved(s emitter.Stats) string {

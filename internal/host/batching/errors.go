@@ -12,7 +12,7 @@ var (
 	ErrClosed       = errors.New("the emitter is closed")
 	ErrUnsaved      = errors.New("not everything is saved yet: the spool keeps it for the next start")
 	ErrDenied       = errors.New("the servers refuse this identity")
-	ErrExpired      = errors.New("the entry's epoch has expired by order of the authority, before all of it was saved")
+	ErrExpired      = errors.New("the entry's epoch has expired by order of the authority, before all of it was known to be saved")
 	ErrRival        = errors.New("something else has written with this host's keys")
 )
 

@@ -129,7 +129,7 @@ func (k *keyedRequests) forget(request *keyedRequest) {
 
 // forgetExpired is for the end of a run. The next could not tell which requests this one has given up.
 func (k *keyedRequests) forgetExpired(out *sink) {
-	if out.host.Stats().GivenUp == 0 {
+	if !out.hasMetExpiry() {
 		return
 	}
 	for _, request := range k.byID {

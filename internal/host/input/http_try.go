@@ -108,7 +108,7 @@ func (t *try) awaitSave(stop context.Context, r *http.Request, out *sink) error 
 	defer cancel()
 	_, err := out.host.Wait(ctx, t.last)
 	// A position does not say where its entries are, so any that were given up may be among them.
-	if t.keyed != nil && t.keyed.isOfEarlierRun && out.host.Stats().GivenUp > 0 {
+	if t.keyed != nil && t.keyed.isOfEarlierRun && out.hasMetExpiry() {
 		return emitter.ErrExpired
 	}
 	// A request without a key is forgotten once it is confirmed, so that is left to a try that will hear of it.
@@ -116,6 +116,12 @@ func (t *try) awaitSave(stop context.Context, r *http.Request, out *sink) error 
 		return context.Canceled
 	}
 	return err
+}
+
+// hasMetExpiry reports whether a cut has settled any entries in this run, which no receipt then confirms.
+func (s *sink) hasMetExpiry() bool {
+	stats := s.host.Stats()
+	return stats.GivenUp > 0 || stats.ExpiredOnServers > 0
 }
 
 func (s *sink) isSettled(mark emitter.Mark) bool {

@@ -151,7 +151,7 @@ func (o *Outbox) settleInOrder(h *hostQueue, now time.Time) {
 		if !next.isSaved() {
 			next.receipts = nil // it was cut while it waited for words
 		}
-		o.effects.Settled = append(o.effects.Settled, Settled{Item: next, Saved: next.isSaved(), Receipts: next.receipts})
+		o.effects.Settled = append(o.effects.Settled, Settled{Item: next, Saved: next.isSaved(), LedToCut: next.ledToCut, Receipts: next.receipts})
 		next.receipts = nil
 		cost += next.Cost
 		if next.isSaved() && next.InSpool {

@@ -16,11 +16,13 @@ type Checkpoint struct {
 	FirstSeq uint64
 	Marked   bool // as in chain.Checkpoint
 	Encoded  []byte
+
+	ClusterVersion uint32 // to whose keys its key shares are wrapped
 }
 
 // CheckpointOf returns what the batches of c's epoch need of it.
 func CheckpointOf(c *chain.Checkpoint) *Checkpoint {
-	return &Checkpoint{Epoch: c.Epoch, Hash: c.Hash(), FirstSeq: c.FirstSeq, Marked: c.Marked, Encoded: c.Append(nil)}
+	return &Checkpoint{Epoch: c.Epoch, Hash: c.Hash(), FirstSeq: c.FirstSeq, Marked: c.Marked, Encoded: c.Append(nil), ClusterVersion: c.ClusterVersion}
 }
 
 // An Item is a checkpoint or a batch on its way to the servers.
@@ -63,6 +65,7 @@ type Item struct {
 	finished      bool          // it needs no more receipts: it is saved or cut, or its host has stopped
 	firstAnswer   answer        // of the two routes that it went by
 
+	ledToCut       bool         // see Outbox.Cut
 	refusedAsRival disperse.Set // by servers that the host has called directly (R7)
 
 	// For the margin (R31).

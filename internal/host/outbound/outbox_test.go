@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 // R11 and R29, for every set of servers. The route also repeats their receipts, and adds
@@ -84,7 +85,7 @@ func TestOnlyACutMakesAHostGiveUp(t *testing.T) {
 		r.pass(longestRest)
 	}
 	r.expectSaved()
-	r.box.Cut(0, kept.Checkpoint.Epoch, r.now)
+	r.box.Cut(0, &trust.Cut{Epoch: kept.Checkpoint.Epoch}, r.now)
 	r.review()
 	if len(r.settled) != 1 || r.settled[0].Item != old || r.settled[0].Saved {
 		t.Fatalf("settled: %+v", r.settled)

@@ -215,7 +215,7 @@ func (l *link) takeRefusal(server int, refusal *wire.Refusal, request *outbound.
 	case refusal.Reason.Code == wire.CodeExpired && refusal.Cut != nil:
 		giveUp := s.config.Hosts.ShownCut(request.Host, refusal.Cut)
 		if giveUp {
-			s.Do(func(o *outbound.Outbox) { o.Cut(request.Host, refusal.Cut.Epoch, time.Now()) })
+			s.Do(func(o *outbound.Outbox) { o.Cut(request.Host, refusal.Cut, time.Now()) })
 		}
 	case refusal.Word != nil:
 		word := refusal.Word
