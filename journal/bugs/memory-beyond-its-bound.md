@@ -8,11 +8,11 @@ Open.
 
 **Breaks.** 44, 45.
 
-**Shown by.** No marked test yet.
+**Shown by.** `TestManyListenersKeepWithinTheEmittersMemory`, for the emitter. No test shows it for a server.
 
 **Found by** a review.
 
-**Evidence.** It was only read, from [the threat model](../../docs/threat-model.md) and from earlier measurements. Socket buffers reached a third of a GiB under attack, and `emit` took [77 to 177 MiB](listener-takes-memory.md) with one listener.
+**Evidence.** For a server it was only read, from [the threat model](../../docs/threat-model.md) and from earlier measurements. Socket buffers reached a third of a GiB under attack, and `emit` took [77 to 177 MiB](listener-takes-memory.md) with one listener.
 
 **Cause.** Index rows and socket buffers are charged to nobody, and each listener has a budget of its own.
 
