@@ -38,7 +38,6 @@ The danger is a thief's rival whose saved original the obeying servers have eras
 - After the first epoch that falls short, all below the cut is called expired, even if later ones could be proven. With four honest keepers that happens only in a revoked life with a break.
 - Nothing follows the last epoch of a life that is cut whole, so it is read only if it is marked.
 - With fewer than four keepers in reach the rebuild says `expired`, and not `incomplete`, which three silent liars could otherwise cause for ever. Its caveat says to try again when the others are back.
-- `audit` and `hosts` go by the cut.
 - While servers differ in their cuts, each list between them is followed by all of the peer's cuts: 8 MB for a fleet, by arithmetic. No signature is checked again.
 
 ## Holds in detail
@@ -51,4 +50,4 @@ the authority's folder, which then neither cuts nor purges those hosts, nor join
 - It ignores a contested cut until four peers show it. Until then it does not rely on those peers for the epochs below it.
 - Once four do, it refuses offers below the cut, and keeps and serves what it has there. A new disk repairs those epochs if four peers have kept them, and otherwise obeys.
 - A rebuild also waits for four servers to show the cut, and then still reads below it. It passes on each epoch that is whole and is followed by the next. An unmarked one (R37) also
-  needs that next checkpoint to be the cut's or to have seven receipts, since its saved rival may have been erased. From the first epoch that falls short, the rest has expired. An audit does not read there.
+  needs that next checkpoint to be the cut's or to have seven receipts, since its saved rival may have been erased. From the first epoch that falls short, the rest has expired. An audit [leaves that to a rebuild](bugs/held-entries-are-called-expired.md).

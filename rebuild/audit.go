@@ -17,6 +17,7 @@ const auditCaveat = "An audit checks checkpoints and signed headers, and takes f
 
 const (
 	sayReceiptsAwaited = "too few servers supplied the epochs whose receipts could show when a life was revoked: try again when more are up"
+	sayHeldUngranted   = "A legal hold may have kept entries that are called expired here. Only a grant for their dates can show that."
 	sayStartUnread     = "too few servers supplied the epochs at the period's start: try again when more are up"
 	sayClockUnread     = "too few servers supplied the epochs whose receipts could show a wrong clock: try again when more are up"
 )
@@ -156,7 +157,8 @@ func (v *Investigator) rebuildMoment(ctx context.Context, req Request, moment in
 // If a life without a sealed end is revoked, only receipts can show that this was before the period (R22),
 // so the epochs at the period's start are opened. And a period is not called unbroken while its headers give a sign
 // that an input was held back at its end, or that the clock has moved an edge (R25): that part of it is rebuilt first.
-// Nor is it called open for a time that the servers' dates refute (R23): a rebuild then judges all of it.
+// Nor is it called open for a time that the servers' dates refute (R23), or expired where servers
+// have kept it under a legal hold (R33): a rebuild then judges all of it.
 func (v *Investigator) AuditHeaders(ctx context.Context, host string, since, until time.Time) (*Report, error) {
 	report, _, err := v.auditHeaders(ctx, newAudit(host, since, until))
 	return asAudit(report, err)
@@ -176,21 +178,33 @@ func (v *Investigator) auditHeaders(ctx context.Context, audit *run) (_ *Report,
 	if err != nil {
 		return nil, false, err
 	}
-	if audit.fold.IsMisled() && report.Verdict == Open {
-		if report, err = v.Rebuild(ctx, req, func(Entry) error { return nil }); err != nil {
+	isMisled := audit.fold.IsMisled() && report.Verdict == Open
+	mayBeHeld := audit.skipsHeld && report.Count(Expired) > 0
+	if isMisled || mayBeHeld {
+		rebuilt, err := v.Rebuild(ctx, req, func(Entry) error { return nil })
+		if err != nil {
 			return nil, false, err
 		}
-		isRebuilt = true
-		for i := range report.Lives {
-			report.Lives[i].Proven = []verdict.Stretch{}
+		// What is on hold may be older than the grant, and that is no fault of the host's.
+		isRebuilt = isMisled || rebuilt.OutsideGrant == 0
+		if isRebuilt {
+			report = rebuilt
+			for i := range report.Lives {
+				report.Lives[i].Proven = []verdict.Stretch{}
+			}
 		}
-	} else if from, isNeeded := audit.fold.RebuildFrom(); isNeeded && (report.Verdict == Intact || report.Verdict.IsGone()) {
+	}
+	isHeldUnread := mayBeHeld && !isRebuilt
+	if from, isNeeded := audit.fold.RebuildFrom(); isNeeded && !isRebuilt && (report.Verdict == Intact || report.Verdict.IsGone()) {
 		if err := v.addRebuilt(ctx, report, req, from); err != nil {
 			return nil, false, err
 		}
 		isRebuilt = from.Equal(req.Since)
 	}
 	report.Caveats = []string{auditCaveat}
+	if isHeldUnread {
+		report.Caveats = append(report.Caveats, sayHeldUngranted)
+	}
 	for _, life := range report.Lives {
 		report.Caveats = append(report.Caveats, life.History()...)
 	}

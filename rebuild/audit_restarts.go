@@ -53,7 +53,7 @@ func (v *Investigator) checkRestarts(ctx context.Context, report *Report, since,
 		}
 		report.DateStartsBy(rebuilt)
 		for _, f := range rebuilt.Findings {
-			if f.IsOfARewrittenFile() {
+			if f.IsOfARewrittenFile() && !slices.Contains(report.Findings, f) {
 				report.Findings = append(report.Findings, f)
 			}
 		}

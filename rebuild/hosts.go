@@ -41,6 +41,8 @@ type Head struct {
 	PurgedFrom uint32 `json:"purged_from_epoch,omitzero"`
 	// Expired means that the life was cut whole (R33). Epoch and Sealed are then zero.
 	Expired bool `json:"expired,omitzero"`
+	// Held means that a legal hold has overtaken that cut, and that a rebuild can still read the life.
+	Held bool `json:"held,omitzero"`
 	// EndIsUnsure means that such a life may have gone on beyond LastSeq.
 	EndIsUnsure bool `json:"end_is_unsure,omitzero"`
 
@@ -86,7 +88,7 @@ func (v *Investigator) SomeHosts(ctx context.Context, isWanted func(host string)
 	census := &Census{Complete: quorum.HeardEnough(heard), Branched: len(files.Others) > 0}
 	for _, last := range ends {
 		if last.Epoch == trust.WholeLife {
-			gone := Head{Host: last.Host, Life: last.Life, LastSeq: last.NextSeq - 1, Revoked: true, Expired: true, EndIsUnsure: last.EndIsUnsure}
+			gone := Head{Host: last.Host, Life: last.Life, LastSeq: last.NextSeq - 1, Revoked: true, Expired: true, Held: last.IsHeld, EndIsUnsure: last.EndIsUnsure}
 			census.Heads = append(census.Heads, gone)
 			continue
 		}

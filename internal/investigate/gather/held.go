@@ -28,6 +28,18 @@ func (g *gathering) countCutsWithNothingBelow(v *view) {
 	}
 }
 
+// noteSkippedHeld tells an audit that what it takes for expired may be on hold. It comes last, since a cut can be shown at any time.
+func (g *gathering) noteSkippedHeld() {
+	if !g.job.HeadersOnly || g.job.SkipsHeld == nil {
+		return
+	}
+	for _, contested := range g.asker.cuts.notFromStatements(false) {
+		if v := g.statements.view(0); v.mustLook(v.holdersBelow(contested)) {
+			g.job.SkipsHeld()
+		}
+	}
+}
+
 // holdersBelow returns the servers that claim an epoch below a cut.
 func (v *view) holdersBelow(cut *trust.Cut) (holders disperse.Set) {
 	for server := range v.holders(cut.Life).All() {

@@ -37,6 +37,7 @@ type LastSigned struct {
 	EndsRun    bool // its header shows that it is the latter
 
 	EndIsUnsure   bool              // as in its cut
+	IsHeld        bool              // a legal hold contests that cut, and four servers have kept some of the life
 	Retirement    *trust.Retirement // that names this end, or nil
 	IsStopOrdered bool              // the authority has closed the life without naming an end (R50)
 }
@@ -373,12 +374,18 @@ func (u *streamUnion) addWholeCuts(ctx context.Context) {
 	isContested := func(cut *trust.Cut) bool {
 		return slices.ContainsFunc(files, cut.IsContestedBy) || sealed().ContestCut(cut)
 	}
+	var contested []chain.Stream
 	for stream, shown := range u.wholeCuts {
 		cut := shown.cut
+		if shown.showings.Confirm(cut) && isContested(cut) {
+			contested = append(contested, stream)
+		}
 		if shown.showings.Confirm(cut) || !isContested(cut) {
 			u.add(LastSigned{Stream: stream, Position: chain.Position{Epoch: cut.Epoch}, NextSeq: cut.FirstSeq, EndIsUnsure: cut.EndIsUnsure})
 		}
 	}
+	slices.SortFunc(contested, chain.Stream.Compare)
+	u.markHeld(ctx, contested)
 }
 
 // checkMark says why a server's list may not be relied on, if there is a reason.

@@ -1,0 +1,38 @@
+package attack
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// Promises 27 and 47. A rebuild returns all entries of both hosts.
+func TestAnAuditAndACensusCallNothingExpiredThatAHoldKeeps(t *testing.T) {
+	t.Parallel()
+	s := marked.ownSite(t, everyone)
+	part, all := s.host("part").fiveEpochs(t), s.host("all").usual(t)
+	s.splitByAHold(t, part.CutAt(part.at(4, 0).checkpoint), all.CutWhole())
+
+	v := s.investigator(t)
+	for _, h := range []*host{part, all} {
+		audit, err := v.Audit(patient(t), h.name(), time.Time{}, time.Time{})
+		check(t, err)
+		if audit.Verdict != rebuild.Unbroken || audit.Count(rebuild.Expired) > 0 {
+			t.Errorf("the audit of %s is %s, with %+v", h.name(), audit.Verdict, audit.Findings)
+		}
+	}
+	census, err := v.Hosts(patient(t))
+	check(t, err)
+	if len(census.Heads) != 2 || !census.Heads[0].Held || census.Heads[1].Expired {
+		t.Errorf("the census has %+v", census.Heads)
+	}
+
+	// The hold came too late for the servers, whatever three liars have kept.
+	census, err = s.investigator(t).hears(everyone&^servers(0, 1, 2), denyAll).Hosts(patient(t))
+	check(t, err)
+	if slices.ContainsFunc(census.Heads, func(h rebuild.Head) bool { return h.Held }) {
+		t.Errorf("with three keepers, the census has %+v", census.Heads)
+	}
+}
