@@ -108,7 +108,7 @@ func TestAClockThatStaysBehindLengthensNoStop(t *testing.T) {
 // Promise 80. The entry was sealed in the window, and claims a time before it.
 func TestAWindowIsOpenIfAnOldClockHasDatedABootsEntriesBeforeIt(t *testing.T) {
 	t.Parallel()
-	for lag, want := range map[int64]string{0: "intact; valid 7-7; stopped 7", hour: "open; valid; stopped 7; open-end 7"} {
+	for lag, want := range map[int64]string{0: "intact; valid 7-7; stopped 7", hour: "open; valid; stopped 7; open-end 7; clock 8"} {
 		s := newScript(fixture.New(), "web-1").dated(chain.Stop)
 		stopped := s.wait(5 * minute)
 		s.bootWithUptimes(lag).run(t, since(stopped+4*minute), nil).is(t, want)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/recording"
 )
@@ -128,4 +129,40 @@ func TestAClockThatIsAFewSecondsWrongOpensNoWindow(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Promise 26.
+func TestAClockThatIsPutAheadIsAFinding(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		before, after int64
+		findings      uint64
+	}{
+		"it was behind":       {-minute, 0, 1},
+		"it is then ahead":    {0, 30 * second, 1},
+		"it was nearly right": {-9 * second, 0, 0},
+	} {
+		s := newScript(fixture.New(), "web-1")
+		s.logsWithUptimes(5, func(uptime int64) int64 {
+			if uptime < 20_000 {
+				return c.before
+			}
+			return c.after
+		})
+		if o := s.run(t, chain.Whole, nil); o.Count(Clock) != c.findings {
+			t.Errorf("%s: the rebuild is %v", name, o)
+		}
+	}
+}
+
+// Promise 26. The clock is a minute behind for all of a run.
+func TestAClockThatStaysAMinuteBehindIsAFinding(t *testing.T) {
+	s := host(t)
+	s.logsWithUptimes(5, func(int64) int64 { return -minute })
+	o := s.run(t, chain.Whole, nil)
+	knownbug.Expect(t, "an error of under two minutes is no finding unless the clock steps", func(t testing.TB) {
+		if o.Count(Clock) == 0 {
+			t.Errorf("the rebuild is %v", o)
+		}
+	})
 }

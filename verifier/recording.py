@@ -253,6 +253,8 @@ class Watch:
         if later.uptime and (pause := self.uptimes.note(later.uptime, checkpoint_time, header.min_time, place, life.passed)):
             since, until, seconds = pause
             self.report_stop(place, {"since": since, "until": until}, more={"cause": "paused", "count": seconds})
+        if later.uptime and self.uptimes.jumped_at:
+            life.note("clock", self.uptimes.jumped_at, self.uptimes.jumped_at)
         if later.uptime and self.uptimes.run.set_back is not None:
             self.date_start(later.uptime.run, self.uptimes.run.set_back)
         if later.inputs or header.index == 1:

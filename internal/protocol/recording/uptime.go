@@ -66,6 +66,8 @@ type Uptimes struct {
 	doubts UptimeDoubts
 	run    *run // nil unless the last epoch has sealed its uptimes
 
+	jumpedAt uint64 // see TakeJump
+
 	lag, lagBefore              ClockLag // see Lags
 	hasCheckpoint, hasDatedNote bool
 }
@@ -82,6 +84,9 @@ type run struct {
 	// The last uptime at which the clock claimed a time before the window, that time, and its place, or zero.
 	beforeUptime, beforePlace uint64
 	beforeClaim               int64
+
+	mostClaimedOffset int64 // of its clock from its uptime
+	jump              jump
 
 	passed       uint64 // the place at which its clock passed the window's end, or zero
 	isBeyond     bool   // it has sealed an uptime with a time after that end
@@ -103,11 +108,15 @@ func (u *Uptimes) Note(note *Uptime, checkpointTime, minTime int64, place uint64
 		// Until a save says more, the host's own time stands in for one that has no ceiling.
 		claimed := Clamp(checkpointTime)
 		u.run = &run{number: note.Run, floor: claimed - micros(note.AtCheckpoint), ceiling: 2 * farthest, provenThrough: claimed}
+		u.run.mostClaimedOffset = u.run.floor
 	}
 	wasBehind := u.run.isDated && u.lag.By > Step
+	isInside := !hasPassed && u.window.Since <= Clamp(note.Cut) && !u.window.endsBefore(Clamp(note.Cut))
+	u.run.noteJump(note, place, isInside)
 	var pause Pause
 	if note.Save != nil {
 		pause = u.takeSave(note, place)
+		u.judgeJump(note.Save, pause)
 	}
 	if u.run.isDated {
 		u.lag, u.hasDatedNote = ClockLag{By: u.run.lagAt(note)}, true

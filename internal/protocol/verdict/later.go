@@ -65,6 +65,9 @@ func (l *lifeFold) takeUptime(note *recording.Uptime, checkpointTime int64, b *p
 		stop := Finding{Detail: sayPaused, Cause: Paused, Count: pause.Seconds, Since: TimeOf(pause.Since), Until: TimeOf(pause.Until)}
 		l.outcome.reportStop(l.window, l.number, place, stop)
 	}
+	if jumpedAt := l.uptimes.TakeJump(); jumpedAt != 0 {
+		l.reportPoint(Clock, jumpedAt, sayPutAhead)
+	}
 }
 
 // addUptimeDoubts returns the watch's doubts, and those of the uptimes where it has none of the kind.

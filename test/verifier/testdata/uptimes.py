@@ -107,10 +107,11 @@ def known() -> Iterator[tuple[str, bytes, int, list[str]]]:
     yield "an end that it passes only five seconds early", steady.window(40, 66), OPEN, ["clock", "open-end"]
 
     behind = Host().set_clock(-60).start().minute().saved().cut().wait(3).set_clock(60).saved().cut(TURN).minute(STOP)
-    yield "a window that begins before a clock is put right", behind.window(61, 100), OPEN, ["open-end"]
+    yield "a window that begins before a clock is put right", behind.window(61, 100), OPEN, ["clock", "open-end"]
+    yield "all of that life", behind.whole(), INTACT, ["clock"]
     yield "a window that begins ten seconds after its last false time", behind.window(70.1, 100), INTACT, []
     behind = Host().set_clock(-60).start().minute().saved().cut().wait(20).saved().cut().set_clock(60).cut(TURN).minute(STOP)
-    yield "a window that begins just before its last false time", behind.window(79, 100), OPEN, ["open-end"]
+    yield "a window that begins just before its last false time", behind.window(79, 100), OPEN, ["clock", "open-end"]
 
     gone = Host().start().minute(inputs=listing()).minute(inputs=listing(is_read=False), trouble=(10, NO_SENDER)).minute(STOP)
     yield "a window that ends before the note of its trouble", gone.window(52, 55), OPEN, ["open-end", "source"]
