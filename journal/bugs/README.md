@@ -48,6 +48,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [lost-site-loses-an-outages-entries.md](lost-site-loses-an-outages-entries.md) | The loss of the site with four servers loses all that was saved while another site was down |
 | [many-holes-cannot-be-matched.md](many-holes-cannot-be-matched.md) | A stream with more holes than a list has stretches cannot be matched |
 | [memory-beyond-its-bound.md](memory-beyond-its-bound.md) | Thieves or large messages can take a server or an emitter past its memory bound |
+| [near-clock-error-is-no-finding.md](near-clock-error-is-no-finding.md) | A clock that is wrong by under two minutes can have no finding |
 | [needless-loss-after-a-later-flush.md](needless-loss-after-a-later-flush.md) | An unseen flush of the journal in the middle of a boot reports a loss that is none |
 | [needless-loss-after-a-vacuum.md](needless-loss-after-a-vacuum.md) | A vacuum of the journal right after a rotation can report a loss that is none |
 | [no-start-on-a-disk-that-takes-no-change.md](no-start-on-a-disk-that-takes-no-change.md) | An emitter does not start while its disk refuses even to overwrite |
@@ -261,6 +262,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [handshakes-keep-hosts-from-a-relay.md](handshakes-keep-hosts-from-a-relay.md) | Handshakes from thousands of addresses keep new hosts from a relay |
 | [hang-ups-behind-a-buffer.md](hang-ups-behind-a-buffer.md) | A host still hung up on a slow link whose bytes it could not see move |
 | [hanging-disk-counts-in-the-margin.md](hanging-disk-counts-in-the-margin.md) | A server whose disk hung counted towards the margin of writes |
+| [held-entries-are-called-expired.md](held-entries-are-called-expired.md) | `hosts` and `audit` called entries expired that a hold had kept |
 | [held-entries-are-not-refilled.md](held-entries-are-not-refilled.md) | Servers that obeyed a cut before a hold never got those entries back |
 | [held-period-is-called-expired.md](held-period-is-called-expired.md) | A held period of which nothing was deleted was reported as expired |
 | [hold-misses-another-case.md](hold-misses-another-case.md) | A hold on `web-*` left out `WEB-2` |

@@ -70,6 +70,7 @@ and three cannot hide one. The states are:
   replaced  it has a later life that is neither retired nor expired
   purged    the authority has revoked it, and had the servers drop its end
   expired   it was revoked, and all of it has been cut after the retention
+  held      it would be expired, but a legal hold has kept it
 
 A host that runs now may have been stopped a while ago. The last column gives the
 stops, crashes and troubles with inputs of the period that --look-back sets. By
@@ -263,6 +264,8 @@ func classify(heads []rebuild.Head, earliest, latest time.Time) []listedLife {
 		switch {
 		case head.PurgedFrom != 0:
 			l.State, l.Silent = "purged", false
+		case head.Held:
+			l.State, l.Silent = "held", false
 		case head.Expired:
 			l.State, l.Silent = "expired", false
 		case !head.Retired.IsZero():
