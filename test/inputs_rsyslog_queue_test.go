@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 )
 
@@ -67,6 +68,31 @@ func TestTheDocumentedRsyslogActionLosesNothingOfABurst(t *testing.T) {
 	r.appendTo("app.log", asLines(want))
 	r.startDocumentedRsyslog(ip)
 	r.expectAllAfterAWait(ip, want)
+}
+
+// The queue's file is on a full disk. What stays in memory keeps its order, so the last message comes last.
+func TestTheDocumentedRsyslogActionLosesNothingUnseenIfItsDiskFails(t *testing.T) {
+	r := oneHostRig(t)
+	ip := fmt.Sprintf("127.249.%d.%d", rand.N(256), 1+rand.N(254))
+	want := numberedEntries(0, 60_000)
+	r.appendTo("app.log", asLines(want))
+	must(t, os.Symlink("/dev/full", r.path("shardwitness.00000001")))
+	r.startDocumentedRsyslog(ip)
+	time.Sleep(10 * time.Second)
+	r.start("--relp", ip+":2514")
+	var texts map[string]int
+	for deadline := time.Now().Add(3 * time.Minute); texts[want[len(want)-1]] == 0 && time.Now().Before(deadline); time.Sleep(time.Second) {
+		texts = syslogTexts(strings.Split(string(labtest.Rebuild(t, r.c, r.host, "--format", "raw").Stdout), "\n"))
+	}
+	lost := slices.DeleteFunc(slices.Clone(want), func(text string) bool { return texts[text] > 0 })
+	if len(lost) == len(want) {
+		t.Fatal("no message has come")
+	}
+	knownbug.ExpectAtTimes(t, "rsyslog discards what its queue's file cannot take", func(t testing.TB) {
+		if len(lost) > 0 {
+			t.Errorf("%d of %d messages are lost", len(lost), len(want))
+		}
+	})
 }
 
 // expectAllAfterAWait starts the emitter late, and waits until its stream has every message.

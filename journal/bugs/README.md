@@ -16,7 +16,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [default-allowance-is-large.md](default-allowance-is-large.md) | Thirty stolen hosts may write as much as a whole fleet |
 | [endless-lists-cost-an-idle-server.md](endless-lists-cost-an-idle-server.md) | Liars who list invented streams without end keep an idle server busy |
 | [epoch-dated-ahead-is-unavailable.md](epoch-dated-ahead-is-unavailable.md) | An epoch that two clocks have dated ahead needs a grant that ends later |
-| [epoch-secret-stays-on-the-heap.md](epoch-secret-stays-on-the-heap.md) | An epoch's secret can stay on the heap after its use |
 | [epoch-wrapped-to-lost-keys.md](epoch-wrapped-to-lost-keys.md) | An epoch that is sealed to lost server keys can block its host |
 | [exhibit-misses-a-stop-from-old-servers.md](exhibit-misses-a-stop-from-old-servers.md) | An exhibit does not warn of a `stop` that old servers have forgotten |
 | [expired-entry-with-a-later-claim.md](expired-entry-with-a-later-claim.md) | An entry that claims a later time expires, and its window has no finding |
@@ -200,6 +199,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [end-of-a-whole-cut.md](end-of-a-whole-cut.md) | Three liars could make the cut of a whole life name too low an end |
 | [ended-grant-and-clocks-set-back.md](ended-grant-and-clocks-set-back.md) | An ended grant worked again where most clocks were set back |
 | [enrollment-ends.md](enrollment-ends.md) | A host whose enrollment ends while it runs never writes again |
+| [epoch-secret-stays-on-the-heap.md](epoch-secret-stays-on-the-heap.md) | An epoch's secret could stay on the heap after its use |
 | [evidence-replaced-evidence.md](evidence-replaced-evidence.md) | A repeated rebuild replaced the only evidence |
 | [exhibit-discloses-thousands.md](exhibit-discloses-thousands.md) | By default an exhibit disclosed thousands of entries that nobody had named |
 | [exhibit-shows-another-line.md](exhibit-shows-another-line.md) | An exhibit showed another text than its list had |

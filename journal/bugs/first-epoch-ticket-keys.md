@@ -9,7 +9,7 @@ key shares were wrapped. Each gives that server's ticket secret, and so tickets 
 long before they open. The first after a start is not, nor the first after a new cluster file.
 
 **The fix.** The sender's X25519 is spelled out over the field arithmetic of `filippo.io/edwards25519`, with all secrets on the stack. The same robbery then found no such key, and nothing else that leads to a used ticket key.
-The epoch secret [can still be on the heap](epoch-secret-stays-on-the-heap.md) for that time, as [the threat model](../../docs/threat-model.md) says.
+The epoch secret [was taken off the heap later](epoch-secret-stays-on-the-heap.md).
 
 **What it cost.** Fifty lines of cryptography of our own. No format changes.
 

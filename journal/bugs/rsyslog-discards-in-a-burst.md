@@ -4,9 +4,9 @@ Open.
 
 **Kind.** Lines can be lost before they are sealed.
 
-**Effect.** While rsyslog's queue is full and its own disk stalls, it discards a message every two seconds, and no finding says so.
+**Effect.** While rsyslog's queue is full and its own disk stalls, it discards a message every two seconds. If that disk is full, it discards all that it would have put there. No finding says so.
 
-**Shown by.** No test shows it reliably. One that put a named pipe in the place of the queue's file saw no discard within a minute.
+**Shown by.** `TestTheDocumentedRsyslogActionLosesNothingUnseenIfItsDiskFails`, for the full disk, which lost over 20,000 of 60,000 messages in three runs of three. No test shows the stall: with a named pipe in the place of the queue's file, rsyslog only waits.
 
 **How it showed.** rsyslog followed a busy file, and the emitter was killed and stopped, with outages between. In each of four runs, 11 to 39 of 450,000 messages were lost. A proxy showed that rsyslog had never sent them. No finding counted them.
 
