@@ -76,7 +76,7 @@ func (s *Server) accountFor(maySee func(host string) bool) wire.Account {
 		LevelAgo:     max(ageOf(s.repairer.LevelAt()), ageOf(found.LevelAt)),
 		AwaitsFiles:  s.mayAwaitObject(),
 		Lost:         uint64(len(found.Lost)),
-		ErasedOnHold: uint64(s.repairer.ErasedOnHold()),
+		ErasedOnHold: uint64(s.repairer.ErasedOnHold(s.store.IsCutSuspended)),
 		UncheckedFor: s.store.UncheckedFor(),
 		WroteAgo:     wire.Never,
 		WriteFault:   s.writeFault(),

@@ -30,7 +30,7 @@ func (s *Server) firstAwaitedIn(id chain.Stream, epochs chain.Range, isAskedByPe
 	if isAskedByPeer {
 		return s.store.FirstAwaitedIn(id, epochs)
 	}
-	return s.store.FirstUnexplainedIn(id, epochs)
+	return s.store.FirstUnexplainedIn(id, s.store.Shown(id, epochs))
 }
 
 // askAboutAwaited runs until the server stops.

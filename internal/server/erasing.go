@@ -72,6 +72,9 @@ func (s *Server) erase(orders unerasedOrders) {
 		s.erasablePurges[order] = true
 	}
 	s.store.SetUnerasedPurges(s.reviewErasablePurges(s.purgesUnder(s.Cluster())))
+	for _, order := range orders.purges {
+		s.ledger.ForgetPurged(chain.Stream{Host: order.Host, Life: order.Life}, order.FromEpoch)
+	}
 }
 
 // reviewErasablePurges forgets those that are no longer in force, and returns the lives of all other purges.

@@ -188,33 +188,42 @@ func TestNoCutPassesAHeldPeriodBelowTheLastCut(t *testing.T) {
 }
 
 func TestWhatIsOnlyHiddenOutlastsNewDisks(t *testing.T) {
-	var lost int
-	onSimulatedTime(t, func(t *testing.T, b *bench) {
-		b.start(all...)
-		life := b.newCutLife("web-1")
-		b.writeLife(life, all)
-		nine := all[1:]
-		b.stop(nine...)
-		b.placeHold(0)
-		b.stop(0)
-		b.start(nine...)
-		b.ready(nine...)
-		b.mustPublish(9, life.cut)
-		for _, i := range sevenLeft {
-			time.Sleep(20 * time.Second)
-			b.stop(i)
-			b.replaceDisks(i)
-			b.start(i)
-			b.ready(i)
-		}
-		time.Sleep(20 * time.Second)
-		b.start(0)
-		time.Sleep(time.Minute)
-		lost = b.missing(9, life.Stream(), life.expired)
-	})
-	knownbug.Expect(t, "nobody repairs what an order only hides", func(t testing.TB) {
-		if lost > 0 {
-			t.Errorf("a server cannot get back %d records that are on hold", lost)
-		}
-	})
+	for _, order := range []string{"cut", "purge"} {
+		t.Run(order, func(t *testing.T) {
+			onSimulatedTime(t, func(t *testing.T, b *bench) {
+				b.start(all...)
+				life := b.newCutLife("web-1")
+				b.writeLife(life, all)
+				nine := all[1:]
+				b.stop(nine...)
+				if order == "cut" {
+					b.placeHold(0)
+				} else {
+					b.publishSealed(expiry.SealedHold{StopsOthers: true}, 0)
+				}
+				b.stop(0)
+				b.start(nine...)
+				b.ready(nine...)
+				hidden := life.expired
+				if order == "cut" {
+					b.mustPublish(9, life.cut)
+				} else {
+					b.purgeOnSeven(life)
+					hidden = life.kept
+				}
+				for _, i := range sevenLeft {
+					time.Sleep(20 * time.Second)
+					b.stop(i)
+					b.replaceDisks(i)
+					b.start(i)
+					b.ready(i)
+				}
+				b.expectToLack("without the hold", len(hidden), life, hidden, nine)
+				b.expectToClaimAll("without the hold", true, nine)
+				b.start(0)
+				time.Sleep(40 * time.Second)
+				b.expectToLack("with the hold", 0, life, hidden, all)
+			})
+		})
+	}
 }

@@ -55,7 +55,7 @@ func (r *response) storedHeader(asked wire.AskedBatch) (header *chain.SignedHead
 	r.chargeForFragments(asked.Stream)
 
 	const withData = false
-	epoch, index := chain.Only(asked.Position.Epoch), chain.Only(asked.Position.Index)
+	epoch, index := r.shown(asked.Stream, chain.Only(asked.Position.Epoch)), chain.Only(asked.Position.Index)
 	err = r.server.store.Read(asked.Stream, epoch, index, withData, func(block store.Block) error {
 		if block.Checkpoint {
 			return nil

@@ -298,7 +298,7 @@ func (a *sharedAnswer) fetches(numbers []int) error {
 	tellers := make([]*stateTeller, len(a.parts))
 	for i, number := range numbers {
 		q := a.parts[number].(*wire.Fetch)
-		wants[i] = wantOf(q)
+		wants[i] = a.wantOf(q)
 		wants[i].Tag = number
 		tellers[number] = a.newStateTeller(q.Stream, q.Epochs, q.Assumed)
 	}

@@ -230,7 +230,7 @@ func (q *inquiry) walk(id chain.Stream, last uint32) (*expiry.Walk, error) {
 		walk.StopAtHold()
 		return walk, nil
 	}
-	err := files.Ages(id, chain.Range{First: cut.FirstKept(), Last: last}, walk, func(rows, indexes int) error {
+	err := files.Ages(id, files.Shown(id, chain.Range{First: cut.FirstKept(), Last: last}), walk, func(rows, indexes int) error {
 		return q.charge(price.CatalogueRow*budget.Work(rows) + price.LookUp*budget.Work(indexes))
 	})
 	return walk, err

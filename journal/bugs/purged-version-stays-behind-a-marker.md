@@ -1,17 +1,16 @@
-# A purged version stays behind a delete marker
+# A purged version stayed behind a delete marker
 
-Open.
-
-**Kind.** Security.
-
-**Effect.** If a remote object was deleted and put back from a bad copy, a purge leaves its older version in the bucket.
-
-**Shown by.** No marked test yet.
+Fixed.
 
 **Found by** an independent tester.
 
-**Evidence.** It showed twice on the programs. Those of 77ee9e86 do not have it.
+**How it showed.** A remote object was deleted, and put back from a bad copy. A purge then left its older version in the bucket. It showed twice on the programs, and not on those of 77ee9e86.
 
-**Cause.** By reading, `removeNewest` uncovers the delete marker, so the older version is never listed. It came with [an earlier fix](mend-removes-the-sound-version.md).
+**Cause.** [An earlier fix](mend-removes-the-sound-version.md) removes only the newest version of a damaged object, so that the one before shows as a stray. Here that uncovered the delete marker,
+and only the daily search for hidden objects would have found what lay behind it.
 
-**What is left to try.** No fix has been tried.
+**Fix.** The same step now takes the markers off that name. If that fails, it is left to the daily search: to repeat the whole step could remove a sound version.
+
+**Cost.** One more listing for each damaged object that is removed.
+
+**Test.** `TestAVersionBehindAMarkerIsUsedAndRemoved` in `internal/server/store`. The tester's script passes.

@@ -8,7 +8,7 @@ import (
 )
 
 // This file notices that peers keep epochs which this server has cut. If a legal hold covers
-// those, the server suspends its cut, and they are then repaired like any others (R33).
+// those, the server suspends its cut, and they are then repaired like any others. So are those that its cut only hides (R33).
 
 // keepers has, for each peer, the lives that its last whole list showed below this server's cuts.
 // That is nil while it is not known.
@@ -38,9 +38,9 @@ func (r *Repairer) keepable(stream chain.Stream) chain.Range {
 }
 
 // ErasedOnHold counts the lives whose cut is suspended, and of which four peers may still have more.
-func (r *Repairer) ErasedOnHold() (count int) {
+func (r *Repairer) ErasedOnHold(isSuspended func(chain.Stream) bool) (count int) {
 	for life := range r.published.Load().view.UnsettledStreams() {
-		if r.keepable(life).First < r.holder.Cut(life).FirstKept() {
+		if isSuspended(life) && r.keepable(life).First < r.holder.Cut(life).FirstKept() {
 			count++
 		}
 	}

@@ -295,8 +295,26 @@ func (b *bucket) endUpload(ctx context.Context, name string) error {
 // errVersionStays means that an object is hidden, and that the store has refused to remove a version of it.
 var errVersionStays = fmt.Errorf("%w: it keeps a version of an object that was removed", ErrRemote)
 
-// removeNewest is for a damaged object, which may have been written over a sound one. That then shows as a stray.
+// removeNewest is for a damaged object, which may have been written over a sound one. That then shows as a stray,
+// even if it was deleted in between.
 func (b *bucket) removeNewest(ctx context.Context, name string) error {
+	if err := b.removeShownVersion(ctx, name); err != nil {
+		return err
+	}
+	objects, err := b.listVersions(ctx, b.key(name), func(listed string) bool { return listed == name })
+	if err == nil {
+		err = b.reveal(ctx, name, objects[name])
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", errNotRevealed, err)
+	}
+	return nil
+}
+
+// errNotRevealed must not have removeNewest repeated, which could then meet a sound version.
+var errNotRevealed = errors.New("an earlier version may stay hidden until the daily search")
+
+func (b *bucket) removeShownVersion(ctx context.Context, name string) error {
 	brief, cancel := context.WithTimeout(ctx, b.timeout)
 	defer cancel()
 	info, err := b.client.StatObject(brief, b.name, b.key(name), minio.StatObjectOptions{})

@@ -79,7 +79,7 @@ func (s *Store) StreamsWithout(isLeftOut func(whole *trust.Cut) bool) (names []c
 	return names
 }
 
-// KeptStreams returns those that no cut hides whole.
+// KeptStreams returns those that no cut may erase whole.
 func (s *Store) KeptStreams() []chain.Stream {
 	return s.StreamsWithout(func(whole *trust.Cut) bool { return s.unexpired(chain.StreamOf(whole)).First == trust.WholeLife })
 }

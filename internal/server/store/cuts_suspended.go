@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -13,10 +14,13 @@ import (
 // stream's cut, and still explains what is missing. But it hides nothing, and repair may fill in below it.
 //
 // The account and the indexes may list epochs there that a merge has dropped, or that were punched out.
-// The invariant is that the store vouches for nothing until it has read those epochs again. It keeps
-// no note of that reading, so each start repeats it.
+// The invariant is that the store vouches for nothing until it has read those epochs again. It notes when
+// no hole is left there. Any later damage below that cut is then awaited.
 
 const suspendedCutsFile = "suspended-cuts"
+
+// noHolesNote stands in that file in the place of an epoch, just before the stream's own entry.
+const noHolesNote = 0
 
 // cutSuspensions is the store's state for its suspended cuts, besides [stream.suspendedAt].
 type cutSuspensions struct {
@@ -25,11 +29,38 @@ type cutSuspensions struct {
 	// doubted counts the calls of doubtBelowSuspendedCuts, and read is that count when the last whole reading began.
 	doubted, read atomic.Uint64
 	isUnsaved     bool // under cutKeeper.writing
+
+	// lastReading is nil once its cuts are known to have left no hole. Only verifyBelowSuspendedCuts uses it.
+	lastReading *readingBelowCuts
+}
+
+// A readingBelowCuts has found every hole below some suspended cuts.
+type readingBelowCuts struct {
+	cuts []*trust.Cut
+	hurt []*file // the segments that may have such holes
+}
+
+// firstUnpunched returns the lowest epoch in which no cut can have made a hole.
+func (st *stream) firstUnpunched() uint32 {
+	if st.isCutSuspended() && st.hasNoHoles.Load() {
+		return 0
+	}
+	first := st.cut.Load().FirstKept()
+	if from := st.unerasedFrom.Load(); from != 0 {
+		return min(first, from)
+	}
+	return first
 }
 
 func (st *stream) isCutSuspended() bool {
 	cut := st.cut.Load()
 	return cut != nil && cut.Epoch == st.suspendedAt.Load()
+}
+
+// IsCutSuspended reports whether a stream has a cut that is suspended.
+func (s *Store) IsCutSuspended(name chain.Stream) bool {
+	st := s.streams.find(name)
+	return st != nil && st.isCutSuspended()
 }
 
 // SuspendCuts suspends the cuts that isHeld picks. They are suspended even after an error, but a restart may then undo that.
@@ -46,13 +77,8 @@ func (s *Store) setSuspended(shouldBe func(*stream) bool) error {
 	s.cuts.writing.Lock()
 	defer s.cuts.writing.Unlock()
 	var changing []*stream
-	var fields []byte
 	for _, st := range s.streams.inOrder() {
-		cut := st.cut.Load()
-		isWanted := cut != nil && shouldBe(st)
-		if isWanted {
-			fields = codec.U32(st.name.Append(fields), cut.Epoch)
-		}
+		isWanted := st.cut.Load() != nil && shouldBe(st)
 		if isWanted != st.isCutSuspended() {
 			changing = append(changing, st)
 		}
@@ -61,8 +87,23 @@ func (s *Store) setSuspended(shouldBe func(*stream) bool) error {
 		s.switchSuspensions(changing)
 		s.suspensions.isUnsaved = true
 	}
+	return s.saveSuspended()
+}
+
+// saveSuspended is called with cuts.writing held.
+func (s *Store) saveSuspended() error {
 	if !s.suspensions.isUnsaved {
 		return nil
+	}
+	var fields []byte
+	for _, st := range s.streams.inOrder() {
+		if !st.isCutSuspended() {
+			continue
+		}
+		if st.hasNoHoles.Load() {
+			fields = codec.U32(st.name.Append(fields), noHolesNote)
+		}
+		fields = codec.U32(st.name.Append(fields), st.suspendedAt.Load())
 	}
 	err := s.writeState(suspendedCutsFile, frame.SuspendedCuts, fields)
 	s.suspensions.isUnsaved = err != nil
@@ -75,6 +116,7 @@ func (s *Store) switchSuspensions(streams []*stream) {
 	defer s.account.mu.Unlock()
 	hasSuspended := false
 	for _, st := range streams {
+		st.hasNoHoles.Store(false)
 		if st.isCutSuspended() {
 			st.suspendedAt.Store(0)
 			continue
@@ -123,33 +165,70 @@ func (s *Store) hasUnreadBelowSuspendedCuts() bool {
 // verifyBelowSuspendedCuts reads the blocks there. Any hole is then reported as damage, and repaired.
 func (s *Store) verifyBelowSuspendedCuts() error {
 	if !s.hasUnreadBelowSuspendedCuts() {
-		return nil
+		return s.noteWholeBelowSuspendedCuts()
 	}
 	doubted := s.suspensions.doubted.Load()
+	reading := new(readingBelowCuts)
 	found := map[*file][]purgedIndex{}
 	for _, st := range s.streams.inOrder() {
 		if !st.isCutSuspended() {
 			continue
 		}
-		below := chain.Range{First: 1, Last: st.cut.Load().Epoch}
-		if from := st.unerasedFrom.Load(); from != 0 {
-			below.Last = from // nothing above was ever punched
-		}
-		if err := s.findListing(found, st.name, below); err != nil {
+		reading.cuts = append(reading.cuts, st.cut.Load())
+		if err := s.findListing(found, st.name, chain.Range{First: 1, Last: st.firstUnpunched()}); err != nil {
 			return err
 		}
 	}
 	areAllRead, err := s.scrubFound(found)
-	if areAllRead {
-		s.suspensions.read.Store(doubted)
+	if !areAllRead {
+		return err
 	}
-	return err
+	reading.hurt = hurtOf(found)
+	s.suspensions.lastReading = reading
+	s.suspensions.read.Store(doubted)
+	return s.noteWholeBelowSuspendedCuts()
+}
+
+// noteWholeBelowSuspendedCuts waits until the segments with holes are mended, since their marks could be lost.
+func (s *Store) noteWholeBelowSuspendedCuts() error {
+	reading := s.suspensions.lastReading
+	if reading == nil || slices.ContainsFunc(reading.hurt, func(f *file) bool { return s.view.Load().hasID(f.id) }) {
+		return nil
+	}
+	s.cuts.writing.Lock()
+	defer s.cuts.writing.Unlock()
+	if s.hasUnreadBelowSuspendedCuts() {
+		return nil
+	}
+	for _, cut := range reading.cuts {
+		st := s.streams.ensure(chain.StreamOf(cut))
+		if st.cut.Load() == cut && st.isCutSuspended() && !st.hasNoHoles.Swap(true) {
+			s.suspensions.isUnsaved = true
+		}
+	}
+	s.suspensions.lastReading = nil
+	return unlessFull(s.saveSuspended())
+}
+
+// hurtOf returns those of some segments that have lost anything.
+func hurtOf(found map[*file][]purgedIndex) (hurt []*file) {
+	for f := range found {
+		if f.hurt.Load() {
+			hurt = append(hurt, f)
+		}
+	}
+	return hurt
 }
 
 // loadSuspendedCuts comes before anything is listed.
 func (s *Store) loadSuspendedCuts() error {
 	const warning = "the file of suspended cuts is damaged: what is on hold below them will be repaired again"
-	return s.loadEpochs(suspendedCutsFile, frame.SuspendedCuts, warning, func(st *stream, epoch uint32) { st.suspendedAt.Store(epoch) })
+	return s.loadEpochs(suspendedCutsFile, frame.SuspendedCuts, warning, func(st *stream, epoch uint32) {
+		if epoch == noHolesNote {
+			st.hasNoHoles.Store(true)
+		}
+		st.suspendedAt.Store(epoch)
+	})
 }
 
 // loadEpochs reads a file that has one epoch for each of some streams.

@@ -41,7 +41,10 @@ func (s *Store) reportBlock(name chain.Stream, p *piece) {
 
 // mayHavePunched reports whether a block that has no mark yet may be a hole of the store's own making.
 func (s *Store) mayHavePunched(name chain.Stream, epoch uint32) bool {
-	return epoch < s.Cut(name).FirstKept() || epoch > s.punchable.Load().lastUnpurged(name)
+	if st := s.streams.find(name); st != nil && epoch < st.firstUnpunched() {
+		return true
+	}
+	return epoch > s.punchable.Load().lastUnpurged(name) && epoch > s.erased.Load().lastUnpurged(name)
 }
 
 // addMark is called by way of mark.

@@ -6,7 +6,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 func TestWhatTheDamagedBlocksOfAnObjectHadIsAwaited(t *testing.T) {
@@ -96,14 +98,54 @@ func TestDamageBelowASuspendedCutIsAwaited(t *testing.T) {
 	r := newFilledRack(t)
 	must(t, errors.Join(r.store.AddCuts(cutOf(r.host, 12, 0)), r.store.SuspendCuts(isAlwaysHeld), r.store.verifyBelowSuspendedCuts()))
 	r.beginCopy(true)
+	r.expectDamageAwaited()
+}
+
+func (r *rack) expectDamageAwaited() {
+	r.Helper()
+	must(r, r.store.verifyBelowSuspendedCuts())
 	r.tend()
 	if len(r.lacking()) == 0 {
-		t.Fatal("the damage has cost nothing")
+		r.Fatal("the damage has cost nothing")
 	}
-	awaits := r.awaits()
-	knownbug.Expect(t, "damage that an order could explain passes for a hole of the store's own", func(t testing.TB) {
-		if !awaits {
-			t.Error("it lacks records, and awaits none")
-		}
-	})
+	if !r.awaits() {
+		r.Error("it lacks records, and awaits none")
+	}
+}
+
+// The server is stopped for the copy, and has first been started without that disk.
+func TestDamageThatNoOrderCanHaveMadeIsAwaited(t *testing.T) {
+	t.Parallel()
+	purge := func(r *rack, from uint32, isWaiting bool) {
+		r.options.Policy, r.options.UnerasedPurges = purging(r.host.stream, from), map[chain.Stream]bool{r.host.stream: isWaiting}
+		r.restart()
+		r.tend()
+	}
+	for order, obey := range map[string]func(*rack){
+		"a cut that only hides": func(r *rack) { must(r, r.store.AddCutsWithoutErasing(cutOf(r.host, 12, 0))) },
+		"a suspended cut": func(r *rack) {
+			must(r, errors.Join(r.store.AddCuts(cutOf(r.host, 12, 0)), r.store.SuspendCuts(isAlwaysHeld), r.store.verifyBelowSuspendedCuts()))
+		},
+		"a purge that only hides": func(r *rack) { purge(r, 1, true) },
+		"a purge of later epochs": func(r *rack) { purge(r, 13, false) },
+		"a suspended purge": func(r *rack) {
+			r.store.SetPolicy(purging(r.host.stream, 1))
+			r.options.Policy = purging(r.host.stream, trust.Suspended)
+			r.store.SetPolicy(r.options.Policy)
+			r.tend()
+		},
+	} {
+		t.Run(order, func(t *testing.T) {
+			r := newFilledRack(t)
+			obey(r)
+			r.beginCopy(true)
+			r.mounts.Set(r.disks[0], faultfs.Unmounted)
+			r.restart()
+			r.tend()
+			r.mounts.Set(r.disks[0], faultfs.None)
+			must(t, r.store.lookAtDisk(r.store.disks.all[0]))
+			must(t, r.store.settleObjects())
+			r.expectDamageAwaited()
+		})
+	}
 }

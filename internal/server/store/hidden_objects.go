@@ -23,7 +23,7 @@ func (s *Store) revealHiddenStrays() error {
 		f.remote = true
 		return !s.view.Load().hasID(f.id) && !s.isSeenTo(f)
 	}
-	objects, err := s.bucket.listVersions(s.ctx, isStray)
+	objects, err := s.bucket.listVersions(s.ctx, s.bucket.folder(), isStray)
 	if err != nil {
 		return err
 	}
@@ -43,13 +43,13 @@ type objectVersions struct {
 }
 
 // listVersions returns none if the store has no versions, or will not say.
-func (b *bucket) listVersions(ctx context.Context, isWanted func(name string) bool) (map[string]objectVersions, error) {
+func (b *bucket) listVersions(ctx context.Context, prefix string, isWanted func(name string) bool) (map[string]objectVersions, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	limit := time.AfterFunc(b.timeout, cancel) // as in list
 	defer limit.Stop()
 	objects := map[string]objectVersions{}
-	for version := range b.listUnder(ctx, minio.ListObjectsOptions{Prefix: b.folder(), WithVersions: true, MaxKeys: objectsPerPage}) {
+	for version := range b.listUnder(ctx, minio.ListObjectsOptions{Prefix: prefix, WithVersions: true, MaxKeys: objectsPerPage}) {
 		if isRefusedForGood(version.Err) || isNoObject(version.Err) {
 			return nil, nil
 		}

@@ -137,6 +137,9 @@ func (s *Store) loadAccount() (unlisted []*file, err error) {
 		s.cuts.fileIsBehind.Store(true)
 	}
 	s.doubtBelowSuspendedCuts()
+	for _, st := range s.streams.inOrder() {
+		s.doubtUnlistedBelowCut(st)
+	}
 	for _, f := range a.untraced {
 		_, f.counted = segments[f.id]
 	}
@@ -333,7 +336,7 @@ func (s *Store) unlist(f *file) {
 		if err := s.saveAccount(); err != nil {
 			return err
 		}
-		return c.Unlist(f.id, f.possibleTiers(), func(name chain.Stream) uint32 { return s.unerased(name).First })
+		return c.Unlist(f.id, f.possibleTiers(), func(name chain.Stream) uint32 { return s.unexpired(name).First })
 	})
 	if err != nil {
 		s.opts.Logger.Debug("rows of a replaced segment stay in the catalogue", "file", f.stem(), "error", err)

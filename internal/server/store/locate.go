@@ -17,7 +17,7 @@ type Effort struct {
 	Pieces   int // that those indexes can have at most
 }
 
-// Locate returns what is held of a stream, and which of its epochs touch a window (R18).
+// Locate returns what is held of a stream and not hidden, and which of its epochs touch a window (R18).
 //
 // It gives the answer that the indexes would, and reads as few as it can. A chapter's key bounds its
 // rows, and a row bounds its index. Where bounds settle the question, nothing below them is read.
@@ -47,7 +47,7 @@ type locator struct {
 }
 
 func (l *locator) run() error {
-	l.left = l.store.unexpired(l.name)
+	l.left = l.store.Shown(l.name, chain.Everything)
 	for {
 		err := l.store.walk(l.name, l.left, l.takeChapter)
 		if err == nil && l.skippedTo > l.life.Epochs.Last {

@@ -16,7 +16,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
-// A purge (R27) takes two steps. Readers lose the purged epochs at once, and no
+// Once a purge (R27) may erase, it takes two steps. Readers lose the purged epochs at once, and no
 // rewrite or merge copies them. Their room is then got back in the background.
 //
 // The store keeps no note of how far either step has got. The orders are in the cluster
@@ -27,7 +27,8 @@ var errNoRoomToPurge = errors.New("this file system cannot free a part of a file
 // purgeOrders gives the first purged epoch of each purged stream. It never changes.
 type purgeOrders struct {
 	from     map[chain.Stream]uint32
-	unerased map[chain.Stream]bool // see SetUnerasedPurges
+	hidden   map[chain.Stream]uint32 // the same, with the epochs that are only hidden so far
+	unerased map[chain.Stream]bool   // see SetUnerasedPurges
 }
 
 // lastSpared returns the highest epoch of a stream that stays, given the orders that
@@ -55,7 +56,7 @@ func lastSpared(orders []trust.Purge, held []trust.Digest) uint32 {
 	return last
 }
 
-// lastToKeep returns what lastUnpurged should. The caller holds the lock of the enrollments.
+// lastToKeep returns what lastShown should. The caller holds the lock of the enrollments.
 //
 // A stream that could not be examined yet is not purged, since no rewrite would copy it.
 // Only the recovery, which drops nothing, goes by the numbers alone.
@@ -111,16 +112,23 @@ func (s *Store) isRecovered() bool { return s.view.Load() != nil }
 // applyPurges works out what is purged. It keeps what it has if that is the same, so that no
 // segment is looked at again for nothing. The caller holds the lock of the enrollments.
 func (s *Store) applyPurges() {
-	orders := &purgeOrders{from: map[chain.Stream]uint32{}, unerased: s.enrollments.unerased}
+	orders := &purgeOrders{from: map[chain.Stream]uint32{}, hidden: map[chain.Stream]uint32{}, unerased: s.enrollments.unerased}
 	for name := range s.enrollments.orders {
 		if last := s.lastToKeep(name); last < math.MaxUint32 {
-			orders.from[name] = last + 1
+			orders.hidden[name] = last + 1
 		}
 	}
 	s.account.mu.Lock()
 	defer s.account.mu.Unlock()
+	for name, first := range orders.hidden {
+		if !orders.unerased[name] {
+			orders.from[name] = first
+		} else if erased, mayBeErased := s.erased.Load().from[name]; mayBeErased {
+			orders.from[name] = max(first, erased)
+		}
+	}
 	old := s.purges.Load()
-	if old == nil || !maps.Equal(old.from, orders.from) || !maps.Equal(old.unerased, orders.unerased) {
+	if old == nil || !maps.Equal(old.from, orders.from) || !maps.Equal(old.hidden, orders.hidden) || !maps.Equal(old.unerased, orders.unerased) {
 		s.purges.Store(orders)
 		for _, st := range s.streams.inOrder() {
 			s.followPurge(st, old.lastUnpurged(st.name))
@@ -128,6 +136,7 @@ func (s *Store) applyPurges() {
 	}
 	if s.isRecovered() { // the recovery goes by the numbers alone, and punches nothing
 		s.widenPunchable(orders.from)
+		s.erased.Store(s.erased.Load().widened(orders.from))
 	}
 }
 
@@ -140,7 +149,7 @@ func (s *Store) followPurge(st *stream, reach uint32) {
 	}
 }
 
-// lastUnpurged returns the highest epoch that no order covers.
+// lastUnpurged returns the highest epoch that no order may erase.
 func (s *Store) lastUnpurged(name chain.Stream) uint32 { return s.purges.Load().lastUnpurged(name) }
 
 func (o *purgeOrders) lastUnpurged(name chain.Stream) uint32 {
@@ -148,6 +157,29 @@ func (o *purgeOrders) lastUnpurged(name chain.Stream) uint32 {
 		return from - 1
 	}
 	return math.MaxUint32
+}
+
+// lastShown returns the highest epoch that no order covers.
+func (o *purgeOrders) lastShown(name chain.Stream) uint32 {
+	if from, isHidden := o.hidden[name]; isHidden {
+		return from - 1
+	}
+	return math.MaxUint32
+}
+
+// widened adds the epochs from some first ones on. It returns o itself if that has them all.
+func (o *purgeOrders) widened(from map[chain.Stream]uint32) *purgeOrders {
+	wider := &purgeOrders{from: map[chain.Stream]uint32{}}
+	maps.Copy(wider.from, o.from)
+	for name, first := range from {
+		if first <= wider.lastUnpurged(name) {
+			wider.from[name] = first
+		}
+	}
+	if maps.Equal(o.from, wider.from) {
+		return o
+	}
+	return wider
 }
 
 // isAnyLifted reports whether some epochs that were purged are no longer so.
@@ -161,7 +193,7 @@ func (s *Store) isAnyLifted(earlier *purgeOrders) bool {
 }
 
 // Keepable returns the epochs of a stream that repair may bring in. It leaves out
-// those that are cut or purged.
+// those that a cut or a purge may erase.
 //
 // Until a checkpoint has come, nothing says whether the peers hold the enrollment that is purged.
 func (s *Store) Keepable(name chain.Stream) chain.Range {
@@ -178,7 +210,7 @@ func (s *Store) freePurged() error {
 	for _, name := range s.orderedStreams() {
 		firstErr = cmp.Or(firstErr, s.examine(name, true))
 	}
-	return errors.Join(firstErr, s.freePurgedSegments(), s.freePurgedLogs())
+	return errors.Join(firstErr, s.saveErased(), s.freePurgedSegments(), s.freePurgedLogs())
 }
 
 // freePurgedSegments looks at each segment that was written before the orders came.

@@ -25,14 +25,7 @@ import (
 // widenPunchable adds the epochs from some first ones on. The caller holds the account's lock.
 func (s *Store) widenPunchable(from map[chain.Stream]uint32) {
 	old := s.punchable.Load()
-	wider := &purgeOrders{from: map[chain.Stream]uint32{}}
-	maps.Copy(wider.from, old.from)
-	for name, first := range from {
-		if first <= wider.lastUnpurged(name) {
-			wider.from[name] = first
-		}
-	}
-	if !maps.Equal(old.from, wider.from) {
+	if wider := old.widened(from); wider != old {
 		s.punchable.Store(wider)
 		s.account.hasPunchableChanged = true
 	}
@@ -58,6 +51,7 @@ func (s *Store) restorePunchable(saved map[chain.Stream]uint32, unlisted []*file
 	if isUnknown || hasMovedSince {
 		s.widenPunchable(fromFirstEpoch(ordered))
 	}
+	s.presumeErased()
 }
 
 func fromFirstEpoch(streams []chain.Stream) map[chain.Stream]uint32 {
@@ -90,7 +84,7 @@ func (s *Store) verifySuspended() error {
 	punchable, orders := s.punchable.Load(), s.purges.Load()
 	unread := s.streamsWithUnseenHoles()
 	if len(unread) == 0 {
-		return nil
+		return s.narrowErased(punchable, orders)
 	}
 	found, err := s.findPurged(&purgeOrders{from: fromFirstEpoch(unread)})
 	if err != nil {

@@ -8,25 +8,30 @@ import (
 )
 
 // This file lets a cut or a purge hide epochs without erasing them, while a legal hold may be on its way (R33).
-// The invariant is that no rewrite, merge or punch drops such an epoch, so a suspension brings all of it back.
+// The invariant is that the store treats such an epoch like any other: it keeps, lists, scrubs and awaits it, and
+// takes it from repair. Only the answers to investigators leave it out, by way of Shown.
 
 const unerasedFile = "unerased"
 
-// firstUnerased returns the lowest epoch that no cut may erase.
-func (st *stream) firstUnerased() uint32 {
-	firstKept := st.firstKept() // first, since unerasedFrom is set before a cut rises
-	if from := st.unerasedFrom.Load(); from != 0 {
-		return min(firstKept, from)
+// Shown returns those of some epochs that no cut or purge hides. The first may be beyond the last.
+func (s *Store) Shown(name chain.Stream, epochs chain.Range) chain.Range {
+	shown := chain.Range{Last: s.purges.Load().lastShown(name)}
+	if st := s.streams.find(name); st != nil {
+		shown.First = st.firstShown()
 	}
-	return firstKept
+	return intersect(epochs, shown)
 }
 
-// unerased is unexpired, with the epochs that a cut only hides.
-func (s *Store) unerased(name chain.Stream) chain.Range {
-	if st := s.streams.find(name); st != nil {
-		return chain.Range{First: st.firstUnerased(), Last: s.lastUnpurged(name)}
+// doubtUnlistedBelowCut is for an account that an earlier release has saved, which left out all that a cut hides.
+// The caller holds the account's lock.
+func (s *Store) doubtUnlistedBelowCut(st *stream) {
+	hidden := chain.Range{First: max(st.firstKept(), 1), Last: min(max(st.firstShown(), 1)-1, st.last.Load())}
+	if hidden.First > hidden.Last {
+		return
 	}
-	return chain.Everything
+	if listed := cloneOf(st.account.holdings).Stretches(); len(listed) == 0 || listed[0].Epochs.First > hidden.Last {
+		s.account.doubt(st, chain.Range{First: hidden.First, Last: min(hidden.Last+1, st.last.Load())}) // the next has lost its link
+	}
 }
 
 // AddCutsWithoutErasing is AddCuts, but what they hide stays on the disk until AllowErasing.
@@ -57,7 +62,7 @@ func (s *Store) UnerasedCuts() (cuts []*trust.Cut) {
 // KeepsBelowCut reports whether a stream's cut is suspended, or has yet to erase.
 func (s *Store) KeepsBelowCut(name chain.Stream) bool {
 	st := s.streams.find(name)
-	return st != nil && (st.isCutSuspended() || st.firstUnerased() < st.cut.Load().FirstKept())
+	return st != nil && (st.isCutSuspended() || st.firstKept() < st.cut.Load().FirstKept())
 }
 
 // AllowErasing takes cuts from UnerasedCuts. A higher cut that has come since then goes on waiting.

@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -28,9 +30,10 @@ func TestNothingErasesWhatAnOrderMayOnlyHide(t *testing.T) {
 		must(t, s.merge(s.view.Load().segments, s.behindCommits()))
 	}
 	eraseAll()
-	if shown := outlines(t, s, h.stream, chain.Everything); len(shown) != 1 || shown[0].Epoch != 4 {
+	if shown := outlines(t, s, h.stream, s.Shown(h.stream, chain.Everything)); len(shown) != 1 || shown[0].Epoch != 4 {
 		t.Fatalf("it shows %d epochs", len(shown))
 	}
+	wantListedFrom(t, s, h.stream, 1)
 
 	must(t, s.SuspendCuts(isAlwaysHeld))
 	s.SetPolicy(nil)
@@ -49,6 +52,43 @@ func TestNothingErasesWhatAnOrderMayOnlyHide(t *testing.T) {
 	if after := segmentBytes(t, dir); after > before/3 {
 		t.Errorf("%d of %d bytes are left", after, before)
 	}
+}
+
+// A start knows of no purge that it may erase.
+func TestAStartTellsAPurgeThatWasCarriedOutFromOneThatOnlyHides(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ wasCarriedOut, isFileLost bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		r := newFilledRack(t)
+		r.options.Policy, r.options.UnerasedPurges = purging(r.host.stream, 10), map[chain.Stream]bool{r.host.stream: true}
+		r.restart()
+		wantLast := uint32(12)
+		if c.wasCarriedOut {
+			r.store.SetUnerasedPurges(nil)
+			wantLast = 9
+		}
+		r.tend()
+		must(t, r.store.Close())
+		if c.isFileLost {
+			must(t, os.Remove(filepath.Join(r.dir, erasedFile)))
+		}
+		r.store = open(t, r.dir, r.options)
+		last, shown := r.store.Last(r.host.stream), r.store.Shown(r.host.stream, chain.Everything)
+		if last != wantLast || shown.Last != 9 || r.store.Losses() > 0 || r.store.Unverified() > 0 {
+			t.Errorf("%+v: it has %d epochs, shows %v, and has had %d losses", c, last, shown, r.store.Losses())
+		}
+	}
+}
+
+func TestAnAccountThatLeftOutWhatACutHidesIsReadAgain(t *testing.T) {
+	t.Parallel()
+	r := newFilledRack(t)
+	must(t, r.store.AddCutsWithoutErasing(cutOf(r.host, 6, 0)))
+	st := r.store.streams.find(r.host.stream)
+	asBefore := cloneOf(st.account.holdings)
+	asBefore.Expire(6)
+	r.store.account.set(st, asBefore)
+	r.restart()
+	wantListedFrom(t, r.store, r.host.stream, 1)
 }
 
 func TestACutThatCameAfterTheLeaveToEraseGoesOnWaiting(t *testing.T) {

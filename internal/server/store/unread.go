@@ -168,10 +168,10 @@ func (s *Store) takeBack(f *file, x *segment.Index) error {
 
 // piecesToTakeBack chooses among those that f has of one epoch.
 //
-// No read shows what the store has of an epoch that a cut or a purge hides. So a piece of it that may not be deleted is taken back once in any case.
+// No read shows what the store has of a purged epoch. So a piece of it that may not be deleted is taken back once in any case.
 func (s *Store) piecesToTakeBack(f *file, name chain.Stream, pieces []piece) (chosen []piece, err error) {
 	epoch := pieces[0].Epoch
-	if epoch < s.unerased(name).First {
+	if epoch < s.unexpired(name).First {
 		return nil, nil
 	}
 	if s.unexpired(name).Has(epoch) {

@@ -64,10 +64,12 @@ func (s *Store) removeUnwanted() error {
 			stillLocked = err
 			continue
 		}
+		if err == nil || errors.Is(err, errNotRevealed) {
+			s.unwanted.drop(object.file)
+		}
 		if err != nil {
 			return err
 		}
-		s.unwanted.drop(object.file)
 	}
 	return cmp.Or(s.endUploads(), stillLocked)
 }

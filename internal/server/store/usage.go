@@ -56,7 +56,7 @@ type usageCount struct {
 }
 
 func (u *usageCount) add(name chain.Stream, pieces []segment.Piece, weight float64) {
-	kept := u.store.unexpired(name)
+	kept := u.store.Shown(name, chain.Everything)
 	var size int64
 	for i := range pieces {
 		if kept.Has(pieces[i].Epoch) {

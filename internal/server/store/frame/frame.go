@@ -39,6 +39,7 @@ const (
 	Headers
 	SuspendedCuts
 	Unerased
+	ErasedPurges
 )
 
 // ErrDamaged means that bytes fail their checksum, or are not well formed.
