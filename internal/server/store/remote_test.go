@@ -42,6 +42,8 @@ const (
 
 // An s3 is a real S3 server, versitygw, behind a proxy that can misbehave.
 type s3 struct {
+	attributes string // the folder in which the server keeps those of all objects
+
 	remote  Remote
 	objects string // the folder in which the server keeps the bucket
 	state   atomic.Int32
@@ -51,15 +53,15 @@ type s3 struct {
 
 func startS3(t testing.TB) *s3 {
 	program := labtest.S3Server(t)
-	address, root := labtest.FreeAddress(t), t.TempDir()
+	address, root, attributes := labtest.FreeAddress(t), t.TempDir(), t.TempDir()
 	server := exec.Command(program, "--access", "tester", "--secret", "not-a-secret", "--port", address, "--quiet",
-		"posix", "--sidecar", t.TempDir(), "--versioning-dir", t.TempDir(), root)
+		"posix", "--sidecar", attributes, "--versioning-dir", t.TempDir(), root)
 	server.Stderr, server.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(t, server.Start())
 	t.Cleanup(func() { server.Process.Kill(); server.Wait() })
 
 	s := proxyTo(t, address)
-	s.objects = filepath.Join(root, "logs")
+	s.objects, s.attributes = filepath.Join(root, "logs"), attributes
 	return s
 }
 
