@@ -24,3 +24,8 @@ A date more than a minute beyond the server's own clock now needs a fifth clock:
 
 **Why no count of clocks settles the rest.** A server hears three peers that agree with its clock, and four that are 100 days later. In one history the four are three liars and a wrong clock.
 In the other the three are liars, and the wrong clock is its own. To wait would let three liars stop the repair in the first.
+A second review found that sound, but only for rules that count clocks. It says nothing of dating by receipts.
+
+**A failed attempt.** We let repair keep the latest date that seven peers' clocks do not refute. That passed the marked test, and brought back the first history:
+`TestFourClocksThatAreAheadDoNotSetTheDateOfWhatIsRepaired` and `TestTheOnlyFourPeersDoNotSetTheDateOfWhatIsRepaired` got dates 100 days ahead.
+Keeping both dates, the later for expiry and the earlier for a grant's end, would change the format of every record, and was not tried.

@@ -10,7 +10,7 @@ Open.
 
 **Shown by.** `TestAServerCatchesUpOnALifeThatItsDiskHasRoomFor`.
 
-**Evidence.** It was shown on the programs, as follows. This page once called it a limit, but it is a choice: an operator could tell the two histories apart, and has no way to say so.
+**Evidence.** It was shown on the programs, as follows. This page once called it a limit, but it is a choice.
 
 A server cannot tell a busy host from a stolen one, and its last room cannot go both to that host and to all others.
 
@@ -21,13 +21,19 @@ A server cannot tell a busy host from a stolen one, and its last room cannot go 
 
 **Found by** a reviewer of the promises.
 
-**Why no rule can tell.** The server sees four peers hold more of one life than half of its remaining room. Two histories give exactly that:
+**Why we chose so.** The server sees four peers hold more of one life than half of its remaining room. Two histories give exactly that:
 
 1. The host is honest, and has had a busy hour. To repair it would cost nothing.
 2. The host is stolen, and writes to the servers that have more room. Repair would fill this disk, and the server would stop for every host.
 
 A lower bar for repair only moves the point at which the same choice comes up, and leaves the operator less time.
 
-**The honest answer** is to stay behind on that one life, out of the margin, and to say why. Those entries are still on the seven servers that saved them.
+**That is no proof that no fix is possible,** as a second review found. It shows only that the server cannot know who is honest. In the case that was shown, repair would not have filled the disk.
+
+**An attempt.** We treated all repair as a refill, which is held back only in the last sixty-fourth of a disk. The marked test then passes, and the test below fails.
+A thief who floods four large disks could then use up the last quarter of the six small ones, where every busy host would be held back. We judged that worse, and took it out.
+A rule that asks whether all of the backlog fits has the same flaw, since a thief can send it in parts that do. A restart has the server fetch the life as a refill, so that is how an operator can choose otherwise.
+
+**What it does now** is to stay behind on that one life, out of the margin, and to say why. Those entries are still on the seven servers that saved them.
 
 **Test.** `TestAServerThatHoldsALifeBackSaysSoAndKeepsRoomForOthers` in `internal/server`. The earlier, marked test played the same, and demanded the answer for the first history.

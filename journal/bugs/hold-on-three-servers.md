@@ -1,6 +1,6 @@
 # A hold that had reached only three servers protected nothing
 
-Fixed, for a hold that one honest server has, while four disks keep the entries. [One that no honest server keeps](hold-that-no-honest-server-keeps.md) and [the loss of those disks](hidden-entries-are-not-repaired.md) have their own entries.
+Fixed, for a hold that one honest server has. [One that no honest server keeps](hold-that-no-honest-server-keeps.md) and [the repair of what is hidden](hidden-entries-are-not-repaired.md) have their own entries.
 
 **Found by** an independent tester.
 

@@ -27,7 +27,7 @@ The runbook now has `--verify-all` in the place of `chown -R`. That order is kep
 That figure goes by each scrub's last whole pass, so it can be one pass too low for a segment that has moved meanwhile.
 
 Neither is a fix. A whole one is possible: keep a server out of the margin after every boot until it has read everything. A disk of 24 TB takes 44 hours at 150 MB/s.
-So rebooting ten servers in turn would take 18 days, and a power cut in the largest site would raise a false alarm for two. We did not pay that.
+So rebooting ten servers in turn would take 18 days, and a power cut in the largest site would raise a false alarm for two. We did not pay that. So this is open by choice, and the two histories are no proof against a fix. No second review has judged them.
 
 **What is not covered.** Wrong bytes that appear under a mounted file system, as when a machine is resumed with its memory from a damaged snapshot, and a remote object with the right length and wrong bytes.
 Those cannot be told from rot, and are found by a read or by the scrub.

@@ -21,3 +21,4 @@ Open.
 **Why a server cannot mend its steady time alone.** All ten clocks show February at the first start, and then jump to January. Someone shows a grant that ends in January.
 In one history it is January, and the grant must work. In the other it is February, an intruder has set the clocks back, and it must not. Disks, clocks and messages are the same.
 A signed time helps only if it answers a number that the server has just drawn, since an old one could have been kept back. That is again a step by hand.
+A second review found this sound. For the lost object there is no such proof.

@@ -17,4 +17,4 @@ Open.
 **What is left to try.** Bound what a rebuild reads of a thief's epochs. No fix has been tried.
 
 **Two histories.** The fourth holder sends true shares at 20 KiB/s. In one it is honest and has a narrow link, and promise 4 wants every entry. In the other it lies, and promise 43 wants an end after a minute.
-The rebuild gets the same bytes at the same times, so it keeps the entries. That does not cover a thief's large epochs.
+The rebuild gets the same bytes at the same times, so it keeps the entries. A second review found that sound where the slow holder is needed. It does not cover a thief's large epochs.
