@@ -12,7 +12,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [copied-host-runs-on.md](copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
 | [copies-without-a-key-or-finding.md](copies-without-a-key-or-finding.md) | A request without a key can be stored twice |
 | [copy-of-an-empty-log-is-not-found.md](copy-of-an-empty-log-is-not-found.md) | `copytruncate` of a log that was empty can lose lines without a finding |
-| [damaged-blocks-are-forgotten.md](damaged-blocks-are-forgotten.md) | Servers forget what damaged blocks had, if a cut or a purge could explain them |
 | [default-allowance-is-large.md](default-allowance-is-large.md) | Thirty stolen hosts may write as much as a whole fleet |
 | [endless-lists-cost-an-idle-server.md](endless-lists-cost-an-idle-server.md) | Liars who list invented streams without end keep an idle server busy |
 | [epoch-dated-ahead-is-unavailable.md](epoch-dated-ahead-is-unavailable.md) | An epoch that two clocks have dated ahead needs a grant that ends later |
@@ -27,7 +26,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [floods-share-a-full-link.md](floods-share-a-full-link.md) | A flood gets a quarter of a link that the other hosts alone would fill |
 | [grants-grow-slowly-far-apart.md](grants-grow-slowly-far-apart.md) | Repair is slow between sites that are very far apart |
 | [held-back-life-is-not-repaired.md](held-back-life-is-not-repaired.md) | A server whose disk is nearly full stays behind on a life that it holds back |
-| [hidden-entries-are-not-repaired.md](hidden-entries-are-not-repaired.md) | New disks can lose entries whose hold has reached only servers that are away |
 | [hold-that-no-honest-server-keeps.md](hold-that-no-honest-server-keeps.md) | A hold that no honest server keeps does not stop a deletion that is signed already |
 | [hung-relays-stop-a-running-host.md](hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
 | [image-on-the-same-device.md](image-on-the-same-device.md) | An image with holes that is put back onto the same device is ready at once |
@@ -59,7 +57,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [promises-without-a-test.md](promises-without-a-test.md) | Some promises and ordinary faults have never been tested |
 | [purge-withholds-the-epoch-before-it.md](purge-withholds-the-epoch-before-it.md) | A purge withholds the unmarked epoch before it |
 | [purged-bytes-can-stay.md](purged-bytes-can-stay.md) | Some purged or expired bytes stay on a disk or in a bucket |
-| [purged-version-stays-behind-a-marker.md](purged-version-stays-behind-a-marker.md) | A purged version stays behind a delete marker |
 | [quiet-hold-shows-as-a-version.md](quiet-hold-shows-as-a-version.md) | A quiet hold can show as a cluster file that changes nothing |
 | [quiet-hold-unsettles-other-hosts.md](quiet-hold-unsettles-other-hosts.md) | A quiet hold can make servers doubt the expired entries of other hosts |
 | [ready-on-an-old-comparison.md](ready-on-an-old-comparison.md) | Among 40,000 hosts, a server says `ready` on a comparison that is older than half a minute |
@@ -173,6 +170,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [cut-that-ignores-a-hold.md](cut-that-ignores-a-hold.md) | A restored authority's cut deleted what was on hold |
 | [cuts-of-an-earlier-release.md](cuts-of-an-earlier-release.md) | A store dropped the cuts of an earlier release |
 | [cuts-overwrote-a-stop.md](cuts-overwrote-a-stop.md) | `expire sign` overwrote a stop that was not yet published |
+| [damaged-blocks-are-forgotten.md](damaged-blocks-are-forgotten.md) | Servers forgot what damaged blocks had |
 | [damaged-enrollment-ends-the-emitter.md](damaged-enrollment-ends-the-emitter.md) | The packaged emitter exited on a damaged enrollment, and did not wait |
 | [damaged-unwrap-key-counts-for-writes.md](damaged-unwrap-key-counts-for-writes.md) | A server with a damaged unwrap key counted towards the margins |
 | [dangling-link-hides-a-log.md](dangling-link-hides-a-log.md) | A log behind a link that led nowhere was lost without a finding |
@@ -265,6 +263,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [held-entries-are-called-expired.md](held-entries-are-called-expired.md) | `hosts` and `audit` called entries expired that a hold had kept |
 | [held-entries-are-not-refilled.md](held-entries-are-not-refilled.md) | Servers that obeyed a cut before a hold never got those entries back |
 | [held-period-is-called-expired.md](held-period-is-called-expired.md) | A held period of which nothing was deleted was reported as expired |
+| [hidden-entries-are-not-repaired.md](hidden-entries-are-not-repaired.md) | New disks could lose entries whose hold had reached only servers that were away |
 | [hold-misses-another-case.md](hold-misses-another-case.md) | A hold on `web-*` left out `WEB-2` |
 | [hold-on-a-misspelt-registrars-host.md](hold-on-a-misspelt-registrars-host.md) | A misspelt hold on a registrar's host succeeded, and kept nothing |
 | [hold-on-three-servers.md](hold-on-three-servers.md) | A hold that had reached only three servers protected nothing |
@@ -470,6 +469,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [purge-of-a-twin-after-a-failed-read.md](purge-of-a-twin-after-a-failed-read.md) | A purge of a twin deletes the holder's saved data, if a start has not seen the holder's checkpoints |
 | [purge-of-a-twin.md](purge-of-a-twin.md) | A purge of a twin deletes the holder's saved data, if that has moved to the remote store |
 | [purged-data-moves-to-the-bucket.md](purged-data-moves-to-the-bucket.md) | Purged data stays in the bucket if its segment moves during or after the purge |
+| [purged-version-stays-behind-a-marker.md](purged-version-stays-behind-a-marker.md) | A purged version stayed behind a delete marker |
 | [put-off-turn-and-a-clock-step.md](put-off-turn-and-a-clock-step.md) | A clock that stepped back kept an entry under an old cluster file |
 | [questions-follow-the-clock.md](questions-follow-the-clock.md) | On a slow machine, a rebuild of all hosts asked many small questions |
 | [questions-take-memory.md](questions-take-memory.md) | Questions could take a server past its memory limit |
