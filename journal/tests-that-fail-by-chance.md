@@ -71,7 +71,16 @@ We did not trace that difference. The test and its limit are unchanged, and the 
 - The guides' tests gave themselves one second to copy the output of a block that had ended, and a restored authority's runbook once failed for that. It timed the test's process, and not the product. A longer limit let a block leave a process behind unnoticed.
   Now the block writes to files that it locks, and nothing may hold those locks a second after its end.
 
-At a load of 250, the rebuild in `TestNoAttackStopsAServerOrTakesItPastItsMemory/cluster_file_bombs` gave all entries, but heard fewer than seven servers. Its output does not say which one was missing, or why.
-`TestServersWithMoreCallersThanFilesSurviveAPause` and `TestClientsAreConfirmedWithoutCopiesAlthoughSavesAreSlow` each failed once under heavy load. We found no output of those runs, and reading the tests gave no cause.
+## Five tests that had failed once
+
+We ran four of them side by side on four cores, at a machine load of 300 to 1,000, and the fifth before that. None was changed.
+
+| Test | Failed | What the runs showed |
+|---|---|---|
+| `TestNoAttackStopsAServerOrTakesItPastItsMemory/cluster_file_bombs` | 1 of 4 | The rebuild gave all entries, and was rightly `incomplete`: two honest peers had gone back to `catching-up` four seconds before. With three servers silent they need the attacked one, whose saves took 7 to 13 s in the runs that passed. We infer that it was as late for them. Whether it was starved, or turned them away, is not known. |
+| `TestServersWithMoreCallersThanFilesSurviveAPause` | 1 of 2 | Everything was saved and rebuilt. Without agreement the test also wants an offer of the crowd accepted, and none was, although 198 of its calls were welcomed. The run that passed had only 84. We infer that the starved crowd was welcomed too late, since each of it calls a paused server first. |
+| `TestClientsAreConfirmedWithoutCopiesAlthoughSavesAreSlow` | 0 of 8 | Nothing. |
+| `TestFilesMayBeHarmedWhileAllTheBackgroundIsAtWork` | 0 of 8 | Nothing. |
+| `TestAServerSaysThatItHoldsBackARepair` | 0 of 40 | Three epochs can pass the check for room before any is stored. With a pause put between the two, and other sizes of disk, the server came within 0.6 MB of full. A full one says that instead, which would fail the test. We did not get it that far. |
 
 At 76972555 the simulator's seed 65 broke P1: a batch below a cut was reported as saved with no receipts. The seed passes after unrelated changes, which proves nothing. It is not traced.

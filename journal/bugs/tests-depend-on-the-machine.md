@@ -13,6 +13,7 @@ Open.
 **Evidence.** It was only read, from [the record of such failures](../tests-that-fail-by-chance.md).
 
 - Nine tests failed [at a load of 250](../last-checks.md), and starvation was not shown to be the cause. About 140 tests of `internal/server` use the real clock.
+- At a load near 1,000, the test of cluster file bombs and that of a crowd [failed again](../tests-that-fail-by-chance.md#five-tests-that-had-failed-once). Neither lost an entry, and their causes are only inferred.
 - The limit of `TestRepairFillsWhatLinksHaveToSpareAndNoMore` was raised from 30 ms.
 - The tests of probation, margin and lists of votes in `test/refill` are in the race run again, each in its own process. Plain `go test -race` [can crash](race-detector-crashes.md).
 - The simulator allowed a fourth fault in 2 of 1,200 schedules, and it and the lab have [three known false alarms](../lab.md).
