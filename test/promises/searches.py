@@ -41,9 +41,10 @@ class Searcher:
         readers, folder = self.readers, self.readers.scratch()
         path = f"{folder}/exhibit"
         verify = [self.world.program, "verify", "--cluster", readers.cluster, "--format", "jsonl", path]
-        event = readers.ask(folder, "exhibit", "--format", "jsonl", "--max-extra", "1000000", "--out", path,
+        old = self.world.is_old(verify[0])
+        event = readers.ask(folder, "exhibit", "--format", "jsonl", *([] if old else ["--max-extra", "1000000"]), "--out", path,
                             *(f"{hit[0]}/{hit[1]}:{hit[2]}" for hit in hits))
-        event.update(asked=hits, others=read_lines(f"{folder}/out"), written=os.path.exists(path))
+        event.update(old=old, asked=hits, others=read_lines(f"{folder}/out"), written=os.path.exists(path))
         if event["written"]:
             event.update(verified=readers.run(folder, verify)["code"], shown=read_lines(f"{folder}/out"))
             with open(path, "r+b") as f:
