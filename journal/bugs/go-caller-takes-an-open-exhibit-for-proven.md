@@ -12,4 +12,7 @@ Fixed.
 
 **Cost.** Such a program also gets that error for an honest exhibit of what an earlier release has sealed. Nothing in the file tells the two apart.
 
-**Test.** `TestAnExhibitThatMayHaveASecondReadingIsAnError` in `rebuild`.
+**What went wrong.** At first `verify` let that error pass its check, and returned it a few lines later: it wrote no line, and exited with 1. No test ran the command on such an exhibit.
+The promise check's scenario `upgrade` found that, once its judge demanded exit code 5 for just the batches of the earlier release.
+
+**Tests.** `TestAnExhibitThatMayHaveASecondReadingIsAnError` in `rebuild`, and `TestAnExhibitOfAnOldEntryGivesItsLineAndIsOpen` in `test/upgrade`.

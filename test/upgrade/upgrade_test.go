@@ -45,6 +45,22 @@ func TestOldStoresGiveTheSameAnswers(t *testing.T) {
 	}
 }
 
+// The batches of earlier releases do not commit to their keys.
+func TestAnExhibitOfAnOldEntryGivesItsLineAndIsOpen(t *testing.T) {
+	t.Parallel()
+	forEachRelease(t, func(f fixture) {
+		c := f.cluster()
+		f.must(c.Up(f.Context()))
+		file := f.path("clean.exhibit")
+		if made := f.shardwitness("exhibit", "--cluster", c.File(), "--identity", c.Investigator(), "--out", file, "clean/1:7"); made.Exit != 5 {
+			f.Fatalf("exhibit exits with %d, want 5: %s", made.Exit, made.Stderr)
+		}
+		if got := f.shardwitness("verify", "--cluster", c.File(), "--format", "raw", file); got.Exit != 5 || string(got.Stdout) != "clean 7\n" {
+			f.Errorf("verify gives %q and exits with %d, want the line and 5: %s", got.Stdout, got.Exit, got.Stderr)
+		}
+	})
+}
+
 func TestOldSpoolsAndAnOldAuthorityGoOn(t *testing.T) {
 	t.Parallel()
 	testGoingOn(t)

@@ -85,7 +85,10 @@ func (o *verifyOptions) verifyExhibit(cmd *cobra.Command, from io.Reader) error 
 		return err
 	}
 	shows, err := rebuild.VerifyExhibit(o.cluster, file)
-	if err != nil && !errors.Is(err, rebuild.ErrUncommitted) { // the report says that, with its own exit code
+	if errors.Is(err, rebuild.ErrUncommitted) {
+		err = nil // The report says that, with its own exit code.
+	}
+	if err != nil {
 		return err
 	}
 
