@@ -49,6 +49,9 @@ func TestOldStoresGiveTheSameAnswers(t *testing.T) {
 func TestAnExhibitOfAnOldEntryGivesItsLineAndIsOpen(t *testing.T) {
 	t.Parallel()
 	forEachRelease(t, func(f fixture) {
+		if strings.HasSuffix(f.Name(), "e74b3cf8") {
+			return // It has no agreement, without which no exhibit is made.
+		}
 		c := f.cluster()
 		f.must(c.Up(f.Context()))
 		file := f.path("clean.exhibit")
