@@ -27,8 +27,9 @@ import (
 const HoldsFile = "holds.json"
 
 type holdNotes struct {
-	Names []string     `json:"names,omitempty"` // of the holds that were published; only messages need them
-	Quiet []trust.Hold `json:"quiet,omitempty"`
+	Names  []string     `json:"names,omitempty"` // of the holds that were published; only messages need them
+	Quiet  []trust.Hold `json:"quiet,omitempty"`
+	Lifted []liftedHold `json:"lifted,omitempty"`
 }
 
 // A Hold is a legal hold as the authority knows it, with the name that the operator gave it.
@@ -106,6 +107,9 @@ func (a *Authority) Hold(h trust.Hold) (*trust.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := a.tieReleasesTo(h); err != nil {
+		return nil, err
+	}
 	// This comes second, so that a crash leaves both holds and not neither.
 	if err := a.releaseSealed(func(quiet trust.Hold) bool { return quiet == h }); err != nil {
 		return nil, err
@@ -156,6 +160,9 @@ func (notes *holdNotes) addQuiet(h trust.Hold) {
 // cluster file, so it is not kept out of the last reserve.
 func (a *Authority) Release(name string) (*trust.Cluster, error) {
 	isMeant := func(h trust.Hold) bool { return h.Name == name || h.Name == a.aliasOf(name) }
+	if err := a.noteLifted(isMeant); err != nil {
+		return nil, err
+	}
 	c, err := a.amendForBreach(func(c *trust.Cluster) error {
 		holds, err := a.holdsBeside(c)
 		if err != nil {

@@ -41,6 +41,9 @@ func (a *Authority) TakeIn(files []*trust.Cluster, serversHave trust.ShortDigest
 				return err
 			}
 		}
+		if err := a.dropReleasesOfOtherBranches(result); err != nil {
+			return err
+		}
 		return a.changeStanding(func(s *standing) { s.NeedsJoin = false })
 	})
 	if err != nil {

@@ -188,7 +188,11 @@ func (a *Authority) sealAgainstSignedOrders(h trust.Hold, now time.Time) (sealed
 		if err != nil {
 			return err
 		}
-		if err := a.revise(c, openedHold{sealed: sealed, terms: h}, now); err != nil {
+		hold := openedHold{sealed: sealed, terms: h}
+		if err := a.precedeReleases(hold); err != nil {
+			return err
+		}
+		if err := a.revise(c, hold, now); err != nil {
 			return err
 		}
 		return a.addSealed(sealed)
@@ -246,7 +250,10 @@ func (a *Authority) firstDateAfterReleases() (first time.Time, err error) {
 // RecallSealedHolds takes in the servers' sealed holds, and returns the quiet holds that this folder had forgotten.
 // The caller has checked their signatures.
 func (a *Authority) RecallSealedHolds(shown expiry.SealedHolds) (forgotten []trust.Hold, err error) {
-	err = a.locked(func(*trust.Cluster) error {
+	err = a.locked(func(c *trust.Cluster) error {
+		if err := a.dropReleasesOfOtherBranches(c); err != nil {
+			return err
+		}
 		before, err := a.readHoldNotes()
 		if err != nil {
 			return err

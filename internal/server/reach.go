@@ -225,15 +225,41 @@ func (q *inquiry) walk(id chain.Stream, last uint32) (*expiry.Walk, error) {
 		return nil, err
 	}
 	// The walk would never meet a held period that lies below the cut, and a higher cut would erase that.
-	isHeldBelow := cut != nil && expiry.MayTakeWhatIsHeld(cut, q.cluster) && files.KeepsBelowCut(id)
-	if isHeldBelow && !q.date.Equal(expiry.SightingDate) {
-		walk.StopAtHold()
-		return walk, nil
+	mayBeHeldBelow := cut != nil && expiry.MayTakeWhatIsHeld(cut, q.cluster) && files.KeepsBelowCut(id)
+	if mayBeHeldBelow && !q.date.Equal(expiry.SightingDate) {
+		isFree, err := q.isFreeBelow(cut)
+		if err != nil {
+			return nil, err
+		}
+		if !isFree {
+			walk.StopAtHold()
+			return walk, nil
+		}
 	}
-	err := files.Ages(id, files.Shown(id, chain.Range{First: cut.FirstKept(), Last: last}), walk, func(rows, indexes int) error {
-		return q.charge(price.CatalogueRow*budget.Work(rows) + price.LookUp*budget.Work(indexes))
-	})
-	return walk, err
+	return walk, files.Ages(id, files.Shown(id, chain.Range{First: cut.FirstKept(), Last: last}), walk, q.chargeForAges)
+}
+
+func (q *inquiry) chargeForAges(rows, indexes int) error {
+	return q.charge(price.CatalogueRow*budget.Work(rows) + price.LookUp*budget.Work(indexes))
+}
+
+// isFreeBelow reports whether what a suspended cut keeps could be cut again today, as when a hold had ended before the life began.
+// A server that lacks some of those epochs cannot tell when that was.
+func (q *inquiry) isFreeBelow(cut *trust.Cut) (bool, error) {
+	id, files := chain.StreamOf(cut), q.server.store
+	if !q.server.repairer.IsSettled(id) {
+		return false, nil
+	}
+	stretches, err := files.Stretches(id)
+	if err != nil || len(stretches) == 0 || stretches[0].Epochs.First >= cut.Epoch {
+		return false, err
+	}
+	walk := expiry.NewWalk(q.cluster, id, nil, q.date, q.now)
+	if err := files.Ages(id, chain.Range{First: 1, Last: cut.Epoch}, walk, q.chargeForAges); err != nil {
+		return false, err
+	}
+	_, _, isAllOld := walk.Ending()
+	return isAllOld, nil
 }
 
 func (q *inquiry) consentToEpoch(p expiry.Proposal, walk *expiry.Walk, checkpoint *chain.Checkpoint) (*expiry.Consent, error) {

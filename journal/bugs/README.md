@@ -13,6 +13,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [copies-without-a-key-or-finding.md](copies-without-a-key-or-finding.md) | A request without a key can be stored twice |
 | [copy-of-an-empty-log-is-not-found.md](copy-of-an-empty-log-is-not-found.md) | `copytruncate` of a log that was empty can lose lines without a finding |
 | [default-allowance-is-large.md](default-allowance-is-large.md) | Thirty stolen hosts may write as much as a whole fleet |
+| [ended-hold-stops-expiry.md](ended-hold-stops-expiry.md) | A hold that ended before a life began can bring back a week of its expired entries |
 | [endless-lists-cost-an-idle-server.md](endless-lists-cost-an-idle-server.md) | Liars who list invented streams without end keep an idle server busy |
 | [epoch-dated-ahead-is-unavailable.md](epoch-dated-ahead-is-unavailable.md) | An epoch that two clocks have dated ahead needs a grant that ends later |
 | [epoch-wrapped-to-lost-keys.md](epoch-wrapped-to-lost-keys.md) | An epoch that is sealed to lost server keys can block its host |
@@ -249,6 +250,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [full-quota-ends-the-emitter.md](full-quota-ends-the-emitter.md) | A full quota of Btrfs ended a running emitter, and lost what it had accepted |
 | [future-time-empties-later-windows.md](future-time-empties-later-windows.md) | One entry with a future time emptied every later window of time |
 | [future-time-keeps-later-periods-open.md](future-time-keeps-later-periods-open.md) | One entry with a future time keeps later periods open after its life has ended |
+| [given-up-branch-blocks-expiry.md](given-up-branch-blocks-expiry.md) | Giving up a restored authority's branch stopped all expiry |
 | [gives-up-after-servers-return.md](gives-up-after-servers-return.md) | `emit` gave up although the servers had returned |
 | [go-caller-takes-an-open-exhibit-for-proven.md](go-caller-takes-an-open-exhibit-for-proven.md) | A Go program could take an exhibit with two readings for proven |
 | [gone-logs-fill-a-pattern.md](gone-logs-fill-a-pattern.md) | Logs that were gone used up a pattern's bound |
@@ -514,6 +516,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [relays-hang-up-on-a-backlog.md](relays-hang-up-on-a-backlog.md) | Honest relays hung up on a host that was saving its backlog |
 | [relays-hold-a-host.md](relays-hold-a-host.md) | Hostile relays could delay a host without bound |
 | [relays-that-save-a-little.md](relays-that-save-a-little.md) | Relays that all save a little hold a batch for minutes |
+| [release-before-hold-erases.md](release-before-hold-erases.md) | Swapping one kind of hold for the other erased held entries, if `release` came first |
 | [release-is-called-a-hold-not-in-force.md](release-is-called-a-hold-not-in-force.md) | `publish` said that a new quiet hold was not in force, when only a release was refused |
 | [release-overtakes-the-next-hold.md](release-overtakes-the-next-hold.md) | Making a quiet hold public could purge the held entries |
 | [relp-drops-what-a-dead-client-sent.md](relp-drops-what-a-dead-client-sent.md) | The unread messages of a RELP client that died were dropped with no note |

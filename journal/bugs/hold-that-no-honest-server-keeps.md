@@ -4,7 +4,7 @@ Open.
 
 **Kind.** Saved entries can be lost.
 
-**Effect.** If `publish` has said that a hold is not in force, and all servers that got it lie or lose their disks, cuts and purges from before it still erase what it covers. So does an authority whose disk is put back to before such a hold, and a clearance that was signed before it and is published while its servers are away. Publish each hold until seven servers have it.
+**Effect.** If `publish` has said that a hold is not in force, and all servers that got it lie or lose their disks, cuts and purges from before it still erase what it covers. So does an authority whose disk is put back to before such a hold, and a clearance that was signed before it and is published while its servers are away. Publish each hold until seven servers have it, and do so before you copy a cluster file that releases its hosts to any server's disk.
 
 **Breaks.** 46, 50.
 

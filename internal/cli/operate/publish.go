@@ -71,7 +71,7 @@ never written. The revocation is in force, but its name may be misspelt.`,
 			}
 			newlyRevoked := ordersToCheck(cmd, s.identity, given, before)
 			answers := publishToAll(cmd.Context(), client, given, s.timeout)
-			holdsErr := publishSealedHolds(cmd, client, holds, s.timeout)
+			holdsErr := publishSealedHolds(cmd, client, withoutEarlyReleases(holds, given, answers), s.timeout)
 			if cmd.Context().Err() != nil {
 				return errors.New("interrupted: some servers may lack the file")
 			}

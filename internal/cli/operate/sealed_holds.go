@@ -126,6 +126,15 @@ func publishHoldsBeforeReleases(cmd *cobra.Command, client *wire.Client, holds e
 	return nil
 }
 
+// withoutEarlyReleases leaves the releases out until seven servers have a cluster file whose holds may take their place.
+// The command then fails for that file in any case.
+func withoutEarlyReleases(holds expiry.SealedHolds, given *trust.Cluster, answers []answer) expiry.SealedHolds {
+	if len(given.Holds) == 0 || takersOf(answers).Len() >= disperse.Quorum {
+		return holds
+	}
+	return slices.DeleteFunc(slices.Clone(holds), func(hold *expiry.SealedHold) bool { return hold.IsReleased })
+}
+
 // areHeldPurgesPublished reports whether the servers already have all purges of a file that the holds suspend.
 // One server that shows a signed file with them is enough, since it can pass that on, whether or not it lies.
 // That a server has the given file is only its word, so it takes four.

@@ -1,0 +1,108 @@
+package authority
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// This file is for a hold that follows the release of one of the other kind (R33).
+//
+// The authority cannot know whether that release is published yet. The invariant is that the servers get it no
+// sooner than the new hold, in whichever order the two were signed. For the hold that is signed first, see Release.
+
+// A liftedHold is what the authority remembers of a released hold. It has either a version or an ID.
+type liftedHold struct {
+	Hosts   string   `json:"hosts"`
+	Version uint32   `json:"version,omitzero"` // of the cluster file that has released it
+	ID      [16]byte `json:"id,omitzero"`      // of the sealed hold
+}
+
+func (l liftedHold) mayOverlap(h trust.Hold) bool { return MayOverlap(trust.Hold{Hosts: l.Hosts}, h) }
+
+// noteLifted comes before a release is signed, since a note too many only has a hold sent first.
+func (a *Authority) noteLifted(isMeant func(trust.Hold) bool) error {
+	c, err := a.Cluster()
+	if err != nil {
+		return err
+	}
+	opened, err := a.openSealed()
+	if err != nil {
+		return err
+	}
+	var lifted []liftedHold
+	for _, hold := range c.Holds {
+		if isMeant(hold) {
+			lifted = append(lifted, liftedHold{Hosts: hold.Hosts, Version: c.Version + 1})
+		}
+	}
+	for _, hold := range opened {
+		if isMeant(hold.terms) {
+			lifted = append(lifted, liftedHold{Hosts: hold.terms.Hosts, ID: hold.sealed.ID})
+		}
+	}
+	if len(lifted) == 0 {
+		return nil
+	}
+	return a.changeHoldNotes(func(notes *holdNotes) { notes.Lifted = append(notes.Lifted, lifted...) })
+}
+
+// precedeReleases has a new sealed hold go to the servers before each cluster file that has released its hosts.
+func (a *Authority) precedeReleases(hold openedHold) error {
+	notes, err := a.readHoldsFile()
+	for _, lifted := range notes.Lifted {
+		if lifted.Version != 0 && lifted.mayOverlap(hold.terms) {
+			hold.sealed.Precede(lifted.Version)
+		}
+	}
+	return err
+}
+
+// tieReleasesTo signs the releases of quiet holds on h's hosts again, so that they count only with the cluster file that has h.
+func (a *Authority) tieReleasesTo(h trust.Hold) error {
+	return a.locked(func(c *trust.Cluster) error {
+		notes, err := a.readHoldsFile()
+		if err != nil {
+			return err
+		}
+		holds, err := a.SealedHolds()
+		if err != nil {
+			return err
+		}
+		var tied []*expiry.SealedHold
+		for _, earlier := range holds {
+			isOfItsHosts := func(lifted liftedHold) bool { return lifted.ID == earlier.ID && lifted.mayOverlap(h) }
+			if !earlier.IsReleased || !slices.ContainsFunc(notes.Lifted, isOfItsHosts) {
+				continue
+			}
+			release := &expiry.SealedHold{ID: earlier.ID, Revised: earlier.Revised.Add(time.Second), IsReleased: true}
+			release.AwaitFile(c)
+			release.Sign(c, a.key)
+			tied = append(tied, release)
+		}
+		return a.addSealed(tied...)
+	})
+}
+
+// dropReleasesOfOtherBranches is for an authority that has given up a branch. The caller has locked the folder.
+//
+// No server would ever take a release that awaits a file of that branch, so this folder must not go by it either.
+// To sign it again would be unsafe, since that file may have had the hold that replaced it. The next expiry brings the hold back.
+func (a *Authority) dropReleasesOfOtherBranches(c *trust.Cluster) error {
+	holds, err := a.SealedHolds()
+	if err != nil {
+		return err
+	}
+	kept := slices.DeleteFunc(slices.Clone(holds), func(h *expiry.SealedHold) bool { return h.AwaitsLaterFile(c) })
+	if len(kept) == len(holds) {
+		return nil
+	}
+	if len(kept) > 0 {
+		return durable.WriteFile(a.fs, a.SealedHoldsPath(), kept.Marshal())
+	}
+	return errors.Join(a.fs.Remove(a.SealedHoldsPath()), a.fs.SyncDir(a.dir))
+}

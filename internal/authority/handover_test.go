@@ -1,0 +1,66 @@
+package authority
+
+import (
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+// Promise 75. The release is signed before the hold that takes its place.
+func TestTheReleaseOfAQuietHoldAwaitsALaterHoldOnItsHosts(t *testing.T) {
+	a, before := withRevokedHosts(t)
+	holdQuietly(t, a, holdOnWeb)
+	_, err := a.Release(holdOnWeb.Name)
+	must(t, err)
+	first, err := a.SealedHolds()
+	must(t, err)
+
+	_, err = a.Hold(trust.Hold{Name: "other", Hosts: "db"})
+	must(t, err)
+	holds, err := a.SealedHolds()
+	must(t, err)
+	if holds[0].AwaitsLaterFile(before) {
+		t.Error("the release awaits a hold on another host")
+	}
+
+	holding, err := a.Hold(holdOnWeb)
+	must(t, err)
+	holds, err = a.SealedHolds()
+	must(t, err)
+	if len(holds) != 1 || !holds[0].AwaitsLaterFile(before) || holds[0].AwaitsLaterFile(holding) || !first.Lacks(holds[0]) {
+		t.Errorf("the sealed holds are %+v", holds[0])
+	}
+}
+
+// Promises 48 and 50. No server will take that release, so the authority must know the hold again, or it signs no cut that passes it.
+func TestAReleaseIsGivenUpWithItsBranch(t *testing.T) {
+	for _, step := range []string{"join", "expiry"} {
+		t.Run(step, func(t *testing.T) {
+			a, _ := withRevokedHosts(t)
+			holdQuietly(t, a, holdOnWeb)
+			inForce, err := a.Hold(trust.Hold{Name: "other", Hosts: "db"})
+			must(t, err)
+			onServers, err := a.SealedHolds()
+			must(t, err)
+			_, err = a.Retain(100)
+			must(t, err)
+			_, err = a.Release(holdOnWeb.Name)
+			must(t, err)
+			must(t, durable.WriteFile(a.fs, a.ClusterPath(), inForce.Marshal()))
+
+			if step == "join" {
+				_, err = a.TakeIn([]*trust.Cluster{inForce}, trust.ShortDigest{}, nil)
+				must(t, err)
+				if holds, err := a.SealedHolds(); len(holds) > 0 || err != nil {
+					t.Errorf("after the join there are %d sealed holds to publish: %v", len(holds), err)
+				}
+			}
+			forgotten, err := a.RecallSealedHolds(onServers)
+			must(t, err)
+			if len(forgotten) != 1 {
+				t.Errorf("the authority gets back the holds %v", forgotten)
+			}
+		})
+	}
+}
