@@ -57,8 +57,8 @@ entry is sealed with its sender's user.
 It exits 0 once its input has ended, or on SIGTERM, with everything saved. If
 nothing can be saved for --timeout while standard input is waiting for room, or
 while it is stopping, it exits 75 and leaves the spool for the next start to save.
-It exits 74 if a signal has left some of standard input unread, and 65 if it has
-refused a line of standard input, and saved all others.
+It exits 74 if a signal has left some of standard input, a file or a journal
+unread, and 65 if it has refused a line of standard input, and saved all others.
 In each case its last line gives this run's counts in JSON.`,
 		Example: `  my-service | shardwitness emit --cluster cluster.json --identity host
   shardwitness emit --cluster cluster.json --identity host \
@@ -220,6 +220,7 @@ func (o *emitOptions) emitOneLife(cmd *cobra.Command, log *slog.Logger) error {
 	o.account.givenUp += s.GivenUp
 	o.account.unfitLines = inputs.UnfitLines()
 	o.account.stdinUnread = inputs.LeftStdinUnread()
+	o.account.filesUnread = inputs.LeftFilesUnread()
 	if errors.As(err, new(*emitter.LostError)) {
 		o.account.lost = err
 	}

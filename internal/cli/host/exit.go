@@ -21,7 +21,7 @@ import (
 // The codes besides 0, 1 and 2.
 const (
 	exitLinesRefused = 65 // EX_DATAERR: all else is saved, but standard input had lines that cannot be entries
-	exitInputUnread  = 74 // EX_IOERR: all that was accepted is saved, but standard input had more
+	exitInputUnread  = 74 // EX_IOERR: all that was accepted is saved, but an input had more
 	exitNotSaved     = 75 // EX_TEMPFAIL: nothing accepted is lost, and a later start can save it
 )
 
@@ -30,6 +30,7 @@ type account struct {
 	// Of the inputs.
 	unfitLines  int
 	stdinUnread bool
+	filesUnread bool
 
 	// Of the emitters.
 	lost    error // about accepted entries that never reached the spool
@@ -120,6 +121,10 @@ func (a *account) exit(failure error) error {
 	if a.stdinUnread {
 		return command.ExitError{Code: exitInputUnread, Err: errors.New(
 			"standard input was not read to its end, so keep its source: the lines that were accepted are saved")}
+	}
+	if a.filesUnread {
+		return command.ExitError{Code: exitInputUnread, Err: errors.New(
+			"a file or a journal was not read as far as it went, so start the emitter again before you revoke or retire this host: what was accepted is saved")}
 	}
 	if a.unfitLines > 0 {
 		return command.ExitError{Code: exitLinesRefused, Err: fmt.Errorf(

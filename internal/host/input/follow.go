@@ -69,6 +69,9 @@ type follower struct {
 	isMember bool // of a pattern
 	out      *sink
 
+	patternHasPosition bool // so it knows what its folders were like before this start
+	lastRound          lastRound
+
 	// files are in the order of their turns. The last is the head: the latest to have had the name.
 	files   []*logFile
 	taken   []inodeOnDevice // from the owners
@@ -144,6 +147,7 @@ type logFile struct {
 	paddedSize   int64 // outlasts the padding by one look, which sees the time of the write that has used it up
 	check        recheck
 	lag          lag
+	arrival      arrival
 	leftFile
 
 	changeNotedAt time.Time     // see noteChangeWithoutGrowth
@@ -220,6 +224,7 @@ func (f *follower) follow(stop context.Context, stored []storedFile) error {
 	f.loadLinkTimes()
 	for {
 		trouble := f.resume(stop, stored)
+		f.setResumeTrouble(trouble)
 		if trouble == nil {
 			break
 		}
@@ -257,6 +262,7 @@ func (f *follower) step(stop context.Context) (trouble, failed error) {
 	now, before := time.Now(), f.glance()
 	f.passOnRenamedFiles(before)
 	f.adoptRenamedFiles()
+	f.beginLastRound(now)
 	lookTrouble := f.lookAndAccount(now)
 	lookTrouble = cmp.Or(f.watchClosedFiles(), lookTrouble)
 	f.noteWritesToRemovedLog()
@@ -274,6 +280,7 @@ func (f *follower) step(stop context.Context) (trouble, failed error) {
 	f.watchWaitingFiles()
 	handedOver := f.linesRead()
 	readTrouble, failed := f.readRound(interval)
+	f.endLastRound(lookTrouble)
 	f.recheckFiles(time.Now())
 	for _, l := range f.files {
 		l.lag.update(&f.out.signs, l.searched, l.size, time.Now())
@@ -328,7 +335,7 @@ func (f *follower) note(trouble emitter.Trouble, why string) {
 	f.out.input.Report(trouble, 0)
 }
 
-// finish is for a stop. It first reads what was added to the left files since their last
+// finish is for a stop, after its catchUp. It first reads what was added to the left files since their last
 // round: one that is removed before the next start cannot be opened again.
 func (f *follower) finish() {
 	ctx, cancel := context.WithTimeout(f.out.abort, lastReadTime)

@@ -72,6 +72,8 @@ func (f *follower) awaitChange(stop context.Context, before glance, until time.T
 		select {
 		case <-stop.Done():
 			return
+		case <-f.lastRoundIsDue():
+			return
 		case <-looks.C:
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"path"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
@@ -94,7 +95,9 @@ func (b *requestBook) listen(address, path string, format httpFormat) (adapter, 
 func (h *web) run(stop context.Context, out *sink) error {
 	h.requests.open(out)
 	defer h.requests.close(out)
+	var unread atomic.Int32
 	handle := func(w http.ResponseWriter, r *http.Request) {
+		connOf(r).endUnread()
 		connOf(r).isHandled.Store(true)
 		h.handle(stop, w, r, out)
 		connOf(r).isOver.Store(true)
@@ -115,12 +118,13 @@ func (h *web) run(stop context.Context, out *sink) error {
 	endWatch := h.file.watch(stop, out)
 	defer endWatch()
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(requestListener{limitConnections(h.Listener, out), out}) }()
+	go func() { failed <- server.Serve(requestListener{limitConnections(h.Listener, out), out, &unread}) }()
 	select {
 	case err := <-failed:
 		return err
 	case <-stop.Done():
 	}
+	h.drainQueue(&unread, out)
 	endWatch() // closing takes the name away
 	// Requests under way get their answer, unless their client is too slow.
 	finishing, cancel := context.WithTimeout(out.abort, StopTime)
@@ -130,6 +134,22 @@ func (h *web) run(stop context.Context, out *sink) error {
 	server.Close()
 	h.unpacking <- struct{}{}
 	return nil
+}
+
+// drainQueue comes between a stop and the closing of the listener. Closing at once would reset the connections that
+// the kernel has queued, whose clients may have written and left. Any that are accepted and still unread are refused.
+func (h *web) drainQueue(unread *atomic.Int32, out *sink) {
+	wasEmpty := false // since the stop, so the queue has nothing from before that
+	for range 5 {
+		wasEmpty = wasEmpty || !h.hasQueue()
+		time.Sleep(grace / 5)
+		if wasEmpty && unread.Load() == 0 {
+			return
+		}
+	}
+	if !wasEmpty && h.hasQueue() {
+		out.input.Report(emitter.SourceUnreadable, 0) // what they have sent is lost
+	}
 }
 
 // checkRequest says why a request cannot be taken, whatever its body is.

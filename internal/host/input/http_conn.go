@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -16,7 +17,8 @@ const errNotHTTP = refusal("a request is not valid HTTP, or has ended within its
 // A requestListener's connections count as refused the requests that net/http turns away by itself.
 type requestListener struct {
 	net.Listener
-	out *sink
+	out    *sink
+	unread *atomic.Int32 // the connections whose first request has yet to come to the handler
 }
 
 func (l requestListener) Accept() (net.Conn, error) {
@@ -24,13 +26,16 @@ func (l requestListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &requestConn{Conn: conn, sender: conn.(*limitedConn).sender, out: l.out}, nil
+	l.unread.Add(1)
+	endUnread := sync.OnceFunc(func() { l.unread.Add(-1) })
+	return &requestConn{Conn: conn, sender: conn.(*limitedConn).sender, out: l.out, endUnread: endUnread}, nil
 }
 
 type requestConn struct {
 	net.Conn
-	sender string
-	out    *sink
+	sender    string
+	out       *sink
+	endUnread func()
 
 	// These are of the present request.
 	hasBegun  atomic.Bool
@@ -112,6 +117,7 @@ func (c *requestConn) enter(state http.ConnState) {
 		c.hasWaited.Store(false)
 		c.isOver.Store(false)
 	case http.StateClosed:
+		c.endUnread()
 		if c.isTLS {
 			c.out.refuseUnknownNumber(1, errTLS)
 		} else if c.hasBegun.Load() && !c.isHandled.Load() {

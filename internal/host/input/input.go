@@ -58,6 +58,7 @@ type Set struct {
 	following *following
 	config    Config
 	stdin     *stdin
+	catchUp   *catchUp
 	adapters  map[string]adapter // by the name that messages use
 	given     map[string]string  // the flag and the value of each, but for standard input
 }
@@ -112,7 +113,7 @@ func (s *Set) add(kind string, places []string, open func(string) (adapter, stri
 }
 
 // Run feeds the emitter's first host until every input has ended. When stop
-// ends, the inputs take nothing new, but finish with what they have read. When
+// ends, the inputs take nothing new, but finish with what they had by then. When
 // abort ends, they no longer wait for room or for saves either.
 func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 	running, done := context.WithCancel(abort)
@@ -135,6 +136,7 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 		}
 	})
 	sinks := map[string]*sink{}
+	var resumers []*sink
 	for name, a := range s.adapters {
 		out := &sink{
 			emitter: e, host: e.Hosts()[0], input: e.Hosts()[0].Input(name), abort: abort,
@@ -144,9 +146,13 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 		if s.isListener(a) {
 			out.abort = listenersAbort
 		}
+		if _, keepsPosition := a.(resumer); keepsPosition {
+			resumers = append(resumers, out)
+		}
 		out.input.DeclareRate(s.config.Rates.of(name))
 		sinks[name] = out
 	}
+	s.catchUp = newCatchUp(stop, abort, resumers)
 	s.watchPresence(e.Hosts()[0], sinks)
 	s.reportPositionsLeftBehind(e.Hosts()[0], sinks)
 	s.lookAtPatternsFolders(stop)
@@ -159,9 +165,13 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 			defer order.ended(name)
 			endWatch := out.watchForDelays(watching, stop)
 			var err error
-			if s.isListener(a) {
+			switch {
+			case s.isListener(a):
 				err = a.run(stop, out)
-			} else {
+			case out.catchUp != nil:
+				err = untilStuck(stop, out, func() error { return a.run(out.catchUp.over, out) })
+				out.catchUp.done(out) // one that has failed gets its note below
+			default:
 				err = untilStuck(stop, out, func() error { return a.run(stop, out) })
 			}
 			if stop.Err() == nil {
@@ -178,6 +188,7 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 		})
 	}
 	err := group.Wait()
+	<-s.catchUp.over.Done()
 	order.noteEarlyEnds(sinks)
 	if s.stdin != nil && s.stdin.hasGoneOn() {
 		sinks["stdin"].input.Report(emitter.SourceLost, 0)
@@ -236,6 +247,9 @@ func (s *Set) UnfitLines() int {
 
 // LeftStdinUnread reports whether standard input has more than was read, once Run has returned.
 func (s *Set) LeftStdinUnread() bool { return s.stdin != nil && s.stdin.isLeftUnread() }
+
+// LeftFilesUnread reports whether a file or a journal was not read as far as it went at the stop, once Run has returned.
+func (s *Set) LeftFilesUnread() bool { return s.catchUp.hasFailed.Load() }
 
 // Close releases the sockets.
 func (s *Set) Close() {

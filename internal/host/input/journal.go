@@ -58,9 +58,14 @@ func (j *journal) run(stop context.Context, out *sink) error {
 		return err
 	}
 	defer reader.Close()
-	for {
-		round, err := reader.Read(stop, lookEvery/2)
-		if stop.Err() != nil { // what was not handed over is no loss, since the next run starts from there
+	for hasCaughtUp := false; ; {
+		limit := lookEvery / 2
+		isLast := out.catchUp.hasBegun() && !hasCaughtUp
+		if isLast {
+			limit = catchUpTime // a further round would also have what has come since
+		}
+		round, err := reader.Read(stop, limit)
+		if stop.Err() != nil { // the next run starts from what was not handed over
 			if round.Trouble != nil && !j.troubledSince.IsZero() {
 				out.input.Report(emitter.SourceUnreadable, 0)
 			}
@@ -72,6 +77,11 @@ func (j *journal) run(stop context.Context, out *sink) error {
 		out.signs.showLife()
 		j.setBehind(round.IsBehind)
 		j.reportTrouble(round.Trouble)
+		mayLackFiles := round.Trouble != nil && j.complaint == "" // a trouble that lasts has its note
+		if isLast && !round.IsBehind && !mayLackFiles {
+			hasCaughtUp = true
+			out.catchUp.done(out)
+		}
 		if !round.IsBehind {
 			pause(stop, followInterval)
 		}

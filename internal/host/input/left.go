@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/host/descriptors"
 )
 
 // A daemon writes to the file that it has open, whatever that is called. An intruder
@@ -72,7 +73,11 @@ func (f *follower) closeSpentFiles(now time.Time) {
 
 // hasRoom reports whether another file may be opened. Members come and go, so they share one bound.
 func (f *follower) hasRoom() bool {
-	if f.isMember && len(f.files) >= minOpenFiles && f.owners.count() >= maxOpenFilesWithMembers {
+	mostOfAll := descriptors.Limit() / 2 // so that old files do not keep live logs out
+	if f.isMember {
+		mostOfAll = min(mostOfAll, maxOpenFilesWithMembers)
+	}
+	if len(f.files) >= minOpenFiles && f.owners.count() >= mostOfAll {
 		return false
 	}
 	return len(f.files) < f.maxFiles

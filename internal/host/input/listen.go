@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/host/batching"
+	"github.com/shardwitness/shardwitness/internal/host/descriptors"
 )
 
 // Loopback puts an address that is only a port, with or without a colon, on loopback.
@@ -127,6 +128,11 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	l.out.signs.beginListening()
 	c, err := l.Listener.Accept()
 	l.out.signs.endListening()
+	if socket, isSocket := c.(syscall.Conn); isSocket && descriptors.CheckConnection(socket) != nil {
+		c.Close()
+		l.out.warn("a client is turned away", "error", descriptors.ErrTooMany)
+		err = &net.OpError{Op: "accept", Err: syscall.EMFILE} // after which net/http tries again
+	}
 	if err != nil {
 		if !errors.Is(err, net.ErrClosed) {
 			l.out.input.Report(emitter.SourceUnreadable, 0)

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/host/batching"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 )
 
@@ -69,7 +70,11 @@ func (p *pattern) run(stop context.Context, out *sink) error {
 		return err
 	}
 	for isSaved := !p.since.IsZero(); ; {
+		isLast := out.catchUp.hasBegun()
 		trouble := p.look(stop)
+		if lacksRoom := trouble == errBufferFull || trouble == batching.ErrBackpressure; isLast && !lacksRoom {
+			out.catchUp.done(out) // each new log has a member, for which the stop waits
+		}
 		out.signs.showLife()
 		if trouble == nil && (!isSaved || p.takeRetirement() || p.changes.areDue()) {
 			isSaved = p.saveSince(false) == nil
@@ -111,10 +116,14 @@ func (p *pattern) resumeMembers(stop context.Context) error {
 		}
 		p.out.signs.showLife()
 		p.reportTrouble(err)
+		if p.out.catchUp.hasBegun() {
+			p.out.catchUp.done(p.out)
+		}
 		if !pause(stop, patternInterval) {
 			return nil
 		}
 	}
+	p.out.catchUp.expect(p.out, p.out)
 	p.owners.expect(len(byPath))
 	positions := map[*follower][]storedFile{}
 	for path, slots := range byPath {
@@ -245,7 +254,7 @@ func (p *pattern) add(stop context.Context, path string) error {
 
 func (p *pattern) newMember(path string) *follower {
 	f := p.newFollower(path, maxOpenFiles)
-	f.isMember = true
+	f.isMember, f.patternHasPosition = true, !p.since.IsZero()
 	return f
 }
 
@@ -256,12 +265,17 @@ func (p *pattern) start(stop context.Context, f *follower, prepare func() []stor
 	p.mu.Unlock()
 	f.out = &sink{
 		emitter: p.out.emitter, host: p.out.host, input: p.out.input.Part(f.name()), abort: p.out.abort,
-		rule: p.out.rule, linger: p.out.linger, log: p.out.log.With("file", f.path),
+		rule: p.out.rule, linger: p.out.linger, log: p.out.log.With("file", f.path), catchUp: p.out.catchUp,
 	}
+	f.out.catchUp.expect(f.out, f.out)
 	p.group.Go(func() error {
-		endWatch := f.out.watchForDelays(context.WithoutCancel(stop), stop)
+		defer f.out.catchUp.done(f.out)
+		stopping, beginStop := context.WithCancel(stop)
+		defer beginStop()
+		defer context.AfterFunc(f.out.catchUp.signal, beginStop)()
+		endWatch := f.out.watchForDelays(context.WithoutCancel(stop), stopping)
 		defer endWatch()
-		err := untilStuck(stop, f.out, func() error { return f.follow(stop, prepare()) })
+		err := untilStuck(stopping, f.out, func() error { return f.follow(stop, prepare()) })
 		if err != nil && err != errRetired {
 			return fmt.Errorf("%s: %w", f.path, err)
 		}

@@ -69,8 +69,9 @@ func (p *pattern) watchFolders(searched []string) {
 }
 
 // isWatchedByPattern reports whether any file that had the log's name during a stop has changed a
-// pattern's folder, so that the pattern seals the note. Where a link leads is in no such folder.
-func (f *follower) isWatchedByPattern() bool { return f.isMember && !isLink(f.path) }
+// pattern's folder, so that the pattern seals the note. Where a link leads is in no such folder,
+// and a new pattern knows nothing of the stop.
+func (f *follower) isWatchedByPattern() bool { return f.patternHasPosition && !isLink(f.path) }
 
 func isLink(path string) bool {
 	info, err := os.Lstat(path)

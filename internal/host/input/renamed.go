@@ -85,6 +85,7 @@ func (f *follower) passOn(l *logFile, path string) {
 		return
 	}
 	f.lastPassedOn = version{fileID: l.fileID, device: l.onDevice().device, path: path}
+	f.out.catchUp.expect(passed, f.out)
 	f.owners.passOn(passed, path)
 	l.file = nil
 	f.forget(l)
@@ -94,6 +95,9 @@ func (f *follower) passOn(l *logFile, path string) {
 // adoptRenamedFiles makes a file that another follower has passed on the head.
 func (f *follower) adoptRenamedFiles() {
 	for _, l := range f.owners.adopt(f) {
+		f.lastRound = lastRound{}
+		f.out.catchUp.expect(f.out, f.out)
+		f.out.catchUp.done(l)
 		before := f.head()
 		f.files = append(f.files, l)
 		f.folder.listedAt = time.Time{}

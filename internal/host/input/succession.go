@@ -180,7 +180,7 @@ func (f *follower) openSuccessor(v version, all []version, now time.Time) error 
 		if err != nil {
 			return err
 		}
-		next = &logFile{file: file, fileFacts: fileFacts{fileID: v.fileID, modified: v.modified}}
+		next = &logFile{file: file, fileFacts: fileFacts{fileID: v.fileID, modified: v.modified}, arrival: f.arrivalOf(v)}
 		if !v.current && f.mayBeBackup(next, v, all) {
 			file.Close()
 			f.note(emitter.SourceLost, "a rotated file has nothing but what another begins with, and is passed over as a backup")

@@ -26,6 +26,7 @@ type gap struct {
 	mayHideFiles    bool  // others may have had the log's name
 	mayHideCopies   bool  // the log has changed, and so little of it was read that nothing in it need show a truncation
 	readSize        int64 // how much that was. A copy from before a truncation begins with it.
+	clockWentBack   bool  // so the times do not show which copies are new
 	folderIsAnother bool  // so there may have been any number of others, which no watch has seen
 }
 
@@ -58,6 +59,7 @@ func gapSince(head position, readSize int64, all []version) gap {
 	named, _ := currentOf(all)
 	g.mayHideFiles = head.inode == 0
 	g.mayHideCopies = head.size <= longestBanner && named.fileID == head.fileID && named.modified != head.modified
+	g.clockWentBack = g.mayHideCopies && named.modified < g.since-int64(rotationQuiet)
 	return g
 }
 
@@ -69,6 +71,10 @@ func (f *follower) noteTraces() {
 			continue
 		}
 		if !g.mayHideFiles && !g.mayHideCopies || f.nameIsOthers {
+			continue
+		}
+		if g.clockWentBack {
+			f.note(emitter.SourceCut, "the clock was put back, so nothing shows whether the file was copied and truncated while the emitter was down")
 			continue
 		}
 		trouble := emitter.SourceCut

@@ -27,6 +27,8 @@ const (
 	signalLag = 100 * time.Millisecond
 	// usualStop is how long the inputs take to stop if no client is slow, and the servers are up.
 	usualStop = 3 * grace
+	// catchUpTime is how long files and journals get to be read as far as they went at the signal.
+	catchUpTime = StopTime / 2
 )
 
 // longestWaitForOthers is how long a follower's start waits for the others to reserve their files.

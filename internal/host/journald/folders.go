@@ -9,10 +9,13 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/shardwitness/shardwitness/internal/host/descriptors"
 )
 
 // Folders says where a journal's files are: in these folders, or in one of theirs that is named after a machine.
@@ -94,7 +97,15 @@ func (f *file) unlessHarmless(err error) error {
 
 // isFinished reports whether journald has rotated f, and so adds nothing more to it.
 func (f *file) isFinished() bool {
-	return f.isArchived || f.wasRotated || strings.Contains(filepath.Base(f.path), "@")
+	return f.isArchived || f.wasRotated || isRotatedName(f.path)
+}
+
+// rotatedName fits journald's own files by their @. An upload is named after a certificate, which may have one too.
+var rotatedName = regexp.MustCompile(`^(system|user-[0-9]+)@|@([0-9a-f]{32}-)?[0-9a-f]{16}-[0-9a-f]{16}\.journal~?( \(deleted\))?$`)
+
+func isRotatedName(path string) bool {
+	name := filepath.Base(path)
+	return strings.Contains(name, "@") && rotatedName.MatchString(name)
 }
 
 func (s *shelf) needsListing() bool {
@@ -148,7 +159,7 @@ func (f *file) hasName() bool {
 // learnLastName is for a file that may have been rotated and removed between two looks.
 func (f *file) learnLastName() {
 	last, err := os.Readlink(fmt.Sprint("/proc/self/fd/", f.handle.Fd()))
-	if err == nil && strings.Contains(filepath.Base(last), "@") {
+	if err == nil && isRotatedName(last) {
 		f.wasRotated = true
 	}
 }
@@ -214,6 +225,9 @@ func (s *shelf) open(path string) (*file, error) {
 	case len(s.files) >= mostFiles:
 		handle.Close()
 		return nil, errTooMany
+	case descriptors.CheckFile(handle) != nil:
+		handle.Close()
+		return nil, descriptors.ErrTooMany
 	default:
 		f = &file{handle: handle, cache: &s.cache}
 		s.files[inodeOf(info)] = f

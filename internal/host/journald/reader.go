@@ -299,6 +299,11 @@ func (r *Reader) endRoundOf(s *series) {
 		return
 	}
 	r.noteDamage(s)
+	// Earlier releases closed an upload that was in use, if it had an @ in its name.
+	isInUse := func(f *file) bool { return !f.isGone && !f.isFinished() && !s.isBackup(f) }
+	if s.isClosed && s.isUpload() && slices.ContainsFunc(s.files, isInUse) {
+		s.isClosed, s.isSaved = false, false
+	}
 	r.noteRemovalInUse(s)
 	// What was in memory is closed only by its copy: a flush leaves out the files that were removed before it.
 	if !s.isClosed && !s.isInMemory && s.isReadToItsEnd() {

@@ -357,3 +357,33 @@ func TestLookingAtARecordsFieldsAllocatesNothing(t *testing.T) {
 		t.Errorf("it allocates %v times", allocations)
 	}
 }
+
+func TestAnUploadIsInUseWhateverItsName(t *testing.T) {
+	const name, ids = "remote-CN=web,EMAIL=ops@karst.example", "0000000000000001-00064b2a9c3d1e5f"
+	for ending, notes := range map[string][]string{
+		".journal":              {lost(0)},
+		"@" + ids + ".journal~": nil,
+		"@0123456789abcdef0123456789abcdef-" + ids + ".journal": nil,
+	} {
+		f, s := newFolder(t), newSpool()
+		f.write("remote-other.journal", madeFile{id: 2, numbering: 2}.add(2, 0, 1))
+		f.write(name+ending, madeFile{}.add(1, 1, 4))
+		s.run(t, f.folders())
+		f.remove(name + ending)
+		s.run(t, f.folders())
+		s.expect(t, ending, numbered(0, 4), notes...)
+	}
+}
+
+func TestAnUploadThatWasTakenForRotatedIsInUseAgain(t *testing.T) {
+	f, s := newFolder(t), newSpool()
+	f.write("remote-other.journal", madeFile{id: 2, numbering: 2}.add(2, 0, 1))
+	const rotated, inUse = "remote-a@0000000000000001-00064b2a9c3d1e5f.journal~", "remote-a@karst.example.journal"
+	f.write(rotated, madeFile{}.add(1, 1, 4))
+	s.run(t, f.folders())
+	must(t, os.Rename(f.dir+"/"+rotated, f.dir+"/"+inUse))
+	s.run(t, f.folders())
+	f.remove(inUse)
+	s.run(t, f.folders())
+	s.expect(t, "removed", numbered(0, 4), lost(0))
+}

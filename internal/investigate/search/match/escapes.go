@@ -160,7 +160,8 @@ var toRawBase64 = strings.NewReplacer("-", "+", "_", "/", "=", "")
 
 // valueOf returns what a string stands for, or nil if that need not be searched.
 func valueOf(member, written []byte, wantsPlain bool) []byte {
-	if string(member) == "bytesValue" || string(member) == "protobuf" {
+	switch string(member) {
+	case "bytesValue", "bytes_value", "protobuf":
 		if value, err := base64.RawStdEncoding.DecodeString(toRawBase64.Replace(string(unescape(written)))); err == nil {
 			return value
 		}

@@ -35,6 +35,9 @@ var wrappings = map[string]func(message string) string{
 	"in base64": func(m string) string {
 		return `{"body":{"bytesValue":"` + base64.StdEncoding.EncodeToString([]byte(m)) + `"}}`
 	},
+	"in base64, as protobuf spells it": func(m string) string {
+		return `{"body":{"bytes_value":"` + base64.StdEncoding.EncodeToString([]byte(m)) + `"}}`
+	},
 	"in an array":          func(m string) string { return `app[7]: [1700,` + quoted(m) + `,{"a":1}]` },
 	"as a string":          quoted,
 	"after a stray quote":  func(m string) string { return `{"a":1} 5" disk {"m":` + quoted(m) + `}` },
