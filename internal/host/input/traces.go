@@ -59,7 +59,7 @@ func gapSince(head position, readSize int64, all []version) gap {
 	named, _ := currentOf(all)
 	g.mayHideFiles = head.inode == 0
 	g.mayHideCopies = head.size <= longestBanner && named.fileID == head.fileID && named.modified != head.modified
-	g.clockWentBack = g.mayHideCopies && named.modified < g.since-int64(rotationQuiet)
+	g.clockWentBack = g.mayHideCopies && named.current && named.modified < g.since-int64(rotationQuiet)
 	return g
 }
 
