@@ -126,7 +126,7 @@ func aBusyLogIsRestartedWithoutAlarm(r *emitRig) {
 func requestsAreQueuedAtTheStop(r *emitRig) {
 	r.start("--http", ":0")
 	address := r.address("http http")
-	const requests = 200
+	const requests = 60 // with more than 64 unsaved, the listener turns them away
 	counts := r.stopAfter(func() {
 		for i := range requests {
 			conn, err := net.Dial("tcp", address)

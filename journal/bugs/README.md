@@ -9,6 +9,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [audit-and-rebuild-differ-before-a-grant.md](audit-and-rebuild-differ-before-a-grant.md) | A host that stopped before a grant's beginning is `open` to a rebuild, and `unbroken` to an audit |
 | [audit-incomplete-among-holes.md](audit-incomplete-among-holes.md) | A slow save can make a running host `incomplete` while three servers are out |
 | [busy-host-falls-behind-slow-saves.md](busy-host-falls-behind-slow-saves.md) | A host that writes over 12 MiB in the time of one save falls behind |
+| [clock-hides-a-copy.md](clock-hides-a-copy.md) | A clock that was put back hides a log's copy |
 | [copied-host-runs-on.md](copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
 | [copies-without-a-key-or-finding.md](copies-without-a-key-or-finding.md) | A request without a key can be stored twice |
 | [copy-of-an-empty-log-is-not-found.md](copy-of-an-empty-log-is-not-found.md) | `copytruncate` of a log that was empty can lose lines without a finding |
@@ -22,6 +23,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [expired-life-leaves-the-lists.md](expired-life-leaves-the-lists.md) | A life that expired long ago is left out of the lists of the fleet |
 | [false-hosts-take-half-a-relay.md](false-hosts-take-half-a-relay.md) | A stolen registrar's false hosts take half of a relay's places |
 | [few-true-clocks-misdate-records.md](few-true-clocks-misdate-records.md) | Records get wrong dates while fewer than five peers tell the true time |
+| [finding-mangles-a-name.md](finding-mangles-a-name.md) | A finding does not say which log it is about, if the names are not in ASCII |
 | [findings-for-files-without-lost-lines.md](findings-for-files-without-lost-lines.md) | Harmless changes of a folder can give findings |
 | [flood-within-its-declared-rate.md](flood-within-its-declared-rate.md) | A flood within its declared rate can fill a host's buffer |
 | [floods-share-a-full-link.md](floods-share-a-full-link.md) | A flood gets a quarter of a link that the other hosts alone would fill |
@@ -362,6 +364,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [log-with-nothing-read.md](log-with-nothing-read.md) | A log that was empty or missing at a stop could lose lines with no finding |
 | [log-with-two-names.md](log-with-two-names.md) | A second name for a rotated log made the follower loop |
 | [logger-stalls-sealing.md](logger-stalls-sealing.md) | A logger that blocked stalled the sealing of a program that uses package `emitter` |
+| [logs-use-up-the-descriptors.md](logs-use-up-the-descriptors.md) | Followed logs used up the file descriptors, and `emit` died after each start |
 | [long-host-name.md](long-host-name.md) | A host with a long name could not be rebuilt again |
 | [long-line-counted-again-after-a-kill.md](long-line-counted-again-after-a-kill.md) | A kill could have a followed line that is too long counted twice |
 | [long-line-counted-at-each-start.md](long-line-counted-at-each-start.md) | Without room, a followed line that is too long was counted again at each start |
@@ -400,6 +403,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [new-data-disk-fills-with-the-bucket.md](new-data-disk-fills-with-the-bucket.md) | A new data disk fills up with the server's own bucket |
 | [new-disk-while-peers-await-objects.md](new-disk-while-peers-await-objects.md) | A new disk said that it lacked nothing while its peers' objects were missing |
 | [new-life-loses-positions.md](new-life-loses-positions.md) | After new keys, the lines of a rotated log were passed over without a note |
+| [new-pattern-hides-a-rotation.md](new-pattern-hides-a-rotation.md) | A rotation had no finding if a path was replaced by a pattern in that stop |
 | [new-spool-after-a-rekeying.md](new-spool-after-a-rekeying.md) | After a re-keying, a host that had stopped cleanly refused a new spool |
 | [new-spool-forgets-keys.md](new-spool-forgets-keys.md) | A new spool forgot the keys of requests, with no finding |
 | [new-spool-loses-positions.md](new-spool-loses-positions.md) | After a change of spool, followed lines were lost and repeated without a note |
@@ -603,6 +607,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [search-knows-only-ascii-words.md](search-knows-only-ascii-words.md) | The advised `\b` did not find a word that begins or ends beyond ASCII |
 | [search-misses-a-long-backlog.md](search-misses-a-long-backlog.md) | A search exited with 0 although a line of its window was stored behind a long backlog |
 | [search-misses-an-escaped-message.md](search-misses-an-escaped-message.md) | A search missed what grep finds in the message as it was logged |
+| [search-misses-bytes-value.md](search-misses-bytes-value.md) | `search` missed `bytes_value` in OTLP's JSON |
 | [search-misses-escapes-in-other-forms.md](search-misses-escapes-in-other-forms.md) | A search missed escaped text in rsyslog's files, and in JSON that is no object |
 | [search-misses-strings-of-other-languages.md](search-misses-strings-of-other-languages.md) | A search missed escaped text after Ruby's `=>` |
 | [search-over-expired-entries.md](search-over-expired-entries.md) | A search over expired entries said that nothing sealed matches |
@@ -661,8 +666,10 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [stop-hidden-by-a-fast-clock.md](stop-hidden-by-a-fast-clock.md) | A clock that is put ahead before a stop hid that stop from the windows inside it |
 | [stop-hidden-by-an-old-clock.md](stop-hidden-by-an-old-clock.md) | A restart with an old clock and no network hides a stop from the windows inside it |
 | [stop-inside-a-long-line.md](stop-inside-a-long-line.md) | A stop inside a long line lost it, and the next emitter sealed its tail |
+| [stop-leaves-files-unread.md](stop-leaves-files-unread.md) | A stop left lines of files and journals unread, with exit code 0 and no finding |
 | [stop-order-is-not-a-revocation-everywhere.md](stop-order-is-not-a-revocation-everywhere.md) | An exhibit and the watcher do not treat `stop` as a revocation |
 | [stop-put-off.md](stop-put-off.md) | A local user can keep SIGTERM from ending `emit` |
+| [stop-resets-queued-requests.md](stop-resets-queued-requests.md) | A stop reset the HTTP requests that the kernel had queued |
 | [stopped-host-drops-its-open-batch.md](stopped-host-drops-its-open-batch.md) | A host that was stopped dropped its open batch |
 | [stopped-host-gets-new-keys.md](stopped-host-gets-new-keys.md) | After `stop` and the weekly expiry, routine enrollment took a thief's new keys |
 | [stops-in-a-backlog-add-up.md](stops-in-a-backlog-add-up.md) | Each clean stop in a backlog held up all later entries |
@@ -701,6 +708,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [unknown-key-is-revoked.md](unknown-key-is-revoked.md) | Revoking the wrong key passed for a revocation |
 | [unmounted-disk-stays-ok.md](unmounted-disk-stays-ok.md) | An unmounted disk stays `ok`, and is repaired onto the file system below |
 | [unopened-batch-clears-the-way.md](unopened-batch-clears-the-way.md) | A batch that did not open cleared the way for a thief's epoch |
+| [unpacked-log-is-repeated.md](unpacked-log-is-repeated.md) | An old log that was unpacked under a pattern was sealed again, with no finding |
 | [unread-messages-stop-an-input.md](unread-messages-stop-an-input.md) | An input stopped at its next warning if nobody read standard error |
 | [unreadable-inode.md](unreadable-inode.md) | One unreadable inode keeps a store from opening |
 | [unreadable-list.md](unreadable-list.md) | One stolen host makes an honest server's whole list unreadable to its peers |
@@ -709,6 +717,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [unwritten-revoked-host-is-enrolled-again.md](unwritten-revoked-host-is-enrolled-again.md) | Routine enrollment let revoked keys back in, if their host had not yet written |
 | [upgrade-loses-everything.md](upgrade-loses-everything.md) | An upgrade started without a word, and lost every saved entry |
 | [upload-from-a-disk-was-not-read-back.md](upload-from-a-disk-was-not-read-back.md) | An upload from a disk was not read back |
+| [upload-with-an-at-sign.md](upload-with-an-at-sign.md) | An upload with an @ in its name was removed unread, with no finding |
 | [usage-hid-a-flood.md](usage-hid-a-flood.md) | `usage` put a flood in one row with the honest epochs before it |
 | [users-journal-numbered-again-and-rotated.md](users-journal-numbered-again-and-rotated.md) | A user's journal file with lower numbers went unread if it was of a later boot and was rotated unseen |
 | [users-journal-numbered-again.md](users-journal-numbered-again.md) | With systemd 257, a user's new journal file could go unread |
