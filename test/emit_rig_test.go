@@ -59,6 +59,8 @@ func newEmitRig(t *testing.T, c *cluster.Cluster, host string) *emitRig {
 
 func (r *emitRig) path(name string) string { return filepath.Join(r.dir, name) }
 
+func (r *emitRig) makeFolder(name string) { must(r, os.MkdirAll(r.path(name), 0o700)) }
+
 func (r *emitRig) until(what string, done func() bool) {
 	r.Helper()
 	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(10 * time.Millisecond) {

@@ -56,8 +56,6 @@ func (r *emitRig) expectNoTrouble(codes ...int) {
 	r.expectTroubles(report)
 }
 
-func (r *emitRig) makeFolder(name string) { must(r, os.MkdirAll(r.path(name), 0o700)) }
-
 // countPositions returns those of followed files.
 func (r *emitRig) countPositions() (count int) {
 	for _, source := range r.spooledSources() {
