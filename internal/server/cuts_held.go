@@ -8,6 +8,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/lost"
 )
 
 // This file is about the cuts that a legal hold contests (R33). The invariant is that a server
@@ -65,10 +66,42 @@ func (c *contestedCuts) isRepeated(peer int, cut *trust.Cut) bool {
 
 // isFenced reports whether four peers have confirmed a cut that is at least as high.
 func (c *contestedCuts) isFenced(cut *trust.Cut) bool {
+	return cut.Epoch <= c.fenceOf(chain.StreamOf(cut)).FirstKept()
+}
+
+// fenceOf returns nil for a life that has none.
+func (c *contestedCuts) fenceOf(life chain.Stream) *trust.Cut {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	shown := c.byLife[chain.StreamOf(cut)]
-	return shown != nil && cut.Epoch <= shown.fence.FirstKept()
+	if shown := c.byLife[life]; shown != nil {
+		return shown.fence
+	}
+	return nil
+}
+
+// explainByFences is given the holes that repair will not fill, and reports whether it has found a cut for any.
+//
+// Peers show only their highest cut. So a new disk never hears of the one that has erased a life's beginning, if a hold
+// has overtaken the next. It takes that next one, suspended as its peers have it, and can then show it to investigators too.
+func (s *Server) explainByFences(holes []lost.Hole) bool {
+	var fences []trust.Cut
+	for _, hole := range holes {
+		fence := s.contested.fenceOf(hole.Stream)
+		isHigher := fence.FirstKept() > s.store.Cut(hole.Stream).FirstKept()
+		if isHigher && hole.First < fence.FirstSeq && s.mayTakeWhatIsHeld(fence, s.Known().All()) {
+			fences = append(fences, *fence)
+		}
+	}
+	if len(fences) == 0 {
+		return false
+	}
+	const mayErase = false
+	if err := s.ledger.AddCuts(fences, mayErase); err != nil {
+		s.log.Warn("cannot keep the cuts that explain what this server lacks", "error", err)
+		return false
+	}
+	s.reviewObeyedCuts(nil)
+	return true
 }
 
 // mustKeepBelow reports whether obeying a contested cut could erase something that is on hold.

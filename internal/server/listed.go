@@ -15,5 +15,14 @@ const longestListed = 90 * 24 * time.Hour
 func (s *Server) listedStreams() []chain.Stream {
 	retention := s.Cluster().Retention()
 	oldest := s.config.Now().Add(-retention - min(retention, longestListed))
-	return s.store.StreamsWithout(func(whole *trust.Cut) bool { return whole.Date.Before(oldest) })
+	return s.store.StreamsWithout(func(whole *trust.Cut) bool { return whole.Date.Before(oldest) && !s.keepsSomeOf(chain.StreamOf(whole)) })
+}
+
+// keepsSomeOf is for a life that is cut whole. A quiet hold can suspend the cuts of lives that were erased long ago, so that alone is not enough.
+func (s *Server) keepsSomeOf(life chain.Stream) bool {
+	if !s.store.KeepsBelowCut(life) {
+		return false
+	}
+	stretches, err := s.store.Stretches(life)
+	return err != nil || len(stretches) > 0
 }

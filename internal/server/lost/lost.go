@@ -36,9 +36,11 @@ type Config struct {
 	IsClosed func(*trust.Enrollment) bool
 	// MayAwait reports whether anything may be awaited of a missing object.
 	MayAwait func() bool
-	FS       durable.FS
-	Data     string // the data folder
-	Logger   *slog.Logger
+	// Explain is shown what seems lost, and reports whether it has given the store a cut that covers any of it.
+	Explain func([]Hole) bool
+	FS      durable.FS
+	Data    string // the data folder
+	Logger  *slog.Logger
 }
 
 // A Hole is a run of entries that the server lacks, and whose beginning was saved.
@@ -173,6 +175,9 @@ func (s *Search) pass(ctx context.Context, levelAt time.Time) {
 	}
 	if round, isKnown := s.config.Repairer.Token(); !isKnown || round != s.round {
 		return // the holes may be new losses, which repair has yet to see
+	}
+	if s.config.Explain(found.Lost) {
+		return
 	}
 	s.broken, s.tails, s.levelAt = broken, tails, levelAt
 	if found.LevelAt.IsZero() {
