@@ -44,6 +44,7 @@ const (
 	recordSignedEnd
 	recordRemainder
 	recordSealedHold
+	recordLoweredCut
 )
 
 // ErrEvidence means that evidence is not as its investigator signed it, or holds

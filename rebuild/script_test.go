@@ -59,6 +59,8 @@ type script struct {
 	cut           *trust.Cut
 	cutShownBy    disperse.Set // in their statements
 	cutComesAfter uint32       // the epoch after which an answer shows it, if any
+
+	cutIsLoweredTo uint32 // the epoch before which it comes as a lowered cut, if any
 }
 
 type epoch struct {
@@ -261,6 +263,9 @@ func (s *script) fold(t testing.TB, w chain.Window, receipts []*chain.LastSaved,
 	}
 	for _, d := range signedEpochs {
 		d.SavedBefore = s.savedBefore
+		if d.Epoch == s.cutIsLoweredTo {
+			check(t, r.LoweredCut(s.cut))
+		}
 		check(t, r.SignedEpoch(d))
 		if d.Epoch == s.cutComesAfter {
 			check(t, r.Cut(s.cut))

@@ -7,7 +7,7 @@ from sealed_hold import SealedHold
 from trust import Cluster, Cut, Grant, Statement, read_question, read_receipts, rising, witnessed_time
 
 MAGIC = b"shardwitness/2 evidence\n"
-BRIEF, STATEMENT, DOSSIER, BLANK, END, CUT, FURTHER_FILE, SIGNED_END, REMAINDER, SEALED_HOLD = range(1, 11)
+BRIEF, STATEMENT, DOSSIER, BLANK, END, CUT, FURTHER_FILE, SIGNED_END, REMAINDER, SEALED_HOLD, LOWERED_CUT = range(1, 12)
 VERDICTS: list[str] = ["intact", "retired", "absent", "open", "incomplete", "damaged"]
 ABSENT, DOUBTFUL, SPOILED, AWAITED, SHUT = 1, 2, 3, 4, 5
 
@@ -196,6 +196,16 @@ class Remainder(Dossier):
     """A further reading of the last epoch, for the batches of a fork that were shut. It changes no finding."""
 
 
+class LoweredCut(Cut):
+    """A cut that counts only up to the next dossier, which a legal hold has kept."""
+
+    def lower_to(self, d: Dossier) -> None:
+        is_below = d.life == self.life and d.epoch < self.epoch and len(d.branches) == 1
+        require(is_below and d.branches[0].checkpoint.first_seq <= self.first_seq, "a cut is lowered to what is no single chain below it")
+        first = d.branches[0]
+        self.epoch, self.checkpoint, self.first_seq, self.end_is_unsure = d.epoch, first.hash, first.checkpoint.first_seq, False
+
+
 class Blank:
     """Epochs in which nothing signed was found."""
 
@@ -281,8 +291,8 @@ class Bundle:
                 require(hold.verifies(cluster) and not hold.is_released, "a sealed hold is released, or not signed by the authority")
                 yield hold
                 continue
-            if kind == CUT:
-                cut = whole(Cut, body)
+            if kind in (CUT, LOWERED_CUT):
+                cut = whole(Cut if kind == CUT else LoweredCut, body)
                 require(cut.host == question.host, "it holds the cut of another host")
                 yield cut
                 continue

@@ -16,7 +16,7 @@ from datetime import datetime, timedelta
 from typing import BinaryIO
 
 from absence import Existence, absence
-from bundle import Bundle, Dossier, Remainder, SignedEnd
+from bundle import Bundle, Dossier, LoweredCut, Remainder, SignedEnd
 from chain import SourceNote
 from disclosure import Disclosures
 from exhibit import MAGIC as EXHIBIT_MAGIC, MAX_SIZE as MAX_EXHIBIT, Exhibit
@@ -139,6 +139,12 @@ class Case:
         self.cuts[cut.life] = cut
         return True
 
+    def take_lowered(self, cut: LoweredCut, d: Dossier, life: Life) -> None:
+        cut.lower_to(d)
+        if cut.life not in self.cuts or cut.epoch > self.cuts[cut.life].epoch:
+            self.cuts[cut.life] = cut
+        life.follow_cut()
+
     def take_statement(self, statement):
         self.statements[statement.server] = statement
         if self.has_sealed_hold:
@@ -149,7 +155,12 @@ class Case:
 
     def run(self):
         life = None
+        to_lower: LoweredCut | None = None
         for item in self.bundle:
+            if isinstance(item, LoweredCut):
+                require(item.verifies(self.brief.cluster), "a cut is not signed by the authority")
+                to_lower = item
+                continue
             if isinstance(item, Cluster):
                 self.take_orders(item, life)
                 continue
@@ -178,6 +189,9 @@ class Case:
                     self.finish(life)
                 life = Life(self, item.life)
             if isinstance(item, Dossier):
+                if to_lower:
+                    self.take_lowered(to_lower, item, life)
+                    to_lower = None
                 self.latest = item.life
                 self.disclosures.add(item)
                 life.dossier(item)

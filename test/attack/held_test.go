@@ -142,6 +142,58 @@ func testARebuildReadsWhatIsOnHoldBelowAContestedCut(t *testing.T, s *site) {
 	read(s.investigator(t).hears(servers(0, 1, 2), down), whole(h), "intact; valid 61-100", "1-60")
 }
 
+// Promises 24, 47 and 75. The servers have erased for an earlier cut, and show only the one that the hold has overtaken.
+func TestARebuildReadsWhatIsOnHoldBetweenTwoCuts(t *testing.T) {
+	onBothKindsOfSite(t, testARebuildReadsWhatIsOnHoldBetweenTwoCuts)
+}
+
+func testARebuildReadsWhatIsOnHoldBetweenTwoCuts(t *testing.T, s *site) {
+	h, ended := s.host("held").fiveEpochs(t), s.host("ended").fiveEpochs(t)
+	s.splitByAHold(t, h.CutAt(h.at(5, 0).checkpoint), ended.CutWhole())
+
+	erasedBelow := func(kept uint32) *hostile.Story {
+		return rewriting(func(e *hostile.Epoch) {
+			if e.Number < kept {
+				e.Drop(chain.Everything)
+			}
+		})
+	}
+	read := func(v *investigator, r rebuild.Request, verdict, expired string) {
+		t.Helper()
+		o := v.rebuild(t, r)
+		o.is(t, verdict)
+		o.hasExpired(t, expired)
+	}
+	v := s.investigator(t).hears(everyone, erasedBelow(3))
+	read(v, whole(h), "intact; valid 41-100", "1-40")
+	read(v, rebuild.Request{Host: h.name(), From: 30, To: 50}, "intact; valid 41-50", "30-40")
+	read(v, rebuild.Request{Host: h.name(), From: 41, To: 50}, "intact; valid 41-50", "")
+	read(v, rebuild.Request{Host: h.name(), From: 3, To: 7}, "intact; valid", "3-7")
+	if h.at(5, 0).checkpoint.Marked {
+		read(v, whole(ended), "intact; valid 41-100", "1-40")
+	} else {
+		read(v, whole(ended), "intact; valid 41-80", "1-40 81-100")
+	}
+
+	// One honest server has yet to erase, so the liars can bring back pieces of what has expired.
+	const liars, slow disperse.Set = 0b0111, 0b1000
+	for _, lie := range []struct {
+		story            *hostile.Story
+		verdict, expired string
+	}{
+		{denyAll, "intact; valid 41-100", "1-40"},
+		{inEpoch(2, func(e *hostile.Epoch) { e.Drop(chain.Everything) }), "intact; valid 41-100", "1-40"},
+		{inEpoch(2, func(e *hostile.Epoch) { e.Drop(chain.Only(2)) }), "intact; valid 1-20 41-100", "21-40"},
+	} {
+		o := s.investigator(t).hears(everyone&^liars&^slow, erasedBelow(3)).hears(liars, lie.story).rebuild(t, whole(h))
+		if o.String() == "intact; valid 41-100" { // if those four were not all among the first seven
+			lie.verdict, lie.expired = o.String(), "1-40"
+		}
+		o.is(t, lie.verdict)
+		o.hasExpired(t, lie.expired)
+	}
+}
+
 // Only three honest servers have kept the epochs, so the liars decide how much can be proven.
 func TestLiarsAddNoFindingBelowAContestedCut(t *testing.T) {
 	onBothKindsOfSite(t, testLiarsAddNoFindingBelowAContestedCut)
@@ -166,11 +218,14 @@ func testLiarsAddNoFindingBelowAContestedCut(t *testing.T, s *site) {
 		"by mixing the lies": s.named(t, "mixed", 0),
 	} {
 		o := s.investigator(t).hearsFirst(servers(0, 1, 2), story).beforeTheRefill(4, late.Delay).rebuild(t, whole(h))
-		o.is(t, "intact; valid 61-100", "intact; valid 1-20 61-100", "intact; valid 1-40 61-100", "intact; valid 1-100")
-		provenBelow := o.Entries - 40
-		if provenBelow < 60 {
-			o.hasExpired(t, span(1, provenBelow+1, 60))
+		expiredBeside := map[string]string{"61-100": "1-60", "1-20 61-100": "21-60", "1-40 61-100": "41-60", "1-100": "",
+			"21-100": "1-20", "41-100": "1-40", "1-20 41-100": "21-40"}
+		expired, isAllowed := expiredBeside[strings.TrimPrefix(o.String(), "intact; valid ")]
+		if !isAllowed {
+			t.Errorf("the rebuild gives %v", o)
 		}
+		o.is(t, o.String())
+		o.hasExpired(t, expired)
 		if t.Failed() {
 			t.Fatalf("the liars withhold %s", name)
 		}

@@ -196,6 +196,7 @@ func (r *trial) Ask(ctx context.Context, server int, question wire.Message, each
 func (*trial) ClusterFile(*trust.Cluster) error           { return nil }
 func (*trial) Begin(*trust.Cluster, chain.Question) error { return nil }
 func (*trial) SealedHold(*expiry.SealedHold) error        { return nil }
+func (*trial) LoweredCut(*trust.Cut) error                { return nil }
 func (*trial) Statement(*chain.Statement) error           { return nil }
 func (*trial) ShutRivals() map[chain.Hash]uint32          { return nil }
 func (*trial) Remainder(*proof.SignedEpoch) error         { return nil }

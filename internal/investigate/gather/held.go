@@ -13,10 +13,10 @@ import (
 // This file reads below a cut that a legal hold contests (R33). Four servers have shown that cut,
 // but the others keep what is on hold, and four of those are enough to rebuild it.
 //
-// So the cut is put off, and epochs below it are passed on for as long as each is whole and can
-// have no saved rival. At the first that falls short the cut counts, and the rest below it has
-// expired. The sink sees nothing new in that: it is a cut that comes midway. Liars can therefore
-// add no finding there, and can take nothing from four honest servers that have kept it all.
+// So the cut is put off, and each epoch below it is passed on if it is whole and can have no saved
+// rival. All others have expired, as a rule by an earlier cut, which no server shows any more. So before
+// an epoch that follows a hole, the cut counts just that far. Liars can therefore add no finding there,
+// and can take no epoch from four honest servers that have kept it and the next.
 
 // countCutsWithNothingBelow puts off no cut below which seven servers claim nothing, as is usual.
 // Nor does an audit, which cannot see the receipts that would rule out a rival.
@@ -51,25 +51,34 @@ func (v *view) holdersBelow(cut *trust.Cut) (holders disperse.Set) {
 	return holders
 }
 
-// countCutsBeforeHeld lets each cut count that is put off, unless the epoch in hand is proven below it.
-func (o *outlet) countCutsBeforeHeld(ctx context.Context, next item) error {
+// weighCutsBeforeHeld lets those cuts count that are put off, and that the walk has reached. It reports
+// whether the epoch in hand is passed on, and returns the cut that has to explain a hole before it, if any.
+func (o *outlet) weighCutsBeforeHeld(ctx context.Context, next item) (passes bool, toLower *trust.Cut, err error) {
 	e, l := o.held.SignedEpoch, o.reader
 	for e != nil && e.Epoch >= l.firstKept() {
 		cut := l.asker.cuts.lowestPutOff(l.stream.Life)
 		if cut == nil {
-			return nil
+			break
 		}
 		isProven, err := o.isProvenBelow(ctx, cut, next)
 		if err != nil {
-			return err
+			return false, nil, err
 		}
+		hasPassedWindow := l.sink.Passed(e.Life)
 		if isProven {
 			o.provenThrough = e.Span().NextSeq
-			return nil
+			if expected := max(o.passedThrough.Epoch+1, o.firstEpoch, l.firstKept()); e.Epoch > expected && !hasPassedWindow {
+				return true, cut, nil
+			}
+			break
+		}
+		if e.Epoch < cut.Epoch && !hasPassedWindow && !l.job.HeadersOnly {
+			o.provenThrough = 0 // so the cut counts in the end, unless a later epoch is proven
+			return false, nil, nil
 		}
 		l.asker.cuts.count(cut)
 	}
-	return nil
+	return e != nil, nil, nil
 }
 
 // countCutsAtEnd lets the cuts count that are still put off when a walk ends, unless all that was asked for is proven without them.
@@ -105,9 +114,7 @@ func endsAt(cut *trust.Cut, nextSeq uint64) bool {
 // isProvenBelow reports whether the epoch in hand may be passed on although it lies below a cut.
 func (o *outlet) isProvenBelow(ctx context.Context, cut *trust.Cut, next item) (bool, error) {
 	e, l := o.held.SignedEpoch, o.reader
-	expected := max(o.passedThrough.Epoch+1, o.firstEpoch, l.firstKept())
-	leavesAHole := e.Epoch > expected && !l.sink.Passed(e.Life)
-	if e.Epoch >= cut.Epoch || leavesAHole || l.job.HeadersOnly || !isWhole(e) {
+	if !proof.CanLower(cut, e) || l.job.HeadersOnly || !isWhole(e) {
 		return false, nil
 	}
 	if e.Branches[0].Checkpoint.Marked && endsAt(cut, e.Span().NextSeq) {

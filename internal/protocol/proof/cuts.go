@@ -41,6 +41,27 @@ func (s *Cuts) Add(cut *trust.Cut) error {
 	return nil
 }
 
+// CanLower reports whether a cut may count only up to an epoch below it. That expires nothing which the cut itself would keep.
+func CanLower(cut *trust.Cut, to *SignedEpoch) bool {
+	return to.Life == cut.Life && to.Epoch < cut.Epoch && len(to.Branches) == 1 && to.Branches[0].Checkpoint.FirstSeq <= cut.FirstSeq
+}
+
+// AddLowered lets a cut count only up to an epoch, since a legal hold has overtaken it. The caller has checked its
+// signature. What is kept for it names that epoch's checkpoint, and so has no signature.
+func (s *Cuts) AddLowered(signed *trust.Cut, to *SignedEpoch) error {
+	if !CanLower(signed, to) {
+		return fmt.Errorf("epoch %d of life %d is no single chain below the cut that is lowered to it", to.Epoch, to.Life)
+	}
+	if to.Epoch > s.highest[to.Life].FirstKept() {
+		first := to.Branches[0]
+		lowered := *signed
+		lowered.Epoch, lowered.Checkpoint, lowered.FirstSeq = to.Epoch, first.Hash, first.Checkpoint.FirstSeq
+		lowered.EndIsUnsure, lowered.Signature = false, trust.Signature{}
+		s.highest[to.Life] = &lowered
+	}
+	return nil
+}
+
 // AddFrom adds the cuts of a statement, up to the first that is forged. No honest
 // server shows such a one, and a liar could otherwise have thousands checked.
 //
