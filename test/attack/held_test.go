@@ -177,20 +177,14 @@ func testARebuildReadsWhatIsOnHoldBetweenTwoCuts(t *testing.T, s *site) {
 
 	// One honest server has yet to erase, so the liars can bring back pieces of what has expired.
 	const liars, slow disperse.Set = 0b0111, 0b1000
-	for _, lie := range []struct {
-		story            *hostile.Story
-		verdict, expired string
-	}{
-		{denyAll, "intact; valid 41-100", "1-40"},
-		{inEpoch(2, func(e *hostile.Epoch) { e.Drop(chain.Everything) }), "intact; valid 41-100", "1-40"},
-		{inEpoch(2, func(e *hostile.Epoch) { e.Drop(chain.Only(2)) }), "intact; valid 1-20 41-100", "21-40"},
+	for _, lie := range []*hostile.Story{
+		denyAll,
+		inEpoch(2, func(e *hostile.Epoch) { e.Drop(chain.Everything) }),
+		inEpoch(2, func(e *hostile.Epoch) { e.Drop(chain.Only(2)) }),
 	} {
-		o := s.investigator(t).hears(everyone&^liars&^slow, erasedBelow(3)).hears(liars, lie.story).rebuild(t, whole(h))
-		if o.String() == "intact; valid 41-100" { // if those four were not all among the first seven
-			lie.verdict, lie.expired = o.String(), "1-40"
-		}
-		o.is(t, lie.verdict)
-		o.hasExpired(t, lie.expired)
+		o := s.investigator(t).hears(everyone&^liars&^slow, erasedBelow(3)).hears(liars, lie).rebuild(t, whole(h))
+		o.is(t, "intact; valid 41-100", "intact; valid 1-20 41-100")
+		o.hasExpired(t, span(1, o.Entries-60+1, 40))
 	}
 }
 
