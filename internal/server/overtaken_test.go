@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/investigate/gather"
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -88,6 +90,66 @@ func TestANewDiskCallsNothingLostThatAnEarlierCutHasErased(t *testing.T) {
 			}
 			b.stop(9)
 			b.start(9)
+		}
+	})
+}
+
+// purgeBeforeAQuietHold has nine servers erase all of a life but its first epoch. The tenth is away, and keeps it.
+func (b *bench) purgeBeforeAQuietHold() chain.Stream {
+	b.start(all...)
+	h := b.Enroll("web-1", 1)
+	b.write(h, all, slices.Concat(epoch(h, 1, chain.Turn), epoch(h, 3, chain.Stop))...)
+	b.stop(9)
+	b.publish(purgeFrom(h, 2))
+	time.Sleep(20 * time.Second)
+	b.publishClearance(b.clearance(), b.servers[0].Cluster())
+	time.Sleep(time.Minute)
+	b.publishSealed(expiry.SealedHold{StopsOthers: true}, nineUp...)
+	time.Sleep(20 * time.Second)
+	return h.Stream()
+}
+
+// Promise 28.
+func TestAServerListsWhatAPurgeHasLeftAfterAHoldSuspendsIt(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		life := b.purgeBeforeAQuietHold()
+		client := wire.NewClientOn(b.machine, b.Cluster, wire.AsInvestigator(b.Investigator("*")))
+		defer client.Close()
+		for _, i := range nineUp {
+			var listed wire.Listed
+			err := client.Ask(t.Context(), i, &wire.AskHeads{}, func(f wire.Frame) error {
+				if f.Kind == wire.KindMark {
+					return nil
+				}
+				return f.Decode(&listed)
+			})
+			if err != nil || listed.Stream != life || listed.Outline.Epoch != 1 || len(listed.Outline.Spans) == 0 {
+				t.Errorf("server %d lists %+v: %v", i, listed, err)
+			}
+		}
+	})
+}
+
+// Promises 38 and 42. The second epoch of each life is on no server. Only one of the purges can have erased it.
+func TestNothingIsLostThatAPurgeMayHaveErasedBeforeAQuietHold(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		b.start(all...)
+		purged, damaged := b.Enroll("purged", 1), b.Enroll("damaged", 1)
+		for _, h := range []*fixture.Host{purged, damaged} {
+			first, _, third := epoch(h, 1, chain.Turn), epoch(h, 1, chain.Turn), epoch(h, 1, chain.Turn)
+			b.write(h, all, slices.Concat(first, third, epoch(h, 3, chain.Stop))...)
+		}
+		b.publishSealed(expiry.SealedHold{StopsOthers: true}, all...)
+		b.publish(func(next *trust.Cluster) {
+			purgeFrom(purged, 2)(next)
+			purgeFrom(damaged, 4)(next)
+		})
+		time.Sleep(20 * time.Second)
+		b.replaceDisks(0)
+		b.start(0)
+		time.Sleep(time.Minute)
+		if account := b.awaitLevel(0); account.Lost != 1 || account.FirstLost != "damaged/1:3-4" {
+			t.Errorf("the new disk has lost %d runs, from %s on", account.Lost, account.FirstLost)
 		}
 	})
 }

@@ -18,8 +18,13 @@ func (r *response) highestShown(id chain.Stream) (chain.Outline, error) {
 	s := r.server
 	outline, err := s.ledger.HighestOutline(id)
 	last := r.shown(id, chain.Everything).Last
-	if err != nil || outline.Epoch <= last {
+	if err != nil {
 		return outline, err
+	}
+	if len(outline.Spans) == 0 && s.store.Last(id) >= max(s.store.Cut(id).FirstKept(), 1) {
+		last = min(last, s.store.Last(id)) // a purge may have erased the end before a hold suspended it
+	} else if outline.Epoch <= last {
+		return outline, nil
 	}
 	epoch, err := s.store.Before(id, last+1)
 	if err != nil {

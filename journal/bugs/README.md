@@ -266,6 +266,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [hanging-disk-counts-in-the-margin.md](hanging-disk-counts-in-the-margin.md) | A server whose disk hung counted towards the margin of writes |
 | [held-entries-are-called-expired.md](held-entries-are-called-expired.md) | `hosts` and `audit` called entries expired that a hold had kept |
 | [held-entries-are-not-refilled.md](held-entries-are-not-refilled.md) | Servers that obeyed a cut before a hold never got those entries back |
+| [held-host-drops-from-the-fleet.md](held-host-drops-from-the-fleet.md) | A search left out a held host whose whole cut was old |
 | [held-period-is-called-expired.md](held-period-is-called-expired.md) | A held period of which nothing was deleted was reported as expired |
 | [hidden-entries-are-not-repaired.md](hidden-entries-are-not-repaired.md) | New disks could lose entries whose hold had reached only servers that were away |
 | [hold-misses-another-case.md](hold-misses-another-case.md) | A hold on `web-*` left out `WEB-2` |
@@ -401,6 +402,8 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [needless-question-holds-up-a-rebuild.md](needless-question-holds-up-a-rebuild.md) | A question that was no longer needed was put to a slow liar again |
 | [never-direct-to-slow-servers.md](never-direct-to-slow-servers.md) | With hostile relays and slow servers, a host never went direct |
 | [new-data-disk-fills-with-the-bucket.md](new-data-disk-fills-with-the-bucket.md) | A new data disk fills up with the server's own bucket |
+| [new-disk-calls-expired-entries-lost.md](new-disk-calls-expired-entries-lost.md) | A new disk called entries lost that had expired |
+| [new-disk-calls-purged-entries-lost.md](new-disk-calls-purged-entries-lost.md) | A new disk called purged entries lost after a quiet hold |
 | [new-disk-while-peers-await-objects.md](new-disk-while-peers-await-objects.md) | A new disk said that it lacked nothing while its peers' objects were missing |
 | [new-life-loses-positions.md](new-life-loses-positions.md) | After new keys, the lines of a rotated log were passed over without a note |
 | [new-pattern-hides-a-rotation.md](new-pattern-hides-a-rotation.md) | A rotation had no finding if a path was replaced by a pattern in that stop |
@@ -678,6 +681,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [summary-of-fewer-hosts.md](summary-of-fewer-hosts.md) | A folder's summary was intact over a damaged host |
 | [summary-takes-numbers.md](summary-takes-numbers.md) | A server refuses the cut of an honest host, for numbers that nothing has taken |
 | [summary-with-unknown-host.md](summary-with-unknown-host.md) | A summary with an unknown host was intact |
+| [suspended-purge-hides-a-last-entry.md](suspended-purge-hides-a-last-entry.md) | A purged life had no last entry once a hold had suspended the purge |
 | [suspended-purge-is-not-refilled.md](suspended-purge-is-not-refilled.md) | Servers never refilled what a suspended purge had taken, and counted as whole |
 | [suspended-purge-leaves-a-thiefs-epoch.md](suspended-purge-leaves-a-thiefs-epoch.md) | A purge that was suspended half way could leave a thief's epoch valid |
 | [syslog-lost-at-stop.md](syslog-lost-at-stop.md) | A clean stop throws away waiting syslog messages uncounted |
@@ -737,6 +741,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [watch-misses-a-stop-on-three-holders.md](watch-misses-a-stop-on-three-holders.md) | The watcher showed a stopped host as `running` while only three honest holders answered |
 | [watchers-key-takes-an-investigators-places.md](watchers-key-takes-an-investigators-places.md) | A watcher's key had an investigator's places at a server |
 | [whole-cut-makes-a-killed-host-intact.md](whole-cut-makes-a-killed-host-intact.md) | Expiry turned a killed host's later windows from open into intact |
+| [whole-rebuild-misses-held-entries.md](whole-rebuild-misses-held-entries.md) | A whole rebuild called held entries deleted, and a narrower one returned them |
 | [whole-servers-doubt-what-peers-await.md](whole-servers-doubt-what-peers-await.md) | Servers that hold everything can doubt what their peers await |
 | [window-begins-in-what-is-unsaved.md](window-begins-in-what-is-unsaved.md) | One liar makes a window of an honest host `damaged` |
 | [window-without-room.md](window-without-room.md) | A window in which every entry was refused was intact |

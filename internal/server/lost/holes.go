@@ -35,11 +35,19 @@ func (s *Search) provenHoles(stream chain.Stream, stretches []chain.Stretch, cut
 		if err != nil {
 			return nil, false, err
 		}
-		if !isSkip {
+		if !isSkip && !s.mayBePurged(stream, g) {
 			holes = append(holes, Hole{Stream: stream, First: g.first, Last: g.last})
 		}
 	}
 	return holes, false, nil
+}
+
+// mayBePurged is for a purge that a quiet hold has suspended. The peers may have erased just some of its epochs by then.
+func (s *Search) mayBePurged(stream chain.Stream, g gap) bool {
+	return slices.ContainsFunc(s.config.Cluster().Purges, func(order trust.Purge) bool {
+		isOfLife := order.Host == stream.Host && order.Life == stream.Life
+		return isOfLife && order.FromEpoch <= min(g.after.Epoch+1, g.before.Epoch)
+	})
 }
 
 // gapsIn reads only the ends of a whole stretch, so its cost does not grow with the days that are kept.

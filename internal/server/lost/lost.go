@@ -30,6 +30,7 @@ import (
 type Config struct {
 	Store    *store.Store
 	Repairer *repair.Repairer
+	Cluster  func() *trust.Cluster
 	// PayForLookUp returns when live writes can spare the time for one read of a stream's indexes.
 	PayForLookUp func(chain.Stream)
 	// IsClosed reports whether a life can save nothing more.
