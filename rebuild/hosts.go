@@ -43,7 +43,7 @@ type Head struct {
 	Expired bool `json:"expired,omitzero"`
 	// Held means that a legal hold has overtaken that cut, and that a rebuild can still read the life.
 	Held bool `json:"held,omitzero"`
-	// EndIsUnsure means that such a life may have gone on beyond LastSeq.
+	// EndIsUnsure means that the life may have gone on beyond LastSeq: its cut says so, or the servers have lost its end.
 	EndIsUnsure bool `json:"end_is_unsure,omitzero"`
 
 	enrollment *trust.Enrollment // nil if nothing is left of the life
@@ -102,6 +102,8 @@ func (v *Investigator) SomeHosts(ctx context.Context, isWanted func(host string)
 			Paused:     last.IsStop && !last.EndsRun,
 			Revoked:    last.Enrollment.IsRevoked(cluster) || last.IsStopOrdered,
 			enrollment: last.Enrollment,
+
+			EndIsUnsure: last.EndIsUnsure,
 		}
 		if last.Retirement != nil {
 			head.Retired = last.Retirement.Date.UTC()

@@ -62,3 +62,6 @@ func (*Syncer) Sync() error { return nil }
 
 // Close syncs nothing.
 func (*Syncer) Close() error { return nil }
+
+// IsBeingWritten cannot tell.
+func IsBeingWritten(FS, string) bool { return false }

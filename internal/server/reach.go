@@ -32,7 +32,7 @@ func (r *response) reaches(q *wire.AskReach) error {
 		if !r.to.maySee(id.Host) {
 			continue
 		}
-		canJudge, err := inquiry.canJudge(id)
+		canJudge, err := inquiry.canJudgeCuts(id)
 		if err != nil {
 			return err
 		}
@@ -84,7 +84,7 @@ func (r *response) consent(q *wire.AskConsent) error {
 		if err := r.checkMaySee(proposal.Stream.Host); err != nil {
 			return err
 		}
-		canJudge, err := inquiry.canJudge(proposal.Stream)
+		canJudge, err := inquiry.canJudgeCuts(proposal.Stream)
 		if err != nil {
 			return err
 		}
@@ -295,9 +295,14 @@ func (q *inquiry) consentToEpoch(p expiry.Proposal, walk *expiry.Walk, checkpoin
 
 // consentToWhole is for a walk that had no bound.
 func (q *inquiry) consentToWhole(id chain.Stream, walk *expiry.Walk) (*expiry.Consent, error) {
-	last, nextSeq, isAllOld := walk.Ending()
+	last, _, isAllOld := walk.Ending()
 	if !isAllOld {
 		return nil, nil
+	}
+	hasLostEnd, err := q.walkLostEnd(id, walk, last)
+	_, nextSeq, isAllOld := walk.Ending()
+	if !isAllOld || err != nil {
+		return nil, err
 	}
 	checkpoint, err := q.checkpointAt(id, last)
 	if checkpoint == nil {
@@ -311,8 +316,8 @@ func (q *inquiry) consentToWhole(id chain.Stream, walk *expiry.Walk) (*expiry.Co
 	if err != nil {
 		return nil, err
 	}
-	if _, isPurged := q.cluster.PurgeOf(checkpoint.Enrollment.Digest()); isPurged {
-		ending = trust.EndIsOld // a purge hides the true end
+	if _, isPurged := q.cluster.PurgeOf(checkpoint.Enrollment.Digest()); isPurged || hasLostEnd {
+		ending = trust.EndIsOld // a purge or a loss hides the true end
 	}
 	whole := expiry.Proposal{Stream: id, Epoch: trust.WholeLife}
 	return &expiry.Consent{Proposal: whole, Enrollment: checkpoint.Enrollment.Digest(), Checkpoint: ending.AsCheckpoint(), FirstSeq: nextSeq}, nil

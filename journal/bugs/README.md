@@ -45,6 +45,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [long-rival-forks-later-epochs.md](long-rival-forks-later-epochs.md) | A thief's long branch forks what a host saves in later epochs |
 | [lost-bucket-beside-three-faults.md](lost-bucket-beside-three-faults.md) | A server that has lost its bucket waits on while three peers are faulty |
 | [lost-disk-silences-an-untouched-window.md](lost-disk-silences-an-untouched-window.md) | A server that has lost a disk does not testify for some windows of which that disk had nothing |
+| [lost-end-is-never-settled.md](lost-end-is-never-settled.md) | A life whose end is lost cannot be retired, and one that is all lost leaves a census incomplete |
 | [lost-site-loses-an-outages-entries.md](lost-site-loses-an-outages-entries.md) | The loss of the site with four servers loses all that was saved while another site was down |
 | [many-holes-cannot-be-matched.md](many-holes-cannot-be-matched.md) | A stream with more holes than a list has stretches cannot be matched |
 | [memory-beyond-its-bound.md](memory-beyond-its-bound.md) | Thieves or large messages can take a server or an emitter past its memory bound |
@@ -108,6 +109,8 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | Fixed | |
 |---|---|
 | [absent-peers-count-as-keepers.md](absent-peers-count-as-keepers.md) | Servers said that they had erased held entries which only one peer kept |
+| [acceptance-of-an-idle-epoch-is-dropped.md](acceptance-of-an-idle-epoch-is-dropped.md) | The acceptance of a lost idle epoch is deleted |
+| [accepted-end-blinds-the-fleet.md](accepted-end-blinds-the-fleet.md) | One accepted lost end blinds the fleet's commands, and its life never expires |
 | [accepted-loss-lets-a-rival-in.md](accepted-loss-lets-a-rival-in.md) | After a loss is accepted, servers agree on a rival of a confirmed entry |
 | [accepted-lost-end-is-intact.md](accepted-lost-end-is-intact.md) | A host whose lost end was accepted is called intact |
 | [advice-skips-the-recall.md](advice-skips-the-recall.md) | The advice to give up a branch skipped the recall |
@@ -260,6 +263,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [habit-lost-in-a-long-outage.md](habit-lost-in-a-long-outage.md) | After a long outage, a steady input passed for a flood in the next one |
 | [half-a-line-of-a-killed-writer.md](half-a-line-of-a-killed-writer.md) | Half a line of a killed writer was sealed as a valid entry |
 | [half-a-relp-message-uncounted.md](half-a-relp-message-uncounted.md) | Half a RELP message was dropped uncounted |
+| [half-copied-file-is-deleted.md](half-copied-file-is-deleted.md) | A file that is still being copied into the data folder is deleted |
 | [half-copied-journal-file.md](half-copied-journal-file.md) | A journal file that was half copied when it was read was never finished |
 | [handshakes-keep-hosts-from-a-relay.md](handshakes-keep-hosts-from-a-relay.md) | Handshakes from thousands of addresses keep new hosts from a relay |
 | [hang-ups-behind-a-buffer.md](hang-ups-behind-a-buffer.md) | A host still hung up on a slow link whose bytes it could not see move |

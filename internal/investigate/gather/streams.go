@@ -36,7 +36,7 @@ type LastSigned struct {
 	IsStop     bool // for a freeze, or for the end of a run
 	EndsRun    bool // its header shows that it is the latter
 
-	EndIsUnsure   bool              // as in its cut
+	EndIsUnsure   bool              // as in its cut, or because four servers have lost what follows
 	IsHeld        bool              // a legal hold contests that cut, and four servers have kept some of the life
 	Retirement    *trust.Retirement // that names this end, or nil
 	IsStopOrdered bool              // the authority has closed the life without naming an end (R50)
@@ -50,13 +50,20 @@ type streamUnion struct {
 	// namesOnly means that a stream need not be shown if four servers list it.
 	namesOnly bool
 
-	mu      sync.Mutex
-	ends    map[chain.Stream]LastSigned
-	lists   [disperse.Servers][]listedEnd // each in the order of streams
-	listed  disperse.Set                  // have given their list, or have failed to
-	changed signal
+	mu       sync.Mutex
+	ends     map[chain.Stream]LastSigned
+	names    serverLists
+	lostEnds serverLists
+	unsure   map[chain.Stream]bool // whose end four servers have lost
+	changed  signal
 
 	wholeCuts map[chain.Stream]*wholeCut
+}
+
+// serverLists has one list of each server.
+type serverLists struct {
+	lists  [disperse.Servers][]listedEnd // each in the order of streams
+	listed disperse.Set                  // have given their list, or have failed to
 }
 
 // A wholeCut is the first signed cut of a whole life that was shown, and who has shown one.
@@ -69,6 +76,8 @@ type wholeCut struct {
 type listedEnd struct {
 	chain.Stream
 	chain.Position
+	isLost  bool // what follows it is
+	isEmpty bool // all of the stream is
 }
 
 // ListStreams returns the last signed part of every covered stream, in order, and the
@@ -121,7 +130,7 @@ func (u *streamUnion) hearServers(ctx context.Context) (heard int, err error) {
 	untilSeven, noteSeven := context.WithCancel(asking)
 	defer noteSeven()
 
-	u.wholeCuts = map[chain.Stream]*wholeCut{}
+	u.wholeCuts, u.unsure = map[chain.Stream]*wholeCut{}, map[chain.Stream]bool{}
 	var failures [disperse.Servers]error
 	done := make(chan int, disperse.Servers)
 	for server := range disperse.Servers {
@@ -159,6 +168,7 @@ func (u *streamUnion) hearServers(ctx context.Context) (heard int, err error) {
 	if refusal != nil && !quorum.CanRebuild(finished) {
 		return 0, fmt.Errorf("%w: %w", ErrDenied, refusal)
 	}
+	u.markLostEnds()
 	u.addWholeCuts(ctx)
 	return finished.Len(), context.Cause(ctx)
 }
@@ -199,12 +209,16 @@ func (u *streamUnion) hear(ctx, untilSeven context.Context, server int) error {
 		return err
 	})
 	if doubt != nil && !errors.Is(doubt, errStarting) && !errors.Is(doubt, errOtherBranch) {
-		u.addList(server, nil)
+		u.addList(&u.names, server, nil)
+		u.addList(&u.lostEnds, server, nil)
 		return doubt
 	}
+	limit := 2*time.Since(began) + hedgeAfter
+	doubt = cmp.Or(doubt, u.hearLostEnds(untilSeven, server, listed, limit))
+	listed = withoutEmpty(listed)
 	if u.namesOnly {
-		u.addList(server, listed)
-		listed = u.leaveOutBelieved(untilSeven, listed, 2*time.Since(began)+hedgeAfter)
+		u.addList(&u.names, server, listed)
+		listed = u.leaveOutBelieved(untilSeven, &u.names, listed, limit, u.addName)
 	}
 
 	// Each begins at another place, so that most streams are proven only once.
@@ -230,29 +244,29 @@ func (u *streamUnion) hear(ctx, untilSeven context.Context, server int) error {
 	return doubt
 }
 
-func (u *streamUnion) addList(server int, list []listedEnd) {
+func (u *streamUnion) addList(to *serverLists, server int, list []listedEnd) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.lists[server] = list
-	u.listed = u.listed.With(server)
+	to.lists[server] = list
+	to.listed = to.listed.With(server)
 	u.changed.fire()
 }
 
-// leaveOutBelieved adds the streams that four servers list, and returns the other ends. While there
+// leaveOutBelieved calls believe for the streams that four servers list, and returns the other ends. While there
 // are such others, it waits for more lists, up to a limit.
-func (u *streamUnion) leaveOutBelieved(ctx context.Context, ends []listedEnd, limit time.Duration) []listedEnd {
+func (u *streamUnion) leaveOutBelieved(ctx context.Context, in *serverLists, ends []listedEnd, limit time.Duration, believe func(chain.Stream)) []listedEnd {
 	timeUp := time.NewTimer(limit)
 	defer timeUp.Stop()
 	ends = slices.Clone(ends)
 	for {
 		changed := u.changed.next()
 		u.mu.Lock()
-		lists, listed := u.lists, u.listed
+		lists, listed := in.lists, in.listed
 		u.mu.Unlock()
 		ends = slices.DeleteFunc(ends, func(end listedEnd) bool {
 			isBelieved := quorum.Believed(listersOf(end.Stream, &lists))
 			if isBelieved {
-				u.addName(end.Stream)
+				believe(end.Stream)
 			}
 			return isBelieved
 		})
@@ -306,8 +320,11 @@ func persist(ctx context.Context, passing error, limit time.Duration, try func()
 func (u *streamUnion) list(ctx context.Context, server int) (listed []listedEnd, err error) {
 	var mark wire.Mark
 	var frames, nameBytes int
+	var lastKind wire.Kind
 	err = u.gatherer.fetcher.AskWhole(ctx, server, &wire.AskHeads{}, func(f wire.Frame) error {
 		frames++
+		isLost := lastKind == wire.KindMark
+		lastKind = f.Kind
 		if frames > maxStreams || nameBytes > maxNameBytes {
 			return errTooMuch
 		}
@@ -325,10 +342,13 @@ func (u *streamUnion) list(ctx context.Context, server int) (listed []listedEnd,
 		if err := f.Decode(&m); err != nil {
 			return err
 		}
-		if len(m.Outline.Spans) > 0 && u.covered(m.Stream.Host) {
+		end := listedEnd{Stream: m.Stream, isLost: isLost, isEmpty: len(m.Outline.Spans) == 0}
+		if !end.isEmpty {
+			end.Position = chain.Position{Epoch: m.Outline.Epoch, Index: m.Outline.Last()}
+		}
+		if (isLost || !end.isEmpty) && u.covered(m.Stream.Host) {
 			nameBytes += len(m.Stream.Host)
-			last := chain.Position{Epoch: m.Outline.Epoch, Index: m.Outline.Last()}
-			listed = append(listed, listedEnd{Stream: m.Stream, Position: last})
+			listed = append(listed, end)
 		}
 		return nil
 	})

@@ -122,8 +122,11 @@ func (w *Watcher) askHeads(ctx context.Context, server int) (list, error) {
 	heads := map[string]head{}
 	mark := wire.Mark{State: chain.Starting}
 	var frames, nameBytes int
+	var lastKind wire.Kind
 	err = w.fetcher.AskWhole(ctx, server, &wire.AskHeads{}, func(f wire.Frame) error {
 		frames++
+		hasLostEnd := lastKind == wire.KindMark
+		lastKind = f.Kind
 		switch {
 		case frames > maxListed || nameBytes > maxNameBytes:
 			return errTooMuch
@@ -142,6 +145,9 @@ func (w *Watcher) askHeads(ctx context.Context, server int) (list, error) {
 		}
 		listed := headOf(m.Stream.Life, &m.Outline)
 		listed.isClosed = retirements[m.Stream].hasOrder || w.revoked[m.Stream]
+		if hasLostEnd {
+			listed.lostAfter = listed.end
+		}
 		if retirements[m.Stream].hasStopOrder {
 			listed.orderedToStop = listed.end.life
 		}

@@ -41,6 +41,7 @@ func (c count) compare(d count) int {
 type head struct {
 	end         place
 	plainStop   place // the end, if that is a stop without trouble, and so not one for a freeze
+	lostAfter   place // the end, if what has followed it is lost (R43)
 	retired     place // the end, if a retirement names its epoch, and all other lives are retired too
 	entries     count
 	beforeEpoch count // the entries before the last epoch
@@ -82,6 +83,7 @@ func believe(claims []head) head {
 	return head{
 		end:         fourthHighest(claims, func(h head) place { return h.end }, place.compare),
 		plainStop:   fourthHighest(claims, func(h head) place { return h.plainStop }, place.compare),
+		lostAfter:   fourthHighest(claims, func(h head) place { return h.lostAfter }, place.compare),
 		retired:     fourthHighest(claims, func(h head) place { return h.retired }, place.compare),
 		entries:     fourthHighest(claims, func(h head) count { return h.entries }, count.compare),
 		beforeEpoch: fourthHighest(claims, func(h head) count { return h.beforeEpoch }, count.compare),

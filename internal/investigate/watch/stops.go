@@ -23,8 +23,14 @@ type signedEnd struct {
 	endsRun bool
 }
 
+// hasLostEnd reports whether the last of h is lost, so that nothing shows whether it has stopped.
+func (h *host) hasLostEnd() bool { return h.exists() && h.lostAfter == h.end }
+
 // isStopped goes by a signature, unless four servers claim more.
 func (h *host) isStopped() bool {
+	if h.hasLostEnd() {
+		return false
+	}
 	if h.signed.compare(h.end) >= 0 {
 		return h.signed.endsRun
 	}

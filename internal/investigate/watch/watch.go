@@ -198,7 +198,7 @@ func (w *Watcher) take(name string, believed head) {
 
 // isDark is also true of a date in the future. That stays for good, and would otherwise hide a silence until it has passed.
 func (w *Watcher) isDark(h *host, now time.Time) bool {
-	return h.isStopped() || h.isPaused() || now.Sub(h.lastHeard()).Abs() > w.SilentAfter
+	return h.isStopped() || h.isPaused() || h.hasLostEnd() || now.Sub(h.lastHeard()).Abs() > w.SilentAfter
 }
 
 func (w *Watcher) stateOf(h *host, now time.Time) State {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server/store"
 )
 
 // Both files are in the data folder, and have one hole on each line. The server writes the first. An
@@ -68,7 +69,7 @@ func (s *Search) dropSpentAcceptances() {
 		accepted, err := parseAccepted(line)
 		for life, holes := range accepted {
 			stream, isKnown := streams[life]
-			if !isKnown || slices.ContainsFunc(holes, func(h Hole) bool { return !s.isFilled(stream, h) }) {
+			if !isKnown || slices.ContainsFunc(holes, func(h Hole) bool { return !s.isFilled(stream, h) || s.coversAwaited(stream, h) }) {
 				return false
 			}
 		}
@@ -81,6 +82,16 @@ func (s *Search) dropSpentAcceptances() {
 	if err := durable.WriteFile(s.config.FS, name, []byte(kept)); err != nil {
 		s.complaints.Do(func() { s.config.Logger.Warn("cannot write "+acceptedFile, "error", err) })
 	}
+}
+
+// coversAwaited reports whether an acceptance is still needed, as for an epoch without entries. After a failure it says so.
+func (s *Search) coversAwaited(stream chain.Stream, accepted Hole) (covers bool) {
+	s.config.PayForLookUp(stream)
+	err := s.config.Store.EachAwaited(stream, chain.Everything, func(awaited *store.Awaited) error {
+		covers = covers || accepted.covers(holeOf(stream, awaited))
+		return nil
+	})
+	return covers || err != nil
 }
 
 // isFilled reports whether one unbroken stretch of a stream has all the entries of a hole.

@@ -47,8 +47,7 @@ func (s *Search) listAwaited(holes []Hole) {
 func (s *Search) applyAccepted(stream chain.Stream, accepted acceptedHoles) (holes []Hole, err error) {
 	s.config.PayForLookUp(stream)
 	err = s.config.Store.EachAwaited(stream, chain.Everything, func(awaited *store.Awaited) error {
-		first, next := awaited.Numbers()
-		hole := Hole{Stream: stream, First: first, Last: max(first, next-1)} // a checkpoint alone goes by the entry after it
+		hole := holeOf(stream, awaited)
 		last := len(holes) - 1
 		switch {
 		case accepted.covers(hole):
@@ -61,4 +60,10 @@ func (s *Search) applyAccepted(stream chain.Stream, accepted acceptedHoles) (hol
 		return nil
 	})
 	return holes, err
+}
+
+// holeOf is empty for an epoch without entries, and its Last is then below its First. So accepting it gives up no entry that is held.
+func holeOf(stream chain.Stream, awaited *store.Awaited) Hole {
+	first, next := awaited.Numbers()
+	return Hole{Stream: stream, First: first, Last: max(next, 1) - 1}
 }

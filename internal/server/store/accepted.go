@@ -2,6 +2,7 @@ package store
 
 import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
@@ -39,4 +40,14 @@ func (s *Store) FirstUnexplainedIn(name chain.Stream, epochs chain.Range) (*Awai
 	return s.firstAwaited(name, epochs, func(f *file, p *segment.Piece) bool {
 		return f.awaitsUnaccepted(p) || p.Epoch >= lastHeld && f.awaits(p)
 	})
+}
+
+// AsHeld returns what the indexes say of the awaited pieces, as a step of a walk.
+func (a *Awaited) AsHeld() expiry.Held {
+	all := summarize(a.pieces, 0)
+	held := expiry.Held{Times: all.Times(), Epochs: chain.Only(a.Epoch), NextSeq: all.NextSeq}
+	for i := range a.pieces {
+		held.Spans = append(held.Spans, a.pieces[i].Span)
+	}
+	return held
 }

@@ -56,7 +56,7 @@ func (s *Store) keepChecking() error {
 
 // checkFiles takes one look at the files. Each step runs even if others fail.
 func (s *Store) checkFiles() error {
-	return errors.Join(s.checkFolders(), s.checkLogs(), s.checkSegments(), s.checkSmallFiles(),
+	return errors.Join(s.checkFolders(), s.checkLogs(), s.checkSegments(), s.checkSmallFiles(), s.checkCopies(),
 		s.catalogue.CheckFiles(), s.catalogue.Use(s.saveIfDue))
 }
 

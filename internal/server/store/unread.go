@@ -96,25 +96,43 @@ func (s *Store) findKept(noted *file) (*file, string) {
 // marks no damage, so there are always two passes. The second finds little that is lacking.
 func (s *Store) retryKeptFile(f *file) error {
 	defer s.handles.drop(f)
+	before := s.look(f)
+	if f.log != nil {
+		f.log.size.Store(before.Size)
+	}
+	if durable.IsBeingWritten(s.fs, s.path(f)) {
+		s.awaitCopy(f)
+		return nil
+	}
 	for pass := 1; ; pass++ {
 		marks := f.marks()
 		if err := s.eachKeptIndex(f, func(x *segment.Index) error { return s.takeBack(f, x) }); err != nil {
 			return err
 		}
 		if f.failedReads.Load() > 0 || f.gone.Load() {
+			s.copies.paths.Delete(s.path(f)) // it now waits for the disk
 			return nil
 		}
 		if pass > 1 && f.marks() == marks {
 			break
 		}
 	}
+	if s.mayHaveMore(f, before) {
+		s.awaitCopy(f)
+		return nil
+	}
 	if err := s.syncCuts(); err != nil { // what they hide was not taken back
 		return err
 	}
 	s.opts.Logger.Info("all that is wanted of a kept file is held again", "file", f.stem())
-	if err := s.removeSegment(f); err != nil {
+	remove := s.removeSegment
+	if f.remote && f.hasDamagedIndexes() {
+		remove = s.removeLarge // its object is then a stray
+	}
+	if err := remove(f); err != nil {
 		return err
 	}
+	s.copies.paths.Delete(s.path(f))
 	return s.remove(s.pathOf(f, keptExt))
 }
 

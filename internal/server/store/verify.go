@@ -97,9 +97,9 @@ func (f *file) hasUnverifiedObject() bool {
 // those of the segments that it has yet to read, and all those in a remote store
 // that did not answer the last check. Losses rises before this falls.
 //
-// A stream that verifySuspended has yet to read counts as one byte, and so do all suspended cuts together.
+// A stream that verifySuspended has yet to read counts as one byte. So does each unfinished copy, and all suspended cuts together.
 func (s *Store) Unverified() (bytes int64) {
-	bytes = int64(len(s.streamsWithUnseenHoles()))
+	bytes = int64(len(s.streamsWithUnseenHoles())) + s.countUnfinishedCopies()
 	if s.hasUnreadBelowSuspendedCuts() {
 		bytes++
 	}

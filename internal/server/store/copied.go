@@ -1,0 +1,94 @@
+package store
+
+import (
+	"sync"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+)
+
+// A log or a segment that is still being copied into the data folder looks like a damaged one, or like a short log.
+// If it lost its name, the copy would still succeed, and its source may then be deleted.
+//
+// So a file is removed only if all of it has been read since its last change, and nobody has it open for writing.
+// Any other is kept (unread.go), and the server is not ready until the copy has ended and has been taken back.
+
+// unfinishedCopies are the kept files that may have more than has been read of them.
+type unfinishedCopies struct {
+	paths sync.Map
+	ended chan struct{}
+}
+
+// look returns how f's file is now, which is zero after a failure.
+func (s *Store) look(f *file) durable.Info {
+	found, _ := s.fs.Stat(s.path(f))
+	return found
+}
+
+// mayHaveMore is for a file that has just been read, given how it was before that. The writer is asked
+// for first, so that a copy which ends in between shows as a change.
+func (s *Store) mayHaveMore(f *file, before durable.Info) bool {
+	if durable.IsBeingWritten(s.fs, s.path(f)) {
+		return true
+	}
+	now := s.look(f)
+	return now.Size != before.Size || now.Changed != before.Changed
+}
+
+// keepUnfinished is for the files that a rewrite has just read. If none of one was damaged, all of it has been read.
+// Of moved segments only the indexes are here, and their objects have those too.
+func (s *Store) keepUnfinished(old []*file, before []durable.Info) error {
+	for i, f := range old {
+		if !f.hurt.Load() || f.isMoved() || f.isKept {
+			continue
+		}
+		hasGrown := before[i].Size > 0 && f.isCutAt(before[i].Size) || f.log == nil && before[i].Size > f.Size
+		if !hasGrown && !s.mayHaveMore(f, before[i]) {
+			continue
+		}
+		if err := s.noteKept(f); err != nil {
+			return err
+		}
+		f.isKept = true
+		s.awaitCopy(f)
+	}
+	return nil
+}
+
+func (s *Store) noteKept(f *file) error { return durable.WriteFile(s.fs, s.pathOf(f, keptExt), nil) }
+
+func (s *Store) awaitCopy(f *file) {
+	if _, isKnown := s.copies.paths.Swap(s.path(f), true); !isKnown {
+		s.opts.Logger.Info("a file is still being written, and is kept until that has ended", "file", f.stem())
+	}
+}
+
+// checkCopies has the kept files read again once a copy has ended.
+func (s *Store) checkCopies() error {
+	for path := range s.copies.paths.Range {
+		if _, err := s.fs.Stat(path.(string)); isMissing(err) {
+			s.copies.paths.Delete(path)
+		} else if !durable.IsBeingWritten(s.fs, path.(string)) {
+			wake(s.copies.ended)
+		}
+	}
+	return nil
+}
+
+func (s *Store) countUnfinishedCopies() (count int64) {
+	for range s.copies.paths.Range {
+		count++
+	}
+	return count
+}
+
+// hasDamagedIndexes reports whether f's object may have records that f does not list.
+func (f *file) hasDamagedIndexes() bool {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	for mark := range f.bad {
+		if mark < 0 {
+			return true
+		}
+	}
+	return false
+}
