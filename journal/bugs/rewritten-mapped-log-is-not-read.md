@@ -4,7 +4,7 @@ Open. Part of it is fixed.
 
 **Kind.** Lines can be lost before they are sealed.
 
-**Effect.** If a mapped log gets other lines of the same number and length and is closed, all while the emitter is down, those are not sealed, unless it was emptied first, on ext4, after a clean stop. There is a `cut` finding, and the lines are still in the log.
+**Effect.** If a mapped log gets other lines of the same number and length and is closed, all while the emitter is down, those may not be sealed. There is a `cut` finding, and the lines are still in the log.
 
 **Shown by.** `TestAMappedLogThatIsRewrittenAndClosedInAStopIsReadAgain`, in its case `in-place`.
 
@@ -15,7 +15,8 @@ Open. Part of it is fixed.
 **Cause.** Since [an earlier fix](mapped-log-is-sealed-twice.md), a start takes such a log for one whose writer has only cut its padding off.
 
 **Fix.** At a clean stop, the position of a log that ends in NULs says where its first block is on the disk. A start that finds another block reads the log again, with a `cut`.
-On ext4, a log that was only closed kept its block in 80 tries of 80, and one that was emptied and filled again got another in 120 of 120. Other file systems are left out: those that copy on a write move the block of an honest log, and we could try no other.
+On ext4, a log that was only closed kept its block in 80 tries of 80, and one that was emptied and filled again got another in 120 of 120.
+That holds for a log that is sized by `ftruncate`. An independent tester sized one by `fallocate`, and it got the same block in 5 tries of 5, so its new lines were not read. No test has that case. Other file systems are left out: those that copy on a write move the block of an honest log, and we could try no other.
 
 **Cost.** Such a position has 88 bytes, which earlier releases refuse. If `e4defrag` moves a mapped log during a stop, that is sealed again, with a `cut`.
 
@@ -25,4 +26,4 @@ On ext4, a log that was only closed kept its block in 80 tries of 80, and one th
 2. It reads other lines A of the same length, and stops. The writer puts B in their place, and cuts its padding off.
 
 The spools must be the same, [as for any log](rewritten-lines-are-not-read.md). So to read B in the second history is to seal the whole log twice in the first, with a false `cut`.
-We did not undo the earlier fix, since the first history is an ordinary reboot, and the second takes a coincidence and has a true finding. Nobody else has checked this argument.
+We did not undo the earlier fix, since the first history is an ordinary reboot, and the second takes a coincidence and has a true finding. An independent tester found this argument sound.

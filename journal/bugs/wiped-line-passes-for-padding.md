@@ -33,3 +33,5 @@ A wiped line that another follows before the next look is sealed as NULs before 
 **Shown by.** `TestALineThatIsOverwrittenWithNULsIsNotedWhileTheyStay`, whose case `made-to-look-like-room` shows what is left. `TestNULsThatAreCutOffAreNotedUnlessTheyWerePadding` shows the first fix.
 
 **Found by** an independent tester.
+
+An independent tester found the two histories sound, but no proof that nothing is left to try: NULs could be noted in a log that this run has seen grow only by appends.
