@@ -15,9 +15,12 @@ const auditCaveat = "An audit checks checkpoints and signed headers, and takes f
 	"and the receipts that decide a fork. " +
 	"Before it says unbroken, an audit rebuilds the period's first and last moment, and any part in which headers or receipts give a sign of a delay or of a wrong clock."
 
+// HeldCaveat goes with an audit whose grant does not open the epochs that servers keep below a cut.
+const HeldCaveat = "A legal hold may have kept entries that are called expired here. Only a grant for their dates can show that."
+
 const (
 	sayReceiptsAwaited = "too few servers supplied the epochs whose receipts could show when a life was revoked: try again when more are up"
-	sayHeldUngranted   = "A legal hold may have kept entries that are called expired here. Only a grant for their dates can show that."
+	sayUnlessHeld      = " (but a legal hold may have kept the entries)"
 	sayStartUnread     = "too few servers supplied the epochs at the period's start: try again when more are up"
 	sayClockUnread     = "too few servers supplied the epochs whose receipts could show a wrong clock: try again when more are up"
 )
@@ -63,6 +66,11 @@ func (v *Investigator) LookBack(ctx context.Context, host string, since time.Tim
 		err = v.checkRestarts(ctx, report, v.fromGranted(report, since), time.Time{})
 	}
 	return asAudit(report, err)
+}
+
+// IsOfAnAuditsBlindSpot reports whether a caveat names something that an audit could not check of one host, and checks of most.
+func IsOfAnAuditsBlindSpot(caveat string) bool {
+	return caveat == HeldCaveat || caveat == sayBookmarksDamaged || caveat == sayStopUngranted
 }
 
 // asAudit keeps a report whose entries were not opened from calling them intact. A rebuild may find them altered.
@@ -203,7 +211,12 @@ func (v *Investigator) auditHeaders(ctx context.Context, audit *run) (_ *Report,
 	}
 	report.Caveats = []string{auditCaveat}
 	if isHeldUnread {
-		report.Caveats = append(report.Caveats, sayHeldUngranted)
+		report.Caveats = append(report.Caveats, HeldCaveat)
+		for i, f := range report.Findings {
+			if f.Kind == Expired {
+				report.Findings[i].Detail += sayUnlessHeld
+			}
+		}
 	}
 	for _, life := range report.Lives {
 		report.Caveats = append(report.Caveats, life.History()...)

@@ -1,6 +1,8 @@
 package rebuild
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -149,8 +151,46 @@ func TestAClockThatIsPutAheadIsAFinding(t *testing.T) {
 			}
 			return c.after
 		})
-		if o := s.run(t, chain.Whole, nil); o.Count(Clock) != c.findings {
+		if o := s.run(t, chain.Whole, nil); o.Count(Clock) != c.findings || slices.ContainsFunc(o.Findings, mayBeOfAPause) {
 			t.Errorf("%s: the rebuild is %v", name, o)
+		}
+	}
+}
+
+func mayBeOfAPause(f Finding) bool { return f.Cause == "maybe-paused" }
+
+// The clock is always right. The machine stands still for 20 seconds, after two seconds of uptime.
+func TestAPauseThatNoSaveShowsIsNotCalledAWrongClock(t *testing.T) {
+	t.Parallel()
+	const pause = 20 * second
+	for name, c := range map[string]struct {
+		hasSavedBefore bool
+		answeredAfter  uint64
+	}{"before the first save": {}, "before a slow save": {hasSavedBefore: true, answeredAfter: 30_000}} {
+		s := newScript(fixture.New(), "web-1")
+		began := s.Now
+		s.Now -= second // begin waits for so long
+		s.begin()
+		seal := func(uptime uint64, paused int64, save *recording.Save, end chain.End) {
+			s.Now = began + int64(uptime)*1000 + paused
+			var notes chain.Notes
+			notes.Later.Uptime = &recording.Uptime{Run: 1, Cut: s.Now, AtCut: uptime, Save: save}
+			s.batch(1, end, notes)
+		}
+		var before *recording.Save
+		if c.hasSavedBefore {
+			before = &recording.Save{Witnessed: began}
+		}
+		seal(1000, 0, before, chain.More)
+		seal(3000, pause, before, chain.More)
+		seal(35_000, pause, &recording.Save{Witnessed: began + 4*second + pause, AtOffer: 4000, AtAnswer: 4000 + c.answeredAfter}, chain.Stop)
+
+		o := s.run(t, chain.Whole, nil)
+		if o.Count(Clock) != 1 || !slices.ContainsFunc(o.Findings, mayBeOfAPause) {
+			t.Errorf("%s: the findings are %+v", name, o.Findings)
+		}
+		if said := o.Reservations(); len(said) != 1 || !strings.Contains(said[0].Text, "or its machine was paused") {
+			t.Errorf("%s: the reservations are %+v", name, said)
 		}
 	}
 }

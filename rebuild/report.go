@@ -101,4 +101,5 @@ const (
 	Silent        = verdict.Silent
 	NotConfigured = verdict.NotConfigured
 	Paused        = verdict.Paused
+	MaybePaused   = verdict.MaybePaused
 )

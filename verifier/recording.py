@@ -254,7 +254,7 @@ class Watch:
             since, until, seconds = pause
             self.report_stop(place, {"since": since, "until": until}, more={"cause": "paused", "count": seconds})
         if later.uptime and self.uptimes.jumped_at:
-            life.note("clock", self.uptimes.jumped_at, self.uptimes.jumped_at)
+            self.report_jump(self.uptimes.jumped_at)
         if later.uptime and self.uptimes.run.set_back is not None:
             self.date_start(later.uptime.run, self.uptimes.run.set_back)
         if later.inputs or header.index == 1:
@@ -264,6 +264,13 @@ class Watch:
         if is_inside and self.uncounted_inputs:
             life.case.routes.add_list(self.uncounted_inputs)
             self.uncounted_inputs = None
+
+    def report_jump(self, place: int) -> None:
+        life = self.life
+        if not self.uptimes.may_have_paused:
+            life.note("clock", place, place)
+        elif life.window.first <= place <= life.window.last:
+            life.case.findings.append({"kind": "clock", "life": life.number, "first": place, "cause": "maybe-paused"})
 
     def report_restart(self, place: int, times: dict[str, int | None], run: int, claimed: int) -> None:
         index = len(self.life.case.findings)

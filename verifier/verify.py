@@ -321,7 +321,10 @@ RESERVATIONS = {"stopped": "the host was stopped for a time", "source": "the hos
 
 def verdict_line(report, has_hole):
     kinds = {finding["kind"] for finding in report["findings"]}
-    clauses = [text for kind, text in RESERVATIONS.items() if kind in kinds]
+    texts = dict(RESERVATIONS)
+    if all(finding.get("cause") == "maybe-paused" for finding in report["findings"] if finding["kind"] == "clock"):
+        texts["clock"] = "the host's clock was put ahead or its machine was paused"
+    clauses = [text for kind, text in texts.items() if kind in kinds]
     if has_hole:
         clauses.insert(0, "the stream has a hole that the host may yet fill")
     reservations = ", and ".join(clauses)

@@ -119,6 +119,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [audit-can-still-miss-a-wrong-clock.md](audit-can-still-miss-a-wrong-clock.md) | An audit could still call a period intact whose edge a wrong clock has moved |
 | [audit-drops-refusals.md](audit-drops-refusals.md) | An audit that had to rebuild a host left its refusals out of the list |
 | [audit-drops-what-its-rebuilds-find.md](audit-drops-what-its-rebuilds-find.md) | An audit dropped some of what its own rebuilds found |
+| [audit-hides-its-caveats.md](audit-hides-its-caveats.md) | Under a grant with a beginning, `audit` called held entries deleted |
 | [audit-incomplete-under-a-late-grant.md](audit-incomplete-under-a-late-grant.md) | An audit under a grant with a beginning was `incomplete` with ten healthy servers |
 | [audit-misses-a-clock-that-never-runs-backwards.md](audit-misses-a-clock-that-never-runs-backwards.md) | An audit did not list a wrong clock that never ran backwards |
 | [audit-misses-a-delay-at-the-end.md](audit-misses-a-delay-at-the-end.md) | An audit called a period intact although a full disk held the log back at its end |
@@ -457,6 +458,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [pattern-reorders-lines.md](pattern-reorders-lines.md) | Under a pattern, a rotation reordered one writer's lines |
 | [pattern-splits-a-line.md](pattern-splits-a-line.md) | Under a pattern, a rotation split a line in two |
 | [patterns-log-comes-and-goes.md](patterns-log-comes-and-goes.md) | A pattern's log that came and went during a stop left no finding |
+| [pause-is-called-a-wrong-clock.md](pause-is-called-a-wrong-clock.md) | A paused machine was said to have a wrong clock |
 | [paused-machine-was-intact.md](paused-machine-was-intact.md) | A window that ended in a pause of the machine, or in a misdated stop, was intact |
 | [paused-rebuild-calls-servers-silent.md](paused-rebuild-calls-servers-silent.md) | A rebuild that was paused during its start called ready servers silent |
 | [peer-check.md](peer-check.md) | A thief blinds or ends a server's peer checks, and three liars stall them |

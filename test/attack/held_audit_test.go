@@ -2,9 +2,11 @@ package attack
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -34,5 +36,23 @@ func TestAnAuditAndACensusCallNothingExpiredThatAHoldKeeps(t *testing.T) {
 	check(t, err)
 	if slices.ContainsFunc(census.Heads, func(h rebuild.Head) bool { return h.Held }) {
 		t.Errorf("with three keepers, the census has %+v", census.Heads)
+	}
+}
+
+// The grant begins after the epochs that the hold has kept, so no rebuild can show that they are there.
+func TestAnAuditUnderALateGrantSaysThatAHoldMayHaveKeptWhatExpired(t *testing.T) {
+	t.Parallel()
+	s := marked.ownSite(t, everyone)
+	h := s.host("part").fiveEpochs(t)
+	firstKept := h.at(4, 0).checkpoint
+	s.splitByAHold(t, h.CutAt(firstKept))
+
+	v := s.newNarrowInvestigator(t, trust.Narrowing{Since: time.UnixMicro(firstKept.Time).Add(trust.EdgeOfAGrant).Truncate(time.Second)})
+	defer v.Close()
+	audit, err := v.Audit(patient(t), h.name(), time.Time{}, time.Time{})
+	check(t, err)
+	i := slices.IndexFunc(audit.Findings, func(f rebuild.Finding) bool { return f.Kind == rebuild.Expired })
+	if i < 0 || !strings.Contains(audit.Findings[i].Detail, "a legal hold may have kept") || !slices.Contains(audit.Caveats, rebuild.HeldCaveat) {
+		t.Errorf("the audit has %+v and %q", audit.Findings, audit.Caveats)
 	}
 }

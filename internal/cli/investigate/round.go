@@ -96,6 +96,9 @@ func conclude(cmd *cobra.Command, s *fleet.Summary) error {
 	if len(s.WithHoles) > 0 {
 		command.Say(cmd, "entries or batches are missing that may still be on their way, so run this again later for: %s", fleet.FirstHosts(s.WithHoles))
 	}
+	for _, caveat := range slices.Sorted(maps.Keys(s.BlindSpots)) {
+		command.Say(cmd, "%s: %s", fleet.FirstHosts(s.BlindSpots[caveat]), caveat)
+	}
 	for _, warning := range s.ReceiptWarnings() {
 		command.Say(cmd, "WARNING: %s", warning)
 	}
@@ -140,6 +143,9 @@ func summaryLine(s *fleet.Summary) string {
 	var clauses []string
 	for _, kind := range slices.Sorted(maps.Keys(s.Reservations)) {
 		clause := cmp.Or(reservationClauses[kind], "have a finding of the kind "+string(kind))
+		if held := len(s.BlindSpots[rebuild.HeldCaveat]); kind == rebuild.Expired && held > 0 {
+			clause += fmt.Sprintf(" (a legal hold may have kept those of %d)", held)
+		}
 		clauses = append(clauses, fmt.Sprint(s.Reservations[kind], " ", clause))
 	}
 	if len(s.Unknown) > 0 {

@@ -67,3 +67,21 @@ func TestAnInventoryOfOnlyCommentsIsRefused(t *testing.T) {
 		t.Errorf("it was taken for the hosts %q", hosts)
 	}
 }
+
+func TestAnAuditPrintsThatAHoldMayHaveKeptWhatExpired(t *testing.T) {
+	expired := []rebuild.Finding{{Kind: rebuild.Expired, Life: 1, First: 1, Last: 9}}
+	summary := fleet.NewSummary()
+	summary.Add(&rebuild.Report{Host: "held", Verdict: rebuild.Open, Findings: expired, Caveats: []string{"All hosts have this.", rebuild.HeldCaveat}})
+	summary.Add(&rebuild.Report{Host: "gone", Verdict: rebuild.Open, Findings: expired})
+	summary.Reports = nil // as if neither needed a look
+
+	var said strings.Builder
+	cmd := new(cobra.Command)
+	cmd.SetErr(&said)
+	err := conclude(cmd, summary)
+	const want = "held: " + rebuild.HeldCaveat + "\n" +
+		"open: 0 hosts intact, 2 open, 0 incomplete, 0 damaged, but 2 have entries that expired (a legal hold may have kept those of 1)\n"
+	if said.String() != want {
+		t.Errorf("the round ends with %v, and says:\n%s", err, said.String())
+	}
+}

@@ -46,6 +46,8 @@ type Summary struct {
 	Slice Slice `json:"slice,omitzero"`
 	// Reservations counts the hosts that have each kind of reservation (R25).
 	Reservations map[rebuild.Kind]int `json:"hosts_by_reservation"`
+	// BlindSpots names the hosts that have each caveat about what an audit could not check.
+	BlindSpots map[string][]string `json:"hosts_by_caveat,omitempty"`
 	// WithHoles names the hosts that lack something which may still be on its way (R35).
 	WithHoles []string `json:"hosts_with_holes,omitempty"`
 	// Unlisted means that all hosts were asked for, and too few servers listed theirs.
@@ -84,6 +86,7 @@ func NewSummary() *Summary {
 		Verdict:      rebuild.Intact,
 		Tally:        map[rebuild.Verdict]int{},
 		Reservations: map[rebuild.Kind]int{},
+		BlindSpots:   map[string][]string{},
 		Reports:      []*rebuild.Report{},
 	}
 }
@@ -267,6 +270,11 @@ func (s *Summary) Add(report *rebuild.Report) {
 	}
 	if report.FalseReceipts > 0 {
 		s.UnusedReceipts = append(s.UnusedReceipts, report.Host)
+	}
+	for _, caveat := range report.Caveats {
+		if rebuild.IsOfAnAuditsBlindSpot(caveat) {
+			s.BlindSpots[caveat] = append(s.BlindSpots[caveat], report.Host)
+		}
 	}
 	counted := map[rebuild.Kind]bool{}
 	for _, reservation := range report.Reservations() {

@@ -20,7 +20,7 @@ var reservationWording = []reservationWords{
 	{rebuild.Stopped, "What was sealed is intact, but there are times with no recording.", "not recording at times"},
 	{rebuild.Source, "What was sealed is intact, but not all input may have reached it.", "trouble with an input"},
 	{rebuild.Refused, "What was sealed is intact, but entries were turned away.", "entries refused"},
-	{rebuild.Clock, "What was sealed is intact, but its times cannot all be right.", "a wrong clock"},
+	{rebuild.Clock, "What was sealed is intact, but its times may not all be right.", "a clock in doubt"},
 	{rebuild.Expired, "", "entries expired"},
 }
 

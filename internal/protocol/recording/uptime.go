@@ -66,7 +66,8 @@ type Uptimes struct {
 	doubts UptimeDoubts
 	run    *run // nil unless the last epoch has sealed its uptimes
 
-	jumpedAt uint64 // see TakeJump
+	jumpedAt      uint64 // see TakeJump
+	mayHavePaused bool
 
 	lag, lagBefore              ClockLag // see Lags
 	hasCheckpoint, hasDatedNote bool

@@ -65,8 +65,18 @@ func (l *lifeFold) takeUptime(note *recording.Uptime, checkpointTime int64, b *p
 		stop := Finding{Detail: sayPaused, Cause: Paused, Count: pause.Seconds, Since: TimeOf(pause.Since), Until: TimeOf(pause.Until)}
 		l.outcome.reportStop(l.window, l.number, place, stop)
 	}
-	if jumpedAt := l.uptimes.TakeJump(); jumpedAt != 0 {
-		l.reportPoint(Clock, jumpedAt, sayPutAhead)
+	if jumpedAt, mayHavePaused := l.uptimes.TakeJump(); jumpedAt != 0 {
+		l.reportJump(jumpedAt, mayHavePaused)
+	}
+}
+
+func (l *lifeFold) reportJump(place uint64, mayHavePaused bool) {
+	f, isInWindow := l.findingInWindow(Clock, place, place, sayPutAhead)
+	if mayHavePaused {
+		f.Detail, f.Cause = sayPutAheadOrPaused, MaybePaused
+	}
+	if isInWindow {
+		l.report(f)
 	}
 }
 

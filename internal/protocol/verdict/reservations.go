@@ -56,8 +56,11 @@ func (r *Report) Reservations() []Reservation {
 	if r.Count(Refused) > 0 {
 		add(Refused, "the host refused entries")
 	}
-	if r.Count(Clock) > 0 {
+	isOfAWrongClock := func(f Finding) bool { return f.Kind == Clock && f.Cause != MaybePaused }
+	if r.Omitted[Clock] > 0 || slices.ContainsFunc(r.Findings, isOfAWrongClock) {
 		add(Clock, "the host's clock looks wrong")
+	} else if r.Count(Clock) > 0 {
+		add(Clock, "the host's clock was put ahead or its machine was paused")
 	}
 	if r.Count(Expired) > 0 {
 		add(Expired, "entries have expired")

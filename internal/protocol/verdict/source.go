@@ -31,6 +31,7 @@ const (
 	Silent        Cause = "silent"
 	NotConfigured Cause = "not-configured"
 	Paused        Cause = "paused"
+	MaybePaused   Cause = "maybe-paused" // of a clock that has jumped ahead, as a right one does after a pause
 )
 
 // describeTrouble returns a trouble's name and what a finding says of it. A host also seals

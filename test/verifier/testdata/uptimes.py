@@ -113,6 +113,11 @@ def known() -> Iterator[tuple[str, bytes, int, list[str]]]:
     behind = Host().set_clock(-60).start().minute().saved().cut().wait(20).saved().cut().set_clock(60).cut(TURN).minute(STOP)
     yield "a window that begins just before its last false time", behind.window(79, 100), OPEN, ["clock", "open-end"]
 
+    unsaved = Host().start().wait(1).cut().pause(20).set_clock(20).wait(1).cut().wait(5).saved().cut(TURN).minute(STOP)
+    yield "a pause before the first save", unsaved.whole(), INTACT, ["clock"]
+    slow = Host().start().minute().pause(20).set_clock(20).cut().wait(30).saved(30, 30).cut(TURN).minute(STOP)
+    yield "a pause before a slow save", slow.whole(), INTACT, ["clock", "stopped"]
+
     gone = Host().start().minute(inputs=listing()).minute(inputs=listing(is_read=False), trouble=(10, NO_SENDER)).minute(STOP)
     yield "a window that ends before the note of its trouble", gone.window(52, 55), OPEN, ["open-end", "source"]
     old = Host().start().minute()
