@@ -25,6 +25,7 @@ func TestAnAuditOpensOnlyTheEpochsAroundARestart(t *testing.T) {
 			}
 			check(t, w.close(patient(t)))
 		}
+		began := time.Now()
 		runFor(6)
 		census, err := v.Hosts(t.Context())
 		check(t, err)
@@ -47,8 +48,17 @@ func TestAnAuditOpensOnlyTheEpochsAroundARestart(t *testing.T) {
 		}})
 		_, err = v.Audit(t.Context(), hostIn(dir).Host, time.Time{}, time.Time{})
 		check(t, err)
-		if !hasOpened.Load() {
+		if !hasOpened.Swap(false) {
 			t.Error("no epoch is opened")
+		}
+
+		// The look-back of 'hosts' has the same bound, and opens nothing if it does not reach the restart.
+		for since, reachesRestart := range map[time.Time]bool{began.Add(-time.Hour): true, time.Now().Add(-3 * time.Minute): false} {
+			_, err = v.LookBack(t.Context(), hostIn(dir).Host, since)
+			check(t, err)
+			if opened := hasOpened.Swap(false); opened != reachesRestart {
+				t.Errorf("a look back by %v opens epochs: %t", time.Since(since), opened)
+			}
 		}
 	})
 }
