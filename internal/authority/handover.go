@@ -51,12 +51,13 @@ func (a *Authority) noteLifted(isMeant func(trust.Hold) bool) error {
 	return a.changeHoldNotes(func(notes *holdNotes) { notes.Lifted = append(notes.Lifted, lifted...) })
 }
 
-// precedeReleases has a new sealed hold go to the servers before each cluster file that has released its hosts.
-func (a *Authority) precedeReleases(hold openedHold) error {
+// precedeReleases has a new sealed hold go to the servers before each cluster file that has released a hold.
+// Whose hosts those were makes no difference, since the servers know that, and can read which versions it precedes.
+func (a *Authority) precedeReleases(hold *expiry.SealedHold) error {
 	notes, err := a.readHoldsFile()
 	for _, lifted := range notes.Lifted {
-		if lifted.Version != 0 && lifted.mayOverlap(hold.terms) {
-			hold.sealed.Precede(lifted.Version)
+		if lifted.Version != 0 {
+			hold.Precede(lifted.Version)
 		}
 	}
 	return err

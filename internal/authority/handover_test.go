@@ -64,3 +64,29 @@ func TestAReleaseIsGivenUpWithItsBranch(t *testing.T) {
 		})
 	}
 }
+
+// R33. The servers know whose hosts each version has released, so what a sealed hold precedes must not depend on its hosts.
+func TestASealedHoldPrecedesEveryRelease(t *testing.T) {
+	a, _ := withRevokedHosts(t)
+	holdQuietly(t, a, trust.Hold{Name: "earlier", Hosts: "web"})
+	var versions []uint32
+	for _, host := range []string{"web", "db"} {
+		_, err := a.Hold(trust.Hold{Name: "old", Hosts: host})
+		must(t, err)
+		c, err := a.Release("old")
+		must(t, err)
+		versions = append(versions, c.Version)
+	}
+	holdQuietly(t, a, trust.Hold{Name: "later", Hosts: "web"})
+	opened, err := a.openSealed()
+	if err != nil || len(opened) != 2 {
+		t.Fatalf("there are %d sealed holds: %v", len(opened), err)
+	}
+	for _, hold := range opened {
+		for _, version := range versions {
+			if !hold.sealed.PrecedesAny(version-1, version) {
+				t.Errorf("the hold %s shows that it covers no host of version %d", hold.terms.Name, version)
+			}
+		}
+	}
+}

@@ -174,11 +174,8 @@ func (a *Authority) Release(name string) (*trust.Cluster, error) {
 		if !slices.ContainsFunc(c.Holds, isMeant) {
 			return errUnchanged
 		}
-		err = a.reviseAll(c, time.Now(), func(quiet openedHold) {
-			if slices.ContainsFunc(c.Holds, func(h trust.Hold) bool { return isMeant(h) && MayOverlap(h, quiet.terms) }) {
-				quiet.sealed.Precede(c.Version)
-			}
-		})
+		// This is for every quiet hold, or it would tell the servers which of them cover the released hosts.
+		err = a.reviseAll(c, time.Now(), func(quiet openedHold) { quiet.sealed.Precede(c.Version) })
 		c.Holds = slices.DeleteFunc(c.Holds, isMeant)
 		return err
 	})

@@ -188,11 +188,10 @@ func (a *Authority) sealAgainstSignedOrders(h trust.Hold, now time.Time) (sealed
 		if err != nil {
 			return err
 		}
-		hold := openedHold{sealed: sealed, terms: h}
-		if err := a.precedeReleases(hold); err != nil {
+		if err := a.precedeReleases(sealed); err != nil {
 			return err
 		}
-		if err := a.revise(c, hold, now); err != nil {
+		if err := a.revise(c, openedHold{sealed: sealed, terms: h}, now); err != nil {
 			return err
 		}
 		return a.addSealed(sealed)

@@ -474,6 +474,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [provable-loss-is-intact.md](provable-loss-is-intact.md) | A lost tail is `open` or `intact` although the host's signed headers prove the loss |
 | [proxys-404-passes-for-a-lost-bucket.md](proxys-404-passes-for-a-lost-bucket.md) | A proxy's 404 page passed for the loss of the whole bucket |
 | [publish-is-silent-about-a-hold.md](publish-is-silent-about-a-hold.md) | `publish` did not say that a hold was not yet in force |
+| [published-release-holds-back-a-revocation.md](published-release-holds-back-a-revocation.md) | `publish` held back a revocation for a release that was long published |
 | [punched-segment-is-not-rewritten.md](punched-segment-is-not-rewritten.md) | Expired epochs that holes could not free stay although there is room again |
 | [purge-after-a-quiet-release.md](purge-after-a-quiet-release.md) | A purge freed nothing after the release of a quiet hold |
 | [purge-blocks-cluster-files.md](purge-blocks-cluster-files.md) | A purge on a full disk blocks all later cluster files |
@@ -607,6 +608,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [saved-files-are-refused.md](saved-files-are-refused.md) | A cluster file or a credential was refused as people save it |
 | [schedule-near-its-limit.md](schedule-near-its-limit.md) | One schedule of the simulator came near its limit |
 | [scrub-skips-the-bucket.md](scrub-skips-the-bucket.md) | One failed request makes the scrub skip the rest of a bucket |
+| [sealed-hold-names-a-released-host.md](sealed-hold-names-a-released-host.md) | A quiet hold told a server which of the once held hosts it covers |
 | [sealed-holds-left-behind.md](sealed-holds-left-behind.md) | Held entries were deleted if only the cluster file was carried after a quiet hold |
 | [search-calls-a-new-host-absent.md](search-calls-a-new-host-absent.md) | A search without an end said that a new host did not exist |
 | [search-covers-a-host-before-it-began.md](search-covers-a-host-before-it-began.md) | A search called a host covered for hours before it began to record |

@@ -12,7 +12,7 @@ Open.
 
 **Found by** an independent tester. It is what remains of [a hold on three servers](hold-on-three-servers.md) and of [a forgotten quiet hold](disk-image-forgets-a-quiet-hold.md).
 
-**Two histories for each case.** In each pair, every honest server that can be heard sees the same. It must erase in the second history, or expiry would free no room.
+**Two histories for each case.** In each pair, every honest server that can be heard sees the same. In the last two, it must erase in the second history, or expiry would free no room. In the first it could wait for a clearance.
 
 | Case | With the hold | Without it |
 |---|---|---|
@@ -34,5 +34,8 @@ So every cluster would pay in plain use, for a case in which `publish` has faile
 
 **What is left to try.** Servers could keep unerased epochs for a hold without serving them again, until the authority names the held lives. That would end the second cost, and is another design for holds.
 They could also demand a clearance only while some peer's disk is newer than the cut. That would cover lost disks, but neither liars nor old images.
+
+**Checked by** an independent tester, by reading. The pairs for liars, an older clearance and a restored authority are sound, given that room must be freed while three servers stay away.
+The first row alone is no proof, so lost disks have a fix left to try: the clearance while a peer's disk is newer than the order. In a week without a new disk, that has none of the three costs.
 
 **A wrong proof.** We had first held that no fix is possible at all. An independent tester showed that this is so only if the authority's disk is put back too, and that we had overstated the cost of a clearance, which rides in the next week's files.

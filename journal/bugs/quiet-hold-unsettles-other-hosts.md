@@ -22,4 +22,7 @@ It now takes three servers that stay away for a second round too, or that lie.
 **Two histories.** Three peers list epochs below a cut, and a fourth has not been heard since that cut. In one history the quiet hold covers that host, and the fourth keeps those epochs too. In the other it covers another host, and the fourth has erased.
 The server sees the same in both, for as long as it cannot read the hold. The test is such a case.
 
+**Checked by** an independent tester, by reading. The pair is sound only while the sealed hold tells the servers nothing of its hosts, which is a choice and no bound.
+It tells some already: it names other hosts' earlier purges, and from the next expiry on it names the spared lives. The two histories then differ, and a server could use that.
+
 **What is left to try.** A server could keep on its disk which peers have listed nothing below a cut. That would help only where it had heard the fourth before its restart, and was not built.

@@ -230,3 +230,22 @@ func TestAClearanceIsNotPublishedBesideALaterHold(t *testing.T) {
 	server.says(fails(publishStep+"--cluster /media/exchange/cluster.json --timeout 3m"), "the clearance to erase was not published")
 	server.says(askStep+" --only-erasing", "Erasing waits on 9 of ten servers")
 }
+
+// The release was published before the quiet hold was placed, so a later file has nothing to wait for.
+func TestAPublishedReleaseHoldsBackNoRevocation(t *testing.T) {
+	t.Parallel()
+	s := deploy(t, 2)
+	signer, operator := s.on("the authority")[0], s.on("the operator's machine")[0]
+	const publish = "shardwitness publish --cluster /media/exchange/cluster.json --identity ~/identity --timeout "
+	const carry = "cp /var/lib/shardwitness-authority/cluster.json /media/exchange/"
+	s.plantPast([]oldLife{{"web-held", []int{1}}, {"web-other", []int{1}}})
+	signer.run("shardwitness hold" + atAuthority + "old --hosts web-held --yes")
+	signer.run("shardwitness release" + atAuthority + "old --yes")
+	s.holdQuietly("web-held", 0)
+	for _, server := range s.on("each server")[3:] {
+		server.stop()
+	}
+	signer.run("shardwitness revoke" + atAuthority + "host web-other")
+	signer.run(carry)
+	operator.says(fails(publish+"10s"), "3 of ten servers have version")
+}

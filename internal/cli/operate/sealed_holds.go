@@ -119,9 +119,15 @@ func publishHoldsBeforeReleases(cmd *cobra.Command, client *wire.Client, holds e
 		return !hold.PrecedesAny(quorum.BelievedValue(versions), given.Version)
 	}
 	err := publishSealedHolds(cmd, client, slices.DeleteFunc(slices.Clone(holds), mayFollow), patience)
-	if errors.Is(err, errNotInForce) {
-		command.Say(cmd, "If this file cannot wait for seven servers, place the quiet hold again without --quiet.")
-		return fmt.Errorf("the cluster file was not published, since it releases hosts that a quiet hold must go on keeping: %w", err)
+	// A server that shows a signed file with all those releases can pass that on, whether or not it lies.
+	hasAllReleases := func(file *trust.Cluster) bool {
+		precedes := func(hold *expiry.SealedHold) bool { return hold.PrecedesAny(file.Version, given.Version) }
+		return given.Includes(file.Digest()) && !slices.ContainsFunc(holds, precedes)
+	}
+	if errors.Is(err, errNotInForce) && !isAnyFileShown(cmd.Context(), client, patience, hasAllReleases) {
+		command.Say(cmd, "If this file cannot wait for seven servers, and no quiet hold covers those hosts, move sealed-holds away for now. "+
+			"If one does, first place it again without --quiet.")
+		return fmt.Errorf("the cluster file was not published, since it releases hosts that a quiet hold may have to go on keeping: %w", err)
 	}
 	return nil
 }
@@ -149,7 +155,13 @@ func areHeldPurgesPublished(ctx context.Context, client *wire.Client, holds expi
 			held = append(held, given.Purges[i])
 		}
 	}
+	return isAnyFileShown(ctx, client, patience, func(file *trust.Cluster) bool {
+		return !slices.ContainsFunc(held, func(order trust.Purge) bool { return !slices.Contains(file.Purges, order) })
+	})
+}
 
+// isAnyFileShown reports whether some server has another cluster file than the client's, which isWanted picks.
+func isAnyFileShown(ctx context.Context, client *wire.Client, patience time.Duration, isWanted func(*trust.Cluster) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var asking sync.WaitGroup
@@ -157,8 +169,7 @@ func areHeldPurgesPublished(ctx context.Context, client *wire.Client, holds expi
 	for server := range disperse.Servers {
 		asking.Go(func() {
 			file, err := client.OtherFileOf(ctx, server)
-			isMissing := func(order trust.Purge) bool { return !slices.Contains(file.Purges, order) }
-			if err == nil && !slices.ContainsFunc(held, isMissing) {
+			if err == nil && isWanted(file) {
 				areShown.Store(true)
 				cancel()
 			}

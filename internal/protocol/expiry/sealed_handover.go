@@ -18,7 +18,7 @@ func (h *SealedHold) AwaitsLaterFile(cluster *trust.Cluster) bool {
 	return h.IsReleased && len(h.Purges) > 0 && !cluster.Includes(h.Purges[0])
 }
 
-// Precede notes that some version of the cluster file releases hosts which h may cover.
+// Precede notes that some version of the cluster file releases a hold, whose place h may take.
 func (h *SealedHold) Precede(version uint32) { h.pass(nameOfVersion(version)) }
 
 // PrecedesAny reports whether the servers need h before they go from one version of the cluster file to another.
