@@ -227,3 +227,71 @@ func TestWhatIsOnlyHiddenOutlastsNewDisks(t *testing.T) {
 		})
 	}
 }
+
+// purgedLife stores eight epochs on all ten servers, and leaves server 9 down for good.
+func (b *bench) purgedLife() (purge func(fromEpoch uint32)) {
+	p := &past{b: b}
+	h := b.Enroll("web-1", 1)
+	p.epochs(h, 20, 19, 18, 17, 16, 15, 14, 13)
+	p.start(all...)
+	b.stop(9)
+	return func(fromEpoch uint32) {
+		b.Cluster = b.servers[0].Cluster()
+		next := b.Cluster.Successor()
+		next.Purges = nil
+		purgeFrom(h, fromEpoch)(next)
+		if err := next.Sign(b.Authority); err != nil {
+			b.t.Fatal(err)
+		}
+		if err := b.asPeer().Ask(b.t.Context(), 0, &wire.ClusterFile{File: next.Marshal()}, nil); err != nil {
+			b.t.Fatal(err)
+		}
+		time.Sleep(20 * time.Second)
+	}
+}
+
+// clearWithout has all erase but server 9 and some others, which are away meanwhile.
+func (b *bench) clearWithout(away []int) {
+	b.stop(away...)
+	b.publishClearance(b.clearance(), b.servers[0].Cluster())
+	time.Sleep(20 * time.Second)
+	b.start(away...)
+}
+
+// Promise 39. Some servers miss the clearance of a purge, and one is down.
+func TestServersThatOnlyHideAPurgeUnsettleNobody(t *testing.T) {
+	for name, hiding := range map[string][]int{"three hide": all[6:9], "three erase": all[3:9]} {
+		t.Run(name, func(t *testing.T) {
+			onSimulatedTime(t, func(t *testing.T, b *bench) {
+				b.purgedLife()(4)
+				b.clearWithout(hiding)
+				b.expectToClaimAll("after the clearance", true, all[:9])
+				if waiting := b.clearance().Waits.Servers(); waiting.Len() != len(hiding) {
+					t.Errorf("the servers %v wait", waiting)
+				}
+			})
+		})
+	}
+}
+
+// Promise 39. Six servers erase a purge, three miss its clearance, and a wider one follows.
+func TestAWiderPurgeAfterAMissedClearanceUnsettlesNobody(t *testing.T) {
+	var unsettled int
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		purge := b.purgedLife()
+		purge(6)
+		b.clearWithout(all[6:9])
+		purge(3)
+		time.Sleep(time.Minute)
+		for _, s := range b.servers[:9] {
+			unsettled += int(s.Status().Unsettled)
+		}
+		b.clearWithout(nil)
+		b.expectToClaimAll("after the second clearance", true, all[:9])
+	})
+	knownbug.Expect(t, "a chain is not divided where an earlier purge began", func(t testing.TB) {
+		if unsettled > 0 {
+			t.Errorf("%d servers say that they may lack saved entries", unsettled)
+		}
+	})
+}

@@ -89,6 +89,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [unfilled-padding-gives-a-finding.md](unfilled-padding-gives-a-finding.md) | A mapped log can get a needless finding when its writer closes it |
 | [waits-for-arriving-shares-have-no-bound.md](waits-for-arriving-shares-have-no-bound.md) | A rebuild's waits for shares that do arrive have no bound |
 | [whole-cuts-stay-for-ever.md](whole-cuts-stay-for-ever.md) | The cuts of lives that have wholly expired are kept for ever |
+| [wider-purge-after-a-missed-clearance.md](wider-purge-after-a-missed-clearance.md) | A wider purge after a missed clearance unsettles the servers that have erased |
 | [windows-files-are-open-to-others.md](windows-files-are-open-to-others.md) | On Windows, rebuilt entries get the rights of their folder |
 | [wiped-line-passes-for-padding.md](wiped-line-passes-for-padding.md) | A line that is overwritten with NULs passes for padding |
 
@@ -221,6 +222,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [first-clock-error-counts-as-usual.md](first-clock-error-counts-as-usual.md) | A clock that was wrong by under two minutes could leave a window `intact` without its entries |
 | [first-epoch-ticket-keys.md](first-epoch-ticket-keys.md) | For seconds after an epoch is prepared, a thief can recover all its ticket keys |
 | [first-moment-is-no-bound.md](first-moment-is-no-bound.md) | The first moment of the year 1 was taken as no bound |
+| [first-purge-passes-for-carried-out.md](first-purge-passes-for-carried-out.md) | A backup without its catalogue took a waiting purge for carried out |
 | [first-receipts-end-the-search.md](first-receipts-end-the-search.md) | A thief could end the search for the host's receipts |
 | [first-start-without-the-log.md](first-start-without-the-log.md) | A first start without the log did not read what was added to its rotated files |
 | [first-syslog-message-cut-short.md](first-syslog-message-cut-short.md) | A first syslog message that is cut short passes for a whole one |
@@ -630,6 +632,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [second-stop-hides-a-backlog.md](second-stop-hides-a-backlog.md) | A second stop hid the backlog of the first from `search --until` |
 | [segment-put-back.md](segment-put-back.md) | A segment that is put back leaves the ledger stale, and a rival gets a receipt |
 | [segment-that-came-back-lost-its-rows.md](segment-that-came-back-lost-its-rows.md) | A segment that came back lost its rows |
+| [servers-that-hide-a-purge-unsettle-the-rest.md](servers-that-hide-a-purge-unsettle-the-rest.md) | Servers that only hid a purge unsettled all that had erased it |
 | [setup-cannot-mend-an-enrollment.md](setup-cannot-mend-an-enrollment.md) | `setup host` could not mend a damaged enrollment |
 | [setup-goes-by-an-old-cluster-file.md](setup-goes-by-an-old-cluster-file.md) | `setup host` judged a registrar by an old cluster file |
 | [setup-keeps-a-dead-enrollment.md](setup-keeps-a-dead-enrollment.md) | `setup host` called a host enrolled that could never save |

@@ -152,3 +152,26 @@ func TestNumbersNeverGoBackInAWholeStretch(t *testing.T) {
 		}
 	}
 }
+
+func TestADividedChainEndsLikeOneThatWasPurged(t *testing.T) {
+	t.Parallel()
+	const lastKept = 3
+	for _, epochs := range []uint32{5, 3 * MaxStretches} {
+		isInFlood := func(p placedSpan) bool { return p.epoch > 5 && p.span.Indexes.Has(batchesInEpoch) }
+		parts := slices.DeleteFunc(madeUpChain(epochs), isInFlood)
+		divided := DivideAfter(holdingsOf(parts).Stretches(), outlineOf(parts, lastKept))
+		if purged := holdingsOf(madeUpChain(lastKept)).Stretches(); divided[0] != purged[0] || len(divided) > MaxStretches {
+			t.Fatalf("the first of %d stretches is %+v", len(divided), divided[0])
+		}
+		next := uint32(1)
+		for _, s := range divided {
+			if s.Epochs.First != next || s.Tip == (Hash{}) {
+				t.Fatalf("%+v stands at epoch %d", s, next)
+			}
+			next = s.Epochs.Last + 1
+		}
+		if next != epochs+1 {
+			t.Errorf("they end before epoch %d", next)
+		}
+	}
+}

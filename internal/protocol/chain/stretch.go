@@ -1,6 +1,11 @@
 package chain
 
-import "github.com/shardwitness/shardwitness/internal/protocol/codec"
+import (
+	"crypto/sha256"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+)
 
 // A Stretch sums up consecutive epochs that one server holds of one stream. A
 // server's stretches of a stream are in order of epochs and do not overlap, and
@@ -36,6 +41,48 @@ type Stretch struct {
 	// FirstSeq and NextSeq bound the sequence numbers in the stretch. FirstSeq may be
 	// too low, but never too high.
 	FirstSeq, NextSeq uint64
+}
+
+// ChainBeyond returns the place of the whole stretch that has an epoch and goes on after it, or -1.
+func ChainBeyond(stretches []Stretch, epoch uint32) int {
+	return slices.IndexFunc(stretches, func(s Stretch) bool { return s.Whole && s.Epochs.First <= epoch && epoch < s.Epochs.Last })
+}
+
+// DivideAfter returns stretches that say the same, but of which none is whole both in the outline's
+// epoch and after it. There are still at most MaxStretches.
+func DivideAfter(stretches []Stretch, end Outline) []Stretch {
+	at := ChainBeyond(stretches, end.Epoch)
+	if at < 0 || !isWhole(end.Spans) {
+		return stretches
+	}
+	last := sectionOf(end.Epoch, end.Spans)
+	lower, upper := last.stretch(), stretches[at]
+	lower.Epochs.First, lower.FirstSeq = upper.Epochs.First, upper.FirstSeq
+	upper.Epochs.First, upper.FirstSeq = end.Epoch+1, lower.NextSeq
+	divided := slices.Concat(stretches[:at], []Stretch{lower, upper}, stretches[at+1:])
+	if len(divided) <= MaxStretches {
+		return divided
+	}
+	middle := MaxStretches / 2
+	if middle == at || middle+1 == at {
+		middle = at + 1
+	}
+	return slices.Replace(divided, middle, middle+2, joined(&divided[middle], &divided[middle+1]))
+}
+
+// joined returns one stretch with a digest, in the place of two neighbours.
+func joined(first, second *Stretch) Stretch {
+	both := Stretch{
+		Epochs:   first.Epochs.Hull(second.Epochs),
+		Index:    second.Index,
+		FirstSeq: min(first.FirstSeq, second.FirstSeq),
+		NextSeq:  max(first.NextSeq, second.NextSeq),
+	}
+	if first.Tip != (Hash{}) && second.Tip != (Hash{}) {
+		b := second.Epochs.Append(first.Epochs.Append([]byte("shardwitness/2 held stretches\x00")))
+		both.Tip = sha256.Sum256(slices.Concat(b, first.Tip[:], second.Tip[:]))
+	}
+	return both
 }
 
 // LeastStretchSize is the length of the shortest encoding of a stretch.

@@ -108,6 +108,7 @@ func (s *Store) eachAwaited(name chain.Stream, epochs chain.Range, isWanted filt
 func (s *Store) AwaitedStretches(name chain.Stream) ([]chain.Stretch, error) {
 	s.awaitLossUnderWay()
 	var wouldHold chain.Holdings
+	edge := chain.Outline{Epoch: s.purges.Load().lastShown(name)} // see StretchesToCompare
 	err := s.walk(name, chain.Everything, func(parts []part, left *chain.Range) error {
 		missing, err := s.piecesOfMissingObjects(parts, *left, (*file).awaits)
 		if err != nil || len(missing) == 0 {
@@ -130,11 +131,15 @@ func (s *Store) AwaitedStretches(name chain.Stream) ([]chain.Stretch, error) {
 			// Pieces that overlap make the stretch look broken. That only puts more in doubt.
 			pieces := slices.Concat(awaited.pieces, heldOf[awaited.Epoch])
 			slices.SortFunc(pieces, comparePieces)
-			wouldHold.Put(linkedOutline(pieces))
+			outline := linkedOutline(pieces)
+			if outline.Epoch == edge.Epoch {
+				edge.Spans = slices.Clone(outline.Spans)
+			}
+			wouldHold.Put(outline)
 		}
 		return nil
 	})
-	return wouldHold.Stretches(), err
+	return chain.DivideAfter(wouldHold.Stretches(), edge), err
 }
 
 // besideMissing returns those of a chapter's parts that may share an epoch with a missing object.

@@ -55,12 +55,12 @@ func (s *Store) presumeErased() {
 	}
 }
 
-// saveErased writes nothing in a cluster that has never purged.
+// saveErased writes the file even if it is empty. Without it, a lost catalogue would have a first purge pass for carried out.
 func (s *Store) saveErased() error {
 	s.erased.saving.Lock()
 	defer s.erased.saving.Unlock()
 	erased := s.erased.Load()
-	if erased == s.erased.saved || len(s.orderedStreams()) == 0 || s.IsReadOnly() {
+	if erased == s.erased.saved || s.IsReadOnly() {
 		return nil
 	}
 	var fields []byte

@@ -22,6 +22,36 @@ func (s *Store) Shown(name chain.Stream, epochs chain.Range) chain.Range {
 	return intersect(epochs, shown)
 }
 
+// A purgeEdge is the last epoch before a purge, as it is in a chain that goes on beyond it.
+type purgeEdge struct {
+	within  chain.Stretch // its tip commits to the outline
+	outline chain.Outline
+}
+
+// StretchesToCompare is Stretches, with a chain divided where a purge begins to hide it.
+//
+// Memory compares two chains only by their ends. A peer that has erased the purge has a chain that ends
+// there. Without the division, each of the two would doubt all that the other has below the purge (R24).
+func (s *Store) StretchesToCompare(name chain.Stream) ([]chain.Stretch, error) {
+	stretches, err := s.Stretches(name)
+	lastShown := s.purges.Load().lastShown(name)
+	at := chain.ChainBeyond(stretches, lastShown)
+	if at < 0 {
+		return stretches, err
+	}
+	st := s.streams.ensure(name)
+	edge := st.edge.Load()
+	if edge == nil || edge.within != stretches[at] || edge.outline.Epoch != lastShown {
+		edge = &purgeEdge{within: stretches[at]}
+		if err := s.linkedOutlines(st, chain.Only(lastShown), segmentsAndLogs, func(o chain.Outline) { edge.outline = o }); err != nil {
+			s.opts.Logger.Debug("cannot tell yet what is held before a purge", "stream", name, "error", err)
+			return stretches, nil // they are true, and only leave more in doubt
+		}
+		st.edge.Store(edge)
+	}
+	return chain.DivideAfter(stretches, edge.outline), nil
+}
+
 // doubtUnlistedBelowCut is for an account that an earlier release has saved, which left out all that a cut hides.
 // The caller holds the account's lock.
 func (s *Store) doubtUnlistedBelowCut(st *stream) {

@@ -107,3 +107,16 @@ func TestACutThatCameAfterTheLeaveToEraseGoesOnWaiting(t *testing.T) {
 	must(t, s.SuspendCuts(isAlwaysHeld))
 	wantListedFrom(t, s, h.stream, 3)
 }
+
+// A backup from before the first purge is put back without its catalogue.
+func TestALostCatalogueDoesNotHaveAFirstPurgePassForCarriedOut(t *testing.T) {
+	t.Parallel()
+	r := newFilledRack(t)
+	must(t, errors.Join(r.store.freePurged(), r.store.Close(), os.RemoveAll(filepath.Join(r.dir, "catalogue"))))
+	r.options.Policy, r.options.UnerasedPurges = purging(r.host.stream, 10), map[chain.Stream]bool{r.host.stream: true}
+	r.store = open(t, r.dir, r.options)
+	r.tend()
+	if last := r.store.Last(r.host.stream); last != 12 {
+		t.Errorf("it has %d epochs", last)
+	}
+}
