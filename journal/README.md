@@ -151,6 +151,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [beside-the-peers.md](beside-the-peers.md) | Every run of the comparisons with other stores |
 | [budgets-and-honest-hosts.md](budgets-and-honest-hosts.md) | Where the budgets hurt honest hosts: the default allowance, one price for a connection, the backlog, and why passes stay |
 | [checks-after-agreement.md](checks-after-agreement.md) | The checks after the last change of the release that has registrars, and what failed in them |
+| [checks-after-the-fixes-of-93b3c97c.md](checks-after-the-fixes-of-93b3c97c.md) | The testers' scripts, the promise check, upgrades and fuzzers after a round of fixes, and what failed in them |
 | [checks-of-the-known-losses.md](checks-of-the-known-losses.md) | Seven groups of fixes, tried with real programs by someone who wrote none of them |
 | [cost-of-the-fixes.md](cost-of-the-fixes.md) | What the fixes have cost |
 | [each-command-timed.md](each-command-timed.md) | The slowest of what users call, and what was done about it |
