@@ -46,7 +46,7 @@ func (s *Server) Status() wire.Status {
 
 // mayLackUnseen reports whether the server may lack something that no comparison with its peers would show.
 func (s *Server) mayLackUnseen() bool {
-	return s.hasPurgedWhatIsHeld.Load() || s.mayHoldUnopenable() || s.mayAwaitObject()
+	return s.hasPurgedWhatIsHeld.Load() || s.mayHoldUnopenable() || s.mayAwaitObject() || s.store.HasUnfinishedCopies()
 }
 
 // writeFault says what keeps the server from writing, apart from a lack of room.

@@ -15,6 +15,9 @@ import (
 // stateSince returns what is left of a state that was read just after a count of the store's
 // losses. The count rises before any reader can see a loss.
 func (s *Server) stateSince(losses uint64, state chain.State) chain.State {
+	if s.store.HasUnfinishedCopies() {
+		return chain.Starting
+	}
 	if s.store.Losses() != losses {
 		return min(state, chain.CatchingUp)
 	}
@@ -48,7 +51,7 @@ func (t *stateTeller) lowerIfAwaiting() {
 		return
 	}
 	awaited, err := t.response.server.firstAwaitedIn(t.stream, t.epochs, t.response.to.isPeer())
-	if awaited != nil || err != nil {
+	if awaited != nil || err != nil || t.response.server.store.HasUnfinishedCopies() {
 		t.state = chain.Starting
 	}
 }

@@ -301,6 +301,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [initrd-records-twice.md](initrd-records-twice.md) | The initrd's journal records were stored twice |
 | [inode-used-again.md](inode-used-again.md) | Without birth times, a rotated file that had an old file's inode was passed over with no finding |
 | [intact-just-after-a-thaw.md](intact-just-after-a-thaw.md) | A host that had only been frozen could be `intact` |
+| [intact-while-a-log-is-set-aside.md](intact-while-a-log-is-set-aside.md) | A rebuild is intact while the servers have set a log aside |
 | [interrupted-backup-put-back-in-part.md](interrupted-backup-put-back-in-part.md) | A backup of an interrupted command was not noticed if only what differed was put back |
 | [interrupted-repeat-misses-a-hit.md](interrupted-repeat-misses-a-hit.md) | A repeated search that was interrupted kept results from before the repeat |
 | [interruption-without-receipts.md](interruption-without-receipts.md) | A crash or a stop that ends at a future time was still in later windows if its checkpoint had no receipts |

@@ -20,6 +20,7 @@ type losingHolder struct {
 	losses uint64
 }
 
+func (h *losingHolder) HasUnreadFiles() bool { return false }
 func (h *losingHolder) Losses() uint64       { return h.losses }
 func (h *losingHolder) Adopt(*trust.Cluster) {}
 

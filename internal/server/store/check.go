@@ -226,6 +226,9 @@ func (s *Store) checkSegment(f *file) error {
 	} else if err != nil {
 		return err
 	}
+	if f.isBad(segment.UnknownMark) {
+		s.awaitIfCopied(f, found)
+	}
 	seen, _ := f.ofFile.get()
 	hasChanged := found.Changed != seen.Mounted
 	if found.Size == f.Size && !hasChanged {
@@ -241,6 +244,7 @@ func (s *Store) checkSegment(f *file) error {
 		s.see(f, &f.ofFile, found)
 		return nil
 	}
+	s.awaitIfCopied(f, found)
 	if found.Size < f.Size && !f.isMoved() {
 		s.loseBlocks(f, found.Size)
 	}

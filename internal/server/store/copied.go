@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"sync"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
@@ -12,9 +13,9 @@ import (
 // So a file is removed only if all of it has been read since its last change, and nobody has it open for writing.
 // Any other is kept (unread.go), and the server is not ready until the copy has ended and has been taken back.
 
-// unfinishedCopies are the kept files that may have more than has been read of them.
+// unfinishedCopies are the files that may have more than has been read of them.
 type unfinishedCopies struct {
-	paths sync.Map
+	paths sync.Map // to their files
 	ended chan struct{}
 }
 
@@ -57,22 +58,44 @@ func (s *Store) keepUnfinished(old []*file, before []durable.Info) error {
 func (s *Store) noteKept(f *file) error { return durable.WriteFile(s.fs, s.pathOf(f, keptExt), nil) }
 
 func (s *Store) awaitCopy(f *file) {
-	if _, isKnown := s.copies.paths.Swap(s.path(f), true); !isKnown {
+	if _, isKnown := s.copies.paths.Swap(s.path(f), f); !isKnown {
 		s.opts.Logger.Info("a file is still being written, and is kept until that has ended", "file", f.stem())
 	}
 }
 
 // checkCopies has the kept files read again once a copy has ended.
-func (s *Store) checkCopies() error {
-	for path := range s.copies.paths.Range {
+func (s *Store) checkCopies() (failure error) {
+	for path, f := range s.copies.paths.Range {
 		if _, err := s.fs.Stat(path.(string)); isMissing(err) {
 			s.copies.paths.Delete(path)
 		} else if !durable.IsBeingWritten(s.fs, path.(string)) {
+			failure = errors.Join(failure, s.noteIfUnnoted(f.(*file)))
 			wake(s.copies.ended)
 		}
 	}
-	return nil
+	return failure
 }
+
+// noteIfUnnoted makes up for a note that a start had no room for. A file of the view gets its note at its mend.
+func (s *Store) noteIfUnnoted(f *file) error {
+	if f.retired.Load() || s.view.Load().hasID(f.id) || s.IsReadOnly() {
+		return nil
+	}
+	if _, err := s.fs.Stat(s.pathOf(f, keptExt)); !isMissing(err) {
+		return err
+	}
+	return unlessFull(s.noteKept(f))
+}
+
+// awaitIfCopied is for a segment that has no end where it was read. It counts from now on, since its mend may be a while.
+func (s *Store) awaitIfCopied(f *file, found durable.Info) {
+	if !f.isMoved() && (found.Size > f.Size || durable.IsBeingWritten(s.fs, s.path(f))) {
+		s.awaitCopy(f)
+	}
+}
+
+// HasUnfinishedCopies reports whether a file may have records that the store has yet to read. They may be of any stream.
+func (s *Store) HasUnfinishedCopies() bool { return s.countUnfinishedCopies() > 0 }
 
 func (s *Store) countUnfinishedCopies() (count int64) {
 	for range s.copies.paths.Range {

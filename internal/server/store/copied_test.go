@@ -58,6 +58,9 @@ func TestAFileThatIsStillBeingCopiedInLosesNothing(t *testing.T) {
 			}
 
 			s = open(t, dir, Options{manual: true})
+			if !s.HasUnfinishedCopies() {
+				t.Error("the copy does not count from the start")
+			}
 			if !c.endsEarly {
 				work()
 				if c.restarts {
