@@ -117,7 +117,8 @@ def cold(r):
     time.sleep(0.5)
     sign(["retain", 1, "--yes"])
     r.sw("expire", "ask", *r.reader, "--date", stamp(now() - 7 * 86400), "--out", f"{r.top}/answers", check=True)
-    r.sw("expire", "sign", *authority, f"{r.top}/answers", "--out", f"{r.top}/cuts", "--yes", check=True)
+    flags = ["--by-servers-dates"] if b"--by-servers-dates" in r.sw("expire", "sign", "--help").stdout else []  # e74b3cf8 needs none
+    r.sw("expire", "sign", *authority, f"{r.top}/answers", "--out", f"{r.top}/cuts", "--yes", *flags, check=True)
     r.sw("expire", "publish", *r.reader, f"{r.top}/cuts", check=True)
     each(Server.kill, r.servers)
     each(Server.start, r.servers)
