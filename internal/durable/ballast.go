@@ -6,9 +6,10 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/shardwitness/shardwitness/internal/gate"
 )
 
 const (
@@ -26,7 +27,7 @@ type Ballast struct {
 	fs   FS
 	name string
 
-	mu   sync.Mutex // keeps it from growing back into room that a write is about to use
+	mu   gate.Lock // keeps it from growing back into room that a write is about to use
 	size atomic.Int64
 }
 

@@ -17,8 +17,8 @@ const module = "github.com/shardwitness/shardwitness/"
 // layers lists the product from the bottom up. A package may import only from layers
 // below its own. One that is not listed counts as a part of the package around it.
 var layers = [][]string{
-	{"internal/protocol/codec", "internal/protocol/recording"},
-	{"internal/tune/lanes", "internal/tune/prefetch", "internal/durable", "internal/gate", "internal/flow", "internal/release", "internal/glob", "internal/budget"},
+	{"internal/protocol/codec", "internal/protocol/recording", "internal/gate"},
+	{"internal/tune/lanes", "internal/tune/prefetch", "internal/durable", "internal/flow", "internal/release", "internal/glob", "internal/budget"},
 	{"internal/protocol/merkle", "internal/machine"},
 	{"internal/protocol/seal", "internal/protocol/disperse"},
 	{"internal/protocol/trust"},
