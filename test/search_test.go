@@ -246,6 +246,45 @@ func TestSearchSinceSomeTimeGivesAllThatFollowsAFastClock(t *testing.T) {
 	}
 }
 
+// The first entry is sealed before the window, and claims a time after the end that the search chooses.
+func TestSearchSinceSomeTimeGivesWhatAFastClockHasDatedBeforeThat(t *testing.T) {
+	t.Parallel()
+	r := searchRig{t, labtest.Up(t, "a")}
+	var lead atomic.Int64
+	now := func() time.Time { return time.Now().Add(time.Duration(lead.Load())) }
+	lead.Store(int64(time.Hour))
+	earlier, err := emitter.Open(t.Context(), emitter.Config{ClusterFile: r.File(), Identities: []string{r.Host("a")}, Now: now})
+	must(t, err)
+	_, err = earlier.Hosts()[0].Append([]byte("x 1"))
+	must(t, err)
+	must(t, earlier.Close(t.Context()))
+
+	lead.Store(0)
+	save := r.startWithClock("a", now)
+	save("x 2")
+	time.Sleep(12 * time.Second) // so that the servers' dates show those two to be older than the window
+	since := time.Now()
+	time.Sleep(time.Second)
+	for i, ahead := range []time.Duration{0, 48 * time.Hour, 0} {
+		lead.Store(int64(ahead))
+		save(fmt.Sprint("x ", i+3))
+	}
+	for range 3 { // The chosen end is the last moment that the host can prove.
+		time.Sleep(3 * time.Second)
+		save("y")
+	}
+	time.Sleep(time.Second) // the chosen end lies a second before the search
+
+	got := r.search("-e", "x", "--since", since.Format(time.RFC3339Nano))
+	var numbers []int
+	for _, line := range got.lines {
+		numbers = append(numbers, line.Seq)
+	}
+	if slices.Sort(numbers); got.Exit == 0 || !slices.Equal(numbers, []int{1, 3, 4, 5}) {
+		t.Errorf("exit %d, with the entries %v:\n%s", got.Exit, numbers, got.Stderr)
+	}
+}
+
 func TestSearchResumesAndItsSlicesMerge(t *testing.T) {
 	t.Parallel()
 	hosts := strings.Fields("a b c d e f")

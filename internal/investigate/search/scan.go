@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/shardwitness/shardwitness/rebuild"
 )
@@ -21,7 +22,9 @@ type scanner struct {
 	before   []rebuild.Entry // not written, and copied in case a hit follows
 	stillDue int             // how many entries after the last hit are yet to be written
 
-	takenThrough map[uint32]uint64 // by life, in an earlier reading of the same window
+	// An earlier reading of the same window has brought the entries up to these numbers, by life, that claim no time after takenUntil.
+	takenThrough map[uint32]uint64
+	takenUntil   time.Time
 
 	source       string
 	wantedSource bool
@@ -41,9 +44,9 @@ func (r *room) take(data []byte) bool {
 func (r *room) giveBack(data []byte) { r.taken.Add(-int64(len(data))) }
 
 // beginAgainAfter prepares for a reading that repeats all that a report's reading has brought.
-func (s *scanner) beginAgainAfter(report *rebuild.Report) {
+func (s *scanner) beginAgainAfter(report *rebuild.Report, until time.Time) {
 	s.result.MatchesApart = 0
-	s.takenThrough = map[uint32]uint64{}
+	s.takenThrough, s.takenUntil = map[uint32]uint64{}, until
 	for _, life := range report.Lives {
 		for _, stretch := range life.Proven {
 			s.takenThrough[life.Life] = stretch.Last
@@ -52,7 +55,7 @@ func (s *scanner) beginAgainAfter(report *rebuild.Report) {
 }
 
 func (s *scanner) take(e rebuild.Entry) error {
-	if e.Seq <= s.takenThrough[e.Life] {
+	if e.Seq <= s.takenThrough[e.Life] && !e.Time.After(s.takenUntil) {
 		return nil
 	}
 	if e.Life != s.life || e.Seq != s.nextSeq {

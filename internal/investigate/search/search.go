@@ -208,7 +208,7 @@ func (r *run) searchHost(ctx context.Context, host string, hits *hitsFile) (*hos
 	if o.hasChosenItsEnd() && report.Withheld > 0 {
 		// Only our own end has made strays of these (R23). They are valid in the window that was asked for.
 		request.Since = o.Since
-		scanner.beginAgainAfter(report)
+		scanner.beginAgainAfter(report, o.Until)
 	}
 	for readsOn := o.hasChosenItsEnd() || request.Until.After(o.Until); readsOn; {
 		report, err := r.investigator.Rebuild(ctx, request, scanner.take)
