@@ -142,6 +142,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [bad-sector-hides-its-neighbours.md](bad-sector-hides-its-neighbours.md) | One bad sector hides up to a megabyte of sound shares |
 | [bad-sector-is-never-repaired.md](bad-sector-is-never-repaired.md) | A bad sector, as a real drive reports it, is not repaired, and stops the scrub or a start |
 | [ballast-gave-just-enough.md](ballast-gave-just-enough.md) | A ballast gave up just enough room, and accepted entries were lost |
+| [ballast-stops-the-simulated-clock.md](ballast-stops-the-simulated-clock.md) | The ballast's lock could stop the simulator's clock |
 | [batch-opens-in-two-ways.md](batch-opens-in-two-ways.md) | A thief could make a batch that opened in two ways in an exhibit |
 | [behind-in-nothing-while-unsettled.md](behind-in-nothing-while-unsettled.md) | `status` showed "ready" and 0 behind for a server that lacked a saved batch |
 | [blind-spot-ends-before-it-begins.md](blind-spot-ends-before-it-begins.md) | A blind spot could end before it began |
@@ -625,6 +626,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [search-misses-escapes-in-other-forms.md](search-misses-escapes-in-other-forms.md) | A search missed escaped text in rsyslog's files, and in JSON that is no object |
 | [search-misses-strings-of-other-languages.md](search-misses-strings-of-other-languages.md) | A search missed escaped text after Ruby's `=>` |
 | [search-over-expired-entries.md](search-over-expired-entries.md) | A search over expired entries said that nothing sealed matches |
+| [search-skips-what-a-fast-clock-dated-earlier.md](search-skips-what-a-fast-clock-dated-earlier.md) | A search without an end skipped matches after a clock that was ahead twice |
 | [search-test-misses-its-fast-clock.md](search-test-misses-its-fast-clock.md) | A test of `search` under a fast clock failed by chance |
 | [search-withholds-after-a-fast-clock.md](search-withholds-after-a-fast-clock.md) | A search without an end withheld matches after a clock that was ahead |
 | [second-copy-keeps-a-drain-from-ending.md](second-copy-keeps-a-drain-from-ending.md) | A second copy of an object, or an empty one, keeps a drain from ending |

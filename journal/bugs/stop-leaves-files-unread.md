@@ -17,6 +17,8 @@ A log that cannot be opened keeps its finding and exit code 0.
 
 **Cost.** A stop takes about 0.1 s longer, and up to five seconds with a backlog. What is read meanwhile has to be saved too. A restart in a long backlog has a finding, and systemd logs a failure.
 
+**What went wrong.** At first the stop logged its warning before it ended the inputs, and so hung if the log did. `TestAStopLeavesAnInputThatIsStuckBehind` showed that.
+
 **Test.** `TestAStopSealsWhatTheInputsHadAtTheSignal`, `TestAStopSealsWhatTheJournalHadAtTheSignal` and `TestAStopThatLeavesALogUnreadIsNoConfirmation`.
 
 **Found by** an independent tester.

@@ -36,11 +36,14 @@ func newCatchUp(signal, abort context.Context, inputs []*sink) *catchUp {
 		c.expect(out, out)
 	}
 	context.AfterFunc(signal, func() {
-		defer end()
-		for _, out := range c.await(abort) {
+		behind := c.await(abort)
+		for _, out := range behind {
 			c.hasFailed.Store(true)
-			out.log.Warn("the stop leaves some of the input unread, and the next start goes on from there")
 			out.input.Report(emitter.SourceUnreadable, 0)
+		}
+		end() // The stop must not wait for a log that is stuck too.
+		for _, out := range behind {
+			out.log.Warn("the stop leaves some of the input unread, and the next start goes on from there")
 		}
 	})
 	return c
