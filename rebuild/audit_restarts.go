@@ -52,8 +52,9 @@ func (v *Investigator) checkRestarts(ctx context.Context, report *Report, since,
 			return err
 		}
 		report.DateStartsBy(rebuilt)
+		known := report.Findings // The findings of two logs can be equal, and both count.
 		for _, f := range rebuilt.Findings {
-			if f.IsOfARewrittenFile() && !slices.Contains(report.Findings, f) {
+			if f.IsOfARewrittenFile() && !slices.Contains(known, f) {
 				report.Findings = append(report.Findings, f)
 			}
 		}

@@ -15,3 +15,5 @@ A search for an old bookmark can go back beyond the period. Damage there gives a
 **Cost.** If that search meets damage, its part within the period is rebuilt once more.
 
 **Tests.** `TestAnAuditReportsWhatItsRebuildsMeet` in `rebuild`, and `TestAnAuditReportsTheDamageThatItMeetsAroundARestart` in `test/attack`.
+
+**What went wrong.** At first the fix dropped a rewritten log's finding if it equalled that of another log, so that twelve counted as one. `TestAnAuditAndAShortWindowFindALogThatWasRewritten` showed that.
