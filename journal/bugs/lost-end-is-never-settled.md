@@ -19,3 +19,5 @@ Open.
 **What was weighed.** Retiring the life at its last held epoch would sign an end that is known to be false, and the lost disk may come back. A row on the word of four servers would end the promise that no server can invent a host. Neither was built.
 
 **What is left to try.** The indexes have each checkpoint's hash and its enrollment's digest, which is all that a retirement names.
+
+**Also seen,** once, by an independent tester, and without a test. `search` says of such a host that it had stopped, although its verdict is `incomplete`. If the host is revoked, `watch` calls it `retired` at the last entry that is left.
