@@ -84,3 +84,20 @@ We ran four of them side by side on four cores, at a machine load of 300 to 1,00
 | `TestAServerSaysThatItHoldsBackARepair` | 0 of 40 | Three epochs can pass the check for room before any is stored. With a pause put between the two, and other sizes of disk, the server came within 0.6 MB of full. A full one says that instead, which would fail the test. We did not get it that far. |
 
 At 76972555 the simulator's seed 65 broke P1: a batch below a cut was reported as saved with no receipts. The seed passes after unrelated changes, which proves nothing. It is not traced.
+
+## A hundred followed logs that were not read to their end within a minute
+
+`TestHistoriesOfFollowedLogs/seed-1-pattern-pauses` failed once, in a whole run at a load of about 250, with many warnings that an input was not read promptly.
+We suspected 292b4efd and e1006e7b, which changed the follower, and ran the unchanged case side by side on programs with them and on those of 4896868c.
+
+| Conditions | 4896868c | With both commits |
+|---|---|---|
+| A load of 100 to 210, seven runs each, two of them with emit at nice 10 | All passed, in 17 to 20 s. | All passed, in 16 to 20 s. |
+| Emit at nice 19, on two shared cores | Both passed, in 48 and 56 s. | Both passed, in 56 and 58 s. |
+| Emit's processor time in those nine runs | 5.4 to 9.4 s, with a median of 6.3 s | 6.6 to 10.4 s, with a median of 7.1 s |
+| Emit at nice 19, on one shared core, ended for a goroutine dump after 45 s | 81 such warnings | 63 such warnings |
+| Six runs at once on one core, with emit at nice 19 | All three failed at the first wait. | All three failed at the first wait. |
+
+Starvation gives the same warnings before and after the commits. In three dumps, the largest groups of followers were runnable, or queued for a lock that they share, and we saw no sign of a deadlock.
+The newer emitter used about a tenth more processor time. We did not trace that, and only it was built with cgo allowed.
+No run failed at the last wait by itself, and the failed run left no dump. So load is the likely cause, but we cannot tell for certain, and a rare stall is not ruled out. Nothing was changed.
