@@ -104,3 +104,17 @@ The next comparison was made in the same way, and had no violation. Other tenant
 
 Saving differs by less than its runs do. The servers store about 4% more, which fits the 50 bytes of [a batch's commitment to its key](bugs/batch-opens-in-two-ways.md) in batches of five entries.
 A rebuild takes about 8% more processor time.
+
+The last comparison is of the programs after the last fix, and had no violation. Other tenants disturbed the first run of 93b3c97c.
+
+| | 93b3c97c | 4b80c918 |
+|---|---|---|
+| p99 to saved, ms | 922, 141, 112 | 127, 136, 108 |
+| The servers' processor seconds | 567, 540, 516 | 542, 545, 508 |
+| The emitters' processor seconds | 330, 354, 328 | 351, 352, 326 |
+| Seconds to catch up | 25, 16, 15 | 13, 14, 12 |
+| Stored bytes a byte | 3.66, 3.74, 3.74 | 3.87, 3.87, 3.88 |
+| Million entries rebuilt in a second | 2.5, 2.4, 2.4 | 2.3, 2.3, 2.5 |
+| The rebuild's processor seconds | 44.7, 46.1, 45.1 | 51.9, 47.5, 46.4 |
+
+Saving still differs by less than its runs do, and the 4% more bytes stay. In the median a rebuild takes 5% more processor time. This workload has no cut, hold, followed file or slow disk, so the fixes of those are not timed.

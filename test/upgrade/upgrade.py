@@ -143,7 +143,7 @@ def cold(r):
     append(200)
     quiet = now() + 0.3  # all ten must hold the last batches before they are read four at a time
     assert until(
-        lambda: all(not x["behind_entries"] and now() - x["seconds_since_compared"] > quiet for x in r.status()["servers"]),
+        lambda: all(x["state"] == "ready" and now() - x["seconds_since_compared"] > quiet for x in r.status()["servers"]),
         15,
         0.2,
     )
