@@ -101,3 +101,7 @@ We suspected 292b4efd and e1006e7b, which changed the follower, and ran the unch
 Starvation gives the same warnings before and after the commits. In three dumps, the largest groups of followers were runnable, or queued for a lock that they share, and we saw no sign of a deadlock.
 The newer emitter used about a tenth more processor time. We did not trace that, and only it was built with cgo allowed.
 No run failed at the last wait by itself, and the failed run left no dump. So load is the likely cause, but we cannot tell for certain, and a rare stall is not ruled out. Nothing was changed.
+
+In that same run, on 6e7cb814 at a load of 250 to 1,200, five more jobs failed by a limit of time, and none was traced.
+`TestAThiefCannotCrowdOutASavedBatchOverManyNewDisks`, `TestAReceiptFromADiskThatWasReplacedSinceDoesNotLoseASavedEntry` and `TestALiarWhoseAnswersNeverFitCannotKeepASwollenEpochFromRepair` each waited in vain for a server to be ready, and passed when run alone.
+`many-hosts.json` left 216,680 entries unsaved, and in the case `fragments` of `TestNoAttackStopsAServerOrTakesItPastItsMemory` a rebuild heard under seven servers.
