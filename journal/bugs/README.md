@@ -65,6 +65,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [quiet-hold-shows-as-a-version.md](quiet-hold-shows-as-a-version.md) | A quiet hold can show as a cluster file that changes nothing |
 | [quiet-hold-unsettles-other-hosts.md](quiet-hold-unsettles-other-hosts.md) | A quiet hold can make servers doubt the expired entries of other hosts |
 | [ready-on-an-old-comparison.md](ready-on-an-old-comparison.md) | Among 40,000 hosts, a server says `ready` on a comparison that is older than half a minute |
+| [refused-logs-take-the-reserve.md](refused-logs-take-the-reserve.md) | Logs that are refused for lack of descriptors take the reserve for a moment |
 | [registrar-without-its-copies.md](registrar-without-its-copies.md) | A registrar that lacks its copies can sign revoked keys that had not yet written |
 | [relay-cannot-tell-a-host-from-thieves.md](relay-cannot-tell-a-host-from-thieves.md) | A crowded relay turns away the largest batch of a host that looks like the thieves |
 | [relays-clocks-slow-repair.md](relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
