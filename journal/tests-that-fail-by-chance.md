@@ -105,3 +105,9 @@ No run failed at the last wait by itself, and the failed run left no dump. So lo
 In that same run, on 6e7cb814 at a load of 250 to 1,200, five more jobs failed by a limit of time, and none was traced.
 `TestAThiefCannotCrowdOutASavedBatchOverManyNewDisks`, `TestAReceiptFromADiskThatWasReplacedSinceDoesNotLoseASavedEntry` and `TestALiarWhoseAnswersNeverFitCannotKeepASwollenEpochFromRepair` each waited in vain for a server to be ready, and passed when run alone.
 `many-hosts.json` left 216,680 entries unsaved, and in the case `fragments` of `TestNoAttackStopsAServerOrTakesItPastItsMemory` a rebuild heard under seven servers.
+
+## A frozen host whose entry is saved after all
+
+`TestAFrozenHostCallsNothingSavedThatIsLost` failed in about one run of ten. It took any early confirmation for a false one, since the host can dial only three holders and three liars.
+But a host also calls through a third site, and it tried that in every run. The test now kills the host at such a confirmation, stops the liars, and demands the entry of a rebuild.
+In 36 runs that happened twice, and both rebuilds returned the entry, so at least four honest servers had it. That the detour brought it there is inferred. Nobody else has checked this change, and it was not run against a host that counts stale receipts.
