@@ -78,7 +78,7 @@ We ran four of them side by side on four cores, at a machine load of 300 to 1,00
 | Test | Failed | What the runs showed |
 |---|---|---|
 | `TestNoAttackStopsAServerOrTakesItPastItsMemory/cluster_file_bombs` | 1 of 4 | The rebuild gave all entries, and was rightly `incomplete`: two honest peers had gone back to `catching-up` four seconds before. With three servers silent they need the attacked one, whose saves took 7 to 13 s in the runs that passed. We infer that it was as late for them. Whether it was starved, or turned them away, is not known. |
-| `TestServersWithMoreCallersThanFilesSurviveAPause` | 1 of 2 | Everything was saved and rebuilt. Without agreement the test also wants an offer of the crowd accepted, and none was, although 198 of its calls were welcomed. The run that passed had only 84. We infer that the starved crowd was welcomed too late, since each of it calls a paused server first. |
+| `TestServersWithMoreCallersThanFilesSurviveAPause` | 1 of 2 | Everything was saved and rebuilt. Without agreement the test also wants an offer of the crowd accepted, and none was, although 198 of its calls were welcomed. The run that passed had only 84. We inferred that the starved crowd was welcomed too late, which was [wrong](#a-crowd-that-was-stored-but-got-no-receipt). |
 | `TestClientsAreConfirmedWithoutCopiesAlthoughSavesAreSlow` | 0 of 8 | Nothing. |
 | `TestFilesMayBeHarmedWhileAllTheBackgroundIsAtWork` | 0 of 8 | Nothing. |
 | `TestAServerSaysThatItHoldsBackARepair` | 0 of 40 | Three epochs can pass the check for room before any is stored. With a pause put between the two, and other sizes of disk, the server came within 0.6 MB of full. A full one says that instead, which would fail the test. We did not get it that far. |
@@ -111,3 +111,12 @@ In that same run, on 6e7cb814 at a load of 250 to 1,200, five more jobs failed b
 `TestAFrozenHostCallsNothingSavedThatIsLost` failed in about one run of ten. It took any early confirmation for a false one, since the host can dial only three holders and three liars.
 But a host also calls through a third site, and it tried that in every run. The test now kills the host at such a confirmation, stops the liars, and demands the entry of a rebuild.
 In 36 runs that happened twice, and both rebuilds returned the entry, so at least four honest servers had it. That the detour brought it there is inferred. Nobody else has checked this change, and it was not run against a host that counts stale receipts.
+
+## A crowd that was stored, but got no receipt
+
+`TestServersWithMoreCallersThanFilesSurviveAPause` then failed a whole run of CI in the same way. A log of each frame that the crowd received showed that it was welcomed in its first three seconds, so our guess had been wrong.
+The check dates from when a server signed for what it had stored itself. Since ea1ec219 it signs only once seven have stored a record, and this crowd writes to four.
+So an offer was accepted only if repair had taken it to three more servers before the attack ended, five seconds after the pause. No promise says that it does.
+
+The test now asks what it first meant: the lab reads the servers' files at the end, and without agreement they must have a batch of the crowd. A checkpoint alone, which could earn a receipt, no longer counts.
+With agreement they must have none, which the test had only said in a comment. Its workload, seed and times are unchanged.

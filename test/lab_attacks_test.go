@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -69,7 +70,8 @@ func TestAttacksOnAllRelaysStopNothing(t *testing.T) {
 	}
 }
 
-// The crowd writes to only four servers. With agreement those vote for its batches, and store none.
+// The crowd writes to only four servers. With agreement those vote for its batches, and store none. Without it they
+// store them, but sign no receipt until repair has reached three more, so only their files show it for certain.
 func TestServersWithMoreCallersThanFilesSurviveAPause(t *testing.T) {
 	t.Parallel()
 	for _, withoutAgreement := range []bool{false, true} {
@@ -79,9 +81,11 @@ func TestServersWithMoreCallersThanFilesSurviveAPause(t *testing.T) {
 				{"at_s": 1, "for_s": 14, "do": "attack", "how": "crowd", "stolen_hosts": 350, "targets": [0, 1, 2, 3], "cores": 1},
 				{"at_s": 4, "for_s": 5, "do": "pause", "servers": [0, 1]}]`, withoutAgreement)))
 			crowd := attackCounts(t, s)["crowd"]
-			wasLetIn := crowd.Accepted > 0 || !withoutAgreement && crowd.Welcomed > 0
-			if s.Saved != s.Offered || s.Rebuilt != s.Saved || !wasLetIn || crowd.Refused == 0 {
-				t.Errorf("want everything saved and rebuilt, and some of the crowd turned away: %+v, %+v", s, crowd)
+			if s.Saved != s.Offered || s.Rebuilt != s.Saved || crowd.Welcomed == 0 || crowd.Refused == 0 {
+				t.Errorf("want everything saved and rebuilt, and some of the crowd let in and some turned away: %+v, %+v", s, crowd)
+			}
+			if isStored := slices.Max(s.StolenStored) > 0; isStored != withoutAgreement {
+				t.Errorf("the servers have stored batches of %v of the crowd", s.StolenStored)
 			}
 		})
 	}

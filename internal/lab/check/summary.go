@@ -31,6 +31,7 @@ type Summary struct {
 	Windows      []Window  `json:"fault_windows"`
 	Faults       int       `json:"faults_caused,omitzero"` // the load can end before one's turn comes
 	Attacks      []Attack  `json:"attacks,omitempty"`
+	StolenStored []int     `json:"stolen_hosts_stored,omitempty"` // by server
 	Probes       []Probe   `json:"probes,omitempty"`
 	LagMillis    float64   `json:"generator_lag_ms"` // it is part of the time to saved
 

@@ -146,9 +146,9 @@ func Ask(ctx context.Context, client *wire.Client, server, host int) (*Held, err
 func CheckFiles(ctx context.Context, cluster trust.ClusterID, folders [disperse.Servers]string, saves Saves, before time.Time, wrong func(error)) (err error) {
 	var stores [disperse.Servers]*store.Store
 	for n, folder := range folders {
-		stores[n], err = store.Open(filepath.Join(folder, "store"), store.Options{Owner: store.OwnerOf(cluster, n)})
+		stores[n], err = open(cluster, n, folder)
 		if err != nil {
-			return fmt.Errorf("server %d: %w", n, err)
+			return err
 		}
 		defer func() { err = errors.Join(err, stores[n].Close()) }()
 	}
@@ -171,6 +171,35 @@ func CheckFiles(ctx context.Context, cluster trust.ClusterID, folders [disperse.
 		})
 	}
 	return group.Wait()
+}
+
+// CountStored returns of how many hosts' first lives a stopped server's files have a batch.
+func CountStored(cluster trust.ClusterID, server int, folder string, hosts []string) (count int, err error) {
+	s, err := open(cluster, server, folder)
+	if err != nil {
+		return 0, err
+	}
+	errFound := errors.New("there is a batch")
+	stopAtBatch := func(b store.Block) error {
+		if b.Checkpoint {
+			return nil
+		}
+		return errFound
+	}
+	for _, host := range hosts {
+		if errors.Is(s.Read(chain.Stream{Host: host, Life: 1}, chain.Everything, chain.Everything, true, stopAtBatch), errFound) {
+			count++
+		}
+	}
+	return count, s.Close()
+}
+
+func open(cluster trust.ClusterID, server int, folder string) (*store.Store, error) {
+	s, err := store.Open(filepath.Join(folder, "store"), store.Options{Owner: store.OwnerOf(cluster, server)})
+	if err != nil {
+		return nil, fmt.Errorf("server %d: %w", server, err)
+	}
+	return s, nil
 }
 
 func read(s *store.Store, host int) (*Held, error) {

@@ -60,6 +60,20 @@ func TestFilesThatLackOrSpoilASavedBatchAreFound(t *testing.T) {
 	}
 }
 
+func TestOnlyAHostWithABatchCountsAsStored(t *testing.T) {
+	world := fixture.New()
+	idle, busy := world.Enroll("idle", 1), world.Enroll("busy", 1)
+	cluster := idle.Enrollment.Cluster
+	folder := folderWith(t, store.OwnerOf(cluster, 4), []store.Record{
+		{Stream: idle.Stream(), Epoch: 1, Received: idle.Now, Checkpoint: idle.Begin()},
+		{Stream: busy.Stream(), Epoch: 1, Received: busy.Now, Checkpoint: busy.Begin()},
+		{Stream: busy.Stream(), Epoch: 1, Received: busy.Now, Share: fixture.ShareOf(busy.Batch(chain.Stop, []byte("an entry")), 4)},
+	})
+	if count, err := CountStored(cluster, 4, folder, []string{"idle", "busy", "unknown"}); count != 1 || err != nil {
+		t.Errorf("counted %d hosts, and ended with %v; want one", count, err)
+	}
+}
+
 func folderWith(t *testing.T, owner store.Owner, records []store.Record) string {
 	folder := t.TempDir()
 	s, err := store.Open(filepath.Join(folder, "store"), store.Options{Owner: owner})

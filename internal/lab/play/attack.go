@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/check"
+	"github.com/shardwitness/shardwitness/internal/lab/holdings"
 	"github.com/shardwitness/shardwitness/internal/lab/workload"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
@@ -23,6 +24,22 @@ func (r *run) stolenHosts() (names []string) {
 		names = append(names, workload.StolenNames(workload.StolenPrefix(i), f.StolenHosts)...)
 	}
 	return names
+}
+
+// countStolenStored notes how far the attackers came. They cannot tell, since no receipt comes before seven servers have stored a batch.
+func (r *run) countStolenStored(folders []string) error {
+	hosts := r.stolenHosts()
+	if len(hosts) == 0 {
+		return nil
+	}
+	for n, folder := range folders {
+		count, err := holdings.CountStored(r.cluster.Trust.ID(), n, folder, hosts)
+		if err != nil {
+			return err
+		}
+		r.stolenStored = append(r.stolenStored, count)
+	}
+	return nil
 }
 
 // attack runs 'swlab attack' for fault i, until its time is over or the load has ended.

@@ -262,6 +262,9 @@ func (r *run) checkHoldings(ctx context.Context, owed time.Time) error {
 	for n := range folders {
 		folders[n] = r.cluster.Data(n)
 	}
+	if err := r.countStolenStored(folders[:]); err != nil {
+		return err
+	}
 	return holdings.CheckFiles(ctx, r.cluster.Trust.ID(), folders, saves, owed, func(err error) {
 		r.result.Violate(check.FalseReady, "all servers said that they were ready, but %v", err)
 	})
