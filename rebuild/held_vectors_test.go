@@ -1,8 +1,10 @@
 package rebuild
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
@@ -11,7 +13,11 @@ const heldVectors = "../testdata/held.json"
 
 func TestTheVectorsOfLoweredCuts(t *testing.T) {
 	if *updateVectors {
-		writeVectors(t, heldVectors, vectorsOfLoweredCuts(t))
+		vectors := slices.Concat(vectorsOfLoweredCuts(t), vectorsOfUncontestedCuts(t), []absenceVector{vectorOfNeighbours(t)})
+		for _, world := range []*fixture.World{fixture.New(), fixture.NewWithoutAgreement()} {
+			vectors = append(vectors, vectorsOfRivalsAtLoweredCuts(t, newScript(world, "web-1"))...)
+		}
+		writeVectors(t, heldVectors, vectors)
 	}
 	checkVectors(t, heldVectors)
 }
@@ -37,6 +43,15 @@ func vectorsOfLoweredCuts(t *testing.T) (vectors []absenceVector) {
 	add("a window that begins with what is kept", lowering(s.cutAt(4), 2, 1), numbers(7, 9), "intact; valid 7-9")
 	add("a hole in the middle", lowering(s.cutAt(4), 3, 2), chain.Whole, "intact; valid 1-6 13-24; expired 7-12")
 	add("the cut of a whole life", lowering(s.CutWhole(), 2, 1), chain.Whole, "intact; valid 7-24; expired 1-6")
+
+	shut := s.without(at(1, 0))
+	shut.beforeGrant = 2
+	unopened := s.forge(t, withLowered(records(t, shut.fold(t, chain.Whole, nil, 4, shut.signedEpochs()).evidence.Bytes()), s.cutAt(4), 2, s.quietHold()))
+	if v := vectorOf(t, "an epoch that does not open", unopened); v.Expect == "malformed" {
+		vectors = append(vectors, v)
+	} else {
+		t.Errorf("%s passes as %+v", v.Name, v.Result)
+	}
 
 	forged := s.cutAt(4)
 	forged.Signature[0]++

@@ -264,6 +264,7 @@ func (s *script) fold(t testing.TB, w chain.Window, receipts []*chain.LastSaved,
 	for _, d := range signedEpochs {
 		d.SavedBefore = s.savedBefore
 		if d.Epoch == s.cutIsLoweredTo {
+			check(t, r.SealedHold(s.quietHold()))
 			check(t, r.LoweredCut(s.cut))
 		}
 		check(t, r.SignedEpoch(d))

@@ -200,8 +200,8 @@ class LoweredCut(Cut):
     """A cut that counts only up to the next dossier, which a legal hold has kept."""
 
     def lower_to(self, d: Dossier) -> None:
-        is_below = d.life == self.life and d.epoch < self.epoch and len(d.branches) == 1
-        require(is_below and d.branches[0].checkpoint.first_seq <= self.first_seq, "a cut is lowered to what is no single chain below it")
+        is_below = d.life == self.life and d.epoch < self.epoch and len(d.branches) == 1 and not d.branches[0].lack
+        require(is_below and d.branches[0].checkpoint.first_seq <= self.first_seq, "a cut is lowered to what is no single chain that opens below it")
         first = d.branches[0]
         self.epoch, self.checkpoint, self.first_seq, self.end_is_unsure = d.epoch, first.hash, first.checkpoint.first_seq, False
 

@@ -1,6 +1,6 @@
 """Who holds a position where agreement does not decide: docs/protocol/unmarked.md, and docs/formats/reports.md."""
 
-from bundle import AWAITED, Branch, Dossier
+from bundle import AWAITED, Branch, Dossier, LoweredCut
 from notation import QUORUM
 
 SUSPENDED = 2**32 - 1  # the epoch of a suspended purge
@@ -44,8 +44,8 @@ class Contests:
     # Rival checkpoints (R21).
 
     def unbeatable(self, d: Dossier) -> bytes | None:
-        """The checkpoint that no receipts of a rival can beat: a cut's (R33), or one that is agreed and has sealed receipts."""
-        if d.epoch == self.kept:
+        """The checkpoint that no receipts of a rival can beat: a signed cut's (R33), or one that is agreed and has sealed receipts."""
+        if d.epoch == self.kept and not isinstance(self.cut, LoweredCut):
             return self.cut.checkpoint
         agreed = [br for br in d.branches if br.checkpoint.marked and not br.lack]
         if len(d.branches) > 1 and len(agreed) == 1 and agreed[0].witnessed is not None:

@@ -42,7 +42,7 @@ class Case:
         self.orders, self.order_versions = [], {}  # the purges, and by enrollment the version of the file that each is from
         self.statements = {}  # by server
         self.cuts = {}  # the highest of each life
-        self.has_sealed_hold: bool = False
+        self.sealed_hold: SealedHold | None = None  # the last
         self.signed_ends = {}  # what those that came before all lives show, by life
         self.disclosures = Disclosures()
         self.latest = 0  # the life of the last dossier
@@ -141,13 +141,15 @@ class Case:
 
     def take_lowered(self, cut: LoweredCut, d: Dossier, life: Life) -> None:
         cut.lower_to(d)
+        if d.epoch == life.epoch + 1:  # no epoch is missing
+            return
         if cut.life not in self.cuts or cut.epoch > self.cuts[cut.life].epoch:
             self.cuts[cut.life] = cut
         life.follow_cut()
 
     def take_statement(self, statement):
         self.statements[statement.server] = statement
-        if self.has_sealed_hold:
+        if self.sealed_hold:
             return
         for held in statement.lives.values():
             if held.cut and not held.cut.is_contested_by(self.brief.cluster) and not self.take_cut(held.cut):
@@ -159,13 +161,15 @@ class Case:
         for item in self.bundle:
             if isinstance(item, LoweredCut):
                 require(item.verifies(self.brief.cluster), "a cut is not signed by the authority")
+                is_contested = item.is_contested_by(self.brief.cluster) or self.sealed_hold and self.sealed_hold.contests(item)
+                require(is_contested, "a cut is lowered that no legal hold contests")
                 to_lower = item
                 continue
             if isinstance(item, Cluster):
                 self.take_orders(item, life)
                 continue
             if isinstance(item, SealedHold):
-                self.has_sealed_hold = True
+                self.sealed_hold = item
                 continue
             if isinstance(item, Remainder):
                 self.disclosures.add_remainder(item)

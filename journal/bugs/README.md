@@ -47,7 +47,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [lost-disk-silences-an-untouched-window.md](lost-disk-silences-an-untouched-window.md) | A server that has lost a disk does not testify for some windows of which that disk had nothing |
 | [lost-end-is-never-settled.md](lost-end-is-never-settled.md) | A life whose end is lost cannot be retired, and one that is all lost leaves a census incomplete |
 | [lost-site-loses-an-outages-entries.md](lost-site-loses-an-outages-entries.md) | The loss of the site with four servers loses all that was saved while another site was down |
-| [lowered-cut-is-not-checked-for-a-hold.md](lowered-cut-is-not-checked-for-a-hold.md) | Evidence can lower a cut that no hold has overtaken |
 | [many-holes-cannot-be-matched.md](many-holes-cannot-be-matched.md) | A stream with more holes than a list has stretches cannot be matched |
 | [memory-beyond-its-bound.md](memory-beyond-its-bound.md) | Thieves or large messages can take a server or an emitter past its memory bound |
 | [near-clock-error-is-no-finding.md](near-clock-error-is-no-finding.md) | A clock that is wrong by under two minutes can have no finding |
@@ -392,6 +391,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [lost-disk-stops-a-crashed-host.md](lost-disk-stops-a-crashed-host.md) | One lost disk stops a crashed host |
 | [lost-vote-returns-at-a-start.md](lost-vote-returns-at-a-start.md) | A vote for another enrollment came back at a start |
 | [loud-hosts-alarm-waits-for-a-slow-spare.md](loud-hosts-alarm-waits-for-a-slow-spare.md) | A loud host's alarm waits for a slow spare |
+| [lowered-cut-is-not-checked-for-a-hold.md](lowered-cut-is-not-checked-for-a-hold.md) | Evidence could lower a cut that no hold had overtaken |
 | [maintenance-page-is-damage.md](maintenance-page-is-damage.md) | A proxy's maintenance page is taken for a damaged object |
 | [many-grants-take-memory.md](many-grants-take-memory.md) | Many stolen grants could take a server past its memory limit |
 | [many-thieves-behind-a-relay.md](many-thieves-behind-a-relay.md) | Many stolen hosts behind one relay can slow its other hosts |

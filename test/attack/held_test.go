@@ -188,6 +188,32 @@ func testARebuildReadsWhatIsOnHoldBetweenTwoCuts(t *testing.T, s *site) {
 	}
 }
 
+// Promise 47. The evidence has to show the quiet hold, since no cluster file contests the cut.
+func TestARebuildReadsWhatIsOnAQuietHoldBetweenTwoCuts(t *testing.T) {
+	onBothKindsOfSite(t, func(t *testing.T, s *site) {
+		h := s.host("held").fiveEpochs(t)
+		s.placeQuietHold(t, everyone)
+		erased := rewriting(func(e *hostile.Epoch) {
+			if e.Number < 3 {
+				e.Drop(chain.Everything)
+			}
+		})
+		cut := h.CutAt(h.at(5, 0).checkpoint)
+		erased.Cut = showCut(cut).Cut
+		onlyInAnswers := *erased
+		onlyInAnswers.Statement = func(statement *chain.Statement) {
+			for i := range statement.Lives {
+				statement.Lives[i].Cut = nil
+			}
+		}
+		for _, story := range []*hostile.Story{erased, &onlyInAnswers} {
+			o := s.investigator(t).hears(everyone, story).rebuild(t, whole(h))
+			o.is(t, "intact; valid 41-100")
+			o.hasExpired(t, "1-40")
+		}
+	})
+}
+
 // Only three honest servers have kept the epochs, so the liars decide how much can be proven.
 func TestLiarsAddNoFindingBelowAContestedCut(t *testing.T) {
 	onBothKindsOfSite(t, testLiarsAddNoFindingBelowAContestedCut)

@@ -67,13 +67,31 @@ func (s *shownCuts) sealedHoldAgainst(statement *chain.Statement) *expiry.Sealed
 	defer s.mu.Unlock()
 	for _, life := range statement.Lives {
 		cut := life.Cut
-		if cut == nil || cut.Epoch <= s.cuts.Of(cut.Life).FirstKept() || cut.IsContestedBy(s.cluster) {
+		if cut == nil || cut.Epoch <= s.cuts.Of(cut.Life).FirstKept() {
 			continue
 		}
-		for _, hold := range s.sealed {
-			if (expiry.SealedHolds{hold}).ContestCut(cut) {
-				return hold
-			}
+		if hold := s.findSealedHold(cut); hold != nil {
+			return hold
+		}
+	}
+	return nil
+}
+
+// sealedHoldAgainstCut returns a sealed hold if only such holds contest a cut, and otherwise nil.
+func (s *shownCuts) sealedHoldAgainstCut(cut *trust.Cut) *expiry.SealedHold {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.findSealedHold(cut)
+}
+
+// findSealedHold is sealedHoldAgainstCut for a caller that holds s.mu.
+func (s *shownCuts) findSealedHold(cut *trust.Cut) *expiry.SealedHold {
+	if cut.IsContestedBy(s.cluster) {
+		return nil
+	}
+	for _, hold := range s.sealed {
+		if (expiry.SealedHolds{hold}).ContestCut(cut) {
+			return hold
 		}
 	}
 	return nil

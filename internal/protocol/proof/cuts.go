@@ -43,15 +43,16 @@ func (s *Cuts) Add(cut *trust.Cut) error {
 
 // CanLower reports whether a cut may count only up to an epoch below it. That expires nothing which the cut itself would keep.
 func CanLower(cut *trust.Cut, to *SignedEpoch) bool {
-	return to.Life == cut.Life && to.Epoch < cut.Epoch && len(to.Branches) == 1 && to.Branches[0].Checkpoint.FirstSeq <= cut.FirstSeq
+	isSingleAndBelow := to.Life == cut.Life && to.Epoch < cut.Epoch && len(to.Branches) == 1
+	return isSingleAndBelow && to.Branches[0].Lack == None && to.Branches[0].Checkpoint.FirstSeq <= cut.FirstSeq
 }
 
+// IsLowered reports whether a cut that Cuts has kept comes from AddLowered. The authority has then not named its checkpoint.
+func IsLowered(kept *trust.Cut) bool { return kept.Signature == trust.Signature{} }
+
 // AddLowered lets a cut count only up to an epoch, since a legal hold has overtaken it. The caller has checked its
-// signature. What is kept for it names that epoch's checkpoint, and so has no signature.
-func (s *Cuts) AddLowered(signed *trust.Cut, to *SignedEpoch) error {
-	if !CanLower(signed, to) {
-		return fmt.Errorf("epoch %d of life %d is no single chain below the cut that is lowered to it", to.Epoch, to.Life)
-	}
+// signature, and CanLower. What is kept for it names that epoch's checkpoint, and so has no signature.
+func (s *Cuts) AddLowered(signed *trust.Cut, to *SignedEpoch) {
 	if to.Epoch > s.highest[to.Life].FirstKept() {
 		first := to.Branches[0]
 		lowered := *signed
@@ -59,7 +60,6 @@ func (s *Cuts) AddLowered(signed *trust.Cut, to *SignedEpoch) error {
 		lowered.EndIsUnsure, lowered.Signature = false, trust.Signature{}
 		s.highest[to.Life] = &lowered
 	}
-	return nil
 }
 
 // AddFrom adds the cuts of a statement, up to the first that is forged. No honest

@@ -15,6 +15,6 @@ func (f *Fold) SealedHold(hold *expiry.SealedHold) error {
 	if err := hold.Verify(f.params.Cluster); err != nil {
 		return err
 	}
-	f.hasSealedHold = true
+	f.sealedHold = hold
 	return nil
 }

@@ -89,11 +89,11 @@ func (l *lifeFold) savedCheckpoints(e *proof.SignedEpoch) map[chain.Hash]bool {
 
 // unbeatable returns the checkpoint of e that no receipts of a rival can beat, if there is one.
 //
-// That is one which a cut names, since seven servers have said that they hold it and no rival (R33).
+// That is one which a signed cut names, since seven servers have said that they hold it and no rival (R33).
 // Or else it is one which is agreed and has sealed receipts. To be agreed would be enough with three
 // faults. With the receipts, a thief needs seven servers and not four to displace what opens.
 func (l *lifeFold) unbeatable(e *proof.SignedEpoch) (winner chain.Hash, isSettled bool) {
-	if e.Epoch == l.cut.FirstKept() {
+	if e.Epoch == l.cut.FirstKept() && !proof.IsLowered(l.cut) {
 		return l.cut.Checkpoint, true
 	}
 	agreed := e.AgreedBranch()
