@@ -120,3 +120,4 @@ So an offer was accepted only if repair had taken it to three more servers befor
 
 The test now asks what it first meant: the lab reads the servers' files at the end, and without agreement they must have a batch of the crowd. A checkpoint alone, which could earn a receipt, no longer counts.
 With agreement they must have none, which the test had only said in a comment. Its workload, seed and times are unchanged.
+With four runs at once on eight cores it passed 32 of 32, and the first server always had batches of 49 or 50 of the crowd. In six of those runs no offer was accepted, so the old check would have failed.
