@@ -623,6 +623,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [search-keeps-an-earlier-releases-result.md](search-keeps-an-earlier-releases-result.md) | A search kept an earlier release's false "covered in full" |
 | [search-knows-only-ascii-words.md](search-knows-only-ascii-words.md) | The advised `\b` did not find a word that begins or ends beyond ASCII |
 | [search-misses-a-long-backlog.md](search-misses-a-long-backlog.md) | A search exited with 0 although a line of its window was stored behind a long backlog |
+| [search-misses-a-step-back.md](search-misses-a-step-back.md) | A search without an end called a host covered whose clock had just been put back |
 | [search-misses-an-escaped-message.md](search-misses-an-escaped-message.md) | A search missed what grep finds in the message as it was logged |
 | [search-misses-bytes-value.md](search-misses-bytes-value.md) | `search` missed `bytes_value` in OTLP's JSON |
 | [search-misses-escapes-in-other-forms.md](search-misses-escapes-in-other-forms.md) | A search missed escaped text in rsyslog's files, and in JSON that is no object |
@@ -633,6 +634,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [search-withholds-after-a-fast-clock.md](search-withholds-after-a-fast-clock.md) | A search without an end withheld matches after a clock that was ahead |
 | [second-copy-keeps-a-drain-from-ending.md](second-copy-keeps-a-drain-from-ending.md) | A second copy of an object, or an empty one, keeps a drain from ending |
 | [second-path-spoils-moves.md](second-path-spoils-moves.md) | With two paths to one disk, every long move to it fails |
+| [second-reading-skips-a-stray.md](second-reading-skips-a-stray.md) | A search's second reading skipped a stray that lay among proven entries |
 | [second-start-forgets-an-absence.md](second-start-forgets-an-absence.md) | After a second start without their disks, servers agree on a rival |
 | [second-stop-hides-a-backlog.md](second-stop-hides-a-backlog.md) | A second stop hid the backlog of the first from `search --until` |
 | [segment-put-back.md](segment-put-back.md) | A segment that is put back leaves the ledger stale, and a rival gets a receipt |

@@ -8,6 +8,6 @@ Fixed.
 
 **Cause.** [The second reading](search-withholds-after-a-fast-clock.md) passed over every number up to the last that the first had given. But the first had left out those that claim a time after its end.
 
-**Fix.** The second reading passes over an entry only if the first has given it: its number is that low, and it claims no time after that end. Such hits follow the others, out of their order.
+**Fix.** The second reading now [replaces the first](second-reading-skips-a-stray.md). We had first let it pass over an entry if its number was that low and it claimed no time after that end, which was not enough.
 
 **Test.** `TestSearchSinceSomeTimeGivesWhatAFastClockHasDatedBeforeThat` in `test`. Two earlier drafts passed without the fix: the first jump has to be in an earlier run, and the host has to write on after the second.

@@ -8,7 +8,7 @@ A search with only `--since` lacked 495 saved matches, of which 366 had the righ
 **Cause.** Such a search chooses an end of its own, so that running hosts can be proven. R23 then withheld what came back before that end, once an entry had passed it.
 And what claimed a time of over 90 s from now was not read at all.
 
-**Fix.** The chosen end bounds only the verdict. The reading after it has no end. If the first reading has met strays, the second begins at the window's start again, and passes over what the first has given.
+**Fix.** The chosen end bounds only the verdict. The reading after it has no end. If the first reading has met strays, the second begins at the window's start again, and [replaces it](second-reading-skips-a-stray.md).
 So the hits are those of `rebuild --since`. Only a host with strays is read twice, and it is still `open`.
 
 **Test.** `TestSearchSinceSomeTimeGivesAllThatFollowsAFastClock` in `test`.

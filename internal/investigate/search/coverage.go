@@ -146,6 +146,14 @@ func (h *hostResult) judgeFurther(report *rebuild.Report) {
 	}
 }
 
+// doubtClock takes the report of what follows an end that the search itself has chosen. What a wrong
+// clock has sealed there belongs to the window that was asked for, and may claim a time before it.
+func (h *hostResult) doubtClock(further *rebuild.Report) {
+	h.addSpots(further, further.Findings, func(kind rebuild.Kind) bool { return kind == rebuild.Clock })
+	h.Verdict = h.Verdict.Worse(rebuild.Open)
+	h.IsFinal = false
+}
+
 // judgeNewcomer takes the report of what follows an end that the search itself has chosen. A host that
 // began only then did exist in the window that was asked for, and counts like one that began just before.
 func (h *hostResult) judgeNewcomer(further *rebuild.Report, o *order) {

@@ -270,6 +270,53 @@ func TestAHostThatBeganAfterTheChosenEndIsNotCalledAbsent(t *testing.T) {
 	}
 }
 
+// The third entry was sealed after the chosen end, by a clock that had been put back. Only a reading without that end gives it.
+func TestAClockThatIsPutBackAfterTheChosenEndLeavesItsHostOpen(t *testing.T) {
+	first, second, third := entryAt(1, time.Minute, "x"), entryAt(2, 2*time.Hour, "x"), entryAt(3, 2*time.Minute, "x")
+	backwards := rebuild.Report{Verdict: rebuild.Open, Findings: []rebuild.Finding{{Kind: rebuild.Clock, Life: 1, First: 3}}}
+	o := order{Since: began, Until: began.Add(time.Hour), QuietestHost: "h"}
+	outcome := play(t, t.TempDir(), o, script{answers: []answer{
+		{entries: []rebuild.Entry{first}},
+		{entries: []rebuild.Entry{second}, report: backwards},
+		{entries: []rebuild.Entry{first, second, third}, report: backwards},
+	}})
+	expectHits(t, outcome, 1, 2, 3)
+	if got := outcome.Report; got.Verdict != rebuild.Open || len(got.BlindSpots) != 1 || got.BlindSpots[0].Kind != rebuild.Clock {
+		t.Errorf("the report is %+v", got)
+	}
+}
+
+func TestAPauseAfterTheChosenEndLeavesItsHostIntact(t *testing.T) {
+	paused := rebuild.Report{Verdict: rebuild.Open, Findings: []rebuild.Finding{{Kind: rebuild.Clock, Cause: rebuild.MaybePaused}}}
+	o := order{Since: began, Until: began.Add(time.Hour), QuietestHost: "h"}
+	if got := play(t, t.TempDir(), o, script{answers: []answer{{}, {report: paused}}}).Report; got.Verdict != rebuild.Intact {
+		t.Errorf("the report is %+v", got)
+	}
+}
+
+// The window has withheld the second entry, and has given a later one.
+func TestAStrayOfTheChosenEndIsAHitWhereverItLies(t *testing.T) {
+	first, stray, third := entryAt(1, time.Minute, "x"), entryAt(2, 2*time.Minute, "x"), entryAt(3, 3*time.Minute, "x")
+	window := rebuild.Report{Verdict: rebuild.Open, Withheld: 1, Lives: []rebuild.Life{{Life: 1, Proven: []rebuild.Stretch{{First: 1, Last: 1}, {First: 3, Last: 3}}}}}
+	o := order{Since: began, Until: began.Add(time.Hour), QuietestHost: "h"}
+	expectHits(t, play(t, t.TempDir(), o, script{answers: []answer{
+		{entries: []rebuild.Entry{first, third}, report: window},
+		{entries: []rebuild.Entry{first, stray, third}},
+	}}), 1, 2, 3)
+}
+
+func expectHits(t *testing.T, outcome *Outcome, want ...uint64) {
+	t.Helper()
+	var got []uint64
+	check(t, outcome.Each(t.Context(), t.TempDir(), func(hit *Hit) error {
+		got = append(got, hit.Seq)
+		return nil
+	}))
+	if count := uint64(len(want)); !slices.Equal(got, want) || outcome.Report.Hits != count || outcome.Report.Entries != count {
+		t.Errorf("the hits are %v, want %v; the report is %+v", got, want, outcome.Report)
+	}
+}
+
 func TestABlindSpotNeverEndsBeforeItBegins(t *testing.T) {
 	report := &rebuild.Report{Since: time.Unix(100, 0), Until: time.Unix(200, 0)}
 	spot := spotOf(rebuild.Finding{Kind: rebuild.Unavailable, Time: time.Unix(269, 0)}, report)

@@ -103,12 +103,13 @@ func (f *hitsFile) finish() (exists bool, err error) {
 	return true, cmp.Or(f.out.Flush(), f.file.Close())
 }
 
-// discard removes the file, unless it has been renamed.
+// discard removes the file, unless it has been renamed. The next hit would begin a new one.
 func (f *hitsFile) discard() {
 	if f.file != nil {
 		f.file.Close()
 		os.Remove(f.path)
 	}
+	f.file, f.sum = nil, 0
 }
 
 func sumOf(path string, key scratchKey) (uint32, error) {

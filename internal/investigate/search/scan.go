@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/shardwitness/shardwitness/rebuild"
 )
@@ -21,10 +20,6 @@ type scanner struct {
 	nextSeq  uint64
 	before   []rebuild.Entry // not written, and copied in case a hit follows
 	stillDue int             // how many entries after the last hit are yet to be written
-
-	// An earlier reading of the same window has brought the entries up to these numbers, by life, that claim no time after takenUntil.
-	takenThrough map[uint32]uint64
-	takenUntil   time.Time
 
 	source       string
 	wantedSource bool
@@ -43,21 +38,16 @@ func (r *room) take(data []byte) bool {
 
 func (r *room) giveBack(data []byte) { r.taken.Add(-int64(len(data))) }
 
-// beginAgainAfter prepares for a reading that repeats all that a report's reading has brought.
-func (s *scanner) beginAgainAfter(report *rebuild.Report, until time.Time) {
-	s.result.MatchesApart = 0
-	s.takenThrough, s.takenUntil = map[uint32]uint64{}, until
-	for _, life := range report.Lives {
-		for _, stretch := range life.Proven {
-			s.takenThrough[life.Life] = stretch.Last
-		}
-	}
+// beginAgain forgets all that has been taken, for a reading that brings it again.
+func (s *scanner) beginAgain() {
+	s.forgetContext()
+	s.hits.discard()
+	r := s.result
+	r.Entries, r.Searched, r.Hits, r.MatchesApart, r.ContextLeftOut = 0, 0, 0, 0, 0
+	r.Seen, r.sending = span{}, span{}
 }
 
 func (s *scanner) take(e rebuild.Entry) error {
-	if e.Seq <= s.takenThrough[e.Life] && !e.Time.After(s.takenUntil) {
-		return nil
-	}
 	if e.Life != s.life || e.Seq != s.nextSeq {
 		s.forgetContext() // what lies beyond a hole is no neighbour
 	}

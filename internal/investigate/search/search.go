@@ -198,46 +198,76 @@ func (r *run) searchHost(ctx context.Context, host string, hits *hitsFile) (*hos
 		report.Findings = slices.DeleteFunc(report.Findings, fleet.SaysOnlyGone)
 	}
 	result.judge(report, o)
-	hasSenders, hasFiles := mayHaveSenders(report), mayHaveFiles(report)
-	backAt := lastReturn(report)
 
-	request.Since, request.Until = o.Until.Add(time.Microsecond), result.readsOnUntil(o)
 	if o.hasChosenItsEnd() {
-		request.Until = time.Time{}
+		err = r.readToTheEnd(ctx, request, report, scanner)
+	} else {
+		err = r.readBacklog(ctx, request, report, scanner)
 	}
-	if o.hasChosenItsEnd() && report.Withheld > 0 {
-		// Only our own end has made strays of these (R23). They are valid in the window that was asked for.
+	if errors.Is(err, rebuild.ErrUnknownHost) { // too few servers had answered to say so before
+		result.addDoubt(rebuild.OpenEnd, fleet.SayNeverWrote, o)
+	} else if err != nil {
+		return nil, err
+	}
+	result.conclude(o)
+	return result, nil
+}
+
+// readToTheEnd follows the reading of a window whose end the search has chosen. Afterwards the hits are those of a rebuild without that end.
+//
+// The end divides a stream in two only while its clock is right (R23). Otherwise what was asked for is read again, in one piece.
+func (r *run) readToTheEnd(ctx context.Context, request rebuild.Request, window *rebuild.Report, scanner *scanner) (err error) {
+	o, result := &r.folder.order, scanner.result
+	request.Since, request.Until = o.Until.Add(time.Microsecond), time.Time{}
+	var further *rebuild.Report
+	if window.Withheld == 0 {
+		if further, err = r.investigator.Rebuild(ctx, request, scanner.take); err != nil {
+			return err
+		}
+	}
+	last := further
+	isWrongFurtherOn := further != nil && further.ShowsAWrongClock()
+	if window.Withheld > 0 || isWrongFurtherOn {
+		scanner.beginAgain()
 		request.Since = o.Since
-		scanner.beginAgainAfter(report, o.Until)
+		if last, err = r.investigator.Rebuild(ctx, request, scanner.take); err != nil {
+			return err
+		}
 	}
-	for readsOn := o.hasChosenItsEnd() || request.Until.After(o.Until); readsOn; {
-		report, err := r.investigator.Rebuild(ctx, request, scanner.take)
-		if errors.Is(err, rebuild.ErrUnknownHost) { // too few servers had answered to say so before
-			result.addDoubt(rebuild.OpenEnd, fleet.SayNeverWrote, o)
-			break
-		}
+	result.judgeNewcomer(last, o)
+	result.judgeFurther(last)
+	if isWrongFurtherOn {
+		result.doubtClock(further)
+	}
+	return nil
+}
+
+// readBacklog follows the reading of any other window, and goes on for as long as the host may have sealed what was logged in it.
+func (r *run) readBacklog(ctx context.Context, request rebuild.Request, window *rebuild.Report, scanner *scanner) error {
+	o, result := &r.folder.order, scanner.result
+	backAt := lastReturn(window)
+	request.Since, request.Until = o.Until.Add(time.Microsecond), result.readsOnUntil(o)
+	for readsOn := request.Until.After(o.Until); readsOn; {
+		further, err := r.investigator.Rebuild(ctx, request, scanner.take)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if o.hasChosenItsEnd() {
-			result.judgeNewcomer(report, o)
-		} else if hasFiles {
-			backAt = result.prolongBacklog(backAt, report, o)
+		if mayHaveFiles(window) {
+			backAt = result.prolongBacklog(backAt, further, o)
 		}
-		result.judgeFurther(report)
-		readsOn = o.wasAskedToEnd() && result.readsOnUntil(o).After(request.Until) && request.Until.Before(report.Rebuilt)
+		result.judgeFurther(further)
+		readsOn = o.wasAskedToEnd() && result.readsOnUntil(o).After(request.Until) && request.Until.Before(further.Rebuilt)
 		if readsOn {
 			request.Since, request.Until = request.Until.Add(time.Microsecond), result.readsOnUntil(o)
 		}
 	}
-	if readUntil := later(o.Until, request.Until); o.wasAskedToEnd() && readUntil.Before(report.Rebuilt) {
-		result.doubtBacklogs(readUntil)
-		if hasSenders && len(result.Backlogs) > 0 && result.Verdict == rebuild.Intact {
-			if err := scanner.lookForLateMatch(ctx, r.investigator, readUntil); err != nil {
-				return nil, err
-			}
-		}
+	readUntil := later(o.Until, request.Until)
+	if !o.wasAskedToEnd() || !readUntil.Before(window.Rebuilt) {
+		return nil
 	}
-	result.conclude(o)
-	return result, nil
+	result.doubtBacklogs(readUntil)
+	if mayHaveSenders(window) && len(result.Backlogs) > 0 && result.Verdict == rebuild.Intact {
+		return scanner.lookForLateMatch(ctx, r.investigator, readUntil)
+	}
+	return nil
 }

@@ -56,8 +56,7 @@ func (r *Report) Reservations() []Reservation {
 	if r.Count(Refused) > 0 {
 		add(Refused, "the host refused entries")
 	}
-	isOfAWrongClock := func(f Finding) bool { return f.Kind == Clock && f.Cause != MaybePaused }
-	if r.Omitted[Clock] > 0 || slices.ContainsFunc(r.Findings, isOfAWrongClock) {
+	if r.ShowsAWrongClock() {
 		add(Clock, "the host's clock looks wrong")
 	} else if r.Count(Clock) > 0 {
 		add(Clock, "the host's clock was put ahead or its machine was paused")
@@ -72,6 +71,12 @@ func (r *Report) Reservations() []Reservation {
 // may be open, like that of any running host, although entries are known to be missing.
 func (r *Report) AwaitsItsHost() bool {
 	return slices.ContainsFunc(r.Findings, Finding.MayBeOnItsWay)
+}
+
+// ShowsAWrongClock reports whether r has a finding about the host's clock that no pause of its machine can explain.
+func (r *Report) ShowsAWrongClock() bool {
+	isOfAWrongClock := func(f Finding) bool { return f.Kind == Clock && f.Cause != MaybePaused }
+	return r.Omitted[Clock] > 0 || slices.ContainsFunc(r.Findings, isOfAWrongClock)
 }
 
 // Count returns how many findings of a kind r has, those that did not fit included.
