@@ -32,10 +32,29 @@ But a protocol can choose which word that is, so the first case can be narrowed 
 
 So every cluster would pay in plain use, for a case in which `publish` has failed with NOT IN FORCE and the older orders are published all the same.
 
-**What is left to try.** Servers could keep unerased epochs for a hold without serving them again, until the authority names the held lives. That would end the second cost, and is another design for holds.
-They could also demand a clearance only while some peer's disk is newer than the cut. That would cover lost disks, but neither liars nor old images.
+**A second attempt, for lost disks.** A server erased only on a clearance while its own disk or a peer's was newer than the order. Each data folder noted when it was made, and each ping asked for that date.
+A cut does not say when it was signed, so we took the earliest possible time: its date plus the retention. That came to 83 lines in nine files, with a new file on disk and a new question among peers.
+A liar that claims a new disk costs no more than a server that is away. We took this out too.
+
+| On a simulated clock, with all ten up | Without it | With it |
+|---|---|---|
+| Held records that are erased, after the hold's three disks were replaced | 4 of 4 | 0 of 4 |
+| Servers that wait for an old cut and purge, which all had erased, once one disk is replaced | 0 | 1 |
+| Servers that wait for that purge after all have restarted | 0 | 10 |
+| The same, after a clearance and another restart | 0 | 10 |
+
+- A purge stays in the cluster file, and a server forgets at each start that it may erase for it. So one new disk makes all ten wait again after every restart, for good.
+- A cut with an early date counts as signed early, and a first disk counts as a new one. `TestAHeldLifeStaysListedHoweverOldItsCutIs` failed, since such a cut did not erase with all ten up.
+- `TestTheRunbookForExpiry` failed: servers were still waiting after a round with all ten up, and a later `expire publish` exited with 0 instead of 3.
+- `TestACutThatComesDuringCatchingUpEarnsARivalNoReceipt` failed too, but its scripted peers do not answer the new question. We stopped there, and did not run the simulator or the attack tests.
+
+The marked test dates its cut today, which no authority would, so this attempt does not change its result. The numbers are from a copy whose cut is a retention old.
+
+**What is left to try.** Servers could keep unerased epochs for a hold without serving them again, until the authority names the held lives. That would end the second cost of the first attempt, and is another design for holds.
+For lost disks, a server that has been refilled could say so to its peers until it has had one clearance, and ask for that at the next expiry. That needs no dates, and the wait would end for good.
+But it has to tell a replaced disk from a first one, and a purge soon after it would need a second visit to the authority. It would cover neither liars nor old images.
 
 **Checked by** an independent tester, by reading. The pairs for liars, an older clearance and a restored authority are sound, given that room must be freed while three servers stay away.
-The first row alone is no proof, so lost disks have a fix left to try: the clearance while a peer's disk is newer than the order. In a week without a new disk, that has none of the three costs.
+The first row alone is no proof, so lost disks still have a fix left to try.
 
 **A wrong proof.** We had first held that no fix is possible at all. An independent tester showed that this is so only if the authority's disk is put back too, and that we had overstated the cost of a clearance, which rides in the next week's files.
