@@ -90,12 +90,16 @@ func TestAFrozenHostCallsNothingSavedThatIsLost(t *testing.T) {
 		waiting, cancel := context.WithTimeout(w.ctx, 5*time.Second)
 		defer cancel()
 		if _, err := h.Wait(waiting, mark); err == nil {
-			// That is right only if a detour has taken it to more servers, so the host gets no further chance.
-			t.Log("the entry is called saved while four servers are cut off")
-		} else {
-			network.reach(cluster.All()...)
-			must(h.Wait(w.ctx, mark))(t)
+			// Detours can reach the four that are cut off. The liars tell their peers of no store, so R41 needs all four.
+			t.Log("the entry is called saved early, so the four that are cut off must give it back by themselves")
+			e.Kill()
+			w.stop(1, 2, 3, 4, 5, 6)
+			w.expect("a", rebuild.Incomplete, want)
+			return
 		}
+
+		network.reach(cluster.All()...)
+		must(h.Wait(w.ctx, mark))(t)
 		e.Kill()
 		w.stop(4, 5, 6)
 		w.expect("a", rebuild.Open, want)
