@@ -65,6 +65,9 @@ The changes to the tests of hidden entries, holds, near clocks and stops, and to
 From 73d2b7d9 and 93b3c97c, the upgrade under load was whole. The stopped one **failed in its setup** eight times, as told above: twice for the missing cut, and six times at the wait.
 A copy of the check that gives the flag, and waits for `ready` instead, then found both stopped clusters whole at 32cdc294.
 
+A review found the check as strict with those two changes. Both are in its setup, on the old programs, and no judgment of the new ones changed. It still asserts that something was cut.
+The wait demands less than it did, but a server that lacked a batch could only make the reading from four fail, never pass. The stopped clusters of 93b3c97c and 4896868c were whole at 871cfe6c, in one run each.
+
 ## Fuzzers
 
 48 fuzzers are in packages that have changed since 93b3c97c, or read the store's frames. 37 of them passed a million inputs, and none failed: 32 at a872fddb, and five at 6e7cb814.

@@ -109,8 +109,22 @@ In that same run, on 6e7cb814 at a load of 250 to 1,200, five more jobs failed b
 ## A frozen host whose entry is saved after all
 
 `TestAFrozenHostCallsNothingSavedThatIsLost` failed in about one run of ten. It took any early confirmation for a false one, since the host can dial only three holders and three liars.
-But a host also calls through a third site, and it tried that in every run. The test now kills the host at such a confirmation, stops the liars, and demands the entry of a rebuild.
-In 36 runs that happened twice, and both rebuilds returned the entry, so at least four honest servers had it. That the detour brought it there is inferred. Nobody else has checked this change, and it was not run against a host that counts stale receipts.
+But a host also calls through other servers, and a review traced each detour, store and receipt. The product is not at fault.
+
+Detours nearly always reach some of servers 7 to 9, but with the three holders those are one vote short of seven. Server 0 shares the holders' site, so it gets a detour only if its call fails
+while the host is connected to a liar and to no holder yet. Random pauses between calls decide that. In the one early confirmation of 30 traced runs, and in no other, a detour reached server 0.
+All four that were cut off then stored the batch and signed, after the thaw. No receipt from the lost disk was counted: it had given none.
+
+The first replacement killed the host at an early confirmation, stopped the liars, and demanded the entry of a rebuild. That shows only four holders, and R41 asks for seven.
+Now it stops the three old holders too, so the four that were cut off must give the entry back by themselves. A run without an early confirmation is judged as it always was.
+
+| Version | Caught `secured-alone`, which is the original bug | Without a planted bug |
+|---|---|---|
+| Any early confirmation fails | 20 of 20 | Failed about one run of ten. |
+| A rebuild from seven | 20 of 20 | Passed 36 of 36. |
+| A rebuild from the four | 20 of 20 | Passed 30 of 30, 30 of 30 under `scripts/race`, and 5 of 5 with the detour forced. Five of the 60 were early. |
+
+A plain `go test -race` of it once crashed in Go's runtime. Ten servers on one fake clock are the setting of [the detector's known crash](bugs/race-detector-crashes.md), which `scripts/race` avoids. We did not have that crash's trace to compare.
 
 ## A crowd that was stored, but got no receipt
 

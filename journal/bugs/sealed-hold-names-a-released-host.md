@@ -16,3 +16,5 @@ Fixed.
 **Cost.** While any quiet hold stands, a file with a new release goes out only once seven servers have `sealed-holds`. A hold that was sealed before this fix keeps what it has named.
 
 **Tests.** `TestASealedHoldPrecedesEveryRelease` in `internal/authority`, and `quiet-hold-after-a-public-one.txtar` in `test/operator`.
+That script had demanded the leak, and a review found it rightly reversed, but weaker in two places. Any other error passed for a file that was sent, and an earlier release hid whether that of the same hosts holds a file back.
+It demands both again, and fails if either `hold` or `release` ties nothing.

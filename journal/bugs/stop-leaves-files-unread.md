@@ -18,6 +18,8 @@ A log that cannot be opened keeps its finding and exit code 0.
 **Cost.** A stop takes about 0.1 s longer, and up to five seconds with a backlog. What is read meanwhile has to be saved too. A restart in a long backlog has a finding, and systemd logs a failure.
 
 **What went wrong.** At first the stop logged its warning before it ended the inputs, and so hung if the log did. `TestAStopLeavesAnInputThatIsStuckBehind` showed that.
+Now a quick exit could overtake the warning, but not the note or the exit code, which are set before. A review found that this cannot fail the test that awaits the warning, since its emitter cannot exit until the test has seen that and started the servers.
+It passed with the warning put off by 20 s, and failed without the note.
 
 **Test.** `TestAStopSealsWhatTheInputsHadAtTheSignal`, `TestAStopSealsWhatTheJournalHadAtTheSignal` and `TestAStopThatLeavesALogUnreadIsNoConfirmation`.
 
