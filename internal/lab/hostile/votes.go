@@ -80,10 +80,16 @@ func (s *session) voteLie(story *Story) VoteLie {
 	return story.Votes(s.front.server.Cluster().IndexOf(s.caller.Key))
 }
 
+func (s *Story) knowsNoEchoes() bool { return s != nil && s.KnowsNoEchoes }
+
 // serveLink joins a peer that listens for echoes to the real server, until either hangs up.
 // The story is looked up for each frame, since a link outlasts many stories.
 func (s *session) serveLink(listen wire.Frame) error {
-	if s.story("").manner(wire.KindListen) == HangUp {
+	story := s.story("")
+	if story.knowsNoEchoes() { // The real server must not see the call, or it would call back at once.
+		return s.conn.Send(&wire.Error{Code: wire.CodeInvalid})
+	}
+	if story.manner(wire.KindListen) == HangUp {
 		return nil
 	}
 	inner, _, err := s.dial()
@@ -100,7 +106,7 @@ func (s *session) serveLink(listen wire.Frame) error {
 			return err
 		}
 		story := s.story("")
-		if story != nil && story.KnowsNoEchoes {
+		if story.knowsNoEchoes() {
 			return s.conn.Send(&wire.Error{Code: wire.CodeInvalid})
 		}
 		manner := story.manner(wire.KindListen)
