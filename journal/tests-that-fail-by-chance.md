@@ -135,3 +135,14 @@ So an offer was accepted only if repair had taken it to three more servers befor
 The test now asks what it first meant: the lab reads the servers' files at the end, and without agreement they must have a batch of the crowd. A checkpoint alone, which could earn a receipt, no longer counts.
 With agreement they must have none, which the test had only said in a comment. Its workload, seed and times are unchanged.
 With four runs at once on eight cores it passed 32 of 32, and the first server always had batches of 49 or 50 of the crowd. In six of those runs no offer was accepted, so the old check would have failed.
+A review found the new check as strict in intent, and ran it on one core, where the old one would have failed. It planted no bug.
+
+## A stand-in that made its servers call each other without rest
+
+`TestAReceiptFromADiskThatWasReplacedSinceDoesNotLoseASavedEntry` gave up once more, on eight busy cores. A new disk's probation takes 27 s, and begins again after each pause of two seconds, so we infer that two pauses outlasted the test's minute.
+A profile showed that the test starved itself. Its stand-in for an earlier release passed each echo link on to the real server before it refused it. That server took the call for a start and called back, so all 90 links made twenty handshakes a second.
+
+The stand-in now refuses first, as e74b3cf8 does, which took a run from about 250 processor seconds to 24. The test also runs on a fake clock now, with the same steps and limits, and passed 30 of 30.
+
+With the planted bug `stale-receipt-counted`, the three cases of the relay's test still fail. This test passes, both before and after the change, [although it once failed](bugs/stale-receipt-tests-are-blind.md).
+We infer that the host offers the batch to the new disk anyway while it can reach nobody else. That is not traced.
