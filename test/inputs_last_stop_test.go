@@ -270,50 +270,28 @@ func (r *emitRig) copyAnEmptyLogAndDateBack(names ...string) (report string) {
 	return report
 }
 
-const fewDescriptors = 256
-
-// followWithFewDescriptors returns once a log has been refused.
-func (r *emitRig) followWithFewDescriptors(logs int) {
-	r.under = []string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, fewDescriptors), "sh"}
+func moreLogsMatchThanCanBeOpen(r *emitRig) {
+	const limit = 256
+	r.under = []string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, limit), "sh"}
 	r.makeFolder("logs")
 	r.start("--follow", r.path("logs/*.log"))
-	for i := range logs {
+	for i := range limit {
 		r.appendTo(fmt.Sprintf("logs/%d.log", i), "line\n")
 	}
 	r.logged("(too many .*files)")
-}
-
-func moreLogsMatchThanCanBeOpen(r *emitRig) {
-	r.followWithFewDescriptors(fewDescriptors * 3 / 4)
-	r.untilSaved(fewDescriptors / 2)
+	r.untilSaved(limit / 2)
+	open, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", r.cmd.Process.Pid))
+	must(r, err)
+	var logs int
+	for _, fd := range open {
+		if path, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%s", r.cmd.Process.Pid, fd.Name())); strings.HasPrefix(path, r.path("logs/")) {
+			logs++
+		}
+	}
+	if logs > limit*3/4 {
+		r.Errorf("%d logs are open, of %d files in all", logs, limit)
+	}
 	r.stop()
 	_, report := r.rebuilt(0)
 	r.expectOnly(rebuild.SourceUnreadable, report)
-}
-
-func TestManyRefusedLogsLeaveTheReserveOfDescriptors(t *testing.T) {
-	t.Parallel()
-	r := newEmitRig(t, labtest.Up(t, "web"), "web")
-	r.followWithFewDescriptors(fewDescriptors)
-	folder := fmt.Sprintf("/proc/%d/fd", r.cmd.Process.Pid)
-	knownbug.ExpectAtTimes(t, "refused logs try again all at once", func(t testing.TB) {
-		for range 100 {
-			time.Sleep(100 * time.Millisecond)
-			open, err := os.ReadDir(folder)
-			if len(open) == 0 {
-				t.Errorf("emit has ended: %v", err)
-				return
-			}
-			var logs int
-			for _, fd := range open {
-				if path, _ := os.Readlink(folder + "/" + fd.Name()); strings.HasPrefix(path, r.path("logs/")) {
-					logs++
-				}
-			}
-			if logs > fewDescriptors*3/4 {
-				t.Errorf("%d logs are open, of %d files in all", logs, fewDescriptors)
-				return
-			}
-		}
-	})
 }

@@ -316,3 +316,26 @@ func TestNoResultReplacesWhatARebuildNeeds(t *testing.T) {
 	expectRefusal("a verification with a report to the cluster file",
 		labtest.Run(t, nil, c.Programs.Shardwitness(), "verify", evidence, "--cluster", c.File(), "--report", c.File()))
 }
+
+func TestALinkInSharedMemoryIsNoDevice(t *testing.T) {
+	t.Parallel()
+	c := labtest.Up(t, "web-1")
+	emitText(t, c, "web-1", "an entry\n")
+	dir, err := os.MkdirTemp("/dev/shm", "shardwitness-test-")
+	must(t, err)
+	defer os.RemoveAll(dir)
+	const earlier = "all that a purge has left"
+	evidence, link := filepath.Join(dir, "evidence"), filepath.Join(dir, "link")
+	must(t, os.WriteFile(evidence, []byte(earlier), 0o600))
+	must(t, os.Symlink("evidence", link))
+
+	if out := labtest.Rebuild(t, c, "web-1", "--evidence", link); out.Exit != 0 {
+		t.Fatalf("the rebuild exits with %d: %s", out.Exit, out.Stderr)
+	}
+	if kept, err := os.ReadFile(evidence + ".earlier-1"); string(kept) != earlier {
+		t.Errorf("the earlier evidence is not kept: %v", err)
+	}
+	if out := labtest.Run(t, nil, c.Programs.Shardwitness(), "verify", link, "--cluster", c.File()); out.Exit != 0 {
+		t.Errorf("the verification exits with %d: %s", out.Exit, out.Stderr)
+	}
+}

@@ -2,11 +2,15 @@
 // spool's next file it would have to end, with all its inputs.
 //
 // The kernel hands out the lowest number that is free. So inputs that keep only low ones leave the rest.
+// A number is known only once the file is open, so whatever is opened for a moment, or has yet to be
+// checked, comes out of a few loans. Logs and loans together leave a quarter, and clients and loans an eighth.
 package descriptors
 
 import (
+	"cmp"
 	"errors"
 	"math"
+	"os"
 	"sync"
 	"syscall"
 )
@@ -21,21 +25,50 @@ var Limit = sync.OnceValue(func() int {
 	return int(min(limit.Cur, math.MaxInt32))
 })
 
-// CheckFile says whether a log may stay open. Logs leave a quarter of the numbers.
-func CheckFile(file syscall.Conn) error { return check(file, Limit()-Limit()/4) }
+// perLoan is for a log, and for two steps on its path.
+const perLoan = 3
 
-// CheckConnection says whether a client may stay. Clients leave an eighth.
-func CheckConnection(conn syscall.Conn) error { return check(conn, Limit()-Limit()/8) }
+// loans has one element for each that is out. They come to a sixteenth of the limit.
+var loans = make(chan struct{}, max(1, Limit()/16/perLoan))
 
-func check(open syscall.Conn, bound int) error {
+// Loans returns how many can be out at once.
+func Loans() int { return cap(loans) }
+
+// Borrow waits until the caller may open perLoan descriptors. By giveBack, each has to be closed or to have
+// passed its check. Until then the caller must not borrow again, nor wait for anyone who might.
+func Borrow() (giveBack func()) {
+	loans <- struct{}{}
+	return func() { <-loans }
+}
+
+// ReadDir is os.ReadDir with a loan.
+func ReadDir(folder string) ([]os.DirEntry, error) {
+	defer Borrow()()
+	return os.ReadDir(folder)
+}
+
+// CheckFile says whether a log may stay open.
+func CheckFile(file syscall.Conn) error { return check(file, Limit()/4) }
+
+// CheckWatch is CheckFile for a bare descriptor that serves one log.
+func CheckWatch(fd int) error { return checkNumber(fd, Limit()/4) }
+
+// CheckConnection says whether a client may stay.
+func CheckConnection(conn syscall.Conn) error { return check(conn, Limit()/8) }
+
+func check(open syscall.Conn, reserve int) error {
 	raw, err := open.SyscallConn()
 	if err != nil {
 		return err
 	}
-	var isBeyond bool
-	err = raw.Control(func(fd uintptr) { isBeyond = int(fd) >= bound })
-	if isBeyond {
+	var refusal error
+	err = raw.Control(func(fd uintptr) { refusal = checkNumber(int(fd), reserve) })
+	return cmp.Or(refusal, err)
+}
+
+func checkNumber(fd, reserve int) error {
+	if fd >= Limit()-reserve-Loans()*perLoan {
 		return ErrTooMany
 	}
-	return err
+	return nil
 }

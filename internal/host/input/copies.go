@@ -29,19 +29,16 @@ func (f *follower) strangers(all []version) ([]version, error) {
 		if !isNew || v.size == 0 || f.fileOf(v) != nil {
 			continue
 		}
-		file, err := f.openChecked(v)
-		if err == errRotating {
+		err := f.peek(v, func(file *os.File) {
+			// logrotate's renamecopy moves the log away, and then copies it to a rotated name.
+			hasIt := func(l *logFile) bool { return (l == head || l.isMissed) && beginsWith(l.file, file, v.size) }
+			if !slices.ContainsFunc(f.files, hasIt) {
+				found = append(found, v)
+			}
+		})
+		if err == errRotating { // after any other error, the note for an emptied head covers this file
 			return nil, err
 		}
-		if err != nil {
-			continue // if the head was emptied, the note covers this file
-		}
-		// logrotate's renamecopy moves the log away, and then copies it to a rotated name.
-		hasIt := func(l *logFile) bool { return (l == head || l.isMissed) && beginsWith(l.file, file, v.size) }
-		if !slices.ContainsFunc(f.files, hasIt) {
-			found = append(found, v)
-		}
-		file.Close()
 	}
 	slices.SortStableFunc(found, func(a, b version) int { return cmp.Compare(a.modified, b.modified) })
 	return found, nil

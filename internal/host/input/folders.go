@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/shardwitness/shardwitness/internal/host/descriptors"
 )
 
 // folders shares listings among the followers. A thousand logs in one folder would otherwise
@@ -58,7 +60,7 @@ func (c *folders) names(folder string) ([]string, error) {
 		return known.names, nil
 	}
 
-	entries, err := os.ReadDir(folder)
+	entries, err := descriptors.ReadDir(folder)
 	found := folderListing{of: info, listedAt: now}
 	for _, entry := range entries {
 		found.names = append(found.names, entry.Name())
@@ -124,7 +126,7 @@ func (c *folders) index(folder string) (_ folderIndex, isWhole bool) {
 }
 
 func indexOf(folder string) folderIndex {
-	entries, _ := os.ReadDir(folder)
+	entries, _ := descriptors.ReadDir(folder)
 	found := folderIndex{paths: map[fileID]string{}, names: len(entries)}
 	for _, entry := range entries[:min(len(entries), mostSearchedNames)] {
 		if !entry.Type().IsRegular() {

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"github.com/shardwitness/shardwitness/internal/host/descriptors"
 )
 
 // Rotations give names of every shape, and in other folders. So a file that has had the log's name is
@@ -112,6 +114,7 @@ func (f *follower) learnTarget(named version) {
 	}
 	// The paths beside it have no link that could be refused. So this link has to be allowed.
 	info, err := os.Stat(path)
+	defer descriptors.Borrow()()
 	if err == nil && inodeOf(info) == named.onDevice() && checkLinks(f.path, info) == nil {
 		f.target = target{path, named.user}
 	}
@@ -205,7 +208,7 @@ func visitAround(own []string, yield func(string) bool) {
 			}
 		}
 		for _, folder := range level {
-			entries, _ := os.ReadDir(folder)
+			entries, _ := descriptors.ReadDir(folder)
 			for _, entry := range slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return !e.IsDir() }) {
 				if !visit(filepath.Join(folder, entry.Name())) {
 					return

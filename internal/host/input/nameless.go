@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/host/descriptors"
 )
 
 // The kernel reports a write to a removed file under that file's last name, and fanotify adds which file it was.
@@ -183,6 +184,7 @@ func (write namedWrite) mayHaveItsName() bool {
 // awaitReports returns once each change of a name that can be seen has been reported: the kernel
 // does both under a lock that a listing takes too. It reports false if the folder has lost its path.
 func (folder *writtenFolder) awaitReports() bool {
+	defer descriptors.Borrow()()
 	if listed, err := os.OpenFile(folder.path, os.O_RDONLY|unix.O_DIRECTORY, 0); err == nil {
 		listed.Readdirnames(1)
 		listed.Close()

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/host/descriptors"
 )
 
 // The kernel reports nothing of a folder until that is watched. So a pattern searches each
@@ -111,7 +112,7 @@ func endsInRemoval(folder string, since int64) bool {
 	if wasDatedBack || born == 0 || modified <= max(born, since) {
 		return false
 	}
-	entries, err := os.ReadDir(folder)
+	entries, err := descriptors.ReadDir(folder)
 	mayHaveComeLast := func(entry os.DirEntry) bool {
 		info, err := entry.Info()
 		return err != nil || changedAt(info) >= modified-int64(fileTimeLag)

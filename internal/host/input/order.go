@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
-	"github.com/shardwitness/shardwitness/internal/host/descriptors"
 )
 
 // Where two paths lead to one log, or a file is renamed to another log's name, one writer's files are with
@@ -149,11 +148,7 @@ func (f *follower) awaitNearbyFile(ctx context.Context, l *logFile, v version) e
 
 // awaitFollowerOf is for an earlier file that nobody has opened yet. It returns nil if nobody will.
 func (f *follower) awaitFollowerOf(v version, l *logFile) error {
-	file, err := f.openChecked(v)
-	if err == nil {
-		err = descriptors.CheckFile(file)
-	}
-	file.Close()
+	err := f.tryOpen(v)
 	switch {
 	case err == errRotating:
 		l.earlier = nil // the survey is out of date

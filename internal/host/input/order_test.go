@@ -14,7 +14,7 @@ func TestAFileThatWaitsDoesNotPassForRead(t *testing.T) {
 		f := all.newFollower(t.TempDir()+"/app.log", minOpenFiles)
 		check(t, os.WriteFile(f.path, []byte("line\n"), 0o600))
 		v, _ := versionAt(f.path)
-		file, err := f.openChecked(v)
+		file, err := f.openChecked(v, false)
 		check(t, err)
 		t.Cleanup(func() { file.Close() })
 		v.born = born

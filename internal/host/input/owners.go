@@ -235,9 +235,9 @@ func (f *follower) reserve(stored []storedFile) {
 			continue
 		}
 		// A link that is refused must not keep another follower from the file.
-		if file, err := f.openChecked(v); err == nil {
-			file.Close()
-			f.owners.take(f, v, file, as)
+		var closed *os.File
+		if f.peek(v, func(file *os.File) { closed = file }) == nil {
+			f.owners.take(f, v, closed, as)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/host/batching"
+	"github.com/shardwitness/shardwitness/internal/host/descriptors"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 )
 
@@ -44,7 +45,9 @@ var procDevice = sync.OnceValue(func() uint64 {
 // timesOfLinks also returns the latest time at which one of them can have been renamed.
 func timesOfLinks(path string) (state linkState, renamedBy int64, _ error) {
 	began := time.Now().Add(-fileTimeLag).UnixNano()
+	giveBack := descriptors.Borrow()
 	_, links, err := walk(path)
+	giveBack()
 	for _, link := range links {
 		if link.Dev != procDevice() {
 			state.changes += link.Ctim.Nano()

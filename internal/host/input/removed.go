@@ -1,6 +1,7 @@
 package input
 
 import (
+	"cmp"
 	"path/filepath"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/host/batching"
+	"github.com/shardwitness/shardwitness/internal/host/descriptors"
 	"github.com/shardwitness/shardwitness/internal/host/spool"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 )
@@ -92,6 +94,7 @@ func (w *removedWatch) open() (err error) {
 	default:
 		return unix.EMFILE
 	}
+	defer descriptors.Borrow()()
 	w.inotify, err = unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
 	if err != nil {
 		<-removedWatches
@@ -99,6 +102,7 @@ func (w *removedWatch) open() (err error) {
 	}
 	w.isOpen, w.lookedAt = true, time.Now()
 	_, err = unix.InotifyAddWatch(w.inotify, filepath.Dir(w.path), unix.IN_MODIFY|unix.IN_DELETE|unix.IN_MOVED_FROM|unix.IN_ONLYDIR)
+	err = cmp.Or(err, descriptors.CheckWatch(w.inotify))
 	if err != nil {
 		w.close()
 	}

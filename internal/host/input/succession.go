@@ -261,12 +261,9 @@ func (f *follower) mayBeBackup(rotated *logFile, v version, all []version) bool 
 	if !named.current || v.made() < named.made() {
 		return false
 	}
-	file, err := f.openChecked(named)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	return beginsWith(file, rotated.file, v.size)
+	var hasIt bool
+	err := f.peek(named, func(file *os.File) { hasIt = beginsWith(file, rotated.file, v.size) })
+	return err == nil && hasIt
 }
 
 // add gives a file a slot, and the last turn.

@@ -175,11 +175,12 @@ func (f *follower) isAccountedFor(v version, g gap) bool {
 	if _, isHeld := f.owners.heldByOther(nil, v); isHeld || f.folder.known[v.listing()] || f.given.covers(v.path) {
 		return true
 	}
-	file, err := f.openChecked(v)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
+	var isAccounted bool
+	err := f.peek(v, func(file *os.File) { isAccounted = f.isAccountedForByText(file, v, g) })
+	return err == nil && isAccounted
+}
+
+func (f *follower) isAccountedForByText(file *os.File, v version, g gap) bool {
 	if head := f.head(); g.readSize > 0 && !isPacked(v.path) && head != nil && !beginsWith(file, head.file, g.readSize) {
 		return true
 	}

@@ -26,13 +26,10 @@ func (f *follower) wasUnpacked(file *os.File, v version) bool {
 type gzipEnd struct{ Sum, Size uint32 }
 
 func (f *follower) endOf(packed version) (end gzipEnd) {
-	file, err := f.openChecked(packed)
-	if err != nil {
-		return end
-	}
-	defer file.Close()
-	size := int64(binary.Size(end))
-	binary.Read(io.NewSectionReader(file, packed.size-size, size), binary.LittleEndian, &end)
+	f.peek(packed, func(file *os.File) {
+		size := int64(binary.Size(end))
+		binary.Read(io.NewSectionReader(file, packed.size-size, size), binary.LittleEndian, &end)
+	})
 	return end
 }
 

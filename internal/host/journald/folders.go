@@ -176,7 +176,7 @@ func (s *shelf) list() listing {
 
 func (l *listing) add(folder string, isTop bool) {
 	l.times[folder] = timeOf(folder)
-	entries, err := os.ReadDir(folder)
+	entries, err := descriptors.ReadDir(folder)
 	l.keep(err)
 	for _, entry := range entries {
 		path := filepath.Join(folder, entry.Name())
@@ -208,6 +208,7 @@ func (f *file) folderSuffix() string {
 
 // open returns the file that a path leads to, which may be open already.
 func (s *shelf) open(path string) (*file, error) {
+	defer descriptors.Borrow()()
 	// A plain open of a named pipe would never return.
 	handle, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
