@@ -65,7 +65,8 @@ func replaceable(name string) string {
 	if err != nil || info.Mode().IsRegular() {
 		return name
 	}
-	if strings.HasPrefix(name, "/dev/") || strings.HasPrefix(name, "/proc/") {
+	// Other folders in /dev, such as /dev/shm, have links like any others.
+	if folder := filepath.Dir(name); folder == "/dev" || folder == "/dev/fd" || strings.HasPrefix(name, "/proc/") {
 		return ""
 	}
 	linked, err := filepath.EvalSymlinks(name)
