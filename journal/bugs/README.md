@@ -64,7 +64,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [quiet-hold-shows-as-a-version.md](quiet-hold-shows-as-a-version.md) | A quiet hold can show as a cluster file that changes nothing |
 | [quiet-hold-unsettles-other-hosts.md](quiet-hold-unsettles-other-hosts.md) | A quiet hold can make servers doubt the expired entries of other hosts |
 | [ready-on-an-old-comparison.md](ready-on-an-old-comparison.md) | Among 40,000 hosts, a server says `ready` on a comparison that is older than half a minute |
-| [refused-logs-take-the-reserve.md](refused-logs-take-the-reserve.md) | Logs that are refused for lack of descriptors take the reserve for a moment |
 | [registrar-without-its-copies.md](registrar-without-its-copies.md) | A registrar that lacks its copies can sign revoked keys that had not yet written |
 | [relay-cannot-tell-a-host-from-thieves.md](relay-cannot-tell-a-host-from-thieves.md) | A crowded relay turns away the largest batch of a host that looks like the thieves |
 | [relays-clocks-slow-repair.md](relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
@@ -361,6 +360,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [liars-hold-a-rebuild-for-minutes.md](liars-hold-a-rebuild-for-minutes.md) | While honest servers were down, liars could hold a rebuild for many minutes |
 | [liars-lengthen-a-step.md](liars-lengthen-a-step.md) | Three liars made one step of the tracker as long as a pause |
 | [library-loses-positions-in-silence.md](library-loses-positions-in-silence.md) | A program that uses the library lost its positions to a change of spool, with no note |
+| [link-in-shared-memory-passed-for-a-device.md](link-in-shared-memory-passed-for-a-device.md) | A rebuild through a link in `/dev/shm` overwrote the earlier evidence |
 | [link-moves-away-and-back.md](link-moves-away-and-back.md) | A link that moved away and back during a stop hid a log |
 | [link-to-another-file.md](link-to-another-file.md) | A link in a log's folder could put another file into the stream |
 | [link-to-the-keys.md](link-to-the-keys.md) | A link in a log's folder put the host's keys into its stream |
@@ -523,6 +523,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [refusals-use-up-the-room-for-notes.md](refusals-use-up-the-room-for-notes.md) | Refusals during a slow sync used up the room for notes |
 | [refusals-without-room.md](refusals-without-room.md) | A run on a disk without a free byte could lose its count of refused entries |
 | [refused-line-exits-zero.md](refused-line-exits-zero.md) | `emit` exits with 0 after refusing a line of its input |
+| [refused-logs-take-the-reserve.md](refused-logs-take-the-reserve.md) | Logs that were refused for lack of descriptors took the reserve for a moment |
 | [refused-object-hides-its-neighbours.md](refused-object-hides-its-neighbours.md) | One object that the bucket refuses makes a server withhold the entries around it |
 | [refused-purge-hides-a-hold.md](refused-purge-hides-a-hold.md) | One server could hide all that was on hold, with a purge that the others had refused |
 | [refuted-order-can-be-handed-in.md](refuted-order-can-be-handed-in.md) | Whoever had the week's file could stop a host that had come back |

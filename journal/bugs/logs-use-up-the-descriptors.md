@@ -9,7 +9,7 @@ Fixed.
 **Fix.** A log or a journal file is kept only if its descriptor is in the lowest three quarters, and a client in the lowest seven eighths. Others make their input `unreadable`.
 The kernel gives out the lowest free number, so this needs no count. Rotated logs are closed once half the limit is in use.
 
-Refused logs can still [take the reserve for a moment](refused-logs-take-the-reserve.md).
+Refused logs could still [take the reserve for a moment](refused-logs-take-the-reserve.md). The fix of that has lowered both bounds by a sixteenth.
 
 **Test.** `TestLogsThatComeBackOrChangeUnseenAreNoted`, in the case `descriptors`.
 

@@ -1,21 +1,29 @@
-# Logs that are refused for lack of descriptors take the reserve for a moment
+# Logs that were refused for lack of descriptors took the reserve for a moment
 
-Open.
+Fixed.
 
-**Kind.** Writes can stop.
+**Found by** the case `descriptors` of `TestLogsThatComeBackOrChangeUnseenAreNoted`.
 
-**Effect.** If more logs match than the limit of open files allows, the refused ones try again at once, and each holds a descriptor for a moment. Many of them can leave the spool none, which ends `emit`. Raise the limit.
+**How it showed.** Under `ulimit -n 256` it once saw 198 logs open, where 192 may be. In one of 20 more runs `emit` ended, probably for lack of a descriptor for its spool.
+With 512 logs, the kernel's reports showed 213 to 223 open at once, in each of ten runs.
 
-**Breaks.** 44.
+**Cause.** [The bound](logs-use-up-the-descriptors.md) was checked after a log had been opened, and any number of followers could be at that point.
+Nothing at all bounded what they open for a moment: folders that they list, the steps of a path, and files whose text they compare.
 
-**Shown by.** `TestManyRefusedLogsLeaveTheReserveOfDescriptors`, which can miss it.
+**Fix.** All of that now needs a loan from `descriptors.Borrow`, and waits for one. The loans come to a sixteenth of the limit, and what stays open has to be that much lower.
+So logs never hold more than three quarters, and logs and clients together leave an eighth. Nobody borrows twice, so the waiting cannot go round in a circle.
+The watch of a removed log is checked as a log is. A log's number is now checked before its links and the private folders, which makes a refusal cheap.
 
-**Found by** the case `descriptors` of `TestLogsThatComeBackOrChangeUnseenAreNoted`. Its 256 logs and its bound moved to the marked test. That case now has 192 logs, and nobody else has checked the change.
+**What failed.**
 
-**Evidence.** It once saw 198 logs open, where 192 may be. In one of 20 more runs `emit` ended, probably of this, and its log was not kept.
+- During a shortage, logs were opened one at a time. In one of ten runs, 128 entries had not been saved after a minute. We did not trace that.
+  A guess: each log's first line tries every older refused log, and each of those tries went through all the dear checks under the one lock.
+  With loans, the case passed 100 runs of 100 in at most 1.2 s, 30 under `scripts/race`, and 30 in at most 6.2 s with the programs built for the race detector.
+- The case was eased to 192 logs for a while. It has its 256 logs and its bound again.
+- We did not build a count of the open logs. It would have left out the folders and the steps, and every place that closes a log would have had to keep it.
 
-**Cause.** [The bound](logs-use-up-the-descriptors.md) is checked after a log has been opened.
+**Cost.** Logs and clients each get a sixteenth of the limit less. Under a limit of 1,024, logs keep numbers below 705 in place of 768.
+A call that hangs keeps its loan, since it does hold descriptors. If one call for each 48 of the limit hangs, the followers on other file systems wait too, and are noted as held back.
+That takes 21 logs under a hard limit of 1,024, and more than patterns may match under systemd's default of 524,288.
 
-**What was tried.** During a shortage, logs were opened one at a time. In ten runs of that case, one then had not saved 128 entries after a minute. We did not trace that, and took the change out.
-
-**What is left to try.** Count the open logs, and refuse one before it is opened.
+**Tests.** `TestAFollowerOpensNothingWithoutALoan`, and `TestRefusedLogsNeverHoldTheReserveOfDescriptors` on the real programs.
