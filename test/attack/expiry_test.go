@@ -59,7 +59,7 @@ func TestABacklogThatWasSavedTodayOutlivesAForgedCut(t *testing.T) {
 func (s *site) publish(t *testing.T, cut *trust.Cut, to disperse.Set) {
 	t.Helper()
 	key, grant := s.Investigator("*")
-	client := wire.NewClient(s.Cluster, wire.AsInvestigator(key, grant))
+	client := wire.NewClientOn(s.office, s.Cluster, wire.AsInvestigator(key, grant))
 	defer client.Close()
 	for server := range to.All() {
 		check(t, client.PublishCuts(patient(t), server, []trust.Cut{*cut}))

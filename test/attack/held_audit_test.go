@@ -12,8 +12,10 @@ import (
 
 // Promises 27 and 47. A rebuild returns all entries of both hosts.
 func TestAnAuditAndACensusCallNothingExpiredThatAHoldKeeps(t *testing.T) {
-	t.Parallel()
-	s := marked.ownSite(t, everyone)
+	onPunctualSite(t, marked, testAnAuditAndACensusCallNothingExpiredThatAHoldKeeps)
+}
+
+func testAnAuditAndACensusCallNothingExpiredThatAHoldKeeps(t *testing.T, s *site) {
 	part, all := s.host("part").fiveEpochs(t), s.host("all").usual(t)
 	s.splitByAHold(t, part.CutAt(part.at(4, 0).checkpoint), all.CutWhole())
 
@@ -41,8 +43,10 @@ func TestAnAuditAndACensusCallNothingExpiredThatAHoldKeeps(t *testing.T) {
 
 // The grant begins after the epochs that the hold has kept, so no rebuild can show that they are there.
 func TestAnAuditUnderALateGrantSaysThatAHoldMayHaveKeptWhatExpired(t *testing.T) {
-	t.Parallel()
-	s := marked.ownSite(t, everyone)
+	onPunctualSite(t, marked, testAnAuditUnderALateGrantSaysThatAHoldMayHaveKeptWhatExpired)
+}
+
+func testAnAuditUnderALateGrantSaysThatAHoldMayHaveKeptWhatExpired(t *testing.T, s *site) {
 	h := s.host("part").fiveEpochs(t)
 	firstKept := h.at(4, 0).checkpoint
 	s.splitByAHold(t, h.CutAt(firstKept))

@@ -26,10 +26,19 @@ var (
 	keepers = everyone &^ erasers
 )
 
+// onPunctualSite runs a test on simulated time. A split cut counts only if all four erasers are heard,
+// and on the real clock a busy machine can make one of them later than an investigator waits.
+func onPunctualSite(t *testing.T, r rules, test func(*testing.T, *site)) {
+	onSimulatedTime(t, r, everyone, func(t *testing.T, s *site) {
+		s.startAll(t)
+		test(t, s)
+	})
+}
+
 // onBothKindsOfSite runs a test with marked epochs, and with unmarked ones.
 func onBothKindsOfSite(t *testing.T, test func(*testing.T, *site)) {
 	t.Parallel()
-	underBothRules(t, func(t *testing.T, r rules) { test(t, r.ownSite(t, everyone)) })
+	underBothRules(t, func(t *testing.T, r rules) { onPunctualSite(t, r, test) })
 }
 
 // splitByAHold has the erasers obey some cuts, and the keepers get a hold on all hosts before they hear of those.
@@ -37,7 +46,7 @@ func (s *site) splitByAHold(t *testing.T, cuts ...*trust.Cut) {
 	t.Helper()
 	s.stop(everyone)
 	for i := range erasers.All() {
-		disk, err := store.Open(filepath.Join(s.data(i), "store"), store.Options{Owner: store.OwnerOf(s.Cluster.ID(), i)})
+		disk, err := store.Open(filepath.Join(s.data(i), "store"), store.Options{FS: s.machines[i].Disk(), Owner: store.OwnerOf(s.Cluster.ID(), i)})
 		check(t, err)
 		for _, cut := range cuts {
 			check(t, disk.AddCuts([]trust.Cut{*cut}))
@@ -49,7 +58,7 @@ func (s *site) splitByAHold(t *testing.T, cuts ...*trust.Cut) {
 	next := s.Cluster.Successor()
 	next.Holds = []trust.Hold{{Name: "case-17", Hosts: "*"}}
 	check(t, next.Sign(s.Authority))
-	client := wire.NewClient(s.Cluster, wire.AsInvestigator(s.Investigator("*")))
+	client := wire.NewClientOn(s.office, s.Cluster, wire.AsInvestigator(s.Investigator("*")))
 	defer client.Close()
 	var errs []error
 	for i := range keepers.All() {
@@ -394,7 +403,7 @@ func (s *site) placeQuietHold(t *testing.T, to disperse.Set) {
 	t.Helper()
 	hold := expiry.SealedHold{Revised: time.Now().Truncate(time.Second), StopsOthers: true}
 	hold.Sign(s.Cluster, s.Authority)
-	client := wire.NewClient(s.Cluster, wire.AsInvestigator(s.Investigator("*")))
+	client := wire.NewClientOn(s.office, s.Cluster, wire.AsInvestigator(s.Investigator("*")))
 	defer client.Close()
 	for server := range to.All() {
 		check(t, client.Ask(patient(t), server, &wire.SealedHold{SealedHold: hold}, nil))
