@@ -146,3 +146,19 @@ The stand-in now refuses first, as e74b3cf8 does, which took a run from about 25
 
 With the planted bug `stale-receipt-counted`, the three cases of the relay's test still fail. This test passes, both before and after the change, [although it once failed](bugs/stale-receipt-tests-are-blind.md).
 We infer that the host offers the batch to the new disk anyway while it can reach nobody else. That is not traced.
+
+
+## Two causes that were found by reading, and then forced
+
+Neither had failed by itself. The assertions of these tests are unchanged.
+
+**A cut that needs all four erasers.** The tests of a cut that a hold has split give it to just four servers, so it counts only if an investigator hears all four.
+An investigator waits only briefly for the last three servers, and a busy machine can make one later than that. Random delays of up to 256 ms failed none of 30 runs of the two audits' tests, so we at first took them for sound.
+With one eraser 600 ms late, `TestAnAuditUnderALateGrantSaysThatAHoldMayHaveKeptWhatExpired`, `TestARebuildReadsWhatIsOnHoldBetweenTwoCuts` and `TestARebuildReadsALifeThatIsOnHoldAndCutWhole` failed. With a keeper that late, none did.
+The second then gave `damaged`, since its keepers pretend to have erased for a cut that they never had. The census in `TestAnAuditAndACensusCallNothingExpiredThatAHoldKeeps` needs all four as well.
+These and their four neighbours are now on a fake clock.
+
+**A child that has its parent's files.** A start takes a log for a copy under way if any process has it open for writing. When a test starts a program, the child has all files of the tests' process until its exec.
+So a store that another test closed and opened again just then set its log aside. With a fork every few milliseconds, `TestRandomHistoriesMatchAModel` had a false alarm in 3 of about 66 histories, and in none of 66 without.
+The store's tests now wait until the closed files are free, which took up to 23 looks a millisecond apart, and 156 histories passed beside 16,000 forks. A server starts no programs, so the product is unchanged.
+A test that damages a file of a running store can still meet such a child. None of 255 tests did beside those forks, of which a real run has about a hundredth.

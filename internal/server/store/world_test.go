@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -132,10 +136,26 @@ func must(t testing.TB, err error) {
 
 func open(t testing.TB, dir string, o Options) *Store {
 	t.Helper()
+	awaitForkedChildren(dir)
 	s, err := Open(dir, o)
 	must(t, err)
 	t.Cleanup(func() { s.Close() })
 	return s
+}
+
+// awaitForkedChildren waits for the files of a store that has just been closed. When another test starts a program,
+// the child has all files of this process open for a moment, and a start would take them for copies under way.
+// The limit is for a file that the test itself keeps open.
+func awaitForkedChildren(dir string) {
+	deadline := time.Now().Add(time.Second)
+	for _, folder := range []string{logDir, segmentDir} {
+		files, _ := os.ReadDir(filepath.Join(dir, folder)) // a new store has none
+		for _, f := range files {
+			for f.Type().IsRegular() && durable.IsBeingWritten(durable.OS, filepath.Join(dir, folder, f.Name())) && time.Now().Before(deadline) {
+				time.Sleep(time.Millisecond)
+			}
+		}
+	}
 }
 
 // settle rewrites all that has been appended.
