@@ -147,7 +147,6 @@ The stand-in now refuses first, as e74b3cf8 does, which took a run from about 25
 With the planted bug `stale-receipt-counted`, the three cases of the relay's test still fail. This test passes, both before and after the change, [although it once failed](bugs/stale-receipt-tests-are-blind.md).
 We infer that the host offers the batch to the new disk anyway while it can reach nobody else. That is not traced.
 
-
 ## Two causes that were found by reading, and then forced
 
 Neither had failed by itself. The assertions of these tests are unchanged.
