@@ -240,6 +240,9 @@ func (s *Store) checkSegment(f *file) error {
 	if err != nil {
 		return unlessRetired(err)
 	}
+	if whole && hasChanged && f.isBad(segment.UnknownMark) {
+		s.awaitReading(f) // its end has come since, perhaps while the store was closed
+	}
 	if whole {
 		s.see(f, &f.ofFile, found)
 		return nil

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"path/filepath"
 	"sync"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
@@ -15,8 +16,9 @@ import (
 
 // unfinishedCopies are the files that may have more than has been read of them.
 type unfinishedCopies struct {
-	paths sync.Map // to their files
-	ended chan struct{}
+	paths  sync.Map // to their files
+	strays sync.Map // the places of those on the disks; see copied_strays.go
+	ended  chan struct{}
 }
 
 // look returns how f's file is now, which is zero after a failure.
@@ -63,10 +65,40 @@ func (s *Store) awaitCopy(f *file) {
 	}
 }
 
+// awaitKept is for a start, given the names that it has found. Nothing says why an earlier run has kept a file,
+// so each counts until it has been read, or the disk has failed to read it. Those of the bucket depend on more than the disk.
+func (s *Store) awaitKept(names []string) {
+	for _, name := range names {
+		noted, ext := s.parseOwnName(name)
+		if noted == nil || ext != keptExt || s.view.Load().hasID(noted.id) {
+			continue
+		}
+		if f, _ := s.findKept(noted); f != nil && !f.remote {
+			s.awaitReading(f)
+		}
+	}
+}
+
+func (s *Store) awaitReading(f *file) {
+	if _, isKnown := s.copies.paths.Swap(s.path(f), f); !isKnown {
+		s.opts.Logger.Info("a file may have records that the store lacks, and is read before the server is ready", "file", f.stem())
+	}
+}
+
+// keepReplaced is for a log or a local segment that a start has found replaced. One that a crash has left
+// is older than its replacement, which was made from it. A younger one has been put back, and may have more.
+func (s *Store) keepReplaced(f, replacement *file) error {
+	err := s.noteKept(f)
+	if err == nil && s.look(f).Stamp > s.look(replacement).Stamp {
+		s.awaitReading(f)
+	}
+	return err
+}
+
 // checkCopies has the kept files read again once a copy has ended.
 func (s *Store) checkCopies() (failure error) {
 	for path, f := range s.copies.paths.Range {
-		if _, err := s.fs.Stat(path.(string)); isMissing(err) {
+		if _, err := s.fs.Stat(path.(string)); isMissing(err) || isUnreadable(err) {
 			s.copies.paths.Delete(path)
 		} else if !durable.IsBeingWritten(s.fs, path.(string)) {
 			failure = errors.Join(failure, s.noteIfUnnoted(f.(*file)))
@@ -89,16 +121,69 @@ func (s *Store) noteIfUnnoted(f *file) error {
 
 // awaitIfCopied is for a segment that has no end where it was read. It counts from now on, since its mend may be a while.
 func (s *Store) awaitIfCopied(f *file, found durable.Info) {
-	if !f.isMoved() && (found.Size > f.Size || durable.IsBeingWritten(s.fs, s.path(f))) {
+	hasGrown := found.Size > f.Size && f.failedReads.Load() == 0 // one that cannot be opened is listed as empty
+	if hasGrown || durable.IsBeingWritten(s.fs, s.path(f)) {
 		s.awaitCopy(f)
 	}
 }
 
-// HasUnfinishedCopies reports whether a file may have records that the store has yet to read. They may be of any stream.
-func (s *Store) HasUnfinishedCopies() bool { return s.countUnfinishedCopies() > 0 }
+// awaitsItsIndexes reports whether the indexes of a moved segment are being copied in. A mend would leave them nowhere to arrive.
+func (s *Store) awaitsItsIndexes(f *file) bool {
+	if !f.isMoved() || !f.hasDamagedIndexes() {
+		return false
+	}
+	s.awaitIfCopied(f, s.look(f))
+	_, isAwaited := s.copies.paths.Load(s.path(f))
+	return isAwaited
+}
 
-func (s *Store) countUnfinishedCopies() (count int64) {
-	for range s.copies.paths.Range {
+// takeInEndedCopies is for the segments of the view. Unlike a mend, it needs no room.
+func (s *Store) takeInEndedCopies() (failure error) {
+	for path, value := range s.copies.paths.Range {
+		f := value.(*file)
+		isDropped := f.gone.Load() && f.retired.Load()
+		if f.log == nil && (isDropped || s.view.Load().has(f)) && !durable.IsBeingWritten(s.fs, path.(string)) {
+			failure = errors.Join(failure, s.takeInAgain(f))
+		}
+	}
+	return failure
+}
+
+// takeInAgain forgets what is known of f, and lists it anew, as if it had been taken away and put back.
+func (s *Store) takeInAgain(f *file) error {
+	s.withClaim([]*file{f}, func() error {
+		s.hurt(f, lossOfAnything, "a segment has been changed", func() { f.gone.Store(true) })
+		return nil
+	})
+	s.dropGoneSegments()
+	s.unlistDropped()
+	if !f.gone.Load() || !f.retired.Load() {
+		return nil // other work has claimed it
+	}
+
+	s.adopting.Lock()
+	defer s.adopting.Unlock()
+	again, _ := parseName(filepath.Base(s.path(f)))
+	switch v := s.view.Load(); {
+	case v.hasID(f.id):
+	case !v.overlaps(again):
+		if err := s.takeIn(again); err != nil {
+			return err
+		}
+	case !f.isMoved():
+		s.awaitReading(again) // another has taken its place, so checkCopies has it kept
+	}
+	s.copies.paths.CompareAndDelete(s.path(f), f)
+	return nil
+}
+
+// HasUnfinishedCopies reports whether a file may have records that the store has yet to read. They may be of any stream.
+func (s *Store) HasUnfinishedCopies() bool {
+	return countOf(&s.copies.paths)+countOf(&s.copies.strays) > 0
+}
+
+func countOf(m *sync.Map) (count int64) {
+	for range m.Range {
 		count++
 	}
 	return count

@@ -104,6 +104,9 @@ func (s *Store) paceOn(d *dataDisk) pacer {
 func (s *Store) merge(group []*file, pace pacer) error {
 	f := s.newFile(group[0].first, group[len(group)-1].last, 0)
 	for _, g := range group {
+		if s.awaitsItsIndexes(g) {
+			return nil
+		}
 		if isAwaited, err := s.awaitsRestOfObject(g); isAwaited || err != nil {
 			return err
 		}

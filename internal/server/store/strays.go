@@ -99,8 +99,12 @@ func (s *Store) settleStrays() (failure error) {
 	}
 	// The bucket's strays are found only after each listing, so they are remembered in between.
 	maps.DeleteFunc(s.straysTried, func(_ strayCopy, at time.Duration) bool { return s.elapsed() > at+forgetStraysAfter })
+	s.forgetCopiedStraysBut(strays)
 	for _, f := range strays {
 		seen := copyOfStray(f)
+		if s.awaitStrayIfCopied(f) {
+			continue
+		}
 		triedAt, isUnchanged := s.straysTried[seen]
 		if isUnchanged && s.elapsed() < triedAt+retryKeptEvery && !s.opts.manual {
 			continue
@@ -109,7 +113,7 @@ func (s *Store) settleStrays() (failure error) {
 			continue // another copy of it has just been taken in
 		}
 		fitsIntoGap := !s.view.Load().overlaps(f)
-		if !fitsIntoGap && s.Unverified() > 0 {
+		if !fitsIntoGap && s.unverifiedBesideStrays() > 0 {
 			continue
 		}
 		s.straysTried[seen] = s.elapsed()
@@ -118,9 +122,12 @@ func (s *Store) settleStrays() (failure error) {
 			err = s.indexStray(f)
 		}
 		if !fitsIntoGap || errors.Is(err, frame.ErrDamaged) {
-			err = s.absorbStray(f, isUnchanged)
+			err = s.absorbStray(f, seen, isUnchanged)
 		}
-		if s.view.Load().hasID(f.id) {
+		if !lacksRoom(err) {
+			s.copies.strays.Delete(placeOfStray(f))
+		}
+		if _, isUnread := s.copies.strays.Load(placeOfStray(f)); isUnread || s.view.Load().hasID(f.id) {
 			delete(s.straysTried, seen)
 		}
 		if err != nil && failure == nil {
@@ -211,9 +218,9 @@ func (s *Store) indexStray(f *file) error {
 // absorbStray appends what the store lacks of an object, and then removes that.
 // As in a rewrite, bytes that are wrong for the first time are read again.
 //
-// A damaged object looks like one that is still being copied. So it goes only if it is unchanged since
+// A damaged object looks like one that is still being copied. So it goes only if it has no writer, and is unchanged since
 // an earlier attempt. That it has been replaced shows nothing: the replacement has only what could be read then.
-func (s *Store) absorbStray(f *file, isUnchanged bool) error {
+func (s *Store) absorbStray(f *file, seen strayCopy, isUnchanged bool) error {
 	for {
 		marks, losses, purges := f.marks(), s.Losses(), s.purges.Load()
 		isDamaged, err := s.eachSoundIndexOfObject(f, func(x *segment.Index) error { return s.takeBack(f, x) })
@@ -245,11 +252,14 @@ func (s *Store) absorbStray(f *file, isUnchanged bool) error {
 			break
 		}
 	}
-	if s.Unverified() > 0 {
+	if s.unverifiedBesideStrays() > 0 {
 		return nil
 	}
 	if err := s.syncCuts(); err != nil { // what they hide was not taken back
 		return err
+	}
+	if seen.disk != nil && (seen.seen.Size != f.RemoteSize || !seen.disk.IsAtRest(f.object(), seen.seen)) {
+		return nil
 	}
 	return s.removeSegment(f)
 }

@@ -16,6 +16,10 @@ func isGone(f *file) bool { return f.gone.Load() }
 // tidySegments takes deleted segments out of the view and the catalogue, and
 // takes in those that have been put back.
 func (s *Store) tidySegments() error {
+	return errors.Join(s.takeInEndedCopies(), s.dropAndAdopt())
+}
+
+func (s *Store) dropAndAdopt() error {
 	s.dropGoneSegments()
 	s.unlistDropped()
 	if !s.mayHaveStrays.Swap(false) {
@@ -121,15 +125,22 @@ func (s *Store) adopt(f *file) error {
 		whole, err = s.hasTrailer(f, size) // it may still be being copied
 	}
 	if whole {
-		s.opts.Logger.Info("a segment has been put back", "file", f.stem())
-		// What the server has read meanwhile is as wrong now as after a loss.
-		s.losses.begin()
-		f.ofObject.set(version{}, neverVerified)
-		err = s.enter(f, nil)
-		s.placeObject(f)
-		s.losses.add(lossOfAnything)
+		return s.takeIn(f)
 	}
-	if !whole || err != nil {
+	s.handles.drop(f)
+	return err
+}
+
+// takeIn enters a segment that fits into a gap. The caller holds adopting.
+func (s *Store) takeIn(f *file) error {
+	s.opts.Logger.Info("a segment has been put back", "file", f.stem())
+	// What the server has read meanwhile is as wrong now as after a loss.
+	s.losses.begin()
+	f.ofObject.set(version{}, neverVerified)
+	err := s.enter(f, nil)
+	s.placeObject(f)
+	s.losses.add(lossOfAnything)
+	if err != nil {
 		s.handles.drop(f)
 	}
 	return err

@@ -98,8 +98,11 @@ func (f *file) hasUnverifiedObject() bool {
 // that did not answer the last check. Losses rises before this falls.
 //
 // A stream that verifySuspended has yet to read counts as one byte. So does each unfinished copy, and all suspended cuts together.
-func (s *Store) Unverified() (bytes int64) {
-	bytes = int64(len(s.streamsWithUnseenHoles())) + s.countUnfinishedCopies()
+func (s *Store) Unverified() int64 { return countOf(&s.copies.strays) + s.unverifiedBesideStrays() }
+
+// unverifiedBesideStrays is for the settling of strays, which must not wait for itself.
+func (s *Store) unverifiedBesideStrays() (bytes int64) {
+	bytes = int64(len(s.streamsWithUnseenHoles())) + countOf(&s.copies.paths)
 	if s.hasUnreadBelowSuspendedCuts() {
 		bytes++
 	}

@@ -101,6 +101,26 @@ func (d *Disk) Remove(name string) error {
 	})
 }
 
+// IsBeingWritten is durable.IsBeingWritten for an object. It is false if the disk hangs.
+func (d *Disk) IsBeingWritten(name string) bool {
+	isWritten, _ := call(d, func() (bool, error) { return durable.IsBeingWritten(d.fs, filepath.Join(d.folder, name)), nil })
+	return isWritten
+}
+
+// IsAtRest reports whether an object has no writer, and is still as it was seen. The writer
+// is asked for first, so that a copy which ends in between shows as a change.
+func (d *Disk) IsAtRest(name string, seen durable.Info) bool {
+	path := filepath.Join(d.folder, name)
+	isAtRest, _ := call(d, func() (bool, error) {
+		if durable.IsBeingWritten(d.fs, path) {
+			return false, nil
+		}
+		now, err := d.fs.Stat(path)
+		return err == nil && now.Size == seen.Size && now.Changed == seen.Changed, nil
+	})
+	return isAtRest
+}
+
 // Punch is durable.Punch for an object. It also returns how that was just before.
 func (d *Disk) Punch(name string, offset, length int64) (before durable.Info, err error) {
 	path := filepath.Join(d.folder, name)
