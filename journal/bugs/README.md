@@ -33,6 +33,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [hung-relays-stop-a-running-host.md](hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
 | [image-on-the-same-device.md](image-on-the-same-device.md) | An image with holes that is put back onto the same device is ready at once |
 | [input-tests-under-overload.md](input-tests-under-overload.md) | Tests of the inputs fail on an overloaded machine |
+| [intact-before-a-stray-is-read.md](intact-before-a-stray-is-read.md) | A server vouches for its streams before it has read its strays |
 | [judges-excuse-broken-promises.md](judges-excuse-broken-promises.md) | The judges of the promise check and of the simulator excuse broken promises |
 | [killed-starts.md](killed-starts.md) | On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew |
 | [last-journal-record-uploaded-again.md](last-journal-record-uploaded-again.md) | An upload's last journal records can be repeated without a finding |
@@ -166,6 +167,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [copied-journal-folder.md](copied-journal-folder.md) | A copy of the journal's folder doubled every record |
 | [copies-of-a-log.md](copies-of-a-log.md) | Copies beside a log were sealed as new lines |
 | [copies-out-of-order.md](copies-out-of-order.md) | A restart could read the copies of a log out of order |
+| [copy-without-room-for-a-mend.md](copy-without-room-for-a-mend.md) | A server stays starting after a copy if it has no room for a mend |
 | [crash-ends-at-a-future-time.md](crash-ends-at-a-future-time.md) | A crash or a stop that ended at a future time was reported in later windows |
 | [crash-loop-raises-no-alert.md](crash-loop-raises-no-alert.md) | Servers in a crash loop raised no alert |
 | [cut-answer-taken-for-junk.md](cut-answer-taken-for-junk.md) | One liar's overlong answers made repair take a saved batch for junk |
@@ -268,6 +270,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [half-a-line-of-a-killed-writer.md](half-a-line-of-a-killed-writer.md) | Half a line of a killed writer was sealed as a valid entry |
 | [half-a-relp-message-uncounted.md](half-a-relp-message-uncounted.md) | Half a RELP message was dropped uncounted |
 | [half-copied-file-is-deleted.md](half-copied-file-is-deleted.md) | A file that is still being copied into the data folder is deleted |
+| [half-copied-indexes-do-not-count.md](half-copied-indexes-do-not-count.md) | A server vouches for its streams while a file of indexes is being copied in |
 | [half-copied-journal-file.md](half-copied-journal-file.md) | A journal file that was half copied when it was read was never finished |
 | [handshakes-keep-hosts-from-a-relay.md](handshakes-keep-hosts-from-a-relay.md) | Handshakes from thousands of addresses keep new hosts from a relay |
 | [hang-ups-behind-a-buffer.md](hang-ups-behind-a-buffer.md) | A host still hung up on a slow link whose bytes it could not see move |
@@ -565,6 +568,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [reset-syslog-connection.md](reset-syslog-connection.md) | A syslog connection that was reset lost messages without a note |
 | [rest-of-a-line-sealed-without-a-note.md](rest-of-a-line-sealed-without-a-note.md) | The rest of a line that a stop had cut was sealed as an entry, without a note |
 | [restart-after-a-failed-sync.md](restart-after-a-failed-sync.md) | After a failed fsync, a restart shows records that are not on the disk |
+| [restart-forgets-an-unread-copy.md](restart-forgets-an-unread-copy.md) | A restart forgets that a kept copy has not been read |
 | [restart-hides-a-silence.md](restart-hides-a-silence.md) | A restart hid a silence that was longer than expected |
 | [restart-reads-old-logs.md](restart-reads-old-logs.md) | A clean restart read old rotated files again |
 | [restore-forgets-a-quiet-hold.md](restore-forgets-a-quiet-hold.md) | A restored authority deleted what was under a quiet hold |
@@ -695,6 +699,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [stopped-host-drops-its-open-batch.md](stopped-host-drops-its-open-batch.md) | A host that was stopped dropped its open batch |
 | [stopped-host-gets-new-keys.md](stopped-host-gets-new-keys.md) | After `stop` and the weekly expiry, routine enrollment took a thief's new keys |
 | [stops-in-a-backlog-add-up.md](stops-in-a-backlog-add-up.md) | Each clean stop in a backlog held up all later entries |
+| [stray-is-removed-under-its-writer.md](stray-is-removed-under-its-writer.md) | An object whose copy has stalled is removed under its writer |
 | [stray-with-a-damaged-index-stays.md](stray-with-a-damaged-index-stays.md) | An object with a damaged end is never settled after the loss of the data folder |
 | [stuck-input-looks-quiet.md](stuck-input-looks-quiet.md) | An input that was stuck looked like a quiet one |
 | [summary-of-fewer-hosts.md](summary-of-fewer-hosts.md) | A folder's summary was intact over a damaged host |

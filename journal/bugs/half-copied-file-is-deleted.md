@@ -12,7 +12,7 @@ The same mistake was in four more places. A start removed an empty log, and repl
 
 A timer was the first idea. But a log that is cut at a commit looks sound, so every log would have had to wait after every start, and a stalled copy outlasts any timer. The kernel knows the answer: it gives no read lease on a file that is open for writing. It tells only the owner, so for another user's file five minutes without a change stand in. NFS and SMB do not tell, and the store's specification says so.
 
-A start also removes `.tmp` files and the indexes of missing logs. Those hold nothing that is not elsewhere.
+A start also removes `.tmp` files and the indexes of missing logs. Those hold nothing that is not elsewhere. [Objects on a disk](stray-is-removed-under-its-writer.md) were overlooked.
 
 **Cost.** Two looks at each file that a rewrite replaces, and one lease for each log at a start.
 

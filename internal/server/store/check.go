@@ -248,6 +248,7 @@ func (s *Store) checkSegment(f *file) error {
 		return nil
 	}
 	s.awaitIfCopied(f, found)
+	s.awaitObjectsIndexes(f)
 	if found.Size < f.Size && !f.isMoved() {
 		s.loseBlocks(f, found.Size)
 	}

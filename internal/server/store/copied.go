@@ -149,6 +149,33 @@ func (s *Store) takeInEndedCopies() (failure error) {
 	return failure
 }
 
+// awaitObjectsIndexes is for a file of indexes that has just been found without its end. Its object says what it has lost.
+func (s *Store) awaitObjectsIndexes(f *file) {
+	if f.onDisk && f.failedReads.Load() == 0 {
+		s.awaitReading(f)
+	}
+}
+
+// indexAgainIfCutShort makes the indexes of a dropped segment from its object on a disk. If that fails, the mend is left.
+func (s *Store) indexAgainIfCutShort(f *file) {
+	for _, d := range s.disks.all {
+		if !f.onDisk || !d.Has(f.object()) || s.view.Load().overlaps(f) {
+			continue
+		}
+		stray, _ := parseName(filepath.Base(s.path(f)))
+		isWhole, err := s.hasTrailer(stray, s.look(f).Size)
+		s.handles.drop(stray)
+		if isWhole || err != nil || stray.failedReads.Load() > 0 {
+			return
+		}
+		stray.RemoteSize = d.Object(f.object()).Size
+		stray.disk.Store(d)
+		if err := s.indexStray(stray); err != nil {
+			s.opts.Logger.Warn("cannot make a file of indexes again from its object", "file", f.stem(), "error", err)
+		}
+	}
+}
+
 // takeInAgain forgets what is known of f, and lists it anew, as if it had been taken away and put back.
 func (s *Store) takeInAgain(f *file) error {
 	s.withClaim([]*file{f}, func() error {
@@ -160,6 +187,7 @@ func (s *Store) takeInAgain(f *file) error {
 	if !f.gone.Load() || !f.retired.Load() {
 		return nil // other work has claimed it
 	}
+	s.indexAgainIfCutShort(f)
 
 	s.adopting.Lock()
 	defer s.adopting.Unlock()

@@ -209,21 +209,45 @@ func TestACopyEndsWithoutRoomForAMend(t *testing.T) {
 	}
 }
 
-func TestAnObjectWithoutSoundIndexesCountsUntilItIsRead(t *testing.T) {
-	for _, isCutShort := range []bool{false, true} {
-		r, indexes := newRackOnPlainDisk(t, true)
-		if isCutShort {
-			must(t, os.Truncate(indexes, 0))
-		} else {
-			must(t, os.RemoveAll(r.dir))
-		}
-		r.restart()
-		knownbug.Expect(t, "a server vouches for its streams before it has read its strays", func(t testing.TB) {
-			if !r.store.HasUnfinishedCopies() {
-				t.Error("the store vouches for its streams before it has read the object")
+func TestIndexesThatAreCutShortAreMadeAgainBeforeTheStoreVouches(t *testing.T) {
+	for _, losesCatalogue := range []bool{false, true} {
+		for _, size := range []int64{0, 100} {
+			r, indexes := newRackOnPlainDisk(t, true)
+			must(t, os.Truncate(indexes, size))
+			if losesCatalogue {
+				must(t, os.RemoveAll(filepath.Join(r.dir, catalogueDir)))
 			}
-		})
-		r.tendUntilItVouches()
-		r.model.check(t, r.store)
+			r.restart()
+			r.expectToWait("at the start")
+			if look(t, r.store); r.store.HasUnfinishedCopies() {
+				t.Error("the store still waits")
+			}
+			r.model.check(t, r.store)
+		}
 	}
+}
+
+func TestIndexesThatNoObjectCanMakeAgainKeepNoStoreWaiting(t *testing.T) {
+	for _, objectSize := range []int64{0, durable.Block} {
+		r, indexes := newRackOnPlainDisk(t, true)
+		must(t, errors.Join(os.Truncate(indexes, 100), os.Truncate(r.objects(0)[0], objectSize)))
+		r.restart()
+		look(t, r.store)
+		if must(t, r.store.checkFiles()); r.store.HasUnfinishedCopies() {
+			t.Error("the store still waits")
+		}
+	}
+}
+
+func TestAStrayCountsUntilItIsRead(t *testing.T) {
+	r, _ := newRackOnPlainDisk(t, true)
+	must(t, os.RemoveAll(r.dir))
+	r.restart()
+	knownbug.Expect(t, "a server vouches for its streams before it has read its strays", func(t testing.TB) {
+		if !r.store.HasUnfinishedCopies() {
+			t.Error("the store vouches for its streams before it has read the object")
+		}
+	})
+	r.tendUntilItVouches()
+	r.model.check(t, r.store)
 }

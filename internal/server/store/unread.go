@@ -121,6 +121,7 @@ func (s *Store) retryKeptFile(f *file) error {
 		s.awaitCopy(f)
 		return nil
 	}
+	s.copies.paths.Delete(s.path(f)) // it has been read, even if it cannot be removed
 	if err := s.syncCuts(); err != nil { // what they hide was not taken back
 		return err
 	}
@@ -132,7 +133,6 @@ func (s *Store) retryKeptFile(f *file) error {
 	if err := remove(f); err != nil {
 		return err
 	}
-	s.copies.paths.Delete(s.path(f))
 	return s.remove(s.pathOf(f, keptExt))
 }
 
