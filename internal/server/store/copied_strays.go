@@ -12,18 +12,30 @@ import (
 // placeOfStray names one copy of a stray, however that changes.
 func placeOfStray(f *file) strayCopy { return strayCopy{id: f.id, disk: f.disk.Load()} }
 
-// awaitCopiedStrays is for a start.
-func (s *Store) awaitCopiedStrays() error {
+// awaitStrays is for a start. Besides copies, it awaits the strays that go on where an older data folder ends:
+// they share log numbers with its files, and no segment covers them. They are few, and cannot be indexed where they lie.
+func (s *Store) awaitStrays() {
+	v := s.view.Load()
 	for _, f := range s.findStrays() {
-		s.awaitStrayIfCopied(f)
+		if s.awaitStrayIfCopied(f) || s.IsReadOnly() || !v.overlaps(f) {
+			continue
+		}
+		if !slices.ContainsFunc(v.segments, func(g *file) bool { return g.first <= f.first && f.last <= g.last }) {
+			s.opts.Logger.Info("a file may have records that the store lacks, and is read before the server is ready", "file", f.stem())
+			s.copies.strays.Store(placeOfStray(f), true)
+		}
 	}
-	return nil
+}
+
+func (s *Store) isStrayAwaited(f *file) bool {
+	_, isAwaited := s.copies.strays.Load(placeOfStray(f))
+	return isAwaited
 }
 
 // awaitStrayIfCopied reports whether a stray has a writer, and no end yet. It then counts until settleStrays has read it.
 func (s *Store) awaitStrayIfCopied(f *file) bool {
 	d := f.disk.Load()
-	if _, isAwaited := s.copies.strays.Load(placeOfStray(f)); isAwaited {
+	if s.isStrayAwaited(f) {
 		return !d.IsAtRest(f.object(), copyOfStray(f).seen) // the last look may not have seen its end
 	}
 	if d == nil || s.IsReadOnly() || !d.IsBeingWritten(f.object()) {

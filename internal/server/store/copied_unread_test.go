@@ -239,6 +239,29 @@ func TestIndexesThatNoObjectCanMakeAgainKeepNoStoreWaiting(t *testing.T) {
 	}
 }
 
+func TestAStrayThatGoesOnFromAnOlderDataFolderCountsUntilItIsRead(t *testing.T) {
+	t.Parallel()
+	r := newRack(t)
+	r.write(1)
+	records := r.host.epochs(1, 3)
+	r.model.add(records...)
+	must(t, r.store.Append(records))
+	backup := filepath.Join(t.TempDir(), "backup")
+	for _, folder := range []string{logDir, segmentDir} {
+		must(t, os.CopyFS(filepath.Join(backup, folder), os.DirFS(filepath.Join(r.dir, folder))))
+	}
+	r.write(1)
+	must(t, errors.Join(r.store.Close(), os.RemoveAll(r.dir), os.Rename(backup, r.dir)))
+	r.restart()
+	if !r.store.HasUnfinishedCopies() {
+		t.Error("the store vouches for its streams before it has read the object")
+	}
+	if must(t, r.store.settleObjects()); r.store.HasUnfinishedCopies() {
+		t.Error("the object waits until all else is verified")
+	}
+	r.model.check(t, r.store)
+}
+
 func TestAStrayCountsUntilItIsRead(t *testing.T) {
 	r, _ := newRackOnPlainDisk(t, true)
 	must(t, os.RemoveAll(r.dir))

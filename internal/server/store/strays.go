@@ -113,7 +113,8 @@ func (s *Store) settleStrays() (failure error) {
 			continue // another copy of it has just been taken in
 		}
 		fitsIntoGap := !s.view.Load().overlaps(f)
-		if !fitsIntoGap && s.unverifiedBesideStrays() > 0 {
+		isAwaited := s.isStrayAwaited(f)
+		if !fitsIntoGap && !isAwaited && s.unverifiedBesideStrays() > 0 {
 			continue
 		}
 		s.straysTried[seen] = s.elapsed()
@@ -127,7 +128,7 @@ func (s *Store) settleStrays() (failure error) {
 		if !lacksRoom(err) {
 			s.copies.strays.Delete(placeOfStray(f))
 		}
-		if _, isUnread := s.copies.strays.Load(placeOfStray(f)); isUnread || s.view.Load().hasID(f.id) {
+		if isAwaited || s.view.Load().hasID(f.id) { // an early attempt does not put off the one that removes it
 			delete(s.straysTried, seen)
 		}
 		if err != nil && failure == nil {

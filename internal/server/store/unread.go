@@ -121,7 +121,7 @@ func (s *Store) retryKeptFile(f *file) error {
 		s.awaitCopy(f)
 		return nil
 	}
-	s.copies.paths.Delete(s.path(f)) // it has been read, even if it cannot be removed
+	s.copies.paths.Delete(s.path(f))     // it has been read, even if it cannot be removed
 	if err := s.syncCuts(); err != nil { // what they hide was not taken back
 		return err
 	}
