@@ -17,12 +17,9 @@ import (
 
 // A liftedHold is what the authority remembers of a released hold. It has either a version or an ID.
 type liftedHold struct {
-	Hosts   string   `json:"hosts"`
 	Version uint32   `json:"version,omitzero"` // of the cluster file that has released it
 	ID      [16]byte `json:"id,omitzero"`      // of the sealed hold
 }
-
-func (l liftedHold) mayOverlap(h trust.Hold) bool { return MayOverlap(trust.Hold{Hosts: l.Hosts}, h) }
 
 // noteLifted comes before a release is signed, since a note too many only has a hold sent first.
 func (a *Authority) noteLifted(isMeant func(trust.Hold) bool) error {
@@ -37,12 +34,12 @@ func (a *Authority) noteLifted(isMeant func(trust.Hold) bool) error {
 	var lifted []liftedHold
 	for _, hold := range c.Holds {
 		if isMeant(hold) {
-			lifted = append(lifted, liftedHold{Hosts: hold.Hosts, Version: c.Version + 1})
+			lifted = append(lifted, liftedHold{Version: c.Version + 1})
 		}
 	}
 	for _, hold := range opened {
 		if isMeant(hold.terms) {
-			lifted = append(lifted, liftedHold{Hosts: hold.terms.Hosts, ID: hold.sealed.ID})
+			lifted = append(lifted, liftedHold{ID: hold.sealed.ID})
 		}
 	}
 	if len(lifted) == 0 {
@@ -63,8 +60,9 @@ func (a *Authority) precedeReleases(hold *expiry.SealedHold) error {
 	return err
 }
 
-// tieReleasesTo signs the releases of quiet holds on h's hosts again, so that they count only with the cluster file that has h.
-func (a *Authority) tieReleasesTo(h trust.Hold) error {
+// tieReleases signs the releases of quiet holds again, so that they count only with the cluster file that has a new hold.
+// Whose hosts they were for makes no difference, since the servers know the new hold's, and can read which releases await it.
+func (a *Authority) tieReleases() error {
 	return a.locked(func(c *trust.Cluster) error {
 		notes, err := a.readHoldsFile()
 		if err != nil {
@@ -76,8 +74,8 @@ func (a *Authority) tieReleasesTo(h trust.Hold) error {
 		}
 		var tied []*expiry.SealedHold
 		for _, earlier := range holds {
-			isOfItsHosts := func(lifted liftedHold) bool { return lifted.ID == earlier.ID && lifted.mayOverlap(h) }
-			if !earlier.IsReleased || !slices.ContainsFunc(notes.Lifted, isOfItsHosts) {
+			isIt := func(lifted liftedHold) bool { return lifted.ID == earlier.ID }
+			if !earlier.IsReleased || !slices.ContainsFunc(notes.Lifted, isIt) {
 				continue
 			}
 			release := &expiry.SealedHold{ID: earlier.ID, Revised: earlier.Revised.Add(time.Second), IsReleased: true}

@@ -15,21 +15,45 @@ func TestTheReleaseOfAQuietHoldAwaitsALaterHoldOnItsHosts(t *testing.T) {
 	must(t, err)
 	first, err := a.SealedHolds()
 	must(t, err)
-
-	_, err = a.Hold(trust.Hold{Name: "other", Hosts: "db"})
-	must(t, err)
-	holds, err := a.SealedHolds()
-	must(t, err)
-	if holds[0].AwaitsLaterFile(before) {
-		t.Error("the release awaits a hold on another host")
+	if first[0].AwaitsLaterFile(before) {
+		t.Error("the release awaits a file before there is any hold")
 	}
+
+	other, err := a.Hold(trust.Hold{Name: "other", Hosts: "db"})
+	must(t, err)
+	second, err := a.SealedHolds()
+	must(t, err)
 
 	holding, err := a.Hold(holdOnWeb)
 	must(t, err)
-	holds, err = a.SealedHolds()
+	holds, err := a.SealedHolds()
 	must(t, err)
-	if len(holds) != 1 || !holds[0].AwaitsLaterFile(before) || holds[0].AwaitsLaterFile(holding) || !first.Lacks(holds[0]) {
+	if len(holds) != 1 || !holds[0].AwaitsLaterFile(before) || !holds[0].AwaitsLaterFile(other) || holds[0].AwaitsLaterFile(holding) ||
+		!first.Lacks(holds[0]) || !second.Lacks(holds[0]) {
 		t.Errorf("the sealed holds are %+v", holds[0])
+	}
+}
+
+// R33. The servers know the hosts of a public hold, so which releases it changes must not depend on theirs.
+func TestAPublicHoldTiesEveryRelease(t *testing.T) {
+	a, before := withRevokedHosts(t)
+	for _, host := range []string{"web", "db"} {
+		holdQuietly(t, a, trust.Hold{Name: host, Hosts: host})
+		_, err := a.Release(host)
+		must(t, err)
+	}
+	earlier, err := a.SealedHolds()
+	must(t, err)
+	holding, err := a.Hold(trust.Hold{Name: "public", Hosts: "web"})
+	must(t, err)
+	releases, err := a.SealedHolds()
+	if err != nil || len(releases) != 2 {
+		t.Fatalf("there are %d sealed holds: %v", len(releases), err)
+	}
+	for _, release := range releases {
+		if !earlier.Lacks(release) || !release.AwaitsLaterFile(before) || release.AwaitsLaterFile(holding) {
+			t.Errorf("the release %x shows that its hold did not cover web", release.ID)
+		}
 	}
 }
 

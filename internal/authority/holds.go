@@ -107,7 +107,7 @@ func (a *Authority) Hold(h trust.Hold) (*trust.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := a.tieReleasesTo(h); err != nil {
+	if err := a.tieReleases(); err != nil {
 		return nil, err
 	}
 	// This comes second, so that a crash leaves both holds and not neither.

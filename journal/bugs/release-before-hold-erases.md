@@ -9,8 +9,8 @@ From quiet to public, with the servers stalled for 25 s, all ten carried out a s
 
 **Cause.** The earlier fix tied a release only to the holds that existed when it was signed. So the release reached the servers first, and they erased.
 
-**Fix.** The authority remembers the hosts of each hold that it has released, in `holds.json`. A later quiet hold names the versions that released them, [whatever its own hosts](sealed-hold-names-a-released-host.md), so `publish` sends it first.
-A later public hold signs the quiet hold's release again, so that it counts only with the new cluster file. Since `sealed-holds` may have been copied before that, `publish` also sends no release until seven servers have a file that has a hold.
+**Fix.** The authority remembers each hold that it has released, in `holds.json`. A later quiet hold names the versions that released them, [whatever its own hosts](sealed-hold-names-a-released-host.md), so `publish` sends it first.
+A later public hold signs the quiet hold's release again, [also whatever the hosts](public-hold-names-a-quiet-one.md), so that it counts only with the new cluster file. Since `sealed-holds` may have been copied before that, `publish` also sends no release until seven servers have a file that has a hold.
 
 **The option that lost.** To send all sealed holds before every file would let silent servers delay each revocation.
 
