@@ -8,7 +8,7 @@ Fixed.
 
 **Cause.** [The finding for a clock that is put ahead](near-clock-error-is-no-finding.md) took "no pause is proven" for "there was no pause". Before a run's first save none can be proven. A slow save after the pause had the same effect.
 
-**Fix.** The invariant is that a finding says that times are wrong only if saves rule out a pause. Otherwise it has the cause `maybe-paused`, and it and the verdict's line name both explanations, in both verifiers. A fleet's last line still counts such a host among those whose clock "looks wrong".
+**Fix.** The invariant is that a finding says that times are wrong only if saves rule out a pause. Otherwise it has the cause `maybe-paused`, and it and the verdict's line name both explanations, in both verifiers. A fleet's last line at first still said "looks wrong", as an independent tester saw. It now counts such hosts apart, which `TestARoundCallsNoPausedHostsClockWrong` shows.
 
 **What was not chosen.** The finding could be dropped. But a clock that starts 20 seconds behind and is put right before the first save seals the very same notes, and its first times are false.
 

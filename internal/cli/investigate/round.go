@@ -146,7 +146,14 @@ func summaryLine(s *fleet.Summary) string {
 		if held := len(s.BlindSpots[rebuild.HeldCaveat]); kind == rebuild.Expired && held > 0 {
 			clause += fmt.Sprintf(" (a legal hold may have kept those of %d)", held)
 		}
-		clauses = append(clauses, fmt.Sprint(s.Reservations[kind], " ", clause))
+		hosts := s.Reservations[kind]
+		if kind == rebuild.Clock && s.MaybePaused > 0 {
+			clauses = append(clauses, fmt.Sprint(s.MaybePaused, " had their clock put ahead or their machine paused"))
+			hosts -= s.MaybePaused
+		}
+		if hosts > 0 {
+			clauses = append(clauses, fmt.Sprint(hosts, " ", clause))
+		}
 	}
 	if len(s.Unknown) > 0 {
 		clauses = append(clauses, fmt.Sprint(len(s.Unknown), " that were named are unknown"))

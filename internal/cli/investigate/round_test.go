@@ -85,3 +85,17 @@ func TestAnAuditPrintsThatAHoldMayHaveKeptWhatExpired(t *testing.T) {
 		t.Errorf("the round ends with %v, and says:\n%s", err, said.String())
 	}
 }
+
+func TestARoundCallsNoPausedHostsClockWrong(t *testing.T) {
+	paused := rebuild.Finding{Kind: rebuild.Clock, Cause: rebuild.MaybePaused}
+	wrong := rebuild.Finding{Kind: rebuild.Clock}
+	summary := fleet.NewSummary()
+	summary.Add(&rebuild.Report{Host: "paused", Verdict: rebuild.Intact, Findings: []rebuild.Finding{paused}})
+	if got := summaryLine(summary); !strings.HasSuffix(got, "damaged, but 1 had their clock put ahead or their machine paused") {
+		t.Errorf("the last line is %q", got)
+	}
+	summary.Add(&rebuild.Report{Host: "both", Verdict: rebuild.Intact, Findings: []rebuild.Finding{paused, wrong}})
+	if got := summaryLine(summary); !strings.HasSuffix(got, ", and 1 have a clock that looks wrong") || !strings.Contains(got, "but 1 had their clock put ahead") {
+		t.Errorf("the last line is %q", got)
+	}
+}

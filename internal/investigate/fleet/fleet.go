@@ -46,6 +46,8 @@ type Summary struct {
 	Slice Slice `json:"slice,omitzero"`
 	// Reservations counts the hosts that have each kind of reservation (R25).
 	Reservations map[rebuild.Kind]int `json:"hosts_by_reservation"`
+	// MaybePaused counts those of the kind Clock whose findings a pause of the machine explains as well.
+	MaybePaused int `json:"-"`
 	// BlindSpots names the hosts that have each caveat about what an audit could not check.
 	BlindSpots map[string][]string `json:"hosts_by_caveat,omitempty"`
 	// WithHoles names the hosts that lack something which may still be on its way (R35).
@@ -275,6 +277,9 @@ func (s *Summary) Add(report *rebuild.Report) {
 		if rebuild.IsOfAnAuditsBlindSpot(caveat) {
 			s.BlindSpots[caveat] = append(s.BlindSpots[caveat], report.Host)
 		}
+	}
+	if report.Count(rebuild.Clock) > 0 && !report.ShowsAWrongClock() {
+		s.MaybePaused++
 	}
 	counted := map[rebuild.Kind]bool{}
 	for _, reservation := range report.Reservations() {
