@@ -8,15 +8,18 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/cutting"
+	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/investigate/gather"
 	"github.com/shardwitness/shardwitness/internal/investigate/watch"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/retiring"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server"
+	"github.com/shardwitness/shardwitness/rebuild"
 )
 
 func everyHost(string) bool { return true }
@@ -54,6 +57,37 @@ func TestAnAcceptedLostEndPutsOnlyItsLifeInDoubt(t *testing.T) {
 		if err != nil || len(statuses) != 2 || statuses[0].State != watch.Silent {
 			t.Errorf("the watcher sees %+v: %v", statuses, err)
 		}
+	})
+}
+
+// onRealDisk keeps a machine's network.
+type onRealDisk struct{ machine.Machine }
+
+func (onRealDisk) Disk() durable.FS { return durable.OS }
+
+func TestALostEndLeavesTheNextLifeIntact(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		b.loseLastRun(true)
+		next := b.Enroll("web-1", 2)
+		b.write(next, all, next.Begin(), next.Batch(chain.Stop, []byte("new life")))
+		time.Sleep(time.Minute)
+		on := onRealDisk{b.machine}
+
+		if _, report := b.rebuildOn(on, rebuild.Request{Host: "web-2"}); report.Verdict != rebuild.Intact {
+			t.Errorf("another host is %s: %+v", report.Verdict, report.Findings)
+		}
+		if _, report := b.rebuildOn(on, rebuild.Request{Host: "web-1", Life: 1}); report.Verdict != rebuild.Incomplete {
+			t.Errorf("the life with the lost end is %s: %+v", report.Verdict, report.Findings)
+		}
+		entries, report := b.rebuildOn(on, rebuild.Request{Host: "web-1", Life: 2})
+		if len(entries) != 1 || entries[1] != "new life" {
+			t.Errorf("the next life has the entries %v", entries)
+		}
+		knownbug.Expect(t, "a statement has one state for all lives of a host", func(t testing.TB) {
+			if report.Verdict != rebuild.Intact {
+				t.Errorf("the next life is %s: %+v", report.Verdict, report.Findings)
+			}
+		})
 	})
 }
 

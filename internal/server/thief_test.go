@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -39,6 +40,11 @@ func (b *bench) validEntriesGiven(h *fixture.Host, receiptsFile []byte) (map[uin
 }
 
 func (b *bench) rebuild(request rebuild.Request) (map[uint64]string, *rebuild.Report) {
+	return b.rebuildOn(machine.Real{}, request)
+}
+
+// rebuildOn needs a machine with the real disk.
+func (b *bench) rebuildOn(on machine.Machine, request rebuild.Request) (map[uint64]string, *rebuild.Report) {
 	check := func(err error) {
 		if err != nil {
 			b.t.Fatal(err)
@@ -51,7 +57,7 @@ func (b *bench) rebuild(request rebuild.Request) (map[uint64]string, *rebuild.Re
 	check(grant.Sign(b.Cluster, b.Authority))
 	check(id.Install(identity.EncodeGrant(grant)))
 	check(os.WriteFile(filepath.Join(dir, "cluster.json"), b.Cluster.Marshal(), 0o600))
-	investigator, err := rebuild.Connect(filepath.Join(dir, "cluster.json"), id.Dir)
+	investigator, err := rebuild.ConnectOn(on, filepath.Join(dir, "cluster.json"), id.Dir)
 	check(err)
 	defer investigator.Close()
 	entries := map[uint64]string{}

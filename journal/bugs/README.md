@@ -47,6 +47,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [lost-bucket-beside-three-faults.md](lost-bucket-beside-three-faults.md) | A server that has lost its bucket waits on while three peers are faulty |
 | [lost-disk-silences-an-untouched-window.md](lost-disk-silences-an-untouched-window.md) | A server that has lost a disk does not testify for some windows of which that disk had nothing |
 | [lost-end-is-never-settled.md](lost-end-is-never-settled.md) | A life whose end is lost cannot be retired, and one that is all lost leaves a census incomplete |
+| [lost-end-spoils-the-next-life.md](lost-end-spoils-the-next-life.md) | An accepted lost end keeps the host's later lives `incomplete` |
 | [lost-site-loses-an-outages-entries.md](lost-site-loses-an-outages-entries.md) | The loss of the site with four servers loses all that was saved while another site was down |
 | [many-holes-cannot-be-matched.md](many-holes-cannot-be-matched.md) | A stream with more holes than a list has stretches cannot be matched |
 | [memory-beyond-its-bound.md](memory-beyond-its-bound.md) | Thieves or large messages can take a server or an emitter past its memory bound |
@@ -482,6 +483,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [promise-check-needs-root.md](promise-check-needs-root.md) | `make promises` failed for anyone but root |
 | [provable-loss-is-intact.md](provable-loss-is-intact.md) | A lost tail is `open` or `intact` although the host's signed headers prove the loss |
 | [proxys-404-passes-for-a-lost-bucket.md](proxys-404-passes-for-a-lost-bucket.md) | A proxy's 404 page passed for the loss of the whole bucket |
+| [public-hold-names-a-quiet-one.md](public-hold-names-a-quiet-one.md) | A public hold told the servers which released quiet hold had covered its host |
 | [publish-is-silent-about-a-hold.md](publish-is-silent-about-a-hold.md) | `publish` did not say that a hold was not yet in force |
 | [published-release-holds-back-a-revocation.md](published-release-holds-back-a-revocation.md) | `publish` held back a revocation for a release that was long published |
 | [punched-segment-is-not-rewritten.md](punched-segment-is-not-rewritten.md) | Expired epochs that holes could not free stay although there is room again |

@@ -10,7 +10,7 @@ Fixed.
 
 A first attempt listed the highest epoch as before. That is the lost one, so the life looked empty.
 
-A purge of all that follows an accepted gap makes that gap an end, which is then treated the same. [Two rarer cases](lost-end-is-never-settled.md) have their own entry.
+A purge of all that follows an accepted gap makes that gap an end, which is then treated the same. [Two rarer cases](lost-end-is-never-settled.md) have their own entry, and so has [the same host's next life](lost-end-spoils-the-next-life.md).
 
 **Cost.** An earlier release of `hosts` or `watch` passes over the mark.
 
