@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -80,4 +82,15 @@ func TestHostsThatADiskCannotTellApartAreRefused(t *testing.T) {
 	if f.checkNames(twins) == nil || f.checkNames(twins[:2]) != nil {
 		t.Error("it does not refuse just the names that differ only in case")
 	}
+}
+
+func TestAHostThatWasOftenPausedIsNotCountedAsWrong(t *testing.T) {
+	paused := []rebuild.Finding{{Kind: rebuild.Clock, Cause: rebuild.MaybePaused}}
+	summary := NewSummary()
+	summary.Add(abridge(&rebuild.Report{Host: "paused", Verdict: rebuild.Intact, Findings: slices.Repeat(paused, maxRemarks+1)}))
+	knownbug.Expect(t, "an abridged report has no cause for the findings that it leaves out", func(t testing.TB) {
+		if summary.MaybePaused != 1 {
+			t.Errorf("%d hosts count as paused", summary.MaybePaused)
+		}
+	})
 }
