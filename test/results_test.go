@@ -339,3 +339,21 @@ func TestALinkInSharedMemoryIsNoDevice(t *testing.T) {
 		t.Errorf("the verification exits with %d: %s", out.Exit, out.Stderr)
 	}
 }
+
+func TestALinkBehindProcDestroysNoEvidence(t *testing.T) {
+	t.Parallel()
+	c := labtest.Up(t, "web-1")
+	emitText(t, c, "web-1", "an entry\n")
+	const earlier = "all that a purge has left"
+	dir := t.TempDir()
+	evidence, link := filepath.Join(dir, "evidence"), filepath.Join(dir, "link")
+	must(t, os.WriteFile(evidence, []byte(earlier), 0o600))
+	must(t, os.Symlink("evidence", link))
+
+	if out := labtest.Rebuild(t, c, "web-1", "--evidence", "/proc/self/root"+link); out.Exit != 2 {
+		t.Errorf("the rebuild exits with %d: %s", out.Exit, out.Stderr)
+	}
+	if kept, err := os.ReadFile(evidence); string(kept) != earlier {
+		t.Errorf("the earlier evidence is not kept: %v", err)
+	}
+}

@@ -55,6 +55,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [needless-loss-after-a-later-flush.md](needless-loss-after-a-later-flush.md) | An unseen flush of the journal in the middle of a boot reports a loss that is none |
 | [needless-loss-after-a-vacuum.md](needless-loss-after-a-vacuum.md) | A vacuum of the journal right after a rotation can report a loss that is none |
 | [no-start-on-a-disk-that-takes-no-change.md](no-start-on-a-disk-that-takes-no-change.md) | An emitter does not start while its disk refuses even to overwrite |
+| [often-paused-host-counts-as-wrong.md](often-paused-host-counts-as-wrong.md) | A fleet counts a host that was often paused among those with a wrong clock |
 | [old-evidence-can-get-a-worse-verdict.md](old-evidence-can-get-a-worse-verdict.md) | Old evidence can get a worse verdict than its signer saw |
 | [old-offer-needs-the-bucket.md](old-offer-needs-the-bucket.md) | While remote stores are down, an offer of an old batch gets no receipt |
 | [old-servers-whole-cut-opens-a-stopped-host.md](old-servers-whole-cut-opens-a-stopped-host.md) | A host that stopped cleanly is `open` once old servers have cut it whole |

@@ -39,11 +39,25 @@ type resultFile struct {
 
 // createEvidence is createResult for a file that replaces none: what it finds may be all that a purge has left.
 func createEvidence(cmd *cobra.Command, name string) (*resultFile, error) {
+	if isLinkBehindProc(name) {
+		return nil, command.UsageError("%s is a link that is reached through /proc, so what it leads to could not be kept: name that file itself", name)
+	}
 	r, err := createResult(name)
 	if r != nil {
 		r.onSetAside = func(aside string) { command.Say(cmd, "The earlier %s is kept as %s.", name, aside) }
 	}
 	return r, err
+}
+
+// isLinkBehindProc reports whether a name such as /proc/1/root/link leads to an earlier file.
+// That may be in another mount namespace, where resolving the link would not find it.
+func isLinkBehindProc(name string) bool {
+	isDescriptor := filepath.Base(filepath.Dir(name)) == "fd"
+	if !strings.HasPrefix(name, "/proc/") || isDescriptor || replaceable(name) != "" {
+		return false
+	}
+	earlier, err := os.Stat(name)
+	return err == nil && earlier.Mode().IsRegular() && earlier.Size() > 0
 }
 
 func createResult(name string) (*resultFile, error) {

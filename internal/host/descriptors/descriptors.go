@@ -13,6 +13,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // ErrTooMany is for a file or a connection that must not be kept open.
@@ -28,6 +29,9 @@ var Limit = sync.OnceValue(func() int {
 // perLoan is for a log, and for two steps on its path.
 const perLoan = 3
 
+// longestLoan is when a call counts as hung. Its loan is then written off, or one file system would stop the logs of all others.
+const longestLoan = 5 * time.Second
+
 // loans has one element for each that is out. They come to a sixteenth of the limit.
 var loans = make(chan struct{}, max(1, Limit()/16/perLoan))
 
@@ -38,7 +42,12 @@ func Loans() int { return cap(loans) }
 // passed its check. Until then the caller must not borrow again, nor wait for anyone who might.
 func Borrow() (giveBack func()) {
 	loans <- struct{}{}
-	return func() { <-loans }
+	end := sync.OnceFunc(func() { <-loans })
+	writeOff := time.AfterFunc(longestLoan, end)
+	return func() {
+		writeOff.Stop()
+		end()
+	}
 }
 
 // ReadDir is os.ReadDir with a loan.
@@ -49,9 +58,6 @@ func ReadDir(folder string) ([]os.DirEntry, error) {
 
 // CheckFile says whether a log may stay open.
 func CheckFile(file syscall.Conn) error { return check(file, Limit()/4) }
-
-// CheckWatch is CheckFile for a bare descriptor that serves one log.
-func CheckWatch(fd int) error { return checkNumber(fd, Limit()/4) }
 
 // CheckConnection says whether a client may stay.
 func CheckConnection(conn syscall.Conn) error { return check(conn, Limit()/8) }

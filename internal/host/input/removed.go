@@ -1,7 +1,6 @@
 package input
 
 import (
-	"cmp"
 	"path/filepath"
 	"time"
 
@@ -20,6 +19,7 @@ import (
 // nameless.go needs no such guess, but takes fanotify, which old kernels and most containers refuse.
 
 // removedWatches has a place for each instance of inotify, of which a user may have only 128.
+// They are kept even if descriptors are short, since writes that nobody watches have no finding.
 var removedWatches = make(chan struct{}, mostRemovedWatches)
 
 // A removedLog is the last file of a log that may have a writer and no name.
@@ -102,7 +102,6 @@ func (w *removedWatch) open() (err error) {
 	}
 	w.isOpen, w.lookedAt = true, time.Now()
 	_, err = unix.InotifyAddWatch(w.inotify, filepath.Dir(w.path), unix.IN_MODIFY|unix.IN_DELETE|unix.IN_MOVED_FROM|unix.IN_ONLYDIR)
-	err = cmp.Or(err, descriptors.CheckWatch(w.inotify))
 	if err != nil {
 		w.close()
 	}
