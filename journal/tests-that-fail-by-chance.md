@@ -146,6 +146,7 @@ The stand-in now refuses first, as e74b3cf8 does, which took a run from about 25
 
 With the planted bug `stale-receipt-counted`, the three cases of the relay's test still fail. This test passes, both before and after the change, [although it once failed](bugs/stale-receipt-tests-are-blind.md).
 We infer that the host offers the batch to the new disk anyway while it can reach nobody else. That is not traced.
+An independent tester found the test and the stand-in as strict as before.
 
 ## Two causes that were found by reading, and then forced
 

@@ -72,6 +72,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [relays-clocks-slow-repair.md](relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
 | [relays-keep-three-servers-unsettled.md](relays-keep-three-servers-unsettled.md) | Relays that deliver to seven servers keep the others unsettled under load |
 | [removed-log-written-to-later.md](removed-log-written-to-later.md) | Lines that were added to a removed log after it was closed left later windows intact |
+| [restart-with-many-logs-is-slow.md](restart-with-many-logs-is-slow.md) | A restart takes processor time by the square of the followed logs |
 | [retiring-leaves-windows-open.md](retiring-leaves-windows-open.md) | Two rare cases kept a registrar's host `open` |
 | [rewritten-mapped-log-is-not-read.md](rewritten-mapped-log-is-not-read.md) | A mapped log that is rewritten to the same length in a stop is not always read again |
 | [rival-valid-while-all-holders-are-away.md](rival-valid-while-all-holders-are-away.md) | A thief's epoch is valid while every honest holder of the host's is away |
@@ -85,6 +86,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [silent-liars-withhold-after-a-theft.md](silent-liars-withhold-after-a-theft.md) | Silent liars withhold what a host saves after a theft |
 | [small-cluster-waits-a-round.md](small-cluster-waits-a-round.md) | Behind useless relays, a small cluster's hosts resume half a minute after an outage |
 | [stale-link-gives-a-finding.md](stale-link-gives-a-finding.md) | A stale link in a pattern can give a needless finding at a start |
+| [stale-receipt-tests-are-blind.md](stale-receipt-tests-are-blind.md) | Some cases of the tests of stale receipts would miss a host that counts them |
 | [stop-on-a-full-disk-that-copies.md](stop-on-a-full-disk-that-copies.md) | A stop on a full disk that copies on write can lose accepted entries |
 | [tests-depend-on-the-machine.md](tests-depend-on-the-machine.md) | Some tests fail on an overloaded machine, and others were eased so that they do not |
 | [thiefs-receipts-file-forks.md](thiefs-receipts-file-forks.md) | A thief's receipts file can fork what was saved |
@@ -298,6 +300,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [host-keeps-what-servers-have-lost.md](host-keeps-what-servers-have-lost.md) | A host that still had a batch did not put it back, and a clean stop discarded it |
 | [hosts-missed-a-crash-before-a-new-life.md](hosts-missed-a-crash-before-a-new-life.md) | `hosts` did not list a crash that a reinstallation followed |
 | [http-redirection.md](http-redirection.md) | A POST to an unclean path was neither saved nor refused |
+| [hung-calls-keep-their-loans.md](hung-calls-keep-their-loans.md) | Logs on a hung file system stopped those on healthy ones |
 | [hung-disk-blocks-a-restart.md](hung-disk-blocks-a-restart.md) | With one hung disk, a killed server cannot start again |
 | [hung-disk-cannot-be-replaced.md](hung-disk-cannot-be-replaced.md) | A hung disk cannot be replaced without a restart |
 | [hung-file-system-holds-a-stop.md](hung-file-system-holds-a-stop.md) | A file system that hung kept `emit` from stopping |
@@ -336,6 +339,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [kept-connections-shut-others-out.md](kept-connections-shut-others-out.md) | 256 HTTP clients that kept their connections shut out the next |
 | [kept-disk-without-its-keys.md](kept-disk-without-its-keys.md) | A server that kept its disk and lost its old keys counted as whole |
 | [kept-file-is-read-once.md](kept-file-is-read-once.md) | One wrong read of a kept file has it deleted |
+| [kept-file-needs-the-bucket.md](kept-file-needs-the-bucket.md) | A kept file stopped a server's writes for as long as its bucket was down |
 | [kernel-drops-reported-elsewhere.md](kernel-drops-reported-elsewhere.md) | The kernel's drops of datagrams were reported thousands of entries from their hole |
 | [key-in-two-roles.md](key-in-two-roles.md) | A key with two roles could stop all writes |
 | [keyed-request-repeated-across-the-upgrade.md](keyed-request-repeated-across-the-upgrade.md) | A request with a key was stored twice across the upgrade, with no finding |
@@ -365,6 +369,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [liars-hold-a-rebuild-for-minutes.md](liars-hold-a-rebuild-for-minutes.md) | While honest servers were down, liars could hold a rebuild for many minutes |
 | [liars-lengthen-a-step.md](liars-lengthen-a-step.md) | Three liars made one step of the tracker as long as a pause |
 | [library-loses-positions-in-silence.md](library-loses-positions-in-silence.md) | A program that uses the library lost its positions to a change of spool, with no note |
+| [link-behind-proc-destroys-evidence.md](link-behind-proc-destroys-evidence.md) | A rebuild through a link behind `/proc` overwrote the earlier evidence |
 | [link-in-shared-memory-passed-for-a-device.md](link-in-shared-memory-passed-for-a-device.md) | A rebuild through a link in `/dev/shm` overwrote the earlier evidence |
 | [link-moves-away-and-back.md](link-moves-away-and-back.md) | A link that moved away and back during a stop hid a log |
 | [link-to-another-file.md](link-to-another-file.md) | A link in a log's folder could put another file into the stream |
@@ -532,6 +537,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [refused-logs-take-the-reserve.md](refused-logs-take-the-reserve.md) | Logs that were refused for lack of descriptors took the reserve for a moment |
 | [refused-object-hides-its-neighbours.md](refused-object-hides-its-neighbours.md) | One object that the bucket refuses makes a server withhold the entries around it |
 | [refused-purge-hides-a-hold.md](refused-purge-hides-a-hold.md) | One server could hide all that was on hold, with a purge that the others had refused |
+| [refused-watch-is-forgotten.md](refused-watch-is-forgotten.md) | A removed log whose watch was refused was forgotten for good |
 | [refuted-order-can-be-handed-in.md](refuted-order-can-be-handed-in.md) | Whoever had the week's file could stop a host that had come back |
 | [rekey-under-the-wrong-number.md](rekey-under-the-wrong-number.md) | `rekey` takes one server's request under another's number |
 | [relay-and-large-cluster-file.md](relay-and-large-cluster-file.md) | A relay could not pass on a large cluster file |
@@ -681,7 +687,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [spool-cannot-free-itself.md](spool-cannot-free-itself.md) | A spool that has filled its disk cannot free itself |
 | [spool-without-its-end.md](spool-without-its-end.md) | A spool that had lost its end started without a word |
 | [stale-receipt-overrules.md](stale-receipt-overrules.md) | A thief's stale receipt overrules what a host saves after the theft |
-| [stale-receipt-tests-are-blind.md](stale-receipt-tests-are-blind.md) | Three cases of the tests of stale receipts would have missed a host that counts them |
 | [stale-receipts.md](stale-receipts.md) | A receipt outlived the disk that gave it, and a saved entry was lost |
 | [standard-error-ends-or-holds-emit.md](standard-error-ends-or-holds-emit.md) | Standard error could still kill `emit`, or keep it from exiting |
 | [standard-output-holds-emit.md](standard-output-holds-emit.md) | Standard output could keep `emit` from exiting |

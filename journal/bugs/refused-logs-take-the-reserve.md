@@ -12,7 +12,7 @@ Nothing at all bounded what they open for a moment: folders that they list, the 
 
 **Fix.** All of that now needs a loan from `descriptors.Borrow`, and waits for one. The loans come to a sixteenth of the limit, and what stays open has to be that much lower.
 So logs never hold more than three quarters, and logs and clients together leave an eighth. Nobody borrows twice, so the waiting cannot go round in a circle.
-The watch of a removed log is checked as a log is. A log's number is now checked before its links and the private folders, which makes a refusal cheap.
+Up to 32 watches of removed logs [are not checked](refused-watch-is-forgotten.md). A log's number is now checked before its links and the private folders, which makes a refusal cheap.
 
 **What failed.**
 
@@ -23,7 +23,6 @@ The watch of a removed log is checked as a log is. A log's number is now checked
 - We did not build a count of the open logs. It would have left out the folders and the steps, and every place that closes a log would have had to keep it.
 
 **Cost.** Logs and clients each get a sixteenth of the limit less. Under a limit of 1,024, logs keep numbers below 705 in place of 768.
-A call that hangs keeps its loan, since it does hold descriptors. If one call for each 48 of the limit hangs, the followers on other file systems wait too, and are noted as held back.
-That takes 21 logs under a hard limit of 1,024, and more than patterns may match under systemd's default of 524,288.
+A call that hangs [loses its loan after five seconds](hung-calls-keep-their-loans.md).
 
 **Tests.** `TestAFollowerOpensNothingWithoutALoan`, and `TestRefusedLogsNeverHoldTheReserveOfDescriptors` on the real programs.

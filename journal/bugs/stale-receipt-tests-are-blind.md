@@ -1,14 +1,23 @@
-# Three cases of the tests of stale receipts would have missed a host that counts them
+# Some cases of the tests of stale receipts would miss a host that counts them
 
-Fixed.
+Open.
+
+**Kind.** The tests can miss a bug, or fail by chance.
+
+**Effect.** With the host's check of freshness taken out, two cases of `TestAReceiptFromADiskThatWasReplacedSinceDoesNotLoseASavedEntry` still pass, and its other two pass at times. Four cases of its neighbours do catch that.
+
+**Shown by.** No marked test, since it takes the planted bug `stale-receipt-counted`.
 
 **Found by** an independent tester.
 
-**How it showed.** With the check of freshness taken out of the host, both cases of `TestAReceiptFromADiskThatWasReplacedSinceDoesNotLoseASavedEntry` still passed, as did the case of four receipts in `TestARelayThatKeepsAReceiptDoesNotLoseASavedEntry`.
+**Evidence.** At first the case of four receipts in `TestARelayThatKeepsAReceiptDoesNotLoseASavedEntry` passed as well.
 
 **Cause.** Servers now [wait for seven stores](frozen-host-before-the-switch.md) before they sign, so the host was never offered the unsafe save. Servers of earlier releases still offer it.
 
-**Fix.** In those cases all ten servers refuse echo links, as those of e74b3cf8 do. Each then signs as soon as it has stored a record.
-Puppets would not do, since they keep nothing, and these cases need real disks that can be replaced and read.
+**What was tried.** In those cases all ten servers now refuse echo links, as those of e74b3cf8 do. Each then signs as soon as it has stored a record.
+Puppets would not do, since they keep nothing, and these cases need real disks that can be replaced and read. All six cases of the three tests then reported the lost entry, and we called this fixed.
 
-**Tests.** With the edit of the planted bug `stale-receipt-counted`, all six cases of the three tests now report the lost entry. Without it they pass.
+Later the two cases passed again with the planted bug, on the real clock and on a fake one. We infer that a host which reaches the new disk offers the batch to it, whatever it counts.
+So two new cases keep it from the new disks. They caught the planted bug in 4 of 10 runs, and without it passed 60 of 60.
+
+**What is left to try.** Trace why they miss it. A detour to the new disks may be the reason.

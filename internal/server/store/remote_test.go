@@ -807,3 +807,35 @@ func TestASearchForHolesDoesNotCoverAnObjectThatComesBackMeanwhile(t *testing.T)
 		t.Error("it is wrong about what it holds")
 	}
 }
+
+// The segment's last piece is only a part of its replacement's, so the indexes cannot show that its records are held.
+func TestAKeptFileWaitsForNoBucket(t *testing.T) {
+	remote, dir, h, m := startS3(t), t.TempDir(), newHost(0), model{}
+	s := open(t, dir, remote.options())
+	add := func(records ...Record) {
+		m.add(records...)
+		must(t, s.Append(records))
+		settle(t, s)
+	}
+	add(h.epochs(2, 3)...)
+	segment := s.path(s.view.Load().segments[0])
+	backup, err := os.ReadFile(segment)
+	must(t, err)
+	add(h.share(1), h.share(1))
+	must(t, s.merge(s.view.Load().segments, s.unpaced()))
+	must(t, s.moveSegments())
+	must(t, s.Close())
+
+	must(t, os.WriteFile(segment, backup, 0o600))
+	remote.state.Store(unrouted)
+	must(t, open(t, dir, remote.options()).Close()) // which keeps it
+	s = open(t, dir, remote.options())
+	if !s.HasUnfinishedCopies() {
+		t.Fatal("the store vouches for itself before it has read the segment")
+	}
+	if err := s.retryKeptFiles(); s.HasUnfinishedCopies() {
+		t.Errorf("the store still waits: %v", err)
+	}
+	remote.state.Store(up)
+	m.check(t, s)
+}

@@ -193,7 +193,11 @@ func (s *Store) piecesToTakeBack(f *file, name chain.Stream, pieces []piece) (ch
 		return nil, nil
 	}
 	if s.unexpired(name).Has(epoch) {
-		return s.lackingPieces(name, pieces)
+		lacking, err := s.lackingPieces(name, pieces)
+		if _, isAwaited := s.copies.paths.Load(s.path(f)); isAwaited && errors.Is(err, ErrRemote) {
+			return s.unlistedPieces(name, pieces) // a second copy is better than no writes until the bucket is back
+		}
+		return lacking, err
 	}
 	for _, p := range pieces {
 		if s.isProvenPurged(name, &p.Piece) {
