@@ -49,6 +49,20 @@ Fifteen scenarios ran on 6e7cb814 with the seed 970413, at a load of 500 to 1,20
 At 32cdc294, with the same seed, `crashes` held: 12,038 confirmed entries and 92 rebuilds. Eleven other runs were ended before their results, to make room for the tests.
 No finished run reached promises 5, 6, 14 or 36, among others. 34, 48, 68, 83, 89, 90, 117 and 123 were checked only one to four times each.
 
+## The promise check again
+
+The scenarios that had no result or no pass ran later, once each, on a machine with a load of 50 to 180. No confirmed entry was lost, and no false one was returned. Fixes of the store and the inputs followed both commits.
+
+| Commit and seed | Scenarios | Result |
+|---|---|---|
+| 871cfe6c, 52255 | `power-cuts`, `clocks`, `quorum`, `restart-all`, `full-disks`, `holes`, `refills`, `last-four`, `signals`, `flapping`, `sites`, `slow-seventh`, `stolen-registrar` | Held. The self-test saw all its 29 faults. |
+| 871cfe6c, 52255 | `dead-host` | **Broke 42**, by [an open bug](bugs/liars-keep-servers-unsettled.md): one server stayed unsettled until 17 s after the liars had gone. |
+| 871cfe6c, 52255 | `disks` | Held for 99,851 confirmed entries, but **ran out of time** before its stage with over three liars. |
+| 6903cfe7, 60109 | `slow-liars`, `dark-hosts`, `flood`, `busy-relays`, `deaf-relays`, `relays-hung`, `near-clocks`, `outage`, `crowd` | Held. |
+| 6903cfe7, 60109 | `disks` | **No result.** It had not finished when the 1,000 s for these ten were up. |
+
+An independent tester ran those of 871cfe6c. The others were started by one who had written some of the fixes.
+
 ## Tests that the fixes have changed
 
 The changes to the tests of hidden entries, holds, near clocks and stops, and to the promise check's judgment of exhibits, were read for whether they are as strict as before. They were not run for this.
@@ -75,9 +89,8 @@ The packages of the inputs, the journal's reader, `proof` and `chain` changed af
 
 ## Not run
 
-- 21 of the 37 scenarios have no result: `disks`, `quorum`, `restart-all`, `outage`, `flapping`, `signals`, `crowd`, `holes`, `last-four`, `slow-seventh`, `relays-hung`, `deaf-relays`, `dead-host`, `slow-liars`, `flood`,
-  `full-disks`, `power-cuts`, `sites`, `refills`, `dark-hosts` and `busy-relays`. Nor has the check's self-test. `near-clocks` and `stolen-registrar` have no run that passed.
-- No new schedule of the simulator has a result, and no planted bug was played.
+- `disks` and `dead-host` have no run that passed.
+- Only 90 schedules of the simulator ran beside those of CI, and the planted bugs were not played as a whole.
 - `workloads/recover-long-outage.json` was not run, nor were the testers' own scripts for random faults under load.
 - Eleven fuzzers did not get their million: `FuzzLog`, `FuzzSegment`, `FuzzIndex`, `FuzzRecord`, `FuzzFileOfVotes`, `FuzzFrames`, `FuzzGreeting`, `FuzzShares`, `FuzzForgedEvidence`, `FuzzEvidenceReader` and `FuzzForgedBundle`.
 

@@ -105,7 +105,7 @@ The next comparison was made in the same way, and had no violation. Other tenant
 Saving differs by less than its runs do. The servers store about 4% more, which fits the 50 bytes of [a batch's commitment to its key](bugs/batch-opens-in-two-ways.md) in batches of five entries.
 A rebuild takes about 8% more processor time.
 
-The last comparison is of the programs after the last fix, and had no violation. Other tenants disturbed the first run of 93b3c97c.
+A later comparison had no violation. Other tenants disturbed the first run of 93b3c97c.
 
 | | 93b3c97c | 4b80c918 |
 |---|---|---|
@@ -118,3 +118,5 @@ The last comparison is of the programs after the last fix, and had no violation.
 | The rebuild's processor seconds | 44.7, 46.1, 45.1 | 51.9, 47.5, 46.4 |
 
 Saving still differs by less than its runs do, and the 4% more bytes stay. In the median a rebuild takes 5% more processor time. This workload has no cut, hold, followed file or slow disk, so the fixes of those are not timed.
+
+A like comparison of 3495f2bf had no violation either. Its servers took 573, 558 and 532 processor seconds, against 652, 557 and 559, and its rebuilds 53.3, 53.4 and 46.5, against 49.8, 48.5 and 50.9.

@@ -150,7 +150,7 @@ An independent tester found the test and the stand-in as strict as before.
 
 ## Two causes that were found by reading, and then forced
 
-Neither had failed by itself. The assertions of these tests are unchanged.
+Neither had failed by itself. The assertions of these tests are unchanged, and an independent tester found both changes as strict by reading. No test asserts what happens with a late eraser.
 
 **A cut that needs all four erasers.** The tests of a cut that a hold has split give it to just four servers, so it counts only if an investigator hears all four.
 An investigator waits only briefly for the last three servers, and a busy machine can make one later than that. Random delays of up to 256 ms failed none of 30 runs of the two audits' tests, so we at first took them for sound.

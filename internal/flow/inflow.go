@@ -77,6 +77,8 @@ const (
 	// In one lag it grows by at most this much.
 	mostGrowth      = 0.11
 	mostFirstGrowth = 0.5
+	// The queue that the first growth leaves goes by that growth times the square of the lag. Under a heavy load, that is at most this many seconds.
+	mostFirstOvershoot = 0.34
 	// A cut takes away leastCut of it, and cutForQueue for each tolerated queue that there is.
 	leastCut    = 0.07
 	cutForQueue = 0.04
@@ -198,7 +200,11 @@ func (f *Inflow) growth(look *Look) float64 {
 	if f.hasMet {
 		return min(growth, mostGrowth/lag)
 	}
-	return min(firstGrowth*growth, mostFirstGrowth/lag)
+	growth = min(firstGrowth*growth, mostFirstGrowth/lag)
+	if look.Live >= HeavyLoad {
+		return min(growth, mostFirstOvershoot/(lag*lag))
+	}
+	return growth
 }
 
 // cut lowers the total, unless the last cut is still taking effect.

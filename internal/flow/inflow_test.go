@@ -76,6 +76,13 @@ func TestSourcesUseWhatALinkHasToSpareWithoutALongQueue(t *testing.T) {
 	}
 }
 
+func TestTheFirstGrowthOnABusyLinkAcrossTheWorldIsHeldBack(t *testing.T) {
+	link := &fluidLink{width: 8.25e6, live: 2.3e6, lag: 900 * time.Millisecond, wanted: fourOfTen()}
+	if longest, _ := link.run(30 * time.Second); longest > 2*link.lag/3 {
+		t.Errorf("the queue reached %v", longest)
+	}
+}
+
 func TestSourcesGiveWayToLiveWritesButNeverStop(t *testing.T) {
 	link := &fluidLink{width: 445e6, live: 310e6, lag: 100 * time.Millisecond, wanted: fourOfTen()}
 	link.run(10 * time.Second)

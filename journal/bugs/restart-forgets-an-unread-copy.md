@@ -12,6 +12,7 @@ The same holds for a segment whose end has come since it was found without one, 
 Counting every replaced segment was considered. But a kill during a merge leaves up to 16 GiB of those, and the server would take no writes until it had compared them.
 
 **Cost.** Such a start takes no writes until those files are read. If it lacks some of their records and its disk is full, it stays `starting` until there is room.
+So it does beside a file that it may not open, as an independent tester showed with one that root had put back. It cannot know what that holds. Its log says "permission denied", and `status` does not.
 
 **Test.** `TestACopyThatEndsWhileTheStoreIsClosedCountsUntilItIsRead`, `TestAReplacedSegmentThatIsPutBackCountsUntilItIsRead` and `TestAKeptFileThatCannotBeReadKeepsNoStoreWaiting` in `internal/server/store`.
 

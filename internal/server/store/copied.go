@@ -85,14 +85,12 @@ func (s *Store) awaitReading(f *file) {
 	}
 }
 
-// keepReplaced is for a log or a local segment that a start has found replaced. One that a crash has left
+// awaitIfPutBack is for a log or a local segment that a start has found replaced. One that a crash has left
 // is older than its replacement, which was made from it. A younger one has been put back, and may have more.
-func (s *Store) keepReplaced(f, replacement *file) error {
-	err := s.noteKept(f)
-	if err == nil && s.look(f).Stamp > s.look(replacement).Stamp {
+func (s *Store) awaitIfPutBack(f, replacement *file) {
+	if s.look(f).Stamp > s.look(replacement).Stamp {
 		s.awaitReading(f)
 	}
-	return err
 }
 
 // checkCopies has the kept files read again once a copy has ended.

@@ -154,6 +154,38 @@ func TestAReplacedSegmentThatIsPutBackCountsUntilItIsRead(t *testing.T) {
 	r.model.check(t, r.store)
 }
 
+func TestALogThatIsPutBackCountsWhileThereIsNoRoomToTakeItBack(t *testing.T) {
+	dir, h, m := t.TempDir(), newHost(0), model{}
+	s := open(t, dir, Options{manual: true})
+	records := h.epochs(40, 3)
+	m.add(records...)
+	must(t, s.Append(records))
+	log := s.path(s.view.Load().logs[0])
+	whole, err := os.ReadFile(log)
+	must(t, errors.Join(err, s.Close(), os.Truncate(log, durable.Block)))
+
+	s = open(t, dir, Options{manual: true})
+	settle(t, s)
+	replacement := s.look(s.view.Load().segments[0])
+	must(t, s.Close())
+	eventually(t, "the file system's clock has gone on", func() bool {
+		must(t, os.WriteFile(log, whole, 0o600))
+		found, _ := durable.OS.Stat(log)
+		return found.Stamp > replacement.Stamp
+	})
+
+	s = open(t, dir, Options{manual: true, Reserve: 1 << 60})
+	if !s.HasUnfinishedCopies() {
+		t.Error("the store vouches for itself without the log's records")
+	}
+	must(t, s.Close())
+	s = open(t, dir, Options{manual: true})
+	if s.HasUnfinishedCopies() {
+		t.Error("the store still waits, although it has room")
+	}
+	m.check(t, s)
+}
+
 func TestAKeptFileThatCannotBeReadKeepsNoStoreWaiting(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []string{"log", "segment"} {
