@@ -88,6 +88,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [small-cluster-waits-a-round.md](small-cluster-waits-a-round.md) | Behind useless relays, a small cluster's hosts resume half a minute after an outage |
 | [stale-link-gives-a-finding.md](stale-link-gives-a-finding.md) | A stale link in a pattern can give a needless finding at a start |
 | [stale-receipt-tests-are-blind.md](stale-receipt-tests-are-blind.md) | Some cases of the tests of stale receipts would miss a host that counts them |
+| [steady-load-is-close-to-its-limit.md](steady-load-is-close-to-its-limit.md) | The scale model's steady load can pass its limit by chance |
 | [stop-on-a-full-disk-that-copies.md](stop-on-a-full-disk-that-copies.md) | A stop on a full disk that copies on write can lose accepted entries |
 | [tests-depend-on-the-machine.md](tests-depend-on-the-machine.md) | Some tests fail on an overloaded machine, and others were eased so that they do not |
 | [thiefs-receipts-file-forks.md](thiefs-receipts-file-forks.md) | A thief's receipts file can fork what was saved |
