@@ -37,20 +37,13 @@ func callRelays(ctx context.Context, c *trust.Cluster, timeout time.Duration) ([
 		return nil, err
 	}
 	stranger := wire.AsRelay(key)
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no answer within %s", timeout))
-	defer cancel()
 
 	statuses := make([]relayStatus, len(c.Relays))
 	var calling sync.WaitGroup
 	for i, r := range c.Relays {
 		calling.Go(func() {
 			statuses[i] = relayStatus{Name: r.Name, State: listening, Address: r.Address, Site: r.Site, Drained: r.Drained}
-			conn, _, err := wire.DialRelay(ctx, machine.Real{}, c, r.Address, r.Key, stranger, wire.MaxWelcome)
-			_, isRefusal := errors.AsType[*wire.Error](err)
-			switch {
-			case err == nil:
-				conn.Close()
-			case !isRefusal:
+			if err := callRelay(ctx, c, r, stranger, timeout); err != nil {
 				statuses[i].State = unreachable
 				statuses[i].Error = command.Printable(err.Error())
 			}
@@ -58,6 +51,22 @@ func callRelays(ctx context.Context, c *trust.Cluster, timeout time.Duration) ([
 	}
 	calling.Wait()
 	return statuses, nil
+}
+
+func callRelay(ctx context.Context, c *trust.Cluster, r trust.Relay, stranger *wire.Credentials, timeout time.Duration) error {
+	if err := machine.AwaitLookUp(ctx, r.Address); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no answer within %s", timeout))
+	defer cancel()
+	conn, _, err := wire.DialRelay(ctx, machine.Real{}, c, r.Address, r.Key, stranger, wire.MaxWelcome)
+	if err == nil {
+		conn.Close()
+	}
+	if _, isRefusal := errors.AsType[*wire.Error](err); isRefusal {
+		return nil
+	}
+	return err
 }
 
 func writeRelays(table io.Writer, relays []relayStatus) {

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardwitness/shardwitness/internal/cli/command"
+	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -113,6 +114,9 @@ func (s *survey) withTimeout(ctx context.Context) (context.Context, context.Canc
 // askServer gives a server the whole timeout to answer at all, and then as long again for the
 // further questions. So the number of those does not decide whether a distant server is reached.
 func (s *survey) askServer(ctx context.Context, client *wire.Client, server int) answer {
+	if err := machine.AwaitLookUp(ctx, client.Cluster().Servers[server].Address); err != nil {
+		return answer{err: err}
+	}
 	reaching, cancel := s.withTimeout(ctx)
 	defer cancel()
 	a := askStatus(reaching, client, server)
