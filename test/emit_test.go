@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/host/input"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 )
@@ -146,12 +147,16 @@ func TestEmitCallsTheServersAgainBeforeItGivesUp(t *testing.T) {
 // it is demanded on a fake clock, by TestAShortTimeoutSitsAnOutageOutAndLetsAStopEndCleanly.
 const hastyTimeout = time.Second
 
-// stopWithin demands a clean stop. Only a hasty emitter may give up, once its timeout has passed. Its next run must then stop cleanly.
+// stopWithin demands a clean stop. Only a hasty emitter may give up, and only for a slow save: its inputs must have
+// stopped in the time for which the fake clock shows that they cost no timeout. Its next run must then stop cleanly.
 func (r *emitRig) stopWithin(timeout time.Duration) {
 	r.Helper()
 	told := time.Now()
 	must(r, r.cmd.Process.Signal(syscall.SIGTERM))
-	if err := r.cmd.Wait(); err == nil || timeout != hastyTimeout || time.Since(told) < timeout {
+	err := r.cmd.Wait()
+	took := time.Since(told)
+	mayHaveSavedSlowly := timeout == hastyTimeout && timeout <= took && took < input.StopTime
+	if err == nil || !mayHaveSavedSlowly {
 		r.exited(0)
 		return
 	}

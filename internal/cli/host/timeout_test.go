@@ -62,7 +62,7 @@ func (m machineInMemory) serve(t *testing.T, c *cluster.Cluster, n int) {
 
 // Promise 7. On real processes a busy machine can need a second for any save, so only a fake clock can demand this.
 func TestAShortTimeoutSitsAnOutageOutAndLetsAStopEndCleanly(t *testing.T) {
-	for _, inputsTake := range []time.Duration{0, 3 * time.Second} {
+	for _, inputsTake := range []time.Duration{0, 3 * time.Second, input.StopTime} {
 		t.Run("the inputs stop in "+inputsTake.String(), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) { sitOutAndStop(t, inputsTake) })

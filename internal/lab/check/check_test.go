@@ -91,7 +91,8 @@ func (s *story) live(from, until time.Duration, stop bool) {
 		a := schedule.Arrival
 		if schedule.Next(); a.N == s.refuse {
 			w.Refused(record.Refused{N: a.N})
-			s.report.Findings = append(s.report.Findings, rebuild.Finding{Kind: rebuild.Refused, Count: 1})
+			place := uint64(len(s.entries) + len(batch) + 1)
+			s.report.Findings = append(s.report.Findings, rebuild.Finding{Kind: rebuild.Refused, First: place, Count: 1})
 			continue
 		}
 		if batch = append(batch, s.plan.Entry(nil, 0, a)); len(batch) == 5 || stop && schedule.At >= until {
@@ -230,19 +231,15 @@ func forged(change func(*record.Ack)) func(*story) {
 
 func refuse(s *story) { s.refuse = 9 }
 
-// noted adds a source finding. The story's refusal has the number 0.
+// noted adds a source finding. The story's refusal stands before entry 9, in the batch from 6 to 10.
 func noted(trouble rebuild.Trouble, source string, first uint64) func(*story) {
 	return func(s *story) {
 		s.report.Findings = append(s.report.Findings, rebuild.Finding{Kind: rebuild.Source, Trouble: trouble, Source: source, First: first, Count: 3})
 	}
 }
 
-// notedAfterARefusalAt3 is noted, for a refusal within the story's first batch, which has five entries.
-func notedAfterARefusalAt3(first uint64) func(*story) {
-	return func(s *story) {
-		s.report.Findings[0].First = 3
-		noted(rebuild.SourceUnreadable, "", first)(s)
-	}
+func refusalAt(first, last uint64) func(*story) {
+	return func(s *story) { s.report.Findings[0].First, s.report.Findings[0].Last = first, last }
 }
 
 // openFor has every window be open, for one reason.
@@ -300,15 +297,18 @@ var plantings = []struct {
 	{"a refused entry that comes back", func(s *story) { s.refuse = 9 }, func(s *story) {
 		s.entries[8].Data = s.plan.Entry(nil, 0, workload.Arrival{N: 9, Size: 50})
 	}, PromiseGenuine},
-	{"the note of a late refusal", refuse, noted(rebuild.SourceUnreadable, "", 0), ""},
-	{"such a note at the end of its refusal's batch", refuse, notedAfterARefusalAt3(6), ""},
-	{"such a note within that batch", refuse, notedAfterARefusalAt3(5), FalseAlarm},
-	{"such a note at the end of the next batch", refuse, notedAfterARefusalAt3(11), FalseAlarm},
-	{"such a note without a refusal", nil, noted(rebuild.SourceUnreadable, "", 0), FalseAlarm},
-	{"such a note after a kill, without a refusal", kill, noted(rebuild.SourceUnreadable, "", 0), FalseAlarm},
+	{"a refusal that is reported one entry early", refuse, refusalAt(8, 8), FalseAlarm},
+	{"a refusal that is reported at the end of its batch", refuse, refusalAt(11, 0), FalseAlarm},
+	{"a refusal that is reported for all of its batch", refuse, refusalAt(6, 10), FalseAlarm},
+	{"the note of a late refusal", refuse, noted(rebuild.SourceUnreadable, "", 9), ""},
+	{"such a note at the end of its refusal's batch", refuse, noted(rebuild.SourceUnreadable, "", 11), ""},
+	{"such a note within that batch", refuse, noted(rebuild.SourceUnreadable, "", 10), FalseAlarm},
+	{"such a note at the end of the next batch", refuse, noted(rebuild.SourceUnreadable, "", 16), FalseAlarm},
+	{"such a note without a refusal", nil, noted(rebuild.SourceUnreadable, "", 9), FalseAlarm},
+	{"such a note after a kill, without a refusal", kill, noted(rebuild.SourceUnreadable, "", 9), FalseAlarm},
 	{"such a note in another batch", refuse, noted(rebuild.SourceUnreadable, "", 30), FalseAlarm},
-	{"such a note of an input that there is not", refuse, noted(rebuild.SourceUnreadable, "file", 0), FalseAlarm},
-	{"a lost input beside a refusal", refuse, noted(rebuild.SourceLost, "", 0), FalseAlarm},
+	{"such a note of an input that there is not", refuse, noted(rebuild.SourceUnreadable, "file", 9), FalseAlarm},
+	{"a lost input beside a refusal", refuse, noted(rebuild.SourceLost, "", 9), FalseAlarm},
 	{"a window that is open for a late refusal", refuse, openFor(heldBack), ""},
 	{"such a window without a refusal", nil, openFor(heldBack), FalseAlarm},
 	{"a window that is open for something else beside a refusal", refuse, openFor("the host was not recording"), FalseAlarm},

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// This file checks the notes by which a host says that a refusal was sealed late (R25).
+// This file checks where refusals are reported, and the notes by which a host says that one was sealed late (R25).
 // The lab's hosts never wait for room and have no named inputs, so only a refusal or an
 // allowance can make them seal a note.
 
@@ -24,6 +24,53 @@ const (
 	// A report joins the findings of refusals once it has this many.
 	mostRefusedFindings = 1000
 )
+
+// judgePlacesOfRefusals checks that each refusal is reported just before the next entry that was accepted.
+// A report joins the refusals before consecutive entries into one range, so only a range's sum is known.
+func (s *stream) judgePlacesOfRefusals(report *answer) {
+	refusedBefore := map[uint64]uint64{}
+	for walk := s.walk(s.plan); walk.next(); {
+		if walk.seq == 0 {
+			refusedBefore[walk.nextSeq]++
+		}
+	}
+	for _, r := range rangesOfRefusals(report) {
+		var recorded uint64
+		for seq := r.First; seq <= r.Last; seq++ {
+			if refusedBefore[seq] == 0 {
+				s.violate(FalseAlarm, "the stream has a refusal before entry %d, where there was none", seq)
+				return
+			}
+			recorded += refusedBefore[seq]
+		}
+		if recorded != r.Count {
+			s.violate(PromiseQuorum, "%d entries were refused before those from %d to %d, and the stream says %d", recorded, r.First, r.Last, r.Count)
+			return
+		}
+	}
+}
+
+// rangesOfRefusals joins the findings that share a place, as those at the end of one batch and at the
+// start of the next do. If the report is full, its last range stands for all the rest, and is left out.
+func rangesOfRefusals(report *answer) (ranges []finding) {
+	findings := 0
+	for _, f := range report.Findings {
+		if f.Kind != "refused" {
+			continue
+		}
+		f.Last = max(f.First, f.Last)
+		if last := len(ranges) - 1; last >= 0 && f.First <= ranges[last].Last {
+			ranges[last].Last = max(ranges[last].Last, f.Last)
+			ranges[last].Count += f.Count
+		} else {
+			ranges = append(ranges, f)
+		}
+		if findings++; findings == mostRefusedFindings {
+			return ranges[:len(ranges)-1]
+		}
+	}
+	return ranges
+}
 
 // explainsNote reports whether a source finding has a cause. The note of a late
 // refusal is in the same batch as that refusal's count.

@@ -189,6 +189,8 @@ func (s *stream) judgeFindings(report *answer) {
 	whole := report.Verdict == "intact" && len(s.runs) == 1 && !report.Abridged
 	if whole && refused != s.counts.Refused {
 		s.violate(PromiseQuorum, "%d entries were refused, and the stream says %d", s.counts.Refused, refused)
+	} else if whole && refused > 0 {
+		s.judgePlacesOfRefusals(report)
 	}
 }
 
