@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -125,23 +126,31 @@ func TestAClearanceHasSevenServersErase(t *testing.T) {
 	})
 }
 
-func TestAHoldOutlastsTheDisksOfAllServersThatHaveIt(t *testing.T) {
-	var erased int
+// Promises 46 and 50. A hold is in force once seven servers have it. Three of those then lose their disks,
+// and the other four are away while an older cut is published.
+func TestAHoldOnSevenServersOutlastsThreeOfTheirDisks(t *testing.T) {
 	onSimulatedTime(t, func(t *testing.T, b *bench) {
-		life := b.holdOnThree(func(*cutLife) { b.placeHold(threeAway...) })
-		b.replaceDisks(threeAway...)
-		b.start(threeAway...)
-		b.ready(all...)
-		b.mustPublish(9, life.cut)
-		b.letErase(all...)
-		b.placeHold(all...)
-		time.Sleep(20 * time.Second)
-		erased = b.missing(9, life.Stream(), life.expired)
-	})
-	knownbug.Expect(t, "only the authority knows of a hold that all its servers have lost", func(t testing.TB) {
-		if erased > 0 {
-			t.Errorf("a server has erased %d records that are on hold", erased)
+		holders, wiped, away, others := all[:7], all[:3], all[3:7], all[7:]
+		b.start(all...)
+		life := b.newCutLife("web-1")
+		b.writeLife(life, all)
+		b.stop(others...)
+		b.placeHold(holders...)
+		b.stop(holders...)
+		b.replaceDisks(wiped...)
+
+		b.start(slices.Concat(wiped, others)...)
+		for _, server := range others {
+			_ = b.asPeer().PublishCuts(t.Context(), server, []trust.Cut{*life.cut}) // it may well refuse
 		}
+		b.letErase(others...)
+		b.start(away...)
+		b.ready(all...)
+		for _, server := range others {
+			_ = b.asPeer().PublishCuts(t.Context(), server, []trust.Cut{*life.cut})
+		}
+		b.letErase(all...)
+		b.expectToLack("after the cut", 0, life, life.expired, all)
 	})
 }
 

@@ -12,6 +12,6 @@ Fixed.
 
 A check in `publish`, as for revocations, lost: servers cannot see a quiet hold's pattern, and no file says whether a hold was meant for future hosts.
 
-**Cost.** A hold on a registrar's host that is newer than the last expiry, or was still in its first epoch then, needs `--future-hosts`. Its spelling is then the operator's to check.
+**Cost.** A hold on a registrar's host that is newer than the last expiry, or was still in its first epoch then, needs `--future-hosts`, [unless it is revoked](runbook-fails-for-a-new-host.md). Its spelling is then the operator's to check.
 
 **Test.** `misspelt-orders.txtar` in `test/operator`.

@@ -1,14 +1,13 @@
 # A hold that no honest server keeps does not stop a deletion that is signed already
 
-Open.
+Limit. The one false claim is fixed: `hold --quiet` said "The hold is in force" while only the authority's folder had it.
 
-**Kind.** Saved entries can be lost.
+**How it shows.** If `publish` has said that a hold is not in force, and all servers that got it lie or lose their disks, cuts and purges from before it still erase what it covers. So does an authority whose disk is put back to before such a hold, and a clearance that was signed before it and is published while its servers are away.
 
-**Effect.** If `publish` has said that a hold is not in force, and all servers that got it lie or lose their disks, cuts and purges from before it still erase what it covers. So does an authority whose disk is put back to before such a hold, and a clearance that was signed before it and is published while its servers are away. Publish each hold until seven servers have it, and do so before you copy a cluster file that releases its hosts to any server's disk.
+**Fix.** A hold counts once seven servers have it, as an entry does. Promises 46 and 50 now say so, and `hold` always says NOT IN FORCE, since an authority that was put back from an image cannot know that it has signed nothing.
 
-**Breaks.** 46, 50.
-
-**Shown by.** `TestAHoldOutlastsTheDisksOfAllServersThatHaveIt`.
+**Tests.** `TestAHoldOnSevenServersOutlastsThreeOfTheirDisks` has the hold that is in force. `quiet-hold-after-a-purge.txtar` and `misspelt-orders.txtar` show that one on fewer servers is never called so.
+The test that was marked demanded that servers keep entries for a hold of which none had any trace, and so two answers for one history.
 
 **Found by** an independent tester. It is what remains of [a hold on three servers](hold-on-three-servers.md) and of [a forgotten quiet hold](disk-image-forgets-a-quiet-hold.md).
 
@@ -48,7 +47,7 @@ A liar that claims a new disk costs no more than a server that is away. We took 
 - `TestTheRunbookForExpiry` failed: servers were still waiting after a round with all ten up, and a later `expire publish` exited with 0 instead of 3.
 - `TestACutThatComesDuringCatchingUpEarnsARivalNoReceipt` failed too, but its scripted peers do not answer the new question. We stopped there, and did not run the simulator or the attack tests.
 
-The marked test dates its cut today, which no authority would, so this attempt does not change its result. The numbers are from a copy whose cut is a retention old.
+The marked test dated its cut today, which no authority would, so this attempt did not change its result. The numbers are from a copy whose cut is a retention old.
 
 **What is left to try.** Servers could keep unerased epochs for a hold without serving them again, until the authority names the held lives. That would end the second cost of the first attempt, and is another design for holds.
 For lost disks, a server that has been refilled could say so to its peers until it has had one clearance, and ask for that at the next expiry. That needs no dates, and the wait would end for good.

@@ -43,7 +43,8 @@ since only sealed-holds stops that. It is placed all the same.
 
 The command shows which hosts the hold covers, and asks before it signs. A
 pattern that matches no enrolled host is taken for a mistake. The authority knows
-a registrar's hosts from the weekly expiry, so a newer one needs --future-hosts.`,
+a registrar's hosts from the weekly expiry, so a newer one needs --future-hosts,
+unless it has been revoked by name.`,
 		Example: "  shardwitness hold --authority /media/vault/authority case-17 --hosts 'web-*' --since 2027-01-01T00:00:00Z",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -114,11 +115,8 @@ func holdQuietly(cmd *cobra.Command, a *authority.Authority, hold trust.Hold) er
 	if err != nil {
 		return fmt.Errorf("the hold is placed, but does not stop cuts that are signed already: %w", err)
 	}
-	if toPublish == nil && sealed.CutsUpTo.IsZero() && len(sealed.Purges) == 0 {
-		command.Say(cmd, "The hold is in force.")
-	} else {
-		command.Say(cmd, "The hold is placed. It is NOT IN FORCE against what is signed already until seven servers have it.")
-	}
+	// This folder cannot show that nothing is signed: it may have been put back from an image.
+	command.Say(cmd, "The hold is placed. It is NOT IN FORCE against what is signed already until 'publish' says that seven servers or more have it.")
 	command.Say(cmd, "So far only this folder has it: back it up now. Then carry %s BESIDE the cluster file, and run 'shardwitness publish'. No host gets it.", a.SealedHoldsPath())
 	if toPublish != nil {
 		command.Say(cmd, "The servers also need version %d of %s, which does not show the hold. Delete every unpublished file of cuts.", toPublish.Version, a.ClusterPath())
@@ -281,6 +279,10 @@ func checkCoversADelegatedHost(a *authority.Authority, c *trust.Cluster, hold tr
 	hasItsPattern := func(other authority.Hold) bool { return other.Hosts == hold.Hosts }
 	isCovered := func(order trust.Purge) bool { return hold.Covers(order.Host) }
 	if takesInARegistrar(c, hold) || slices.ContainsFunc(placed, hasItsPattern) || slices.ContainsFunc(c.Purges, isCovered) {
+		return nil
+	}
+	// After a break-in the hold follows the revocation, and 'publish' checks the spelling of that.
+	if c.HasRevocationNaming(hold.Hosts) {
 		return nil
 	}
 	if isSighted, err := a.HasSighted(hold.Covers); isSighted || err != nil {

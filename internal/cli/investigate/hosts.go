@@ -16,8 +16,9 @@ import (
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
-// defaultSilence is five epochs: even an idle emitter opens one every minute.
-const defaultSilence = 5 * time.Minute
+// defaultSilence is two epochs: even an idle emitter opens one every minute. The commands
+// hosts, audit and watch share it, so that they call the same hosts silent.
+const defaultSilence = 2 * time.Minute
 
 // Looking back reads every header of every host for the period. By default the
 // hosts share a fixed amount of that work, so that the list stays quick in a large fleet.
@@ -174,7 +175,7 @@ func writeCensusEnrollments(cmd *cobra.Command, census *rebuild.Census) error {
 }
 
 func silenceFlag(cmd *cobra.Command, silence *time.Duration) {
-	cmd.Flags().DurationVar(silence, "silent-after", defaultSilence, "how long a host may seal nothing and still count as running")
+	cmd.Flags().DurationVar(silence, "silent-after", defaultSilence, "how long nothing of a host may come; an idle one sends something every minute")
 }
 
 // defaultLookBack returns each host's part of sharedLookBack, or zero if that is too little to tell anything.

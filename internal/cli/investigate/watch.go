@@ -62,7 +62,7 @@ seven servers have answered.`,
 	command.IdentityFlag(cmd, &o.identity)
 	flags := cmd.Flags()
 	flags.StringVar(&o.inventory, "inventory", "", "a `FILE` of the hosts that ought to write, one on each line; it is read at each look")
-	flags.DurationVar(&o.limits.SilentAfter, "silent-after", 2*time.Minute, "how long nothing of a host may come; an idle one sends something every minute")
+	silenceFlag(cmd, &o.limits.SilentAfter)
 	flags.DurationVar(&o.limits.QuietAfter, "quiet-after", 15*time.Minute, "how long no entry of a host may come; 0 is for ever")
 	flags.BoolVar(&o.once, "once", false, "look once, and exit")
 	o.monitor = command.MonitorFlags(cmd)

@@ -104,8 +104,8 @@ nothing more, and works with any number of servers.`,
 			if err != nil {
 				return err
 			}
-			plan, err := expiry.NewPlan(asked.Cluster, asked.Answers, time.Now())
-			if err != nil {
+			// The servers may have shown a newer cluster file, with a longer retention.
+			if err := expiry.CheckDate(date, asked.Cluster, time.Now()); err != nil {
 				return err
 			}
 			holds, err := askForSealedHolds(cmd, client, &asked.Faults, s.timeout)
@@ -117,9 +117,9 @@ nothing more, and works with any number of servers.`,
 			if err := durable.WriteFile(durable.OS, out, file); err != nil {
 				return err
 			}
-			command.Say(cmd, "Seven servers agree on cutting %s at %s. %s cannot be cut that far.",
-				countLives(len(plan.Cuts)), command.Day(date), countLives(len(asked.Answers.Obstacles)))
-			command.Say(cmd, "Take %s to the authority, and run 'shardwitness expire sign'.", out)
+			// Only the authority has the sightings and the quiet holds, which can add to the cuts and take from them.
+			command.Say(cmd, "The servers have answered about %s, for the date %s.", countLives(asked.Lives), command.Day(date))
+			command.Say(cmd, "Take %s to the authority, and run 'shardwitness expire sign'. That decides which lives are cut, and shows it before it signs.", out)
 			return nil
 		},
 	}
