@@ -22,6 +22,10 @@ type (
 	SourceCount = verdict.SourceCount
 	// An Input is one that the host was configured to read.
 	Input = verdict.Input
+	// A Scope says which of a host's inputs are read by looking at them, and when a look came late.
+	Scope = verdict.Scope
+	// A LookGap is a time in which some file or journal may not have been looked at.
+	LookGap = verdict.LookGap
 	// A Reservation is a reason why the proven entries may not be all that happened on
 	// the host, whatever the verdict. Whoever shows a verdict should show these with it.
 	Reservation = verdict.Reservation
@@ -47,6 +51,9 @@ type (
 
 // ErrUnknownHost means that seven servers or more hold nothing of the host.
 var ErrUnknownHost = verdict.ErrUnknownHost
+
+// ScopeCaveat goes with every report that has a Scope.
+const ScopeCaveat = verdict.ScopeCaveat
 
 // The verdicts, from the best to the worst. A worse one outranks a better.
 const (

@@ -8,34 +8,6 @@ import (
 	"testing"
 )
 
-// R25, and a limit of the threat model. The emitter is held for a moment, so that each history falls between
-// two of its looks. Both leave the same file, so a finding for the first would be one for every honest log.
-func TestALineThatIsCutOffBetweenTwoLooksCannotBeToldFromNone(t *testing.T) {
-	history := func(write func(*emitRig)) func(*emitRig) {
-		return func(r *emitRig) {
-			r.appendTo("app.log", "a\n")
-			r.start("--follow", r.path("app.log"))
-			r.untilSaved(1)
-			r.betweenTwoLooks(func() { write(r) })
-			r.untilSaved(2)
-			r.stop()
-			r.expectTroubles(r.expect("a", "bb"))
-		}
-	}
-	runOnHosts(t, map[string]func(*emitRig){
-		"cut-off": history(func(r *emitRig) {
-			r.appendTo("app.log", "the intruder logs in\n")
-			must(r, os.Truncate(r.path("app.log"), int64(len("a\n"))))
-			r.appendTo("app.log", "bb\n")
-		}),
-		"honest": history(func(r *emitRig) {
-			for _, part := range []string{"b", "b", "\n"} {
-				r.appendTo("app.log", part)
-			}
-		}),
-	})
-}
-
 // The log's writer makes a link to a file that only the emitter's user may read.
 func TestALinkInALogsFolderCannotPutAnotherFileIntoTheStream(t *testing.T) {
 	const writer = 1000

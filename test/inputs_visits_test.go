@@ -18,14 +18,6 @@ import (
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
-// inALongPause is betweenTwoLooks for longer than the emitter puts down to a busy machine.
-func (r *emitRig) inALongPause(meddle func()) {
-	r.betweenTwoLooks(func() {
-		meddle()
-		time.Sleep(500 * time.Millisecond)
-	})
-}
-
 func TestWhatComesAndGoesInAPauseIsNotedOnlyIfItHadLines(t *testing.T) {
 	t.Parallel()
 	begin := func(r *emitRig) {

@@ -51,7 +51,7 @@ class Watch:
         self.earlier_stop = None  # the last one that the host's times put before the window, until receipts date it
         self.bookmarks = Bookmarks()
         self.uptimes = Uptimes(self.since, self.until, self.has_until)
-        self.uncounted_inputs, self.awaits_silence = None, False
+        self.uncounted_inputs, self.seals_gaps, self.awaits_silence = None, False, False
         self.forget_clock()
 
     def forget_clock(self):
@@ -248,6 +248,10 @@ class Watch:
         for mark in later.bookmarks:
             if self.bookmarks.take(mark) and is_inside:
                 life.case.add_source(life.number, place, SourceNote("cut", 0, mark.resumed))
+        for since, until in later.gaps or []:
+            overlaps = since <= self.until and until >= self.since and header.next_seq >= life.window.first
+            if is_inside or self.has_until and overlaps:
+                life.case.scope.add_gap(life.number, since, until)
         if later.uptime:
             self.seals_uptimes, self.forgiven = True, 0
         if later.uptime and (pause := self.uptimes.note(later.uptime, checkpoint_time, header.min_time, place, life.passed)):
@@ -260,9 +264,10 @@ class Watch:
         if later.inputs or header.index == 1:
             undecided = later.inputs.undecided if later.inputs else 0
             self.awaits_silence = self.has_until and undecided > 0 and delay_began(header.max_time, undecided) <= self.until
-            self.uncounted_inputs = later.inputs
+            self.uncounted_inputs, self.seals_gaps = later.inputs, later.gaps is not None
         if is_inside and self.uncounted_inputs:
             life.case.routes.add_list(self.uncounted_inputs)
+            life.case.scope.gaps_unknown |= not self.seals_gaps
             self.uncounted_inputs = None
 
     def report_jump(self, place: int) -> None:

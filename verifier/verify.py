@@ -20,7 +20,7 @@ from bundle import Bundle, Dossier, LoweredCut, Remainder, SignedEnd
 from chain import SourceNote
 from disclosure import Disclosures
 from exhibit import MAGIC as EXHIBIT_MAGIC, MAX_SIZE as MAX_EXHIBIT, Exhibit
-from later import NOTE_REACH, Routes
+from later import NOTE_REACH, Routes, Scope
 from life import End, Life, settle_revoked
 from notation import QUORUM, THRESHOLD, Refused, require
 from recording import nobody_recording, stops_between
@@ -48,6 +48,7 @@ class Case:
         self.latest = 0  # the life of the last dossier
         self.lives, self.findings, self.entries = {}, [], 0
         self.routes = Routes()
+        self.scope = Scope()
         self.lasting = {}  # the last finding of each trouble that lasts, with its two ends
         self.has_hole = False  # something is missing that may still be on its way (R35)
         self.take_orders(self.brief.cluster, None)
@@ -259,6 +260,7 @@ class Case:
         if self.bundle.verdict != verdict and (self.bundle.verdict or verdict != "intact" or has_cut_of_a_stop):
             optional["signers_verdict"] = self.bundle.verdict or "unrecorded"
         optional |= self.routes.report(self.findings)
+        optional["scope"] = self.scope.report(optional["inputs"], rfc3339)
         return {name: value for name, value in optional.items() if value} | {
                 "host": self.host, "verdict": verdict, "entries": self.entries,
                 "findings": sorted(self.findings, key=lambda f: (f["life"], f["first"])),

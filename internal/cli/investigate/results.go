@@ -134,6 +134,9 @@ func sayFindings(cmd *cobra.Command, report *rebuild.Report) {
 		command.Say(cmd, "%s", report.OfSignersVerdict())
 	}
 	sayDisclosed(cmd, report)
+	if report.Scope != nil {
+		command.Say(cmd, "%s", report.Scope.Summary())
+	}
 	command.Say(cmd, "%s", verdictLine(report))
 }
 

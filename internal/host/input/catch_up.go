@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/host/batching"
 )
 
 // A stop may be the host's last, so nothing may be left for the next start in silence (R25).
@@ -26,6 +27,7 @@ type catchUp struct {
 	changed chan struct{}
 
 	hasFailed atomic.Bool
+	lastLook  *batching.Looker // from when over has ended; nil if there are no such inputs
 }
 
 func newCatchUp(signal, abort context.Context, inputs []*sink) *catchUp {
@@ -41,12 +43,23 @@ func newCatchUp(signal, abort context.Context, inputs []*sink) *catchUp {
 			c.hasFailed.Store(true)
 			out.input.Report(emitter.SourceUnreadable, 0)
 		}
+		if len(inputs) > 0 {
+			looker := (*batching.Host)(inputs[0].host).LookerSinceNow()
+			c.lastLook = &looker
+		}
 		end() // The stop must not wait for a log that is stuck too.
 		for _, out := range behind {
 			out.log.Warn("the stop leaves some of the input unread, and the next start goes on from there")
 		}
 	})
 	return c
+}
+
+// sealLastGap comes when all inputs have ended. Nobody looks at files while the others finish, and the stop is dated after that.
+func (c *catchUp) sealLastGap() {
+	if c.lastLook != nil {
+		c.lastLook.Look(0)
+	}
 }
 
 // await returns the inputs that have not caught up in time.

@@ -100,11 +100,13 @@ type follower struct {
 	endedVisits []*visit // that have yet to be accounted for
 	lostNotes   int      // so that one loss gets one note
 
-	links      linkTimes
-	lastGlance glance
-	glancedAt  time.Time
-	gaps       []gap         // that have yet to be searched for traces
-	closed     []*closedFile // that were removed, and that another program still has open
+	looker         batching.Looker
+	lookIsDueAfter time.Duration // the last one
+	links          linkTimes
+	lastGlance     glance
+	glancedAt      time.Time
+	gaps           []gap         // that have yet to be searched for traces
+	closed         []*closedFile // that were removed, and that another program still has open
 
 	removed    removedWatch
 	writeWatch writeWatch
@@ -190,6 +192,7 @@ func (all *following) newFollower(path string, maxFiles int) *follower {
 	return &follower{
 		logName: name, private: all.private, maxFiles: maxFiles,
 		owners: all.owners, names: all.names, surveys: all.surveys, visits: all.visits, written: all.written, logCount: &all.logCount,
+		lookIsDueAfter: followInterval,
 	}
 }
 
@@ -208,6 +211,7 @@ func (f *follower) head() *logFile {
 
 func (f *follower) run(stop context.Context, out *sink) error {
 	f.out = out
+	f.looker = (*batching.Host)(out.host).LookerSinceStart()
 	slots := storedSlots(out.host, func(path string) bool { return path == f.path })
 	stored, err := f.decodeSlots(slots[f.path])
 	if err != nil {
@@ -221,6 +225,7 @@ func (f *follower) run(stop context.Context, out *sink) error {
 
 // follow goes on from the positions of the last run.
 func (f *follower) follow(stop context.Context, stored []storedFile) error {
+	defer func() { f.looker.Look(f.lookIsDueAfter) }() // the last gap may end in no look
 	f.loadLinkTimes()
 	for {
 		trouble := f.resume(stop, stored)
@@ -260,6 +265,7 @@ func (f *follower) step(stop context.Context) (trouble, failed error) {
 	interval, cancel := context.WithTimeout(stop, followInterval)
 	defer cancel()
 	now, before := time.Now(), f.glance()
+	f.lookIsDueAfter = followInterval
 	f.passOnRenamedFiles(before)
 	f.adoptRenamedFiles()
 	f.beginLastRound(now)

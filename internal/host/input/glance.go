@@ -20,6 +20,7 @@ type glance struct {
 
 // glance also records any gap since the last one, for noteTraces.
 func (f *follower) glance() glance {
+	f.looker.Look(f.lookIsDueAfter)
 	began := time.Now()
 	var named, folder unix.Stat_t
 	unix.Stat(f.path, &named)
@@ -65,7 +66,8 @@ func (f *follower) awaitChange(stop context.Context, before glance, until time.T
 	if isDormant := time.Since(time.Unix(before.changed.Unix())) > dormantAfter; isDormant && f.isMember {
 		interval *= time.Duration(1 + f.owners.count()/filesAtFullPace)
 	}
-	looks := time.NewTicker(min(interval, lookEvery/2))
+	f.lookIsDueAfter = min(interval, lookEvery/2)
+	looks := time.NewTicker(f.lookIsDueAfter)
 	defer looks.Stop()
 	for time.Now().Before(until) && f.glance() == before {
 		f.out.signs.showLife()

@@ -189,6 +189,7 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 	}
 	err := group.Wait()
 	<-s.catchUp.over.Done()
+	s.catchUp.sealLastGap()
 	order.noteEarlyEnds(sinks)
 	if s.stdin != nil && s.stdin.hasGoneOn() {
 		sinks["stdin"].input.Report(emitter.SourceLost, 0)

@@ -58,7 +58,10 @@ func (j *journal) run(stop context.Context, out *sink) error {
 		return err
 	}
 	defer reader.Close()
+	looker := (*batching.Host)(out.host).LookerSinceStart()
+	defer looker.Look(followInterval) // the last gap may end in no look
 	for hasCaughtUp := false; ; {
+		looker.Look(followInterval)
 		limit := lookEvery / 2
 		isLast := out.catchUp.hasBegun() && !hasCaughtUp
 		if isLast {

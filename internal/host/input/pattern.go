@@ -69,7 +69,9 @@ func (p *pattern) run(stop context.Context, out *sink) error {
 	if err := p.resumeMembers(stop); err != nil {
 		return err
 	}
+	looker := (*batching.Host)(out.host).LookerSinceStart()
 	for isSaved := !p.since.IsZero(); ; {
+		looker.Look(patternInterval)
 		isLast := out.catchUp.hasBegun()
 		trouble := p.look(stop)
 		if lacksRoom := trouble == errBufferFull || trouble == batching.ErrBackpressure; isLast && !lacksRoom {
@@ -84,6 +86,7 @@ func (p *pattern) run(stop context.Context, out *sink) error {
 			break
 		}
 	}
+	looker.Look(patternInterval)
 	if p.changes.hasLooked {
 		paths, searched, _ := p.glob.expand(p.folders) // the last look has reported any trouble
 		p.watchFolders(withFoldersOfTargets(searched, danglingLinks(paths)))
@@ -128,6 +131,7 @@ func (p *pattern) resumeMembers(stop context.Context) error {
 	positions := map[*follower][]storedFile{}
 	for path, slots := range byPath {
 		f := p.newMember(path)
+		f.looker = (*batching.Host)(p.out.host).LookerSinceStart()
 		stored, err := f.decodeSlots(slots)
 		if err != nil {
 			return err
@@ -239,6 +243,7 @@ func (p *pattern) needsMember(path string) bool {
 // add spools a new member's first position itself, so that since may move on.
 func (p *pattern) add(stop context.Context, path string) error {
 	f := p.newMember(path)
+	f.looker = (*batching.Host)(p.out.host).LookerSinceNow()
 	var stored []storedFile
 	if !p.since.IsZero() {
 		first := storedFile{slot: f.source(), position: position{fileFacts: missingSince(p.since)}}

@@ -80,6 +80,7 @@ func TestLaterNotesComeBackWithinTheirBounds(t *testing.T) {
 		Later: LaterNotes{
 			Inputs: &Inputs{Undecided: math.MaxUint32, Unlisted: math.MaxUint32, List: slices.Repeat([]ListedInput{{strings.Repeat("n", MaxSourceName), true}}, MaxListedInputs)},
 			Uptime: &recording.Uptime{Run: 7, AtCheckpoint: maxUptime, Cut: -1, AtCut: maxUptime, Save: &recording.Save{Witnessed: 5, AtOffer: maxUptime, AtAnswer: maxUptime}},
+			Looks:  &Looks{Gaps: slices.Repeat([]LookGap{{math.MinInt64, math.MaxInt64}}, MaxLookGaps)},
 		},
 	}
 	var read Notes
@@ -90,8 +91,31 @@ func TestLaterNotesComeBackWithinTheirBounds(t *testing.T) {
 	if size := len(appendNote(nil, noteUptime, appendUptime(nil, sealed.Later.Uptime))); size > MaxUptimeNote {
 		t.Errorf("an uptime takes %d bytes", size)
 	}
+	if size := len(appendNote(nil, noteLooks, sealed.Later.Looks.append(nil))); size > MaxLooksNote {
+		t.Errorf("the gaps take %d bytes", size)
+	}
 	if size := 1 + len(appendNote(nil, noteInputs, sealed.Later.Inputs.append(nil))); size > sealed.Later.Inputs.Size() {
 		t.Errorf("the inputs take %d bytes, and not %d", size, sealed.Later.Inputs.Size())
+	}
+}
+
+func TestAnyNumberOfGapsStaysCoveredWithinTheBound(t *testing.T) {
+	dice := rand.New(rand.NewPCG(3, 4))
+	for range 2000 {
+		var looks Looks
+		var added []LookGap
+		var now int64
+		for range 1 + dice.IntN(30) {
+			now += dice.Int64N(100) - 10 // the clock may be put back
+			added = append(added, LookGap{Since: now - dice.Int64N(60), Until: now})
+			looks.Add(added[len(added)-1])
+		}
+		for _, gap := range added {
+			covers := func(kept LookGap) bool { return kept.Since <= gap.Since && gap.Until <= kept.Until }
+			if len(looks.Gaps) > MaxLookGaps || !slices.ContainsFunc(looks.Gaps, covers) {
+				t.Fatalf("%v became %v", added, looks.Gaps)
+			}
+		}
 	}
 }
 
@@ -153,6 +177,12 @@ func resultOf(notes *Notes, entries int) map[string]any {
 	}
 	for _, drop := range later.Drops {
 		add("drops", []any{drop.Before, drop.Source})
+	}
+	if later.Looks != nil {
+		result["seals_gaps"] = true
+		for _, gap := range later.Looks.Gaps {
+			add("gaps", []any{gap.Since, gap.Until})
+		}
 	}
 	if later.RunsOn {
 		result["runs_on"] = true

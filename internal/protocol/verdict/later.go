@@ -42,17 +42,22 @@ func (l *lifeFold) takeLaterNotes(br *proof.Branch, b *proof.Batch) {
 		l.outcome.findings.addSource(finding)
 	}
 	l.takeBookmarks(b, isInside)
+	l.takeLookGaps(b, isInside)
 	if later.Uptime != nil {
 		l.takeUptime(later.Uptime, br.Checkpoint.Time, b)
 	}
 
 	if later.Inputs != nil || b.Index == 1 {
 		l.uncountedInputs = later.Inputs
+		l.sealsLookGaps = later.Looks != nil
 		l.awaitsSilence = later.Inputs != nil && l.params.timeWindow().MayEndInSilence(b.MaxTime, later.Inputs.Undecided)
 	}
 	if isInside && l.uncountedInputs != nil {
 		l.outcome.routes.addList(l.uncountedInputs)
 		l.uncountedInputs = nil
+		if !l.sealsLookGaps {
+			l.outcome.looking.areUnknown = true
+		}
 	}
 }
 

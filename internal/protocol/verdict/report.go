@@ -172,6 +172,8 @@ type Report struct {
 	// Inputs are those that the host was configured to read, as far as they fit.
 	Inputs         []Input `json:"inputs,omitempty"`
 	HasOtherInputs bool    `json:"has_other_inputs,omitzero"`
+	// Scope says what a reader of files and journals could not see. It is nil if the host had no such input.
+	Scope *Scope `json:"scope,omitzero"`
 
 	NotRecording Interruptions `json:"not_recording,omitzero"`
 	// Purges are the orders for the lives that were asked for, in the window or not.

@@ -10,6 +10,8 @@ const (
 	MaxRemarks = 1_000
 	// MaxNames is for the sources that a report counts, and for the inputs that it lists.
 	MaxNames = 1_000
+	// MaxLookGaps is for the gaps that a report's scope lists.
+	MaxLookGaps = 100
 
 	maxStretches = 512     // of one life
 	maxPieces    = 1 << 12 // of one hole

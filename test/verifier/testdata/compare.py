@@ -91,7 +91,10 @@ def differences(first, second):
     for disclosure in first.report.get("evidence_discloses", []):
         disclosure.pop("since", None)  # only the first verifier gives the times
         disclosure.pop("until", None)
-    for field in second.report.keys() - {"findings"} | {"life", "purges", "cuts", "evidence_discloses", "sources", "inputs"}:
+    for report in (first.report, second.report):
+        for gap in report.get("scope", {}).get("gaps", []):
+            gap["since"], gap["until"] = times(gap)[:2]
+    for field in second.report.keys() - {"findings"} | {"life", "purges", "cuts", "evidence_discloses", "sources", "inputs", "scope"}:
         if first.report.get(field) != second.report.get(field):
             yield f"{field} is {first.report.get(field)} in Go and {second.report.get(field)} in Python"
     if stops(first.report) != stops(second.report):

@@ -73,8 +73,12 @@ def milliseconds(seconds: float) -> bytes:
     return uvar(max(0, round(seconds * 1000)))
 
 
-def listing(undecided: int = 0, is_read: bool = True) -> bytes:
-    return note(6, uvar(undecided) + listed([sized(b"relp") + u8(is_read)]) + uvar(0))
+def listing(undecided: int = 0, is_read: bool = True, name: bytes = b"relp") -> bytes:
+    return note(6, uvar(undecided) + listed([sized(name) + u8(is_read)]) + uvar(0))
+
+
+def gaps(*ends: tuple[float, float]) -> bytes:
+    return note(13, listed([u64(at(since)) + u64(at(until)) for since, until in ends]))
 
 
 def known() -> Iterator[tuple[str, bytes, int, list[str]]]:
@@ -120,6 +124,13 @@ def known() -> Iterator[tuple[str, bytes, int, list[str]]]:
 
     gone = Host().start().minute(inputs=listing()).minute(inputs=listing(is_read=False), trouble=(10, NO_SENDER)).minute(STOP)
     yield "a window that ends before the note of its trouble", gone.window(52, 55), OPEN, ["open-end", "source"]
+    followed = listing(name=b"follow /a")
+    late = Host().start().minute(inputs=followed, more=gaps()).minute(inputs=followed, more=gaps((50, 61))).minute(STOP)
+    yield "a gap in the looking that is sealed after the window", late.window(52, 55), INTACT, []
+    often = Host().start().minute(inputs=followed)
+    for _ in range(15):
+        often.wait(2).saved().cut(more=gaps(*[(often.now - 2 + i / 4, often.now - 1.9 + i / 4) for i in range(8)]))
+    yield "more gaps than a report lists", often.cut(STOP).whole(), INTACT, []
     old = Host().start().minute()
     yield "later notes that end", old.seal(61, STOP, seen=60).window(0, 61), INTACT, ["source"]
     yield "a malformed one", Host().start().minute(STOP, more=note(200, b"") * 2).window(0, 60), INTACT, ["source"]
@@ -137,6 +148,7 @@ def drawn(seed: int) -> bytes:
             lambda: host.saved(some, dice.choice([0, some])).cut(),
             lambda: host.cut(trouble=(some, dice.randrange(5))),
             lambda: host.cut(TURN),
+            lambda: host.saved().cut(inputs=listing(name=b"journal /j"), more=dice.choice([b"", gaps(), gaps((host.now - some, host.now))])),
             lambda: host.minute(),
             lambda: host.pause(some).set_clock(dice.choice([0, some])),
             lambda: host.set_clock(dice.choice([some, -some, -host.ahead])),

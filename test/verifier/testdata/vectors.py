@@ -285,6 +285,8 @@ def later(case: dict, result: dict) -> None:
     result["bookmarks"] = [list(mark) for mark in got.bookmarks]
     result["refusals"] = [list(place) for place in got.refusals.items()]
     result["drops"] = [list(drop) for drop in got.drops]
+    if got.gaps is not None:
+        result.update(seals_gaps=True, gaps=[list(gap) for gap in got.gaps])
     if got.runs_on:
         result["runs_on"] = True
     require(not got.malformed, "")
