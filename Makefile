@@ -4,7 +4,6 @@ export GOEXPERIMENT := runtimesecret
 BUILD := CGO_ENABLED=0 go build -trimpath
 
 .PHONY: build demo test race slow sim planted soak promises upgrade bench fuzz dist index clean
-.PHONY: lint lint-as-released lint-without-experiment lint-peers
 
 # Two static programs: bin/shardwitness, the product, and bin/swlab.
 build:
@@ -14,13 +13,12 @@ build:
 demo: build
 	scripts/demo
 
-# The plain suite needs only Go, and .ci/run gives SUITES=all. With KNOWN_BUGS=fail, the tests of open bugs fail.
-# To narrow it: make test TESTFLAGS='-run Rotat ./test'.
-SUITES ?= plain
+# The quick tests, which need only Go and two cores. With KNOWN_BUGS=fail, the tests of open bugs fail.
+# Any others: TESTFLAGS='-run Rotat ./test', JOB=NAME for one that has failed, or SUITES from tools/queue/suites.go.
 test:
-	@go run ./tools/queue -suites $(SUITES) $(TESTFLAGS)
+	@go run ./tools/queue -suites '$(SUITES)' -job '$(JOB)' $(TESTFLAGS)
 
-# The same tests under the race detector, which makes a cluster ten times as heavy.
+# All but the slow tests under the race detector, which makes a cluster ten times as heavy. A release must pass this too.
 race:
 	@go run ./tools/queue -suites race $(TESTFLAGS)
 
@@ -62,22 +60,15 @@ bench: build
 	bin/peers $(BENCHFLAGS)
 
 # Each part compiles with other flags, so 'make -j' can run them side by side without repeating work.
-lint: lint-as-released lint-without-experiment lint-peers lint-other-systems
+GO_LINTS := lint-as-released lint-other-tags lint-other-systems lint-peers
+.PHONY: lint lint-python $(GO_LINTS)
+lint: $(GO_LINTS) lint-python
 
-lint-as-released:
-	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
-	go vet -tags integration,slow ./...
-	go tool staticcheck -tags integration,slow ./...
+$(GO_LINTS):
+	scripts/lint-go $(@:lint-%=%)
 
-lint-without-experiment:
-	GOEXPERIMENT= go vet ./...
-
-lint-other-systems:
-	GOOS=darwin GOARCH=arm64 $(BUILD) -o /dev/null ./cmd/shardwitness
-	GOOS=windows GOARCH=amd64 $(BUILD) -o /dev/null ./cmd/shardwitness
-
-lint-peers:
-	go vet -C tools/peers .
+lint-python:
+	scripts/lint-python
 
 # Gives every Fuzz function that matches FUZZ, in PACKAGES, this many INPUTS. Only our
 # code and the decoders under it count for coverage: go test -fuzz would also count the

@@ -114,7 +114,7 @@ func knownIssues(open []entry) string {
 	page.WriteString(generated + `# Known issues
 
 These bugs are open, with the worst kinds first. A known way to lose data, mislead an investigator or stop writes counts as a bug,
-even where another page describes it. Unless its entry says otherwise, each has a test that is expected to fail, and ` + "`KNOWN_BUGS=fail make test slow`" + ` runs those
+even where another page describes it. Unless its entry says otherwise, each has a test that is expected to fail, and ` + "`KNOWN_BUGS=fail make test SUITES=integration,slow`" + ` runs those
 as ordinary tests. [The limits](limits.md) say what cannot be known, and [the figures](performance.md) which targets are missed.
 `)
 	for _, kind := range kinds {

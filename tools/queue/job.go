@@ -1,31 +1,29 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"os"
 	"os/exec"
-	"regexp"
-	"sync/atomic"
+	"strconv"
+	"strings"
 	"syscall"
 	"time"
 )
 
 // A job is one process.
 type job struct {
-	name    string
-	dir     string
-	command []string
-	env     []string
+	name     string
+	dir      string
+	command  []string
+	env      []string
+	expected cost
 
-	// A background job only computes, and minds no delay. It gets what the others leave of the processors.
-	isBackground bool
-	// A job with aloneUntil needs much of the machine. Until it has printed that text, only background jobs run beside it.
-	aloneUntil string
-	output     atomic.Pointer[os.File] // once it runs
+	// A job with real processes or a real clock has ownCores. One without only
+	// computes, and minds no delay: it runs in the background, on whatever is idle.
+	ownCores int
+	// Other jobs follow from one that isAwaited, so it starts at once and goes before the rest of the background.
+	isAwaited bool
 
 	// then runs if the process has succeeded. It may still fail the job, and returns the jobs that waited for it.
 	then func() ([]*job, error)
@@ -34,27 +32,16 @@ type job struct {
 // A result is how a job has ended.
 type result struct {
 	*job
-	cost
-	output []byte
+	took   cost
+	output []byte // if it has failed
 	err    error
 	next   []*job
 }
 
-// again returns another run of a test's job.
-func (j *job) again() *job {
-	return &job{name: j.name, dir: j.dir, command: j.command, env: j.env, isBackground: j.isBackground, aloneUntil: j.aloneUntil, then: j.then}
-}
+func (j *job) isBackground() bool { return j.ownCores == 0 }
 
-func (j *job) isAlone() bool {
-	output := j.output.Load()
-	if j.aloneUntil == "" || output == nil {
-		return j.aloneUntil != ""
-	}
-	printed, _ := os.ReadFile(output.Name()) // if that fails, the job stays alone to its end
-	return !bytes.Contains(printed, []byte(j.aloneUntil))
-}
-
-func (j *job) run(ctx context.Context) result {
+// run runs the job, on the given cores unless it is in the background.
+func (j *job) run(ctx context.Context, cores []int) result {
 	r := result{job: j}
 	// With a pipe in place of this file, a process that a test leaves behind would keep the job from ending.
 	output, err := os.CreateTemp("", "queue-output")
@@ -64,27 +51,14 @@ func (j *job) run(ctx context.Context) result {
 	}
 	defer os.Remove(output.Name())
 	defer output.Close()
-	j.output.Store(output)
 
-	command := j.command
-	if j.isBackground {
-		niceness := "19"
-		if j.then != nil {
-			niceness = "10" // others wait for it
-		}
-		command = append([]string{"nice", "-n", niceness}, command...)
-	}
-	cmd := exec.CommandContext(ctx, command[0], command[1:]...)
-	cmd.Dir = j.dir
-	cmd.Env = append(cmd.Environ(), j.env...)
+	cmd := j.process(ctx, cores)
 	cmd.Stdout, cmd.Stderr = output, output
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 	began := time.Now()
 	r.err = cmd.Run()
-	r.wall = time.Since(began).Seconds()
+	r.took.wall = time.Since(began).Seconds()
 	if cmd.ProcessState != nil {
-		r.processor = (cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()).Seconds()
+		r.took.processor = (cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()).Seconds()
 	}
 	if r.err == nil && j.then != nil {
 		r.next, r.err = j.then()
@@ -96,22 +70,26 @@ func (j *job) run(ctx context.Context) result {
 	return r
 }
 
-// firstSign matches the first lines that say why a test has failed.
-var firstSign = regexp.MustCompile(`(?m)^(--- FAIL|panic:|fatal error:|WARNING: DATA RACE)(.*\n){1,6}`)
-
-// sumUp names the failures again, since their output may be far above.
-func sumUp(out io.Writer, results []result) error {
-	failed, processor := 0, 0.0
-	for _, r := range results {
-		processor += r.processor
-		if r.err != nil {
-			failed++
-			fmt.Fprintf(out, "FAILED %s\n%.1500s\n", r.name, firstSign.Find(r.output))
+func (j *job) process(ctx context.Context, cores []int) *exec.Cmd {
+	var prefix []string
+	switch {
+	case j.isAwaited:
+		prefix = []string{"nice", "-n", "10"}
+	case j.isBackground():
+		prefix = []string{"nice", "-n", "19"}
+	default:
+		var numbers []string
+		for _, core := range cores {
+			numbers = append(numbers, strconv.Itoa(core))
 		}
+		prefix = []string{"taskset", "-c", strings.Join(numbers, ",")}
 	}
-	if failed > 0 {
-		return fmt.Errorf("%d of %d jobs failed", failed, len(results))
-	}
-	fmt.Fprintf(out, "All %d jobs passed, in %.0f s of processor time.\n", len(results), processor)
-	return nil
+	cmd := exec.CommandContext(ctx, prefix[0], append(prefix[1:], j.command...)...)
+	cmd.Dir = j.dir
+	cmd.Env = append(cmd.Environ(), j.env...)
+	// Linux may share a core evenly among sessions, and each server of the lab has one. A test that stayed
+	// in the queue's session would split that one share with all other jobs, and be starved by its own servers.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: !j.isBackground(), Setpgid: j.isBackground()}
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
+	return cmd
 }

@@ -1,11 +1,14 @@
-// Command queue runs the project's tests and checks from one queue: the longest first, and as many at
-// once as the machine can bear. Run it from the root of the repository, or by 'make test'.
+// Command queue runs the project's tests and checks from one queue. A job with real processes or a real
+// clock gets cores of its own, and jobs that only compute take what those leave idle.
+// Run it from the root of the repository, or by 'make test'.
 //
 //	queue [-suites LIST] [-run REGEXP] [-repeat N] [-record FILE] [PACKAGES]
+//	queue [-repeat N] -job NAME
 package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -15,9 +18,20 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 )
 
-var allSuites = []string{"plain", "integration", "slow", "race", "checks"}
+// failuresFolder keeps the output of each job that has failed.
+const failuresFolder = "bin/failed"
+
+var (
+	suitesFlag = flag.String("suites", "", "what to run, with commas between: "+strings.Join(allSuites, ", ")+
+		" (default quick, or plain if -run or a package is given)")
+	runFlag    = flag.String("run", "", "run only the tests whose names match this")
+	jobFlag    = flag.String("job", "", "run only the job with this name")
+	recordFlag = flag.String("record", "", "write the times of the jobs that pass into this file, such as "+timesFile)
+	repeatFlag = flag.Uint("repeat", 1, "run each test this often; every run must pass")
+)
 
 func main() {
 	log.SetFlags(0)
@@ -27,56 +41,71 @@ func main() {
 		}
 		return
 	}
-	suites := flag.String("suites", "plain", "what to run, with commas between: "+strings.Join(allSuites, ", ")+"; or all")
-	pattern := flag.String("run", "", "run only the tests whose names match this")
-	record := flag.String("record", "", "write each job's times to this file, in the form of "+timesFile)
-	repeats := flag.Uint("repeat", 1, "run each test this often, side by side; every run must pass")
 	flag.Parse()
-	if *repeats == 0 {
-		log.Fatal("-repeat must be at least 1")
-	}
-	if err := run(*suites, *pattern, *record, int(*repeats), flag.Args()); err != nil {
+	if err := run(); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func run(suites, pattern, record string, repeats int, packages []string) error {
-	p := plan{suites: strings.Split(suites, ","), packages: packages, repeats: repeats}
-	if suites == "all" {
-		p.suites = allSuites
-	}
-	for _, suite := range p.suites {
-		if !slices.Contains(allSuites, suite) {
-			return fmt.Errorf("no suite is called %q: choose from %s", suite, strings.Join(allSuites, ", "))
-		}
-	}
-	if len(packages) == 0 {
-		p.packages = []string{"./..."}
-	}
-	var err error
-	if p.pattern, err = regexp.Compile(pattern); err != nil {
-		return err
-	}
-	known, err := readTimes(timesFile)
+func run() error {
+	p, err := planOfFlags()
 	if err != nil {
 		return err
 	}
+	if p.known, err = readTimes(timesFile); err != nil {
+		return err
+	}
+	p.quick = quickJobs(p.known)
+	cores, err := allowedCores()
+	if err != nil {
+		return err
+	}
+	p.cores = len(cores)
 	if p.work, err = os.MkdirTemp("", "queue"); err != nil {
 		return err
 	}
 	defer os.RemoveAll(p.work)
 
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	defer stop()
-	q := queue{known: known, gauge: newGauge(), out: os.Stdout}
+	began := time.Now()
+	q := queue{cores: cores, isShortOfMemory: isShortOfMemory, out: os.Stdout}
 	results := q.run(ctx, p.firstJobs())
-	if ctx.Err() != nil {
-		return ctx.Err()
-	}
-	if record != "" {
-		if err := writeTimes(record, results); err != nil {
+	if *recordFlag != "" {
+		if err := recordTimes(*recordFlag, results); err != nil {
 			return err
 		}
 	}
-	return sumUp(os.Stdout, results)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	fmt.Printf("That took %v on %d cores.\n", time.Since(began).Round(time.Second), len(cores))
+	return sumUp(os.Stdout, results, failuresFolder)
+}
+
+func planOfFlags() (*plan, error) {
+	if *repeatFlag == 0 {
+		return nil, errors.New("-repeat must be at least 1")
+	}
+	pattern, err := regexp.Compile(*runFlag)
+	if err != nil {
+		return nil, err
+	}
+	p := &plan{packages: flag.Args(), pattern: pattern, repeats: int(*repeatFlag)}
+	switch {
+	case *jobFlag != "":
+		return p, p.narrowTo(*jobFlag)
+	case *suitesFlag != "":
+		p.suites = strings.Split(*suitesFlag, ",")
+	case *runFlag != "" || flag.NArg() > 0:
+		p.suites = []string{"plain"}
+	default:
+		p.suites = []string{"quick"}
+	}
+	for _, suite := range p.suites {
+		if !slices.Contains(allSuites, suite) {
+			return nil, fmt.Errorf("no suite is called %q: choose from %s", suite, strings.Join(allSuites, ", "))
+		}
+	}
+	return p, nil
 }

@@ -9,38 +9,34 @@ import (
 	"time"
 )
 
-const (
-	// Many tests have real servers with real deadlines, which need a core when they want one.
-	busyEnough = 0.8
-	// However busy others keep the machine, the queue takes this much of it, and so always ends.
-	leastShare = 0.25
-	// The gauge does not yet show a job that is younger than this.
-	warmUp = time.Second
+const reportEvery = time.Minute
 
-	lookEvery   = 200 * time.Millisecond
-	reportEvery = time.Minute
-)
-
-// A queue starts jobs, the longest first, while the machine has room for them.
+// A queue starts jobs while the machine has room for them.
+//
+// No two jobs in the foreground share a core, and those in the background run at a low priority.
+// So however full the queue is, it takes no time from a test whose servers have deadlines.
 type queue struct {
-	known map[string]cost // by the job's name
-	gauge *gauge
-	out   io.Writer
+	cores           []int
+	isShortOfMemory func() bool
+	out             io.Writer
 
 	waiting []*job
-	running map[*job]time.Time // since when
+	running map[*job][]int // the cores that each has to itself
 }
 
 // run runs the given jobs, and all that follow from them.
 func (q *queue) run(ctx context.Context, first []*job) (results []result) {
-	q.running = map[*job]time.Time{}
+	q.running = map[*job][]int{}
 	q.add(first)
 	ended := make(chan result)
-	began, look, report := time.Now(), time.Tick(lookEvery), time.Tick(reportEvery)
+	began, report := time.Now(), time.Tick(reportEvery)
 	for {
-		for j := q.next(time.Now()); j != nil && ctx.Err() == nil; j = q.next(time.Now()) {
-			q.running[j] = time.Now()
-			go func() { ended <- j.run(ctx) }()
+		for ctx.Err() == nil {
+			j, cores := q.next()
+			if j == nil {
+				break
+			}
+			go func() { ended <- j.run(ctx, cores) }()
 		}
 		if len(q.running) == 0 {
 			return results
@@ -51,10 +47,8 @@ func (q *queue) run(ctx context.Context, first []*job) (results []result) {
 			q.add(r.next)
 			results = append(results, r)
 			if r.err != nil && ctx.Err() == nil {
-				fmt.Fprintf(q.out, "FAILED %s, after %.0f s: %v\n%s\n", r.name, r.wall, r.err, r.output)
+				fmt.Fprintf(q.out, "FAILED %s, after %.0f s: %v\n%s\n", r.name, r.took.wall, r.err, r.output)
 			}
-		case <-look:
-			q.gauge.look()
 		case <-report:
 			fmt.Fprintf(q.out, "After %v, %d jobs have ended, %d run and %d wait.\n",
 				time.Since(began).Round(time.Second), len(results), len(q.running), len(q.waiting))
@@ -62,51 +56,60 @@ func (q *queue) run(ctx context.Context, first []*job) (results []result) {
 	}
 }
 
+// add sorts jobs in. Those that need most cores come first, so that the cores
+// which one of them frees are enough for the next. Among equals the longest do.
 func (q *queue) add(jobs []*job) {
 	q.waiting = append(q.waiting, jobs...)
-	slices.SortStableFunc(q.waiting, func(a, b *job) int { return cmp.Compare(q.costOf(b).wall, q.costOf(a).wall) })
+	slices.SortStableFunc(q.waiting, func(a, b *job) int {
+		return cmp.Or(cmp.Compare(q.coresFor(b), q.coresFor(a)), cmp.Compare(b.expected.wall, a.expected.wall))
+	})
 }
 
-func (q *queue) costOf(j *job) cost { return cmp.Or(q.known[j.name], unknownCost) }
+func (q *queue) coresFor(j *job) int { return min(j.ownCores, len(q.cores)) }
 
-// next takes from the queue a job that may start now, if there is one.
-func (q *queue) next(now time.Time) *job {
-	i := q.choose(now)
+// next takes from the queue a job that may start now, if there is one, and returns it with its own cores.
+func (q *queue) next() (*job, []int) {
+	free := q.freeCores()
+	i := q.choose(len(free))
 	if i < 0 {
-		return nil
+		return nil, nil
 	}
 	j := q.waiting[i]
 	q.waiting = slices.Delete(q.waiting, i, i+1)
-	return j
+	q.running[j] = free[:q.coresFor(j)]
+	return j, q.running[j]
 }
 
-func (q *queue) choose(now time.Time) int {
-	if i := slices.IndexFunc(q.waiting, func(j *job) bool { return j.isBackground }); i >= 0 {
+func (q *queue) choose(freeCores int) int {
+	if i := slices.IndexFunc(q.waiting, func(j *job) bool { return j.isAwaited }); i >= 0 {
 		return i
 	}
-	var expected, unseen float64 // cores
-	for j, since := range q.running {
-		if j.isAlone() {
-			return -1
-		}
-		if j.isBackground {
-			continue
-		}
-		expected += q.costOf(j).cores()
-		if now.Sub(since) < warmUp {
-			unseen += q.costOf(j).cores()
-		}
+	if len(q.waiting) == 0 || len(q.running) > 0 && q.isShortOfMemory() {
+		return -1
 	}
-	if i := slices.IndexFunc(q.waiting, func(j *job) bool { return j.isAlone() }); i >= 0 {
-		if expected > 0 {
-			return -1
-		}
-		return i
-	}
-	room := busyEnough * q.gauge.cores
-	hasRoom := expected < room && q.gauge.busy+unseen < room && !q.gauge.isShortOfMemory
-	if len(q.waiting) > 0 && (hasRoom || expected < leastShare*q.gauge.cores) {
+	if first := q.waiting[0]; !first.isBackground() && q.coresFor(first) <= freeCores {
 		return 0
 	}
+	if q.backgroundLoad() < float64(len(q.cores)) {
+		return slices.IndexFunc(q.waiting, (*job).isBackground)
+	}
 	return -1
+}
+
+func (q *queue) freeCores() []int {
+	free := slices.Clone(q.cores)
+	for _, taken := range q.running {
+		free = slices.DeleteFunc(free, func(core int) bool { return slices.Contains(taken, core) })
+	}
+	return free
+}
+
+// backgroundLoad returns how many cores the jobs in the background could keep busy.
+func (q *queue) backgroundLoad() (cores float64) {
+	for j := range q.running {
+		if j.isBackground() {
+			cores += max(j.expected.busyCores(), 1)
+		}
+	}
+	return cores
 }

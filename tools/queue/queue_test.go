@@ -2,93 +2,93 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 )
 
-// started returns the names of the jobs that a queue starts at once.
+// started returns the jobs that a queue starts at once, each with its own cores.
 func started(q *queue, jobs ...*job) (names []string) {
-	q.running = map[*job]time.Time{}
+	q.running = map[*job][]int{}
 	q.add(jobs)
-	now := time.Now()
-	for j := q.next(now); j != nil; j = q.next(now) {
-		q.running[j] = now
-		names = append(names, j.name)
+	for j, cores := q.next(); j != nil; j, cores = q.next() {
+		names = append(names, fmt.Sprint(j.name, cores))
 	}
 	return names
 }
 
-func TestWhatStartsWhen(t *testing.T) {
-	known := map[string]cost{"short": {1, 4}, "middle": {10, 40}, "long": {100, 400}}
-	tests := []*job{{name: "short"}, {name: "long"}, {name: "middle"}}
-	others := []*job{{name: "alone", aloneUntil: "done"}, {name: "background", isBackground: true}}
+func TestWhatStartsWhenAndWhere(t *testing.T) {
+	tests := []*job{
+		{name: "short", ownCores: 1, expected: cost{1, 1}},
+		{name: "long", ownCores: 1, expected: cost{100, 1}},
+		{name: "wide", ownCores: 3, expected: cost{10, 20}},
+	}
+	background := []*job{{name: "small", expected: cost{1, 1}}, {name: "large", expected: cost{10, 40}}}
+	build := []*job{{name: "build", isAwaited: true, expected: cost{10, 100}}}
+	four := []int{2, 3, 5, 7}
 	for name, c := range map[string]struct {
-		gauge gauge
-		jobs  []*job
-		want  []string
+		cores           []int
+		isShortOfMemory bool
+		jobs            []*job
+		want            []string
 	}{
-		"the longest, until the cores are taken": {gauge{cores: 8}, tests, []string{"long", "middle"}},
-		"one, on a machine that others fill":     {gauge{cores: 8, busy: 8}, tests, []string{"long"}},
-		"one, when memory is short":              {gauge{cores: 8, isShortOfMemory: true}, tests, []string{"long"}},
-		"no test beside a job that is alone":     {gauge{cores: 8}, slices.Concat(tests, others), []string{"background", "alone"}},
+		"the widest, then the longest, and no core twice": {four, false, tests, []string{"wide[2 3 5]", "long[7]"}},
+		"all cores, if a job wants more":                  {[]int{0, 1}, false, tests, []string{"wide[0 1]"}},
+		"one, when memory is short":                       {four, true, tests, []string{"wide[2 3 5]"}},
+		"as much background as fills the cores":           {four, false, slices.Concat(background, tests), []string{"wide[2 3 5]", "long[7]", "large[]"}},
+		"a build first":                                   {four, true, slices.Concat(background, tests, build), []string{"build[]"}},
 	} {
-		if got := started(&queue{known: known, gauge: &c.gauge}, c.jobs...); !slices.Equal(got, c.want) {
+		q := &queue{cores: c.cores, isShortOfMemory: func() bool { return c.isShortOfMemory }}
+		if got := started(q, c.jobs...); !slices.Equal(got, c.want) {
 			t.Errorf("%s: %v started, want %v", name, got, c.want)
 		}
 	}
 }
 
+func newQueue(t *testing.T) *queue {
+	cores, err := allowedCores()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &queue{cores: cores[len(cores)-1:], isShortOfMemory: func() bool { return false }, out: io.Discard}
+}
+
+func TestAJobAndItsChildrenStayOnItsCores(t *testing.T) {
+	q := newQueue(t)
+	script := fmt.Sprintf(`grep -qx 'Cpus_allowed_list:.%d' /proc/self/status || exit 1`, q.cores[0])
+	results := q.run(t.Context(), []*job{{name: "pinned", ownCores: 1, command: []string{"sh", "-c", script}}})
+	if err := results[0].err; err != nil {
+		t.Errorf("the job's child was not held to core %d: %v", q.cores[0], err)
+	}
+}
+
 func TestEveryFailureFailsTheRunAndStopsNoOtherJob(t *testing.T) {
-	follower := &job{name: "follower", command: []string{"sh", "-c", "echo '--- FAIL: TestSum'; exit 1"}}
-	results := (&queue{gauge: &gauge{cores: 1}, out: io.Discard}).run(t.Context(), []*job{
+	follower := &job{name: "plain:a/b:TestSum", command: []string{"sh", "-c", "echo noise; echo '--- FAIL: TestSum'; exit 1"}}
+	results := newQueue(t).run(t.Context(), []*job{
 		{name: "missing", command: []string{"./no-such-program"}},
 		{name: "judged", command: []string{"true"}, then: func() ([]*job, error) { return nil, errors.New("a race") }},
 		{name: "good", command: []string{"true"}, then: func() ([]*job, error) { return []*job{follower}, nil }},
 	})
 	var summary strings.Builder
-	err := sumUp(&summary, results)
-	if err == nil || err.Error() != "3 of 4 jobs failed" || !strings.Contains(summary.String(), "FAILED follower\n--- FAIL: TestSum") {
-		t.Errorf("the run ended with %v, and said:\n%s", err, &summary)
+	folder := t.TempDir()
+	err := sumUp(&summary, results, folder)
+	if err == nil || !strings.HasPrefix(err.Error(), "3 of 4 jobs failed") {
+		t.Errorf("the run ended with %v", err)
 	}
-}
-
-func TestWhichTestsAreSlowAndWhichRunTheProduct(t *testing.T) {
-	dir := t.TempDir()
-	for name, text := range map[string]string{
-		"a_test.go": `package p
-			func TestPrograms(t *testing.T) { labtest.Up(t) }
-			func (r rig) open() { emitter.Open(r.ctx, r.config) }
-			var cases = []func(){rig{}.open}`,
-		"b_test.go": "//go:build integration && slow\n\npackage p\nfunc TestLibrary(t *testing.T) { run(cases) }",
-	} {
-		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
-			t.Fatal(err)
-		}
+	kept, _ := filepath.Glob(folder + "/plain-a-b-TestSum-*.log")
+	if len(kept) != 1 {
+		t.Fatalf("the output is kept in %q", kept)
 	}
-	s, err := readSource(dir)
-	if err != nil {
-		t.Fatal(err)
+	if output, _ := os.ReadFile(kept[0]); !strings.HasPrefix(string(output), "noise\n") {
+		t.Errorf("the kept output is %q", output)
 	}
-	for test, want := range map[string]bool{"TestPrograms": false, "TestLibrary": true} {
-		if s.isSlow[test] != want || s.runsTheProduct(test) != want {
-			t.Errorf("%s: slow is %v and running the product is %v, want both %v", test, s.isSlow[test], s.runsTheProduct(test), want)
-		}
-	}
-}
-
-func TestTheTestsOnRacingProgramsExistAndAreNotSlow(t *testing.T) {
-	s, err := readSource("../../test")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, test := range onRacingPrograms {
-		if isSlow, exists := s.isSlow[test]; !exists || isSlow {
-			t.Errorf("%s would not run", test)
+	for _, want := range []string{"FAILED plain:a/b:TestSum\n--- FAIL: TestSum", kept[0], "make test JOB=plain:a/b:TestSum"} {
+		if !strings.Contains(summary.String(), want) {
+			t.Errorf("the summary lacks %q:\n%s", want, &summary)
 		}
 	}
 }

@@ -2,36 +2,45 @@ package main
 
 import (
 	"go/ast"
+	"go/build/constraint"
 	"go/parser"
 	"go/token"
 	"path/filepath"
 	"regexp"
+	"slices"
 )
 
 // A source is what the queue reads from the test files of one package.
 type source struct {
-	isSlow   map[string]bool     // by the name of a test
+	builds   map[string]builds   // by the name of a function that is no method
 	mentions map[string][]string // of each declared name, the names and the selections in its declaration
 }
 
-var slowTag = regexp.MustCompile(`^//go:build .*\bslow\b`)
+// builds says which test programs have a function. The one with the tags integration and slow has all that any plain one has.
+type builds struct{ untagged, integration, race bool }
 
 func readSource(dir string) (*source, error) {
 	paths, err := filepath.Glob(dir + "/*_test.go")
 	if err != nil {
 		return nil, err
 	}
-	s := &source{isSlow: map[string]bool{}, mentions: map[string][]string{}}
+	s := &source{builds: map[string]builds{}, mentions: map[string][]string{}}
 	for _, path := range paths {
 		file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.ParseComments|parser.SkipObjectResolution)
 		if err != nil {
 			return nil, err
 		}
-		isSlow := len(file.Comments) > 0 && slowTag.MatchString(file.Comments[0].List[0].Text)
+		in := builds{
+			untagged:    isBuiltWith(file),
+			integration: isBuiltWith(file, "integration"),
+			race:        isBuiltWith(file, "integration", "race"),
+		}
 		ast.Inspect(file, func(node ast.Node) bool {
 			switch declaration := node.(type) {
 			case *ast.FuncDecl:
-				s.isSlow[declaration.Name.Name] = isSlow
+				if declaration.Recv == nil {
+					s.builds[declaration.Name.Name] = in
+				}
 				s.note(declaration.Name.Name, declaration)
 				return false
 			case *ast.ValueSpec:
@@ -43,6 +52,23 @@ func readSource(dir string) (*source, error) {
 		})
 	}
 	return s, nil
+}
+
+func isBuiltWith(file *ast.File, tags ...string) bool {
+	for _, group := range file.Comments {
+		for _, comment := range group.List {
+			if condition, err := constraint.Parse(comment.Text); err == nil && comment.Pos() < file.Package {
+				return condition.Eval(func(tag string) bool { return tag == "linux" || slices.Contains(tags, tag) })
+			}
+		}
+	}
+	return true
+}
+
+// hasJob reports whether the package still has tests for a job with this label.
+func (s *source) hasJob(label string) bool {
+	_, isDeclared := s.builds[label]
+	return isDeclared || label == wholePackage && len(s.builds) > 0
 }
 
 func (s *source) note(name string, declaration ast.Node) {
@@ -77,4 +103,13 @@ func (s *source) runsTheProduct(test string) bool {
 		}
 	}
 	return false
+}
+
+// isOnAFakeClock reports whether a test calls synctest.Test, itself or through one function.
+// It looks no further, since a test that is wrongly taken for one would lose its own cores.
+func (s *source) isOnAFakeClock(test string) bool {
+	return slices.ContainsFunc(s.mentions[test], func(name string) bool {
+		_, isFunction := s.builds[name]
+		return isFunction && slices.Contains(s.mentions[name], "synctest.Test")
+	})
 }
