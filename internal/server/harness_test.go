@@ -153,7 +153,12 @@ func newSerialBench(t testing.TB) *bench {
 // that name a time: no real machine promises to do anything within one.
 func onSimulatedTime(t *testing.T, test func(*testing.T, *bench)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	synctest.Test(t, withPipedBench(test))
+}
+
+// withPipedBench gives a test on a simulated clock its bench.
+func withPipedBench(test func(*testing.T, *bench)) func(*testing.T) {
+	return func(t *testing.T) {
 		simulated := &pipedMachine{disk: faultfs.New(), doors: map[string]*pipeDoor{}}
 		b := emptyBench(t, "/data", simulated)
 		var addresses []string
@@ -168,7 +173,7 @@ func onSimulatedTime(t *testing.T, test func(*testing.T, *bench)) {
 			time.Sleep(time.Minute) // for whatever is winding down
 		})
 		test(t, b)
-	})
+	}
 }
 
 // A pipedMachine has its disk and its network in memory.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
+	"github.com/shardwitness/shardwitness/internal/lab/repeatable"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/server"
@@ -40,6 +41,7 @@ func (b *bench) behindBusyLinks(bytesPerSecond int, roundTrip time.Duration) *bu
 	b.tune = func(i int, c *server.Config) {
 		c.Machine = busy.links[i]
 		c.ListsAsInAFleet = true
+		c.Limits.Cores = 32 // a server paces itself by them, so they must not be those of the test's machine
 	}
 	return busy
 }
@@ -93,7 +95,6 @@ func hangingOnFetches() *hostile.Story {
 
 // R17, on the links of those who catch up, and of those who make their shares.
 func TestRepairFillsWhatLinksHaveToSpareAndNoMore(t *testing.T) {
-	t.Parallel()
 	for name, c := range map[string]struct {
 		link, takers, hosts, batches int
 		liars                        func() *hostile.Story
@@ -110,7 +111,7 @@ func TestRepairFillsWhatLinksHaveToSpareAndNoMore(t *testing.T) {
 		"three liars hang":               {link: tightLink, takers: 1, hosts: 200, batches: 100, liars: hangingOnFetches},
 	} {
 		t.Run(name, func(t *testing.T) {
-			onSimulatedTime(t, func(t *testing.T, b *bench) {
+			repeatable.Test(t, withPipedBench(func(t *testing.T, b *bench) {
 				holders, takers := all[:len(all)-c.takers], all[len(all)-c.takers:]
 				p := &past{b: b}
 				lacking := 0
@@ -148,7 +149,7 @@ func TestRepairFillsWhatLinksHaveToSpareAndNoMore(t *testing.T) {
 				if took > 4*time.Second+2*least+40*c.roundTrip || busy.p99() > longest {
 					t.Error("that is too slow, or too long a queue")
 				}
-			})
+			}))
 		})
 	}
 }

@@ -85,36 +85,33 @@ func counterIn(t *testing.T, registry *prometheus.Registry, name, label string) 
 }
 
 func TestCatchingUpAsksEachPeerOneQuestionForFiftyHosts(t *testing.T) {
-	const hosts = 3000 // more than are visited at once
-	const entriesOfHost = 4
-	b := newBench(t)
-	var registries [10]*prometheus.Registry
-	b.tune = func(i int, c *server.Config) {
-		registries[i] = prometheus.NewRegistry()
-		c.Metrics = registries[i]
-	}
-	fleet := b.plantFleet(all[:9], hosts)
-	b.start(all[:9]...)
-	b.ready(all[:9]...)
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		const hosts = 3000 // more than are visited at once
+		const entriesOfHost = 4
+		registries := b.withMetrics()
+		fleet := b.plantFleet(all[:9], hosts)
+		b.start(all[:9]...)
+		b.ready(all[:9]...)
 
-	b.start(9)
-	b.level(9)
-	var allQuestions float64
-	for _, peer := range all[:9] {
-		questions := counterIn(t, registries[peer], "questions_total", "parts")
-		t.Logf("server %d was asked %v questions, of %v parts", peer, questions, counterIn(t, registries[peer], "parts_total", ""))
-		if questions > hosts/50 {
-			t.Errorf("server %d was asked %v questions about %d hosts", peer, questions, hosts)
+		b.start(9)
+		b.level(9)
+		var allQuestions float64
+		for _, peer := range all[:9] {
+			questions := counterIn(t, registries[peer], "questions_total", "parts")
+			t.Logf("server %d was asked %v questions, of %v parts", peer, questions, counterIn(t, registries[peer], "parts_total", ""))
+			if questions > hosts/50 {
+				t.Errorf("server %d was asked %v questions about %d hosts", peer, questions, hosts)
+			}
+			allQuestions += questions
 		}
-		allQuestions += questions
-	}
-	if allQuestions == 0 {
-		t.Error("no question was counted")
-	}
-	if repaired := counterIn(t, registries[9], "repaired_entries_total", ""); repaired != hosts*entriesOfHost {
-		t.Errorf("it has repaired %v entries", repaired)
-	}
-	b.holdsFleet(9, fleet)
+		if allQuestions == 0 {
+			t.Error("no question was counted")
+		}
+		if repaired := counterIn(t, registries[9], "repaired_entries_total", ""); repaired != hosts*entriesOfHost {
+			t.Errorf("it has repaired %v entries", repaired)
+		}
+		b.holdsFleet(9, fleet)
+	})
 }
 
 // Three servers are catching up when three of the seven holders stop, and later come back.

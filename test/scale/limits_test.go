@@ -12,24 +12,25 @@ func scaleModel() *workload.Workload { return must(workload.Load("../../workload
 
 // R46. The limit has room for chance, since the link has only 3% to spare. With an echo for each batch it has none.
 func TestTheDoublingFitsTheLinksOfSevenServers(t *testing.T) {
-	t.Parallel()
 	w := scaleModel()
 	w.Duration, w.Faults[0].At, w.Bursts[0].At = 7, 1, 3
-	seconds := play(t, w)
-	if p99 := quantile(0.99, together(seconds[4:]).toSaved); p99 > 300 {
-		t.Errorf("the doubling has a p99 of %d ms", p99)
-	}
-	if link := seconds[2].link; link > 310 {
-		t.Errorf("the steady load takes %.0f MB/s", link)
-	}
+	play(t, w, func(t *testing.T, seconds []second) {
+		if p99 := quantile(0.99, together(seconds[4:]).toSaved); p99 > 300 {
+			t.Errorf("the doubling has a p99 of %d ms", p99)
+		}
+		if link := seconds[2].link; link > 310 {
+			t.Errorf("the steady load takes %.0f MB/s", link)
+		}
+	})
 }
 
 func TestAFleetWorksOffAnOverloadOfUnevenLinks(t *testing.T) {
-	t.Parallel()
 	w := scaleModel()
 	w.Name, w.FleetLink, w.Relays, w.Duration, w.Faults = "uneven", 290, 4, 12, nil
 	w.Bursts[0].At, w.Bursts[0].For, w.Bursts[0].Times = 1, 3, 1.45
-	if p99 := quantile(0.99, together(play(t, w)[10:]).toSaved); p99 > 350 {
-		t.Errorf("six seconds after it, the p99 is still %d ms", p99)
-	}
+	play(t, w, func(t *testing.T, seconds []second) {
+		if p99 := quantile(0.99, together(seconds[10:]).toSaved); p99 > 350 {
+			t.Errorf("six seconds after it, the p99 is still %d ms", p99)
+		}
+	})
 }

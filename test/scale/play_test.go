@@ -3,18 +3,20 @@ package scale
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/lab/repeatable"
 	"github.com/shardwitness/shardwitness/internal/lab/workload"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -60,18 +62,19 @@ func check(err error) {
 	}
 }
 
-func play(t *testing.T, w *workload.Workload) (seconds []second) {
-	chain.ShareChecks()
-	r := &run{plan: w.Plan(), Cluster: must(cluster.Create(t.TempDir(), nil)), seconds: make([]second, int(w.Duration))}
-	must(r.EnsureRelays(w.Relays))
-	var names []string
-	for host := range w.Hosts {
-		names = append(names, workload.HostName(host))
-	}
-	check(r.Enroll(t.Context(), names...))
+// play plays a workload, the same way every time, and gives the result to judge.
+func play(t *testing.T, w *workload.Workload, judge func(t *testing.T, seconds []second)) {
+	repeatable.Test(t, func(t *testing.T) {
+		chain.ShareChecks()
+		t.Chdir(t.TempDir()) // whose random name would otherwise be in every path
+		r := &run{t: t, plan: w.Plan(), Cluster: must(cluster.Create("lab", addresses())), seconds: make([]second, int(w.Duration))}
+		must(r.EnsureRelays(w.Relays))
+		var names []string
+		for host := range w.Hosts {
+			names = append(names, workload.HostName(host))
+		}
+		check(r.Enroll(t.Context(), names...))
 
-	synctest.Test(t, func(t *testing.T) {
-		r.t = t
 		t.Cleanup(func() { time.Sleep(10 * time.Minute) }) // lets all that still waits for a timer end
 		r.startNodes()
 		time.Sleep(settlesIn)
@@ -85,10 +88,21 @@ func play(t *testing.T, w *workload.Workload) (seconds []second) {
 		}
 		r.watchLinks()
 		playing.Wait()
+		t.Log("\n" + describe(r.seconds))
+		judge(t, r.seconds)
 	})
-	t.Log("\n" + describe(r.seconds))
-	return r.seconds
 }
+
+// addresses returns those of the servers. They are only names in a network in memory.
+func addresses() (all []string) {
+	for n := range disperse.Servers {
+		all = append(all, fmt.Sprint("127.0.0.1:", 10000+n))
+	}
+	return all
+}
+
+// Servers and relays pace themselves by their cores, so those must not be the ones of the test's machine.
+var limits = budget.Limits{Cores: 32}
 
 func (r *run) sleepUntil(at time.Duration) { time.Sleep(time.Until(r.began.Add(at))) }
 
@@ -104,7 +118,7 @@ func (r *run) startNodes() {
 	}
 	for n, listed := range r.Trust.Relays {
 		time.Sleep(rand.N(10 * time.Millisecond)) // or all would keep one beat
-		config := relay.Config{Identity: must(identity.Load(r.RelayIdentity(n))), ClusterFile: r.File(), Machine: &node{network: &r.network}}
+		config := relay.Config{Identity: must(identity.Load(r.RelayIdentity(n))), ClusterFile: r.File(), Machine: &node{network: &r.network}, Limits: limits}
 		go must(relay.Open(config)).Serve(r.t.Context(), r.network.Listen(listed.Address))
 	}
 }
@@ -123,7 +137,7 @@ func (r *run) widthOf(server int) float64 {
 func (r *run) startServer(n int) {
 	s := must(server.Open(server.Config{
 		Cluster: r.Trust, Identity: must(identity.Load(r.Identity(n))), Data: r.Data(n),
-		Machine: r.network.nodes[r.Address(n)], Store: store.Options{FS: r.disks[n]}, ListsAsInAFleet: true,
+		Machine: r.network.nodes[r.Address(n)], Store: store.Options{FS: r.disks[n]}, ListsAsInAFleet: true, Limits: limits,
 	}))
 	ctx, cancel := context.WithCancel(context.Background())
 	listener := r.network.Listen(r.Address(n))
@@ -196,6 +210,7 @@ func (r *run) playHost(host int) {
 	time.Sleep(rand.N(settlesIn))
 	e := must(emitter.Open(r.t.Context(), emitter.Config{
 		ClusterFile: r.File(), Identities: []string{r.Host(workload.HostName(host))}, Machine: &node{network: &r.network}, OnSaved: onSaved,
+		Logger: slog.New(slog.DiscardHandler), // or each would say that this build erases no keys
 	}))
 	h := e.Hosts()[0]
 	for arrivals := r.plan.Schedule(host); arrivals.At < r.plan.Duration.Duration(); arrivals.Next() {

@@ -13,5 +13,5 @@ func TestWorkload(t *testing.T) {
 	if *workloadFile == "" {
 		t.Skip("it only prints the figures of a -workload")
 	}
-	play(t, must(workload.Load(*workloadFile)))
+	play(t, must(workload.Load(*workloadFile)), func(*testing.T, []second) {})
 }

@@ -105,11 +105,13 @@ func (s *source) runsTheProduct(test string) bool {
 	return false
 }
 
-// isOnAFakeClock reports whether a test calls synctest.Test, itself or through one function.
+// isOnAFakeClock reports whether a test starts such a clock, itself or through one function.
 // It looks no further, since a test that is wrongly taken for one would lose its own cores.
 func (s *source) isOnAFakeClock(test string) bool {
 	return slices.ContainsFunc(s.mentions[test], func(name string) bool {
 		_, isFunction := s.builds[name]
-		return isFunction && slices.Contains(s.mentions[name], "synctest.Test")
+		return isFunction && slices.ContainsFunc(s.mentions[name], startsAFakeClock)
 	})
 }
+
+func startsAFakeClock(name string) bool { return name == "synctest.Test" || name == "repeatable.Test" }
