@@ -82,26 +82,34 @@ func (t *Tree) Sign(message []byte) (path Path, signature [64]byte, err error) {
 
 // EraseThrough erases the keys of epoch and of all before it.
 func (t *Tree) EraseThrough(epoch uint32) {
+	last := min(epoch, MaxEpoch)
 	Erasing(func() {
-		for t.next <= min(epoch, MaxEpoch) {
-			t.takeLeaf()
+		for t.next <= last {
+			t.takeNodeBefore(last)
 		}
 	})
 }
 
 // takeLeaf returns the seed of leaf Next, opening the nodes on the way to it.
-func (t *Tree) takeLeaf() (seed [32]byte) {
+func (t *Tree) takeLeaf() [32]byte { return t.takeNodeBefore(t.next) }
+
+// takeNodeBefore returns the seed of the highest node that begins at leaf Next and ends before the leaf
+// limit, or else that of leaf Next. The node is not opened, since nobody will need its certificates.
+// Taking the leaf limit later overwrites the levels below, so the tree is then as if it had been.
+func (t *Tree) takeNodeBefore(limit uint32) (seed [32]byte) {
 	for l := range t.levels {
 		if position(t.next, l)<<shift(l) != t.next {
 			continue // an earlier leaf opened this node
 		}
 		seed = t.levels[l].seed
 		t.levels[l].seed = derive(stepTree, &seed)
-		if l+1 < Levels {
-			t.open(l+1, &seed)
+		leaves := uint32(1) << shift(l)
+		if leaves == 1 || t.next+leaves <= limit {
+			t.next += leaves
+			break
 		}
+		t.open(l+1, &seed)
 	}
-	t.next++
 	return seed
 }
 

@@ -131,3 +131,27 @@ func BenchmarkTreeSign(b *testing.B) {
 		tree.Sign(message)
 	}
 }
+
+func TestErasingFarAheadLeavesWhatSigningEachEpochWould(t *testing.T) {
+	stepped := NewTree()
+	earlier := []Tree{*stepped}
+	for _, epoch := range []uint32{1, 14, 15, 16, 17, 31, 32, 254, 255, 256, 257, 511, 600, 4095, 4096, 4400} {
+		for stepped.Next() <= epoch {
+			stepped.takeLeaf()
+		}
+		for _, erased := range earlier {
+			from := erased.Next()
+			erased.EraseThrough(epoch)
+			if erased != *stepped {
+				t.Errorf("erasing from %d through %d leaves another tree", from, epoch)
+			}
+		}
+		earlier = append(earlier, *stepped)
+	}
+
+	// One by one, this would take hours.
+	stepped.EraseThrough(MaxEpoch)
+	if _, _, err := stepped.Sign(message); !errors.Is(err, ErrExhausted) {
+		t.Errorf("after all keys are erased, signing gives %v", err)
+	}
+}

@@ -5,6 +5,7 @@ package overlay
 var signatureChanges = []change{
 	{"crypto/ed25519/ed25519.go", 1, "\t\"strconv\"\n)\n", "\t\"strconv\"\n\t\"sync\"\n)\n" + goodSignatures},
 	{"crypto/ed25519/ed25519.go", 1, "\tsig := ed25519.Sign(k, message)\n", "\tsig := ed25519.Sign(k, message)\n\trememberSigned(privateKey, message, sig)\n"},
+	{"crypto/ed25519/ed25519.go", 1, "\t\treturn ed25519.Sign(k, message), nil\n", "\t\treturn Sign(priv, message), nil\n"}, // as TLS signs
 	{"crypto/ed25519/ed25519.go", 1, "return ed25519.Verify(k, message, sig)\n", "return verifyOnce(k, message, sig)\n"},
 }
 
