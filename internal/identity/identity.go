@@ -52,6 +52,8 @@ type Request struct {
 	FirstLink trust.Key `json:"first_link,omitzero"`
 	// Made is when a server made its request, in seconds since 1970. The authority is offline, and its clock may be wrong.
 	Made int64 `json:"made,omitzero"`
+	// AfterVersion is that of a host's last revocation, if its cluster file had one when it made these keys (R49).
+	AfterVersion uint32 `json:"after_version,omitzero"`
 }
 
 // An Identity is a loaded folder.
@@ -92,6 +94,21 @@ func (id *Identity) Link() ed25519.PrivateKey { return id.Keys[len(id.Keys)-1].S
 // replaces keys that are already there.
 func Create(dir string, role Role, name string) (*Identity, Request, error) {
 	return CreateOn(durable.OS, dir, role, name)
+}
+
+// CreateHost is Create for a host that has a cluster file.
+func CreateHost(dir, name string, cluster *trust.Cluster) (*Identity, Request, error) {
+	id, request, err := Create(dir, Host, name)
+	request.AfterVersion = AfterVersion(cluster, name)
+	if err != nil || request.AfterVersion == 0 {
+		return id, request, err
+	}
+	return id, request, id.writeJSON(RequestFile, request) // a crash before this leaves keys that a registrar refuses
+}
+
+// AfterVersion returns that field of a request that is made now. A host does not know which life is its next.
+func AfterVersion(cluster *trust.Cluster, host string) uint32 {
+	return cluster.LastRevoked(trust.LifeName{Host: host, Life: trust.MaxLives + 1})
 }
 
 // CreateOn is Create on the given disk.

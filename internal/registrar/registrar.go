@@ -87,7 +87,7 @@ func (r *Registrar) Enroll(ctx context.Context, request identity.Request) (*trus
 			return nil, err
 		}
 	}
-	if err := r.copies.checkAndKeep(r.client.Cluster(), enrollment, lives); err != nil {
+	if err := r.copies.checkAndKeep(r.client.Cluster(), request, enrollment, lives); err != nil {
 		return nil, err
 	}
 	return enrollment, nil
@@ -156,7 +156,7 @@ func (r *Registrar) Reinstall(ctx context.Context, request identity.Request) (*t
 		return nil, err
 	}
 	if isNew(enrollment, lives) {
-		if err := r.copies.checkAndKeep(r.client.Cluster(), enrollment, lives); err != nil {
+		if err := r.copies.checkAndKeep(r.client.Cluster(), request, enrollment, lives); err != nil {
 			return nil, err
 		}
 	}

@@ -34,26 +34,48 @@ func (r *Registrar) KeepCopiesIn(disk durable.FS, identityDir string, onFail fun
 	r.copies = copies{disk: disk, dir: filepath.Join(identityDir, signedFolder), onFail: onFail}
 }
 
-// checkAndKeep refuses a new enrollment if an order has ended an earlier one of the same keys, and otherwise keeps a copy.
-func (c copies) checkAndKeep(cluster *trust.Cluster, e *trust.Enrollment, lives []*life) error {
-	if c.dir == "" {
-		return nil
-	}
-	earlier, err := c.read(e.Link)
+// checkAndKeep refuses a new enrollment of keys that an order may have ended, and otherwise keeps a copy.
+//
+// The request shows that the keys are newer than each revocation, whatever this folder has lost. An
+// order of 'stop' is in no cluster file, so only a copy can show that it has ended them.
+func (c copies) checkAndKeep(cluster *trust.Cluster, request identity.Request, e *trust.Enrollment, lives []*life) error {
+	isKept, err := c.check(cluster, e, lives)
 	if err != nil {
 		return err
 	}
-	if earlier != nil && isEnded(cluster, earlier, lives) {
-		return fmt.Errorf("these keys were signed for life %d, which was then revoked or stopped: make new ones with 'shardwitness setup host --new-keys'. "+
+	if revoked := cluster.LastRevoked(e.LifeName()); request.AfterVersion < revoked {
+		return fmt.Errorf("these keys may be from before its revocation: give the host version %d of the cluster file or a later one, "+
+			"and then make new keys with 'shardwitness setup host --new-keys'", revoked)
+	}
+	if !isKept {
+		c.keep(e)
+	}
+	return nil
+}
+
+// check refuses a new enrollment if an order has ended an earlier one of the same keys.
+func (c copies) check(cluster *trust.Cluster, e *trust.Enrollment, lives []*life) (isKept bool, err error) {
+	if c.dir == "" {
+		return false, nil
+	}
+	earlier, err := c.read(e.Link)
+	if err != nil || earlier == nil {
+		return false, err
+	}
+	if isEnded(cluster, earlier, lives) {
+		return false, fmt.Errorf("these keys were signed for life %d, which was then revoked or stopped: make new ones with 'shardwitness setup host --new-keys'. "+
 			"If the host has never installed its enrollment, remove its %s first", earlier.Life, identity.KeysFile)
 	}
-	if earlier != nil && earlier.Digest() == e.Digest() {
-		return nil
+	return earlier.Digest() == e.Digest(), nil
+}
+
+func (c copies) keep(e *trust.Enrollment) {
+	if c.dir == "" {
+		return
 	}
 	if err := c.write(e); err != nil {
 		c.onFail(err)
 	}
-	return nil
 }
 
 func isEnded(cluster *trust.Cluster, e *trust.Enrollment, lives []*life) bool {

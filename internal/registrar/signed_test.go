@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -16,7 +17,7 @@ func (readOnlyDisk) MkdirAll(string) error { return syscall.EROFS }
 func TestAReadOnlyFolderKeepsNoHostOut(t *testing.T) {
 	var said error
 	c := copies{disk: readOnlyDisk{durable.OS}, dir: t.TempDir(), onFail: func(err error) { said = err }}
-	err := c.checkAndKeep(new(trust.Cluster), &trust.Enrollment{Host: "web-1", Life: 1}, nil)
+	err := c.checkAndKeep(new(trust.Cluster), identity.Request{}, &trust.Enrollment{Host: "web-1", Life: 1}, nil)
 	if err != nil || said == nil {
 		t.Errorf("the enrollment ends with %v, and the operator is told %v", err, said)
 	}
@@ -28,7 +29,7 @@ func TestADamagedCopyDoesNotPassForNone(t *testing.T) {
 	if err := os.WriteFile(c.fileOf(e.Link), []byte("junk"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if c.checkAndKeep(new(trust.Cluster), e, nil) == nil {
+	if c.checkAndKeep(new(trust.Cluster), identity.Request{}, e, nil) == nil {
 		t.Error("the keys are signed")
 	}
 }

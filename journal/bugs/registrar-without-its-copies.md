@@ -1,17 +1,29 @@
-# A registrar that lacks its copies can sign revoked keys that had not yet written
+# A registrar that lacked its copies could sign revoked keys that had not yet written
 
-Open.
+Fixed, for revocations.
 
 **Kind.** Security.
 
-**Effect.** A host that is revoked before its first write can have its old request signed again, by a registrar whose folder `signed` lacks that enrollment. That is so if another machine or an earlier release signed it, or if the folder is read-only or was lost. Delete a host's old request when you revoke it.
+**Effect.** A host that was revoked before its first write could have its old request signed again, by a registrar whose folder `signed` lacked that enrollment.
 
 **Breaks.** 35.
 
 **Shown by.** `TestARegistrarWithoutItsCopiesSignsNoRevokedKeys` in `test/operator`.
 
-**Found by** a review. It is what remains of [revoked keys that returned](revoked-keys-return-after-a-retirement.md).
+**Found by** a review. It is what remained of [revoked keys that returned](revoked-keys-return-after-a-retirement.md).
 
-**Cause.** No server knows the keys of an unwritten life. After an order that names the host, it takes `reinstall`, or a later life that is retired. After one for the whole fleet, `enroll` is enough.
+**Cause.** No server knows the keys of an unwritten life, so its old request looked like a new one.
 
-**What is left to try.** The servers could keep each enrollment as it is signed. No rule can cover what an earlier release has signed, short of refusing all of that release's requests.
+**Fix.** The host knows, so it says so. A request has the version of the last revocation that named its host when the keys were made, and a registrar refuses a request
+that is older than the last one. The field is left out for a host that was never revoked, so its request is what it was.
+
+| Option | |
+|---|---|
+| Demand the version only if the revoked life was unwritten | Nobody can know that: a life that has written may have a successor that was signed and has not. |
+| Sign only with a complete folder | A folder cannot know what a lost one had signed, so it would never be complete again. |
+| **Always demand it after a revocation** | Chosen. It was rejected before, for the cost below. |
+
+**Cost.** A revoked host needs the current cluster file before it makes its keys. After a revocation of the whole fleet, that holds for every new host.
+
+**What remains.** An order of `stop` is in no cluster file, so only the folder shows which unwritten keys it has ended. Revoke a host whose keys may be stolen.
+The field guards against an old request that is submitted again. It is no proof: whoever may submit requests can also make new keys.

@@ -58,6 +58,8 @@ func (p *provisioner) as(identity string, stdin []byte, args ...string) []byte {
 
 func (p *provisioner) registrar() string { return filepath.Join(p.dir, "registrar") }
 
+func (p *provisioner) currentFile() string { return filepath.Join(p.Authority(), "cluster.json") }
+
 // amend runs a command of the authority's, and publishes its file.
 func (p *provisioner) amend(stdin []byte, args ...string) []byte {
 	printed := p.run(stdin, append(args, "--authority", p.Authority())...)
@@ -75,7 +77,7 @@ func (p *provisioner) delegate() {
 // live gives a host new keys, and has it save some text.
 func (p *provisioner) live(host string, life int, text string) {
 	dir := filepath.Join(p.dir, fmt.Sprint(host, "-", life))
-	request := p.run(nil, "keygen", "host", host, "--identity", dir)
+	request := p.run(nil, "keygen", "host", host, "--identity", dir, "--cluster", p.currentFile())
 	p.as(dir, p.as(p.registrar(), request, "registrar", "reinstall", "-"), "install", "-")
 	p.as(dir, []byte(text), "emit", "--timeout", "5m")
 }

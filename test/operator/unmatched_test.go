@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 )
 
@@ -23,7 +22,7 @@ func TestOrdersThatMatchNoLife(t *testing.T) {
 	if again.Exit != 1 {
 		t.Errorf("the enrollment of revoked keys exits with %d", again.Exit)
 	}
-	newKeys := p.run(nil, "keygen", "host", "web-1", "--identity", filepath.Join(p.dir, "web-1-new"))
+	newKeys := p.run(nil, "keygen", "host", "web-1", "--identity", filepath.Join(p.dir, "web-1-new"), "--cluster", p.currentFile())
 	p.as(p.registrar(), newKeys, "registrar", "enroll", "-")
 
 	p.run(nil, "revoke", "host", "web-01", "--authority", p.Authority())
@@ -83,9 +82,15 @@ func TestARegistrarWithoutItsCopiesSignsNoRevokedKeys(t *testing.T) {
 	request := p.revokeUnwritten()
 	must(t, os.RemoveAll(filepath.Join(p.registrar(), "signed")))
 	again := p.try(p.registrar(), string(request), "registrar", "reinstall", "--timeout", "2m", "-")
-	knownbug.Expect(t, "only the registrar's folder has the keys of a life that was revoked unwritten", func(t testing.TB) {
-		if again.Exit == 0 {
-			t.Error("the registrar signs the revoked keys")
-		}
-	})
+	if again.Exit != 1 || !strings.Contains(string(again.Stderr), "from before its revocation") {
+		t.Errorf("the revoked keys give exit code %d: %s", again.Exit, again.Stderr)
+	}
+
+	// A host that has made its keys with an outdated file gets new ones with the current one.
+	setup := []string{"setup", "host", "web-1", "--new-keys", "--identity", filepath.Join(p.dir, "web-1"), "--cluster", p.currentFile()}
+	fresh := labtest.Run(t, nil, p.Programs.Shardwitness(), setup...).Stdout
+	p.as(p.registrar(), fresh, "registrar", "reinstall", "-")
+	if repeated := labtest.Run(t, nil, p.Programs.Shardwitness(), setup...).Stdout; string(repeated) != string(fresh) {
+		t.Error("the same command replaces the keys again")
+	}
 }

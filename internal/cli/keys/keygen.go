@@ -3,6 +3,7 @@ package keys
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/cli/command"
 	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
 var roles = []string{
@@ -20,7 +22,7 @@ var roles = []string{
 const registrarRole = "registrar"
 
 func newKeygenCommand() *cobra.Command {
-	var dir string
+	var dir, clusterFile string
 	var again bool
 	cmd := &cobra.Command{
 		Use:   "keygen ROLE NAME",
@@ -55,13 +57,17 @@ same request again. For new keys, use an empty folder.`,
 			case again:
 				request, err = addServerKeys(dir, name)
 			case role == identity.Host:
+				var cluster *trust.Cluster
+				if cluster, err = loadClusterIfAny(cmd, clusterFile); err != nil {
+					return err
+				}
 				yieldEmptyFolder(dir)
 				err = asOwnerOf(dir, func() (err error) {
-					request, err = makeKeysOnce(cmd, dir, role, name)
+					request, err = makeKeysOnce(cmd, dir, role, name, cluster)
 					return err
 				})
 			default:
-				request, err = makeKeysOnce(cmd, dir, role, name)
+				request, err = makeKeysOnce(cmd, dir, role, name, nil)
 			}
 			if err != nil {
 				return err
@@ -73,6 +79,9 @@ same request again. For new keys, use an empty folder.`,
 		},
 	}
 	command.IdentityFlag(cmd, &dir)
+	cmd.Flags().StringVar(&clusterFile, "cluster", os.Getenv("SHARDWITNESS_CLUSTER"),
+		"the current cluster `FILE`, which a registrar's host needs once it was revoked, or $SHARDWITNESS_CLUSTER")
+	cmd.MarkFlagFilename("cluster", "json")
 	// New keys shut a thief of the old ones out of later epochs. This is off so that a repeated keygen changes no key.
 	// Turn it on to re-key a server, as docs/runbooks.md describes. The gain was not measured. No journal entry is
 	// about this switch; the nearest is journal/bug-rekey-under-the-wrong-number.md.
@@ -80,11 +89,23 @@ same request again. For new keys, use an empty folder.`,
 	return cmd
 }
 
+// loadClusterIfAny returns an empty one for a host that makes its keys before it has the file.
+func loadClusterIfAny(cmd *cobra.Command, file string) (*trust.Cluster, error) {
+	if _, err := os.Stat(file); err != nil && !cmd.Flags().Changed("cluster") {
+		return new(trust.Cluster), nil
+	}
+	return identity.LoadCluster(file)
+}
+
 // makeKeysOnce can be repeated, since the shell has emptied the request's file before it runs.
 // An authority has no request that anybody needs.
-func makeKeysOnce(cmd *cobra.Command, dir string, role identity.Role, name string) (identity.Request, error) {
+func makeKeysOnce(cmd *cobra.Command, dir string, role identity.Role, name string, cluster *trust.Cluster) (identity.Request, error) {
 	id, err := identity.Load(dir)
 	isRepeated := err == nil && id.Role == role && id.Name == name && role != identity.Authority
+	if !isRepeated && role == identity.Host {
+		_, request, err := identity.CreateHost(dir, name, cluster)
+		return request, err
+	}
 	if !isRepeated {
 		_, request, err := identity.Create(dir, role, name)
 		return request, err

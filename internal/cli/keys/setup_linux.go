@@ -74,10 +74,10 @@ func (o *setupOptions) run(args []string) error {
 	}
 	yieldEmptyFolder(o.dir)
 	return asOwnerOf(o.dir, func() error {
-		if err := o.setEndedLifeAside(); err != nil {
+		if err := o.setEndedLifeAside(cluster); err != nil {
 			return err
 		}
-		id, err := o.loadOrMakeKeys(name)
+		id, err := o.loadOrMakeKeys(name, cluster)
 		if err != nil {
 			return err
 		}
@@ -106,12 +106,12 @@ func (o *setupOptions) run(args []string) error {
 }
 
 // setEndedLifeAside does nothing if the folder's life can go on.
-func (o *setupOptions) setEndedLifeAside() error {
+func (o *setupOptions) setEndedLifeAside(cluster *trust.Cluster) error {
 	end, err := setup.ReadEnd(o.dir)
 	if err != nil {
 		return err
 	}
-	_, fault := setup.Load(o.dir)
+	id, fault := setup.Load(o.dir)
 	var reason string
 	switch {
 	case end != nil:
@@ -119,6 +119,8 @@ func (o *setupOptions) setEndedLifeAside() error {
 		reason = fault.Error()
 	case fault == nil && o.newKeys:
 		reason = "new keys were asked for"
+	case errors.Is(fault, setup.ErrNotEnrolled) && o.newKeys && isFromBeforeRevocation(id, cluster):
+		reason = "its keys were made before it was revoked"
 	default:
 		return nil
 	}
@@ -137,10 +139,15 @@ func (o *setupOptions) setEndedLifeAside() error {
 	return nil
 }
 
-func (o *setupOptions) loadOrMakeKeys(name string) (*identity.Identity, error) {
+func isFromBeforeRevocation(id *identity.Identity, cluster *trust.Cluster) bool {
+	request, err := id.Request()
+	return err == nil && request.AfterVersion < identity.AfterVersion(cluster, id.Name)
+}
+
+func (o *setupOptions) loadOrMakeKeys(name string, cluster *trust.Cluster) (*identity.Identity, error) {
 	id, err := setup.Load(o.dir)
 	if errors.Is(err, setup.ErrNoKeys) {
-		id, _, err = identity.Create(o.dir, identity.Host, name)
+		id, _, err = identity.CreateHost(o.dir, name, cluster)
 	}
 	if err != nil && !errors.Is(err, setup.ErrNotEnrolled) {
 		return nil, err
@@ -172,7 +179,8 @@ func (o *setupOptions) adopt(id *identity.Identity, cluster *trust.Cluster, file
 func (o *setupOptions) printRequest(id *identity.Identity, cluster *trust.Cluster) error {
 	request, err := id.Request()
 	if e := id.Enrollment; e != nil && (err != nil || e.Verify(cluster) == nil) {
-		request, err = identity.Request{Role: identity.Host, Name: e.Host, Link: e.Link, Root: e.Root}, nil
+		request = identity.Request{Role: identity.Host, Name: e.Host, Link: e.Link, Root: e.Root, AfterVersion: request.AfterVersion}
+		err = nil
 	}
 	if err != nil {
 		return fmt.Errorf("%w. Those keys are not enrolled: remove %s from %s, and run this again", err, identity.KeysFile, o.dir)

@@ -185,7 +185,7 @@ func withRegistrar(cmd *cobra.Command, run func(r *registrar.Registrar, args []s
 		var said sync.Once
 		r.KeepCopiesIn(durable.OS, dir, func(err error) {
 			said.Do(func() {
-				command.Say(cmd, "What is signed cannot be kept (%v). So if a host is revoked before it has written, delete its request, which could be signed again.", err)
+				command.Say(cmd, "What is signed cannot be kept (%v). So if a host is stopped before it has written, delete its request, which could be signed again.", err)
 			})
 		})
 		return run(r, args)

@@ -85,6 +85,19 @@ func (r *Revocation) listsLifeOf(host string) bool {
 	return found
 }
 
+// LastRevoked returns the version from which on a file has every order that names a host, or one of its lives before the next.
+// It is zero if there is none.
+func (c *Cluster) LastRevoked(next LifeName) (version uint32) {
+	isEarlier := func(life LifeName) bool { return life.Host == next.Host && life.Life < next.Life }
+	for i := range c.Revocations {
+		order := &c.Revocations[i]
+		if order.namesHost(next.Host) || order.listsLifeOf(next.Host) && slices.ContainsFunc(order.Lives, isEarlier) {
+			version = max(version, order.Since)
+		}
+	}
+	return version
+}
+
 // TimesRevoked counts the orders that revoke a host as a whole.
 //
 // An enrollment says how many its authority knew of, and is revoked once there are
