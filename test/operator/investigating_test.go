@@ -3,9 +3,12 @@ package operator
 import (
 	"crypto/sha256"
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestInvestigatorsGuide(t *testing.T) {
@@ -37,12 +40,19 @@ func TestInvestigatorsGuide(t *testing.T) {
 func TestTheInvestigatorsGuideStopsAtAHostThatIsNotSaved(t *testing.T) {
 	t.Parallel()
 	beforeRevoking, _, _ := strings.Cut(openGuide(t, "investigating.md").text, "shardwitness revoke")
-	passes := func(exitStatus int) bool {
+	passes := func(exitStatus int, receiptsAfterStop time.Duration) bool {
+		state := t.TempDir()
+		receipts := filepath.Join(state, "identity", "receipts.pem")
+		must(t, os.Mkdir(filepath.Dir(receipts), 0o700))
+		must(t, os.WriteFile(filepath.Join(state, "stopping"), nil, 0o600))
+		must(t, os.WriteFile(receipts, nil, 0o600))
+		must(t, os.Chtimes(receipts, time.Time{}, time.Now().Add(receiptsAfterStop)))
 		for _, block := range shellBlock.FindAllStringSubmatch(beforeRevoking, -1) {
 			if !askForExitStatus.MatchString(block[2]) {
 				continue
 			}
 			script := askForExitStatus.ReplaceAllString(block[2], fmt.Sprint("echo ", exitStatus))
+			script = strings.ReplaceAll(script, "/var/lib/shardwitness-emitter", state)
 			if exec.CommandContext(t.Context(), "bash", "-c", script).Run() != nil {
 				return false
 			}
@@ -50,8 +60,14 @@ func TestTheInvestigatorsGuideStopsAtAHostThatIsNotSaved(t *testing.T) {
 		return true
 	}
 	const notSaved = 75
-	if !passes(0) || passes(notSaved) {
-		t.Errorf("the guide goes on after a clean stop: %v, and after one with unsaved entries: %v", passes(0), passes(notSaved))
+	if !passes(0, time.Hour) {
+		t.Error("the guide does not go on after a clean stop")
+	}
+	if passes(notSaved, time.Hour) {
+		t.Error("the guide goes on after a stop with unsaved entries")
+	}
+	if passes(0, -time.Hour) {
+		t.Error("the guide goes on although the emitter did not run, for which systemd also shows 0")
 	}
 }
 
