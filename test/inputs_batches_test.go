@@ -172,13 +172,14 @@ func TestClientsAreConfirmedWithoutCopiesAlthoughSavesAreSlow(t *testing.T) {
 	patient := make(chan int)
 	go func() { patient <- r.postWithin(time.Minute, "patient") }()
 	r.until("the first request", func() bool { return r.metric("entries_accepted_total") == 2 })
-	tries := 0
-	r.until("a confirmation", func() bool {
-		tries++
-		return r.postWithin(2*time.Second, "again\nand again") == 200
-	})
-	if status := <-patient; status != 200 || tries < 3 {
-		t.Errorf("the patient client got %d, and the other tried %d times", status, tries)
+	// No try may run out just as its 200 is sent. Without a key, nothing tells its retry from a new request.
+	for range 2 {
+		if status := r.postWithin(2*time.Second, "again\nand again"); status != 0 {
+			t.Errorf("the impatient client got %d before the disks had synced", status)
+		}
+	}
+	if third, first := r.postWithin(time.Minute, "again\nand again"), <-patient; third != 200 || first != 200 {
+		t.Errorf("the patient client got %d, and the other's third try %d", first, third)
 	}
 
 	delaySyncs(0)

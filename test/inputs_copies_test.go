@@ -2,7 +2,6 @@ package test
 
 import (
 	"io"
-	"net"
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
@@ -37,12 +36,8 @@ func TestATryThatComesAfterItsConfirmedRetryIsNoted(t *testing.T) {
 	r := oneHostRig(t)
 	r.start("--http", ":0")
 	r.confirm("", "paid")
-	var late net.Conn
-	r.whileFrozen(func() {
-		late = r.begin("", "paid")
-		must(t, late.(*net.TCPConn).CloseWrite())
-	})
-	r.expectStatus(late, 503)
+	r.whileFrozen(func() { must(t, r.begin("", "paid").Close()) })
+	r.untilAccepted(2)
 	r.stop()
 	if entries, report := r.rebuilt(0); len(entries) > 1 && !r.hasDropped(report) {
 		t.Errorf("the stream has %q, and no finding", entries)

@@ -273,8 +273,12 @@ func TestUnconfirmedKeysGiveWayOnlyOnceSavedAndWithANote(t *testing.T) {
 	r := newEmitRig(t, labtest.Create(t, "web"), "web")
 	r.start("--http", ":0")
 	for i := range mostKeys {
-		r.sendAll("http http", postText(fmt.Sprintf("Idempotency-Key: %d\r\n", i), "left"))
+		must(t, r.begin(fmt.Sprint(i), "left").Close())
+		if i%64 == 0 {
+			r.untilAccepted(i + 1) // so the first key is the oldest, and no queue overflows
+		}
 	}
+	r.untilAccepted(mostKeys)
 	r.expectStatus(r.begin("new", "new"), 429)
 	if accepted := r.metric("entries_accepted_total"); accepted != mostKeys {
 		t.Fatalf("%d entries are accepted", accepted)
@@ -300,6 +304,23 @@ func TestTheSpoolsStateHasRoomForAllKeysBeforeAnyComes(t *testing.T) {
 	})
 }
 
+func TestAClientThatClosesItsSendingSideInAnOutageIsStoredOnce(t *testing.T) {
+	t.Parallel()
+	r := newEmitRig(t, labtest.Create(t, "web"), "web")
+	r.start("--http", ":0")
+	post := func() net.Conn {
+		c := r.begin("", "paid")
+		must(t, c.(*net.TCPConn).CloseWrite())
+		return c
+	}
+	r.expectStatus(post(), 503)
+	must(t, r.c.Up(t.Context()))
+	r.untilSaved(1)
+	r.expectStatus(post(), 200)
+	r.stop()
+	r.expect("paid")
+}
+
 // The servers are down at first, so the first try of each pair is not confirmed when the second comes.
 func TestAPossibleCopyOfARequestWithoutAKeyIsNoted(t *testing.T) {
 	t.Parallel()
@@ -307,18 +328,15 @@ func TestAPossibleCopyOfARequestWithoutAKeyIsNoted(t *testing.T) {
 	closes, late := newEmitRig(t, c, "closes"), newEmitRig(t, c, "late")
 	closes.start("--http", ":0")
 	closes.address("http http")
-	for range 2 {
-		var try net.Conn
-		closes.whileFrozen(func() {
-			try = closes.begin("", "paid")
-			must(t, try.(*net.TCPConn).CloseWrite())
-		})
-		closes.expectStatus(try, 503)
+	for i := range 2 {
+		closes.whileFrozen(func() { must(t, closes.begin("", "paid").Close()) })
+		closes.untilAccepted(i + 1)
 	}
 	late.start("--http", ":0")
 	late.begin("", "paid")
 	late.untilAccepted(1)
-	late.whileFrozen(func() { must(t, late.begin("", "paid").(*net.TCPConn).CloseWrite()) })
+	late.whileFrozen(func() { must(t, late.begin("", "paid").Close()) })
+	late.untilAccepted(2)
 
 	must(t, c.Up(t.Context()))
 	for _, r := range []*emitRig{closes, late} {

@@ -48,8 +48,11 @@ func applyConfig(flags *pflag.FlagSet, file string) error {
 			return fmt.Errorf("%s takes one value, not a list", name)
 		}
 		for _, value := range values {
-			if _, isTable := value.(map[string]any); isTable {
+			switch value.(type) {
+			case map[string]any, []map[string]any:
 				return fmt.Errorf("%s takes a value, not a table", name)
+			case []any:
+				return fmt.Errorf("%s takes one list, not a list of lists", name)
 			}
 			if err := flags.Set(name, fmt.Sprint(value)); err != nil {
 				return err

@@ -130,9 +130,10 @@ func listenUDP(address string) (adapter, string, error) {
 	if address == ":" {
 		return nil, "", errNoPort
 	}
-	c, err := net.ListenPacket("udp", Loopback(address))
+	address = Loopback(address)
+	c, err := net.ListenPacket(networkFor("udp", address), address)
 	if err != nil {
-		return nil, "udp://" + onceBound(Loopback(address)), err
+		return nil, "udp://" + address, err
 	}
 	u := &udpSyslog{UDPConn: c.(*net.UDPConn)}
 	u.SetReadBuffer(4 << 20) // or as much as net.core.rmem_max allows
@@ -140,7 +141,7 @@ func listenUDP(address string) (adapter, string, error) {
 		// Without this, drops are still counted, but only once the queue is empty.
 		raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RXQ_OVFL, 1) })
 	}
-	return u, "udp://" + c.LocalAddr().String(), nil
+	return u, "udp://" + withChosenPort(address, c.LocalAddr()), nil
 }
 
 func (u *udpSyslog) run(stop context.Context, out *sink) error {

@@ -47,8 +47,8 @@ type httpFormat interface {
 	split(r *http.Request, body []byte, rule *Rule) (posted, error)
 	// count returns how many entries a refused body has, or at least has.
 	count(r *http.Request, body refusedBody) (entries int, isExact bool)
-	// confirm says that the entries are saved, but for so many that are too large.
-	confirm(w http.ResponseWriter, r *http.Request, tooLarge int)
+	// confirm says that so many entries are saved, and so many others are too large.
+	confirm(w http.ResponseWriter, r *http.Request, saved, tooLarge int)
 	// reject writes any other answer.
 	reject(w http.ResponseWriter, r *http.Request, no rejection)
 }
@@ -62,7 +62,9 @@ type posted struct {
 	// never split a request, so an entry that an intruder has made too large must not cost the others.
 	entries iter.Seq2[[]byte, bool]
 	isDated bool   // the first says when it happened, so an equal request tells of the same events
-	lines   []byte // from which they are cut, if they are; to be wiped
+	room    []byte // in which they are made, if they are; to be wiped
+
+	mayHaveBatches bool // so an entry that is too large may stand for several
 }
 
 // web confirms a request only once its entries are saved (P1).
@@ -178,14 +180,18 @@ func (h *web) checkRequest(r *http.Request) error {
 }
 
 // mayHaveEntries is false for a request such as a monitor's GET, whose rejection loses nothing.
-func mayHaveEntries(r *http.Request) bool {
+func (h *web) mayHaveEntries(r *http.Request) bool {
+	if h.path != "" && isOtherSignal(r) {
+		return false
+	}
 	return r.ContentLength != 0 || r.Method == http.MethodPost || r.Method == http.MethodPut || r.Method == "PRI"
 }
 
 func (h *web) handle(stop context.Context, w http.ResponseWriter, r *http.Request, out *sink) {
 	client := http.NewResponseController(w)
 	client.SetReadDeadline(time.Now().Add(answerTimeout))
-	defer connOf(r).timePatience().Stop()
+	present, endWatch := connOf(r).watchClient(r, out)
+	defer endWatch()
 
 	body := &flowingBody{body: r.Body, client: client, due: time.Now().Add(answerTimeout)}
 	var taken *try
@@ -194,14 +200,14 @@ func (h *web) handle(stop context.Context, w http.ResponseWriter, r *http.Reques
 	seal.Erasing(func() { taken, err = h.take(stop, r, body, out) })
 	if err == nil {
 		client.SetReadDeadline(time.Time{}) // or it would cancel the request
-		err = taken.awaitSave(stop, r, out)
+		err = taken.awaitSave(stop, present, out)
 	}
 	if taken != nil {
-		h.requests.end(taken, outcomeOf(err), out)
-		if err != nil {
+		if h.requests.end(taken, outcomeOf(err), out) != confirmed {
 			err = taken.whyNotConfirmed()
 		}
 	}
+	endWatch()
 
 	// A client that is told to close loses nothing by it, and its connection goes to the one that waits.
 	// One that has left cannot be told, and may have sent further requests. So its connection is read to the end.
@@ -219,7 +225,7 @@ func (h *web) handle(stop context.Context, w http.ResponseWriter, r *http.Reques
 	}
 	client.SetWriteDeadline(time.Now().Add(answerTimeout))
 	if err == nil {
-		h.format.confirm(w, r, taken.tooLarge)
+		h.format.confirm(w, r, taken.entries, taken.tooLarge)
 		return
 	}
 	no := asRejection(err)
@@ -262,7 +268,7 @@ func asRejection(err error) (no rejection) {
 // take hands a request's entries over, or seals how many are lost. The result is nil if it did not get so far as to try.
 func (h *web) take(stop context.Context, r *http.Request, arriving io.Reader, out *sink) (*try, error) {
 	unfit := h.checkRequest(r)
-	if unfit != nil && !mayHaveEntries(r) {
+	if unfit != nil && !h.mayHaveEntries(r) {
 		return nil, unfit
 	}
 	if unfit == errNoLength || unfit == errGRPC {
@@ -299,7 +305,7 @@ func (h *web) take(stop context.Context, r *http.Request, arriving io.Reader, ou
 		return nil, h.refuse(r, refusedBody{sent: sent}, err, out)
 	}
 	entries, err := h.format.split(r, body, &out.rule)
-	defer clear(entries.lines)
+	defer clear(entries.room)
 	if err != nil {
 		return nil, h.refuse(r, refusedBody{sent: sent}, err, out)
 	}

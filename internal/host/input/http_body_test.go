@@ -74,22 +74,38 @@ func TestBodiesAreUnpackedAsShippersPackThem(t *testing.T) {
 	}
 }
 
-func TestOnlyAnArrayOfObjectsIsSplit(t *testing.T) {
+func TestOnlyABatchOfObjectsIsSplit(t *testing.T) {
 	for body, want := range map[string]string{
 		`[{"a":"],["},{"b":[{}]}]`:             "{\"a\":\"],[\"}\n{\"b\":[{}]}\n",
 		"\n[\n  {\n    \"a\": \"<1>\"\n}]\r\n": "{\"a\":\"<1>\"}\n",
 		`[{"a":1},2]`:                          "",
 		"\ufeff[{},{}]":                        "{}\n{}\n",
+		`[{"a": NaN}, {"b": 1},]`:              "{\"a\": NaN}\n{\"b\":1}\n",
+		"[{\"a\":\"\t}\"},{}]":                 "{\"a\":\"\t}\"}\n{}\n",
+		`{"a":"}{"}{"b":Infinity} {"c":{}}`:    "{\"a\":\"}{\"}\n{\"b\":Infinity}\n{\"c\":{}}\n",
+		`{"a": 1}`:                             "",
+		`{"a":1}{"b":2} and more`:              "",
+		"{\"a\":1}{\"b\":2}\n{}\n":             "",
+		`{user}{host}`:                         "",
+		`[{"a":1}] [{"b":2}]`:                  "",
 		`[]`:                                   "",
 		"[{}]\n[{}]\n":                         "",
 		`[{"cut":`:                             "",
 		"[info] started\n":                     "",
 	} {
 		if want == "" {
-			want = body
+			want = strings.TrimSuffix(body, "\n") + "\n"
 		}
-		if got, err := (jsonLines{}).split(nil, []byte(body), nil); err != nil || string(got.lines) != want {
-			t.Errorf("%q gives %q, %v", body, got.lines, err)
+		p, err := jsonLines{}.split(new(http.Request), []byte(body), nil)
+		if err != nil {
+			t.Fatalf("%q gives %v", body, err)
+		}
+		got := ""
+		for entry := range p.entries {
+			got += string(entry) + "\n"
+		}
+		if got != want {
+			t.Errorf("%q gives %q", body, got)
 		}
 	}
 }

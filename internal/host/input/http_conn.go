@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 )
 
 const errNotHTTP = refusal("a request is not valid HTTP, or has ended within its header")
@@ -43,6 +42,7 @@ type requestConn struct {
 	hasWaited atomic.Bool // its client was still there after shortestTimeout
 	isOver    atomic.Bool // the handler has returned, so nothing more of it will be taken
 
+	probe        probe
 	confirmation atomic.Pointer[confirmation] // of the last request, if that had no key
 
 	// buffer is the one that net/http reads this connection through. It has the ends of bodies,
@@ -84,7 +84,7 @@ func (c *requestConn) wipe() { clear(c.buffer) }
 // written does not: the handler goes on to read the body, and wipes the buffer afterwards.
 func (c *requestConn) Write(p []byte) (int, error) {
 	c.hasBegun.Store(true)
-	n, err := c.Conn.Write(p)
+	n, err := c.probe.writeRest(c.Conn, p)
 	c.watchForReset(err)
 	if err != nil && isReset(c.Conn) {
 		return len(p), nil
@@ -95,13 +95,8 @@ func (c *requestConn) Write(p []byte) (int, error) {
 	return n, err
 }
 
-// hasLeft knows sooner than the request's context does.
+// hasLeft reports whether the client has closed its sending side, at least. It knows sooner than the request's context does.
 func (c *requestConn) hasLeft() bool { return hasLeft(c.Conn) }
-
-// timePatience is called at the start of a request, for wantsNoAnswer.
-func (c *requestConn) timePatience() *time.Timer {
-	return time.AfterFunc(shortestTimeout, func() { c.hasWaited.Store(!c.hasLeft()) })
-}
 
 // wantsNoAnswer reports whether the client has left too soon to have timed out.
 func (c *requestConn) wantsNoAnswer() bool { return c.hasLeft() && !c.hasWaited.Load() }

@@ -21,11 +21,13 @@ type confirmation struct {
 	id requestID // under the lock of the lateTries
 	// isMissed says that its connection was reset before the next request. The kernel
 	// does that when a client closes with the answer unread, or before that has come.
+	// It is also set if a reset may still be on its way.
 	isMissed atomic.Bool
 }
 
 func (l *lateTries) expect(id requestID, client *requestConn) {
 	c := &confirmation{id: id}
+	c.isMissed.Store(client.mayBeGone())
 	client.confirmation.Store(c)
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -50,7 +52,7 @@ func (l *lateTries) mayBeRepeatedBy(t *try, id requestID) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return slices.ContainsFunc(l.last[:], func(c *confirmation) bool {
-		return c != nil && c.id == id && (t.client.hasLeft() || c.isMissed.Load())
+		return c != nil && c.id == id && (t.client.mayBeGone() || c.isMissed.Load())
 	})
 }
 

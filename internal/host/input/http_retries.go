@@ -86,10 +86,13 @@ func (b *requestBook) handedOver(t *try, out *sink) {
 	}
 }
 
-// end comes before the client is answered, and so before the client's next request.
-func (b *requestBook) end(t *try, how outcome, out *sink) {
+// end comes before the client is answered, and so before the client's next request. It returns what the client is to be told.
+func (b *requestBook) end(t *try, how outcome, out *sink) outcome {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if t.unkeyed != nil && t.unkeyed.holder != t {
+		return unconfirmed // an equal request has come meanwhile, and may be confirmed in its place
+	}
 	if how == confirmed {
 		b.overtake(t)
 	}
@@ -98,6 +101,7 @@ func (b *requestBook) end(t *try, how outcome, out *sink) {
 	} else {
 		b.endUnkeyed(t, how, out)
 	}
+	return how
 }
 
 // open reads the keys of earlier runs, unless another listener has done so.

@@ -3,7 +3,6 @@ package input
 import (
 	"context"
 	"errors"
-	"net/http"
 
 	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/host/batching"
@@ -37,6 +36,9 @@ func (t *try) handOver(ctx context.Context, from emitter.Source, p posted, out *
 		}
 		if len(entry) > chain.MaxEntry {
 			t.tooLarge++
+			if t.tooLarge > t.refused && p.mayHaveBatches && mayBeSeveral(entry) {
+				out.noteGap(0)
+			}
 			if err := t.refuseTooLarge(ctx, out); err != nil {
 				return err
 			}
@@ -99,12 +101,12 @@ func (s *sink) refuseOnceThereIsRoom(ctx context.Context, why error, at *batchin
 	}
 }
 
-// awaitSave waits until the request's last entry is saved, for as long as that is of use.
-func (t *try) awaitSave(stop context.Context, r *http.Request, out *sink) error {
+// awaitSave waits until the request's last entry is saved, for as long as that is of use. present ends when its client is gone.
+func (t *try) awaitSave(stop, present context.Context, out *sink) error {
 	if t.entries == 0 || t.wasConfirmed {
 		return nil
 	}
-	ctx, cancel := out.whileSaving(stop, r.Context())
+	ctx, cancel := out.whileSaving(stop, present)
 	defer cancel()
 	_, err := out.host.Wait(ctx, t.last)
 	// A position does not say where its entries are, so any that were given up may be among them.
@@ -112,7 +114,7 @@ func (t *try) awaitSave(stop context.Context, r *http.Request, out *sink) error 
 		return emitter.ErrExpired
 	}
 	// A request without a key is forgotten once it is confirmed, so that is left to a try that will hear of it.
-	if err == nil && t.unkeyed != nil && t.client.hasLeft() {
+	if err == nil && t.unkeyed != nil && t.client.isGone() {
 		return context.Canceled
 	}
 	return err

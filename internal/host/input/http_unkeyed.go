@@ -41,12 +41,12 @@ func (b *requestBook) beginUnkeyed(t *try, id requestID, isDated bool, out *sink
 			continue
 		}
 		// A client's next try can come before the handler of its last has seen it leave.
-		if request.holder != nil && request.holder.client.hasLeft() {
+		if request.holder != nil && request.holder.client.mayBeGone() {
 			b.release(request, out)
 		}
 		if request.holder != nil {
 			// After a pause of the emitter, a try that was given up can come later than its retry.
-			mayBeACopy = mayBeACopy || t.client.hasLeft()
+			mayBeACopy = mayBeACopy || t.client.mayBeGone()
 			continue
 		}
 		if request.cannotGoOn {
@@ -105,9 +105,6 @@ func (b *requestBook) overtake(t *try) {
 // endUnkeyed is end for a request without a key. The caller holds b.mu.
 func (b *requestBook) endUnkeyed(t *try, how outcome, out *sink) {
 	request := t.unkeyed
-	if request.holder != t {
-		return
-	}
 	if how == confirmed {
 		b.lateTries.expect(request.id, t.client)
 		if request.mayRepeat != nil {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -61,12 +63,13 @@ type Set struct {
 	catchUp   *catchUp
 	adapters  map[string]adapter // by the name that messages use
 	given     map[string]string  // the flag and the value of each, but for standard input
+	resolved  map[string]string  // the name of each, with what its address leads to
 }
 
 // Open checks the configuration and starts to listen. It comes before the
 // emitter is opened, so that a mistyped address does not cost an epoch.
 func Open(c Config) (*Set, error) {
-	s := &Set{config: c, adapters: map[string]adapter{}, given: map[string]string{}}
+	s := &Set{config: c, adapters: map[string]adapter{}, given: map[string]string{}, resolved: map[string]string{}}
 	if c.Stdin != nil {
 		s.stdin = &stdin{r: c.Stdin, base64: c.Base64}
 		s.adapters["stdin"] = s.stdin
@@ -84,7 +87,7 @@ func Open(c Config) (*Set, error) {
 		err = errors.Join(err, s.add("journal", []string{c.JournalDir}, newJournal))
 	}
 	if err == nil {
-		err = errors.Join(c.Rates.check(s.adapters), s.checkExpectations())
+		err = errors.Join(s.checkRates(), s.checkExpectations())
 	}
 	if err != nil {
 		s.Close()
@@ -103,13 +106,23 @@ func (s *Set) add(kind string, places []string, open func(string) (adapter, stri
 			return fmt.Errorf("--%s %s: %w", kind, place, err)
 		}
 		name := kind + " " + at
-		if s.adapters[name] != nil {
+		resolved := resolvedName(name)
+		if s.adapters[name] != nil || slices.Contains(slices.Collect(maps.Values(s.resolved)), resolved) {
 			return fmt.Errorf("--%s %s is given twice", kind, place)
 		}
+		s.resolved[name] = resolved
 		s.adapters[name] = a
 		s.given[name] = kind + " " + place
 	}
 	return nil
+}
+
+// namesOf returns all that a setting may call an input.
+func (s *Set) namesOf(name string) []string {
+	if s.adapters[name] == s.stdin {
+		return []string{name}
+	}
+	return []string{name, s.given[name], s.resolved[name]}
 }
 
 // Run feeds the emitter's first host until every input has ended. When stop
@@ -149,7 +162,7 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 		if _, keepsPosition := a.(resumer); keepsPosition {
 			resumers = append(resumers, out)
 		}
-		out.input.DeclareRate(s.config.Rates.of(name))
+		out.input.DeclareRate(s.config.Rates.of(s.namesOf(name)))
 		sinks[name] = out
 	}
 	s.catchUp = newCatchUp(stop, abort, resumers)

@@ -17,14 +17,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/host/descriptors"
 )
 
-// Loopback puts an address that is only a port, with or without a colon, on loopback.
-func Loopback(address string) string {
-	if port := strings.TrimPrefix(address, ":"); port != "" && !strings.Contains(port, ":") {
-		return "127.0.0.1:" + port
-	}
-	return address
-}
-
 // errNoPort is for "" and ":", which package net takes to mean every interface.
 var errNoPort = errors.New("use PORT for loopback, HOST:PORT or unix://PATH")
 
@@ -43,27 +35,12 @@ func listenStream(address, scheme string) (l streamListener, at string, err erro
 	if address == "" || address == ":" || strings.Contains(address, "/") {
 		return l, "", errNoPort
 	}
-	l.Listener, err = net.Listen("tcp", Loopback(address))
+	address = Loopback(address)
+	l.Listener, err = net.Listen(networkFor("tcp", address), address)
 	if err != nil {
-		return l, scheme + onceBound(Loopback(address)), err
+		return l, scheme + address, err
 	}
-	return l, scheme + l.Addr().String(), nil
-}
-
-// onceBound returns what an address that cannot be had now will be called once it can. An input is
-// named after that, and must have one name in every run.
-func onceBound(address string) string {
-	at, err := net.ResolveTCPAddr("tcp", address)
-	if err != nil {
-		return address
-	}
-	// Only package net knows whether it makes "[::]" of "0.0.0.0" on this host.
-	probe, err := net.ListenUDP("udp", &net.UDPAddr{IP: at.IP, Zone: at.Zone})
-	if err == nil {
-		at.IP = probe.LocalAddr().(*net.UDPAddr).IP
-		probe.Close()
-	}
-	return at.String()
+	return l, scheme + withChosenPort(address, l.Addr()), nil
 }
 
 // mayPass reports whether a failure to listen is one that another program can cause, or end.

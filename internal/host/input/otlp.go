@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"mime"
 	"net/http"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -39,6 +40,11 @@ type otlp struct{}
 
 func (b *requestBook) listenOTLP(address string) (adapter, string, error) {
 	return b.listen(address, "/v1/logs", otlp{})
+}
+
+// isOtherSignal reports whether a request says that it has no logs. One setting of an SDK sends all signals to one address.
+func isOtherSignal(r *http.Request) bool {
+	return slices.Contains([]string{"metrics", "traces", "profiles"}, path.Base(r.URL.Path))
 }
 
 func mediaType(r *http.Request) string {
@@ -93,7 +99,7 @@ func (o otlp) count(r *http.Request, body refusedBody) (entries int, isExact boo
 }
 
 // confirm writes an ExportLogsServiceResponse, whose generated type would bring gRPC with it.
-func (otlp) confirm(w http.ResponseWriter, r *http.Request, tooLarge int) {
+func (otlp) confirm(w http.ResponseWriter, r *http.Request, _, tooLarge int) {
 	if tooLarge == 0 {
 		answerOTLP(w, r, http.StatusOK, nil, struct{}{})
 		return

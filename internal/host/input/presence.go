@@ -81,7 +81,7 @@ func (c *Config) expectationOf(names ...string) (best Expectation, isGiven bool)
 // checkExpectations refuses a longest silence for an input that is not there, since nothing would watch it.
 func (s *Set) checkExpectations() error {
 	for _, e := range s.config.Expect {
-		isFor := func(name string) bool { return e.specificity(name, s.given[name]) > 0 }
+		isFor := func(name string) bool { return e.specificity(s.namesOf(name)...) > 0 }
 		names := slices.Sorted(maps.Keys(s.adapters))
 		if e.LongestSilence > 0 && !slices.ContainsFunc(names, isFor) {
 			return fmt.Errorf("--expect names the input %q, and there are only %q", e.Input, names)
@@ -108,7 +108,7 @@ func (s *Set) watchPresence(host *emitter.Host, sinks map[string]*sink) {
 	for name, out := range sinks {
 		out.input.List()
 		out.mayLackKeys = lacksKeys
-		expected, isGiven := s.config.expectationOf(name, s.given[name])
+		expected, isGiven := s.config.expectationOf(s.namesOf(name)...)
 		if expected.LongestSilence > 0 {
 			(*batching.Input)(out.input).ExpectAcrossRuns(expected.LongestSilence, silencePrefix+s.lastingName(name))
 			watched = append(watched, silencePrefix+s.lastingName(name))
@@ -119,6 +119,9 @@ func (s *Set) watchPresence(host *emitter.Host, sinks map[string]*sink) {
 		}
 		lasting := s.lastingName(name)
 		out.rosterName = lasting
+		if s.takeOverResolvedName(host, roster, name) {
+			out.mayLackKeys = true // a request is known by its listener's name
+		}
 		if roster[lasting] == hadSender && !out.expectsNothing {
 			out.input.NeedSender()
 		} else {
@@ -141,6 +144,20 @@ func (s *Set) watchPresence(host *emitter.Host, sinks map[string]*sink) {
 	if hasAny {
 		setStanding(host, "", ofRoster) // if that fails, the next start reads the old positions again
 	}
+}
+
+// takeOverResolvedName reports whether the roster has a listener under its resolvedName, as earlier releases
+// and other spellings of its address have put it there. It then moves it to its own name.
+func (s *Set) takeOverResolvedName(host *emitter.Host, roster map[string]standing, name string) bool {
+	former := s.resolved[name]
+	if former == name || roster[former] == 0 {
+		return false
+	}
+	roster[name] = roster[former]
+	delete(roster, former)
+	s.remember(host, name, roster[name])
+	setStanding(host, former, 0) // if that fails, the next start moves it again
+	return true
 }
 
 // mayLackKeys reports whether a release that kept no keys may have taken requests for this spool, and no note says so

@@ -46,7 +46,7 @@ func describeTrouble(note chain.SourceNote) (Trouble, string) {
 		return SourceUnreadable, "an input could not be read, or was held back, at this time: its entries come late, or never"
 	case chain.SourceDropped:
 		if note.Count == 0 {
-			return SourceDropped, "an entry of an input may be incomplete, repeated or dropped here, as when a sender leaves without ending its last line"
+			return SourceDropped, "entries of an input may be incomplete, repeated or dropped here, in a number that the host could not count: its own log has the cause"
 		}
 		return SourceDropped, "entries of an input were dropped before the host could seal them"
 	}
