@@ -76,14 +76,13 @@ func (r *emitRig) insist(key, body string) {
 	})
 }
 
-// giveUp ends the run's first try after a second, and returns once the emitter has seen that.
+// giveUp ends the run's first try after a second.
 func (r *emitRig) giveUp(c net.Conn) {
 	r.Helper()
 	r.untilAccepted(1)
 	time.Sleep(time.Second)
 	r.untilAccepted(1) // so the emitter has run since the sleep
-	must(r, c.(*net.TCPConn).CloseWrite())
-	r.expectStatus(c, 503)
+	must(r, c.Close())
 }
 
 func (r *emitRig) untilAccepted(n int) {
@@ -213,17 +212,12 @@ func aDatedExportNeedsNoKey(r *emitRig) func() {
 	later := export(`{"timeUnixNano":1800000000000000002}`)
 
 	r.giveUp(begin(overtaken))
-	var left []net.Conn
 	r.whileFrozen(func() {
 		for range 3 {
-			c := begin(later)
-			must(r, c.(*net.TCPConn).CloseWrite())
-			left = append(left, c)
+			must(r, begin(later).Close())
 		}
 	})
-	for _, c := range left {
-		io.Copy(io.Discard, c)
-	}
+	r.untilAccepted(2)
 	return func() {
 		r.expectStatus(begin(later), 200)
 		r.expectStatus(begin(overtaken), 200)

@@ -41,7 +41,7 @@ func (b *requestBook) beginUnkeyed(t *try, id requestID, isDated bool, out *sink
 			continue
 		}
 		// A client's next try can come before the handler of its last has seen it leave.
-		if request.holder != nil && request.holder.client.mayBeGone() {
+		if request.holder != nil && request.holder.client.hasLeft() {
 			b.release(request, out)
 		}
 		if request.holder != nil {
