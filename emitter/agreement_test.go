@@ -70,37 +70,39 @@ func TestInAMarkedEpochOnlyReceiptsForNamesCount(t *testing.T) {
 	}
 }
 
-// R37. Each epoch keeps its own kind of receipts, also in the spool of an earlier run.
-func TestABacklogFromBothSidesOfTheSwitchIsSaved(t *testing.T) {
+// R37. A host marks its epochs whatever its cluster file says, and keeps them until the servers take writes.
+func TestNothingIsSavedBeforeTheSwitchAndNothingIsLost(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {
 		w := beforeAgreement(t)
+		w.start(cluster.All()...)
 		e := w.open(w.config("a"))
-		must(e.Hosts()[0].Append([]byte("before")))(t)
-		w.switchToAgreement()
-		time.Sleep(30 * time.Second) // the host finds the file, and turns its epoch
-		must(e.Hosts()[0].Append([]byte("after")))(t)
-		time.Sleep(time.Second)
-		e.Kill()
+		h := e.Hosts()[0]
+		w.expectUnsaved(h, must(h.Append([]byte("before")))(t), "the cluster has not switched")
+		for _, n := range cluster.All() {
+			if w.servers[n].Voting().OpenVotes > 0 {
+				t.Errorf("server %d has voted", n)
+			}
+		}
 
-		var marked, unmarked atomic.Bool
+		w.stop(cluster.All()...)
+		w.switchToAgreement()
+		var sawUnmarked atomic.Bool
 		w.puppets(func(o *offer) answers {
-			if o.header != nil && o.header.Count > 0 {
-				checkpoint := must(chain.ParseCheckpoint(o.checkpoint))(t)
-				marked.CompareAndSwap(false, checkpoint.Marked && o.header.FirstSeq == 2)
-				unmarked.CompareAndSwap(false, !checkpoint.Marked && o.header.FirstSeq == 1)
+			if !must(chain.ParseCheckpoint(o.checkpoint))(t).Marked {
+				sawUnmarked.Store(true)
 			}
 			return honest(o)
 		}, cluster.All()...)
-		if last := w.save(w.open(w.config("a")).Hosts()[0], []byte("restarted")); last != 3 {
+		if last := w.save(h, []byte("after")); last != 2 {
 			t.Errorf("the last number is %d", last)
 		}
-		if !marked.Load() || !unmarked.Load() {
-			t.Error("the entries before and after the switch are not in an unmarked and a marked epoch")
+		if sawUnmarked.Load() {
+			t.Error("the host has left an epoch unmarked")
 		}
 	})
 }
 
-// R30 and R37. Whoever hides the switch from a host would otherwise keep it writing unmarked epochs.
+// R30 and R37. The switch counts as a change of keys.
 func TestAHostFromWhichTheSwitchIsHiddenSavesNothing(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {
 		w := beforeAgreement(t)

@@ -83,7 +83,7 @@ func TestAFrozenHostCallsNothingSavedThatIsLost(t *testing.T) {
 		w.stop(slow...)
 		w.stop(0)
 		w.start(slow...)
-		w.replaceDiskByTheRunbook(0, thisRelease)
+		w.replaceDiskByTheRunbook(0)
 
 		w.puppets(honest, 4, 5, 6) // they sign, and keep nothing
 		network.reach(1, 2, 3, 4, 5, 6)

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,8 +22,6 @@ import (
 // A stopSearch is the state of one call of gatherStops.
 type stopSearch struct {
 	cluster *trust.Cluster
-	// metOldServer is set if one did not know a question.
-	metOldServer atomic.Bool
 
 	mu     sync.Mutex
 	wanted map[trust.LifeName]bool
@@ -44,19 +41,16 @@ func (v *Investigator) gatherStops(ctx context.Context, cluster *trust.Cluster, 
 	questions, asking := errgroup.WithContext(ctx)
 	questions.SetLimit(max(v.Among, wordQuestionsAtOnce))
 	for host := range maps.Keys(hosts) {
-		questions.Go(func() error { return v.askForStops(asking, s, &wire.AskStops{Host: host}, host) })
+		questions.Go(func() error { return v.askForStops(asking, s, host) })
 	}
 	err := questions.Wait()
-	if err == nil && s.metOldServer.Load() {
-		// Such a server has them only among the orders in force.
-		err = v.askForStops(ctx, s, &wire.AskRetirements{OnlyOrders: true}, "an exhibited life")
-	}
 	slices.SortFunc(s.found, func(a, b trust.Retirement) int { return a.Compare(&b) })
 	return s.found, err
 }
 
-// askForStops puts one question to all servers, and waits for seven.
-func (v *Investigator) askForStops(ctx context.Context, s *stopSearch, question wire.Message, subject string) error {
+// askForStops asks all servers about one host, and waits for seven.
+func (v *Investigator) askForStops(ctx context.Context, s *stopSearch, host string) error {
+	question := &wire.AskStops{Host: host}
 	asking, stop := context.WithTimeout(ctx, v.patience())
 	defer stop()
 	outcomes := make(chan error)
@@ -67,16 +61,13 @@ func (v *Investigator) askForStops(ctx context.Context, s *stopSearch, question 
 	for range disperse.Servers {
 		if err := <-outcomes; err == nil {
 			heard++
-		} else if wire.IsUnknownQuestion(err) {
-			heard++
-			s.metOldServer.Store(true)
 		}
 		if quorum.HeardEnough(heard) {
 			stop()
 		}
 	}
 	if !quorum.HeardEnough(heard) && ctx.Err() == nil {
-		return fmt.Errorf("nothing shows whether the authority has stopped %s: %w", subject, ErrTooFewServers)
+		return fmt.Errorf("nothing shows whether the authority has stopped %s: %w", host, ErrTooFewServers)
 	}
 	return context.Cause(ctx)
 }

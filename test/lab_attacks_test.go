@@ -2,7 +2,6 @@ package test
 
 import (
 	"encoding/json"
-	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -70,24 +69,18 @@ func TestAttacksOnAllRelaysStopNothing(t *testing.T) {
 	}
 }
 
-// The crowd writes to only four servers. With agreement those vote for its batches, and store none. Without it they
-// store them, but sign no receipt until repair has reached three more, so only their files show it for certain.
+// The crowd writes to only four servers. Those vote for its batches, and store none.
 func TestServersWithMoreCallersThanFilesSurviveAPause(t *testing.T) {
 	t.Parallel()
-	for _, withoutAgreement := range []bool{false, true} {
-		t.Run(fmt.Sprint("without agreement: ", withoutAgreement), func(t *testing.T) {
-			s := playWorkload(t, 0, smallWorkload(t, fmt.Sprintf(`"without_agreement": %t,
-				"duration_s": 15, "events_per_second": 200, "server_open_files": 300, "faults": [
-				{"at_s": 1, "for_s": 14, "do": "attack", "how": "crowd", "stolen_hosts": 350, "targets": [0, 1, 2, 3], "cores": 1},
-				{"at_s": 4, "for_s": 5, "do": "pause", "servers": [0, 1]}]`, withoutAgreement)))
-			crowd := attackCounts(t, s)["crowd"]
-			if s.Saved != s.Offered || s.Rebuilt != s.Saved || crowd.Welcomed == 0 || crowd.Refused == 0 {
-				t.Errorf("want everything saved and rebuilt, and some of the crowd let in and some turned away: %+v, %+v", s, crowd)
-			}
-			if isStored := slices.Max(s.StolenStored) > 0; isStored != withoutAgreement {
-				t.Errorf("the servers have stored batches of %v of the crowd", s.StolenStored)
-			}
-		})
+	s := playWorkload(t, 0, smallWorkload(t, `"duration_s": 15, "events_per_second": 200, "server_open_files": 300, "faults": [
+		{"at_s": 1, "for_s": 14, "do": "attack", "how": "crowd", "stolen_hosts": 350, "targets": [0, 1, 2, 3], "cores": 1},
+		{"at_s": 4, "for_s": 5, "do": "pause", "servers": [0, 1]}]`))
+	crowd := attackCounts(t, s)["crowd"]
+	if s.Saved != s.Offered || s.Rebuilt != s.Saved || crowd.Welcomed == 0 || crowd.Refused == 0 {
+		t.Errorf("want everything saved and rebuilt, and some of the crowd let in and some turned away: %+v, %+v", s, crowd)
+	}
+	if slices.Max(s.StolenStored) > 0 {
+		t.Errorf("the servers have stored batches of %v of the crowd", s.StolenStored)
 	}
 }
 

@@ -57,11 +57,11 @@ groups:
         annotations:
           summary: A server has an old cluster file, and may miss a revocation or a legal hold.
       - alert: ShardWitnessSwitchDue
-        expr: count(shardwitness_server_awaits_switch == 1) >= 7
-        for: 24h
-        labels: {severity: warning}
+        expr: count(shardwitness_server_awaits_switch == 1) >= 4
+        for: 1m
+        labels: {severity: critical}
         annotations:
-          summary: The cluster has not been switched to agreement, so a thief who copies a host can still do harm.
+          summary: The cluster has not been switched to agreement, so it takes no writes.
       # One alert for the whole fleet, and not one for each of its hosts.
       - alert: ShardWitnessClusterFileBranched
         expr: count by (job) ({__name__=~"shardwitness_(server|relay|emitter)_other_branches"} > 0)

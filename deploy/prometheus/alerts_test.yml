@@ -73,12 +73,11 @@ tests:
       - {series: 'shardwitness_server_awaits_switch{instance="5"}', values: '1x375 0x9'}
       - {series: 'shardwitness_server_awaits_switch{instance="6"}', values: '1x375 0x9'}
     alert_rule_test:
-      - {eval_time: 23h, alertname: ShardWitnessSwitchDue}
-      - eval_time: 1470m
+      - eval_time: 10m
         alertname: ShardWitnessSwitchDue
         exp_alerts:
-          - exp_labels: {severity: warning}
-            exp_annotations: {summary: "The cluster has not been switched to agreement, so a thief who copies a host can still do harm."}
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The cluster has not been switched to agreement, so it takes no writes."}
       - {eval_time: 1520m, alertname: ShardWitnessSwitchDue}
 
   - name: seven are ready, then a disk fills

@@ -15,9 +15,6 @@ func AskWaits(ctx context.Context, client *wire.Client, asked disperse.Set, pati
 	servers.round(ctx, func(ctx context.Context, server int, _ func()) error {
 		var answer wire.Wait
 		err := client.AskOne(ctx, server, &wire.AskWait{}, &answer)
-		if wire.IsUnknownQuestion(err) {
-			return nil // an earlier release erases at once
-		}
 		if err == nil {
 			waits[server] = answer.Wait
 		}

@@ -277,7 +277,7 @@ func (d *dispatcher) offerRefused(l *link, s *sent, code wire.Code, now time.Tim
 	}
 }
 
-// isOverdue reports whether an offer is still open although its first receipts may be stale (R36).
+// isOverdue reports whether an offer is still open although a signer may have lost its disk since, and be voting again (R36).
 func (r *request) isOverdue(now time.Time) bool {
 	return r.kind == offering && !r.hasEnded && now.Sub(r.reminded) >= quorum.FreshFor
 }

@@ -107,9 +107,7 @@ func (d *dialler) attach(s *socket) {
 	var makesSeven bool
 	f.do(func(state *dispatcher) {
 		state.connected(d.server)
-		if s.conn.Revision() >= wire.Revision2 {
-			state.links[d.server].connection.roll = state.roll
-		}
+		state.links[d.server].connection.roll = state.roll
 		makesSeven = state.stats.Connected.Len() == disperse.Quorum
 		f.sockets[d.server] = s
 		s.hangUpIfStale() // the cluster file may have changed during the handshake

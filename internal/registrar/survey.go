@@ -245,9 +245,6 @@ func (r *Registrar) checkWasNotStopped(ctx context.Context, name trust.LifeName)
 			}
 			return nil
 		})
-		if wire.IsUnknownQuestion(err) {
-			return false, nil
-		}
 		return wasStopped, err
 	}
 	areSeven := func(answers []bool) bool { return len(answers) >= disperse.Quorum }

@@ -17,6 +17,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/lab/pipes"
 	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -38,6 +39,8 @@ type bench struct {
 	dir       string
 	machine   machine.Machine
 	listeners [disperse.Servers]net.Listener
+	// peersVouch has the servers that start claim to have stored whatever a peer asks about. One then stores what it alone is sent.
+	peersVouch bool
 
 	relay     *relay.Relay
 	stopRelay context.CancelFunc
@@ -45,12 +48,10 @@ type bench struct {
 }
 
 // newBench starts the relay, with so much memory, and no server.
-func newBench(t *testing.T, memory int64) *bench { return newBenchIn(t, fixture.New, memory) }
-
-func newBenchIn(t *testing.T, newWorld func(addresses ...string) *fixture.World, memory int64) *bench {
+func newBench(t *testing.T, memory int64) *bench {
 	t.Parallel()
 	b := &bench{t: t, dir: t.TempDir(), machine: machine.Real{}}
-	b.startRelay(newWorld, memory, func() (net.Listener, string) {
+	b.startRelay(fixture.New, memory, func() (net.Listener, string) {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		b.must(err)
 		t.Cleanup(func() { listener.Close() })
@@ -123,7 +124,13 @@ func (b *bench) start(servers ...int) {
 		b.must(err)
 		ctx, cancel := context.WithCancel(context.Background())
 		var serving sync.WaitGroup
-		serving.Go(func() { s.Serve(ctx, b.listeners[i]) })
+		serve := s.Serve
+		if b.peersVouch {
+			front := hostile.NewFrontOn(b.machine, s, b.Servers[i], new(hostile.Ring), func(*wire.Caller, string) *hostile.Story { return nil })
+			front.Vouches = func(string) bool { return true }
+			serve = front.Serve
+		}
+		serving.Go(func() { serve(ctx, b.listeners[i]) })
 		b.t.Cleanup(func() {
 			cancel()
 			serving.Wait()

@@ -34,9 +34,9 @@ func TestBatchesOfEverySizeAreSavedWithThreeServersSilent(t *testing.T) {
 }
 
 // R31. Only the last server is sent these batches, so its repair cannot have fetched them.
-// With agreement it would store none that its peers lack.
 func TestAWordShowsWhatWasResent(t *testing.T) {
-	onAFakeClockIn(t, fixture.NewWithoutAgreement, 0, func(t *testing.T, b *bench) {
+	onAFakeClock(t, 0, func(t *testing.T, b *bench) {
+		b.peersVouch = true
 		b.start(0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
 		b.eventually("the relay has all ten", func() bool { return b.relay.Stats().Connected == disperse.Everyone })
 		c := b.call("web-1")

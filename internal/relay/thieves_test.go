@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
-	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -123,7 +122,8 @@ func (c *caller) spoiled(size int) *chain.Batch {
 // fill that window, although the server keeps them until his fines are paid.
 func TestOneStolenHostDoesNotHoldUpAnothersResending(t *testing.T) {
 	const server = disperse.Servers - 1
-	b := newBenchIn(t, fixture.NewWithoutAgreement, 0) // with it, a server stores no resending that its peers lack
+	b := newBench(t, 0)
+	b.peersVouch = true
 	b.start(0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
 	b.eventually("the relay has all ten", func() bool { return b.relay.Stats().Connected == disperse.Everyone })
 	honest, thief := b.call("honest"), b.call("thief")

@@ -140,7 +140,7 @@ func (c *carrier) offer(items ...any) (ids []uint64) {
 			}
 			slot := c.slots.Of(item.Checkpoint)
 			c.shares.Shares = c.trails[slot].Append(c.shares.Shares, slot, &share)
-			ids = append(ids, c.number(item.ReceiptHash(c.b.Cluster.Agreement)))
+			ids = append(ids, c.number(item.ReceiptHash(c.b.MarksEpochs())))
 		}
 	}
 	return ids

@@ -60,7 +60,7 @@ func TestEveryDiskCanBeReplacedInTurn(t *testing.T) {
 }
 
 func TestAnOldDiskDoesNotAcknowledgeARival(t *testing.T) {
-	b := newBench(t).withoutAgreement()
+	b := newBench(t).withOldHosts()
 	b.start(all[:7]...)
 	h := b.Enroll("web-1", 1)
 	c := h.Begin()
@@ -73,12 +73,13 @@ func TestAnOldDiskDoesNotAcknowledgeARival(t *testing.T) {
 	b.start(6)
 	thief := clone(h)
 	batch, rival := h.Batch(chain.More, []byte("true")), thief.Batch(chain.More, []byte("false"))
-	// Too few peers hold it for repair, so only asking them can reveal the rival.
+	// Too few peers hold it for repair, so only their votes keep the rival out.
 	b.write(h, []int{0, 1, 6}, c, batch)
 	b.wipe(6)
 	if err := os.CopyFS(b.data(6), os.DirFS(old)); err != nil {
 		t.Fatal(err)
 	}
+	b.withRealEchoes(6)
 	b.stop(5) // holds server 6 at its first step until the offers are waiting
 	b.start(6)
 	l := b.dial(h, 6)

@@ -181,8 +181,6 @@ func TestEveryAnswerThatLeavesOutWhatWasCutCarriesTheCut(t *testing.T) {
 	b.mustPublish(0, life.cut, gone.CutWhole())
 
 	id := life.Stream()
-	rival := clone(life.thief).Begin()
-	bid := wire.Bid{Stream: id, Position: chain.Position{Epoch: 1}, Checkpoint: rival.Hash(), Hash: rival.Hash(), Seq: 1}
 	fetch := func(stream chain.Stream, epochs chain.Range) wire.Message {
 		return &wire.Fetch{Stream: stream, Epochs: epochs, Indexes: chain.Everything, Want: wire.Checkpoints}
 	}
@@ -196,12 +194,9 @@ func TestEveryAnswerThatLeavesOutWhatWasCutCarriesTheCut(t *testing.T) {
 		{fetch(id, chain.Only(2)), []wire.Kind{wire.KindCut}},
 		{fetch(gone.Stream(), chain.Everything), []wire.Kind{wire.KindCut}},
 		{&wire.AskEpochSizes{Stream: id}, []wire.Kind{wire.KindCut, wire.KindEpochSize}},
-		{&wire.AskRivals{Bids: []wire.Bid{bid}}, []wire.Kind{wire.KindCut}},
 		{&wire.AskHeads{}, []wire.Kind{wire.KindListed, wire.KindCut, wire.KindListed, wire.KindMark}},
 	} {
 		got := b.kindsInAnswer(0, c.question)
-		// What a server still has in memory of an epoch that is cut, it may show a peer too.
-		got = slices.DeleteFunc(got, func(kind wire.Kind) bool { return kind == wire.KindObjection })
 		if !slices.Equal(got, c.want) {
 			t.Errorf("%T %+v is answered by %v, want %v", c.question, c.question, got, c.want)
 		}
@@ -377,34 +372,23 @@ func (life *cutLife) listBeforeTheCut() *wire.Stretches {
 // A server with an empty disk has read its peers' lists, and then they get a cut. They no
 // longer show the saved checkpoint, which this server may once have signed for (R16).
 func TestACutThatComesDuringCatchingUpEarnsARivalNoReceipt(t *testing.T) {
-	for name, outlinesFail := range map[string]bool{"while it fetches": false, "while it asks for rivals": true} {
-		t.Run(name, func(t *testing.T) {
-			b := newBench(t)
-			if outlinesFail {
-				b.withoutAgreement() // only unmarked epochs have a peer check
-			}
-			life := b.newCutLife("web-1")
-			list := life.listBeforeTheCut()
-			b.playPeers(func(question wire.Kind) []wire.Message {
-				switch {
-				case question == wire.KindAskStretches:
-					return []wire.Message{list}
-				case question == wire.KindAskOutlines && outlinesFail:
-					return []wire.Message{&wire.Error{Code: wire.CodeLater}}
-				case question == wire.KindAskOutlines, question == wire.KindAskRivals && outlinesFail:
-					return []wire.Message{&wire.Cut{Cut: *life.cut}}
-				}
-				return nil
-			})
-			b.start(0)
-			if !outlinesFail {
-				b.ready(0)
-			}
-			refusal := b.dial(life.Host, 0).refuses(wire.CodeExpired, life.thief.Begin())
-			if !isSameCut(refusal.Cut, life.cut) {
-				t.Errorf("the refusal has the cut %+v", refusal.Cut)
-			}
-		})
+	b := newBench(t)
+	life := b.newCutLife("web-1")
+	list := life.listBeforeTheCut()
+	b.playPeers(func(question wire.Kind) []wire.Message {
+		switch question {
+		case wire.KindAskStretches:
+			return []wire.Message{list}
+		case wire.KindAskOutlines:
+			return []wire.Message{&wire.Cut{Cut: *life.cut}}
+		}
+		return nil
+	})
+	b.start(0)
+	b.ready(0)
+	refusal := b.dial(life.Host, 0).refuses(wire.CodeExpired, life.thief.Begin())
+	if !isSameCut(refusal.Cut, life.cut) {
+		t.Errorf("the refusal has the cut %+v", refusal.Cut)
 	}
 }
 

@@ -285,7 +285,7 @@ func TestThreeLiarsCannotTurnDelegationOff(t *testing.T) {
 // R37. In an unmarked epoch, four honest servers may hold a thief's copy whose signature is worthless.
 func TestNoPieceOfAnUnmarkedEpochIsSummedOrMade(t *testing.T) {
 	onSimulatedTime(t, func(t *testing.T, b *bench) {
-		p := &past{b: b.withoutAgreement()}
+		p := &past{b: b.withOldHosts()}
 		epochs := p.miss(all[:taker], 1, 100, 300)
 		p.start(all[:taker]...)
 		for stream := range epochs {

@@ -129,11 +129,11 @@ func setAllDisks(mounts *faultfs.Mounts, trouble faultfs.Trouble) {
 
 // R43. No peer can show a server what it has missed, since all ten have started before their disks.
 func TestAServerVotesForNoRivalOfWhatIsOnADiskThatIsAway(t *testing.T) {
-	for name, hasAgreement := range map[string]bool{"marked": true, "unmarked": false} {
+	for name, isMarked := range map[string]bool{"marked": true, "unmarked": false} {
 		t.Run(name, func(t *testing.T) {
 			onSimulatedTime(t, func(t *testing.T, b *bench) {
-				if !hasAgreement {
-					b.withoutAgreement()
+				if !isMarked {
+					b.withOldHosts()
 				}
 				b.offerRivalsWhileDisksAreAway()
 			})
@@ -161,14 +161,12 @@ func (b *bench) offerRivalsWhileDisksAreAway() {
 	time.Sleep(time.Minute)
 	l := b.dial(h, 0)
 	l.refuses(wire.CodeLater, rivalCheckpoint)
-	if b.Cluster.Agreement { // an unmarked record's receipt waits for peers that can see it
-		l.takes(checkpoint)
-		l.refuses(wire.CodeLater, rivalBatch)
-		l.takes(h.Batch(chain.Turn, []byte("the true host writes on")))
-		l.takes(epoch(h, 2, chain.Turn)...)
-		l.takes(checkpoint)
-		l.refuses(wire.CodeLater, rivalBatch)
-	}
+	l.takes(checkpoint)
+	l.refuses(wire.CodeLater, rivalBatch)
+	l.takes(h.Batch(chain.Turn, []byte("the true host writes on")))
+	l.takes(epoch(h, 2, chain.Turn)...)
+	l.takes(checkpoint)
+	l.refuses(wire.CodeLater, rivalBatch)
 
 	// For a moment after the disks' return, the server still remembers the epoch as it was without them.
 	setAllDisks(mounts, faultfs.None)

@@ -46,7 +46,7 @@ type bench struct {
 	tune    func(index int, c *server.Config)
 	stories map[int]*hostile.Story // of the servers that lie
 	changes stateChanges
-	echoing [disperse.Servers]echoing
+	echoing [disperse.Servers]*echoing
 }
 
 // stateChanges is a log that only counts how often any server has changed its state.
@@ -68,26 +68,29 @@ func newBench(t *testing.T) *bench {
 	return newSerialBench(t)
 }
 
-// withoutAgreement is for a test of the rules of unmarked epochs (R37). No server may have started.
-func (b *bench) withoutAgreement() *bench {
-	b.Cluster.Agreement = false
-	if err := b.Cluster.Sign(b.Authority); err != nil {
-		b.t.Fatal(err)
-	}
+// withOldHosts is for a test of unmarked epochs, which an old spool or a thief can still bring (R37).
+func (b *bench) withOldHosts() *bench {
+	b.HasOldHosts = true
 	return b
 }
 
-// underBothRules runs a test with agreement and without, for a promise that other code keeps in unmarked epochs.
+// underBothRules runs a test with marked and with unmarked epochs, for a promise that other code keeps in unmarked epochs.
 func underBothRules(t *testing.T, test func(*testing.T, *bench)) {
 	t.Parallel()
 	t.Run("marked", func(t *testing.T) { test(t, newBench(t)) })
-	t.Run("unmarked", func(t *testing.T) { test(t, newBench(t).withoutAgreement()) })
+	t.Run("unmarked", func(t *testing.T) { test(t, newBench(t).withOldHosts()) })
 }
 
 // echoFor has the peers of a server echo and store whatever it votes for from now on, whether or not they run.
 // So a test can offer a record to one server, and get its receipt. The tests of real echoes have no bench.
 func (b *bench) echoFor(server int) {
 	b.echoing[server].once.Do(func() { close(b.echoing[server].begun) })
+}
+
+// withRealEchoes takes that help away from a server that is down, for good.
+func (b *bench) withRealEchoes(server int) {
+	b.echoing[server] = &echoing{begun: make(chan struct{})}
+	b.echoing[server].once.Do(func() {})
 }
 
 // sparingVotes keeps the files of votes off a disk that a test is going to stop. A record can
@@ -131,7 +134,7 @@ func (e *echoing) run(ctx context.Context, s *server.Server) {
 func emptyBench(t testing.TB, dir string, on machine.Machine) *bench {
 	b := &bench{t: t, dir: dir, machine: on}
 	for i := range b.echoing {
-		b.echoing[i].begun = make(chan struct{})
+		b.echoing[i] = &echoing{begun: make(chan struct{})}
 	}
 	return b
 }
@@ -311,7 +314,7 @@ func (l *line) offerOf(item any, p wire.Priority) (wire.Message, chain.Hash) {
 		return offers.Checkpoint(l.slots.Of(c.Hash()), p, c), c.Hash()
 	}
 	batch := item.(*chain.Batch)
-	return offers.Batches(l.slots.Of(batch.Checkpoint), p, l.server, batch), batch.ReceiptHash(l.b.Cluster.Agreement)
+	return offers.Batches(l.slots.Of(batch.Checkpoint), p, l.server, batch), batch.ReceiptHash(l.b.MarksEpochs())
 }
 
 // offer sends a checkpoint or a batch. It returns nil for a good receipt.

@@ -117,7 +117,7 @@ func TestAServerWithNoPlaceForASavedRecordStaysUnsettled(t *testing.T) {
 	}
 	for kind, write := range kinds {
 		start := func(t *testing.T, rivals int) (b *bench, stream chain.Stream, saved []any) {
-			b = newBench(t).withoutAgreement()
+			b = newBench(t).withOldHosts()
 			h := b.Enroll("web-1", 1)
 			saved, stolen := write(h, rivals)
 			b.plant(all[:1], stolen...)
@@ -145,7 +145,7 @@ func TestAServerWithNoPlaceForASavedRecordStaysUnsettled(t *testing.T) {
 
 // Promise 6. A thief's rivals have taken all of one server's places at a position, and the other nine hold what the host saved there.
 func TestWithoutAgreementRivalsCrowdNoSavedBatchOutOfRepair(t *testing.T) {
-	b := newBench(t).withoutAgreement()
+	b := newBench(t).withOldHosts()
 	h := b.Enroll("web-1", 1)
 	checkpoint := h.Begin()
 	stolen := []any{checkpoint}

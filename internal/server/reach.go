@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/conflict"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server/price"
@@ -281,16 +281,16 @@ func (q *inquiry) consentToEpoch(p expiry.Proposal, walk *expiry.Walk, checkpoin
 	// A rival need not be in the same epoch. It may be an earlier batch that has used this
 	// epoch's numbers, or the next checkpoint, if that starts below them, whose entries the cut
 	// would turn into insertions. So this is the very search that precedes a receipt (R9).
-	hash := checkpoint.Hash()
+	record := agree.ForCheckpoint(checkpoint)
 	var bill budget.Work
-	hasRival, err := q.server.ledger.HasRival(p.Stream, conflict.OfCheckpoint(p.Epoch, hash, checkpoint.FirstSeq), &bill)
+	hasRival, err := q.server.ledger.HasRival(&record, &bill)
 	if err != nil {
 		return nil, err
 	}
 	if err := q.charge(bill); err != nil || hasRival {
 		return nil, err
 	}
-	return &expiry.Consent{Proposal: p, Enrollment: checkpoint.Enrollment.Digest(), Checkpoint: hash, FirstSeq: checkpoint.FirstSeq}, nil
+	return &expiry.Consent{Proposal: p, Enrollment: checkpoint.Enrollment.Digest(), Checkpoint: record.Checkpoint, FirstSeq: checkpoint.FirstSeq}, nil
 }
 
 // consentToWhole is for a walk that had no bound.

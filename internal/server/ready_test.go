@@ -154,7 +154,7 @@ func unsignedBatch(h *fixture.Host) *chain.Batch {
 }
 
 func TestWhatCannotBeRepairedShowsAndDoesNotKeepAServerBehind(t *testing.T) {
-	b := newBench(t).withoutAgreement() // with it, repair checks no signature
+	b := newBench(t).withOldHosts() // with it, repair checks no signature
 	b.start(all[:9]...)
 	thief, honest := b.Enroll("thief", 1), b.Enroll("web-1", 1)
 	beforeTheft := epoch(thief, 2, chain.Turn)

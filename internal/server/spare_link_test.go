@@ -99,10 +99,8 @@ func TestRepairFillsWhatLinksHaveToSpareAndNoMore(t *testing.T) {
 		link, takers, hosts, batches int
 		liars                        func() *hostile.Story
 		roundTrip                    time.Duration
-		arePeersOld                  bool
 	}{
 		"across the world":               {link: wideLink, takers: 1, hosts: 70, batches: 700, roundTrip: 300 * time.Millisecond},
-		"peers of an earlier release":    {link: tightLink, takers: 1, hosts: 50, batches: 200, arePeersOld: true},
 		"three return to tight links":    {link: tightLink, takers: 3, hosts: 120, batches: 100},
 		"small holes":                    {link: tightLink, takers: 1, hosts: 400, batches: 25},
 		"long holes":                     {link: wideLink, takers: 1, hosts: 70, batches: 700},
@@ -122,12 +120,6 @@ func TestRepairFillsWhatLinksHaveToSpareAndNoMore(t *testing.T) {
 					story := c.liars()
 					b.stories = map[int]*hostile.Story{0: story, 1: story, 2: story}
 				}
-				if c.arePeersOld {
-					b.stories = map[int]*hostile.Story{}
-					for _, i := range holders {
-						b.stories[i] = &hostile.Story{Honest: true, KnowsNoGrants: true}
-					}
-				}
 				busy := b.behindBusyLinks(c.link, c.roundTrip)
 				p.start(holders...)
 
@@ -142,9 +134,6 @@ func TestRepairFillsWhatLinksHaveToSpareAndNoMore(t *testing.T) {
 				t.Logf("it has taken %v, the link allows %v, and the p99 of the queues is %v", took, least, busy.p99())
 				// A queue grows by as much as the grants exceed what is to spare.
 				longest := 150 * time.Millisecond * time.Duration(c.link-liveRate) / time.Duration(c.link)
-				if c.arePeersOld {
-					longest *= 3 // since each piece comes in one burst
-				}
 				// Far apart, it takes about twenty round trips until the first piece, and as many until the grants have grown.
 				if took > 4*time.Second+2*least+40*c.roundTrip || busy.p99() > longest {
 					t.Error("that is too slow, or too long a queue")

@@ -24,7 +24,7 @@ func (b *bench) signedBy(servers []int, hash chain.Hash, now int64) (receipts []
 func TestAStaleReceiptDoesNotOverruleWhatAHostSavesLater(t *testing.T) {
 	const truth, lie = "root login from 203.0.113.7", "nothing happened"
 	holders, fooled, liars := all[:4], all[4:7], all[7:]
-	b := newBench(t).withoutAgreement()
+	b := newBench(t).withOldHosts()
 	b.start(all...)
 	b.ready(all...)
 	h := b.Enroll("web-1", 1)
@@ -55,7 +55,7 @@ func TestAStaleReceiptDoesNotOverruleWhatAHostSavesLater(t *testing.T) {
 	forged := thief.Epoch.Signer.Sign(thief.Epoch.Sealer.Cut(h.Now, chain.Notes{Witnessed: []chain.Witnessed{witnessed}}, chain.Stop))
 	b.write(h, fooled, rival, forged)
 
-	// The liars now say that they hold nothing, so that four holders pass their peer checks.
+	// The liars now say that they hold nothing.
 	for _, i := range liars {
 		b.wipe(i)
 	}

@@ -17,11 +17,7 @@ func isStop(order *trust.Retirement) bool { return order.Epoch == 0 }
 
 // followStops gives take those of a peer, unless it has the same as this server.
 func (s *Server) followStops(ctx context.Context, peer int, take func([]trust.Retirement) error) error {
-	err := s.peers.ListRetirements(ctx, peer, &wire.AskStops{Unless: s.stops.List().Digest}, take)
-	if wire.IsUnknownQuestion(err) {
-		return nil
-	}
-	return err
+	return s.peers.ListRetirements(ctx, peer, &wire.AskStops{Unless: s.stops.List().Digest}, take)
 }
 
 // stops lists them for a peer, or those of one host for a registrar.

@@ -151,8 +151,8 @@ func testDecoysDoNotLetACheckpointTakeTheNumbersOfSavedEntries(t *testing.T, b *
 // Whoever has a copy of a host's memory can give a decoy to a server that has missed a saved batch, and
 // repair then puts that batch beside it. Here all peers hold both. A server that has lost its disk
 // must still give no second receipt for the position (R9, R16).
-func TestADecoyDoesNotHideASignedRivalFromThePeerCheck(t *testing.T) {
-	b := newBench(t).withoutAgreement()
+func TestADecoyDoesNotHideASignedRivalFromANewDisk(t *testing.T) {
+	b := newBench(t).withOldHosts()
 	b.start(all...)
 	b.ready(all...)
 	h := b.Enroll("web-1", 1)
@@ -181,6 +181,7 @@ func TestADecoyDoesNotHideASignedRivalFromThePeerCheck(t *testing.T) {
 
 	// A real refill takes days. Here the thief has to be quick.
 	b.wipe(0)
+	b.withRealEchoes(0)
 	b.start(0)
 	l := b.dial(h, 0)
 	opening, _ := l.offerOf(checkpoint, wire.Backfill)
@@ -204,7 +205,7 @@ func TestADecoyDoesNotHideASignedRivalFromThePeerCheck(t *testing.T) {
 // A server with a new disk cannot settle a stream of which too few peers serve a batch. Whoever offers
 // it that batch has to show the signature, at any priority (R10).
 func TestAServerThatFillsInRefusesAWorthlessSignature(t *testing.T) {
-	b := newBench(t).withoutAgreement()
+	b := newBench(t).withOldHosts()
 	h := b.Enroll("web-1", 1)
 	checkpoint := h.Begin()
 	unsigned := unsignedBatch(clone(h))

@@ -14,14 +14,14 @@ import (
 
 // This file serves the peers' side of agreement (R9): their echo links, and their questions about late echoes.
 
-// waitsForAgreement reports whether the server knows of the switch (R37).
-func (s *Server) waitsForAgreement() bool { return s.Known().Agreement() }
+// hasSwitched reports whether the server knows of the switch to agreement, without which it takes no writes (R37).
+func (s *Server) hasSwitched() bool { return s.Known().Agreement() }
 
 // Voting returns the server's view of its part in agreement.
 func (s *Server) Voting() wire.Voting {
 	census := s.ledger.LastCensus()
 	return wire.Voting{
-		Waits:     s.waitsForAgreement(),
+		Waits:     s.hasSwitched(),
 		Hears:     s.voter.Hears(),
 		OpenVotes: uint64(s.ledger.CountOpenVotes()),
 

@@ -13,7 +13,7 @@ import (
 var errLeftToRepair = refusef(wire.CodeLater, "this server takes nothing that is resent just now")
 
 // sayWhatIsHeld answers AskHeld. The host lets go of its own copy of whatever all ten servers
-// list (R31), and may call an item saved on seven words (R36). So the word is sent only once all that it lists is durable.
+// list (R31). So the word is sent only once all that it lists is durable.
 func (in *intake) sayWhatIsHeld(try attempt) error {
 	b := try.binding
 	if !b.isAccepted() {
@@ -44,7 +44,7 @@ func (try attempt) listIn(word *chain.Word) (group uint64, err error) {
 	case isChallenge && !try.mayWait:
 		return 0, ledger.ErrWouldWait
 	case isChallenge:
-		return b.stream.AnswerChallenge(word, b.epochNumber, b.isMarked, try.nonce, &try.burst.Bill)
+		return 0, b.stream.AnswerChallenge(word, b.epochNumber, try.nonce, &try.burst.Bill)
 	case try.mayWait:
 		lookUp = b.stream.Held
 	}

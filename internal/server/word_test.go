@@ -5,13 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-// challenge returns the server's word on a checkpoint's epoch, as a host asks for it whose receipts are stale.
+// challenge returns the server's word on a checkpoint's epoch, as a host of release 42feac1f asks for it.
 func (l *line) challenge(c *chain.Checkpoint) *chain.Word {
 	l.b.t.Helper()
 	return l.challengeAbout(c, chain.Range{Last: chain.MaxEpochBatches})
@@ -41,49 +40,28 @@ func digestOf(batches ...*chain.Batch) chain.Hash {
 	return chain.DigestOfMarks(indexes, func(index uint32) chain.Mark { return batches[index-first].Mark() })
 }
 
-// Seven words save an item as seven receipts do (R36). Repair brings a server whatever four peers hold,
-// so it may hold an item together with a rival that is saved. It must then not speak for that item (R9).
-func TestAChallengeIsNotAnsweredForWhatHasARival(t *testing.T) {
-	// Each is given a copy of the host's memory from before its epoch 2, and one from before that epoch's batch.
-	for name, rivalsOf := range map[string]func(earlier, later *fixture.Host, own *chain.Checkpoint) []any{
-		"a batch at its position": func(_, later *fixture.Host, own *chain.Checkpoint) []any {
-			return []any{own, later.Batch(chain.More, []byte("rival"))}
-		},
-		"a checkpoint that takes its numbers": func(_, later *fixture.Host, _ *chain.Checkpoint) []any {
-			return []any{later.Begin()}
-		},
-		"another checkpoint of its epoch": func(earlier, _ *fixture.Host, _ *chain.Checkpoint) []any {
-			return []any{earlier.Begin()}
-		},
-		"a batch whose numbers it takes": func(earlier, _ *fixture.Host, _ *chain.Checkpoint) []any {
-			return []any{earlier.Batch(chain.More, []byte("rival"))}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			onSimulatedTime(t, func(t *testing.T, b *bench) {
-				b.start(all...)
-				b.ready(all...)
-				h := b.Enroll("web-1", 1)
-				first := h.Begin()
-				b.write(h, all, first)
-				earlier := clone(h)
-				checkpoint := h.Begin()
-				rivals := rivalsOf(earlier, clone(h), checkpoint)
-				batch := h.Batch(chain.More, []byte("own"))
+// R37. Seven words save an unmarked batch as seven receipts do. Repair brings a server whatever four peers hold,
+// and what is secured is known only by its position. So a word must not pass a rival off as secured.
+func TestAChallengeIsNotAnsweredForAPositionThatHasARival(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		b.withOldHosts()
+		b.start(all...)
+		b.ready(all...)
+		h := b.Enroll("web-1", 1)
+		checkpoint := h.Begin()
+		rivals := []any{checkpoint, clone(h).Batch(chain.More, []byte("rival"))}
 
-				l := b.dial(h, 0)
-				l.takes(checkpoint, batch)
-				if word := l.challenge(checkpoint); !word.Has(0) || !word.Has(1) {
-					t.Fatalf("without a rival, the word lists only %v", word.Indexes)
-				}
-				b.write(h, all[3:], append([]any{first}, rivals...)...)
-				b.eventually("repair has brought the rival", func() bool { return b.missing(0, h.Stream(), rivals) == 0 })
-				if word := l.challenge(checkpoint); len(word.Indexes) > 0 {
-					t.Errorf("the rival is saved, and the word lists %v", word.Indexes)
-				}
-			})
-		})
-	}
+		l := b.dial(h, 0)
+		l.takes(checkpoint, h.Batch(chain.More, []byte("own")))
+		if word := l.challenge(checkpoint); !word.Has(0) || !word.Has(1) {
+			t.Fatalf("without a rival, the word lists only %v", word.Indexes)
+		}
+		b.write(h, all[3:], rivals...)
+		b.eventually("repair has brought the rival", func() bool { return b.missing(0, h.Stream(), rivals) == 0 })
+		if word := l.challenge(checkpoint); word.Has(1) {
+			t.Errorf("beside a rival, the word lists %v", word.Indexes)
+		}
+	})
 }
 
 // A host's memory is copied, and the thief has its network. He lets a batch reach one server at a time, each
@@ -128,8 +106,8 @@ func TestSevenWordsAreNeverForAnUnsignedCopy(t *testing.T) {
 	})
 }
 
-// A word must let an honest host save whatever the server holds, also after a restart, beside
-// holes, and between the epochs that its crashes have left without a close (R36).
+// A word must let an honest host save whatever it has offered again, also after a restart, beside
+// holes, and between the epochs that its crashes have left without a close (R37).
 func TestAChallengeIsAnsweredForAllThatAnHonestHostAsksAbout(t *testing.T) {
 	onSimulatedTime(t, func(t *testing.T, b *bench) {
 		b.start(all...)
@@ -148,7 +126,7 @@ func TestAChallengeIsAnsweredForAllThatAnHonestHostAsksAbout(t *testing.T) {
 
 		for _, when := range []string{"from memory", "after a restart"} {
 			l := b.dial(h, 0)
-			l.takes(checkpoint)
+			l.takes(checkpoint, batches[1], batches[2], batches[3], batches[5], batches[6], batches[7])
 			word := l.challengeAbout(checkpoint, chain.Range{First: 2, Last: 6})
 			indexes := []chain.Range{{First: 2, Last: 3}, {First: 5, Last: 6}}
 			digests := []chain.Hash{digestOf(batches[2:4]...), digestOf(batches[5:7]...)}

@@ -8,7 +8,7 @@ const (
 	KindAbout
 )
 
-// AskAbout is answered by About. Any identity of the cluster may ask. Release e74b3cf8 refuses it as invalid.
+// AskAbout is answered by About. Any identity of the cluster may ask.
 type AskAbout struct{ empty }
 
 func (*AskAbout) Kind() Kind { return KindAskAbout }

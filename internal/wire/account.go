@@ -14,7 +14,7 @@ const (
 	KindAccount
 )
 
-// AskAccount is answered by Account. Any identity of the cluster may ask. Releases up to 93b3c97c refuse it as invalid.
+// AskAccount is answered by Account. Any identity of the cluster may ask.
 type AskAccount struct {
 	// TryDisk has the server make a small synced write soon, which a later Account shows.
 	TryDisk bool

@@ -306,9 +306,3 @@ func (c *Client) Close() {
 	c.closed = true
 	c.dropIdle()
 }
-
-// IsUnknownQuestion reports whether a server has answered as an earlier release does, which does not know the question.
-func IsUnknownQuestion(err error) bool {
-	refusal, isRefusal := errors.AsType[*Error](err)
-	return isRefusal && refusal.Code == CodeInvalid
-}

@@ -11,7 +11,7 @@ import (
 // Agreement (R9).
 const (
 	KindListen Kind = iota + 88
-	KindEchoes
+	_               // is not to be used again
 	KindAskEchoes
 	KindStandings
 	KindAskVoting
@@ -19,9 +19,9 @@ const (
 	KindDetour
 )
 
-// Listen turns a server's connection to a peer into an echo link, on which that peer sends only Echoes.
+// Listen turns a server's connection to a peer into an echo link, on which that peer sends only Runs.
 // The listener sends it again every second or so, with the same key and a new nonce. The peer
-// answers each with Echoes, even if it has none, so that a dead link shows.
+// answers each with Runs, even if it has no echoes, so that a dead link shows.
 type Listen struct {
 	Key   agree.Key
 	Nonce agree.Nonce
@@ -45,30 +45,6 @@ const (
 	MaxEchoesFrame = 1 + len(agree.Nonce{}) + 2 + 4 + 2 + MaxEchoes*(maxRangeSize+agree.EchoSize)
 	maxRangeSize   = 5 + 2
 )
-
-// Echoes is all that is said on an echo link of Revision1. It has no runs.
-type Echoes agree.Frame
-
-func (*Echoes) Kind() Kind { return KindEchoes }
-
-func (m *Echoes) Append(b []byte) []byte {
-	b = append(b, m.Nonce[:]...)
-	b = codec.U32(b, m.First)
-	b = appendStored(b, m.Stored)
-	return append(b, m.Echoes...)
-}
-
-// Read uses the memory of m.Stored again.
-func (m *Echoes) Read(r *codec.Reader) {
-	r.Fill(m.Nonce[:])
-	m.First = r.U32()
-	m.Stored = readStored(r, m.Stored[:0])
-	m.Runs = m.Runs[:0]
-	m.Echoes = r.Rest()
-	if len(m.Echoes)%agree.EchoSize != 0 || len(m.Echoes) > MaxEchoes*agree.EchoSize {
-		r.Fail()
-	}
-}
 
 // appendStored writes the numbers of stored records as ranges, since most are consecutive.
 func appendStored(b []byte, numbers []uint32) []byte {
@@ -172,7 +148,7 @@ func (*Detour) Kind() Kind               { return KindDetour }
 func (m *Detour) Append(b []byte) []byte { return append(b, m.Server) }
 func (m *Detour) Read(r *codec.Reader)   { m.Server = r.U8(disperse.Servers - 1) }
 
-// AskVoting is answered by Voting. A server of a release without agreement refuses it as invalid.
+// AskVoting is answered by Voting.
 type AskVoting struct{ empty }
 
 func (*AskVoting) Kind() Kind { return KindAskVoting }

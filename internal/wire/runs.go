@@ -9,7 +9,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 )
 
-// Rolls and runs of echoes (R46), from Revision2 on.
+// Rolls and runs of echoes (R46).
 const (
 	KindRoll Kind = iota + 140
 	KindRuns
@@ -54,7 +54,8 @@ func (m *Roll) Read(r *codec.Reader) {
 	}
 }
 
-// Runs takes the place of Echoes, and may have runs too. A nonce of zero stands for the last one on the link.
+// Runs is all that is said on an echo link: echoes, alone or in runs, and the numbers of stored records.
+// A nonce of zero stands for the last one on the link.
 type Runs agree.Frame
 
 // The bits of its first byte say which parts it has.
@@ -141,14 +142,11 @@ func refuseEmptyPart(r *codec.Reader, isEmpty bool) {
 	}
 }
 
-// ReceiveEchoes takes the next frame of an echo link, in either form. It has to be given the same m each time.
+// ReceiveEchoes takes the next frame of an echo link. It has to be given the same m each time.
 func (c *Conn) ReceiveEchoes(m *agree.Frame) error {
 	frame, err := c.Receive()
 	if err != nil {
 		return err
 	}
-	if frame.Kind == KindRuns {
-		return frame.Decode((*Runs)(m))
-	}
-	return frame.Decode((*Echoes)(m))
+	return frame.Decode((*Runs)(m))
 }

@@ -62,9 +62,6 @@ func ListSealedHolds(ctx context.Context, c Asker, server int, known expiry.Seal
 		}
 		return hold.Verify(c.Cluster())
 	})
-	if IsUnknownQuestion(err) {
-		return nil, nil // an earlier release has none
-	}
 	if err != nil {
 		return nil, err
 	}

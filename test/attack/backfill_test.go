@@ -8,7 +8,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/offers"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
-	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -46,7 +45,7 @@ func TestAnOfferBehindBackfillGetsNoReceiptAgainstAVote(t *testing.T) {
 		own := h.batch(perBatch, chain.More)
 		h.push(t, servers(first), own)
 
-		s.amend(t, everyone, (*trust.Cluster).SwitchToAgreement)
+		s.switchToAgreement()
 		s.tellPeers(accomplices, "", agreesOnlyFor(servers(storer)))
 		stolen := []*part{f.thief.begin(), f.thief.batch(perBatch, chain.More)}
 		f.thief.push(t, laggards.With(voter), stolen...)

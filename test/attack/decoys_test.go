@@ -3,19 +3,16 @@ package attack
 import (
 	"bytes"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
-	"github.com/shardwitness/shardwitness/internal/wire"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
-// A thief uses repair, new disks and the peer check against what was saved before the theft.
+// A thief uses repair and new disks against what was saved before the theft.
 // Where he uses theft.add, he is even given the ticket keys that the host has erased.
 
 // decoys returns a chain of rivals of some saved batches of epoch 1, with sequence numbers
@@ -169,9 +166,9 @@ func testAThiefCannotStripTheSignatureOfWhatIsSavedAfterTheTheft(t *testing.T, r
 	}
 }
 
-// Two servers lie, and a third has a new disk. Its peer check must find the saved batch, even
-// if repair has put a badly signed rival beside that at every holder (R16).
-func TestARepairedDecoyDoesNotBlindThePeerCheck(t *testing.T) {
+// Two servers lie, and a third has a new disk. It must sign for no rival of the saved batch, even
+// if repair has put a badly signed one beside that at every holder (R9).
+func TestARepairedDecoyEarnsNoRivalAReceipt(t *testing.T) {
 	t.Parallel()
 	liars, missed, wiped := servers(0, 1), servers(8, 9), 2
 	s := unmarked.ownSite(t, liars)
@@ -204,6 +201,7 @@ func TestARepairedDecoyDoesNotBlindThePeerCheck(t *testing.T) {
 	}))
 
 	isHeld.Store(true)
+	s.switchToAgreement()
 	s.wipe(t, wiped)
 	b := *saved.batch
 	b.MaxTime++
@@ -214,75 +212,4 @@ func TestARepairedDecoyDoesNotBlindThePeerCheck(t *testing.T) {
 	if f.thief.offer(t); rival.acked != 0 {
 		t.Errorf("server %d gave a receipt for a rival of a saved batch that seven honest peers hold", wiped)
 	}
-}
-
-// Six honest peers answer each peer check, one of them a tenth of a second after the others. Three
-// liars answer one question at once, and stall the next. That must not hold up the receipts (R16, R17).
-func TestThreeLiarsCannotStallPeerChecks(t *testing.T) {
-	s := unmarked.stoppedSite(t, accomplices)
-	// Server 9 will not be able to settle this host, so its checkpoint needs a peer check.
-	// So does that of every host of a fleet, until a returning server has caught up with it.
-	h := s.host("checked")
-	checkpoint := h.begin()
-	first, second := h.batch(1, chain.More), h.batch(1, chain.More)
-	s.put(t, everyone, checkpoint)
-	s.put(t, servers(3, 4), first)
-	s.put(t, servers(5, 6), second)
-
-	s.tellPeers(servers(3), anyHost, &hostile.Story{Honest: true, Delay: 100 * time.Millisecond})
-	for i := range accomplices.All() {
-		var questions atomic.Int64
-		s.tellPeers(servers(i), anyHost, &hostile.Story{Manner: func(q wire.Kind) hostile.Manner {
-			if q == wire.KindAskRivals && questions.Add(1)%2 == 0 {
-				return hostile.Silent
-			}
-			return hostile.Prompt
-		}})
-	}
-	s.start(t, everyone)
-	s.waitReady(t, everyone)
-
-	h.to = servers(9)
-	var longest time.Duration
-	for range 4 {
-		h.parts, h.sent = h.parts[:1], 0
-		began := time.Now()
-		h.save(t)
-		t.Logf("a receipt after %v", time.Since(began))
-		longest = max(longest, time.Since(began))
-	}
-	if longest > 8*time.Second {
-		t.Errorf("a receipt took %v", longest)
-	}
-}
-
-// An objection needs no proof. Three liars make one to every bid, and before the last honest peer
-// has answered. They must not keep a host from its receipt (R16).
-func TestThreeLiarsHaveNoVetoInAPeerCheck(t *testing.T) {
-	s := unmarked.stoppedSite(t, accomplices)
-	// Server 9 will not be able to settle this host, so its checkpoint needs a peer check.
-	h := s.host("objected")
-	checkpoint := h.begin()
-	first, second := h.batch(1, chain.More), h.batch(1, chain.More)
-	s.put(t, everyone, checkpoint)
-	s.put(t, servers(3, 4), first)
-	s.put(t, servers(5, 6), second)
-
-	var objections atomic.Int64
-	s.tellPeers(servers(3), anyHost, &hostile.Story{Honest: true, Delay: 300 * time.Millisecond})
-	s.tellPeers(accomplices, anyHost, &hostile.Story{Instead: func(_ int, question wire.Message) (answer []wire.Message) {
-		if q, isPeerCheck := question.(*wire.AskRivals); isPeerCheck {
-			for i := range q.Bids {
-				answer = append(answer, &wire.Objection{Bid: i})
-				objections.Add(1)
-			}
-		}
-		return answer
-	}})
-	s.start(t, everyone)
-	s.waitReady(t, everyone)
-
-	h.to, h.parts = servers(9), h.parts[:1]
-	h.save(t)
-	eventually(t, "the liars have objected", func() bool { return objections.Load() >= disperse.Liars })
 }

@@ -71,7 +71,7 @@ func (f *theft) unsigned(t *testing.T, to disperse.Set, epochs, n int, change fu
 	var taken []*part
 	for range epochs {
 		f.queueUnsignedEpoch(t, n, change)
-		if f.site.Cluster.Agreement {
+		if f.site.MarksEpochs() {
 			f.thief.save(t) // with agreement it takes seven to store anything, and he gives them to all
 			continue
 		}

@@ -84,7 +84,7 @@ func (h *host) link() trust.Key { return h.Enrollment.Link }
 
 func (h *host) begin() *part {
 	h.Now += 1000
-	isMarked := h.World.Cluster.Agreement != h.flipsMarks
+	isMarked := h.World.MarksEpochs() != h.flipsMarks
 	h.parts = append(h.parts, &part{checkpoint: h.BeginWithMark(isMarked)})
 	return h.parts[len(h.parts)-1]
 }

@@ -2,7 +2,6 @@ package attack
 
 import (
 	"bytes"
-	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
-	"github.com/shardwitness/shardwitness/internal/wire"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -276,73 +274,12 @@ func (h *host) leaveUnsignedBatch(t *testing.T, server int) (wasTaken bool) {
 	ratchet := ticketKey.Ratchet(junk.Index)
 	junk.Tickets[server] = junk.Ticket(&ratchet)
 	planted := &part{checkpoint: old.checkpoint, batch: &junk}
-	if !h.site.Cluster.Agreement {
+	if !h.site.MarksEpochs() {
 		h.site.takenBeforeTheUpgrade(t, servers(server), planted)
 		return h.site.has(t, server, planted)
 	}
 	check(t, h.offerTo(t, server, []*part{planted}, new(sync.Mutex)))
 	return planted.acked != 0
-}
-
-// Three liars answer no peer check. A bid that one honest peer objects to then has
-// neither six answers for it nor four against. It must not hold up the bids of other hosts (R26).
-func TestAnUndecidedBidHoldsUpNoOther(t *testing.T) {
-	const returning = 9
-	s := unmarked.ownSite(t, accomplices)
-	s.stop(servers(returning))
-	var hosts []*host
-	for i := range 5 {
-		h := s.host(fmt.Sprint("undecided-", i))
-		s.holdRepair(everyone&^accomplices, h.name()).Store(true)
-		h.to = everyone &^ servers(returning)
-		h.epoch(t, 2, chain.More)
-		h.save(t)
-		hosts = append(hosts, h)
-	}
-	honest, stolen := hosts[0], hosts[1:]
-	var bids [][]*part
-	for _, h := range stolen {
-		h.to = servers(3)
-		f := &theft{s, h.clone(t), h}
-		junk := *h.batch(perBatch, chain.More).batch
-		own := h.parts[len(h.parts)-1]
-		h.parts = h.parts[:h.sent]
-		junk.MaxTime++
-		junk.Fingerprint, junk.Signature = junk.Sum(), trust.Signature{}
-		f.add(&junk)
-		h.offer(t)
-		h.to = everyone &^ servers(returning)
-		h.batch(perBatch, chain.Turn)
-		h.begin()
-		h.offer(t) // so that the position lies inside the frontier
-		bids = append(bids, []*part{own})
-	}
-	silence := &hostile.Story{Manner: func(q wire.Kind) hostile.Manner {
-		if q == wire.KindAskRivals || q == wire.KindFetch {
-			return hostile.HangUp
-		}
-		return hostile.Prompt
-	}}
-	s.tellPeers(accomplices, anyHost, silence)
-	s.start(t, servers(returning))
-	eventually(t, "the server is past starting", func() bool { return s.nodes[returning].Status().State != chain.Starting })
-	for i, h := range stolen {
-		go h.offerTo(t, returning, bids[i], new(sync.Mutex))
-		time.Sleep(500 * time.Millisecond)
-	}
-
-	resent := &part{checkpoint: honest.at(1, 1).checkpoint, batch: honest.at(1, 1).batch}
-	done := make(chan error, 1)
-	go func() { done <- honest.offerTo(t, returning, []*part{resent}, new(sync.Mutex)) }()
-	select {
-	case err := <-done:
-		check(t, err)
-		if resent.acked == 0 {
-			t.Errorf("the honest host is refused: %v", resent.refusals)
-		}
-	case <-time.After(40 * time.Second):
-		t.Error("after 40 s the honest host has no receipt from a server that it needs")
-	}
 }
 
 // The thief fakes a crash before a saved batch. The servers that have missed that batch then hold one
@@ -371,6 +308,7 @@ func testNoNewDiskGivesAThiefHisSeventhReceipt(t *testing.T, r rules) {
 	lie := f.serving(rival, own)
 	lie.Epoch = inEpoch(1, func(e *hostile.Epoch) { e.Drop(chain.Only(saved.batch.Index)) }).Epoch
 	s.tellPeers(accomplices, anyHost, lie)
+	s.switchToAgreement()
 	f.thief.to = honest
 	f.thief.offer(t)
 	t.Logf("servers %010b have signed for the thief's checkpoint", rival.acked)
@@ -398,14 +336,13 @@ func testNoNewDiskGivesAThiefHisSeventhReceipt(t *testing.T, r rules) {
 
 // A server signs for a batch that nobody else has yet, and gets a new disk. Its peers' first lists show
 // nothing of that batch. Six more then sign in good time, so the batch is saved, and the host is stolen.
-// The thief fakes a crash before the batch, and asks the new disk for a receipt. Two servers lie by then,
+// The thief fakes a crash before the batch, and after the switch asks the new disk for a receipt. Two servers lie by then,
 // and a third only after the new disk has the batch: there are never more than three faults (R16, R36).
 func TestAServerOnProbationGivesAThiefNoSeventhReceipt(t *testing.T) {
 	const replaced = 3
 	earlyLiars := servers(0, 1)
 	s := unmarked.ownSite(t, accomplices)
 	h := s.host("probation")
-	s.vouch(everyone, h.name()) // so each signs for what it alone has, as earlier releases do (R37)
 	isHeld := s.holdRepair(everyone, h.name())
 	h.epoch(t, 1, chain.More)
 	h.save(t)
@@ -429,15 +366,18 @@ func TestAServerOnProbationGivesAThiefNoSeventhReceipt(t *testing.T) {
 	f.thief.Tip.Batch, f.thief.Tip.NextSeq = h.at(1, 1).hash(), saved.batch.FirstSeq
 	rival := f.thief.begin()
 	s.tellPeers(earlyLiars, anyHost, inEpoch(1, func(e *hostile.Epoch) { e.Drop(chain.Only(saved.batch.Index)) }))
-	f.thief.to = laggards.With(replaced)
+	f.thief.to = laggards
 	f.thief.offer(t)
 	if rival.acked&laggards != laggards {
 		t.Fatalf("of the servers that have missed the batch, only %010b have signed for the thief's checkpoint", rival.acked)
 	}
 	f.thief.forgeReceipts(rival, rival.receipts, accomplices, time.Now().UnixMicro())
 	own := f.thief.batch(perBatch, chain.More)
-	f.thief.to = laggards
 	f.thief.offer(t)
+
+	s.switchToAgreement()
+	s.vouch(earlyLiars, h.name())
+	check(t, f.thief.offerTo(t, replaced, []*part{rival}, new(sync.Mutex)))
 	isHeld.Store(false)
 	eventually(t, "the new disk has the batch", func() bool { return s.has(t, replaced, saved) })
 	refusedByHolders(t, rival)

@@ -226,6 +226,7 @@ func testForgetfulServerRefusesRivals(t *testing.T, r rules) {
 			forgotten := h.batch(perBatch, chain.More)
 			h.save(t)
 
+			s.isBeforeTheSwitch.Store(false) // the thief may still leave the mark out
 			s.stop(forgetful)
 			check(t, os.RemoveAll(s.data(index)))
 			if loss == "rolled back" {

@@ -57,6 +57,8 @@ type site struct {
 	mu      sync.Mutex
 	stories map[audience]*hostile.Story
 	vouched sync.Map // of each host's name, the disperse.Set that vouches for it
+
+	isBeforeTheSwitch atomic.Bool
 }
 
 type node struct {
@@ -94,7 +96,8 @@ func TestMain(m *testing.M) {
 }
 
 // The rules of a site are those of marked epochs, as in a new cluster, or those from before agreement (R37).
-// Only there can a thief put rivals on honest servers.
+// No server keeps the old rules any more. So there all fronts vouch for everything until the switch, which has a
+// server store what it alone is offered. That is how a test leaves the rivals that an old store may have.
 type rules bool
 
 const (
@@ -161,8 +164,10 @@ func layOut(t *testing.T, r rules, ring disperse.Set) *site {
 	}
 	dir, err := os.MkdirTemp("", "attack")
 	check(t, err)
-	s := &site{World: fixture.NewWith(bool(r), addresses...), dir: dir, file: filepath.Join(dir, "cluster.json"),
+	s := &site{World: fixture.New(addresses...), dir: dir, file: filepath.Join(dir, "cluster.json"),
 		idle: make(chan *investigator, cap(subtests)), stories: map[audience]*hostile.Story{}, probation: time.Nanosecond}
+	s.HasOldHosts = r == unmarked
+	s.isBeforeTheSwitch.Store(r == unmarked)
 	s.office = machine.Real{}
 	s.listen = func(address string) (net.Listener, error) { return net.Listen("tcp", address) }
 	for i := range s.machines {
@@ -196,7 +201,7 @@ func (s *site) start(t *testing.T, which disperse.Set) {
 		front := hostile.NewFrontOn(s.machines[i], real, s.Servers[i], &s.ring, func(c *wire.Caller, host string) *hostile.Story { return s.story(i, c, host) })
 		front.Vouches = func(host string) bool {
 			by, _ := s.vouched.LoadOrStore(host, disperse.Set(0))
-			return by.(disperse.Set).Has(i)
+			return by.(disperse.Set).Has(i) || s.isBeforeTheSwitch.Load()
 		}
 		ctx, cancel := context.WithCancel(context.Background())
 		done := make(chan error)
@@ -260,6 +265,12 @@ func (s *site) set(liars disperse.Set, a audience, story *hostile.Story) {
 // vouch has servers tell their peers that they have stored whatever of a host's they are asked about. If all do, a
 // server stores what it alone is offered. Three liars can bring that about too, once three more have voted.
 func (s *site) vouch(which disperse.Set, host string) { s.vouched.Store(host, which) }
+
+// switchToAgreement ends the old rules: hosts mark their next epochs, and honest servers tell their peers the truth.
+func (s *site) switchToAgreement() {
+	s.HasOldHosts = false
+	s.isBeforeTheSwitch.Store(false)
+}
 
 // noRepair keeps a host's batches on the servers that first took them, as the
 // network can for as long as it likes.

@@ -1,10 +1,13 @@
 package attack
 
 import (
+	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
@@ -31,7 +34,7 @@ func TestAnOldRivalIsNotTakenForAgreed(t *testing.T) {
 		}
 		before := rebuildWithAHolderAway()
 
-		s.amend(t, everyone, (*trust.Cluster).SwitchToAgreement)
+		s.switchToAgreement()
 		after := rebuildWithAHolderAway()
 		if slices.ContainsFunc(after.valid, isThiefs) || after.String() != before.String() {
 			t.Errorf("before the switch the rebuild gave %v, and now it gives %v", before, after)
@@ -59,7 +62,7 @@ func TestAnOldRivalGetsNoNewReceipt(t *testing.T) {
 		h.batch(perBatch, chain.More)
 		h.save(t)
 
-		s.amend(t, everyone, (*trust.Cluster).SwitchToAgreement)
+		s.switchToAgreement()
 		s.tellPeers(liars, "", agreesToAll)
 		s.wipe(t, replaced)
 		for range 5 {
@@ -71,40 +74,40 @@ func TestAnOldRivalGetsNoNewReceipt(t *testing.T) {
 	})
 }
 
-// A rebuild takes a marked record that opens for agreed. So a server that has not heard of the switch must store
-// none: neither before the authority has signed it, nor while the file has reached only other servers.
-func TestAServerWithoutAgreementStoresNoMarkedRecord(t *testing.T) {
-	onSimulatedTime(t, unmarked, 0, func(t *testing.T, s *site) {
-		s.startAll(t)
-		h := s.host("early")
-		h.flipsMarks = true
-		checkpoint, batch := h.begin(), h.batch(perBatch, chain.More)
-		h.push(t, laggards, checkpoint, batch)
-		if stored := s.holdersOf(t, everyone, checkpoint) | s.holdersOf(t, everyone, batch); stored != 0 {
-			t.Fatalf("before the switch, servers %010b have stored a marked record that only three were offered", stored)
-		}
+// undoTheSwitch gives a site whose servers have yet to start the cluster file of a release without agreement.
+func (s *site) undoTheSwitch(t *testing.T) {
+	s.Cluster.Agreement = false
+	check(t, s.Cluster.Sign(s.Authority))
+	check(t, os.WriteFile(s.file, s.Cluster.Marshal(), 0o600))
+	check(t, durable.WriteFile(s.office.Disk(), s.file, s.Cluster.Marshal()))
+}
 
-		s.stop(laggards)
-		old := s.Cluster
-		s.amend(t, everyone&^laggards, (*trust.Cluster).SwitchToAgreement)
-		s.stop(everyone)
-		s.Cluster = old
-		s.start(t, laggards)
-		h.push(t, laggards, checkpoint, batch)
-		if stored := s.holdersOf(t, laggards, checkpoint) | s.holdersOf(t, laggards, batch); stored != 0 {
-			t.Errorf("servers %010b have missed the switch, and have stored a marked record that only three were offered", stored)
+func TestAServerTakesNoWriteBeforeTheSwitchAndSaysWhatToDo(t *testing.T) {
+	onSimulatedTime(t, marked, 0, func(t *testing.T, s *site) {
+		s.undoTheSwitch(t)
+		s.startAll(t)
+		for _, isMarked := range []bool{false, true} {
+			h := s.host("early")
+			h.flipsMarks = isMarked
+			checkpoint, batch := h.begin(), h.batch(perBatch, chain.More)
+			h.push(t, everyone, checkpoint, batch)
+			stored := s.holdersOf(t, everyone, checkpoint) | s.holdersOf(t, everyone, batch)
+			if stored != 0 || checkpoint.acked|batch.acked != 0 || !strings.Contains(checkpoint.lastReason, "switch-to-agreement") {
+				t.Errorf("marked: %v. Servers %010b have stored something, or the refusal is %q", isMarked, stored, checkpoint.lastReason)
+			}
 		}
 	})
 }
 
-// P1. A running emitter is told of the switch by the servers, marks its next epoch, and loses nothing on the way.
+// P1. A running emitter is told of the switch by the servers, and loses nothing that it has accepted before.
 func TestAHostWritesThroughTheSwitch(t *testing.T) {
-	onSimulatedTime(t, unmarked, 0, func(t *testing.T, s *site) {
+	onSimulatedTime(t, marked, 0, func(t *testing.T, s *site) {
+		s.undoTheSwitch(t)
 		s.startAll(t)
 		dir, _ := s.enroll(t, "running")
 		w := s.writer(t, dir)
-		w.save(t, 1, 5)
-		w.write(t, 6, 10)
+		w.write(t, 1, 10)
+		time.Sleep(time.Minute)
 		s.amend(t, servers(0), (*trust.Cluster).SwitchToAgreement)
 		for first := uint64(11); first < 60; first += 5 {
 			w.save(t, first, first+4)
@@ -113,9 +116,10 @@ func TestAHostWritesThroughTheSwitch(t *testing.T) {
 		check(t, w.close(patient(t)))
 
 		s.investigator(t).rebuild(t, hostIn(dir)).is(t, "intact; valid 1-60")
-		epochs := s.checkpoints(t, 0, chain.Stream{Host: w.host.Name(), Life: 1})
-		if first, last := epochs[0], epochs[len(epochs)-1]; first.Marked || !last.Marked {
-			t.Errorf("the first epoch is marked: %v; the last is: %v", first.Marked, last.Marked)
+		for _, c := range s.checkpoints(t, 0, chain.Stream{Host: w.host.Name(), Life: 1}) {
+			if !c.Marked {
+				t.Errorf("epoch %d is unmarked", c.Epoch)
+			}
 		}
 	})
 }
@@ -127,9 +131,7 @@ func TestAMarkedRivalDoesNotDisplaceAnUnmarkedPast(t *testing.T) {
 		s.startAll(t)
 		s.tellPeers(accomplices, "", agreesToAll)
 		for epochsAhead, f := range []*theft{newTheft(t, s, "next", 0), newTheft(t, s, "far", 0)} {
-			if !s.Cluster.Agreement {
-				s.amend(t, everyone, (*trust.Cluster).SwitchToAgreement)
-			}
+			s.switchToAgreement()
 			f.thief.Tree.EraseThrough(2 + 5*uint32(epochsAhead))
 			f.thief.Tip.Batch, f.thief.Tip.NextSeq = f.victim.at(2, 1).hash(), 26
 			stolen := []*part{f.thief.begin(), f.thief.batch(perBatch, chain.More)}

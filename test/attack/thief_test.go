@@ -157,7 +157,7 @@ func testThiefCannotUnsayThePast(t *testing.T, r rules) {
 // no honest server has taken his, so they do not even open.
 func (f *theft) inserted(t *testing.T, o *outcome, valid, reused string) {
 	t.Helper()
-	if f.site.Cluster.Agreement {
+	if f.site.MarksEpochs() {
 		o.is(t, untouched)
 		return
 	}

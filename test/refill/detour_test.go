@@ -26,7 +26,7 @@ func TestOneCutLinkAndThreeServersDownDoNotStopWrites(t *testing.T) {
 		"the two small sites":            {second, third, servers(0, 1, 2)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			onSite(t, true, func(t *testing.T, s *site) {
+			onSite(t, func(t *testing.T, s *site) {
 				h, checkpoint := s.begin("web-1")
 				up := everyone &^ c.down
 				s.stop(c.down)
@@ -55,7 +55,7 @@ func TestOneCutLinkAndThreeServersDownDoNotStopWrites(t *testing.T) {
 
 // P5. Two of the third site's servers take each call, and pass nothing on. One more server is down.
 func TestLiarsInTheThirdSiteCannotBlockADetour(t *testing.T) {
-	onSite(t, true, func(t *testing.T, s *site) {
+	onSite(t, func(t *testing.T, s *site) {
 		liars := servers(7, 8)
 		h, checkpoint := s.begin("web-1")
 		s.takeOver(liars)

@@ -14,7 +14,7 @@ import (
 
 // An outage has left more votes than one part of a list has.
 func TestARefillCopiesAllOfALongListOfVotes(t *testing.T) {
-	onSite(t, true, func(t *testing.T, s *site) {
+	onSite(t, func(t *testing.T, s *site) {
 		const hosts, batchesOfHost = 12, 200
 		for i := range hosts {
 			h, checkpoint := s.begin(fmt.Sprint("web-", i))
@@ -34,7 +34,7 @@ func TestARefillCopiesAllOfALongListOfVotes(t *testing.T) {
 
 // The lists of votes of all four holders are held up. Their stretches, which show nothing, must not count meanwhile.
 func TestAPeerIsNotHeardUntilItsVotesAre(t *testing.T) {
-	onSite(t, true, func(t *testing.T, s *site) {
+	onSite(t, func(t *testing.T, s *site) {
 		vote := s.leaveVotes("dead", servers(0, 1, 2, 3))
 		s.takeOver(servers(0, 1, 2, 3))
 		s.awaitWhole(everyone)
@@ -55,7 +55,7 @@ func TestAPeerIsNotHeardUntilItsVotesAre(t *testing.T) {
 func TestOnlyAnExplicitAnswerDeniesAVote(t *testing.T) {
 	for name, holdings := range map[string][]agree.Holding{"it cannot look": {agree.Unknown}, "it says nothing": {}} {
 		t.Run(name, func(t *testing.T) {
-			onSite(t, true, func(t *testing.T, s *site) {
+			onSite(t, func(t *testing.T, s *site) {
 				vote := s.leaveVotes("dead", servers(0, 1, 2, 3))
 				s.takeOver(servers(3))
 				s.tell(servers(3), &hostile.Story{Instead: func(_ int, question wire.Message) []wire.Message {

@@ -13,7 +13,7 @@ import (
 // R24. A site of three servers is cut off, and one of its hosts dies there. All heals. Later one other
 // server loses its disk. The nine must be settled while it is down, or the runbook cannot go on.
 func TestOneDeadHostAndOneDeadServerRaiseNoAlarm(t *testing.T) {
-	onSite(t, true, func(t *testing.T, s *site) {
+	onSite(t, func(t *testing.T, s *site) {
 		site := servers(0, 1, 2)
 		h, checkpoint := s.begin("dead")
 		s.deafen(site, everyone&^site)
@@ -41,11 +41,12 @@ func TestOneDeadHostAndOneDeadServerRaiseNoAlarm(t *testing.T) {
 func TestABatchOnThreeServersIsAtRiskWhileAFourthIsDown(t *testing.T) {
 	for name, holders := range map[string]disperse.Set{"never saved": servers(0, 1, 2), "saved": servers(0, 1, 2, 9)} {
 		t.Run(name, func(t *testing.T) {
-			onSite(t, false, func(t *testing.T, s *site) {
+			onSite(t, func(t *testing.T, s *site) {
+				s.HasOldHosts = true
 				h, checkpoint := s.begin("dead")
 				s.deafen(everyone, servers(9))
 				batch := h.Batch(chain.More, []byte("last words"))
-				s.offer(h, holders, checkpoint, batch)
+				s.plant(holders, checkpoint, batch)
 				if got := s.holders(h, batch); got != holders {
 					t.Fatalf("the batch is on the servers %010b, and not on %010b", got, holders)
 				}
@@ -69,7 +70,7 @@ func TestABatchOnThreeServersIsAtRiskWhileAFourthIsDown(t *testing.T) {
 // the four is replaced by the runbook. Three liars can sign at any later time, and the host cannot tell how late.
 // So a batch that four honest servers have signed for would have to stay on four.
 func TestAFrozenHostsReceiptsDoNotOutliveTheirDisks(t *testing.T) {
-	onSite(t, true, func(t *testing.T, s *site) {
+	onSite(t, func(t *testing.T, s *site) {
 		early, liars := servers(0, 1, 2, 3), servers(4, 5)
 		h, checkpoint := s.begin("frozen")
 		batch := h.Batch(chain.More, []byte("the break-in"))

@@ -20,7 +20,7 @@ func TestDisksThatAreReplacedInTurnLoseNothing(t *testing.T) {
 		"a list is held up": func(s *site) { s.tell(servers(1), silentAbout(wire.KindAskStretches)) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			onSite(t, true, func(t *testing.T, s *site) { replaceDisksInTurn(t, s, keepListFromServer0) })
+			onSite(t, func(t *testing.T, s *site) { replaceDisksInTurn(t, s, keepListFromServer0) })
 		})
 	}
 }
@@ -62,7 +62,7 @@ func replaceDisksInTurn(t *testing.T, s *site, keepListFromServer0 func(*site)) 
 
 // The waits are all that a probation takes in a small cluster, however many servers start together.
 func TestAProbationTakesLittleMoreThanItsWaits(t *testing.T) {
-	onSite(t, true, func(t *testing.T, s *site) {
+	onSite(t, func(t *testing.T, s *site) {
 		h := s.Enroll("web-1", 1)
 		s.save(h, everyone, h.Begin(), h.Batch(chain.More, []byte("saved")))
 		for _, some := range []disperse.Set{servers(0), servers(1, 2, 3), everyone} {

@@ -93,7 +93,7 @@ func (l *logBook) hasLine(words ...string) bool {
 }
 
 // onSite runs a test on ten servers whose first probation is over.
-func onSite(t *testing.T, hasAgreement bool, test func(*testing.T, *site)) {
+func onSite(t *testing.T, test func(*testing.T, *site)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s := &site{t: t, isCut: map[link]bool{}, conns: map[link][]net.Conn{}}
@@ -102,7 +102,7 @@ func onSite(t *testing.T, hasAgreement bool, test func(*testing.T, *site)) {
 			s.addresses = append(s.addresses, fmt.Sprintf("10.0.0.%d:7400", i+1))
 			s.nodes[i] = &node{Machine: s.network.NewMachine(), site: s, index: i}
 		}
-		s.World = fixture.NewWith(hasAgreement, s.addresses...)
+		s.World = fixture.New(s.addresses...)
 		t.Cleanup(func() {
 			s.stop(everyone)
 			time.Sleep(time.Minute) // for whatever is winding down

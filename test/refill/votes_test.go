@@ -19,7 +19,7 @@ var refilled = servers(9)
 
 // Two liars deny the vote. Server 9 had it too, and has voted for a rival since it lost its disk.
 func TestARefillCopiesAVoteThatFourPeersHaveEvenBesideARival(t *testing.T) {
-	onSite(t, true, func(t *testing.T, s *site) {
+	onSite(t, func(t *testing.T, s *site) {
 		h, checkpoint := s.begin("web-1")
 		thief := clone(h)
 		batch, rival := h.Batch(chain.More, []byte("own")), thief.Batch(chain.More, []byte("rival"))
@@ -43,7 +43,7 @@ func TestARefillCopiesAVoteThatFourPeersHaveEvenBesideARival(t *testing.T) {
 
 // Three liars list invented votes against an honest host without end, and each says that it has them all.
 func TestLiarsWhoInventVotesHoldUpNoProbationAndNoHost(t *testing.T) {
-	onSite(t, true, func(t *testing.T, s *site) {
+	onSite(t, func(t *testing.T, s *site) {
 		liars := servers(0, 1, 2)
 		h, checkpoint := s.begin("web-1")
 		invented := hostile.InventVotes(h.Stream())
@@ -71,7 +71,7 @@ func TestLiarsWhoInventVotesHoldUpNoProbationAndNoHost(t *testing.T) {
 
 // A dead host has left votes on two servers, and two others are down. The vote may have been agreed.
 func TestAVoteThatCannotBeDecidedUnsettlesOnlyItsLife(t *testing.T) {
-	onSite(t, true, func(t *testing.T, s *site) {
+	onSite(t, func(t *testing.T, s *site) {
 		away := servers(7, 8)
 		s.begin("alive")
 		vote := s.leaveVotes("dead", servers(0, 1))
@@ -122,7 +122,7 @@ func TestRecordsThatRepairCannotBringKeepTheirRivalsOut(t *testing.T) {
 		"more than a life has votes": {batches: agree.MaxOpenVotes + 20},
 	} {
 		t.Run(name, func(t *testing.T) {
-			onSite(t, true, func(t *testing.T, s *site) {
+			onSite(t, func(t *testing.T, s *site) {
 				other, othersCheckpoint := s.begin("other")
 				h := s.Enroll("stolen", 1)
 				first := beginWithoutKeyShareFor9(h)

@@ -64,21 +64,11 @@ func TestAnExhibitOfAnOldEntryGivesItsLineAndIsOpen(t *testing.T) {
 	})
 }
 
+// Each host writes one more entry. The unsaved epochs in the spools of e74b3cf8 are unmarked, and the next ones are marked (R37).
 func TestOldSpoolsAndAnOldAuthorityGoOn(t *testing.T) {
 	t.Parallel()
-	testGoingOn(t)
-}
-
-// The spools' unsaved epochs are unmarked, and the next ones are marked (R37).
-func TestOldSpoolsGoOnAfterTheSwitchToAgreement(t *testing.T) {
-	t.Parallel()
-	testGoingOn(t, "switch-to-agreement")
-}
-
-// testGoingOn has the authority sign the given orders, and each host then write one more entry.
-func testGoingOn(t *testing.T, orders ...string) {
 	forEachRelease(t, func(f fixture) {
-		c := f.cluster(orders...)
+		c := f.cluster("switch-to-agreement")
 		f.must(c.Enroll(f.Context(), "newcomer"))
 		f.must(c.Up(f.Context()))
 		for host, want := range map[string]struct {

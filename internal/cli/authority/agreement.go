@@ -13,14 +13,13 @@ func newSwitchCommand() *cobra.Command {
 		Use:   "switch-to-agreement",
 		Short: "Have the servers of an older cluster agree before they store",
 		Long: `Sign the cluster file from which on servers agree on a record before they store
-it. A thief who has copied a host can then no longer lose, replace or withhold
-what that host saves. Only a cluster from a release without agreement needs
-this, as the last step of its upgrade.
+it. Only a cluster from a release without agreement needs this. Until its
+servers have that file, they take no writes.
 
-Run it once every server, relay, host and investigator has this release.
-'shardwitness status' says when the servers do. Earlier releases cannot read the
-new file, so such a host saves nothing until it is upgraded, and keeps its
-entries as far as its buffer allows. The switch cannot be undone.`,
+Run it once no server, relay, host or investigator has such a release any more.
+That cannot read the new file, so such a host saves nothing until it is
+upgraded, and keeps its entries as far as its buffer allows. Then publish the
+file. The switch cannot be undone.`,
 		Example: "  shardwitness switch-to-agreement --authority /media/vault/authority",
 		Args:    cobra.NoArgs,
 	}
@@ -30,7 +29,7 @@ entries as far as its buffer allows. The switch cannot be undone.`,
 		if err != nil || current.Agreement {
 			return current, err
 		}
-		command.Say(cmd, "This CANNOT BE UNDONE. Every server, relay, host and investigator that lacks this release will stop working until it has it.")
+		command.Say(cmd, "This CANNOT BE UNDONE. Every server, relay, host and investigator of a release without agreement will stop working until it is upgraded.")
 		if err := confirmation.Ask(); err != nil {
 			return nil, err
 		}

@@ -94,7 +94,6 @@ type serverStatus struct {
 	OpenVotes      uint64       `json:"open_votes"`
 	RemoteFails    bool         `json:"remote_fails"`
 	Release        string       `json:"release,omitempty"`
-	EarlierRelease bool         `json:"earlier_release"`
 	Error          string       `json:"error,omitempty"`
 }
 
@@ -242,7 +241,7 @@ func summarize(known trust.Known, answers []answer, waited time.Duration) cluste
 			AtAllowance: a.HostsAtAllowance, HeldBack: a.HostsHeldBack, OnProbation: a.IsOnProbation,
 			ComparedAgo: max(a.ComparedAgo, 0).Round(time.Millisecond).Seconds(), Unheard: slices.Collect(a.Unheard.All()),
 			HoldsBackMost: holdsBackMost(&a.voting), HearsEchoes: slices.Collect(a.voting.Hears.All()),
-			OpenVotes: a.voting.OpenVotes, RemoteFails: a.voting.RemoteFails, EarlierRelease: a.isEarlierRelease,
+			OpenVotes: a.voting.OpenVotes, RemoteFails: a.voting.RemoteFails,
 			Release: a.about.Release, Writable: a.checkWritable() == nil, Detoured: slices.Collect(claims.Detoured.All()),
 			Lost: claims.Lost, FirstLost: command.Printable(claims.FirstLost), AwaitsFiles: claims.AwaitsFiles,
 			UncheckedFor: math.Ceil(claims.UncheckedFor.Seconds()), ErasedOnHold: claims.ErasedOnHold,
@@ -299,7 +298,7 @@ func (c clusterStatus) writeTable(w io.Writer) error {
 	fmt.Fprint(table, c.describeUnchecked())
 	fmt.Fprint(table, c.describeReleases())
 	if !c.Agreement {
-		fmt.Fprintf(table, "\n%s\n", c.describeSwitch())
+		fmt.Fprintf(table, "\n%s\n", switchIsDue)
 	}
 	return table.Flush()
 }

@@ -28,7 +28,7 @@ func ownAnswer(s *server.Server) answer {
 	return answer{Status: s.Status(), voting: s.Voting(), account: new(s.Account())}
 }
 
-// claims returns the server's account. For a release that gives none, it is what the status shows.
+// claims returns the server's account. For a survey that asks for none, it is what the status shows.
 func (a answer) claims() wire.Account {
 	if a.account != nil {
 		return *a.account
@@ -105,7 +105,10 @@ func (a answer) checkWritable() error {
 	if err := a.checkVotes(); err != nil {
 		return err
 	}
-	if a.voting.Waits && a.voting.Hears.Len() < peersNeeded {
+	if !a.voting.Waits {
+		return errors.New("it takes no writes until it has a cluster file with the switch to agreement")
+	}
+	if a.voting.Hears.Len() < peersNeeded {
 		return errors.New("it hears echoes from fewer than six peers")
 	}
 	return nil

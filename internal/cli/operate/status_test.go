@@ -27,10 +27,13 @@ func answersOf(states string) (answers []answer) {
 			'e': {Status: wire.Status{State: chain.Ready}, voting: wire.Voting{Waits: true, Hears: 0b11111}},
 			'h': {Status: wire.Status{State: chain.Ready}, voting: wire.Voting{LivesOffering: 6, LivesHeldBack: 4}},
 			'l': {Status: wire.Status{State: chain.Ready}, voting: wire.Voting{LivesOffering: 6, LivesHeldBack: 3}},
-			'o': {Status: wire.Status{State: chain.Ready}, isEarlierRelease: true},
+			'o': {Status: wire.Status{State: chain.Ready}}, // it does not know of the switch
 			'-': {err: errors.New("down")},
 			'd': {err: &wire.Error{Code: wire.CodeDenied, Text: "revoked"}},
 		}[state])
+		if voting := &answers[len(answers)-1].voting; !voting.Waits {
+			voting.Waits, voting.Hears = state != 'o', disperse.Everyone
+		}
 	}
 	return answers
 }
@@ -40,8 +43,8 @@ func TestMargins(t *testing.T) {
 	for states, want := range map[string]margin{
 		"rrrrrrrrrr": {3, 3}, "rrrrrrr---": {0, 0}, "rrrrrrrccc": {3, 0}, "rrrrrrsf-d": {-1, -1}, "rrrccccccc": {3, -4},
 		"rrrrrrrrub": {3, 1},
-		"wwwwwwwwww": {3, 3}, "wwwwwweeee": {-1, 3}, "llllllhhhh": {-1, 3}, "rrrrrooooo": {3, 3},
-		"wwwwwwwrro": {0, 3}, "wwwwwwoooo": {-1, 3}, "wwwrrrrrrr": {0, 3},
+		"wwwwwwwwww": {3, 3}, "wwwwwweeee": {-1, 3}, "llllllhhhh": {-1, 3}, "oooooooooo": {-7, 3},
+		"wwwwwwwooo": {0, 3}, "wwwwwwoooo": {-1, 3}, "wwwooooooo": {-4, 3},
 	} {
 		if got := summarize(trust.Known{Own: cluster}, answersOf(states), 0).Margin; got != want {
 			t.Errorf("%s: margin %+v, want %+v", states, got, want)
@@ -114,14 +117,8 @@ func TestTheTableSaysWhatIsLeftOfTheUpgrade(t *testing.T) {
 		}
 		return table.String()
 	}
-	for states, want := range map[string]string{
-		"rrorrrrrro": "First upgrade these servers: 2, 9.",
-		"rrrrrrrrr-": "First see that the servers which do not answer",
-		"rrrrrrrrrr": "run 'shardwitness switch-to-agreement'",
-	} {
-		if got := tableOf(false, states); !strings.Contains(got, "SWITCH TO AGREEMENT IS DUE") || !strings.Contains(got, want) {
-			t.Errorf("with the servers %s, the table is:\n%s", states, got)
-		}
+	if got := tableOf(false, "oooooooooo"); !strings.Contains(got, "take no writes") || !strings.Contains(got, "run 'shardwitness switch-to-agreement'") {
+		t.Errorf("before the switch, the table is:\n%s", got)
 	}
 	if got := tableOf(true, "wwwwwwwwwe"); strings.Contains(got, "IS DUE") || strings.Count(got, "hears the echoes of 5 peers") != 1 {
 		t.Errorf("after the switch, the table is:\n%s", got)

@@ -47,9 +47,8 @@ func serversThat(answers []answer, are func(answer) bool) (servers disperse.Set)
 
 // groupsOfVoters returns the sets of servers that can save one host's entries together.
 //
-// A host that knows of the switch to agreement is put off by the servers that do not, and one that does not
-// know of it counts no receipt of those that do (R30, R37). A server on another branch of the cluster file
-// may refuse a life that the rest admit. A file that was not shown may be of any branch.
+// A server on another branch of the cluster file may refuse a life that the rest admit. A file that was
+// not shown may be of any branch. A server that does not know of the switch to agreement takes no writes (R37).
 func groupsOfVoters(known trust.Known, answers []answer) (groups []disperse.Set) {
 	voters := serversThat(answers, func(a answer) bool { return a.checkVotes() == nil })
 	switched := serversThat(answers, func(a answer) bool { return a.voting.Waits })
@@ -57,21 +56,20 @@ func groupsOfVoters(known trust.Known, answers []answer) (groups []disperse.Set)
 		onBranch := serversThat(answers, func(a answer) bool {
 			return branch.Includes(a.ClusterDigest) || !known.Includes(a.ClusterDigest)
 		})
-		groups = append(groups, voters&onBranch&switched, voters&onBranch&^switched)
+		groups = append(groups, voters&onBranch&switched)
 	}
 	return groups
 }
 
 // links says who hears whom, and by which way.
 type links struct {
-	switched disperse.Set // the servers that wait for agreement
-	direct   [disperse.Servers]disperse.Set
+	direct [disperse.Servers]disperse.Set
 	// helpers has, for each peer that a server hears by a detour, those who can pass its calls on.
 	helpers [disperse.Servers][disperse.Servers]disperse.Set
 }
 
 func linksOf(cluster *trust.Cluster, answers []answer) *links {
-	l := &links{switched: serversThat(answers, func(a answer) bool { return a.voting.Waits })}
+	l := new(links)
 	for i, a := range answers {
 		l.direct[i] = a.voting.Hears.Without(i) &^ a.claims().Detoured
 	}
@@ -108,9 +106,6 @@ func (l *links) hearing(among disperse.Set, atLeast int, of, failed disperse.Set
 // signers returns the voters that give a receipt. One stores on six peers' echoes, or on the word of four
 // that are storing. It signs once it has stored, and has heard the same of six peers.
 func (l *links) signers(voters, failed disperse.Set) disperse.Set {
-	if voters&l.switched == 0 {
-		return voters // before the switch, a server needs no peer
-	}
 	storing := l.hearing(voters, peersNeeded, voters, failed)
 	for {
 		persuaded := l.hearing(voters&^storing, disperse.Needed, storing, failed)
@@ -121,11 +116,8 @@ func (l *links) signers(voters, failed disperse.Set) disperse.Set {
 	}
 }
 
-// notesOnWrites says what keeps a server from taking writes, or will once the cluster has agreement.
+// notesOnWrites says what keeps a server from taking writes.
 func (s serverStatus) notesOnWrites() (notes []string) {
-	if s.EarlierRelease {
-		return []string{"runs an earlier release, which has no agreement"}
-	}
 	if len(s.HearsEchoes) < peersNeeded {
 		notes = append(notes, fmt.Sprintf("hears the echoes of %d peers, and agreement takes %d", len(s.HearsEchoes), peersNeeded))
 	}
@@ -141,21 +133,6 @@ func (s serverStatus) notesOnWrites() (notes []string) {
 	return notes
 }
 
-// describeSwitch says what is left of the upgrade of a cluster that has no agreement.
-func (c clusterStatus) describeSwitch() string {
-	const risk = "THE SWITCH TO AGREEMENT IS DUE: until then a thief who has copied a running host can lose or replace what it saves."
-	var earlier []string
-	for _, s := range c.Servers {
-		if s.EarlierRelease {
-			earlier = append(earlier, fmt.Sprint(s.Index))
-		}
-	}
-	isUnreachable := func(s serverStatus) bool { return s.State == unreachable }
-	switch {
-	case len(earlier) > 0:
-		return fmt.Sprintf("%s\nFirst upgrade these servers: %s.", risk, strings.Join(earlier, ", "))
-	case slices.ContainsFunc(c.Servers, isUnreachable):
-		return risk + "\nFirst see that the servers which do not answer have this release."
-	}
-	return risk + "\nAll ten servers have this release. Once all relays, hosts and investigators do, run 'shardwitness switch-to-agreement' on the authority."
-}
+// switchIsDue says what is left of the upgrade of a cluster that has no agreement.
+const switchIsDue = "THE SWITCH TO AGREEMENT IS DUE: until then the servers take no writes, and hosts keep their entries as far as their buffers allow.\n" +
+	"Once all servers, relays, hosts and investigators are upgraded, run 'shardwitness switch-to-agreement' on the authority, and publish the cluster file."

@@ -31,11 +31,10 @@ type survey struct {
 // An answer is what one server claims, or why it said nothing.
 type answer struct {
 	wire.Status
-	voting           wire.Voting   // zero unless the survey asks for it, and the server has agreement
-	about            wire.About    // likewise
-	account          *wire.Account // nil unless the survey asks for it, and the server's release has one
-	isEarlierRelease bool
-	err              error
+	voting  wire.Voting   // zero unless the survey asks for it, and the server has agreement
+	about   wire.About    // likewise
+	account *wire.Account // nil unless the survey asks for it
+	err     error
 }
 
 func (s *survey) addFlags(cmd *cobra.Command, timeout time.Duration) {
@@ -130,22 +129,15 @@ func (s *survey) askServer(ctx context.Context, client *wire.Client, server int)
 	if err == nil {
 		err = client.AskOne(ctx, server, &wire.AskAbout{}, &a.about)
 	}
-	a.isEarlierRelease = isUnknownQuestion(err)
 	var account wire.Account
 	if err == nil {
 		err = client.AskOne(ctx, server, &wire.AskAccount{TryDisk: s.triesDisks}, &account)
 	}
-	if err == nil {
-		a.account = &account
-	} else if !isUnknownQuestion(err) {
+	if err != nil {
 		return answer{err: err}
 	}
+	a.account = &account
 	return a
-}
-
-func isUnknownQuestion(err error) bool {
-	refusal, isRefusal := errors.AsType[*wire.Error](err)
-	return isRefusal && refusal.Code == wire.CodeInvalid
 }
 
 // deniedByFour tells a bad identity from three liars that only say so.

@@ -36,6 +36,9 @@ func (e *Emitter) loadCluster() error {
 	for _, other := range known.Others {
 		e.warnOfOtherBranch(other)
 	}
+	if !known.Agreement() {
+		e.log.Warn("this cluster file is from before agreement, and nothing is saved until the servers have a later one: have the authority run 'shardwitness switch-to-agreement'")
+	}
 	return nil
 }
 

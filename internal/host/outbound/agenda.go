@@ -60,7 +60,6 @@ func (o *Outbox) reviewHosts(now time.Time) {
 		due = append(due, h)
 	}
 	for _, h := range due {
-		o.reviewProving(h, now)
 		o.feedMain(h, now)
 		o.reviewMargin(h, now)
 		o.hostsRestUntil = now.Add(hostsSpacing)
@@ -74,9 +73,9 @@ func (o *Outbox) reviewHosts(now time.Time) {
 // Reviewed says how long a Review has taken. Events then get at least as long before the next round of hosts.
 //
 // A round could otherwise outlast the time until its hosts are due again. Each single answer would then wait
-// for a whole round, and so come too late, and the hosts would challenge the servers for ever.
+// for a whole round.
 func (o *Outbox) Reviewed(began, ended time.Time) {
-	restUntil := ended.Add(min(ended.Sub(began), reviewProvingEvery))
+	restUntil := ended.Add(min(ended.Sub(began), longestHostsRest))
 	if restUntil.After(o.hostsRestUntil) {
 		o.hostsRestUntil = restUntil
 	}

@@ -89,7 +89,7 @@ func (o *Outbox) reviewTurn(now time.Time) {
 }
 
 // A standby is the direct route during a call. It has no place in the comparison of
-// the relays. It carries one offer, to show whether the servers are up, and challenges (R36).
+// the relays. It carries one offer, to show whether the servers are up.
 type standby struct {
 	route           *Route // nil if the direct route is not being tried
 	relaysHaveCome  bool   // since it was opened, a relay has brought receipts for the oldest item

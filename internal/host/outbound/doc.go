@@ -12,7 +12,6 @@
 //	NextRequests               offers.go   it goes by the main route, within a window
 //	                           hedge.go    and by the spare, if the main route is late (R32)
 //	Saved, Failed, Cut         answers.go  receipts are counted, and items are settled in order
-//	Saved, Held                unmarked.go in an unmarked epoch, old receipts need fresh words (R36)
 //	Denied, OverAllowance      answers.go  four servers stop a host, or slow it
 //	Held, Resent               margin.go   a saved item is kept until all ten have it (R31)
 //	RelaysListed, Ended        choice.go   routes are opened, swapped and given up

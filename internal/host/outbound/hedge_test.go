@@ -70,8 +70,6 @@ func (n *network) answerWhatIsDue() {
 	for _, p := range n.pending {
 		if n.now.Before(p.due) {
 			stillPending = append(stillPending, p)
-		} else if p.offer.Kind == Challenge {
-			n.vouch(p.route, p.offer)
 		} else {
 			n.save(p.route, p.offer)
 		}
@@ -92,9 +90,6 @@ func (n *network) exchange() {
 		n.review()
 		for _, request := range n.requests(route) {
 			it := request.Item
-			if request.Kind == Challenge {
-				it = n.box.Oldest(0)
-			}
 			if it == nil {
 				continue
 			}

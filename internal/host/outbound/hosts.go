@@ -19,7 +19,6 @@ type hostQueue struct {
 	settledBytes   int64 // likewise, in this run
 
 	erasedThrough uint32 // the host's disk has no checkpoint key of this epoch or an earlier one
-	resumedAfter  uint32 // the last epoch that an earlier run wrote
 	byBothBelow   uint64 // items with a lower serial go by both routes at once
 	pace          Pace
 	stopped       bool
@@ -29,7 +28,6 @@ type hostQueue struct {
 	lastWord      [disperse.Servers]int64     // the time that it signed in that word
 
 	alarms    alarms
-	proving   proving
 	headStart headStart
 	margin    margin
 
@@ -58,7 +56,6 @@ func (h *hostQueue) oldestWait(now time.Time) time.Duration {
 // and their keys are erased. What they left unsaved follows as Spooled.
 func (o *Outbox) Resumed(host int, lastEpoch uint32) {
 	o.hosts[host].erasedThrough = lastEpoch
-	o.hosts[host].resumedAfter = lastEpoch
 }
 
 // Spooled takes a host's next item, which is safe on the host's disk. The shares of a
@@ -178,7 +175,6 @@ func (o *Outbox) finish(it *Item) {
 		o.cached -= it.SharesSize()
 		it.shares = nil
 	}
-	it.proof = nil
 	it.finished = true
 }
 

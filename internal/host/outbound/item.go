@@ -54,10 +54,6 @@ type Item struct {
 
 	settledBefore int64 // the bytes that its host had settled when it was spooled
 
-	firstOfferedAt time.Time // in this run; zero until then
-	hasReceipts    bool      // it waits for words, and is not offered meanwhile (R36)
-	proof          *proof    // nil unless its receipts have not sufficed
-
 	keepsReceipts bool
 	receipts      []quorum.Receipt
 	savedAt       time.Time     // zero until it is saved
@@ -110,6 +106,6 @@ func (it *Item) isSaved() bool { return !it.savedAt.IsZero() }
 
 func (it *Item) wasCut() bool { return it.finished && !it.isSaved() }
 
-func (it *Item) needsReceipts() bool { return !it.finished && !it.hasReceipts }
+func (it *Item) needsReceipts() bool { return !it.finished }
 
 func isFinished(it *Item) bool { return it.finished }

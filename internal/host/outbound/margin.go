@@ -337,15 +337,11 @@ func (m *margin) firstOf(epoch uint32) int {
 
 func (m *margin) itemsOf(epoch uint32) []*Item { return m.kept[m.firstOf(epoch):m.firstOf(epoch+1)] }
 
-// Held takes the verified words with which a route answers a question or a challenge.
+// Held takes the verified words with which a route answers a question.
 func (o *Outbox) Held(r *Route, id uint64, words []chain.Word, now time.Time) {
 	q := o.answered(r, id, Question)
 	if q != nil {
 		o.takeWords(&o.hosts[q.Host], words, now)
-	}
-	c := o.answered(r, id, Challenge)
-	if c != nil {
-		o.takeFreshWords(c, words, now)
 	}
 }
 
@@ -527,3 +523,5 @@ func (o *Outbox) Closing(now time.Time) {
 
 // IsLevel reports whether an emitter that is closing has done what it can for the margin.
 func (o *Outbox) IsLevel() bool { return o.closing && o.unlevel == 0 }
+
+func byPosition(it *Item, p chain.Position) int { return it.Position().Compare(p) }

@@ -40,9 +40,6 @@ const (
 	crowdRelays = 5
 	crowdStep   = 10 * time.Millisecond
 	crowdQueue  = crowdHosts
-
-	slowServer = 0
-	wordCost   = 1 // in offers
 )
 
 func newCrowd(t *testing.T) *crowd {
@@ -101,7 +98,6 @@ func (c *crowd) send(host *rig) {
 		waiting := c.byRoute[route]
 		for _, request := range host.requests(route) {
 			next := crowdOffer{host: host, route: route, offer: request, since: host.now}
-			first := slices.IndexFunc(*waiting, func(o crowdOffer) bool { return o.route == route })
 			var queue time.Duration // as a relay sees it
 			if len(c.queue) > 0 {
 				queue = host.now.Sub(c.queue[0].since)
@@ -110,11 +106,7 @@ func (c *crowd) send(host *rig) {
 			case request.LongestQueue > 0 && queue > request.LongestQueue:
 				host.box.Declined(route, request.ID, queue, host.now)
 				host.review()
-			case request.Kind == Challenge && !request.Servers.Has(slowServer):
-				host.vouch(route, request)
-			case request.Kind == Challenge && first >= 0: // it goes ahead of its own host's offers
-				*waiting = slices.Insert(*waiting, first, next)
-			case request.Kind == Challenge || request.Kind == Offer:
+			case request.Kind == Offer:
 				*waiting = append(*waiting, next)
 			}
 		}
@@ -144,11 +136,6 @@ func (c *crowd) store(offers float64) {
 	for c.credit >= 1 && len(c.queue) > 0 {
 		next := c.queue[0]
 		c.queue = c.queue[1:]
-		if next.offer.Kind == Challenge {
-			c.credit -= wordCost
-			next.host.vouch(next.route, next.offer)
-			continue
-		}
 		c.credit--
 		c.stored++
 		if c.isStored[next.offer.Item] {

@@ -79,7 +79,6 @@ type rig struct {
 	made    int // items, from which their fingerprints are made
 	relays  []trust.Relay
 	opened  []*Route
-	signed  map[*Item]bool // by servers 0 to 6
 	settled []Settled
 	putOff  []PutOff
 }
@@ -94,7 +93,6 @@ type rigHost struct {
 // named r0, r1 and so on, in the order of preference. None is connected yet.
 func newRig(t *testing.T, hosts, relays int) *rig {
 	r := &rig{t: t, box: New(hosts, testCache, 1), now: time.Unix(1e9, 0), hosts: make([]rigHost, hosts)}
-	r.signed = map[*Item]bool{}
 	for host := range hosts {
 		r.box.Resumed(host, 1)
 		r.hosts[host].pace.AllowedRate = 1 << 20
@@ -104,13 +102,6 @@ func newRig(t *testing.T, hosts, relays int) *rig {
 	}
 	r.box.RelaysListed(r.relays, r.now)
 	r.review()
-	return r
-}
-
-// newUnmarkedRig is newRig for a cluster that has yet to be switched to agreement.
-func newUnmarkedRig(t *testing.T, hosts, relays int) *rig {
-	r := newRig(t, hosts, relays)
-	r.isUnmarked = true
 	return r
 }
 
@@ -195,49 +186,12 @@ func (r *rig) requests(route *Route) (all []Request) {
 func (r *rig) save(route *Route, offers ...Request) {
 	r.t.Helper()
 	for _, offer := range offers {
-		r.signed[offer.Item] = true
 		err := r.box.Saved(route, offer.ID, receiptsFor(offer.Item, firstSeven), r.now)
 		if err != nil {
 			r.t.Fatal(err)
 		}
 		r.review()
 	}
-}
-
-// wordFor returns the word with which a server answers a challenge, if it holds the epoch up to some item.
-func wordFor(challenge Request, last *Item) chain.Word {
-	word := chain.Word{Checkpoint: challenge.Checkpoint.Hash}
-	for server := range challenge.Servers.All() {
-		word.Server = uint8(server)
-	}
-	var spans []chain.Span
-	if last != nil {
-		spans = append(spans, chain.Span{Indexes: chain.Range{Last: last.Header.Index}})
-	}
-	word.SetHeldNow(challenge.Nonce, spans, func(index uint32) chain.Mark {
-		return challenge.Items[index-challenge.Items[0].Header.Index].Header.Mark()
-	})
-	return word
-}
-
-// vouch answers a challenge for one of servers 0 to 6, which hold all that they have signed for.
-// The others are silent.
-func (r *rig) vouch(route *Route, challenge Request) {
-	if challenge.Servers&firstSeven == 0 {
-		return
-	}
-	var last *Item
-	for _, it := range r.box.hosts[challenge.Host].unsettled {
-		if it.Checkpoint != challenge.Checkpoint {
-			continue
-		}
-		if !r.signed[it] {
-			break
-		}
-		last = it
-	}
-	r.box.Held(route, challenge.ID, []chain.Word{wordFor(challenge, last)}, r.now)
-	r.review()
 }
 
 // saveAll has the main route save whatever it is offered.

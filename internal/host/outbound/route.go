@@ -39,8 +39,6 @@ type Route struct {
 	offers    list.List // the open offers, oldest first
 	openBytes int64     // of those
 
-	openChallenges [disperse.Servers]int // of all hosts
-
 	// What is still to be written.
 	unwritten    []*request // all but resendings
 	resendings   [disperse.Servers]resendQueue
@@ -78,10 +76,9 @@ type Kind uint8
 
 // The kinds of request.
 const (
-	Offer     Kind = iota // seven receipts for an item
-	Question              // some servers' words on what they hold of an epoch
-	Resend                // one server's shares of some saved batches of an epoch
-	Challenge             // one server's word on what it holds of an epoch, for a nonce
+	Offer    Kind = iota // seven receipts for an item
+	Question             // some servers' words on what they hold of an epoch
+	Resend               // one server's shares of some saved batches of an epoch
 )
 
 // A request is a Request that has not been answered.
@@ -95,7 +92,6 @@ type request struct {
 	place       *list.Element // of an offer, in Route.offers
 	queued      int64         // of an offer: the bytes that its host had open on the route, with its own
 	queuedSince time.Time     // of an offer: when the route's oldest open one was made
-	inquiry     *inquiry      // of a challenge
 }
 
 func (q *request) isOpen() bool { return !q.isClosed && q.route.open != nil }
@@ -131,7 +127,6 @@ func (o *Outbox) openRequest(r *Route, what Request, size int64, now time.Time) 
 		q.queued = r.feeds[q.Host].openBytes
 		q.queuedSince = r.oldestOffer().since
 	}
-	r.countChallenge(q, 1)
 	if q.Kind == Resend {
 		queue := &r.resendings[q.Server]
 		queue.waiting = append(queue.waiting, q)
@@ -150,7 +145,6 @@ func (o *Outbox) closeRequest(q *request) {
 	r := q.route
 	delete(r.open, q.ID)
 	q.isClosed = true
-	r.countChallenge(q, -1)
 	if q.Kind == Offer {
 		r.offers.Remove(q.place)
 		r.openBytes -= q.size

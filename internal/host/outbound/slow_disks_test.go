@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 )
 
 // slowDisks are servers behind one link, which all routes share. An offer waits for the sync that is
@@ -38,7 +36,7 @@ func (d *slowDisks) carry(route *Route, request Request) {
 	if request.Kind == Offer {
 		due = d.began.Add(due.Sub(d.began).Truncate(d.sync) + 3*d.sync)
 	}
-	if request.Kind == Offer || request.Kind == Challenge {
+	if request.Kind == Offer {
 		d.pending = append(d.pending, pendingOffer{route, request, due})
 	}
 }
@@ -90,24 +88,19 @@ func TestAHostKeepsPaceAlthoughTheDisksAreSlow(t *testing.T) {
 	}
 }
 
-// The link carries a quarter of what the host writes. In an unmarked epoch its challenges must still come back
-// in time (R36). In a marked one the queue may be twice as long as the save of one batch alone.
+// The link carries a quarter of what the host writes. The queue may be twice as long as the save of one batch alone.
 func TestSlowDisksDoNotMakeAHostOverfillANarrowLink(t *testing.T) {
 	t.Parallel()
 	for _, sync := range []time.Duration{time.Second, 3 * time.Second, 10 * time.Second} {
 		alone := 2100*time.Millisecond + 3*sync
-		for isUnmarked, limit := range map[bool]time.Duration{true: quorum.FreshFor - challengeAgainAfter, false: 2 * alone} {
-			t.Run(fmt.Sprint(sync, " unmarked ", isUnmarked), func(t *testing.T) {
-				t.Parallel()
-				d := newSlowDisks(t, 0, sync, 20<<10)
-				d.isUnmarked = isUnmarked
-				d.hosts[0].checkpoint.Marked = !isUnmarked
-				d.box.main.feeds[0] = feed{}
-				d.write(10, 40<<10)
-				if d.longestQueue > limit {
-					t.Errorf("the link had a queue of %v", d.longestQueue)
-				}
-			})
-		}
+		t.Run(fmt.Sprint(sync), func(t *testing.T) {
+			t.Parallel()
+			d := newSlowDisks(t, 0, sync, 20<<10)
+			d.box.main.feeds[0] = feed{}
+			d.write(10, 40<<10)
+			if d.longestQueue > 2*alone {
+				t.Errorf("the link had a queue of %v", d.longestQueue)
+			}
+		})
 	}
 }

@@ -24,21 +24,14 @@ type slowUplink struct {
 }
 
 // withBacklogOnSlowUplink returns one whose host has yet to save so many batches of an earlier run.
-func withBacklogOnSlowUplink(t *testing.T, isMarked bool, bytesPerSecond int64, batches int) *slowUplink {
+func withBacklogOnSlowUplink(t *testing.T, bytesPerSecond int64, batches int) *slowUplink {
 	l := &slowUplink{rig: newRig(t, 1, 0), bytesPerSecond: bytesPerSecond}
-	l.isUnmarked = !isMarked
 	l.lastSave = l.now
 	l.checkpoint(0, 1)
 	for range batches {
 		l.batch(0, 8<<10)
 	}
 	return l
-}
-
-func markedAndUnmarked(t *testing.T, test func(t *testing.T, isMarked bool)) {
-	t.Parallel()
-	t.Run("marked", func(t *testing.T) { test(t, true) })
-	t.Run("unmarked", func(t *testing.T) { test(t, false) })
 }
 
 func (l *slowUplink) run(d time.Duration, serversAnswer bool) {
@@ -74,33 +67,26 @@ func (l *slowUplink) answerWhatHasCome() {
 	for len(l.pending) > 0 && !l.now.Before(l.pending[0].due) {
 		next := l.pending[0]
 		l.pending = l.pending[1:]
-		switch next.offer.Kind {
-		case Offer:
+		if next.offer.Kind == Offer {
 			l.save(next.route, next.offer)
-		case Challenge:
-			l.vouch(next.route, next.offer)
 		}
 	}
 }
 
-// R36. While the servers pause, the link runs empty. The first offer after that is answered at
+// While the servers pause, the link runs empty. The first offer after that is answered at
 // once, although a whole window was open when it was made. That does not show a quick link.
 func TestAPauseOfTheServersDoesNotMakeAHostFillASlowLink(t *testing.T) {
-	markedAndUnmarked(t, testAPauseOfTheServersDoesNotMakeAHostFillASlowLink)
-}
-
-func testAPauseOfTheServersDoesNotMakeAHostFillASlowLink(t *testing.T, isMarked bool) {
 	t.Parallel()
 	for _, before := range []time.Duration{0, 20 * time.Second} {
 		for pause := time.Second; pause < quorum.FreshFor; pause += time.Second {
 			t.Run(fmt.Sprint("after ", before, " for ", pause), func(t *testing.T) {
 				t.Parallel()
-				l := withBacklogOnSlowUplink(t, isMarked, 48<<10, 500)
+				l := withBacklogOnSlowUplink(t, 48<<10, 500)
 				l.run(before, true)
 				l.run(pause, false)
 				l.run(2*time.Minute, true)
-				if l.longestQueue > quorum.FreshFor-challengeAgainAfter {
-					t.Errorf("the link had a queue of %v, behind which words are not fresh together", l.longestQueue)
+				if l.longestQueue > 8*time.Second {
+					t.Errorf("the link had a queue of %v", l.longestQueue)
 				}
 				if l.longestGap > pause+quorum.FreshFor {
 					t.Errorf("nothing was saved for %v", l.longestGap)
@@ -113,27 +99,20 @@ func testAPauseOfTheServersDoesNotMakeAHostFillASlowLink(t *testing.T, isMarked 
 	}
 }
 
-// R36. On these links even the least window takes longer than a queue may be. That looks like the
+// On these links even the least window takes longer than a queue may be. That looks like the
 // route's own delay, but must not bring the first window back, which takes twice as long.
 func TestAHostDoesNotOverfillTheSlowestLinksAgainAndAgain(t *testing.T) {
-	markedAndUnmarked(t, testAHostDoesNotOverfillTheSlowestLinksAgainAndAgain)
-}
-
-func testAHostDoesNotOverfillTheSlowestLinksAgainAndAgain(t *testing.T, isMarked bool) {
 	t.Parallel()
 	for _, bytesPerSecond := range []int64{slowestLink, 5 << 10} {
 		t.Run(fmt.Sprint(bytesPerSecond, " bytes a second"), func(t *testing.T) {
 			t.Parallel()
-			l := withBacklogOnSlowUplink(t, isMarked, bytesPerSecond, 500)
+			l := withBacklogOnSlowUplink(t, bytesPerSecond, 500)
 			l.run(time.Minute, true) // in which the first window drains
 			l.longestQueue = 0
 			l.longestGap = 0
 			l.run(3*time.Minute, true)
-			limit := quorum.FreshFor
-			if isMarked {
-				// No challenge waits behind this queue, and only a doubling shows that the delay is not the route's own.
-				limit = 2 * leastWindow * time.Second / time.Duration(bytesPerSecond)
-			}
+			// Only a doubling shows that the delay is not the route's own.
+			limit := 2 * leastWindow * time.Second / time.Duration(bytesPerSecond)
 			if l.longestQueue >= limit || l.longestGap >= quorum.FreshFor {
 				t.Errorf("the link had a queue of %v, and nothing was saved for %v", l.longestQueue, l.longestGap)
 			}
@@ -141,7 +120,7 @@ func testAHostDoesNotOverfillTheSlowestLinksAgainAndAgain(t *testing.T, isMarked
 	}
 }
 
-// R36. Each save takes longer than a queue may be, but it does so however little is open.
+// Each save takes longer than a queue may be, but it does so however little is open.
 func TestAHostKeepsPaceAlthoughEverySaveTakesSixSeconds(t *testing.T) {
 	t.Parallel()
 	const took = 6 * time.Second
@@ -184,7 +163,7 @@ func writeLargeBatches(t *testing.T, size uint32, outage, took time.Duration) *n
 	return n
 }
 
-// R36. A batch that is larger than the least window shows the route's own delay too, if it goes alone.
+// A batch that is larger than the least window shows the route's own delay too, if it goes alone.
 func TestAHostWithLargeBatchesKeepsPaceAlthoughSavesAreLate(t *testing.T) {
 	t.Parallel()
 	const took = 3 * time.Second

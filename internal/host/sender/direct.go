@@ -85,7 +85,7 @@ func (d *directLink) offer(request *outbound.Request, batch *chain.Batch) error 
 
 func (d *directLink) ask(request *outbound.Request) error {
 	stream, checkpoint := d.streamFor(request)
-	stream.AskHeld(request.ID, checkpoint, request.Servers, request.Nonce)
+	stream.AskHeld(request.ID, checkpoint, request.Servers, chain.WordNonce{})
 	return nil
 }
 

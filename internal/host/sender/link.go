@@ -106,7 +106,7 @@ func (l *link) handAll(requests []outbound.Request, to carrier, reader *resendRe
 		request := &requests[i]
 		var err error
 		switch request.Kind {
-		case outbound.Question, outbound.Challenge:
+		case outbound.Question:
 			err = to.ask(request)
 		case outbound.Resend:
 			reader.begin(*request)
@@ -189,7 +189,7 @@ func (l *link) takeReturn(server int) {
 // and either way it is as if that server had said nothing.
 func (l *link) takeWords(id uint64, words []chain.Word) (wasOpen bool) {
 	request, isOpen := l.requested(id)
-	if !isOpen || request.Kind != outbound.Question && request.Kind != outbound.Challenge {
+	if !isOpen || request.Kind != outbound.Question {
 		return false
 	}
 	cluster := l.sender.cluster()

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"slices"
 
+	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -71,26 +72,26 @@ func question(streams []chain.Stream, isServer bool) wire.Message {
 		&wire.AskOutlines{Stream: stream, Epochs: chain.Everything},
 		everything,
 		everything,
-		&wire.AskRivals{},
+		&wire.AskHoldings{},
 	}
 	chosen := oneOf(questions)
 	if part, isPart := chosen.(wire.Part); isPart {
 		return &wire.AskParts{Parts: slices.Repeat([]wire.Part{part}, oneOf([]int{1, 1, 2, wire.MaxParts}))}
 	}
-	if rivals, ok := chosen.(*wire.AskRivals); ok && isServer {
-		rivals.Bids = falseBids(streams)
+	if holdings, ok := chosen.(*wire.AskHoldings); ok && isServer {
+		holdings.Votes = falseVotes(streams)
 	}
 	return chosen
 }
 
-// falseBids are all for positions that are taken, so that each has to be refuted with
-// a checkpoint from the disk.
-func falseBids(streams []chain.Stream) []wire.Bid {
-	bids := make([]wire.Bid, wire.MaxBids)
+// falseVotes are all for positions that are taken, so that each has to be looked up on the disk.
+func falseVotes(streams []chain.Stream) []agree.Vote {
+	votes := make([]agree.Vote, wire.MaxVotesListed)
 	var hash chain.Hash
 	rand.Read(hash[:])
-	for i := range bids {
-		bids[i] = wire.Bid{Stream: oneOf(streams), Position: chain.Position{Epoch: 1, Index: uint32(i % 4)}, Checkpoint: hash, Hash: hash, Seq: 1}
+	for i := range votes {
+		position := chain.Position{Epoch: 1, Index: uint32(i % 4)}
+		votes[i] = agree.Vote{Stream: oneOf(streams), Position: position, Name: hash, Checkpoint: hash, Fingerprint: hash, FirstSeq: 1, NextSeq: 1}
 	}
-	return bids
+	return votes
 }

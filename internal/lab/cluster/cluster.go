@@ -72,7 +72,7 @@ func All() []int { return []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9} }
 // investigator who may read every host. Without addresses it picks free ones
 // on loopback. Hosts have the default allowance until Allow sets another.
 func Create(dir string, addresses []string) (*Cluster, error) {
-	return CreateWith(trust.AgreementByDefault, dir, addresses)
+	return CreateWith(true, dir, addresses)
 }
 
 // CreateWith is Create with the switch to agreement on or off (R37).

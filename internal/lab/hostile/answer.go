@@ -34,7 +34,7 @@ type inquiry struct {
 // decode returns the question in frame.
 func decode(frame wire.Frame) wire.Message {
 	frame.Body = bytes.Clone(frame.Body)
-	for _, q := range []wire.Message{&wire.AskParts{}, &wire.AskStatus{}, &wire.AskHeads{}, &wire.AskStretches{}, &wire.AskRivals{}, &wire.AskOpenVotes{}, &wire.AskHoldings{}, &wire.AskEchoes{}, &wire.Allow{}} {
+	for _, q := range []wire.Message{&wire.AskParts{}, &wire.AskStatus{}, &wire.AskHeads{}, &wire.AskStretches{}, &wire.AskOpenVotes{}, &wire.AskHoldings{}, &wire.AskEchoes{}, &wire.Allow{}} {
 		if q.Kind() == frame.Kind && frame.Decode(q) == nil {
 			return q
 		}
@@ -51,9 +51,6 @@ func (s *session) answer(frame wire.Frame) error {
 		s.keepToGrant()
 		err = q.answerParts(question)
 	case *wire.Allow:
-		if story := s.story(""); story != nil && story.KnowsNoGrants {
-			return q.out.Send(&wire.Error{Code: wire.CodeInvalid})
-		}
 		err = q.answerAs(s.story(""), s.takeGrant(question))
 	default:
 		err = q.answerAs(s.story(""), question)
@@ -152,8 +149,6 @@ func (q *inquiry) tell(story *Story, question wire.Message) error {
 		status.UnverifiedBytes, status.ComparedAgo, status.Unheard = 0, 0, 0
 		status.IsOnProbation = false
 		return q.out.Queue(&status)
-	case *wire.AskRivals:
-		return nil // a liar never helps to turn a thief away
 	case *wire.AskOpenVotes:
 		return q.tellOpenVotes(story, m)
 	case *wire.AskHoldings:

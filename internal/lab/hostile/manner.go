@@ -123,8 +123,6 @@ func (s *session) babble(question wire.Message, n uint32, random *rand.ChaCha8) 
 		return listed
 	case *wire.AskEchoes:
 		return &wire.Standings{Standings: slices.Repeat([]agree.Standing{agree.Stored}, len(q.Votes))}
-	case *wire.AskRivals:
-		return &wire.Objection{Bid: int(n) % max(len(q.Bids), 1)}
 	case *wire.AskStatement:
 		answer := &wire.Statement{Statement: chain.Statement{Question: q.Question, Server: uint8(s.front.index), State: chain.Ready}}
 		answer.ClusterDigest = s.front.server.Cluster().Digest()

@@ -80,15 +80,10 @@ func (s *session) voteLie(story *Story) VoteLie {
 	return story.Votes(s.front.server.Cluster().IndexOf(s.caller.Key))
 }
 
-func (s *Story) knowsNoEchoes() bool { return s != nil && s.KnowsNoEchoes }
-
 // serveLink joins a peer that listens for echoes to the real server, until either hangs up.
 // The story is looked up for each frame, since a link outlasts many stories.
 func (s *session) serveLink(listen wire.Frame) error {
 	story := s.story("")
-	if story.knowsNoEchoes() { // The real server must not see the call, or it would call back at once.
-		return s.conn.Send(&wire.Error{Code: wire.CodeInvalid})
-	}
 	if story.manner(wire.KindListen) == HangUp {
 		return nil
 	}
@@ -106,9 +101,6 @@ func (s *session) serveLink(listen wire.Frame) error {
 			return err
 		}
 		story := s.story("")
-		if story.knowsNoEchoes() {
-			return s.conn.Send(&wire.Error{Code: wire.CodeInvalid})
-		}
 		manner := story.manner(wire.KindListen)
 		switch manner {
 		case HangUp:
@@ -117,7 +109,7 @@ func (s *session) serveLink(listen wire.Frame) error {
 			continue
 		case Babble:
 			// A listener reads well-formed frames for as long as they come, which would only take the processors.
-			return s.conn.Send(&wire.Echoes{Nonce: echoes.Nonce, Echoes: inventEchoes(wire.MaxEchoes, nil)})
+			return s.conn.Send(&wire.Runs{Nonce: echoes.Nonce, Echoes: inventEchoes(wire.MaxEchoes, nil)})
 		case Noise, Bloat:
 			return s.sendJunk(manner, &wire.Listen{})
 		}
@@ -128,11 +120,7 @@ func (s *session) serveLink(listen wire.Frame) error {
 		if lie != TrueVotes && lie != ClaimAll {
 			forged.Load = math.MaxUint8
 		}
-		var message wire.Message = (*wire.Runs)(&forged)
-		if s.conn.Revision() < wire.Revision2 {
-			message = (*wire.Echoes)(&forged)
-		}
-		if err := s.conn.Send(message); err != nil {
+		if err := s.conn.Send((*wire.Runs)(&forged)); err != nil {
 			return err
 		}
 	}

@@ -121,13 +121,7 @@ func dependOnSources(root string) (err error) {
 // When the test ends, its servers are stopped and its folder is removed.
 func Create(t testing.TB, hosts ...string) *cluster.Cluster {
 	t.Helper()
-	return CreateWith(t, true, hosts...)
-}
-
-// CreateWith is Create for a cluster that need not have switched to agreement (R37).
-func CreateWith(t testing.TB, hasAgreement bool, hosts ...string) *cluster.Cluster {
-	t.Helper()
-	c, err := cluster.CreateWith(hasAgreement, t.TempDir(), nil)
+	c, err := cluster.CreateWith(true, t.TempDir(), nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -89,7 +89,6 @@ func (t *turn) takeAllSteps() {
 func (t *turn) exists(record records) bool { return record == hosts || !t.NoThief }
 
 // sign is R41. One honest server's count is taken for a save, which is more than the host needs.
-// In an unmarked epoch the host makes the same count itself, and must not be frozen meanwhile (R36).
 func (t *turn) sign(i int, me server) {
 	if t.from.isSaved || t.NoSaves || !t.saysStored(me) {
 		return

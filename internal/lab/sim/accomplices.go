@@ -37,7 +37,7 @@ func (n *node) script() hostile.Script {
 		if shared != nil && shared.host == host {
 			return shared.story
 		}
-		if shared != nil && host == "" && w.plan.hasAgreement() {
+		if shared != nil && host == "" {
 			return helping
 		}
 		return own

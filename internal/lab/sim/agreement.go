@@ -10,20 +10,12 @@ import (
 
 const (
 	// switchFault is a cluster that begins without agreement, and is switched to it amid the faults.
-	// Its servers, relays and hosts learn of that at different moments (R37).
+	// Nothing is saved until then. Its servers, relays and hosts learn of it at different moments (R37).
 	switchFault = "switch"
 
 	// earlyMarksFault is a thief who marks two rivals before the switch, in the hope that both are stored at once.
 	earlyMarksFault = "early-marks"
-
-	// unmarkedRivalsFault is a host that saves beside a thief's rivals before the switch, and lives through it.
-	unmarkedRivalsFault = "unmarked-rivals"
-
-	// withoutAgreement is no fault, but can be left out like one. No cluster then ever has agreement.
-	withoutAgreement = "agreement"
 )
-
-func (p *plan) hasAgreement() bool { return p.beginsWithAgreement || p.switchesToAgreement }
 
 // strikeAgainstAgreement adds to the faults that a plan has drawn, and takes the place of none:
 // two thieves in every schedule, a clone in one of two, and liars in two of three.
@@ -54,9 +46,6 @@ func (w *world) strikeAgainstAgreement(length time.Duration) {
 // switchToAgreement is the last step of an upgrade.
 func (w *world) switchToAgreement() {
 	w.sleep(w.agreementDice.between(0, w.plan.length/2))
-	if w.plan.hasUnmarkedRivals {
-		w.offerUnmarkedRivals()
-	}
 	if w.plan.hasEarlyMarks {
 		w.offerEarlyMarks()
 	}
@@ -68,20 +57,9 @@ func (w *world) switchToAgreement() {
 	w.putInForce(next)
 }
 
-func (w *world) offerUnmarkedRivals() {
-	victim := w.carriers[0]
-	plot := pick(w.agreementDice, slices.DeleteFunc(slices.Clone(schemes), func(s scheme) bool { return !s.meetsTheHost })...)
-	t := w.newThief(victim, victim.writers[0].stream)
-	t.flipsMarks = false
-	f := &fault{world: w, kind: unmarkedRivalsFault}
-	f.announce("before the switch, a thief has the keys of %s, and %s", t.stream.name, plot.name)
-	t.work(w.thieving, plot)
-	w.sleep(writingTime)
-}
-
 func (w *world) offerEarlyMarks() {
 	t := w.newLastThief()
-	t.flipsMarks = true
+	t.flipsMarks = false
 	first, later := t.forkEpoch()
 	f := &fault{world: w, kind: earlyMarksFault}
 	f.announce("%v and its rival %v are marked before the switch", first[0].item, later[0].item)
@@ -92,37 +70,12 @@ func (w *world) offerEarlyMarks() {
 	w.sleep(plantingTime)
 }
 
-// isUnderAgreement reports whether all that c's hosts save from now on is marked, and no honest server stores a rival of it.
-func (c *carrier) isUnderAgreement() bool {
-	w := c.world
-	if !w.plan.switchesToAgreement {
-		return w.plan.beginsWithAgreement
-	}
-	mayLackSwitch := func(n *node) bool { return n.lie == "" && !(n.isOpen() && n.server.Cluster().Agreement) }
-	lacksMarkedSave := func(wr *writer) bool {
-		return !slices.ContainsFunc(w.record.saved, func(it *item) bool { return it.stream == wr.stream && it.checkpoint.Marked })
-	}
-	mayGetOldFile := w.isRestoring || c.nextClusterFile != nil
-	return !mayGetOldFile && !slices.ContainsFunc(w.nodes, mayLackSwitch) && !slices.ContainsFunc(c.writers, lacksMarkedSave)
-}
-
-// isBeforeSwitch reports whether a rival of what c's hosts save next would be one from before agreement.
-// Only a schedule with unmarkedRivalsFault has such rivals, so there it holds nobody back.
-func (c *carrier) isBeforeSwitch() bool {
-	return c.world.plan.switchesToAgreement && !c.world.plan.hasUnmarkedRivals && !c.isUnderAgreement()
-}
-
-// awaitSwitch holds back a thief or a clone who would sign such a rival. It reports false if he has to give up.
-func (c *carrier) awaitSwitch() bool {
-	return c.world.await(c.world.plan.length, func() bool { return !c.isBeforeSwitch() }) && !c.isDestroyed
-}
-
 // haveLiarsServe has all liars sign for a thief's branch, and serve it in place of the truth.
 // A robber has them tell a story of his own.
 func (t *thief) haveLiarsServe(b branch) {
 	w := t.world
 	hasFlaw := slices.ContainsFunc(b, func(f forgery) bool { return f.flaw != "" })
-	if w.plan.hasAgreement() && !w.plan.hasRobbery && len(b) > 0 && !hasFlaw {
+	if !w.plan.hasRobbery && len(b) > 0 && !hasFlaw {
 		w.saw("liars served a thief's branch")
 		w.shareLoot(t.stream, []branch{b})
 	}

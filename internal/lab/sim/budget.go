@@ -115,7 +115,7 @@ func (n *node) endLossIfRefilled() {
 // mayHaveLostVoteFor reports whether n could still vote for a second of two rivals.
 // It is then a fault until its probation has given it its votes back (R16).
 func (n *node) mayHaveLostVoteFor(it *item) bool {
-	if !it.needsAgreement || !it.stream.stolen || !it.savedAt.IsZero() || it.written.After(n.losses.last) {
+	if !it.stream.stolen || !it.savedAt.IsZero() || it.written.After(n.losses.last) {
 		return false
 	}
 	items := n.world.record.items

@@ -16,7 +16,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
-	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -34,7 +33,6 @@ type carrier struct {
 	claimed bool             // by a fault that stops or starts it
 
 	keepsEpochsOpen bool // its hosts do not turn an epoch before its time
-	isDestroyed     bool // it never starts again
 	isFrozen        bool
 
 	rekeying rekeying // in this run
@@ -96,7 +94,7 @@ func (c *carrier) clone() *carrier {
 func (c *carrier) markStolen() {
 	for _, wr := range c.writers {
 		if s := wr.stream; !s.stolen {
-			s.stolen, s.safeThrough, s.isStolenUnmarked = true, s.savedThrough, !c.isUnderAgreement()
+			s.stolen, s.safeThrough = true, s.savedThrough
 		}
 	}
 }
@@ -113,9 +111,6 @@ func (c *carrier) noteCrash() {
 
 // start runs an emitter, and starts it again should its disk make it give up.
 func (c *carrier) start() {
-	if c.isDestroyed {
-		return
-	}
 	c.findCrashes()
 	w, p := c.world, c.startProcess()
 	c.emitter, c.closing = nil, false
@@ -366,8 +361,7 @@ func (c *carrier) noteSaved(p *process, saved emitter.Saved) {
 		return
 	}
 	w.trace.add(c.name, saved.Fingerprint[:])
-	isOfEarlierRun := !batch.written.After(c.started)
-	w.checkSave(batch, isOfEarlierRun || time.Since(batch.written) >= quorum.FreshFor)
+	w.checkSave(batch)
 	s := batch.stream
 	wr := c.writers[slices.IndexFunc(c.writers, func(wr *writer) bool { return wr.stream == s })]
 	for seq := saved.First; seq < saved.First+saved.Count; seq++ {
@@ -375,9 +369,6 @@ func (c *carrier) noteSaved(p *process, saved emitter.Saved) {
 		entry := wr.accepted[seq]
 		if before, isSaved := s.saved[seq]; isSaved && before != entry {
 			w.violated("R9", "entry %d of %s was saved twice: as %.60q, and as %.60q", seq, s.name, before, entry)
-		}
-		if batch.checkpoint.Marked && s.firstMarked == 0 {
-			s.firstMarked = seq
 		}
 		s.saved[seq], s.savedThrough, wr.saved = entry, max(s.savedThrough, seq), max(wr.saved, seq)
 	}

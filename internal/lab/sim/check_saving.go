@@ -122,17 +122,13 @@ func (w *world) checkKeyIsErased(c *carrier, checkpoint *item) {
 // checkSave is P1, at the moment when an emitter says that a batch is saved. Seven
 // servers must have signed for it, and each of them must have synced it or count
 // among the three faults. That leaves four from which it can be rebuilt.
-//
-// A batch whose receipts may be old is saved by seven words, and those need not be the signers' (R36).
-// A server that lacks it can have given such a word only if it lies, or has had a loss that may have taken the batch.
-func (w *world) checkSave(batch *item, mayBeByWords bool) {
+func (w *world) checkSave(batch *item) {
 	w.saw("a save was checked")
 	signers, holders, excused := batch.checkedByHost, 0, 0
 	for _, n := range w.nodes {
-		mayHaveGivenItsWord := mayBeByWords && (n.lie != "" || !n.losses.last.Before(batch.written) || n.losses.mayHaveSwallowed(batch))
 		if n.lie == "" && n.accountsFor(batch) {
 			holders++
-		} else if n.isFaulty() && (signers.Has(n.index) || mayHaveGivenItsWord) {
+		} else if n.isFaulty() && signers.Has(n.index) {
 			excused++
 		}
 	}

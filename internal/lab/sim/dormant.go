@@ -32,7 +32,7 @@ func (w *world) plantEpochs() (targets []*node) {
 	t := w.newThief(victim, victim.writers[len(victim.writers)-1].stream)
 	ahead := pick[uint32](w.dice, 0, farEpochs)
 	isAimed := w.plan.aimedFault == farEpochsFault
-	if victim.isBeforeSwitch() || isAimed {
+	if isAimed {
 		ahead = farEpochs
 	}
 	epoch, lower := t.open(ahead, farSeq)

@@ -421,7 +421,7 @@ func (f *fault) floodHost() {
 // cloneHost starts a second emitter from a copy of a disk, while the first goes on.
 func (f *fault) cloneHost() {
 	original := f.carriers[0] // the others' hosts stay untouched, and are held to more
-	if !original.awaitSwitch() || f.hasStruck(maxClones) {
+	if f.hasStruck(maxClones) {
 		return
 	}
 	clone := original.clone()
@@ -438,16 +438,6 @@ func (f *fault) robHost() {
 		return
 	}
 	victim, plot := f.carriers[0], pick(f.dice, schemes...)
-	if plot.meetsTheHost && f.plan.robsBeforeSwitch && victim.isBeforeSwitch() && !victim.claimed {
-		f.saw("a thief destroyed a host before the switch")
-		victim.isDestroyed = true
-		victim.noteCrash()
-		victim.kill()
-	}
-	mustWait := plot.meetsTheHost && !victim.isDestroyed
-	if mustWait && !victim.awaitSwitch() || f.hasStruck(maxThieves) {
-		return
-	}
 	t := f.newThief(victim, pick(f.dice, victim.writers...).stream)
 	f.announce("%s has the keys of %s from epoch %d on, and %s", t.process.computer.name, t.stream.name, t.keys.Next(), plot.name)
 	t.work(f.thieving, plot)

@@ -26,7 +26,7 @@ var (
 	replayFlag     = flag.Uint64("replay", 0, "play the schedule of this seed, and tell its story")
 	logsFlag       = flag.Bool("logs", false, "put the logs of the servers and the emitters into the story")
 	everythingFlag = flag.Bool("everything", false, "put every packet and every sync into the story")
-	withoutFlag    = flag.String("without", "", "leave out these kinds of fault, with commas between: "+strings.Join(FaultNames(), ", ")+"; or "+withoutRelays+" or "+withoutAgreement)
+	withoutFlag    = flag.String("without", "", "leave out these kinds of fault, with commas between: "+strings.Join(FaultNames(), ", ")+"; or "+withoutRelays)
 	workersFlag    = flag.Int("workers", runtime.GOMAXPROCS(0), "how many schedules to play at once")
 	firstFlag      = flag.Bool("until-failure", false, "stop at the first schedule that fails")
 	patienceFlag   = flag.Duration("patience", 3*time.Minute, "the processor time, or the time asleep, after which a schedule counts as hung")
@@ -36,7 +36,7 @@ var (
 func TestMain(m *testing.M) {
 	flag.Parse()
 	for _, name := range without() {
-		if !slices.Contains(FaultNames(), name) && name != withoutRelays && name != withoutAgreement {
+		if !slices.Contains(FaultNames(), name) && name != withoutRelays {
 			fmt.Fprintf(os.Stderr, "no fault is called %q: choose from %s\n", name, strings.Join(FaultNames(), ", "))
 			os.Exit(2)
 		}

@@ -17,12 +17,11 @@ type record struct {
 	byHash map[chain.Hash]*item
 	saved  []*item // those that an emitter has reported as saved, in that order
 
-	byReceiptHash    map[chain.Hash]*item
-	allNeedAgreement bool // the cluster has had it from its first file
+	byReceiptHash map[chain.Hash]*item
 }
 
-func newRecord(allNeedAgreement bool) record {
-	return record{byHash: map[chain.Hash]*item{}, byReceiptHash: map[chain.Hash]*item{}, allNeedAgreement: allNeedAgreement}
+func newRecord() record {
+	return record{byHash: map[chain.Hash]*item{}, byReceiptHash: map[chain.Hash]*item{}}
 }
 
 // An item is a checkpoint or a batch.
@@ -39,11 +38,9 @@ type item struct {
 	written time.Time
 	flaw    string // why no honest server may take it, if a thief has made it so
 
-	// needsAgreement says that no honest server may store it before seven have voted for it (R37).
-	needsAgreement bool
 	// isSignedForByHonest says that some server has given a receipt for it while it did not lie.
 	isSignedForByHonest bool
-	// securedBy has those servers, if it is marked. Their receipts never lapse (R41).
+	// securedBy has those servers. Their receipts never lapse (R41).
 	securedBy disperse.Set
 
 	receipts [disperse.Servers]time.Time // when each server's first was seen
@@ -84,17 +81,9 @@ func (it *item) isRivalOf(other *item) bool {
 }
 
 // runsInto reports whether it has used sequence numbers at which a later item starts, however
-// far apart the two are. Without agreement, servers answer only for the next epoch's checkpoint.
+// far apart the two are.
 func (it *item) runsInto(later *item) bool {
-	if it.position().Compare(later.position()) >= 0 {
-		return false
-	}
-	areBothUnderAgreement := it.needsAgreement && later.needsAgreement
-	opensNextEpoch := later.isCheckpoint() && later.checkpoint.Epoch == it.checkpoint.Epoch+1
-	if !areBothUnderAgreement && !opensNextEpoch {
-		return false
-	}
-	return it.nextSeq() > later.firstSeq()
+	return it.position().Compare(later.position()) < 0 && it.nextSeq() > later.firstSeq()
 }
 
 func (it *item) position() chain.Position {
@@ -134,7 +123,6 @@ func (r *record) addBatch(header *chain.SignedHeader, shares *disperse.Codeword)
 
 func (r *record) add(it *item) *item {
 	it.written = time.Now()
-	it.needsAgreement = r.allNeedAgreement || it.checkpoint.Marked
 	r.items, r.byHash[it.hash] = append(r.items, it), it
 	return it
 }
@@ -159,10 +147,6 @@ type stream struct {
 	// entries up to safeThrough were saved, and nothing may ever displace those (P4).
 	stolen      bool
 	safeThrough uint64
-	// isStolenUnmarked says that this was before the host was under agreement.
-	isStolenUnmarked bool
-	// firstMarked is the first entry that was saved in a marked epoch, or zero.
-	firstMarked uint64
 
 	crashes []*crash // that its emitters have found at their starts
 

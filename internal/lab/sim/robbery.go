@@ -59,9 +59,6 @@ func (w *world) stageRobbery() {
 	}
 
 	trick, hostRunsOn := pick(d, tricks...), d.oneIn(2)
-	if victim.isBeforeSwitch() {
-		victim.isDestroyed, hostRunsOn = true, false
-	}
 	f.announce("%s reads the memory of %s after %v, and %s (the host runs on: %v)",
 		r.process.computer.name, r.stream.name, r.past[len(r.past)-1], trick.name, hostRunsOn)
 	if !hostRunsOn {

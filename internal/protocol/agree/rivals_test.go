@@ -8,7 +8,6 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/conflict"
 )
 
 // smallRecords returns every record of three epochs with two checkpoints each, three indexes and four numbers.
@@ -42,9 +41,6 @@ func TestRecordsThatAreNoRivalsShareNoNumber(t *testing.T) {
 			shareANumber := max(a.FirstSeq, b.FirstSeq) < min(a.NextSeq, b.NextSeq)
 			if a != b && shareANumber && !areRivals {
 				t.Fatalf("%+v and %+v could both be agreed", a, b)
-			}
-			if conflict.Rivals(a.Part(), b.Part()) && !areRivals {
-				t.Fatalf("%+v and %+v were rivals before the switch", a, b)
 			}
 			span := a.Span()
 			if _, inSpan := RivalIn(&span, a.Position.Epoch, &b); a.Position != b.Position && inSpan != areRivals {

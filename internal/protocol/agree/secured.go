@@ -120,19 +120,6 @@ func (c *Count[B]) NoteStored(tally uint32, ballot B, now time.Duration) (isLook
 	return t.isSecured || !t.isLate && c.tallies.newest-tally < c.unexamined
 }
 
-// PresumeStored counts some peers as having stored the record of a tally, without their word (R37). It comes before NoteStored.
-func (c *Count[B]) PresumeStored(tally uint32, peers disperse.Set, now time.Duration) {
-	if peers == 0 || !c.tallies.has(tally) {
-		return
-	}
-	t := &c.tallies.at(tally).item
-	if t.stored == 0 {
-		t.storedSince = now
-	}
-	t.stored |= peers
-	t.isAgreed = true // it is stored already, and may now be secured before six peers have echoed it
-}
-
 // TakeSecured is TakeAgreed for the records that seven servers have stored.
 func (c *Count[B]) TakeSecured() []B {
 	secured := c.secured

@@ -3,7 +3,6 @@ package agree
 import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
-	"github.com/shardwitness/shardwitness/internal/protocol/conflict"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -72,11 +71,6 @@ func (v *Vote) ReceiptHash(isMarked bool) chain.Hash {
 		return v.Name
 	}
 	return v.Fingerprint
-}
-
-// Part returns the record as the rules for unmarked epochs see it.
-func (v *Vote) Part() conflict.Part {
-	return conflict.Part{Position: v.Position, Checkpoint: v.Checkpoint, Hash: v.Fingerprint, NextSeq: v.NextSeq}
 }
 
 // Span returns the span of the record alone, without its times.

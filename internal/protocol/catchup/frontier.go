@@ -13,27 +13,15 @@ import (
 // It is drawn when the sixth peer has been heard. One of the six is an honest holder
 // of whatever was saved (see Witnesses), so anything saved that this server lacks is
 // among that peer's doubts, and is not beyond the end of that peer's stretches.
-// The claims are not checked: one that is too high only costs a question to the peers,
-// and only until enough of them have been heard (see lowerHead).
+// The claims are not checked: one that is too high only keeps more epochs in doubt,
+// and only until enough peers have been heard (see lowerHead).
 
-// A head is the furthest that a stream can have got, by the peers' claims.
-type head struct {
-	position chain.Position
-	nextSeq  uint64
-}
-
-func (h head) raisedBy(stretches []chain.Stretch) head {
+// headOf returns the last epoch that a stream can have reached, by one peer's claim.
+func headOf(stretches []chain.Stretch) (head uint32) {
 	for i := range stretches {
-		end := chain.Position{Epoch: stretches[i].Epochs.Last, Index: stretches[i].Index}
-		if stretches[i].Tip == (chain.Hash{}) {
-			end.Index = chain.MaxEpochBatches // the peer does not know how far its last epoch goes
-		}
-		if end.Compare(h.position) > 0 {
-			h.position = end
-		}
-		h.nextSeq = max(h.nextSeq, stretches[i].NextSeq)
+		head = max(head, stretches[i].Epochs.Last)
 	}
-	return h
+	return head
 }
 
 // raiseFrontier draws the frontier of a round. The sweep owes each stream in it a pass.
@@ -42,48 +30,38 @@ func (t *Tracker) raiseFrontier() {
 		if l.doubters == 0 {
 			continue
 		}
-		h := t.frontier[stream]
+		head := t.frontier[stream]
 		for peer := range l.doubters.All() {
-			h = h.raisedBy(l.claims[peer].Stretches)
+			head = max(head, headOf(l.claims[peer].Stretches))
 		}
-		t.frontier[stream] = h
+		t.frontier[stream] = head
 	}
 	for stream := range t.frontier {
 		t.owed[stream] = true
 	}
 }
 
-// lowerHead keeps liars from putting a stream's live writes under peer checks by claiming too much.
+// lowerHead keeps liars from keeping a stream that is being written unsettled, by claiming too much.
 //
 // Four honest peers hold whatever was saved and is lacking here. Each of them that has been heard
 // is a doubter, and claims to have got at least that far. So it is not beyond the fourth highest
 // claim, with the peers that were not heard taken for the highest.
 func (t *Tracker) lowerHead(stream chain.Stream, heard disperse.Set) {
-	h, isUnsettled := t.frontier[stream]
+	head, isUnsettled := t.frontier[stream]
 	l := t.lags[stream]
 	holders := disperse.Needed - unheard(heard)
 	if !isUnsettled || l == nil || holders < 1 {
 		return
 	}
-	positions := make([]chain.Position, 0, disperse.Servers)
-	seqs := make([]uint64, 0, disperse.Servers)
+	claimed := make([]uint32, 0, disperse.Servers)
 	for peer := range (l.doubters & heard).All() {
-		claimed := head{}.raisedBy(l.claims[peer].Stretches)
-		positions = append(positions, claimed.position)
-		seqs = append(seqs, claimed.nextSeq)
+		claimed = append(claimed, headOf(l.claims[peer].Stretches))
 	}
-	if len(positions) < holders {
+	if len(claimed) < holders {
 		return // nothing saved is lacking, as settle will find
 	}
-	slices.SortFunc(positions, chain.Position.Compare)
-	slices.Sort(seqs)
-
-	position := positions[len(positions)-holders]
-	if position.Compare(h.position) < 0 {
-		h.position = position
-	}
-	h.nextSeq = min(h.nextSeq, seqs[len(seqs)-holders])
-	t.frontier[stream] = h
+	slices.Sort(claimed)
+	t.frontier[stream] = min(head, claimed[len(claimed)-holders])
 }
 
 // settle takes a stream out of the frontier if these doubts allow it. Nothing else ever does.
@@ -92,8 +70,8 @@ func (t *Tracker) lowerHead(stream chain.Stream, heard disperse.Set) {
 // whenever in the round it is read. That matters for a stream that is being written to,
 // which may never be without some newer doubt.
 func (t *Tracker) settle(stream chain.Stream, doubts [disperse.Servers]Ranges, heard disperse.Set) {
-	h, isUnsettled := t.frontier[stream]
-	if isUnsettled && t.hasWitnesses && isSettled(doubts[:], unheard(heard), h) {
+	head, isUnsettled := t.frontier[stream]
+	if isUnsettled && t.hasWitnesses && isSettled(doubts[:], unheard(heard), head) {
 		delete(t.frontier, stream)
 		delete(t.owed, stream)
 	}
@@ -113,10 +91,10 @@ func unheard(heard disperse.Set) int { return disperse.Servers - 1 - heard.Len()
 // Four honest peers hold whatever was saved, and each of them puts its epoch in doubt
 // if this server lacks it. So nothing saved is lacking in an epoch whose doubters
 // would be fewer than four even if every peer that was not heard joined them.
-func isSettled(doubts []Ranges, unheard int, h head) bool {
+func isSettled(doubts []Ranges, unheard int, head uint32) bool {
 	if unheard >= disperse.Needed {
 		return false
 	}
 	suspect := AtLeast(disperse.Needed-unheard, doubts...)
-	return !suspect.Overlaps(chain.Range{Last: h.position.Epoch})
+	return !suspect.Overlaps(chain.Range{Last: head})
 }

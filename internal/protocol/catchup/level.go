@@ -51,8 +51,7 @@ func (l *Level) Review(t *Tracker, v *View) time.Duration {
 
 // noteIfSettled records that a pass has brought all that was saved before its lists, even if newer lists show more.
 func (t *Tracker) noteIfSettled(l *lag, pass *Pass) {
-	anywhere := head{position: chain.Position{Epoch: chain.Everything.Last}}
-	if isSettled(pass.doubts[:], unheard(t.listersOf(pass)), anywhere) {
+	if isSettled(pass.doubts[:], unheard(t.listersOf(pass)), chain.Everything.Last) {
 		l.settledAt = max(l.settledAt, pass.listedAt)
 	}
 }

@@ -76,8 +76,8 @@ func TestThreeLiarsCannotMakeAStepAsLongAsAPause(t *testing.T) {
 }
 
 // One liar says that a host has got to the last epoch there is. Once all nine have been heard, eight
-// say otherwise, and a saved batch would have four holders. So live writes need no peer check (R16, R17).
-func TestOneLiarCannotPutAllLiveWritesUnderPeerChecks(t *testing.T) {
+// say otherwise, and a saved batch would have four holders.
+func TestOneLiarCannotPutAllLaterEpochsInDoubt(t *testing.T) {
 	own := &Holdings{Keepable: chain.Everything}
 	stream := chain.Stream{Host: "web-1", Life: 1}
 	tracker := NewTracker(9)
@@ -88,13 +88,13 @@ func TestOneLiarCannotPutAllLiveWritesUnderPeerChecks(t *testing.T) {
 		}
 		tracker.Step(ListRead{Round: tracker.Round(), Peer: peer, Claims: map[chain.Stream]*Claim{stream: own.Claim([]chain.Stretch{listed})}}, 0)
 	}
-	if tracker.View().NeedsPeerCheck(stream, chain.Position{Epoch: 11, Index: 7}, 0) {
-		t.Error("a batch beyond all that eight peers hold needs a peer check")
+	if tracker.mayLack(stream, 11) {
+		t.Error("an epoch beyond all that eight peers hold is in doubt")
 	}
 }
 
 // Four honest peers hold a saved batch. The five others claim less, and any three may be unheard.
-func TestLowClaimsNeverTakeASavedBatchOutOfThePeerChecks(t *testing.T) {
+func TestLowClaimsNeverTakeASavedBatchOutOfTheFrontier(t *testing.T) {
 	holders := peers(0, 3)
 	saved := chainOf(1, 5)
 	saved.Index, saved.NextSeq = 7, 1000
@@ -105,18 +105,15 @@ func TestLowClaimsNeverTakeASavedBatchOutOfThePeerChecks(t *testing.T) {
 		b := newBench(t)
 		b.listAt(heard&^holders, 0, chainOf(1, 2))
 		b.listAt(heard&holders, 0, saved)
-		v := b.View()
-		guardsPosition := v.NeedsPeerCheck(web, chain.Position{Epoch: 5, Index: saved.Index}, saved.NextSeq)
-		guardsNumbers := v.NeedsPeerCheck(web, chain.Position{Epoch: 6}, saved.NextSeq-1)
-		if !guardsPosition || !guardsNumbers {
-			t.Fatalf("with heard %09b, its position is guarded: %v, and its numbers: %v", heard, guardsPosition, guardsNumbers)
+		if !b.mayLack(web, 5) {
+			t.Fatalf("with heard %09b, its epoch is not in doubt", heard)
 		}
 	}
 }
 
 // Four honest peers hold a saved batch, and three liars claim less. One of the four has met a rival
 // in that epoch and has had no time to read it again, so its list does not say how far the epoch goes.
-func TestAVagueListDoesNotTakeASavedBatchOutOfThePeerChecks(t *testing.T) {
+func TestAVagueListDoesNotTakeASavedBatchOutOfTheFrontier(t *testing.T) {
 	const epoch, last = 5, 7
 	var held chain.Holdings
 	span := chain.Span{Checkpoint: chain.Hash{1}, Indexes: chain.Range{Last: last - 2}, Tip: chain.Hash{2}, NextSeq: 50}
@@ -132,7 +129,7 @@ func TestAVagueListDoesNotTakeASavedBatchOutOfThePeerChecks(t *testing.T) {
 	b.listAt(peers(3, 3), 0, vague.Stretches()...)
 	b.listAt(peers(4, 6), 0, chainOf(1, 2))
 	b.listAt(peers(7, 8), 0)
-	if !b.View().NeedsPeerCheck(web, chain.Position{Epoch: epoch, Index: last}, 60) {
-		t.Errorf("a rival of the saved batch needs no peer check, when one of its holders lists %+v", vague.Stretches())
+	if !b.mayLack(web, epoch) {
+		t.Errorf("the saved batch is not missed, when one of its holders lists %+v", vague.Stretches())
 	}
 }

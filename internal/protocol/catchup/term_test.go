@@ -20,7 +20,7 @@ func TestAListDoesNotOutliveItsPeersFault(t *testing.T) {
 		endTerm(b)
 		b.wait(quorum.SecondWait)
 		b.list(peers(5, 5))
-		if v := b.View(); v.State == chain.Ready || !v.Unheard.Has(0) || !v.NeedsPeerCheck(web, savedAt, 1) {
+		if v := b.View(); v.State == chain.Ready || !v.Unheard.Has(0) || !b.mayLack(web, savedAt) {
 			t.Errorf("when %s, its list still counts: %+v", name, v)
 		}
 	}
@@ -83,7 +83,7 @@ func TestAPassSettlesNothingByAListOfAnEarlierTerm(t *testing.T) {
 	b.list(peers(4, 4), web)
 	visit.Pass.ClearAbsent(0, Ranges{chain.Only(5)})
 	b.handBack(visit, Page{Epochs: chain.Only(5), IsConclusive: true})
-	if !b.View().NeedsPeerCheck(web, savedAt, 1) {
+	if !b.mayLack(web, savedAt) {
 		t.Error("four peers hold the epoch, and the stream is settled")
 	}
 }

@@ -22,14 +22,12 @@ type Tracker struct {
 
 	// started is set once six peers have answered since the process began.
 	started bool
-	// mayHaveForgotten is set from a start or a loss of files until the frontier is known.
-	mayHaveForgotten bool
 
 	peers [disperse.Servers]peerState
 	// hasWitnesses is set once the lists of six peers have counted together in this round, at heardAt.
 	hasWitnesses bool
 	heardAt      time.Duration
-	frontier     map[chain.Stream]head
+	frontier     map[chain.Stream]uint32 // has the head of each stream
 	// owed is the streams of the frontier that keep the server from being ready. It is
 	// filled once in a round, and then only shrinks.
 	owed map[chain.Stream]bool
@@ -76,7 +74,7 @@ const (
 
 // NewTracker returns the tracker of server number self, which has just started.
 func NewTracker(self int) *Tracker {
-	t := &Tracker{self: self, mayHaveForgotten: true, frontier: map[chain.Stream]head{}}
+	t := &Tracker{self: self, frontier: map[chain.Stream]uint32{}}
 	t.beginRound()
 	return t
 }
@@ -92,10 +90,7 @@ func (t *Tracker) Streams() int { return len(t.lags) }
 func (t *Tracker) Step(event Event, now time.Duration) []*Visit {
 	t.now = now
 	switch e := event.(type) {
-	case Paused:
-		t.beginRound()
-	case FilesLost:
-		t.mayHaveForgotten = true
+	case Paused, FilesLost:
 		t.beginRound()
 	case ListRead:
 		if e.Round == t.round {
@@ -199,7 +194,6 @@ func (t *Tracker) conclude() {
 		t.heardAt = t.now
 		t.behindBefore = 0
 		t.raiseFrontier()
-		t.mayHaveForgotten = false
 	}
 	for stream := range t.frontier {
 		t.lowerHead(stream, listers)

@@ -14,8 +14,8 @@ const self = 9
 
 var (
 	web      = chain.Stream{Host: "web", Life: 1}
-	savedAt  = chain.Position{Epoch: 5}
-	liveAt   = chain.Position{Epoch: 6, Index: 1}
+	savedAt  = uint32(5)
+	liveAt   = uint32(6)
 	longTime = time.Hour
 )
 
@@ -122,6 +122,12 @@ func peers(first, last int) disperse.Set {
 	return set
 }
 
+// mayLack reports whether the tracker holds it possible that the server lacks something saved in an epoch.
+func (t *Tracker) mayLack(stream chain.Stream, epoch uint32) bool {
+	head, isUnsettled := t.frontier[stream]
+	return !t.hasWitnesses || isUnsettled && epoch <= head
+}
+
 // Each of the nine peers either has a batch that this server lacks or does not, and
 // is either heard or not. The lists come in the order of the peers, so every order of
 // arrival is among the cases too.
@@ -150,8 +156,8 @@ func TestEveryMixOfHoldersAndSilentPeers(t *testing.T) {
 				fail("it fetches although it cannot, or does not although it can")
 			}
 			mayBeSaved := holders.Len() >= disperse.Needed
-			if mayBeSaved && !later.NeedsPeerCheck(web, savedAt, 1) {
-				fail("a rival would get a receipt")
+			if mayBeSaved && !b.mayLack(web, savedAt) {
+				fail("it does not miss what was saved")
 			}
 			if mayBeSaved && (soon.State == chain.Ready || later.StateFor(web.Host) == chain.Ready) {
 				fail("it testifies that it has everything")
@@ -159,13 +165,13 @@ func TestEveryMixOfHoldersAndSilentPeers(t *testing.T) {
 			if mayBeSaved && (later.Unsettled == 0 && heard.Len() >= Witnesses || later.State == chain.Ready && later.Unrepaired == 0) {
 				fail("the status hides the hole")
 			}
-			if heard.Len() >= Witnesses && later.NeedsPeerCheck(web, liveAt, 1) {
-				fail("live writes wait for the peers")
+			if heard.Len() >= Witnesses && b.mayLack(web, liveAt) {
+				fail("an epoch that no peer has is in doubt")
 			}
 
 			// Liars are all that claim something, or are silent.
 			liars := holders | peers(0, 8)&^heard
-			unmoved := later.StateFor(web.Host) == chain.Ready && later.IsSure() && later.Unrepaired == 0
+			unmoved := later.StateFor(web.Host) == chain.Ready && !b.mayLack(web, savedAt) && later.Unrepaired == 0
 			if liars.Len() <= disperse.Liars && !unmoved {
 				fail("three peers have held it back")
 			}
@@ -173,7 +179,7 @@ func TestEveryMixOfHoldersAndSilentPeers(t *testing.T) {
 	}
 }
 
-func TestAFilledHoleMakesItReadyAndSure(t *testing.T) {
+func TestAFilledHoleMakesItReadyAndSettled(t *testing.T) {
 	b := newBench(t)
 	b.list(peers(0, 5), web)
 	b.expect(chain.CatchingUp, chain.CatchingUp, 0)
@@ -181,8 +187,8 @@ func TestAFilledHoleMakesItReadyAndSure(t *testing.T) {
 	b.expect(chain.CatchingUp, chain.CatchingUp, 0)
 	b.endVisit(true, true)
 	b.expect(chain.Ready, chain.Ready, 0)
-	if !b.View().IsSure() {
-		t.Error("offers still need a peer check")
+	if b.mayLack(web, savedAt) {
+		t.Error("the stream is still unsettled")
 	}
 }
 
@@ -199,10 +205,6 @@ func TestNothingHeardBeforeAPauseOrALossCounts(t *testing.T) {
 		}
 		b.list(peers(1, 5))
 		b.expect(chain.CatchingUp, chain.CatchingUp, 0)
-		_, isLoss := event.(FilesLost)
-		if b.View().NeedsPeerCheck(web, liveAt, 1) != isLoss {
-			t.Errorf("after %T, a peer check is needed: %v", event, !isLoss)
-		}
 		b.list(peers(6, 6))
 		b.expect(chain.Ready, chain.Ready, 0)
 	}
@@ -589,7 +591,7 @@ func TestWhatIsLackingStaysUnsettledWhateverTheOthersDo(t *testing.T) {
 
 			v := b.View()
 			hidesIt := v.State == chain.Ready && (v.Unsettled == 0 || v.Unrepaired == 0)
-			if hidesIt || !v.NeedsPeerCheck(web, savedAt, 1) {
+			if hidesIt || !b.mayLack(web, savedAt) {
 				t.Fatalf("seed %d, step %d: it lacks a saved batch, and says %+v", seed, step, v)
 			}
 		}
@@ -597,15 +599,15 @@ func TestWhatIsLackingStaysUnsettledWhateverTheOthersDo(t *testing.T) {
 }
 
 // A wiped server of a very large fleet cannot keep all that its peers list. It has to
-// take writes all the same, and may not vote on its own word meanwhile.
+// take writes all the same, and may not vouch for anything meanwhile.
 func TestListsThatOverflowLetItStartButNotVouch(t *testing.T) {
 	b := newBench(t)
 	for peer := range 9 {
 		b.step(ListRead{Round: b.Round(), Peer: peer, Overflowed: true})
 	}
 	b.expect(chain.CatchingUp, chain.CatchingUp, 0)
-	if !b.View().NeedsPeerCheck(web, liveAt, 1) {
-		t.Error("it votes without having compared everything")
+	if !b.mayLack(web, liveAt) {
+		t.Error("it vouches without having compared everything")
 	}
 }
 

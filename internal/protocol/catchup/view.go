@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"iter"
-	"maps"
 	"slices"
 	"time"
 
@@ -28,8 +27,6 @@ type View struct {
 	// Unheard is the peers of which it has no whole list that counts.
 	Unheard disperse.Set
 
-	mayHaveForgotten bool
-	frontier         map[chain.Stream]head
 	lackingHosts     map[string]bool
 	leftToRepair     map[chain.Stream]bool
 	unsettledStreams []chain.Stream
@@ -46,16 +43,14 @@ type View struct {
 func (t *Tracker) View() *View {
 	listers := t.listers()
 	v := &View{
-		State:            t.State(),
-		Progress:         t.progress,
-		ComparedAt:       t.comparedAt(listers),
-		MayLackAwaited:   t.mayLackAwaited(listers),
-		Unheard:          disperse.Everyone &^ listers.With(t.self),
-		mayHaveForgotten: t.mayHaveForgotten,
-		frontier:         maps.Clone(t.frontier),
-		lackingHosts:     make(map[string]bool, t.progress.BehindStreams),
-		leftToRepair:     t.leftToRepair(),
-		thinEnds:         t.thinEnds(listers),
+		State:          t.State(),
+		Progress:       t.progress,
+		ComparedAt:     t.comparedAt(listers),
+		MayLackAwaited: t.mayLackAwaited(listers),
+		Unheard:        disperse.Everyone &^ listers.With(t.self),
+		lackingHosts:   make(map[string]bool, t.progress.BehindStreams),
+		leftToRepair:   t.leftToRepair(),
+		thinEnds:       t.thinEnds(listers),
 	}
 	if v.MayLackAwaited {
 		v.awaitedToLookUp = t.awaitedToLookUp(listers)

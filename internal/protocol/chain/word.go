@@ -24,7 +24,7 @@ const (
 	// WordOverAllowance has the index that the server refused, because its host writes too much (R27).
 	WordOverAllowance
 	// WordHeldNow is WordHeld in answer to a nonce. Each of its ranges comes with a digest. So it shows
-	// which batches were held, with which signatures, and that they were held lately (R36).
+	// which batches were held, with which signatures, and that they were held lately (R37).
 	WordHeldNow
 )
 

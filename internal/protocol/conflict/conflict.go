@@ -1,35 +1,5 @@
-// Package conflict decides what a rival is in an unmarked epoch (R37); package agree has the wider
-// test for all others. Servers ask it before they give a receipt without agreement, also for a peer that
-// is catching up (R16), and an emitter asks it about what a server shows (R7). They only look things up.
-//
-// # Why two rivals cannot both be saved
-//
-// Saved means receipts from seven of the ten servers (R11). Two sets of seven have four
-// servers in common, and at most three servers lie. So some honest server would have
-// given a receipt to both rivals. It looks for a rival and records a position under one
-// lock, and syncs the record before it signs (R8). So it held the first when the second
-// came. If its disk may have lost the first, it asks six peers before it signs, and one
-// of those is an honest holder (R16). [Between] is symmetric, so it does not matter which
-// of the two came first: the server has refused the second.
-//
-// That holds for rivals of one epoch, and of two epochs that are neighbours. A server does not
-// search further, since a thief can put any number of epochs in between. It checks no
-// signature either: whatever it holds counts.
-//
-// A batch counts as saved only together with its checkpoint. So where a batch's numbers
-// are taken by the epoch before, it is enough that the server refuses that checkpoint.
-//
-// # Why that gives each sequence number one entry
-//
-// An emitter uses each epoch's number in turn, and reports saves in order, so all that comes
-// before a saved batch in its chain is saved too. Take two batches that emitters have reported
-// as saved, with a number in common. If they are of one epoch, their chains differ at some position
-// that both have. Otherwise the later one's chain has a saved checkpoint of the epoch just after the
-// earlier batch. That starts no higher than the common number, so the earlier batch runs into it.
-// Either is a pair of rivals.
-//
-// A thief need not keep to that order, and can get seven receipts for a far epoch that takes old
-// numbers. They gain him nothing: only a checkpoint of the very next epoch can contest a batch (R21).
+// Package conflict decides whether a record that a server shows is a rival of a host's own chain (R7).
+// The host stops if so, since something else then writes with its keys. Servers use the wider test of package agree.
 package conflict
 
 import "github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -62,16 +32,6 @@ func OfBatch(epoch uint32, header *chain.SignedHeader) Part {
 		Checkpoint: header.Checkpoint,
 		Hash:       header.Fingerprint,
 		NextSeq:    header.NextSeq(),
-	}
-}
-
-// LastOf returns the last part of a span of the given epoch.
-func LastOf(epoch uint32, span *chain.Span) Part {
-	return Part{
-		Position:   chain.Position{Epoch: epoch, Index: span.Indexes.Last},
-		Checkpoint: span.Checkpoint,
-		Hash:       span.Tip,
-		NextSeq:    span.NextSeq,
 	}
 }
 

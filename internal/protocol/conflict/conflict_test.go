@@ -137,34 +137,6 @@ func ownOf(w *written, newest uint32) conflict.Own {
 	return conflict.Own{Checkpoint: w.checkpoint, Header: w.header, NewestEpoch: newest}
 }
 
-// Across epochs a server compares only a checkpoint with what comes before it, so the
-// test counts no other pair.
-func TestTwoChainsThatShareANumberHaveRivalsThatAServerCompares(t *testing.T) {
-	t.Parallel()
-	clashes := 0
-	everyPair(everyHistory(3), func(first, second history) {
-		a, b := first[len(first)-1], second[len(second)-1]
-		sharesANumber := slices.ContainsFunc(a.numbers, func(n uint64) bool { return slices.Contains(b.numbers, n) })
-		if a == b || !sharesANumber {
-			return
-		}
-		clashes++
-		for _, x := range first {
-			for _, y := range second {
-				later := slices.MaxFunc([]*written{x, y}, func(x, y *written) int { return x.Position.Compare(y.Position) })
-				isCompared := x.Position == y.Position || later.header == nil
-				if isCompared && conflict.Rivals(x.Part, y.Part) {
-					return
-				}
-			}
-		}
-		t.Fatalf("both of these could be saved:\n%v\n%v", first, second)
-	})
-	if clashes == 0 {
-		t.Error("no two chains shared a number")
-	}
-}
-
 func TestAnEmitterKnowsEveryRivalAndEveryBrokenLink(t *testing.T) {
 	t.Parallel()
 	everyPair(everyHistory(3), func(mine, theirs history) {

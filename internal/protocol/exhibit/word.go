@@ -9,7 +9,7 @@ import (
 
 // UnsignedWord returns the word by which a server says that it stores one batch.
 //
-// Its nonce is all zeros, which that of a challenge never is (R36). So no host counts it,
+// Its nonce is all zeros, which that of a challenge never is (R37). So no host counts it,
 // and no word that was given to a host passes in an exhibit.
 func UnsignedWord(h *chain.SignedHeader, server int, time int64) chain.Word {
 	indexes := chain.Only(h.Index)

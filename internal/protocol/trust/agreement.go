@@ -5,13 +5,10 @@ import "slices"
 // Agreement is switched on once (R37). No file that lacks the switch supersedes one that has it, and
 // a join has it if either branch does. A release that knows no agreement refuses a file that has it.
 
-// AgreementByDefault says whether a new cluster has agreement from its first file on.
-const AgreementByDefault = true
-
 // SwitchToAgreement turns agreement on in a successor that is not yet signed.
 //
 // The file counts as one that changes keys, so a host that does not have it counts no receipt (R30).
-// A relay could otherwise hide it, and have the host write unmarked epochs for ever.
+// So a receipt shows whether it is from before the switch.
 func (c *Cluster) SwitchToAgreement() {
 	c.Agreement = true
 	c.KeysFrom = Digest{}

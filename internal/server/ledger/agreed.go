@@ -315,11 +315,8 @@ func (s *StreamState) whyNotToStore(b *Ballot, now *storing) *wire.Error {
 // store queues an agreed record. Its first answer goes with it, so that its carrier is charged for the bytes.
 func (s *StreamState) store(b *Ballot, now time.Duration) {
 	w := b.offer
-	var first *commit.Answer
-	if w.answers[0].onceStored == nil {
-		first = &w.answers[0].Answer
-	}
-	if first != nil && !first.NeedsSecuring {
+	first := &w.answers[0]
+	if !first.NeedsSecuring {
 		w.answers = w.answers[1:]
 	}
 	s.movedAt = now

@@ -27,8 +27,6 @@ type Ballot struct {
 	isLoaded bool
 	// isKnownAsMarked only saves reads of the disk, at the next start and at the peers.
 	isKnownAsMarked bool
-	// predatesSwitch says that its offer came before the server knew of the switch to agreement (R37).
-	predatesSwitch bool
 	// isBeyondLimit says that it was cast although its life had as many open votes as it may.
 	isBeyondLimit bool
 
@@ -99,9 +97,6 @@ func (b *Ballot) IsStored() bool {
 
 // IsKnownAsMarked reports whether the record was known to be of a marked epoch when the ballot was made.
 func (b *Ballot) IsKnownAsMarked() bool { return b.isKnownAsMarked }
-
-// PredatesSwitch reports whether the record was taken without agreement, and so may be beside servers that have none (R37).
-func (b *Ballot) PredatesSwitch() bool { return b.predatesSwitch }
 
 // IsRepeat reports whether the record is to be echoed by its name when it is said to be stored.
 func (b *Ballot) IsRepeat() bool { return b.isRepeat }

@@ -1,11 +1,11 @@
 package ledger
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math"
+	"net"
 	"sync"
 	"testing"
 	"time"
@@ -27,7 +27,10 @@ type bench struct {
 	t       *testing.T
 	world   *fixture.World
 	carrier *budget.Account
+	outbox  *commit.Outbox
 	running sync.WaitGroup
+
+	putOffFor *wire.Error // the last reason
 }
 
 func newBench(t *testing.T) *bench { return newBenchOn(t, store.Options{}) }
@@ -58,7 +61,15 @@ func newBenchOn(t *testing.T, options store.Options) *bench {
 		Committed: func(commit.Totals, time.Duration) {},
 		Failed:    func(err error) { t.Error(err) },
 	})
-	b.Ledger = New(Config{Store: files, Committer: committer, Budget: accounts, Uptime: uptime, Logger: slog.New(slog.DiscardHandler)})
+	b.Ledger = New(Config{
+		Store: files, Committer: committer, Budget: accounts, Uptime: uptime, Logger: slog.New(slog.DiscardHandler),
+		Cluster:     func() *trust.Cluster { return b.world.Cluster },
+		WaitingRoom: 1 << 30,
+		MayVote:     func(chain.Stream) bool { return true },
+		PutOff:      func(_ *commit.Answer, reason *wire.Error) { b.putOffFor = reason },
+	})
+	near, _ := net.Pipe()
+	b.outbox = committer.NewOutbox(wire.NewConn(near), b.carrier, 0)
 	return b
 }
 
@@ -67,10 +78,40 @@ func (b *bench) startCommitting() {
 	b.running.Go(func() { b.committer.Run(b.t.Context()) })
 }
 
-// enter withholds every answer, since the bench has no connection.
+func (b *bench) newBurst() *Burst {
+	return &Burst{Carrier: b.carrier, Cluster: b.world.Cluster, Time: time.Now(), Uptime: b.uptime(), Disk: b.Disk()}
+}
+
+// propose enters an offer whose receipt is never signed, since no peer says that it is stored.
+func (b *bench) propose(id chain.Stream, offer *Offer, burst *Burst) (Outcome, error) {
+	offer.Answer = commit.Answer{To: b.outbox, NeedsSecuring: true}
+	offer.Vote.Stream = id
+	return b.Stream(id).Enter(offer, burst, func() error { return nil })
+}
+
+// agreeOn does what follows on six peers' echoes. It returns errNoRoom where the ledger would wait.
+func (b *bench) agreeOn(id chain.Stream, offer *Offer) error {
+	s := b.Stream(id)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ballot := s.ballotNamed(&offer.Vote.Name)
+	if ballot == nil {
+		return nil // the record is held
+	}
+	return s.carryOut(decision{ballot: ballot, state: agreed}, 0, b.newStoring())
+}
+
+// enter has an offer agreed at once.
 func (b *bench) enter(id chain.Stream, offer *Offer) (Outcome, error) {
-	burst := &Burst{Carrier: b.carrier, Cluster: b.world.Cluster, Time: time.Now(), Uptime: b.uptime(), Disk: b.Disk()}
-	return b.Stream(id).Enter(b.t.Context(), offer, burst, alwaysAskThePeers)
+	return b.enterIn(b.newBurst(), id, offer)
+}
+
+func (b *bench) enterIn(burst *Burst, id chain.Stream, offer *Offer) (Outcome, error) {
+	outcome, err := b.propose(id, offer, burst)
+	if err != nil {
+		return Outcome{}, err
+	}
+	return outcome, b.agreeOn(id, offer)
 }
 
 func (b *bench) mustEnter(id chain.Stream, offer *Offer) *EpochState {
@@ -166,7 +207,7 @@ func TestARepeatMustHaveTheSignatureThatIsHeld(t *testing.T) {
 	b.mustEnter(host.Stream(), shareOffer(e, &stripped))
 
 	for _, from := range []string{"memory", "the disk"} {
-		if _, err := b.enter(host.Stream(), shareOffer(e, signed)); err != errOtherSignature {
+		if _, err := b.enter(host.Stream(), shareOffer(e, signed)); !isRefusedForRival(err) {
 			t.Errorf("from %s, a repeat with another signature: %v", from, err)
 		}
 		b.mustEnter(host.Stream(), shareOffer(e, &stripped))
@@ -183,13 +224,7 @@ func TestAQuietHostDoesNotWaitForTheRoomThatFloodsHaveTaken(t *testing.T) {
 	host := b.world.Enroll("web-1", 1)
 	for b.budget.TryToMakeWay(1<<10) > 0 {
 	}
-	// With a context that has ended, an offer fails where it would wait.
-	ended, cancel := context.WithCancel(t.Context())
-	cancel()
-	enter := func(offer *Offer) (Outcome, error) {
-		burst := &Burst{Carrier: b.carrier, Cluster: b.world.Cluster, Time: time.Now(), Uptime: b.uptime(), Disk: b.Disk()}
-		return b.Stream(host.Stream()).Enter(ended, offer, burst, alwaysAskThePeers)
-	}
+	enter := func(offer *Offer) (Outcome, error) { return b.enter(host.Stream(), offer) }
 
 	opened, err := enter(checkpointOffer(host.Begin()))
 	if err != nil {
@@ -198,43 +233,24 @@ func TestAQuietHostDoesNotWaitForTheRoomThatFloodsHaveTaken(t *testing.T) {
 	if _, err := enter(shareOffer(opened.Epoch, host.Batch(chain.More, make([]byte, 16<<10)))); err != nil {
 		t.Errorf("a quiet host's batch: %v", err)
 	}
-	if _, err := enter(shareOffer(opened.Epoch, host.Batch(chain.More, make([]byte, 1<<20)))); !errors.Is(err, context.Canceled) {
+	if _, err := enter(shareOffer(opened.Epoch, host.Batch(chain.More, make([]byte, 1<<20)))); err != errNoRoom {
 		t.Errorf("a large batch does not wait for room: %v", err)
 	}
 }
 
-// A watchedContext tells when somebody first prepares to wait on it.
-type watchedContext struct {
-	context.Context
-	onWait func()
-}
-
-func (c watchedContext) Done() <-chan struct{} {
-	c.onWait()
-	return c.Context.Done()
-}
-
-// R27. A flood has hundreds of offers waiting for room in a commit. Each of them saw a disk that
+// R27. A flood has hundreds of offers waiting to be agreed. Each of them saw a disk that
 // could take it, and together they would fill it.
 func TestAnOfferThatHasWaitedIsJudgedByTheDiskAsItIsNow(t *testing.T) {
 	b := newBenchOn(t, store.Options{Reserve: math.MaxInt64 / 2}) // so the store is full
 	host := b.world.Enroll("web-1", 1)
-	enter := func(ctx context.Context, offer *Offer) (Outcome, error) {
-		empty := budget.Room{Left: 1 << 30, Size: 1 << 30}
-		asItWas := budget.Disk{Space: empty, Backlog: empty}
-		burst := &Burst{Carrier: b.carrier, Cluster: b.world.Cluster, Time: time.Now(), Uptime: b.uptime(), Disk: asItWas}
-		return b.Stream(host.Stream()).Enter(ctx, offer, burst, alwaysAskThePeers)
-	}
-	opened, err := enter(t.Context(), checkpointOffer(host.Begin()))
-	if err != nil {
+	empty := budget.Room{Left: 1 << 30, Size: 1 << 30}
+	burst := b.newBurst()
+	burst.Disk = budget.Disk{Space: empty, Backlog: empty}
+	if _, err := b.enterIn(burst, host.Stream(), checkpointOffer(host.Begin())); err != nil {
 		t.Fatal(err)
 	}
-
-	taken := b.budget.TryToMakeWay(math.MaxInt64)
-	waiting := watchedContext{t.Context(), sync.OnceFunc(func() { b.budget.Committed(taken) })}
-	_, err = enter(waiting, shareOffer(opened.Epoch, host.Batch(chain.More, make([]byte, 1<<20))))
-	if err != errDiskFull {
-		t.Errorf("the disk has filled meanwhile, and the answer is %v", err)
+	if b.putOffFor != errDiskFull || b.committer.Unwritten() > 0 {
+		t.Errorf("the disk has filled meanwhile, and the answer is %v", b.putOffFor)
 	}
 }
 
@@ -247,12 +263,12 @@ func TestTricklesOnTheirWayToTheDiskCountInItsBacklog(t *testing.T) {
 		return host, b.mustEnter(host.Stream(), checkpointOffer(host.Begin()))
 	}
 	var trickles []func() error
-	burst := &Burst{Carrier: b.carrier, Cluster: b.world.Cluster, Time: time.Now(), Uptime: b.uptime(), Disk: b.Disk()}
+	burst := b.newBurst()
 	for i := range stolen {
 		thief, e := open(fmt.Sprint("thief-", i))
 		trickles = append(trickles, func() error {
 			offer := shareOffer(e, thief.Batch(chain.More, make([]byte, 64<<10)))
-			_, err := b.Stream(thief.Stream()).Enter(t.Context(), offer, burst, alwaysAskThePeers)
+			_, err := b.enterIn(burst, thief.Stream(), offer)
 			return err
 		})
 	}
@@ -271,7 +287,7 @@ func TestTricklesOnTheirWayToTheDiskCountInItsBacklog(t *testing.T) {
 	}
 
 	b.startCommitting()
-	if err := b.committer.AwaitDurable(last.Group); err != nil {
+	if err := b.committer.AwaitDurable(last.Epoch.lastGroup); err != nil {
 		t.Fatal(err)
 	}
 	if unwritten := b.committer.Unwritten(); unwritten != 0 {
@@ -310,7 +326,7 @@ func TestARecordCountsInTheBacklogFromItsAdmission(t *testing.T) {
 			counted := before - b.Disk().Backlog.Left
 
 			b.startCommitting()
-			if err := b.committer.AwaitDurable(last.Group); err != nil {
+			if err := b.committer.AwaitDurable(last.Epoch.lastGroup); err != nil {
 				t.Fatal(err)
 			}
 			if taken := before - b.Disk().Backlog.Left; taken > counted+framing {
@@ -322,5 +338,3 @@ func TestARecordCountsInTheBacklogFromItsAdmission(t *testing.T) {
 		})
 	}
 }
-
-func alwaysAskThePeers(bool) (bool, error) { return true, nil }

@@ -6,10 +6,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
-	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/server/commit"
 	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
@@ -251,54 +249,6 @@ func readFiled(r *codec.Reader) *Ballot {
 	b.wasChecked = b.origin == cast
 	b.isLoaded = true
 	return b
-}
-
-// unagreedNames are of the records that are stored without agreement, before the switch (R37).
-// Such a record is its own vote, and is echoed once it is durable.
-type unagreedNames struct {
-	wake chan struct{}
-
-	mu    sync.Mutex
-	names StoredNames
-}
-
-// StoredNames are the names of records that were stored without agreement.
-type StoredNames struct {
-	Names []chain.Hash
-	Owed  []*Ballot     // for those whose receipts wait until they are secured (R41)
-	Since time.Duration // the uptime at which the first of them was found to have no rival
-	Group uint64        // the commit that makes them all durable
-}
-
-// add takes a record, and the ballot that carries its receipt, if there is one.
-func (u *unagreedNames) add(name *chain.Hash, owed *Ballot, group uint64, now time.Duration) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if len(u.names.Names) == 0 {
-		u.names.Since = now
-		signal(u.wake)
-	}
-	u.names.Names = append(u.names.Names, *name)
-	if owed != nil {
-		owed.storedIn.Store(group + 1)
-		u.names.Owed = append(u.names.Owed, owed)
-	}
-	u.names.Group = max(u.names.Group, group)
-}
-
-// AwaitStoredNames returns the records that have been stored without agreement since the last call, once they are durable.
-func (l *Ledger) AwaitStoredNames(ctx context.Context) (StoredNames, error) {
-	u := &l.unagreed
-	select {
-	case <-u.wake:
-	case <-ctx.Done():
-		return StoredNames{}, ctx.Err()
-	}
-	u.mu.Lock()
-	stored := u.names
-	u.names = StoredNames{}
-	u.mu.Unlock()
-	return stored, l.committer.AwaitDurable(stored.Group)
 }
 
 // A backlog counts the offers that wait for this server's own work: for their votes to be synced, or to be stored.

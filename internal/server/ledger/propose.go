@@ -20,15 +20,14 @@ var (
 )
 
 // propose has a new record wait until it is agreed. No rival of it is stored.
-func (s *StreamState) propose(e *EpochState, offer *Offer, isWithheld bool, burst *Burst) (Outcome, error) {
+func (s *StreamState) propose(e *EpochState, offer *Offer, burst *Burst) (Outcome, error) {
 	if !offer.Vote.IsForCheckpoint() && !s.hasOrAwaitsCheckpoint(e, &offer.Vote) {
 		return Outcome{}, ErrNeedCheckpoint
 	}
 	e.lastUsed = burst.Uptime
-	answer := answerFor(offer, isWithheld)
 	b := s.ballotNamed(&offer.Vote.Name)
 	if b != nil && b.offer != nil {
-		s.addAnswer(b.offer, answer)
+		s.addAnswer(b.offer, offer.Answer)
 		s.noteSecondCopy(b, offer)
 		return Outcome{Epoch: e}, nil
 	}
@@ -53,7 +52,7 @@ func (s *StreamState) propose(e *EpochState, offer *Offer, isWithheld bool, burs
 		return Outcome{}, err
 	}
 	b.wasChecked = true
-	s.beginWaiting(b, e, offer, answer, burst)
+	s.beginWaiting(b, e, offer, burst)
 	if isNew {
 		b.hints = hintsFor(b)
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/server/commit"
 	"github.com/shardwitness/shardwitness/internal/server/price"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -95,7 +94,7 @@ func (s *StreamState) oweWithoutVote(e *EpochState, offer *Offer, burst *Burst) 
 	if s.waitingBytes == 0 {
 		s.movedAt = burst.Uptime
 	}
-	b := &Ballot{vote: offer.Vote, stream: s, lane: uint8(s.lane), origin: unvoted, isKnownAsMarked: offer.IsMarked, predatesSwitch: !burst.WaitsForAgreement}
+	b := &Ballot{vote: offer.Vote, stream: s, lane: uint8(s.lane), origin: unvoted, isKnownAsMarked: offer.IsMarked}
 	b.vote.Stream = s.id
 	s.owe(b, e, writerOf(offer, burst), &offer.Answer)
 	return b
@@ -103,42 +102,6 @@ func (s *StreamState) oweWithoutVote(e *EpochState, offer *Offer, burst *Burst) 
 
 func writerOf(offer *Offer, burst *Burst) writer {
 	return writer{enrollment: offer.Enrollment, clusterVersion: burst.Cluster.Version}
-}
-
-// AnswerWithheld answers an offer that has passed its peer check (R16), once its record is secured. It takes the lock itself.
-func (s *StreamState) AnswerWithheld(offer *Offer, burst *Burst) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	record := &offer.Vote
-	e := s.loaded[record.Position.Epoch]
-	if e == nil || e.isStale || !e.outline.Holds(record.Checkpoint, record.Position.Index) {
-		return ErrNeedCheckpoint
-	}
-	err := s.answerRepeat(e, offer, burst)
-	if _, isCrowded := err.(*Crowded); isCrowded {
-		return errNotSecured
-	}
-	return err
-}
-
-// securedOf returns the parts of some spans that a nonce asks about, and that are known to be secured.
-// A host offers the rest again, which has the peers asked.
-func (e *EpochState) securedOf(held []chain.Span, nonce chain.WordNonce) (secured []chain.Span) {
-	for _, span := range held {
-		asked, isAsked := nonce.Asked(span.Indexes)
-		for index := asked.First; isAsked && index <= asked.Last; index++ {
-			if !e.secured.has(index) {
-				continue
-			}
-			if index > asked.First && e.secured.has(index-1) {
-				secured[len(secured)-1].Indexes.Last = index
-				continue
-			}
-			span.Indexes = chain.Only(index)
-			secured = append(secured, span)
-		}
-	}
-	return secured
 }
 
 // settleOwed carries out a decision about a ballot whose record is stored or queued.

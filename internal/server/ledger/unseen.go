@@ -4,7 +4,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/conflict"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -97,11 +96,4 @@ func (s *StreamState) compareWithUnseen(e *EpochState, record *agree.Vote, bill 
 		s.cleared = &clearance{absences: absences, record: *record}
 	}
 	return nil
-}
-
-// checkUnseenFor is checkUnseen for the test from before the switch (R37). A part does not say
-// where its numbers begin, and that test does not ask.
-func (s *StreamState) checkUnseenFor(e *EpochState, part conflict.Part, bill *budget.Work) error {
-	record := agree.Vote{Position: part.Position, Checkpoint: part.Checkpoint, FirstSeq: part.NextSeq, NextSeq: part.NextSeq}
-	return s.checkUnseen(e, &record, bill)
 }

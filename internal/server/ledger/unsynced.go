@@ -2,13 +2,10 @@ package ledger
 
 import (
 	"math"
-
-	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
-// A host believes a word only if it comes within quorum.FreshFor (R36). While the host writes, its epoch
-// always has records on their way to the disk, and a slow disk would make every word late that waited
-// for those. So a word leaves them out, and goes at once.
+// While a host writes, its epoch always has records on their way to the disk. This file says which are
+// not, so that a peer can be told that they are stored (R41) without waiting for the others.
 
 // An unsyncedPart stands for some records of an epoch. None is below lowest, and all are durable with group.
 type unsyncedPart struct {
@@ -39,21 +36,4 @@ func (u *unsyncedRecords) durableBelow(lastDurable uint64) (index uint32) {
 		}
 	}
 	return index
-}
-
-// toListNow returns the spans for a word, and the commit that it has to wait for. It waits only if the
-// very first record that is asked about may not be durable, since it would otherwise be of no use.
-func (e *EpochState) toListNow(held []chain.Span, nonce chain.WordNonce, lastDurable uint64) (spans []chain.Span, group uint64) {
-	durableBelow := e.unsynced.durableBelow(lastDurable)
-	asked, _ := nonce.Asked(chain.Everything)
-	if asked.First >= durableBelow {
-		return held, e.lastGroup
-	}
-	for _, span := range held {
-		if span.Indexes.First < durableBelow {
-			span.Indexes.Last = min(span.Indexes.Last, durableBelow-1)
-			spans = append(spans, span)
-		}
-	}
-	return spans, 0
 }

@@ -4,15 +4,12 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
-
-	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
-// R8, R36. Records come in any order, and the disk falls any number of groups behind.
-func TestAWordThatGoesAtOnceListsNothingUnsynced(t *testing.T) {
+// R41. Records come in any order, and the disk falls any number of groups behind.
+func TestNothingUnsyncedIsCalledDurable(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	const last = 99
-	held := []chain.Span{{Indexes: chain.Range{Last: last}}}
 	for range 1000 {
 		var e EpochState
 		var lastDurable uint64
@@ -34,14 +31,10 @@ func TestAWordThatGoesAtOnceListsNothingUnsynced(t *testing.T) {
 					lowestUnsynced = min(lowestUnsynced, index)
 				}
 			}
-			first := random.Uint32N(last + 1)
-			spans, group := e.toListNow(held, chain.NewWordNonce(chain.Range{First: first, Last: last}), lastDurable)
-			waits := group > lastDurable
-			if waits && group != open || !waits && spans[0].Indexes.Last >= lowestUnsynced {
-				t.Fatalf("it lists %v after group %d, and index %d is not durable", spans[0].Indexes, group, lowestUnsynced)
-			}
-			if mostBehind == 2 && waits && first < lowestUnsynced {
-				t.Fatalf("a word about index %d waits, and all below %d is durable", first, lowestUnsynced)
+			durableBelow := e.unsynced.durableBelow(lastDurable)
+			isExact := mostBehind == 2
+			if durableBelow > lowestUnsynced || isExact && durableBelow < lowestUnsynced {
+				t.Fatalf("it calls all below %d durable, and the lowest that is not is %d", durableBelow, lowestUnsynced)
 			}
 		}
 	}

@@ -33,8 +33,8 @@ type waitingOffer struct {
 	isAgreed bool
 	isMarked bool
 
-	answers      []waitingAnswer
-	firstAnswers [1]waitingAnswer
+	answers      []commit.Answer
+	firstAnswers [1]commit.Answer
 
 	carrier *budget.Account
 	writer  writer
@@ -48,19 +48,6 @@ type writer struct {
 
 func (w writer) isRevoked(cluster *trust.Cluster) bool {
 	return w.clusterVersion != cluster.Version && w.enrollment.IsRevoked(cluster)
-}
-
-// A waitingAnswer is owed to one request. If onceStored is set, that sees to it.
-type waitingAnswer struct {
-	commit.Answer
-	onceStored func()
-}
-
-func answerFor(offer *Offer, isWithheld bool) waitingAnswer {
-	if isWithheld {
-		return waitingAnswer{Answer: offer.Answer, onceStored: offer.OnceStored}
-	}
-	return waitingAnswer{Answer: offer.Answer}
 }
 
 func waitingMemory(record *store.Record) int64 {
@@ -89,7 +76,7 @@ func (s *StreamState) hasRoomToWait(offer *Offer) bool {
 	return size <= free && s.waitingBytes < min(maxWaitingOfLife, free/waitingPartOfLife)
 }
 
-func (s *StreamState) beginWaiting(b *Ballot, e *EpochState, offer *Offer, answer waitingAnswer, burst *Burst) {
+func (s *StreamState) beginWaiting(b *Ballot, e *EpochState, offer *Offer, burst *Burst) {
 	w := s.ledger.lanes[s.lane].newWaitingOffer(offer.Record.Share.Data, &s.ledger.shelf)
 	w.record = offer.Record
 	w.record.Received = burst.received()
@@ -97,7 +84,7 @@ func (s *StreamState) beginWaiting(b *Ballot, e *EpochState, offer *Offer, answe
 	w.epoch = e
 	w.isAgreed = false
 	w.isMarked = offer.IsMarked
-	w.answers = append(w.firstAnswers[:0], answer)
+	w.answers = append(w.firstAnswers[:0], offer.Answer)
 	w.carrier = burst.Carrier
 	w.writer = writer{enrollment: offer.Enrollment, clusterVersion: burst.Cluster.Version}
 
@@ -112,9 +99,9 @@ func (s *StreamState) beginWaiting(b *Ballot, e *EpochState, offer *Offer, answe
 
 // addAnswer is for a second offer of a record that waits. The oldest makes room, so
 // that a relay cannot keep out the host's own.
-func (s *StreamState) addAnswer(w *waitingOffer, answer waitingAnswer) {
+func (s *StreamState) addAnswer(w *waitingOffer, answer commit.Answer) {
 	if len(w.answers) == maxAnswersOfOffer {
-		s.ledger.putOff(&w.answers[0].Answer, errRepeated)
+		s.ledger.putOff(&w.answers[0], errRepeated)
 		w.answers = w.answers[1:]
 	}
 	w.answers = append(w.answers, answer)
@@ -143,13 +130,10 @@ func (s *StreamState) answerOffer(b *Ballot) {
 	}
 	for i := range b.offer.answers {
 		answer := &b.offer.answers[i]
-		switch {
-		case answer.onceStored != nil:
-			answer.onceStored()
-		case answer.NeedsSecuring:
-			s.owe(b, b.offer.epoch, b.offer.writer, &answer.Answer)
-		default:
-			s.ledger.committer.Add(nil, &answer.Answer)
+		if answer.NeedsSecuring {
+			s.owe(b, b.offer.epoch, b.offer.writer, answer)
+		} else {
+			s.ledger.committer.Add(nil, answer)
 		}
 	}
 	s.endWaiting(b)
@@ -161,7 +145,7 @@ func (s *StreamState) dropOffer(b *Ballot, reason *wire.Error) {
 		return
 	}
 	for i := range b.offer.answers {
-		s.ledger.putOff(&b.offer.answers[i].Answer, reason)
+		s.ledger.putOff(&b.offer.answers[i], reason)
 	}
 	e := b.offer.epoch
 	s.endWaiting(b)

@@ -22,21 +22,6 @@ import (
 // for all but the epochs below that cut.
 var ErrContestedCut = errors.New("its cut may have been signed without knowing of a legal hold, and fewer than four peers have that cut")
 
-// ask is Client.Ask for a peer check, whose answer may carry cuts. It takes each cut
-// before it passes on what follows, and fails the answer if it cannot.
-func (r *Repairer) ask(ctx context.Context, peer int, question wire.Message, each func(wire.Frame) error) error {
-	return r.client.Ask(ctx, peer, question, func(frame wire.Frame) error {
-		if frame.Kind != wire.KindCut {
-			return each(frame)
-		}
-		var m wire.Cut
-		if err := frame.Decode(&m); err != nil {
-			return err
-		}
-		return r.holder.TakeCuts(peer, []trust.Cut{m.Cut})
-	})
-}
-
 // A latestCut is the last cut in the answer to one part. Taking a cut means writing a file,
 // which must not hold up the other parts, so that is done when the answer has ended.
 type latestCut struct {

@@ -59,7 +59,7 @@ func (f *follower) restoreVotes(ctx context.Context, askedAt time.Duration) (und
 		}
 		return f.decideVotes(ctx, part.Votes, undecided)
 	})
-	if err != nil && !wire.IsUnknownQuestion(err) {
+	if err != nil {
 		return nil, err
 	}
 	f.undecidedRuns++

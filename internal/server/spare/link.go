@@ -45,16 +45,11 @@ type State struct {
 	HasBacklog bool          // of live offers
 
 	canMakeRoom bool
-	isUnpaced   bool // more peers than can lie keep to no grant
 }
 
 // Window returns how many bytes it is worth having asked for at a time.
 func (s State) Window() int {
-	window := int(s.Granted * (askedAhead + 2*s.RoundTrip).Seconds())
-	if s.isUnpaced {
-		return window / unpacedPartOfWindow // since all of it can come at once
-	}
-	return window
+	return int(s.Granted * (askedAhead + 2*s.RoundTrip).Seconds())
 }
 
 // New returns the link of server number index, which has yet to be run. Nobody else may use
@@ -103,16 +98,6 @@ func (l *Link) AwaitResent(bytes int, cameAt time.Time) {
 			l.peers[l.index].received.Add(int64(turn))
 		}
 	}
-}
-
-func (l *Link) isUnpaced() bool {
-	count := 0
-	for i := range l.peers {
-		if l.peers[i].knowsNoGrants.Load() {
-			count++
-		}
-	}
-	return count > disperse.Liars
 }
 
 // Run grants until ctx ends.
@@ -166,7 +151,7 @@ func (w *watcher) look(lateness time.Duration) (rest time.Duration) {
 		w.queueShowsUntil = now + busyLasts
 	}
 	grants := w.inflow.Grant(look, now)
-	l.state.Store(&State{Queue: look.Queue, RoundTrip: roundTrip, Granted: w.inflow.Total(), HasBacklog: w.backlog() > 0, isUnpaced: l.isUnpaced(), canMakeRoom: w.inflow.CanMakeRoom(&look, now)})
+	l.state.Store(&State{Queue: look.Queue, RoundTrip: roundTrip, Granted: w.inflow.Total(), HasBacklog: w.backlog() > 0, canMakeRoom: w.inflow.CanMakeRoom(&look, now)})
 	for i, grant := range grants {
 		if 4*w.used[i] >= grant {
 			w.busyAt = now

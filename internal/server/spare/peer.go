@@ -2,7 +2,6 @@ package spare
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,11 +12,10 @@ import (
 
 // A peer is another server, as a source.
 type peer struct {
-	received      atomic.Int64               // bytes of its answers, since the last look
-	grant         atomic.Pointer[wire.Allow] // the latest
-	knowsNoGrants atomic.Bool
-	pingNow       chan struct{}
-	isUp          chan struct{} // takes the place of that after a failure
+	received atomic.Int64               // bytes of its answers, since the last look
+	grant    atomic.Pointer[wire.Allow] // the latest
+	pingNow  chan struct{}
+	isUp     chan struct{} // takes the place of that after a failure
 
 	mu     sync.Mutex
 	timing timing
@@ -81,13 +79,8 @@ func (l *Link) NoteUp(peer int) {
 // keepPinging gives a peer its grants, and times its answers, until ctx ends.
 func (l *Link) keepPinging(ctx context.Context, index int) {
 	p := &l.peers[index]
-	var refusedAt time.Time
 	for ctx.Err() == nil {
-		err := l.ping(ctx, index, time.Since(refusedAt) < refusalLasts)
-		if _, isRefusal := errors.AsType[*wire.Error](err); isRefusal && time.Since(refusedAt) >= refusalLasts {
-			refusedAt = time.Now()
-			continue
-		}
+		err := l.ping(ctx, index)
 		pingNow := p.pingNow
 		if err != nil {
 			pingNow = p.isUp
@@ -100,21 +93,14 @@ func (l *Link) keepPinging(ctx context.Context, index int) {
 	}
 }
 
-// ping can give a peer of an earlier release no grant, and can time only the whole round
-// trip. What such a peer sends is held back by asking for less at a time.
-func (l *Link) ping(ctx context.Context, index int, isEarlierRelease bool) error {
+func (l *Link) ping(ctx context.Context, index int) error {
 	ctx, cancel := context.WithTimeout(ctx, pingPatience)
 	defer cancel()
 	p := &l.peers[index]
-	p.knowsNoGrants.Store(isEarlierRelease)
 	askedAt := l.uptime()
 	p.update(func(t *timing) { t.openSince = askedAt })
 	allowed := wire.Allowed{SentAt: askedAt}
-	var question, answer wire.Message = p.grant.Load(), &allowed
-	if isEarlierRelease {
-		question, answer = &wire.AskStatus{}, new(wire.Status)
-	}
-	if err := l.client.AskOne(ctx, index, question, answer); err != nil {
+	if err := l.client.AskOne(ctx, index, p.grant.Load(), &allowed); err != nil {
 		p.update(func(t *timing) { t.isKnown = false })
 		return err
 	}

@@ -35,7 +35,7 @@ func TestAValveKeepsToItsGrantAndThenOnlyTrickles(t *testing.T) {
 	})
 }
 
-func TestAPeerOfAnEarlierReleaseIsNotHeldBack(t *testing.T) {
+func TestACallerThatGrantsNothingIsNotHeldBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		neverGranted, rolledBack := NewValve(), NewValve()
 		rolledBack.Grant(1, time.Second)

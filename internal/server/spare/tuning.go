@@ -13,7 +13,6 @@ const (
 	idlePingEvery = time.Second
 
 	pingPatience = 5 * time.Second
-	refusalLasts = 10 * time.Second
 	// farthestPeer is the most of a ping that is put down to distance. A satellite takes less.
 	farthestPeer = time.Second
 
@@ -26,8 +25,7 @@ const (
 	// A grant outlasts the time when the next is due by grantSlack.
 	grantSlack = 150 * time.Millisecond
 	// askedAhead is how long the answers that have been asked for may take, beyond two round trips.
-	askedAhead          = 500 * time.Millisecond
-	unpacedPartOfWindow = 4
+	askedAhead = 500 * time.Millisecond
 )
 
 // Valves.
@@ -40,7 +38,7 @@ const (
 	leastSaved = 4 << 10
 	// A valve lets trickle bytes a second through whatever it is told, so that an answer is seen to move.
 	trickle = 2 << 10
-	// A peer that has granted nothing for so long is of an earlier release, and is not held back.
+	// What is sent to a caller that has granted nothing for so long is not held back.
 	grantsEndAfter = 30 * time.Second
 
 	// A carrier's resent bytes take turns of resentTurn. Its answer waits for longestKeptBack at most, which is half of its patience.

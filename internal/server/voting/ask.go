@@ -114,9 +114,6 @@ func (v *Voter) ask(ctx context.Context, peer int, queue <-chan question) {
 }
 
 func (v *Voter) standingsOf(ctx context.Context, peer int, q question) ([]agree.Standing, error) {
-	if presumed := v.presumedStandings(peer, q.inquiry.Ballots); presumed != nil {
-		return presumed, nil
-	}
 	ctx, stop := context.WithTimeout(ctx, linkPatience)
 	defer stop()
 	var answer wire.Standings

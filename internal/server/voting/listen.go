@@ -22,7 +22,6 @@ func (v *Voter) keepListening(ctx context.Context, peer int) {
 	limit := rate.NewLimiter(maxEchoesPerSecond, maxEchoesPerSecond)
 	for {
 		err := v.listen(ctx, peer, limit)
-		v.refusesEchoes[peer].Store(errors.Is(err, errKnowsNoEchoes))
 		v.config.Logger.Debug("no echo link", "server", peer, "error", err)
 		if !sleep(ctx, leastRedialRest, nil) || !sleep(ctx, redialAfter, v.redial[peer]) {
 			return
@@ -95,8 +94,6 @@ func (v *Voter) newNonce(peer int) (nonce agree.Nonce) {
 	return nonce
 }
 
-var errKnowsNoEchoes = errors.New("that server runs a release without echo links")
-
 func (v *Voter) hearEchoes(ctx context.Context, conn *wire.Conn, peer int, limit *rate.Limiter) error {
 	defer v.config.Loads.Forget(peer)
 	var m agree.Frame
@@ -104,17 +101,12 @@ func (v *Voter) hearEchoes(ctx context.Context, conn *wire.Conn, peer int, limit
 		if !conn.Buffered() {
 			conn.SetReadDeadline(time.Now().Add(linkPatience))
 		}
-		err := conn.ReceiveEchoes(&m)
-		if refusal, isOne := errors.AsType[*wire.Error](err); isOne && refusal.Code == wire.CodeInvalid {
-			return errKnowsNoEchoes
-		}
-		if err != nil {
+		if err := conn.ReceiveEchoes(&m); err != nil {
 			return err
 		}
 		if err := limit.WaitN(ctx, max(echoesForFrame, m.Len()+len(m.Runs)+len(m.Stored)/storedForEcho)); err != nil {
 			return err
 		}
-		v.refusesEchoes[peer].Store(false)
 		v.config.Loads.Note(peer, m.Load)
 		if err := v.queueForCount(ctx, peer, &m); err != nil {
 			return err

@@ -191,24 +191,17 @@ func (v *Voter) sendEchoes(ctx context.Context, s *speaker, conn *wire.Conn, ech
 
 // queueOn writes an utterance as one frame or more. It has to be given the same m each time.
 func (u utterance) queueOn(conn *wire.Conn, echoer *agree.Echoer, m *agree.Frame) error {
-	knowsRuns := conn.Revision() >= wire.Revision2
-	if knowsRuns && len(u.runs) > 0 {
+	if len(u.runs) > 0 {
 		u.names = u.names[:u.alone]
-	} else {
-		u.runs = nil
 	}
 	for {
 		lastNonce := m.Nonce
 		u.takeFrame(echoer, m)
-		var message wire.Message = (*wire.Echoes)(m)
-		if knowsRuns {
-			short := wire.Runs(*m)
-			if short.Nonce == lastNonce {
-				short.Nonce = agree.Nonce{}
-			}
-			message = &short
+		short := wire.Runs(*m)
+		if short.Nonce == lastNonce {
+			short.Nonce = agree.Nonce{}
 		}
-		if err := conn.Queue(message); err != nil {
+		if err := conn.Queue(&short); err != nil {
 			return err
 		}
 		if len(u.names)+len(u.runs)+len(u.stored) == 0 {

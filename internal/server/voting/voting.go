@@ -72,8 +72,6 @@ type Voter struct {
 	redial   [disperse.Servers]chan struct{} // has an element if the peer has shown that it is up
 	asking   chan struct{}                   // has an element if there may be something to ask about
 	asked    atomic.Uint64
-	// refusesEchoes is about the last attempt at a link to each peer: see unmarked.go.
-	refusesEchoes [disperse.Servers]atomic.Bool
 
 	mu           sync.Mutex
 	clock        clock
@@ -127,7 +125,6 @@ func (v *Voter) Run(ctx context.Context) {
 	defer running.Wait()
 	running.Go(func() { v.ledger.RunStoring(ctx) })
 	running.Go(func() { v.countFrames(ctx) })
-	running.Go(func() { v.echoUnagreed(ctx) })
 	running.Go(func() { v.sayWhatIsStored(ctx) })
 	running.Go(func() { v.askAboutLate(ctx) })
 	for peer := range v.peers.All() {

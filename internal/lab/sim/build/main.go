@@ -119,16 +119,12 @@ func hunt(bug *planted.Bug) (catch string, err error) {
 	if err := build(program, bug); err != nil {
 		return "", err
 	}
-	leftOut := *without
-	if bug.IsOfUnmarkedEpochs() {
-		leftOut += ",agreement"
-	}
-	printed, _ := exec.Command(program, "-seeds", *seeds, "-without", leftOut, "-workers", fmt.Sprint(*workers), "-until-failure", "-patience=1m").Output() // it fails if all goes well
+	printed, _ := exec.Command(program, "-seeds", *seeds, "-without", *without, "-workers", fmt.Sprint(*workers), "-until-failure", "-patience=1m").Output() // it fails if all goes well
 	found := failure.FindStringSubmatch(string(printed))
 	if found == nil {
 		return "", fmt.Errorf("the schedules %s %w", *seeds, errAllPassed)
 	}
-	if exec.Command(*output, "-seeds", found[1], "-without", leftOut).Run() != nil {
+	if exec.Command(*output, "-seeds", found[1], "-without", *without).Run() != nil {
 		return "", fmt.Errorf("seed %s fails in bin/sim too, without the bug", found[1])
 	}
 	return found[0], nil

@@ -27,11 +27,6 @@ var inAgreement = []Bug{
 	{"votes-not-copied", "a server with a new disk does not get its votes back", []Edit{{
 		`if polls[i].MustCopy() {`,
 		`if false && polls[i].MustCopy() {`}}},
-	{"marked-before-the-switch", "a server that does not know of the switch stores a marked record at once", []Edit{{
-		`if checkpoint.Marked && !try.burst.WaitsForAgreement {`,
-		`if false {`}, {
-		`try.burst.WaitsForAgreement = try.burst.WaitsForAgreement || b.isMarked`,
-		``}}},
 	{"receipt-for-a-fingerprint", "a receipt in a marked epoch leaves the signature out, at hosts and servers alike", []Edit{{
 		`func (s *SignedHeader) Name() Hash {`,
 		`func (s *SignedHeader) Name() Hash { if true { return s.Fingerprint };`}, {
@@ -40,10 +35,10 @@ var inAgreement = []Bug{
 	{"run-not-checked", "a server counts a run of echoes for whatever names a relay has given its places", []Edit{{
 		`if !hasAll || run.Tag !=`,
 		`if !hasAll || false && run.Tag !=`}}},
-	{"secured-alone", "a server signs for a marked record as soon as it has synced it", []Edit{{
+	{"secured-alone", "a server signs for a record as soon as it has synced it", []Edit{{
 		`areSeven := t.isStoredHere && t.stored.Len() >= peersToEcho`,
 		`areSeven := t.isStoredHere; t.storedSince = now`}}},
-	{"secured-by-six", "a server signs for a marked record that it and five peers have synced", []Edit{{
+	{"secured-by-six", "a server signs for a record that it and five peers have synced", []Edit{{
 		`t.stored.Len() >= peersToEcho`,
 		`t.stored.Len() >= peersToEcho-1`}}},
 	{"nothing-is-ruled-out", "a rebuild waits for the rivals of a marked record that opens", []Edit{{
@@ -51,10 +46,4 @@ var inAgreement = []Bug{
 		`if true || !slices.ContainsFunc(e.Branches, hasUnopened) {`}, {
 		`if len(e.Branches) > 1 && agreed != nil && agreed.Receipts.Saved() {`,
 		`if false {`}}},
-}
-
-// onlyWithoutAgreement names the bugs in rules that agreement has replaced, or backs up.
-var onlyWithoutAgreement = []string{
-	"stale-receipt-counted", "no-probation", "skipped-peer-check", "peer-check-ignored", "second-writer-wins", "numbers-reused", "numbers-overrun",
-	"past-has-tickets", "past-is-replaced", "repeat-with-another-signature", "cut-passes-missing-numbers",
 }

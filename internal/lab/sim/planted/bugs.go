@@ -13,10 +13,7 @@ var inTheEmitter = []Bug{
 	{"six-receipts", "an emitter takes six receipts for a save", []Edit{{
 		`t.receipts.Len() >= disperse.Quorum`,
 		`t.receipts.Len() >= disperse.Quorum-1`}}},
-	{"stale-receipt-counted", "a host counts receipts however old they are", []Edit{{
-		`suffice := h.receiptsSuffice(it, now)`,
-		`suffice := true`}}},
-	{"no-probation", "a server with a new disk is whole while a host may still count its old receipts", []Edit{{
+	{"no-probation", "a server with a new disk is whole while its peers may still count its old echoes", []Edit{{
 		`LapsedAt: now + length - secondWait, secondWait: secondWait}`,
 		`LapsedAt: now, secondWait: 0 * secondWait}`}}},
 	{"spool-not-synced", "an emitter sends what its spool has not synced", []Edit{{
@@ -54,12 +51,6 @@ var aboutRelays = []Bug{
 }
 
 var inTheIntake = []Bug{
-	{"skipped-peer-check", "a server that may have forgotten a rival does not ask its peers", []Edit{{
-		`needsPeerCheck = getsReceipt && doubt != noDoubt`,
-		`needsPeerCheck = false && getsReceipt`}}},
-	{"peer-check-ignored", "a server gives a receipt although its peers object", []Edit{{
-		`b.pending.decide(b.hasPassed())`,
-		`b.pending.decide(true)`}}},
 	{"receipt-before-sync", "a server signs while its commit is still being written", []Edit{{
 		`if err := c.writeAndSync(ctx, &g.records); err != nil {`,
 		`c.signer.signAndAnswer(g.answers, 0, 0); c.markDurable(g.number); if err := c.writeAndSync(ctx, &g.records); err != nil {`}, {
@@ -68,12 +59,9 @@ var inTheIntake = []Bug{
 	{"second-writer-wins", "a server takes a second checkpoint for one epoch", []Edit{{
 		`if inTheWay != nil { return Outcome{}, inTheWay, nil }`,
 		`if inTheWay != nil && offer.Record.Checkpoint == nil { return Outcome{}, inTheWay, nil }`}}},
-	{"numbers-reused", "a server takes a checkpoint that reuses an earlier epoch's numbers", []Edit{{
-		`if conflict.Rivals(conflict.LastOf(e.number(), span), *checkpoint) {`,
-		`if false && conflict.Rivals(conflict.LastOf(e.number(), span), *checkpoint) {`}}},
 	{"numbers-overrun", "a server takes a batch that runs into a later epoch's numbers", []Edit{{
-		`hasCheckpoint := span.Indexes.First == 0`,
-		`hasCheckpoint := false`}}},
+		`return rivalIn(after, record), nil`,
+		`_ = after; return nil, nil`}}},
 	{"ticket-not-checked", "a server takes a share with a wrong ticket", []Edit{{
 		`if !arrivals[i].Good || !r.offered.Share.Within(r.binding.firstSeq) {`,
 		`if _ = i; !r.offered.Share.Within(r.binding.firstSeq) {`}}},
@@ -95,34 +83,11 @@ var withoutRatchet = []Edit{{
 	`if index <= r.index { return }`,
 	`if true { return }`}}
 
-// withDecoysInRepair has repair keep any signature on which four peers agree.
-var withDecoysInRepair = []Edit{{
-	`if header.SignedUnder(c, hash) { return header }`,
-	`alike := b.servedAlike()
-	if alike != nil && alike.Signature == header.Signature || header.SignedUnder(c, hash) { return header }`}}
-
-// withDismissal has a server pass over a span whose numbers a checkpoint takes, unless
-// one of the first sixteen headers with such numbers is validly signed.
-var withDismissal = []Edit{{
-	`return obstacleIn(e, span, span.Indexes.Last), nil`,
-	`opening, err := s.readCheckpoint(e.number(), span.Checkpoint, bill)
-	if err != nil { return nil, err }
-	checks, isSigned := 0, false
-	err = s.readHeaders(e.number(), span.Indexes, bill, func(header *chain.SignedHeader) {
-		if opening != nil && checks < 16 && conflict.Rivals(conflict.OfBatch(e.number(), header), *checkpoint) {
-			checks++
-			isSigned = isSigned || header.SignedUnder(opening, span.Checkpoint)
-		}
-	})
-	if err != nil { return nil, err }
-	if isSigned || checks < 16 { return obstacleIn(e, span, span.Indexes.Last), nil }`}}
-
 var aboutThePast = []Bug{
 	{"past-has-tickets", "a thief can make tickets for the positions that the host has signed", withoutRatchet},
-	{"past-is-replaced", "a thief has those tickets, and his decoys hide saved batches from the search for rivals", slices.Concat(withoutRatchet, withDecoysInRepair, withDismissal)},
 	{"repeat-with-another-signature", "a server that holds an unsigned copy gives a receipt for the true batch", []Edit{{
-		`if !e.fingerprints.isSignedLike(record) {`,
-		`if false && !e.fingerprints.isSignedLike(record) {`}}},
+		`== 1 && e.fingerprints.isSignedLike(record) {`,
+		`== 1 && e.fingerprints.has(index, record.Fingerprint) {`}}},
 }
 
 var inTheStore = []Bug{
@@ -152,9 +117,7 @@ var inExpiry = []Bug{
 		`err := s.writeCuts(all[:0])`}}},
 	{"cut-not-spread", "a server that was wiped does not take the cuts from its peers", []Edit{{
 		`err := holder.TakeCuts(f.peer, part.Cuts)`,
-		`err := holder.TakeCuts(f.peer, nil)`}, {
-		`return r.holder.TakeCuts(peer, []trust.Cut{m.Cut})`,
-		`return r.holder.TakeCuts(peer, []trust.Cut{})`}}},
+		`err := holder.TakeCuts(f.peer, nil)`}}},
 	{"cut-not-verified", "a rebuild believes a cut that a liar has forged", []Edit{{
 		`if err := cut.Verify(s.cluster); err != nil { return err } s.highest`,
 		"s.highest"}}},

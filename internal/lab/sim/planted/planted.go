@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/shardwitness/shardwitness/internal/lab/sim/overlay"
@@ -23,9 +22,6 @@ type Bug struct {
 	Story string // what the product then does wrong
 	Edits []Edit
 }
-
-// IsOfUnmarkedEpochs reports whether only schedules without agreement can be expected to catch b.
-func (b *Bug) IsOfUnmarkedEpochs() bool { return slices.Contains(onlyWithoutAgreement, b.Name) }
 
 // An Edit replaces text that occurs exactly once in the product.
 type Edit struct{ Old, New string }
