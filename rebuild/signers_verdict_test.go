@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
@@ -52,17 +51,15 @@ func TestEvidenceSaysIfItsSignerMayHaveSeenAnotherVerdict(t *testing.T) {
 	}
 }
 
-// Promise 29. An earlier release called this intact.
-func TestEarlierEvidenceNamesTheVerdictThatItsSignerSaw(t *testing.T) {
+// Promise 29. One earlier build called this intact, and another open, and both wrote the same bytes.
+func TestEarlierEvidenceClaimsNoVerdictOfItsSigner(t *testing.T) {
 	s := host(t).dated(chain.More)
 	o := s.showing(s.CutWholeWith(trust.EndUnsaid), oneServer).without(at(1, 0)).run(t, chain.Whole, nil)
 	report, err := verify(t.Context(), s.World.Cluster, bytes.NewReader(s.withEnd(t, o.evidence.Bytes(), 10)), new(outcome).each, nil)
 	check(t, err)
-	knownbug.Expect(t, "the evidence of an earlier release does not record its verdict", func(t testing.TB) {
-		if report.SignersVerdict != Intact {
-			t.Errorf("its signer's verdict is %q", report.SignersVerdict)
-		}
-	})
+	if report.Verdict != Open || report.SignersVerdict != "unrecorded" {
+		t.Errorf("it is %s, and its signer's verdict is %q", report.Verdict, report.SignersVerdict)
+	}
 }
 
 // Promise 29. An earlier version did not read the cut's word of a clean stop, and called this open.

@@ -4,7 +4,9 @@ Open.
 
 **Kind.** A verdict can mislead, or say less than it could.
 
-**Effect.** Under a grant with `--since`, a rebuild calls a host `open` that had stopped cleanly before then, while an audit calls it `unbroken`. Retire the host, or ask for an earlier grant.
+**Effect.** Under a grant with `--since`, a rebuild calls a host `open` that had stopped cleanly before then, while an audit calls it `unbroken`.
+
+**What to do.** Retire the host, or ask for an earlier grant.
 
 **Shown by.** `TestAuditsUnderALateAndNarrowGrant` in `test/operator`.
 

@@ -1,8 +1,6 @@
 # A slow save can make a running host `incomplete` while three servers are out
 
-Open for a save that takes longer than `--patience`. It is fixed for a quicker one.
-
-**Kind.** A verdict can mislead, or say less than it could.
+Limit. [The limits](../../docs/limits.md#what-cannot-be-told-apart) state it, and its test demands the answer that is true of both histories.
 
 **Effect.** While servers are out, an audit or a rebuild can call a running host's newest entries `unavailable`, if some servers store them over ten seconds later than others. Those entries were not yet confirmed, and nothing is lost. Run it again.
 

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** While saves are slow, a host that writes over about 12 MiB in the time of one falls behind, until its buffer is full. Without relays that is 2 MiB, if saves take under a second. Before the switch to agreement, so does any host whose saves take over eight seconds.
 
+**What to do.** Use relays, and raise `--buffer`.
+
 **Breaks.** 40, 79.
 
 **Shown by.** `TestAVeryBusyHostKeepsPaceAlthoughEverySaveTakesEightSeconds`.

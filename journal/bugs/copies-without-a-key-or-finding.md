@@ -7,6 +7,8 @@ Open. Part of it is fixed.
 **Effect.** A request without an `Idempotency-Key` is stored again with no finding if its client misses the 200 and its connection is not reset, as behind a proxy. After a kill, the crash is the only finding.
 It is stored again with a `dropped` finding after a clean stop, two minutes after its save, or if a later request of its sender was confirmed first.
 
+**What to do.** Give each request a random `Idempotency-Key`.
+
 **Breaks.** 79.
 
 **Shown by.** `TestARequestWithoutAKeyThatAStopForgetsIsNoted`.

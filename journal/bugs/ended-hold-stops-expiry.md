@@ -6,6 +6,8 @@ Open, in part.
 
 **Effect.** If a server is away at an expiry, and the cluster file changes before the others have erased, a hold on that host brings the hidden entries back, although its period ended before their life began. They go with the life's next cut, or with the release if it gets none. Nothing is lost.
 
+**What to do.** Wait for the next weekly expiry.
+
 **Breaks.** 48.
 
 **Shown by.** `TestAHoldThatEndedBeforeALifeBringsNothingOfItBack`.

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** Three liars who list invented streams without end cost an idle server about 4% of a core and 130 MB.
 
+**What to do.** Re-key the servers that were taken.
+
 **Shown by.** `TestEndlessListsAreReadSeldomAndSetOffNoQuestions`.
 
 **Found by** [the attacks](../attacks.md).

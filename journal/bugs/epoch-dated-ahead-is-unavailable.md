@@ -4,7 +4,9 @@ Open.
 
 **Kind.** A verdict can mislead, or say less than it could.
 
-**Effect.** If the clocks of a host and of a server were both far ahead during a save, that server withholds its key share. A rebuild that needs it says `unavailable`. A grant that ends later gets round it.
+**Effect.** If the clocks of a host and of a server were both far ahead during a save, that server withholds its key share. A rebuild that needs it says `unavailable`.
+
+**What to do.** Ask for a grant that ends later.
 
 **Breaks.** 4.
 

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** A stolen registrar's false hosts can take half of a relay's places. Its true hosts that the relay has not yet seen save then have to go direct.
 
+**What to do.** Revoke the registrar and its false hosts.
+
 **Breaks.** 14, 97.
 
 **Shown by.** `TestAStolenRegistrarsFalseHostsLeaveItsTrueOnesAPlace`.

@@ -4,7 +4,9 @@ Open.
 
 **Kind.** Writes can stop.
 
-**Effect.** In a long outage, or on a link that is slower than an input's declared rate, a flood of that input can fill the host's buffer, and the other inputs wait behind it. Declare a lower rate.
+**Effect.** In a long outage, or on a link that is slower than an input's declared rate, a flood of that input can fill the host's buffer, and the other inputs wait behind it.
+
+**What to do.** Declare a lower rate with `--input-rate`.
 
 **Breaks.** 14.
 

@@ -1,14 +1,12 @@
 # A flood gets a quarter of a link that the other hosts alone would fill
 
-Open.
-
-**Kind.** Writes can stop.
+Limit. [The limits](../../docs/limits.md#what-cannot-be-told-apart) state it, and its test demands the answer that is true of both histories.
 
 **Effect.** A flood gets up to a third of a link that the other hosts alone would fill, since a relay cannot tell it from a busy host.
 
 **Breaks.** 14.
 
-**Shown by.** `TestAFloodTakesNothingFromQuietHostsThatFillALink`.
+**Shown by.** `TestAFloodTakesAtMostAThirdOfALinkThatQuietHostsFill`.
 
 **How it shows.** A hundred quiet hosts each have a batch waiting for one server, and another host floods. Eleven of the flood's batches go ahead of quiet ones. So the flood slows other hosts, by up to a third.
 It takes a link that is overloaded without the flood, and loses nothing. This has been shown on the relay's dispatcher, and not with real processes.
@@ -22,10 +20,6 @@ which is worse. `TestALoudHostGetsAPartOfALinkThatQuietHostsFill` forbids it. A 
 In the first it is an honest, busy host, and promise 64 gives it a quarter of the link. In the second it floods, and promise 14 gives it nothing, since each of its bytes delays a quiet host.
 Relays and servers cannot read entries, and a stolen host signs whatever an honest one does. So they act alike, and one promise breaks. Only the operator knows more, and can say so by an allowance.
 
-**Test.** `TestAFloodTakesNothingFromQuietHostsThatFillALink` in `internal/fanout` is expected to fail.
-
 **Found by** a reviewer of the promises.
-
-**In detail.** Floods can slow other hosts on a link that those alone would fill. Loud hosts get a quarter of such a link, since honest ones were otherwise shut out. [More](floods-share-a-full-link.md). (`TestAFloodTakesNothingFromQuietHostsThatFillALink`)
 
 **The argument was checked** by an independent tester, by reading. It is sound.

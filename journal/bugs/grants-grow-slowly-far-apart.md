@@ -6,6 +6,8 @@ Open.
 
 **Effect.** At a round trip of 600 ms, repair takes over 20 s to reach what its link has to spare.
 
+**What to do.** Allow for that in `status --wait`.
+
 **Shown by.** `TestALinkBySatelliteIsSoonUsed`.
 
 **Evidence.** Only that test shows it. No run of the programs is on record.

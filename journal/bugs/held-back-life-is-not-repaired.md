@@ -6,6 +6,8 @@ Open.
 
 **Effect.** A server whose disk is over three quarters full neither takes nor repairs a busy life, although it has room for it. It says so, and stays out of the margin until room is made.
 
+**What to do.** Add a disk, or run the expiry.
+
 **Breaks.** 6, 42.
 
 **Shown by.** `TestAServerCatchesUpOnALifeThatItsDiskHasRoomFor`.

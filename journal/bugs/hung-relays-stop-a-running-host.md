@@ -6,6 +6,8 @@ Open.
 
 **Effect.** Hostile relays that welcome a host and save nothing hold its entries back for up to 66 s, or for 132 s if they then [save a little](relays-that-save-a-little.md). Nothing is lost.
 
+**What to do.** Drain those relays.
+
 **Breaks.** 40.
 
 **Shown by.** `TestRelaysThatOnlyWelcomeAHostAreGivenUpSoon`.

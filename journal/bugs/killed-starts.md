@@ -4,7 +4,9 @@ Open.
 
 **Kind.** Servers, repair and rebuilds can stall.
 
-**Effect.** With under 64 MiB free, a server that is killed while it makes a lost catalogue again begins anew each time. Give a start all the time that it needs, as the server's unit does.
+**Effect.** With under 64 MiB free, a server that is killed while it makes a lost catalogue again begins anew each time.
+
+**What to do.** Give a start all the time that it needs, as the server's unit does.
 
 **Breaks.** 42, 44.
 

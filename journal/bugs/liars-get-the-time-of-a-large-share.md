@@ -6,6 +6,8 @@ Open.
 
 **Effect.** If a rebuild waits for a share of a batch of over 160 KiB, liars can hold it for longer than the usual minute. With a batch of 2 MB they held it for 155 s.
 
+**What to do.** Wait, or switch the lying servers off.
+
 **Breaks.** 43.
 
 **Shown by.** `TestLiarsCannotHoldARebuildOverALargeBatch`.

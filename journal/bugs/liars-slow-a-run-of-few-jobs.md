@@ -6,6 +6,8 @@ Open.
 
 **Effect.** Liars who claim ends that they never show cost each host up to a second. With the usual `--jobs`, thousands of hosts wait side by side. With `--jobs 1`, a few hundred hosts add up to over a minute.
 
+**What to do.** Leave `--jobs` at its default.
+
 **Breaks.** 43.
 
 **Shown by.** `TestLiarsWhoGiveNoListCannotHoldARunOfOneJob`.

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** A life whose last epochs came between a re-keying and its publishing is not cut up to the date, until it is revoked. Too much is kept.
 
+**What to do.** Revoke that life.
+
 **Breaks.** 48.
 
 **Shown by.** `TestALifeThatEndedBetweenARekeyingAndItsPublishingIsCutUpToTheDate`.

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** A server that has lost a bucket with an unsaved batch in it awaits that batch for as long as three peers are down, lie, or had it too. Meanwhile its statements about that host do not count.
 
+**What to do.** Bring one of the three peers back.
+
 **Breaks.** 42.
 
 **Shown by.** `TestALostUnsavedBatchSilencesNoServerWhileThreePeersAreDown`.

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** Until a lost disk is repaired, its server's statement does not count for a window that lies in a pause just before an epoch of that disk. With three more servers away, that window is `incomplete`.
 
+**What to do.** Ask again once the disk is repaired, or another server is back.
+
 **Breaks.** 94.
 
 **Shown by.** `TestAWindowBetweenTwoEpochsIsNotAwaited`.

@@ -1,14 +1,12 @@
 # The loss of the site with four servers loses all that was saved while another site was down
 
-Open.
-
-**Kind.** Saved entries can be lost.
+Limit. [The limits](../../docs/limits.md#beyond-the-margin) state it: four destroyed disks are beyond the margin. It is a real loss, and no impossibility. Its test demands that it is reported.
 
 **Effect.** If the site with four servers is destroyed, all that was saved while three other servers were down or behind is lost, unless its host still has it and runs again. Four sites avoid this.
 
 **Breaks.** 3, if a destroyed server counts as a crashed one.
 
-**Shown by.** `TestEntriesSavedInASmallSitesOutageOutlastTheLargeSite`.
+**Shown by.** `TestWhatIsLostWithTheLargeSiteIsReportedAsDamage`.
 
 **Found by** an independent tester.
 

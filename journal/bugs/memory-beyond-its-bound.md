@@ -6,6 +6,8 @@ Open.
 
 **Effect.** Stolen hosts can take a server past `--memory-limit`, by its indexes and socket buffers. Large messages can take an emitter about 150 MiB past its 64 MB for each listener. A hard limit would kill either.
 
+**What to do.** Leave room above `--memory-limit` in a control group, and revoke stolen hosts.
+
 **Breaks.** 44, 45.
 
 **Shown by.** `TestManyListenersKeepWithinTheEmittersMemory`, for the emitter. No test shows it for a server.

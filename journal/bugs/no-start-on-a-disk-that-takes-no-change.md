@@ -6,6 +6,8 @@ Open.
 
 **Effect.** While a full ZFS or Btrfs, or a full quota there, refuses to overwrite the key file or the spool, `emit` exits with 1 at its start. It accepts nothing, and starts once there is room.
 
+**What to do.** Free some room, or give the spool a reservation.
+
 **Breaks.** 44.
 
 **Shown by.** `TestAnEmitterStartsOnADiskThatTakesNoChangeAtAll`.

@@ -1,12 +1,10 @@
 # Old evidence can get a worse verdict than its signer saw
 
-Open for the evidence of earlier releases. New evidence records its verdict.
-
-**Kind.** A verdict can mislead, or say less than it could.
+Limit. [The limits](../../docs/limits.md#what-cannot-be-told-apart) state it, and its test demands the answer that is true of both histories.
 
 **Effect.** Evidence of an earlier release that was wrongly `intact`, as after the whole cut of a killed host, now verifies as `open` or worse. `verify` says that its signer may have seen another verdict, but cannot say which.
 
-**Shown by.** `TestEarlierEvidenceNamesTheVerdictThatItsSignerSaw`.
+**Shown by.** `TestEarlierEvidenceClaimsNoVerdictOfItsSigner`.
 
 **Found by** an independent tester.
 

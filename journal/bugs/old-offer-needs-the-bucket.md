@@ -6,6 +6,8 @@ Open.
 
 **Effect.** While four servers' remote stores are down, a crashed host saves nothing if it has to offer again a batch that has moved there, and is older than its last 500 or so.
 
+**What to do.** Bring the remote stores back. The entries wait in the spool.
+
 **Breaks.** 40.
 
 **Shown by.** `TestAnOldBatchGetsAReceiptWhileTheRemoteStoreIsDown`.

@@ -4,7 +4,9 @@ Open. It is fixed for a pattern of one file.
 
 **Kind.** Writes can stop.
 
-**Effect.** In an outage, such a pattern gets only 5 MiB ahead of its rate, however much of the buffer is free. Its lines wait in their files, with an `unreadable` finding. `--input-rate` raises the rate.
+**Effect.** In an outage, such a pattern gets only 5 MiB ahead of its rate, however much of the buffer is free. Its lines wait in their files, with an `unreadable` finding.
+
+**What to do.** Raise its rate with `--input-rate`.
 
 **Shown by.** `TestAHostsOnlyPatternIsNotHeldBackForItsOtherFiles`.
 

@@ -4,7 +4,9 @@ Open where liars answer the rebuild and not the holders. It is fixed while fewer
 
 **Kind.** Servers, repair and rebuilds can stall.
 
-**Effect.** While three servers are down, and liars answer a rebuild but not their peers, a holder that is paused again and again gives its key shares too late. The rebuild may call saved entries unavailable. `--patience 40s` gets round it.
+**Effect.** While three servers are down, and liars answer a rebuild but not their peers, a holder that is paused again and again gives its key shares too late. The rebuild may call saved entries unavailable.
+
+**What to do.** Give `--patience 40s`.
 
 **Shown by.** `TestARebuildOutwaitsHoldersThatAskForNews`.
 

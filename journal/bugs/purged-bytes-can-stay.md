@@ -6,6 +6,8 @@ Open.
 
 **Effect.** Purged bytes stay, hidden, in a remote segment of which under a quarter is purged, and where their checkpoint is lost. After the loss of a data folder, no purge or expiry reaches an object that is damaged at both ends. An archived object stays if a restart comes between its expiry and its removal.
 
+**What to do.** They are ciphertext, which no server hands out. If they must go, refill that server from an empty folder and an empty bucket.
+
 **Shown by.** `TestASmallPurgeLeavesNothingInTheBucket`, for the first case.
 
 **Found by** a review of [what may be deleted](../what-may-be-deleted.md).

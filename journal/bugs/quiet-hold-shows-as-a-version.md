@@ -6,6 +6,8 @@ Open.
 
 **Effect.** If there may be unpublished cuts, `hold --quiet` signs a new version of the cluster file. It names no hold and no host, but an intruder on a host can see that nothing else has changed, and guess why.
 
+**What to do.** Publish it together with another change, such as a revocation.
+
 **Breaks.** 75.
 
 **Shown by.** `TestAQuietHoldLeavesTheClusterFileAsItIs`.

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** Some dozens of stolen hosts can make a relay turn away an honest host's largest batch, until the relay has saved anything quickly. The host offers it again, or goes direct.
 
+**What to do.** Revoke the stolen hosts.
+
 **Breaks.** 14.
 
 **Shown by.** `TestThievesAtAnIdleRelayLeaveAHostRoomForTheLargestBatch`.

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** Relays that lie about their clocks can slow repair for 50 s at a stretch, and for a third of the time.
 
+**What to do.** Drain those relays.
+
 **Shown by.** `TestRelaysThatLieAboutTheirClocksCannotSlowRepairForLong`.
 
 **Evidence.** Only tests show it, and it was not tried on the programs. The fix has bounded the harm, and not ended it.

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** Hostile relays that deliver to only seven servers keep the other three a little behind, and unsettled, for as long as hosts write. Nothing is lost.
 
+**What to do.** Drain those relays.
+
 **Breaks.** 42.
 
 **Shown by.** `TestServersThatRelaysLeaveOutSettleSoonUnderLoad`, which can miss it.

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** If most clocks were ahead at a server's first start, it ends grants early until someone removes `steady-time`. One that has lost an object can stay out of the margin until it is refilled from an empty folder.
 
+**What to do.** Remove `steady-time` from its data folder, or refill it from an empty one.
+
 **Breaks.** 42, 44.
 
 **Shown by.** `TestClocksThatWereAheadAtTheFirstStartEndNoGrantEarly`, `TestALostUnsavedBatchSilencesNoServerWhileThreePeersAreDown`.

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** A host that reaches seven honest servers saves nothing unless those also reach each other, directly or through a third site. Its entries wait in the spool.
 
+**What to do.** Mend the links between the sites. `status` shows which servers hear each other.
+
 **Breaks.** 40.
 
 **Shown by.** `TestAHostThatReachesTenHonestServersSaves`.

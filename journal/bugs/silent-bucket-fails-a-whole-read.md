@@ -4,7 +4,9 @@ Open for an epoch that lies in several objects, and for a rebuild that meets man
 
 **Kind.** Servers, repair and rebuilds can stall.
 
-**Effect.** If a bucket fails one object, that server withholds the other parts of the epochs in it. A rebuild gets the other epochs, unless the failing ones use up its time. `--from` then gets round it.
+**Effect.** If a bucket fails one object, that server withholds the other parts of the epochs in it. A rebuild gets the other epochs, unless the failing ones use up its time.
+
+**What to do.** Ask for the rest with `--from`.
 
 **Breaks.** 4.
 

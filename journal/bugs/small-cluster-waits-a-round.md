@@ -6,6 +6,8 @@ Open.
 
 **Effect.** In a cluster with over two relays, none of which reaches the servers, a host whose direct call meets an outage calls again only after 30 s. Its entries wait in the spool.
 
+**What to do.** Mend or drain those relays.
+
 **Breaks.** 41.
 
 **Shown by.** `TestAHostResumesSoonBehindFourDeafRelays`.

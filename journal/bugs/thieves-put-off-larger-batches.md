@@ -6,6 +6,8 @@ Open.
 
 **Effect.** While stolen hosts fill a server's waiting room, it puts off honest batches of over 30 kB. With 512 stolen lives on the smallest server, or 18,000 by default, it puts off all. Nothing is lost.
 
+**What to do.** Revoke the stolen hosts. `usage` names the loudest.
+
 **Breaks.** 14, 70.
 
 **Shown by.** `TestALargerBatchHasRoomToWaitOnceThievesHaveTakenAllThatTheyCan`.

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** Liars who are needed and send true shares slowly can hold up a rebuild without a bound. So can a thief's large epochs.
 
+**What to do.** Bring more honest servers back, or ask for a shorter range.
+
 **Breaks.** 43.
 
 **Shown by.** `TestANeededLiarCannotHoldARebuildWithSlowTrueShares`.

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** A server keeps the cut of every life that has wholly expired, which is about 30 MB a year for 40,000 hosts that come and go. It writes them all anew for each 1,024.
 
+**What to do.** Nothing is needed but that room.
+
 **Breaks.** 125.
 
 **Shown by.** `TestTheCutsOfWhollyExpiredLivesDoNotPileUp`.

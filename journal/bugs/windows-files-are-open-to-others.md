@@ -4,7 +4,9 @@ Open.
 
 **Kind.** Security.
 
-**Effect.** On Windows, the entries and evidence that an investigator writes are meant for their user alone, but the code for that has never been run there. Use a private folder.
+**Effect.** On Windows, the entries and evidence that an investigator writes are meant for their user alone, but the code for that has never been run there.
+
+**What to do.** Write into a folder that only you may read.
 
 **Shown by.** No marked test yet.
 

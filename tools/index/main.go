@@ -1,5 +1,5 @@
-// Command index writes the pages that are lists of other files: docs/known-issues.md, the journal's
-// two indexes, and the README's list of open bugs. Run it from the root of the repository.
+// Command index writes the pages that are lists of other files: docs/known-issues.md and the journal's
+// two indexes. Run it from the root of the repository.
 package main
 
 import (
@@ -59,15 +59,8 @@ func makePages(root string) (map[string]string, error) {
 			return nil, fmt.Errorf("journal/bugs/%s: %w", bug.name, err)
 		}
 	}
-	readme, err := os.ReadFile(root + "/README.md")
-	if err != nil {
-		return nil, err
-	}
-	open := inState(bugs, "Open")
-	written, _, _ := strings.Cut(string(readme), generated)
 	return map[string]string{
-		"README.md":              written + generated + shortList(open),
-		"docs/known-issues.md":   knownIssues(open),
+		"docs/known-issues.md":   knownIssues(inState(bugs, "Open")),
 		"journal/README.md":      decisionIndex(decisions),
 		"journal/bugs/README.md": bugIndex(bugs),
 	}, nil
@@ -81,8 +74,8 @@ func checkBug(bug entry) error {
 		if !slices.Contains(kinds, bug.kind()) {
 			return fmt.Errorf("its **Kind.** must be one of %q", kinds)
 		}
-		if bug.field("Effect") == "" || bug.field("Shown by") == "" {
-			return fmt.Errorf("an open bug needs the paragraphs **Effect.** and **Shown by.**")
+		if bug.field("Effect") == "" || bug.field("What to do") == "" || bug.field("Shown by") == "" {
+			return fmt.Errorf("an open bug needs the paragraphs **Effect.**, **What to do.** and **Shown by.**")
 		}
 		return nil
 	}
@@ -93,41 +86,21 @@ func inState(bugs []entry, state string) []entry {
 	return slices.DeleteFunc(slices.Clone(bugs), func(bug entry) bool { return bug.state() != state })
 }
 
-// shortList is the end of the README. It has one line for each open bug.
-func shortList(open []entry) string {
-	var page strings.Builder
-	fmt.Fprintf(&page, "These are all [%d open bugs](docs/known-issues.md), with the worst kinds first.\n", len(open))
-	for _, kind := range kinds {
-		heading := "\n### " + kind + "\n\n"
-		for _, bug := range open {
-			if bug.kind() == kind {
-				fmt.Fprintf(&page, "%s- [%s](journal/bugs/%s)\n", heading, bug.subject(), bug.name)
-				heading = ""
-			}
-		}
-	}
-	return page.String()
-}
-
 func knownIssues(open []entry) string {
 	var page strings.Builder
 	page.WriteString(generated + `# Known issues
 
-These bugs are open, with the worst kinds first. A known way to lose data, mislead an investigator or stop writes counts as a bug,
-even where another page describes it. Unless its entry says otherwise, each has a test that is expected to fail, and ` + "`KNOWN_BUGS=fail make test SUITES=integration,slow`" + ` runs those
-as ordinary tests. [The limits](limits.md) say what cannot be known, and [the figures](performance.md) which targets are missed.
+These bugs are open, with the worst kinds first. Each link leads to the cause, the [promises](promises.md) that are broken, and the test.
+[The limits](limits.md) say what cannot be known, and [the figures](performance.md) which targets are missed.
 `)
 	for _, kind := range kinds {
-		heading := "\n## " + kind + "\n\n"
+		heading := "\n## " + kind + "\n\n| What happens | What to do |\n|---|---|\n"
 		for _, bug := range open {
 			if bug.kind() != kind {
 				continue
 			}
-			effect := rebaseLinks(bug.field("Effect"), "journal/bugs", "docs")
-			if promises := bug.field("Breaks"); promises != "" {
-				effect += " Broken [promises](promises.md#every-promise-by-number): " + promises
-			}
-			fmt.Fprintf(&page, "%s- %s [More](../journal/bugs/%s).\n  %s\n", heading, effect, bug.name, bug.field("Shown by"))
+			cell := func(label string) string { return rebaseLinks(bug.field(label), "journal/bugs", "docs") }
+			fmt.Fprintf(&page, "%s| %s [More](../journal/bugs/%s). | %s |\n", heading, cell("Effect"), bug.name, cell("What to do"))
 			heading = ""
 		}
 	}

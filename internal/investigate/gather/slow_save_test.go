@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
@@ -20,10 +19,12 @@ func TestASlowSaveMakesNoRunningHostIncomplete(t *testing.T) {
 	if got := judgedAfter(5 * time.Second); got != want {
 		t.Error(got)
 	}
-	beyondPatience := judgedAfter(2 * patience)
-	knownbug.Expect(t, "a batch that takes longer than the patience to be stored is called unavailable", func(t testing.TB) {
-		if beyondPatience != want {
-			t.Error(beyondPatience)
-		}
-	})
+
+	// Beyond the patience, that looks like a batch which three liars hide, and which the three that are down have saved.
+	hidden := lackingBatch(func() bool { return true })
+	ifSaved := newBacklog(3, chain.More).judgedBy(t, group{1, honest}, group{6, hidden}, group{3, down})
+	const wantOfBoth = "incomplete with 2 entries; unavailable 2; open-end 4"
+	if ifSlow := judgedAfter(2 * patience); ifSlow != wantOfBoth || ifSaved != wantOfBoth {
+		t.Errorf("a slow save gives %q, and a hidden one %q", ifSlow, ifSaved)
+	}
 }
