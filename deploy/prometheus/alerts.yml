@@ -2,7 +2,7 @@
 groups:
   - name: shardwitness-cluster
     rules:
-      # The two margins of 'shardwitness status'. The second leaves out three liars, and the four that a rebuild needs.
+      # The margins of 'shardwitness status'. Those of saved entries leave out three liars, and the four that a rebuild needs.
       - record: shardwitness:writable_beyond_seven:servers
         expr: |
           (count(shardwitness_server_state{state="starting"} == 0
@@ -18,7 +18,10 @@ groups:
           (count(shardwitness_server_state{state="ready"} == 1
                  and on (instance) shardwitness_server_disk_full == 0
                  unless on (instance) shardwitness_server_holds_all == 0
+                 unless on (instance) shardwitness_server_unverified_bytes > 0
                  unless on (instance) shardwitness_server_unsettled_streams > 0) or vector(0)) - 7
+      - record: shardwitness:saved_margin_at_best:servers
+        expr: 3 - (count(shardwitness_server_lacking == 1) or vector(0))
 
       - alert: ShardWitnessWritesStopped
         expr: shardwitness:write_margin:servers < 0
@@ -33,11 +36,17 @@ groups:
         annotations:
           summary: Only seven servers take writes. One more failure stops them.
       - alert: ShardWitnessSavedAtRisk
-        expr: shardwitness:saved_margin:servers < 0
+        expr: shardwitness:saved_margin_at_best:servers < 0
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: Fewer than seven servers are ready, so three liars could hold up a rebuild.
+          summary: Four servers or more lack entries, so three liars could make a rebuild lose them.
+      - alert: ShardWitnessSavedUnconfirmed
+        expr: shardwitness:saved_margin:servers < 0 and shardwitness:saved_margin_at_best:servers >= 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Fewer than seven servers are confirmed to hold all saved entries, so wipe no disk.
       - alert: ShardWitnessSavedEntriesLost
         expr: count(shardwitness_server_lost_runs > 0)
         for: 2m
@@ -139,7 +148,8 @@ groups:
         annotations:
           summary: Files of the store have been damaged, cut or deleted.
       - alert: ShardWitnessStoreUnverified
-        expr: shardwitness_server_unverified_bytes > 0
+        # A server that is ready is only reading its disks after a boot.
+        expr: shardwitness_server_unverified_bytes > 0 unless on (instance) shardwitness_server_state{state="ready"} == 1
         for: 5m
         labels: {severity: warning}
         annotations:

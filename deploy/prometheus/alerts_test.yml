@@ -98,13 +98,14 @@ tests:
       - {series: 'shardwitness_server_state{instance="6",state="ready"}', values: '1x19'}
       - {series: 'shardwitness_server_disk_full{instance="6"}', values: '0x19'}
     alert_rule_test:
-      - {eval_time: 9m, alertname: ShardWitnessSavedAtRisk}
+      - {eval_time: 9m, alertname: ShardWitnessSavedUnconfirmed}
+      - {eval_time: 13m, alertname: ShardWitnessSavedAtRisk}
       - {eval_time: 9m, alertname: ShardWitnessDiskFull}
       - eval_time: 13m
-        alertname: ShardWitnessSavedAtRisk
+        alertname: ShardWitnessSavedUnconfirmed
         exp_alerts:
-          - exp_labels: {severity: critical}
-            exp_annotations: {summary: "Fewer than seven servers are ready, so three liars could hold up a rebuild."}
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Fewer than seven servers are confirmed to hold all saved entries, so wipe no disk."}
       - eval_time: 10m
         alertname: ShardWitnessDiskFull
         exp_alerts:
@@ -130,12 +131,57 @@ tests:
       - {series: 'shardwitness_server_state{instance="6",state="ready"}', values: '1x19'}
       - {series: 'shardwitness_server_disk_full{instance="6"}', values: '0x19'}
     alert_rule_test:
+      - {eval_time: 9m, alertname: ShardWitnessSavedUnconfirmed}
+      - {eval_time: 13m, alertname: ShardWitnessSavedAtRisk}
+      - eval_time: 13m
+        alertname: ShardWitnessSavedUnconfirmed
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Fewer than seven servers are confirmed to hold all saved entries, so wipe no disk."}
+
+  - name: three servers lack entries, and then a fourth
+    interval: 1m
+    input_series:
+      - {series: 'shardwitness_server_lacking{instance="0"}', values: '1x19'}
+      - {series: 'shardwitness_server_lacking{instance="1"}', values: '1x19'}
+      - {series: 'shardwitness_server_lacking{instance="2"}', values: '1x19'}
+      - {series: 'shardwitness_server_lacking{instance="3"}', values: '0x9 1x9'}
+    alert_rule_test:
       - {eval_time: 9m, alertname: ShardWitnessSavedAtRisk}
+      - {eval_time: 13m, alertname: ShardWitnessSavedUnconfirmed}
       - eval_time: 13m
         alertname: ShardWitnessSavedAtRisk
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "Fewer than seven servers are ready, so three liars could hold up a rebuild."}
+            exp_annotations: {summary: "Four servers or more lack entries, so three liars could make a rebuild lose them."}
+
+  - name: seven are ready, then one reads its disks after a boot
+    interval: 1m
+    input_series:
+      - {series: 'shardwitness_server_unverified_bytes{instance="0"}', values: '0x9 4096x9'}
+      - {series: 'shardwitness_server_state{instance="0",state="ready"}', values: '1x19'}
+      - {series: 'shardwitness_server_disk_full{instance="0"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="1",state="ready"}', values: '1x19'}
+      - {series: 'shardwitness_server_disk_full{instance="1"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="2",state="ready"}', values: '1x19'}
+      - {series: 'shardwitness_server_disk_full{instance="2"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="3",state="ready"}', values: '1x19'}
+      - {series: 'shardwitness_server_disk_full{instance="3"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="4",state="ready"}', values: '1x19'}
+      - {series: 'shardwitness_server_disk_full{instance="4"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="5",state="ready"}', values: '1x19'}
+      - {series: 'shardwitness_server_disk_full{instance="5"}', values: '0x19'}
+      - {series: 'shardwitness_server_state{instance="6",state="ready"}', values: '1x19'}
+      - {series: 'shardwitness_server_disk_full{instance="6"}', values: '0x19'}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: ShardWitnessSavedUnconfirmed}
+      - {eval_time: 18m, alertname: ShardWitnessSavedAtRisk}
+      - {eval_time: 18m, alertname: ShardWitnessStoreUnverified}
+      - eval_time: 18m
+        alertname: ShardWitnessSavedUnconfirmed
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Fewer than seven servers are confirmed to hold all saved entries, so wipe no disk."}
 
   - name: no server answers at all
     interval: 1m

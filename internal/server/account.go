@@ -15,16 +15,21 @@ import (
 // Status returns the server's view of itself.
 //
 // An operator who reads "ready" may take the next server out. So the server is not ready
-// while it has bytes that it cannot vouch for, however well they compare with its peers'.
+// while it has files that may be copies, however well they compare with its peers'. Those that it has
+// only not read since a boot leave it ready, and show in UnverifiedBytes.
 func (s *Server) Status() wire.Status {
 	// These come first. Damage that is found meanwhile then shows in them or in repair's status.
 	unverified := s.store.Unverified()
+	if s.store.MayHoldMore() {
+		unverified = max(unverified, 1)
+	}
+	unread := s.store.Unread()
 	mayLackUnseen := s.mayLackUnseen()
 	status := s.repairer.Status()
 	if mayLackUnseen {
 		status.Unsettled = max(status.Unsettled, 1)
 	}
-	status.UnverifiedBytes = uint64(unverified)
+	status.UnverifiedBytes = uint64(unverified + unread)
 	cannotWrite := s.writeFault() != ""
 	cannotVouch := unverified > 0 || cannotWrite
 	if status.State == chain.Ready && cannotVouch {
@@ -44,9 +49,20 @@ func (s *Server) Status() wire.Status {
 	return status
 }
 
+// IsKnownToLack reports whether a server says that it lacks saved entries, and not merely that it cannot rule that out.
+//
+// What it has tried and failed to get is only a doubt: three liars can claim a batch that was never saved, and
+// withhold it. So is what it has erased, since it cannot tell which hosts a quiet hold covers. BehindEntries counts
+// doubts too, so that shows a lack only with a time to go, which a server gives once repair has really brought something.
+// And if it has been level within some time, what it fetches is so new that it may not be saved yet.
+func IsKnownToLack(status wire.Status, account wire.Account, levelWithin time.Duration) bool {
+	isFetchingOldEntries := status.BehindEntries > 0 && status.TimeToGo > 0 && account.LevelAgo > levelWithin
+	return isFetchingOldEntries || account.Lost > 0 || account.AwaitsFiles
+}
+
 // mayLackUnseen reports whether the server may lack something that no comparison with its peers would show.
 func (s *Server) mayLackUnseen() bool {
-	return s.hasPurgedWhatIsHeld.Load() || s.mayHoldUnopenable() || s.mayAwaitObject() || s.store.HasUnfinishedCopies()
+	return s.hasPurgedWhatIsHeld.Load() || s.mayHoldUnopenable() || s.mayAwaitObject() || s.store.MayHoldMore()
 }
 
 // writeFault says what keeps the server from writing, apart from a lack of room.

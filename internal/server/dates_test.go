@@ -262,8 +262,9 @@ func TestASightingGoesBeyondAHold(t *testing.T) {
 	wantCut(t, plan, h, checkpoints[2])
 }
 
-// R33. A host died 100 days ago, with its last epoch on server 0 and three liars. They serve it only now, and call it new.
-func TestLiarsCannotHaveRepairDateAnOldUnsavedEpochAnew(t *testing.T) {
+// Three holders call an epoch new, and one calls it old. Either three liars serve an old, unsaved epoch late, or one liar
+// misdates a new epoch of a host whose clock is behind. Repair gets the same in both, and must not let the second expire.
+func TestAnEpochThatThreeOfItsFourHoldersCallNewIsKeptAsNew(t *testing.T) {
 	b := newBench(t)
 	p := &past{b: b}
 	h := b.Enroll("web-1", 1)
@@ -280,9 +281,7 @@ func TestLiarsCannotHaveRepairDateAnOldUnsavedEpochAnew(t *testing.T) {
 	b.eventually("the epoch is repaired", func() bool {
 		return peer.AskOne(t.Context(), 9, &wire.AskOutlines{Stream: h.Stream(), Epochs: chain.Everything}, &listed) == nil
 	})
-	knownbug.Expect(t, "liars can have repair give an old, unsaved epoch a new date", func(t testing.TB) {
-		if age := time.Since(time.UnixMicro(listed.Outline.Received)); age < 99*oneDay {
-			t.Errorf("an epoch of 100 days ago is dated %d days ago", age/oneDay)
-		}
-	})
+	if age := time.Since(time.UnixMicro(listed.Outline.Received)); age > oneDay {
+		t.Errorf("an epoch that may be new is dated %d days ago", age/oneDay)
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/cutting"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -284,23 +283,15 @@ func TestServersThatOnlyHideAPurgeUnsettleNobody(t *testing.T) {
 }
 
 // Promise 39. Six servers erase a purge, three miss its clearance, and a wider one follows.
-func TestAWiderPurgeAfterAMissedClearanceUnsettlesNobody(t *testing.T) {
-	var unsettled int
+func TestAWiderPurgeAfterAMissedClearanceRaisesNoAlarm(t *testing.T) {
 	onSimulatedTime(t, func(t *testing.T, b *bench) {
 		purge := b.purgedLife()
 		purge(6)
 		b.clearWithout(all[6:9])
 		purge(3)
 		time.Sleep(time.Minute)
-		for _, s := range b.servers[:9] {
-			unsettled += int(s.Status().Unsettled)
-		}
+		b.expectNoKnownLack(all[:9]...)
 		b.clearWithout(nil)
 		b.expectToClaimAll("after the second clearance", true, all[:9])
-	})
-	knownbug.Expect(t, "a chain is not divided where an earlier purge began", func(t testing.TB) {
-		if unsettled > 0 {
-			t.Errorf("%d servers say that they may lack saved entries", unsettled)
-		}
 	})
 }

@@ -37,7 +37,7 @@ func (r *response) listLostEnd(id chain.Stream) error {
 // canJudgeCuts is canJudge for expiry, to which a lost end is no obstacle: its indexes say how old it is.
 func (q *inquiry) canJudgeCuts(id chain.Stream) (bool, error) {
 	canJudge, err := q.canJudge(id)
-	if canJudge || err != nil || q.server.repairer.State() != chain.Ready {
+	if canJudge || err != nil || q.server.unlessUnread(q.server.repairer.State()) != chain.Ready {
 		return canJudge, err
 	}
 	return q.server.hasAcceptedAll(id, 0)

@@ -137,7 +137,7 @@ type inquiry struct {
 // It must be ready, so that it has its peers' cuts and cluster files. The life may be behind or
 // unsettled, since three liars can keep it so for ever. expiry.Moment says why that is safe.
 func (q *inquiry) canJudge(id chain.Stream) (bool, error) {
-	if q.server.repairer.State() != chain.Ready {
+	if q.server.unlessUnread(q.server.repairer.State()) != chain.Ready {
 		return false, q.charge(price.Answer)
 	}
 	// Repair may not know what a missing object had, and it may be the young end of a life that looks old.

@@ -69,11 +69,11 @@ func (r *response) holdings(q *wire.AskHoldings) error {
 	return r.send(&answer, 0)
 }
 
-// holdingOf denies nothing of an epoch of which a missing object had something, or an unfinished copy may have.
+// holdingOf denies nothing of an epoch of which a missing object had something, or an unread file may have.
 func (s *Server) holdingOf(vote *agree.Vote, bill *budget.Work) agree.Holding {
 	mayAwait := func() bool {
 		awaited, err := s.store.FirstAwaitedIn(vote.Stream, chain.Only(vote.Position.Epoch))
-		return awaited != nil || err != nil || s.store.HasUnfinishedCopies()
+		return awaited != nil || err != nil || s.store.MayHoldMore()
 	}
 	// An object may go missing, or come back, while the ledger looks.
 	wasAwaiting := mayAwait()

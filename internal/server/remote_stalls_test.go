@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server"
 )
 
 // Promise 42. Only this server had the last epoch, and it has lost that object. Three peers go down before it asks.
@@ -26,7 +27,7 @@ func TestALostUnsavedBatchSilencesNoServerWhileThreePeersAreDown(t *testing.T) {
 }
 
 // Promise 42. Seven servers await the older part of a life that is full of holes. Server 9 holds all that they had.
-func TestAServerThatHoldsAllOfAStreamWithManyHolesStaysInTheMargin(t *testing.T) {
+func TestAServerThatHoldsAllOfAStreamWithManyHolesIsNotSaidToLackAny(t *testing.T) {
 	const timeForLists = 8 * time.Second
 	b := newBench(t)
 	old, young := &past{b: b}, &past{b: b}
@@ -44,16 +45,12 @@ func TestAServerThatHoldsAllOfAStreamWithManyHolesStaysInTheMargin(t *testing.T)
 	b.start(all...)
 	b.ready(all...)
 
-	isSettled := false
-	for end := time.Now().Add(timeForLists); !isSettled && time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		status := b.servers[9].Status()
-		isSettled = status.State == chain.Ready && status.Unsettled == 0
+	for end := time.Now().Add(timeForLists); time.Now().Before(end) && !t.Failed(); time.Sleep(100 * time.Millisecond) {
+		b.expectNoKnownLack(9)
 	}
-	knownbug.Expect(t, "awaited stretches that sum up many holes cannot be matched", func(t testing.TB) {
-		if !isSettled {
-			t.Errorf("a server that holds everything says that it may lack saved entries: %+v", b.servers[9].Status())
-		}
-	})
+	if s := b.servers[0]; !server.IsKnownToLack(s.Status(), s.Account(), time.Minute) {
+		t.Errorf("a server that misses its objects says %+v", s.Account())
+	}
 }
 
 // Promise 4. The bucket of one of four holders fails every read of the second of three objects.

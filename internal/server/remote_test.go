@@ -71,6 +71,17 @@ func (b *bench) loseObjects(p *past) {
 	after = oneDay
 }
 
+// wipeWithItsBucket follows loseObjects. With its old bucket, the server would take back all that had moved there.
+func (b *bench) wipeWithItsBucket(wiped int) {
+	b.wipe(wiped)
+	withBucket := b.tune
+	b.tune = func(i int, c *server.Config) {
+		if withBucket(i, c); i == wiped {
+			c.Store.Remote.URL += "-new"
+		}
+	}
+}
+
 // levelButForObjects waits until only missing objects can keep some servers out of the margin.
 func (b *bench) levelButForObjects(servers ...int) {
 	for _, i := range servers {
@@ -301,7 +312,7 @@ func TestANewDiskIsOutOfTheMarginWhileItsPeersAwaitWhatItLacks(t *testing.T) {
 	p := &past{b: b}
 	p.epochs(b.Enroll("web-1", 1), 10)
 	b.loseObjects(p)
-	b.wipe(9)
+	b.wipeWithItsBucket(9)
 	b.start(all...)
 	b.ready(all...)
 
@@ -318,7 +329,7 @@ func TestOnlyAServerThatLacksWhatItsPeersAwaitIsOutOfTheMargin(t *testing.T) {
 	p := &past{b: b}
 	p.epochs(b.Enroll("web-1", 1), 12, 11, 10)
 	b.loseObjects(p)
-	b.wipe(9)
+	b.wipeWithItsBucket(9)
 	b.start(all...)
 	b.level(7)
 	b.level(8)

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -112,9 +111,9 @@ func TestAHostLearnsNothingOfSealedHoldsAndNobodyForgesARelease(t *testing.T) {
 	})
 }
 
-// R24. Three servers have missed a cut of a host that the hold does not cover. The rest restart while one is down.
-func TestAQuietHoldUnsettlesNoOtherHost(t *testing.T) {
-	var unsettled uint64
+// R24. Three servers have missed a cut, and the rest restart while one is down. The hold may or may not cover that host:
+// its terms are sealed, so the servers have the same in both histories.
+func TestAQuietHoldLeavesServersUnconfirmedAndRaisesNoAlarm(t *testing.T) {
 	onSimulatedTime(t, func(t *testing.T, b *bench) {
 		b.start(all...)
 		life := b.newCutLife("db-1")
@@ -130,11 +129,9 @@ func TestAQuietHoldUnsettlesNoOtherHost(t *testing.T) {
 		}
 		b.start(all[1:]...)
 		time.Sleep(time.Minute)
-		unsettled = b.servers[1].Status().Unsettled
-	})
-	knownbug.Expect(t, "a server cannot tell which hosts a quiet hold covers", func(t testing.TB) {
-		if unsettled > 0 {
-			t.Error("a server doubts that it has all that is saved")
-		}
+		b.expectUnconfirmed(all[1:7]...)
+
+		b.start(0)
+		b.eventually("the doubt ends with the return of that server", func() bool { return b.isWhole(1) })
 	})
 }

@@ -15,11 +15,18 @@ import (
 // stateSince returns what is left of a state that was read just after a count of the store's
 // losses. The count rises before any reader can see a loss.
 func (s *Server) stateSince(losses uint64, state chain.State) chain.State {
-	if s.store.HasUnfinishedCopies() {
-		return chain.Starting
-	}
+	state = s.unlessUnread(state)
 	if s.store.Losses() != losses {
 		return min(state, chain.CatchingUp)
+	}
+	return state
+}
+
+// unlessUnread withdraws a state while the store has files that it has not read. No comparison shows
+// what those have, if the peers' are unread too. An answer asks both before and after its reading.
+func (s *Server) unlessUnread(state chain.State) chain.State {
+	if s.store.MayHoldMore() {
+		return chain.Starting
 	}
 	return state
 }
@@ -51,7 +58,7 @@ func (t *stateTeller) lowerIfAwaiting() {
 		return
 	}
 	awaited, err := t.response.server.firstAwaitedIn(t.stream, t.epochs, t.response.to.isPeer())
-	if awaited != nil || err != nil || t.response.server.store.HasUnfinishedCopies() {
+	if awaited != nil || err != nil || t.response.server.store.MayHoldMore() {
 		t.state = chain.Starting
 	}
 }

@@ -1,14 +1,8 @@
 # An image with holes that is put back onto the same device is ready at once
 
-Open.
+Fixed.
 
-**Kind.** A verdict can mislead, or say less than it could.
-
-**Effect.** After an image with a few holes is put back onto its own disk, a server counts towards the margin on the strength of samples, unless it is started with `--verify-all`.
-
-**Breaks.** 38, 39.
-
-**Shown by.** `TestOneWrongByteIsFoundInALargeImageOnTheSameDevice`.
+**What it did.** After an image with a few holes is put back onto its own disk, a server counts towards the margin on the strength of samples, unless it is started with `--verify-all`.
 
 **How it showed.** The store vouched for a segment with wrong bytes until the scrub reached it, within 30 days. The operator would take the next server out meanwhile.
 
@@ -35,3 +29,7 @@ Those cannot be told from rot, and are found by a read or by the scrub.
 **Test.** `TestAFileInAnImageOnTheSameDeviceCountsAsChanged` in `internal/durable`, on a made-up machine, and `TestAnImageWithHolesOnTheSameDeviceIsNotVouchedFor` in `internal/server/store`.
 The latter used to write its image under a mounted disk, and now boots a made-up machine in between.
 On a real ext4 image, mounting it anew did give its folder in `/sys/fs` a new inode number.
+
+**The last fix.** The cost that we would not pay came of having only "counts" and "at risk". With [three standings](../three-standings.md), samples make a server ready, and only a whole reading makes it confirmed.
+That reading follows the samples at once, and a restart keeps its progress. Rebooting ten servers in turn waits only for samples, and a power cut gives "cannot be confirmed", which is true.
+Each boot costs one reading of all disks, and segments move only once they are read. `TestOneWrongByteIsFoundInALargeImageOnTheSameDevice` shows it.

@@ -1,12 +1,8 @@
 # A server vouches for its streams before it has read its strays
 
-Open. Part of it is fixed.
+Fixed.
 
-**Kind.** A verdict can mislead, or say less than it could.
-
-**Effect.** If nearly all servers start with objects whose indexes their data folders lack, as after a restore of older folders or a copy of a `.remote` file that broke off, a rebuild can lack those objects' entries and still say `intact`, or say `damaged`. Nothing is lost, and it ends once the servers have read the objects.
-
-**Shown by.** `TestAStrayCountsUntilItIsRead`.
+**What it did.** If nearly all servers start with objects whose indexes their data folders lack, as after a restore of older folders or a copy of a `.remote` file that broke off, a rebuild can lack those objects' entries and still say `intact`, or say `damaged`. Nothing is lost, and it ends once the servers have read the objects.
 
 **Found by** an independent tester, beside [half-copied indexes](half-copied-indexes-do-not-count.md).
 
@@ -18,5 +14,13 @@ Open. Part of it is fixed.
 
 **Cost.** Such a server takes no writes until it has taken in those objects.
 
-**What is left to try.** Count every stray, and every object with damaged indexes, as an unfinished copy until it has been read once. That was not built, since such a server takes no writes: after a lost data folder that would last until all its disks are indexed, and a stray whose numbers are taken is read only once all else is verified.
-A state that takes writes and proves nothing would avoid that. A bucket's strays are known only after its first listing.
+**The whole fix.** The store has a second state, in which it takes writes and denies nothing (`MayHoldMore`). It is in that from its start until it has listed its bucket, while it has seen a stray and not read it,
+and while a `.remote` file has lost its end. Every stray is now read once without waiting for the rest to be verified.
+
+**Its cost.** A server that is restarted while its bucket is down gives no word to a rebuild until that is back. A disk that returns after its repair silences the server until its indexes are read.
+
+**What is not covered.** A disk that is away at the start holds nothing up, or one dead disk would silence a server for good. If the data folder is old too, the server is like one with an old disk, and only its peers show what it lacks.
+A read-only store can take no stray in, and does not wait for any.
+
+**Tests.** `TestAServerTakesWritesAndDeniesNothingUntilItHasReadItsStrays` in `internal/server`. In `internal/server/store`: `TestAStrayCountsUntilItIsRead`, `TestAStrayThatStaysCountsOnlyUntilItIsRead`,
+`TestAStoreMayHoldMoreUntilItHasListedItsBucketAndReadTheStrays` and `TestTheObjectOfDamagedIndexesOutlastsTheirMend`.

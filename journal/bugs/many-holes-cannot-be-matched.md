@@ -1,14 +1,8 @@
 # A stream with more holes than a list has stretches cannot be matched
 
-Open.
+Fixed. The doubt stays, and is now called one.
 
-**Kind.** Servers, repair and rebuilds can stall.
-
-**Effect.** If four peers await parts of a stream with more holes than a list has stretches, a server that holds all of it still says that it may lack saved entries.
-
-**Breaks.** 42.
-
-**Shown by.** `TestAServerThatHoldsAllOfAStreamWithManyHolesStaysInTheMargin`.
+**What it did.** If four peers await parts of a stream with more holes than a list has stretches, a server that holds all of it still says that it may lack saved entries.
 
 **Found by** a review.
 
@@ -16,4 +10,6 @@ Open.
 
 **Cause.** A list has a bounded number of stretches for each stream, so [the lookup of what peers await](whole-servers-doubt-what-peers-await.md) cannot match them all.
 
-**What is left to try.** Let a server ask a peer for the rest of one stream's stretches. No fix has been tried.
+**Fix.** With [three standings](../three-standings.md), such a server is `unconfirmed`, and adds nothing to an AT RISK. Asking a peer for the rest of one stream's stretches would end the doubt, and was not built.
+
+**Test.** `TestAServerThatHoldsAllOfAStreamWithManyHolesIsNotSaidToLackAny`.

@@ -1,14 +1,8 @@
 # A quiet hold can make servers doubt the expired entries of other hosts
 
-Open, in part.
+Fixed. The doubt stays, and is now called one.
 
-**Kind.** Servers, repair and rebuilds can stall.
-
-**Effect.** If three servers miss an expiry and its clearance, and a quiet hold follows, servers that later restart while another is down stay unsettled. `status` can then say that saved entries are at risk, although only hosts outside the hold were cut. Writes and rebuilds work. Bring that server back.
-
-**Breaks.** 39.
-
-**Shown by.** `TestAQuietHoldUnsettlesNoOtherHost`.
+**What it did.** If three servers miss an expiry and its clearance, and a quiet hold follows, servers that later restart while another is down stay unsettled. `status` can then say that saved entries are at risk, although only hosts outside the hold were cut. Writes and rebuilds work. Bring that server back.
 
 **Found by** an independent tester.
 
@@ -25,4 +19,6 @@ The server sees the same in both, for as long as it cannot read the hold. The te
 **Checked by** an independent tester, by reading. The pair is sound only while the sealed hold tells the servers nothing of its hosts, which is a choice and no bound.
 It tells some already: it names other hosts' earlier purges, and from the next expiry on it names the spared lives. The two histories then differ, and a server could use that.
 
-**What is left to try.** A server could keep on its disk which peers have listed nothing below a cut. That would help only where it had heard the fourth before its restart, and was not built.
+**Fix.** With [three standings](../three-standings.md), those servers are `unconfirmed` in both histories, and `status` says to wipe no disk. That ends when the absent server is heard.
+
+**Test.** `TestAQuietHoldLeavesServersUnconfirmedAndRaisesNoAlarm`.

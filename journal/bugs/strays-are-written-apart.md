@@ -1,6 +1,6 @@
 # A window does not hold the entries that follow a clock which had passed its end
 
-Limit. Promise 24 says that a window holds exactly the entries that lie in it, and R23 writes strays apart.
+Limit. Promise 24 used to say that a window holds exactly the entries that lie in it. It now excepts strays, which R23 writes apart.
 
 **How it shows.** A host's clock jumps beyond a window's end, and comes back. The next entries claim a time in the window. A rebuild of that window does not return them as valid.
 It names them in a `clock` finding, counts them in `entries_withheld`, writes them to `--apart`, and is not `intact`.

@@ -143,6 +143,18 @@ func TestAnUnsavedBatchThatLiarsWithholdLooksLikeASavedOneThatIsAtRisk(t *testin
 					t.Errorf("server %d lacks a batch that four peers claim, and says %+v", i, status)
 				}
 			}
+			operator, _ := s.enroll(t, "operator")
+			eventually(t, "status calls them unconfirmed, and neither confirmed nor lacking", func() bool {
+				var table strings.Builder
+				cli.Run(t.Context(), []string{"status", "--cluster", s.file, "--identity", operator}, nil, &table, io.Discard)
+				rows := strings.Split(table.String(), "\n")[1:]
+				for i := range lacking.All() {
+					if !strings.Contains(rows[i], " unconfirmed ") {
+						return false
+					}
+				}
+				return !strings.Contains(table.String(), "AT RISK")
+			})
 
 			// Only the future tells the two apart.
 			if wasSaved {
@@ -200,7 +212,8 @@ func TestStatusWaitsForListsThatShowAllThatIsSaved(t *testing.T) {
 	}
 }
 
-// Four servers cannot get a saved batch, so it is at risk, although writes go on.
+// Four servers cannot get a saved batch, although writes go on. While its holders withhold it, nothing shows that it was
+// saved. Then seven servers lose another host's epoch, and the last three show that host's word that it was.
 func TestStatusFailsWhenItSaysThatSavedEntriesAreAtRisk(t *testing.T) {
 	s := ownSite(t, 0)
 	operator, _ := s.enroll(t, "operator")
@@ -208,19 +221,35 @@ func TestStatusFailsWhenItSaysThatSavedEntriesAreAtRisk(t *testing.T) {
 	s.holdRepair(everyone, h.name()).Store(true)
 	h.epoch(t, 2, chain.Stop)
 	h.save(t)
+	expectToFailWith := func(words string) {
+		var exit int
+		eventually(t, "the table says only: "+words, func() bool {
+			var table strings.Builder
+			exit = cli.Run(t.Context(), []string{"status", "--cluster", s.file, "--identity", operator}, nil, &table, io.Discard)
+			return strings.Contains(table.String(), "Writes go on") && strings.Contains(table.String(), words)
+		})
+		if exit != 3 {
+			t.Errorf("the table says %q, and the exit code is %d", words, exit)
+		}
+	}
+
 	for i := range disperse.Needed {
 		s.wipe(t, i)
 	}
+	expectToFailWith("cannot be confirmed: wipe no disk")
 
-	var exit int
-	eventually(t, "the table shows the risk alone", func() bool {
-		var table strings.Builder
-		exit = cli.Run(t.Context(), []string{"status", "--cluster", s.file, "--identity", operator}, nil, &table, io.Discard)
-		return strings.Contains(table.String(), "Writes go on") && strings.Contains(table.String(), "SAVED ENTRIES ARE AT RISK")
-	})
-	if exit != 3 {
-		t.Errorf("the exit code is %d", exit)
+	lost := s.host("lost")
+	isHeld := s.holdRepair(everyone, lost.name())
+	isHeld.Store(true)
+	for _, end := range []chain.End{chain.Turn, chain.Stop} {
+		lost.epoch(t, 2, end)
+		lost.save(t)
 	}
+	for i := range disperse.Quorum {
+		s.wipe(t, i)
+	}
+	isHeld.Store(false)
+	expectToFailWith("SAVED ENTRIES ARE AT RISK")
 }
 
 // A host has died with a batch that reached three honest servers. One liar claims it too, and

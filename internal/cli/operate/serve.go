@@ -68,9 +68,9 @@ func storeFlags(cmd *cobra.Command, o *store.Options) {
 	flags.StringArrayVar(&o.Disks, "disk", nil, "move finished segments to this `DIR`, and keep only their indexes under --data; give it once for each disk")
 	flags.DurationVar(&o.DiskAfter, "disk-after", 24*time.Hour, "how old a segment is when it moves to a disk although it could still be merged")
 	flags.StringArrayVar(&o.Drain, "drain", nil, "move all that is on the disk at this `DIR` to the other disks")
-	// This finds holes in an image that was put back onto its own disk, which the samples after a boot can miss. It is off
-	// because it takes as long as reading the fullest disk, at each start. See journal/bugs/image-on-the-same-device.md.
-	flags.BoolVar(&o.VerifiesAll, "verify-all", false, "read all of --data and of each --disk before being ready; give it once after restoring an image")
+	// This finds holes that have appeared with no new mounting, as under a machine that was resumed from a damaged snapshot.
+	// It is off because it takes as long as reading the fullest disk, at each start. See journal/bugs/image-on-the-same-device.md.
+	flags.BoolVar(&o.VerifiesAll, "verify-all", false, "read all of --data and of each --disk before being ready; give it once if you doubt them")
 	// With a remote store, old segments leave only their indexes on the local disk, which are 0.30% of a merged
 	// segment. It is off because it needs a store for each server, and that store can fail too. Turn it on when the
 	// retention does not fit the disk. Reading from a real, distant store was not measured. See

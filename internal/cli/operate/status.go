@@ -39,31 +39,18 @@ type clusterStatus struct {
 	known trust.Known
 	// levelAgo is how old an entry must be for all servers that count towards its margin to be known to hold it.
 	levelAgo time.Duration
+	// level counts the servers that are confirmed, or lack only the reading that follows a boot.
+	level int
 	// wroteAgo is the longest that one of those has gone without trying its disk.
 	wroteAgo time.Duration
 }
-
-// A margin counts the servers that can still fail. It is negative when too many
-// have failed already.
-//
-// The two count liars differently. For writes, a liar that falls silent is one more
-// failure. For what is saved, up to three of the servers that call themselves
-// ready may hold nothing, and nobody can tell which, so they are taken off first.
-type margin struct {
-	Writes int `json:"writes"` // with entries still being saved
-	Saved  int `json:"saved"`  // with every saved entry still on four honest servers, if three lie
-}
-
-// fullMargin is that of a healthy cluster.
-var fullMargin = margin{Writes: disperse.Servers - disperse.Quorum, Saved: marginOfSaved(disperse.Servers)}
-
-func marginOfSaved(holders int) int { return holders - disperse.Liars - disperse.Needed }
 
 type serverStatus struct {
 	Index          int          `json:"index"`
 	State          string       `json:"state"`
 	BehindEntries  uint64       `json:"behind_entries"`
 	SecondsToGo    *uint64      `json:"seconds_to_go"` // null if unknown
+	Standing       standing     `json:"standing"`
 	Address        string       `json:"address"`
 	Site           string       `json:"site"`
 	ClusterVersion uint32       `json:"cluster_version"`
@@ -99,7 +86,7 @@ type serverStatus struct {
 
 func newStatusCommand() *cobra.Command {
 	s := survey{asksVoting: true}
-	var asJSON bool
+	var asJSON, wantsConfirmed bool
 	var wait time.Duration
 	var filesDir string
 	cmd := &cobra.Command{
@@ -112,14 +99,22 @@ func newStatusCommand() *cobra.Command {
           that are cut, for disks that take no writes, for branches of the
           cluster file, and for servers that hold back most of their hosts.
   saved   how many more can lose their data with every saved entry still there
-          to be rebuilt, even if three others lie: those that are ready, behind
-          in nothing and sure to lack no saved entry, less those three, less the
-          four that a rebuild needs. Entries that were saved since the servers
-          last compared themselves with each other may be on only seven.
+          to be rebuilt, even if three others lie: the confirmed servers, less
+          those three, less the four that a rebuild needs. Entries that were
+          saved since the servers last compared themselves with each other may
+          be on only seven.
+
+Each server has a STANDING. It is confirmed if it has found that it holds all
+that was saved, and has read all its disks since they were mounted. It is
+lacking if it knows that it lacks entries. Any other is unconfirmed, as after a
+start, or if it does not answer. Saved entries are said to be at risk only if
+four servers are lacking.
 
 With --wait, it succeeds only once each of the ten has found that it holds all
 that was saved before the command began, and has written to its disk since.
-That takes up to half a minute more in a large fleet.
+That takes up to half a minute more in a large fleet. It is enough before
+restarting a server. Before wiping a disk, add --confirmed, which also waits
+until all have read their disks. After a boot that can take days.
 
 BEHIND counts at least one entry for each stream of which a server may lack
 saved entries, so "ready" and 0 together mean that it lacks none. AS OF says
@@ -131,14 +126,18 @@ Relays are listed too, with whether they answer. They bear on neither margin,
 since hosts can do without them.
 
 The exit code is 3 if writes are stopped, if --wait runs out, if four servers
-are on another branch of the cluster file, or if the table says that saved
-entries are at risk. The table or the JSON is printed all the same. With --json,
-read that risk from margin.saved, which is then negative.`,
+are on another branch of the cluster file, or if the table says to wipe no disk
+and no wait has succeeded. The table or the JSON is printed all the same. With
+--json, read that from margin.saved, which is then negative. So is
+margin.saved_at_best if saved entries are at risk.`,
 		Example: `  shardwitness status --cluster cluster.json --identity ~/operator
   shardwitness status --cluster cluster.json --identity ~/operator --json | jq .margin`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			status, isLevel, err := awaitLevel(cmd, &s, wait)
+			if wantsConfirmed && wait <= 0 {
+				return command.ExitError{Code: command.ExitUsage, Err: errors.New("--confirmed says what to wait for: give --wait too")}
+			}
+			status, isLevel, err := awaitLevel(cmd, &s, wait, wantsConfirmed)
 			if err != nil {
 				return err
 			}
@@ -168,8 +167,14 @@ read that risk from margin.saved, which is then negative.`,
 				return command.ExitError{Code: exitPartial, Err: fmt.Errorf("not all ten servers were ready within %s", wait)}
 			case wait > 0 && !isLevel:
 				return command.ExitError{Code: exitPartial, Err: fmt.Errorf("not all ten servers had compared themselves with their peers anew, and tried their disks, within %s", wait)}
-			case status.Margin.Saved < 0 && !asJSON:
-				return command.ExitError{Code: exitPartial, Err: errors.New("saved entries are at risk: fewer than seven servers are sure to hold them all")}
+			case wantsConfirmed && status.Margin != fullMargin:
+				return command.ExitError{Code: exitPartial, Err: fmt.Errorf("not all ten servers had read their disks within %s", wait)}
+			case wait > 0 || asJSON:
+				return nil
+			case status.Margin.SavedAtBest < 0:
+				return command.ExitError{Code: exitPartial, Err: errors.New("saved entries are at risk: four servers or more lack some")}
+			case status.Margin.Saved < 0:
+				return command.ExitError{Code: exitPartial, Err: errors.New("fewer than seven servers are confirmed to hold all saved entries")}
 			}
 			return nil
 		},
@@ -179,6 +184,9 @@ read that risk from margin.saved, which is then negative.`,
 	// The gain was not measured. No journal entry is about this switch; the nearest is journal/operating.md.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON instead of a table")
 	cmd.Flags().DurationVar(&wait, "wait", 0, "wait this long for all ten to be ready, and exit with 3 if they are not")
+	// This keeps a damaged image from passing for a sound disk. It is off because it can take days after a boot, and a
+	// restart destroys nothing. Turn it on before a disk is wiped. See journal/three-standings.md.
+	cmd.Flags().BoolVar(&wantsConfirmed, "confirmed", false, "with --wait, also wait until all ten have read their disks since their last boot")
 	cmd.Flags().StringVar(&filesDir, "save-files", "", "write the newest cluster file of each branch into this `DIR`, for 'shardwitness join'")
 	return cmd
 }
@@ -186,7 +194,7 @@ read that risk from margin.saved, which is then negative.`,
 // awaitLevel asks until the wait is over, or until all ten servers are level: each holds all
 // that was saved before the wait began, and has written to its disk since.
 // A server that is ready by older lists of its peers may lack a batch that was saved since.
-func awaitLevel(cmd *cobra.Command, s *survey, wait time.Duration) (status clusterStatus, isLevel bool, err error) {
+func awaitLevel(cmd *cobra.Command, s *survey, wait time.Duration, wantsConfirmed bool) (status clusterStatus, isLevel bool, err error) {
 	began := time.Now()
 	deadline := began.Add(wait)
 	s.triesDisks = wait > 0
@@ -201,7 +209,8 @@ func awaitLevel(cmd *cobra.Command, s *survey, wait time.Duration) (status clust
 		status.AskedAt = askedAt.UTC().Truncate(time.Second)
 		status.SavedBefore = askedAt.Add(-status.levelAgo).UTC().Truncate(time.Second)
 		isLevel = status.allReady() && status.levelAgo <= waited && status.wroteAgo <= waited
-		if isLevel || time.Now().After(deadline) {
+		isDone := isLevel && (!wantsConfirmed || status.Margin == fullMargin)
+		if isDone || time.Now().After(deadline) {
 			return status, isLevel, nil
 		}
 		select {
@@ -212,7 +221,7 @@ func awaitLevel(cmd *cobra.Command, s *survey, wait time.Duration) (status clust
 }
 
 func (c clusterStatus) allReady() bool {
-	return c.Margin == fullMargin
+	return c.Margin.Writes == fullMargin.Writes && c.level == disperse.Servers
 }
 
 // onOtherBranch counts the servers whose cluster file ours does not include.
@@ -229,11 +238,11 @@ func (c clusterStatus) onOtherBranch() (n int) {
 func summarize(known trust.Known, answers []answer, waited time.Duration) clusterStatus {
 	c := known.Own
 	status := clusterStatus{Cluster: c.Name, Version: c.Version, Digest: c.Digest(), Agreement: known.Agreement(), known: known}
-	holders := 0
+	standings := map[standing]int{}
 	for i, a := range answers {
 		claims := a.claims()
 		s := serverStatus{
-			Index: i, State: a.state().String(), BehindEntries: a.behindEntries(), SecondsToGo: a.secondsToGo(),
+			Index: i, State: a.state().String(), BehindEntries: a.behindEntries(), SecondsToGo: a.secondsToGo(), Standing: a.standing(waited),
 			Address: c.Servers[i].Address, Site: c.Servers[i].Site, ClusterVersion: a.ClusterVersion,
 			Unrepaired: a.Unrepaired, Unsettled: a.Unsettled, DiskFree: a.DiskFree, DiskSize: a.DiskTotal, DiskFull: a.DiskFull,
 			Unverified: a.UnverifiedBytes, ClusterDigest: a.ClusterDigest, OnOtherBranch: a.isOnOtherBranch(known),
@@ -252,20 +261,25 @@ func summarize(known trust.Known, answers []answer, waited time.Duration) cluste
 		if a.DiskFull {
 			s.DiskFault = command.Printable(a.diskFault().Error())
 		}
-		if a.countsForSaved(waited) {
-			holders++
+		standings[s.Standing]++
+		if a.isLevel(waited) {
+			status.level++
 			status.levelAgo = max(status.levelAgo, claims.LevelAgo)
 			status.wroteAgo = max(status.wroteAgo, claims.WroteAgo)
 		}
 		status.Servers = append(status.Servers, s)
 	}
-	status.Margin = margin{Writes: marginOfWrites(known, answers), Saved: marginOfSaved(holders)}
+	status.Margin = margin{
+		Writes:      marginOfWrites(known, answers),
+		Saved:       marginOfSaved(standings[confirmed]),
+		SavedAtBest: marginOfSaved(standings[confirmed] + standings[unconfirmed]),
+	}
 	return status
 }
 
 func (a answer) secondsToGo() *uint64 {
 	switch {
-	case a.err != nil || a.State == chain.Starting || a.UnverifiedBytes > 0:
+	case a.err != nil || a.State == chain.Starting || a.State != chain.Ready && a.UnverifiedBytes > 0:
 	case a.state() == chain.Ready && a.behindEntries() == 0:
 		return new(uint64(0))
 	case a.TimeToGo > 0:
@@ -276,7 +290,7 @@ func (a answer) secondsToGo() *uint64 {
 
 func (c clusterStatus) writeTable(w io.Writer) error {
 	table := command.NewTable(w)
-	fmt.Fprint(table, "SERVER\tSITE\tADDRESS\tSTATE\tBEHIND\tAS OF\tTO GO\tDISK FREE\tNOTES\n")
+	fmt.Fprint(table, "SERVER\tSITE\tADDRESS\tSTATE\tBEHIND\tAS OF\tTO GO\tDISK FREE\tSTANDING\tNOTES\n")
 	for _, s := range c.Servers {
 		behind, asOf, toGo, free := "?", "?", "?", "?"
 		if s.State != unreachable && s.State != chain.Starting.String() {
@@ -289,7 +303,7 @@ func (c clusterStatus) writeTable(w io.Writer) error {
 		if s.DiskSize > 0 {
 			free = fmt.Sprintf("%.0f%%", 100*float64(s.DiskFree)/float64(s.DiskSize)) + s.describeFreeOnDisks()
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", s.Index, s.Site, command.Printable(s.Address), s.State, behind, asOf, toGo, free, s.notes(c.known.Own))
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", s.Index, s.Site, command.Printable(s.Address), s.State, behind, asOf, toGo, free, s.Standing, s.notes(c.known.Own))
 	}
 	writeRelays(table, c.Relays)
 	fmt.Fprintf(table, "\n%s\n%s\n", c.Margin.describeWrites(), c.Margin.describeSaved())
@@ -315,7 +329,7 @@ func (s serverStatus) notes(ours *trust.Cluster) string {
 		notes = append(notes, s.describeLost())
 	}
 	if s.ErasedOnHold > 0 {
-		notes = append(notes, fmt.Sprintf("lives of which it has erased entries that other servers keep for a legal hold: %d", s.ErasedOnHold))
+		notes = append(notes, fmt.Sprintf("lives of which it has erased entries that other servers keep, as for a legal hold: %d", s.ErasedOnHold))
 	}
 	if s.AwaitsFiles {
 		notes = append(notes, "misses files that it had, and has yet to find or to repair them: check --disk and --remote")
@@ -332,7 +346,9 @@ func (s serverStatus) notes(ours *trust.Cluster) string {
 	if len(s.Unheard) > 0 {
 		notes = append(notes, fmt.Sprintf("servers that it does not hear: %s", strings.Trim(fmt.Sprint(s.Unheard), "[]")))
 	}
-	if s.Unverified > 0 {
+	if s.Unverified > 0 && s.State == chain.Ready.String() {
+		notes = append(notes, fmt.Sprintf("bytes that it has yet to read since its boot: %d", s.Unverified))
+	} else if s.Unverified > 0 {
 		notes = append(notes, fmt.Sprintf("bytes that it has yet to verify, on its disk or in its remote store: %d", s.Unverified))
 	}
 	if s.Unrepaired > 0 {
@@ -368,25 +384,4 @@ func (s serverStatus) describeLost() string {
 		return note
 	}
 	return fmt.Sprintf("%s, such as %s", note, s.FirstLost)
-}
-
-func (m margin) describeWrites() string {
-	switch {
-	case m.Writes > 0:
-		return fmt.Sprintf("Writes go on if %d more of the servers fail or lie, and stop if %d do.", m.Writes, m.Writes+1)
-	case m.Writes == 0:
-		return "Writes stop if one more server fails or lies."
-	}
-	return fmt.Sprintf("WRITES HAVE STOPPED: %d more of the servers must return, reach their peers, or get room.", -m.Writes)
-}
-
-func (m margin) describeSaved() string {
-	switch {
-	case m.Saved > 0:
-		return fmt.Sprintf("If three servers lie, saved entries survive the loss of %d more, and could be lost with %d.", m.Saved, m.Saved+1)
-	case m.Saved == 0:
-		return "If three servers lie, saved entries could be lost with one more server."
-	}
-	return fmt.Sprintf("SAVED ENTRIES ARE AT RISK: if three servers lie, they depend on servers that are not ready. "+
-		"%d more must be, so wipe no disk.", -m.Saved)
 }

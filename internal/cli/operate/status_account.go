@@ -76,9 +76,20 @@ func (a answer) checkHolds(ago time.Duration) error {
 	return nil
 }
 
-// countsForSaved reports whether the server counts towards the margin of saved entries. One that is fetching
+// standing is told for how long the command has waited.
+func (a answer) standing(waited time.Duration) standing {
+	switch {
+	case a.isLevel(waited) && a.UnverifiedBytes == 0:
+		return confirmed
+	case a.err == nil && server.IsKnownToLack(a.Status, a.claims(), levelCountsFor):
+		return lacking
+	}
+	return unconfirmed
+}
+
+// isLevel reports whether the server holds all that was saved, as far as its indexes show. One that is fetching
 // something does so only for a command that has waited, and only if it holds all that was saved before the wait.
-func (a answer) countsForSaved(waited time.Duration) bool {
+func (a answer) isLevel(waited time.Duration) bool {
 	if a.behindEntries() > 0 {
 		return waited > 0 && a.checkHolds(waited) == nil
 	}

@@ -1,11 +1,12 @@
 package operate
 
 import (
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -48,15 +49,69 @@ func TestTheTableTheMarginAndReadyzAgree(t *testing.T) {
 	}
 }
 
-func TestNoServerIsReadyOnAComparisonOfAlmostAMinuteAgo(t *testing.T) {
-	answers := healthyAnswers()
-	answers[0].ComparedAgo = 58 * time.Second
-	shown := summarize(trust.Known{Own: fixture.New().Cluster}, answers, 0).Servers[0]
-	knownbug.Expect(t, "a comparison counts for a minute, and not for half of one", func(t testing.TB) {
-		if shown.State == "ready" {
-			t.Errorf("the table has %+v", shown)
+func TestAComparisonCountsForAMinuteAndStatusSaysHowOldItIs(t *testing.T) {
+	for age, want := range map[time.Duration]string{58 * time.Second: "ready", 61 * time.Second: "catching-up"} {
+		answers := healthyAnswers()
+		answers[0].ComparedAgo, answers[0].account.LevelAgo = age, age
+		status := summarize(trust.Known{Own: fixture.New().Cluster}, answers, 0)
+		shown := status.Servers[0]
+		isConfirmed := shown.Standing == confirmed
+		if shown.State != want || shown.ComparedAgo != age.Seconds() || isConfirmed != (want == "ready") {
+			t.Errorf("after %v the table has %+v", age, shown)
 		}
-	})
+		if isConfirmed && status.levelAgo != age {
+			t.Errorf("the margin rests on a comparison of %v ago, and speaks of all that is %v old", age, status.levelAgo)
+		}
+	}
+}
+
+func TestSavedEntriesAreAtRiskOnlyIfFourServersAreKnownToLackSome(t *testing.T) {
+	known := trust.Known{Own: fixture.New().Cluster}
+	for _, c := range []struct {
+		name   string
+		change func(*answer)
+		want   standing
+	}{
+		{"is on probation", func(a *answer) { a.IsOnProbation, a.Unsettled, a.account.LevelAgo = true, 1, wire.Never }, unconfirmed},
+		{"is starting", func(a *answer) { a.State, a.account.LevelAgo = chain.Starting, wire.Never }, unconfirmed},
+		{"does not answer", func(a *answer) { *a = answer{err: errors.New("down")} }, unconfirmed},
+		{"fails to fetch what four claim", func(a *answer) { a.Unsettled, a.Unrepaired, a.account.LevelAgo = 1, 1, wire.Never }, unconfirmed},
+		{"fetches what is a second old", func(a *answer) { a.BehindEntries, a.TimeToGo, a.Unsettled = 50, time.Second, 1 }, unconfirmed},
+		{"has not read its disk since a boot", func(a *answer) { a.UnverifiedBytes = 1 << 40 }, unconfirmed},
+		{"has doubts to clear", func(a *answer) { a.BehindEntries, a.account.LevelAgo = 50, wire.Never }, unconfirmed},
+		{"refills", func(a *answer) { a.BehindEntries, a.TimeToGo, a.account.LevelAgo = 50, time.Hour, wire.Never }, lacking},
+		{"lacks lost entries", func(a *answer) { a.account.Lost = 1 }, lacking},
+		{"misses files", func(a *answer) { a.account.AwaitsFiles = true }, lacking},
+	} {
+		for servers := 3; servers <= 4; servers++ {
+			answers := healthyAnswers()
+			for i := range servers {
+				c.change(&answers[i])
+			}
+			status := summarize(known, answers, 0)
+			want := margin{Writes: status.Margin.Writes, Saved: 3 - servers, SavedAtBest: 3}
+			if c.want == lacking {
+				want.SavedAtBest = want.Saved
+			}
+			if got := status.Servers[0].Standing; got != c.want || status.Margin != want {
+				t.Errorf("one of %d that %s is %s, and the margin is %+v", servers, c.name, got, status.Margin)
+			}
+			text := status.Margin.describeSaved()
+			saysAtRisk, saysUnconfirmed := strings.Contains(text, "AT RISK"), strings.Contains(text, "cannot be confirmed: wipe no disk")
+			if saysAtRisk != (servers == 4 && c.want == lacking) || saysUnconfirmed != (servers == 4 && c.want == unconfirmed) {
+				t.Errorf("with %d of which each %s: %s", servers, c.name, text)
+			}
+		}
+	}
+}
+
+func TestAnUnreadDiskHoldsUpNoRestart(t *testing.T) {
+	answers := healthyAnswers()
+	answers[0].UnverifiedBytes = 1 << 40
+	status := summarize(trust.Known{Own: fixture.New().Cluster}, answers, time.Minute)
+	if err := answers[0].checkReady(); err != nil || !status.allReady() || status.Margin.Saved != 2 {
+		t.Errorf("/readyz says %v, a wait succeeds: %t, and the margin is %+v", err, status.allReady(), status.Margin)
+	}
 }
 
 func TestAWaitCountsAServerThatLacksOnlyWhatWasSavedSince(t *testing.T) {

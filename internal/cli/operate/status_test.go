@@ -41,10 +41,10 @@ func answersOf(states string) (answers []answer) {
 func TestMargins(t *testing.T) {
 	cluster := fixture.New().Cluster
 	for states, want := range map[string]margin{
-		"rrrrrrrrrr": {3, 3}, "rrrrrrr---": {0, 0}, "rrrrrrrccc": {3, 0}, "rrrrrrsf-d": {-1, -1}, "rrrccccccc": {3, -4},
-		"rrrrrrrrub": {3, 1},
-		"wwwwwwwwww": {3, 3}, "wwwwwweeee": {-1, 3}, "llllllhhhh": {-1, 3}, "oooooooooo": {-7, 3},
-		"wwwwwwwooo": {0, 3}, "wwwwwwoooo": {-1, 3}, "wwwooooooo": {-4, 3},
+		"rrrrrrrrrr": {3, 3, 3}, "rrrrrrr---": {0, 0, 3}, "rrrrrrrccc": {3, 0, 0}, "rrrrrrsf-d": {-1, -1, 3}, "rrrccccccc": {3, -4, -4},
+		"rrrrrrrrub": {3, 1, 3},
+		"wwwwwwwwww": {3, 3, 3}, "wwwwwweeee": {-1, 3, 3}, "llllllhhhh": {-1, 3, 3}, "oooooooooo": {-7, 3, 3},
+		"wwwwwwwooo": {0, 3, 3}, "wwwwwwoooo": {-1, 3, 3}, "wwwooooooo": {-4, 3, 3},
 	} {
 		if got := summarize(trust.Known{Own: cluster}, answersOf(states), 0).Margin; got != want {
 			t.Errorf("%s: margin %+v, want %+v", states, got, want)

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/server/store/frame"
 	"github.com/shardwitness/shardwitness/internal/server/store/segment"
@@ -148,15 +147,44 @@ func TestOneWrongByteIsFoundInALargeImageOnAnotherDevice(t *testing.T) {
 	})
 }
 
+// readTheRest does what follows the samples.
+func (r *bootedRack) readTheRest() {
+	must(r, r.store.readUnreadOn(nil))
+	for _, d := range r.store.disks.all {
+		must(r, r.store.readUnreadOn(d))
+	}
+	if left := r.store.Unverified() + r.store.Unread(); left > 0 {
+		r.Errorf("%d bytes are left to read", left)
+	}
+}
+
 func TestOneWrongByteIsFoundInALargeImageOnTheSameDevice(t *testing.T) {
 	onDataFolderAndOnDisk(t, func(r *bootedRack) {
-		// The samples are random, so this asks whether a boot reads enough to find any such byte.
-		read := r.bootUntilVerified()
-		knownbug.Expect(r.T, "a boot vouches for a whole disk by samples", func(t testing.TB) {
-			if read < 0.99 {
-				t.Errorf("it vouches for its blocks, and has read %.2f of them", read)
-			}
-		})
+		flip(r.T, r.blocks[1], func(int) int { return 10 })
+		r.bootUntilVerified()
+		if r.store.Losses() == 0 && r.store.Unread() == 0 { // a sample may meet that byte
+			r.Error("the store vouches for a whole disk by samples")
+		}
+		if r.readTheRest(); r.store.Losses() == 0 {
+			r.Error("the store vouches for a damaged segment")
+		}
+	})
+}
+
+func TestARestartForgetsNeitherWhatIsUnreadNorWhatHasBeenRead(t *testing.T) {
+	onDataFolderAndOnDisk(t, func(r *bootedRack) {
+		r.bootUntilVerified()
+		unread := r.store.Unread()
+		r.restart()
+		r.tend()
+		if after := r.store.Unread(); after == 0 || after != unread {
+			r.Errorf("%d bytes were unread, and after a restart %d are", unread, after)
+		}
+		r.readTheRest()
+		r.restart()
+		if left := r.store.Unverified() + r.store.Unread(); left > 0 {
+			r.Errorf("a restart has %d bytes read again", left)
+		}
 	})
 }
 

@@ -152,6 +152,9 @@ func (s *Store) awaitObjectsIndexes(f *file) {
 	if f.onDisk && f.failedReads.Load() == 0 {
 		s.awaitReading(f)
 	}
+	if f.remote && f.failedReads.Load() == 0 && !s.IsReadOnly() {
+		s.unreadStrays.cutShort.Store(f, true)
+	}
 }
 
 // indexAgainIfCutShort makes the indexes of a dropped segment from its object on a disk. If that fails, the mend is left.
@@ -168,7 +171,7 @@ func (s *Store) indexAgainIfCutShort(f *file) {
 		}
 		stray.RemoteSize = d.Object(f.object()).Size
 		stray.disk.Store(d)
-		if err := s.indexStray(stray); err != nil {
+		if err := unlessAway(s.indexStray(stray)); err != nil {
 			s.opts.Logger.Warn("cannot make a file of indexes again from its object", "file", f.stem(), "error", err)
 		}
 	}

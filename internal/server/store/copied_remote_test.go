@@ -19,7 +19,36 @@ func TestTheObjectOfDamagedIndexesOutlastsTheirMend(t *testing.T) {
 
 	s = open(t, dir, remote.options())
 	look(t, s)
-	must(t, errors.Join(s.mergeSegments(), s.removeUnwanted()))
+	must(t, errors.Join(s.checkObjects(), s.settleObjects()))
+	must(t, errors.Join(s.mergeSegments(), s.removeUnwanted(), s.settleObjects()))
+	if !s.MayHoldMore() {
+		t.Error("the store vouches for its streams before it has read the object")
+	}
 	must(t, errors.Join(s.checkObjects(), s.verifySegments(), s.verifyObjects(), s.settleObjects()))
+	if s.MayHoldMore() {
+		t.Error("the store still waits")
+	}
+	m.check(t, s)
+}
+
+func TestAStoreMayHoldMoreUntilItHasListedItsBucketAndReadTheStrays(t *testing.T) {
+	t.Parallel()
+	remote := startS3(t)
+	s := open(t, t.TempDir(), remote.options())
+	m := history(t, s, newHost(0))
+	settle(t, s)
+	must(t, errors.Join(s.moveSegments(), s.Close()))
+
+	s = open(t, t.TempDir(), remote.options())
+	for _, state := range []int32{down, unreadable} {
+		remote.state.Store(state)
+		if err := errors.Join(s.checkObjects(), s.settleObjects()); !errors.Is(err, ErrRemote) || !s.MayHoldMore() {
+			t.Errorf("in state %d the store may hold more: %t, after %v", state, s.MayHoldMore(), err)
+		}
+	}
+	remote.state.Store(up)
+	if must(t, errors.Join(s.checkObjects(), s.settleObjects())); s.MayHoldMore() {
+		t.Error("the store still waits")
+	}
 	m.check(t, s)
 }

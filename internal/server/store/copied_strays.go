@@ -16,7 +16,7 @@ func placeOfStray(f *file) strayCopy { return strayCopy{id: f.id, disk: f.disk.L
 // they share log numbers with its files, and no segment covers them. They are few, and cannot be indexed where they lie.
 func (s *Store) awaitStrays() {
 	v := s.view.Load()
-	for _, f := range s.findStrays() {
+	for _, f := range s.findStrays(nil) {
 		if s.awaitStrayIfCopied(f) || s.IsReadOnly() || !v.overlaps(f) {
 			continue
 		}

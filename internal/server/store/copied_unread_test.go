@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 )
 
 // beginCopy writes the first half of a file over it. The copy either ends or breaks off.
@@ -298,11 +297,32 @@ func TestAStrayCountsUntilItIsRead(t *testing.T) {
 	r, _ := newRackOnPlainDisk(t, true)
 	must(t, os.RemoveAll(r.dir))
 	r.restart()
-	knownbug.Expect(t, "a server vouches for its streams before it has read its strays", func(t testing.TB) {
-		if !r.store.HasUnfinishedCopies() {
-			t.Error("the store vouches for its streams before it has read the object")
-		}
-	})
-	r.tendUntilItVouches()
+	if !r.store.MayHoldMore() {
+		t.Error("the store vouches for its streams before it has read the object")
+	}
+	if r.store.HasUnfinishedCopies() {
+		t.Error("the store takes no writes meanwhile")
+	}
+	if must(t, r.store.settleObjects()); r.store.MayHoldMore() {
+		t.Error("the store still waits")
+	}
 	r.model.check(t, r.store)
+}
+
+// While anything is unverified, no stray can go.
+func TestAStrayThatStaysCountsOnlyUntilItIsRead(t *testing.T) {
+	r := newFilledRack(t)
+	backup := t.TempDir()
+	must(t, os.CopyFS(backup, os.DirFS(r.disks[0])))
+	r.drainFirstDisk()
+	must(t, os.CopyFS(r.disks[1], os.DirFS(backup)))
+	r.options.VerifiesAll = true
+	r.restart()
+	if !r.store.MayHoldMore() {
+		t.Error("the store vouches for its streams before it has read the objects")
+	}
+	must(t, r.store.settleObjects())
+	if r.store.MayHoldMore() || len(r.store.findStrays(nil)) == 0 {
+		t.Errorf("the store still waits (%t), or has removed its strays", r.store.MayHoldMore())
+	}
 }

@@ -116,7 +116,7 @@ func (s *Store) placeObject(f *file) {
 	if usable > 0 {
 		f.disk.Store(d)
 		s.see(f, &f.ofObject, found)
-		if !f.ofObject.isVerified() {
+		if f.ofObject.isSuspect() {
 			wake(d.unverified)
 		}
 	}

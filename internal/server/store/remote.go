@@ -278,7 +278,8 @@ func (s *Store) compareObjects(segments []*file) error {
 	if err != nil {
 		return err
 	}
-	s.unknownObjects.Store(&unknown)
+	s.newListing.Store(&bucketListing{segments: segments, unknown: unknown})
+	wake(s.objectsChanged)
 	for _, f := range segments {
 		found := listed[f.object()]
 		if found.isArchived {

@@ -77,6 +77,12 @@ func (s *Store) forget(f *file) error {
 	return err
 }
 
+// A bucketListing is what one listing has shown besides the objects of some segments.
+type bucketListing struct {
+	segments []*file
+	unknown  map[string]int64 // the sizes of the objects that may be strays
+}
+
 // A strayCopy is one copy of a stray, as it was seen.
 type strayCopy struct {
 	id   uint64
@@ -93,7 +99,9 @@ func copyOfStray(f *file) strayCopy {
 
 // settleStrays leaves a stray that it could not settle alone for some time, or until that changes.
 func (s *Store) settleStrays() (failure error) {
-	strays := s.findStrays()
+	listing := s.newListing.Swap(nil)
+	strays := s.findAndReviewStrays(listing)
+	defer s.reviewStrays(strays, listing)
 	if err := s.skipLogsPast(strays); err != nil {
 		return err
 	}
@@ -105,16 +113,17 @@ func (s *Store) settleStrays() (failure error) {
 		if s.awaitStrayIfCopied(f) {
 			continue
 		}
+		isAwaited := s.isStrayAwaited(f) || !s.unreadStrays.read[seen]
 		triedAt, isUnchanged := s.straysTried[seen]
-		if isUnchanged && s.elapsed() < triedAt+retryKeptEvery && !s.opts.manual {
+		if isUnchanged && !isAwaited && s.elapsed() < triedAt+retryKeptEvery && !s.opts.manual {
 			continue
 		}
 		if s.view.Load().hasID(f.id) {
 			continue // another copy of it has just been taken in
 		}
 		fitsIntoGap := !s.view.Load().overlaps(f)
-		isAwaited := s.isStrayAwaited(f)
-		if !fitsIntoGap && !isAwaited && s.unverifiedBesideStrays() > 0 {
+		isEarly := !fitsIntoGap && !s.vouchesForAll()
+		if isEarly && !isAwaited {
 			continue
 		}
 		s.straysTried[seen] = s.elapsed()
@@ -124,14 +133,17 @@ func (s *Store) settleStrays() (failure error) {
 		}
 		if !fitsIntoGap || errors.Is(err, frame.ErrDamaged) {
 			err = s.absorbStray(f, seen, isUnchanged)
+			s.unreadStrays.noteAttempt(seen, err)
+		} else if errors.Is(err, errNoObject) {
+			s.unreadStrays.noteAttempt(seen, err)
 		}
 		if !lacksRoom(err) {
 			s.copies.strays.Delete(placeOfStray(f))
 		}
-		if isAwaited || s.view.Load().hasID(f.id) { // an early attempt does not put off the one that removes it
+		if isEarly || s.view.Load().hasID(f.id) { // an early attempt does not put off the one that removes it
 			delete(s.straysTried, seen)
 		}
-		if err != nil && failure == nil {
+		if err = unlessAway(err); err != nil && failure == nil {
 			failure = fmt.Errorf("the object %s: %w", f.object(), err)
 		}
 		if err := s.sleep(0); err != nil {
@@ -159,7 +171,7 @@ func (s *Store) skipLogsPast(strays []*file) error {
 //
 // A move ends after its segment has entered the view, and an object leaves the listing after its segment has
 // left the view. So by looking in this order, it never takes the object of a move for a stray.
-func (s *Store) findStrays() (strays []*file) {
+func (s *Store) findStrays(listing *bucketListing) (strays []*file) {
 	consider := func(name string, size int64, d *dataDisk) {
 		f, ext := s.parseOwnName(name)
 		if f == nil || ext != segmentExt {
@@ -179,9 +191,9 @@ func (s *Store) findStrays() (strays []*file) {
 			consider(name, d.Object(name).Size, d)
 		}
 	}
-	if unknown := s.unknownObjects.Swap(nil); unknown != nil {
-		for _, name := range slices.Sorted(maps.Keys(*unknown)) {
-			consider(name, (*unknown)[name], nil)
+	if listing != nil {
+		for _, name := range slices.Sorted(maps.Keys(listing.unknown)) {
+			consider(name, listing.unknown[name], nil)
 		}
 	}
 	slices.SortStableFunc(strays, compareFiles)
@@ -207,7 +219,7 @@ func (s *Store) indexStray(f *file) error {
 		err = w.Finish(d.Since, f.RemoteSize)
 	}
 	if err := errors.Join(err, w.Close()); err != nil {
-		return errors.Join(unlessAway(err), s.remove(tmp))
+		return errors.Join(err, s.remove(tmp))
 	}
 	if err := s.fs.Rename(tmp, s.path(f)); err != nil {
 		return err
@@ -229,7 +241,7 @@ func (s *Store) absorbStray(f *file, seen strayCopy, isUnchanged bool) error {
 			return errUnreadable
 		}
 		if err != nil && err != errNoIndex {
-			return unlessAway(err)
+			return err
 		}
 		if isDamaged {
 			s.report(f, segment.UnknownMark, lossOfAnything)
@@ -253,7 +265,7 @@ func (s *Store) absorbStray(f *file, seen strayCopy, isUnchanged bool) error {
 			break
 		}
 	}
-	if s.unverifiedBesideStrays() > 0 {
+	if !s.vouchesForAll() {
 		return nil
 	}
 	if err := s.syncCuts(); err != nil { // what they hide was not taken back
@@ -264,6 +276,9 @@ func (s *Store) absorbStray(f *file, seen strayCopy, isUnchanged bool) error {
 	}
 	return s.removeSegment(f)
 }
+
+// vouchesForAll reports whether the store has read all that it holds, so that no stray may be the only sound copy of that.
+func (s *Store) vouchesForAll() bool { return s.unverifiedBesideStrays() == 0 && s.Unread() == 0 }
 
 func unlessAway(err error) error {
 	if errors.Is(err, errNoObject) {

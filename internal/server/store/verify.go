@@ -21,8 +21,9 @@ import (
 // another serial number.
 //
 // That leaves an image which was written back onto the same device. Only its blocks tell it from a plain
-// boot. So whenever a disk has been mounted anew, the store first checks a sample of each file. If that
-// shows any damage, it reads all of that disk.
+// boot, and reading them can take days. So whenever a disk has been mounted anew, the store first checks a
+// sample of each file. If that shows any damage, the disk is taken for a copy. Otherwise its files are only
+// unread: the server is ready, and is left out of the proven margin until it has read them.
 //
 // A segment that is not verified is served like any other, since each read checks its
 // own blocks. The server only does not tell the operator that it is ready, because the
@@ -46,6 +47,7 @@ type vouching struct {
 	mu       sync.Mutex
 	seen     version // when its length was last checked
 	verified version // when all its blocks were last written or read
+	sampled  version // when a sample of them has last shown no damage in this run
 }
 
 func (v *vouching) get() (seen, verified version) {
@@ -63,6 +65,26 @@ func (v *vouching) set(seen, verified version) {
 func (v *vouching) isVerified() bool {
 	seen, verified := v.get()
 	return seen.Mounted == verified.Mounted && verified != neverVerified // a start takes what is verified for seen
+}
+
+// isUnread reports whether the file has only been mounted anew, and has passed its sample.
+func (v *vouching) isUnread() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return isMountedAnew(v.seen, v.verified) && v.sampled == v.seen
+}
+
+func isMountedAnew(seen, verified version) bool {
+	return seen.Mounted != verified.Mounted && seen.Lasting != 0 && seen.Lasting == verified.Lasting
+}
+
+// isSuspect reports whether the file may be a copy. A file goes from unread to verified, so it asks in that order.
+func (v *vouching) isSuspect() bool { return !v.isUnread() && !v.isVerified() }
+
+func (v *vouching) noteSample(of version) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.sampled = of
 }
 
 // see notes how one of f's files is now. An older release has not recorded the devices, so it adds those.
@@ -94,7 +116,7 @@ func (f *file) hasUnverifiedObject() bool {
 }
 
 // Unverified returns how many bytes the store claims to hold and cannot vouch for:
-// those of the segments that it has yet to read, and all those in a remote store
+// those of the segments that may be copies, and all those in a remote store
 // that did not answer the last check. Losses rises before this falls.
 //
 // A stream that verifySuspended has yet to read counts as one byte. So does each unfinished copy, and all suspended cuts together.
@@ -108,10 +130,10 @@ func (s *Store) unverifiedBesideStrays() (bytes int64) {
 	}
 	objectsAreChecked, distrusted := s.objectsAreChecked.Load(), s.distrusted.Load()
 	for _, f := range s.view.Load().segments {
-		if !f.ofFile.isVerified() {
+		if f.ofFile.isSuspect() {
 			bytes += f.Size
 		}
-		if f.remote && !objectsAreChecked || f.hasUnverifiedObject() {
+		if f.remote && !objectsAreChecked || f.hasUnverifiedObject() && f.ofObject.isSuspect() {
 			bytes += f.RemoteSize
 		}
 	}
@@ -121,7 +143,21 @@ func (s *Store) unverifiedBesideStrays() (bytes int64) {
 	return bytes
 }
 
-// verifySegments reads the files in the data folder that are not verified. Unlike the scrub it has no
+// Unread returns how many bytes have passed their samples after a boot, and have not been read since.
+// Bytes come here from Unverified, so ask that first. Losses rises before this falls.
+func (s *Store) Unread() (bytes int64) {
+	for _, f := range s.view.Load().segments {
+		if f.ofFile.isUnread() {
+			bytes += f.Size
+		}
+		if f.hasUnverifiedObject() && f.ofObject.isUnread() {
+			bytes += f.RemoteSize
+		}
+	}
+	return bytes
+}
+
+// verifySegments checks the files in the data folder that may be copies. Unlike the scrub it has no
 // rate of its own, since someone is waiting. It still gives way to commits.
 func (s *Store) verifySegments() error { return s.verifyOn(nil) }
 
@@ -137,20 +173,37 @@ func (f *file) on(d *dataDisk) (*vouching, int64) {
 }
 
 // verifyOn is verifySegments for any disk. A segment that fails holds up no other.
-func (s *Store) verifyOn(d *dataDisk) (failure error) {
-	var due []*file
-	var total int64
+func (s *Store) verifyOn(d *dataDisk) error {
+	suspects, total := s.segmentsOn(d, (*vouching).isSuspect)
+	return s.verifyEach(suspects, d, float64(s.opts.sampled)/float64(total))
+}
+
+// readUnreadOn reads what the samples have left out. It runs beside verifyOn, which must not wait for days.
+func (s *Store) readUnreadOn(d *dataDisk) error {
+	if suspects, _ := s.segmentsOn(d, (*vouching).isSuspect); len(suspects) > 0 {
+		return nil // the server is not ready until those are checked, so they have the disk first
+	}
+	unread, _ := s.segmentsOn(d, (*vouching).isUnread)
+	return s.verifyEach(unread, d, 1)
+}
+
+// segmentsOn returns some of the segments of which a disk has a file, and the size of all those files.
+func (s *Store) segmentsOn(d *dataDisk, isWanted func(*vouching) bool) (wanted []*file, total int64) {
 	for _, f := range s.view.Load().segments {
 		v, size := f.on(d)
 		total += size
-		if v != nil && !v.isVerified() {
-			due = append(due, f)
+		if v != nil && isWanted(v) {
+			wanted = append(wanted, f)
 		}
 	}
+	return wanted, total
+}
+
+func (s *Store) verifyEach(due []*file, d *dataDisk, part float64) (failure error) {
 	pace := s.paceOn(d)
 	for _, f := range due {
 		// The claim keeps it from reading a segment while a purge punches holes in it.
-		err := s.withClaim([]*file{f}, func() error { return s.verify(f, d, float64(s.opts.sampled)/float64(total), pace) })
+		err := s.withClaim([]*file{f}, func() error { return s.verify(f, d, part, pace) })
 		failure = cmp.Or(failure, unlessAway(unlessRetired(err)))
 		if err := s.sleep(0); err != nil {
 			return err
@@ -162,11 +215,11 @@ func (s *Store) verifyOn(d *dataDisk) (failure error) {
 // verify reads what a disk has of f. If that has only been mounted anew, it reads just a part of it.
 func (s *Store) verify(f *file, d *dataDisk, part float64, pace pacer) (err error) {
 	v, size := f.on(d)
-	if v == nil {
+	if v == nil || v.isVerified() {
 		return nil
 	}
 	seen, verified := v.get() // before the reading, so that a change during it counts
-	isSampled := seen.Lasting != 0 && seen.Lasting == verified.Lasting && part < 1
+	isSampled := isMountedAnew(seen, verified) && part < 1
 	hasBlocks := d != nil || !f.isMoved()
 	marks := f.marks()
 	switch {
@@ -177,9 +230,12 @@ func (s *Store) verify(f *file, d *dataDisk, part float64, pace pacer) (err erro
 	default:
 		_, err = s.eachIndex(f, pace, func(*segment.Index, frame.Extent) error { return nil })
 	}
-	if isSampled && f.marks() > marks {
+	switch {
+	case isSampled && f.marks() > marks:
 		s.distrust(d)
-	} else if err == nil {
+	case isSampled && err == nil:
+		v.noteSample(seen)
+	case err == nil:
 		s.vouchFor(f, v, seen)
 	}
 	return err
@@ -286,8 +342,14 @@ func (s *Store) changeKnowingly(f *file, change func() error) error {
 }
 
 func (s *Store) noteOwnChange(f *file, v *vouching, before, after durable.Info) {
-	if _, verified := v.get(); before.Changed == verified.Mounted {
+	seen, verified := v.get()
+	switch {
+	case before.Changed == verified.Mounted:
 		s.see(f, v, after)
 		s.vouchFor(f, v, versionOf(after))
+	case before.Changed == seen.Mounted && v.isUnread(): // it stays unread
+		s.see(f, v, after)
+		v.noteSample(versionOf(after))
+		s.vouchFor(f, v, version{Mounted: verified.Mounted, Lasting: versionOf(after).Lasting})
 	}
 }
