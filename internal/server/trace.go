@@ -81,5 +81,5 @@ func (s *Server) traceRead(to *admittedConn, q *wire.Fetch) {
 	} else {
 		line.Add("first_epoch", q.Epochs.First, "last_epoch", q.Epochs.Last)
 	}
-	s.log.Handler().Handle(s.ctx, line)
+	s.config.ReadLogger.Handler().Handle(s.ctx, line)
 }

@@ -147,17 +147,22 @@ func (v *bytesValue) Set(s string) error {
 
 // LogFlags adds --log-format and --log-level. Call the result once they are parsed.
 func LogFlags(cmd *cobra.Command) func() *slog.Logger {
+	logTo := logFlags(cmd)
+	return func() *slog.Logger { return logTo(cmd.ErrOrStderr()) }
+}
+
+func logFlags(cmd *cobra.Command) func(io.Writer) *slog.Logger {
 	var format, level string
 	ChoiceFlag(cmd, &format, "log-format", "how to write messages", "text", "json")
 	ChoiceFlag(cmd, &level, "log-level", "the least important messages to write", "info", "debug", "warn", "error")
-	return func() *slog.Logger {
+	return func(w io.Writer) *slog.Logger {
 		var least slog.Level
 		least.UnmarshalText([]byte(level)) // choiceFlag admits only levels
 		options := &slog.HandlerOptions{Level: least}
 		if format == "json" {
-			return slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
+			return slog.New(slog.NewJSONHandler(w, options))
 		}
-		return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
+		return slog.New(slog.NewTextHandler(w, options))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 func TestMessagesThatNobodyReadsAreDroppedAndCounted(t *testing.T) {
@@ -30,6 +31,46 @@ func TestMessagesThatNobodyReadsAreDroppedAndCounted(t *testing.T) {
 		text := read.String()
 		if !strings.HasPrefix(text, "first\n") || strings.Count(text, "later\n") != maxQueuedMessages || !strings.Contains(text, "count=7\n") {
 			t.Errorf("the reader got %.300q", text)
+		}
+	})
+}
+
+type slowWriter struct{ bytes.Buffer }
+
+func (w *slowWriter) Write(text []byte) (int, error) {
+	time.Sleep(time.Millisecond)
+	return w.Buffer.Write(text)
+}
+
+func TestAPatientMessageIsWrittenBeforeItsWriterGoesOnThroughAFullQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var read slowWriter
+		q := NewMessageQueue(&read, slog.New(slog.DiscardHandler))
+		defer close(q.queue)
+		for i := range 3 {
+			for range 2 * maxQueuedMessages {
+				fmt.Fprintln(q, "noise")
+			}
+			fmt.Fprintln(patientWriter{q}, "read", i)
+			if !strings.HasSuffix(read.String(), fmt.Sprintln("read", i)) {
+				t.Errorf("message %d is not written", i)
+			}
+		}
+	})
+}
+
+func TestAPatientWriterWaitsOnlyOnceForAReaderThatHasStalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, writer := io.Pipe()
+		q := NewMessageQueue(writer, slog.New(slog.DiscardHandler))
+		defer close(q.queue)
+		defer reader.Close()
+		began := time.Now()
+		for range 2 * maxQueuedMessages {
+			fmt.Fprintln(patientWriter{q}, "read")
+		}
+		if took := time.Since(began); took != flushPatience {
+			t.Errorf("it has waited for %v", took)
 		}
 	})
 }

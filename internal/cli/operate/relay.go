@@ -41,7 +41,7 @@ once it learns that it has been revoked.`,
 	cmd.Flags().StringVar(&listen, "listen", "", "the `ADDR` to listen on (default its address in the cluster file)")
 	command.BytesFlag(cmd, &config.Limits.Memory, "memory-limit", "the memory that it may use; at least 512MiB\n"+
 		"(0 for 18GiB, or half of what the machine or its control group has if that is less)")
-	monitor, logger := command.MonitorFlags(cmd), command.LogFlags(cmd)
+	monitor, openLog := command.MonitorFlags(cmd), command.ServiceLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		config.Identity, err = identity.Load(dir)
 		if err != nil {
@@ -52,7 +52,7 @@ once it learns that it has been revoked.`,
 			return err
 		}
 		process.LimitRelayHeap(config.Limits.Memory)
-		config.Log = logger()
+		config.Log = openLog().Logger
 		return runRelay(cmd.Context(), config, listen, monitor)
 	}
 	return cmd

@@ -45,7 +45,7 @@ no other step. /readyz succeeds once it holds all that was saved, and can write.
 	storeFlags(cmd, &config.Store)
 	cmd.Flags().BoolVar(&config.ListsAsInAFleet, "lists-as-in-a-fleet", false, "for scale models: compare with peers as seldom as for 40,000 hosts")
 	cmd.Flag("lists-as-in-a-fleet").Hidden = true
-	monitor, logger := command.MonitorFlags(cmd), command.LogFlags(cmd)
+	monitor, openLog := command.MonitorFlags(cmd), command.ServiceLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if config.Cluster, config.Identity, err = command.LoadClusterAndIdentity(config.ClusterFile, dir); err != nil {
 			return err
@@ -54,7 +54,8 @@ no other step. /readyz succeeds once it holds all that was saved, and can write.
 			return err
 		}
 		heap := process.LimitServerHeap(cmd.Context(), budget.Divide(config.Limits).Heap)
-		config.Logger, config.Metrics = logger(), monitor.Registry
+		log := openLog()
+		config.Logger, config.ReadLogger, config.Metrics = log.Logger, log.Patient, monitor.Registry
 		return serve(cmd.Context(), config, listen, monitor, heap)
 	}
 	return cmd

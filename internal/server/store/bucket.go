@@ -231,6 +231,9 @@ func (b *bucket) infoOf(object minio.ObjectInfo) objectInfo {
 	}
 }
 
+// errBucketInHostName is for a store that has taken a listing for the read of an object.
+var errBucketInHostName = remoteError(errors.New("it takes the URL's host for the bucket: give --remote as https://HOST/BUCKET/PREFIX, not as https://BUCKET.HOST/PREFIX"))
+
 // list calls each for every object under the prefix. A missing bucket has none.
 func (b *bucket) list(ctx context.Context, each func(name string, found objectInfo)) error {
 	// The time limit begins again with each object, and so is one for each page.
@@ -239,10 +242,12 @@ func (b *bucket) list(ctx context.Context, each func(name string, found objectIn
 	limit := time.AfterFunc(b.timeout, cancel)
 	defer limit.Stop()
 	for object := range b.listUnder(ctx, minio.ListObjectsOptions{Prefix: b.folder(), MaxKeys: objectsPerPage}) {
-		if isNoObject(object.Err) {
+		switch code := codeOf(object.Err); {
+		case code == minio.NoSuchBucket:
 			return nil
-		}
-		if object.Err != nil {
+		case code == minio.NoSuchKey:
+			return errBucketInHostName
+		case object.Err != nil:
 			return remoteError(object.Err)
 		}
 		each(path.Base(object.Key), b.infoOf(object))

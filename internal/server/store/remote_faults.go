@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -15,7 +16,19 @@ import (
 const probeObject = "probe"
 
 // remoteFaults says which kinds of work failed the last time that they were tried.
-type remoteFaults struct{ probing, moving atomic.Bool }
+type remoteFaults struct {
+	probing, moving atomic.Bool
+	// hasListedProbe says that the store has shown, in this run, that what is put there can be read and found again.
+	hasListedProbe atomic.Bool
+}
+
+// moveOnceProbed keeps segments from going where no listing would find them, and so no cut or purge.
+func (s *Store) moveOnceProbed() error {
+	if !s.remoteFaults.hasListedProbe.Load() {
+		return nil
+	}
+	return s.moveSegments()
+}
 
 // RemoteFails reports whether the remote store fails to take or to remove objects. The log says why.
 func (s *Store) RemoteFails() bool {
@@ -36,18 +49,44 @@ func (s *Store) probeRemote() (err error) {
 	if !bytes.Equal(got, sent) {
 		return remoteError(errors.New("an object does not read back as it was sent: does another server have the same prefix?"))
 	}
-	if err := s.bucket.list(s.ctx, func(string, objectInfo) {}); err != nil {
+	isListed := false
+	if err := s.bucket.list(s.ctx, func(name string, _ objectInfo) { isListed = isListed || name == probeObject }); err != nil {
 		return fmt.Errorf("listing the objects: %w", err)
 	}
+	if !isListed {
+		return remoteError(errors.New("an object that was put there is not listed: is the URL of the form https://HOST/BUCKET/PREFIX?"))
+	}
+	if !s.remoteFaults.hasListedProbe.Swap(true) {
+		wake(s.mayMove)
+	}
 
-	// Under Object Lock no version can go so soon. Whether one can later shows only then.
 	err = s.bucket.remove(s.ctx, probeObject)
 	if errors.Is(err, errVersionStays) {
-		s.opts.Logger.Warn("the bucket keeps versions, and one cannot be removed yet: expiry needs the right to remove them, and any lock to have ended", "error", err)
-		return nil
+		return s.probeRemovalOfVersions(err)
 	}
 	if err != nil {
 		return fmt.Errorf("removing an object: %w", err)
 	}
+	return nil
+}
+
+// probeRemovalOfVersions tells Object Lock from a missing right, which a store may refuse in the same words.
+// The marker that now hides the probe is a version too, and no lock covers a marker.
+func (s *Store) probeRemovalOfVersions(refusal error) error {
+	ctx, cancel := context.WithTimeout(s.ctx, s.bucket.timeout)
+	defer cancel()
+	key := s.bucket.key(probeObject)
+	objects, err := s.bucket.listVersions(ctx, key, func(name string) bool { return name == probeObject })
+	if err != nil {
+		return fmt.Errorf("listing the versions of an object: %w", err)
+	}
+	markers := objects[probeObject].markers
+	if len(markers) == 0 {
+		return fmt.Errorf("removing an object: %w", refusal)
+	}
+	if err := s.bucket.removeVersion(ctx, key, markers[0]); err != nil {
+		return fmt.Errorf("removing a version, which takes the right s3:DeleteObjectVersion: %w", err)
+	}
+	s.opts.Logger.Info("the bucket locks new objects, so expiry will wait for their locks to end", "refusal", refusal)
 	return nil
 }

@@ -142,6 +142,58 @@ func TestExpiryRemovesEveryVersionOnceItsLockHasEnded(t *testing.T) {
 	wantCut(t, s, m, h.stream, 31)
 }
 
+func TestTheProbeTellsALockFromAMissingRightToRemoveVersions(t *testing.T) {
+	t.Parallel()
+	remote := startS3(t)
+	s := open(t, t.TempDir(), withLockedBucket(t, remote))
+	remote.intercept(refusing(func(r *http.Request) bool { return r.Method == http.MethodDelete && r.URL.Query().Has("versionId") }))
+	if err := s.probeRemote(); err == nil || !strings.Contains(err.Error(), "s3:DeleteObjectVersion") || !s.RemoteFails() {
+		t.Errorf("without that right, the probe gives %v", err)
+	}
+
+	s = open(t, t.TempDir(), withLockedBucket(t, startS3(t)))
+	must(t, s.bucket.client.SetObjectLockConfig(t.Context(), "locked", new(minio.Compliance), new(uint(1)), new(minio.Days)))
+	for range 2 {
+		if err := s.probeRemote(); err != nil || s.RemoteFails() || len(versionsIn(t, s)) == 0 {
+			t.Errorf("under a lock the probe gives %v, and leaves %q", err, versionsIn(t, s))
+		}
+	}
+}
+
+// A store that finds the bucket in the host's name takes a listing for the read of a missing object.
+func TestNothingMovesToWhereItCannotBeListed(t *testing.T) {
+	t.Parallel()
+	remote := startS3(t)
+	s := open(t, t.TempDir(), remote.options())
+	history(t, s, newHost(0))
+	for _, c := range []struct {
+		status int
+		answer string
+	}{
+		{http.StatusNotFound, "<Error><Code>NoSuchKey</Code></Error>"},
+		{http.StatusOK, "<ListBucketResult></ListBucketResult>"},
+	} {
+		remote.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+			isListing := r.URL.Query().Has("list-type")
+			if isListing {
+				w.WriteHeader(c.status)
+				fmt.Fprint(w, c.answer)
+			}
+			return isListing
+		})
+		if err := s.probeRemote(); err == nil || !strings.Contains(err.Error(), "https://HOST/BUCKET/PREFIX") {
+			t.Errorf("after %s the probe gives %v", c.answer, err)
+		}
+		if must(t, s.moveOnceProbed()); len(remote.segments("server")) > 0 {
+			t.Fatal("segments have moved")
+		}
+	}
+	remote.first.Store(nil)
+	if must(t, errors.Join(s.probeRemote(), s.moveOnceProbed())); len(remote.segments("server")) == 0 {
+		t.Error("nothing moves after the probe has passed")
+	}
+}
+
 // The store takes the removal, which only hides the object, and fails whatever would show its versions.
 func TestABadMinuteLeavesNoVersionBehindUnseen(t *testing.T) {
 	t.Parallel()

@@ -5,10 +5,13 @@ package process
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"math"
 	"os"
 	"path"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -45,17 +48,39 @@ func availableMemory() int64 {
 	if unix.Sysinfo(&machine) == nil {
 		available = int64(machine.Totalram) * int64(machine.Unit)
 	}
-	// A file that is missing, or says "max", sets no limit.
-	membership, _ := os.ReadFile("/proc/self/cgroup")
-	_, group, _ := strings.Cut(string(membership), "0::")
-	for group = path.Clean("/" + strings.TrimSpace(group)); ; group = path.Dir(group) {
-		text, _ := os.ReadFile(path.Join("/sys/fs/cgroup", group, "memory.max"))
-		limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
-		if err == nil {
-			available = min(available, limit)
+	return min(available, limitOfControlGroups(os.DirFS("/")))
+}
+
+// limitOfControlGroups reads the files of both versions. Above memory.high the kernel does not kill, but
+// slows the process to a crawl. A file that is missing, or says "max", sets no limit.
+func limitOfControlGroups(root fs.FS) int64 {
+	lowest := int64(math.MaxInt64)
+	membership, _ := fs.ReadFile(root, "proc/self/cgroup")
+	for line := range strings.Lines(string(membership)) {
+		_, rest, _ := strings.Cut(strings.TrimSpace(line), ":")
+		controllers, group, _ := strings.Cut(rest, ":")
+		switch {
+		case controllers == "":
+			lowest = min(lowest, lowestLimit(root, "sys/fs/cgroup", group, "memory.max", "memory.high"))
+		case slices.Contains(strings.Split(controllers, ","), "memory"):
+			lowest = min(lowest, lowestLimit(root, "sys/fs/cgroup/memory", group, "memory.limit_in_bytes"))
+		}
+	}
+	return lowest
+}
+
+// lowestLimit goes from a group up to the top. In a container, the top is often the process's own group.
+func lowestLimit(root fs.FS, top, group string, files ...string) int64 {
+	lowest := int64(math.MaxInt64)
+	for group = path.Clean("/" + group); ; group = path.Dir(group) {
+		for _, file := range files {
+			text, _ := fs.ReadFile(root, path.Join(top, group, file))
+			if limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
+				lowest = min(lowest, limit)
+			}
 		}
 		if group == "/" {
-			return available
+			return lowest
 		}
 	}
 }
