@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
@@ -24,7 +23,11 @@ func timeToAct(size int64, stolen int, isRestarted bool) time.Duration {
 			sinceAlert += step
 		}
 		if isRestarted && sinceAlert == time.Hour {
-			clear(lives)
+			for i := range lives {
+				taken := lives[i].SpaceTaken(now)
+				lives[i] = Life{}
+				lives[i].Recall(now, taken)
+			}
 		}
 		for i := range lives {
 			bytes, isHeldBack := ofStolen, lives[i].IsHeldBack(now, disk)
@@ -52,5 +55,5 @@ func TestStolenHostsLeaveTheOperatorTwoDays(t *testing.T) {
 	}
 	expectTwoDays(t, 5, true)
 	expectTwoDays(t, 30, false)
-	knownbug.Expect(t, "a restart forgets what floods have written", func(t testing.TB) { expectTwoDays(t, 30, true) })
+	expectTwoDays(t, 30, true)
 }

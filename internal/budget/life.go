@@ -170,6 +170,22 @@ func (l *Life) CountAsRefill(bytes int64) {
 	l.refilled += float64(bytes)
 }
 
+// SpaceTaken is what a life has lately put on the disk. That fades only in days, so it has to outlast a restart.
+type SpaceTaken struct{ Written, Refilled int64 }
+
+// SpaceTaken returns that as of now.
+func (l *Life) SpaceTaken(now time.Duration) SpaceTaken {
+	l.fade(now)
+	return SpaceTaken{Written: int64(max(l.space, 0)), Refilled: int64(l.refilled)}
+}
+
+// Recall adds what the life had taken in an earlier run of the server.
+func (l *Life) Recall(now time.Duration, taken SpaceTaken) {
+	l.fade(now)
+	l.space += float64(taken.Written)
+	l.refilled += float64(taken.Refilled)
+}
+
 func (l *Life) fade(now time.Duration) {
 	elapsed := now - l.faded
 	if elapsed < time.Second {

@@ -1,14 +1,8 @@
 # Thirty stolen hosts may write as much as a whole fleet
 
-Open.
+Fixed. A restart no longer shortens the two days that thirty stolen hosts leave.
 
-**Kind.** Security.
-
-**Effect.** With the default allowance, thirty stolen hosts can nearly fill every disk. That leaves two days to revoke them, but only hours if the servers are restarted meanwhile. Lower it with `allowance set`.
-
-**Breaks.** 14, 40.
-
-**Shown by.** `TestStolenHostsLeaveTheOperatorTwoDays` in `internal/budget`.
+**What it did.** With the default allowance, thirty stolen hosts can nearly fill every disk. That leaves two days to revoke them, but left only hours if the servers were restarted meanwhile.
 
 **Evidence.** This page once said, by arithmetic, that a few stolen hosts fill every disk. That left out R27, which holds back those who have written most.
 The test plays the servers' accounts on a made-up clock, with a hundred equal honest hosts that have filled 70% of a disk in 90 days. No real disk was filled.
@@ -22,12 +16,14 @@ These are the hours from the alert at 15% free until an honest host is held back
 | 30 | 52 | 4 | 52 | 25 |
 | 100 | 18 | 1 | 18 | 3 |
 
-**What was tried.** A restart forgets what each life has written. Scaling the counts up by how little of a day the server has seen made the 4 hours 17.
+**What was tried.** A restart forgot what each life has written. Scaling the counts up by how little of a day the server has seen made the 4 hours 17.
 It was left out: that is still too few, and after each restart it would hold back honest bursts up to 32 times as small.
 Two budgets were weighed by arithmetic. One for each host, of the disk divided by the retention, slows an honest import on an empty disk, and lets thirty thieves take two thirds at once.
 One for all hosts together slows an honest fleet that has three days of room and an expiry tomorrow.
 
-**What is left to try.** Keep the counts of the loudest lives across a restart.
+**Fix.** A server writes the counts of its 4,096 loudest lives into `loudest-lives`, each minute and when it stops, and charges them again at its start. A restart then gives the figures of the columns without one.
+A crash forgives at most a minute. The counts do not fade while the server is down, so no clock has a say. A new data folder begins at zero, and a hundred stolen hosts still leave only 18 hours.
+Working the counts out from the store's indexes would need no file, but would read those of all streams at each start. `TestARestartDoesNotForgiveAFlood` in `internal/server` and `TestStolenHostsLeaveTheOperatorTwoDays` in `internal/budget` show it.
 
 No default can slow thirty stolen hosts and spare thirty busy ones. Where the default lies between the two is our choice.
 
