@@ -42,7 +42,8 @@ to the servers too. A hold of either kind is in force once seven have it.
 
 The exit code is 0 if all ten have this very file, 3 if only some do, and 1 if none
 does. A server that has a later version, or is on another branch, does not count.
-It is also 3 if a purge waits because the servers lack the newest sealed-holds.
+It is also 3 if only seven to nine confirm the sealed holds, which are then in
+force, or if a purge waits because the servers lack the newest sealed-holds.
 It is 4 if a new revocation names a registrar's host, or a life of one, that has
 never written. The revocation is in force, but its name may be misspelt.`,
 		Example: "  shardwitness publish --cluster cluster.json --identity ~/operator",

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -190,7 +191,14 @@ func publishSealedHolds(cmd *cobra.Command, client *wire.Client, holds expiry.Se
 		return nil
 	}
 	faults := cutting.PublishSealedHolds(cmd.Context(), client, holds, patience)
-	lacking := sayFaults(cmd, &faults)
+	var lacking []string
+	for server, fault := range faults {
+		if fault != nil {
+			reason := strings.TrimPrefix(fault.Error(), fmt.Sprintf("server %d: ", server))
+			command.Say(cmd, "Server %d has not confirmed the sealed holds: %s", server, command.Printable(reason))
+			lacking = append(lacking, strconv.Itoa(server))
+		}
+	}
 	having := disperse.Servers - len(lacking)
 	switch {
 	case having == disperse.Servers:
@@ -201,7 +209,8 @@ func publishSealedHolds(cmd *cobra.Command, client *wire.Client, holds expiry.Se
 	case having < disperse.Quorum:
 		return fmt.Errorf("only %d servers have the sealed holds, so %w", having, errNotReleased)
 	}
-	return command.ExitError{Code: exitPartial, Err: fmt.Errorf("%d of ten servers have the sealed holds, which is enough. The others (%s) get them from their peers",
+	return command.ExitError{Code: exitPartial, Err: fmt.Errorf("the sealed holds are in force, but only %d of ten servers have confirmed them. "+
+		"The others (%s) get them from their peers, unless they lie: publish again, and suspect one that is up and still does not confirm",
 		having, strings.Join(lacking, ", "))}
 }
 
