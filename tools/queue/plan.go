@@ -118,7 +118,8 @@ func (p *plan) checks() []*job {
 		{name: "check:dist", command: []string{"make", "build", "dist"}},
 		// Nothing may go host by host: 40,000 hosts, three servers away for a while, and a rebuild of
 		// them all past three liars. It fails on any broken promise, and if a server never catches up.
-		{name: "check:many-hosts", command: []string{p.programs() + "/swlab", "run", "workloads/many-hosts.json"}, ownCores: 18},
+		// Its load fills 32 cores, so it gets all. The tests are being built meanwhile.
+		{name: "check:many-hosts", command: []string{p.programs() + "/swlab", "run", "workloads/many-hosts.json"}, ownCores: p.cores},
 	}
 }
 
