@@ -81,7 +81,8 @@ In each case, whoever has to choose sees the same in two histories, and so acts 
 | An epoch is dated after a grant's end because two clocks were ahead, or truly. | Its key share takes a grant that ends later (`TestEntriesOutsideAGrantAreNoGap`, `TestAGrantCoversNoEpochThatCameAfterItsEnd`). |
 | A batch that liars claim and withhold was never saved, or its honest holders are away. | A server that lacks it [stays unsettled](bugs/liars-keep-servers-unsettled.md). |
 | A batch on three servers was never saved, or was also on a fourth that is down and on three liars. | Likewise, until the fourth answers (`TestABatchOnThreeServersIsAtRiskWhileAFourthIsDown`). A rebuild says [`incomplete`](bugs/unsaved-batch-is-incomplete.md), also [while the fourth catches up](bugs/frozen-tail-is-incomplete.md). |
-| One server shows a revoked life's signed end because the others have lost it, or because a thief signed it. | A rebuild says [`truncated`](bugs/signed-ends-can-be-misused.md), and names both histories. |
+| One server shows a revoked life's signed end because the others have lost it, or because a thief signed it. | A rebuild says [`open`](bugs/signed-ends-can-be-misused.md), and names both histories. |
+| An earlier release has cut a life whole that had stopped cleanly, or was killed; under right clocks, or slow ones. | Its later windows are [`open` and `expired`](bugs/search-misses-an-early-cut.md). |
 | A hold was never placed, or has reached only servers that lie or have lost their disks. | It [is in force only on seven](bugs/hold-that-no-honest-server-keeps.md), and no command says so before. |
 | Thirty hosts that write all that they may are busy, or stolen. | Servers [take all](bugs/default-allowance-is-large.md), and a quiet host's entries first. |
 | Relays report a long queue because a link is full, or because most lie. | The server [slows repair](bugs/relays-clocks-slow-repair.md), for 50 s at a stretch and a third of the time at most. |

@@ -81,7 +81,7 @@ It is *incomplete* if it has passed over something signed whose enrollment fewer
 
 | A life | if |
 |---|---|
-| lies **before** the window | nothing proven of it reaches the window, and a retirement that stands, or a whole cut in a cluster with registrars, is dated before that. Without a clean stop in its epoch, a retirement must be 190 s earlier: a notice may be two minutes old, and a running host begins another epoch in the rest. |
+| lies **before** the window | nothing proven of it reaches the window, and a retirement that stands, or a whole cut that says both how the life ended and when it was retired, is dated before that. Without a clean stop in its epoch, a retirement must be 190 s earlier: a notice may be two minutes old, and a running host begins another epoch in the rest. |
 | lies **after** it | its first checkpoint is both claimed and witnessed after the window's end. |
 | **ended inside** it | it stopped cleanly, in the epoch of a retirement that stands and is dated by that end. |
 

@@ -125,7 +125,7 @@ var careers = []struct {
 		c.cutWhole(true)
 		return c.anHourLater()
 	}},
-	{"a whole cut must have waited for a retirement", "absent; valid; absent 0", func(_ *testing.T, c *career) chain.Window {
+	{"a whole cut says nothing of a retirement", "open; valid; stopped 7; open-end 7", func(_ *testing.T, c *career) chain.Window {
 		c.dated(chain.More)
 		c.cutWhole(false)
 		return c.anHourLater()
@@ -152,6 +152,48 @@ var careers = []struct {
 		c.cut = c.CutWholeWith(trust.EndUnsaid)
 		c.World.Cluster.Registrars = registrars
 		return since(c.Now + hour)
+	}},
+	{"a retired life's whole cut has no ending", "open; valid; expired 7; stopped 7; open-end 7", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.Stop)
+		c.show(4, c.notice(minute))
+		c.cut = c.CutWholeWith(trust.EndUnsaid)
+		return c.anHourLater()
+	}},
+	{"a life whose whole cut has no ending may have run beside the next", "intact; valid 4-5; expired 7", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.Stop)
+		c.cut = c.CutWholeWith(trust.EndUnsaid)
+		return lastMoments(c.enrollAgain(c.Now + hour).dated(chain.Stop))
+	}},
+	{"six servers had revoked a life whose whole cut has no ending", "intact; valid 4-5; expired 7", func(t *testing.T, c *career) chain.Window {
+		c.dated(chain.Stop).revoke(t, firstLife)
+		c.cut = c.CutWholeWith(trust.EndUnsaid)
+		return lastMoments(c.enrollAgain(c.Now + hour).obeyedBy(6).dated(chain.Stop))
+	}},
+	{"seven servers had revoked a life whose whole cut has no ending", "intact; valid 4-5", func(t *testing.T, c *career) chain.Window {
+		c.dated(chain.Stop).revoke(t, firstLife)
+		c.cut = c.CutWholeWith(trust.EndUnsaid)
+		return lastMoments(c.enrollAgain(c.Now + hour).obeyedBy(7).dated(chain.Stop))
+	}},
+	{"one server shows a signed end", "damaged; valid 1-6; truncated 7-12", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.Stop).signAnotherRun()
+		return chain.Whole
+	}},
+	{"one server shows a revoked life's signed end", "open; valid 1-6; open-end 7", func(t *testing.T, c *career) chain.Window {
+		c.dated(chain.Stop).revoke(t, firstLife)
+		c.signAnotherRun()
+		return chain.Whole
+	}},
+	{"one server shows a stopped life's signed end", "open; valid 1-6; open-end 7", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.Stop).signAnotherRun()
+		c.show(1, c.World.Stop("web-1", 1, time.UnixMicro(c.Now)))
+		return chain.Whole
+	}},
+	{"a forged order does not excuse a signed end", "damaged; valid 1-6; truncated 7-12", func(_ *testing.T, c *career) chain.Window {
+		c.dated(chain.Stop).signAnotherRun()
+		forged := c.World.Stop("web-1", 1, time.UnixMicro(c.Now))
+		forged.Signature[0]++
+		c.show(3, forged)
+		return chain.Whole
 	}},
 	{"a new life boots with an old clock", "intact; valid 1-6; stopped 7", func(_ *testing.T, c *career) chain.Window {
 		c.dated(chain.Stop)

@@ -122,6 +122,19 @@ func TestALostTailThatEndsInUnsavedEpochsIsTruncated(t *testing.T) {
 	o.sameOffline(t, s.World.Cluster)
 }
 
+// As above, and the last epoch that was saved has more headers than a server may send in one answer.
+func TestALostTailIsNamedToItsEndIfItsLastSavedEpochIsLong(t *testing.T) {
+	s := host(t).dated(chain.Stop).begin()
+	for range 1500 {
+		s.batch(1, chain.More)
+	}
+	servers := s.batch(0, chain.Turn).begin().onThreeServers(at(2, 0))
+	servers.lastThreeTake = 50 * time.Millisecond
+	servers.runLength = 300
+	o := servers.ask(t, chain.Whole, false).is(t, "damaged; valid 1-6; truncated 7-1506; open-end 1507")
+	o.sameOffline(t, s.World.Cluster)
+}
+
 // One of the seven that have lost the tail claims it in its statement, and denies it afterwards.
 func TestALiarWhoClaimsALostTailDoesNotHideItsSignedEnd(t *testing.T) {
 	servers := host(t).dated(chain.Stop).dated(chain.Turn).dated(chain.More).batch(0, chain.Stop).onThreeServers(at(2, 0))
@@ -149,43 +162,48 @@ func TestAThiefOfARevokedLifeAndOneLiarDoNotDamageLaterWindows(t *testing.T) {
 	}
 }
 
-// As above, for the whole stream. But for the order of the revocation and the second run, which no
-// server can prove, this is the next test's history, and every answer is the same.
-func TestATruncationThatAThiefMayHaveSignedNamesBothHistories(t *testing.T) {
-	s := host(t).dated(chain.Stop)
-	s.revoke(t, wholeHost)
-	servers := s.dated(chain.More).batch(0, chain.Stop).onThreeServers(at(2, 0))
-	byThree := servers.ask(t, chain.Whole, false)
-	for position := range servers.reached {
-		servers.reached[position] = oneServer
-	}
-	byOne := servers.ask(t, chain.Whole, false)
-	for _, o := range []*outcome{byThree, byOne} {
-		o.is(t, "damaged; valid 1-6; truncated 7-12")
-		for _, f := range o.Findings {
-			namesBoth := strings.Contains(f.Detail, "is lost") && strings.Contains(f.Detail, "a thief")
-			if f.Kind == Truncated && !namesBoth {
-				t.Errorf("nothing is lost, and the finding says: %s", f.Detail)
+// In one history a thief signs a second run after the revocation, and liars show it. In the other the host had saved that run before,
+// and seven servers have lost it. No server can prove which came first, so every answer is the same, and so is the verdict.
+func TestARevokedLifesSignedEndIsOpenWhetherAThiefSignedItOrItIsLost(t *testing.T) {
+	thiefs := host(t).dated(chain.Stop)
+	thiefs.revoke(t, wholeHost)
+	thiefs.dated(chain.More).batch(0, chain.Stop)
+	lost := newScript(fixture.New(), "web-1").dated(chain.Stop).dated(chain.More).batch(0, chain.Stop)
+	lost.revoke(t, wholeHost)
+
+	for _, s := range []*script{thiefs, lost} {
+		servers := s.onThreeServers(at(2, 0))
+		secondRun := times(s.epochs[1].checkpoint.Time, math.MaxInt64)
+		servers.ask(t, secondRun, false).is(t, "open; valid; open-end 7").sameOffline(t, s.World.Cluster)
+		servers.ask(t, times(s.Now+hour, math.MaxInt64), false).is(t, "open; valid; open-end 7").sameOffline(t, s.World.Cluster)
+		servers.ask(t, chain.Whole, true).is(t, "open; valid; open-end 7")
+		byThree := servers.ask(t, chain.Whole, false)
+		for position := range servers.reached {
+			servers.reached[position] = oneServer
+		}
+		for _, o := range []*outcome{byThree, servers.ask(t, chain.Whole, false)} {
+			o.is(t, "open; valid 1-6; open-end 7").sameOffline(t, s.World.Cluster)
+			for _, words := range []string{"is lost", "a thief", "below number 13"} {
+				if !strings.Contains(fmt.Sprint(o.Findings), words) {
+					t.Errorf("%q is missing from %v", words, o.Findings)
+				}
 			}
 		}
 	}
 
 	// Seven receipts leave only one history.
-	byReceipts := s.without(at(2, 0)).run(t, chain.Whole, s.lastSaved()).is(t, "damaged; valid 1-6; truncated 7-12")
+	byReceipts := lost.without(at(2, 0)).run(t, chain.Whole, lost.lastSaved()).is(t, "damaged; valid 1-6; truncated 7-12")
 	if strings.Contains(fmt.Sprint(byReceipts.Findings), "a thief") {
 		t.Errorf("with receipts it says: %v", byReceipts.Findings)
 	}
 }
 
-// Seven servers have lost the second run of a life that has since been revoked.
-func TestARevocationDoesNotHideALostTailFromItsOwnWindow(t *testing.T) {
-	s := host(t).dated(chain.Stop)
-	stop := s.Now
-	servers := s.dated(chain.More).batch(0, chain.Stop).onThreeServers(at(2, 0))
-	s.revoke(t, wholeHost)
-	servers.ask(t, chain.Whole, false).is(t, "damaged; valid 1-6; truncated 7-12")
-	servers.ask(t, times(stop+1, math.MaxInt64), false).is(t, "damaged; valid; truncated 7-12").sameOffline(t, s.World.Cluster)
-	servers.ask(t, times(s.Now+hour, math.MaxInt64), false).is(t, "open; valid; open-end 7").sameOffline(t, s.World.Cluster)
+// signAnotherRun has the host's keys sign a run with six entries, of which a server shows only a signed end.
+func (s *script) signAnotherRun() {
+	s.dated(chain.More).batch(0, chain.Stop)
+	last := len(s.epochs) - 1
+	s.signedEnds = append(s.signedEnds, s.unopened(s.epochs[last]))
+	s.epochs = s.epochs[:last]
 }
 
 // unopened returns an epoch as one server shows it for a signed end.
@@ -200,20 +218,17 @@ func (s *script) unopened(e *epoch) *proof.SignedEpoch {
 	return assembly.Close(new(proof.Answers))
 }
 
-// The thief chooses the times in what he signs. The next life shows since when the servers have refused him.
-// From then on his signed end is no damage. It leaves the window open, because a lost tail looks the same: see the next test.
-func TestASignedEndOfARevokedLifeCountsOnlyUntilTheServersHadTheOrder(t *testing.T) {
-	for obeyedBy, want := range map[int]string{7: "open; valid 4-5; open-end 7", 6: "damaged; valid 4-5; truncated 7-12"} {
-		t.Run(want, func(t *testing.T) {
-			old := host(t).dated(chain.Stop)
-			old.revoke(t, firstLife)
-			young := old.nextLife(old.Now + hour).obeyedBy(obeyedBy).dated(chain.Stop)
-			old.Now += 2 * hour
-			old.dated(chain.More).batch(0, chain.Stop)
-			old.signedEnds = append(old.signedEnds, old.unopened(old.epochs[1]))
-			old.epochs = old.epochs[:1]
-			old.runLives(t, times(young.Now-2000, young.Now-1), young).is(t, want)
-		})
+// The thief chooses the times in what he signs, so the next life's receipts decide nothing. The window
+// stays open even if seven servers had the order before it, because a lost tail looks the same: see the next test.
+func TestASignedEndOfARevokedLifeLeavesAWindowOfTheNextLifeOpen(t *testing.T) {
+	t.Parallel()
+	for _, obeyedBy := range []int{6, 7} {
+		old := newScript(fixture.New(), "web-1").dated(chain.Stop)
+		old.revoke(t, firstLife)
+		young := old.nextLife(old.Now + hour).obeyedBy(obeyedBy).dated(chain.Stop)
+		old.Now += 2 * hour
+		old.signAnotherRun()
+		old.runLives(t, times(young.Now-2000, young.Now-1), young).is(t, "open; valid 4-5; open-end 7")
 	}
 }
 

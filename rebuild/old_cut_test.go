@@ -3,18 +3,17 @@ package rebuild
 import (
 	"testing"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
-// Promise 21.
-func TestAHostThatStoppedCleanlyStaysIntactWhenOldServersCutItWhole(t *testing.T) {
-	s := host(t).dated(chain.Stop)
-	o := s.showing(s.CutWholeWith(trust.EndUnsaid), oneServer).without(at(1, 0)).run(t, since(s.Now+hour), nil)
-	knownbug.Expect(t, "the whole cut of old servers does not say that a life stopped cleanly", func(t testing.TB) {
-		if o.Verdict != Intact {
-			t.Errorf("it is %s", o.Verdict)
-		}
-	})
+// A host that stopped cleanly and one that was killed leave the same cut, if that does not say how they ended.
+func TestAWholeCutWithoutAnEndingLeavesEitherHostOpen(t *testing.T) {
+	t.Parallel()
+	for _, end := range []chain.End{chain.Stop, chain.More} {
+		s := newScript(fixture.New(), "web-1").dated(end)
+		shown := s.showing(s.CutWholeWith(trust.EndUnsaid), oneServer).without(at(1, 0))
+		shown.run(t, since(s.Now+hour), nil).is(t, "open; valid; expired 7; stopped 7; open-end 7")
+	}
 }

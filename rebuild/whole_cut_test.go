@@ -21,12 +21,7 @@ func TestAWholeCutThatIsDatedTooEarlyIsStillReported(t *testing.T) {
 	shown.run(t, all, nil).is(t, "open; valid; expired 13; stopped 13; open-end 13")
 
 	s.World.AddRegistrar("provisioning", "*")
-	o := shown.run(t, all, nil)
-	knownbug.Expect(t, "a life that an earlier release has retired and cut under slow clocks is absent", func(t testing.TB) {
-		if o.Count(Expired) == 0 {
-			t.Errorf("all entries of the window have expired, yet: %v", o)
-		}
-	})
+	shown.run(t, all, nil).is(t, "open; valid; expired 13; stopped 13; open-end 13")
 }
 
 // The cut's date is true, and its entries claim a time that is a year later.

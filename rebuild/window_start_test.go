@@ -41,6 +41,8 @@ type spread struct {
 	fetchAfter     time.Duration
 	hasFetched     atomic.Bool
 
+	runLength int // if it is not zero, batches are stored in runs of so many, and only those that are asked for are sent
+
 	dateOf       func(server int, e *epoch) int64 // unless it is nil, when a server says that it got an epoch
 	needsRebuild bool                             // the last audit found a sign
 }
@@ -167,7 +169,14 @@ func (s *spread) fetch(server int, q *wire.Fetch, send func(wire.Message) error)
 		}
 		for len(shares) > 0 {
 			n := chain.RunLen(shares)
-			answers = append(answers, &wire.HeldRun{Epoch: number, Run: chain.AppendRun(nil, shares[:n])})
+			isAskedFor := true
+			if s.runLength > 0 {
+				n = min(n, s.runLength)
+				isAskedFor = shares[0].Index <= q.Indexes.Last && q.Indexes.First <= shares[n-1].Index
+			}
+			if isAskedFor {
+				answers = append(answers, &wire.HeldRun{Epoch: number, Run: chain.AppendRun(nil, shares[:n])})
+			}
 			shares = shares[n:]
 		}
 		for _, m := range answers {

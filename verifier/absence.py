@@ -63,7 +63,9 @@ def may_be_backdated(life: Life) -> bool:
 def existence_of(life: Life) -> Existence:
     watch, since = life.watch, life.window.since
     is_retired_at_stop = life.stopped and life.retired is not None and life.retired_epoch == life.epoch
-    is_cut_before = life.kept == Cut.WHOLE and 0 < life.cut.retired_by(life.case.brief.cluster) * SECOND < since
+    is_cut_before = life.kept == Cut.WHOLE and 0 < life.cut.retired_by() * SECOND < since
+    if life.cut and life.cut.lacks_ending():
+        return Existence.MAY_EXIST
     if was_retired_long_before(life) or ends_before_window(life) and (is_cut_before or is_retired_at_stop and life.retired < since):
         return Existence.ENDED_BEFORE
     if watch.has_until and is_retired_at_stop and life.retired <= watch.until:

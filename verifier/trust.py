@@ -207,13 +207,6 @@ class Cluster:
             stopping.append(next((r.since_version for r in self.revocations if r.id == name), self.version))
         return min(stopping, default=None)
 
-    def may_have_revoked_before_registrars(self, host: bytes, life: int) -> bool:
-        first = min(r.since_version for r in self.registrars)
-        earlier = [r for r in self.revocations if r.since_version < first]
-        later = {r.id for r in self.revocations if r.since_version >= first}
-        by_name = any((host, life) in r.lives or host in r.hosts or b"*" in r.hosts for r in earlier)
-        return by_name or any(b"key-" + key.hex().encode() not in later for key in self.revoked)
-
     def signing_registrar(self, id: int, host: bytes, signature: bytes, message: bytes) -> Registrar | None:
         """R49: the one that has this id, covers the host, and has signed the message. It may have ended, or be revoked."""
         covering = (r for r in self.registrars if r.id == id and any(fnmatch.fnmatchcase(host, pattern) for pattern in r.hosts))
@@ -309,13 +302,13 @@ class Cut:
         """What the cut of a whole life says of how that ended."""
         return min(self.checkpoint[8], Cut.END_IS_STOP)
 
-    def retired_by(self, cluster: Cluster) -> int:
-        """R51: the date by which a life that is cut whole was retired, or 0 if the cut shows none."""
-        if not cluster.registrars:
-            return 0
-        if date := int.from_bytes(self.checkpoint[:8], signed=True):
-            return date
-        return self.date if not cluster.may_have_revoked_before_registrars(self.host, self.life) else 0
+    def lacks_ending(self) -> bool:
+        """Such a cut shows only that its life was deleted, and not when that ran."""
+        return self.epoch == Cut.WHOLE and self.ending() == Cut.END_UNSAID
+
+    def retired_by(self) -> int:
+        """R51: the date by which a life that is cut whole was retired, or 0 if the cut says none."""
+        return int.from_bytes(self.checkpoint[:8], signed=True)
 
     def is_contested_by(self, cluster):
         """Whether the file has a hold on this host that the cut's signer may not have known."""

@@ -1,17 +1,16 @@
-# A host that stopped cleanly is `open` once old servers have cut it whole
+# A host that stopped cleanly was `open` once old servers had cut it whole
 
-Open.
-
-**Kind.** A verdict can mislead, or say less than it could.
-
-**Effect.** If a host's last life is cut whole while under seven servers are upgraded, it is `open` although it stopped cleanly, and an audit of the fleet exits with 5. Its later windows get a needless `expired`. Upgrade all servers before the next expiry.
-
-**Breaks.** 21.
-
-**Shown by.** `TestAHostThatStoppedCleanlyStaysIntactWhenOldServersCutItWhole`.
+Fixed, for every cut that is signed from now on.
 
 **Found by** an independent tester, with five old servers.
 
-**Cause.** It comes from [a fix](whole-cut-makes-a-killed-host-intact.md), which stays since a false `intact` is worse. Old servers do not say how a life ended, so its cut is the same as that of a killed host.
+**How it showed.** A host's last life was cut whole while under seven servers were upgraded. It was then `open` although it had stopped cleanly, and an audit of the fleet exited with 5.
 
-**What is left to try.** An expiry could keep a life's last epoch until seven servers say how it ended. That was not built, and would not mend a cut that has been made.
+**Cause.** It came from [a fix](whole-cut-makes-a-killed-host-intact.md), which stays since a false `intact` is worse. Old servers do not say how a life ended, so its cut is the same as that of a killed host.
+
+**Fix.** The authority signs no such cut. A life keeps its last epoch until seven servers say how it ended. Nor does an old sighting without that word raise a cut to the whole life.
+
+**What no rule can mend.** A cut that has been made has left nothing that tells a stop from a kill. Both are `open`.
+
+**Tests.** `TestALifeKeepsItsLastEpochUntilSevenServersSayHowItEnded`, `TestASightingThatLacksAnEndingRaisesNoCutToTheWholeLife`, and a case of `answers.json`. `TestAWholeCutWithoutAnEndingLeavesEitherHostOpen` has both histories of an old cut.
+It replaces a marked test that demanded `intact` for one of them.

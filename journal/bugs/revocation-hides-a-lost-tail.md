@@ -12,6 +12,6 @@ The lost entries were dated inside that window, and three servers showed their s
 **Cost.** A thief and one liar can keep the later windows of a revoked life `open`. No rule can avoid both. In one history a host with a fast clock saves an epoch that is dated inside the window, and servers lose it.
 In the other a thief signs the same epoch after the revocation, and gives it to the same servers. Every answer is the same in both. `--life` asks for the next life alone.
 
-**Test.** `TestALostTailOfARevokedLifeThatIsDatedInsideTheWindowIsNotIntact`, in `rebuild`. `TestASignedEndOfARevokedLifeCountsOnlyUntilTheServersHadTheOrder` expected `intact` for the second history, and now expects `open`.
+**Test.** `TestALostTailOfARevokedLifeThatIsDatedInsideTheWindowIsNotIntact`, in `rebuild`. `TestASignedEndOfARevokedLifeLeavesAWindowOfTheNextLifeOpen` expected `intact` for the second history, and now expects `open`.
 
 **Found by** someone whom this entry did not record when it was written.

@@ -11,8 +11,11 @@ It said the same if the host had gone on writing to the three after it had lost 
 
 **Cost.** A liar can send 96 KiB for each host, where it was 16. No format changes.
 
-**What remains.** Each step back is a round trip, so a distant server shows only a few. Of an earlier epoch only the first 96 KiB of headers are read. The truncation then ends too early, and an open end follows it.
+**A second fix.** Of an earlier epoch only the first 96 KiB of headers were read, so a loss of 7 to 1,506 was `truncated 7-605; open-end 606`. If an answer is cut short, the rebuild now asks that server where the epoch ends, and then for its last headers.
+To ask that first, for every epoch, would halve the number of steps that fit into the wait.
 
-**Tests.** `TestALostTailOfManySmallBatchesIsTruncated` and `TestALostTailThatEndsInUnsavedEpochsIsTruncated`, in `rebuild`.
+**What cannot be mended.** Each step back is a round trip, and the wait is short so that liars cannot stall every rebuild. A server that is too slow goes unheard, and the tail is then an open end. Promise 18 now says how far a truncation reaches.
+
+**Tests.** `TestALostTailOfManySmallBatchesIsTruncated`, `TestALostTailThatEndsInUnsavedEpochsIsTruncated` and `TestALostTailIsNamedToItsEndIfItsLastSavedEpochIsLong`, in `rebuild`.
 
 **Found by** someone whom this entry did not record when it was written.

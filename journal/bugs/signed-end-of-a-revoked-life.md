@@ -11,8 +11,8 @@ and no other life's receipts show that the servers had the order before the wind
 
 **Cost.** The verdict's rules changed, in the specification and in both verifiers. No format did. A tail that seven servers really lost is an open end without numbers in windows after it, if its life is revoked. A thief and one liar can keep all later windows `open`,
 and [that cannot be helped](revocation-hides-a-lost-tail.md).
-The thief can still make `truncated` the windows that reach into the life's proven part, and by claiming late times, those before which no receipts show the revocation. A rebuild sees the same there as after a real loss.
+The thief could still make other windows `truncated`, until [a later fix](signed-ends-can-be-misused.md) made all of them `open`.
 
-**Tests.** `TestAThiefOfARevokedLifeThatSavedNothingDoesNotDamageLaterWindows`, `TestAThiefOfARevokedLifeAndOneLiarDoNotDamageLaterWindows`, `TestASignedEndOfARevokedLifeCountsOnlyUntilTheServersHadTheOrder` and `TestARevocationDoesNotHideALostTailFromItsOwnWindow`, in `rebuild`.
+**Tests.** `TestAThiefOfARevokedLifeThatSavedNothingDoesNotDamageLaterWindows`, `TestAThiefOfARevokedLifeAndOneLiarDoNotDamageLaterWindows`, `TestASignedEndOfARevokedLifeLeavesAWindowOfTheNextLifeOpen` and `TestARevokedLifesSignedEndIsOpenWhetherAThiefSignedItOrItIsLost`, in `rebuild`.
 
 **Found by** someone whom this entry did not record when it was written.

@@ -12,7 +12,7 @@ Fixed.
 A window without an end is `open` if the host's last life is cut whole without that word, unless it was retired before the window. Both verifiers say so. If the host has a later life, that one answers for the window.
 The word stands in bytes that were zeros, so earlier releases read such a cut as before.
 
-**Cost.** A life that an earlier release has cut whole is `open` even if it had stopped cleanly, since nothing is left to show that. So is one that is cut while under seven honest servers of this release consent. That is [an open bug](old-servers-whole-cut-opens-a-stopped-host.md).
+**Cost.** A life that an earlier release has cut whole is `open` even if it had stopped cleanly, since nothing is left to show that. [No such cut is signed any longer](old-servers-whole-cut-opens-a-stopped-host.md).
 
 **Tests.** `TestAWindowAcrossAKilledHostsWholeCutIsOpen`, `TestAHostThatStoppedCleanlyStaysIntactWhenItIsCutWhole`, `TestAWholeCutSaysWhetherItsLifeStoppedCleanly`, `TestACleanStopTakesSevenServersWord` and
 `TestExpiryLeavesAKilledHostsLaterWindowOpen`. `TestALifeThatIsCutWhole` had asserted the wrong answer.

@@ -28,6 +28,9 @@ func checkAnswers(cluster *trust.Cluster, v *vector) (string, result) {
 	if err != nil {
 		return "malformed", result{}
 	}
+	if v.File != "" {
+		cluster = must(trust.ParseCluster([]byte(v.File)))
+	}
 	var res result
 	plan := must(expiry.NewPlan(cluster, answers, answers.Date.Add(cluster.Retention())))
 	for _, cut := range plan.Cuts {
@@ -92,13 +95,20 @@ func (s *scene) answerVectors() []vector {
 		}
 	}
 	good := answer("seven the same", func(*expiry.Answer) {})
+	whole := answer("seven for a whole life, with different ends", func(a *expiry.Answer) {
+		a.Consents[0].Epoch = trust.WholeLife
+		a.Consents[0].Checkpoint = (trust.EndIsOld + trust.Ending(a.Server%2)).AsCheckpoint()
+		a.Consents[0].FirstSeq += uint64(a.Server)
+	})
+	whole.File = string(s.Cluster.Marshal())
 	return []vector{
 		good,
-		answer("seven for a whole life, with different ends", func(a *expiry.Answer) {
+		answer("no word of how a whole life ended", func(a *expiry.Answer) {
 			a.Consents[0].Epoch = trust.WholeLife
 			a.Consents[0].Checkpoint = [32]byte{}
 			a.Consents[0].FirstSeq += uint64(a.Server)
 		}),
+		whole,
 		answer("all pass over", func(a *expiry.Answer) { a.Consents[0].PassesOver = true }),
 		answer("one server twice", last(func(a *expiry.Answer) { a.Server = 8 })),
 		answer("one with another checkpoint", last(func(a *expiry.Answer) { a.Consents[0].Checkpoint[0]++ })),

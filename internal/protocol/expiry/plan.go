@@ -76,6 +76,9 @@ func countAnswers(cluster *trust.Cluster, date time.Time, answers *Answers) *Pla
 		}
 		tally.noteDissent(proposal, &plan.Faults)
 		life := proposal.Stream
+		if cut.LacksEnding() && !date.Equal(SightingDate) {
+			continue // the life keeps its last epoch, which shows how it ended, until seven servers say that
+		}
 		if cut.Epoch == highest[life].Epoch {
 			continue // the same cut is agreed without passing over anything
 		}

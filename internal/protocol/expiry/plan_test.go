@@ -157,7 +157,7 @@ func TestLiarsNeitherVetoNorMoveTheEndOfAWholeLife(t *testing.T) {
 	for _, lie := range []uint64{1, 1 << 60} {
 		answers := &expiry.Answers{Date: date}
 		for server, end := range []uint64{lie, lie, lie, 100, 100, 100, 107} {
-			whole := expiry.Consent{Proposal: expiry.Proposal{Stream: web, Epoch: trust.WholeLife}, FirstSeq: end}
+			whole := expiry.Consent{Proposal: expiry.Proposal{Stream: web, Epoch: trust.WholeLife}, Checkpoint: trust.EndIsOld.AsCheckpoint(), FirstSeq: end}
 			answers.Signed = append(answers.Signed, answerOf(w, server, whole))
 		}
 		cuts := planOf(t, w, answers).Cuts
@@ -177,7 +177,7 @@ func TestTheCutOfAWholeLifeSaysIfItsEndMayBeTooLow(t *testing.T) {
 	} {
 		answers := &expiry.Answers{Date: date}
 		for server, end := range ends {
-			whole := expiry.Consent{Proposal: expiry.Proposal{Stream: web, Epoch: trust.WholeLife}, FirstSeq: end}
+			whole := expiry.Consent{Proposal: expiry.Proposal{Stream: web, Epoch: trust.WholeLife}, Checkpoint: trust.EndIsOld.AsCheckpoint(), FirstSeq: end}
 			answers.Signed = append(answers.Signed, answerOf(w, server, whole))
 		}
 		cuts := planOf(t, w, answers).Cuts

@@ -50,6 +50,9 @@ func (p *Plan) RaiseTo(sightings Sightings, today *Sighting) error {
 			if claimsLater[life] && sighting.Taken.After(p.dateForClaims()) {
 				continue
 			}
+			if seen.LacksEnding() {
+				continue // as in a plan
+			}
 			if mayRise[seen.Enrollment] && !seen.Date.After(p.Date) && seen.Epoch > highest[life].Epoch {
 				seen.Date, seen.ClusterFile = p.Date, p.Cluster.Digest()
 				highest[life] = seen

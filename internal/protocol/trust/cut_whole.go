@@ -1,9 +1,7 @@
 package trust
 
 import (
-	"cmp"
 	"encoding/binary"
-	"slices"
 	"time"
 )
 
@@ -48,31 +46,17 @@ func (c *Cut) Backdate(cluster *Cluster, date time.Time) {
 	c.Date = date
 }
 
-// RetiredBy returns a date by which c's life was retired, if c shows one.
-func (c *Cut) RetiredBy(cluster *Cluster) (date time.Time, isShown bool) {
-	if c.FirstKept() != WholeLife || !cluster.HasRegistrars() {
-		return time.Time{}, false
-	}
-	if seconds := binary.BigEndian.Uint64(c.Checkpoint[:]); seconds != 0 {
-		return time.Unix(int64(seconds), 0), true
-	}
-	// Earlier releases left that out. Their cut has waited for a retirement if it cannot be older than the first registrar.
-	life := LifeName{Host: c.Host, Life: c.Life}
-	return c.Date, !cluster.mayHaveRevokedBeforeRegistrars(life)
+// LacksEnding reports whether c takes a whole life, and does not say how that had ended. The authority no longer signs
+// such a cut. Nobody has compared its dates with the life's own times, so it shows only that the life was deleted, and not when it ran.
+func (c *Cut) LacksEnding() bool {
+	return c.FirstKept() == WholeLife && EndingIn(c.Checkpoint) == EndUnsaid
 }
 
-// mayHaveRevokedBeforeRegistrars is for a file with registrars, and a life whose keys are not known.
-func (c *Cluster) mayHaveRevokedBeforeRegistrars(life LifeName) bool {
-	first := slices.MinFunc(c.Registrars, func(a, b Registrar) int { return cmp.Compare(a.Since, b.Since) })
-	laterOrders := map[string]bool{}
-	for i := range c.Revocations {
-		order := &c.Revocations[i]
-		switch {
-		case order.Since >= first.Since:
-			laterOrders[order.ID] = true
-		case order.namesLife(life), order.namesHost(life.Host):
-			return true
-		}
+// RetiredBy returns a date by which c's life was retired, if c says one.
+func (c *Cut) RetiredBy() (date time.Time, isShown bool) {
+	if c.FirstKept() != WholeLife {
+		return time.Time{}, false
 	}
-	return slices.ContainsFunc(c.Revoked, func(key Key) bool { return !laterOrders[orderIDOf(key)] })
+	seconds := binary.BigEndian.Uint64(c.Checkpoint[:])
+	return time.Unix(int64(seconds), 0), seconds != 0
 }

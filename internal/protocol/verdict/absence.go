@@ -114,8 +114,10 @@ func (l *lifeFold) noteExistence(stopped bool) {
 func (l *lifeFold) existence(stopped bool) existence {
 	window, record := l.params.timeWindow(), &l.record
 	isRetiredAtStop := stopped && record.retirement != nil && record.retirement.Epoch == l.lastEpoch
-	retiredBy, isRetiredByCut := l.cut.RetiredBy(l.params.Cluster)
+	retiredBy, isRetiredByCut := l.cut.RetiredBy()
 	switch {
+	case l.cut.LacksEnding():
+		return mayExist // the clocks that may have dated the cut too early have dated its retirement too
 	case l.wasRetiredLongBefore():
 		return endedBefore
 	case l.endsBeforeWindow() && isRetiredByCut && retiredBy.UnixMicro() < window.Since:

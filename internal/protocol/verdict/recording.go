@@ -43,9 +43,8 @@ type lifeRecord struct {
 	// that stand unless the servers had that version before the window.
 	revokedSince uint32
 	heldBack     []Finding
-	ifRefused    *Finding // takes their place otherwise, unless it is nil
-	hasPassed    bool     // they are about a time beyond the window, and not about its end
-	isLongSilent bool     // see the method of lifeFold
+	hasPassed    bool // they are about a time beyond the window, and not about its end
+	isLongSilent bool // see the method of lifeFold
 }
 
 // joinOf says how a checkpoint follows the place, which it adjoins or not.
@@ -380,7 +379,6 @@ func (o *outcome) reportRecording(params *Parameters, records []lifeRecord, revo
 		}
 		if record.isCutWhole {
 			stop.Detail = sayCutWhole
-			o.doubtWholeCutsDate(params, record)
 		}
 		o.reportStop(params.Question.Window, record.number, record.next, stop)
 	}

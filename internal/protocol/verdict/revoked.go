@@ -61,11 +61,13 @@ func (l *lifeFold) mayHavePassedBeforeRevocation() (since uint32, mayBe bool) {
 	return since, isRevoked && l.mayTakeBackEdges() && !hasTail && len(l.purges) == 0
 }
 
-// mayBeSignedAfterRevocation is revokedWithTailBeforeWindow for a tail that only some signed ends make damage.
-// If no checkpoint of the life was accepted, they show its enrollment. The one that the fewest orders stop counts.
-func (l *lifeFold) mayBeSignedAfterRevocation(savedEnds []signedEnd) (since uint32, mayBe bool) {
+// mayBeSignedAfterRevocation reports whether only some signed ends would make the tail damage, in a life that the
+// authority has revoked or ended. A thief can sign for such a life at any time, and one liar can show that.
+//
+// If no checkpoint of the life was accepted, the ends show its enrollment. The one that the fewest orders stop counts.
+func (l *lifeFold) mayBeSignedAfterRevocation(savedEnds []signedEnd) bool {
 	if len(savedEnds) == 0 || l.hasOtherWordOnTail() {
-		return 0, false
+		return false
 	}
 	if l.record.enrollment == nil {
 		youngest := slices.MaxFunc(savedEnds, func(a, b signedEnd) int {
@@ -73,7 +75,16 @@ func (l *lifeFold) mayBeSignedAfterRevocation(savedEnds []signedEnd) (since uint
 		})
 		l.record.enrollment = &youngest.checkpoint.Enrollment
 	}
-	return l.revokedWithTailBeforeWindow()
+	_, isRevoked := l.params.Cluster.RevokedSince(l.params.Question.Host, l.number, l.record.enrollment)
+	return isRevoked || l.isEndedByOrder
+}
+
+// hasOrderToEnd reports whether any statement has the authority's order to stop or retire a life (R50).
+func (f *Fold) hasOrderToEnd(life uint32) bool {
+	return slices.ContainsFunc(f.statements[:], func(s *chain.Statement) bool {
+		held := heldOf(s, life)
+		return held != nil && held.Order != nil && held.Order.IsOrder() && held.Order.Verify(f.files.Own) == nil
+	})
 }
 
 // reportOpenTail adds the finding that a life has no sealed end, or holds it back if
@@ -197,9 +208,6 @@ func (o *outcome) settleRevoked(records []lifeRecord, known []uint32) (left []li
 			o.revocations.Before = append(o.revocations.Before, record.number)
 			if record.hasPassed {
 				o.misdated = append(o.misdated, record.number)
-			}
-			if record.ifRefused != nil {
-				o.findings.add(*record.ifRefused)
 			}
 			continue
 		}

@@ -20,7 +20,6 @@ type signedEnd struct {
 	last       frontier       // of all that it has
 	saved      chain.Position // as far as it shows
 	savedBelow uint64         // the numbers below this one lie at or before that position
-	latest     int64          // of the times that it claims
 	headers    []chain.SignedHeader
 }
 
@@ -51,7 +50,7 @@ func (f *Fold) SignedEnd(e *proof.SignedEpoch) error {
 func signedEndOf(br *proof.Branch, horizon chain.Position) signedEnd {
 	c := br.Checkpoint
 	alone := proof.SignedEpoch{Epoch: c.Epoch, Branches: []*proof.Branch{br}}
-	end := signedEnd{checkpoint: c, hash: br.Hash, saved: alone.SavedThrough(horizon), latest: c.Time}
+	end := signedEnd{checkpoint: c, hash: br.Hash, saved: alone.SavedThrough(horizon)}
 	start := chain.Position{Epoch: c.Epoch}
 	end.last.add(start, false)
 	if start.Compare(end.saved) <= 0 {
@@ -59,7 +58,6 @@ func signedEndOf(br *proof.Branch, horizon chain.Position) signedEnd {
 	}
 	for _, b := range br.Batches {
 		end.savedBelow = max(end.savedBelow, numbersSaved(c.Epoch, b, end.saved))
-		end.latest = max(end.latest, b.MaxTime)
 		end.headers = append(end.headers, b.SignedHeader)
 		// A stop with entries of its own lies beyond what it shows to be saved.
 		isStop := b.EndsRun() && b.Count == 0
