@@ -99,5 +99,4 @@ Reports name who has enrolled and retired each life.
 An enrollment **needs** the last version that had re-keyed a server, or revoked a life of its host by number. No key that was retired by then counts for the life (R21).
 A liar can date its receipt late. So receipts are also dated by a witnessed checkpoint that chains back to them.
 
-A thief can still sign for a revoked life, and one liar can show that as a signed end. So where nothing proven of the life reaches the window, such an end makes its tail *truncated* only if it
-claims a time from the window's start on, and the servers are not shown to have had the order by then. Otherwise it is an open end. It is never left out, since a tail that is really lost looks the same.
+A thief can still sign for a revoked life, and one liar can show that as a signed end. So such an end [is an open end](bugs/signed-ends-can-be-misused.md). It is never left out, since a tail that is really lost looks the same.

@@ -75,7 +75,7 @@ func (v *Investigator) Exhibit(ctx context.Context, req ExhibitRequest) (file []
 		return nil, nil, err
 	}
 	x := exhibit.Exhibit{ClusterFile: cluster.Marshal(), Grant: v.grant, Case: req.Case, Program: req.Program, Made: v.now().UnixMicro(), Epochs: epochs}
-	if x.Stops, err = v.gatherStops(ctx, cluster, epochs); err != nil {
+	if x.Orders, err = v.gatherOrders(ctx, cluster, epochs); err != nil {
 		return nil, nil, err
 	}
 	file = x.Sign(v.key)

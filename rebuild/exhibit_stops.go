@@ -16,23 +16,25 @@ import (
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-// This file finds the exhibited lives that the authority has stopped (R50). Their keys may have been
+// This file finds the exhibited lives that the authority has stopped or retired (R50). Their keys may have been
 // stolen, and no cluster file tells an exhibit's reader so. An order proves itself, so one copy is enough.
+//
+// A retirement is named too, since the weekly expiry puts one in the place of a stop, and earlier releases kept no copy of that.
 
-// A stopSearch is the state of one call of gatherStops.
-type stopSearch struct {
+// An orderSearch is the state of one call of gatherOrders.
+type orderSearch struct {
 	cluster *trust.Cluster
+	wanted  map[trust.LifeName]bool
 
-	mu     sync.Mutex
-	wanted map[trust.LifeName]bool
-	found  []trust.Retirement
+	mu    sync.Mutex
+	found map[trust.LifeName]trust.Retirement
 }
 
-func (v *Investigator) gatherStops(ctx context.Context, cluster *trust.Cluster, epochs []*exhibit.Epoch) ([]trust.Retirement, error) {
+func (v *Investigator) gatherOrders(ctx context.Context, cluster *trust.Cluster, epochs []*exhibit.Epoch) ([]trust.Retirement, error) {
 	if !cluster.HasRegistrars() {
 		return nil, nil // the servers take no such order then
 	}
-	s := &stopSearch{cluster: cluster, wanted: map[trust.LifeName]bool{}}
+	s := &orderSearch{cluster: cluster, wanted: map[trust.LifeName]bool{}, found: map[trust.LifeName]trust.Retirement{}}
 	hosts := map[string]bool{}
 	for _, epoch := range epochs {
 		life := epoch.Checkpoint.Enrollment.LifeName()
@@ -41,16 +43,17 @@ func (v *Investigator) gatherStops(ctx context.Context, cluster *trust.Cluster, 
 	questions, asking := errgroup.WithContext(ctx)
 	questions.SetLimit(max(v.Among, wordQuestionsAtOnce))
 	for host := range maps.Keys(hosts) {
-		questions.Go(func() error { return v.askForStops(asking, s, host) })
+		questions.Go(func() error { return v.askForOrders(asking, s, &wire.AskStops{Host: host}, host) })
 	}
+	questions.Go(func() error {
+		return v.askForOrders(asking, s, &wire.AskRetirements{OnlyOrders: true}, "an exhibited life")
+	})
 	err := questions.Wait()
-	slices.SortFunc(s.found, func(a, b trust.Retirement) int { return a.Compare(&b) })
-	return s.found, err
+	return slices.SortedFunc(maps.Values(s.found), func(a, b trust.Retirement) int { return a.Compare(&b) }), err
 }
 
-// askForStops asks all servers about one host, and waits for seven.
-func (v *Investigator) askForStops(ctx context.Context, s *stopSearch, host string) error {
-	question := &wire.AskStops{Host: host}
+// askForOrders puts one question to all servers, and waits for seven.
+func (v *Investigator) askForOrders(ctx context.Context, s *orderSearch, question wire.Message, subject string) error {
 	asking, stop := context.WithTimeout(ctx, v.patience())
 	defer stop()
 	outcomes := make(chan error)
@@ -67,23 +70,26 @@ func (v *Investigator) askForStops(ctx context.Context, s *stopSearch, host stri
 		}
 	}
 	if !quorum.HeardEnough(heard) && ctx.Err() == nil {
-		return fmt.Errorf("nothing shows whether the authority has stopped %s: %w", host, ErrTooFewServers)
+		return fmt.Errorf("nothing shows whether the authority has stopped %s: %w", subject, ErrTooFewServers)
 	}
 	return context.Cause(ctx)
 }
 
-func (s *stopSearch) take(orders []trust.Retirement) error {
+// take keeps one order of each life. A stop says more than a retirement, and so takes its place.
+func (s *orderSearch) take(orders []trust.Retirement) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, order := range orders {
-		if !s.wanted[order.LifeName()] || !order.IsStop() {
+		life := order.LifeName()
+		kept, hasOne := s.found[life]
+		saysMore := !hasOne || order.IsStop() && !kept.IsStop()
+		if !s.wanted[life] || !order.IsOrder() || !saysMore {
 			continue
 		}
 		if err := order.Verify(s.cluster); err != nil {
 			return err
 		}
-		delete(s.wanted, order.LifeName())
-		s.found = append(s.found, order)
+		s.found[life] = order
 	}
 	return nil
 }

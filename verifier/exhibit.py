@@ -132,26 +132,28 @@ class Exhibit:
         self.case, self.program = read_text(r, 1024), read_text(r, 1024)
         self.made: int = r.time()
         self.epochs: list[Epoch] = r.list(Epoch, MAX_ENTRIES)
-        stops: list[Retirement] = []
+        orders: list[Retirement] = []
         if not r.done():
-            stops = r.list(Retirement, len(self.epochs))
-            require(stops, "the exhibit has an empty list of stops")
+            orders = r.list(Retirement, len(self.epochs))
+            require(orders, "the exhibit has an empty list of orders")
         require(self.epochs and r.done(), "the exhibit is empty, or bytes are left over")
         self.check_order()
 
         self.cluster = Cluster(cluster_file, trusted)
         require(self.grant.verifies(self.cluster) and self.grant.entries, "the grant is not this authority's, or is only for watching", "grant")
         require(signed(self.grant.link, signature, L("exhibit") + H(body)), "the exhibit is not signed by its investigator", "signature")
-        require(all(not order.registrar and not order.epoch and order.verifies(self.cluster) for order in stops),
-                "the authority has not signed an order to stop a life", "stop")
+        require(all(not order.registrar and order.verifies(self.cluster) for order in orders),
+                "the authority has not signed an order to end a life", "stop")
         self.lines = [line for epoch in self.epochs for line in epoch.open(self.cluster, self.grant)]
         self.sha256: bytes = H(file)
         self.uncommitted: int = sum(len(b.chosen) for epoch in self.epochs for b in epoch.batches if key_commitment(b.ciphertext) is None)
 
         newest = self.cluster if self.cluster.includes(trusted.digest) else trusted
-        stopped = {(order.host, order.life) for order in stops}
+        stopped = {(order.host, order.life) for order in orders if not order.epoch}
         revoked = sorted({epoch.stream for epoch in self.epochs if epoch.is_revoked(newest) or epoch.stream in stopped})
         self.revoked_lives = [f"{host.decode()}/{life}" for host, life in revoked]
+        retired = {(order.host, order.life) for order in orders} & {epoch.stream for epoch in self.epochs} - set(revoked)
+        self.retired_lives = [f"{host.decode()}/{life}" for host, life in sorted(retired)]
         in_doubt = [epoch for epoch in self.epochs if epoch.date_is_in_doubt(self.cluster, newest)]
         self.dates_in_doubt = sum(len(batch.chosen) for epoch in in_doubt for batch in epoch.batches)
 

@@ -388,6 +388,9 @@ def show_exhibit(x: Exhibit, trusted: Cluster, args: argparse.Namespace, out: Bi
     if x.revoked_lives:
         report["lives_revoked"] = x.revoked_lives
         print(f"The authority has revoked the keys of {', '.join(x.revoked_lives)}.", file=sys.stderr)
+    if x.retired_lives:
+        report["lives_retired"] = x.retired_lives
+        print(f"The authority has retired {', '.join(x.retired_lives)}. The order does not say why.", file=sys.stderr)
     if x.dates_in_doubt:
         report["witnessed_times_in_doubt"] = x.dates_in_doubt
         print(f"For {x.dates_in_doubt} of the lines, the servers' present keys do not bear out the witnessed time.", file=sys.stderr)

@@ -1,20 +1,18 @@
-# An exhibit does not warn of a `stop` that old servers have forgotten
+# An exhibit did not warn of a `stop` that old servers had forgotten
 
-Open. It is fixed while they still have the order.
-
-**Kind.** A verdict can mislead, or say less than it could.
-
-**Effect.** If the authority ended a life with `stop`, and an expiry followed while the servers were of 93b3c97c, an exhibit of that life does not say that it is revoked. Also revoke such a life with `revoke host --life`, and give the exhibit's reader the new cluster file.
-
-**Shown by.** `TestAnExhibitWarnsOfAStopThatOldServersWereGiven`.
+Fixed.
 
 **Found by** an independent tester, who checked [the first fix](stop-order-is-not-a-revocation-everywhere.md).
 
-**How it showed.** With servers of 93b3c97c, neither `exhibit` nor a verifier warned. If an expiry came before their upgrade, none did on ten new servers either.
+**How it showed.** The authority ended a life with `stop`, and an expiry followed while the servers were of 93b3c97c. An exhibit of that life then said nothing of it, even on ten new servers.
 
-**Cause.** Those servers keep no list of stops, and their refusal of the question counted as an empty list. An expiry puts a retirement in the order's place, which looks like that of any host that was shut down.
+**Cause.** Those servers keep no list of stops. An expiry puts a retirement in the order's place, which looks like that of any host that was shut down. An exhibit took only orders to stop.
 
-**What is fixed.** If a server does not know the question, `exhibit` also asks for the orders in force.
+**Fix.** An exhibit carries whichever order has ended each of its lives, and a stop if there is one. Both verifiers name a life that has only a retirement under `lives_retired`, and say that the order does not tell why it was given.
+That is true of both histories. We had first held that to name every retirement would be a false alarm. It is one only if the exhibit calls it a revocation.
 
-**What is left to try.** After the expiry no server has the order, so it would have to come from the authority's side again, as a step of the upgrade. That was not built.
-To warn of every retirement would be a false alarm for each host that a registrar has retired.
+**The option that lost.** The authority could give its stops again, as a step of the upgrade. But it keeps no record of them.
+
+**Cost.** Earlier releases refuse an exhibit of a retired life. Each exhibit asks for the servers' whole list of orders, which by arithmetic is 7 MB a server if 400 lives end each day.
+
+**Tests.** `TestAnExhibitNamesTheOrderThatEndedItsLifeWhateverItsKind`, and two cases of `exhibits.json`.

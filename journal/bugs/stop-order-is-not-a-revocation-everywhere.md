@@ -1,6 +1,6 @@
 # An exhibit and the watcher do not treat `stop` as a revocation
 
-Fixed for the orders that servers still have. [One that old servers have forgotten](exhibit-misses-a-stop-from-old-servers.md) is an open bug.
+Fixed for the orders that servers still have. [One that old servers have forgotten](exhibit-misses-a-stop-from-old-servers.md) has its own entry.
 
 **Found by** an independent tester.
 

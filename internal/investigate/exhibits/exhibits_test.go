@@ -91,6 +91,7 @@ func TestAnExhibitsPageShowsOnlyWhatWasChosenAndNamesItsDoubts(t *testing.T) {
 	x := exhibitOf("chosen", "private", "backdated", "undated", "dated by stolen keys")
 	x.Entries[4].DateIsInDoubt = true
 	x.RevokedLives = []trust.LifeName{{Host: "web-1", Life: 1}}
+	x.RetiredLives = []trust.LifeName{{Host: "web-1", Life: 2}}
 	x.Entries[1].IsChosen = false
 	x.Entries[2].Time = sealedAt.Add(-time.Hour)
 	x.Entries[3].Witnessed = time.Time{}
@@ -98,7 +99,7 @@ func TestAnExhibitsPageShowsOnlyWhatWasChosenAndNamesItsDoubts(t *testing.T) {
 	page := pageOf(t, x)
 	for text, want := range map[string]int{
 		"private": 0, "4 log lines from 1 computer": 1, "1 other line": 1, "time not borne out": 3, "the time of 3 lines": 1, "follow auth.log": 4,
-		"revoked the keys of web-1/1": 1, "For 1 of the lines": 1,
+		"revoked the keys of web-1/1": 1, "has retired web-1/2": 1, "For 1 of the lines": 1,
 		"revoked the key of halden": 1, "servers [0 2]": 1, "case 42": 2, "maker v1": 1, "verifier v2": 1, "What this does not prove": 1,
 	} {
 		if got := strings.Count(page, text); got != want {

@@ -35,6 +35,7 @@ type Report struct {
 	SignerRevoked bool     `json:"signer_revoked,omitzero"`
 	RetiredKeys   []int    `json:"servers_rekeyed_since,omitempty"`
 	RevokedLives  []string `json:"lives_revoked,omitempty"`
+	RetiredLives  []string `json:"lives_retired,omitempty"`
 	DatesInDoubt  uint64   `json:"witnessed_times_in_doubt,omitzero"`
 
 	Registered []exhibit.RegisteredLife `json:"lives_of_registrars,omitempty"`
@@ -65,6 +66,9 @@ func NewReport(x *rebuild.Exhibit, program string) *Report {
 	for _, life := range x.RevokedLives {
 		r.RevokedLives = append(r.RevokedLives, fmt.Sprintf("%s/%d", life.Host, life.Life))
 	}
+	for _, life := range x.RetiredLives {
+		r.RetiredLives = append(r.RetiredLives, life.String())
+	}
 	for i := range x.Entries {
 		if x.Entries[i].IsChosen && x.Entries[i].DateIsInDoubt {
 			r.DatesInDoubt++
@@ -93,6 +97,10 @@ func (r *Report) Warnings() (sentences []string) {
 	if len(r.RevokedLives) > 0 {
 		sentences = append(sentences, fmt.Sprintf("The authority has revoked the keys of %s. "+
 			"Ask it whether they were stolen, and when: lines from after a theft may be the thief's.", strings.Join(r.RevokedLives, ", ")))
+	}
+	if len(r.RetiredLives) > 0 {
+		sentences = append(sentences, fmt.Sprintf("The authority has retired %s. That is usual for a computer that is no longer needed, "+
+			"but the order does not say why it was given: ask whether the keys were stolen.", strings.Join(r.RetiredLives, ", ")))
 	}
 	for _, life := range r.Registered {
 		sentence := fmt.Sprintf("%s was enrolled by the registrar %s. That its keys are those of this host is the registrar's word.", life.Life, life.Registrar)

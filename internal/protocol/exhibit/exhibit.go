@@ -45,7 +45,7 @@ type Exhibit struct {
 	Program     string // that made it, with its version
 	Made        int64  // by the investigator's clock
 	Epochs      []*Epoch
-	Stops       []trust.Retirement // the authority's orders to stop exhibited lives, which no cluster file has
+	Orders      []trust.Retirement // the authority's, to stop or retire exhibited lives, which no cluster file has
 }
 
 // An Epoch has the batches that are shown under one checkpoint.
@@ -98,8 +98,8 @@ func (x *Exhibit) append(b []byte) []byte {
 			b = batch.append(b)
 		}
 	}
-	if len(x.Stops) > 0 {
-		b = trust.AppendRetirements(b, x.Stops)
+	if len(x.Orders) > 0 {
+		b = trust.AppendRetirements(b, x.Orders)
 	}
 	return b
 }
@@ -135,7 +135,7 @@ func parse(body []byte) (*Exhibit, error) {
 		x.Epochs = append(x.Epochs, epoch)
 	}
 	if r.Len() > 0 {
-		if x.Stops = trust.ReadRetirements(r, len(x.Epochs)); len(x.Stops) == 0 {
+		if x.Orders = trust.ReadRetirements(r, len(x.Epochs)); len(x.Orders) == 0 {
 			r.Fail()
 		}
 	}

@@ -140,8 +140,16 @@ func (d *draft) signGrant() { must(d.t, d.Grant.Sign(d.world.Cluster, d.world.Au
 // Unless it says otherwise, each case is signed again by the investigator.
 func (d *draft) stop() *trust.Retirement {
 	life := d.epoch.Checkpoint.Enrollment.LifeName()
-	d.Stops = []trust.Retirement{*d.world.Stop(life.Host, life.Life, time.Now())}
-	return &d.Stops[0]
+	d.Orders = []trust.Retirement{*d.world.Stop(life.Host, life.Life, time.Now())}
+	return &d.Orders[0]
+}
+
+// retire gives the exhibit the order with which an expiry ends the life, which may have taken the place of one to stop it.
+func (d *draft) retire() *trust.Retirement {
+	order, last := d.stop(), d.epoch.Checkpoint
+	order.Enrollment, order.Epoch, order.Checkpoint = last.Enrollment.Digest(), last.Epoch, last.Hash()
+	must(d.t, order.Sign(d.world.Cluster, d.world.Authority))
+	return order
 }
 
 var cases = []struct {
@@ -155,6 +163,8 @@ var cases = []struct {
 	}},
 	{"the authority has stopped the life", "ok", func(d *draft) { d.stop() }},
 	{"an order to stop with another date", "stop", func(d *draft) { d.stop().Date = time.Unix(1, 0) }},
+	{"the authority has retired the life", "ok", func(d *draft) { d.retire() }},
+	{"an order of retirement with another date", "stop", func(d *draft) { d.retire().Date = time.Unix(1, 0) }},
 	{"a server was re-keyed since", "ok", func(d *draft) { d.trusted = d.rekey(2) }},
 	{"four servers were re-keyed since, whose old keys could set the date", "ok", func(d *draft) { d.trusted = d.rekey(0, 1, 2, 3) }},
 	{"the host was revoked since", "ok", func(d *draft) {
@@ -252,6 +262,7 @@ type result struct {
 	Witnessed int64    `json:"witnessed,omitzero"`
 	Rekeyed   []int    `json:"rekeyed,omitempty"`
 	Revoked   int      `json:"revoked,omitzero"`
+	Retired   int      `json:"retired,omitzero"`
 	InDoubt   bool     `json:"in_doubt,omitzero"`
 
 	Uncommitted int `json:"uncommitted,omitzero"`
@@ -274,7 +285,7 @@ func outcome(trusted *trust.Cluster, file []byte) (step string, got result) {
 		return err.Error(), got
 	}
 	got = result{Extra: p.Extra(), Rekeyed: slices.Collect(p.RetiredKeys.All()), Revoked: len(p.RevokedLives), InDoubt: p.Entries[0].DateIsInDoubt}
-	got.Uncommitted = p.Uncommitted()
+	got.Uncommitted, got.Retired = p.Uncommitted(), len(p.RetiredLives)
 	for _, e := range p.Entries {
 		if e.IsChosen {
 			got.Lines = append(got.Lines, fmt.Sprintf("%s/%d:%d %d [%s] [%s] %s", e.Host, e.Life, e.Seq, e.Time.UnixMicro(), e.Source, e.Sender, e.Data))

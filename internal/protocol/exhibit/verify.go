@@ -25,7 +25,7 @@ var (
 	ErrReceipts = errors.New("its receipts are not those of seven servers")
 	ErrHeader   = errors.New("the host has not signed this batch")
 	ErrWords    = errors.New("it lacks the word of seven servers that they store this batch")
-	ErrStop     = errors.New("it has an order to stop a life that the authority has not signed")
+	ErrStop     = errors.New("it has an order to end a life that the authority has not signed")
 	ErrRoot     = errors.New("the ciphertext is not the one that the host signed")
 )
 
@@ -45,6 +45,9 @@ type Proven struct {
 	RetiredKeys   disperse.Set // the servers whose words are under a key that has been retired since
 	RevokedLives  []trust.LifeName
 	Registered    []RegisteredLife
+
+	// RetiredLives have an order that does not say why they were ended, and are not known to be revoked.
+	RetiredLives []trust.LifeName
 }
 
 // A RegisteredLife is its host's only by a registrar's word (R49).
@@ -108,12 +111,16 @@ func Verify(trusted *trust.Cluster, file []byte) (*Proven, error) {
 	if !x.Grant.Link.Signed(signedFor(body), signature) {
 		return nil, ErrUnsigned
 	}
-	isStopped := map[trust.LifeName]bool{}
-	for _, order := range x.Stops {
-		if !order.IsStop() || order.Verify(cluster) != nil {
+	isStopped, isRetired := map[trust.LifeName]bool{}, map[trust.LifeName]bool{}
+	for _, order := range x.Orders {
+		if !order.IsOrder() || order.Verify(cluster) != nil {
 			return nil, ErrStop
 		}
-		isStopped[order.LifeName()] = true
+		if order.IsStop() {
+			isStopped[order.LifeName()] = true
+		} else {
+			isRetired[order.LifeName()] = true
+		}
 	}
 
 	p := &Proven{
@@ -139,11 +146,15 @@ func Verify(trusted *trust.Cluster, file []byte) (*Proven, error) {
 			p.noteRegistrar(&c.Enrollment, newest)
 		}
 		known = c
-		if c.Enrollment.IsRevoked(newest) || isStopped[c.Enrollment.LifeName()] {
-			p.RevokedLives = append(p.RevokedLives, c.Enrollment.LifeName())
+		switch life := c.Enrollment.LifeName(); {
+		case c.Enrollment.IsRevoked(newest) || isStopped[life]:
+			p.RevokedLives = append(p.RevokedLives, life)
+		case isRetired[life]:
+			p.RetiredLives = append(p.RetiredLives, life)
 		}
 	}
 	p.RevokedLives = slices.Compact(p.RevokedLives)
+	p.RetiredLives = slices.Compact(p.RetiredLives)
 	retired := retiredSince(cluster, newest)
 	for i := range p.Entries {
 		p.RetiredKeys |= p.Entries[i].HeldBy & retired
