@@ -11,7 +11,6 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/cutting"
 	"github.com/shardwitness/shardwitness/internal/investigate/gather"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server/store"
@@ -88,11 +87,11 @@ func TestThreeYearsOfChurnLeaveTheListsAsShortAsOneRetention(t *testing.T) {
 		if cut, _ := b.statedCut(0, cuts[0].Host); !isSameCut(cut, &cuts[0]) {
 			t.Error("a host that is no longer listed has lost its cut")
 		}
-		knownbug.Expect(t, "a life that expired long ago is in no list", func(t testing.TB) {
-			if !slices.Contains(hosts, cuts[0].Host) {
-				t.Errorf("%s has saved something, and is not listed", cuts[0].Host)
-			}
-		})
+		// Promise 27.
+		lastLeftOut := cuts[len(cuts)-ofOneRetention-1]
+		if upTo := gatherer.LeftOutUpTo(); slices.Contains(hosts, lastLeftOut.Host) || !upTo.Equal(lastLeftOut.Date) {
+			t.Errorf("the list says that it leaves out the lives up to %v, and should say %v", upTo, lastLeftOut.Date)
+		}
 		t.Logf("of %d cuts, %d are listed and %d are exchanged", len(cuts), len(hosts), exchanged)
 	})
 }

@@ -28,7 +28,8 @@ func (r *response) reaches(q *wire.AskReach) error {
 		return err
 	}
 	defer endRead()
-	for _, id := range r.server.listedStreams() {
+	listed, _ := r.listedStreams()
+	for _, id := range listed {
 		if !r.to.maySee(id.Host) {
 			continue
 		}

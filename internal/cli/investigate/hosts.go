@@ -38,6 +38,8 @@ type hostsOptions struct {
 // A hostList is what 'hosts --json' writes.
 type hostList struct {
 	Complete bool `json:"complete"`
+	// LeftOutUpTo is set if lives that expired by then are no longer listed.
+	LeftOutUpTo time.Time `json:"lives_left_out_up_to,omitzero"`
 	// LookedBackTo is zero if the hosts' recent past was not looked at.
 	LookedBackTo time.Time    `json:"looked_back_to,omitzero"`
 	Lives        []listedLife `json:"lives"`
@@ -130,6 +132,7 @@ func (o *hostsOptions) run(cmd *cobra.Command, args []string) error {
 		return writeCensusEnrollments(cmd, census)
 	}
 	list := hostList{Complete: census.Complete, Lives: classify(census.Heads, began.Add(-o.silence), time.Now().Add(o.silence))}
+	list.LeftOutUpTo = investigator.LeftOutUpTo()
 	hosts := list.hostNames()
 	if err := fleet.CheckEachMatches(globs, hosts, investigator); census.Complete && err != nil {
 		return err
@@ -150,6 +153,9 @@ func (o *hostsOptions) run(cmd *cobra.Command, args []string) error {
 	}
 	if err != nil {
 		return err
+	}
+	if !list.LeftOutUpTo.IsZero() {
+		command.Say(cmd, "lives that ended by %s and have expired are no longer listed: a rebuild that names such a host shows its cut", list.LeftOutUpTo.Format(time.RFC3339))
 	}
 	if list.LookedBackTo.IsZero() {
 		command.Say(cmd, "earlier stops and troubles with inputs were not looked for: use --look-back, or 'shardwitness audit'")

@@ -87,6 +87,9 @@ func conclude(cmd *cobra.Command, s *fleet.Summary) error {
 	if s.Unlisted {
 		command.Say(cmd, sayUnlisted)
 	}
+	if !s.LeftOutUpTo.IsZero() {
+		command.Say(cmd, "%s", fleet.SayLeftOut(s.LeftOutUpTo))
+	}
 	if len(s.GivenUpOn) > 0 {
 		command.Say(cmd, sayGivenUpOn, s.GivenUpOn)
 	}

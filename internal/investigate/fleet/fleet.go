@@ -55,6 +55,8 @@ type Summary struct {
 	// Unlisted means that all hosts were asked for, and too few servers listed theirs.
 	Unlisted bool     `json:"hosts_may_be_missing"`
 	Unknown  []string `json:"unknown_hosts,omitempty"` // named, and held by no server
+	// LeftOutUpTo is set if lives that expired by then are no longer listed, and may have recorded in the window.
+	LeftOutUpTo time.Time `json:"lives_left_out_up_to,omitzero"`
 	// UnusedReceipts names the hosts of which receipts were left out, as false or as outside the
 	// grant. UnreadableReceipts counts the blocks that name no host.
 	UnusedReceipts     []string `json:"hosts_with_unused_receipts,omitempty"`
@@ -67,8 +69,9 @@ type Summary struct {
 	PurgedSince int               `json:"purged_since_then,omitzero"`
 	Reports     []*rebuild.Report `json:"hosts"` // by name, and abridged
 
-	isAudit  bool
-	expected Expected
+	isAudit     bool
+	isFromLists bool // not all its hosts were named
+	expected    Expected
 }
 
 // Excuses reports whether a host is among those in Gone.
@@ -110,6 +113,7 @@ func (r Round) Audit(ctx context.Context, since, until time.Time) (*Summary, err
 		return nil, err
 	}
 	summary.isAudit = true
+	summary.doubtLeftOut(since, r.Investigator)
 	summary.Verdict = summary.Verdict.Worse(rebuild.Unbroken)
 	return summary, nil
 }
@@ -153,6 +157,7 @@ func (r Round) run(ctx context.Context, inFolder, withReceipts []string, w work)
 		if err != nil {
 			return nil, err
 		}
+		s.isFromLists = true
 		if !areAll {
 			s.Unlisted = true
 			s.Verdict = rebuild.Incomplete

@@ -83,6 +83,7 @@ func (r Round) Rebuild(ctx context.Context, dir string, order Order) (*Summary, 
 	}
 	receipts.accountIn(s)
 	s.Since, s.Until = f.Request.Since.UTC(), f.Request.Until.UTC()
+	s.doubtLeftOut(s.Since, r.Investigator)
 	s.Kept = int(f.kept.Load())
 	s.PurgedSince = int(f.purgedSince.Load())
 	return s, f.summarize(s)
@@ -182,6 +183,9 @@ func (f *folder) summarize(s *Summary) error {
 	reports := slices.Clip(s.Reports)
 	if s.Unlisted {
 		reports = append(reports, standIn("(other hosts)", rebuild.Unavailable, sayUnlisted))
+	}
+	if !s.LeftOutUpTo.IsZero() {
+		reports = append(reports, standIn("(expired hosts)", rebuild.OpenEnd, SayLeftOut(s.LeftOutUpTo)))
 	}
 	for _, host := range s.Unknown {
 		reports = append(reports, standIn(host, rebuild.Unavailable, rebuild.ErrUnknownHost.Error()))

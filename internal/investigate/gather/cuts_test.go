@@ -224,3 +224,32 @@ func TestALifeThatIsCutDuringACensusIsStillListed(t *testing.T) {
 		}
 	}
 }
+
+// Promise 27.
+func TestThreeLiarsNeitherHideNorInventTheLivesThatAListLeavesOut(t *testing.T) {
+	t.Parallel()
+	s := newStream(1)
+	leavesOut := func(upTo time.Time) conduct {
+		return on(wire.KindAskHeads, func(c *call) error {
+			if err := listsThrough(1)(c); err != nil || upTo.IsZero() {
+				return err
+			}
+			cut := *s.CutWhole()
+			cut.Host, cut.Date = "gone", upTo
+			return c.send(&wire.Cut{Cut: cut})
+		}, honest)
+	}
+	var never time.Time
+	lastYear, today := time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC), time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	for _, c := range []struct{ truth, lie time.Time }{{lastYear, never}, {lastYear, today}, {never, today}} {
+		r := s.newTrial(group{3, leavesOut(c.lie)}, group{4, leavesOut(c.truth)}, group{3, down})
+		synctest.Test(t, func(t *testing.T) {
+			g := New(r, patience)
+			defer g.Close()
+			ends, heard, err := g.ListStreams(t.Context(), func(string) bool { return true })
+			if err != nil || heard < 7 || len(ends) != 1 || !g.LeftOutUpTo().Equal(c.truth) {
+				t.Errorf("with %+v, %d servers give %d lives, and leave out those up to %v: %v", c, heard, len(ends), g.LeftOutUpTo(), err)
+			}
+		})
+	}
+}

@@ -43,6 +43,8 @@ type Gatherer struct {
 	asking int // jobs that are under way, and not waiting for memory
 	queued int // jobs that are waiting for memory
 
+	leftOutUpTo time.Time // see LeftOutUpTo; under mu
+
 	agreementAwaitedAt time.Time // see beginWaitForAgreement; under mu
 }
 

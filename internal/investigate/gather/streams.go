@@ -57,7 +57,8 @@ type streamUnion struct {
 	unsure   map[chain.Stream]bool // whose end four servers have lost
 	changed  signal
 
-	wholeCuts map[chain.Stream]*wholeCut
+	wholeCuts   map[chain.Stream]*wholeCut
+	leftOutUpTo [disperse.Servers]time.Time
 }
 
 // serverLists has one list of each server.
@@ -169,6 +170,7 @@ func (u *streamUnion) hearServers(ctx context.Context) (heard int, err error) {
 		return 0, fmt.Errorf("%w: %w", ErrDenied, refusal)
 	}
 	u.markLostEnds()
+	u.believeLeftOut()
 	u.addWholeCuts(ctx)
 	return finished.Len(), context.Cause(ctx)
 }
@@ -323,7 +325,7 @@ func (u *streamUnion) list(ctx context.Context, server int) (listed []listedEnd,
 	var lastKind wire.Kind
 	err = u.gatherer.fetcher.AskWhole(ctx, server, &wire.AskHeads{}, func(f wire.Frame) error {
 		frames++
-		isLost := lastKind == wire.KindMark
+		followsMark := lastKind == wire.KindMark
 		lastKind = f.Kind
 		if frames > maxStreams || nameBytes > maxNameBytes {
 			return errTooMuch
@@ -336,17 +338,21 @@ func (u *streamUnion) list(ctx context.Context, server int) (listed []listedEnd,
 			if err := f.Decode(&m); err != nil {
 				return err
 			}
+			if followsMark {
+				u.noteLeftOut(server, m.Cut.Date)
+				return nil
+			}
 			return u.takeWholeCut(server, &m.Cut)
 		}
 		var m wire.Listed
 		if err := f.Decode(&m); err != nil {
 			return err
 		}
-		end := listedEnd{Stream: m.Stream, isLost: isLost, isEmpty: len(m.Outline.Spans) == 0}
+		end := listedEnd{Stream: m.Stream, isLost: followsMark, isEmpty: len(m.Outline.Spans) == 0}
 		if !end.isEmpty {
 			end.Position = chain.Position{Epoch: m.Outline.Epoch, Index: m.Outline.Last()}
 		}
-		if (isLost || !end.isEmpty) && u.covered(m.Stream.Host) {
+		if (end.isLost || !end.isEmpty) && u.covered(m.Stream.Host) {
 			nameBytes += len(m.Stream.Host)
 			listed = append(listed, end)
 		}
