@@ -1,23 +1,17 @@
-# A life whose end is lost cannot be retired, and one that is all lost leaves a census incomplete
+# A life whose end was lost could never be closed, and was called stopped or retired
 
-Open.
+Fixed.
 
-**Kind.** A verdict can mislead, or say less than it could.
+**Found by** a review, beside [the fix for the whole fleet](accepted-end-blinds-the-fleet.md), and by an independent tester.
 
-**Effect.** This takes an accepted loss of a life's last epochs, on four servers or more. In a cluster with registrars, that life cannot be retired, so its last epoch does not expire, and a registrar cannot replace it: enroll the host with the authority. If nothing at all is left of a life, `hosts` exits with 3 whenever it covers that host, and the life never expires. Other hosts, `watch`, `search` and `rebuild --all` are not held up.
+**How it showed.** Four servers or more had lost a life's last epochs, and the operator had accepted that. In a cluster with registrars the life could not be retired, so it never expired and no registrar could replace it.
+If nothing at all was left of it, `hosts` exited with 3. `search` said that the host had stopped, and once it was revoked `watch` called it `retired`, both at the last entry that was left.
 
-**Breaks.** 48, 51.
+**Cause.** A retirement names the last checkpoint, and a census and a whole cut need an enrollment. Only their hashes were left. The two false words came from what was left, which ended in a clean stop.
 
-**Shown by.** `TestALifeWithALostEndCanBeRetired` and `TestALifeThatIsAllLostIsStillNamed`.
+**Fix.** [A purge closes such a life](../lost-ends.md). A registrar and an expiry already take a purge for a life's end, and a census lists each purged life. `hosts` prints the command.
+Until then `watch` calls the host `silent`, even if it is revoked or has a notice. And no rebuild says that a host is still stopped unless seven servers have testified, so neither does a search or an audit.
 
-**Found by** a review, beside [the fix for the whole fleet](accepted-end-blinds-the-fleet.md).
+**Cost.** A visit to the authority, which must wait while the host is on hold. Until then the answers are `incomplete`, which is true.
 
-**Evidence.** Those tests. That a registrar cannot replace the life is from reading.
-
-**Cause.** A retirement names the last checkpoint, and a census and a whole cut need an enrollment. Only their hashes are left.
-
-**What was weighed.** Retiring the life at its last held epoch would sign an end that is known to be false, and the lost disk may come back. A row on the word of four servers would end the promise that no server can invent a host. Neither was built.
-
-**What is left to try.** The indexes have each checkpoint's hash and its enrollment's digest, which is all that a retirement names.
-
-**Also seen,** once, by an independent tester, and without a test. `search` says of such a host that it had stopped, although its verdict is `incomplete`. If the host is revoked, `watch` calls it `retired` at the last entry that is left.
+**Tests.** `TestALostEndIsNeitherStoppedNorRetiredUntilItIsClosed`, `TestARegistrarReplacesALifeWhoseLostEndIsClosedAndItExpires` and `TestAPurgeClosesALostEndAndLeavesTheNextLifeIntact`.

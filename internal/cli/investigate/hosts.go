@@ -154,6 +154,12 @@ func (o *hostsOptions) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
+	for _, l := range list.Lives {
+		if l.EndIsUnsure && !l.Expired {
+			command.Say(cmd, "the servers have lost the end of %s, life %d: unless it writes on, revoke it, and close it with 'purge %s --life %d --from-epoch %d'",
+				l.Host, l.Life, l.Host, l.Life, l.Epoch+1)
+		}
+	}
 	if !list.LeftOutUpTo.IsZero() {
 		command.Say(cmd, "lives that ended by %s and have expired are no longer listed: a rebuild that names such a host shows its cut", list.LeftOutUpTo.Format(time.RFC3339))
 	}

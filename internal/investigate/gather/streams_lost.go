@@ -44,6 +44,7 @@ func (u *streamUnion) markLostEnds() {
 	for stream := range u.unsure {
 		if last, isListed := u.ends[stream]; isListed && last.Enrollment != nil {
 			last.EndIsUnsure, last.IsStop, last.EndsRun = true, false, false
+			last.Retirement = nil // it names an end that may not be the true one
 			u.ends[stream] = last
 		}
 	}

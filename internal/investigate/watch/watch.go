@@ -117,7 +117,8 @@ func (w *Watcher) Look(ctx context.Context, inventory []string) ([]Status, error
 			s.Since = h.lastEntry
 		}
 		isRefused := h.isRevoked(cluster) || h.orderedToStop == h.end.life
-		if h.isRetired() || w.isDark(h, now) && isRefused {
+		hasEnded := h.isRetired() || w.isDark(h, now) && isRefused
+		if hasEnded && !h.hasLostEnd() {
 			s.State = Retired
 		}
 		s.NeedsLook = s.State != Running && (s.State != Retired || isExpected[name])

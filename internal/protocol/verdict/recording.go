@@ -28,6 +28,7 @@ type lifeRecord struct {
 	isStartWitnessed bool     // some checkpoint has had receipts
 	restart          *restart // nil unless one is still to be dated
 
+	lacksServers    bool // fewer than seven have accounted for it
 	hasMissedOthers bool // than epochs from before the grant and the window
 	doubtedEpochs   int  // in a row, up to the last: see auditClock
 
@@ -366,6 +367,9 @@ func (o *outcome) reportRecording(params *Parameters, records []lifeRecord, revo
 		resumedBy, isFinding := recording.StopAfter(window, spansBeside(records, i), i)
 		if !isFinding {
 			continue
+		}
+		if resumedBy == recording.Unresumed && record.lacksServers {
+			continue // only seven servers can show that nothing follows, and the life is unavailable from there on
 		}
 		stop := Finding{Since: TimeOf(record.span.StoppedAt), SinceWitnessed: witnessed(record.lastReceipts)}
 		if resumedBy == recording.Unresumed {

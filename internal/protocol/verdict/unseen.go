@@ -1,5 +1,7 @@
 package verdict
 
+import "slices"
+
 // This file says which times and numbers a report does not cover.
 
 const sayBeganLate = "the host began to record only after the window's start"
@@ -49,5 +51,7 @@ func (r *Report) StopAtEnd() (stop Finding, isStopped bool) {
 		return Finding{}, false
 	}
 	last := r.CurrentLife()
-	return last.LastStop(r.Rebuilt), last.Stopped
+	// The host may have been started again, if the servers that would know are away or have lost that run.
+	mayFollow := func(f Finding) bool { return f.Kind == Unavailable && f.Life == last.Life && f.First >= last.Next }
+	return last.LastStop(r.Rebuilt), last.Stopped && !slices.ContainsFunc(r.Findings, mayFollow)
 }

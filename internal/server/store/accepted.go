@@ -1,6 +1,8 @@
 package store
 
 import (
+	"math"
+
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/server/store/segment"
@@ -27,11 +29,14 @@ func (s *Store) FirstUnaccepted(name chain.Stream, from uint32) (*Awaited, error
 	return s.firstAwaited(name, chain.Range{First: from, Last: chain.Everything.Last}, (*file).awaitsUnaccepted)
 }
 
-// FirstUnexplainedIn is FirstAwaitedIn without those accepted losses that a later epoch shows
-// as a gap. Nothing shows a lost end, so a rebuild would call the rest intact.
+// FirstUnexplainedIn is FirstAwaitedIn without those accepted losses that a later epoch shows as a gap.
+// Nothing shows a lost end, so a rebuild would call the rest intact. A purge ends that: no purged life is intact.
 func (s *Store) FirstUnexplainedIn(name chain.Stream, epochs chain.Range) (*Awaited, error) {
 	if !s.hasAcceptedLosses.Load() {
 		return s.FirstAwaitedIn(name, epochs)
+	}
+	if isPurged := s.purges.Load().lastShown(name) < math.MaxUint32; isPurged {
+		return s.firstAwaited(name, epochs, (*file).awaitsUnaccepted)
 	}
 	var lastHeld uint32 // stays zero if that cannot be told
 	if stretches, _ := s.Stretches(name); len(stretches) > 0 {
