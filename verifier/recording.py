@@ -6,7 +6,6 @@ from functools import partial
 from chain import STOP, TURN, Header, SourceNote
 from later import FARTHEST, NOTE_REACH, SECOND, STEP, Bookmarks, Later, Uptimes, beyond, clamp
 from notation import QUORUM, THRESHOLD, ZEROS
-from trust import Cut
 
 EPOCH, SKEW, JITTER = 60 * SECOND, 120 * SECOND, SECOND // 1000
 
@@ -314,8 +313,6 @@ class Watch:
         return {"since": since, "until": until, "since_witnessed": self.last_witnessed, "until_witnessed": until_witnessed}
 
     def stop(self, since, until, until_witnessed, ongoing=False):
-        if self.life.kept == Cut.WHOLE and self.life.cut.ending() == Cut.END_UNSAID and since < self.since:
-            self.doubt("expired", self.life.next)  # nobody has compared the cut's date with the life's own times
         self.report_stop(self.life.next, self.stop_times(since, until, until_witnessed), ongoing)
 
     def report_stop(self, place, times, ongoing=False, more=None):
@@ -377,7 +374,7 @@ def stops_between(watches):
         if b:
             if b.from_start and b.begun_by() >= a.since:
                 a.stop(stop, max(b.without(lag, b.began()), stop), b.first_witnessed)
-        elif stop < a.since or a.has_until and stop < a.until:
+        elif a.life.heard >= QUORUM and (stop < a.since or a.has_until and stop < a.until):  # R18
             a.stop(stop, max(a.now, stop), None, ongoing=True)
 
 

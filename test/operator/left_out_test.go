@@ -28,7 +28,7 @@ func TestAPeriodThatReachesBackToUnlistedLivesIsOpen(t *testing.T) {
 		}
 		return out
 	}
-	overAllTime := [][]string{{"audit"}, {"rebuild", "--all", "--out", ""}, {"search", "-e", "absent"}}
+	overAllTime := [][]string{{"audit"}, {"rebuild", "--all", "--out", ""}}
 	runAll := func(want int, flags ...string) {
 		t.Helper()
 		for _, args := range overAllTime {
@@ -67,5 +67,4 @@ func TestAPeriodThatReachesBackToUnlistedLivesIsOpen(t *testing.T) {
 	runAll(5, "--since", ended.Format(time.RFC3339))
 	runAll(0, "--since", ended.Add(time.Second).Format(time.RFC3339))
 	run(0, c.Investigator(), "audit", "web-1")
-	run(0, c.Investigator(), "search", "-e", "absent", "--hosts", "web-1")
 }

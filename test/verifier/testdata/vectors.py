@@ -177,7 +177,7 @@ def exhibits(case: dict, result: dict) -> None:
     lines = [f"{host}/{life}:{e.seq} {e.time} [{e.origin.source}] [{e.origin.sender}] {e.data.decode()}"
              for host, life, e, _, is_chosen in x.lines if is_chosen]
     result.update(lines=lines, extra=len(x.lines) - len(lines), witnessed=x.lines[-1].witnessed, rekeyed=x.rekeyed_since(trusted))
-    result.update(revoked=len(x.revoked_lives), in_doubt=x.dates_in_doubt > 0, uncommitted=x.uncommitted)
+    result.update(revoked=len(x.revoked_lives), retired=len(x.retired_lives), in_doubt=x.dates_in_doubt > 0, uncommitted=x.uncommitted)
 
 
 def cuts(case, result):
@@ -205,10 +205,10 @@ class Answer:
         self.consents = r.list(read_consent, 1024)
         self.body, self.signature = r.since(start), r.take(64)
 
-    def counts(self, date, moment):
-        message = L("expiry answer") + CLUSTER.id + self.body
-        is_signed = CLUSTER.server_signed(self.server, CLUSTER.version, self.signature, message)
-        return is_signed and self.date == date and self.moment == moment and self.cluster_file == H(CLUSTER_FILE)
+    def counts(self, cluster, date, moment):
+        message = L("expiry answer") + cluster.id + self.body
+        is_signed = cluster.server_signed(self.server, cluster.version, self.signature, message)
+        return is_signed and self.date == date and self.moment == moment and self.cluster_file == cluster.digest
 
 
 def read_answers(r):
@@ -218,17 +218,17 @@ def read_answers(r):
     return date, moment, given
 
 
-def date_of_cut(host: bytes, date: int) -> int:
+def date_of_cut(cluster: Cluster, host: bytes, date: int) -> int:
     """A hold that lasts until the plan's date gives a cut the last second before that hold."""
-    lasting = [h for h in CLUSTER.holds if fnmatchcase(host.lower(), h.hosts.lower()) and not 0 < h.until < date]
+    lasting = [h for h in cluster.holds if fnmatchcase(host.lower(), h.hosts.lower()) and not 0 < h.until < date]
     return min([date] + [h.since - 1 for h in lasting if 1 < h.since < date])
 
 
-def agreed_for(date: int, moment: bytes, given: list[Answer]) -> dict[Consent, list[Consent]]:
+def agreed_for(cluster: Cluster, date: int, moment: bytes, given: list[Answer]) -> dict[Consent, list[Consent]]:
     """The consents of seven servers or more, by what they agree on."""
     seen, votes = set(), defaultdict(list)
     for answer in given:
-        for consent in answer.consents if answer.counts(date, moment) else []:
+        for consent in answer.consents if answer.counts(cluster, date, moment) else []:
             proposal = consent[:4]
             if (answer.server, proposal) not in seen:
                 seen.add((answer.server, proposal))
@@ -238,15 +238,18 @@ def agreed_for(date: int, moment: bytes, given: list[Answer]) -> dict[Consent, l
 
 
 def answers(case, result):
+    cluster = Cluster(case["file"].encode()) if "file" in case else CLUSTER
     date, moment, given = whole(read_answers, unhex(case["bytes"]))
     highest = {}
-    for c, consents in sorted(agreed_for(date, moment, given).items(), key=lambda vote: (vote[0][:3], not vote[0].passes_over)):
+    for c, consents in sorted(agreed_for(cluster, date, moment, given).items(), key=lambda vote: (vote[0][:3], not vote[0].passes_over)):
         first_seqs, endings = sorted(one.first_seq for one in consents), sorted(min(one.checkpoint[8], 2) for one in consents)
-        ended = [h for h in CLUSTER.holds if fnmatchcase(c.host.lower(), h.hosts.lower()) and 0 < h.until < date and h.since > 1]
-        dates = [date_of_cut(c.host, date)] + [h.since - 1 for h in ended if c in agreed_for(h.since, moment, given)]
+        if c.epoch == Cut.WHOLE and endings[-7] == Cut.END_UNSAID:
+            continue
+        ended = [h for h in cluster.holds if fnmatchcase(c.host.lower(), h.hosts.lower()) and 0 < h.until < date and h.since > 1]
+        dates = [date_of_cut(cluster, c.host, date)] + [h.since - 1 for h in ended if c in agreed_for(cluster, h.since, moment, given)]
         highest[c.host, c.life] = (sized(c.host) + u32(c.life) + c.enrollment + u64(min(dates)) + u32(c.epoch)
                                    + (c.checkpoint or bytes(8) + u8(endings[-7]) + bytes(23)) + u64(first_seqs[-4]) + u8(c.passes_over)
-                                   + u8(first_seqs[-1] > first_seqs[-4]) + CLUSTER.digest)
+                                   + u8(first_seqs[-1] > first_seqs[-4]) + cluster.digest)
     result["cuts"] = [body.hex() for body in highest.values()]
 
 
