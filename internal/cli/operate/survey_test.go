@@ -41,7 +41,7 @@ func answerFromAfar(w *fixture.World, l net.Listener, roundTrip time.Duration) {
 func TestADistantServerIsReachedAndASilentOneIsNot(t *testing.T) {
 	for roundTrip, wantReached := range map[time.Duration]bool{300 * time.Millisecond: true, 450 * time.Millisecond: true, time.Minute: false} {
 		synctest.Test(t, func(t *testing.T) {
-			w := fixture.New()
+			w := fixture.New("10.0.0.1:7400") // a name would be looked up by the real resolver
 			var network pipes.Network
 			l := network.Listen(w.Cluster.Servers[0].Address)
 			defer l.Close()
