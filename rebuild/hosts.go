@@ -32,6 +32,8 @@ type Head struct {
 	Sealed  time.Time `json:"last_sealed"` // the host's claim
 	Stopped bool      `json:"stopped"`     // its header says that the emitter stopped cleanly
 	Revoked bool      `json:"revoked"`     // in the cluster file, or by an order to stop
+	// Opened is when Epoch began, by the host's claim. A running host begins one each minute.
+	Opened time.Time `json:"-"`
 	// Paused means that it is a stop which may be that for a freeze, and no start is known. A rebuild tells which.
 	Paused bool `json:"paused,omitzero"`
 	// Retired is the date of a retirement that names this very epoch (R51), or zero.
@@ -98,6 +100,7 @@ func (v *Investigator) SomeHosts(ctx context.Context, isWanted func(host string)
 			Epoch:      last.Epoch,
 			LastSeq:    last.NextSeq - 1,
 			Sealed:     verdict.TimeOf(last.Time),
+			Opened:     verdict.TimeOf(last.Opened),
 			Stopped:    last.EndsRun,
 			Paused:     last.IsStop && !last.EndsRun,
 			Revoked:    last.Enrollment.IsRevoked(cluster) || last.IsStopOrdered,

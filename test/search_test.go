@@ -174,7 +174,7 @@ func TestSearchNamesWhatItCouldNotSee(t *testing.T) {
 
 	r.expect(r.search("-e", "x", "--hosts", "web-1"), 0, "x two", "")
 	r.expect(r.search("z", "--hosts", "web-1"), 0, "", "")
-	r.expect(r.search("--hosts", "web-?"), 0, "x one, y, x two", "web-2 refused")
+	r.expect(r.search("--hosts", "web-?"), 5, "x one, y, x two", "web-2 refused")
 	r.expect(r.search("--hosts", "web-1", "--source", "std*"), 0, "y, x two", "")
 	r.expect(r.search("--hosts", "web-1", "--source", "follow *"), 0, "", "")
 	r.expect(r.search("-e", "x", "--hosts", "db-1", "--until", inTheStop), 5, "x before, x backlog (late)", "db-1 stopped, db-1 open-end")
@@ -191,6 +191,12 @@ func TestSearchNamesWhatItCouldNotSee(t *testing.T) {
 		t.Errorf("a mistyped source passes unnoticed:\n%s", got.Stderr)
 	}
 	r.expect(r.search("-e", "x", "web-1"), 2, "", "")
+	inAnHour := time.Now().UTC().Add(time.Hour).Format(time.DateTime)
+	for _, args := range [][]string{{"search", "-e", "x"}, {"rebuild", "db-1"}, {"audit"}} {
+		if out := runAsInvestigator(t, r.Cluster, append(args, "--since", inAnHour)...); out.Exit != 2 || !bytes.Contains(out.Stderr, []byte("in the future")) {
+			t.Errorf("%s since a time in the future exits with %d: %s", args[0], out.Exit, out.Stderr)
+		}
+	}
 
 	authority := "--authority=" + r.Authority()
 	grant := labtest.Run(t, nil, r.Programs.Shardwitness(), "grant", authority, "--hosts=WEB-1", "--until=2099-01-01", filepath.Join(r.Investigator(), "request.json"))
@@ -221,6 +227,38 @@ func TestSearchSinceSomeTimeTellsAStoppedHostFromRunningOnes(t *testing.T) {
 	r.expect(r.search("-e", "x", "--since", "1h"), 5, "x stopped, x early, x just now", "a stopped, b stopped, stopped stopped, stopped open-end")
 	r.expect(r.search("-e", "x", "--since", afterBothBegan, "--hosts", "a,b"), 0, "x early, x just now", "")
 	r.expect(r.search("-e", "x", "--since", afterAllBegan), 5, "x early, x just now", "stopped stopped, stopped open-end")
+}
+
+func TestAQuietHostHidesNoLossOfAnother(t *testing.T) {
+	t.Parallel()
+	r := searchRig{t, labtest.Up(t, "quiet", "wiped")}
+	saveOnQuiet := r.start("quiet")
+	e, err := emitter.Open(t.Context(), emitter.Config{ClusterFile: r.File(), Identities: []string{r.Host("wiped")}})
+	must(t, err)
+	defer e.Close(t.Context())
+	log := e.Hosts()[0].Input("follow /var/log/auth.log")
+	saveOnWiped := func(entry string) {
+		mark, err := log.Append([]byte(entry))
+		must(t, err)
+		_, err = e.Hosts()[0].Wait(t.Context(), mark)
+		must(t, err)
+	}
+	saveOnQuiet("y")
+	saveOnWiped("y")
+	since := stampNow()
+	time.Sleep(2 * time.Second)
+	saveOnQuiet("y")
+	saveOnWiped("x")
+	log.Report(emitter.SourceCut, 0)
+	saveOnWiped("y")
+	time.Sleep(2 * time.Second)
+	saveOnWiped("y")
+
+	got := r.search("-e", "x", "--since", since)
+	r.expect(got, 5, "x", "wiped source")
+	if len(got.lines) == 1 && !got.UntilByHost["wiped"].After(got.lines[0].Datetime) {
+		t.Errorf("the hosts' windows end at %v, and the hit is of %v", got.UntilByHost, got.lines[0].Datetime)
+	}
 }
 
 // The search chooses an end of its own, which the second entry passes. The third is back before it.

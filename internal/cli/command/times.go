@@ -2,6 +2,7 @@ package command
 
 import (
 	"errors"
+	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
@@ -21,8 +22,9 @@ func TimeFlag(cmd *cobra.Command, t *time.Time, name, usage string) {
 }
 
 // WindowFlags adds --since and --until for a time in the past, each of which also takes an age.
+// A window that has not begun has no entries, and would pass for proof that nothing happened, so --since refuses the future.
 func WindowFlags(cmd *cobra.Command, since, until *time.Time) {
-	cmd.Flags().Var(&timeValue{time: since, looksBack: true}, "since", "the earliest time by the host's clock, as a date in UTC or an age such as 6h")
+	cmd.Flags().Var(&timeValue{time: since, looksBack: true, mustBePast: true}, "since", "the earliest time by the host's clock, as a date in UTC or an age such as 6h")
 	cmd.Flags().Var(&timeValue{time: until, looksBack: true, timeOfDay: oneDay - time.Microsecond}, "until", "the latest time, likewise")
 }
 
@@ -38,6 +40,7 @@ type timeValue struct {
 	typed      string
 	timeOfDay  time.Duration // for a date alone
 	looksBack  bool
+	mustBePast bool
 	isRelative bool
 }
 
@@ -50,6 +53,9 @@ func (v *timeValue) Set(typed string) error {
 	switch {
 	case isDate && t.IsZero():
 		return errors.New("that time stands for none: give another, or leave the flag out")
+	case isDate && v.mustBePast && t.After(time.Now()):
+		return fmt.Errorf("that is in the future: it is now %s, and a time without a zone is in UTC. Add your zone, as in '2027-01-31 09:00 +09:00', or give an age such as 6h",
+			time.Now().UTC().Format("2006-01-02 15:04:05 UTC"))
 	case isDate && !strings.Contains(typed, ":"):
 		*v.time = t.Add(v.timeOfDay)
 	case isDate:

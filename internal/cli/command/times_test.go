@@ -43,6 +43,21 @@ func TestTimesAsPeopleTypeThem(t *testing.T) {
 	})
 }
 
+func TestAWindowCannotBeginInTheFuture(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for typed, isTaken := range map[string]bool{
+			"2000-01-01": true, "now": true, "2000-01-01 08:00 +09:00": true,
+			"2000-01-01 08:00": false, "2000-01-02": false, "2000-01-01T00:00:01Z": false,
+		} {
+			cmd := &cobra.Command{}
+			WindowFlags(cmd, new(time.Time), new(time.Time))
+			if err := cmd.Flags().Set("since", typed); (err == nil) != isTaken {
+				t.Errorf("--since %q gives %v", typed, err)
+			}
+		}
+	})
+}
+
 // Whether "7d" lies before or after now would be a guess.
 func TestOnlyAWindowTakesAnAge(t *testing.T) {
 	cmd := &cobra.Command{}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/signal"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/cli/command"
 	"github.com/shardwitness/shardwitness/internal/investigate/export"
 	"github.com/shardwitness/shardwitness/internal/investigate/search"
+	"github.com/shardwitness/shardwitness/rebuild"
 )
 
 // hitsOutput is what search and merge-searches share.
@@ -120,14 +122,7 @@ func lineFormat(format string) func([]byte, *search.Hit) []byte {
 }
 
 func sayCoverage(cmd *cobra.Command, r *search.Report) {
-	worstFirst := slices.Clone(r.BlindSpots)
-	slices.SortStableFunc(worstFirst, compareWorstFirst)
-	for _, spot := range worstFirst[:min(len(worstFirst), findingsShown)] {
-		command.Say(cmd, "not seen: %s", command.Printable(describeSpot(spot)))
-	}
-	if more := len(r.BlindSpots) - findingsShown; more > 0 {
-		command.Say(cmd, "%d more blind spots: --report writes them all", more)
-	}
+	sayBlindSpots(cmd, r)
 	for _, sentence := range r.Gone.Sentences() {
 		command.Say(cmd, "%s", command.Printable(sentence))
 	}
@@ -153,20 +148,38 @@ func sayCoverage(cmd *cobra.Command, r *search.Report) {
 		command.Say(cmd, saySliceOnly, r.Slice)
 	}
 	if r.QuietestHost != "" {
-		command.Say(cmd, "the window ends at the latest moment that %s could prove; later hits are given as far as they had come", command.Printable(r.QuietestHost))
+		command.Say(cmd, "each running host was searched up to its last seal; the oldest is that of %s, %v before the search, and nothing shows whether it has run since",
+			command.Printable(r.QuietestHost), r.End().Sub(r.Until).Round(time.Second))
 	}
-	command.Say(cmd, "%s: %d hits on %d hosts, in %d entries%s; %d of %d hosts are covered in full",
-		r.Verdict, r.Hits, len(r.HitsByHost), r.Searched, describeTimes(r.Since, r.Until), r.HostsCovered, r.Hosts)
+	command.Say(cmd, "%s: %d hits on %d hosts, in %d entries%s; all sealed entries were searched, with no blind spot, on %d of %d hosts",
+		r.Verdict, r.Hits, len(r.HitsByHost), r.Searched, describeTimes(r.Since, r.End()), r.HostsCovered, r.Hosts)
 }
 
-func compareWorstFirst(a, b search.BlindSpot) int {
-	switch first, second := a.Kind.Verdict(), b.Kind.Verdict(); {
-	case first == second:
-		return 0
-	case first.Worse(second) == first:
-		return -1
+func sayBlindSpots(cmd *cobra.Command, r *search.Report) {
+	spots := r.WorstFirst()
+	shown := min(len(spots), findingsShown)
+	for _, spot := range spots[:shown] {
+		command.Say(cmd, "not seen: %s", command.Printable(describeSpot(spot)))
 	}
-	return 1
+	if rest := spots[shown:]; len(rest) > 0 {
+		command.Say(cmd, "%d more blind spots (%s): --report writes them all", len(rest), command.Printable(countKinds(rest)))
+	}
+	if late := r.LateStarts(); late != "" {
+		command.Say(cmd, "not seen: %s", command.Printable(late))
+	}
+}
+
+// countKinds gives a list such as "3 source, 40 stopped".
+func countKinds(spots []search.BlindSpot) string {
+	counts := map[rebuild.Kind]int{}
+	for _, spot := range spots {
+		counts[spot.Kind]++
+	}
+	var parts []string
+	for _, kind := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%d %s", counts[kind], kind))
+	}
+	return strings.Join(parts, ", ")
 }
 
 func describeSpot(spot search.BlindSpot) string {

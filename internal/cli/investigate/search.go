@@ -41,10 +41,11 @@ more than one.
 
 It then names its blind spots: the times in which a host was not recording, and
 whatever is missing, expired or outside the grant. Exit code 0 with no hit proves
-that nothing which those hosts sealed in the window matches.
+that nothing which those hosts sealed in the window matches. A host that has
+refused or lost entries is open, since those may have matched.
 
-With --since alone, the window ends at the latest moment that every running host
-can prove. After a stop, search reads on beyond the window, and marks those hits.
+With --since alone, each running host is searched up to its last seal.
+After a stop, search reads on beyond the window, and marks those hits.
 
 For a large search, look at --estimate first, and give --out. The same command
 then resumes it. With --slice, several machines share the hosts, and

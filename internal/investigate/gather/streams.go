@@ -33,8 +33,9 @@ type LastSigned struct {
 	Enrollment *trust.Enrollment
 	NextSeq    uint64
 	Time       int64
-	IsStop     bool // for a freeze, or for the end of a run
-	EndsRun    bool // its header shows that it is the latter
+	Opened     int64 // the time of its epoch's checkpoint
+	IsStop     bool  // for a freeze, or for the end of a run
+	EndsRun    bool  // its header shows that it is the latter
 
 	EndIsUnsure   bool              // as in its cut, or because four servers have lost what follows
 	IsHeld        bool              // a legal hold contests that cut, and four servers have kept some of the life
@@ -573,6 +574,7 @@ func lastSignedOf(checkpoint *chain.Checkpoint, headers []chain.Share) LastSigne
 		Enrollment: new(checkpoint.Enrollment),
 		NextSeq:    checkpoint.FirstSeq,
 		Time:       checkpoint.Time,
+		Opened:     checkpoint.Time,
 	}
 	hash := checkpoint.Hash()
 	for i := range headers {

@@ -18,22 +18,6 @@ const (
 	sayUnlisted     = "fewer than seven servers listed their hosts, so there may be more: try again when more are up"
 )
 
-// A BlindSpot is a time in which something may have happened on a host, and left no proven entry.
-type BlindSpot struct {
-	Host string       `json:"host"` // "*" if it is not known which hosts
-	Kind rebuild.Kind `json:"kind"`
-	// An end that is not known is the window's, or zero if the window has none.
-	Since time.Time `json:"since,omitzero"`
-	Until time.Time `json:"until,omitzero"`
-
-	Life   uint32 `json:"life,omitzero"`
-	First  uint64 `json:"first,omitzero"`
-	Last   uint64 `json:"last,omitzero"`
-	Count  uint64 `json:"count,omitzero"` // as in a finding
-	Source string `json:"source,omitzero"`
-	Detail string `json:"detail"`
-}
-
 // A span is a time from Since to Until, both included.
 type span struct {
 	Since time.Time `json:"since"`
@@ -56,6 +40,8 @@ type hostResult struct {
 	MatchesApart   uint64 `json:"matches_apart,omitzero"`
 	ContextLeftOut uint64 `json:"context_left_out,omitzero"`
 	Seen           span   `json:"seen,omitzero"` // the earliest and the latest time of an entry
+	// Read is the time that was searched, apart from its blind spots. It is zero if nothing of the host could be read.
+	Read span `json:"read,omitzero"`
 
 	SourcesMet []string `json:"sources_met,omitempty"` // the question's globs that an entry's source has matched
 
@@ -67,7 +53,9 @@ type hostResult struct {
 	// IsFinal means that asking again could not show more of the window.
 	IsFinal bool   `json:"is_final"`
 	HitsSum uint32 `json:"hits_crc32c,omitzero"`
-	Pass    int    `json:"pass,omitzero"` // the order's, when the host was searched
+	// These are the order's, when the host was searched.
+	Pass  int `json:"pass,omitzero"`
+	Rules int `json:"rules,omitzero"`
 
 	// LastStop is set if the window reaches up to now, and the host had stopped cleanly. Ends says where its lives ended then.
 	LastStop *BlindSpot           `json:"last_stop,omitzero"`
@@ -117,6 +105,12 @@ func (h *hostResult) judge(report *rebuild.Report, o *order) {
 		h.Ends = endsOf(report)
 	}
 	h.listLastStop(report.Rebuilt)
+	h.Read = span{Since: o.Since, Until: o.Until}
+	if o.Until.IsZero() {
+		for _, life := range report.Lives {
+			h.Read.Until = later(h.Read.Until, life.StoppedAt)
+		}
+	}
 }
 
 // listLastStop makes the last stop a blind spot that lasts until now. It does so once the
@@ -130,12 +124,14 @@ func (h *hostResult) listLastStop(now time.Time) {
 	h.BlindSpots = append(slices.DeleteFunc(h.BlindSpots, isListedBefore), *h.LastStop)
 }
 
-// judgeFurther takes the report of what was read beyond the window. That need not have an end, but may have lost a hit.
+// judgeFurther takes the report of what was read beyond the window. Its hits are shown, so its blind spots count too.
+// But nobody has asked where that reading ends, so it needs no proven end.
 func (h *hostResult) judgeFurther(report *rebuild.Report) {
-	isLoss := func(kind rebuild.Kind) bool {
-		return kind.Verdict() == rebuild.Damaged || kind.Verdict() == rebuild.Incomplete
+	inside := slices.DeleteFunc(slices.Clone(report.Findings), isOfAnEdge)
+	h.addSpots(report, inside, report.Hides)
+	for _, f := range inside {
+		h.Verdict = h.Verdict.Worse(f.Kind.Verdict())
 	}
-	h.addSpots(report, report.Findings, isLoss)
 	if report.Verdict != rebuild.Open && !report.Verdict.IsGone() {
 		h.Verdict = h.Verdict.Worse(report.Verdict)
 	}
@@ -144,6 +140,15 @@ func (h *hostResult) judgeFurther(report *rebuild.Report) {
 	if len(h.Backlogs) > 0 && reachesNow {
 		h.IsFinal = false
 	}
+}
+
+// isOfAnEdge reports whether a finding speaks only of where a reading begins or ends, and of no time between its entries.
+func isOfAnEdge(f rebuild.Finding) bool {
+	if f.Kind == rebuild.OpenEnd {
+		isCrash := !f.Since.IsZero()
+		return !isCrash && !f.MayBeOnItsWay()
+	}
+	return f.Ongoing || f.Kind.Verdict().IsGone()
 }
 
 // doubtClock takes the report of what follows an end that the search itself has chosen. What a wrong
@@ -176,6 +181,8 @@ func (h *hostResult) addDoubt(kind rebuild.Kind, detail string, o *order) {
 
 // conclude makes sure that no host passes for covered unless it is.
 func (h *hostResult) conclude(o *order) {
+	h.Read.Since = cmp.Or(h.Read.Since, h.Seen.Since)
+	h.Read.Until = later(h.Read.Until, h.Seen.Until) // each entry up to the last that was read beyond the window was searched
 	whole := BlindSpot{Host: h.Host, Kind: rebuild.OpenEnd, Since: o.Since, Until: o.Until}
 	if h.MatchesApart > 0 {
 		h.Verdict = h.Verdict.Worse(rebuild.Open)
@@ -191,27 +198,43 @@ func (h *hostResult) conclude(o *order) {
 	}
 }
 
-// doubtExpired keeps a host from being intact if entries of the window have expired. To a
-// rebuild that is no fault. But an intact search says that nothing sealed matches, and they may have.
-func (h *hostResult) doubtExpired() {
-	if slices.ContainsFunc(h.BlindSpots, func(spot BlindSpot) bool { return spot.Kind == rebuild.Expired }) {
+// doubtLosses keeps a host from being intact if entries of the window were refused, were lost or have expired. A rebuild's
+// verdict speaks only of what is sealed and kept. But an intact search says that nothing matches, and those entries may have.
+func (h *hostResult) doubtLosses() {
+	if slices.ContainsFunc(h.BlindSpots, BlindSpot.isLoss) {
 		h.Verdict = h.Verdict.Worse(rebuild.Open)
 	}
 }
 
 // addSpots lists the wanted ones of a report's findings, as far as they fit, and counts the rest.
+// Losses come first, so that lesser troubles cannot crowd out the one that decides the verdict.
 func (h *hostResult) addSpots(report *rebuild.Report, findings []rebuild.Finding, isWanted func(rebuild.Kind) bool) {
 	h.LacksServers = h.LacksServers || report.Count(rebuild.Unavailable) > 0
+	var losses, others []rebuild.Finding
+	for _, f := range findings {
+		if isLoss(f.Kind, f.Trouble) {
+			losses = append(losses, f)
+		} else {
+			others = append(others, f)
+		}
+	}
+
+	ofEarlierReadings := slices.Clip(h.BlindSpots)
 	listed, notListed := map[rebuild.Kind]int{}, map[rebuild.Kind]uint64{}
 	maps.Copy(notListed, report.Omitted)
-	for _, f := range findings {
+	for _, f := range slices.Concat(losses, others) {
 		switch {
 		case !isWanted(f.Kind):
 		case listed[f.Kind] == spotsOfAKind(h.among):
 			notListed[f.Kind]++
 		default:
 			listed[f.Kind]++
-			h.BlindSpots = append(h.BlindSpots, spotOf(f, report))
+			spot := spotOf(f, report)
+			if i := slices.IndexFunc(ofEarlierReadings, spot.repeats); i >= 0 {
+				h.BlindSpots[i].Until = later(h.BlindSpots[i].Until, spot.Until)
+			} else {
+				h.BlindSpots = append(h.BlindSpots, spot)
+			}
 		}
 	}
 	for _, kind := range slices.Sorted(maps.Keys(notListed)) {
@@ -224,7 +247,8 @@ func (h *hostResult) addSpots(report *rebuild.Report, findings []rebuild.Finding
 
 // spotOf dates a finding by its own times, or else by the proven entries on both sides of it.
 func spotOf(f rebuild.Finding, report *rebuild.Report) BlindSpot {
-	spot := BlindSpot{Host: report.Host, Kind: f.Kind, Life: f.Life, First: f.First, Last: f.LastMissing(), Count: f.Count, Source: f.Source, Detail: f.Detail}
+	spot := BlindSpot{Host: report.Host, Kind: f.Kind, Life: f.Life, First: f.First, Last: f.LastMissing(), Count: f.Count, Detail: f.Detail}
+	spot.Source, spot.Trouble, spot.IsLateStart = f.Source, f.Trouble, f.IsLateStart()
 	spot.Since = cmp.Or(f.Since, f.Time, report.Since)
 	isAtAPoint := f.Kind == rebuild.Refused || f.Kind == rebuild.Source
 	if isAtAPoint {

@@ -56,14 +56,28 @@ type order struct {
 
 	Since time.Time `json:"since,omitzero"`
 	Until time.Time `json:"until,omitzero"`
-	// QuietestHost is set if the search has chosen Until. That host's last seal has decided it.
-	QuietestHost string `json:"quietest_host,omitzero"`
+	// Ends is set if the search has chosen Until. It has the running hosts' own ends, of which QuietestHost's is the earliest.
+	Ends         map[string]time.Time `json:"ends,omitempty"`
+	QuietestHost string               `json:"quietest_host,omitzero"`
+	// Rules is the edition by which the search is done.
+	Rules int `json:"rules,omitzero"`
 	// Pass counts from 1. A run that repeats a finished search begins the next pass, and one that
-	// resumes an interrupted search goes on with its pass. It is zero in an earlier release's folder.
+	// resumes an interrupted search goes on with its pass.
 	Pass int `json:"pass,omitzero"`
 
 	// key is set if nobody has asked to keep the folder. The order, which has the patterns, is not written then.
 	key scratchKey
+}
+
+// currentRules counts the changes after which a search finds more hits or blind spots than before. A result of other rules proves nothing.
+const currentRules = 1
+
+// forHost returns the order with one host's own end of the window.
+func (o order) forHost(host string) *order {
+	if end, hasOwn := o.Ends[host]; hasOwn {
+		o.Until = end
+	}
+	return &o
 }
 
 // hasChosenItsEnd reports whether Until bounds only the verdict, since nobody has asked for an end.
@@ -162,13 +176,13 @@ func (f *folder) begin(wanted order, settle func(*order) error) error {
 // resume goes on with an interrupted pass, or else begins the next.
 func (f *folder) resume(settle func(*order) error) error {
 	isFinished, err := durable.Exists(durable.OS, filepath.Join(f.dir, partFile))
-	isInterrupted := !isFinished && f.order.Pass > 0
+	isInterrupted := !isFinished && f.order.Rules == currentRules
 	if err != nil || isInterrupted {
 		return err
 	}
 	next := f.order
 	if next.hasChosenItsEnd() { // the new pass reads up to now, and its verdict must reach as far
-		next.Until, next.QuietestHost = time.Time{}, ""
+		next.Until, next.Ends, next.QuietestHost = time.Time{}, nil, ""
 	}
 	return f.beginPass(next, settle)
 }
@@ -178,6 +192,7 @@ func (f *folder) beginPass(wanted order, settle func(*order) error) error {
 		return err
 	}
 	wanted.Pass++
+	wanted.Rules = currentRules
 	f.order = wanted
 	if f.isTemporary() {
 		return nil
@@ -244,7 +259,7 @@ func (f *folder) keep(ctx context.Context, result *hostResult, hits *hitsFile, e
 	if err := f.setAside(ctx, earlier, hits); err != nil {
 		return err
 	}
-	result.Pass = f.order.Pass
+	result.Pass, result.Rules = f.order.Pass, f.order.Rules
 	result.HitsSum = hits.sum
 	result.hitsKey = hits.key
 	result.hitsPath = hostPath(f.dir, result.Host, hitsSuffix)
@@ -290,7 +305,7 @@ func readPart(dir string) (*part, error) {
 		if err := host.findHits(dir); err != nil {
 			return nil, err
 		}
-		if p.Order.Pass == 0 {
+		if p.Order.Rules != currentRules {
 			host.addDoubt(rebuild.OpenEnd, sayEarlierRelease, &p.Order)
 		}
 	}

@@ -2,6 +2,7 @@ package search
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -23,7 +24,7 @@ type Report struct {
 	// Searched counts those of the wanted sources.
 	Searched     uint64 `json:"entries_searched"`
 	Hosts        int    `json:"hosts"`
-	HostsCovered int    `json:"hosts_covered"` // in full, with no blind spot
+	HostsCovered int    `json:"hosts_covered"` // all of whose sealed entries were searched, with no blind spot
 
 	fleet.Gone
 
@@ -34,9 +35,13 @@ type Report struct {
 	Digest string    `json:"question_sha256"`
 	Since  time.Time `json:"since,omitzero"`
 	Until  time.Time `json:"until,omitzero"`
-	// QuietestHost is set if the search has chosen Until, as the latest moment that this host could prove.
-	QuietestHost string      `json:"until_set_by,omitzero"`
-	Slice        fleet.Slice `json:"slice,omitzero"` // if set, the report speaks only of the hosts in it
+	// UntilByHost is set if the search has chosen an end for each host. Until is then the earliest, which is that of QuietestHost.
+	UntilByHost  map[string]time.Time `json:"until_by_host,omitempty"`
+	QuietestHost string               `json:"until_set_by,omitzero"`
+	// LatestUntil is the end of the hosts that were not running. The search began about then.
+	LatestUntil time.Time `json:"latest_until,omitzero"`
+
+	Slice fleet.Slice `json:"slice,omitzero"` // if set, the report speaks only of the hosts in it
 	// Grant has the patterns of the hosts that could be asked about. Nothing shows whether there are others.
 	Grant []string `json:"grant"`
 
@@ -57,6 +62,10 @@ func newOutcome(parts ...*part) *Outcome {
 		Asked: first.Asked, Digest: first.Digest, Since: first.Since, Until: first.Until, QuietestHost: first.QuietestHost,
 		Slice: first.Slice, Grant: parts[0].Grant, SourcesUnmet: slices.Clone(first.Asked.Sources),
 	}}
+	if first.hasChosenItsEnd() {
+		o.Report.Until, o.Report.LatestUntil = first.forHost(first.QuietestHost).Until, first.Until
+		o.Report.UntilByHost = map[string]time.Time{}
+	}
 	isUnlisted := false
 	for _, p := range parts {
 		o.hosts = append(o.hosts, p.Hosts...)
@@ -72,12 +81,18 @@ func newOutcome(parts ...*part) *Outcome {
 	}
 	slices.SortFunc(o.hosts, byName)
 	for _, host := range o.hosts {
-		host.doubtExpired()
+		host.doubtLosses()
 		o.Report.add(host)
+		if first.hasChosenItsEnd() {
+			o.Report.UntilByHost[host.Host] = first.forHost(host.Host).Until
+		}
 	}
 	o.Report.Verdict = o.Report.Gone.Settle(o.Report.Verdict, len(o.hosts))
 	return o
 }
+
+// End returns the latest end of any host's window, or zero if they have none.
+func (r *Report) End() time.Time { return later(r.Until, r.LatestUntil) }
 
 func (r *Report) add(host *hostResult) {
 	if host.IsExcused && host.Verdict.IsGone() {
@@ -102,7 +117,7 @@ func (r *Report) add(host *hostResult) {
 
 func (r *Report) addUnknownHosts(detail string) {
 	r.Verdict = r.Verdict.Worse(rebuild.Incomplete)
-	r.BlindSpots = append(r.BlindSpots, BlindSpot{Host: "*", Kind: rebuild.Unavailable, Since: r.Since, Until: r.Until, Detail: detail})
+	r.BlindSpots = append(r.BlindSpots, BlindSpot{Host: "*", Kind: rebuild.Unavailable, Since: r.Since, Until: r.End(), Detail: detail})
 }
 
 // Merge joins the slices of one search, from their folders. A slice that is missing is a blind spot.
@@ -144,7 +159,7 @@ func (p *part) checkBelongsWith(first *part) error {
 	switch {
 	case a.Digest != b.Digest:
 		return fmt.Errorf("their clusters, patterns, hosts, sources or inventories differ")
-	case !a.Since.Equal(b.Since) || !a.Until.Equal(b.Until):
+	case !a.Since.Equal(b.Since) || !a.Until.Equal(b.Until) || !maps.EqualFunc(a.Ends, b.Ends, time.Time.Equal):
 		return fmt.Errorf("their windows differ, so give each slice the same --since and --until, as dates")
 	case a.Slice.Of != b.Slice.Of:
 		return fmt.Errorf("they divide the hosts in different ways")

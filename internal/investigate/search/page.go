@@ -26,9 +26,10 @@ type Page struct {
 	Fleet    row // the hits of all hosts
 	Rows     []*row
 	Unshown  uint64 // hosts with hits or blind spots, and without a row
-	Quiet    uint64 // hosts that are covered in full, and have no hit
+	Quiet    uint64 // hosts without a hit, and with no blind spot but a late start
 	Kinds    []kindCount
 	Spots    []BlindSpot
+	Unlisted uint64 // blind spots that are not among those
 	Lines    []line
 	NotLined uint64 // hits that are not among the lines
 
@@ -39,6 +40,7 @@ type row struct {
 	Host    string
 	Verdict rebuild.Verdict
 	Hits    uint64
+	Read    []block // at most one
 	Blind   []block
 	columns [barColumns]uint64
 }
@@ -68,7 +70,7 @@ func (o *Outcome) NewPage() *Page {
 	p.Asked.Patterns = p.Asked.Patterns[:min(len(p.Asked.Patterns), patternsOnPage)]
 	var notable []*hostResult
 	for _, host := range o.hosts {
-		if host.Hits > 0 || len(host.BlindSpots) > 0 || host.Verdict != rebuild.Intact {
+		if host.Hits > 0 || host.gravity() > 0 || host.Verdict != rebuild.Intact {
 			notable = append(notable, host)
 		}
 	}
@@ -78,7 +80,7 @@ func (o *Outcome) NewPage() *Page {
 	for _, host := range shown {
 		p.addRow(host)
 	}
-	p.listSpots(shown)
+	p.listSpots()
 	return p
 }
 
@@ -88,7 +90,7 @@ func chooseRows(hosts []*hostResult) []*hostResult {
 	bestFirst := []rebuild.Verdict{rebuild.Intact, rebuild.Retired, rebuild.Absent, rebuild.Open, rebuild.Incomplete, rebuild.Damaged}
 	worstFirst := func(a, b *hostResult) int {
 		byVerdict := cmp.Compare(slices.Index(bestFirst, b.Verdict), slices.Index(bestFirst, a.Verdict))
-		return cmp.Or(byVerdict, cmp.Compare(len(b.BlindSpots), len(a.BlindSpots)))
+		return cmp.Or(byVerdict, cmp.Compare(b.gravity(), a.gravity()), cmp.Compare(len(b.BlindSpots), len(a.BlindSpots)))
 	}
 	slices.SortStableFunc(hosts, func(a, b *hostResult) int { return cmp.Or(cmp.Compare(b.Hits, a.Hits), worstFirst(a, b)) })
 	if len(hosts) <= rowsOnPage {
@@ -98,14 +100,22 @@ func chooseRows(hosts []*hostResult) []*hostResult {
 	return hosts[:rowsOnPage]
 }
 
+// gravity is that of the host's worst blind spot.
+func (h *hostResult) gravity() (worst int) {
+	for _, spot := range h.BlindSpots {
+		worst = max(worst, spot.gravity())
+	}
+	return worst
+}
+
 // axis covers the window, and all that was read beyond it.
 func (o *Outcome) axis() span {
-	times := []time.Time{o.Report.Since, o.Report.Until}
+	times := []time.Time{o.Report.Since, o.Report.End()}
 	for _, host := range o.hosts {
 		if o.Report.Since.IsZero() {
 			times = append(times, host.Seen.Since)
 		}
-		times = append(times, host.Seen.Until)
+		times = append(times, host.Seen.Until, host.Read.Until)
 		if o.Report.Until.IsZero() && len(host.BlindSpots) > 0 {
 			times = append(times, host.BlindSpots[len(host.BlindSpots)-1].Until) // such as a stop that goes on
 		}
@@ -131,7 +141,11 @@ func blockOf(first, last int) block {
 
 func (p *Page) addRow(host *hostResult) {
 	r := &row{Host: host.Host, Verdict: host.Verdict, Hits: host.Hits}
-	for _, spot := range host.BlindSpots {
+	if !host.Read.Since.IsZero() && !host.Read.Until.IsZero() {
+		r.Read = []block{blockOf(p.columnOf(host.Read.Since), p.columnOf(host.Read.Until))}
+	}
+	worstOnTop := slices.SortedStableFunc(slices.Values(host.BlindSpots), compareWorstFirst)
+	for _, spot := range slices.Backward(worstOnTop) {
 		b := blockOf(p.columnOf(spot.Since), p.columnOf(cmp.Or(spot.Until, p.Axis.Until)))
 		b.Kind = spot.Kind
 		r.Blind = append(r.Blind, b)
@@ -140,12 +154,12 @@ func (p *Page) addRow(host *hostResult) {
 	p.rowOf[host.Host] = r
 }
 
-// listSpots counts the hosts with each kind of blind spot, and lists the spots of unknown hosts and of those that have a row.
-func (p *Page) listSpots(shown []*hostResult) {
+// listSpots counts the hosts with each kind of blind spot, and lists the worst spots.
+func (p *Page) listSpots() {
+	spots := p.WorstFirst()
 	hostsWith := map[rebuild.Kind]map[string]bool{}
-	for _, spot := range p.BlindSpots {
+	for _, spot := range spots {
 		if spot.Host == "*" {
-			p.Spots = append(p.Spots, spot)
 			continue
 		}
 		if hostsWith[spot.Kind] == nil {
@@ -156,10 +170,8 @@ func (p *Page) listSpots(shown []*hostResult) {
 	for _, kind := range slices.Sorted(maps.Keys(hostsWith)) {
 		p.Kinds = append(p.Kinds, kindCount{Kind: kind, Hosts: uint64(len(hostsWith[kind]))})
 	}
-	for _, host := range shown {
-		p.Spots = append(p.Spots, host.BlindSpots...)
-	}
-	p.Spots = p.Spots[:min(len(p.Spots), linesOnPage)]
+	p.Spots = spots[:min(len(spots), spotsOnPage)]
+	p.Unlisted = uint64(len(spots) - len(p.Spots))
 }
 
 // Add puts a hit on the page.

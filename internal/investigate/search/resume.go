@@ -24,18 +24,14 @@ import (
 // since an expiry or a purge may have made the folder's copy the last one.
 
 const (
-	sayEarlierRelease = "an earlier release has searched this host, and did not name every blind spot: repeat that search"
+	sayEarlierRelease = "an earlier release has searched this host, and may have missed hits or blind spots: repeat that search"
 	sayNotRenewed     = "this host's result is that of an earlier run, since too few servers have answered: try again when more are up"
 )
 
 // canKeep reports whether an earlier result can stand for a new search of its host.
 func (r *run) canKeep(ctx context.Context, earlier *hostResult) (bool, error) {
 	o := &r.folder.order
-	if earlier == nil || !earlier.IsFinal {
-		return false, nil
-	}
-	// Earlier releases did not name every blind spot.
-	if earlier.Pass == 0 {
+	if earlier == nil || !earlier.IsFinal || earlier.Rules != currentRules {
 		return false, nil
 	}
 	// Whoever repeats a finished search without an end asks about the time since then too.

@@ -53,32 +53,91 @@ func (s *Search) findScope(ctx context.Context, round fleet.Round) (*scope, erro
 	return found, nil
 }
 
-// settleWindow gives a window that has only a beginning the latest end that every running host can prove.
-// Without an end all running hosts would be open, and one that was killed would be lost among them.
-// Entries after that end are searched too, as far as they have come.
+// settleWindow gives each host its own end of a window that has only a beginning. Without an end all
+// running hosts would be open, and one that was killed would be lost among them.
+//
+// A running host's end is the latest moment that it can prove. That of any other host is the present, so
+// its silence is a blind spot. No host shortens the window of another.
 func (s *Search) settleWindow(ctx context.Context, investigator *rebuild.Investigator, o *order) error {
 	if o.Since.IsZero() || !o.Until.IsZero() {
 		return nil
 	}
-	census, err := investigator.SomeHosts(ctx, s.hosts.Matches)
+	now := time.Now()
+	heads, err := headsAt(ctx, now, investigator.SomeHosts, s.hosts.Matches)
 	if err != nil {
 		return err
 	}
-	now := time.Now()
-	var quietest *rebuild.Head
-	for i, head := range census.Heads {
-		isRunning := !head.Stopped && !head.Paused && !head.Revoked && head.Retired.IsZero() && now.Sub(head.Sealed).Abs() < longestSilence
-		if isRunning && (quietest == nil || head.Sealed.Before(quietest.Sealed)) {
-			quietest = &census.Heads[i]
+	o.chooseEnds(heads, now)
+	return nil
+}
+
+// A censusTaker is the method SomeHosts of a rebuild.Investigator.
+type censusTaker func(ctx context.Context, isWanted func(host string) bool) (*rebuild.Census, error)
+
+// headsAt takes a census. It asks again about the hosts whose next epoch was due by now, until that
+// has come or is overdue. So a host whose timer or link is a little late is not taken for a dead one.
+func headsAt(ctx context.Context, now time.Time, take censusTaker, isWanted func(host string) bool) (heads []rebuild.Head, err error) {
+	for {
+		askedAt := time.Now()
+		census, err := take(ctx, isWanted)
+		if err != nil {
+			return nil, err
+		}
+		heads = slices.DeleteFunc(heads, func(head rebuild.Head) bool { return isWanted(head.Host) })
+		heads = append(heads, census.Heads...)
+
+		awaited := map[string]bool{}
+		for _, head := range census.Heads {
+			if !hasEnded(head) && now.Sub(head.Opened) > usualEpoch && askedAt.Sub(head.Opened) <= longestEpoch {
+				awaited[head.Host] = true
+			}
+		}
+		if len(awaited) == 0 {
+			return heads, nil
+		}
+		isWanted = func(host string) bool { return awaited[host] }
+		time.Sleep(betweenCensuses)
+	}
+}
+
+// chooseEnds leaves the window without an end if no host is running.
+func (o *order) chooseEnds(heads []rebuild.Head, now time.Time) {
+	provableAt := func(sealed time.Time) time.Time {
+		end := earlier(sealed, now).Add(-beforeLastSeal)
+		return later(end, o.Since).UTC().Truncate(time.Microsecond)
+	}
+	ends := map[string]time.Time{}
+	for _, head := range heads {
+		end := provableAt(head.Sealed)
+		ofOtherLife, hasOtherLife := ends[head.Host]
+		if !seemsToRun(head, now) || hasOtherLife && ofOtherLife.Before(end) {
+			continue
+		}
+		ends[head.Host] = end
+		if o.QuietestHost == "" || end.Before(ends[o.QuietestHost]) {
+			o.QuietestHost = head.Host
 		}
 	}
-	if quietest == nil {
-		return nil
+	if len(ends) > 0 {
+		o.Until, o.Ends = provableAt(now), ends
 	}
-	end := slices.MinFunc([]time.Time{quietest.Sealed, now}, time.Time.Compare).Add(-beforeLastSeal)
-	o.Until = later(end, o.Since).UTC().Truncate(time.Microsecond)
-	o.QuietestHost = quietest.Host
-	return nil
+}
+
+// seemsToRun reports whether a life has not ended, and its next epoch is not due yet.
+// A host that was killed in its current minute looks like one that has had nothing to log.
+func seemsToRun(head rebuild.Head, now time.Time) bool {
+	return !hasEnded(head) && now.Sub(head.Opened).Abs() <= usualEpoch
+}
+
+func hasEnded(head rebuild.Head) bool {
+	return head.Stopped || head.Paused || head.Revoked || !head.Retired.IsZero()
+}
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
 }
 
 func later(a, b time.Time) time.Time {

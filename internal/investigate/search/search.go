@@ -2,6 +2,7 @@
 //
 // Each host is rebuilt, with the full proof, and its verdict is never better than that rebuild's. So if
 // every host is intact and there is no hit, nothing that those hosts sealed in the window matches.
+// A host that is known to have refused or lost entries is not intact either, since those may have matched.
 package search
 
 import (
@@ -180,7 +181,7 @@ func (r *run) searchAndKeep(ctx context.Context, host string, earlier *hostResul
 }
 
 func (r *run) searchHost(ctx context.Context, host string, hits *hitsFile) (*hostResult, error) {
-	o := &r.folder.order
+	o := r.folder.order.forHost(host)
 	result := &hostResult{Host: host, among: r.hostCount}
 	scanner := &scanner{Search: r.Search, result: result, hits: hits, room: r.contextRoom}
 	defer scanner.forgetContext()
@@ -200,9 +201,9 @@ func (r *run) searchHost(ctx context.Context, host string, hits *hitsFile) (*hos
 	result.judge(report, o)
 
 	if o.hasChosenItsEnd() {
-		err = r.readToTheEnd(ctx, request, report, scanner)
+		err = r.readToTheEnd(ctx, o, request, report, scanner)
 	} else {
-		err = r.readBacklog(ctx, request, report, scanner)
+		err = r.readBacklog(ctx, o, request, report, scanner)
 	}
 	if errors.Is(err, rebuild.ErrUnknownHost) { // too few servers had answered to say so before
 		result.addDoubt(rebuild.OpenEnd, fleet.SayNeverWrote, o)
@@ -216,8 +217,8 @@ func (r *run) searchHost(ctx context.Context, host string, hits *hitsFile) (*hos
 // readToTheEnd follows the reading of a window whose end the search has chosen. Afterwards the hits are those of a rebuild without that end.
 //
 // The end divides a stream in two only while its clock is right (R23). Otherwise what was asked for is read again, in one piece.
-func (r *run) readToTheEnd(ctx context.Context, request rebuild.Request, window *rebuild.Report, scanner *scanner) (err error) {
-	o, result := &r.folder.order, scanner.result
+func (r *run) readToTheEnd(ctx context.Context, o *order, request rebuild.Request, window *rebuild.Report, scanner *scanner) (err error) {
+	result := scanner.result
 	request.Since, request.Until = o.Until.Add(time.Microsecond), time.Time{}
 	var further *rebuild.Report
 	if window.Withheld == 0 {
@@ -243,8 +244,8 @@ func (r *run) readToTheEnd(ctx context.Context, request rebuild.Request, window 
 }
 
 // readBacklog follows the reading of any other window, and goes on for as long as the host may have sealed what was logged in it.
-func (r *run) readBacklog(ctx context.Context, request rebuild.Request, window *rebuild.Report, scanner *scanner) error {
-	o, result := &r.folder.order, scanner.result
+func (r *run) readBacklog(ctx context.Context, o *order, request rebuild.Request, window *rebuild.Report, scanner *scanner) error {
+	result := scanner.result
 	backAt := lastReturn(window)
 	request.Since, request.Until = o.Until.Add(time.Microsecond), result.readsOnUntil(o)
 	for readsOn := request.Until.After(o.Until); readsOn; {

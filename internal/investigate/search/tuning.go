@@ -1,8 +1,17 @@
 package search
 
-import "time"
+import (
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/recording"
+)
 
 const (
+	// A running host begins its next epoch after usualEpoch, even if it has nothing to log. It may be late until longestEpoch.
+	usualEpoch   = time.Minute
+	longestEpoch = time.Duration(recording.LongestEpoch) * time.Microsecond
+	// betweenCensuses is the pause before the servers are asked again about such a host.
+	betweenCensuses = 500 * time.Millisecond
 	// longestSilence is how old the last seal of a running host can seem: an epoch, a save and some error of its clock.
 	longestSilence = 90 * time.Second
 	// beforeLastSeal is how far before that seal a window has to end, for the seal to prove its edge.
@@ -34,6 +43,7 @@ const (
 const (
 	patternsOnPage = 5
 	rowsOnPage     = 100
+	spotsOnPage    = 200
 	linesOnPage    = 500
 	lineOnPage     = 2000 // bytes
 	barColumns     = 200

@@ -6,6 +6,9 @@ import "slices"
 
 const sayBeganLate = "the host began to record only after the window's start"
 
+// IsLateStart reports whether f is the one that Unseen gives for the time before the host began.
+func (f Finding) IsLateStart() bool { return f.Detail == sayBeganLate }
+
 // Unseen returns a finding for each time in which something may have happened on the host,
 // and left no proven entry in r. The findings that r has omitted count too, if Hides says so.
 //
