@@ -123,6 +123,9 @@ func lineFormat(format string) func([]byte, *search.Hit) []byte {
 
 func sayCoverage(cmd *cobra.Command, r *search.Report) {
 	sayBlindSpots(cmd, r)
+	if looking := r.Looking(); looking != "" {
+		command.Say(cmd, "%s", looking)
+	}
 	for _, sentence := range r.Gone.Sentences() {
 		command.Say(cmd, "%s", command.Printable(sentence))
 	}

@@ -43,6 +43,8 @@ type hostResult struct {
 	// Read is the time that was searched, apart from its blind spots. It is zero if nothing of the host could be read.
 	Read span `json:"read,omitzero"`
 
+	Scope *rebuild.Scope `json:"scope,omitzero"`
+
 	SourcesMet []string `json:"sources_met,omitempty"` // the question's globs that an entry's source has matched
 
 	// IsExcused means that it was gone at the window's end, and that nobody expected it.
@@ -93,6 +95,7 @@ func unseen(host string, kind rebuild.Kind, detail string, o *order) *hostResult
 func (h *hostResult) judge(report *rebuild.Report, o *order) {
 	h.Verdict = report.Verdict
 	h.addSpots(report, report.Unseen(), report.Hides)
+	h.addScope(report.Scope)
 	for _, f := range report.Findings {
 		h.noteBacklog(f, o)
 	}
@@ -129,6 +132,7 @@ func (h *hostResult) listLastStop(now time.Time) {
 func (h *hostResult) judgeFurther(report *rebuild.Report) {
 	inside := slices.DeleteFunc(slices.Clone(report.Findings), isOfAnEdge)
 	h.addSpots(report, inside, report.Hides)
+	h.addScope(report.Scope)
 	for _, f := range inside {
 		h.Verdict = h.Verdict.Worse(f.Kind.Verdict())
 	}

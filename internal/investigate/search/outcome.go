@@ -30,6 +30,8 @@ type Report struct {
 
 	BlindSpots []BlindSpot       `json:"blind_spots"`
 	HitsByHost map[string]uint64 `json:"hits_by_host"`
+	// ScopeByHost has the hosts that read files or journals, and the gaps in their looking.
+	ScopeByHost map[string]*rebuild.Scope `json:"scope_by_host,omitempty"`
 
 	Asked  Asked     `json:"asked"`
 	Digest string    `json:"question_sha256"`
@@ -58,7 +60,7 @@ type Report struct {
 func newOutcome(parts ...*part) *Outcome {
 	first := parts[0].Order
 	o := &Outcome{Report: Report{
-		Verdict: rebuild.Intact, BlindSpots: []BlindSpot{}, HitsByHost: map[string]uint64{},
+		Verdict: rebuild.Intact, BlindSpots: []BlindSpot{}, HitsByHost: map[string]uint64{}, ScopeByHost: map[string]*rebuild.Scope{},
 		Asked: first.Asked, Digest: first.Digest, Since: first.Since, Until: first.Until, QuietestHost: first.QuietestHost,
 		Slice: first.Slice, Grant: parts[0].Grant, SourcesUnmet: slices.Clone(first.Asked.Sources),
 	}}
@@ -108,6 +110,9 @@ func (r *Report) add(host *hostResult) {
 	r.SourcesUnmet = slices.DeleteFunc(r.SourcesUnmet, func(glob string) bool { return slices.Contains(host.SourcesMet, glob) })
 	if host.Hits > 0 {
 		r.HitsByHost[host.Host] = host.Hits
+	}
+	if host.Scope != nil {
+		r.ScopeByHost[host.Host] = host.Scope
 	}
 	if len(host.BlindSpots) == 0 && host.Verdict == rebuild.Intact {
 		r.HostsCovered++

@@ -173,3 +173,20 @@ func TestAResultByEarlierRulesIsSearchedAgain(t *testing.T) {
 		t.Errorf("the report is %+v", got)
 	}
 }
+
+func TestASearchStatesTheGapsInTheLookingOnce(t *testing.T) {
+	o := order{Since: began, Until: began.Add(time.Hour), QuietestHost: "h"}
+	across := rebuild.LookGap{Life: 1, Since: o.Until.Add(-time.Second), Until: o.Until.Add(time.Second)}
+	after := rebuild.LookGap{Life: 1, Since: o.Until.Add(5 * time.Second), Until: o.Until.Add(6 * time.Second)}
+	inputs := []string{"follow /var/log/auth.log"}
+	page := play(t, t.TempDir(), o, script{answers: []answer{
+		{report: rebuild.Report{Scope: &rebuild.Scope{Inputs: inputs, Gaps: []rebuild.LookGap{across}, GapCount: 1, GapSeconds: 2}}},
+		{report: rebuild.Report{Scope: &rebuild.Scope{Inputs: inputs, Gaps: []rebuild.LookGap{across, after}, GapCount: 2, GapSeconds: 3}}},
+	}}).NewPage()
+	var text bytes.Buffer
+	check(t, page.Write(&text))
+	scope := page.ScopeByHost["h"]
+	if page.Verdict != rebuild.Intact || len(scope.Inputs) != 1 || len(scope.Gaps) != 2 || !strings.Contains(text.String(), "2 gaps in the looking, of 3.0 s") {
+		t.Errorf("the search is %s, and says %q of %+v", page.Verdict, page.Looking(), scope)
+	}
+}
