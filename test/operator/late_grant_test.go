@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
-	"github.com/shardwitness/shardwitness/rebuild"
+	library "github.com/shardwitness/shardwitness/rebuild"
 )
 
 func TestAuditsUnderALateAndNarrowGrant(t *testing.T) {
@@ -22,12 +22,12 @@ func TestAuditsUnderALateAndNarrowGrant(t *testing.T) {
 	p.as(late, p.run(request, "grant", "--authority", p.Authority(), "--hosts", "web-*", "--days", "1", "--since", since.Format(time.RFC3339), "-"), "install", "-")
 
 	// The commands refuse a window that has not begun, so this asks the library.
-	investigator, err := rebuild.Connect(p.File(), late)
+	investigator, err := library.Connect(p.File(), late)
 	must(t, err)
 	defer investigator.Close()
 	audited, err := investigator.Audit(t.Context(), "web-1", since, time.Time{})
 	must(t, err)
-	rebuilt, err := investigator.Rebuild(t.Context(), rebuild.Request{Host: "web-1", Since: since}, func(rebuild.Entry) error { return nil })
+	rebuilt, err := investigator.Rebuild(t.Context(), library.Request{Host: "web-1", Since: since}, func(library.Entry) error { return nil })
 	must(t, err)
 	knownbug.Expect(t, "a rebuild cannot see a stop before the grant", func(t testing.TB) {
 		if audited.Verdict.ExitCode() != rebuilt.Verdict.ExitCode() {
