@@ -64,15 +64,17 @@ func TestTheGuideEndsInAWatchedFleet(t *testing.T) {
 	investigate("rebuild web-2 --report gone.html --evidence gone"+since, 5, "web-2: absent, 0 entries")
 	investigator.run("grep 'did not exist in this period' gone.html && grep 'retired by the registrar provisioning' gone.html")
 	for i, command := range []string{"audit", "rebuild --all --out all-", "search -e needle"} {
+		// With new keys an input may lose entries, and a search over that is open.
+		start := map[bool]string{true: " --since " + reinstalled}[strings.HasPrefix(command, "search")]
 		for j, one := range []struct {
 			flags string
 			exit  int
 			want  string
 		}{
 			{since + until, 0, "did not exist in this period: web-2."},
-			{until, 0, "retired before the period's end: web-2."},
+			{start + until, 0, "retired before the period's end: web-2."},
 			{since + until + " --inventory stale.txt", 5, "absent: "},
-			{until + " --inventory stale.txt", 5, "retired: "},
+			{start + until + " --inventory stale.txt", 5, "retired: "},
 			{since + until + " --inventory early.txt", 5, "open: "},
 			{" --until " + beforeAll, 5, "absent: "},
 		} {
