@@ -42,6 +42,7 @@ var (
 	ErrUnsaved      = batching.ErrUnsaved      // Close has left something in the spool, for the next start
 	ErrDenied       = batching.ErrDenied       // the servers refuse the host's identity
 	ErrExpired      = batching.ErrExpired      // the entry was given up: see HostStats.GivenUp
+	ErrWeaklyStored = batching.ErrWeaklyStored // see HostStats.WeaklyStored
 	ErrRival        = batching.ErrRival        // something else has written with the host's keys
 )
 

@@ -10,7 +10,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/authority"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -74,8 +73,6 @@ func TestWhatIsSealedInAnOutageNeedsNoKeyThatAServerHasLost(t *testing.T) {
 		w.start(seven...)
 		ctx, cancel := context.WithTimeout(w.ctx, patience)
 		defer cancel()
-		knownbug.Expect(t, "an epoch that is wrapped to a lost key gets no receipt from that server", func(t testing.TB) {
-			must(e.Hosts()[0].Wait(ctx, mark))(t)
-		})
+		must(e.Hosts()[0].Wait(ctx, mark))(t)
 	})
 }

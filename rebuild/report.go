@@ -88,6 +88,7 @@ const (
 	Expired       = verdict.Expired       // deleted after the retention period, by the authority's order
 	Clock         = verdict.Clock         // the host's times run backwards, or disagree with the servers'
 	Stopped       = verdict.Stopped       // the emitter was not running from Since to Until, before First
+	WeaklyStored  = verdict.WeaklyStored  // the host could not save them, since four servers had lost their keys
 	NewLife       = verdict.NewLife       // the host was enrolled again
 	Source        = verdict.Source        // an input of the host was cut, lost, unreadable or held back, before First
 )

@@ -244,6 +244,8 @@ class Watch:
             self.uptimes.end_run()
         if is_inside and (have_ended or later.malformed):
             life.case.add_source(life.number, place, SourceNote("unsealed", 0, ""))
+        if is_inside and later.weakly_stored:
+            life.note("weakly-stored", later.weakly_stored[0], later.weakly_stored[1] + 1)
         for mark in later.bookmarks:
             if self.bookmarks.take(mark) and is_inside:
                 life.case.add_source(life.number, place, SourceNote("cut", 0, mark.resumed))

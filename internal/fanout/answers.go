@@ -124,10 +124,11 @@ func (d *dispatcher) countReceipt(r *request, receipt quorum.Receipt, now time.T
 		return
 	}
 	r.receipts = append(r.receipts, receipt)
-	if r.tally.Saved() {
+	if r.tally.IsDecided() {
 		d.dropRetiredReceipts(r, receipt)
 	}
-	if r.tally.Saved() {
+	if r.tally.IsDecided() {
+		r.receipts = r.tally.Deciding(r.receipts)
 		d.stats.Saved++
 		d.lastSave = now
 		d.lastSaveTook = now.Sub(r.cameAt)

@@ -71,6 +71,9 @@ func (d *dispatcher) connected(server int) {
 	for place := d.streams.Front(); place != nil; place = place.Next() {
 		s := place.Value.(*stream)
 		for _, r := range s.open {
+			if r.tally.HasOnlyWeakReceiptFrom(server) {
+				r.owedAgain = r.owedAgain.With(server) // it may have been restarted with its old keys
+			}
 			if r.isOwedTo(server) {
 				d.enqueue(l, r)
 			}

@@ -76,7 +76,7 @@ func (s *socket) takeAck(ctx context.Context, frame wire.Frame, ack *wire.Ack) e
 	if !ok {
 		return fmt.Errorf("%w: its receipt does not verify", errProtocol)
 	}
-	if f.config.OnChecked != nil {
+	if f.config.OnChecked != nil && !checked.Receipt(0).IsWeak() {
 		f.config.OnChecked(s.server, frame.Body, wanted.hashes)
 	}
 	f.do(func(d *dispatcher) { d.receiptsChecked(s.server, checked, time.Now()) })

@@ -1,19 +1,91 @@
 package server
 
 import (
+	"context"
+	"errors"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server/store"
+	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-// A server that lacks an earlier key of its own may still have the disk that it filled under that key.
-// Its files then match its peers', but it can open no key share in them, and so is of no use to a rebuild.
-// It stays out of the margin until no such epoch is left. It takes only epochs whose key share it can
-// open (R8, R15), so it comes by another only if old files are put back.
+// This file is R52: what a server does with an epoch that is wrapped to a key which it has lost.
+//
+// A host that could not hear of the new keys has sealed to the old ones, and all its later entries wait
+// behind that. So the server takes such an epoch, under three rules:
+//
+//   - It can check no ticket, so it votes only for what four peers have (see voting.Vouchers).
+//   - It can give no key share, so its receipt is a weak one unless seven servers can (see sevenHaveTheirKeys).
+//   - It is of no use to a rebuild of that epoch, so it stays out of the margin until the epoch has gone.
+
+var errKeyLost = errors.New("the checkpoint is good, but wrapped to a key that this server has lost")
+
+// errUnvouched is no refusal. It says that a request has to go through awaitVouchers, and can then be tried again.
+var errUnvouched = errors.New("four peers have yet to vouch for the record")
+
+var errNotVouched = &wire.Error{Code: wire.CodeLater, Text: "this server has lost the key to this epoch, and fewer than four others have the record"}
+
+// awaitVouchers waits until four peers have a request's record, for as long as an offer may wait (R8).
+func (in *intake) awaitVouchers(r *request, bill *budget.Work) error {
+	vote := r.vote()
+	// What this server has voted for was vouched for then.
+	if in.server.holdingOf(&vote, bill).Has() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(in.from.meter.Context(), agree.OfferWaits)
+	defer cancel()
+	if !in.server.vouchers.Await(ctx, vote) {
+		return errNotVouched
+	}
+	return nil
+}
+
+// keylessEpochs has the newest epoch of each stream that the server has taken without its key, in this run.
+type keylessEpochs struct {
+	mu     sync.Mutex
+	newest map[chain.Stream]uint32
+}
+
+// add comes before the epoch's checkpoint can be stored.
+func (k *keylessEpochs) add(stream chain.Stream, epoch uint32) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.newest == nil {
+		k.newest = map[chain.Stream]uint32{}
+	}
+	k.newest[stream] = max(k.newest[stream], epoch)
+}
+
+// forgetDeleted forgets the streams that are cut beyond those epochs, or purged whole.
+func (k *keylessEpochs) forgetDeleted(keepable func(chain.Stream) chain.Range) {
+	k.mu.Lock()
+	newest := maps.Clone(k.newest)
+	k.mu.Unlock()
+	for stream, epoch := range newest {
+		if keepable(stream).Overlaps(chain.Range{First: 1, Last: epoch}) {
+			continue
+		}
+		k.mu.Lock()
+		if k.newest[stream] == epoch {
+			delete(k.newest, stream)
+		}
+		k.mu.Unlock()
+	}
+}
+
+func (k *keylessEpochs) isEmpty() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return len(k.newest) == 0
+}
 
 // lacksAKeyFrom reports whether a key that the server has had at some version of the cluster file, or since, is lost.
 func (s *Server) lacksAKeyFrom(version uint32) bool {
@@ -32,7 +104,7 @@ func (s *Server) mayHoldUnopenable() bool {
 		return false
 	}
 	losses := s.allOpenableAt.Load()
-	return losses == nil || *losses != s.store.Losses()
+	return losses == nil || *losses != s.store.Losses() || !s.keyless.isEmpty()
 }
 
 // watchLostKeys finds out when the epochs in question have gone. It runs until the server stops,
@@ -53,6 +125,7 @@ func (s *Server) watchLostKeys() {
 		if len(streams) == 0 {
 			s.allOpenableAt.Store(&losses)
 		}
+		s.keyless.forgetDeleted(s.store.Keepable)
 		select {
 		case <-s.ctx.Done():
 			return

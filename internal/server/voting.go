@@ -44,6 +44,7 @@ func (s *Server) serveEchoLink(from *admittedConn, frame wire.Frame) error {
 	if peer < 0 || peer == s.index {
 		return errPeersOnly
 	}
+	s.noteSurvivor(peer)
 	ctx := from.meter.Context()
 	payAndDecode := func(frame wire.Frame) (listen wire.Listen, err error) {
 		if err := from.account.Spend(ctx, price.Question); err != nil {

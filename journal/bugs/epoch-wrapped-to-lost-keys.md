@@ -1,40 +1,20 @@
-# An epoch that is sealed to lost server keys can block its host
+# An epoch that was sealed to lost server keys blocked its host
 
-Open.
-
-**Kind.** Writes can stop.
-
-**Effect.** A server that got new keys without its old ones cannot sign for an epoch that a host sealed before it could hear of that. Everything later waits behind that epoch. With four such servers the host saves nothing until it gets new keys.
-
-**Breaks.** 6, 8, 36 and 40.
-
-**Shown by.** `TestWhatIsSealedInAnOutageNeedsNoKeyThatAServerHasLost`.
-
-**How it showed.** One start with an old cluster file was enough, with all servers in reach. That is fixed.
-
-**Cause.** A run opened its first epoch before it had heard any server, so the key shares were wrapped to the keys of the file that it was given. The checkpoint's key is erased before
-it is sent (R6), so it cannot be signed again with other wrappings. A server must not sign for a key share that it cannot open.
-
-**Fix.** Before its first epoch, a run asks its two relays for a newer file. If it has none, or neither answers, it asks the servers, until four have answered.
-`TestAStartWithAnOldClusterFileNeedsNoKeyThatAServerHasLost` shows it.
-
-**Cost.** Two more handshakes for each start, or up to ten without relays. A start takes one round of those longer, and up to two seconds if all calls hang.
-
-**A second fix.** At exit code 75, `emit` said that its next start would save the spool. It now says what that takes. If it knows of servers that got new keys after the oldest unsaved epoch was sealed,
-it says how many, and what to do if their old keys are gone. It cannot know whether they are. The script `lost-server-keys.txtar` shows both messages.
-
-**What remains.** Epochs that are sealed with no news to be had: in an outage, between the loss and the re-keying, behind two relays that hide the file, or where a handshake takes over a second.
-
-**No fix can save those entries,** in the worst case. Servers 0 to 3 have lost their keys, 4 to 6 are honest, and 7 to 9 are silent for ever. In one history the host has sealed the entry A,
-and in the other B, of the same length. Take the spool, the host's memory, and all that the seven honest servers have. That opens three key shares, and has no earlier ratchet. A thief with three servers has just as much,
-and must not tell A from B (P3, P4). So the seven can store nothing from which a rebuild could, and their receipts would be false.
-
-**What is left to try.** That does not excuse the wait of *later* epochs. A life could pass over an epoch that cannot be saved. Its rebuild must then show the gap, and a thief must gain nothing by it, which changes the protocol.
-To stop the host after four refusals would let three liars and one such server close its inputs.
-
-Two more ways were weighed, and not built. A server could sign without its key share, since any other can open its own from the checkpoint. That is safe only while at most three have lost their keys, and then the other seven suffice anyway.
-Or four peers could make the lost share again, each under a mask. That is new cryptography around the secret, and does not bring the tickets back (R10).
+Fixed.
 
 **Found by** an independent tester.
 
-**The argument was checked** by an independent tester, by reading. It is sound for that epoch with four lost keys and three silent servers, which is beyond the margin. It does not cover the marked test, which has one lost key, nor later epochs.
+**How it showed.** A server that got new keys without its old ones could not sign for an epoch that a host had sealed before it could hear of that. Everything later waited behind that epoch.
+With four such servers, as after the loss of the large site, no host saved anything until it got new keys. That broke promises 6, 8, 36 and 40.
+
+**Cause.** A checkpoint's key is erased before it is sent (R6), so it cannot be signed again with other wrappings. And a server signed only for a key share that it could open.
+
+**Fix.** R52: such a server votes once four peers vouch for a record, and signs a weak receipt unless it has met seven that have their keys. [The decision](../lost-keys.md) has the argument and the options.
+A start also asks its relays or the servers for a newer cluster file before its first epoch, which costs two to ten handshakes, and up to two seconds if all calls hang.
+
+**Cost.** A server without the key asks its peers about each such record, one after another for each host. Entries that are sealed to four lost keys are stored, and never called saved.
+
+**What cannot be mended.** With four lost keys no rule can save those entries. The spool, the host's memory and the three honest servers that are left beside three liars open three key shares, and a thief with three servers has as much (P3, P4).
+With seven lost keys they can be neither opened nor told from a thief's, so the host needs a new life.
+
+**Test.** `TestWhatIsSealedInAnOutageNeedsNoKeyThatAServerHasLost` and `lost_keys_test.go` in `emitter`, `keyless_test.go` in `internal/server`, `TestNoClientIsConfirmedForWeaklyStoredEntries` in `test`, and the script `lost-server-keys.txtar`.

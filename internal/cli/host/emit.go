@@ -215,9 +215,13 @@ func (o *emitOptions) emitOneLife(cmd *cobra.Command, log *slog.Logger) error {
 	if s.ExpiredOnServers > 0 {
 		counts += fmt.Sprintf(`, "expired_on_servers": %d`, s.ExpiredOnServers)
 	}
+	if s.WeaklyStored > 0 {
+		counts += fmt.Sprintf(`, "weakly_stored": %d`, s.WeaklyStored)
+	}
 	o.messages.Flush() // the counts come last, also where both outputs go to one place
 	printCounts(cmd.OutOrStdout(), counts)
 	o.account.givenUp += s.GivenUp
+	o.account.weaklyStored += s.WeaklyStored
 	o.account.unfitLines = inputs.UnfitLines()
 	o.account.stdinUnread = inputs.LeftStdinUnread()
 	o.account.filesUnread = inputs.LeftFilesUnread()
@@ -347,8 +351,8 @@ func outlook(s emitter.Stats) string {
 	if s.Rekeyed == 0 {
 		return "the next start will save it, provided that seven servers answer and still have the keys to which it is sealed"
 	}
-	return fmt.Sprintf("%d of the servers got new keys after it was sealed. No start can save it unless seven servers answer that still have the earlier ones. "+
-		"If those cannot be restored, keep the spool for 'shardwitness salvage', and give this host new keys", s.Rekeyed)
+	return fmt.Sprintf("%d of the servers got new keys after it was sealed. The next start will save it if seven servers answer that still have the earlier keys. "+
+		"If four have lost them, it goes on once those and four others answer. If seven have, give this host new keys", s.Rekeyed)
 }
 
 func whyNotSaved(s emitter.Stats) string {

@@ -33,8 +33,9 @@ type account struct {
 	filesUnread bool
 
 	// Of the emitters.
-	lost    error // about accepted entries that never reached the spool
-	givenUp uint64
+	lost         error // about accepted entries that never reached the spool
+	givenUp      uint64
+	weaklyStored uint64
 
 	// Of the spool. An emitter that closes without an error vouches for its own stream, so these
 	// are needed only by a run that outlives its emitter.
@@ -114,6 +115,10 @@ func (a *account) exit(failure error) error {
 	}
 	if a.givenUp > 0 {
 		return fmt.Errorf("%d entries of the spool have expired, and are not known to have been saved: all others are saved", a.givenUp)
+	}
+	if a.weaklyStored > 0 {
+		return fmt.Errorf("%d entries are stored but not saved, since four servers have lost the keys to which they are sealed. "+
+			"Keep their source, or export them with 'shardwitness rebuild' while all other servers are up: all other entries are saved", a.weaklyStored)
 	}
 	if err := a.unsavedInSpool(); err != nil {
 		return err

@@ -56,7 +56,7 @@ func (e *Emitter) withCopiesOfHosts(known trust.Known) trust.Known {
 }
 
 // learnNewestCluster comes before a run's first epoch. A checkpoint cannot be wrapped again (R6), and a server that
-// has lost the key to which it is wrapped can never sign for it. All later epochs would wait behind that one.
+// has lost the key to which it is wrapped cannot open its key share. With four such servers the epoch cannot be saved (R52).
 func (e *Emitter) learnNewestCluster(ctx context.Context) {
 	for _, cluster := range e.sender.NewerClusterFiles(ctx) {
 		before := e.known.Load()

@@ -13,6 +13,7 @@ var (
 	ErrUnsaved      = errors.New("not everything is saved yet: the spool keeps it for the next start")
 	ErrDenied       = errors.New("the servers refuse this identity")
 	ErrExpired      = errors.New("the entry's epoch has expired by order of the authority, before all of it was known to be saved")
+	ErrWeaklyStored = errors.New("the entry is stored but not saved: it is sealed to keys that four servers have lost")
 	ErrRival        = errors.New("something else has written with this host's keys")
 )
 

@@ -31,7 +31,7 @@ func (h *Host) hasSpooled(seq uint64) bool {
 // Root tells the keys of this life from those of any other.
 func (h *Host) Root() trust.Key { return h.identity.Enrollment.Root }
 
-// IsSettled reports, without waiting, whether an entry is saved or was given up.
+// IsSettled reports, without waiting, whether an entry is saved or never will be.
 func (h *Host) IsSettled(mark Mark) bool {
-	return max(h.savedThrough.Load(), h.givenUpThrough.Load()) >= mark.seq
+	return max(h.savedThrough.Load(), h.givenUpThrough.Load()) >= mark.seq || h.IsAnyWeaklyStored(mark, mark)
 }

@@ -25,7 +25,7 @@ const habitsSource = "\x00habits"
 // inputPositions returns those of the sources that are the inputs'.
 func inputPositions(sources []spool.Source) []spool.Source {
 	isOwn := func(source spool.Source) bool {
-		return slices.Contains([]string{tallySource, habitsSource, movedSource, spool.UnconfirmedSource}, source.Name)
+		return slices.Contains([]string{tallySource, habitsSource, movedSource, weakSource, spool.UnconfirmedSource}, source.Name)
 	}
 	return slices.DeleteFunc(slices.Clone(sources), isOwn)
 }

@@ -62,6 +62,13 @@ func (k *keyedRequests) load(out *sink) (lastTurn uint64) {
 		k.queuesOf(request).add(request)
 		lastTurn = request.turn
 	}
+	if host.HasStoredWeakly() {
+		k.forgetUnconfirmed()
+		k.spoolChanges(out)
+		if len(k.changed) == 0 {
+			host.ForgetWeaklyStored() // if that fails, the next run only forgets its own too
+		}
+	}
 	return lastTurn
 }
 
@@ -129,9 +136,12 @@ func (k *keyedRequests) forget(request *keyedRequest) {
 
 // forgetExpired is for the end of a run. The next could not tell which requests this one has given up.
 func (k *keyedRequests) forgetExpired(out *sink) {
-	if !out.hasMetExpiry() {
-		return
+	if out.hasMetExpiry() {
+		k.forgetUnconfirmed()
 	}
+}
+
+func (k *keyedRequests) forgetUnconfirmed() {
 	for _, request := range k.byID {
 		if !request.isConfirmed {
 			k.forget(request)

@@ -40,10 +40,10 @@ func keyOf(r *http.Request) string { return r.Header.Get("Idempotency-Key") }
 
 // A progress is how far the emitter has got with a request.
 type progress struct {
-	entries int          // that were handed over, from its first
-	last    emitter.Mark // of those
-	turn    uint64       // of the try that handed the last over
-	refused int          // further entries, which are too large and have been counted
+	entries     int          // that were handed over, from its first
+	first, last emitter.Mark // of those; the first is zero, and so before all, if an earlier run has handed it over
+	turn        uint64       // of the try that handed the last over
+	refused     int          // further entries, which are too large and have been counted
 }
 
 // A requestBook remembers the requests of all an emitter's listeners.

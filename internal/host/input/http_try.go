@@ -49,11 +49,14 @@ func (t *try) handOver(ctx context.Context, from emitter.Source, p posted, out *
 		if passed <= t.entries {
 			continue
 		}
-		next := progress{entries: passed, refused: t.refused, turn: t.ownTurn}
+		next := progress{entries: passed, first: t.first, refused: t.refused, turn: t.ownTurn}
 		var err error
 		next.last, err = out.putMoving(ctx, from, entry, t.moveTo(next))
 		if err != nil {
 			return err
+		}
+		if passed == 1 {
+			next.first = next.last
 		}
 		t.progress = next
 		out.flushFor(entry)
@@ -109,6 +112,9 @@ func (t *try) awaitSave(stop, present context.Context, out *sink) error {
 	ctx, cancel := out.whileSaving(stop, present)
 	defer cancel()
 	_, err := out.host.Wait(ctx, t.last)
+	if (*batching.Host)(out.host).IsAnyWeaklyStored(batching.Mark(t.first), batching.Mark(t.last)) {
+		return emitter.ErrWeaklyStored
+	}
 	// A position does not say where its entries are, so any that were given up may be among them.
 	if t.keyed != nil && t.keyed.isOfEarlierRun && out.hasMetExpiry() {
 		return emitter.ErrExpired
@@ -144,7 +150,7 @@ type outcome int
 const (
 	confirmed   outcome = iota // its entries are saved, and the client is told so
 	unconfirmed                // the client is told to try again, or has stopped waiting
-	expired                    // its entries have waited for longer than the retention, and are given up
+	expired                    // some of its entries will never be saved, so the next try has to be stored anew
 )
 
 // outcomeOf takes the error, if any, of a try's handing over or saving.
@@ -152,7 +158,7 @@ func outcomeOf(err error) outcome {
 	switch {
 	case err == nil:
 		return confirmed
-	case errors.Is(err, emitter.ErrExpired):
+	case errors.Is(err, emitter.ErrExpired), errors.Is(err, emitter.ErrWeaklyStored):
 		return expired
 	}
 	return unconfirmed

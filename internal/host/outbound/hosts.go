@@ -148,7 +148,10 @@ func (o *Outbox) settleInOrder(h *hostQueue, now time.Time) {
 		if !next.isSaved() {
 			next.receipts = nil // it was cut while it waited for words
 		}
-		o.effects.Settled = append(o.effects.Settled, Settled{Item: next, Saved: next.isSaved(), LedToCut: next.ledToCut, Receipts: next.receipts})
+		settled := Settled{Item: next, LedToCut: next.ledToCut, Receipts: next.receipts}
+		settled.Saved = next.isSaved() && !next.isWeak
+		settled.WeaklyStored = next.isWeak
+		o.effects.Settled = append(o.effects.Settled, settled)
 		next.receipts = nil
 		cost += next.Cost
 		if next.isSaved() && next.InSpool {

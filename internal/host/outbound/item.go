@@ -57,6 +57,7 @@ type Item struct {
 	keepsReceipts bool
 	receipts      []quorum.Receipt
 	savedAt       time.Time     // zero until it is saved
+	isWeak        bool          // it is only weakly stored (R52), which the Outbox treats as a save in all but what it reports
 	saveTook      time.Duration // by the route that brought its first receipts
 	finished      bool          // it needs no more receipts: it is saved or cut, or its host has stopped
 	firstAnswer   answer        // of the two routes that it went by

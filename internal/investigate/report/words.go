@@ -48,6 +48,7 @@ var kindWording = map[rebuild.Kind]kindWords{
 	rebuild.Unavailable:   {"Unavailable", waiting},
 	rebuild.OpenEnd:       {"Open end", open},
 	rebuild.RejectedShare: {"Rejected share", note},
+	rebuild.WeaklyStored:  {"Weakly stored", note},
 	rebuild.Refused:       {"Refused", note},
 	rebuild.Source:        {"Source", troubled},
 	rebuild.Stopped:       {"Stopped", stopped},

@@ -110,3 +110,6 @@ const (
 	// HasRecord means that it has stored the record, for which this is exactly the vote.
 	HasRecord
 )
+
+// Has reports whether the server has the vote or the record.
+func (h Holding) Has() bool { return h == HasVote || h == HasRecord }

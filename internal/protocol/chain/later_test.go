@@ -184,6 +184,9 @@ func resultOf(notes *Notes, entries int) map[string]any {
 			add("gaps", []any{gap.Since, gap.Until})
 		}
 	}
+	if weak := later.WeaklyStored; weak.First > 0 {
+		add("weakly_stored", weak.First, weak.Last)
+	}
 	if later.RunsOn {
 		result["runs_on"] = true
 	}

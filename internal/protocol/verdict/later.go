@@ -41,6 +41,12 @@ func (l *lifeFold) takeLaterNotes(br *proof.Branch, b *proof.Batch) {
 		finding.Trouble = SourceUnsealed
 		l.outcome.findings.addSource(finding)
 	}
+	if weak := later.WeaklyStored; isInside && weak.First > 0 {
+		finding, isInWindow := l.findingInWindow(WeaklyStored, weak.First, weak.Last+1, sayWeaklyStored)
+		if isInWindow {
+			l.report(finding)
+		}
+	}
 	l.takeBookmarks(b, isInside)
 	l.takeLookGaps(b, isInside)
 	if later.Uptime != nil {

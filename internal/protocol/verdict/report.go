@@ -73,6 +73,7 @@ const (
 	Expired       Kind = "expired"        // deleted after the retention period, by the authority's order
 	Clock         Kind = "clock"          // the host's times run backwards, or disagree with the servers'
 	Stopped       Kind = "stopped"        // the emitter was not running from Since to Until, before First
+	WeaklyStored  Kind = "weakly-stored"  // the host could not save them, since four servers had lost their keys
 	NewLife       Kind = "new-life"       // the host was enrolled again
 	Source        Kind = "source"         // an input of the host was cut, lost, unreadable or held back, before First
 )

@@ -36,7 +36,7 @@ func (r *Report) Unseen() []Finding {
 // show. A kind that is added later does, unless it is named here.
 func (r *Report) Hides(kind Kind) bool {
 	switch kind {
-	case RejectedShare, NewLife:
+	case RejectedShare, NewLife, WeaklyStored:
 		return false
 	case Clock: // which puts entries outside a window
 		return !r.Since.IsZero() || !r.Until.IsZero()

@@ -96,12 +96,8 @@ func (s *signer) signAndAnswer(lists []*answerList, load uint8, keptDelay time.D
 		toFlush := make([]*Outbox, 0, count)
 		for _, list := range lists[:count] {
 			if len(list.receiptIDs) > 0 {
-				first := int(ack.First)
-				ack.IDs = list.receiptIDs
-				ack.Proof = s.tree.AppendProof(ack.Proof[:0], first, first+len(list.receiptIDs))
 				list.to.queueFile(cluster) // a host counts the receipts only if it knows that file's keys (R30)
-				list.to.Queue(&ack)
-				ack.First += uint32(len(list.receiptIDs))
+				s.queueAcks(list, &ack)
 				toFlush = append(toFlush, list.to)
 			}
 			for _, held := range list.words {
@@ -113,6 +109,17 @@ func (s *signer) signAndAnswer(lists []*answerList, load uint8, keptDelay time.D
 		}
 		flushAll(toFlush)
 		lists = lists[count:]
+	}
+}
+
+// queueAcks is for a list whose leaves begin at ack.First, and moves that past them.
+func (s *signer) queueAcks(list *answerList, ack *wire.Ack) {
+	for done := 0; done < len(list.receiptIDs); done += len(ack.IDs) {
+		first := int(ack.First)
+		ack.IDs = list.receiptIDs[done:list.endOfAck(done)]
+		ack.Proof = s.tree.AppendProof(ack.Proof[:0], first, first+len(ack.IDs))
+		list.to.Queue(ack)
+		ack.First += uint32(len(ack.IDs))
 	}
 }
 

@@ -40,6 +40,9 @@ func (v *Voter) listen(ctx context.Context, peer int, limit *rate.Limiter) error
 		return err
 	}
 	conn.Limit = wire.MaxEchoesFrame
+	if v.config.OnReached != nil {
+		v.config.OnReached(peer)
+	}
 
 	var sending sync.WaitGroup
 	defer sending.Wait()

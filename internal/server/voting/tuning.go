@@ -70,3 +70,9 @@ const (
 	questionsAtOnce    = 2 // to one peer
 	maxQueuedQuestions = 16
 )
+
+// A peer that is to vouch for a record has usually just been offered it, and needs one sync.
+const (
+	askVoucherEvery       = 10 * time.Millisecond
+	askAbsentVoucherEvery = time.Second
+)

@@ -52,6 +52,8 @@ type Config struct {
 	Memory int64
 	// Loads are exchanged along with the echoes.
 	Loads *commit.Loads
+	// OnReached, unless it is nil, is told of each peer to which a link has been made.
+	OnReached func(peer int)
 
 	// Failed is told if the disk fails.
 	Failed func(error)

@@ -92,6 +92,8 @@ def known() -> Iterator[tuple[str, bytes, int, list[str]]]:
     runs_on = note(10, b"")
     yield "a whole life that has stopped", Host().start().minute(STOP).whole(), INTACT, []
     yield "a whole life that ends in a freeze", Host().start().minute(MORE).cut(STOP, more=runs_on).whole(), OPEN, ["open-end"]
+    weak = note(14, uvar(1) + uvar(1))
+    yield "a life with weakly stored entries", Host().start().minute(MORE).cut(STOP, more=weak).whole(), INTACT, ["weakly-stored"]
 
     paused = Host().start().minute().pause(50).minute().minute(STOP)
     yield "a window that ends before a pause", paused.window(30, 58), INTACT, []

@@ -290,6 +290,8 @@ def later(case: dict, result: dict) -> None:
     result["drops"] = [list(drop) for drop in got.drops]
     if got.gaps is not None:
         result.update(seals_gaps=True, gaps=[list(gap) for gap in got.gaps])
+    if got.weakly_stored:
+        result["weakly_stored"] = list(got.weakly_stored)
     if got.runs_on:
         result["runs_on"] = True
     require(not got.malformed, "")

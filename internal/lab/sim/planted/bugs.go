@@ -43,8 +43,8 @@ var inTheEmitter = []Bug{
 
 var aboutRelays = []Bug{
 	{"relay-believed", "a host takes a relay's receipts without checking them", []Edit{{
-		`if !ok || !counts(cluster, &r.Commit, root) {`,
-		`if false && (!ok || !counts(cluster, &r.Commit, root)) {`}}},
+		`return ok && counts(cluster, &r.Commit, root)`,
+		`return true || ok && counts(cluster, &r.Commit, root)`}}},
 	{"rekeying-hidden", "a host counts receipts that name a re-keying which it has not been shown", []Edit{{
 		`return commit.KeysAreKnownTo(cluster) && commit.Verify(`,
 		`return commit.Verify(`}}},
@@ -63,8 +63,8 @@ var inTheIntake = []Bug{
 		`return rivalIn(after, record), nil`,
 		`_ = after; return nil, nil`}}},
 	{"ticket-not-checked", "a server takes a share with a wrong ticket", []Edit{{
-		`if !arrivals[i].Good || !r.offered.Share.Within(r.binding.firstSeq) {`,
-		`if _ = i; !r.offered.Share.Within(r.binding.firstSeq) {`}}},
+		`if !isGood || !r.offered.Share.Within(r.binding.firstSeq) {`,
+		`if _ = isGood; !r.offered.Share.Within(r.binding.firstSeq) {`}}},
 	{"key-share-not-checked", "a server takes a key share that does not match its commitment", []Edit{{
 		`if err != nil || !c.IsKeyShare(server, (*disperse.Secret)(share)) {`,
 		`if err != nil {`}}},

@@ -1,0 +1,97 @@
+package server_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/seal"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// loseKeys gives some servers new keys in place of their old ones. It comes before they are started.
+func (b *bench) loseKeys(servers ...int) {
+	other := fixture.New()
+	b.Cluster = b.Cluster.Successor()
+	for _, i := range servers {
+		b.Servers[i] = other.Servers[i]
+		newKeys := other.Cluster.Servers[i].Current()
+		newKeys.Since = b.Cluster.Version
+		b.Cluster.Servers[i].Keys = append(b.Cluster.Servers[i].Keys, newKeys)
+	}
+	if err := b.Cluster.Sign(b.Authority); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+// takesWeakly demands a receipt for the item's weak hash, which therefore is none for the item.
+func (l *line) takesWeakly(item any) {
+	l.b.t.Helper()
+	offer, hash := l.offerOf(item, wire.Urgent)
+	if refusal := l.send(offer, chain.WeakHash(hash)); refusal != nil {
+		l.b.t.Fatalf("server %d refused: %s", l.server, refusal.Reason.Text)
+	}
+}
+
+// With the votes of four servers that cannot check a ticket, three liars would have seven.
+func TestServersWithoutTheTicketKeyHelpNoThiefsRival(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		h := b.Enroll("web-1", 1)
+		checkpoint := h.Begin()
+		first := h.Batch(chain.More, []byte("the host's"))
+		// The rival is validly signed. It has tickets only for three servers, which vote for it as liars would.
+		rival := h.Batch(chain.More, []byte("a thief's"))
+		withAllTickets := *rival
+		for server := range 7 {
+			rival.Tickets[server] = seal.Tag{}
+		}
+		keyless := []int{0, 1, 2, 3}
+		b.loseKeys(keyless...)
+		b.start(all...)
+		b.ready(all...)
+		b.write(h, []int{4, 5, 6}, checkpoint, first)
+		b.write(h, []int{7, 8, 9}, checkpoint, first, rival)
+
+		for _, server := range keyless {
+			l := b.dial(h, server)
+			l.takesWeakly(checkpoint)
+			l.takesWeakly(first)
+			l.refuses(wire.CodeLater, rival)
+			if votes := b.servers[server].Voting().OpenVotes; votes != 0 {
+				t.Fatalf("server %d has %d open votes", server, votes)
+			}
+		}
+
+		// A fourth voucher has checked a ticket, so the batch is the host's.
+		b.write(h, []int{6}, checkpoint, &withAllTickets)
+		l := b.dial(h, 0)
+		l.takesWeakly(checkpoint)
+		l.takesWeakly(rival)
+	})
+}
+
+func TestAServerThatSignsWithoutItsKeyShareLeavesTheMargin(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		h := b.Enroll("web-1", 1)
+		items := epoch(h, 2, chain.Stop)
+		b.loseKeys(7, 8, 9)
+		b.start(all...)
+		b.ready(all...)
+		b.eventually("it is in the margin while it holds nothing", func() bool { return b.servers[9].Account().LevelAgo != wire.Never })
+
+		b.write(h, all, items...)
+		staysOut := func() {
+			for range 120 {
+				if status := b.servers[9].Status(); status.State == chain.Ready && status.Unsettled == 0 {
+					t.Fatalf("it can open nothing of a saved stream, and says %+v", status)
+				}
+				time.Sleep(time.Second)
+			}
+		}
+		staysOut()
+		b.stop(9)
+		b.start(9)
+		staysOut()
+	})
+}
