@@ -48,11 +48,17 @@ promises: build
 	python3 test/promises/check.py $(PROMISEFLAGS)
 
 # Has the release OLD write a cluster, and upgrades that to this checkout, once stopped and once under load.
-OLD ?= e74b3cf8
+# An earlier release than BRIDGE gets there under load only by way of that.
+BRIDGE = 42feac1f
+OLD ?= $(BRIDGE)
 upgrade: build
-	set -e; old=$$(mktemp -d); trap 'rm -r $$old' EXIT; \
-		git archive $(OLD) | tar -x -C $$old; $(MAKE) -C $$old build; \
-		python3 -B test/upgrade/upgrade.py $$old/bin bin
+	set -e; work=$$(mktemp -d); trap 'rm -r $$work' EXIT; releases=$(OLD); programs=; \
+		git merge-base --is-ancestor $(BRIDGE) $(OLD) || releases="$(OLD) $(BRIDGE)"; \
+		for release in $$releases; do \
+			mkdir $$work/$$release; git archive $$release | tar -x -C $$work/$$release; \
+			$(MAKE) -C $$work/$$release build; programs="$$programs $$work/$$release/bin"; \
+		done; \
+		python3 -B test/upgrade/upgrade.py $$programs bin
 
 # Ours beside NATS JetStream, syslog-ng and journald: see tools/peers/README.md.
 bench: build

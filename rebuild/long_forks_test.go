@@ -3,7 +3,6 @@ package rebuild
 import (
 	"testing"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
@@ -32,7 +31,7 @@ func TestARivalAtAFarNumberDoesNotForkTheRestOfALife(t *testing.T) {
 }
 
 // P1. A thief adds a long batch to an epoch that ended in a crash. He needs no receipt for it.
-func TestWithoutAgreementALongRivalForksWhatAHostSavesInLaterEpochs(t *testing.T) {
+func TestAnOldLongRivalForksWhatAHostSavesInLaterEpochs(t *testing.T) {
 	s := unmarkedHost(t).dated(chain.More)
 	copied := s.thief().batch(100, chain.More)
 	s.dated(chain.Turn).dated(chain.Turn).dated(chain.Stop)
@@ -45,9 +44,4 @@ func TestWithoutAgreementALongRivalForksWhatAHostSavesInLaterEpochs(t *testing.T
 	o.reports(t, Damaged, "fork 7-106; open-end 107; 118 apart")
 	o.keepsThePast(t)
 	o.hasNothingOfTheThiefs(t)
-	knownbug.Expect(t, "a thief's long unmarked batch forks what its host saves later", func(t testing.TB) {
-		if ranges(o.valid) != " 1-24" {
-			t.Errorf("the host has saved 1 to 24, and the rebuild gives %v", o)
-		}
-	})
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
@@ -134,15 +133,6 @@ func TestAPurgeOfTheHostsReceiptsDoesNotMakeAThiefsRivalValid(t *testing.T) {
 			o.hasNothingOfTheThiefs(t)
 		})
 	}
-}
-
-func TestWithoutAgreementAPurgeLeavesTheEpochBeforeItValid(t *testing.T) {
-	o := unmarkedHost(t).dated(chain.Turn).dated(chain.Turn).purgedFrom(t, 3).run(t, chain.Whole, nil)
-	knownbug.Expect(t, "the unmarked epoch before a purge comes only apart, although no thief has touched it", func(t testing.TB) {
-		if len(o.valid) != 12 {
-			t.Errorf("twelve entries were saved and not purged, and the rebuild gives %v", o)
-		}
-	})
 }
 
 // An honest host's purge withholds one unmarked epoch at most, and none that receipts of its own settle.

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
@@ -111,20 +110,15 @@ func TestACheckpointThatTheReceiptsFileDescendsFromIsStillAwaited(t *testing.T) 
 	}
 }
 
-func TestWithoutAgreementSilentLiarsWithholdWhatAHostSavesAfterATheft(t *testing.T) {
+func TestSilentLiarsCanHaveOldEntriesFromAfterATheftSetApart(t *testing.T) {
 	_, servers := withRivalsOnOneServer(t)
 	o := servers.ask(t, chain.Whole, false)
 	if len(o.valid) < 6 || ranges(o.valid[:6]) != " 1-6" || slices.ContainsFunc(o.valid, isThiefs) {
 		t.Errorf("the host has saved 1 to 6 before the theft, and the rebuild gives %v", o)
 	}
-	if len(o.valid) < 24 && o.Verdict != Incomplete {
-		t.Errorf("entries are withheld until the servers answer, and the rebuild gives %v", o)
+	if len(o.valid) != 6 || o.Apart != 18 || o.Verdict != Incomplete {
+		t.Errorf("all else comes apart until the servers answer, and the rebuild gives %v", o)
 	}
-	knownbug.Expect(t, "silent liars withhold what a host saves in unmarked epochs after a theft", func(t testing.TB) {
-		if ranges(o.valid) != " 1-24" {
-			t.Errorf("the host has saved 1 to 24, and the rebuild gives %v", o)
-		}
-	})
 }
 
 // P2 and R21. Only liars show a thief's long batch, and the host's own at that index is awaited. His must not make an insertion of the
@@ -280,8 +274,8 @@ func TestAnAwaitedCheckpointWithoutAParentWithholdsNothing(t *testing.T) {
 	}
 	expect(0b1110000000, " 1-18", 0)
 
-	// Four servers are too few to show that there is no parent.
-	expect(0b1111110000, " 1-6", 12)
+	// Four servers are too few to show that there is no parent, or to make any unmarked entry valid.
+	expect(0b1111110000, "", 18)
 }
 
 // P2 and R21. The parent of the host's awaited checkpoint has lost to a thief's batch and epoch. It is no orphan, and still withholds his.
@@ -344,13 +338,13 @@ func TestAnAwaitedCheckpointWhoseParentMayBeAwayStillWithholds(t *testing.T) {
 	own.epochs[2].lacking = 0b1111100001
 	shown := own.with(thief)
 	shown.silent = 0b1111
-	if o := shown.run(t, chain.Whole, nil); o.Verdict != Incomplete || ranges(o.valid) != " 1-6" {
+	if o := shown.run(t, chain.Whole, nil); o.Verdict != Incomplete || len(o.valid) > 0 {
 		t.Errorf("the host has saved 7 to 18, and the rebuild gives %v", o)
 	}
 }
 
 // All four honest holders of the host's epoch are away. Three liars deny it and serve a thief's, as does one honest server.
-func TestWithoutAgreementAThiefsEpochPassesWhileEveryHonestHolderOfTheHostsIsAway(t *testing.T) {
+func TestAThiefsOldEpochIsNotValidWhileEveryHonestHolderOfTheHostsIsAway(t *testing.T) {
 	own := unmarkedHost(t).dated(chain.Turn)
 	thief := own.thief().dated(chain.Stop)
 	thief.epochs = thief.epochs[1:]
@@ -358,16 +352,27 @@ func TestWithoutAgreementAThiefsEpochPassesWhileEveryHonestHolderOfTheHostsIsAwa
 	onFourServers(own.epochs[1])
 	shown := own.with(thief)
 	shown.silent = 0b1111
-	o := shown.run(t, chain.Whole, nil)
-	if o.Verdict != Incomplete {
-		t.Fatalf("four servers are away, and the rebuild gives %v", o)
+	shown.run(t, chain.Whole, nil).is(t, "incomplete; valid; unavailable 1-12; unavailable 13; 12 apart")
+	shown.run(t, numbers(7, 9), nil).hasNothingOfTheThiefs(t)
+}
+
+// Promise 4. Any four servers give an honest host's old entries apart, and seven give them as valid. Marked ones need only four.
+func TestOldEntriesAreValidOnlyOnTheWordOfSeven(t *testing.T) {
+	s := unmarkedHost(t).dated(chain.Turn).switching().dated(chain.Stop)
+	for away := range disperse.Servers - disperse.Needed + 1 {
+		s.silent = disperse.Set(1)<<away - 1
+		o := s.run(t, chain.Whole, nil)
+		if away <= disperse.Liars {
+			o.is(t, "intact; valid 1-12")
+			continue
+		}
+		o.is(t, "incomplete; valid 7-12; unavailable 1-6; unavailable 13; 6 apart")
+		for i, e := range o.apart {
+			if e.Seq != uint64(i+1) || isThiefs(e) {
+				t.Errorf("entry %d comes apart as %+v", i+1, e)
+			}
+		}
 	}
-	o.reports(t, Incomplete, "unavailable 13")
-	if detail := o.Findings[0].Detail; !strings.Contains(detail, "may be its thief's") {
-		t.Errorf("the finding says only: %s", detail)
-	}
-	o.keepsThePast(t)
-	knownbug.Expect(t, "a thief's unmarked epoch is valid while the holders of the host's are away", o.hasNothingOfTheThiefs)
 }
 
 // P2 and R21. Two copies fork at numbers above the start of the host's next epoch. That epoch takes nothing that was accepted, so it

@@ -6,13 +6,13 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
-// Each open bug of unmarked epochs has a twin: a history in which the servers show the same records, but
-// the host and the thief have changed places. These tests hold a fix for the bug to what the twin demands.
+// Each limit of unmarked epochs has a twin: a history in which the servers show the same records, but
+// the host and the thief have changed places. These tests demand the same true answer for both.
 
 // A contest has two copies of one host go on after entry 6, and rebuilds what the servers show.
 type contest func(before, a, b *script) *outcome
 
-// twinOf plays a contest with a as the host, which is the bug, and with b as the host. It returns the second outcome.
+// twinOf plays a contest with a as the host, and with b as the host. It returns the second outcome.
 func twinOf(t *testing.T, end chain.End, play contest) *outcome {
 	t.Helper()
 	world := unmarkedHost(t).World
@@ -22,11 +22,11 @@ func twinOf(t *testing.T, end chain.End, play contest) *outcome {
 		own.says = before.says
 		return before, own, thief
 	}
-	bug := play(copies())
+	first := play(copies())
 	before, own, thief := copies()
 	twin := play(before, thief, own)
-	if bug.String() != twin.String() {
-		t.Errorf("the histories can be told apart:\n%v\n%v", bug, twin)
+	if first.String() != twin.String() {
+		t.Errorf("the histories can be told apart:\n%v\n%v", first, twin)
 	}
 	return twin
 }
@@ -38,7 +38,7 @@ func TestTheTwinOfARivalWhoseHoldersAreAllAway(t *testing.T) {
 		shown := before.with(hidden).with(served.dated(chain.Stop))
 		shown.silent = 0b1111
 		return shown.run(t, chain.Whole, nil)
-	}).is(t, "incomplete; valid 1-12; unavailable 13")
+	}).is(t, "incomplete; valid; unavailable 1-12; unavailable 13; 12 apart")
 }
 
 // Promise 2. The batch is the host's, and the checkpoint that is awaited is a thief's.
@@ -67,7 +67,7 @@ func TestTheTwinOfAThiefsReceiptsFile(t *testing.T) {
 	}).is(t, "damaged; valid 1-6; fork 7-12; open-end 13; 6 apart")
 }
 
-// Here the bug is the honest history. In its twin the last batch that is kept is a thief's, and the host's rival of it is purged.
+// Here the first history is the honest one. In its twin the last batch that is kept is a thief's, and the host's rival of it is purged.
 func TestTheTwinOfAnEpochBeforeAPurge(t *testing.T) {
 	twinOf(t, chain.More, func(before, running, restarted *script) *outcome {
 		shown := before.with(running.batch(3, chain.Turn).dated(chain.Stop)).with(restarted.dated(chain.Stop))

@@ -19,6 +19,10 @@ class Contests:
         """The others. What they name is one more branch of a fork."""
         return [r for r in self.ahead() if not (self.case.brief.trusts_receipts or r.checkpoint.marked)]
 
+    def may_have_unheard_rival(self, br: Branch) -> bool:
+        """R37: with fewer than seven servers, all honest holders of what the host saved in its place may be away."""
+        return not br.checkpoint.marked and min(self.heard, self.stated) < QUORUM
+
     # What a purge may have taken (R27).
 
     def has_suspended_purge(self) -> bool:

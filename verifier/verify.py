@@ -199,14 +199,18 @@ class Case:
                     to_lower = None
                 self.latest = item.life
                 self.disclosures.add(item)
+                life.stated = min(life.stated, self.usable_statements())
                 life.dossier(item)
             else:
                 life.blank(item)
         self.end(life)
         return self.report()
 
+    def usable_statements(self) -> int:
+        return sum(s.state != Statement.STARTING for s in self.statements.values())
+
     def end(self, life):
-        total = min(self.bundle.heard, sum(s.state != Statement.STARTING for s in self.statements.values()))
+        total = min(self.bundle.heard, self.usable_statements())
         if life:
             life.heard = min(life.heard, total)
             self.finish(life)

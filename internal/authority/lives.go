@@ -58,6 +58,7 @@ func (l *lifeCounter) next(r identity.Request) (Record, error) {
 		TimesRevoked:  l.cluster.TimesRevoked(r.Name),
 		OrdersDigest:  l.cluster.OrdersDigest(r.Name),
 		NeededVersion: l.cluster.NeededVersion(r.Name),
+		IsAgreed:      l.cluster.Agreement,
 	}, nil
 }
 

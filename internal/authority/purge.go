@@ -19,6 +19,31 @@ func (a *Authority) PreparePurge(order trust.Purge) (trust.Purge, error) {
 	return a.preparePurge(c, order)
 }
 
+// SpareOldEpoch returns a prepared order so that all epochs before the one that it named stay valid.
+//
+// The unmarked epoch just before a purge is no longer valid, since only the next could show a thief's additions
+// to it (R37). The authority cannot see which epochs are unmarked. So for a life that may have any, one more
+// epoch is kept. That is at most 16 MiB, and an order can be widened later, but never narrowed.
+func (a *Authority) SpareOldEpoch(order trust.Purge) (trust.Purge, error) {
+	c, err := a.Cluster()
+	if err != nil {
+		return trust.Purge{}, err
+	}
+	records, err := a.findRecords(identity.Host, order.Host, order.Life)
+	if err != nil {
+		return trust.Purge{}, err
+	}
+	isAgreed := func(r Record) bool { return r.IsAgreed && r.Enrollment(c).Digest() == order.Enrollment }
+	earlier, isPurged := c.PurgeOf(order.Enrollment)
+	isRepeated := isPurged && earlier.FromEpoch == order.FromEpoch
+	keepsNothing := order.FromEpoch == 1
+	if keepsNothing || isRepeated || slices.ContainsFunc(records, isAgreed) {
+		return order, nil
+	}
+	order.FromEpoch++
+	return a.preparePurge(c, order)
+}
+
 // Purge orders the servers to drop a revoked life from an epoch on (R27). A life
 // that is purged already can be purged from an earlier epoch, and never from a later one.
 // The order may leave out its enrollment, unless the register has two under that number.

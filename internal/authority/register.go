@@ -26,6 +26,9 @@ type Record struct {
 	OrdersDigest  trust.OrdersDigest `json:"orders_digest,omitzero"`
 	NeededVersion uint32             `json:"needed_version,omitzero"`
 	Until         time.Time          `json:"until,omitzero"` // the end of the last edition that was signed
+
+	// IsAgreed says that the life is known to have begun after the switch to agreement (R37). Earlier releases did not note that.
+	IsAgreed bool `json:"agreed,omitzero"`
 }
 
 func recordOf(e *trust.Enrollment) Record {
@@ -37,6 +40,7 @@ func recordOf(e *trust.Enrollment) Record {
 		OrdersDigest:  e.OrdersDigest,
 		NeededVersion: e.NeededVersion,
 		Until:         e.NotAfter,
+		IsAgreed:      e.IsRegistrars(), // no server takes an unmarked epoch of such a life
 	}
 }
 

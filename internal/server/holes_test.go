@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -141,28 +140,6 @@ func TestAServerWithNoPlaceForASavedRecordStaysUnsettled(t *testing.T) {
 			}
 		})
 	}
-}
-
-// Promise 6. A thief's rivals have taken all of one server's places at a position, and the other nine hold what the host saved there.
-func TestWithoutAgreementRivalsCrowdNoSavedBatchOutOfRepair(t *testing.T) {
-	b := newBench(t).withOldHosts()
-	h := b.Enroll("web-1", 1)
-	checkpoint := h.Begin()
-	stolen := []any{checkpoint}
-	for i := range chain.MaxCandidates {
-		stolen = append(stolen, clone(h).Batch(chain.More, []byte{byte(i)}))
-	}
-	saved := []any{checkpoint, h.Batch(chain.More, []byte("the break-in"))}
-	b.plant(all[:1], stolen...)
-	b.plant(all[1:], saved...)
-	b.start(all...)
-	b.ready(0)
-	lacking := b.missing(0, h.Stream(), saved)
-	knownbug.Expect(t, "in an unmarked epoch, rivals can take every place of a saved batch", func(t testing.TB) {
-		if lacking > 0 {
-			t.Errorf("repair has ended, and the server lacks %d saved records", lacking)
-		}
-	})
 }
 
 // A host is stolen in the middle of an epoch, so the thief can sign rivals of a batch that it

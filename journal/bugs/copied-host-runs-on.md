@@ -1,16 +1,12 @@
 # A copy of a running host's memory can crowd out, on new disks, what that host saves next
 
-Open, for unmarked epochs only. Servers now agree before they store (R9). No honest server stores a rival, so none takes a place. `TestAThiefGetsNoHonestReceiptOverManyNewDisks` makes the attack by offers to real servers, and fails without agreement.
+Fixed. [Nothing is written without agreement](../only-with-agreement.md), so no honest server stores a further rival, and none can take a place.
 
-**Kind.** Saved entries can be lost.
+Rivals that were stored before the switch stay. A server whose ten places at one position they have already filled still lacks the saved batch, and says so by staying unsettled.
 
-**Effect.** In epochs from before the switch to agreement, a thief with a copy of a running host can crowd a saved batch out of repair, over about ten replacements of disks. Revoke such a host before replacing disks.
+**Tests.** `TestAServerTakesNoWriteBeforeTheSwitchAndSaysWhatToDo`, `TestAThiefGetsNoHonestReceiptOverManyNewDisks` and `TestAServerWithNoPlaceForASavedRecordStaysUnsettled`.
 
-**Breaks.** 2, 6.
-
-**Shown by.** `TestWithoutAgreementRivalsCrowdNoSavedBatchOutOfRepair`. It plays one such disk, and not the whole loss.
-
-This page once said that the bug was fixed, and its tests took the outcome for right. The rest of it is about unmarked epochs, and has the tests' earlier names.
+The rest of this page is from when the bug was open, and has the tests' earlier names.
 
 **In detail.** With a copy of a running host's memory, and over about ten disk replacements, a thief can crowd out of repair a batch that the host saved after the theft. Revoke a stolen host before replacing disks.
 

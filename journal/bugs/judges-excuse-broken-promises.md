@@ -4,9 +4,9 @@ Open.
 
 **Kind.** The tests can miss a bug, or fail by chance.
 
-**Effect.** The promise check cannot count the holders of an unsaved batch, so it can put a needless `incomplete` down to a known bug. The simulator lets a thief fork what a host saves in an epoch from before the switch to agreement.
+**Effect.** The promise check cannot count the holders of an unsaved batch, so it can put a needless `incomplete` down to a known bug.
 
-**Shown by.** No marked test. The promise check prints `KNOWN BUG` wherever it uses that excuse, and the thief's bugs have marked tests of their own.
+**Shown by.** No marked test. The promise check prints `KNOWN BUG` wherever it uses that excuse.
 
 **Found by** a review.
 
@@ -20,7 +20,7 @@ Open.
 - A clock may be wrong by 15 s without a finding, as the limits say, and not by 120. The scenario `near-clocks` tries errors in between, and [has found a bug](first-clock-error-counts-as-usual.md).
 - A life that had expired long ago could be missing from `hosts`, which promise 27 does not allow. That is now shown as broken by [its own bug](expired-life-leaves-the-lists.md).
 - A search must name a cut, and not only a clock.
-- In the simulator, a theft before the switch used to excuse all later entries. Those of marked epochs must now come back as valid. With the fault `unmarked-rivals`, a host saves beside a rival and lives through the switch.
+- In the simulator, a theft before the switch used to excuse later entries. [Nothing is written without agreement](../only-with-agreement.md) now, so the excuse is gone, and no thief or clone waits for the switch.
 
 **What we kept, and do not take for excuses.**
 
@@ -29,4 +29,4 @@ Open.
 - A stray (R23) may be missing from a window only if it is named by its number, and the window is not `intact`. A rebuild must also count it, and write it apart.
 - An entry that a wrong clock dates back into a window may be missing if it was sent after that window, and was not yet confirmed when the command began.
 
-**What is left to try.** Have the promise check ask each server what it holds beyond a dead host's last save. Take out the simulator's excuse with [the](silent-liars-withhold-after-a-theft.md) [bugs](rival-valid-while-all-holders-are-away.md) that it covers.
+**What is left to try.** Have the promise check ask each server what it holds beyond a dead host's last save.

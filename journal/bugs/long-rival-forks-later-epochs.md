@@ -1,18 +1,10 @@
 # A thief's long branch forks what a host saves in later epochs
 
-Open, for unmarked epochs only. Servers now agree before they store (R9). No honest server stores his batch, and the host's records that open rule it out. `TestAThiefsRivalsNeitherReplaceNorWithhold`, with a long batch after a crash, makes the attack by offers to real servers, and fails without agreement.
+Limit. In epochs from before the switch to agreement, a thief and three liars can have forked up to two million entries that a host saved after a crash. Either branch may be the saved one, so `fork` is true.
 
-**Kind.** A verdict can mislead, or say less than it could.
+They are exported apart, and are valid with the host's own receipts file and `--trust-receipts`. No new case can arise, since [nothing is written without agreement](../only-with-agreement.md).
 
-**Effect.** In epochs from before the switch to agreement, a thief and three liars can fork up to two million entries that a host saves after a crash. They are exported apart, and are valid with the host's own receipts file and `--trust-receipts`.
-
-**Breaks.** 2, 31.
-
-**Shown by.** `TestWithoutAgreementALongRivalForksWhatAHostSavesInLaterEpochs`.
-
-**Evidence.** It was shown on scripted hosts. No run of the programs is on record.
-
-This page once said that the bug was fixed, and its tests took the outcome for right. The rest of it is about unmarked epochs, and has the tests' earlier names.
+**Tests.** `TestAnOldLongRivalForksWhatAHostSavesInLaterEpochs`, and `TestTheTwinOfALongRival` for both histories. It was shown only on scripted hosts.
 
 **In detail.** Such a thief and three liars can take into a fork the next million or two entries that the host saves after a crash. They are exported apart, and are valid only with the host's receipts file.
 

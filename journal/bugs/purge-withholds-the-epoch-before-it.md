@@ -1,14 +1,10 @@
 # A purge withholds the unmarked epoch before it
 
-Open.
+Limit. If the last epoch that a purge has left is from before the switch to agreement, its entries come only with `--apart`, even if no thief touched them. Only the purged epochs could tell.
 
-**Kind.** A verdict can mislead, or say less than it could.
+It is fixed for new orders: `purge` [keeps one more epoch](../only-with-agreement.md#purges) of a life that may have unmarked ones, so all before the epoch that was named stay valid.
 
-**Effect.** If the last epoch that a purge leaves is from before the switch to agreement, its entries come only with `--apart`, even if no thief touched them. Release 93b3c97c gave them as valid. Purge from one epoch later.
-
-**Breaks.** 31, 68.
-
-**Shown by.** `TestWithoutAgreementAPurgeLeavesTheEpochBeforeItValid`.
+**Tests.** `TestAPurgeOfAnOldLifeLeavesAllBeforeItValid`, `TestAPurgeWithholdsOnlyTheUnmarkedEpochBeforeIt`, and `TestTheTwinOfAnEpochBeforeAPurge` for both histories.
 
 **Found by** two independent testers, who checked the change to the upgrade's test. That now expects the entries of e74b3cf8's purged host apart.
 
@@ -35,6 +31,6 @@ It would have to be the lowest that seven ready servers hold, after the revocati
 
 It was left out for three reasons. The authority is offline and cannot check that number, and one that is too high proves a thief's entries for good.
 Every earlier release would refuse the cluster file. And it gains nothing over purging from one epoch later, which keeps the same entries valid at the price of one epoch's room.
-`purge` now says so before it signs, which is no fix.
+`purge` now does that by itself.
 
 **An independent tester checked the argument,** by reading. It is sound only for orders that have been carried out. New orders could be fixed.

@@ -1,18 +1,12 @@
 # A thief's epoch is valid while every honest holder of the host's is away
 
-Open, for unmarked epochs only. Servers now agree before they store (R9). No honest server stores his epoch, so it does not open. `TestAThiefsRivalsNeitherReplaceNorWithhold`, with all holders away, makes the attack by offers to real servers, and fails without agreement.
+Fixed. An unmarked entry is [valid only on the word of seven servers](../only-with-agreement.md#reading-old-epochs), of which one is an honest holder of whatever the host has saved. From fewer it comes apart.
 
-**Kind.** A verdict can mislead, or say less than it could.
+**Cost.** An honest host's old entries come apart from four to six servers too, since the answers are the same. Promise 4 now says so.
 
-**Effect.** In epochs from before the switch to agreement, a thief's epoch is returned as valid while three servers lie and all honest holders of the host's own are away. The verdict is `incomplete`: rebuild again with seven servers.
+**Tests.** `TestAThiefsOldEpochIsNotValidWhileEveryHonestHolderOfTheHostsIsAway`, `TestTheTwinOfARivalWhoseHoldersAreAllAway` and `TestOldEntriesAreValidOnlyOnTheWordOfSeven`. The last two vectors of `rivals.json` hold the second verifier to it.
 
-**Breaks.** 2, 31.
-
-**Shown by.** `TestWithoutAgreementAThiefsEpochPassesWhileEveryHonestHolderOfTheHostsIsAway`.
-
-**Evidence.** It was shown on scripted hosts. No run of the programs is on record.
-
-This page once said that the bug was fixed, and its tests took the outcome for right. The rest of it is about unmarked epochs, and has the tests' earlier names.
+The rest of this page is from when the bug was open, and has the tests' earlier names. The rule that it rejects is the one that was later chosen.
 
 **In detail.** If all four honest holders of what the host saved after the theft are away, and three liars deny it, a rebuild returns the thief's entries in its place. The verdict is `incomplete`: rebuild again with seven servers or more. No fix is possible while any four must rebuild.
 

@@ -1,6 +1,6 @@
 # A thief's batch is valid while the host's epoch after a crash is awaited
 
-Open, for unmarked epochs only. Servers now agree before they store (R9). No honest server stores his batch, so it does not open. `TestAThiefsRivalsNeitherReplaceNorWithhold`, with a batch after a crash and one holder away, makes the attack by offers to real servers, and fails without agreement.
+Open, for epochs that were stored before the switch to agreement. No rule can mend those, as the twin below shows. [Nothing more is written that way](../only-with-agreement.md). No honest server stores his batch, so it does not open. `TestAThiefsRivalsNeitherReplaceNorWithhold`, with a batch after a crash and one holder away, makes the attack by offers to real servers, and fails without agreement.
 
 **Kind.** A verdict can mislead, or say less than it could.
 

@@ -1,16 +1,12 @@
 # Silent liars withhold what a host saves after a theft
 
-Open, for unmarked epochs only. Servers now agree before they store (R9). A marked record that opens is agreed, so no rival of it is waited for. `TestAThiefsRivalsNeitherReplaceNorWithhold`, with silent liars and from four servers, makes the attack by offers to real servers, and fails without agreement.
+Limit. In epochs from before the switch to agreement, a thief's rival on one honest server and three silent servers keep all that the host saved after the theft from being valid. The awaited rival may be the saved one, so `incomplete` is true.
 
-**Kind.** A verdict can mislead, or say less than it could.
+Those entries are exported apart, and are valid with the host's own receipts file and `--trust-receipts`. No new case can arise, since [nothing is written without agreement](../only-with-agreement.md).
 
-**Effect.** In epochs from before the switch to agreement, a thief and three silent liars can have all that a host saves after the theft withheld. It is exported apart, and is valid with the host's own receipts file and `--trust-receipts`.
+**Tests.** `TestSilentLiarsCanHaveOldEntriesFromAfterATheftSetApart`, and `TestAnAwaitedRivalLooksTheSameWhoeverSignedIt` for both histories.
 
-**Breaks.** 2, 4.
-
-**Shown by.** `TestWithoutAgreementSilentLiarsWithholdWhatAHostSavesAfterATheft`.
-
-This page once said that the bug was fixed, and its tests took the outcome for right. The rest of it is about unmarked epochs, and has the tests' earlier names.
+The rest of this page is from when the bug was open, and has the tests' earlier names.
 
 **In detail.** A thief who shows one honest server his own checkpoints, and three liars who stay silent, can have all that the host saves after the theft withheld. It is exported apart, and is valid only with the host's receipts file. So it is in a rebuild from four servers that sees such a rival, and about one schedule of the simulator in a hundred fails for it. The servers' answers are the same as when the rival is the host's, so no rule of a rebuild can fix this.
 

@@ -1,12 +1,8 @@
 # Some cases of the tests of stale receipts would miss a host that counts them
 
-Open.
+Fixed. The host's check of freshness [went with all writing without agreement](../only-with-agreement.md), and these tests with it. With that check taken out, some of their cases had still passed.
 
-**Kind.** The tests can miss a bug, or fail by chance.
-
-**Effect.** With the host's check of freshness taken out, two cases of `TestAReceiptFromADiskThatWasReplacedSinceDoesNotLoseASavedEntry` still pass, and its other two pass at times. Four cases of its neighbours do catch that.
-
-**Shown by.** No marked test, since it takes the planted bug `stale-receipt-counted`.
+**Test.** `TestAnUnmarkedRecordIsSavedOnlyByReceiptsFromAfterTheSwitch` tests the rule that took its place, without a clock.
 
 **Found by** an independent tester.
 
@@ -19,5 +15,3 @@ Puppets would not do, since they keep nothing, and these cases need real disks t
 
 Later the two cases passed again with the planted bug, on the real clock and on a fake one. We infer that a host which reaches the new disk offers the batch to it, whatever it counts.
 So two new cases keep it from the new disks. They caught the planted bug in 4 of 10 runs, and without it passed 60 of 60.
-
-**What is left to try.** Trace why they miss it. A detour to the new disks may be the reason.

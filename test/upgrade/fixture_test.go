@@ -146,19 +146,35 @@ func (f fixture) rebuild(c *cluster.Cluster, args ...string) answer {
 	return f.ask(append([]string{"rebuild", "--cluster", c.File(), "--identity", c.Investigator(), "--patience", "5s"}, args...)...)
 }
 
-// rebuildUncheckable is for a host of which a purge has left one unmarked epoch (R37). It checks that a finding
-// covers just the entries that are exported apart, and that none is valid. It returns the answer as if they were.
-func (f fixture) rebuildUncheckable(c *cluster.Cluster, host string) answer {
+// rebuildApart is for unmarked entries that a purge, or too few servers, keep from being valid (R37). It checks that none
+// is valid, and that findings of the given kind cover those that are exported apart. It returns the answer as if they were valid.
+func (f fixture) rebuildApart(c *cluster.Cluster, host, kind string) answer {
 	f.Helper()
 	path := filepath.Join(f.TempDir(), "apart.jsonl")
 	got := f.rebuild(c, host, "--apart", path)
-	apart := f.parse(bytes.ReplaceAll(f.read(path), []byte(`"claimed_`), []byte(`"`)), []byte("{}")).entries
-	at := slices.Index(got.Findings, finding{Kind: "purged", Life: 1, First: 1, Last: uint64(len(apart))})
-	if at < 0 || len(got.entries) > 0 {
-		f.Fatalf("%s has %d valid entries, %d apart, and the findings %v", host, len(got.entries), len(apart), got.Findings)
+	if len(got.entries) > 0 {
+		f.Fatalf("%s has %d valid entries, and the findings %v", host, len(got.entries), got.Findings)
 	}
-	return answer{Verdict: got.Verdict, Findings: slices.Delete(got.Findings, at, at+1), entries: apart}
+	var withheld []byte
+	for line := range bytes.Lines(f.read(path)) {
+		if bytes.Contains(line, []byte("before the switch to agreement")) { // and not of a fork
+			withheld = append(withheld, bytes.ReplaceAll(line, []byte(`"claimed_`), []byte(`"`))...)
+		}
+	}
+	got.entries = f.parse(withheld, []byte("{}")).entries
+	if len(got.entries) == 0 {
+		return got
+	}
+	first, last := got.entries[0], got.entries[len(got.entries)-1]
+	at := slices.Index(got.Findings, finding{Kind: kind, Life: 1, First: first.Seq, Last: last.Seq})
+	if at < 0 {
+		f.Fatalf("%s has the entries %d to %d apart, and the findings %v", host, first.Seq, last.Seq, got.Findings)
+	}
+	got.Findings = slices.Delete(got.Findings, at, at+1)
+	return got
 }
+
+func (f fixture) isOf(release string) bool { return strings.HasSuffix(f.Name(), release) }
 
 // expectAsRecorded compares an answer with the one in the files recorded.jsonl and recorded.json.
 func (f fixture) expectAsRecorded(got answer, recorded string) {

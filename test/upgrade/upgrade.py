@@ -1,7 +1,8 @@
-"""upgrade.py OLD_BIN NEW_BIN: exits 0 only if all that the old programs wrote is whole under the new ones.
+"""upgrade.py OLD_BIN [BRIDGE_BIN] NEW_BIN: exits 0 only if all that the old programs wrote is whole under the new ones.
 
 Two clusters run side by side. 'cold' is stopped, and its stores, spools, authority and bundles are opened by the new programs.
 Its stores are first read four at a time, so that repair cannot hide one that was thrown away. 'rolling' is upgraded node by node under load.
+A release from before 42feac1f does that by way of the programs of 42feac1f, which BRIDGE_BIN has.
 """
 
 import json
@@ -44,7 +45,7 @@ def facts(report):
 
 def make_bundle(r, host, *flags):
     path = tempfile.mktemp(dir=r.top, prefix=host.name + "-")
-    done = r.sw("rebuild", *r.reader, host.name, "--evidence", path, "--report", path + ".json", *flags, bin=OLD)
+    done = r.sw("rebuild", *r.reader, host.name, "--evidence", path, "--report", path + ".json", *flags)
     assert done.stdout, f"an empty bundle of {host.name} {flags}: {done.stderr}"
     return path, flags, done.returncode, done.stdout, facts(json.load(open(path + ".json")))
 
@@ -67,6 +68,23 @@ def verify_bundle(r, path, flags, code, entries, said):
         r.fail(
             "bundle", f"{os.path.basename(path)} {flags}: was {code} {said}, is {done.returncode} {says}: {done.stderr[-300:]}"
         )
+
+
+def has_agreement(r: Rig) -> bool:
+    return '"agreement"' in open(r.cluster).read()
+
+
+def contents(lines: bytes) -> list[tuple]:
+    """All that the host has sealed of some entries, whether they are valid or apart."""
+    entries = [{field.removeprefix("claimed_"): value for field, value in entry.items()} for entry in parsed(lines)]
+    return [(e["life"], e["seq"], e["datetime"], e["message"], e.get("message_base64")) for e in entries]
+
+
+def rebuild_with_apart(r: Rig, host: Host) -> tuple[list[tuple], list[tuple]]:
+    """Returns the valid entries, and those that come apart."""
+    path = tempfile.mktemp(dir=r.top, suffix=".apart")
+    done = r.sw("rebuild", *r.reader, host.name, "--patience", "5s", "--apart", path)
+    return contents(done.stdout), contents(open(path, "rb").read())
 
 
 def cold(r):
@@ -184,20 +202,16 @@ def cold(r):
     for node in r.nodes:
         node.bin = NEW
     each(lambda b: verify_bundle(r, *b), bundles)
-    had_agreement = '"agreement"' in open(r.cluster).read()
+    had_agreement = has_agreement(r)
 
     def same_entries(h, label):
-        apart = f"{r.top}/{h.name}.apart"
-        done = r.sw("rebuild", *r.reader, h.name, "--patience", "5s", "--apart", apart)
-        if h is purged and not had_agreement:  # its one epoch is unmarked, and lies just before the purge
-            kept = [(e["seq"], e["claimed_message"]) for e in parsed(open(apart).read())]
-            if done.stdout or kept != [(e["seq"], e["message"]) for e in parsed(before[h][3])]:
-                r.fail("store", f"{h.name} {label}: {len(kept)} entries apart, and {before[h][4][1]} before")
-        elif not done.stdout.startswith(before[h][3]) or h in (expired, purged) and done.stdout != before[h][3]:
-            r.fail(
-                "store",
-                f"{h.name} {label}: {len(done.stdout.splitlines())} entries, and {before[h][4][1]} before: {done.stderr[-300:]}",
-            )
+        """Unmarked entries come apart from four servers, and so does the one epoch that the purge has left."""
+        valid, apart = rebuild_with_apart(r, h)
+        got, others = (valid, apart) if had_agreement else (apart, valid)
+        want = contents(before[h][3])
+        is_complete = h in (expired, purged)  # the others may have saved more since
+        if others or (got if is_complete else got[: len(want)]) != want:
+            r.fail("store", f"{h.name} {label}: {len(valid)} entries are valid and {len(apart)} apart, and {len(want)} were valid")
 
     for four in (r.servers[:4], r.servers[4:8], r.servers[6:]):
         each(Server.kill, [s for s in r.servers if s not in four])
@@ -223,25 +237,21 @@ def cold(r):
 
 
 def switch_to_agreement(r):
-    """The last step of an upgrade, once every node has the new programs."""
+    """It changes nothing in a cluster that has agreement."""
     r.sw("switch-to-agreement", "--authority", f"{r.lab}/authority", "--yes", check=True)
     r.sw("publish", "--cluster", f"{r.lab}/authority/cluster.json", *r.reader[2:], check=True)
     shutil.copy(f"{r.lab}/authority/cluster.json", r.cluster)
 
 
-def rolling(r):
-    for h in r.hosts:
-        h.rate = 150
-    r.start()
-    time.sleep(1)
-    bundles = [make_bundle(r, r.hosts[0])]
+def roll_to(r: Rig, programs: str, bundles: list) -> None:
+    """Upgrades one node after another."""
     order = r.servers[:5] + r.relays[:1] + r.hosts[:2] + r.servers[5:] + r.hosts[2:3] + r.relays[1:] + r.hosts[3:]
     for i, node in enumerate(order):
         if i % 2:
             node.kill()
         elif code := node.stop():
             r.fail("stop", f"{node.name}: {code}: {node.tail()}")
-        node.bin = NEW
+        node.bin = programs
         node.start()
         ready(r, [node]) if node in r.servers else until(node.listens, 10)
         time.sleep(0.3)
@@ -249,12 +259,26 @@ def rolling(r):
             bundles.append(make_bundle(r, r.hosts[1]))
             each(
                 lambda a: r.rebuild(a[0], "open incomplete", bin=a[1], label="half way"),
-                [(h, b) for h in r.hosts for b in (OLD, NEW)],
+                [(h, b) for h in r.hosts for b in (r.bin, programs)],
             )
-    r.bin = NEW
+        if node is r.servers[-1]:
+            r.recover("the upgrade of the last server", patience=30)  # some hosts and relays have yet to follow
+    r.bin = programs
     r.recover("the upgrade", patience=30)
-    switch_to_agreement(r)
-    r.recover("the switch to agreement", patience=30)
+
+
+def rolling(r):
+    for h in r.hosts:
+        h.rate = 150
+    r.start()
+    time.sleep(1)
+    had_agreement = has_agreement(r)
+    bundles = [make_bundle(r, r.hosts[0])]
+    for programs in BRIDGE:
+        roll_to(r, programs, bundles)
+        switch_to_agreement(r)
+        r.recover("the switch to agreement", patience=30)
+    roll_to(r, NEW, bundles)
     time.sleep(3)
     r.say(
         "all are upgraded; the slowest confirmation took %.2f s"
@@ -263,19 +287,27 @@ def rolling(r):
     r.stop_hosts()
     each(lambda b: verify_bundle(r, *b), bundles)
     r.settle(40)
-    each(lambda h: r.rebuild(h, "open" if h.crashed else "intact", label="after the upgrade"), r.hosts)
+    reports = each(lambda h: r.rebuild(h, "open" if h.crashed else "intact", label="after the upgrade"), r.hosts)
     each(Server.kill, r.servers[:3] + r.servers[7:])
-    each(lambda h: r.rebuild(h, "incomplete", "--patience", "5s", label="from four"), r.hosts)
+    if had_agreement:
+        each(lambda h: r.rebuild(h, "incomplete", "--patience", "5s", label="from four"), r.hosts)
+        return
+    for h, report in zip(r.hosts, reports):
+        valid, apart = rebuild_with_apart(r, h)
+        if not apart or apart + valid != contents(report["output"]):
+            r.fail("store", f"{h.name} from four: {len(valid)} entries are valid and {len(apart)} apart, of {report['entries']}")
 
 
+PARTS = ("cold", "rolling")
+part = sys.argv.pop() if sys.argv[-1] in PARTS else None
 if len(sys.argv) not in (3, 4):
     sys.exit(__doc__)
-OLD, NEW = map(os.path.abspath, sys.argv[1:3])
-if len(sys.argv) == 3:
-    codes = [p.wait() for p in [subprocess.Popen([sys.executable, "-B", *sys.argv, part]) for part in ("cold", "rolling")]]
+OLD, *BRIDGE, NEW = map(os.path.abspath, sys.argv[1:])
+if not part:
+    codes = [p.wait() for p in [subprocess.Popen([sys.executable, "-B", *sys.argv, part]) for part in PARTS]]
     print("NOT WHOLE, or the check itself failed" if any(codes) else "everything is whole")
     sys.exit(any(codes))
-with Rig(sys.argv[3], hosts=4 * (sys.argv[3] == "rolling"), relays=3, bin=OLD) as rig:
-    globals()[sys.argv[3]](rig)
+with Rig(part, hosts=4 * (part == "rolling"), relays=3, bin=OLD) as rig:
+    globals()[part](rig)
     if died := {n.name: n.exits[:3] for n in rig.nodes if n.exits}:
         rig.fail(44, f"ended by themselves: {died}")

@@ -2,12 +2,14 @@ package upgrade
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
 func TestOldEvidenceGivesTheSameAnswers(t *testing.T) {
@@ -34,11 +36,14 @@ func TestOldStoresGiveTheSameAnswers(t *testing.T) {
 				}
 				for _, recorded := range f.list("answers/" + name + "/*.json") {
 					host := filepath.Base(recorded)
-					if host == "purged" && strings.HasSuffix(f.Name(), "e74b3cf8") {
-						f.expectAsRecorded(f.rebuildUncheckable(c, host), recorded)
-						continue
+					switch {
+					case f.isOf("e74b3cf8") && host == "purged":
+						f.expectAsRecorded(f.rebuildApart(c, host, "purged"), recorded)
+					case f.isOf("e74b3cf8") && len(servers) < disperse.Quorum:
+						f.expectAsRecorded(f.rebuildApart(c, host, "unavailable"), recorded)
+					default:
+						f.expectAsRecorded(f.rebuild(c, host), recorded)
 					}
-					f.expectAsRecorded(f.rebuild(c, host), recorded)
 				}
 			})
 		})
@@ -49,8 +54,8 @@ func TestOldStoresGiveTheSameAnswers(t *testing.T) {
 func TestAnExhibitOfAnOldEntryGivesItsLineAndIsOpen(t *testing.T) {
 	t.Parallel()
 	forEachRelease(t, func(f fixture) {
-		if strings.HasSuffix(f.Name(), "e74b3cf8") {
-			return // It has no agreement, without which no exhibit is made.
+		if f.isOf("e74b3cf8") || f.isOf("42feac1f") {
+			return // The first has no agreement, without which no exhibit is made. The batches of the second do commit.
 		}
 		c := f.cluster()
 		f.must(c.Up(f.Context()))
@@ -92,6 +97,25 @@ func TestOldSpoolsAndAnOldAuthorityGoOn(t *testing.T) {
 					f.Errorf("in the place of entry %d, %s has %+v", seq, host, e)
 				}
 			}
+		}
+	})
+}
+
+// R37. The register of an earlier release does not say whether a life has unmarked epochs.
+func TestAPurgeOfAnOldLifeLeavesAllBeforeItValid(t *testing.T) {
+	t.Parallel()
+	forEachRelease(t, func(f fixture) {
+		c := f.cluster("switch-to-agreement")
+		authority := "--authority=" + c.Authority()
+		f.succeed(f.shardwitness("revoke", authority, "host", "crashed", "--life=1"))
+		for range 2 {
+			f.succeed(f.shardwitness("purge", authority, "crashed", "--life=1", "--from-epoch=2", "--yes"))
+		}
+		f.must(os.WriteFile(c.File(), f.read(f.path("lab/authority/cluster.json")), 0o644))
+		f.must(c.Up(f.Context()))
+		got := f.rebuild(c, "crashed")
+		if len(got.entries) < 40 || got.entries[39].Message != "crashed 40" || got.Verdict != "damaged" {
+			f.Errorf("its first epoch has 40 entries, and it is %s with %d and the findings %v", got.Verdict, len(got.entries), got.Findings)
 		}
 	})
 }

@@ -24,6 +24,7 @@ be taken back. Every later rebuild shows it, reports the range as purged, and
 calls the life damaged. An intruder may flood in order to have you delete their
 traces, so rebuild what you need first.
 
+A life that may have begun before the switch to agreement keeps one epoch more.
 The command shows the effect, and asks before it signs.`,
 		Example: "  shardwitness purge --authority /media/vault/authority web-2 --life 1 --from-epoch 4711",
 		Args:    cobra.ExactArgs(1),
@@ -38,18 +39,25 @@ The command shows the effect, and asks before it signs.`,
 	return amending(cmd, func(a *authority.Authority, args []string) (*trust.Cluster, error) {
 		order.Host = args[0]
 		order.Ordered = time.Now().UTC().Truncate(time.Second)
-		order, err := a.PreparePurge(order)
+		asked, err := a.PreparePurge(order)
+		if err != nil {
+			return nil, err
+		}
+		order, err := a.SpareOldEpoch(asked)
 		if err != nil {
 			return nil, err
 		}
 
+		if order.FromEpoch != asked.FromEpoch {
+			command.Say(cmd, "This life may have begun before the switch to agreement, and then the last epoch that stays comes only with 'rebuild --apart'. "+
+				"So epoch %d stays too, to keep those before it valid. If it must go, name epoch %d.", asked.FromEpoch, asked.FromEpoch-1)
+		}
 		command.Say(cmd, "The servers will DELETE, for good, epoch %d of %s, life %d, and every later epoch of that life.", order.FromEpoch, order.Host, order.Life)
 		command.Say(cmd, "The order names the enrollment %s.", order.Enrollment)
 		if order.FromEpoch == 1 {
 			command.Say(cmd, "That is ALL that this life ever wrote. The host's other lives stay.")
 		} else {
 			command.Say(cmd, "Its epochs up to %d stay, and so do the host's other lives.", order.FromEpoch-1)
-			command.Say(cmd, "If that epoch is from before a switch to agreement, its entries will no longer be proven. To keep them so, purge from one epoch later.")
 		}
 		command.Say(cmd, "Every rebuild will show this order, and call the life damaged.")
 		if err := confirm.Ask(); err != nil {

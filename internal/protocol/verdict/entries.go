@@ -98,6 +98,10 @@ func (l *lifeFold) takeEntry(e *chain.Entry, out *Entry, receipts *proof.Receipt
 		l.withholdUncheckable(out)
 		return nil
 	}
+	if !l.edges.passed && l.isUnheard {
+		l.withholdUnheard(out)
+		return nil
+	}
 	if !l.edges.passed {
 		return l.passOn(out, receipts)
 	}

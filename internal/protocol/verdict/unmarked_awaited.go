@@ -138,12 +138,3 @@ func (l *lifeFold) reportAwaitedRival(first uint64) {
 	}
 	l.reportPoint(Unavailable, max(first, l.window.From), why)
 }
-
-// whyTooFewServers returns the words for a life of which fewer than seven servers have testified.
-// All honest holders of a saved unmarked record may then be away, so that nothing shows its rival to be one.
-func (l *lifeFold) whyTooFewServers() string {
-	if l.hasUnmarked && l.entries > 0 {
-		return sayFewServers + ". If the host was copied before the switch to agreement, the entries since then may be its thief's, in the place of saved ones"
-	}
-	return sayFewServers
-}

@@ -9,6 +9,14 @@ var seldomReached = map[string]Test{
 	"receipt-for-a-fingerprint": {"./internal/protocol/chain", "TestOnlyInAMarkedEpochIsAReceiptForTheSignatureToo"},
 	"only-near-rivals":          {"./internal/protocol/agree", "TestRecordsThatAreNoRivalsShareNoNumber"},
 	"votes-not-copied":          {"./test/refill", "TestARefillCopiesAVoteThatFourPeersHaveEvenBesideARival"},
+
+	// Agreement backs these rules up, so it takes a further fault to show that one is broken.
+	"no-probation":                  {"./internal/protocol/catchup", "TestAProbationIsAWaitAComparisonAndASecondWait"},
+	"past-has-tickets":              {"./internal/protocol/seal", "TestATicketRatchetHoldsNothingThatLeadsToAnEarlierKey"},
+	"cut-passes-missing-numbers":    {"./internal/protocol/expiry", "TestHowFarAServerReaches"},
+	"second-writer-wins":            {"./internal/server/ledger", "TestAnEpochIsNotForgottenWhileOnlyMemoryHasIt"},
+	"repeat-with-another-signature": {"./internal/server/ledger", "TestARepeatMustHaveTheSignatureThatIsHeld"},
+	"numbers-overrun":               {"./internal/server", "TestACheckpointCannotStartBeyondALaterOne"},
 }
 
 // OrdinaryTest returns the test that must fail with b, if few schedules reach b.
