@@ -55,7 +55,7 @@ func (m margin) describeSaved() string {
 		return fmt.Sprintf("SAVED ENTRIES ARE AT RISK: %d servers lack some, so they could be lost if three others lie. Wipe no disk.",
 			fullMargin.SavedAtBest-m.SavedAtBest)
 	case m.Saved < 0:
-		return fmt.Sprintf("The margin of saved entries cannot be confirmed: wipe no disk. That takes %d more confirmed servers.%s", -m.Saved, m.describeBest())
+		return fmt.Sprintf("The margin of saved entries cannot be confirmed: wipe no disk. %d more of the servers must be confirmed.%s", -m.Saved, m.describeBest())
 	case m.Saved == 0:
 		return "If three servers lie, saved entries could be lost with one more server." + m.describeBest()
 	}
