@@ -8,11 +8,8 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
-	"os"
-	"os/signal"
 	"path/filepath"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
@@ -80,13 +77,11 @@ In each case its last line gives this run's counts in JSON.`,
 	f.BoolVar(&o.awaitsEnrollment, "await-enrollment", false, "while the host has no life in which it may write, wait for 'setup host' instead of failing")
 	o.inputFlags(cmd)
 	o.monitor = command.MonitorFlags(cmd)
-	logger := command.LogFlags(cmd)
+	openLog := command.ServiceLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		// A reader of the messages that has gone must not end the recording.
-		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-		o.messages = command.NewMessageQueue(cmd.ErrOrStderr(), logger())
-		cmd.SetErr(o.messages) // Run adds any error, and flushes it
-		return o.account.exit(o.run(cmd, logger()))
+		log := openLog()
+		o.messages = log.Queue
+		return o.account.exit(o.run(cmd, log.Logger))
 	}
 	return cmd
 }
