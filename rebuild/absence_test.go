@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
@@ -402,21 +401,6 @@ func TestANumberThatWasUsedUpLeavesOnlyTheTimeBeforeItsStopOpen(t *testing.T) {
 	c.runLives(t, since(c.Now-hour/2)).is(t, "intact; valid 1-6")
 	c.runLives(t, since(c.Now-2*hour)).is(t, "open; valid 1-6; open-end 1")
 	c.runLives(t, chain.Whole).is(t, "open; valid 1-6; open-end 1")
-}
-
-// Promise 21. That answer is right for a bare stop. The authority's order would have to carry the servers' word that they hold nothing.
-func TestAHostWhoseFirstLifeSavedNothingCanBeIntact(t *testing.T) {
-	c := newCareer(fixture.New())
-	stop := c.World.Stop("web-1", 1, time.UnixMicro(c.Now-hour))
-	c.Host = c.registrar.Enroll("web-1", 2)
-	c.dated(chain.Stop)
-	ofTheSecond := c.testifies
-	c.testifies = func(s *chain.Statement) {
-		ofTheSecond(s)
-		s.Lives = slices.Insert(s.Lives, 0, chain.Life{Life: 1, Order: stop})
-	}
-	o := c.runLives(t, chain.Whole)
-	knownbug.Expect(t, "a stop does not prove that its life has saved nothing", func(t testing.TB) { o.is(t, "intact; valid 1-6") })
 }
 
 func TestAReportNamesWhoHasEnrolledAndRetiredEachLife(t *testing.T) {

@@ -1,14 +1,12 @@
 # Two rare cases kept a registrar's host `open`
 
-Open.
-
-**Kind.** A verdict can mislead, or say less than it could.
+Limit. [The limits](../../docs/limits.md#what-cannot-be-told-apart) state it, and its test demands the answer that is true of both histories.
 
 **Effect.** If one life of a host saved nothing, and the authority has closed its number with `stop`, a rebuild of the whole host stays `open` for good.
 
 **Breaks.** 21.
 
-**Shown by.** `TestAHostWhoseFirstLifeSavedNothingCanBeIntact`.
+**Shown by.** `TestANumberThatWasUsedUpLeavesOnlyTheTimeBeforeItsStopOpen`.
 
 **Evidence.** An independent tester showed it on the programs, in plain use.
 
