@@ -209,6 +209,22 @@ func TestSearchNamesWhatItCouldNotSee(t *testing.T) {
 	r.expect(r.search("-e", "x", "--patience=1s"), 3, "x two", "* unavailable, WEB-1 unavailable")
 }
 
+func TestSearchFindsWhatItsUserMeant(t *testing.T) {
+	t.Parallel()
+	r := searchRig{t, labtest.Up(t, "a")}
+	const connect, request = "type=SOCKADDR saddr=020001BBCB0071420000000000000000", "GET /?c=wget%20evil.example"
+	r.emit("a", connect, request, "from 203.0.114.66", "a,b")
+	list := filepath.Join(t.TempDir(), "list.csv")
+	must(t, os.WriteFile(list, []byte("\"203.0.113.0/24\",\r\nevil[.]example,\r\n"), 0o600))
+	r.expect(r.search("-w", "-f", list), 0, connect+", "+request, "")
+
+	must(t, os.WriteFile(list, []byte("x\n\na,b\n"), 0o600))
+	if got := r.search("-f", list); got.Exit != 1 || !bytes.Contains(got.Stderr, []byte(`line 3, "a,b"`)) {
+		t.Errorf("with two columns, the search exits with %d: %s", got.Exit, got.Stderr)
+	}
+	r.expect(r.search("-F", "-w", "-f", list), 0, "a,b", "")
+}
+
 func TestSearchSinceSomeTimeTellsAStoppedHostFromRunningOnes(t *testing.T) {
 	t.Parallel()
 	r := searchRig{t, labtest.Up(t, "a", "b", "stopped")}

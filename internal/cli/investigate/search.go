@@ -3,6 +3,7 @@ package investigate
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -14,7 +15,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
 	"github.com/shardwitness/shardwitness/internal/investigate/search"
-	"github.com/shardwitness/shardwitness/internal/investigate/search/match"
+	"github.com/shardwitness/shardwitness/internal/investigate/search/lists"
 	"github.com/shardwitness/shardwitness/internal/tune/process"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
@@ -24,6 +25,7 @@ type searchOptions struct {
 	question          search.Question
 	patternFiles      []string
 	inventory, out    string
+	areExact          bool
 	estimate          bool
 	output            hitsOutput
 	roundOptions
@@ -37,7 +39,8 @@ func newSearchCommand() *cobra.Command {
 		Long: `Search proves every entry of the hosts, as rebuild does, and writes those that
 match to standard output, in the order of their times. With no pattern it writes
 them all. Patterns are fixed text unless -E is given, and thousands cost little
-more than one.
+more than one. Entries are also searched without the escapes of JSON, URLs, nginx
+and rsyslog, without colour codes, and with auditd's hexadecimal decoded.
 
 It then names its blind spots: the times in which a host was not recording, and
 whatever is missing, expired or outside the grant. Exit code 0 with no hit proves
@@ -65,7 +68,7 @@ merge-searches joins their folders.
 	flags.BoolVarP(&q.IgnoreCase, "ignore-case", "i", false, "match letters in any case")
 	flags.BoolVarP(&q.WholeWords, "words", "w", false, "match only where no letter, digit or underscore touches the match")
 	flags.BoolVarP(&q.AreExpressions, "regexp", "E", false, "take the patterns as regular expressions")
-	flags.BoolP("fixed-strings", "F", false, "take the patterns as fixed text, as is the default")
+	flags.BoolVarP(&o.areExact, "fixed-strings", "F", false, "take the patterns exactly as they stand, and not as indicators from a report or a spreadsheet")
 	cmd.MarkFlagsMutuallyExclusive("regexp", "fixed-strings")
 	flags.IntVarP(&q.Context, "context", "C", 0, "also write `N` entries of the same host before and after each hit")
 	flags.StringSliceVar(&q.Hosts, "hosts", nil, "search only the hosts that match these `GLOBS`")
@@ -95,61 +98,65 @@ func (o *searchOptions) readQuestion(cmd *cobra.Command, args []string) (err err
 	case cmd.Flags().Changed("hosts") && len(q.Hosts) == 0 || slices.Contains(q.Sources, ""):
 		return command.UsageError("a glob is empty: leave the flag out to search all")
 	}
-	q.Patterns = append(q.Patterns, args...)
 	q.WindowAsTyped = windowAsTyped(cmd)
 	for i := range q.Hosts {
 		q.Hosts[i] = strings.TrimSpace(q.Hosts[i])
 	}
-	for _, name := range o.patternFiles {
-		patterns, err := readList(cmd, name)
-		if err != nil {
-			return err
-		}
-		q.Patterns = append(q.Patterns, patterns...)
+	if q.Patterns, err = o.readPatterns(cmd, append(q.Patterns, args...)); err != nil {
+		return err
 	}
 	if cmd.Flags().Changed("inventory") {
 		q.Inventory, err = readInventory(cmd, o.inventory)
 	}
-	isDefanged := func(pattern string) bool {
-		return strings.Contains(pattern, "[.]") || strings.HasPrefix(pattern, "hxxp")
-	}
-	if i := slices.IndexFunc(q.Patterns, isDefanged); i >= 0 && !q.AreExpressions {
-		command.Say(cmd, "WARNING: %.100q looks like an indicator that was made harmless, and is searched for as it stands", q.Patterns[i])
-	}
 	return err
+}
+
+// readPatterns returns all that the typed patterns and those in the files stand for.
+func (o *searchOptions) readPatterns(cmd *cobra.Command, typed []string) (patterns []string, err error) {
+	reading := lists.AsIndicators
+	if o.question.AreExpressions {
+		reading = lists.AsExpressions
+	} else if o.areExact {
+		reading = lists.AsTheyStand
+	}
+	for _, pattern := range typed {
+		spellings, err := lists.Spellings(pattern, reading)
+		if err != nil {
+			return nil, command.UsageError("the pattern %.100q: %w", pattern, err)
+		}
+		patterns = append(patterns, spellings...)
+	}
+	for _, name := range o.patternFiles {
+		listed, err := readList(cmd, name, func(file io.Reader) ([]string, error) { return lists.Patterns(file, reading) })
+		if err != nil {
+			return nil, err
+		}
+		patterns = append(patterns, listed...)
+	}
+	return patterns, nil
 }
 
 func hasLineEnd(pattern string) bool { return strings.ContainsAny(pattern, "\r\n") }
 
 func readInventory(cmd *cobra.Command, name string) ([]string, error) {
-	lines, err := readList(cmd, name)
+	hosts, err := readList(cmd, name, lists.Hosts)
 	if err != nil {
-		return nil, err
-	}
-	var hosts []string
-	for _, line := range lines {
-		if host, _, _ := strings.Cut(line, "#"); host != "" {
-			hosts = append(hosts, strings.TrimSpace(host))
-		}
-	}
-	// A program that has failed after its heading must not pass for a fleet in which no host is expected.
-	if len(hosts) == 0 {
-		return nil, fmt.Errorf("%s: the file has only comments, and names no host", name)
+		return nil, fmt.Errorf("in the inventory: %w", err)
 	}
 	return hosts, nil
 }
 
-func readList(cmd *cobra.Command, name string) ([]string, error) {
+func readList(cmd *cobra.Command, name string, read func(io.Reader) ([]string, error)) ([]string, error) {
 	from, err := openInput(cmd, name)
 	if err != nil {
 		return nil, err
 	}
 	defer from.Close()
-	lines, err := match.ReadList(from)
+	list, err := read(from)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
-	return lines, nil
+	return list, nil
 }
 
 func (o *searchOptions) run(cmd *cobra.Command, args []string) error {

@@ -70,7 +70,7 @@ type order struct {
 }
 
 // currentRules counts the changes after which a search finds more hits or blind spots than before. A result of other rules proves nothing.
-const currentRules = 1
+const currentRules = 2
 
 // forHost returns the order with one host's own end of the window.
 func (o order) forHost(host string) *order {

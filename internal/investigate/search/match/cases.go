@@ -4,8 +4,46 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
+	"unicode"
 	"unicode/utf8"
 )
+
+// appendFolded appends a text with one letter for all cases of each. It keeps the bytes that are not UTF-8.
+func appendFolded(to, text []byte) []byte {
+	common := commonFolds()
+	for len(text) > 0 {
+		r, size := utf8.DecodeRune(text)
+		switch {
+		case size == 1:
+			to = append(to, lowerCase[text[0]])
+		case int(r) < len(common):
+			to = utf8.AppendRune(to, common[r])
+		default:
+			to = utf8.AppendRune(to, fold(r))
+		}
+		text = text[size:]
+	}
+	return to
+}
+
+// fold returns the same letter for all that Go's expressions take for cases of one, and also for the Turkish i's.
+func fold(r rune) rune {
+	least := r
+	for other := unicode.SimpleFold(r); other != r; other = unicode.SimpleFold(other) {
+		least = min(least, other)
+	}
+	return unicode.ToLower(unicode.ToUpper(least))
+}
+
+// commonFolds has fold's results for the basic plane.
+var commonFolds = sync.OnceValue(func() []rune {
+	folds := make([]rune, 1<<16)
+	for r := range folds {
+		folds[r] = fold(rune(r))
+	}
+	return folds
+})
 
 // oddCases are the letters beyond ASCII whose other case is within it: the Turkish i's, the Kelvin sign and the long s.
 const oddCases = "\u0130\u0131\u212a\u017f"
@@ -24,16 +62,12 @@ var (
 	partOfBrackets   = regexp.MustCompile(`(?s)` + posixClass + `|(?:\]|` + inBrackets + `)(?:-` + inBrackets + `)?`)
 )
 
-// withPlainCases returns the patterns. If case is ignored, it adds a plain copy of each that has one of oddCases.
+// withPlainCases returns the patterns. If case is ignored, it adds a plain copy of each expression that has one of oddCases.
 func withPlainCases(o Options) []string {
 	patterns := slices.Clip(o.Patterns)
 	for _, pattern := range o.Patterns {
-		switch {
-		case !o.IgnoreCase || !strings.ContainsAny(pattern, oddCases):
-		case o.AreExpressions:
+		if o.IgnoreCase && o.AreExpressions && strings.ContainsAny(pattern, oddCases) {
 			patterns = append(patterns, plainExpression(pattern))
-		default:
-			patterns = append(patterns, withoutOddCases.Replace(pattern))
 		}
 	}
 	return patterns

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"unicode/utf8"
 )
 
 // A dictionary finds any of many fixed texts, in a time that hardly depends on their number.
@@ -45,11 +46,20 @@ const (
 func newDictionary(texts []string, ignoreCase, wholeWords bool) *dictionary {
 	d := &dictionary{texts: map[string]struct{}{}, ignoreCase: ignoreCase, wholeWords: wholeWords}
 	var byWidth [wordSize + 1][]string
+	add := func(prepared []byte) {
+		text := string(prepared)
+		if _, isKnown := d.texts[text]; !isKnown {
+			d.texts[text] = struct{}{}
+			width := 1 << (bits.Len(uint(min(len(text), wordSize))) - 1) // one, two, four or eight bytes
+			byWidth[width] = append(byWidth[width], text)
+		}
+	}
 	for _, text := range texts {
-		prepared := string(d.prepare(nil, []byte(text))[:len(text)])
-		d.texts[prepared] = struct{}{}
-		width := 1 << (bits.Len(uint(min(len(text), wordSize))) - 1) // one, two, four or eight bytes
-		byWidth[width] = append(byWidth[width], prepared)
+		prepared, isFoldable := d.prepare(nil, []byte(text))
+		add(prepared)
+		if isFoldable {
+			add(appendFolded(nil, prepared))
+		}
 	}
 	for width, texts := range byWidth {
 		if len(texts) > 0 {
@@ -96,15 +106,19 @@ func (s *sieve) bitOf(sample uint64) uint64 {
 	return sample * 0x9e3779b97f4a7c15 >> (s.shift & 63)
 }
 
-// prepare appends a text as it is compared, and then a word of zeros, so that a word can be read at each of its places.
-func (d *dictionary) prepare(to, text []byte) []byte {
+// prepare appends a text as it is compared first. If case is ignored and the text has bytes beyond ASCII, it is then folded and compared again.
+// The first comparison is for patterns that are not UTF-8, and for words that touch a letter which folds into ASCII.
+func (d *dictionary) prepare(to, text []byte) (prepared []byte, isFoldable bool) {
 	to = append(to, text...)
-	if d.ignoreCase {
-		for i, c := range to {
-			to[i] = lowerCase[c]
-		}
+	if !d.ignoreCase {
+		return to, false
 	}
-	return binary.LittleEndian.AppendUint64(to, 0)
+	var allBits byte
+	for i, c := range to {
+		to[i] = lowerCase[c]
+		allBits |= c
+	}
+	return to, allBits >= utf8.RuneSelf
 }
 
 var lowerCase = func() (table [256]byte) {
@@ -120,11 +134,26 @@ var lowerCase = func() (table [256]byte) {
 var scratch = sync.Pool{New: func() any { return new([]byte) }}
 
 func (d *dictionary) isIn(entry []byte) bool {
-	padded := scratch.Get().(*[]byte)
-	defer scratch.Put(padded)
-	*padded = d.prepare((*padded)[:0], entry)
+	buffer := scratch.Get().(*[]byte)
+	defer scratch.Put(buffer)
+	prepared, isFoldable := d.prepare((*buffer)[:0], entry)
+	*buffer = padded(prepared)
+	if d.isInPadded(*buffer) {
+		return true
+	}
+	if !isFoldable {
+		return false
+	}
+	*buffer = padded(appendFolded((*buffer)[:0], entry))
+	return d.isInPadded(*buffer)
+}
+
+// padded appends a word of zeros, so that a word can be read at each place of a text.
+func padded(text []byte) []byte { return binary.LittleEndian.AppendUint64(text, 0) }
+
+func (d *dictionary) isInPadded(padded []byte) bool {
 	for _, s := range d.sieves {
-		if d.passes(s, *padded) {
+		if d.passes(s, padded) {
 			return true
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"net/url"
 	"os/exec"
 	"regexp"
 	"strconv"
@@ -24,6 +25,19 @@ var controls = regexp.MustCompile(`[\x00-\x1f]`)
 func byRsyslog(text string) string {
 	return controls.ReplaceAllStringFunc(text, func(control string) string { return fmt.Sprintf("#%03o", control[0]) })
 }
+
+func byNginx(text string) (logged string) {
+	for _, c := range []byte(text) {
+		if c < ' ' || c > '~' || c == '"' || c == '\\' {
+			logged += fmt.Sprintf(`\x%02X`, c)
+		} else {
+			logged += string(c)
+		}
+	}
+	return logged
+}
+
+func inColour(text string) string { return "\x1b[1;31m" + text + "\x1b[0m" }
 
 // wrappings are the forms in which a message reaches an entry.
 var wrappings = map[string]func(message string) string{
@@ -44,6 +58,15 @@ var wrappings = map[string]func(message string) string{
 	"in rsyslog's file":    byRsyslog,
 	"by rsyslog, in JSON":  func(m string) string { return `{"m":` + quoted(byRsyslog(m)) + `}` },
 	"in JSON, by rsyslog":  func(m string) string { return byRsyslog("<13>x {\n\t\"m\": " + quoted(m) + "}") },
+	"by nginx":             byNginx,
+	"in JSON, by nginx":    func(m string) string { return `"POST /" ` + byNginx(`{"m":`+quoted(m)+`}`) },
+	"by nginx, in JSON":    func(m string) string { return `{"log":` + quoted(byNginx(m)) + `}` },
+	"in a URL":             url.PathEscape,
+	"twice in a URL":       func(m string) string { return url.PathEscape(url.PathEscape(m)) },
+	"in colour":            inColour,
+	"in colour, in JSON":   func(m string) string { return `{"log":` + quoted(inColour(m)) + `}` },
+	"in colour, by syslog": func(m string) string { return byRsyslog(inColour(m)) },
+	"by auditd":            func(m string) string { return fmt.Sprintf("type=EXECVE msg=audit(1.1:7): argc=1 a0=%X", m) },
 	"twice in JSON":        func(m string) string { return `{"body":` + quoted(`{"log":`+quoted(m)+`}`) + `}` },
 	"in JSON that was cut": func(m string) string { return `stdout F { "log": ` + strings.TrimSuffix(quoted(m), `"`) },
 	"with every letter escaped": func(m string) (entry string) {

@@ -1,5 +1,5 @@
 // Package match finds patterns in entries. It finds at least what grep would, in an entry's
-// own bytes and in the message as it was logged, and both in ASCII and in UTF-8.
+// own bytes and in each of its other views, and both in ASCII and in UTF-8.
 package match
 
 import (
@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/shardwitness/shardwitness/internal/investigate/search/views"
 )
 
 // Bounds on the patterns of one search, in bytes. Go compiles an expression into about a hundred times its size.
@@ -30,8 +32,8 @@ type Options struct {
 // A Matcher is safe for concurrent use.
 type Matcher struct {
 	matchesAll bool
-	fixed      *dictionary     // nil if no pattern is for it
-	expression *regexp.Regexp  // likewise
+	fixed      *dictionary     // nil if the patterns are expressions
+	expression *regexp.Regexp  // nil if they are not
 	prefilter  *dictionary     // nil if the expression has none
 	streak     streak          // in every match of the expression
 	wide       *wideExpression // nil unless the expression means more beyond ASCII
@@ -54,8 +56,6 @@ func New(o Options) (*Matcher, error) {
 			}
 			hasAnchor = hasAnchor || hasOperator(parsed, syntax.OpBeginLine, syntax.OpEndLine, syntax.OpBeginText, syntax.OpEndText)
 			expressions = append(expressions, closeQuotation(pattern))
-		case o.IgnoreCase && hasLettersBeyondASCII(pattern):
-			expressions = append(expressions, regexp.QuoteMeta(pattern))
 		default:
 			fixed = append(fixed, pattern)
 		}
@@ -86,28 +86,33 @@ func New(o Options) (*Matcher, error) {
 	return m, err
 }
 
-// Matches reports whether an entry, or a message that is wrapped in it, has any of the patterns.
+// Matches reports whether an entry, in any of its views, has any of the patterns.
 func (m *Matcher) Matches(entry []byte) bool {
-	return m.matchesAll || m.matchesWrapped(entry, 0)
+	lacksPatterns := func(view []byte) bool { return !m.matchesText(view) }
+	if m.matchesAll || !views.Each(entry, lacksPatterns) {
+		return true
+	}
+	return m.hasAnchor && !views.EachOfValues(entry, lacksPatterns)
 }
 
 func (m *Matcher) matchesText(text []byte) bool {
-	if m.hasPattern(text) {
+	if m.expression == nil {
+		return m.fixed.isIn(text)
+	}
+	if m.hasExpression(text) {
 		return true
 	}
 	if !m.ignoreCase || isPlainASCII(text) || !bytes.ContainsAny(text, oddCases) {
 		return false
 	}
-	return m.hasPattern([]byte(withoutOddCases.Replace(string(text))))
+	return m.hasExpression([]byte(withoutOddCases.Replace(string(text))))
 }
 
-func (m *Matcher) hasPattern(text []byte) bool {
+func (m *Matcher) hasExpression(text []byte) bool {
 	switch {
-	case m.fixed != nil && m.fixed.isIn(text):
-		return true
 	case m.wide != nil && !isPlainASCII(text) && m.wide.isIn(text):
 		return true
-	case m.expression == nil || !m.streak.isIn(text) || m.prefilter != nil && !m.prefilter.isIn(text):
+	case !m.streak.isIn(text) || m.prefilter != nil && !m.prefilter.isIn(text):
 		return false
 	}
 	return m.expression.Match(text)
@@ -155,11 +160,6 @@ func closeQuotation(expression string) string {
 		return expression + `\E`
 	}
 	return expression
-}
-
-// hasLettersBeyondASCII reports whether the case of a pattern takes more than a dictionary knows.
-func hasLettersBeyondASCII(pattern string) bool {
-	return utf8.ValidString(pattern) && strings.ContainsFunc(pattern, func(r rune) bool { return r >= utf8.RuneSelf })
 }
 
 func totalLength(patterns []string) (total int) {

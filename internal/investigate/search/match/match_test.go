@@ -5,9 +5,9 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
+	"unicode"
 )
 
 func TestWhatMatches(t *testing.T) {
@@ -216,18 +216,20 @@ func TestAnEntryWithoutAHashIsSparedTheExpression(t *testing.T) {
 	}
 }
 
-func TestListsAsPeopleSaveThem(t *testing.T) {
-	for _, file := range []string{
-		"a b\né\n", "a b\r\né", "a b\ré\r", "\uFEFFa b\n\n  \n\té\u00a0\n", "a b\n\uFEFFé",
-		"\xff\xfea\x00 \x00b\x00\r\x00\n\x00\xe9\x00", "\xfe\xff\x00a\x00 \x00b\x00\n\x00\xe9",
-	} {
-		if lines, err := ReadList(strings.NewReader(file)); err != nil || !slices.Equal(lines, []string{"a b", "é"}) {
-			t.Errorf("%q gives %q, %v", file, lines, err)
+// Otherwise each pattern adds to the time that every entry takes.
+func TestFixedPatternsInAnyAlphabetNeedNoExpression(t *testing.T) {
+	m, err := New(Options{Patterns: []string{"Админ", "ΟΔΟΣ", "𐐀x"}, IgnoreCase: true})
+	if err != nil || m.expression != nil {
+		t.Fatalf("the expression is %v, and the error %v", m.expression, err)
+	}
+	for entry, want := range map[string]bool{"\xffаДМИН": true, "οδος": true, "𐐨X": true, "адмін": false} {
+		if m.Matches([]byte(entry)) != want {
+			t.Errorf("%q: want %t", entry, want)
 		}
 	}
-	for _, file := range []string{"", " \n", "a\x00b\x00"} {
-		if lines, err := ReadList(strings.NewReader(file)); err == nil {
-			t.Errorf("%q gives %q", file, lines)
+	for r := range rune(unicode.MaxRune) {
+		if other := unicode.SimpleFold(r); fold(r) != fold(other) {
+			t.Errorf("%q and %q are folded differently", r, other)
 		}
 	}
 }

@@ -8,9 +8,6 @@ import (
 
 // An expression costs twenty times as much as a dictionary. So an entry is first searched for texts without which it cannot match.
 
-// foldsToASCII are the two letters beyond ASCII whose other case is within it: the Kelvin sign and the long s.
-var foldsToASCII = []string{"\u212a", "\u017f"}
-
 // prefilterFor returns a dictionary that is in every entry which an expression matches, or nil.
 func prefilterFor(re *syntax.Regexp) *dictionary {
 	texts := requiredBy(re)
@@ -18,19 +15,18 @@ func prefilterFor(re *syntax.Regexp) *dictionary {
 		return nil
 	}
 	const ignoreCase, wholeWords = true, false
-	return newDictionary(append(texts, foldsToASCII...), ignoreCase, wholeWords)
+	return newDictionary(texts, ignoreCase, wholeWords)
 }
 
-// requiredBy returns texts of which every match has one, in some case of its ASCII letters. It returns nil if it knows of none.
+// requiredBy returns texts of which every match has one, in some case of its letters. It returns nil if it knows of none.
 func requiredBy(re *syntax.Regexp) []string {
 	switch re.Op {
 	case syntax.OpLiteral:
 		// The replacement character also matches any byte that is not UTF-8.
-		text := string(re.Rune)
-		if slices.Contains(re.Rune, utf8.RuneError) || re.Flags&syntax.FoldCase != 0 && hasLettersBeyondASCII(text) {
+		if slices.Contains(re.Rune, utf8.RuneError) {
 			return nil
 		}
-		return []string{text}
+		return []string{string(re.Rune)}
 	case syntax.OpCapture, syntax.OpPlus:
 		return requiredBy(re.Sub[0])
 	case syntax.OpConcat:
