@@ -216,7 +216,7 @@ func (h *hostResult) addSpots(report *rebuild.Report, findings []rebuild.Finding
 	h.LacksServers = h.LacksServers || report.Count(rebuild.Unavailable) > 0
 	var losses, others []rebuild.Finding
 	for _, f := range findings {
-		if isLoss(f.Kind, f.Trouble) {
+		if (BlindSpot{Kind: f.Kind, Count: f.Count, Source: f.Source, Trouble: f.Trouble}).isLoss() {
 			losses = append(losses, f)
 		} else {
 			others = append(others, f)

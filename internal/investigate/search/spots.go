@@ -33,18 +33,23 @@ type BlindSpot struct {
 	IsLateStart bool `json:"late_start,omitzero"`
 }
 
-// isLoss reports whether a finding that leaves a rebuild intact is about entries that no search will ever get.
+// isLoss reports whether a spot that leaves a rebuild intact is about entries that no search will ever get.
 // A trouble that is added later counts as one, unless it is named here.
-func isLoss(kind rebuild.Kind, trouble rebuild.Trouble) bool {
-	if kind != rebuild.Source {
-		return kind == rebuild.Refused || kind == rebuild.Expired
+func (s BlindSpot) isLoss() bool {
+	if s.Kind != rebuild.Source {
+		return s.Kind == rebuild.Refused || s.Kind == rebuild.Expired
 	}
-	// An input that is held back keeps its entries. What is turned away meanwhile is also sealed as refused.
-	losesNothing := []rebuild.Trouble{"", rebuild.SourceUnreadable, rebuild.SourceSlowed, rebuild.SourceUnsealed}
-	return !slices.Contains(losesNothing, trouble)
+	switch s.Trouble {
+	case "", rebuild.SourceUnsealed:
+		return false
+	case rebuild.SourceUnreadable, rebuild.SourceSlowed:
+		return false // the input keeps its entries, and what is turned away meanwhile is also sealed as refused
+	case rebuild.SourceDropped:
+		isUnendedLine := s.Source == "stdin" && s.Count == 0 // all of which was sealed
+		return !isUnendedLine
+	}
+	return true
 }
-
-func (s BlindSpot) isLoss() bool { return isLoss(s.Kind, s.Trouble) }
 
 // repeats reports whether two readings of a host have given one finding, as when it spans the time at which they meet.
 func (s BlindSpot) repeats(other BlindSpot) bool {

@@ -82,6 +82,7 @@ func TestAHostThatHasRefusedOrLostEntriesIsOpen(t *testing.T) {
 		"lost":                        {[]rebuild.Finding{{Kind: rebuild.Source, Trouble: rebuild.SourceLost}}, rebuild.Open},
 		"dropped":                     {[]rebuild.Finding{{Kind: rebuild.Source, Trouble: rebuild.SourceDropped}}, rebuild.Open},
 		"cut after many lesser notes": {append(slices.Repeat([]rebuild.Finding{unreadable}, 2*maxSpotsOfAKind), wiped), rebuild.Open},
+		"a pipe's unended last line":  {[]rebuild.Finding{{Kind: rebuild.Source, Trouble: rebuild.SourceDropped, Source: "stdin"}}, rebuild.Intact},
 		"only late":                   {slices.Repeat([]rebuild.Finding{unreadable}, 2*maxSpotsOfAKind), rebuild.Intact},
 	} {
 		dir := t.TempDir()

@@ -1,6 +1,7 @@
 package lists
 
 import (
+	"cmp"
 	"errors"
 	"net/netip"
 	"regexp"
@@ -11,7 +12,6 @@ import (
 // This file tells a line that is one indicator from one that has others, or a remark, beside it.
 
 var (
-	hash          = regexp.MustCompile(`^(?i:[0-9a-f]{32,128})$`)
 	domain        = regexp.MustCompile(`^(?:[\pL\d_-]+\.)+\pL[\pL\d-]+$`) // or a file's name
 	urlOrMail     = regexp.MustCompile(`^(?:[a-zA-Z]+://|[\w.+-]+@[\w-]+\.)\S+$`)
 	manyAddresses = regexp.MustCompile(`^\d{1,3}(?:\.\d{1,3}){0,2}(?:\.[*xX]+)+$|^\d{1,3}(?:\.\d{1,3}){3} ?(?:- ?[\d.]+|/255\.[\d.]+)$`)
@@ -21,16 +21,32 @@ var (
 // aroundAWord is the punctuation that a list or a sentence puts beside an indicator.
 const aroundAWord = "\"'`<>()[]{},;.*•·|-=\\ "
 
+func isHash(word string) bool {
+	const shortest = 32 // digits, as in MD5
+	return len(word) >= shortest && strings.Trim(word, "0123456789abcdefABCDEF") == ""
+}
+
 // isNumeric reports whether a word is an address, a network or a hash. Unlike a program's name, those begin no command.
 func isNumeric(word string) bool {
 	_, addressErr := netip.ParseAddr(word)
 	_, portErr := netip.ParseAddrPort(word)
 	_, networkErr := netip.ParsePrefix(word)
-	return addressErr == nil || portErr == nil || networkErr == nil || hash.MatchString(word)
+	return addressErr == nil || portErr == nil || networkErr == nil || isHash(word)
 }
 
 func isIndicator(word string) bool {
 	return isNumeric(word) || domain.MatchString(word) || urlOrMail.MatchString(word)
+}
+
+// markup is what a terminal, a web page or Markdown puts around a text.
+var markup = regexp.MustCompile("\x1b\\[[0-9;]*[mK]|</?(?:b|i|em|strong|code|td|li|p|br)>|&nbsp;?|^\\*\\*|\\*\\*$")
+
+// withoutMarkup leaves a cell alone that has nothing else.
+func withoutMarkup(cell string) string {
+	if !strings.ContainsAny(cell, "\x1b<&*") {
+		return cell
+	}
+	return cmp.Or(strings.TrimSpace(markup.ReplaceAllString(cell, "")), cell)
 }
 
 // bareIndicator returns a cell without its bullet, brackets or full stop, if what is left is an indicator.

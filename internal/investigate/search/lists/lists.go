@@ -73,6 +73,7 @@ func patternsOfLine(line string, reading Reading) ([]string, error) {
 	if cell == "" {
 		return nil, nil
 	}
+	cell = withoutMarkup(cell)
 	if err := checkIsOneIndicator(cell); err != nil {
 		return nil, fmt.Errorf("%w, %s", err, sayOrAsItStands)
 	}
@@ -156,6 +157,9 @@ func onlyCell(row string) (string, error) {
 	}
 	if strings.ContainsAny(row, ",;|\t") && betweenCells.MatchString(row) {
 		return "", errors.New("it seems to have several columns: keep only one")
+	}
+	if strings.Count(row, `"`) == 1 { // a cell may have several lines
+		row = strings.Trim(row, `"`)
 	}
 	for _, quotes := range [][2]string{{"'", "'"}, {"`", "`"}, {"“", "”"}, {"‘", "’"}, {"„", "“"}, {"«", "»"}} {
 		opened, isOpened := strings.CutPrefix(row, quotes[0])

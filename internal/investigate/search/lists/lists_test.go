@@ -38,7 +38,7 @@ func TestALineIsReadAsItWasMeant(t *testing.T) {
 		"https://evil.example/a":  {"hxxps[://]evil[.]example/a", "hXXps://evil.example/a", "<https://evil.example/a>"},
 		"eve@evil.example":        {"eve[at]evil.example", "eve[@]evil[.]example"},
 		strings.ToLower(sum):      {sum},
-		"José Müller":             {"Jose\u0301 Mu\u0308ller", "José\u00a0Müller", `"José Müller"`},
+		"José Müller":             {"Jose\u0301 Mu\u0308ller", "José\u00a0Müller", `"José Müller"`, "\x1b[32mJosé Müller\x1b[0m", "<b>José Müller</b>&nbsp;", "**José Müller**", "\"José Müller\nand more\""},
 		"Jose\u0301":              {"José"},
 		"powershell.exe -enc 'a'": {"powershell.exe –enc ‘a’"},
 		`say "a,b"`:               {`"say ""a,b"""`},

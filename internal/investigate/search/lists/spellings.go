@@ -57,11 +57,11 @@ func spellingsOfIndicator(text string) ([]string, error) {
 	if address, err := netip.ParseAddr(text); err == nil {
 		return distinct(address.String(), strings.ToLower(text), address.StringExpanded()), nil
 	}
+	if isHash(text) {
+		return distinct(strings.ToLower(text), strings.ToUpper(text)), nil
+	}
 	if manyAddresses.MatchString(text) {
 		return nil, errors.New("a range of addresses cannot be written so: write a network, as in 203.0.113.0/24")
-	}
-	if hash.MatchString(text) {
-		return distinct(strings.ToLower(text), strings.ToUpper(text)), nil
 	}
 	if domain.MatchString(text) {
 		return []string{strings.ToLower(text)}, nil
@@ -81,6 +81,9 @@ func addressesIn(network netip.Prefix) (addresses []string, err error) {
 
 // plainly gives a text in the characters that a keyboard has, where typesetting has put others.
 func plainly(text string) string {
+	if !strings.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf }) {
+		return text
+	}
 	return norm.NFKC.String(untypeset.Replace(strings.Map(withoutLayout, text)))
 }
 

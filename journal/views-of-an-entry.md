@@ -1,0 +1,51 @@
+# The views of an entry
+
+**Part.** Rebuilding.
+
+**Subject.** One function that undoes the encodings of an entry's writers, and what it costs.
+
+## The problem
+
+A search for an address exited with 0 and no hit, although auditd had it in hexadecimal on one host, and a URL had it after `%20` on another. Those two logs are the manual's own examples.
+The code that did undo JSON's escapes made a search of containers' logs nine times as dear as a rebuild. An index will need the same texts as the search, or it would miss what the search finds.
+
+## The order of decodings
+
+Nothing in an entry says who wrote it, and encodings nest: a journal's JSON holds nginx's `\x22`, which holds a request's JSON.
+
+| Option | Result |
+|---|---|
+| Try every decoder on every view | Not built. With six decoders and six levels, an entry that an intruder writes can have tens of thousands of views. |
+| Decode all at once, into one view | Not built. A pattern with a literal `%20` beside a colour code would be in neither the entry nor that view. |
+| Choose by the entry's source | Not built. An audit record comes by file, journal or syslog, and a wrong choice is a miss. |
+| **One chain, last writer first, with a view after each step, and again under each level of JSON** | Chosen. JSON that the chain lays bare is entered once. Only a pattern that is half decoded, against that order, can be missed. |
+
+The old code decoded each JSON string by itself, and the whole entry as well. Only `^` and `$` can tell those apart, so only they still pay for the strings.
+
+Our first version undid JSON's escapes again for as long as any backslash was left. An existing test caught that: `{"m":"C:\\temp"}` then had a tab, and the word `emp`. A further level now needs an escaped quote.
+
+auditd's fields go by a list of names. We first meant to decode any word in upper-case hexadecimal, but `pid=1234` and `auid=4294967295` are such words.
+
+## Ignoring case
+
+Patterns beyond ASCII were joined into one expression, whose time grows with their number. The dictionary now folds every letter, so they cost what others do. The prefilter of expressions gains the same.
+
+## Processor seconds of whole searches
+
+The two programs took turns, three times each, on three cores of a busy machine. The public logs were of Apache, sshd, nginx in JSON and auditd, repeated.
+
+| Entries | Patterns | Rebuild | 42feac1f | Now |
+|---|---|---|---|---|
+| 100,000 of JSON within JSON | One, with `-w` | 0.40 | 3.44 to 3.73 | 0.39 to 0.51 |
+| The same | `-E ^zzz` | | 3.89 to 4.16 | 0.94 to 1.21 |
+| Ten of 1 MB, five levels of JSON | One | 0.23 | 2.97 to 3.48 | 0.44 to 0.47 |
+| 227,200 of public logs | One | 0.56 | 0.65 to 0.69 | 0.66 to 0.73 |
+| The same | `-E ^zzz` | | 1.57 to 1.69 | 1.91 to 2.14 |
+| 101,401 of auditd | One | 0.30 | 0.35 to 0.36 | 0.45 to 0.47 |
+| 20,000 in Cyrillic | One, with `-i` | 0.13 | 0.23 to 0.30 | 0.12 to 0.15 |
+| The same | 30 | | 2.94 to 3.31 | 0.11 to 0.15 |
+| The same | 300 | | 30.8, once | 0.14 to 0.15 |
+| The same | 10,000 | | not run | 0.30 to 0.31 |
+
+In `BenchmarkViews`, finding that a plain line of 96 bytes has no other view takes 157 ns, and the views of JSON within JSON take 1.2 µs. Neither allocates.
+An entry with every encoding at every depth goes at 7 MB/s, so an intruder's entry of 1 MB costs 0.15 s before it is matched.
