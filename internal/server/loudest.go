@@ -41,7 +41,8 @@ func (s *Server) keepLoudest(kept []byte) {
 		for _, life := range s.ledger.Loudest(mostLoudestKept, leastBytesKept) {
 			file = fmt.Appendf(file, loudestLine, life.Stream.Host, life.Stream.Life, life.Written, life.Refilled)
 		}
-		if bytes.Equal(file, kept) || s.store.IsReadOnly() {
+		mayWrite := !s.store.IsReadOnly() && s.failure() == nil // the folder may have become another server's
+		if bytes.Equal(file, kept) || !mayWrite {
 			continue
 		}
 		if err := durable.WriteFile(s.fs, filepath.Join(s.config.Data, loudestFile), file); err != nil {

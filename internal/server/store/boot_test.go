@@ -358,3 +358,27 @@ func BenchmarkLostDisk(b *testing.B) {
 	}
 	report("awaited-cpu-s/stream", began)
 }
+
+// A purge punches holes, which gives a file a new time of change.
+func TestTheStoresOwnChangeLeavesASegmentUnreadAndNoSuspect(t *testing.T) {
+	onDataFolderAndOnDisk(t, func(r *bootedRack) {
+		r.options.FS = durable.OnMachine(r.root) // its files' times do change
+		r.boot()
+		r.restart()
+		r.tend()
+		unread, f := r.store.Unread(), r.store.view.Load().segments[0]
+		before, _ := f.ofFile.get()
+		eventually(r.T, "the file system's clock has gone on", func() bool {
+			must(r, r.store.changeKnowingly(f, func() error { return os.Chmod(r.store.path(f), 0o600) }))
+			after, _ := f.ofFile.get()
+			return after != before
+		})
+		for _, when := range []string{"at once", "after a restart"} {
+			if r.store.Unverified() > 0 || r.store.Unread() != unread || unread == 0 {
+				r.Errorf("%s, %d bytes are unverified, and %d of %d unread", when, r.store.Unverified(), r.store.Unread(), unread)
+			}
+			r.restart()
+			r.tend()
+		}
+	})
+}
