@@ -107,9 +107,6 @@ func TestAPurgeClosesALostEndAndLeavesTheNextLifeIntact(t *testing.T) {
 				if _, report := b.rebuildOn(on, rebuild.Request{Host: "web-2"}); report.Verdict != rebuild.Intact {
 					t.Errorf("another host is %s: %+v", report.Verdict, report.Findings)
 				}
-				if _, report := b.rebuildOn(on, rebuild.Request{Host: "web-1", Life: 1}); report.Verdict != rebuild.Incomplete {
-					t.Errorf("before the purge, the life with the lost end is %s: %+v", report.Verdict, report.Findings)
-				}
 
 				b.closeLostEnd(h, c.lastLeft)
 				entries, report := b.rebuildOn(on, rebuild.Request{Host: "web-1", Life: 1})

@@ -28,13 +28,9 @@ func TestAPeriodThatReachesBackToUnlistedLivesIsOpen(t *testing.T) {
 		}
 		return out
 	}
-	overAllTime := [][]string{{"audit"}, {"rebuild", "--all", "--out", ""}}
 	runAll := func(want int, flags ...string) {
 		t.Helper()
-		for _, args := range overAllTime {
-			if args[0] == "rebuild" {
-				args[3] = filepath.Join(t.TempDir(), "fleet")
-			}
+		for _, args := range [][]string{{"audit"}, {"rebuild", "--all", "--out", filepath.Join(t.TempDir(), "fleet")}, {"search", "-e", "absent"}} {
 			said := string(run(want, c.Investigator(), append(args, flags...)...).Stderr)
 			if strings.Contains(said, "no longer listed") != (want != 0) {
 				t.Errorf("%v %v says: %s", args, flags, said)
@@ -67,4 +63,10 @@ func TestAPeriodThatReachesBackToUnlistedLivesIsOpen(t *testing.T) {
 	runAll(5, "--since", ended.Format(time.RFC3339))
 	runAll(0, "--since", ended.Add(time.Second).Format(time.RFC3339))
 	run(0, c.Investigator(), "audit", "web-1")
+	run(0, c.Investigator(), "search", "-e", "absent", "--hosts", "web-1")
+	run(5, c.Investigator(), "search", "-e", "absent", "--hosts", "web-*")
+	if said := run(1, c.Investigator(), "search", "-e", "absent", "--hosts", "web-0").Stderr; !strings.Contains(string(said), "no longer listed") {
+		t.Errorf("a search of the host that has expired says: %s", said)
+	}
+	run(0, c.Investigator(), "rebuild", "web-0")
 }

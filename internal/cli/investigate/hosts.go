@@ -161,7 +161,7 @@ func (o *hostsOptions) run(cmd *cobra.Command, args []string) error {
 		}
 	}
 	if !list.LeftOutUpTo.IsZero() {
-		command.Say(cmd, "lives that ended by %s and have expired are no longer listed: a rebuild that names such a host shows its cut", list.LeftOutUpTo.Format(time.RFC3339))
+		command.Say(cmd, "%s", fleet.SayLeftOut(list.LeftOutUpTo))
 	}
 	if list.LookedBackTo.IsZero() {
 		command.Say(cmd, "earlier stops and troubles with inputs were not looked for: use --look-back, or 'shardwitness audit'")

@@ -17,9 +17,9 @@ func LeftOutOf(since time.Time, investigator *rebuild.Investigator) time.Time {
 	return upTo
 }
 
-// SayLeftOut returns the sentence for a date from LeftOutOf that is not zero.
+// SayLeftOut returns the words for a date up to which lives are left out.
 func SayLeftOut(upTo time.Time) string {
-	return fmt.Sprintf("Hosts that ended by %s and have expired are no longer listed. Name such a host to see its cut, or ask about a period that begins later.",
+	return fmt.Sprintf("lives that ended by %s and have expired are no longer listed, but a rebuild that names such a host shows its cut",
 		upTo.Format(time.RFC3339))
 }
 

@@ -32,6 +32,9 @@ func CheckEachMatches(globs glob.Set, all []string, investigator *rebuild.Invest
 	if !isFound {
 		return nil
 	}
+	if upTo := investigator.LeftOutUpTo(); !upTo.IsZero() {
+		return fmt.Errorf("%q matches no host that 'shardwitness hosts' lists: %s", text, SayLeftOut(upTo))
+	}
 	return fmt.Errorf("%q matches no host that has written, among those that the grant covers, which are %.200q: 'shardwitness hosts' lists them",
 		text, strings.Join(investigator.Patterns(), " "))
 }

@@ -128,6 +128,8 @@ type part struct {
 	GivenUpOn []int         `json:"servers_given_up_on,omitempty"`
 	Kept      int           `json:"hosts_kept_from_before,omitzero"`
 	SetAside  int           `json:"files_of_earlier_hits,omitzero"`
+
+	LeftOutUpTo time.Time `json:"lives_left_out_up_to,omitzero"` // as in a Report
 }
 
 // A folder is where one search keeps its results.

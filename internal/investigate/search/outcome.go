@@ -27,6 +27,8 @@ type Report struct {
 	HostsCovered int    `json:"hosts_covered"` // all of whose sealed entries were searched, with no blind spot
 
 	fleet.Gone
+	// LeftOutUpTo is set if lives that expired by then are no longer listed, and may have recorded in the window.
+	LeftOutUpTo time.Time `json:"lives_left_out_up_to,omitzero"`
 
 	BlindSpots []BlindSpot       `json:"blind_spots"`
 	HitsByHost map[string]uint64 `json:"hits_by_host"`
@@ -69,17 +71,22 @@ func newOutcome(parts ...*part) *Outcome {
 		o.Report.UntilByHost = map[string]time.Time{}
 	}
 	isUnlisted := false
+	var leftOutUpTo time.Time
 	for _, p := range parts {
 		o.hosts = append(o.hosts, p.Hosts...)
 		o.Report.GivenUpOn = append(o.Report.GivenUpOn, p.GivenUpOn...)
 		o.Report.Kept += p.Kept
 		o.Report.SetAside += p.SetAside
 		isUnlisted = isUnlisted || p.Unlisted
+		leftOutUpTo = later(leftOutUpTo, p.LeftOutUpTo)
 	}
 	slices.Sort(o.Report.GivenUpOn)
 	o.Report.GivenUpOn = slices.Compact(o.Report.GivenUpOn)
 	if isUnlisted {
 		o.Report.addUnknownHosts(sayUnlisted)
+	}
+	if !leftOutUpTo.IsZero() {
+		o.Report.addExpiredHosts(leftOutUpTo)
 	}
 	slices.SortFunc(o.hosts, byName)
 	for _, host := range o.hosts {
@@ -123,6 +130,17 @@ func (r *Report) add(host *hostResult) {
 func (r *Report) addUnknownHosts(detail string) {
 	r.Verdict = r.Verdict.Worse(rebuild.Incomplete)
 	r.BlindSpots = append(r.BlindSpots, BlindSpot{Host: "*", Kind: rebuild.Unavailable, Since: r.Since, Until: r.End(), Detail: detail})
+}
+
+// addExpiredHosts is for the lives that the servers no longer list. What they had sealed may have matched.
+func (r *Report) addExpiredHosts(upTo time.Time) {
+	r.Verdict = r.Verdict.Worse(rebuild.Open)
+	r.LeftOutUpTo = upTo
+	spot := BlindSpot{Host: "*", Kind: rebuild.Expired, Since: r.Since, Until: upTo, Detail: fleet.SayLeftOut(upTo)}
+	if end := r.End(); !end.IsZero() && end.Before(upTo) {
+		spot.Until = end
+	}
+	r.BlindSpots = append(r.BlindSpots, spot)
 }
 
 // Merge joins the slices of one search, from their folders. A slice that is missing is a blind spot.

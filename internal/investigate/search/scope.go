@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/glob"
 	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/rebuild"
@@ -51,6 +52,11 @@ func (s *Search) findScope(ctx context.Context, round fleet.Round) (*scope, erro
 		}
 	}
 	return found, nil
+}
+
+// namesEachHost reports whether the question needs no list to say which hosts it is about.
+func (s *Search) namesEachHost() bool {
+	return len(s.question.Hosts) > 0 && !slices.ContainsFunc(s.question.Hosts, glob.HasWildcard)
 }
 
 // settleWindow gives each host its own end of a window that has only a beginning. Without an end all

@@ -103,6 +103,9 @@ func (s *Search) carryOut(ctx context.Context, wanted order, round fleet.Round, 
 	r := &run{Search: s, investigator: round.Investigator, folder: folder, contextRoom: new(room), results: map[string]*hostResult{}, kept: map[string]bool{}}
 	r.hostCount = len(scope.hosts) * int(max(round.Slice.Of, 1))
 	part := &part{Order: folder.order, Unlisted: !scope.isComplete, Grant: round.Investigator.Patterns()}
+	if !s.namesEachHost() {
+		part.LeftOutUpTo = fleet.LeftOutOf(folder.order.Since, round.Investigator)
+	}
 	// A host that was listed before counts, whatever the servers say now.
 	hosts, err := folder.withEarlierHosts(slices.Concat(scope.hosts, scope.outsideGrant))
 	if err != nil {
