@@ -4,7 +4,7 @@ Open.
 
 **Kind.** Writes can stop.
 
-**Effect.** While saves are slow, a host that writes over about 12 MiB in the time of one falls behind, until its buffer is full. Without relays that is 2 MiB, if saves take under a second. Before the switch to agreement, so does any host whose saves take over eight seconds.
+**Effect.** While saves are slow, a host that writes over about 12 MiB in the time of one falls behind, until its buffer is full. Without relays that is 2 MiB, if saves take under a second.
 
 **What to do.** Use relays, and raise `--buffer`.
 

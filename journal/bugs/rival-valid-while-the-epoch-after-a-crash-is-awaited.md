@@ -1,10 +1,12 @@
 # A thief's batch is valid while the host's epoch after a crash is awaited
 
-Open, for epochs that were stored before the switch to agreement. No rule can mend those, as the twin below shows. [Nothing more is written that way](../only-with-agreement.md). No honest server stores his batch, so it does not open. `TestAThiefsRivalsNeitherReplaceNorWithhold`, with a batch after a crash and one holder away, makes the attack by offers to real servers, and fails without agreement.
+Open, for epochs that were stored before the switch to agreement. No rule can mend those, as the twin below shows. [Nothing more is written that way](../only-with-agreement.md).
 
 **Kind.** A verdict can mislead, or say less than it could.
 
-**Effect.** In epochs from before the switch to agreement, a batch that a thief adds after a crash is returned as valid while three servers lie and a fourth is away. The verdict is never `intact`: rebuild again with all servers.
+**Effect.** In epochs from before the switch to agreement, a batch that a thief adds after a crash is returned as valid while three servers lie and a fourth is away. The verdict is never `intact`.
+
+**What to do.** Rebuild again with all servers up.
 
 **Breaks.** 2, 31.
 

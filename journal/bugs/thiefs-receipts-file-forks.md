@@ -4,7 +4,9 @@ Open, for unmarked epochs only.
 
 **Kind.** A verdict can mislead, or say less than it could.
 
-**Effect.** In epochs from before the switch to agreement, a receipts file that a thief has left can make a fork of entries that the host saved after the theft. They are exported apart, and a rebuild without the file returns them.
+**Effect.** In epochs from before the switch to agreement, a receipts file that a thief has left can make a fork of entries that the host saved after the theft. They are exported apart.
+
+**What to do.** Rebuild without the file.
 
 **Breaks.** 2.
 
