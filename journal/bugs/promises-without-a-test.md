@@ -4,7 +4,7 @@ Open.
 
 **Kind.** The tests can miss a bug, or fail by chance.
 
-**Effect.** No test runs the units under systemd, installs the .rpm, or uses a spinning disk, ZFS, a distant S3 store or a real power cut. CI does not run the promise check.
+**Effect.** No test installs the .rpm, or uses a spinning disk, ZFS, a distant S3 store or a real power cut. CI runs only the shortest scenario of the promise check.
 
 **Shown by.** No test can show it.
 
@@ -21,4 +21,4 @@ Open.
 
 **Cause.** Most need machines, disks or time that the tests do not have.
 
-**What is left to try.** Add the scenarios that are quick and steady to CI, and try the others before a release.
+**What is left to try.** Try those, and the other scenarios, before a release.

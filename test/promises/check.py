@@ -20,7 +20,7 @@ from judge import Judge, Verdicts
 from scenarios import SCENARIOS, Run
 from world import MachineLacks, World
 
-OVERTIME = 600  # seconds that a run may take beyond --seconds
+OVERTIME = 600  # seconds that a run may take beyond --seconds, and beyond its waits for servers to be ready
 
 PROMISES = {
     1: "confirmed only on seven receipts", 2: "what is confirmed comes back despite three liars",
@@ -48,16 +48,25 @@ PROMISES = {
 }
 
 
-def out_of_time(*_):
-    raise TimeoutError("the run is out of time")
+def limit_time(world, seconds):
+    """Ends a run that hangs. Waits for servers to be ready do not count, since each has its own limit, which promise 42 judges."""
+    end = record.now() + seconds
+
+    def look(*_):
+        left = end + sum(e["t1"] - e["t0"] for e in list(world.record.events) if e["kind"] == "settle") - record.now()
+        if left < 1:
+            raise TimeoutError("the run is out of time")
+        signal.alarm(int(left))
+
+    signal.signal(signal.SIGALRM, look)
+    signal.alarm(seconds)
 
 
-def play(name, seed, seconds, old=None):
+def play(name, seed, seconds, programs, old=None):
     """Returns the run's folder, its events, and whatever went wrong with the harness itself."""
     folder = tempfile.mkdtemp(prefix=f"promise-check-{name}-{seed}-")
-    world = World(os.getcwd(), folder, f"{name} {seed}", old)
-    signal.signal(signal.SIGALRM, out_of_time)
-    signal.alarm(seconds + OVERTIME)
+    world = World(os.getcwd(), folder, f"{name} {seed}", old, programs)
+    limit_time(world, seconds + OVERTIME)
     try:
         run = Run(world, seconds)
         SCENARIOS[name](run)
@@ -98,13 +107,10 @@ def totals_of(events):
 def show(verdicts, totals):
     for number, title in PROMISES.items():
         complaints, checks = verdicts.broken.get(number, []), verdicts.checks[number]
-        bugs = {bug: count for (promise, bug), count in verdicts.known.items() if promise == number}
-        state = "BROKEN" if complaints else "KNOWN BUG" if bugs else "held" if checks else "not reached"
+        state = "BROKEN" if complaints else "held" if checks else "not reached"
         print(f"{number:3} {state:11} {title} ({f'{len(complaints)} of ' if complaints else ''}{checks} checks)")
         for complaint in complaints[:3]:
             print(f"{'':18}{complaint}")
-        for bug, count in bugs.items():
-            print(f"{'':18}broken {count} times by journal/bugs/{bug}.md")
     print(", ".join(f"{name} {count}" for name, count in sorted({**totals, **verdicts.figures}.items()) if count))
 
 
@@ -115,6 +121,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--runs", type=int, default=1, help="of each scenario, with the seeds that follow --seed")
     parser.add_argument("--seconds", type=int, default=40, help="of faults in each run (default 40)")
+    parser.add_argument("--programs", metavar="DIR", type=os.path.abspath, default="bin", help="the programs to check (default bin)")
     parser.add_argument("--old", metavar="DIR", type=os.path.abspath, help="the programs of an earlier release, for the scenario 'upgrade'")
     parser.add_argument("--keep", action="store_true", help="keep the record and the logs of a run that broke nothing too")
     parser.add_argument("--judge", metavar="RECORD", help="only judge a record that was kept")
@@ -129,13 +136,13 @@ def main():
         verdicts = Judge(events).judge()
         show(verdicts, totals_of(events))
         return 1 if verdicts.broken else 0
-    if not all(os.access(f"bin/{program}", os.X_OK) for program in ("shardwitness", "swlab")):
+    if not all(os.access(f"{args.programs}/{program}", os.X_OK) for program in ("shardwitness", "swlab")):
         parser.error("run this in the project's root, after 'make build'")
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (min(most, 16384) if most > 0 else 16384, most))
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     if args.self_test:
-        folder, events, errors = play("outage", args.seed, 0)
+        folder, events, errors = play("outage", args.seed, 0, args.programs)
         shutil.rmtree(folder)
         print(*errors, sep="\n", end="", file=sys.stderr)
         return 2 if errors else selftest.run(events)
@@ -144,7 +151,7 @@ def main():
     for seed in range(args.seed, args.seed + args.runs):
         for name in names:
             try:
-                folder, events, errors = play(name, seed, args.seconds, args.old)
+                folder, events, errors = play(name, seed, args.seconds, args.programs, args.old)
             except MachineLacks as lack:
                 print(f"{name} --seed {seed}: LEFT OUT, since {lack}", flush=True)
                 left_out[name] = lack
@@ -157,8 +164,6 @@ def main():
                 errors.append(traceback.format_exc())
             record.expected_digest.cache_clear()
             outcome = f"BROKEN {sorted(verdicts.broken)}" if verdicts.broken else "held"
-            if verdicts.known:
-                outcome += f", but known bugs broke {sorted({promise for promise, _ in verdicts.known})}"
             if errors:
                 failed, outcome = True, f"{outcome}, but the HARNESS FAILED:\n{errors[0]}"
             if verdicts.broken or errors or args.keep:
@@ -169,15 +174,13 @@ def main():
             print(f"{name} --seed {seed}: {outcome}", flush=True)
             totals += totals_of(events)
             overall.checks += verdicts.checks
-            overall.known += verdicts.known
             for number, complaints in verdicts.broken.items():
                 overall.broken[number] += [f"{name} {seed}: {complaint}" for complaint in complaints]
             for figure, value in verdicts.figures.items():
                 overall.figures[figure] = max(value, overall.figures.get(figure, 0))
             if args.json:
                 with open(args.json, "a") as out:
-                    print(json.dumps({"scenario": name, "seed": seed, "errors": errors, "totals": totals_of(events), **vars(verdicts),
-                                      "known": [[*key, count] for key, count in verdicts.known.items()]}), file=out)
+                    print(json.dumps({"scenario": name, "seed": seed, "errors": errors, "totals": totals_of(events), **vars(verdicts)}), file=out)
     show(overall, totals)
     for name, lack in left_out.items():
         print(f"LEFT OUT: {name}, since {lack}. Nothing above shows what it checks: {SCENARIOS[name].__doc__}")
