@@ -97,7 +97,7 @@ In each case, whoever has to choose sees the same in two histories, and so acts 
 | An emitter stopped or crashed in an outage, or [a fast clock has dated that late](bugs/stop-hidden-by-a-fast-clock.md). | So does one that ends before that, and over 80 s after its last receipts (`TestAStopIsNotHiddenByAClockThatIsAheadBeforeIt`). |
 | Entries were refused in the last tenth of a second before a power cut, or never came. | The stream is `open` there, and its count of refusals may be too low (`TestRefusalsOnAFullDiskAreSealedOrTheStreamIsOpen`). |
 | An HTTP client repeats an unconfirmed request, or sends an equal new one. | The text is stored and confirmed once (`TestClientsAreConfirmedWithoutCopiesAlthoughSavesAreSlow`). |
-| Between two looks a log was only appended to, or a line was also added and cut off. | There is [no finding](bugs/line-cut-off-unseen.md). |
+| Between two looks a log was only appended to, or a line was also added and cut off. | There is [no finding](bugs/line-cut-off-unseen.md), and the report [states its scope](scope-of-files.md). |
 | A machine was restarted once, or also had a boot without the emitter and with its journal in memory. | There is [no finding](bugs/boot-without-a-record.md) but the stop. |
 
 A start that can write nothing leaves its disk as it found it, so [one that is killed begins anew](bugs/killed-starts.md). By our choice that also holds with under 64 MiB free, which is kept for the cuts.

@@ -111,3 +111,19 @@ const (
 	Paused        = verdict.Paused
 	MaybePaused   = verdict.MaybePaused
 )
+
+// What a host has seen of a file or a journal that is cut or lost.
+const (
+	Changed        = verdict.Changed
+	Copied         = verdict.Copied
+	BeganWithNULs  = verdict.BeganWithNULs
+	Unchecked      = verdict.Unchecked
+	Gone           = verdict.Gone
+	Visited        = verdict.Visited
+	Overflowed     = verdict.Overflowed
+	WrittenUnread  = verdict.WrittenUnread
+	Closed         = verdict.Closed
+	PassedOver     = verdict.PassedOver
+	BootLacksAnEnd = verdict.BootLacksAnEnd
+	NoPosition     = verdict.NoPosition
+)

@@ -204,8 +204,9 @@ func TestTwoPathsToOneLogKeepItsOrder(t *testing.T) {
 	})
 }
 
-// R25. The follower has no file that would show it where these rotations put theirs.
-func TestARotationOutOfSightIsNotedByItsTrace(t *testing.T) {
+// R25. The follower has no file that would show it where these rotations put theirs. Those that the kernel
+// reports are findings. The others lie in a time that the report states as not covered (R38).
+func TestARotationOutOfSightIsReportedByTheKernelOrNotCovered(t *testing.T) {
 	t.Parallel()
 	whileDown := func(followed, directives string) func(*emitRig) {
 		return func(r *emitRig) {
@@ -222,25 +223,29 @@ func TestARotationOutOfSightIsNotedByItsTrace(t *testing.T) {
 			r.start("--follow", r.path(followed))
 			r.stop()
 			time.Sleep(fileTick)
+			down := time.Now()
 			r.appendTo("app.log", "only in the copy\n")
 			r.logrotate(directives)
 			run("later")
 			run("last")
-			r.expectTroubles(r.expect("later", "last"), "cut at 1")
+			report := r.expect("later", "last")
+			r.expectTroubles(report)
+			r.expectUnseen(report, down)
 		}
 	}
-	inAPause := func(r *emitRig, followed, log string, meddle func()) {
+	inAPause := func(r *emitRig, followed, log string, meddle func(), seen ...rebuild.Cause) {
 		r.start("--follow", r.path(followed))
 		r.untilSaved(1)
-		r.betweenTwoLooks(func() {
-			meddle()
-			time.Sleep(500 * time.Millisecond)
-		})
-		r.logged(`(rotated unseen|before it could be opened)`)
+		paused := r.inALongPause(meddle)
+		if len(seen) > 0 {
+			r.logged(`(before it could be opened)`)
+		}
 		r.appendTo(log, "last\n")
 		r.untilSaved(2)
 		r.stop()
-		r.expectKinds(r.expect("first", "last"), rebuild.SourceLost)
+		report := r.expect("first", "last")
+		r.expectSeen(report, seen...)
+		r.expectUnseen(report, paused)
 	}
 	newLog := func(directives string) func(*emitRig) {
 		return func(r *emitRig) {
@@ -249,7 +254,7 @@ func TestARotationOutOfSightIsNotedByItsTrace(t *testing.T) {
 			inAPause(r, "ap*.log", "app.log", func() {
 				r.appendTo("app.log", "unseen\n")
 				r.logrotate(directives)
-			})
+			}, rebuild.Visited)
 		}
 	}
 	runOnHosts(t, map[string]func(*emitRig){
@@ -263,7 +268,7 @@ func TestARotationOutOfSightIsNotedByItsTrace(t *testing.T) {
 			inAPause(r, "ap*.log", "app.log", func() {
 				r.appendTo("app.log", "unseen\n")
 				must(r, os.Remove(r.path("app.log")))
-			})
+			}, rebuild.Visited)
 		},
 		"link-moves-twice": func(r *emitRig) {
 			job := func(folder, text string) {

@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
@@ -184,7 +183,6 @@ func TestLogsThatComeBackOrChangeUnseenAreNoted(t *testing.T) {
 		"gunzip":          func(r *emitRig) { aMatchedLogIsUnpacked(r, true) },
 		"zcat":            func(r *emitRig) { aMatchedLogIsUnpacked(r, false) },
 		"new-beside-old":  aNewLogComesBesideItsPackedNamesake,
-		"clock-put-back":  anEmptyLogIsCopiedAfterTheClockIsPutBack,
 		"descriptors":     moreLogsMatchThanCanBeOpen,
 	})
 }
@@ -192,6 +190,7 @@ func TestLogsThatComeBackOrChangeUnseenAreNoted(t *testing.T) {
 func aLogIsRotatedWhileItsPathBecomesAPattern(r *emitRig) {
 	r.followAFirstLine()
 	r.stop()
+	down := time.Now()
 	must(r, os.Rename(r.path("app.log"), r.path("app.log.1")))
 	r.appendTo("app.log", "gone\n")
 	must(r, os.Remove(r.path("app.log")))
@@ -200,7 +199,9 @@ func aLogIsRotatedWhileItsPathBecomesAPattern(r *emitRig) {
 	r.start("--follow", r.path("app*.log"))
 	r.untilSaved(1)
 	r.stop()
-	r.expectOnly(rebuild.SourceLost, r.expect("first", "third"))
+	report := r.expect("first", "third")
+	r.expectTroubles(report)
+	r.expectUnseen(report, down)
 }
 
 func (r *emitRig) packAMatchedLog() {
@@ -238,36 +239,31 @@ func aNewLogComesBesideItsPackedNamesake(r *emitRig) {
 	r.expectTroubles(r.expect("paid", "next", "owed"))
 }
 
-func anEmptyLogIsCopiedAfterTheClockIsPutBack(r *emitRig) {
-	r.expectOnly(rebuild.SourceCut, r.copyAnEmptyLogAndDateBack("app.log.1", "app.log"))
-}
-
-func TestACopyFromAClockThatHasCaughtUpIsNoted(t *testing.T) {
+// R38. A copy that a clock has dated before the stop is just like an old log that was restored then. The clock may
+// have caught up by the log's next line, or not. No history gets a finding, and each report states the stop.
+func TestACopyThatIsDatedBeforeAStopIsNotCovered(t *testing.T) {
 	t.Parallel()
-	r := newEmitRig(t, labtest.Up(t, "web"), "web")
-	findings := r.sourceFindings(r.copyAnEmptyLogAndDateBack("app.log.1"))
-	knownbug.Expect(t, "a copy is known only by its date", func(t testing.TB) {
-		if len(findings) == 0 {
-			t.Error("the copy's line is missing, and there is no finding")
+	datedBack := func(names ...string) func(*emitRig) {
+		return func(r *emitRig) {
+			r.appendTo("app.log", "")
+			r.start("--follow", r.path("app.log"))
+			time.Sleep(time.Second)
+			r.stop()
+			down := time.Now()
+			r.appendTo("app.log.1", "copied\n")
+			r.appendTo("app.log", "later\n")
+			for _, name := range names {
+				must(r, os.Chtimes(r.path(name), time.Time{}, time.Now().Add(-time.Hour)))
+			}
+			r.start("--follow", r.path("app.log"))
+			r.untilRebuilt("later")
+			r.stop()
+			report := r.expect("later")
+			r.expectTroubles(report)
+			r.expectUnseen(report, down)
 		}
-	})
-}
-
-func (r *emitRig) copyAnEmptyLogAndDateBack(names ...string) (report string) {
-	r.appendTo("app.log", "")
-	r.start("--follow", r.path("app.log"))
-	time.Sleep(time.Second)
-	r.stop()
-	r.appendTo("app.log.1", "copied\n")
-	r.appendTo("app.log", "later\n")
-	for _, name := range names {
-		must(r, os.Chtimes(r.path(name), time.Time{}, time.Now().Add(-time.Hour)))
 	}
-	r.start("--follow", r.path("app.log"))
-	r.untilRebuilt("later")
-	r.stop()
-	_, report = r.rebuilt(0)
-	return report
+	runOnHosts(t, map[string]func(*emitRig){"caught-up": datedBack("app.log.1"), "still-behind": datedBack("app.log.1", "app.log")})
 }
 
 func moreLogsMatchThanCanBeOpen(r *emitRig) {

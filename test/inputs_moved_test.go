@@ -67,7 +67,7 @@ func linkToDay(r *emitRig, day int) {
 	must(r, os.Rename(r.path("logs/next"), r.path("logs/app.log")))
 }
 
-// R25. Whatever name a rotation gives, no line is lost. Only one that the emitter was not there for has a finding.
+// R25. Whatever name a rotation gives, no line is lost, and there is no finding.
 func TestRotatedFilesAreFoundByWhatTheyAre(t *testing.T) {
 	tests := map[string]func(*emitRig){}
 	for name, s := range schemes {
@@ -115,7 +115,7 @@ func (s scheme) follow(r *emitRig) {
 	r.stop()
 	r.expectTroubles(r.expect(l.lines...))
 
-	unseenFrom := len(l.lines) + 1
+	down := time.Now()
 	writeAndRotate()
 	writeAndRotate()
 	for range 2 {
@@ -123,7 +123,9 @@ func (s scheme) follow(r *emitRig) {
 		writeAndAwait()
 		r.stop()
 	}
-	r.expectTroubles(r.expect(l.lines...), fmt.Sprint("lost at ", unseenFrom))
+	report := r.expect(l.lines...)
+	r.expectTroubles(report)
+	r.expectUnseen(report, down)
 }
 
 // The link leads nowhere in each rotation. The backup beside its target must not pass for new afterwards.

@@ -64,7 +64,9 @@ func TestALogThatHasItsSizeBeforehandIsReadAsItIsFilled(t *testing.T) {
 	})
 }
 
-func TestNULsThatAreCutOffAreNotedUnlessTheyWerePadding(t *testing.T) {
+// R38. A line that was wiped in a stop leaves the same NULs as a writer that makes room. Neither gets a finding
+// when they are cut off, no line is repeated, and the report states the stop.
+func TestNULsThatAreCutOffGetTheSameAnswerWhateverTheyWere(t *testing.T) {
 	t.Parallel()
 	const text = "first\nsecond\n"
 	// The log has its second line, and NULs up to a size, by the second start.
@@ -76,6 +78,7 @@ func TestNULsThatAreCutOffAreNotedUnlessTheyWerePadding(t *testing.T) {
 			r.untilRebuilt("first")
 		}
 		r.stop()
+		down := time.Now()
 		r.appendTo("app.log", text[len(atFirstStart):])
 		must(r, os.Truncate(log, size))
 		r.start("--follow", log)
@@ -90,59 +93,48 @@ func TestNULsThatAreCutOffAreNotedUnlessTheyWerePadding(t *testing.T) {
 		r.appendTo("app.log", "third\n")
 		r.untilRebuilt("third")
 		r.stop()
-		return r.expect("first", "second", "third")
+		report = r.expect("first", "second", "third")
+		r.expectUnseen(report, down)
+		return report
 	}
 	tests := map[string]func(*emitRig){}
 	for when, isInAStop := range map[string]bool{"running": false, "stopped": true} {
-		tests["wiped-line-"+when] = func(r *emitRig) { r.expectKinds(cutOff(r, "first\n", 4096, isInAStop), rebuild.SourceCut) }
-		tests["wiped-in-a-new-log-"+when] = func(r *emitRig) { r.expectKinds(cutOff(r, "", 30, isInAStop), rebuild.SourceCut) }
+		tests["wiped-line-"+when] = func(r *emitRig) { r.expectKinds(cutOff(r, "first\n", 4096, isInAStop)) }
+		tests["wiped-in-a-new-log-"+when] = func(r *emitRig) { r.expectKinds(cutOff(r, "", 30, isInAStop)) }
 		tests["padding-"+when] = func(r *emitRig) { r.expectKinds(cutOff(r, "", 1<<20, isInAStop)) }
 	}
-	tests["mapped-later"] = func(r *emitRig) {
-		findings := r.sourceFindings(cutOff(r, "first\n", 1<<20, true))
-		knownbug.Expect(r, "padding that was never seen to be filled passes for a wiped line", func(t testing.TB) {
-			if len(findings) > 0 {
-				t.Errorf("the findings are %v", findings)
-			}
-		})
-	}
+	tests["mapped-later"] = func(r *emitRig) { r.expectKinds(cutOff(r, "first\n", 1<<20, true)) }
 	runOnHosts(t, tests)
 }
 
-func TestALineThatIsOverwrittenWithNULsIsNotedWhileTheyStay(t *testing.T) {
+// R38. The same holds while they stay.
+func TestNULsThatStayGetTheSameAnswerWhateverTheyWere(t *testing.T) {
 	t.Parallel()
 	const wipe = `echo unseen >>a.log; dd if=/dev/zero of=a.log bs=7 seek=1 count=1 conv=notrunc status=none`
 	after := func(r *emitRig, commands string, isStop bool) (report string) {
 		return absence{followed: "a.log", before: `echo banner >a.log`, during: commands}.play(r, isStop)
 	}
 	runOnHosts(t, map[string]func(*emitRig){
-		"stopped":        func(r *emitRig) { r.expectKinds(after(r, wipe, true), rebuild.SourceCut) },
+		"stopped":        func(r *emitRig) { r.expectKinds(after(r, wipe, true)) },
 		"room-to-a-page": func(r *emitRig) { r.expectKinds(after(r, `truncate -s 4096 a.log`, true)) },
 		"room-of-a-page": func(r *emitRig) {
 			r.expectKinds(after(r, `truncate -s +4096 a.log; echo b | dd of=a.log bs=7 seek=1 conv=notrunc status=none`, true))
 		},
-		"room-of-no-page": func(r *emitRig) { r.expectKinds(after(r, `truncate -s 1000000 a.log`, true)) },
-		"running": func(r *emitRig) {
-			r.appendTo("app.log", "first\n")
+		"room-of-no-page":        func(r *emitRig) { r.expectKinds(after(r, `truncate -s 1000000 a.log`, true)) },
+		"paused":                 func(r *emitRig) { r.expectKinds(after(r, wipe, false)) },
+		"made-to-look-like-room": func(r *emitRig) { r.expectKinds(after(r, wipe+`; truncate -s 4096 a.log`, true)) },
+		// What has been read is compared, so this one is seen.
+		"read-and-then-wiped": func(r *emitRig) {
+			r.appendTo("app.log", "first\nsecond\n")
 			r.start("--follow", r.path("app.log"))
-			r.untilSaved(1)
-			r.appendTo("app.log", "second\n\x00\x00\x00\x00\x00\x00")
-			r.logged(`(has grown by NULs)`)
-			r.stop()
-			r.start("--follow", r.path("app.log")) // this start must not say it again
-			r.untilRebuilt("second")
-			r.stop()
-			if cuts := r.countTroubles(r.expect("first", "second"), rebuild.SourceCut); cuts != 1 {
-				r.Errorf("there are %d notes", cuts)
-			}
-		},
-		"made-to-look-like-room": func(r *emitRig) {
-			findings := r.sourceFindings(after(r, wipe+`; truncate -s 4096 a.log`, true))
-			knownbug.Expect(r, "a wiped line has no finding while its NULs look like room for later ones", func(t testing.TB) {
-				if len(findings) == 0 {
-					t.Error("no loss is noted")
-				}
+			r.untilSaved(2)
+			r.betweenTwoLooks(func() {
+				must(r, os.Truncate(r.path("app.log"), int64(len("first\n"))))
+				must(r, os.Truncate(r.path("app.log"), 4096))
 			})
+			r.stop()
+			_, report := r.rebuilt(0)
+			r.expectSeen(report, rebuild.Changed)
 		},
 	})
 }

@@ -35,15 +35,27 @@ func TestAPatternFollowsEachLogThatMatches(t *testing.T) {
 	})
 }
 
-// expectBySource checks each file's entries, by the file's name in the rig's folder.
+// entriesByLog returns the stream's entries by their source, but those of a file that was found beside a log by that log's.
+func (r *emitRig) entriesByLog() map[string][]string {
+	entries := map[string][]string{}
+	for line := range bytes.Lines(labtest.Rebuild(r, r.c, r.host).Stdout) {
+		var entry struct{ Message, Source, Sender string }
+		must(r, json.Unmarshal(line, &entry))
+		log, isBeside := strings.CutPrefix(entry.Sender, "beside ")
+		if !isBeside {
+			log = entry.Source
+		}
+		entries[log] = append(entries[log], entry.Message)
+	}
+	return entries
+}
+
+// expectBySource checks each log's entries, by the log's name in the rig's folder.
 func (r *emitRig) expectBySource(want map[string][]string) {
 	r.Helper()
 	got := map[string][]string{}
-	for line := range bytes.Lines(labtest.Rebuild(r, r.c, r.host).Stdout) {
-		var entry struct{ Message, Source string }
-		must(r, json.Unmarshal(line, &entry))
-		name := strings.TrimPrefix(entry.Source, "follow "+r.dir+"/")
-		got[name] = append(got[name], entry.Message)
+	for log, entries := range r.entriesByLog() {
+		got[strings.TrimPrefix(log, "follow "+r.dir+"/")] = entries
 	}
 	if !maps.EqualFunc(got, want, slices.Equal) {
 		r.Fatalf("the stream has %.2000s, want %.2000s", fmt.Sprint(got), fmt.Sprint(want))
@@ -143,8 +155,7 @@ func logsComeWhileTheEmitterIsDown(r *emitRig) {
 		found = append(found, fmt.Sprint(f.Trouble, " of ", f.Source))
 	}
 	slices.Sort(found)
-	// Yet another log may have come and gone, so the pattern has a note too.
-	r.same(found, []string{"lost of follow " + r.path("logs/*.log"), "lost of follow " + r.path("logs/b.log")})
+	r.same(found, []string{"lost of follow " + r.path("logs/b.log")})
 }
 
 func patternTakesOverFromAList(r *emitRig) {

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -55,6 +54,20 @@ func TestAWriteToARemovedLogIsNotedAfterARestart(t *testing.T) {
 		r.untilRebuilt("c\n")
 		return isNoted(r, "c")
 	}
+	// Nothing shows such a write. The report says that the file went, that it was closed under a writer, and that it is not covered.
+	withoutReports := func(isWritten bool) func(*emitRig) {
+		return func(r *emitRig) {
+			r.under = withoutFanotify
+			writer := restart(r, "app.log", func() { r.stop() })
+			if isWritten {
+				fmt.Fprintln(writer, "unread")
+			}
+			r.stop()
+			report := r.expect("a", "decoy", "b")
+			r.expectSeen(report, rebuild.Gone, rebuild.Closed)
+			r.scopeOf(report)
+		}
+	}
 	runOnHosts(t, map[string]func(*emitRig){
 		"name":    afterAStop("app.log"),
 		"pattern": afterAStop("ap*.log"),
@@ -74,19 +87,8 @@ func TestAWriteToARemovedLogIsNotedAfterARestart(t *testing.T) {
 				r.Error("no finding follows the third entry")
 			}
 		},
-		"no-fanotify": func(r *emitRig) {
-			r.under = withoutFanotify
-			afterAStop("app.log")(r)
-		},
-		"busy-decoy-no-fanotify": func(r *emitRig) {
-			r.under = withoutFanotify
-			hasNote := isNotedBesideABusyDecoy(r)
-			knownbug.Expect(r, "without fanotify, a write to the new log hides one to the removed log", func(t testing.TB) {
-				if !hasNote {
-					t.Error("no finding follows the third entry")
-				}
-			})
-		},
+		"no-fanotify":          withoutReports(true),
+		"no-fanotify-no-write": withoutReports(false),
 	})
 }
 

@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 )
 
@@ -70,8 +69,10 @@ func TestTheDocumentedRsyslogActionLosesNothingOfABurst(t *testing.T) {
 	r.expectAllAfterAWait(ip, want)
 }
 
-// The queue's file is on a full disk. What stays in memory keeps its order, so the last message comes last.
-func TestTheDocumentedRsyslogActionLosesNothingUnseenIfItsDiskFails(t *testing.T) {
+// The queue's file is on a full disk, so rsyslog discards messages. The emitter gets the same bytes as if those had never
+// been logged. The true answer for both is all that was sent, no finding, and a report that says what it cannot show.
+// What stays in memory keeps its order, so the last message comes last.
+func TestWhatRsyslogDiscardsCannotBeToldFromWhatWasNeverLogged(t *testing.T) {
 	r := oneHostRig(t)
 	ip := fmt.Sprintf("127.249.%d.%d", rand.N(256), 1+rand.N(254))
 	want := numberedEntries(0, 60_000)
@@ -84,15 +85,19 @@ func TestTheDocumentedRsyslogActionLosesNothingUnseenIfItsDiskFails(t *testing.T
 	for deadline := time.Now().Add(3 * time.Minute); texts[want[len(want)-1]] == 0 && time.Now().Before(deadline); time.Sleep(time.Second) {
 		texts = syslogTexts(strings.Split(string(labtest.Rebuild(t, r.c, r.host, "--format", "raw").Stdout), "\n"))
 	}
-	lost := slices.DeleteFunc(slices.Clone(want), func(text string) bool { return texts[text] > 0 })
-	if len(lost) == len(want) {
-		t.Fatal("no message has come")
+	if texts[want[len(want)-1]] == 0 {
+		t.Fatal("the last message has not come")
 	}
-	knownbug.ExpectAtTimes(t, "rsyslog discards what its queue's file cannot take", func(t testing.TB) {
-		if len(lost) > 0 {
-			t.Errorf("%d of %d messages are lost", len(lost), len(want))
+	for text, copies := range texts {
+		if copies > 1 && slices.Contains(want, text) {
+			t.Errorf("%q has come %d times", text, copies)
 		}
-	})
+	}
+	_, report := r.rebuilt(5)
+	r.expectTroubles(report)
+	if !strings.Contains(report, "has dropped without sending it leaves no trace") {
+		t.Errorf("the report is %s", report)
+	}
 }
 
 // expectAllAfterAWait starts the emitter late, and waits until its stream has every message.

@@ -46,6 +46,18 @@ func (r *emitRig) expectUnseen(report string, at time.Time) {
 	}
 }
 
+// expectSeen checks the causes of a report's source findings.
+func (r *emitRig) expectSeen(report string, want ...rebuild.Cause) {
+	r.Helper()
+	var got []rebuild.Cause
+	for _, f := range r.sourceFindings(report) {
+		got = append(got, f.Cause)
+	}
+	if got = slices.Compact(got); !slices.Equal(got, want) {
+		r.Errorf("the findings are %+v, want the causes %q:\n%s", r.sourceFindings(report), want, r.text("emit.log"))
+	}
+}
+
 // R38. Both histories leave the same file, so a finding for the first would be one for every honest log. The
 // true answer is the same for both: nobody looked at that time, and what came and went then is not covered.
 func TestALineThatIsCutOffBetweenTwoLooksCannotBeToldFromNone(t *testing.T) {
@@ -78,6 +90,36 @@ func TestALineThatIsCutOffBetweenTwoLooksCannotBeToldFromNone(t *testing.T) {
 		}
 	}
 	runOnHosts(t, tests)
+}
+
+// logrotate without delaycompress can do both steps between two looks. The emitter has the file open, and reads all of it.
+func TestALogThatIsRotatedAndCompressedBetweenTwoLooksIsNoLoss(t *testing.T) {
+	t.Parallel()
+	history := func(followed, lastName string, seen ...rebuild.Cause) func(*emitRig) {
+		return func(r *emitRig) {
+			r.appendTo("app.log", "a\n")
+			r.start("--follow", r.path(followed))
+			r.untilSaved(1)
+			r.betweenTwoLooks(func() {
+				r.appendTo("app.log", "b\n")
+				must(r, os.Rename(r.path("app.log"), r.path(lastName)))
+				r.appendTo("app.log", "c\n")
+				old, err := os.Stat(r.path(lastName))
+				must(r, err)
+				r.appendTo(lastName+".gz", "packed")
+				must(r, os.Chtimes(r.path(lastName+".gz"), time.Time{}, old.ModTime()))
+				must(r, os.Remove(r.path(lastName)))
+			})
+			r.untilSaved(3)
+			r.stop()
+			r.expectSeen(r.expect("a", "b", "c"), seen...)
+		}
+	}
+	runOnHosts(t, map[string]func(*emitRig){
+		"counted":     history("app.log", "app.log.1"),
+		"dated":       history("app*.log", "app.log-20270131"),
+		"not-rotated": history("app.log", "app.log.tmp", rebuild.Gone),
+	})
 }
 
 func TestAReportStatesWhatAReaderOfFilesCannotSee(t *testing.T) {

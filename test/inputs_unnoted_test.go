@@ -54,29 +54,28 @@ func TestALogThatIsRewrittenBetweenTheSameEndsIsReadOrNoted(t *testing.T) {
 	})
 }
 
-// R25. The folder's time shows that something has come or gone.
-func TestAPatternsLogThatCameAndWentDuringAStopIsNoted(t *testing.T) {
-	runOnHosts(t, map[string]func(*emitRig){"web-1": func(r *emitRig) {
-		must(r, os.Mkdir(r.path("logs"), 0o700))
-		r.appendTo("logs/app.log", "before\n")
-		r.start("--follow", r.path("logs/*.log"))
-		r.untilSaved(1)
-		r.stop()
-		folder, err := os.Stat(r.path("logs"))
-		must(r, err)
-		r.appendTo("logs/job.log", "the job runs\n")
-		must(r, os.Remove(r.path("logs/job.log")))
-		must(r, os.Chtimes(r.path("logs"), folder.ModTime(), folder.ModTime())) // as rsync does
-		r.appendTo("logs/app.log", "after\n")
-		r.start("--follow", r.path("logs/*.log"))
-		r.untilSaved(1)
-		r.stop()
-		_, report := r.rebuilt(0)
-		findings := r.sourceFindings(report)
-		if len(findings) != 1 || findings[0].Source != "follow "+r.path("logs/*.log") {
-			r.Errorf("the source findings are %+v", findings)
+// R38. A folder's time does not show whether it was a log that came and went, so both get the same answer.
+func TestWhatCameAndWentInAPatternsFolderDuringAStopIsNotCovered(t *testing.T) {
+	history := func(name string) func(*emitRig) {
+		return func(r *emitRig) {
+			must(r, os.Mkdir(r.path("logs"), 0o700))
+			r.appendTo("logs/app.log", "before\n")
+			r.start("--follow", r.path("logs/*.log"))
+			r.untilSaved(1)
+			r.stop()
+			down := time.Now()
+			r.appendTo(name, "the job runs\n")
+			must(r, os.Remove(r.path(name)))
+			r.appendTo("logs/app.log", "after\n")
+			r.start("--follow", r.path("logs/*.log"))
+			r.untilSaved(1)
+			r.stop()
+			report := r.expect("before", "after")
+			r.expectTroubles(report)
+			r.expectUnseen(report, down)
 		}
-	}})
+	}
+	runOnHosts(t, map[string]func(*emitRig){"log": history("logs/job.log"), "lock": history("logs/job.lock")})
 }
 
 // R38. A start does not read a rotated file that is at rest, so it has no sum of that text when the file grows after all.

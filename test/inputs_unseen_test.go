@@ -380,22 +380,31 @@ func TestAFirstSyslogMessageThatIsCutShortIsNoted(t *testing.T) {
 }
 
 // The log is rotated twice, and the one in between is removed, all while the emitter is down.
-func TestALogThatIsBegunAndDestroyedWhileTheEmitterIsDownIsNoted(t *testing.T) {
-	r := oneHostRig(t)
-	r.appendTo("app.log", "before\n")
-	r.start("--follow", r.path("app.log"))
-	r.untilSaved(1)
-	r.stop()
-	must(t, os.Rename(r.path("app.log"), r.path("app.log.1")))
-	r.appendTo("app.log", "the intruder logs in\n")
-	must(t, os.Remove(r.path("app.log")))
-	time.Sleep(fileTick)
-	r.appendTo("app.log", "after\n")
-	r.start("--follow", r.path("app.log"))
-	r.untilRebuilt("after")
-	r.stop()
-	outcome := r.checkEntryOrNote("the intruder logs in", 0)
-	must(t, outcome)
+// R38. That leaves the same files as a plain rotation. Neither has a finding, and each report states the stop.
+func TestALogThatIsBegunAndDestroyedWhileTheEmitterIsDownIsNotCovered(t *testing.T) {
+	history := func(hasLogInBetween bool) func(*emitRig) {
+		return func(r *emitRig) {
+			r.appendTo("app.log", "before\n")
+			r.start("--follow", r.path("app.log"))
+			r.untilSaved(1)
+			r.stop()
+			down := time.Now()
+			must(r, os.Rename(r.path("app.log"), r.path("app.log.1")))
+			if hasLogInBetween {
+				r.appendTo("app.log", "the intruder logs in\n")
+				must(r, os.Remove(r.path("app.log")))
+			}
+			time.Sleep(fileTick)
+			r.appendTo("app.log", "after\n")
+			r.start("--follow", r.path("app.log"))
+			r.untilRebuilt("after")
+			r.stop()
+			report := r.expect("before", "after")
+			r.expectTroubles(report)
+			r.expectUnseen(report, down)
+		}
+	}
+	runOnHosts(t, map[string]func(*emitRig){"destroyed": history(true), "only-rotated": history(false)})
 }
 
 func TestLinesThatAreAddedToARotatedLogWhileTheEmitterIsDownAreRead(t *testing.T) {

@@ -7,14 +7,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
 // An absence is a stop or a pause of the emitter, with the commands that run before its start and during that time.
 type absence struct {
 	followed, before, during string
-	want                     []rebuild.Trouble
+	want                     []rebuild.Cause // what the emitter can see of them
 }
 
 func (r *emitRig) shell(commands string) {
@@ -22,7 +21,7 @@ func (r *emitRig) shell(commands string) {
 	r.program("", "sh", "-ec", `cd "$0"; `+deploy+strings.ReplaceAll(commands, ";", "; sleep 0.03;"), r.path("var/log"))
 }
 
-// play returns the report. A line in a log of its own shows that the emitter has looked.
+// play returns the report, which has to state the absence. A line in a log of its own shows that the emitter has looked.
 func (a absence) play(r *emitRig, isStop bool) (report string) {
 	r.makeFolder("var/log")
 	r.appendTo("other.log", "")
@@ -38,78 +37,80 @@ func (a absence) play(r *emitRig, isStop bool) (report string) {
 	if strings.Contains(a.before, "banner") {
 		r.untilRebuilt("banner")
 	}
+	var away time.Time
 	if isStop {
 		r.stop()
 		time.Sleep(fileTick)
+		away = time.Now()
 		r.shell(a.during)
 		start()
 	} else {
-		r.inALongPause(func() { r.shell(a.during) })
+		away = r.inALongPause(func() { r.shell(a.during) })
 	}
 	awaitLooks("after")
 	r.stop()
 	_, report = r.rebuilt(0)
+	r.expectUnseen(report, away)
 	return report
 }
 
-// R25. Wherever a file can get a log's name, a watch accounts for it or a note says that none could.
-func TestWhatNoWatchHasSeenIsNoted(t *testing.T) {
+// R38. A finding says what was seen, and nothing else gives one. So a history that loses a line unseen gets the same
+// answer as its harmless twin: no finding, and a report that states the time in which nobody looked.
+func TestOnlyWhatWasSeenOfAnAbsenceIsAFinding(t *testing.T) {
 	t.Parallel()
-	lost, cut := []rebuild.Trouble{rebuild.SourceLost}, []rebuild.Trouble{rebuild.SourceCut}
+	gone, visited := []rebuild.Cause{rebuild.Gone}, []rebuild.Cause{rebuild.Visited}
 	const (
 		twoDeploys = `deploy 1 'unseen\n'; deploy 2`
 		twoMoves   = `mv app app.1; mkdir app; echo unseen >app/a.log; mv app app.2; mkdir app`
-		empty      = `mkdir -p app/old archive/app archive/db; : >app/a.log`
+		empty      = `mkdir -p app/old archive/app archive/db ../far/away; : >app/a.log`
 		banner     = `mkdir -p app/old; echo banner >app/a.log`
 		dangling   = `mkdir -p links pods/web; ln -s ../pods/web/0.log links/web.log`
 	)
 	copiedTo := func(name string) string { return `echo unseen >>app/a.log; cp app/a.log ` + name + `; : >app/a.log` }
 	tests := map[string]func(*emitRig){}
-	for name, a := range map[string]absence{
-		"deploys":            {"current/log/app.log", `deploy 0`, twoDeploys, lost},
-		"deploys-by-pattern": {"current/log/*.log", `deploy 0`, twoDeploys, lost},
-		"deploys-by-link":    {"app.log", `deploy 0; ln -s current/log/app.log app.log`, twoDeploys, lost},
-		"moves":              {"app/a.log", empty, twoMoves + `; : >app/a.log`, lost},
-		"moves-without-logs": {"app/*.log", `mkdir app`, twoMoves, lost},
-		"bare-date":          {"app/a.log", empty, copiedTo("app/a.log20270109") + `; echo seen >>app/a.log`, cut},
-		"archive":            {"app/a.log", empty, copiedTo("archive/app/a.log.1") + `; echo seen >>app/a.log`, cut},
-		"others-archive":     {"app/a.log", empty, `echo other >archive/db/a.log.1; echo other >app/a2.log; echo seen >>app/a.log`, nil},
-		"banner":             {"app/a.log", banner, copiedTo("app/old/a.log.1") + `; printf 'banner\nseen\n' >>app/a.log`, cut},
-		"backup":             {"app/a.log", banner, `cp app/a.log app/old/a.log.1; echo other >app/a-2.log; echo seen >>app/a.log`, nil},
-		"dangling":           {"links/*.log", dangling, `echo unseen >pods/web/0.log; gzip pods/web/0.log`, lost},
-		"dangling-and-other": {"links/*.log", dangling, `echo unseen >pods/web/0.log; rm pods/web/0.log; echo 1 >pods/web/pid`, lost},
-		"still-dangling":     {"links/*.log", dangling, `:`, nil},
-		"target-twice":       {"links/*.log", dangling + `; : >pods/web/0.log`, `cd pods/web; mv 0.log 0.log.1; echo unseen >0.log; rm 0.log`, lost},
-	} {
-		tests[name+"-pause"] = func(r *emitRig) { r.expectKinds(a.play(r, false), a.want...) }
-		tests[name+"-stop"] = func(r *emitRig) { r.expectKinds(a.play(r, true), a.want...) }
+	add := func(name string, a absence, isStop bool) {
+		tests[name] = func(r *emitRig) { r.expectSeen(a.play(r, isStop), a.want...) }
 	}
-	// After a stop, any rotation has a note.
 	for name, a := range map[string]absence{
-		"renamed-and-copied": {"app/a.log", banner, `mv app/a.log app/a.log.1; ` + copiedTo("app/old/a.log.1"), cut},
+		"moves-without-logs": {"app/*.log", `mkdir app`, twoMoves, nil},
+		"bare-date":          {"app/a.log", empty, copiedTo("app/a.log20270109") + `; echo seen >>app/a.log`, nil},
+		"archive":            {"app/a.log", empty, copiedTo("archive/app/a.log.1") + `; echo seen >>app/a.log`, nil},
+		"far-copy":           {"app/a.log", empty, copiedTo("../far/away/a.log.1") + `; echo seen >>app/a.log`, nil},
+		"others-archive":     {"app/a.log", empty, `echo other >archive/db/a.log.1; echo other >app/a2.log; echo seen >>app/a.log`, nil},
+		"banner":             {"app/a.log", banner, copiedTo("app/old/a.log.1") + `; printf 'banner\nseen\n' >>app/a.log`, nil},
+		"backup":             {"app/a.log", banner, `cp app/a.log app/old/a.log.1; echo other >app/a-2.log; echo seen >>app/a.log`, nil},
 		"renamed":            {"app/a.log", banner, `mv app/a.log app/old/a.log.1; echo seen >app/a.log`, nil},
+		"still-dangling":     {"links/*.log", dangling, `:`, nil},
+		"stale-link":         {"links/*.log", dangling, `echo 1 >pods/web/pid`, nil},
 		"target-comes":       {"links/*.log", dangling, `echo seen >pods/web/0.log`, nil},
 		"target-is-rotated":  {"links/*.log", dangling + `; echo banner >pods/web/0.log`, `cd pods/web; mv 0.log 0.log.2; echo seen >0.log; mv 0.log 0.log.1; : >0.log`, nil},
 	} {
-		tests[name] = func(r *emitRig) { r.expectKinds(a.play(r, false), a.want...) }
+		add(name+"-pause", a, false)
+		add(name+"-stop", a, true)
 	}
-	tests["far-copy"] = func(r *emitRig) {
-		far := absence{followed: "app/a.log", before: empty + `; mkdir -p ../far/away`, during: copiedTo("../far/away/a.log.1") + `; echo seen >>app/a.log`}
-		findings := r.sourceFindings(far.play(r, true))
-		knownbug.Expect(r, "a copy far from an empty log leaves no finding", func(t testing.TB) {
-			if len(findings) == 0 {
-				t.Error("no loss is noted")
-			}
-		})
+	// The kernel reports these in a pause, and nobody does in a stop.
+	for name, a := range map[string]absence{
+		"dangling":           {"links/*.log", dangling, `echo unseen >pods/web/0.log; gzip pods/web/0.log`, visited},
+		"dangling-and-other": {"links/*.log", dangling, `echo unseen >pods/web/0.log; rm pods/web/0.log; echo 1 >pods/web/pid`, visited},
+		"target-twice":       {"links/*.log", dangling + `; : >pods/web/0.log`, `cd pods/web; mv 0.log 0.log.1; echo unseen >0.log; rm 0.log`, visited},
+	} {
+		add(name+"-pause", a, false)
+		a.want = nil
+		add(name+"-stop", a, true)
 	}
-	tests["stale-link"] = func(r *emitRig) {
-		stale := absence{followed: "links/*.log", before: dangling, during: `echo 1 >pods/web/pid`}
-		findings := r.sourceFindings(stale.play(r, true))
-		knownbug.Expect(r, "a new file beside a stale link's target passes for a lost log", func(t testing.TB) {
-			if len(findings) > 0 {
-				t.Errorf("the findings are %v", findings)
-			}
-		})
+	// A running emitter sees where its open file has gone. A start searches only the folders nearby.
+	for name, a := range map[string]absence{
+		"deploys":            {"current/log/app.log", `deploy 0`, twoDeploys, nil},
+		"deploys-by-pattern": {"current/log/*.log", `deploy 0`, twoDeploys, nil},
+		"deploys-by-link":    {"app.log", `deploy 0; ln -s current/log/app.log app.log`, twoDeploys, nil},
+	} {
+		add(name+"-pause", a, false)
+		a.want = gone
+		add(name+"-stop", a, true)
 	}
+	moves := absence{"app/a.log", empty, twoMoves + `; : >app/a.log`, nil}
+	add("moves-pause", moves, false)
+	add("moves-stop", moves, true)
+	add("renamed-and-copied", absence{"app/a.log", banner, `mv app/a.log app/a.log.1; ` + copiedTo("app/old/a.log.1"), nil}, false)
 	runOnHosts(t, tests)
 }

@@ -13,12 +13,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
-func TestWhatComesAndGoesInAPauseIsNotedOnlyIfItHadLines(t *testing.T) {
+// R38. The kernel reports nothing of a folder before it is watched, so all histories of a new one get the same answer.
+func TestWhatComesAndGoesInAPauseIsNotedOnlyIfTheKernelReportsLines(t *testing.T) {
 	t.Parallel()
 	begin := func(r *emitRig) {
 		r.makeFolder("logs/p")
@@ -26,16 +26,17 @@ func TestWhatComesAndGoesInAPauseIsNotedOnlyIfItHadLines(t *testing.T) {
 		r.start("--follow", r.path("logs/*/*.log"))
 		r.untilSaved(1)
 	}
-	isNoted := func(r *emitRig, commands string) bool {
-		begin(r)
-		r.betweenTwoLooks(func() { r.program("", "sh", "-ec", `cd "$0"; `+commands, r.path("logs/p")) })
-		r.stop()
-		return r.countTroubles(r.expect("first"), rebuild.SourceLost) > 0
-	}
-	inAPause := func(commands string, wantsNote bool) func(*emitRig) {
+	inAPause := func(commands string, isReported bool) func(*emitRig) {
 		return func(r *emitRig) {
-			if isNoted(r, commands) != wantsNote {
-				r.Errorf("a loss is noted: %v", !wantsNote)
+			begin(r)
+			paused := r.inALongPause(func() { r.program("", "sh", "-ec", `cd "$0"; `+commands, r.path("logs/p")) })
+			r.stop()
+			report := r.expect("first")
+			r.expectUnseen(report, paused)
+			if isReported {
+				r.expectSeen(report, rebuild.Visited)
+			} else {
+				r.expectSeen(report)
 			}
 		}
 	}
@@ -45,7 +46,7 @@ func TestWhatComesAndGoesInAPauseIsNotedOnlyIfItHadLines(t *testing.T) {
 		"linked":         inAPause("echo unseen >b.tmp; ln b.tmp b.log; rm b.log", true),
 		"renamed":        inAPause("echo unseen >b.log; mv b.log b-1.log; gzip b-1.log", true),
 		"moved-out":      inAPause(": >b.log; mv b.log b.tmp; echo unseen >>b.tmp", true),
-		"new-folder":     inAPause("mkdir ../q; echo unseen >../q/b.log; gzip ../q/b.log", true),
+		"new-folder":     inAPause("mkdir ../q; echo unseen >../q/b.log; gzip ../q/b.log", false),
 		"empty":          inAPause(": >b.log; rm b.log", false),
 		"empty-and-full": inAPause(": >b.log; rm b.log; echo unseen >b.log; rm b.log", true),
 		"empty-folder":   inAPause("mkdir ../q", false),
@@ -62,34 +63,21 @@ func TestWhatComesAndGoesInAPauseIsNotedOnlyIfItHadLines(t *testing.T) {
 			fmt.Fprintln(writer, "unseen")
 			r.untilTrouble(rebuild.SourceLost)
 		},
-		"removed-in-a-new-folder": inAPause("mkdir ../q; echo unseen >../q/b.log; sleep 0.05; rm ../q/b.log", true),
-		"removed-beside-another":  inAPause("mkdir ../q; : >../q/c; echo unseen >../q/b.log; sleep 0.05; mv ../q/b.log ..", true),
-		"folder-removed":          inAPause("mkdir ../q; echo unseen >../q/b.log; rm -r ../q", true),
-		"folder-made-again":       inAPause("mkdir ../q; echo unseen >../q/b.log; rm -r ../q; mkdir ../q", true),
-		"folder-moved-out":        inAPause("mkdir ../q; echo unseen >../q/b.log; mv ../q ../r; mv ../r ../..", true),
-		"folder-renamed":          inAPause("mkdir ../q; mv ../q ../r", false),
-		"folder-hidden":           inAPause("mkdir ../.q q; rmdir ../.q q", false),
-		"renamed-in-a-new-folder": inAPause("mkdir ../q; echo 1 >../q/pid.new; sleep 0.05; mv ../q/pid.new ../q/pid", false),
-		"removed-at-once-in-a-new-folder": func(r *emitRig) {
-			hasNote := isNoted(r, "mkdir ../q; echo unseen >../q/b.log; rm ../q/b.log")
-			knownbug.ExpectAtTimes(r, "a log that is removed in its folder's first tick leaves no finding", func(t testing.TB) {
-				if !hasNote {
-					t.Error("no loss is noted")
-				}
-			})
-		},
-		"replaced-in-a-new-folder": func(r *emitRig) {
-			hasNote := isNoted(r, "mkdir ../q; echo unseen >../q/b.log; rm ../q/b.log; echo 1 >../q/pid")
-			knownbug.Expect(r, "a log that comes and goes in a new folder leaves no finding", func(t testing.TB) {
-				if !hasNote {
-					t.Error("no loss is noted")
-				}
-			})
-		},
+		"removed-in-a-new-folder":         inAPause("mkdir ../q; echo unseen >../q/b.log; sleep 0.05; rm ../q/b.log", false),
+		"removed-beside-another":          inAPause("mkdir ../q; : >../q/c; echo unseen >../q/b.log; sleep 0.05; mv ../q/b.log ..", false),
+		"folder-removed":                  inAPause("mkdir ../q; echo unseen >../q/b.log; rm -r ../q", false),
+		"folder-made-again":               inAPause("mkdir ../q; echo unseen >../q/b.log; rm -r ../q; mkdir ../q", false),
+		"folder-moved-out":                inAPause("mkdir ../q; echo unseen >../q/b.log; mv ../q ../r; mv ../r ../..", false),
+		"folder-renamed":                  inAPause("mkdir ../q; mv ../q ../r", false),
+		"folder-hidden":                   inAPause("mkdir ../.q q; rmdir ../.q q", false),
+		"renamed-in-a-new-folder":         inAPause("mkdir ../q; echo 1 >../q/pid.new; sleep 0.05; mv ../q/pid.new ../q/pid", false),
+		"removed-at-once-in-a-new-folder": inAPause("mkdir ../q; echo unseen >../q/b.log; rm ../q/b.log", false),
+		"replaced-in-a-new-folder":        inAPause("mkdir ../q; echo unseen >../q/b.log; rm ../q/b.log; echo 1 >../q/pid", false),
 	})
 }
 
-func TestALinkThatMovesAwayAndBackUnseenIsNoted(t *testing.T) {
+// R38. Only a link in the watched folder is reported by the kernel, and only while the emitter runs.
+func TestALinkThatMovesAwayAndBackIsNotedOrInAStatedAbsence(t *testing.T) {
 	t.Parallel()
 	tests := map[string]func(*emitRig){}
 	for kind, link := range map[string]struct{ followed, suffix string }{"file": {"link", "/app.log"}, "folder": {"link/app.log", ""}} {
@@ -100,15 +88,17 @@ func TestALinkThatMovesAwayAndBackUnseenIsNoted(t *testing.T) {
 				r.appendTo("a/app.log", "first\n")
 				r.relink("a"+link.suffix, "link")
 				start := func() { r.start("--follow", r.path(link.followed)) }
+				var away time.Time
 				awayAndBack := func() {
 					time.Sleep(fileTick)
+					away = time.Now()
 					r.relink("b"+link.suffix, "link")
 					r.appendTo(link.followed, "unseen\n")
 					r.relink("a"+link.suffix, "link")
 				}
 				start()
 				r.untilSaved(1)
-				want := 1
+				want := 0
 				switch fault {
 				case "stop":
 					r.stop()
@@ -120,8 +110,9 @@ func TestALinkThatMovesAwayAndBackUnseenIsNoted(t *testing.T) {
 					start()
 				case "pause":
 					r.inALongPause(awayAndBack)
-				case "none":
-					want = 0
+					if kind == "file" {
+						want = 1
+					}
 				}
 				for _, line := range []string{"second", "third"} { // a further start adds no note
 					r.appendTo(link.followed, line+"\n")
@@ -130,7 +121,11 @@ func TestALinkThatMovesAwayAndBackUnseenIsNoted(t *testing.T) {
 					start()
 				}
 				r.stop()
-				if _, report := r.rebuilt(0, 5); r.countTroubles(report, rebuild.SourceLost) != want {
+				_, report := r.rebuilt(0, 5)
+				if fault != "none" {
+					r.expectUnseen(report, away)
+				}
+				if r.countTroubles(report, rebuild.SourceLost) != want {
 					r.Errorf("want %d notes, and the findings are %v", want, r.sourceFindings(report))
 				}
 			}
@@ -139,33 +134,41 @@ func TestALinkThatMovesAwayAndBackUnseenIsNoted(t *testing.T) {
 	runOnHosts(t, tests)
 }
 
+// R38. A rotated file whose writer goes on looks just like another program's log. Both are read, as a source of their
+// own, also after a restart. A search of the followed log's source finds their lines all the same.
 func TestAnotherLiveLogIsNotTakenForAFollowedOne(t *testing.T) {
 	t.Parallel()
-	beside := func(log, sibling string) func(*emitRig) {
+	beside := func(log, sibling string, wasRotated bool) func(*emitRig) {
 		return func(r *emitRig) {
+			if wasRotated {
+				r.appendTo(log, "")
+				must(r, os.Rename(r.path(log), r.path(sibling)))
+			}
 			r.appendTo(sibling, "")
 			time.Sleep(fileTick)
 			r.appendTo(log, "own\n")
-			r.start("--follow", r.path(log))
-			r.untilSaved(1)
-			r.appendTo(sibling, "other\n")
-			r.stop()
-			type entry struct{ Message, Sender string }
+			for _, line := range []string{"other", "other again"} {
+				r.start("--follow", r.path(log))
+				r.untilRebuilt("own")
+				r.appendTo(sibling, line+"\n")
+				r.stop()
+			}
+			type entry struct{ Message, Source, Sender string }
 			var got []entry
 			for line := range bytes.Lines(labtest.Rebuild(r, r.c, r.host).Stdout) {
 				got = append(got, entry{})
 				must(r, json.Unmarshal(line, &got[len(got)-1]))
 			}
-			want := []entry{{"own", ""}}
-			labelled := []entry{want[0], {"other", "file " + r.path(sibling)}}
-			if !slices.Equal(got, want) && !slices.Equal(got, labelled) {
-				r.Errorf("the stream has %q, want %q or at worst %q", got, want, labelled)
+			ofLog, ofSibling := "follow "+r.path(log), "follow "+r.path(sibling)
+			want := []entry{{"own", ofLog, ""}, {"other", ofSibling, "beside " + ofLog}, {"other again", ofSibling, "beside " + ofLog}}
+			if !slices.Equal(got, want) {
+				r.Errorf("the stream has %q, want %q", got, want)
 			}
-			knownbug.Expect(r, "another live log is sealed under a followed one's source", func(t testing.TB) {
-				if !slices.Equal(got, want) {
-					t.Errorf("the stream has %q, want %q", got, want)
+			for _, source := range []string{r.path(log), r.path(sibling)} {
+				if hits := r.hitsOf("other again", source); hits != 1 {
+					r.Errorf("a search of %s has %d hits", source, hits)
 				}
-			})
+			}
 		}
 	}
 	beginInAPause := func(r *emitRig, logs ...string) (report string) {
@@ -184,19 +187,20 @@ func TestAnotherLiveLogIsNotTakenForAFollowedOne(t *testing.T) {
 		return r.expect("first", "web.log")
 	}
 	runOnHosts(t, map[string]func(*emitRig){
-		"underscore":        beside("access_log", "access_log_8080"),
-		"hyphen":            beside("access_log", "access_log-443"),
-		"named-as-a-count":  beside("web", "web-2"),
-		"begins-in-a-pause": func(r *emitRig) { r.expectKinds(beginInAPause(r, "web.log", "web-2.log")) },
-		"begins-first-in-a-pause": func(r *emitRig) {
-			findings := r.sourceFindings(beginInAPause(r, "web-2.log", "web.log"))
-			knownbug.ExpectAtTimes(r, "a new log beside an empty one passes for its copy", func(t testing.TB) {
-				if len(findings) > 0 {
-					t.Errorf("the findings are %v", findings)
-				}
-			})
-		},
+		"underscore":              beside("access_log", "access_log_8080", false),
+		"hyphen":                  beside("access_log", "access_log-443", false),
+		"named-as-a-count":        beside("web", "web-2", false),
+		"rotated-to-a-count":      beside("web", "web-2", true),
+		"begins-in-a-pause":       func(r *emitRig) { r.expectKinds(beginInAPause(r, "web.log", "web-2.log")) },
+		"begins-first-in-a-pause": func(r *emitRig) { r.expectKinds(beginInAPause(r, "web-2.log", "web.log")) },
 	})
+}
+
+func (r *emitRig) hitsOf(text, source string) int {
+	search := labtest.Command(r.Context(), r.c.Programs.Shardwitness(), "search", "--cluster", r.c.File(), "--identity", r.c.Investigator(),
+		"--hosts", r.host, "--source", source, "--since", "1h", "--format", "jsonl", "-e", text)
+	hits, _ := search.Output() // the host has stopped, so the window is open
+	return bytes.Count(hits, []byte("\n"))
 }
 
 func TestRotationsToAnHourOrACountLoseNoLine(t *testing.T) {
@@ -207,7 +211,7 @@ func TestRotationsToAnHourOrACountLoseNoLine(t *testing.T) {
 				l.write()
 				l.rename("app.log", name)
 			}
-		}, "", "lost at 2") // as for any rotation in a stop
+		}, "")
 	}
 	lateWriter := func(rotated string) func(*emitRig) {
 		return func(r *emitRig) {
@@ -231,12 +235,12 @@ func TestRotationsToAnHourOrACountLoseNoLine(t *testing.T) {
 	})
 }
 
-func TestALinkThatKeepsItsInodeIsNotedOnlyIfItWasAway(t *testing.T) {
+func TestALinkThatKeepsItsInodeIsNotedOnlyIfItWasSeenAway(t *testing.T) {
 	t.Parallel()
 	tests := map[string]func(*emitRig){}
 	for name, c := range map[string]struct {
 		commands string
-		notes    int
+		notes    int // in a pause. Nobody sees a stop's.
 	}{
 		"owner":        {"chown -R $(id -u) .", 0},
 		"backup":       {"cp -al . ../backup", 0},
@@ -251,18 +255,23 @@ func TestALinkThatKeepsItsInodeIsNotedOnlyIfItWasAway(t *testing.T) {
 				r.start("--follow", r.path("logs/link"))
 				r.untilSaved(1)
 				meddle := func() { r.program("", "sh", "-ec", `cd "$0"; `+c.commands, r.path("logs")) }
+				var away time.Time
+				notes := 0
 				if fault == "pause" {
-					r.inALongPause(meddle)
+					away, notes = r.inALongPause(meddle), c.notes
 				} else {
 					r.stop()
+					away = time.Now()
 					meddle()
 					r.start("--follow", r.path("logs/link"))
 				}
 				r.appendTo("logs/link", "second\n")
 				r.untilRebuilt("second")
 				r.stop()
-				if report := r.expect("first", "second"); r.countTroubles(report, rebuild.SourceLost) != c.notes {
-					r.Errorf("want %d notes, and the findings are %v", c.notes, r.sourceFindings(report))
+				report := r.expect("first", "second")
+				r.expectUnseen(report, away)
+				if r.countTroubles(report, rebuild.SourceLost) != notes {
+					r.Errorf("want %d notes, and the findings are %v", notes, r.sourceFindings(report))
 				}
 			}
 		}

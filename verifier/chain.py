@@ -7,7 +7,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
-from later import Later, Origin, read_later
+from later import CAUSES_OF, Later, Origin, read_later
 from notation import H, L, MAC, SERVERS, Reader, Refused, require, signed, sized, u8, u16, u32, u64, whole, wrap
 from trust import Enrollment, read_receipts
 
@@ -155,7 +155,7 @@ def read_notes(r, count):
             require(len(notes.sources) <= 16, "too many notes")
     notes.later = read_later(r, count, notes.refused, len(notes.sources))
     for i, cause in enumerate(notes.later.causes):
-        if notes.sources[i].trouble == "unreadable":
+        if cause in CAUSES_OF.get(notes.sources[i].trouble, ()):
             notes.sources[i] = notes.sources[i]._replace(cause=cause)
     return notes
 

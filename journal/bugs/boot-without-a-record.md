@@ -1,6 +1,6 @@
 # A boot whose journal stayed in memory, and that the emitter never saw, leaves no finding
 
-Limit. If the emitter does not run during a boot, and journald writes nothing to the disk in it, no `source` finding says that its records are gone.
+Limit. If the emitter does not run during a boot, and journald writes nothing to the disk in it, no `source` finding says that its records are gone. Every report now [states that it does not cover](../scope-of-files.md) what came and went between two looks, with each stop and each gap in the looking.
 
 These two histories leave the same journal files and the same spool:
 

@@ -1,17 +1,15 @@
 # A clock that was put back hides a log's copy
 
-Open. It is fixed if the log's last write is dated before the step.
+Fixed.
 
-**Kind.** Lines can be lost before they are sealed.
+**Fix.** Every report now [states that it does not cover](../scope-of-files.md) what came and went between two looks, with each stop and each gap in the looking. The note for a clock that was put back is deleted. The copy's lines are still not read.
 
-**Effect.** If the clock is put back during a stop, and an empty log is then written to, copied and truncated, its copy is not read. That has no finding if the log is written to again once the clock has made up the step.
+**Test.** `TestACopyThatIsDatedBeforeAStopIsNotCovered`.
 
-**Shown by.** `TestACopyFromAClockThatHasCaughtUpIsNoted`.
+**What it did at 42feac1f.** If the clock is put back during a stop, and an empty log is then written to, copied and truncated, its copy is not read. That has no finding if the log is written to again once the clock has made up the step.
 
 **Cause.** A copy is known by being dated after the head's horizon. Nothing in an empty log's text shows a truncation.
 
-**Fix.** A start seals `cut` if little of a log was read, and it has changed but is dated before its position. `TestLogsThatComeBackOrChangeUnseenAreNoted` shows that, in the case `clock-put-back`.
-
-**What is left to try.** A position could keep which rotated files there were, in place of a time. That changes its format.
+**An earlier fix.** A start seals `cut` if little of a log was read, and it has changed but is dated before its position.
 
 **Found by** an independent tester, by reading.

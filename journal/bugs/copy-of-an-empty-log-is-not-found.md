@@ -1,12 +1,12 @@
 # `copytruncate` of a log that was empty can lose lines without a finding
 
-Open. Part of it is fixed.
+Fixed.
 
-**Effect.** If a log is empty at a stop or a pause, and is then written to, copied and truncated, those lines can be lost without a finding. That takes a copy that is not named like the log, or is not in a folder nearby. Rotate by renaming, or keep `olddir` within or beside the log's folder.
+**Fix.** Every report now [states that it does not cover](../scope-of-files.md) what came and went between two looks, with each stop and each gap in the looking. The search for copies in other folders is deleted. It never read them, and their lines are still not read.
 
-**Breaks.** 10.
+**Test.** `TestOnlyWhatWasSeenOfAnAbsenceIsAFinding`, whose cases `far-copy` and `others-archive` get the same answer.
 
-**Kind.** Lines can be lost before they are sealed.
+**What it did at 42feac1f.** If a log is empty at a stop or a pause, and is then written to, copied and truncated, those lines can be lost without a finding. That takes a copy that is not named like the log, or is not in a folder nearby. Rotate by renaming, or keep `olddir` within or beside the log's folder.
 
 **How it showed.** logrotate copied to `a.log20270109`, or from `/var/log/app` to `/var/log/archive/app`. A copy in `old/` was missed too if the log began again with all that had been read, or was first renamed in the same pause.
 
@@ -14,18 +14,16 @@ Open. Part of it is fixed.
 
 **Cause.** Only the copy shows such a truncation. The search for it wanted a separator before the date, went one folder far, and was made only if the same file had been empty.
 
-**Fix.** The search is made whenever the log has changed and at most 4 KiB of its present file were read. A copy has to begin with those. A date needs no separator, and a folder one step further is searched if it is named like the log's own.
+**An earlier fix.** The search is made whenever the log has changed and at most 4 KiB of its present file were read. A copy has to begin with those. A date needs no separator, and a folder one step further is searched if it is named like the log's own.
 To take any name with the log's stem, or any folder so far away, would take other logs' files for copies.
 
 **Cost.** The folders nearby are searched after more gaps. A compressed backup of a small log that is made there in a gap gives `cut`.
 
-**What is left.** These two histories leave the log with the same inode, bytes and times, and its folders as they were:
+**What that left.** These two histories leave the log with the same inode, bytes and times, and its folders as they were:
 
 1. `x` is appended, the log is copied to `/backup/a.log.1` and truncated, and `y` is appended.
 2. `y` is appended, and another program writes `x` to `/backup/a.log.1`.
 
 A note for every empty log that has grown would be a false alarm in plain use. We know of no fix for a stop.
-
-**Shown by.** `TestWhatNoWatchHasSeenIsNoted`, whose case `far-copy` shows what is left.
 
 **The argument was checked** by an independent tester, by reading. It is sound for a stop, but not for a pause, in which the kernel queues reports of writes and opens that it leaves out of account.

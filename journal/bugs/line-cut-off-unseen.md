@@ -1,6 +1,6 @@
 # A line that is cut off before the emitter has seen it leaves no finding
 
-Limit. A line that is written and cut off between two looks leaves no finding, if the log has grown by the next and has no copy. That breaks promise 10.
+Limit. A line that is written and cut off between two looks leaves no finding, if the log has grown by the next and has no copy. Every report now [states that it does not cover](../scope-of-files.md) what came and went between two looks, with each stop and each gap in the looking. Promise 10 says so too.
 
 It is fixed wherever the truncation leaves a trace, as logrotate's does with its copy beside the log. Nothing can be known where the log has grown again by the next look and there is no such copy.
 
@@ -17,8 +17,8 @@ It is fixed wherever the truncation leaves a trace, as logrotate's does with its
 1. `x` is appended, the log is cut back to `a`, and `bb` is appended.
 2. `bb` and its newline are appended in three writes.
 
-inotify reports three modifications for either, and fanotify adds only the process, to root alone. The file's change counter is not shown to programs. So a finding for the first would be one for every honest log. The same goes for `copytruncate` on a log of which nothing has been read, unless [its copy is found](rotation-out-of-sight.md). And whoever gives the log its old time again leaves only a new change time, as each renaming and `chmod` does. Send what matters by syslog or the journal, or make the log append-only with `chattr +a`.
+inotify reports three modifications for either, and fanotify adds only the process, to root alone. The file's change counter is not shown to programs. So a finding for the first would be one for every honest log. The same goes for `copytruncate` on a log of which nothing has been read, unless its copy is beside it. And whoever gives the log its old time again leaves only a new change time, as each renaming and `chmod` does. Send what matters by syslog or the journal, or make the log append-only with `chattr +a`.
 
-**Test.** `TestLinesThatAreCutOffUnseenAreNotedByTheirTraces` and `TestAnAppendIsNeverAChangeWithoutGrowth` pass. `TestALineThatIsCutOffBetweenTwoLooksCannotBeToldFromNone` plays both histories, and expects the same stream of each.
+**Test.** `TestLinesThatAreCutOffUnseenAreNotedByTheirTraces` and `TestAnAppendIsNeverAChangeWithoutGrowth` pass. `TestALineThatIsCutOffBetweenTwoLooksCannotBeToldFromNone` plays both histories, and expects of each the same stream, no finding, and a gap around the pause.
 
 **Found by** someone whom this entry did not record when it was written.

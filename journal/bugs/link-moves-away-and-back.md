@@ -17,4 +17,6 @@ The first fix went by the time of change alone, and an independent tester got a 
 **Cost.** A link that is made anew with the same target while the emitter does not look gives that note too, since it leaves the same traces.
 So does a new owner of a link if names in its folder have changed in the same stop or pause, or, after a crash, since the links were last recorded. The first start after an upgrade has no times to compare.
 
-**Test.** `TestALinkThatMovesAwayAndBackUnseenIsNoted` and `TestALinkThatKeepsItsInodeIsNotedOnlyIfItWasAway`.
+**Test.** `TestALinkThatMovesAwayAndBackIsNotedOrInAStatedAbsence` and `TestALinkThatKeepsItsInodeIsNotedOnlyIfItWasSeenAway`.
+
+**Later.** This guess was wrong in a history that looks the same, and [is deleted](../scope-of-files.md). Reports state what they do not cover instead. A link that the kernel reports as replaced is still a finding.

@@ -14,4 +14,4 @@ Fixed.
 
 **Cost.** An instance of inotify, and a watch for each folder. Other machines' changes of a network folder are not reported. A folder that itself comes and goes between two looks is not seen.
 
-**Test.** `TestARotationOutOfSightIsNotedByItsTrace`.
+**Test.** `TestARotationOutOfSightIsReportedByTheKernelOrNotCovered`.

@@ -11,6 +11,8 @@ Fixed.
 **Cost.** The position of such a file has 80 bytes, which earlier releases refuse. Their positions lack the two flags, so the stop for the upgrade itself is not covered.
 A line that is put into the padding and cut off with it in one stop is [like none](line-cut-off-unseen.md). A log that was also rewritten to the same length [is not always read again](rewritten-mapped-log-is-not-read.md).
 
-**Test.** `TestNULsThatAreCutOffAreNotedUnlessTheyWerePadding`, in its case `padding-stopped`.
+**Test.** `TestNULsThatAreCutOffGetTheSameAnswerWhateverTheyWere`, in its case `padding-stopped`.
 
 **Found by** an independent tester.
+
+**Later.** NULs [are no longer judged](../scope-of-files.md), so they give no note in any case.

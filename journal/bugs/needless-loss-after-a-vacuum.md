@@ -1,12 +1,12 @@
 # A vacuum of the journal right after a rotation can report a loss that is none
 
-Open.
+Fixed.
 
-**Kind.** A verdict can mislead, or say less than it could.
+**Fix.** The finding has the cause `gone`. It says that a file was removed before it was known to have ended, and that anything more that it had is missing. That is true of both histories, and it counts no missing record.
 
-**Effect.** If a journal file is rotated and vacuumed between two looks of the emitter, and the last record before that was another user's, a `lost` finding is sealed although no record is missing.
+**Test.** `TestAVacuumRightAfterAUsersRecordIsNotedAsAFileThatHasGone`.
 
-**Shown by.** `TestAVacuumRightAfterAUsersRecordCausesNoNote`.
+**What it did at 42feac1f.** If a journal file is rotated and vacuumed between two looks of the emitter, and the last record before that was another user's, a `lost` finding is sealed although no record is missing.
 
 **Cause.** The vacuum empties the file before the emitter has seen where it ends. Only the next file's first number can then show that it had no more, and that skips the numbers of the other user's records.
 

@@ -15,8 +15,10 @@ A flush numbers its copies from the last record on the disk.
 
 **Fix.** A later flush gets a `lost` note if no number skips around its copies, and the emitter never saw their series in memory.
 
-**Cost.** The first history gets the note too, as after `journalctl --relinquish-var` and `--flush` in a stop. A soft reboot should do the same, and was not tried. That needless note is [an open bug](needless-loss-after-a-later-flush.md).
+**Cost.** The first history gets the note too, as after `journalctl --relinquish-var` and `--flush` in a stop. A soft reboot should do the same, and was not tried. That needless note was [a bug of its own](needless-loss-after-a-later-flush.md).
 
-**Tests.** `TestARemovalFromMemoryInTheMiddleOfABootIsNoted`. `TestARemovalFromMemoryInTheMiddleOfABootCannotBeToldFromNone` shows with that recording that the copies keep nothing of the originals' numbers.
+**Tests.** `TestAnUnseenFlushGetsTheSameAnswerWithOrWithoutARemoval`. `TestARemovalFromMemoryInTheMiddleOfABootCannotBeToldFromNone` shows with that recording that the copies keep nothing of the originals' numbers.
 
 **Found by** a reading of the journal's reader.
+
+**Later.** This guess was wrong in a history that looks the same, and [is deleted](../scope-of-files.md). Reports state what they do not cover instead.

@@ -1,13 +1,13 @@
 # Lines that were added to a removed log after it was closed left later windows intact
 
-Open. Part of it is fixed.
+Fixed.
 
-**Effect.** If a log is removed under its writer and the emitter is then restarted, the writer's further lines are not read. The stop has a `lost` finding. A later window lacks one if all its writes come within two seconds
+**Fix.** Every report now [states that it does not cover](../scope-of-files.md) a file that has no followed name and is not open. A write that fanotify reports is still a finding, with the cause `written-unread`. The guess from inotify's reports is deleted, so without fanotify only the removal and the closing are findings.
+
+**Test.** `TestAWriteToARemovedLogIsNotedAfterARestart`, whose two cases without fanotify get the same answer, and `TestAWriteToALogThatWasRemovedInAStopIsNoted`.
+
+**What it did at 42feac1f.** If a log is removed under its writer and the emitter is then restarted, the writer's further lines are not read. The stop has a `lost` finding. A later window lacks one if all its writes come within two seconds
 of another file's leaving that name. Without fanotify, as before Linux 5.13 or in most containers, it also lacks one while a new log of that name is written just as often, or if a pattern's log is gone.
-
-**Breaks.** 10.
-
-**Kind.** Lines can be lost before they are sealed.
 
 **How it showed.** By the code: a log is removed under a writer that then pauses for ten minutes or more. The follower closed the file with one note, and later windows had none.
 
@@ -15,7 +15,7 @@ of another file's leaving that name. Without fanotify, as before Linux 5.13 or i
 
 **Cause.** Only closing a removed file shows whether it has a writer, and nothing watched it afterwards.
 
-**Fix.** The kernel goes on watching it. A write gives a `lost` note, and the input is unreadable until the writer has closed the file. All watches share one instance of inotify, of which a user has 128.
+**An earlier fix.** The kernel goes on watching it. A write gives a `lost` note, and the input is unreadable until the writer has closed the file. All watches share one instance of inotify, of which a user has 128.
 A later run cannot watch the file, but the kernel reports its writes to its folder, under its last name. A position keeps that name until the next boot, for up to 32 logs.
 A write that is reported while no file of that name changes gives a `lost` note.
 
@@ -29,7 +29,5 @@ An inotify watch on the new log itself does not keep the reports apart, since th
 
 **Cost.** The unit allows two more system calls. The kernel queues a report for each write in a log's folder, and merges those of one process and file.
 
-**What is left.** Where fanotify is refused, or the file system has no handles, only inotify watches, and only a log's last removed file.
+**What that left.** Where fanotify is refused, or the file system has no handles, only inotify watches, and only a log's last removed file.
 And a write that is reported around a rotation or a removal is passed over, since its file may still have had the name. So are all after the kernel's queue has overflowed.
-
-**Shown by.** `TestAWriteToARemovedFileShowsAfterItWasClosed`, `TestAWriteToALogThatWasRemovedInAStopIsNoted` and `TestAWriteToARemovedLogIsNotedAfterARestart`, whose case `busy-decoy-no-fanotify` shows what is left.

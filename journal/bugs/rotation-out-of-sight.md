@@ -19,4 +19,6 @@ Two rotations within a quarter of a second, in a folder that cannot be listed, s
 
 **Cost.** A copy that goes further away, or to another name, is still [like none](line-cut-off-unseen.md).
 
-**Test.** `TestARotationOutOfSightIsNotedByItsTrace` and `TestTwoQuickRotationsInAFolderThatCannotBeListedLoseNoLine`.
+**Test.** `TestARotationOutOfSightIsReportedByTheKernelOrNotCovered` and `TestTwoQuickRotationsInAFolderThatCannotBeListedLoseNoLine`.
+
+**Later.** The search of the folders nearby gave false findings, missed true losses, and [is deleted](../scope-of-files.md). Reports state what they do not cover instead.

@@ -1,12 +1,13 @@
 # The documented rsyslog action still lost messages of a burst
 
-Open.
+Limit. While rsyslog's queue is full and its own disk stalls, it discards a message every two seconds. If that disk is full, it discards all that it would have put there: over 20,000 of 60,000 messages, in three runs of three. No finding says so.
 
-**Kind.** Lines can be lost before they are sealed.
+These two histories give the emitter the same bytes:
 
-**Effect.** While rsyslog's queue is full and its own disk stalls, it discards a message every two seconds. If that disk is full, it discards all that it would have put there. No finding says so.
+1. A program logs `a`, `x` and `b`, and rsyslog discards `x`.
+2. It logs `a` and `b`.
 
-**Shown by.** `TestTheDocumentedRsyslogActionLosesNothingUnseenIfItsDiskFails`, for the full disk, which lost over 20,000 of 60,000 messages in three runs of three. No test shows the stall: with a named pipe in the place of the queue's file, rsyslog only waits.
+So every report that names a source says that what a daemon has dropped without sending it leaves no trace.
 
 **How it showed.** rsyslog followed a busy file, and the emitter was killed and stopped, with outages between. In each of four runs, 11 to 39 of 450,000 messages were lost. A proxy showed that rsyslog had never sent them. No finding counted them.
 
@@ -19,6 +20,6 @@ The emitter cannot see that. With the larger queue, a longer `queue.timeoutEnque
 
 **Cost.** In an outage rsyslog holds more messages in memory, which its own crash would lose.
 
-**Test.** `TestTheDocumentedRsyslogActionLosesNothingOfABurst`.
+**Test.** `TestTheDocumentedRsyslogActionLosesNothingOfABurst`, and `TestWhatRsyslogDiscardsCannotBeToldFromWhatWasNeverLogged` for the full disk. No test shows the stall: with a named pipe in the place of the queue's file, rsyslog only waits.
 
 **Found by** someone whom this entry did not record when it was written.

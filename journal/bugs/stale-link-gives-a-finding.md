@@ -1,17 +1,17 @@
 # A stale link in a pattern can give a needless finding at a start
 
-Open.
+Fixed.
 
-**Effect.** If a link that matches a pattern leads to no file, and any other file is made in its target's folder during a stop, `lost` is sealed although no line is missing. Remove the link.
+**Fix.** The guess from the folder's time is deleted. Every report now [states that it does not cover](../scope-of-files.md) what came and went between two looks, with each stop and each gap in the looking.
 
-**Kind.** A verdict can mislead, or say less than it could.
+**Test.** `TestOnlyWhatWasSeenOfAnAbsenceIsAFinding`, whose cases `stale-link-stop` and `dangling-and-other-stop` get the same answer.
+
+**What it did at 42feac1f.** If a link that matches a pattern leads to no file, and any other file is made in its target's folder during a stop, `lost` is sealed although no line is missing. Remove the link.
 
 **Cause.** That folder's time is [the only trace of a target that came and went](dangling-link-hides-a-log.md).
 
 **Attempt.** We worked out a rule that excuses the folder's time if it is that of a new file's birth. But `echo x >0.log; rm 0.log; echo 1 >pid` leaves the same names and times as `echo 1 >pid`.
 So the rule would hide a loss, and so would undoing the earlier fix. The case `dangling-and-other` guards that history.
-
-**Shown by.** `TestWhatNoWatchHasSeenIsNoted`, in its case `stale-link`.
 
 **Found by** an independent tester.
 

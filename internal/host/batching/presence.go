@@ -109,7 +109,7 @@ func (in *Input) lookAtPresence() {
 		return
 	}
 	if now >= in.unreadableUntil {
-		h.e.log.Warn("nothing comes through an input, and the stream will say so", "absent", in.name, "why", cause.String())
+		h.e.log.Warn("nothing comes through an input, and the stream will say so", "absent", in.name, "why", cause.WhyUnreadable())
 	}
 	in.troubles[chain.SourceUnreadable].cause = cause
 	in.report(chain.SourceUnreadable, seconds)

@@ -30,6 +30,14 @@ func (in *Input) Report(trouble chain.SourceTrouble, count uint64) {
 	in.report(trouble, count)
 }
 
+// ReportSeen is Report of SourceCut or SourceLost, and seals what was seen.
+func (in *Input) ReportSeen(trouble chain.SourceTrouble, seen chain.Cause) {
+	in.host.mu.Lock()
+	defer in.host.mu.Unlock()
+	in.troubles[trouble].cause = seen
+	in.report(trouble, 0)
+}
+
 // report is Report for a caller that holds h.mu.
 func (in *Input) report(trouble chain.SourceTrouble, count uint64) {
 	h := in.host
@@ -79,7 +87,7 @@ func (in *Input) sealTrouble(trouble chain.SourceTrouble) {
 
 // queueNote has the note that is owed, if there is one, go with the next batch.
 // Notes that have to wait for room are joined, so there is at most one of each
-// trouble for each input. The caller holds h.mu.
+// trouble and observation for each input. The caller holds h.mu.
 func (in *Input) queueNote(trouble chain.SourceTrouble) {
 	h := in.host
 	state := &in.troubles[trouble]
@@ -92,7 +100,10 @@ func (in *Input) queueNote(trouble chain.SourceTrouble) {
 
 // joinNote adds a note's count to that of the same trouble and input, or else adds the note.
 func joinNote(notes []chain.SourceNote, note chain.SourceNote) []chain.SourceNote {
-	i := slices.IndexFunc(notes, func(n chain.SourceNote) bool { return n.Trouble == note.Trouble && n.Source == note.Source })
+	i := slices.IndexFunc(notes, func(n chain.SourceNote) bool {
+		saysTheSame := n.Cause == note.Cause || n.Trouble == chain.SourceUnreadable
+		return n.Trouble == note.Trouble && n.Source == note.Source && saysTheSame
+	})
 	if i < 0 {
 		return append(notes, note)
 	}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // Only closing a removed file shows whether another program has it open, and it cannot be opened
@@ -23,7 +24,6 @@ var errWrittenUnread = errors.New("a writer still adds to a file that was remove
 // A closedFile is one that the kernel watches. If it could not be watched, it has no events.
 type closedFile struct {
 	watch  int
-	path   string // its last
 	events uint32 // under watcher.mu
 }
 
@@ -104,13 +104,10 @@ func (f *follower) watchClosedFiles() (trouble error) {
 		if isOver {
 			c.forget()
 		}
-		if c.isGone() && c.path == f.removed.path && !f.removed.isOpen {
-			f.removed.removedLog = removedLog{}
-		}
 		return isOver
 	})
 	if trouble != nil && f.complaint != trouble.Error() {
-		f.note(emitter.SourceLost, whyWrittenUnread)
+		f.note(emitter.SourceLost, chain.WrittenUnread, whyWrittenUnread)
 	}
 	return trouble
 }

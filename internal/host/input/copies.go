@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // copytruncate copies the head and then empties it. What was written in between is in
@@ -84,15 +85,15 @@ func (f *follower) noteEmptyCopies(all []version, now time.Time) {
 		if strangers, err := f.strangers(all); err != nil || len(strangers) > 0 {
 			return // the horizon must not pass them
 		}
-		f.note(emitter.SourceCut, "the file has an empty copy: if it was then truncated, any lines that came in between are lost")
+		f.note(emitter.SourceCut, chain.Copied, "the file has an empty copy: if it was then truncated, any lines that came in between are lost")
 		head.horizon = v.modified
 	}
 }
 
-// goOnAfterTruncation seals that l has lost its text, and has it read again from its start.
+// goOnAfterTruncation seals what was seen of l, and has it read again from its start.
 // If it is the head, its copies come first. It had been read for about readSize bytes, and
 // find returns that place in a copy, if the copy has it.
-func (f *follower) goOnAfterTruncation(l *logFile, all []version, readSize int64, find func(copied *logFile) (place, bool, error)) error {
+func (f *follower) goOnAfterTruncation(l *logFile, seen chain.Cause, all []version, readSize int64, find func(copied *logFile) (place, bool, error)) error {
 	var strangers []version
 	var err error
 	if l == f.head() {
@@ -117,12 +118,12 @@ func (f *follower) goOnAfterTruncation(l *logFile, all []version, readSize int64
 		return err
 	}
 
-	f.note(emitter.SourceCut, "the file was truncated or rewritten: any lines that were unread, and are in no copy, are lost")
+	f.note(emitter.SourceCut, seen, "the file was truncated or rewritten: any lines that were unread, and are in no copy, are lost")
 	l.lag.end(&f.out.signs)
 	l.at, l.size, l.longest, l.searched = place{}, 0, 0, 0
 	l.isDue, l.isAtRest = false, false
 	l.seen, l.check, l.padding = stamp{}, recheck{}, padding{}
-	l.nuls, l.wipedSince, l.endsInNULs, l.isSizedAhead = nulRun{}, time.Time{}, false, false
+	l.endsInNULs = false
 	l.hasUnnotedChange, l.resumed = false, nil // this note covers them
 	l.horizon = horizon
 	if info, err := l.file.Stat(); err == nil { // or the next start would see this change again
@@ -153,7 +154,7 @@ func (f *follower) openCopies(strangers []version) (copies []*logFile, _ error) 
 			copies[last].file.Close()
 			copies = copies[:last]
 		}
-		facts := fileFacts{fileID: v.fileID, modified: v.modified, isCopy: true}
+		facts := fileFacts{fileID: v.fileID, modified: v.modified, isCopy: true, neverHadName: true}
 		copies = append(copies, &logFile{file: file, fileFacts: facts, size: v.size, isDue: true})
 	}
 	return copies, nil

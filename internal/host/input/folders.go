@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/host/descriptors"
@@ -35,16 +36,6 @@ func (c *folders) namesWith(folder, prefix string) ([]string, error) {
 		end++
 	}
 	return names[first:end], err
-}
-
-// namesIfChanged returns no names for a folder that cannot be listed, or to which none has come since a time.
-func (c *folders) namesIfChanged(folder string, since int64) []string {
-	info, err := os.Stat(folder)
-	if err != nil || info.ModTime().UnixNano() < since {
-		return nil
-	}
-	names, _ := c.names(folder)
-	return names
 }
 
 func (c *folders) names(folder string) ([]string, error) {
@@ -93,6 +84,15 @@ func (c *folders) keep(folder string, found folderListing) {
 	c.listings[folder] = found
 }
 
+// changeTimeOf returns one that moves when a name comes or goes in a folder, or zero if that is not there.
+func changeTimeOf(folder string) int64 {
+	info, err := os.Stat(folder)
+	if err != nil || !info.IsDir() {
+		return 0
+	}
+	return info.Sys().(*syscall.Stat_t).Ctim.Nano() // tar and rsync put the other time back
+}
+
 // A folderIndex says what the files of a folder are called.
 type folderIndex struct {
 	paths map[fileID]string
@@ -107,7 +107,7 @@ type sharedIndex struct {
 
 // index also reports whether the folder has stood still, so that no file can have been missed.
 func (c *folders) index(folder string) (_ folderIndex, isWhole bool) {
-	changed := timesOf([]string{folder})
+	changed := changeTimeOf(folder)
 	if hasJustChanged := time.Since(time.Unix(0, changed)).Abs() <= fileTimeLag; hasJustChanged {
 		return indexOf(folder), false
 	}
@@ -122,7 +122,7 @@ func (c *folders) index(folder string) (_ folderIndex, isWhole bool) {
 	}
 	c.mu.Unlock()
 	found := shared.get()
-	return found, timesOf([]string{folder}) == changed
+	return found, changeTimeOf(folder) == changed
 }
 
 func indexOf(folder string) folderIndex {

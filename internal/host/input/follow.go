@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/host/batching"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // A follower keeps these rules (R25):
@@ -20,13 +21,14 @@ import (
 //     position of its own, and is read whatever is done to its name, since a daemon writes
 //     to the file that it has open.
 //   - Files are read in the order in which they had the name.
-//   - Whenever the follower cannot know that it has seen all lines, it seals a note before
+//   - Whenever the follower sees that a file was cut, or has gone, it seals a note of what it saw before
 //     it moves a position. So a crash in between repeats the note, and does not lose it.
+//   - It does not guess what it may have missed between two looks. Each late look is sealed as a gap (R38).
 //
 // This file has its main loop. rotation.go and moved.go find its files, succession.go decides which
 // it opens, and owners.go keeps it from those of other followers. read.go and padding.go read them, copies.go,
-// unseen.go and recheck.go deal with truncation, left.go closes them, closed.go, nameless.go and removed.go watch them after that, and resume.go and blocks.go are for a start.
-// renamed.go, order.go and surveys.go are for a log whose files are with several followers, and traces.go and relinked.go for a time without looks.
+// unseen.go and recheck.go deal with truncation, left.go closes them, closed.go and nameless.go watch them after that, and resume.go and blocks.go are for a start.
+// renamed.go, order.go and surveys.go are for a log whose files are with several followers.
 
 const (
 	// followInterval is how often the log's name is looked at.
@@ -69,8 +71,7 @@ type follower struct {
 	isMember bool // of a pattern
 	out      *sink
 
-	patternHasPosition bool // so it knows what its folders were like before this start
-	lastRound          lastRound
+	lastRound lastRound
 
 	// files are in the order of their turns. The last is the head: the latest to have had the name.
 	files   []*logFile
@@ -102,13 +103,9 @@ type follower struct {
 
 	looker         batching.Looker
 	lookIsDueAfter time.Duration // the last one
-	links          linkTimes
 	lastGlance     glance
-	glancedAt      time.Time
-	gaps           []gap         // that have yet to be searched for traces
 	closed         []*closedFile // that were removed, and that another program still has open
 
-	removed    removedWatch
 	writeWatch writeWatch
 
 	leftReadAt    time.Time
@@ -145,7 +142,6 @@ type logFile struct {
 	blindUntil   int64     // up to this time of the file, it may have been emptied without its text showing that
 	seen         stamp
 	padding      padding
-	nuls         nulRun
 	paddedSize   int64 // outlasts the padding by one look, which sees the time of the write that has used it up
 	check        recheck
 	lag          lag
@@ -153,7 +149,6 @@ type logFile struct {
 	leftFile
 
 	changeNotedAt time.Time     // see noteChangeWithoutGrowth
-	wipedSince    time.Time     // see watchNULs
 	splitNotedAt  place         // see noteRestOfLine
 	earlier       *earlierFiles // see awaitEarlierFiles
 }
@@ -226,7 +221,6 @@ func (f *follower) run(stop context.Context, out *sink) error {
 // follow goes on from the positions of the last run.
 func (f *follower) follow(stop context.Context, stored []storedFile) error {
 	defer func() { f.looker.Look(f.lookIsDueAfter) }() // the last gap may end in no look
-	f.loadLinkTimes()
 	for {
 		trouble := f.resume(stop, stored)
 		f.setResumeTrouble(trouble)
@@ -241,8 +235,6 @@ func (f *follower) follow(stop context.Context, stored []storedFile) error {
 		f.searchFor(stored)
 	}
 	f.foundByStart = nil
-	f.watchRemovedLog()
-	defer f.removed.close()
 	defer f.finish()
 	f.beginRound(time.Now()) // or the copies that this start has found would be due before the earlier files
 	for {
@@ -271,7 +263,6 @@ func (f *follower) step(stop context.Context) (trouble, failed error) {
 	f.beginLastRound(now)
 	lookTrouble := f.lookAndAccount(now)
 	lookTrouble = cmp.Or(f.watchClosedFiles(), lookTrouble)
-	f.noteWritesToRemovedLog()
 	if f.writeWatch.isDue() {
 		f.noteNamelessWrites()
 	}
@@ -332,13 +323,13 @@ func (f *follower) reportTrouble(trouble error, running bool) {
 	}
 }
 
-// note seals that lines may be missing.
-func (f *follower) note(trouble emitter.Trouble, why string) {
+// note seals what was seen of a file that is cut or lost.
+func (f *follower) note(trouble emitter.Trouble, seen chain.Cause, why string) {
 	if trouble == emitter.SourceLost {
 		f.lostNotes++
 	}
 	f.out.warn(why)
-	f.out.input.Report(trouble, 0)
+	f.out.reportSeen(trouble, seen)
 }
 
 // finish is for a stop, after its catchUp. It first reads what was added to the left files since their last
@@ -356,15 +347,12 @@ func (f *follower) finish() {
 	f.readRound(ctx)
 	for _, l := range slices.Clone(f.files) {
 		f.noteOwedChange(l)
-		f.noteWipedLines(l)
 		if l.isLeft && !l.removedAt.IsZero() {
 			f.giveUp(l) // the next start could not tell whether it still had a writer
 		}
 	}
 	f.forgetClosedFiles()
-	f.noteWritesToRemovedLog()
 	f.writeWatch.end(f.written, f.out)
-	f.noteMovedLinks(true)
 	f.syncFiles()
 	f.savePositions(true) // if the disk has no room for them, those of the last entries will do
 	for _, l := range f.files {

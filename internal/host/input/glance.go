@@ -18,10 +18,9 @@ type glance struct {
 	liveBytes     int64 // of the open files that are not left, whatever their names
 }
 
-// glance also records any gap since the last one, for noteTraces.
+// glance is the look that is timed, so it seals any gap since the last one.
 func (f *follower) glance() glance {
 	f.looker.Look(f.lookIsDueAfter)
-	began := time.Now()
 	var named, folder unix.Stat_t
 	unix.Stat(f.path, &named)
 	unix.Stat(filepath.Dir(f.path), &folder)
@@ -39,10 +38,7 @@ func (f *follower) glance() glance {
 			g.liveBytes += info.Size()
 		}
 	}
-	if !f.glancedAt.IsZero() && time.Since(f.glancedAt) > longestGap {
-		f.gaps = append(f.gaps, f.gapUntil(g))
-	}
-	f.lastGlance, f.glancedAt = g, began
+	f.lastGlance = g
 	return g
 }
 

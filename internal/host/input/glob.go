@@ -84,13 +84,6 @@ func (g glob) finds(path string) bool {
 // hasLogsIn reports whether the files of a folder can match.
 func (g glob) hasLogsIn(folder string) bool { return glob(filepath.Dir(string(g))).matches(folder) }
 
-// leadsThrough reports whether expand would search a folder.
-func (g glob) leadsThrough(folder string) bool {
-	names, depth := g.names(), len(glob(folder).names())
-	isFound := func(pattern, name string) bool { return matchesName(pattern, name) && !isHiddenFrom(pattern, name) }
-	return depth < len(names) && slices.EqualFunc(names[:depth], glob(folder).names(), isFound)
-}
-
 // root returns the folder that all matches are under.
 func (g glob) root() string {
 	return filepath.Dir(string(g)[:strings.IndexAny(string(g), wildcards)] + "x")

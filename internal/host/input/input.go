@@ -168,7 +168,7 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 	s.catchUp = newCatchUp(stop, abort, resumers)
 	s.watchPresence(e.Hosts()[0], sinks)
 	s.reportPositionsLeftBehind(e.Hosts()[0], sinks)
-	s.lookAtPatternsFolders(stop)
+	forgetTracesOfEarlierReleases(e.Hosts()[0])
 	order := newStopOrder(stop, sinks)
 	for name, a := range s.adapters {
 		out := sinks[name]

@@ -152,6 +152,11 @@ func (j *journal) Note(trouble chain.SourceTrouble, count uint64, why string) {
 	j.out.input.Report(trouble, count)
 }
 
+func (j *journal) NoteLoss(seen chain.Cause, why string) {
+	j.out.warn(why)
+	j.out.reportSeen(emitter.SourceLost, seen)
+}
+
 // untilThereIsRoom tries again for as long as the buffer or the disk is full.
 func untilThereIsRoom(ctx context.Context, try func() error) error {
 	for {

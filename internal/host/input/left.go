@@ -4,12 +4,12 @@ import (
 	"context"
 	"io/fs"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/host/descriptors"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // A daemon writes to the file that it has open, whatever that is called. An intruder
@@ -108,22 +108,19 @@ func (f *follower) giveUp(l *logFile) {
 		}
 	}
 	if l.hasFailedItsCheck() {
-		f.note(emitter.SourceCut, "a file that is no longer read was rewritten")
+		f.note(emitter.SourceCut, chain.Changed, "a file that is no longer read was rewritten")
 	} else if !l.isChecked() {
-		f.note(emitter.SourceCut, "a file is closed before its second reading has shown that it was not rewritten")
+		f.note(emitter.SourceCut, chain.Unchecked, "a file is closed before its second reading has shown that it was not rewritten")
 	}
 	if !l.removedAt.IsZero() {
 		f.owners.release(l.onDevice())
 	}
-	lastPath := strings.TrimSuffix(f.presentPath(l), " (deleted)")
 	closed := closeForGood(l.file)
 	isGone := closed.isGone()
 	if hasUnread || !isGone {
-		f.note(emitter.SourceLost, "a rotated file is no longer read, although a writer may still add to it")
+		f.note(emitter.SourceLost, chain.Closed, "a rotated file is no longer read, although a writer may still add to it")
 	}
 	if !isGone && !l.removedAt.IsZero() {
-		closed.path = lastPath
-		f.removed.removedLog = removedLog{path: lastPath, hadWriter: true}
 		f.closed = append(f.closed, closed)
 	} else {
 		closed.forget()

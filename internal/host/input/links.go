@@ -38,7 +38,7 @@ func checkLinks(path string, opened fs.FileInfo) error {
 }
 
 // checkOwners says which of the links on a path must not lead to a file of the given owner.
-func checkOwners(path string, links []pathLink, fileOwner, emitterUser uint32) error {
+func checkOwners(path string, links []unix.Stat_t, fileOwner, emitterUser uint32) error {
 	for _, link := range links {
 		if !mayLink(link.Uid, fileOwner, emitterUser) {
 			return fmt.Errorf("%s leads through a link of user %d to a file of user %d: if that is meant, give the link to root with chown -h", path, link.Uid, fileOwner)
@@ -47,16 +47,9 @@ func checkOwners(path string, links []pathLink, fileOwner, emitterUser uint32) e
 	return nil
 }
 
-// A pathLink is a link on a path.
-type pathLink struct {
-	unix.Stat_t
-	born           int64
-	folderModified int64
-}
-
 // walk returns the file that an absolute path leads to, and the links on the way.
 // It goes from one open folder to the next, so no link can be swapped in behind a step.
-func walk(path string) (end unix.Stat_t, links []pathLink, _ error) {
+func walk(path string) (end unix.Stat_t, links []unix.Stat_t, _ error) {
 	at := unix.AT_FDCWD
 	defer func() { unix.Close(at) }()
 	steps := stepsOf(path)
@@ -68,12 +61,7 @@ func walk(path string) (end unix.Stat_t, links []pathLink, _ error) {
 			return end, nil, err
 		}
 		if end.Mode&unix.S_IFMT == unix.S_IFLNK {
-			var folder unix.Stat_t
-			if err := unix.Fstatat(at, "", &folder, unix.AT_EMPTY_PATH); err != nil {
-				unix.Close(next)
-				return end, nil, err
-			}
-			links = append(links, pathLink{end, bornAt(next, ""), folder.Mtim.Nano()})
+			links = append(links, end)
 			target, isOfProc, err := readLink(next)
 			unix.Close(next)
 			if err != nil {

@@ -13,11 +13,12 @@ import (
 
 	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/host/descriptors"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // The kernel reports a write to a removed file under that file's last name, and fanotify adds which file it was.
 // So a write is lost if it is reported under a log's name, and its file neither has that name nor is open
-// here. That takes no memory of earlier runs (R25). removed.go does what it can where there is no fanotify.
+// here. That takes no memory of earlier runs (R25). Where there is no fanotify, such a file is outside a report's scope.
 
 // writtenFiles shares one instance of fanotify among all inputs. Nobody calls a file system while holding its lock.
 type writtenFiles struct {
@@ -247,7 +248,7 @@ func (w *writeWatch) noteLoss(path string, out *sink) {
 		return
 	}
 	out.warn(whyWrittenUnread, "removed", path)
-	out.input.Report(emitter.SourceLost, 0)
+	out.reportSeen(emitter.SourceLost, chain.WrittenUnread)
 }
 
 // end is the last look.

@@ -37,11 +37,9 @@ func TestAFollowerOpensNothingWithoutALoan(t *testing.T) {
 		"open":    func() { file, _ := f.open(v); file.Close() },
 		"try":     func() { f.tryOpen(v) },
 		"peek":    func() { f.peek(v, func(*os.File) {}) },
-		"links":   func() { timesOfLinks(path) },
 		"listing": func() { all.folders.names(folder) },
 		"index":   func() { indexOf(folder) },
 		"reports": func() { (&writtenFolder{path: folder}).awaitReports() },
-		"removed": func() { w := removedWatch{removedLog: removedLog{path: path}}; w.open(); w.close() },
 	}
 	ended := make(chan string, len(ways))
 	for name, way := range ways {

@@ -156,7 +156,8 @@ func (f *follower) awaitFollowerOf(v version, l *logFile) error {
 	case err != nil || f.logCount.Load() >= mostMembers:
 		return nil // its follower or its pattern seals that
 	case time.Since(l.earlier.asOf) > heldBackAfter:
-		f.note(emitter.SourceUnreadable, "an older log nearby has not been opened, and is no longer waited for")
+		f.out.warn("an older log nearby has not been opened, and is no longer waited for")
+		f.out.input.Report(emitter.SourceUnreadable, 0)
 		l.earlier.nearby = make([][]version, len(l.earlier.nearby))
 	}
 	return errAwaitsOthers

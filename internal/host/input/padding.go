@@ -5,23 +5,21 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"time"
-
-	"github.com/shardwitness/shardwitness/emitter"
 )
 
 // Some writers give their log its size beforehand, and then fill it, perhaps through a mapping. That changes
 // neither its size nor, for a while, its time. So the NULs at a file's end are not text yet. A follower
 // takes the file to end before them, and looks there in each round (R25). A writer may have set the size by writing
 // one byte at the end, so a lone byte after the NULs is padding too.
+//
+// A line that was overwritten with NULs before it was seen looks the same. It came and went between two looks, which
+// no report covers (R38). So padding gets no note, whether it stays or is cut off.
 
 const (
 	// leastHole is how many NULs in a row are no text. Fewer may be, as in UTF-16.
 	leastHole = 4
 	// paddingBlock is how much is read at once in the search for the end of the text.
 	paddingBlock = 16 << 10
-	// leastPage divides the size of a new log that is made for a mapping.
-	leastPage = 4 << 10
 )
 
 // A padding is what the last look has found of a file that ends in NULs. It is zero for any other.
@@ -53,61 +51,6 @@ func (l *logFile) textSize(info fs.FileInfo) int64 {
 		p.begins, p.searchedAt = endOfLastText(l.file, known, end), stampOf(info)
 	}
 	return p.begins
-}
-
-// A nulRun is where the NULs at a file's end were when its text was last checked.
-type nulRun struct{ from, to int64 }
-
-// watchNULs takes l's present sizes, without and with those NULs. A line that was overwritten with NULs looks like
-// padding. So they may go without a note only if text has come in their place, or if l has had whole pages from its first text on.
-func (f *follower) watchNULs(l *logFile, textSize, size int64) {
-	before := l.nuls
-	hadNULs := before.from < before.to
-	l.nuls = nulRun{textSize, size}
-	hasNULs := textSize < size
-
-	isFilled := hadNULs && textSize > before.from && size == before.to
-	isFirstText := before.from == 0 && l.at.offset == 0 && textSize > 0
-	if isFilled || isFirstText && hasNULs && isWholePages(size) {
-		l.isSizedAhead = true
-	}
-	if hadNULs && size < before.to {
-		f.noteNULsCutOff(l.fileFacts)
-	}
-	if l.nuls != before {
-		l.wipedSince = time.Time{}
-		areNew := hasNULs && !l.endsInNULs
-		if areNew && !l.isSizedAhead && !l.nuls.mayBeRoom(max(before.to, l.at.offset)) {
-			l.wipedSince = time.Now()
-		}
-	}
-	// Until the note is sealed, the position leaves these NULs for the next start to find.
-	l.endsInNULs = hasNULs && l.wipedSince.IsZero()
-	// A writer that makes room for one line at a time fills it at once.
-	if time.Since(l.wipedSince) >= rotationQuiet {
-		f.noteWipedLines(l)
-	}
-}
-
-// mayBeRoom reports whether a writer may have made n for later lines, in a file that last had a given size.
-func (n nulRun) mayBeRoom(lastSize int64) bool {
-	return lastSize == 0 || n.to-n.from >= leastPage || isWholePages(n.to) || isWholePages(n.to-lastSize)
-}
-
-// isWholePages allows for a writer that seeks to such a size, and writes one byte there.
-func isWholePages(size int64) bool { return size%leastPage <= 1 }
-
-func (f *follower) noteWipedLines(l *logFile) {
-	if !l.wipedSince.IsZero() {
-		f.note(emitter.SourceCut, "the file has grown by NULs: any lines that they have overwritten are lost")
-		l.wipedSince, l.endsInNULs = time.Time{}, true
-	}
-}
-
-func (f *follower) noteNULsCutOff(file fileFacts) {
-	if !file.isSizedAhead {
-		f.note(emitter.SourceCut, "the file no longer ends in the NULs that it had: any lines that they had overwritten are lost")
-	}
 }
 
 func (l *logFile) isPadded() bool { return l.padding != padding{} }

@@ -30,11 +30,9 @@ type pattern struct {
 	// since is a time by which each log that matched had a member. What was rotated
 	// since then is read, although its log was not known yet. It is zero at the first start.
 	since    time.Time
-	changes  folderChanges
 	watch    visitWatch
-	watched  map[string]int32 // the watches of the folders that the last look has searched
-	dangling map[string]bool  // the links without a member whose targets are watched
-	lookedAt time.Time        // when the last look began
+	watched  map[string]bool // the folders that the last look has searched
+	dangling map[string]bool // the links without a member whose targets are watched
 	group    *errgroup.Group
 
 	writeWatch writeWatch
@@ -61,10 +59,7 @@ func (p *pattern) run(stop context.Context, out *sink) error {
 	p.out, p.members = out, map[string]*follower{}
 	p.group, stop = errgroup.WithContext(stop)
 	if position := out.host.Position(p.source()); position != nil {
-		r := codec.NewReader(position)
-		p.since = time.Unix(0, r.I64())
-		p.changes.saved = r.I64()
-		p.changes.last = p.changes.saved
+		p.since = time.Unix(0, codec.NewReader(position).I64()) // earlier releases have added the times of its folders
 	}
 	if err := p.resumeMembers(stop); err != nil {
 		return err
@@ -78,7 +73,7 @@ func (p *pattern) run(stop context.Context, out *sink) error {
 			out.catchUp.done(out) // each new log has a member, for which the stop waits
 		}
 		out.signs.showLife()
-		if trouble == nil && (!isSaved || p.takeRetirement() || p.changes.areDue()) {
+		if trouble == nil && (!isSaved || p.takeRetirement()) {
 			isSaved = p.saveSince(false) == nil
 		}
 		p.reportTrouble(trouble)
@@ -87,13 +82,8 @@ func (p *pattern) run(stop context.Context, out *sink) error {
 		}
 	}
 	looker.Look(patternInterval)
-	if p.changes.hasLooked {
-		paths, searched, _ := p.glob.expand(p.folders) // the last look has reported any trouble
-		p.watchFolders(withFoldersOfTargets(searched, danglingLinks(paths)))
-		p.watchVisits(searched)
-		p.accountForVisits(p.visits.all())
-		p.writeWatch.end(p.written, out)
-	}
+	p.accountForVisits(p.visits.all())
+	p.writeWatch.end(p.written, out)
 	p.saveSince(true) // if that fails, the last will do
 
 	ended := make(chan error, 1)
@@ -156,7 +146,6 @@ func (p *pattern) look(stop context.Context) error {
 	endedVisits, presentVisits := p.visits.all()
 	paths, searched, trouble := p.glob.expand(p.folders)
 	dangling := danglingLinks(p.withoutPresentLogs(paths))
-	p.watchFolders(withFoldersOfTargets(searched, dangling))
 	p.watchVisits(searched)
 	if p.writeWatch.isDue() {
 		p.noteNamelessWrites()
@@ -185,7 +174,6 @@ func (p *pattern) look(stop context.Context) error {
 	}
 	p.watchTargets(dangling)
 	p.accountForVisits(endedVisits, presentVisits)
-	p.lookedAt = began
 	if trouble == nil || p.since.IsZero() {
 		p.since = began
 	}
@@ -259,7 +247,7 @@ func (p *pattern) add(stop context.Context, path string) error {
 
 func (p *pattern) newMember(path string) *follower {
 	f := p.newFollower(path, maxOpenFiles)
-	f.isMember, f.patternHasPosition = true, !p.since.IsZero()
+	f.isMember = true
 	return f
 }
 
@@ -320,12 +308,7 @@ func (p *pattern) saveSince(isStopping bool) error {
 	if p.since.IsZero() {
 		return nil
 	}
-	position := codec.I64(codec.I64(nil, p.since.UnixNano()), p.changes.last)
-	err := p.out.setPosition(moveTo(p.source(), position), isStopping)
-	if err == nil {
-		p.changes.saved, p.changes.savedAt = p.changes.last, time.Now()
-	}
-	return err
+	return p.out.setPosition(moveTo(p.source(), codec.I64(nil, p.since.UnixNano())), isStopping)
 }
 
 func (p *pattern) reportTrouble(trouble error) {

@@ -56,13 +56,11 @@ func (f *follower) retireIfDone() bool {
 			}
 		}
 		f.forgetClosedFiles()
-		f.removed.close()
 	}
 	hasFile := func(l *logFile) bool { return l.file != nil }
-	if slices.ContainsFunc(f.files, hasFile) || len(f.closed) > 0 || f.removed.isOpen {
+	if slices.ContainsFunc(f.files, hasFile) || len(f.closed) > 0 {
 		return false
 	}
-	f.removed.removedLog = removedLog{}
 	for _, l := range slices.Clone(f.files) {
 		f.close(l)
 	}

@@ -42,6 +42,8 @@ type position struct {
 	boot uint64
 
 	firstBlock uint64 // zero but at a clean stop, in a file that ends in NULs (see blocks.go)
+
+	isSizedAhead bool // only earlier releases set or heed this
 }
 
 // fileFacts are what a follower knows of a file, besides how far it has read.
@@ -60,8 +62,10 @@ type fileFacts struct {
 	// position so that the next start seals that note if the emitter is killed first.
 	hasUnnotedChange bool
 
-	endsInNULs   bool // so cutting those off gives it a new time, and no new text
-	isSizedAhead bool // such NULs are its writer's padding (see watchNULs)
+	endsInNULs bool // so cutting those off gives it a new time, and no new text
+
+	// neverHadName says that it was never seen with the log's name (see sourceOf). Earlier releases did not keep that.
+	neverHadName bool
 }
 
 func roundUp(offset int64) int64 { return (offset + sizeStep - 1) / sizeStep * sizeStep }
@@ -105,23 +109,25 @@ func (p *position) flags() [5]*bool {
 	return [...]*bool{&p.unended, &p.exact, &p.isCopy, &p.isLeft, &p.isAtRest}
 }
 
-// A position ends after its flags, hasUnnotedChange, boot, isSizedAhead or firstBlock: as early as it can.
+// A position ends after its flags, hasUnnotedChange, boot, isSizedAhead, firstBlock or neverHadName: as early as it can.
 const (
 	positionSize          = 69
 	positionSizeWithBoot  = positionSize + 1 + 8
 	positionSizeWithNULs  = positionSizeWithBoot + 2
 	positionSizeWithBlock = positionSizeWithNULs + 8
+	positionSizeWithName  = positionSizeWithBlock + 1
 )
 
 func (p position) encode() []byte {
-	b := codec.U64(make([]byte, 0, positionSizeWithBlock), p.inode)
+	b := codec.U64(make([]byte, 0, positionSizeWithName), p.inode)
 	for _, n := range p.numbers() {
 		b = codec.I64(b, *n)
 	}
 	for _, flag := range p.flags() {
 		b = codec.Bool(b, *flag)
 	}
-	tellsOfNULs := p.endsInNULs || p.isSizedAhead || p.firstBlock != 0
+	tellsOfBlock := p.firstBlock != 0 || p.neverHadName
+	tellsOfNULs := p.endsInNULs || p.isSizedAhead || tellsOfBlock
 	if p.hasUnnotedChange || p.boot != 0 || tellsOfNULs {
 		b = codec.Bool(b, p.hasUnnotedChange)
 	}
@@ -131,8 +137,11 @@ func (p position) encode() []byte {
 	if tellsOfNULs {
 		b = codec.Bool(codec.Bool(b, p.endsInNULs), p.isSizedAhead)
 	}
-	if p.firstBlock != 0 {
+	if tellsOfBlock {
 		b = codec.U64(b, p.firstBlock)
+	}
+	if p.neverHadName {
+		b = codec.Bool(b, true)
 	}
 	return b
 }
@@ -157,8 +166,11 @@ func decodePosition(b []byte) (p position, err error) {
 	if len(b) >= positionSizeWithNULs {
 		p.endsInNULs, p.isSizedAhead = r.Bool(), r.Bool()
 	}
-	if len(b) == positionSizeWithBlock {
+	if len(b) >= positionSizeWithBlock {
 		p.firstBlock = r.U64()
+	}
+	if len(b) == positionSizeWithName {
+		p.neverHadName = r.Bool()
 	}
 	hasNeedlessEnd := len(b) > len(p.encode())
 	if r.Done() != nil || hasNeedlessEnd || p.start < 0 || p.lines < 0 || p.size < p.start {
@@ -276,9 +288,6 @@ func (p position) willDoFor(later position) bool {
 // since its horizon says that the files before it have positions. Slots are emptied
 // after that, so that there is always a head.
 func (f *follower) savePositions(exact bool) error {
-	if err := f.saveRemovedLog(exact); err != nil {
-		return err
-	}
 	for _, l := range f.files {
 		if l.resumed != nil {
 			if err := f.out.setPosition(l.resumed, exact); err != nil {
@@ -301,5 +310,5 @@ func (f *follower) savePositions(exact bool) error {
 		}
 		f.vacated = f.vacated[1:]
 	}
-	return f.saveLinkTimes(exact)
+	return nil
 }

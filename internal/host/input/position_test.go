@@ -30,9 +30,19 @@ func TestAPositionHasOnlyOneEncoding(t *testing.T) {
 	}
 	for _, p.firstBlock = range []uint64{0, 1 << 40} {
 		for _, p.hasUnnotedChange = range []bool{false, true} {
-			if got, err := decodePosition(p.encode()); err != nil || got != p {
-				t.Errorf("%+v came back as %+v, %v", p, got, err)
+			for _, p.neverHadName = range []bool{false, true} {
+				if got, err := decodePosition(p.encode()); err != nil || got != p {
+					t.Errorf("%+v came back as %+v, %v", p, got, err)
+				}
 			}
 		}
+	}
+}
+
+// 42feac1f wrote this of a mapped log whose padding had been cut off. Only its last byte is not zero.
+func TestAPositionThatJudgedNULsStillDecodes(t *testing.T) {
+	earlier := append(make([]byte, positionSizeWithNULs-1), 1)
+	if _, err := decodePosition(earlier); err != nil {
+		t.Error(err)
 	}
 }

@@ -77,7 +77,7 @@ func (f *follower) passOn(l *logFile, path string) {
 		file: l.file, fileFacts: l.fileFacts, at: l.at, isStored: true,
 		size: l.size, longest: l.longest, searched: l.searched, seen: l.seen, check: l.check,
 	}
-	passed.isLeft, passed.isAtRest = false, false
+	passed.isLeft, passed.isAtRest, passed.neverHadName = false, false, false
 	passed.turn = time.Now().UnixNano() // after any turn that the other has counted up to
 	passed.slot = fmt.Sprint("file:", path, slotSeparator, passed.turn)
 	passed.saved = passed.positionAt(passed.at, false)

@@ -166,7 +166,7 @@ func (f *follower) openEarlierFiles(all []version, headBorn int64) (opened []ver
 			file.Close()
 			continue
 		}
-		facts := fileFacts{fileID: v.fileID, modified: v.modified, turn: f.files[0].turn - 1, horizon: head.horizon, isLeft: true}
+		facts := fileFacts{fileID: v.fileID, modified: v.modified, turn: f.files[0].turn - 1, horizon: head.horizon, isLeft: true, neverHadName: true}
 		l := &logFile{file: file, fileFacts: facts, at: end, slot: f.freeSlot(), size: v.size, searched: v.size}
 		f.files = slices.Insert(f.files, 0, l)
 		opened = append(opened, v)
@@ -176,7 +176,7 @@ func (f *follower) openEarlierFiles(all []version, headBorn int64) (opened []ver
 
 // noteEarlierFileUnread is for a file that gets no position, and so is never looked at again.
 func (f *follower) noteEarlierFileUnread(why error) {
-	f.note(emitter.SourceLost, fmt.Sprint("a rotated file cannot be read, so any lines that are still added to it are lost: ", why))
+	f.note(emitter.SourceLost, chain.PassedOver, fmt.Sprint("a rotated file cannot be read, so any lines that are still added to it are lost: ", why))
 }
 
 // reopen gives f a file for each that is stored. One that cannot be found stays closed.
@@ -184,6 +184,9 @@ func (f *follower) reopen(stored []storedFile, all []version) error {
 	for i, s := range stored {
 		l := &logFile{fileFacts: s.fileFacts, slot: s.slot, isStored: true, isMissed: true}
 		l.activeAt = time.Unix(0, s.modified)
+		if isFromBeforeFirstStart := s.turn < maxOpenFiles; isFromBeforeFirstStart {
+			l.neverHadName = true // which an earlier release's position does not say
+		}
 		f.files = append(f.files, l)
 		v, isListed := versionOf(all, s.fileID)
 		_, isOthers := versionOf(f.othersFiles, s.fileID)
@@ -204,10 +207,10 @@ func (f *follower) reopen(stored []storedFile, all []version) error {
 	return nil
 }
 
-// findPlaces goes on from reopen, and seals what may have been missed while the emitter was down.
+// findPlaces goes on from reopen, and seals what has visibly happened to the files while the emitter was down.
 func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []version) error {
 	files := slices.Clone(f.files)
-	var truncated []int
+	unfit := map[*logFile]chain.Cause{} // those that are read again from their starts
 	for i, l := range files {
 		if l.file == nil {
 			continue
@@ -219,7 +222,9 @@ func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []v
 		if fits && stored[i].wasEmptiedSince(l.file) {
 			at, fits = place{}, false
 		}
+		seen := chain.Changed
 		if fits && stored[i].mayCountLostLines(l.file) {
+			seen = chain.Unchecked
 			f.out.log.Warn("the machine has crashed, which may have taken the file's end, so it is read again from its start")
 			at, fits = place{}, false
 		}
@@ -230,7 +235,7 @@ func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []v
 			l.resumeAt(stored[i].position, f.name())
 		}
 		if !fits {
-			truncated = append(truncated, i)
+			unfit[l] = seen
 		}
 	}
 	head, last := f.head(), stored[len(stored)-1]
@@ -244,23 +249,22 @@ func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []v
 		}
 	}
 	f.nameWasOthers = f.nameIsOthers && f.othersBorn <= head.horizon // the last run has left this very file to the other
-	f.gaps = []gap{gapSince(last.position, head.at.offset, all)}
-	own, isListed := head.versionIn(all)
+	own, _ := head.versionIn(all)
 	if own.current {
-		if err := f.checkHead(stop, last.position, slices.Contains(truncated, len(files)-1)); err != nil {
+		if err := f.checkHead(stop, last.position, unfit[files[len(files)-1]]); err != nil {
 			return err
 		}
 	}
 
-	for _, i := range truncated {
-		if files[i] != head || !own.current {
-			f.note(emitter.SourceCut, "a rotated file was truncated or rewritten while the emitter was down")
+	for _, l := range files {
+		if seen, isUnfit := unfit[l]; isUnfit && (l != head || !own.current) {
+			f.note(emitter.SourceCut, seen, "a rotated file was truncated or rewritten while the emitter was down")
 		}
 	}
 	if head.file == nil {
 		compressed := f.lastCompressed(time.Now())
 		if head.inode == 0 && compressed > max(head.modified, head.horizon) {
-			f.note(emitter.SourceLost, "a file was begun, rotated and compressed while the emitter was down")
+			f.note(emitter.SourceLost, chain.PassedOver, "a file was begun, rotated and compressed while the emitter was down")
 		}
 		head.modified = max(head.modified, compressed)
 	}
@@ -268,20 +272,13 @@ func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []v
 		if l.file != nil || l.inode == 0 {
 			continue
 		}
-		f.note(emitter.SourceLost, "a file that was being read was compressed or removed: any lines added to it since are lost")
+		f.note(emitter.SourceLost, chain.Gone, "a file that was being read was compressed or removed: any lines added to it since are lost")
 		l.fileID = fileID{}
-		// A member whose log is gone retires, since many may go in each stop.
-		if _, hasName := currentOf(all); l == head && (hasName || !f.isMember) {
-			f.suspectRemovedLog()
-		}
 	}
 	for _, l := range files {
 		if l.file == nil && l != head { // the head's slot keeps the horizon until there is another
 			f.close(l)
 		}
-	}
-	if isListed && !own.current && !head.isLeft && !f.nameIsOthers && !f.isWatchedByPattern() {
-		f.note(emitter.SourceLost, "the file was rotated while the emitter was down: nothing shows whether another had its name in between")
 	}
 	return nil
 }
@@ -296,8 +293,8 @@ func (l *logFile) resumeAt(p position, input string) {
 }
 
 // checkHead is for a head that still has the log's name. It may have been emptied and filled
-// again so that its position fits.
-func (f *follower) checkHead(stop context.Context, p position, isTruncated bool) error {
+// again so that its position fits. It is told why that does not fit, if it does not.
+func (f *follower) checkHead(stop context.Context, p position, whyUnfit chain.Cause) error {
 	head := f.head()
 	all, err := f.versions() // after the place was found, so that no truncation falls between the two
 	if err != nil {
@@ -317,17 +314,17 @@ func (f *follower) checkHead(stop context.Context, p position, isTruncated bool)
 	// A position has no checksum, so other lines of about the same length fit it too.
 	head.blindUntil = info.ModTime().UnixNano()
 	head.seen = stampOf(info)
-	stillFits := !isTruncated && !wasCopied
+	stillFits := whyUnfit == chain.NoCause && !wasCopied
 	// A writer that cuts its padding off leaves the same as one that has first rewritten the text to the same length.
 	// Unless its blocks have shown that, only a rebuild can tell, by the bookmark.
-	if _, isPadded := head.endOfPadding(info.Size()); stillFits && p.endsInNULs && (changedInPlace || !isPadded) {
-		f.noteNULsCutOff(p.fileFacts)
+	if stillFits && (p.endsInNULs || !changedInPlace) {
 		return nil
 	}
-	if stillFits && !changedInPlace {
-		return nil
+	seen := cmp.Or(whyUnfit, chain.Changed)
+	if whyUnfit == chain.NoCause && wasCopied {
+		seen = chain.Copied
 	}
-	return f.goOnAfterTruncation(head, all, p.size, func(copied *logFile) (place, bool, error) {
+	return f.goOnAfterTruncation(head, seen, all, p.size, func(copied *logFile) (place, bool, error) {
 		return p.find(stop, copied.file)
 	})
 }
@@ -348,7 +345,7 @@ func (f *follower) convert(p solePosition, all []version) {
 	}
 	for _, v := range f.openEarlierFiles(all, head.born) {
 		if v.size > 0 && v.modified > readUntil {
-			f.note(emitter.SourceLost, "a rotated file was written to before it had a position: those lines may be lost")
+			f.note(emitter.SourceLost, chain.Unchecked, "a rotated file was written to before it had a position: those lines may be lost")
 		}
 	}
 	if own, _ := head.versionIn(all); own.current {

@@ -61,3 +61,8 @@ func (s *sink) refuseAt(why error, at *batching.Move) error {
 	}
 	return err
 }
+
+// reportSeen seals a note of SourceCut or SourceLost, with what was seen.
+func (s *sink) reportSeen(trouble emitter.Trouble, seen chain.Cause) {
+	(*batching.Input)(s.input).ReportSeen(trouble, seen)
+}

@@ -1,15 +1,18 @@
 package input
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // This file decides which files a follower opens (R25). A file is one of the log's if it is
@@ -44,7 +47,7 @@ func (f *follower) look(now time.Time) error {
 	if !f.isMember {
 		f.watch.watch(f.visits, filepath.Dir(f.path), f.out)
 	}
-	f.watchTarget()
+	f.watch.watchTarget(f.visits, f.path, f.out)
 	all, err := f.versions()
 	if err != nil {
 		return err
@@ -105,7 +108,7 @@ func (f *follower) leaveLogToOther(all []version, now time.Time) {
 	}
 	f.nameWasOthers = true
 	if f.othersRank == fromItsEnd {
-		f.note(emitter.SourceLost, "another input has the file as a rotated one, and reads only what is added to it")
+		f.note(emitter.SourceLost, chain.PassedOver, "another input has the file as a rotated one, and reads only what is added to it")
 	} else {
 		f.out.log.Info("another input reads the file, and its entries have that source")
 	}
@@ -123,7 +126,7 @@ func (f *follower) noteCompressedWhileMissing() {
 	isUnread := func(at int64) bool { return at > dealtWith && at <= now.UnixNano() && !f.hasRotatedFileOf(at) }
 	unread := slices.DeleteFunc(f.compressedTimes(), func(at int64) bool { return !isUnread(at) })
 	if len(unread) > 0 {
-		f.note(emitter.SourceLost, "a file was begun, rotated and compressed before it could be opened")
+		f.note(emitter.SourceLost, chain.PassedOver, "a file was begun, rotated and compressed before it could be opened")
 		head.modified = slices.Max(unread)
 	}
 }
@@ -161,7 +164,7 @@ func (f *follower) openSuccessors(all []version, now time.Time) error {
 			return err
 		}
 		if err != nil {
-			f.note(emitter.SourceLost, fmt.Sprint("a rotated file cannot be read: ", err))
+			f.note(emitter.SourceLost, chain.PassedOver, fmt.Sprint("a rotated file cannot be read: ", err))
 		}
 		f.folder.known[v.listing()] = true
 	}
@@ -180,31 +183,34 @@ func (f *follower) openSuccessor(v version, all []version, now time.Time) error 
 		if err != nil {
 			return err
 		}
-		next = &logFile{file: file, fileFacts: fileFacts{fileID: v.fileID, modified: v.modified}, arrival: f.arrivalOf(v)}
+		next = &logFile{file: file, fileFacts: fileFacts{fileID: v.fileID, modified: v.modified, neverHadName: true}, arrival: f.arrivalOf(v)}
 		if !v.current && f.mayBeBackup(next, v, all) {
 			file.Close()
-			f.note(emitter.SourceLost, "a rotated file has nothing but what another begins with, and is passed over as a backup")
+			f.note(emitter.SourceLost, chain.PassedOver, "a rotated file has nothing but what another begins with, and is passed over as a backup")
 			return nil
 		}
 		if !v.current && f.wasUnpacked(file, v) {
 			file.Close()
-			f.note(emitter.SourceLost, "a rotated file has the text of an old compressed one, and is passed over as unpacked")
+			f.note(emitter.SourceLost, chain.PassedOver, "a rotated file has the text of an old compressed one, and is passed over as unpacked")
 			return nil
 		}
 		f.noteCompressedWhileMissing()
 		if !v.current && (f.nameWasOthers || f.nameIsOthers) {
-			f.note(emitter.SourceLost, "a rotated file is read that may be a copy of what another input has read")
+			f.note(emitter.SourceLost, chain.Copied, "a rotated file is read that may be a copy of what another input has read")
 		}
 		if isYoungerThanLog(v, all) {
-			f.note(emitter.SourceCut, "the file was copied before it could be opened: if it was then truncated, any lines that came in between are lost")
+			f.note(emitter.SourceCut, chain.Copied, "the file was copied before it could be opened: if it was then truncated, any lines that came in between are lost")
 		}
 		if before != nil && before.fileID == v.fileID {
-			f.note(emitter.SourceLost, "a snapshot of the file has taken its place, and is read from its start")
+			f.note(emitter.SourceLost, chain.Gone, "a snapshot of the file has taken its place, and is read from its start")
 		}
 		f.add(next)
 	}
 	f.moveToEnd(next)
 	next.isLeft, next.isAtRest, next.isCopy, next.isMissed = false, false, false, false
+	if v.current {
+		next.neverHadName = false
+	}
 	next.waitingSince = time.Time{}
 	next.horizon = max(next.horizon, v.born-1)
 	if v.current {
@@ -216,7 +222,7 @@ func (f *follower) openSuccessor(v version, all []version, now time.Time) error 
 	next.horizon = max(next.horizon, before.horizon)
 	own, isListed := before.versionIn(all)
 	if isListed && f.isCompressedBetween(own, v) {
-		f.note(emitter.SourceLost, "a rotated file was compressed before it was read: use delaycompress")
+		f.note(emitter.SourceLost, chain.PassedOver, "a rotated file was compressed before it was read: use delaycompress")
 	}
 	if before.file == nil {
 		f.close(before)
@@ -290,11 +296,21 @@ func (f *follower) noteIfMissing(l *logFile, all []version) {
 	if l == nil || l.isLeft || l.isMissed {
 		return
 	}
-	if _, isListed := l.versionIn(all); !isListed {
-		l.isMissed = true
-		f.note(emitter.SourceLost, "the file was removed or replaced, and not rotated")
-		f.suspectRemovedLog()
+	if _, isListed := l.versionIn(all); isListed {
+		return
 	}
+	l.isMissed = true
+	if !f.wasRemovedAsRotated(l) {
+		f.note(emitter.SourceLost, chain.Gone, "the file was removed or replaced, and not rotated")
+	}
+}
+
+// wasRemovedAsRotated reports whether the last name of an open file was a rotated one, as the kernel still says.
+// A rotation that compresses at once must get the same answer whether or not a look falls between its two steps.
+func (f *follower) wasRemovedAsRotated(l *logFile) bool {
+	path, isRemoved := strings.CutSuffix(f.presentPath(l), " (deleted)")
+	log := cmp.Or(f.target.path, f.path)
+	return isRemoved && isLabelled(filepath.Base(path), filepath.Base(log))
 }
 
 // whyNameIsUnusable is for a log's name that no regular file has. It returns an error if what is

@@ -58,7 +58,7 @@ func (s *surveys) of(folder string, n logName) []version {
 func (n logName) followedFilesIn(folder string) (files []version) {
 	for range mostReadingsOfAFolder {
 		files = nil
-		changed := timesOf([]string{folder})
+		changed := changeTimeOf(folder)
 		names, _ := n.folders.names(folder) // a pattern that cannot list it says so
 		for _, name := range names {
 			path := filepath.Join(folder, name)
@@ -69,7 +69,7 @@ func (n logName) followedFilesIn(folder string) (files []version) {
 				files = append(files, versionFrom(path, info))
 			}
 		}
-		if timesOf([]string{folder}) == changed {
+		if changeTimeOf(folder) == changed {
 			break
 		}
 	}

@@ -6,8 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-
-	"github.com/shardwitness/shardwitness/emitter"
 )
 
 // A log whose name is a link has its files come and go where that leads. So that folder is watched too, also
@@ -38,16 +36,16 @@ func targetOf(link string) (target string) {
 	return target
 }
 
-// watchTarget reports whether a link has come to lead elsewhere since the last call, in a way that no visit shows.
-func (w *visitWatch) watchTarget(v *visits, link string, out *sink) (hasMoved bool) {
+// watchTarget has the folder watched that a link leads into at present.
+func (w *visitWatch) watchTarget(v *visits, link string, out *sink) {
 	target, key := targetOf(link), targetKey(link)
 	if target == "" || v.given.covers(target) { // the follower of that path accounts for its visits
 		v.unwatch(key)
-		return false
+		return
 	}
 	v.mu.Lock()
 	v.read()
-	before, earlierWatch := v.targets[key], v.watches[key]
+	before := v.targets[key]
 	v.mu.Unlock()
 	if before.target != target {
 		v.unwatch(key)
@@ -56,8 +54,7 @@ func (w *visitWatch) watchTarget(v *visits, link string, out *sink) (hasMoved bo
 	v.mu.Lock()
 	v.targets[key] = targetWatch{link: link, target: target}
 	v.mu.Unlock()
-	watch := w.watchAs(v, filepath.Dir(target), key, out)
-	return !before.isOutdated && earlierWatch != 0 && watch != 0 && (watch != earlierWatch || before.target != target)
+	w.watchAs(v, filepath.Dir(target), key, out)
 }
 
 // pathOf returns the path that a report is about. The caller holds v.mu.
@@ -74,11 +71,9 @@ func (v *visits) pathOf(key, name string) (path string, isWanted bool) {
 	return watch.link, !watch.isOutdated && name == filepath.Base(watch.target)
 }
 
-// watchTarget comes before each listing.
-func (f *follower) watchTarget() {
-	if f.watch.watchTarget(f.visits, f.path, f.out) && f.wasAway() {
-		f.note(emitter.SourceLost, whyFolderIsAnother)
-	}
+func isLink(path string) bool {
+	info, err := os.Lstat(path)
+	return err == nil && info.Mode()&os.ModeSymlink != 0
 }
 
 // danglingLinks returns those of some paths that lead to no file.
@@ -89,15 +84,6 @@ func danglingLinks(paths []string) (links []string) {
 		}
 	}
 	return links
-}
-
-// withFoldersOfTargets adds the folders that links lead into to those that a pattern has searched.
-func withFoldersOfTargets(searched, links []string) []string {
-	folders := slices.Clone(searched)
-	for _, link := range links {
-		folders = append(folders, filepath.Dir(targetOf(link)))
-	}
-	return folders
 }
 
 // withoutPresentLogs leaves out the paths at which a member has just seen a file, to save a call for each.
@@ -118,9 +104,7 @@ func (p *pattern) watchTargets(dangling []string) {
 			continue
 		}
 		p.dangling[link] = true
-		if p.watch.watchTarget(p.visits, link, p.out) && p.wasAway() {
-			p.noteLoss(whyFolderIsAnother)
-		}
+		p.watch.watchTarget(p.visits, link, p.out)
 	}
 	for link := range before {
 		if !p.dangling[link] && !p.hasMember(link) {

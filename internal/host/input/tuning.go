@@ -44,10 +44,6 @@ const (
 	mostGoneMembers = 1024
 	// mostReadingsOfAFolder bounds the search in one that keeps changing.
 	mostReadingsOfAFolder = 5
-	// longestGap is the longest time between two looks after which the folders nearby are not searched.
-	longestGap = 250 * time.Millisecond
-	// longestBanner is how much of a log may be the same after a truncation, for a copy to be searched for after a gap.
-	longestBanner = 4 << 10
 	// A member whose log has not changed for dormantAfter looks less often, for every filesAtFullPace that are open.
 	dormantAfter    = 5 * time.Second
 	filesAtFullPace = 128
@@ -126,8 +122,6 @@ const (
 	maxOpenFilesWithMembers = 6144
 	// minOpenFiles is what a follower gets however many others there are.
 	minOpenFiles = 3
-	// mostRemovedWatches is how many logs may watch for writes to files that were removed before the start.
-	mostRemovedWatches = 32
 	// keepRemovedFor is how long a file without a name has to stand still. Its blocks
 	// are not freed until then.
 	keepRemovedFor = 10 * time.Minute

@@ -5,14 +5,14 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // Each visit is accounted for by a file that some follower has opened, or else by a note (R25).
 
 const (
-	whyUnopened        = "a file got a log's name, and had gone before it could be opened"
-	whyOverflowed      = "too many files have come and gone to tell whether all were read"
-	whyFolderIsAnother = "a log's folder was replaced while the emitter did not look: it may have been rotated unseen more than once"
+	whyUnopened   = "a file got a log's name, and had gone before it could be opened"
+	whyOverflowed = "too many files have come and gone to tell whether all were read"
 )
 
 // A visitWatch is an input's use of the visits.
@@ -21,25 +21,23 @@ type visitWatch struct {
 	hasFailed bool
 }
 
-// watch returns the number of the folder's watch, which is zero if it has none.
-func (w *visitWatch) watch(all *visits, folder string, out *sink) int32 {
-	return w.watchAs(all, folder, folder, out)
+func (w *visitWatch) watch(all *visits, folder string, out *sink) {
+	w.watchAs(all, folder, folder, out)
 }
 
-func (w *visitWatch) watchAs(all *visits, folder, key string, out *sink) int32 {
-	watch, err := all.watch(folder, key)
+func (w *visitWatch) watchAs(all *visits, folder, key string, out *sink) {
+	err := all.watch(folder, key)
 	if err != nil && !w.hasFailed {
 		w.hasFailed = true
 		out.log.Warn("inotify cannot watch a folder, so a file that comes and goes between two looks may go unseen", "folder", folder, "error", err)
 	}
-	return watch
 }
 
 // lookAndAccount is look, and then checks what the kernel had reported before it.
 func (f *follower) lookAndAccount(now time.Time) error {
 	ended, present := f.visits.take(f.path)
 	f.endedVisits = append(f.endedVisits, ended...)
-	notesBefore, headBefore := f.lostNotes, f.head()
+	notesBefore := f.lostNotes
 	trouble := f.look(now)
 	if trouble == errRotating && len(f.endedVisits) <= f.maxFiles {
 		return trouble
@@ -51,17 +49,14 @@ func (f *follower) lookAndAccount(now time.Time) error {
 	} else if head != nil && f.visits.settle(f.path, present) {
 		head.hasVisit = true
 	}
-	f.noteMovedLinks(head != nil && head == headBefore && f.lostNotes == notesBefore)
 	isUnopened := func(v *visit) bool { return !f.accountFor(v, head) }
 	if slices.ContainsFunc(f.endedVisits, isUnopened) && f.lostNotes == notesBefore {
-		f.note(emitter.SourceLost, whyUnopened)
-		f.gaps = nil // this note covers them
+		f.note(emitter.SourceLost, chain.Visited, whyUnopened)
 	}
 	f.endedVisits = nil
 	if !f.isMember && f.visits.haveOverflowed(&f.watch.overflows) {
-		f.note(emitter.SourceLost, whyOverflowed)
+		f.note(emitter.SourceLost, chain.Overflowed, whyOverflowed)
 	}
-	f.noteTraces()
 	return trouble
 }
 
@@ -88,25 +83,16 @@ func (f *follower) accountFor(v *visit, named *logFile) bool {
 // watchVisits takes the folders that a look has searched.
 func (p *pattern) watchVisits(searched []string) {
 	before := p.watched
-	p.watched = map[string]int32{}
+	p.watched = map[string]bool{}
 	for _, folder := range searched {
-		p.watched[folder] = p.watch.watch(p.visits, folder, p.out)
+		p.watched[folder] = true
+		p.watch.watch(p.visits, folder, p.out)
 		if p.glob.hasLogsIn(folder) {
 			p.visits.watchWrites(folder)
 		}
-		earlier, wasSearched := before[folder]
-		isNew := !wasSearched || earlier != p.watched[folder]
-		if isNew && before != nil {
-			p.noteLossInNewFolder(folder)
-		}
-		// No watch shows a folder above the root, or where a link has led.
-		isReplaced := isNew && earlier != 0 && p.watched[folder] != 0
-		if isReplaced && p.wasAway() && (folder == p.glob.root() || isLink(folder)) {
-			p.noteLoss(whyFolderIsAnother)
-		}
 	}
 	for folder := range before {
-		if _, isSearched := p.watched[folder]; !isSearched {
+		if !p.watched[folder] {
 			p.visits.unwatch(folder)
 		}
 	}
@@ -119,33 +105,27 @@ func (p *pattern) accountForVisits(ended []string, present map[string]*visit) {
 			p.visits.settle(path, v)
 		}
 	}
-	var why string
+	var visited string
 	for _, path := range ended {
 		if !p.lacksMember(path) {
 			continue
 		}
 		if unopened, _ := p.visits.take(path); len(unopened) > 0 {
-			why = whyUnopened + ": " + path
+			visited = path
 		}
 	}
-	if folder, hasGone := p.visits.takeGoneFolder(p.glob); hasGone {
-		why = "a folder has come and gone before it could be watched, so any log in it is lost: " + folder
+	if visited != "" {
+		p.noteLoss(chain.Visited, whyUnopened+": "+visited)
 	}
 	if p.visits.haveOverflowed(&p.watch.overflows) {
-		why = whyOverflowed
-	}
-	if why != "" {
-		p.noteLoss(why)
+		p.noteLoss(chain.Overflowed, whyOverflowed)
 	}
 }
 
-func (p *pattern) noteLoss(why string) {
+func (p *pattern) noteLoss(seen chain.Cause, why string) {
 	p.out.warn(why)
-	p.out.input.Report(emitter.SourceLost, 0)
+	p.out.reportSeen(emitter.SourceLost, seen)
 }
-
-// wasAway reports whether the look that is under way is late.
-func (p *pattern) wasAway() bool { return time.Since(p.lookedAt) > patternInterval+longestGap }
 
 // Close ends the watches of all followers.
 func (f *follower) Close() error {

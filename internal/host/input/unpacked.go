@@ -75,7 +75,8 @@ func (f *follower) noteOldText(l *logFile) {
 		a.end = gzipEnd{}
 	}
 	if isOld {
-		f.note(emitter.SourceDropped, "the file was unpacked or restored, so its lines are old, and may have been sealed before")
+		f.out.warn("the file was unpacked or restored, so its lines are old, and may have been sealed before")
+		f.out.input.Report(emitter.SourceDropped, 0)
 		a.isSuspect = false
 	}
 }

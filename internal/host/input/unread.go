@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/host/batching"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // A resumer is an adapter that keeps a position in the spool.
@@ -37,6 +38,16 @@ func (s *Set) rosterOfFormat2(host *emitter.Host) map[string]standing {
 	return roster
 }
 
+// forgetTracesOfEarlierReleases frees the positions in which 42feac1f and its forerunners kept the times of a log's
+// links and the name of its last removed file. Nothing reads those any more.
+func forgetTracesOfEarlierReleases(host *emitter.Host) {
+	for _, source := range host.Sources() {
+		if strings.HasPrefix(source, "links:") || strings.HasPrefix(source, "removed:") {
+			host.SetPosition(source, nil) // if that fails, the next start tries again
+		}
+	}
+}
+
 // reportPositionsLeftBehind seals a note for each input that keeps something in the spool, after a change of spool
 // or of keys. A file or a journal would take this start for its first: it would pass over what was rotated since
 // the last run, and repeat the rest. A listener for requests would store a repeated one again. A run that has no
@@ -56,7 +67,7 @@ func (s *Set) reportPositionsLeftBehind(host *emitter.Host, sinks map[string]*si
 			continue
 		}
 		sinks[name].log.Warn("the last run had another spool or other keys, and its positions are not here: entries may be lost or repeated")
-		sinks[name].input.Report(emitter.SourceLost, 0)
+		sinks[name].reportSeen(emitter.SourceLost, chain.NoPosition)
 	}
 	if stillOwed != owed {
 		inner.SetLeftBehind(stillOwed) // if that fails, the next start only says it again

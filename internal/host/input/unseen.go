@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shardwitness/shardwitness/emitter"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // Lines can be written and cut off again while the follower is not looking, and the file may
@@ -63,7 +64,7 @@ func (f *follower) noteChangeWithoutGrowth(l *logFile, info fs.FileInfo) {
 
 func (f *follower) noteOwedChange(l *logFile) {
 	if l.hasUnnotedChange {
-		f.note(emitter.SourceCut, "the file has changed without growing: any lines that were written and cut off again are lost")
+		f.note(emitter.SourceCut, chain.Changed, "the file has changed without growing: any lines that were written and cut off again are lost")
 		l.hasUnnotedChange, l.changeNotedAt = false, time.Now()
 	}
 }
@@ -119,7 +120,7 @@ func (f *follower) noteCompressedCopies(all []version) {
 	}
 	mayBeCopy := func(at int64) bool { return at <= head.blindUntil && !f.hasRotatedFileOf(at) }
 	if slices.ContainsFunc(times, mayBeCopy) {
-		f.note(emitter.SourceCut, "the file has a compressed copy: if it was then truncated, any lines that were unread are lost")
+		f.note(emitter.SourceCut, chain.Copied, "the file has a compressed copy: if it was then truncated, any lines that were unread are lost")
 	}
 	head.horizon = slices.Max(times)
 }

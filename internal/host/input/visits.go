@@ -26,20 +26,19 @@ type visit struct {
 type visits struct {
 	given *givenPaths
 
-	mu         sync.Mutex
-	inotify    int
-	failure    error                  // why there is no instance of inotify
-	watches    map[string]int32       // by folder
-	folders    map[int32][]string     // by watch, as they are spelled
-	targets    map[string]targetWatch // by targetKey
-	present    map[string]*visit      // by path
-	ended      map[string][]*visit
-	departed   map[string]*visit // by wentTo, for as long as the file has that path
-	overflows  int               // how often the kernel has dropped reports
-	readAt     time.Time
-	writes     writes
-	newFolders newFolders
-	buffer     [4096]byte
+	mu        sync.Mutex
+	inotify   int
+	failure   error                  // why there is no instance of inotify
+	watches   map[string]int32       // by folder
+	folders   map[int32][]string     // by watch, as they are spelled
+	targets   map[string]targetWatch // by targetKey
+	present   map[string]*visit      // by path
+	ended     map[string][]*visit
+	departed  map[string]*visit // by wentTo, for as long as the file has that path
+	overflows int               // how often the kernel has dropped reports
+	readAt    time.Time
+	writes    writes
+	buffer    [4096]byte
 }
 
 func newVisits(given *givenPaths) *visits {
@@ -48,7 +47,6 @@ func newVisits(given *givenPaths) *visits {
 		present: map[string]*visit{}, ended: map[string][]*visit{}, departed: map[string]*visit{}, readAt: time.Now(),
 	}
 	v.writes.empty = map[string]*visit{}
-	v.newFolders = newFolders{patterns: given.patterns, unwatched: map[string]bool{}, moving: map[uint32]movingFolder{}, gone: map[glob]string{}}
 	v.inotify, v.failure = unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
 	return v
 }
@@ -64,17 +62,17 @@ func (v *visits) close() {
 }
 
 // watch is for the folder that a path leads to at present. Its key is that path, or a targetKey.
-func (v *visits) watch(folder, key string) (int32, error) {
+func (v *visits) watch(folder, key string) error {
 	v.mu.Lock()
 	failure := v.failure
 	v.mu.Unlock()
 	if failure != nil {
-		return 0, failure
+		return failure
 	}
 	watch, err := unix.InotifyAddWatch(v.inotify, folder, unix.IN_CREATE|unix.IN_DELETE|unix.IN_MOVE|folderWatch)
 	if err == unix.ENOENT || err == unix.ENOTDIR {
 		v.unwatch(key)
-		return 0, nil
+		return nil
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -84,8 +82,7 @@ func (v *visits) watch(folder, key string) (int32, error) {
 		v.folders[int32(watch)] = append(v.folders[int32(watch)], key)
 		v.read()
 	}
-	delete(v.newFolders.unwatched, key)
-	return v.watches[key], err
+	return err
 }
 
 func (v *visits) unwatch(folder string) {
@@ -125,11 +122,7 @@ func (v *visits) read() {
 		from := movedFrom[event.Cookie]
 		for _, folder := range v.folders[event.Wd] {
 			path, isWanted := v.pathOf(folder, string(name))
-			if !isWanted {
-				continue
-			}
-			if event.Mask&unix.IN_ISDIR != 0 {
-				v.newFolders.add(event, path)
+			if !isWanted || event.Mask&unix.IN_ISDIR != 0 {
 				continue
 			}
 			if !v.given.finds(path) {
@@ -160,7 +153,6 @@ func (v *visits) read() {
 			}
 		}
 	}
-	v.newFolders.endMoves()
 	for _, movedOut := range movedFrom {
 		v.end(movedOut...)
 	}

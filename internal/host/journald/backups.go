@@ -38,7 +38,7 @@ func (r *Reader) splitOffForks(s *series, filesOf map[*series][]*file) {
 // addFork returns a new series for f, which goes on after what s has read of it.
 // A position does not say which of two histories it has followed, hence the note.
 func (r *Reader) addFork(s *series, f *file) *series {
-	r.stream.Note(chain.SourceLost, 0, "the journal and a copy of it have different histories, so records may be missing or in the stream twice")
+	r.stream.NoteLoss(chain.Changed, "the journal and a copy of it have different histories, so records may be missing or in the stream twice")
 	fork := r.addSeries(s.forFork(f))
 	fork.backlogThrough, fork.endsInBackup = f.lastNumber, true
 	last := s.last()

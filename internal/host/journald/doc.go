@@ -1,5 +1,5 @@
 // Package journald reads the files of systemd's journal, so that each record is in a stream
-// once, or a note says what may be missing (R25).
+// once, or a note says what was seen to happen to it (R25). What came and went unseen is outside a report's scope (R38).
 //
 // The files are read in series. A series is one file and those that it was rotated to. Records
 // are only ever added at its end, so one record says how far it has been read, whatever the clock

@@ -119,7 +119,7 @@ func (r *Reader) convertCursor() {
 		return
 	}
 	if p.hadTooMany {
-		r.stream.Note(chain.SourceLost, 0, "the journal had too many series of files for the last release, so records that came late may stay unread")
+		r.stream.NoteLoss(chain.Unchecked, "the journal had too many series of files for the last release, so records that came late may stay unread")
 	}
 	name := seriesName{numbering: "earlier"}
 	for _, s := range r.series {

@@ -41,7 +41,7 @@ func (r *Reader) findPlace(s *series) {
 		r.noteGoneUnlessSeamless(s)
 		return
 	}
-	r.stream.Note(chain.SourceLost, 0, "a journal file has lost records that were read, so later ones may be gone unread too")
+	r.stream.NoteLoss(chain.Changed, "a journal file has lost records that were read, so later ones may be gone unread too")
 	if hasKept {
 		s.goBackTo(kept)
 	} else {
@@ -127,7 +127,7 @@ func (r *Reader) noteGone(s *series) {
 		return
 	}
 	if s.isInMemory || !r.wasRotatedAtLast(s) {
-		r.stream.Note(chain.SourceLost, 0, "the last record read is no longer in the journal, so later ones may be gone unread too")
+		r.stream.NoteLoss(chain.Gone, "the last record read is no longer in the journal, so later ones may be gone unread too")
 	}
 	s.isClosed, s.isSaved = true, false
 }
@@ -152,7 +152,7 @@ func (r *Reader) noteGoneSeries(hasReadAllDue bool) {
 func (r *Reader) noteRemovalInUse(s *series) {
 	wasInUse := func(f *file) bool { return f.isGone && !f.isFinished() && !s.isBackup(f) }
 	if !s.isInMemory && slices.ContainsFunc(s.files, wasInUse) {
-		r.stream.Note(chain.SourceLost, 0, "a journal file was removed before it was rotated, so any records that are still added to it are lost")
+		r.stream.NoteLoss(chain.Gone, "a journal file was removed before it was rotated, so any records that are still added to it are lost")
 		s.isClosed, s.isSaved = true, false
 	}
 }

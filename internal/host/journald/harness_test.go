@@ -32,6 +32,7 @@ func must(t testing.TB, err error) {
 type spool struct {
 	entries   []string
 	notes     []string
+	causes    []chain.Cause // of those that are losses
 	refused   int
 	positions map[string][]byte
 	killAfter int // so many more writes, if not zero
@@ -42,7 +43,7 @@ var errKilled = errors.New("killed")
 func newSpool() *spool { return &spool{positions: map[string][]byte{}} }
 
 func (s *spool) clone() *spool {
-	return &spool{entries: slices.Clone(s.entries), notes: slices.Clone(s.notes), positions: maps.Clone(s.positions)}
+	return &spool{entries: slices.Clone(s.entries), notes: slices.Clone(s.notes), causes: slices.Clone(s.causes), positions: maps.Clone(s.positions)}
 }
 
 func (s *spool) Append(ctx context.Context, entry Entry, key string, position []byte) error {
@@ -69,6 +70,11 @@ func (s *spool) SetPosition(_ context.Context, key string, position []byte) erro
 
 func (s *spool) Note(trouble chain.SourceTrouble, count uint64, why string) {
 	s.notes = append(s.notes, fmt.Sprint(trouble, " ", count, ": ", why))
+}
+
+func (s *spool) NoteLoss(seen chain.Cause, why string) {
+	s.Note(chain.SourceLost, 0, why)
+	s.causes = append(s.causes, seen)
 }
 
 // run is one run of an emitter, which reads all that there is unless it is killed.

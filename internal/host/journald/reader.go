@@ -22,8 +22,10 @@ type Stream interface {
 	Refuse(ctx context.Context, why error, key string, position []byte) error
 	// SetPosition keeps one without an entry. An empty position forgets the key.
 	SetPosition(ctx context.Context, key string, position []byte) error
-	// Note seals that records may be missing, and how many if that is known.
+	// Note seals that records are missing or repeated, and how many if that is known.
 	Note(trouble chain.SourceTrouble, count uint64, why string)
+	// NoteLoss seals SourceLost, with what was seen.
+	NoteLoss(seen chain.Cause, why string)
 }
 
 // An Entry is one record.
@@ -229,7 +231,7 @@ func (r *Reader) take(ctx context.Context, s *series) error {
 	next := s.next
 	var entry Entry
 	var machine uint64
-	var namesMachine, isReadable, isJournaldsOwn bool
+	var namesMachine, isReadable bool
 	var refusal error
 	// The runtime keeps track of all that is allocated in here, which is costly. So an ordinary record allocates nothing.
 	seal.Erasing(func() {
@@ -240,7 +242,6 @@ func (r *Reader) take(ctx context.Context, s *series) error {
 		}
 		r.json, isReadable = r.fields.appendEntry(r.json[:0], next)
 		entry = Entry{JSON: r.json, Facility: r.fields.number("SYSLOG_FACILITY"), Severity: r.fields.number("PRIORITY"), User: -1}
-		isJournaldsOwn = string(r.fields.first("_TRANSPORT")) == fromJournald
 		if s.isUpload() {
 			machine, namesMachine = r.fields.machine(next)
 		} else {
@@ -260,9 +261,6 @@ func (r *Reader) take(ctx context.Context, s *series) error {
 		r.stream.Note(chain.SourceDropped, 0, "a record has no room for a readable copy of its text, so a search does not find that")
 	}
 	r.noteGap(s)
-	if isJournaldsOwn {
-		r.noteUnseenFlush(s)
-	}
 	// What has changed in other series must be kept first, since a start would not come here again.
 	if err := r.saveOthers(ctx, s); err != nil {
 		return err

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 )
 
 // forEachVersion gives a test the moments of one journald, and how many messages were logged in all.
@@ -18,35 +16,6 @@ func forEachVersion(t *testing.T, test func(t *testing.T, moments []moment, logg
 			test(t, unpack(t, version), logged)
 		})
 	}
-}
-
-// notesAfter returns the needless ones that runs at some moments give. systemd 257 leaves no trace of what was
-// removed from memory, so its second flush gets a note if it comes between two runs and neither saw its originals.
-func notesAfter(ranAt ...moment) []string {
-	const inMemoryAgain, flushedAgain = "3", "5"
-	for i, m := range ranAt[1:] {
-		if strings.Contains(string(m), "systemd-257") && ranAt[i].String() < inMemoryAgain && m.String() > flushedAgain {
-			return []string{lost(0) + " journald has kept records in memory unseen"}
-		}
-	}
-	return nil
-}
-
-// expectNoLoss wants all messages and no note. Only the known needless notes are excused.
-func (s *spool) expectNoLoss(t *testing.T, when any, want []string, needless ...string) {
-	t.Helper()
-	if len(needless) == 0 {
-		s.expect(t, when, want)
-		return
-	}
-	if len(s.notes) > 0 {
-		s.expect(t, when, want, needless...)
-	}
-	knownbug.Expect(t, "an unseen flush in the middle of a boot passes for a loss", func(t testing.TB) {
-		if len(s.notes) > 0 {
-			t.Errorf("%v: the notes are %q", when, s.notes)
-		}
-	})
 }
 
 // R25. Nothing was lost in these journals. The emitter runs at any choice of their moments, and at the last.
@@ -64,7 +33,7 @@ func TestEachRecordOfEachSystemdIsReadOnceWithoutANote(t *testing.T) {
 					goOn(s, ranAt, later[i+1:])
 					continue
 				}
-				s.expectNoLoss(t, ranAt, numbered(0, logged), notesAfter(ranAt...)...)
+				s.expect(t, ranAt, numbered(0, logged))
 				if len(s.entries) != len(whole.entries) {
 					t.Fatalf("%v: with journald's own there are %d records, want %d", ranAt, len(s.entries), len(whole.entries))
 				}
@@ -126,7 +95,7 @@ func TestAPositionOfTheLastReleaseResumesExactly(t *testing.T) {
 				s.killAfter = 0
 				s.run(t, resumed.folders())
 				s.run(t, moments[len(moments)-1].folders())
-				s.expectNoLoss(t, []moment{stopped, resumed}, numbered(0, logged), notesAfter(stopped, resumed, moments[len(moments)-1])...)
+				s.expect(t, []moment{stopped, resumed}, numbered(0, logged))
 			}
 		}
 	})

@@ -2,10 +2,12 @@ package journald
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // Whoever chooses a part of a message pads it with control characters, whose escapes take six bytes each.
@@ -97,31 +99,39 @@ func TestABootThatLacksEitherEndOnTheDiskIsNoted(t *testing.T) {
 func TestARemovalFromMemoryInTheMiddleOfABootCannotBeToldFromNone(t *testing.T) {
 	moments := unpack(t, "systemd-257")
 	onDisk, inMemory, flushed := moments[2], moments[4], moments[5]
-	numbersOf := func(m moment, needless ...string) (numbers []string) {
+	numbersOf := func(m moment) (numbers []string) {
 		s := newSpool()
 		s.run(t, onDisk.folders())
 		s.entries = nil
 		s.run(t, m.folders())
-		s.expectNoLoss(t, m, s.messages(t), needless...)
+		s.expect(t, m, s.messages(t))
 		for _, entry := range s.entries {
 			numbers = append(numbers, regexp.MustCompile(`"__SEQNUM":"(\d+)"`).FindStringSubmatch(entry)[1])
 		}
 		return numbers
 	}
-	if originals, copies := numbersOf(inMemory), numbersOf(flushed, lost(0)); originals[0] != "23" || copies[0] != "14" {
+	if originals, copies := numbersOf(inMemory), numbersOf(flushed); originals[0] != "23" || copies[0] != "14" {
 		t.Errorf("the copies have the numbers %v, and may tell of those of the originals, %v", copies, originals)
 	}
 }
 
-// R25. While the emitter is down, journald takes three records in memory. The file of the first is removed before the flush.
-func TestARemovalFromMemoryInTheMiddleOfABootIsNoted(t *testing.T) {
-	read := madeFile{}.says(1, 0, saysStarted).add(1, 1, 3, fromAClient)
-	f, s := newFolder(t), newSpool()
-	f.write("system.journal", read)
-	s.run(t, f.folders())
-	f.write("system.journal", read.add(1, 4, 6, fromAClient).says(1, 6, "Time spent on flushing to /var/log/journal is 1ms for 2 entries."))
-	s.run(t, f.folders())
-	s.expect(t, "removed", append(numbered(1, 3), numbered(4, 6)...), lost(0))
+// R38. While the emitter is down, journald takes records in memory and flushes two. In one history it had taken a
+// third, whose file was removed first. The disk is the same in both, so neither has a note: the stop is what is known.
+func TestAnUnseenFlushGetsTheSameAnswerWithOrWithoutARemoval(t *testing.T) {
+	for name, hasRemoval := range map[string]bool{"honest": false, "removed": true} {
+		disk, memory, s := newFolder(t), newFolder(t), newSpool()
+		folders := Folders{Memory: memory.dir, Disk: []string{disk.dir}}
+		read := madeFile{}.says(1, 0, saysStarted).add(1, 1, 3, fromAClient)
+		disk.write("system.journal", read)
+		s.run(t, folders)
+		if hasRemoval {
+			memory.write("system.journal", madeFile{id: 9, numbering: 9}.add(1, 3, 4, fromAClient))
+			memory.remove("system.journal")
+		}
+		disk.write("system.journal", read.add(1, 4, 6, fromAClient).says(1, 6, "Time spent on flushing to /var/log/journal is 1ms for 2 entries."))
+		s.run(t, folders)
+		s.expect(t, name, append(numbered(1, 3), numbered(4, 6)...))
+	}
 }
 
 // R25. A machine sends its last record again, and the collector adds it to the same file.
@@ -171,16 +181,24 @@ func TestTheSystemsBootsSayWhetherAUsersFileWithLowerNumbersIsNew(t *testing.T) 
 	}
 }
 
-// The last record before the rotation is a user's, so the numbers of the system's files skip.
-func TestAVacuumRightAfterAUsersRecordCausesNoNote(t *testing.T) {
-	all := madeFile{}.add(1, 0, 4)
-	f, s := newFolder(t), newSpool()
-	f.write("system.journal", all.part(0, 2))
-	f.write("user-1000.journal", all.part(2, 3))
-	s.run(t, f.folders())
-	f.write("system.journal", all.part(3, 4))
-	s.run(t, f.folders())
-	knownbug.Expect(t, "a vacuum right after a rotation can report a loss that is none", func(t testing.TB) {
-		s.expect(t, "vacuumed", numbered(0, 4))
-	})
+// The last record before the rotation is a user's, so the numbers of the system's files skip. In one history journald's
+// count had also gone back, and the vacuumed file had a record of that number. Both leave the same files, and the
+// note says only what was seen: that a file had gone before it was known to have ended. It counts no missing record.
+func TestAVacuumRightAfterAUsersRecordIsNotedAsAFileThatHasGone(t *testing.T) {
+	for name, hasUnreadRecord := range map[string]bool{"honest": false, "unread record": true} {
+		all := madeFile{}.add(1, 0, 4)
+		f, s := newFolder(t), newSpool()
+		f.write("system.journal", all.part(0, 2))
+		f.write("user-1000.journal", all.part(2, 3))
+		s.run(t, f.folders())
+		if hasUnreadRecord {
+			f.write("system.journal", all.part(0, 2).add(1, 100, 101))
+		}
+		f.write("system.journal", all.part(3, 4))
+		s.run(t, f.folders())
+		s.expect(t, name, numbered(0, 4), lost(0))
+		if !slices.Equal(s.causes, []chain.Cause{chain.Gone}) {
+			t.Errorf("%s: the causes are %v", name, s.causes)
+		}
+	}
 }

@@ -71,12 +71,21 @@ func (s *scanner) take(e rebuild.Entry) error {
 	return nil
 }
 
-// isOfAWantedSource is true of an entry that has no sealed source, since that may have come by any.
+// isOfAWantedSource is true of an entry that has no sealed source, since that may have come by any. It is also
+// true of a file that was found beside a wanted log, since that may be one of the log's rotated files.
 func (s *scanner) isOfAWantedSource(e *rebuild.Entry) bool {
-	if e.Source != s.source {
-		s.takeSource(e.Source)
+	if e.Source == "" || s.isWanted(e.Source) {
+		return true
 	}
-	return e.Source == "" || s.wantedSource
+	log, isBesideALog := strings.CutPrefix(e.Sender, "beside ")
+	return isBesideALog && s.isWanted(log)
+}
+
+func (s *scanner) isWanted(source string) bool {
+	if source != s.source {
+		s.takeSource(source)
+	}
+	return s.wantedSource
 }
 
 // takeSource decides whether a source is wanted. A glob may leave out its kind, as in "/var/log/auth.log", or be only that, as in "relp".

@@ -34,10 +34,10 @@ type SourceNote struct {
 	Cause   Cause  // sealed among the later notes
 }
 
-// A Cause says why an input was unreadable, where the emitter knows more than that it was (R38).
+// A Cause says what the emitter has seen, where that is more than its trouble says (R38).
 type Cause uint8
 
-// The causes that a host can seal.
+// The causes of an unreadable input.
 const (
 	NoCause       Cause = iota
 	NoSender            // it should always have a sender, and has none
@@ -45,9 +45,41 @@ const (
 	NotConfigured       // an earlier run had it
 )
 
-// String says what the cause is, for an operator.
-func (c Cause) String() string {
-	return [...]string{"it cannot be read, or is held back", "it has no sender", "it has been silent for longer than expected", "it is no longer configured"}[c]
+// The causes of a file or a journal that is cut or lost. Each is an observation, and none says that a line is missing.
+const (
+	Changed        Cause = iota + NotConfigured + 1 // a file was shorter, had other text, or had changed without growing
+	Copied                                          // a new file was found that may be a copy of a log
+	BeganWithNULs                                   // which were passed over
+	Unchecked                                       // what was read could not be compared with what a file has
+	Gone                                            // a file had gone before it was known to have ended
+	Visited                                         // the kernel has reported a file with a log's name that was never opened
+	Overflowed                                      // the kernel has dropped such reports
+	WrittenUnread                                   // the kernel has reported a write to a removed file that is not open
+	Closed                                          // a file was closed although it may get more lines
+	PassedOver                                      // a rotated file was found, and not read
+	BootLacksAnEnd                                  // a boot's records lack journald's start or its stop
+	NoPosition                                      // the last run had another spool or other keys
+)
+
+// goesWith reports whether c is a cause that this release knows for a trouble.
+func (c Cause) goesWith(trouble SourceTrouble) bool {
+	if c <= NotConfigured {
+		return trouble == SourceUnreadable
+	}
+	return c <= NoPosition && (trouble == SourceCut || trouble == SourceLost)
+}
+
+// WhyUnreadable says what the cause of an unreadable input is, for an operator.
+func (c Cause) WhyUnreadable() string {
+	switch c {
+	case NoSender:
+		return "it has no sender"
+	case Silent:
+		return "it has been silent for longer than expected"
+	case NotConfigured:
+		return "it is no longer configured"
+	}
+	return "it cannot be read, or is held back"
 }
 
 // IsSourceName reports whether name may stand in a source note. A thief chooses

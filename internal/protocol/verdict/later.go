@@ -13,7 +13,8 @@ import (
 
 // routeCaveat goes with every report that names a source.
 const routeCaveat = "A source is the route by which an entry reached the emitter, and not its author. " +
-	"Whoever can write to that file, socket or journal, or to a daemon that does, can put any text there."
+	"Whoever can write to that file, socket or journal, or to a daemon that does, can put any text there. " +
+	"What such a daemon has dropped without sending it leaves no trace."
 
 // A SourceCount says how many of a report's valid entries came by one source.
 type SourceCount struct {

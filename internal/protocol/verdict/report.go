@@ -109,7 +109,7 @@ type Finding struct {
 	// what went wrong with it. Only a finding of the kind Source has them.
 	Source  string  `json:"source,omitzero"`
 	Trouble Trouble `json:"trouble,omitzero"`
-	// Cause says more of why an input was unreadable, or that a stop was a pause of the machine.
+	// Cause says why an input was unreadable, what was seen of one that is cut or lost, or that a stop was a pause of the machine.
 	Cause Cause `json:"cause,omitzero"`
 	// Time is the host's last proven time before the finding, for a timeline.
 	Time time.Time `json:"time,omitzero"`

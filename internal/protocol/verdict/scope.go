@@ -17,7 +17,8 @@ import (
 // ScopeCaveat goes with every report that has a Scope.
 const ScopeCaveat = "Files and journals are read by looking at them, one to twenty times a second. " +
 	"What was written and taken away again between two looks is not covered, and may have left no finding. " +
-	"That includes all the time in which the emitter was stopped, and each gap in the looking."
+	"That includes all the time in which the emitter was stopped, and each gap in the looking. " +
+	"Nor is a file covered once it has no followed name and the emitter does not have it open."
 
 // A Scope says which of a host's inputs are read by looking at them, and when a look came late.
 type Scope struct {

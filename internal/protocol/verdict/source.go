@@ -34,8 +34,24 @@ const (
 	MaybePaused   Cause = "maybe-paused" // of a clock that has jumped ahead, as a right one does after a pause
 )
 
-// describeTrouble returns a trouble's name and what a finding says of it. A host also seals
-// a note where it cannot know, so only one that counts entries claims a loss.
+// What a host has seen of a file or a journal that is cut or lost.
+const (
+	Changed        Cause = "changed"
+	Copied         Cause = "copied"
+	BeganWithNULs  Cause = "began-with-nuls"
+	Unchecked      Cause = "unchecked"
+	Gone           Cause = "gone"
+	Visited        Cause = "visited"
+	Overflowed     Cause = "overflowed"
+	WrittenUnread  Cause = "written-unread"
+	Closed         Cause = "closed"
+	PassedOver     Cause = "passed-over"
+	BootLacksAnEnd Cause = "boot-lacks-an-end"
+	NoPosition     Cause = "no-position"
+)
+
+// describeTrouble returns a trouble's name and what a finding says of it. A note without
+// a cause does not say what was seen, so only one that counts entries claims a loss.
 func describeTrouble(note chain.SourceNote) (Trouble, string) {
 	switch note.Trouble {
 	case chain.SourceCut:
@@ -62,6 +78,30 @@ func describeCause(cause chain.Cause) (Cause, string) {
 		return Silent, "an input was silent for longer than expected: whatever writes to it may have been stopped"
 	case chain.NotConfigured:
 		return NotConfigured, "an input that the host used to have was not configured, and nobody had said that it was retired: its entries come late, or never"
+	case chain.Changed:
+		return Changed, "a file was shorter than before, had other text, or had changed without growing: any lines that it had lost unread, and that are in no copy, are missing here, and others may be repeated"
+	case chain.Copied:
+		return Copied, "a new file was found that may be a copy of a followed one, as copytruncate makes: if the log was then emptied, lines near here may be missing or repeated"
+	case chain.BeganWithNULs:
+		return BeganWithNULs, "a followed file began with NULs, as after a truncation under its writer, and those were passed over: nothing shows what stood in their place"
+	case chain.Unchecked:
+		return Unchecked, "what had been read could not be compared with what a file now had, as after a crash of the machine: lines near here may be missing or repeated"
+	case chain.Gone:
+		return Gone, "a file was removed, replaced or compressed before it was known to have ended: if it had more than could still be read, that is missing here"
+	case chain.Visited:
+		return Visited, "the kernel reported a file that had a followed name, and that had gone before it could be opened: any lines that it had are missing here"
+	case chain.Overflowed:
+		return Overflowed, "so many files came and went in a followed folder that the kernel dropped its reports: nothing shows whether all logs among them were read"
+	case chain.WrittenUnread:
+		return WrittenUnread, "the kernel reported a write to a removed log that the emitter did not have open: what was written is missing here"
+	case chain.Closed:
+		return Closed, "the emitter closed a rotated or removed file that could still get lines: any that it got are missing from here on"
+	case chain.PassedOver:
+		return PassedOver, "a file that is named like a rotated log was found and not read, as when it is compressed already: any lines that only it has are missing here"
+	case chain.BootLacksAnEnd:
+		return BootLacksAnEnd, "a boot's records on the disk lack journald's start or its stop, as after a power cut: any that it had only in memory are missing here"
+	case chain.NoPosition:
+		return NoPosition, "the last run had another spool or other keys, so this one did not know how far that had read: entries near here may be missing or repeated"
 	}
 	return "", ""
 }
