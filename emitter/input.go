@@ -16,7 +16,7 @@ type Input batching.Input
 func (in *Input) inner() *batching.Input { return (*batching.Input)(in) }
 
 // Input returns a new input of h. Findings about it carry its name, with anything
-// but printable ASCII replaced.
+// but printable ASCII escaped.
 func (h *Host) Input(name string) *Input { return (*Input)(h.inner().Input(name)) }
 
 // Append is Host.Append, for this input. A refusal is also sealed under its name.

@@ -1,15 +1,17 @@
-# A finding does not say which log it is about, if the names are not in ASCII
+# A finding did not say which log it was about, if the names were not in ASCII
 
-Open.
+Fixed.
 
-**Kind.** A verdict can mislead, or say less than it could.
+**How it showed.** A finding's `source` had `?` for each letter beyond ASCII, and only the ends of a name of over 200 bytes. So two logs could look alike there. The entries' sources were right.
 
-**Effect.** A finding's `source` has `?` for each letter beyond ASCII, and only the ends of a name of over 200 bytes. So two logs can look alike there. The entries' sources are right.
+**Cause.** The format allows only printable ASCII in a note, and `SourceName` replaced the rest.
 
-**Shown by.** `TestTwoLogsHaveTwoNamesInFindings` in `internal/protocol/chain`.
+**Fix.** It escapes the rest, as in `\u0432`, and puts a checksum of the whole into the middle of a long name. The format is unchanged.
 
-**Cause.** The format allows only printable ASCII in a note, and `SourceName` replaces the rest.
+**Option that lost.** A report could match the old name with the new one through the old mangling. But two logs can have one old name, so that would be a guess.
 
-**What is left to try.** Escapes would fit the format. They were not put in, since verdicts match these names across runs, and an upgrade would rename an input between two of those.
+**Cost.** A window that spans the upgrade lists such an input under both names, each as `interrupted`. That window has the emitter's stop too, and no verdict depends on the names.
+
+**Test.** `TestTwoLogsHaveTwoNamesInFindings`.
 
 **Found by** an independent tester, by reading.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -197,6 +198,9 @@ func (o *rebuildOptions) many(cmd *cobra.Command, round fleet.Round, req rebuild
 		warnWithheld(cmd, report)
 	}
 	sayDisclosed(cmd, summary.Reports...)
+	if slices.ContainsFunc(summary.Reports, func(r *rebuild.Report) bool { return r.Scope != nil }) {
+		command.Say(cmd, "what came and went between two looks at a file or a journal is not covered: each host's report has the gaps in the looking")
+	}
 	if req.Life != 0 {
 		command.Say(cmd, "only life %d was asked for: the verdict says nothing of other lives", req.Life)
 	}

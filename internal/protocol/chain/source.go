@@ -1,7 +1,11 @@
 package chain
 
 import (
+	"fmt"
+	"hash/crc32"
+	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 )
@@ -88,21 +92,27 @@ func IsSourceName(name string) bool {
 	return len(name) <= MaxSourceName && !strings.ContainsFunc(name, isUnprintable)
 }
 
-// SourceName returns the nearest thing to name that passes IsSourceName. Of a
-// long name it keeps both ends, which have the kind of input and the file's own name.
+// SourceName returns the nearest thing to name that passes IsSourceName, so that two logs have two names in
+// findings. It escapes what is not printable ASCII, as Go does. Of a long name it keeps both ends, which have the
+// kind of input and the file's own name, and a checksum of the whole.
 func SourceName(name string) string {
-	name = strings.Map(func(r rune) rune {
+	var escaped strings.Builder
+	for rest := name; rest != ""; {
+		r, size := utf8.DecodeRuneInString(rest)
+		character := rest[:size]
 		if isUnprintable(r) {
-			return '?'
+			character = strings.Trim(strconv.QuoteToASCII(character), `"`)
 		}
-		return r
-	}, name)
-	if len(name) <= MaxSourceName {
-		return name
+		escaped.WriteString(character)
+		rest = rest[size:]
 	}
-	const ellipsis = "..."
-	const keep = (MaxSourceName - len(ellipsis)) / 2
-	return name[:keep] + ellipsis + name[len(name)-keep:]
+	whole := escaped.String()
+	if len(whole) <= MaxSourceName {
+		return whole
+	}
+	middle := fmt.Sprintf("...%08x...", crc32.ChecksumIEEE([]byte(name)))
+	keep := (MaxSourceName - len(middle)) / 2
+	return whole[:keep] + middle + whole[len(whole)-keep:]
 }
 
 func isUnprintable(r rune) bool { return r < ' ' || r > '~' }
