@@ -6,6 +6,8 @@ Open. It is fixed for claims that lie before the day of the expiry.
 
 **Effect.** If a host's clock was ahead by more than the retention, those entries expire at their true age. A later window that had them by their claimed time then has no `expired` finding. They were not truly sealed in it.
 
+**What to do.** Ask for a window around the true time of those entries.
+
 **Breaks.** 47, 80.
 
 **Shown by.** `TestAnExpiredEntryThatClaimsAFutureTimeIsReportedInItsWindow`.

@@ -1,12 +1,10 @@
 # An upload's last journal records can be repeated without a finding
 
-Open.
-
-**Kind.** A verdict can mislead, or say less than it could.
+Limit. [The limits](../../docs/limits.md#what-cannot-be-told-apart) state it, and its test demands the answer that is true of both histories.
 
 **Effect.** If a machine uploads only the records of its very last instant again, into the same file, they are in the stream twice with no finding. Nothing is lost.
 
-**Shown by.** `TestALastRecordThatIsUploadedAgainIsNotRepeatedInSilence`.
+**Shown by.** `TestALastRecordThatIsUploadedAgainCannotBeToldFromAnEqualOne`.
 
 **Cause.** journald gives one time to all the lines that it reads together, and the collector numbers each record anew. So these two histories leave the same records in the collector's file:
 

@@ -6,6 +6,8 @@ Open.
 
 **Effect.** With about a thousand followed logs on one core, or some hundreds on busy ones, a start reads late. A stop soon afterwards exits with 74, and each log gets an `unreadable` finding. The next start goes on from there.
 
+**What to do.** Let the emitter run for a minute before you stop it, and give it a second core.
+
 **Shown by.** No marked test yet, since it shows only as time. `TestAPatternKeepsToItsBound` has failed with that exit code on an overloaded machine.
 
 **Found by** an independent tester.

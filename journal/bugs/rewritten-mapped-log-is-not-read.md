@@ -6,6 +6,8 @@ Open. Part of it is fixed.
 
 **Effect.** If a mapped log gets other lines of the same number and length and is closed, all while the emitter is down, those may not be sealed. There is a `cut` finding, and the lines are still in the log.
 
+**What to do.** After a `cut` finding, copy the log from the host.
+
 **Shown by.** `TestAMappedLogThatIsRewrittenAndClosedInAStopIsReadAgain`, in its case `in-place`.
 
 **Found by** an independent tester.
