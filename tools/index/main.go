@@ -18,8 +18,11 @@ var kinds = []string{
 	"Security",
 	"Writes can stop",
 	"Servers, repair and rebuilds can stall",
-	"The tests can miss a bug, or fail by chance",
+	ofTheTests,
 }
+
+// ofTheTests is the kind that users do not meet, so only the journal's index has it.
+const ofTheTests = "The tests can miss a bug, or fail by chance"
 
 // parts are the parts of the journal's index. A decision that names none comes last.
 var parts = []string{"The protocol", "Saving", "Keeping", "Rebuilding", "Doubting", ""}
@@ -74,8 +77,11 @@ func checkBug(bug entry) error {
 		if !slices.Contains(kinds, bug.kind()) {
 			return fmt.Errorf("its **Kind.** must be one of %q", kinds)
 		}
-		if bug.field("Effect") == "" || bug.field("What to do") == "" || bug.field("Shown by") == "" {
-			return fmt.Errorf("an open bug needs the paragraphs **Effect.**, **What to do.** and **Shown by.**")
+		if bug.field("Effect") == "" || bug.field("Shown by") == "" {
+			return fmt.Errorf("an open bug needs the paragraphs **Effect.** and **Shown by.**")
+		}
+		if bug.kind() != ofTheTests && bug.field("What to do") == "" {
+			return fmt.Errorf("a bug that users can meet needs the paragraph **What to do.**")
 		}
 		return nil
 	}
@@ -96,7 +102,7 @@ These bugs are open, with the worst kinds first. Each link leads to the cause, t
 	for _, kind := range kinds {
 		heading := "\n## " + kind + "\n\n| What happens | What to do |\n|---|---|\n"
 		for _, bug := range open {
-			if bug.kind() != kind {
+			if bug.kind() != kind || kind == ofTheTests {
 				continue
 			}
 			cell := func(label string) string { return rebaseLinks(bug.field(label), "journal/bugs", "docs") }
