@@ -343,6 +343,9 @@ func lastChance(timeout time.Duration) time.Duration {
 // outlook says what will become of the spool. A checkpoint cannot be wrapped again (R6), and a host that
 // has heard no server does not know who has got new keys.
 func outlook(s emitter.Stats) string {
+	if s.AwaitsSwitch {
+		return "the servers take no writes until they have the switch to agreement: have the authority run 'shardwitness switch-to-agreement', publish the cluster file, and start again"
+	}
 	if s.Rekeyed == 0 {
 		return "the next start will save it, provided that seven servers answer and still have the keys to which it is sealed"
 	}
