@@ -28,6 +28,7 @@ A gap is a time in which a look came over 250 ms late. It is a [later note](late
   and would need room of its own on a full disk. Without, it has at most 132 bytes, which every batch reserves. Gaps that do not fit are joined, since a wider disclaimer is never untrue.
 - **The note stands beside each list of inputs, even if it is empty.** That costs three bytes an epoch. Otherwise a stream of an earlier release would seem to have had no gap.
 - **The first and the last look are timed too.** A stop's finding ends at the checkpoint, but a start with many logs looks seconds later. At the other end, listeners can put the stop off by eight seconds after the files are closed.
+- **A look counts only once its lines are read.** At first we timed the look at a log's name. That comes on time behind any backlog, in which a line can be overwritten unseen.
 - **The scope comes from the names in the list of inputs,** so old streams get it. A stream from before those lists gets none.
 
 Each note of `cut` or `lost` now has a cause, which says what was seen. A report gives that, in place of "may have been removed, replaced or left unread".

@@ -155,6 +155,22 @@ func TestAReportStatesWhatAReaderOfFilesCannotSee(t *testing.T) {
 		"file":          quiet("--follow", "app.log"),
 		"empty-pattern": quiet("--follow", "empty/*.log"),
 		"journal":       quiet("--journal-dir", "empty"),
+		// The name is looked at on time, but the new file's line waits a second for the end of the old one's.
+		"backlog": func(r *emitRig) {
+			r.appendTo("app.log", "a\n")
+			r.start("--follow", r.path("app.log"))
+			r.untilSaved(1)
+			began := time.Now()
+			r.appendTo("app.log", "half")
+			must(r, os.Rename(r.path("app.log"), r.path("app.log.1")))
+			r.appendTo("app.log", "b\n")
+			waiting := time.Now().Add(400 * time.Millisecond)
+			r.untilSaved(3)
+			r.stop()
+			if report := r.expect("a", "half", "b"); waiting.Before(began.Add(900 * time.Millisecond)) {
+				r.expectUnseen(report, waiting)
+			}
+		},
 		"standard-input": func(r *emitRig) {
 			r.start()
 			r.inALongPause(func() {})

@@ -270,7 +270,7 @@ func (f *follower) step(stop context.Context) (trouble, failed error) {
 	if lookTrouble == nil && f.retireIfDone() {
 		return nil, errRetired
 	}
-	if !slices.ContainsFunc(f.files, func(l *logFile) bool { return l.isDue }) {
+	if !f.isInARound() {
 		f.beginRound(now)
 	}
 	f.passOnRenamedFiles(before) // the round may have found that a left one has grown

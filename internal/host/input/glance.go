@@ -18,9 +18,12 @@ type glance struct {
 	liveBytes     int64 // of the open files that are not left, whatever their names
 }
 
-// glance is the look that is timed, so it seals any gap since the last one.
+// glance also times the looks, and so seals any gap. One counts only if the last round has been read to its end,
+// since a line that waits behind a backlog can be changed unseen.
 func (f *follower) glance() glance {
-	f.looker.Look(f.lookIsDueAfter)
+	if !f.isInARound() {
+		f.looker.Look(f.lookIsDueAfter)
+	}
 	var named, folder unix.Stat_t
 	unix.Stat(f.path, &named)
 	unix.Stat(filepath.Dir(f.path), &folder)
