@@ -121,39 +121,40 @@ func (c *caller) spoiled(size int) *chain.Batch {
 // R26 and R31. All hosts' resendings for a server share one window. A thief's must not
 // fill that window, although the server keeps them until his fines are paid.
 func TestOneStolenHostDoesNotHoldUpAnothersResending(t *testing.T) {
-	const server = disperse.Servers - 1
-	b := newBench(t, 0)
-	b.peersVouch = true
-	b.start(0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
-	b.eventually("the relay has all ten", func() bool { return b.relay.Stats().Connected == disperse.Everyone })
-	honest, thief := b.call("honest"), b.call("thief")
-	honest.open()
-	thief.open()
-	resend := func() (took time.Duration, tookAll bool) {
-		var share wire.OfferedShare
-		share.Set(honest.Batch(chain.More, []byte("an entry")), server)
-		began := time.Now()
-		honest.send(&wire.Resend{ID: honest.nextID(), Server: server, Shares: new(wire.Trail).Append(nil, 0, &share)})
-		var resent wire.Resent
-		honest.expect(&resent)
-		return time.Since(began), resent.TookAll
-	}
-	b.eventually("the server takes a resending", func() bool { _, tookAll := resend(); return tookAll })
-
-	var junk wire.OfferedShare
-	junk.Set(thief.spoiled(1), server)
-	var shares []byte
-	for range 15 {
-		shares = new(wire.Trail).Append(shares, 0, &junk)
-	}
-	thief.keepOpen(1200, func(id uint64) wire.Message { return &wire.Resend{ID: id, Server: server, Shares: shares} })
-	b.eventually("the thief's requests are open", func() bool { return b.relay.Stats().Memory > 16<<20 })
-
-	for range 2 {
-		if took, tookAll := resend(); !tookAll || took > 5*time.Second {
-			t.Errorf("one share was answered after %v, and taken: %v", took, tookAll)
+	onAFakeClock(t, 0, func(t *testing.T, b *bench) {
+		const server = disperse.Servers - 1
+		b.peersVouch = true
+		b.start(0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
+		b.eventually("the relay has all ten", func() bool { return b.relay.Stats().Connected == disperse.Everyone })
+		honest, thief := b.call("honest"), b.call("thief")
+		honest.open()
+		thief.open()
+		resend := func() (took time.Duration, tookAll bool) {
+			var share wire.OfferedShare
+			share.Set(honest.Batch(chain.More, []byte("an entry")), server)
+			began := time.Now()
+			honest.send(&wire.Resend{ID: honest.nextID(), Server: server, Shares: new(wire.Trail).Append(nil, 0, &share)})
+			var resent wire.Resent
+			honest.expect(&resent)
+			return time.Since(began), resent.TookAll
 		}
-	}
+		b.eventually("the server takes a resending", func() bool { _, tookAll := resend(); return tookAll })
+
+		var junk wire.OfferedShare
+		junk.Set(thief.spoiled(1), server)
+		var shares []byte
+		for range 15 {
+			shares = new(wire.Trail).Append(shares, 0, &junk)
+		}
+		thief.keepOpen(1200, func(id uint64) wire.Message { return &wire.Resend{ID: id, Server: server, Shares: shares} })
+		b.eventually("the thief's requests are open", func() bool { return b.relay.Stats().Memory > 16<<20 })
+
+		for range 2 {
+			if took, tookAll := resend(); !tookAll || took > 5*time.Second {
+				t.Errorf("one share was answered after %v, and taken: %v", took, tookAll)
+			}
+		}
+	})
 }
 
 // R26. Once a few thieves hold the half that goes to whoever asks first, another host must take the room
