@@ -4,6 +4,8 @@
 
 **Subject.** How all checks came to run from one queue, and which tests run on a fake clock.
 
+The queue has since come to give each job [cores of its own](cores-of-their-own.md), and to run each test once.
+
 ## The problem
 
 All of `.ci/run` took 33 minutes on 32 cores, and failed by chance about once in twelve runs. Its six stages ran one after another, most packages shared two lanes of sixteen cores, and within

@@ -4,13 +4,13 @@ Open.
 
 **Kind.** The tests can miss a bug, or fail by chance.
 
-**Effect.** With 300 ms between the sites, the grants for repair go on growing for almost a second after a busy link is full, and live writes then queue. The case `across the world` of `TestRepairFillsWhatLinksHaveToSpareAndNoMore` has come close to both of its limits, and may fail by chance.
+**Effect.** With 300 ms between the sites, the grants for repair go on growing for almost a second after a busy link is full, and live writes then queue. The case `across the world` of `TestRepairFillsWhatLinksHaveToSpareAndNoMore` has come close to both of its limits, and may fail after an unrelated change.
 
 **Shown by.** No marked test, since it is rare. `TestTheFirstGrowthOnABusyLinkAcrossTheWorldIsHeldBack` shows what was gained.
 
 **Found by** that case, which once had a p99 of 130 ms for its queues, where 108 are allowed.
 
-**Evidence.** It runs on a fake clock, but the order of its goroutines differs between runs. It may take 25.3 s.
+**Evidence.** These runs were made while the order of its goroutines still differed. It now [goes the same way every time](../rates-that-repeat.md). It may take 25.3 s.
 
 | The first growth, in a second | Runs | Failed | Seconds | Longest p99 of the queues, ms |
 |---|---|---|---|---|

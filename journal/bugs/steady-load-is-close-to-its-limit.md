@@ -1,17 +1,17 @@
-# The scale model's steady load can pass its limit by chance
+# The scale model's steady load is close to its limit
 
 Open.
 
 **Kind.** The tests can miss a bug, or fail by chance.
 
-**Effect.** `TestTheDoublingFitsTheLinksOfSevenServers` allows the fullest link 310 MB/s in one second of steady load, and can fail with a little more.
+**Effect.** `TestTheDoublingFitsTheLinksOfSevenServers` allows the fullest link 310 MB/s in one second of steady load, and the model takes 299 to 311. So a change that adds nothing to the link can make it fail.
 
-**Shown by.** No marked test, since it is that test itself, and only at times.
+**Shown by.** No marked test, since it is that test itself, and only at some commits.
 
 **Found by** a whole run of the tests at 19105ada, in which no other job failed.
 
 **Evidence.** The first three seconds had 300, 303 and 311 MB/s. The times to saved were within their limit.
 
-**Cause.** It is not traced. The test is on a fake clock, but its hosts and relays start at random times. It is unchanged, and so is its limit.
+**Cause.** It is not traced. The hosts and relays start at random times. The test now [goes the same way every time](../rates-that-repeat.md), with the same limit, and each change to the product draws those times anew.
 
 **What is left to try.** Find what the link carries in that second besides the shares, two seconds after three servers have stopped.

@@ -12,10 +12,10 @@ Open.
 
 **Evidence.** It was only read, from [the record of such failures](../tests-that-fail-by-chance.md).
 
-- Nine tests failed [at a load of 250](../last-checks.md), and starvation was not shown to be the cause. About 140 tests of `internal/server` use the real clock.
+- Nine tests failed [at a load of 250](../last-checks.md), and starvation was not shown to be the cause. About 140 tests of `internal/server` use the real clock. Each now has [cores of its own](../cores-of-their-own.md), which only other work on the machine can take.
 - At a load near 1,000, the test of cluster file bombs and that of a crowd [failed again](../tests-that-fail-by-chance.md#five-tests-that-had-failed-once). Neither lost an entry, and their causes are only inferred.
 - The limit of `TestRepairFillsWhatLinksHaveToSpareAndNoMore` was raised from 30 ms.
-- The tests of probation, margin and lists of votes in `test/refill` are in the race run again, each in its own process. Plain `go test -race` [can crash](race-detector-crashes.md).
+- The tests of probation, margin and lists of votes in `test/refill` are in `make race`, each in its own process. Plain `go test -race` [can crash](race-detector-crashes.md).
 - With a timeout of one second, `TestEmitWithoutAQuorum` lets a stop end in exit code 75, where 93b3c97c demanded 0. A fake clock restores that demand for standard input, but not for HTTP and RELP, whose listeners need real sockets. Those must stop cleanly only with a timeout of 30 seconds.
 - `TestFleet` lets `hosts` and `audit` open any epoch of its restarted host, where 93b3c97c allowed none. They now open those around a restart on purpose. `TestAnAuditOpensOnlyTheEpochsAroundARestart` bounds that for both, but not on real processes.
 - The simulator allowed a fourth fault in 2 of 1,200 schedules, and it and the lab have [three known false alarms](../lab.md).
