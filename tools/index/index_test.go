@@ -24,7 +24,8 @@ func read(t *testing.T, path string) string {
 func filesEndingIn(t *testing.T, suffix string) (paths []string) {
 	t.Helper()
 	err := filepath.WalkDir(root, func(path string, d fs.DirEntry, err error) error {
-		if path == root+"/.git" || path == root+"/bin" || path == root+"/dist" {
+		isLeftOut := path == root+"/.git" || path == root+"/bin" || path == root+"/dist"
+		if isLeftOut && d.IsDir() { // in a linked work tree, .git is a file
 			return filepath.SkipDir
 		}
 		if strings.HasSuffix(path, suffix) {
