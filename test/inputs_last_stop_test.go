@@ -125,8 +125,8 @@ func aBusyLogIsRestartedWithoutAlarm(r *emitRig) {
 func requestsAreQueuedAtTheStop(r *emitRig) {
 	r.start("--http", ":0")
 	address := r.address("http http")
-	const requests = 60 // with more than 64 unsaved, the listener turns them away
-	counts := r.stopAfter(func() {
+	const requests = 200
+	r.stopAfter(func() {
 		for i := range requests {
 			conn, err := net.Dial("tcp", address)
 			must(r, err)
@@ -135,9 +135,8 @@ func requestsAreQueuedAtTheStop(r *emitRig) {
 			conn.Close()
 		}
 	})
-	// A starved emitter may have to refuse some, but it has to count them.
-	if entries, report := r.rebuilt(0); len(entries)+counts.Refused != requests && !strings.Contains(report, `"unreadable"`) {
-		r.Errorf("of %d requests, %d are sealed and %d refused: %s", requests, len(entries), counts.Refused, report)
+	if entries, report := r.rebuilt(0); len(entries) != requests {
+		r.Errorf("of %d requests, %d are sealed: %s", requests, len(entries), report)
 	}
 }
 

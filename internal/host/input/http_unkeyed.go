@@ -58,7 +58,8 @@ func (b *requestBook) beginUnkeyed(t *try, id requestID, isDated bool, out *sink
 		t.unkeyed, t.progress = request, request.progress
 		return nil
 	}
-	if b.countUnsaved(out) >= mostUnsavedRequests {
+	// A client that has left would not hear the refusal, and its request would be lost.
+	if !t.client.hasLeft() && b.countUnsaved(out) >= mostUnsavedRequests {
 		return errBusy
 	}
 	if original != nil {
@@ -83,10 +84,11 @@ func (b *requestBook) beginUnkeyed(t *try, id requestID, isDated bool, out *sink
 	return nil
 }
 
-// countUnsaved counts the requests that are not saved, and for which no client waits. The caller holds b.mu.
+// countUnsaved counts the requests that are not saved, and whose clients have given up waiting.
+// A client that never waits repeats nothing, so its requests are no copies. The caller holds b.mu.
 func (b *requestBook) countUnsaved(out *sink) (unsaved int) {
 	for _, request := range b.unkeyed {
-		if request.holder == nil && !out.isSettled(request.last) {
+		if request.holder == nil && !request.wantsNoAnswer && !out.isSettled(request.last) {
 			unsaved++
 		}
 	}
