@@ -46,7 +46,8 @@ var (
 	ErrRival        = batching.ErrRival        // something else has written with the host's keys
 )
 
-// A LostError says that entries were accepted and could not be written to the spool
-// after all. Its field Entries says how many. That takes a disk which fails, or a file
-// system which cannot set room aside. If the emitter has failed, it wraps the reason.
+// A LostError says that entries were taken and could not be written to the spool
+// after all. Its field Entries says how many, and Stats counts them as refused, not as accepted.
+// That takes a disk which fails, or a file system which cannot set room aside.
+// If the emitter has failed, it wraps the reason.
 type LostError = batching.LostError

@@ -39,12 +39,14 @@ func (e *Emitter) Abandon() {
 	})
 }
 
-// lost accounts for entries that were accepted and never reached the spool. No
-// other goroutine runs any longer.
+// lost accounts for entries that were taken and never reached the spool. They count as refused from now on,
+// so that all which a closed emitter calls accepted is in the spool. No other goroutine runs any longer.
 func (e *Emitter) lost() error {
 	var entries uint64
 	for _, h := range e.hosts {
-		entries += h.accepted.Load() - h.spooledEntries
+		unspooled := h.accepted.Swap(h.spooledEntries) - h.spooledEntries
+		h.refused.Add(unspooled)
+		entries += unspooled
 	}
 	if entries > 0 {
 		return &LostError{Entries: entries, failure: e.Err()}

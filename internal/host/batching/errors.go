@@ -23,7 +23,7 @@ var (
 	errOtherRun  = errors.New("this mark is of another run, and its entry was not in the spool when this one began")
 )
 
-// A LostError says that entries were accepted and could not be written to the
+// A LostError says that entries were taken and could not be written to the
 // spool after all. That takes a disk which fails, or a file system which cannot set room aside.
 type LostError struct {
 	Entries uint64
@@ -35,9 +35,9 @@ func (e *LostError) Unwrap() error { return e.failure }
 
 func (e *LostError) Error() string {
 	if e.failure != nil {
-		return fmt.Sprintf("the last %d entries that were accepted are lost, since the spool could not take them: %v", e.Entries, e.failure)
+		return fmt.Sprintf("the last %d entries are refused after all, and lost unless their source has them, since the spool could not take them: %v", e.Entries, e.failure)
 	}
-	return fmt.Sprintf("the last %d entries that were accepted are lost: the spool's disk is full, and did not keep the room that was set aside for them. Put the spool on ext4 or XFS", e.Entries)
+	return fmt.Sprintf("the last %d entries are refused after all, and lost unless their source has them: the spool's disk is full, and did not keep the room that was set aside for them. Put the spool on ext4 or XFS", e.Entries)
 }
 
 // ErrNeedsNewLife is the advice that ends each error after which a life cannot go on.
