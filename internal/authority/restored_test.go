@@ -14,7 +14,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -326,41 +325,44 @@ func TestABackupOfAnInterruptedCommandIsNoticedIfOnlyWhatDiffersIsPutBack(t *tes
 	}
 }
 
-// The second life has never written, so only the file that enroll wrote knows of it, and that is not recalled.
-func TestARestoredAuthorityNeverGivesALifesNumberOutAgain(t *testing.T) {
-	a := newAuthority(t, faultfs.New())
-	first := newLife(t, a, "web")
-	inForce, err := a.Cluster()
-	must(t, err)
-	restore := backUp(t, a)
-	forgotten := newLife(t, a, "web")
-	restore()
-
-	join(t, a, inForce)
-	_, err = a.Recall(first)
-	must(t, err)
-	next := newLife(t, a, "web")
-	knownbug.Expect(t, "a restored authority gives out again the number of a life that it cannot recall", func(t testing.TB) {
-		if next.Life == forgotten.Life {
-			t.Errorf("two enrollments are of life %d", next.Life)
+// A life that was begun after the backup, and is not recalled, leaves the same folder as none. So the next life
+// gets the same number in both histories, and it is for the servers to let only one of two write (R9).
+func TestARestoredAuthorityCannotTellAForgottenLifeFromNone(t *testing.T) {
+	for _, hasBegunOne := range []bool{false, true} {
+		a := newAuthority(t, faultfs.New())
+		first := newLife(t, a, "web")
+		inForce, err := a.Cluster()
+		must(t, err)
+		restore := backUp(t, a)
+		if hasBegunOne {
+			newLife(t, a, "web")
 		}
-	})
+		restore()
+
+		join(t, a, inForce)
+		_, err = a.Recall(first)
+		must(t, err)
+		if next := newLife(t, a, "web"); next.Life != 2 {
+			t.Errorf("the next life is %d (a forgotten one: %v)", next.Life, hasBegunOne)
+		}
+	}
 }
 
 // An image keeps the files' times too, so nothing on the disk shows that it was put back.
-func TestAnAuthorityWhoseWholeDiskIsPutBackNeverGivesALifesNumberOutAgain(t *testing.T) {
-	disk := faultfs.New()
-	a := newAuthority(t, disk)
-	newLife(t, a, "web")
-	image := disk.Kill()
-	a.fs = disk.Kill()
-	forgotten := newLife(t, a, "web")
-
-	a.fs = image
-	next := newLife(t, a, "web")
-	knownbug.Expect(t, "an authority whose whole disk was put back gives a life's number out again", func(t testing.TB) {
-		if next.Life == forgotten.Life {
-			t.Errorf("two enrollments are of life %d", next.Life)
+func TestAnAuthorityWhoseWholeDiskIsPutBackCannotTellAForgottenLifeFromNone(t *testing.T) {
+	for _, hasBegunOne := range []bool{false, true} {
+		disk := faultfs.New()
+		a := newAuthority(t, disk)
+		newLife(t, a, "web")
+		image := disk.Kill()
+		a.fs = disk.Kill()
+		if hasBegunOne {
+			newLife(t, a, "web")
 		}
-	})
+
+		a.fs = image
+		if next := newLife(t, a, "web"); next.Life != 2 {
+			t.Errorf("the next life is %d (a forgotten one: %v)", next.Life, hasBegunOne)
+		}
+	}
 }

@@ -1,14 +1,11 @@
 # A restored authority can give a life's number out again
 
-Open, in part.
+Limit. [The limits](../../docs/limits.md#what-cannot-be-told-apart) state it, and its tests demand the answer that is true of both histories.
 
-**Kind.** Writes can stop.
-
-**Effect.** A restored authority can give a life's number out again, if `recall` was not given that life's enrollment, or an image of its whole disk was put back. `setup host` refuses that number if the servers show its first life. Otherwise, and with `install`, one of the two hosts accepts entries that it cannot save.
+**Effect.** A restored authority can give a life's number out again, if `recall` was not given that life's enrollment, or an image of its whole disk was put back. Only one of the two hosts can save.
+The other learns that before it reads any input, unless the servers are out of its reach, or both begin together. It then stops at its first offer, and what it has accepted needs `salvage`.
 
 **Breaks.** 8, 35.
-
-**Shown by.** `TestARestoredAuthorityNeverGivesALifesNumberOutAgain`, `TestAnAuthorityWhoseWholeDiskIsPutBackNeverGivesALifesNumberOutAgain`.
 
 **How it showed.** An authority began a second life of a host, and was restored from an earlier backup. It joined the cluster file in force, and recalled the first life only. The next life that it began was again number 2.
 One of the two hosts then saves nothing, and what it had accepted cannot be saved.
@@ -22,16 +19,13 @@ A rebuild takes every number below a signed life for one that was enrolled, whic
 And the authority cannot tell a full `recall` from a partial one, so that would befall every host that is enrolled after any restore. A second restore from the same backup would also choose the same number again.
 
 **What is mended.** `setup host` [asks the servers](setup-keeps-a-dead-enrollment.md) before it installs an enrollment. If other keys have written under that number, it installs nothing, and its next run makes new keys. `setup-cannot-save.txtar` in `test/operator` shows that.
+That missed a host that was set up before the other had written, or with `install`. So `emit` now asks too, until its life has receipts. It takes ten calls, and up to three seconds if four servers hang.
+To wait for the first checkpoint's save instead would have left an epoch open with no input listed, and behind relays a refusal is believed only after a call, up to a minute later.
 
 **With a registrar.** It asks the servers, so no restore can mislead it, and the authority enrolls none of its hosts (R49). But until a life has written, other keys of that name get its number too, and only the first to write can save.
 
-**What is left to try.** An enrollment could name the life before it, so that a rebuild expects nothing of the numbers between, and the number could come from the clock. That changes the enrollment, the verdict's rules and the second verifier.
+**What is left.** A host in an outage must buffer, and cannot know. If the second enrollment reaches a server that holds nothing of the first, and liars have repair spread it, the first is stopped too, and loses nothing that it has saved.
 
-**Test.** `TestARestoredAuthorityNeverGivesALifesNumberOutAgain` in `internal/authority` is expected to fail. So is `TestAnAuthorityWhoseWholeDiskIsPutBackNeverGivesALifesNumberOutAgain`, for the image of a whole disk.
+**Test.** `TestARestoredAuthorityCannotTellAForgottenLifeFromNone` and `TestAnAuthorityWhoseWholeDiskIsPutBackCannotTellAForgottenLifeFromNone` in `internal/authority`, and the script `number-taken-after-setup.txtar`.
 
 **Found by** someone whom this entry did not record when it was written.
-
-**In detail.** A restored authority can give a life's number out again if an image of its whole disk was put back, which it cannot notice, or if `recall` was not given that life's enrollment.
-A life that has never written, or has expired whole, is known only from the file that `enroll` wrote. That host saves nothing, and stops. What it had
-accepted stays in its spool, and cannot be saved. If the second enrollment reaches a server that holds nothing of the first, and liars have
-repair spread it, the first is stopped too, and loses nothing that it has saved. (`TestARestoredAuthorityNeverGivesALifesNumberOutAgain`)

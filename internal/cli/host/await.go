@@ -61,6 +61,21 @@ func (o *emitOptions) emitWheneverEnrolled(ctx context.Context, log *slog.Logger
 	}
 }
 
+// checkNumberIsOwn comes before any input is read. A life whose number other keys have used can save nothing (R2),
+// and that may have happened since it was set up. Whatever else may be wrong is for the emitter to find.
+func (o *emitOptions) checkNumberIsOwn(ctx context.Context) error {
+	id, idErr := setup.Load(o.identity)
+	cluster, clusterErr := identity.LoadCluster(o.emitter.ClusterFile)
+	if idErr != nil || clusterErr != nil {
+		return nil
+	}
+	err := setup.CheckCanSave(ctx, cluster, id)
+	if !errors.Is(err, setup.ErrNumberTaken) {
+		return nil
+	}
+	return fmt.Errorf("%w. No input was read. Have the authority 'recall' its lives, %w", err, batching.ErrNeedsNewLife)
+}
+
 // endsLife reports whether an emitter's error means that only new keys help.
 func endsLife(err error) bool {
 	isDamage := errors.Is(err, setup.ErrDamaged) || errors.Is(err, identity.ErrTreeDamaged)

@@ -179,6 +179,10 @@ func (o *emitOptions) ready() error {
 }
 
 func (o *emitOptions) emitOneLife(cmd *cobra.Command, log *slog.Logger) error {
+	if err := o.checkNumberIsOwn(cmd.Context()); err != nil {
+		printCounts(cmd.OutOrStdout(), emitter.HostStats{})
+		return err
+	}
 	inputs, err := input.Open(o.inputs)
 	if err != nil {
 		return err
@@ -203,18 +207,8 @@ func (o *emitOptions) emitOneLife(cmd *cobra.Command, log *slog.Logger) error {
 
 	err = o.feed(cmd.Context(), inputs, e)
 	s := e.Hosts()[0].Stats()
-	counts := fmt.Sprintf(`"accepted": %d, "saved": %d, "refused": %d, "saved_through": %d`, s.Accepted, s.Saved, s.Refused, s.SavedThrough)
-	if s.GivenUp > 0 {
-		counts += fmt.Sprintf(`, "given_up": %d`, s.GivenUp)
-	}
-	if s.ExpiredOnServers > 0 {
-		counts += fmt.Sprintf(`, "expired_on_servers": %d`, s.ExpiredOnServers)
-	}
-	if s.WeaklyStored > 0 {
-		counts += fmt.Sprintf(`, "weakly_stored": %d`, s.WeaklyStored)
-	}
 	o.messages.Flush() // the counts come last, also where both outputs go to one place
-	printCounts(cmd.OutOrStdout(), counts)
+	printCounts(cmd.OutOrStdout(), s)
 	o.account.givenUp += s.GivenUp
 	o.account.weaklyStored += s.WeaklyStored
 	o.account.unfitLines = inputs.UnfitLines()
@@ -231,7 +225,17 @@ const countsPatience = 5 * time.Second
 
 // printCounts does not wait for ever. Standard output often goes where the messages go, and a
 // supervisor starts no new emitter until this one has exited (R25).
-func printCounts(w io.Writer, counts string) {
+func printCounts(w io.Writer, s emitter.HostStats) {
+	counts := fmt.Sprintf(`"accepted": %d, "saved": %d, "refused": %d, "saved_through": %d`, s.Accepted, s.Saved, s.Refused, s.SavedThrough)
+	if s.GivenUp > 0 {
+		counts += fmt.Sprintf(`, "given_up": %d`, s.GivenUp)
+	}
+	if s.ExpiredOnServers > 0 {
+		counts += fmt.Sprintf(`, "expired_on_servers": %d`, s.ExpiredOnServers)
+	}
+	if s.WeaklyStored > 0 {
+		counts += fmt.Sprintf(`, "weakly_stored": %d`, s.WeaklyStored)
+	}
 	written := make(chan struct{})
 	go func() {
 		defer close(written)
