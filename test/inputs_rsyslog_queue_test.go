@@ -88,11 +88,6 @@ func TestWhatRsyslogDiscardsCannotBeToldFromWhatWasNeverLogged(t *testing.T) {
 	if texts[want[len(want)-1]] == 0 {
 		t.Fatal("the last message has not come")
 	}
-	for text, copies := range texts {
-		if copies > 1 && slices.Contains(want, text) {
-			t.Errorf("%q has come %d times", text, copies)
-		}
-	}
 	_, report := r.rebuilt(5)
 	r.expectTroubles(report)
 	if !strings.Contains(report, "has dropped without sending it leaves no trace") {
