@@ -100,7 +100,9 @@ func requestOf(h *fixture.Host) identity.Request {
 func (d *delegation) install(name string) *fixture.Host {
 	d.t.Helper()
 	h := d.Enroll(name, 1)
-	enrollment, err := d.registrar.Reinstall(d.t.Context(), requestOf(h))
+	request := requestOf(h)
+	request.AfterVersion = identity.AfterVersion(d.Cluster, name)
+	enrollment, err := d.registrar.Reinstall(d.t.Context(), request)
 	d.succeeds(err)
 	h.Enrollment = enrollment
 	d.writeEpoch(h)
