@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/recording"
 )
@@ -138,10 +137,10 @@ func TestAClockThatIsPutAheadIsAFinding(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		before, after int64
-		findings      uint64
+		findings      uint64 // one for the step, and one for the epochs with an error
 	}{
-		"it was behind":       {-minute, 0, 1},
-		"it is then ahead":    {0, 30 * second, 1},
+		"it was behind":       {-minute, 0, 2},
+		"it is then ahead":    {0, 30 * second, 2},
 		"it was nearly right": {-9 * second, 0, 0},
 	} {
 		s := newScript(fixture.New(), "web-1")
@@ -195,14 +194,40 @@ func TestAPauseThatNoSaveShowsIsNotCalledAWrongClock(t *testing.T) {
 	}
 }
 
-// Promise 26. The clock is a minute behind for all of a run.
-func TestAClockThatStaysAMinuteBehindIsAFinding(t *testing.T) {
-	s := host(t)
-	s.logsWithUptimes(5, func(int64) int64 { return -minute })
-	o := s.run(t, chain.Whole, nil)
-	knownbug.Expect(t, "an error of under two minutes is no finding unless the clock steps", func(t testing.TB) {
-		if o.Count(Clock) == 0 {
-			t.Errorf("the rebuild is %v", o)
+// Promise 26. The clock is wrong for all of a run.
+func TestAClockThatStaysWrongIsAFinding(t *testing.T) {
+	t.Parallel()
+	for by, want := range map[int64]string{-minute: "15 seconds behind", -16 * second: "15 seconds behind", -14 * second: "", 14 * second: "", 16 * second: "15 seconds ahead", hour: "two minutes ahead"} {
+		s := newScript(fixture.New(), "web-1")
+		logged := s.logsWithUptimes(5, func(int64) int64 { return by })
+		o := s.run(t, chain.Whole, nil)
+		clock := slices.DeleteFunc(slices.Clone(o.Findings), func(f Finding) bool { return f.Kind != Clock })
+		isNamed := len(clock) == 1 && strings.Contains(clock[0].Detail, want) && clock[0].First == 1 && clock[0].Last == uint64(len(logged))
+		if want == "" && len(clock) > 0 || want != "" && !isNamed {
+			t.Errorf("with an error of %d s, the findings are %+v", by/second, clock)
 		}
-	})
+	}
+}
+
+// The clock is always right. Each save's bounds are as far from its next note as a pause or a slow answer can put them.
+func TestNoPauseAndNoSlowSaveProvesAClockWrong(t *testing.T) {
+	t.Parallel()
+	s := newScript(fixture.New(), "web-1")
+	began := s.Now
+	s.Now -= second // begin waits for so long
+	s.begin()
+	seal := func(uptime uint64, paused int64, save recording.Save, end chain.End) {
+		s.Now = began + int64(uptime)*1000 + paused
+		var notes chain.Notes
+		notes.Later.Uptime = &recording.Uptime{Run: 1, Cut: s.Now, AtCut: uptime, Save: &save}
+		s.batch(1, end, notes)
+	}
+	seal(1000, 0, recording.Save{Witnessed: began}, chain.More)
+	seal(2000, minute, recording.Save{Witnessed: began}, chain.More)
+	seal(3000, minute, recording.Save{Witnessed: began + 2*second + minute, AtOffer: 2000, AtAnswer: 2000}, chain.More)
+	seal(30_000, minute, recording.Save{Witnessed: began + 3*second + minute, AtOffer: 3000, AtAnswer: 30_000}, chain.More)
+	seal(58_000, minute, recording.Save{Witnessed: began + 58*second + minute, AtOffer: 30_000, AtAnswer: 58_000}, chain.Stop)
+	if o := s.run(t, chain.Whole, nil); o.Count(Clock) != 0 || o.NotRecording.Pauses != 1 {
+		t.Errorf("the findings are %+v", o.Findings)
+	}
 }

@@ -1,17 +1,14 @@
-# A fleet counts a host that was often paused among those with a wrong clock
+# A fleet counted a host that was often paused among those with a wrong clock
 
-Open.
-
-**Kind.** A verdict can mislead, or say less than it could.
-
-**Effect.** The last line of a fleet's rebuild or audit says that a host's clock looks wrong if it has over three findings that a pause explains as well. Its verdict is right. Rebuild that host alone to see which it was.
-
-**Shown by.** `TestAHostThatWasOftenPausedIsNotCountedAsWrong`.
+Fixed.
 
 **Found by** a review of [the fix for fewer pauses](pause-is-called-a-wrong-clock.md).
 
-**Evidence.** Only the test shows it.
+**How it showed.** The last line of a fleet's rebuild or audit said that a host's clock looks wrong if it had over three findings that a pause explains as well. Only a test showed that.
 
-**Cause.** A fleet keeps three such findings of a host, and only counts the others. Any of those may have proven a wrong clock.
+**Cause.** A fleet kept three `clock` findings of a host, and only counted the others. Any of those might have proven a wrong clock.
 
-**What is left to try.** Count the hosts before their reports are abridged.
+**Fix.** Those that a pause explains have a bound of their own, so an abridged report has a finding of a wrong clock if the whole one had. Counting the hosts before abridging was not chosen,
+since a resumed or merged run has only the abridged reports.
+
+**Test.** `TestAHostThatWasOftenPausedIsNotCountedAsWrong`.

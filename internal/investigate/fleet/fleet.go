@@ -367,15 +367,17 @@ func mostKept(kind rebuild.Kind) int {
 // abridge bounds a report, so that tens of thousands fit into memory. The bound is
 // for each kind, so a long row of crashes cannot push out a gap. Holes that may be
 // on their way are open ends like those crashes, and have a bound of their own.
+// So have jumps of the clock that a pause explains, or they could hide that it was also proven wrong.
 func abridge(r *rebuild.Report) *rebuild.Report {
 	type class struct {
-		kind   rebuild.Kind
-		isHole bool
+		kind       rebuild.Kind
+		isHole     bool
+		mayBePause bool
 	}
 	kept := []rebuild.Finding{}
 	counts := map[class]int{}
 	for _, f := range r.Findings {
-		its := class{kind: f.Kind, isHole: f.MayBeOnItsWay()}
+		its := class{kind: f.Kind, isHole: f.MayBeOnItsWay(), mayBePause: f.Cause == rebuild.MaybePaused}
 		counts[its]++
 		if counts[its] <= mostKept(f.Kind) {
 			kept = append(kept, f)

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -88,9 +87,9 @@ func TestAHostThatWasOftenPausedIsNotCountedAsWrong(t *testing.T) {
 	paused := []rebuild.Finding{{Kind: rebuild.Clock, Cause: rebuild.MaybePaused}}
 	summary := NewSummary()
 	summary.Add(abridge(&rebuild.Report{Host: "paused", Verdict: rebuild.Intact, Findings: slices.Repeat(paused, maxRemarks+1)}))
-	knownbug.Expect(t, "an abridged report has no cause for the findings that it leaves out", func(t testing.TB) {
-		if summary.MaybePaused != 1 {
-			t.Errorf("%d hosts count as paused", summary.MaybePaused)
-		}
-	})
+	thenWrong := append(slices.Repeat(paused, maxRemarks+1), rebuild.Finding{Kind: rebuild.Clock})
+	summary.Add(abridge(&rebuild.Report{Host: "wrong", Verdict: rebuild.Intact, Findings: thenWrong}))
+	if summary.MaybePaused != 1 || summary.Reservations[rebuild.Clock] != 2 {
+		t.Errorf("of %d hosts, %d count as paused", summary.Reservations[rebuild.Clock], summary.MaybePaused)
+	}
 }

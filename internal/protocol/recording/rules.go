@@ -26,6 +26,8 @@ const (
 	Jitter = second / 1000
 	// Step is how much a clock's error may change within one rebuild.
 	Step = 10 * second
+	// LeastError is how far a clock must be proven wrong for that to be a finding, if the host seals its uptimes.
+	LeastError = 15 * second
 	// Skew is how far a clock may be steadily wrong.
 	Skew = 120 * second
 	// LongestEpoch is a minute, and slack for a host whose timer is late. Only an

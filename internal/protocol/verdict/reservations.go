@@ -76,7 +76,8 @@ func (r *Report) AwaitsItsHost() bool {
 // ShowsAWrongClock reports whether r has a finding about the host's clock that no pause of its machine can explain.
 func (r *Report) ShowsAWrongClock() bool {
 	isOfAWrongClock := func(f Finding) bool { return f.Kind == Clock && f.Cause != MaybePaused }
-	return r.Omitted[Clock] > 0 || slices.ContainsFunc(r.Findings, isOfAWrongClock)
+	// Beyond this bound, one may have been left out. Whoever abridges a report further keeps one of each cause.
+	return r.Count(Clock) > MaxRemarks || slices.ContainsFunc(r.Findings, isOfAWrongClock)
 }
 
 // Count returns how many findings of a kind r has, those that did not fit included.

@@ -95,11 +95,16 @@ def known() -> Iterator[tuple[str, bytes, int, list[str]]]:
     weak = note(14, uvar(1) + uvar(1))
     yield "a life with weakly stored entries", Host().start().minute(MORE).cut(STOP, more=weak).whole(), INTACT, ["weakly-stored"]
 
-    paused = Host().start().minute().pause(50).minute().minute(STOP)
+    right = Host().start().minute().pause(50).set_clock(50).minute().minute(STOP)
+    yield "a pause, after which the clock is right", right.whole(), INTACT, ["stopped"]
+    for error, kinds in ((-16, ["clock"]), (-14, []), (14, []), (16, ["clock"])):
+        yield f"a clock that is always wrong by {error} s", Host().set_clock(error).start().minute().minute(STOP).whole(), INTACT, kinds
+
+    paused = Host().start().minute().pause(50).minute().minute(STOP)  # its clock stands still too, and stays behind
     yield "a window that ends before a pause", paused.window(30, 58), INTACT, []
-    yield "a window that ends in it", paused.window(30, 80), OPEN, ["open-end", "stopped"]
-    yield "a window that holds it", paused.window(30, 150), INTACT, ["stopped"]
-    yield "a window after it, by a clock that is behind", paused.window(150, 160), OPEN, ["open-end"]
+    yield "a window that ends in it", paused.window(30, 80), OPEN, ["clock", "open-end", "stopped"]
+    yield "a window that holds it", paused.window(30, 150), INTACT, ["clock", "stopped"]
+    yield "a window after it, by a clock that is behind", paused.window(150, 160), OPEN, ["clock", "open-end"]
 
     cut_off = Host().start().minute().wait(40).cut(STOP)
     yield "a stop in an outage", cut_off.window(30, 90), OPEN, ["open-end"]
