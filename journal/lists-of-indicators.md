@@ -20,7 +20,10 @@ A pattern that is not what its user meant finds nothing, and exit code 0 then pa
 | **Search for both readings where both are narrow, and otherwise refuse the line by its number** | Chosen. `-F`, which had no effect, now takes patterns as they stand. |
 
 A table's separator is told from a sentence's comma by the space that follows the latter, so `(KHTML, like Gecko)` passes. With such a space, a line is refused only if one of its parts is an address,
-a hash, a domain or a URL. So `eve, admin` and `seen at 203.0.113.66` are searched for as phrases: nothing tells them from ones that a log has.
+a hash, a domain or a URL. So `eve, admin` and `evil.example beacon` are searched for as phrases: nothing tells them from `cmd.exe whoami`.
+
+We first let an address pass within a phrase, unless punctuation set it off. An independent tester then missed `C2 203.0.113.66`, `ip=…` and `md5:…`. Now a line with an address or a hash
+and anything else is refused, unless that makes it a URL or a path.
 
 A network becomes its addresses, since a prefix such as `203.0.113.` is no whole word. That stops at `/16`. Wider ones need a matcher that parses addresses, which was not built.
 

@@ -22,7 +22,8 @@ Nothing in an entry says who wrote it, and encodings nest: a journal's JSON hold
 
 The old code decoded each JSON string by itself, and the whole entry as well. Only `^` and `$` can tell those apart, so only they still pay for the strings.
 
-Our first version undid JSON's escapes again for as long as any backslash was left. An existing test caught that: `{"m":"C:\\temp"}` then had a tab, and the word `emp`. A further level now needs an escaped quote.
+Our first version undid JSON's escapes again for as long as any backslash was left. An existing test caught that: `{"m":"C:\\temp"}` then had a tab, and the word `emp`. A further level now leaves a path alone that begins with a drive, unless an escaped quote shows more JSON.
+Escapes were at first undone only after a double quote. An independent tester showed that this misses an address after `\n` in what Python and logfmt write.
 
 auditd's fields go by a list of names. We first meant to decode any word in upper-case hexadecimal, but `pid=1234` and `auid=4294967295` are such words.
 

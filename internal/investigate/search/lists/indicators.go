@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 )
 
 // This file tells a line that is one indicator from one that has others, or a remark, beside it.
@@ -19,7 +20,7 @@ var (
 )
 
 // aroundAWord is the punctuation that a list or a sentence puts beside an indicator.
-const aroundAWord = "\"'`<>()[]{},;.*•·|-=\\ "
+const aroundAWord = "\"'`<>()[]{},;.*•·|^-=\\ "
 
 func isHash(word string) bool {
 	const shortest = 32 // digits, as in MD5
@@ -58,24 +59,55 @@ func bareIndicator(cell string) string {
 	return cell
 }
 
+// asLogged returns a cell as logs more often have it: an address without its port, a URL without its scheme, or a domain in lower case.
+func asLogged(cell string) string {
+	plain := refanged(plainly(cell))
+	if socket, err := netip.ParseAddrPort(plain); err == nil {
+		return socket.Addr().String()
+	}
+	if _, rest, hasScheme := strings.Cut(plain, "://"); hasScheme && strings.Contains(rest, ".") && urlOrMail.MatchString(plain) {
+		return rest
+	}
+	if !isHash(plain) && domain.MatchString(plain) {
+		return strings.ToLower(plain)
+	}
+	return cell
+}
+
 // setOff finds the punctuation between an indicator and a remark, a label or a number, as in "C2: 203.0.113.66 (May)".
 var setOff = regexp.MustCompile(`[,;:.)] +| +[#(\[|]| +(?:-+|—|//|=) +|[,;\t]`)
 
 // checkIsOneIndicator refuses a cell that no log would have as it stands, although it might have a part of it.
-// A phrase such as "Accepted password from 203.0.113.66" passes.
+// A command such as "cmd.exe /c whoami" passes.
 func checkIsOneIndicator(cell string) error {
 	plain := strings.Trim(refanged(plainly(cell)), aroundAWord)
 	if strings.Contains(plain, "E+") && roundedNumber.MatchString(plain) {
 		return errors.New("a spreadsheet seems to have rounded this number: save its column as text")
 	}
-	if !strings.ContainsAny(plain, " ,;\t") || urlOrMail.MatchString(plain) {
+	if strings.ContainsRune(plain, utf8.RuneError) {
+		return errors.New("a character was lost when the file was converted: save it again as UTF-8 text")
+	}
+	if isNumeric(plain) || urlOrMail.MatchString(plain) || manyAddresses.MatchString(plain) {
 		return nil
 	}
 	isBareIndicator := func(part string) bool { return isIndicator(strings.Trim(part, aroundAWord)) }
 	isOtherWord := func(word string) bool { return !isBareIndicator(word) }
 	words := strings.Fields(plain)
-	if isNumeric(words[0]) || !slices.ContainsFunc(words, isOtherWord) || slices.ContainsFunc(setOff.Split(plain, -1), isBareIndicator) {
+	hasNumeric := numericPart.MatchString(plain) || slices.ContainsFunc(words, isNumeric)
+	areAllIndicators := len(words) > 1 && !slices.ContainsFunc(words, isOtherWord)
+	parts := setOff.Split(plain, -1)
+	if hasNumeric || areAllIndicators || len(parts) > 1 && slices.ContainsFunc(parts, isBareIndicator) {
 		return errors.New("it seems to have more than an indicator: give each on a line of its own, without remarks")
 	}
 	return nil
+}
+
+// numericPart finds an address or a hash that is no part of a path, a URL or a longer name.
+var numericPart = regexp.MustCompile(`(?:^|[^\w./])(?:\d{1,3}(?:\.\d{1,3}){3}|[0-9a-fA-F]{32,})(?::\d+)?(?:$|[^\w./:])`)
+
+// isListOfIndicators reports whether a typed pattern joins several, as a list of hosts or an expression would.
+func isListOfIndicators(text string) bool {
+	parts := strings.FieldsFunc(text, func(r rune) bool { return strings.ContainsRune(",;| \\", r) })
+	isOther := func(part string) bool { return !isIndicator(part) }
+	return strings.ContainsAny(text, ",;|") && len(parts) > 1 && !slices.ContainsFunc(parts, isOther)
 }

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -79,6 +80,9 @@ func patternsOfLine(line string, reading Reading) ([]string, error) {
 	}
 	cell = bareIndicator(cell)
 	spellings, err := Spellings(cell, reading)
+	if logged := asLogged(cell); !slices.Contains(spellings, logged) {
+		spellings = append(spellings, logged)
+	}
 	if !strings.Contains(line, cell) { // a log may have it as it stands
 		spellings = append(spellings, line)
 	}

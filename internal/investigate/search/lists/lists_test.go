@@ -31,11 +31,12 @@ func TestALineIsReadAsItWasMeant(t *testing.T) {
 		"203.0.113.66": {
 			`"203.0.113.66"`, "203.0.113.66,", "203.0.113.66;;", ",203.0.113.66", `"203.0.113.66","",""`, `"203.0.113.66",`, "'203.0.113.66", "“203.0.113.66”",
 			"`203.0.113.66`", `="203.0.113.66"`, "- 203.0.113.66", "• 203.0.113.66.", "\u200e203.0.113.66", "203.0.113[.]66", "203 [.] 0 [.] 113 [.] 66",
-			`203\.0\.113\.66`, "203.0.113.0/24", "203.0.113.66/32", "203.0.113.1/16", "203.0.113[.]64/30", "２０３.０.１１３.６６",
+			`203\.0\.113\.66`, "203.0.113.0/24", "203.0.113.66/32", "203.0.113[.]66:443", "203.0.113.1/16", "203.0.113[.]64/30", "２０３.０.１１３.６６",
 		},
 		"2001:db8::7":             {"2001:DB8:0:0:0:0:0:7", "2001:db8::7/128", "[2001:db8::7]"},
 		"evil.example":            {"evil.\u200bexample", "Evil[dot]Example", "evil(.)example", "*.evil.example", "evil.example.", "ev\u00adil.example"},
 		"https://evil.example/a":  {"hxxps[://]evil[.]example/a", "hXXps://evil.example/a", "<https://evil.example/a>"},
+		"203.0.113.66:8080/a":     {"hxxp://203.0.113[.]66:8080/a"},
 		"eve@evil.example":        {"eve[at]evil.example", "eve[@]evil[.]example"},
 		strings.ToLower(sum):      {sum},
 		"José Müller":             {"Jose\u0301 Mu\u0308ller", "José\u00a0Müller", `"José Müller"`, "\x1b[32mJosé Müller\x1b[0m", "<b>José Müller</b>&nbsp;", "**José Müller**", "\"José Müller\nand more\""},
@@ -55,7 +56,7 @@ func TestALineIsReadAsItWasMeant(t *testing.T) {
 
 func TestAPhraseStaysAsItIs(t *testing.T) {
 	for _, line := range []string{
-		"Accepted password for root from 203.0.113.66 port", "cmd.exe /c whoami", "Mozilla/5.0 (X11; Linux) AppleWebKit/537.36 (KHTML, like Gecko)",
+		"Accepted password for root", "wget 203.0.113.66/x", "Chrome/120.0.0.0 Safari", "cmd.exe /c whoami", "Mozilla/5.0 (X11; Linux) AppleWebKit/537.36 (KHTML, like Gecko)",
 		"curl -s http://evil.example/a", `"user":"root"`, "/tmp/.x", "[/]", "10.0.0.", "# from the report, page 3,4", "sshd[",
 	} {
 		if patterns, err := Patterns(strings.NewReader(line), AsIndicators); err != nil || !slices.Equal(patterns, []string{line}) {
@@ -69,6 +70,7 @@ func TestALineThatCouldMeanSeveralThingsIsRefusedByItsNumber(t *testing.T) {
 		"203.0.113.66,seen in May", "eve;admin", "eve\tadmin", `"eve", "admin"`, "| eve | admin |", "203.0.113.66, 198.51.100.1", `"203.0.113.66,198.51.100.1"`,
 		"203.0.113.66 C2 server", "evil.example # sender", "evil[.]example (May)", "evil.example - sender", "C2: 203.0.113.66", "1. evil.example",
 		`"value": "evil.example",`, "0.0.0.0 evil.example", "evil.example bad.example", "9e107d9d372bb6826bd81d3542a419d6  tool",
+		"C2 203.0.113.66", "||evil.example^", "ip=203.0.113.66", "ip:203.0.113.66", "deny 203.0.113.66;", "203.0.113.66#c2", "C2 2001:db8::7", "md5:9e107d9d372bb6826bd81d3542a419d6", "Jos\ufffd",
 		"Jos\xe9 M\xfcller", "10.0.0.0/8", "2001:db8::/32", "203.0.113.*", "203.0.x.x", "203.0.113.1-203.0.113.9", "203.0.113.0/255.255.255.0", "1.23457E+15",
 	} {
 		file := "first\r\n\r\n" + line + "\r\n"
@@ -77,6 +79,17 @@ func TestALineThatCouldMeanSeveralThingsIsRefusedByItsNumber(t *testing.T) {
 		}
 		if patterns, err := Patterns(strings.NewReader(file), AsTheyStand); err != nil || !slices.Equal(patterns, []string{"first", line}) {
 			t.Errorf("as it stands, %q gives %q, %v", line, patterns, err)
+		}
+	}
+}
+
+func TestATypedPatternIsOneIndicator(t *testing.T) {
+	for typed, meant := range map[string]string{
+		"203.0.113.66,198.51.100.1": "", "203.0.113.66|198.51.100.1": "", `evil.example\|bad.example`: "", "203.0.113.*": "",
+		"*.evil.example": "evil.example", "from 203.0.113.66, port": "from 203.0.113.66, port", "cp a.txt b.txt": "cp a.txt b.txt",
+	} {
+		if spellings, err := Spellings(typed, AsIndicators); (err != nil) != (meant == "") || err == nil && !slices.Contains(spellings, meant) {
+			t.Errorf("%q gives %q, %v", typed, spellings, err)
 		}
 	}
 }

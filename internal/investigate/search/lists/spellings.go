@@ -55,7 +55,7 @@ func spellingsOfIndicator(text string) ([]string, error) {
 		return addressesIn(network)
 	}
 	if address, err := netip.ParseAddr(text); err == nil {
-		return distinct(address.String(), strings.ToLower(text), address.StringExpanded()), nil
+		return distinct(address.String(), strings.ToUpper(address.String()), strings.ToLower(text), address.StringExpanded()), nil
 	}
 	if isHash(text) {
 		return distinct(strings.ToLower(text), strings.ToUpper(text)), nil
@@ -63,8 +63,11 @@ func spellingsOfIndicator(text string) ([]string, error) {
 	if manyAddresses.MatchString(text) {
 		return nil, errors.New("a range of addresses cannot be written so: write a network, as in 203.0.113.0/24")
 	}
-	if domain.MatchString(text) {
-		return []string{strings.ToLower(text)}, nil
+	if name, isWild := strings.CutPrefix(text, "*."); isWild && domain.MatchString(name) {
+		return []string{name}, nil
+	}
+	if isListOfIndicators(text) {
+		return nil, errors.New("it seems to be several indicators: give each with an -e of its own")
 	}
 	return nil, nil
 }

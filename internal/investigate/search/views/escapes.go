@@ -53,6 +53,19 @@ var byteEscapes = escaping{'\\', func(to, text []byte, at int) ([]byte, int) {
 	if c, isOctal := octalByte(rest); isOctal {
 		return append(to, c), len(`\303`)
 	}
+	if bytes.HasPrefix(rest, []byte("e[")) { // as Ruby and shells write a colour code
+		return append(to, escape), len(`\e`)
+	}
+	return to, 0
+}}
+
+// xmlEscapes are the five that XML defines, as in a Windows event.
+var xmlEscapes = escaping{'&', func(to, text []byte, at int) ([]byte, int) {
+	for i, entity := range [...]string{"&amp;", "&lt;", "&gt;", "&quot;", "&apos;"} {
+		if bytes.HasPrefix(text[at:], []byte(entity)) {
+			return append(to, `&<>"'`[i]), len(entity)
+		}
+	}
 	return to, 0
 }}
 
@@ -89,8 +102,10 @@ func withFormSpaces(to, text []byte) (_ []byte, isDecoded bool) {
 	return to, isDecoded
 }
 
+const escape = 0x1b
+
 // colourCodes are a terminal's control sequences (ECMA-48), such as ESC [ 1 ; 3 1 m, and its ESC ( B. They stand for nothing.
-var colourCodes = escaping{0x1b, func(to, text []byte, at int) ([]byte, int) {
+var colourCodes = escaping{escape, func(to, text []byte, at int) ([]byte, int) {
 	rest := text[at:]
 	if bytes.HasPrefix(rest, []byte("\x1b(B")) {
 		return to, len("\x1b(B")

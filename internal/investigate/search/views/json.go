@@ -50,10 +50,11 @@ func escapedUnit(text []byte) (unit rune, isUnit bool) {
 	return rune(high)<<8 | rune(low), true
 }
 
-// withoutJSONEscapes is a decoder. It undoes all that come after a quote, so a pattern may reach from one string into the next.
-func withoutJSONEscapes(to, text []byte) (_ []byte, isDecoded bool) {
-	_, quoted, _ := bytes.Cut(text, []byte(`"`))
-	return jsonEscapes.undo(append(to, text[:len(text)-len(quoted)]...), quoted)
+// hasWindowsPath reports whether a text's first backslash follows the letter of a drive, as in C:\temp, and so begins no escape.
+func hasWindowsPath(text []byte) bool {
+	before, after, hasBackslash := bytes.Cut(text, []byte(`\`))
+	word, hasColon := bytes.CutSuffix(before, []byte(":"))
+	return hasBackslash && hasColon && len(nameBefore(word)) == 1 && !bytes.HasPrefix(after, []byte(`\`))
 }
 
 func hasEscapedQuote(text []byte) bool {

@@ -75,7 +75,7 @@ type place struct {
 	depth int
 	// isInEscapes is set inside JSON that was itself escaped. The walk enters such JSON only once, which bounds its work.
 	isInEscapes bool
-	// isInnermost is set if no string has had a quote in it. Any backslash that is left then stands for itself.
+	// isInnermost is set if no string has had a quote in it. The quotes that are left then begin no further JSON.
 	isInnermost bool
 }
 
@@ -98,7 +98,7 @@ func (w walker) visit(text []byte, at place) bool {
 }
 
 // escapings are in the order in which they are undone: those of the last writer first.
-var escapings = []decoder{syslogEscapes.undo, byteEscapes.undo, auditFields.undo, colourCodes.undo}
+var escapings = []decoder{syslogEscapes.undo, byteEscapes.undo, auditFields.undo, colourCodes.undo, xmlEscapes.undo}
 
 // deepestURL is how often a URL may have been escaped, as when it is the parameter of another.
 const deepestURL = 3
@@ -139,18 +139,22 @@ func (w walker) unwrap(text []byte, at place) bool {
 	if command, isCommand := w.decode(commandLine, text); isCommand && !w.visit(command, place{depth: at.depth, isInEscapes: at.isInEscapes}) {
 		return false
 	}
-	if at.isInnermost || bytes.IndexByte(text, '"') < 0 {
-		return true
-	}
-	for value := range bytesInJSON(text) {
-		if !w.visit(value, at) {
-			return false
+	mayBeJSON := !at.isInnermost && bytes.IndexByte(text, '"') >= 0
+	if mayBeJSON {
+		for value := range bytesInJSON(text) {
+			if !w.visit(value, at) {
+				return false
+			}
 		}
 	}
 	if w.byValue {
-		return w.visitStrings(text, at)
+		return !mayBeJSON || w.visitStrings(text, at)
 	}
-	unescaped, isEscaped := w.decode(withoutJSONEscapes, text)
+	// Python, Java and logfmt have JSON's escapes without its quotes. All are undone at once, so a pattern may reach from one string into the next.
+	if !mayBeJSON && hasWindowsPath(text) {
+		return true
+	}
+	unescaped, isEscaped := w.decode(jsonEscapes.undo, text)
 	if !isEscaped {
 		return true
 	}
