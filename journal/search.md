@@ -27,7 +27,7 @@ Without an end every running host is `open`, and a killed one is lost among them
 | No end, and excuse the open end of a host whose last seal is recent | That is a second set of rules for a window's edge. A host whose clock was set ahead before it was killed would pass. |
 | **The last seal of the quietest running host, and a second rebuild beyond it** | Chosen. The edge is judged by the usual rules, and recent hits still come. It costs a census and a second question for each host. |
 
-A host that was killed under 90 s ago cannot be told from an idle one. It then sets the end, and is named for that.
+A host that was killed under 90 s ago cannot be told from an idle one. It then sets the end, and is named for that. That hid the blind spots of other hosts, so [each host now has its own end](search-ends-and-losses.md).
 
 How long a backlog lasts is not sealed anywhere. In the trial, rsyslog called again 28 s after the restart. Ten minutes, or the length of the stop, is a guess, which the manual states.
 

@@ -245,6 +245,39 @@ func TestSearchSinceSomeTimeTellsAStoppedHostFromRunningOnes(t *testing.T) {
 	r.expect(r.search("-e", "x", "--since", afterAllBegan), 5, "x early, x just now", "stopped stopped, stopped open-end")
 }
 
+// Both have sealed the same, so the search must claim of neither that it has run since.
+func TestAHostThatWasJustKilledAndAnIdleOneGetTheSameAnswer(t *testing.T) {
+	t.Parallel()
+	r := searchRig{t, labtest.Up(t, "killed", "idle")}
+	for _, host := range []string{"killed", "idle"} {
+		cmd := labtest.Command(t.Context(), r.Programs.Shardwitness(), "emit", "--cluster", r.File(), "--identity", r.Host(host))
+		lines, err := cmd.StdinPipe()
+		must(t, err)
+		must(t, cmd.Start())
+		defer cmd.Wait()
+		defer cmd.Process.Kill()
+		for count := 1; count <= 2; count++ {
+			_, err = fmt.Fprintln(lines, "y")
+			must(t, err)
+			for deadline := time.Now().Add(time.Minute); bytes.Count(labtest.Rebuild(t, r.Cluster, host).Stdout, []byte("\n")) < count; time.Sleep(50 * time.Millisecond) {
+				if time.Now().After(deadline) {
+					t.Fatal("the emitter saved nothing")
+				}
+			}
+			time.Sleep(2 * time.Second)
+		}
+		if host == "killed" {
+			must(t, cmd.Process.Kill())
+		}
+		asked := time.Now()
+		got := r.search("-e", "x", "--hosts", host, "--since", "1h")
+		r.expect(got, 0, "", host+" stopped") // it began inside the window
+		if got.QuietestHost != host || !got.Until.Before(asked) || !bytes.Contains(got.Stderr, []byte("nothing shows whether it has run since")) {
+			t.Errorf("the search of %s ends at %v: %s", host, got.Until, got.Stderr)
+		}
+	}
+}
+
 func TestAQuietHostHidesNoLossOfAnother(t *testing.T) {
 	t.Parallel()
 	r := searchRig{t, labtest.Up(t, "quiet", "wiped")}
