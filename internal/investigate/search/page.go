@@ -49,6 +49,7 @@ type row struct {
 type block struct {
 	Left, Width float64
 	Kind        rebuild.Kind
+	IsLoss      bool
 	Hits        uint64
 }
 
@@ -147,7 +148,7 @@ func (p *Page) addRow(host *hostResult) {
 	worstOnTop := slices.SortedStableFunc(slices.Values(host.BlindSpots), compareWorstFirst)
 	for _, spot := range slices.Backward(worstOnTop) {
 		b := blockOf(p.columnOf(spot.Since), p.columnOf(cmp.Or(spot.Until, p.Axis.Until)))
-		b.Kind = spot.Kind
+		b.Kind, b.IsLoss = spot.Kind, spot.isLoss() && spot.Kind != rebuild.Expired
 		r.Blind = append(r.Blind, b)
 	}
 	p.Rows = append(p.Rows, r)
