@@ -31,8 +31,9 @@ class Searcher:
     def search(self, pattern, window=None):
         folder, window = self.readers.scratch(), window or {}
         edges = [part for edge, t in window.items() for part in (f"--{edge}", stamp(t))]
+        old = self.world.is_old(self.world.program)
         result = self.readers.ask(folder, "search", "--format", "jsonl", "--report", f"{folder}/report.json", "-e", pattern, *edges)
-        event = self.world.record.add("find", **result, pattern=pattern, window=window, hits=read_lines(f"{folder}/out"),
+        event = self.world.record.add("find", **result, old=old, pattern=pattern, window=window, hits=read_lines(f"{folder}/out"),
                                       report=read_json(f"{folder}/report.json"))
         shutil.rmtree(folder)
         return event
@@ -41,10 +42,9 @@ class Searcher:
         readers, folder = self.readers, self.readers.scratch()
         path = f"{folder}/exhibit"
         verify = [self.world.program, "verify", "--cluster", readers.cluster, "--format", "jsonl", path]
-        old = self.world.is_old(verify[0])
-        event = readers.ask(folder, "exhibit", "--format", "jsonl", *([] if old else ["--max-extra", "1000000"]), "--out", path,
+        event = readers.ask(folder, "exhibit", "--format", "jsonl", "--max-extra", "1000000", "--out", path,
                             *(f"{hit[0]}/{hit[1]}:{hit[2]}" for hit in hits))
-        event.update(old=old, asked=hits, others=read_lines(f"{folder}/out"), written=os.path.exists(path))
+        event.update(asked=hits, others=read_lines(f"{folder}/out"), written=os.path.exists(path))
         if event["written"]:
             event.update(verified=readers.run(folder, verify)["code"], shown=read_lines(f"{folder}/out"))
             with open(path, "r+b") as f:
