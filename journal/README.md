@@ -18,6 +18,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [lives.md](lives.md) | Lives that an authority has forgotten, and when a crashed one is over |
 | [main-job.md](main-job.md) | The figure to aim at, and why |
 | [marked-epochs.md](marked-epochs.md) | How a rebuild learns that a record was agreed, and how an old cluster gets there |
+| [only-with-agreement.md](only-with-agreement.md) | Deleting the writing from before the switch, and making old entries valid only on the word of seven servers |
 | [probation.md](probation.md) | A list counts while its peer stands by it |
 | [refilling-votes.md](refilling-votes.md) | Each follower restores the votes that its own peer lists |
 | [registrars.md](registrars.md) | Registrars, and retirements that servers keep instead of the cluster file |
@@ -48,6 +49,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [journal-files.md](journal-files.md) | The emitter reads the journal's files itself, with a position for each series |
 | [judging-relays.md](judging-relays.md) | How long relays may be slow after an outage, and when going direct is worth it |
 | [linger.md](linger.md) | How long a batch waits |
+| [lost-keys.md](lost-keys.md) | What a server does with an epoch that is wrapped to a key which it has lost, and why some entries are stored and never called saved |
 | [one-machine.md](one-machine.md) | Where the write path's CPU goes |
 | [one-owner-for-sending.md](one-owner-for-sending.md) | The emitter's sending as a state machine, and receipts checked by the standard library |
 | [outages.md](outages.md) | Keeping a fleet on its relays through an outage |
@@ -85,6 +87,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [expiry.md](expiry.md) | Deleting by a clock that cannot be trusted |
 | [floors.md](floors.md) | Why no server deleted before seven had closed, until cuts replaced that |
 | [keeping-cuts.md](keeping-cuts.md) | How a server is sure to have the cuts before its word counts |
+| [lost-ends.md](lost-ends.md) | Closing a life whose last epochs are lost, by a purge |
 | [lost-files.md](lost-files.md) | A store that says what its files really hold |
 | [many-disks.md](many-disks.md) | Sixty plain disks, of which a lost one costs only its own bytes |
 | [narrow-link.md](narrow-link.md) | Repair that queued its own pings out of time, and a throttle that goes by them |
@@ -113,6 +116,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [store.md](store.md) | A log, rewritten into host-major segments |
 | [stored-bytes.md](stored-bytes.md) | Why `peak.json` stores 3.7 to 3.8 bytes for each byte, and not the 3.25 that we wanted |
 | [sweep.md](sweep.md) | Catching up with 40,000 hosts: one sweep, and two words for a stream |
+| [three-standings.md](three-standings.md) | A server is confirmed, known to lack something, or unconfirmed |
 | [what-may-be-deleted.md](what-may-be-deleted.md) | Every call that removes, punches or rewrites stored data, and what proves that it may |
 | [write-once.md](write-once.md) | Writing twice against writing once |
 
@@ -125,6 +129,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [hosts-that-did-not-exist.md](hosts-that-did-not-exist.md) | When a host is `absent` or `retired`, and what a registrar's word counts for in a rebuild |
 | [liars-and-a-rebuilds-time.md](liars-and-a-rebuilds-time.md) | Each rule by which a rebuild bounds the time and the memory that liars can take, and what none of them bounds |
 | [liars-and-writes.md](liars-and-writes.md) | Hostile against killed, like for like |
+| [lists-of-indicators.md](lists-of-indicators.md) | How a search reads patterns that come from a spreadsheet or a report |
 | [lost-or-on-its-way.md](lost-or-on-its-way.md) | When a hole is damage, and when the host may still fill it |
 | [many-hosts-at-once.md](many-hosts-at-once.md) | Rebuilding a thousand hosts side by side: memory, doubt, syncs, and the audit that skims |
 | [no-epoch-costs-another.md](no-epoch-costs-another.md) | Doubt that loses no entry, swollen epochs, and a rebuild's memory |
@@ -140,7 +145,9 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [rebuild-speed.md](rebuild-speed.md) | Where its time goes |
 | [rebuild.md](rebuild.md) | Gather, prove, fold, and the packages that they became |
 | [salvage.md](salvage.md) | Salvaging a spool that can never be saved |
+| [search-ends-and-losses.md](search-ends-and-losses.md) | Each host's own end of a window, and the findings over which a search does not exit with 0 |
 | [search.md](search.md) | A search that judges nothing itself, its matcher, and where its window ends |
+| [views-of-an-entry.md](views-of-an-entry.md) | One function that undoes the encodings of an entry's writers, and what it costs |
 | [waiting-for-liars.md](waiting-for-liars.md) | A budget for the time that a server wastes |
 | [watch.md](watch.md) | What a watcher goes by, and what it costs |
 
@@ -153,6 +160,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [checks-after-agreement.md](checks-after-agreement.md) | The checks after the last change of the release that has registrars, and what failed in them |
 | [checks-after-the-fixes-of-93b3c97c.md](checks-after-the-fixes-of-93b3c97c.md) | The testers' scripts, the promise check, upgrades and fuzzers after a round of fixes, and what failed in them |
 | [checks-of-the-known-losses.md](checks-of-the-known-losses.md) | Seven groups of fixes, tried with real programs by someone who wrote none of them |
+| [cores-of-their-own.md](cores-of-their-own.md) | Why the queue pins jobs to cores, which tests run under the race detector, and how `make test` is chosen |
 | [cost-of-the-fixes.md](cost-of-the-fixes.md) | What the fixes have cost |
 | [each-command-timed.md](each-command-timed.md) | The slowest of what users call, and what was done about it |
 | [earlier-checks.md](earlier-checks.md) | The independent checks of 14deeb9 to 6a819ef |
@@ -168,8 +176,10 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [promise-check-after-registrars.md](promise-check-after-registrars.md) | The promise check after registrars and paced repair |
 | [promise-check-of-every-scenario.md](promise-check-of-every-scenario.md) | The promise check of every scenario |
 | [race.md](race.md) | Why the race detector made clusters crawl |
+| [rates-that-repeat.md](rates-that-repeat.md) | Which tests of a rate or a wait moved to a fake clock or to the runtime that repeats, and the one that went blind there |
 | [review.md](review.md) | A review of the cryptography and the quorum rules |
 | [scale-model.md](scale-model.md) | A scale model of the fleet |
+| [scope-of-files.md](scope-of-files.md) | Gaps in the looking, and the guesses that they replace |
 | [second-verifier.md](second-verifier.md) | A verifier from the documents alone |
 | [siege.md](siege.md) | The siege on machines of its own, and the three things that an attacker could still set off |
 | [simulator-in-ci.md](simulator-in-ci.md) | How the schedules among the tests came to repeat, and what they now reach |
@@ -177,3 +187,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [status-of-writes.md](status-of-writes.md) | Two ways in which `status` promised writes that had stopped, and one in which it was out of date |
 | [testing-agreement.md](testing-agreement.md) | Thieves who can only make offers, benches with peers that echo, and what the simulator adds |
 | [tests-that-fail-by-chance.md](tests-that-fail-by-chance.md) | How we looked for the tests that failed CI by chance, what each turned out to be, and two causes that we guessed wrongly |
+
+| Other decisions | |
+|---|---|
+| [promise-check-in-ci.md](promise-check-in-ci.md) | The promise check: two scenarios that never passed, and what CI runs of it |

@@ -7,110 +7,76 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | Open, in whole or in part | |
 |---|---|
 | [audit-and-rebuild-differ-before-a-grant.md](audit-and-rebuild-differ-before-a-grant.md) | A host that stopped before a grant's beginning is `open` to a rebuild, and `unbroken` to an audit |
-| [audit-incomplete-among-holes.md](audit-incomplete-among-holes.md) | A slow save can make a running host `incomplete` while three servers are out |
 | [busy-host-falls-behind-slow-saves.md](busy-host-falls-behind-slow-saves.md) | A host that writes over 12 MiB in the time of one save falls behind |
-| [clock-hides-a-copy.md](clock-hides-a-copy.md) | A clock that was put back hides a log's copy |
-| [copied-host-runs-on.md](copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
 | [copies-without-a-key-or-finding.md](copies-without-a-key-or-finding.md) | A request without a key can be stored twice |
-| [copy-of-an-empty-log-is-not-found.md](copy-of-an-empty-log-is-not-found.md) | `copytruncate` of a log that was empty can lose lines without a finding |
-| [default-allowance-is-large.md](default-allowance-is-large.md) | Thirty stolen hosts may write as much as a whole fleet |
 | [ended-hold-stops-expiry.md](ended-hold-stops-expiry.md) | A hold that ended before a life began can bring back a week of its expired entries |
 | [endless-lists-cost-an-idle-server.md](endless-lists-cost-an-idle-server.md) | Liars who list invented streams without end keep an idle server busy |
 | [epoch-dated-ahead-is-unavailable.md](epoch-dated-ahead-is-unavailable.md) | An epoch that two clocks have dated ahead needs a grant that ends later |
-| [epoch-wrapped-to-lost-keys.md](epoch-wrapped-to-lost-keys.md) | An epoch that is sealed to lost server keys can block its host |
-| [exhibit-misses-a-stop-from-old-servers.md](exhibit-misses-a-stop-from-old-servers.md) | An exhibit does not warn of a `stop` that old servers have forgotten |
 | [expired-entry-with-a-later-claim.md](expired-entry-with-a-later-claim.md) | An entry that claims a later time expires, and its window has no finding |
-| [expired-life-leaves-the-lists.md](expired-life-leaves-the-lists.md) | A life that expired long ago is left out of the lists of the fleet |
 | [false-hosts-take-half-a-relay.md](false-hosts-take-half-a-relay.md) | A stolen registrar's false hosts take half of a relay's places |
-| [few-true-clocks-misdate-records.md](few-true-clocks-misdate-records.md) | Records get wrong dates while fewer than five peers tell the true time |
-| [finding-mangles-a-name.md](finding-mangles-a-name.md) | A finding does not say which log it is about, if the names are not in ASCII |
-| [findings-for-files-without-lost-lines.md](findings-for-files-without-lost-lines.md) | Harmless changes of a folder can give findings |
 | [first-growth-overshoots-across-the-world.md](first-growth-overshoots-across-the-world.md) | Repair across the world can overfill a busy link when it begins |
 | [flood-within-its-declared-rate.md](flood-within-its-declared-rate.md) | A flood within its declared rate can fill a host's buffer |
-| [floods-share-a-full-link.md](floods-share-a-full-link.md) | A flood gets a quarter of a link that the other hosts alone would fill |
 | [grants-grow-slowly-far-apart.md](grants-grow-slowly-far-apart.md) | Repair is slow between sites that are very far apart |
 | [held-back-life-is-not-repaired.md](held-back-life-is-not-repaired.md) | A server whose disk is nearly full stays behind on a life that it holds back |
-| [hold-that-no-honest-server-keeps.md](hold-that-no-honest-server-keeps.md) | A hold that no honest server keeps does not stop a deletion that is signed already |
 | [hung-relays-stop-a-running-host.md](hung-relays-stop-a-running-host.md) | With all relays hung, a running host saved nothing for a minute or more |
-| [image-on-the-same-device.md](image-on-the-same-device.md) | An image with holes that is put back onto the same device is ready at once |
 | [input-tests-under-overload.md](input-tests-under-overload.md) | Tests of the inputs fail on an overloaded machine |
-| [intact-before-a-stray-is-read.md](intact-before-a-stray-is-read.md) | A server vouches for its streams before it has read its strays |
-| [judges-excuse-broken-promises.md](judges-excuse-broken-promises.md) | The judges of the promise check and of the simulator excuse broken promises |
 | [killed-starts.md](killed-starts.md) | On a disk with no room, a start that is killed while it makes a lost catalogue again begins anew |
-| [last-journal-record-uploaded-again.md](last-journal-record-uploaded-again.md) | An upload's last journal records can be repeated without a finding |
 | [liars-get-the-time-of-a-large-share.md](liars-get-the-time-of-a-large-share.md) | Liars get the time that a large share needs on a narrow link |
-| [liars-keep-servers-unsettled.md](liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
 | [liars-slow-a-run-of-few-jobs.md](liars-slow-a-run-of-few-jobs.md) | Liars can take a moment at every host of a run with few jobs |
 | [life-between-rekeying-and-publishing.md](life-between-rekeying-and-publishing.md) | A life that ends between a re-keying and its publishing is not cut up to the date |
-| [life-number-given-out-again.md](life-number-given-out-again.md) | A restored authority can give a life's number out again |
-| [log-moved-in-and-removed-unseen.md](log-moved-in-and-removed-unseen.md) | A log can still come and go between two looks without a finding |
-| [long-rival-forks-later-epochs.md](long-rival-forks-later-epochs.md) | A thief's long branch forks what a host saves in later epochs |
 | [lost-bucket-beside-three-faults.md](lost-bucket-beside-three-faults.md) | A server that has lost its bucket waits on while three peers are faulty |
 | [lost-disk-silences-an-untouched-window.md](lost-disk-silences-an-untouched-window.md) | A server that has lost a disk does not testify for some windows of which that disk had nothing |
-| [lost-end-is-never-settled.md](lost-end-is-never-settled.md) | A life whose end is lost cannot be retired, and one that is all lost leaves a census incomplete |
-| [lost-end-spoils-the-next-life.md](lost-end-spoils-the-next-life.md) | An accepted lost end keeps the host's later lives `incomplete` |
-| [lost-site-loses-an-outages-entries.md](lost-site-loses-an-outages-entries.md) | The loss of the site with four servers loses all that was saved while another site was down |
-| [many-holes-cannot-be-matched.md](many-holes-cannot-be-matched.md) | A stream with more holes than a list has stretches cannot be matched |
 | [memory-beyond-its-bound.md](memory-beyond-its-bound.md) | Thieves or large messages can take a server or an emitter past its memory bound |
-| [near-clock-error-is-no-finding.md](near-clock-error-is-no-finding.md) | A clock that is wrong by under two minutes can have no finding |
-| [needless-loss-after-a-later-flush.md](needless-loss-after-a-later-flush.md) | An unseen flush of the journal in the middle of a boot reports a loss that is none |
-| [needless-loss-after-a-vacuum.md](needless-loss-after-a-vacuum.md) | A vacuum of the journal right after a rotation can report a loss that is none |
 | [no-start-on-a-disk-that-takes-no-change.md](no-start-on-a-disk-that-takes-no-change.md) | An emitter does not start while its disk refuses even to overwrite |
-| [often-paused-host-counts-as-wrong.md](often-paused-host-counts-as-wrong.md) | A fleet counts a host that was often paused among those with a wrong clock |
-| [old-evidence-can-get-a-worse-verdict.md](old-evidence-can-get-a-worse-verdict.md) | Old evidence can get a worse verdict than its signer saw |
 | [old-offer-needs-the-bucket.md](old-offer-needs-the-bucket.md) | While remote stores are down, an offer of an old batch gets no receipt |
-| [old-servers-whole-cut-opens-a-stopped-host.md](old-servers-whole-cut-opens-a-stopped-host.md) | A host that stopped cleanly is `open` once old servers have cut it whole |
 | [only-pattern-held-to-a-rate.md](only-pattern-held-to-a-rate.md) | A pattern of several files is held to a rate, although it is the host's only input |
 | [paused-holders-outwait-a-rebuild.md](paused-holders-outwait-a-rebuild.md) | A holder that is often paused waits for longer than a rebuild does |
 | [promises-without-a-test.md](promises-without-a-test.md) | Some promises and ordinary faults have never been tested |
-| [purge-withholds-the-epoch-before-it.md](purge-withholds-the-epoch-before-it.md) | A purge withholds the unmarked epoch before it |
 | [purged-bytes-can-stay.md](purged-bytes-can-stay.md) | Some purged or expired bytes stay on a disk or in a bucket |
 | [quiet-hold-shows-as-a-version.md](quiet-hold-shows-as-a-version.md) | A quiet hold can show as a cluster file that changes nothing |
-| [quiet-hold-unsettles-other-hosts.md](quiet-hold-unsettles-other-hosts.md) | A quiet hold can make servers doubt the expired entries of other hosts |
-| [ready-on-an-old-comparison.md](ready-on-an-old-comparison.md) | Among 40,000 hosts, a server says `ready` on a comparison that is older than half a minute |
-| [registrar-without-its-copies.md](registrar-without-its-copies.md) | A registrar that lacks its copies can sign revoked keys that had not yet written |
 | [relay-cannot-tell-a-host-from-thieves.md](relay-cannot-tell-a-host-from-thieves.md) | A crowded relay turns away the largest batch of a host that looks like the thieves |
 | [relays-clocks-slow-repair.md](relays-clocks-slow-repair.md) | Relays that lie about their clocks can slow repair |
 | [relays-keep-three-servers-unsettled.md](relays-keep-three-servers-unsettled.md) | Relays that deliver to seven servers keep the others unsettled under load |
-| [removed-log-written-to-later.md](removed-log-written-to-later.md) | Lines that were added to a removed log after it was closed left later windows intact |
 | [restart-with-many-logs-is-slow.md](restart-with-many-logs-is-slow.md) | A restart takes processor time by the square of the followed logs |
-| [retiring-leaves-windows-open.md](retiring-leaves-windows-open.md) | Two rare cases kept a registrar's host `open` |
 | [rewritten-mapped-log-is-not-read.md](rewritten-mapped-log-is-not-read.md) | A mapped log that is rewritten to the same length in a stop is not always read again |
-| [rival-valid-while-all-holders-are-away.md](rival-valid-while-all-holders-are-away.md) | A thief's epoch is valid while every honest holder of the host's is away |
 | [rival-valid-while-the-epoch-after-a-crash-is-awaited.md](rival-valid-while-the-epoch-after-a-crash-is-awaited.md) | A thief's batch is valid while the host's epoch after a crash is awaited |
-| [rsyslog-discards-in-a-burst.md](rsyslog-discards-in-a-burst.md) | The documented rsyslog action still lost messages of a burst |
-| [search-misses-an-early-cut.md](search-misses-an-early-cut.md) | A search exited with 0 over a hit that an early cut had taken |
 | [server-needs-mending-by-hand.md](server-needs-mending-by-hand.md) | Two faults leave a server in need of mending by hand |
 | [servers-must-reach-each-other.md](servers-must-reach-each-other.md) | Nothing is saved while the servers in a host's reach do not reach each other |
-| [sibling-log-under-another-name.md](sibling-log-under-another-name.md) | Another live log can pass for a followed one |
 | [silent-bucket-fails-a-whole-read.md](silent-bucket-fails-a-whole-read.md) | A bucket that is silent for one object fails a server's whole read |
-| [silent-liars-withhold-after-a-theft.md](silent-liars-withhold-after-a-theft.md) | Silent liars withhold what a host saves after a theft |
 | [small-cluster-waits-a-round.md](small-cluster-waits-a-round.md) | Behind useless relays, a small cluster's hosts resume half a minute after an outage |
-| [stale-link-gives-a-finding.md](stale-link-gives-a-finding.md) | A stale link in a pattern can give a needless finding at a start |
-| [stale-receipt-tests-are-blind.md](stale-receipt-tests-are-blind.md) | Some cases of the tests of stale receipts would miss a host that counts them |
-| [steady-load-is-close-to-its-limit.md](steady-load-is-close-to-its-limit.md) | The scale model's steady load can pass its limit by chance |
-| [stop-on-a-full-disk-that-copies.md](stop-on-a-full-disk-that-copies.md) | A stop on a full disk that copies on write can lose accepted entries |
+| [steady-load-is-close-to-its-limit.md](steady-load-is-close-to-its-limit.md) | The scale model's steady load is close to its limit |
 | [tests-depend-on-the-machine.md](tests-depend-on-the-machine.md) | Some tests fail on an overloaded machine, and others were eased so that they do not |
 | [thiefs-receipts-file-forks.md](thiefs-receipts-file-forks.md) | A thief's receipts file can fork what was saved |
 | [thieves-put-off-larger-batches.md](thieves-put-off-larger-batches.md) | Thieves who fill the waiting room put off honest hosts' batches |
-| [unfilled-padding-gives-a-finding.md](unfilled-padding-gives-a-finding.md) | A mapped log can get a needless finding when its writer closes it |
 | [waits-for-arriving-shares-have-no-bound.md](waits-for-arriving-shares-have-no-bound.md) | A rebuild's waits for shares that do arrive have no bound |
 | [whole-cuts-stay-for-ever.md](whole-cuts-stay-for-ever.md) | The cuts of lives that have wholly expired are kept for ever |
-| [wider-purge-after-a-missed-clearance.md](wider-purge-after-a-missed-clearance.md) | A wider purge after a missed clearance unsettles the servers that have erased |
 | [windows-files-are-open-to-others.md](windows-files-are-open-to-others.md) | On Windows, rebuilt entries get the rights of their folder |
-| [wiped-line-passes-for-padding.md](wiped-line-passes-for-padding.md) | A line that is overwritten with NULs passes for padding |
 
 | Limits of what can be known | |
 |---|---|
+| [audit-incomplete-among-holes.md](audit-incomplete-among-holes.md) | A slow save can make a running host `incomplete` while three servers are out |
 | [boot-without-a-record.md](boot-without-a-record.md) | A boot whose journal stayed in memory, and that the emitter never saw, leaves no finding |
+| [few-true-clocks-misdate-records.md](few-true-clocks-misdate-records.md) | Records get wrong dates while fewer than five peers tell the true time |
+| [floods-share-a-full-link.md](floods-share-a-full-link.md) | A flood gets a quarter of a link that the other hosts alone would fill |
 | [frozen-tail-is-incomplete.md](frozen-tail-is-incomplete.md) | A frozen host's unsaved tail is `incomplete` while a server catches up |
+| [hold-that-no-honest-server-keeps.md](hold-that-no-honest-server-keeps.md) | A hold that no honest server keeps does not stop a deletion that is signed already |
 | [join-revokes-a-current-life.md](join-revokes-a-current-life.md) | A join revokes a host's current life |
+| [just-killed-host-looks-idle.md](just-killed-host-looks-idle.md) | A search cannot tell a host that was just killed from an idle one |
+| [last-journal-record-uploaded-again.md](last-journal-record-uploaded-again.md) | An upload's last journal records can be repeated without a finding |
+| [liars-keep-servers-unsettled.md](liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
+| [life-number-given-out-again.md](life-number-given-out-again.md) | A restored authority can give a life's number out again |
 | [line-cut-off-unseen.md](line-cut-off-unseen.md) | A line that is cut off before the emitter has seen it leaves no finding |
+| [long-rival-forks-later-epochs.md](long-rival-forks-later-epochs.md) | A thief's long branch forks what a host saves in later epochs |
+| [lost-site-loses-an-outages-entries.md](lost-site-loses-an-outages-entries.md) | The loss of the site with four servers loses all that was saved while another site was down |
 | [missed-revocation.md](missed-revocation.md) | Four servers that have missed a revocation still open key shares |
+| [old-evidence-can-get-a-worse-verdict.md](old-evidence-can-get-a-worse-verdict.md) | Old evidence can get a worse verdict than its signer saw |
+| [purge-withholds-the-epoch-before-it.md](purge-withholds-the-epoch-before-it.md) | A purge withholds the unmarked epoch before it |
 | [refusals-lost-in-a-power-cut.md](refusals-lost-in-a-power-cut.md) | On a full disk, a count of refused entries can still be lost |
 | [relp-refusal-repeats-its-neighbours.md](relp-refusal-repeats-its-neighbours.md) | An oversize RELP message doubled those after it |
+| [retiring-leaves-windows-open.md](retiring-leaves-windows-open.md) | Two rare cases kept a registrar's host `open` |
 | [rewritten-lines-are-not-read.md](rewritten-lines-are-not-read.md) | Lines that fit the position of a log that was rewritten during a stop are not read |
-| [signed-ends-can-be-misused.md](signed-ends-can-be-misused.md) | Liars can misuse the question for a signed end |
+| [rsyslog-discards-in-a-burst.md](rsyslog-discards-in-a-burst.md) | The documented rsyslog action still lost messages of a burst |
+| [silent-liars-withhold-after-a-theft.md](silent-liars-withhold-after-a-theft.md) | Silent liars withhold what a host saves after a theft |
 | [strays-are-written-apart.md](strays-are-written-apart.md) | A window does not hold the entries that follow a clock which had passed its end |
 | [unsaved-batch-is-incomplete.md](unsaved-batch-is-incomplete.md) | An unsaved batch makes a rebuild `incomplete` with seven honest servers ready |
 
@@ -122,6 +88,8 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [accepted-loss-lets-a-rival-in.md](accepted-loss-lets-a-rival-in.md) | After a loss is accepted, servers agree on a rival of a confirmed entry |
 | [accepted-lost-end-is-intact.md](accepted-lost-end-is-intact.md) | A host whose lost end was accepted is called intact |
 | [advice-skips-the-recall.md](advice-skips-the-recall.md) | The advice to give up a branch skipped the recall |
+| [asking-counts-other-cuts.md](asking-counts-other-cuts.md) | `expire ask` counted other lives than `expire sign` cut |
+| [at-risk-after-a-plain-start.md](at-risk-after-a-plain-start.md) | `status` says AT RISK after a plain start |
 | [at-risk-and-exit-zero.md](at-risk-and-exit-zero.md) | `status` said that saved entries were at risk, and exited with 0 |
 | [audit-calls-a-saved-epoch-inserted.md](audit-calls-a-saved-epoch-inserted.md) | An audit called a saved epoch an insertion |
 | [audit-can-still-miss-a-wrong-clock.md](audit-can-still-miss-a-wrong-clock.md) | An audit could still call a period intact whose edge a wrong clock has moved |
@@ -155,7 +123,9 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [blind-spot-ends-before-it-begins.md](blind-spot-ends-before-it-begins.md) | A blind spot could end before it began |
 | [braces-cost-the-authority.md](braces-cost-the-authority.md) | A request of nothing but braces cost the authority thousands of times its size |
 | [brief-reads-end-a-slow-one.md](brief-reads-end-a-slow-one.md) | Three stolen grants could end every slow read of an honest one |
+| [bucket-in-the-host-name.md](bucket-in-the-host-name.md) | Segments move to a URL at which they can be neither listed nor removed |
 | [buried-record-of-a-read.md](buried-record-of-a-read.md) | An investigator could bury the record of a read |
+| [burst-of-unanswered-requests-is-dropped.md](burst-of-unanswered-requests-is-dropped.md) | A burst of HTTP requests whose clients did not wait was partly dropped |
 | [busy-port-renames-an-input.md](busy-port-renames-an-input.md) | A port that was busy at one start renamed its input |
 | [catching-up-looks-long-winded.md](catching-up-looks-long-winded.md) | A round takes an honest server that is catching up for a long-winded liar |
 | [census-misses-a-cut-life.md](census-misses-a-cut-life.md) | `hosts` left out a life that was cut while it ran |
@@ -165,14 +135,17 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [clearance-goes-out-beside-a-later-hold.md](clearance-goes-out-beside-a-later-hold.md) | `expire publish` sent a clearance although its own cluster file had a later hold |
 | [clock-ahead-puts-off-expiry.md](clock-ahead-puts-off-expiry.md) | Four clocks that were ahead put off a life's expiry |
 | [clock-ahead-stops-moves.md](clock-ahead-stops-moves.md) | A clock that was ahead for one commit keeps all later segments from moving |
+| [clock-hides-a-copy.md](clock-hides-a-copy.md) | A clock that was put back hides a log's copy |
 | [cluster-file-fills.md](cluster-file-fills.md) | Revocations can fill the cluster file, and then no breach can be answered |
 | [collapse-outlasts-fault.md](collapse-outlasts-fault.md) | A collapse of writes could outlast its cause |
 | [containers-late-records.md](containers-late-records.md) | Late records of a container were dropped without a note |
 | [copied-bucket-is-not-read.md](copied-bucket-is-not-read.md) | A server was ready on a copy of its bucket that had holes |
+| [copied-host-runs-on.md](copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
 | [copied-host-strips-signatures.md](copied-host-strips-signatures.md) | A copy of a running host's memory strips the signatures of what that host saves next |
 | [copied-journal-folder.md](copied-journal-folder.md) | A copy of the journal's folder doubled every record |
 | [copies-of-a-log.md](copies-of-a-log.md) | Copies beside a log were sealed as new lines |
 | [copies-out-of-order.md](copies-out-of-order.md) | A restart could read the copies of a log out of order |
+| [copy-of-an-empty-log-is-not-found.md](copy-of-an-empty-log-is-not-found.md) | `copytruncate` of a log that was empty can lose lines without a finding |
 | [copy-without-room-for-a-mend.md](copy-without-room-for-a-mend.md) | A server stays starting after a copy if it has no room for a mend |
 | [crash-ends-at-a-future-time.md](crash-ends-at-a-future-time.md) | A crash or a stop that ended at a future time was reported in later windows |
 | [crash-loop-raises-no-alert.md](crash-loop-raises-no-alert.md) | Servers in a crash loop raised no alert |
@@ -195,6 +168,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [date-from-a-clock-that-was-ahead.md](date-from-a-clock-that-was-ahead.md) | A server whose clock was ahead withheld key shares for good |
 | [dated-grant-and-an-earlier-life.md](dated-grant-and-an-earlier-life.md) | A grant with `--since` left every window of a host with an earlier life `incomplete` |
 | [deaf-input-is-ready.md](deaf-input-is-ready.md) | An input that reads nothing looks healthy |
+| [default-allowance-is-large.md](default-allowance-is-large.md) | Thirty stolen hosts may write as much as a whole fleet |
 | [delegation-makes-a-silent-host-absent.md](delegation-makes-a-silent-host-absent.md) | After `delegate`, a host that was silent was said not to have existed |
 | [detour-through-helpers-that-are-down.md](detour-through-helpers-that-are-down.md) | A detour kept calling helpers that were down |
 | [disk-image-forgets-a-quiet-hold.md](disk-image-forgets-a-quiet-hold.md) | An authority whose whole disk was put back could purge what was under a quiet hold |
@@ -215,9 +189,12 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [ended-grant-and-clocks-set-back.md](ended-grant-and-clocks-set-back.md) | An ended grant worked again where most clocks were set back |
 | [enrollment-ends.md](enrollment-ends.md) | A host whose enrollment ends while it runs never writes again |
 | [epoch-secret-stays-on-the-heap.md](epoch-secret-stays-on-the-heap.md) | An epoch's secret could stay on the heap after its use |
+| [epoch-wrapped-to-lost-keys.md](epoch-wrapped-to-lost-keys.md) | An epoch that was sealed to lost server keys blocked its host |
 | [evidence-replaced-evidence.md](evidence-replaced-evidence.md) | A repeated rebuild replaced the only evidence |
 | [exhibit-discloses-thousands.md](exhibit-discloses-thousands.md) | By default an exhibit disclosed thousands of entries that nobody had named |
+| [exhibit-misses-a-stop-from-old-servers.md](exhibit-misses-a-stop-from-old-servers.md) | An exhibit did not warn of a `stop` that old servers had forgotten |
 | [exhibit-shows-another-line.md](exhibit-shows-another-line.md) | An exhibit showed another text than its list had |
+| [expired-life-leaves-the-lists.md](expired-life-leaves-the-lists.md) | A life that expired long ago was left out of the lists of the fleet, in silence |
 | [expiry-on-a-full-disk.md](expiry-on-a-full-disk.md) | Expiry cannot free a full disk if more than 3% of the old data must stay |
 | [expiry-stops-a-returned-host.md](expiry-stops-a-returned-host.md) | The weekly expiry stopped a host that had come back |
 | [failed-hole-asks-for-all.md](failed-hole-asks-for-all.md) | A failed fetch of a hole asked for the whole epoch |
@@ -227,7 +204,9 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [farthest-time-overflowed.md](farthest-time-overflowed.md) | A request with a very distant end returned no entries |
 | [fast-clock-before-the-first-receipts.md](fast-clock-before-the-first-receipts.md) | A fast clock still hid a stop of a host that had carried no receipts |
 | [fast-clock-behind-held-receipts.md](fast-clock-behind-held-receipts.md) | A fast clock hid a stop from a rebuild that had read no receipts |
+| [finding-mangles-a-name.md](finding-mangles-a-name.md) | A finding did not say which log it was about, if the names were not in ASCII |
 | [findings-claim-unknown-losses.md](findings-claim-unknown-losses.md) | Findings claimed losses that nobody could know of |
+| [findings-for-files-without-lost-lines.md](findings-for-files-without-lost-lines.md) | Harmless changes of a folder can give findings |
 | [first-clock-error-counts-as-usual.md](first-clock-error-counts-as-usual.md) | A clock that was wrong by under two minutes could leave a window `intact` without its entries |
 | [first-epoch-ticket-keys.md](first-epoch-ticket-keys.md) | For seconds after an epoch is prepared, a thief can recover all its ticket keys |
 | [first-moment-is-no-bound.md](first-moment-is-no-bound.md) | The first moment of the year 1 was taken as no bound |
@@ -237,6 +216,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [first-syslog-message-cut-short.md](first-syslog-message-cut-short.md) | A first syslog message that is cut short passes for a whole one |
 | [fleet-run-misses-a-disputed-tail.md](fleet-run-misses-a-disputed-tail.md) | A run over the fleet said `intact` when its time for disputed ends ran out |
 | [fleet-run-omits-a-lost-host.md](fleet-run-omits-a-lost-host.md) | Runs over the fleet left out a host that a rebuild calls damaged |
+| [fleet-views-disagree.md](fleet-views-disagree.md) | `hosts` called a host `running` three minutes after it was killed |
 | [fleets-grant-buries-a-read.md](fleets-grant-buries-a-read.md) | A grant for the whole fleet could push the record of a read out of the log |
 | [fleets-rebuild-waits-for-other-writers.md](fleets-rebuild-waits-for-other-writers.md) | `rebuild --all` waited for whatever else wrote to its file system |
 | [fleets-revocation-misses-an-unwritten-host.md](fleets-revocation-misses-an-unwritten-host.md) | After `revoke host '*'`, a registrar signed the keys of a host that had not yet written |
@@ -272,9 +252,11 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [go-caller-takes-an-open-exhibit-for-proven.md](go-caller-takes-an-open-exhibit-for-proven.md) | A Go program could take an exhibit with two readings for proven |
 | [gone-logs-fill-a-pattern.md](gone-logs-fill-a-pattern.md) | Logs that were gone used up a pattern's bound |
 | [grep-misses-journal-text.md](grep-misses-journal-text.md) | One control character hid a journal message from grep |
+| [guides-guard-passes-without-a-run.md](guides-guard-passes-without-a-run.md) | The breach guide's check passed although the emitter had not run |
 | [habit-lost-in-a-long-outage.md](habit-lost-in-a-long-outage.md) | After a long outage, a steady input passed for a flood in the next one |
 | [half-a-line-of-a-killed-writer.md](half-a-line-of-a-killed-writer.md) | Half a line of a killed writer was sealed as a valid entry |
 | [half-a-relp-message-uncounted.md](half-a-relp-message-uncounted.md) | Half a RELP message was dropped uncounted |
+| [half-closing-client-gets-no-200.md](half-closing-client-gets-no-200.md) | A client that closed its sending side never got 200 |
 | [half-copied-file-is-deleted.md](half-copied-file-is-deleted.md) | A file that is still being copied into the data folder is deleted |
 | [half-copied-indexes-do-not-count.md](half-copied-indexes-do-not-count.md) | A server vouches for its streams while a file of indexes is being copied in |
 | [half-copied-journal-file.md](half-copied-journal-file.md) | A journal file that was half copied when it was read was never finished |
@@ -308,9 +290,12 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [hung-file-system-holds-a-stop.md](hung-file-system-holds-a-stop.md) | A file system that hung kept `emit` from stopping |
 | [idle-callers-blind-metrics.md](idle-callers-blind-metrics.md) | Eight idle callers blinded the monitoring |
 | [ignored-case-rewrites-a-range.md](ignored-case-rewrites-a-range.md) | `search -i -E` changed the ends of a range |
+| [ignoring-case-beyond-ascii-is-slow.md](ignoring-case-beyond-ascii-is-slow.md) | With -i, each pattern beyond ASCII added to a search's time |
 | [image-on-another-device.md](image-on-another-device.md) | An image of a disk, with holes, is ready at once on another device |
+| [image-on-the-same-device.md](image-on-the-same-device.md) | An image with holes that is put back onto the same device is ready at once |
 | [initrd-records-twice.md](initrd-records-twice.md) | The initrd's journal records were stored twice |
 | [inode-used-again.md](inode-used-again.md) | Without birth times, a rotated file that had an old file's inode was passed over with no finding |
+| [intact-before-a-stray-is-read.md](intact-before-a-stray-is-read.md) | A server vouches for its streams before it has read its strays |
 | [intact-just-after-a-thaw.md](intact-just-after-a-thaw.md) | A host that had only been frozen could be `intact` |
 | [intact-while-a-log-is-set-aside.md](intact-while-a-log-is-set-aside.md) | A rebuild is intact while the servers have set a log aside |
 | [interrupted-backup-put-back-in-part.md](interrupted-backup-put-back-in-part.md) | A backup of an interrupted command was not noticed if only what differed was put back |
@@ -337,6 +322,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [journal-of-newer-systemd.md](journal-of-newer-systemd.md) | With systemd 254 and later, boots and flushes gave false findings and repeats |
 | [journal-record-uploaded-again.md](journal-record-uploaded-again.md) | A journal record that was uploaded again could be repeated without a finding |
 | [journald-restart-passes-for-a-boots-start.md](journald-restart-passes-for-a-boots-start.md) | A restart of journald hid that a boot's first records were gone |
+| [judges-excuse-broken-promises.md](judges-excuse-broken-promises.md) | The judges of the promise check and of the simulator excused broken promises |
 | [junk-that-was-never-fetched.md](junk-that-was-never-fetched.md) | Repair called batches junk that it had not asked for |
 | [kept-connections-shut-others-out.md](kept-connections-shut-others-out.md) | 256 HTTP clients that kept their connections shut out the next |
 | [kept-disk-without-its-keys.md](kept-disk-without-its-keys.md) | A server that kept its disk and lost its old keys counted as whole |
@@ -347,6 +333,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [keyed-request-repeated-across-the-upgrade.md](keyed-request-repeated-across-the-upgrade.md) | A request with a key was stored twice across the upgrade, with no finding |
 | [keys-wedge-a-full-spool.md](keys-wedge-a-full-spool.md) | Keys that came in an outage kept a full spool from being freed |
 | [kill-forgets-margin.md](kill-forgets-margin.md) | A killed emitter forgot what it owed to the last three servers |
+| [killed-host-shortens-a-search.md](killed-host-shortens-a-search.md) | One killed host hid the blind spots of all others from a search |
 | [killed-search-leaves-hits.md](killed-search-leaves-hits.md) | A killed search left its hits in clear |
 | [lab-judged-an-old-comparison.md](lab-judged-an-old-comparison.md) | The lab took "ready" for newer than the server had said |
 | [lane-spins-without-linger.md](lane-spins-without-linger.md) | A fetcher spins when all jobs but one have ended |
@@ -362,6 +349,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [late-receipts-hide-a-freeze.md](late-receipts-hide-a-freeze.md) | Receipts from after a freeze could hide it behind a fast clock |
 | [late-saves-grow-a-backlog.md](late-saves-grow-a-backlog.md) | While every message takes over eight seconds, a host's backlog grows |
 | [late-saves-starve-a-host.md](late-saves-starve-a-host.md) | A host fell ever further behind while each save took three seconds |
+| [late-starts-bury-blind-spots.md](late-starts-bury-blind-spots.md) | Late starts pushed the blind spots that matter out of a search's list |
 | [later-epoch-takes-a-forks-numbers.md](later-epoch-takes-a-forks-numbers.md) | A thief's later epoch was valid at the numbers of a fork |
 | [later-receipts-file-settles-nothing.md](later-receipts-file-settles-nothing.md) | A receipts file settled only the rivals of its own epoch |
 | [later-stop-lets-other-keys-in.md](later-stop-lets-other-keys-in.md) | After a `stop` of a later number, routine enrollment signed any keys for that host |
@@ -376,12 +364,14 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [link-moves-away-and-back.md](link-moves-away-and-back.md) | A link that moved away and back during a stop hid a log |
 | [link-to-another-file.md](link-to-another-file.md) | A link in a log's folder could put another file into the stream |
 | [link-to-the-keys.md](link-to-the-keys.md) | A link in a log's folder put the host's keys into its stream |
+| [listener-is-not-what-was-typed.md](listener-is-not-what-was-typed.md) | A listener on `0.0.0.0` took IPv6 too, and one that was given by name changed its own |
 | [listener-takes-memory.md](listener-takes-memory.md) | A local user can make `emit` hold hundreds of MiB for each listener |
 | [lists-outlive-a-fault.md](lists-outlive-a-fault.md) | A refill added up the lists of more than three faults, and a saved entry was lost |
 | [locked-version-is-forgotten.md](locked-version-is-forgotten.md) | Under Object Lock, a new data disk leaves purged data in the bucket |
 | [log-changes-while-down.md](log-changes-while-down.md) | A followed log lost lines that were written while the emitter was down |
 | [log-in-a-snapshot.md](log-in-a-snapshot.md) | After a rollback to a snapshot, a log was no longer read |
 | [log-made-and-removed-unseen.md](log-made-and-removed-unseen.md) | A log that came and went between two looks left no finding |
+| [log-moved-in-and-removed-unseen.md](log-moved-in-and-removed-unseen.md) | A log can still come and go between two looks without a finding |
 | [log-put-back-is-not-awaited.md](log-put-back-is-not-awaited.md) | A log that was put back did not count at the first start |
 | [log-rewritten-while-down.md](log-rewritten-while-down.md) | A log that was rewritten while the emitter was down lost its first lines without a finding |
 | [log-sized-by-another-byte.md](log-sized-by-another-byte.md) | A log that was given its size by a last byte other than NUL was not read as it was filled |
@@ -402,11 +392,14 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [lost-bucket-is-awaited.md](lost-bucket-is-awaited.md) | A batch that was never saved, in a lost bucket, keeps a server's statements about its host from counting |
 | [lost-bucket-is-not-forgotten.md](lost-bucket-is-not-forgotten.md) | A server that has lost its bucket keeps the indexes of what was in it |
 | [lost-disk-stops-a-crashed-host.md](lost-disk-stops-a-crashed-host.md) | One lost disk stops a crashed host |
+| [lost-end-is-never-settled.md](lost-end-is-never-settled.md) | A life whose end was lost could never be closed, and was called stopped or retired |
+| [lost-end-spoils-the-next-life.md](lost-end-spoils-the-next-life.md) | An accepted lost end kept the host's later lives `incomplete` |
 | [lost-vote-returns-at-a-start.md](lost-vote-returns-at-a-start.md) | A vote for another enrollment came back at a start |
 | [loud-hosts-alarm-waits-for-a-slow-spare.md](loud-hosts-alarm-waits-for-a-slow-spare.md) | A loud host's alarm waits for a slow spare |
 | [lowered-cut-is-not-checked-for-a-hold.md](lowered-cut-is-not-checked-for-a-hold.md) | Evidence could lower a cut that no hold had overtaken |
 | [maintenance-page-is-damage.md](maintenance-page-is-damage.md) | A proxy's maintenance page is taken for a damaged object |
 | [many-grants-take-memory.md](many-grants-take-memory.md) | Many stolen grants could take a server past its memory limit |
+| [many-holes-cannot-be-matched.md](many-holes-cannot-be-matched.md) | A stream with more holes than a list has stretches cannot be matched |
 | [many-thieves-behind-a-relay.md](many-thieves-behind-a-relay.md) | Many stolen hosts behind one relay can slow its other hosts |
 | [many-thieves-delay-repair.md](many-thieves-delay-repair.md) | Many stolen hosts and one liar delay the repair of other hosts |
 | [many-thieves-fill-a-relay.md](many-thieves-fill-a-relay.md) | Many stolen hosts made a relay turn away others' largest batches |
@@ -416,13 +409,18 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [margin-with-missing-objects.md](margin-with-missing-objects.md) | Servers that await their objects count towards the margin |
 | [margin-without-a-saved-batch.md](margin-without-a-saved-batch.md) | A server counted towards the margin while it lacked a saved batch |
 | [mend-removes-the-sound-version.md](mend-removes-the-sound-version.md) | Mending an overwritten remote object removes its sound version |
+| [metrics-count-as-refused-entries.md](metrics-count-as-refused-entries.md) | Metrics and traces were sealed as refused log entries |
 | [misdated-rekeying.md](misdated-rekeying.md) | A wrong clock on the authority misdates a re-keying for good |
 | [missing-log-comes-and-is-rotated.md](missing-log-comes-and-is-rotated.md) | A missing log that came and was rotated between two looks lost lines |
+| [missing-right-passes-for-a-lock.md](missing-right-passes-for-a-lock.md) | A missing right to remove versions passes for Object Lock |
 | [misspelt-order-succeeds.md](misspelt-order-succeeds.md) | A misspelt revocation or stop of a registrar's host succeeded |
 | [move-forgets-damage.md](move-forgets-damage.md) | A move to the remote store forgets damage that is found meanwhile |
 | [named-pipe-loses-later-writers.md](named-pipe-loses-later-writers.md) | `emit` on a named pipe destroyed the lines of later writers, and exited with 0 |
 | [narrow-grant-is-not-mentioned.md](narrow-grant-is-not-mentioned.md) | An audit does not say that the grant covers only some hosts |
+| [near-clock-error-is-no-finding.md](near-clock-error-is-no-finding.md) | A clock that was wrong by under two minutes could have no finding |
 | [needless-loss-after-a-flush.md](needless-loss-after-a-flush.md) | A start after a short run and a flush of the journal reported a loss that was none |
+| [needless-loss-after-a-later-flush.md](needless-loss-after-a-later-flush.md) | An unseen flush of the journal in the middle of a boot reports a loss that is none |
+| [needless-loss-after-a-vacuum.md](needless-loss-after-a-vacuum.md) | A vacuum of the journal right after a rotation can report a loss that is none |
 | [needless-question-holds-up-a-rebuild.md](needless-question-holds-up-a-rebuild.md) | A question that was no longer needed was put to a slow liar again |
 | [never-direct-to-slow-servers.md](never-direct-to-slow-servers.md) | With hostile relays and slow servers, a host never went direct |
 | [new-data-disk-fills-with-the-bucket.md](new-data-disk-fills-with-the-bucket.md) | A new data disk fills up with the server's own bucket |
@@ -443,6 +441,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [number-given-out-again.md](number-given-out-again.md) | A restored authority can give a life's number out again |
 | [object-deleted-while-it-is-copied.md](object-deleted-while-it-is-copied.md) | Servers delete an object that is still being copied |
 | [objects-that-are-not-given-out.md](objects-that-are-not-given-out.md) | A server stayed in the margin although it could read only its oldest remote object |
+| [often-paused-host-counts-as-wrong.md](often-paused-host-counts-as-wrong.md) | A fleet counted a host that was often paused among those with a wrong clock |
 | [old-acceptance-hides-a-second-loss.md](old-acceptance-hides-a-second-loss.md) | An old acceptance hides a second loss of the same entries |
 | [old-clock-hides-a-stop-between-lives.md](old-clock-hides-a-stop-between-lives.md) | A new life that started with an old clock and no network hid the stop before it |
 | [old-cluster-file-hides-a-moved-server.md](old-cluster-file-hides-a-moved-server.md) | With an old cluster file, a server that had moved was taken for one that is down |
@@ -454,9 +453,12 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [old-request-passes-for-a-rekeying.md](old-request-passes-for-a-rekeying.md) | An old request passed for a re-keying |
 | [old-segments-without-their-keys.md](old-segments-without-their-keys.md) | A server without its old keys counted as whole once its old segments were copied in |
 | [old-servers-ignore-a-quiet-hold.md](old-servers-ignore-a-quiet-hold.md) | In a rolling upgrade, old servers were sent cuts from before a quiet hold |
+| [old-servers-whole-cut-opens-a-stopped-host.md](old-servers-whole-cut-opens-a-stopped-host.md) | A host that stopped cleanly was `open` once old servers had cut it whole |
+| [older-memory-limits-are-ignored.md](older-memory-limits-are-ignored.md) | A server takes no notice of cgroup v1's limit, or of `memory.high` |
 | [one-batch-a-minute-behind-a-hostile-relay.md](one-batch-a-minute-behind-a-hostile-relay.md) | A host can save only one batch a minute behind a hostile relay |
 | [one-batch-swallowed.md](one-batch-swallowed.md) | Relays that swallowed one batch kept a host from the servers |
 | [one-liar-raises-the-frontier.md](one-liar-raises-the-frontier.md) | One liar put all live writes of a returning server under peer checks |
+| [one-odd-value-costs-an-array.md](one-odd-value-costs-an-array.md) | One `NaN` cost all 6,000 records of a posted array |
 | [one-reset-taints-equal-requests.md](one-reset-taints-equal-requests.md) | One reset connection gave every later equal request a finding |
 | [one-schedule-hangs.md](one-schedule-hangs.md) | The simulator said that a schedule's clock stood still, although it ran |
 | [one-stop-as-two-signals.md](one-stop-as-two-signals.md) | Closing the terminal could kill `emit` |
@@ -515,11 +517,13 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [quiet-hold-misses-a-registrars-host.md](quiet-hold-misses-a-registrars-host.md) | A rebuild called the quietly held entries of a registrar's host expired |
 | [quiet-hold-misses-a-signed-purge.md](quiet-hold-misses-a-signed-purge.md) | A quiet hold did not stop a purge that was signed already |
 | [quiet-hold-misses-signed-orders.md](quiet-hold-misses-signed-orders.md) | A quiet hold reported success while signed orders could still delete what it covered |
+| [quiet-hold-unsettles-other-hosts.md](quiet-hold-unsettles-other-hosts.md) | A quiet hold can make servers doubt the expired entries of other hosts |
 | [quiet-log-called-lost.md](quiet-log-called-lost.md) | A quiet log got a false finding at an ordinary rotation |
 | [race-detector-crashes.md](race-detector-crashes.md) | The race detector crashed in tests with a fake clock |
 | [read-only-file-system.md](read-only-file-system.md) | A server does not start on a file system that has turned read-only |
 | [reader-misses-a-replaced-file.md](reader-misses-a-replaced-file.md) | A reader silently leaves out a file that has just been replaced |
 | [ready-behind-useless-relays.md](ready-behind-useless-relays.md) | A host was ready while its relays could save nothing |
+| [ready-on-an-old-comparison.md](ready-on-an-old-comparison.md) | Among 40,000 hosts, a server says `ready` on a comparison that is older than half a minute |
 | [ready-while-all-is-denied.md](ready-while-all-is-denied.md) | An emitter was ready while the servers denied every offer |
 | [ready-while-its-objects-are-in-the-wrong-place.md](ready-while-its-objects-are-in-the-wrong-place.md) | The guide's cure for a mistyped URL deleted the only copies |
 | [ready-while-the-spool-hangs.md](ready-while-the-spool-hangs.md) | An emitter whose spool hung said that it was ready |
@@ -542,6 +546,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [refused-purge-hides-a-hold.md](refused-purge-hides-a-hold.md) | One server could hide all that was on hold, with a purge that the others had refused |
 | [refused-watch-is-forgotten.md](refused-watch-is-forgotten.md) | A removed log whose watch was refused was forgotten for good |
 | [refuted-order-can-be-handed-in.md](refuted-order-can-be-handed-in.md) | Whoever had the week's file could stop a host that had come back |
+| [registrar-without-its-copies.md](registrar-without-its-copies.md) | A registrar that lacked its copies could sign revoked keys that had not yet written |
 | [rekey-under-the-wrong-number.md](rekey-under-the-wrong-number.md) | `rekey` takes one server's request under another's number |
 | [relay-and-large-cluster-file.md](relay-and-large-cluster-file.md) | A relay could not pass on a large cluster file |
 | [relay-draws-out-an-overload.md](relay-draws-out-an-overload.md) | After a long overload, a hostile main relay can stay slow for up to 30 s |
@@ -561,6 +566,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [remote-file-without-trailer-hides-a-loss.md](remote-file-without-trailer-hides-a-loss.md) | A `.remote` file without its trailer hid the loss of its object |
 | [remote-outage-stops-a-crashed-host.md](remote-outage-stops-a-crashed-host.md) | While remote stores are down, a host that had crashed saves nothing |
 | [removal-from-memory-within-a-boot.md](removal-from-memory-within-a-boot.md) | With systemd 256 and later, a removal from memory in the middle of a boot left no finding |
+| [removed-log-written-to-later.md](removed-log-written-to-later.md) | Lines that were added to a removed log after it was closed left later windows intact |
 | [renamed-log-keeps-its-name.md](renamed-log-keeps-its-name.md) | A log that was renamed within a pattern kept its old name |
 | [repair-floods-a-narrow-link.md](repair-floods-a-narrow-link.md) | Repair drowns a narrow link in its own queue |
 | [repair-stalls-on-a-narrow-link.md](repair-stalls-on-a-narrow-link.md) | Repair of a large epoch over a very narrow link stopped short of its end |
@@ -580,6 +586,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [reset-syslog-connection.md](reset-syslog-connection.md) | A syslog connection that was reset lost messages without a note |
 | [rest-of-a-line-sealed-without-a-note.md](rest-of-a-line-sealed-without-a-note.md) | The rest of a line that a stop had cut was sealed as an entry, without a note |
 | [restart-after-a-failed-sync.md](restart-after-a-failed-sync.md) | After a failed fsync, a restart shows records that are not on the disk |
+| [restart-cuts-containers-off.md](restart-cuts-containers-off.md) | A restart of the shipped unit cut containers off |
 | [restart-forgets-an-unread-copy.md](restart-forgets-an-unread-copy.md) | A restart forgets that a kept copy has not been read |
 | [restart-hides-a-silence.md](restart-hides-a-silence.md) | A restart hid a silence that was longer than expected |
 | [restart-reads-old-logs.md](restart-reads-old-logs.md) | A clean restart read old rotated files again |
@@ -611,6 +618,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [rival-agreed-while-disks-are-away.md](rival-agreed-while-disks-are-away.md) | While their disks are not mounted, servers agree on a rival of a confirmed entry |
 | [rival-hides-an-awaited-batch.md](rival-hides-an-awaited-batch.md) | A rival that nobody held had an awaited batch called a gap |
 | [rival-of-the-files-batch-cleared-the-way.md](rival-of-the-files-batch-cleared-the-way.md) | A rival of the batch in the host's receipts file cleared the way for a thief's epoch |
+| [rival-valid-while-all-holders-are-away.md](rival-valid-while-all-holders-are-away.md) | A thief's epoch is valid while every honest holder of the host's is away |
 | [rival-valid-while-holders-are-away.md](rival-valid-while-holders-are-away.md) | A thief's rival was valid while a holder of the host's batch was away |
 | [rivals-fill-the-memory.md](rivals-fill-the-memory.md) | One stolen host takes a server far beyond its memory limit |
 | [root-follows-an-emitters-links.md](root-follows-an-emitters-links.md) | Run as root, `install` and `keygen` follow the links of the emitter's user |
@@ -622,6 +630,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [rotations-within-a-pattern-reorder-lines.md](rotations-within-a-pattern-reorder-lines.md) | Some rotations within a pattern reordered a log's lines |
 | [rsyslog-action-loses-messages.md](rsyslog-action-loses-messages.md) | The documented rsyslog action lost messages |
 | [rsyslog-restart-loses-messages.md](rsyslog-restart-loses-messages.md) | A clean restart of rsyslog lost messages with no finding |
+| [runbook-fails-for-a-new-host.md](runbook-fails-for-a-new-host.md) | The runbook for a host that was taken over failed for a registrar's new host |
 | [runbook-recalls-too-little.md](runbook-recalls-too-little.md) | The runbook for a restored authority recalled only some of the forgotten lives |
 | [running-host-incomplete-after-a-kill.md](running-host-incomplete-after-a-kill.md) | A running host was `incomplete` just after three servers had died |
 | [running-host-is-incomplete.md](running-host-is-incomplete.md) | An honest running host was `incomplete` for one rebuild |
@@ -629,22 +638,28 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [salvage-called-leftovers-damage.md](salvage-called-leftovers-damage.md) | `salvage` called a sound spool damaged |
 | [saved-entries-are-called-given-up.md](saved-entries-are-called-given-up.md) | After a crash and an expiry, `emit` gave up entries that had been saved |
 | [saved-files-are-refused.md](saved-files-are-refused.md) | A cluster file or a credential was refused as people save it |
+| [saved-list-of-indicators-finds-nothing.md](saved-list-of-indicators-finds-nothing.md) | A list of indicators from a spreadsheet or a report found nothing |
 | [schedule-near-its-limit.md](schedule-near-its-limit.md) | One schedule of the simulator came near its limit |
 | [scrub-skips-the-bucket.md](scrub-skips-the-bucket.md) | One failed request makes the scrub skip the rest of a bucket |
 | [sealed-hold-names-a-released-host.md](sealed-hold-names-a-released-host.md) | A quiet hold told a server which of the once held hosts it covers |
 | [sealed-holds-left-behind.md](sealed-holds-left-behind.md) | Held entries were deleted if only the cluster file was carried after a quiet hold |
 | [search-calls-a-new-host-absent.md](search-calls-a-new-host-absent.md) | A search without an end said that a new host did not exist |
+| [search-chart-paints-what-was-not-searched.md](search-chart-paints-what-was-not-searched.md) | A search's chart painted time as searched that was not |
 | [search-covers-a-host-before-it-began.md](search-covers-a-host-before-it-began.md) | A search called a host covered for hours before it began to record |
 | [search-covers-a-stopped-host.md](search-covers-a-stopped-host.md) | A search called a host covered whose emitter had been stopped |
 | [search-drops-a-host.md](search-drops-a-host.md) | A search dropped a host of the inventory, and exited with 0 |
+| [search-is-intact-over-a-loss.md](search-is-intact-over-a-loss.md) | A search exited with 0 over refused entries and a wiped log |
 | [search-keeps-an-earlier-releases-result.md](search-keeps-an-earlier-releases-result.md) | A search kept an earlier release's false "covered in full" |
 | [search-knows-only-ascii-words.md](search-knows-only-ascii-words.md) | The advised `\b` did not find a word that begins or ends beyond ASCII |
 | [search-misses-a-long-backlog.md](search-misses-a-long-backlog.md) | A search exited with 0 although a line of its window was stored behind a long backlog |
 | [search-misses-a-step-back.md](search-misses-a-step-back.md) | A search without an end called a host covered whose clock had just been put back |
+| [search-misses-an-early-cut.md](search-misses-an-early-cut.md) | A search exited with 0 over a hit that an early cut had taken |
 | [search-misses-an-escaped-message.md](search-misses-an-escaped-message.md) | A search missed what grep finds in the message as it was logged |
 | [search-misses-bytes-value.md](search-misses-bytes-value.md) | `search` missed `bytes_value` in OTLP's JSON |
+| [search-misses-encoded-text.md](search-misses-encoded-text.md) | A search missed what auditd, nginx, URLs and colours encode |
 | [search-misses-escapes-in-other-forms.md](search-misses-escapes-in-other-forms.md) | A search missed escaped text in rsyslog's files, and in JSON that is no object |
 | [search-misses-strings-of-other-languages.md](search-misses-strings-of-other-languages.md) | A search missed escaped text after Ruby's `=>` |
+| [search-of-escaped-json-is-slow.md](search-of-escaped-json-is-slow.md) | A search of JSON within JSON cost nine times a rebuild |
 | [search-over-expired-entries.md](search-over-expired-entries.md) | A search over expired entries said that nothing sealed matches |
 | [search-skips-what-a-fast-clock-dated-earlier.md](search-skips-what-a-fast-clock-dated-earlier.md) | A search without an end skipped matches after a clock that was ahead twice |
 | [search-test-misses-its-fast-clock.md](search-test-misses-its-fast-clock.md) | A test of `search` under a fast clock failed by chance |
@@ -665,14 +680,18 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [short-lines-fail-the-fuzzers.md](short-lines-fail-the-fuzzers.md) | Very short lines failed the fuzzers of the framings |
 | [short-objects-are-forgotten.md](short-objects-are-forgotten.md) | Servers forget what a short object had, and claim a full margin |
 | [short-outage-leaves-holes-in-a-rebuild.md](short-outage-leaves-holes-in-a-rebuild.md) | An outage of two seconds left holes in a running rebuild |
+| [sibling-log-under-another-name.md](sibling-log-under-another-name.md) | Another live log can pass for a followed one |
 | [signal-exits-0-with-unread-input.md](signal-exits-0-with-unread-input.md) | After a signal, `emit` exited with 0 although standard input was unread |
 | [signed-end-misses-a-long-tail.md](signed-end-misses-a-long-tail.md) | A lost tail is `open` if its last run is long, or if its last epochs were never saved |
 | [signed-end-of-a-revoked-life.md](signed-end-of-a-revoked-life.md) | A thief and one liar made a revoked life truncated in every later window |
+| [signed-ends-can-be-misused.md](signed-ends-can-be-misused.md) | A thief and one liar made a revoked life `damaged` |
 | [signed-ends-in-other-hands.md](signed-ends-in-other-hands.md) | Liars who claimed a lost tail hid its signed end |
 | [signer-not-offered-again.md](signer-not-offered-again.md) | With three servers down, a receipt from a lost disk stopped a host for good |
 | [silenced-input-was-intact.md](silenced-input-was-intact.md) | A stopped syslog daemon, or an input that was taken out, left windows intact |
+| [silent-name-server-stops-writes.md](silent-name-server-stops-writes.md) | One silent name server stopped all writes |
 | [simulator-does-not-repeat.md](simulator-does-not-repeat.md) | The simulator gave two traces for one seed |
 | [simulator-expects-a-needless-probation.md](simulator-expects-a-needless-probation.md) | The simulator expected a probation of a server that had lost no share |
+| [since-in-the-future.md](since-in-the-future.md) | A window that began in the future was intact |
 | [six-clocks-behind.md](six-clocks-behind.md) | Clocks that were behind got young entries cut |
 | [size-with-a-short-unit.md](size-with-a-short-unit.md) | `--buffer 512M` was refused |
 | [slow-body-gets-400.md](slow-body-gets-400.md) | A body that took over 30 s got 400 |
@@ -689,8 +708,11 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [split-by-a-contested-cut.md](split-by-a-contested-cut.md) | Servers that obeyed a contested cut count as down for the others |
 | [spool-cannot-free-itself.md](spool-cannot-free-itself.md) | A spool that has filled its disk cannot free itself |
 | [spool-without-its-end.md](spool-without-its-end.md) | A spool that had lost its end started without a word |
+| [stale-link-gives-a-finding.md](stale-link-gives-a-finding.md) | A stale link in a pattern can give a needless finding at a start |
 | [stale-receipt-overrules.md](stale-receipt-overrules.md) | A thief's stale receipt overrules what a host saves after the theft |
+| [stale-receipt-tests-are-blind.md](stale-receipt-tests-are-blind.md) | Some cases of the tests of stale receipts would miss a host that counts them |
 | [stale-receipts.md](stale-receipts.md) | A receipt outlived the disk that gave it, and a saved entry was lost |
+| [stalled-log-stops-a-server.md](stalled-log-stops-a-server.md) | A server whose log is not read stops repairing, and dies if the reader has gone |
 | [standard-error-ends-or-holds-emit.md](standard-error-ends-or-holds-emit.md) | Standard error could still kill `emit`, or keep it from exiting |
 | [standard-output-holds-emit.md](standard-output-holds-emit.md) | Standard output could keep `emit` from exiting |
 | [start-deletes-a-segment-that-was-put-back.md](start-deletes-a-segment-that-was-put-back.md) | A start deletes a sound segment that was put back, because its damaged copy had been mended |
@@ -704,6 +726,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [stop-hidden-by-an-old-clock.md](stop-hidden-by-an-old-clock.md) | A restart with an old clock and no network hides a stop from the windows inside it |
 | [stop-inside-a-long-line.md](stop-inside-a-long-line.md) | A stop inside a long line lost it, and the next emitter sealed its tail |
 | [stop-leaves-files-unread.md](stop-leaves-files-unread.md) | A stop left lines of files and journals unread, with exit code 0 and no finding |
+| [stop-on-a-full-disk-that-copies.md](stop-on-a-full-disk-that-copies.md) | A stop on a full disk that copies on write called entries accepted that were lost |
 | [stop-order-is-not-a-revocation-everywhere.md](stop-order-is-not-a-revocation-everywhere.md) | An exhibit and the watcher do not treat `stop` as a revocation |
 | [stop-put-off.md](stop-put-off.md) | A local user can keep SIGTERM from ending `emit` |
 | [stop-resets-queued-requests.md](stop-resets-queued-requests.md) | A stop reset the HTTP requests that the kernel had queued |
@@ -741,6 +764,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [truncation-behind-a-backlog.md](truncation-behind-a-backlog.md) | Lines that were cut off behind a backlog left no finding |
 | [two-paths-reorder-a-log.md](two-paths-reorder-a-log.md) | Two paths to one log reordered its lines |
 | [two-relays-hold-batches.md](two-relays-hold-batches.md) | Two hostile relays can hold every batch for seconds |
+| [unfilled-padding-gives-a-finding.md](unfilled-padding-gives-a-finding.md) | A mapped log can get a needless finding when its writer closes it |
 | [unfinished-join.md](unfinished-join.md) | A join that stopped halfway left a restored authority believing that it was whole |
 | [unfinished-results.md](unfinished-results.md) | A run that failed replaced earlier results, or left secrets in a hidden file |
 | [unit-hides-unsaved-entries.md](unit-hides-unsaved-entries.md) | The emitter's unit called a stop with unsaved entries a success |
@@ -778,8 +802,10 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [whole-cut-makes-a-killed-host-intact.md](whole-cut-makes-a-killed-host-intact.md) | Expiry turned a killed host's later windows from open into intact |
 | [whole-rebuild-misses-held-entries.md](whole-rebuild-misses-held-entries.md) | A whole rebuild called held entries deleted, and a narrower one returned them |
 | [whole-servers-doubt-what-peers-await.md](whole-servers-doubt-what-peers-await.md) | Servers that hold everything can doubt what their peers await |
+| [wider-purge-after-a-missed-clearance.md](wider-purge-after-a-missed-clearance.md) | A wider purge after a missed clearance unsettles the servers that have erased |
 | [window-begins-in-what-is-unsaved.md](window-begins-in-what-is-unsaved.md) | One liar makes a window of an honest host `damaged` |
 | [window-without-room.md](window-without-room.md) | A window in which every entry was refused was intact |
+| [wiped-line-passes-for-padding.md](wiped-line-passes-for-padding.md) | A line that is overwritten with NULs passes for padding |
 | [withheld-entries-leave-a-window-intact.md](withheld-entries-leave-a-window-intact.md) | Entries that a dated grant withheld left their window `intact` or `absent` |
 | [word-for-a-batch-with-a-rival.md](word-for-a-batch-with-a-rival.md) | A server's word spoke for a batch whose rival it also held |
 | [word-for-an-unsigned-copy.md](word-for-an-unsigned-copy.md) | Seven words could save a batch whose signature no server has |
