@@ -47,16 +47,20 @@ Its 417 jobs took 195 s on two cores that were shared with a load of 100, after 
 
 ## The simulator was half as dear again, not three times
 
-Its job had gone from 1,240 recorded processor seconds to 4,102. But the last record was made on a crowded machine: the job that mostly compiles had nearly doubled in it too. We ran the first 16 seeds of both commits side by side.
+Its job had gone from 1,240 recorded processor seconds to 4,102. We played both commits on one machine, with the profiler on, at loads of 40 to 200.
 
-| Processor seconds, with the profiler on | Seeds 1 to 16 | Seed 8 |
+| Processor seconds | Seeds 1 to 16, side by side | Seeds 1 to 200 |
 |---|---|---|
-| f12e8b8d | 127 | 11 |
-| 42feac1f | 188 | 45 |
-| With the two changes below | not run | 11 |
+| f12e8b8d, recorded as 1,240 | 127 | not run |
+| 19105ada, recorded as 4,102; for the 16 seeds, the same product at 42feac1f | 188 | 1,913 |
+| With the two changes below, and without writing without agreement | not run | 1,691 |
 
-Of the 61 s between them, 20 were one fault. A thief of a registrar erases his keys far ahead, and `EraseThrough` signed the certificates of every node that it passed over. It now skips those nodes, and leaves the same tree.
-Ten more were handshakes. The simulator's memory of good signatures missed those that TLS makes, and now has them, which took seed 1 from 7.9 s to 7.5 in single runs. The rest is spread over the pings and lists between servers.
+**The 4,102 did not come back, and we cannot account for it.** We guessed at a crowded machine, but the median of the other jobs had risen by only a fifth between those records.
+We guessed that the test had played on beyond 200 schedules, but it had seen every event by then. The job also compiles the simulator, and its workers run ahead of a slow schedule. Neither was measured.
+
+One fault took 12% of the 200. A thief of a registrar erases his keys far ahead, and `EraseThrough` signed the certificates of every node that it passed over. It now skips those nodes, and leaves the same tree.
+That took seed 8 from 45 s to 11. The simulator's memory of good signatures also missed those that TLS makes, which cost 4.6%, and now has them.
+What is left is flat: 17% for handshakes, 11% for the liars, and 4% for the judge's search of the disks.
 
 ## A rebuild that heard fewer than seven servers
 
