@@ -48,7 +48,8 @@ rotation in a stop, and the note for an unseen flush of the journal. With the ca
 | Logs that lack lines and have no finding, of their own or of their pattern | 0 | 1 |
 
 That one lost a file that was made and removed in a stop, which its report states. The two runs differ in 46 logs, in both directions. All of those had a removal, and
-the test removes files within 70 ms of making them, so a look may or may not fall in between.
+the test removes files within 70 ms of making them, so a look may or may not fall in between. With over a second between steps, 6 logs differed, again in both directions,
+and the lines read were 29,378 and 29,393. Of the two in which the new programs had less, one had them in its three other plays, and 42feac1f lacked the other's too in one of three repeats.
 
 Users lose a hint of which stop hid a loss. That hint came with every rotation in a stop, so it told them little.
 
