@@ -36,5 +36,6 @@ speak of the reading's own edges, which nobody has asked for. A finding that spa
 
 A rebuild's verdict speaks of what was sealed, and stays so. A search answers "did this happen?", so it is `open` over entries that were refused, or that an input has lost or dropped.
 A trouble counts as a loss unless it is known to be a delay, so one that is added later errs on the safe side.
+We first counted every `dropped` too. But a pipe's last line without its newline has that finding, although all that came was sealed, so that one is a blind spot and no loss.
 
 A stop is no loss, since files and senders keep their entries, and the search reads that backlog. If no host is running, the window gets no end, and a host's last stop is a blind spot with exit code 0, as in a rebuild.

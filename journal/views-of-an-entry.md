@@ -37,16 +37,19 @@ The two programs took turns, three times each, on three cores of a busy machine.
 
 | Entries | Patterns | Rebuild | 42feac1f | Now |
 |---|---|---|---|---|
-| 100,000 of JSON within JSON | One, with `-w` | 0.40 | 3.44 to 3.73 | 0.39 to 0.51 |
-| The same | `-E ^zzz` | | 3.89 to 4.16 | 0.94 to 1.21 |
-| Ten of 1 MB, five levels of JSON | One | 0.23 | 2.97 to 3.48 | 0.44 to 0.47 |
-| 227,200 of public logs | One | 0.56 | 0.65 to 0.69 | 0.66 to 0.73 |
-| The same | `-E ^zzz` | | 1.57 to 1.69 | 1.91 to 2.14 |
-| 101,401 of auditd | One | 0.30 | 0.35 to 0.36 | 0.45 to 0.47 |
-| 20,000 in Cyrillic | One, with `-i` | 0.13 | 0.23 to 0.30 | 0.12 to 0.15 |
-| The same | 30 | | 2.94 to 3.31 | 0.11 to 0.15 |
-| The same | 300 | | 30.8, once | 0.14 to 0.15 |
-| The same | 10,000 | | not run | 0.30 to 0.31 |
+| 100,000 of JSON within JSON | One, with `-w` | 0.31 | 2.96 to 3.78 | 0.46 to 0.59 |
+| The same | `-E ^zzz` | | 3.90 to 4.60 | 1.09 to 1.20 |
+| Ten of 1 MB, five levels of JSON | One | 0.23 | 3.07 to 3.25 | 0.49 to 0.51 |
+| 227,200 of public logs | One | 0.42 | 0.60 to 0.61 | 0.60 to 0.62 |
+| The same | `-E ^zzz` | | 1.36 to 2.20 | 2.12 to 2.40 |
+| The same | A list of 100,000 addresses and hashes | | 1.36 to 1.56 | 1.60 to 2.06 |
+| 101,401 of auditd | One | 0.24 | 0.33 to 0.35 | 0.38 to 0.44 |
+| 20,000 in Cyrillic | One, with `-i` | 0.13 | 0.23 to 0.34 | 0.16 to 0.17 |
+| The same | 30 | | 2.96 to 3.87 | 0.16 to 0.19 |
+| The same | 300 | | 30.8, in one earlier run | 0.16 to 0.17 |
+| The same | 10,000 | | not run | 0.40 to 0.44 |
 
-In `BenchmarkViews`, finding that a plain line of 96 bytes has no other view takes 157 ns, and the views of JSON within JSON take 1.2 µs. Neither allocates.
-An entry with every encoding at every depth goes at 7 MB/s, so an intruder's entry of 1 MB costs 0.15 s before it is matched.
+Two rows are worse than before, and were not profiled. A pattern with `^` or `$` now takes two walks over each entry, and a list has each line checked, and each hash in both cases.
+
+In `BenchmarkViews`, finding that a plain line of 96 bytes has no other view takes 122 ns, and the views of JSON within JSON take 1 µs. Neither allocates.
+An entry with every encoding at every depth goes at 10 MB/s, so such an entry of 1 MB costs 0.1 s before it is matched.

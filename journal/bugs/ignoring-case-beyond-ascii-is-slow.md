@@ -8,6 +8,6 @@ Fixed.
 
 **Cause.** The dictionary knew only the cases of ASCII, so such patterns became one regular expression.
 
-**Fix.** The dictionary folds the case of all letters, in its texts and in an entry that is not ASCII. That search takes 0.14 s, and one for 10,000 patterns 0.3.
+**Fix.** The dictionary folds the case of all letters, in its texts and in an entry that is not ASCII. That search takes 0.17 s, and one for 10,000 patterns 0.4.
 
 **Tests.** `TestFixedPatternsInAnyAlphabetNeedNoExpression`.

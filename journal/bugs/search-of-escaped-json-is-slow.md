@@ -8,6 +8,6 @@ Fixed.
 
 **Cause.** A regular expression found each escape, and `json.Unmarshal` decoded it, once for the whole entry and again for each string.
 
-**Fix.** [The views of an entry](../views-of-an-entry.md) are decoded by hand, into memory that is used again. That search takes 0.4 s.
+**Fix.** [The views of an entry](../views-of-an-entry.md) are decoded by hand, into memory that is used again. That search takes 0.5 s.
 
 **Tests.** `BenchmarkViews`, and `TestTheViewsOfAnEntryHaveABound`.
