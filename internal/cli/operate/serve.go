@@ -18,6 +18,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/server/store"
+	"github.com/shardwitness/shardwitness/internal/tune/lanes"
 	"github.com/shardwitness/shardwitness/internal/tune/process"
 )
 
@@ -53,6 +54,7 @@ no other step. /readyz succeeds once it holds all that was saved, and can write.
 		if config.Limits, err = process.ServerLimits(config.Limits.Memory); err != nil {
 			return err
 		}
+		lanes.UsePairs()
 		heap := process.LimitServerHeap(cmd.Context(), budget.Divide(config.Limits).Heap)
 		log := openLog()
 		config.Logger, config.ReadLogger, config.Metrics = log.Logger, log.Patient, monitor.Registry

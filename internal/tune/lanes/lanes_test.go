@@ -4,14 +4,29 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	mathrand "math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 )
 
-// Neighbouring lanes get different lengths, and each lane is used again and again.
+// eachWay calls f with the library's compression, and with the assembly if this processor can run that.
+func eachWay(f func(way string)) {
+	defer usesPairs.Store(false)
+	f("in turns")
+	if canPair {
+		UsePairs()
+		f("in pairs")
+	}
+}
+
 func TestEveryHeadAndLengthGivesSHA256(t *testing.T) {
+	eachWay(func(way string) { t.Run(way, checkEveryHeadAndLength) })
+}
+
+// Neighbouring lanes get different lengths, and each lane is used again and again.
+func checkEveryHeadAndLength(t *testing.T) {
 	data := make([]byte, 1000)
 	rand.Read(data)
 	h := Get()
@@ -35,18 +50,46 @@ func TestEveryHeadAndLengthGivesSHA256(t *testing.T) {
 	}
 }
 
+// Any number of messages may end in any order, and leave a long or a short one without a partner.
+func TestEveryNumberOfUnevenMessagesGivesSHA256(t *testing.T) {
+	data := make([]byte, 1<<17)
+	rand.Read(data)
+	eachWay(func(way string) {
+		random := mathrand.New(mathrand.NewPCG(1, 2))
+		for round := range 1000 {
+			messages := make([][]byte, round%(2*width+2))
+			sums := make([][32]byte, len(messages))
+			h := Get()
+			for i := range messages {
+				size := random.IntN(1 << random.IntN(17))
+				messages[i] = data[random.IntN(1<<16):][:size]
+				head := random.IntN(min(size, MaxHead) + 1)
+				h.Add(&sums[i], messages[i][:head], messages[i][head:])
+			}
+			h.Close()
+			for i, message := range messages {
+				if sums[i] != sha256.Sum256(message) {
+					t.Fatalf("%s, message %d of %d, which has %d bytes, has a wrong sum", way, i, len(messages), len(message))
+				}
+			}
+		}
+	})
+}
+
 func FuzzAgreesWithSum256(f *testing.F) {
 	f.Add(make([]byte, 5000), []byte("abc"), uint8(81))
 	fuzz.Run(f, func(t *testing.T, a, b []byte, head uint8) {
-		var sums [2][32]byte
-		h := Get()
-		for i, m := range [][]byte{a, b} {
-			n := min(int(head), MaxHead, len(m))
-			h.Add(&sums[i], m[:n], m[n:])
-		}
-		if h.Close(); sums != [2][32]byte{sha256.Sum256(a), sha256.Sum256(b)} {
-			t.Fatal("the sums differ")
-		}
+		eachWay(func(way string) {
+			var sums [2][32]byte
+			h := Get()
+			for i, m := range [][]byte{a, b} {
+				n := min(int(head), MaxHead, len(m))
+				h.Add(&sums[i], m[:n], m[n:])
+			}
+			if h.Close(); sums != [2][32]byte{sha256.Sum256(a), sha256.Sum256(b)} {
+				t.Fatalf("%s, the sums differ", way)
+			}
+		})
 	})
 }
 
@@ -54,21 +97,23 @@ func FuzzAgreesWithSum256(f *testing.F) {
 func BenchmarkTen(b *testing.B) {
 	for _, size := range []int{65, 449, 16385} {
 		data, sums := make([]byte, size), make([][32]byte, 10)
-		b.Run(fmt.Sprint(size, " in turn"), func(b *testing.B) {
+		b.Run(fmt.Sprint(size, " one by one"), func(b *testing.B) {
 			for b.Loop() {
 				for i := range sums {
 					sums[i] = sha256.Sum256(data)
 				}
 			}
 		})
-		b.Run(fmt.Sprint(size, " side by side"), func(b *testing.B) {
-			for b.Loop() {
-				h := Get()
-				for i := range sums {
-					h.Add(&sums[i], data[:1], data[1:])
+		eachWay(func(way string) {
+			b.Run(fmt.Sprint(size, " ", way), func(b *testing.B) {
+				for b.Loop() {
+					h := Get()
+					for i := range sums {
+						h.Add(&sums[i], data[:1], data[1:])
+					}
+					h.Close()
 				}
-				h.Close()
-			}
+			})
 		})
 	}
 }
