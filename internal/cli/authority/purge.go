@@ -50,7 +50,10 @@ The command shows the effect, and asks before it signs.`,
 
 		if order.FromEpoch != asked.FromEpoch {
 			command.Say(cmd, "This life may have begun before the switch to agreement, and then the last epoch that stays comes only with 'rebuild --apart'. "+
-				"So epoch %d stays too, to keep those before it valid. If it must go, name epoch %d.", asked.FromEpoch, asked.FromEpoch-1)
+				"So epoch %d stays too, to keep those before it valid.", asked.FromEpoch)
+			if asked.FromEpoch > 2 { // an order from epoch 1 spares nothing
+				command.Say(cmd, "If it must go, name epoch %d.", asked.FromEpoch-1)
+			}
 		}
 		command.Say(cmd, "The servers will DELETE, for good, epoch %d of %s, life %d, and every later epoch of that life.", order.FromEpoch, order.Host, order.Life)
 		command.Say(cmd, "The order names the enrollment %s.", order.Enrollment)
