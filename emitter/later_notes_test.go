@@ -196,7 +196,16 @@ func TestAWindowThatEndsInAPauseOfTheMachineIsOpen(t *testing.T) {
 				t.Errorf("a window before it is %s: %+v", report.Verdict, report.Findings)
 			}
 			whole := w.window(time.Time{}, time.Time{})
-			if said := whole.Reservations(); len(said) != 1 || !strings.Contains(said[0].Text, "unless the servers' clocks jumped") {
+			said := whole.Reservations()
+			var kinds []string
+			for _, reservation := range said {
+				kinds = append(kinds, string(reservation.Kind))
+			}
+			want := "stopped clock" // which stays 45 s behind
+			if isClockPutRight {
+				want = "stopped"
+			}
+			if strings.Join(kinds, " ") != want || !strings.Contains(said[0].Text, "unless the servers' clocks jumped") {
 				t.Errorf("the reservations are %+v", said)
 			}
 			pauses := findingsOf(whole, rebuild.Paused)
