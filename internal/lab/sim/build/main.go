@@ -82,30 +82,50 @@ func huntAll() error {
 	if err != nil {
 		return err
 	}
-	hunted, caught, tested := 0, 0, 0
+	hunted := 0
+	count := map[outcome]int{}
 	for _, bug := range planted.Bugs {
 		if !pattern.MatchString(bug.Name) {
 			continue
 		}
 		hunted++
-		catch, err := hunt(&bug)
-		test, hasTest := bug.OrdinaryTest()
-		switch {
-		case err == nil:
-			caught++
-			fmt.Printf("caught %s: %s\n    %s\n", bug.Name, bug.Story, catch)
-		case errors.Is(err, errAllPassed) && hasTest && failsOnlyWith(&bug, test):
-			tested++
-			fmt.Printf("UNREACHED %s: %s\n    %v, but %s in %s fails\n", bug.Name, bug.Story, err, test.Name, test.Package)
-		default:
-			fmt.Printf("MISSED %s: %s\n    %v\n", bug.Name, bug.Story, err)
-		}
+		result, detail := try(&bug)
+		count[result]++
+		fmt.Printf("%s %s: %s\n    %s\n", result, bug.Name, bug.Story, detail)
 	}
-	fmt.Printf(`{"planted": %d, "caught": %d, "only_by_a_test": %d}`+"\n", hunted, caught, tested)
-	if caught < hunted || hunted == 0 {
-		return errors.New("not every planted bug was caught by a schedule, or none has such a name")
+	fmt.Printf(`{"planted": %d, "caught": %d, "only_by_a_test": %d}`+"\n", hunted, count[caught], count[tested]+count[unreached])
+	if count[caught]+count[tested] < hunted || hunted == 0 {
+		return errors.New("not every planted bug was caught as it should be, or none has such a name")
 	}
 	return nil
+}
+
+// An outcome says what became of a planted bug. Those in capitals are failures.
+type outcome string
+
+const (
+	caught    outcome = "caught"    // by a schedule
+	tested    outcome = "tested"    // by the test to which it is left
+	unreached outcome = "UNREACHED" // caught by a test, but a schedule should have caught it too
+	missed    outcome = "MISSED"
+)
+
+func try(bug *planted.Bug) (result outcome, detail string) {
+	if test, isLeftToIt := bug.OnlyTest(); isLeftToIt {
+		if !failsOnlyWith(bug, test) {
+			return missed, fmt.Sprintf("%s in %s must fail with it, and pass without it", test.Name, test.Package)
+		}
+		return tested, fmt.Sprintf("%s in %s fails", test.Name, test.Package)
+	}
+	catch, err := hunt(bug)
+	if err == nil {
+		return caught, catch
+	}
+	test, hasTest := bug.OrdinaryTest()
+	if errors.Is(err, errAllPassed) && hasTest && failsOnlyWith(bug, test) {
+		return unreached, fmt.Sprintf("%v, but %s in %s fails", err, test.Name, test.Package)
+	}
+	return missed, err.Error()
 }
 
 var errAllPassed = errors.New("all passed")

@@ -9,8 +9,11 @@ var seldomReached = map[string]Test{
 	"receipt-for-a-fingerprint": {"./internal/protocol/chain", "TestOnlyInAMarkedEpochIsAReceiptForTheSignatureToo"},
 	"only-near-rivals":          {"./internal/protocol/agree", "TestRecordsThatAreNoRivalsShareNoNumber"},
 	"votes-not-copied":          {"./test/refill", "TestARefillCopiesAVoteThatFourPeersHaveEvenBesideARival"},
+}
 
-	// Agreement backs these rules up, so it takes a further fault to show that one is broken.
+// backedUp has the bugs in rules that agreement backs up. It takes a further fault to show that such a
+// rule is broken, and no schedule is known to have one. So each is left to a test of the rule itself.
+var backedUp = map[string]Test{
 	"no-probation":                  {"./internal/protocol/catchup", "TestAProbationIsAWaitAComparisonAndASecondWait"},
 	"past-has-tickets":              {"./internal/protocol/seal", "TestATicketRatchetHoldsNothingThatLeadsToAnEarlierKey"},
 	"cut-passes-missing-numbers":    {"./internal/protocol/expiry", "TestHowFarAServerReaches"},
@@ -22,5 +25,11 @@ var seldomReached = map[string]Test{
 // OrdinaryTest returns the test that must fail with b, if few schedules reach b.
 func (b *Bug) OrdinaryTest() (test Test, hasOne bool) {
 	test, hasOne = seldomReached[b.Name]
+	return test, hasOne
+}
+
+// OnlyTest returns the test that must fail with b, if no schedule is expected to.
+func (b *Bug) OnlyTest() (test Test, hasOne bool) {
+	test, hasOne = backedUp[b.Name]
 	return test, hasOne
 }
