@@ -10,6 +10,15 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
+// note is a read whose line, if it needs one, is written.
+func (t *readTrace) note(read tracedRead, uptime time.Duration) (covers time.Duration, needsLine bool) {
+	covers, needsLine = t.lineFor(read, uptime)
+	if needsLine {
+		t.noteWritten(read)
+	}
+	return covers, needsLine
+}
+
 // R13. The grant reads every host of a fleet in each minute.
 func TestAGrantForTheFleetAddsBoundedLinesADay(t *testing.T) {
 	const hosts = 40_000

@@ -68,7 +68,9 @@ func (r *response) salvageOne(c *chain.Checkpoint) (*wire.Salvaged, error) {
 	if err != nil {
 		return &wire.Salvaged{Withheld: wire.WithheldAsShut}, nil
 	}
-	s.traceRead(r.to, &wire.Fetch{Stream: c.Stream(), Epochs: chain.Only(c.Epoch)})
+	if err := s.traceRead(r.to, &wire.Fetch{Stream: c.Stream(), Epochs: chain.Only(c.Epoch)}); err != nil {
+		return nil, err
+	}
 	s.counters.keySharesOpened.Add(1)
 	return &wire.Salvaged{KeyShare: share}, nil
 }

@@ -34,9 +34,9 @@ type tracedRead struct {
 	stream chain.Stream
 }
 
-// note counts a read, and reports whether it needs a line. If that line is to cover
-// later reads too, note returns for how long. The caller holds t.mu.
-func (t *readTrace) note(read tracedRead, uptime time.Duration) (covers time.Duration, needsLine bool) {
+// lineFor reports whether a read needs a line. If that line is to cover
+// later reads too, it returns for how long. The caller holds t.mu.
+func (t *readTrace) lineFor(read tracedRead, uptime time.Duration) (covers time.Duration, needsLine bool) {
 	const day = 24 * time.Hour
 	if t.lines == nil || uptime >= t.minute+time.Minute {
 		t.minute = uptime.Truncate(time.Minute)
@@ -48,29 +48,38 @@ func (t *readTrace) note(read tracedRead, uptime time.Duration) (covers time.Dur
 		t.isCovered = map[tracedRead]bool{}
 	}
 
-	if t.isCovered[read] || t.lines[read] == tracedReadsInMinute {
+	switch {
+	case t.isCovered[read] || t.lines[read] == tracedReadsInMinute:
 		return 0, false
-	}
-	if t.linesOfGrant[read.grant] == tracedReadsInDay {
-		t.isCovered[read] = true
+	case t.linesOfGrant[read.grant] == tracedReadsInDay:
 		return t.day + day - uptime, true
-	}
-	t.linesOfGrant[read.grant]++
-	t.lines[read]++
-	if t.lines[read] == tracedReadsInMinute {
+	case t.lines[read] == tracedReadsInMinute-1:
 		return t.minute + time.Minute - uptime, true
 	}
 	return 0, true
 }
 
-// traceRead logs a fetch, before its first key share is sent.
-func (s *Server) traceRead(to *admittedConn, q *wire.Fetch) {
+// noteWritten counts the line that lineFor has just asked for. One that was not written must cover no later read.
+func (t *readTrace) noteWritten(read tracedRead) {
+	if t.linesOfGrant[read.grant] == tracedReadsInDay {
+		t.isCovered[read] = true
+		return
+	}
+	t.linesOfGrant[read.grant]++
+	t.lines[read]++
+}
+
+var errNotLogged = refusef(wire.CodeLater, "this server cannot write to its log, and opens no key share without a record: see to its standard error")
+
+// traceRead logs a fetch, before its first key share is sent. If it fails, none may be sent.
+func (s *Server) traceRead(to *admittedConn, q *wire.Fetch) error {
 	// The lock is kept until the line is written, since another read may rely on that line.
 	s.trace.mu.Lock()
 	defer s.trace.mu.Unlock()
-	covers, needsLine := s.trace.note(tracedRead{grant: to.key, stream: q.Stream}, s.uptime())
+	read := tracedRead{grant: to.key, stream: q.Stream}
+	covers, needsLine := s.trace.lineFor(read, s.uptime())
 	if !needsLine {
-		return
+		return nil
 	}
 	// This goes to the handler itself, so that no choice of a log level leaves it out.
 	line := slog.NewRecord(time.Now(), slog.LevelInfo, "opening key shares", 0)
@@ -81,5 +90,9 @@ func (s *Server) traceRead(to *admittedConn, q *wire.Fetch) {
 	} else {
 		line.Add("first_epoch", q.Epochs.First, "last_epoch", q.Epochs.Last)
 	}
-	s.config.ReadLogger.Handler().Handle(s.ctx, line)
+	if err := s.config.ReadLogger.Handler().Handle(s.ctx, line); err != nil {
+		return errNotLogged
+	}
+	s.trace.noteWritten(read)
+	return nil
 }

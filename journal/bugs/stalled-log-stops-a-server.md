@@ -12,8 +12,10 @@ With the reader gone, a server died of SIGPIPE.
 **Fix.** `serve` and `relay` use that queue too. It drops what does not fit, and logs the number once the reader is back.
 
 The record of reads (R13) could not simply join it: a burst would push lines out, and a kill would lose a line whose key share had been sent. So such a line is waited for until it is written, for up to two seconds.
-After one such wait has failed, none waits until the reader is back. Refusing reads meanwhile would keep the record whole, but seven stalled logs would then stop every rebuild.
+If that fails, the read is refused, and so is each further one at once until the reader is back. A line that was not written covers no later read.
 
-**Cost.** A read goes unrecorded, and is only counted, if the server's log has stalled with 1,024 messages waiting. It is not even counted if the reader has gone. Promise 34 says so.
+Our first fix let such a read go on, and narrowed promise 34 to say so, since seven stalled logs would otherwise stop every rebuild. But that stop is loud and ends when the logs are read again, and a read that left no record cannot be made good.
 
-**Tests.** `TestAServerAndARelayGoOnWhateverBecomesOfTheirLogs` in `test`, and those of the patient writer in `internal/cli/command`.
+**Cost.** A server whose log has stalled or is closed is of no use to a rebuild. A line that is written late may name a read that was refused.
+
+**Tests.** `TestAServerAndARelayGoOnWhateverBecomesOfTheirLogs` in `test`, `TestAServerThatCannotLogAReadOpensNoKeyShareAndGoesOnWriting` in `internal/server`, and those of the patient writer in `internal/cli/command`.

@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"log/slog"
 	"os"
@@ -26,15 +27,16 @@ const (
 // warning to give would then stand still, be it an input, the sealing (R25) or a server's repair.
 // So messages are dropped instead, and their number is logged once the reader is back.
 type MessageQueue struct {
-	queue     chan queuedMessage
-	dropped   atomic.Int64
-	isStalled atomic.Bool // a patient writer has given up, and nothing has been written since
+	queue   chan queuedMessage
+	dropped atomic.Int64
+	// writingSince is when the write that is under way began, or nil.
+	writingSince atomic.Pointer[time.Time]
 }
 
-// A queuedMessage has a text, or a channel to close once it and all before it are written, or both.
+// A queuedMessage has a text, or a channel that gets the outcome once it and all before it are written, or both.
 type queuedMessage struct {
 	text    []byte
-	written chan struct{}
+	written chan error
 }
 
 // NewMessageQueue writes to w for as long as the program runs. direct is a log that writes there too.
@@ -42,16 +44,18 @@ func NewMessageQueue(w io.Writer, direct *slog.Logger) *MessageQueue {
 	q := &MessageQueue{queue: make(chan queuedMessage, maxQueuedMessages)}
 	go func() {
 		for message := range q.queue {
+			q.writingSince.Store(new(time.Now()))
 			dropped := q.dropped.Swap(0)
 			if dropped > 0 {
 				direct.Warn("messages were dropped because standard error was not read", "count", dropped)
 			}
+			var err error
 			if message.text != nil {
-				w.Write(message.text)
+				_, err = w.Write(message.text)
 			}
-			q.isStalled.Store(false)
+			q.writingSince.Store(nil)
 			if message.written != nil {
-				close(message.written)
+				message.written <- err
 			}
 		}
 	}()
@@ -71,43 +75,44 @@ func (q *MessageQueue) Write(text []byte) (int, error) {
 // Flush waits until the messages so far are written, or for flushPatience.
 func (q *MessageQueue) Flush() { q.sendAndWait(nil) }
 
-// sendAndWait reports whether the text has been queued, and whether it has also been written, within flushPatience.
-func (q *MessageQueue) sendAndWait(text []byte) (isQueued, isWritten bool) {
-	written := make(chan struct{})
+var errStalled = errors.New("standard error is not being read")
+
+// sendAndWait fails unless the text is written within flushPatience. It may then still be written later.
+func (q *MessageQueue) sendAndWait(text []byte) error {
+	written := make(chan error, 1)
 	impatient := time.After(flushPatience)
 	select {
 	case q.queue <- queuedMessage{text: text, written: written}:
 	case <-impatient:
-		return false, false
+		return errStalled
 	}
 	select {
-	case <-written:
-		return true, true
+	case err := <-written:
+		return err
 	case <-impatient:
-		return true, false
+		return errStalled
 	}
 }
 
 // A patientWriter is the way into a queue for messages that no burst may push out, and no kill may lose.
-// It waits for a reader that is slow. For one that has stalled it waits only once.
+// It succeeds only once its message is written. It waits for a reader that is slow, and fails at once for one that has stalled.
 type patientWriter struct{ *MessageQueue }
 
 func (w patientWriter) Write(text []byte) (int, error) {
-	if w.isStalled.Load() {
-		return w.MessageQueue.Write(text)
+	since := w.writingSince.Load()
+	if since != nil && time.Since(*since) >= flushPatience {
+		return 0, errStalled
 	}
-	isQueued, isWritten := w.sendAndWait(bytes.Clone(text))
-	if !isQueued {
-		w.dropped.Add(1)
+	if err := w.sendAndWait(bytes.Clone(text)); err != nil {
+		return 0, err
 	}
-	w.isStalled.Store(!isWritten)
 	return len(text), nil
 }
 
 // A ServiceLog is the log of a program that must go on whatever becomes of its standard error.
 type ServiceLog struct {
 	*slog.Logger
-	// Patient writes to the same queue, and returns once its message is written, unless the reader has stalled.
+	// Patient writes to the same queue, and its handler fails unless the message has been written.
 	Patient *slog.Logger
 	Queue   *MessageQueue
 }

@@ -59,18 +59,33 @@ func TestAPatientMessageIsWrittenBeforeItsWriterGoesOnThroughAFullQueue(t *testi
 	})
 }
 
-func TestAPatientWriterWaitsOnlyOnceForAReaderThatHasStalled(t *testing.T) {
+func TestAPatientWriterFailsWhileItsReaderHasStalledOrGoneAndWaitsOnlyOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reader, writer := io.Pipe()
 		q := NewMessageQueue(writer, slog.New(slog.DiscardHandler))
 		defer close(q.queue)
-		defer reader.Close()
+		write := func() error {
+			_, err := fmt.Fprintln(patientWriter{q}, "read")
+			return err
+		}
 		began := time.Now()
 		for range 2 * maxQueuedMessages {
-			fmt.Fprintln(patientWriter{q}, "read")
+			if write() == nil {
+				t.Fatal("nobody reads, and it succeeds")
+			}
 		}
 		if took := time.Since(began); took != flushPatience {
 			t.Errorf("it has waited for %v", took)
+		}
+
+		go io.Copy(io.Discard, reader)
+		synctest.Wait()
+		if err := write(); err != nil {
+			t.Errorf("the reader is back: %v", err)
+		}
+		reader.Close()
+		if write() == nil {
+			t.Error("the reader has gone, and it succeeds")
 		}
 	})
 }
