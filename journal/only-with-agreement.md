@@ -62,4 +62,4 @@ Two tests of a new disk then failed, since the fronts still vouched when the thi
 
 The first try at writing the archive of 42feac1f failed. Its script hid servers from a thief behind wrong addresses, and he reached them by [detours](detours.md). It now pauses them.
 
-Six of the simulator's planted bugs were caught only by schedules without agreement. Each now names an ordinary test, which was seen to fail with it. No schedule is known to reach them.
+Six of the simulator's planted bugs were caught only by schedules without agreement. Each now names an ordinary test, which was seen to fail with it. No schedule is known to reach them, so `make planted` plays none for those, and demands that the test fails with the bug and passes without it.

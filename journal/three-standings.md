@@ -29,8 +29,9 @@ A third word. The proven margin counts confirmed servers, and the margin at best
   So being behind shows a lack only once repair has really stored something in that round. The server says so by giving a time to go.
 - We took "erased what others keep for a hold" for knowledge. It counts a peer that is not heard as a keeper, so six whole servers said it beside a quiet hold on another host.
 - We expected four wiped servers that cannot fetch to be AT RISK. But they hear the same of an unsaved batch on three liars and three honest servers, until a later header of its host shows that it was saved.
+- We first left lost keys and failed fetches among the doubts, although [both can be known](bugs/known-lack-is-called-unconfirmed.md).
 
 ## The cost
 
-Some real risks are now only "cannot be confirmed", which warns and does not page: four servers that have lost their old keys, or that are behind and can fetch nothing.
+One real risk is only "cannot be confirmed", which warns and does not page: four servers that can fetch nothing, and hold no later header of the hosts whose entries they lack.
 Each boot is followed by a reading of all disks. Its effect on the time to save was not measured; it gives way to commits, as the reading of a copy does.

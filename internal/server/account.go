@@ -51,13 +51,14 @@ func (s *Server) Status() wire.Status {
 
 // IsKnownToLack reports whether a server says that it lacks saved entries, and not merely that it cannot rule that out.
 //
-// What it has tried and failed to get is only a doubt: three liars can claim a batch that was never saved, and
-// withhold it. So is what it has erased, since it cannot tell which hosts a quiet hold covers. BehindEntries counts
-// doubts too, so that shows a lack only with a time to go, which a server gives once repair has really brought something.
-// And if it has been level within some time, what it fetches is so new that it may not be saved yet.
+// What it has tried and failed to get is only a doubt, unless its host has called it saved: three liars can claim a batch
+// that was never saved, and withhold it. So is what it has erased, since it cannot tell which hosts a quiet hold covers.
+// BehindEntries counts doubts too, so that shows a lack only with a time to go, which a server gives once repair has really
+// brought something. And if it has been level within some time, what it lacks is as new as what any server may be fetching.
 func IsKnownToLack(status wire.Status, account wire.Account, levelWithin time.Duration) bool {
-	isFetchingOldEntries := status.BehindEntries > 0 && status.TimeToGo > 0 && account.LevelAgo > levelWithin
-	return isFetchingOldEntries || account.Lost > 0 || account.AwaitsFiles
+	isFetching := status.BehindEntries > 0 && status.TimeToGo > 0
+	lacksOldEntries := (isFetching || account.CannotFetch) && account.LevelAgo > levelWithin
+	return lacksOldEntries || account.Lost > 0 || account.AwaitsFiles || account.LacksKeys
 }
 
 // mayLackUnseen reports whether the server may lack something that no comparison with its peers would show.
@@ -96,6 +97,8 @@ func (s *Server) accountFor(maySee func(host string) bool) wire.Account {
 		UncheckedFor: s.store.UncheckedFor(),
 		WroteAgo:     wire.Never,
 		WriteFault:   s.writeFault(),
+		LacksKeys:    s.knowsOfUnopenable(),
+		CannotFetch:  s.lost.CannotFetch(),
 	}
 	if s.mayLackUnseen() || s.repairer.IsFaulty() {
 		account.LevelAgo = wire.Never

@@ -1,12 +1,14 @@
 package server_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/seal"
+	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -94,4 +96,58 @@ func TestAServerThatSignsWithoutItsKeyShareLeavesTheMargin(t *testing.T) {
 		b.start(9)
 		staysOut()
 	})
+}
+
+func TestAServerKnowsThatItLacksTheKeyToAStoredEpoch(t *testing.T) {
+	keyless, others := all[:4], all[4:]
+	for name, history := range map[string]func(b *bench, h *fixture.Host, items []any){
+		"stored before the loss": func(b *bench, h *fixture.Host, items []any) {
+			b.start(all...)
+			b.write(h, all, items...)
+			b.stop(all...)
+			b.loseKeys(keyless...)
+			b.start(all...)
+		},
+		"stored since": func(b *bench, h *fixture.Host, items []any) {
+			b.loseKeys(keyless...)
+			b.start(all...)
+			b.ready(all...)
+			time.Sleep(5 * time.Second)
+			b.expectNoKnownLack(all...)
+			b.write(h, others, items...)
+			for _, i := range keyless {
+				l := b.dial(h, i)
+				for _, item := range items {
+					l.takesWeakly(item)
+				}
+			}
+		},
+		"lost with the disk": func(b *bench, h *fixture.Host, items []any) {
+			b.start(all...)
+			b.write(h, all, items...)
+			b.stop(all...)
+			b.loseKeys(keyless...)
+			b.tune = func(i int, c *server.Config) {
+				if slices.Contains(keyless, i) {
+					c.Data += "-new"
+				}
+			}
+			b.start(all...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onSimulatedTime(t, func(t *testing.T, b *bench) {
+				h := b.Enroll("web-1", 1)
+				history(b, h, epoch(h, 2, chain.Stop))
+				time.Sleep(20 * time.Second)
+				b.expectKnownLack(keyless...)
+				b.expectNoKnownLack(others...)
+				for _, i := range keyless {
+					if account := b.servers[i].Account(); !account.LacksKeys {
+						t.Errorf("server %d does not name the cause: %+v, %+v", i, b.servers[i].Status(), account)
+					}
+				}
+			})
+		})
+	}
 }

@@ -48,7 +48,7 @@ func (in *intake) awaitVouchers(r *request, bill *budget.Work) error {
 	return nil
 }
 
-// keylessEpochs has the newest epoch of each stream that the server has taken without its key, in this run.
+// keylessEpochs has the newest epoch of each stream that the server has met without having its key, in this run.
 type keylessEpochs struct {
 	mu     sync.Mutex
 	newest map[chain.Stream]uint32
@@ -87,15 +87,25 @@ func (k *keylessEpochs) isEmpty() bool {
 	return len(k.newest) == 0
 }
 
+func (k *keylessEpochs) streams() []chain.Stream {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return slices.Collect(maps.Keys(k.newest))
+}
+
 // lacksAKeyFrom reports whether a key that the server has had at some version of the cluster file, or since, is lost.
 func (s *Server) lacksAKeyFrom(version uint32) bool {
-	for _, listed := range s.Cluster().Servers[s.index].From(version) {
-		isListed := func(own identity.Generation) bool { return trust.Key(own.Unwrap.PublicKey().Bytes()) == listed.Unwrap }
-		if !slices.ContainsFunc(s.config.Identity.Keys, isListed) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(s.Cluster().Servers[s.index].From(version), s.hasLost)
+}
+
+// lacksTheKeyAt reports whether the key that the server had at some version of the cluster file is lost.
+func (s *Server) lacksTheKeyAt(version uint32) bool {
+	return s.hasLost(s.Cluster().Servers[s.index].From(version)[0])
+}
+
+func (s *Server) hasLost(listed trust.Generation) bool {
+	isListed := func(own identity.Generation) bool { return trust.Key(own.Unwrap.PublicKey().Bytes()) == listed.Unwrap }
+	return !slices.ContainsFunc(s.config.Identity.Keys, isListed)
 }
 
 // mayHoldUnopenable reports whether some epoch in the store may be wrapped to a key that the server has lost.
@@ -105,6 +115,11 @@ func (s *Server) mayHoldUnopenable() bool {
 	}
 	losses := s.allOpenableAt.Load()
 	return losses == nil || *losses != s.store.Losses() || !s.keyless.isEmpty()
+}
+
+// knowsOfUnopenable reports whether the server has found an epoch, here or on four peers, that is wrapped to a key which it has lost.
+func (s *Server) knowsOfUnopenable() bool {
+	return s.holdsUnopenable.Load() || !s.unrepairable.isEmpty()
 }
 
 // watchLostKeys finds out when the epochs in question have gone. It runs until the server stops,
@@ -126,6 +141,9 @@ func (s *Server) watchLostKeys() {
 			s.allOpenableAt.Store(&losses)
 		}
 		s.keyless.forgetDeleted(s.store.Keepable)
+		s.unrepairable.forgetDeleted(s.store.Keepable)
+		hasFoundOne := len(streams) > 0 && s.needsALostKey(streams[0])
+		s.holdsUnopenable.Store(hasFoundOne || slices.ContainsFunc(s.keyless.streams(), s.needsALostKey))
 		select {
 		case <-s.ctx.Done():
 			return
@@ -137,16 +155,30 @@ func (s *Server) watchLostKeys() {
 // mayNeedALostKey goes by the oldest epoch that is held of a stream, since a host never returns to
 // an earlier cluster file. What cannot be read may need any key.
 func (s *Server) mayNeedALostKey(stream chain.Stream) bool {
+	oldest, err := s.oldestCheckpoint(stream)
+	return err != nil || oldest != nil && s.lacksAKeyFrom(oldest.ClusterVersion)
+}
+
+// needsALostKey reports whether the oldest epoch that is held of a stream is known to be wrapped to a lost key.
+func (s *Server) needsALostKey(stream chain.Stream) bool {
+	oldest, err := s.oldestCheckpoint(stream)
+	return err == nil && oldest != nil && s.lacksTheKeyAt(oldest.ClusterVersion)
+}
+
+var errNoCheckpoint = errors.New("the oldest epoch is held without its checkpoint")
+
+// oldestCheckpoint returns nil if nothing is held of the stream.
+func (s *Server) oldestCheckpoint(stream chain.Stream) (*chain.Checkpoint, error) {
 	stretches, err := s.store.Stretches(stream)
-	if err != nil {
-		return true
-	}
-	if len(stretches) == 0 {
-		return false
+	if err != nil || len(stretches) == 0 {
+		return nil, err
 	}
 	oldest, err := s.store.Checkpoints([]store.EpochName{{Stream: stream, Epoch: stretches[0].Epochs.First}})
-	if err != nil || oldest[0] == nil {
-		return true
+	if err != nil {
+		return nil, err
 	}
-	return s.lacksAKeyFrom(oldest[0].ClusterVersion)
+	if oldest[0] == nil {
+		return nil, errNoCheckpoint
+	}
+	return oldest[0], nil
 }

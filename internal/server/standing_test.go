@@ -22,6 +22,16 @@ func (b *bench) expectNoKnownLack(servers ...int) {
 	}
 }
 
+func (b *bench) expectKnownLack(servers ...int) {
+	b.t.Helper()
+	for _, i := range servers {
+		status, account := b.servers[i].Status(), b.servers[i].Account()
+		if !server.IsKnownToLack(status, account, time.Minute) {
+			b.t.Errorf("server %d is not said to lack entries: %+v, %+v", i, status, account)
+		}
+	}
+}
+
 func (b *bench) expectUnconfirmed(servers ...int) {
 	b.t.Helper()
 	b.expectNoKnownLack(servers...)

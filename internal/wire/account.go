@@ -49,6 +49,12 @@ type Account struct {
 	WriteFault string
 	// Detoured is the peers that it calls through a third site.
 	Detoured disperse.Set
+
+	// LacksKeys says that it or four peers hold an epoch that is wrapped to a key which it has lost (R52).
+	LacksKeys bool
+	// CannotFetch says that it lacks entries although their host has signed that they were saved, and that
+	// repair has tried and failed. Unlike with Lost, enough peers may have them.
+	CannotFetch bool
 }
 
 func (*Account) Kind() Kind { return KindAccount }
@@ -62,7 +68,12 @@ func (m *Account) Append(b []byte) []byte {
 	b = codec.Uvarint(b, uint64(m.UncheckedFor))
 	b = codec.Uvarint(b, uint64(m.WroteAgo))
 	b = appendText(b, m.WriteFault)
-	return codec.Uvarint(b, uint32(m.Detoured))
+	b = codec.Uvarint(b, uint32(m.Detoured))
+	// These are left out if both are false, so that servers and tools can be upgraded in either order.
+	if m.LacksKeys || m.CannotFetch {
+		b = codec.Bool(codec.Bool(b, m.LacksKeys), m.CannotFetch)
+	}
+	return b
 }
 
 func (m *Account) Read(r *codec.Reader) {
@@ -75,4 +86,13 @@ func (m *Account) Read(r *codec.Reader) {
 	m.WroteAgo = time.Duration(r.Uvarint(uint64(Never)))
 	m.WriteFault = readText(r)
 	m.Detoured = disperse.Set(r.Uvarint(uint64(disperse.Everyone)))
+	m.LacksKeys, m.CannotFetch = false, false
+	if r.Len() == 0 {
+		return
+	}
+	m.LacksKeys = r.Bool()
+	m.CannotFetch = r.Bool()
+	if !m.LacksKeys && !m.CannotFetch {
+		r.Fail()
+	}
 }

@@ -252,6 +252,35 @@ func TestStatusFailsWhenItSaysThatSavedEntriesAreAtRisk(t *testing.T) {
 	expectToFailWith("SAVED ENTRIES ARE AT RISK")
 }
 
+// Four servers with new disks can fetch nothing. They know what that means once the host writes again.
+func TestServersThatCannotFetchWhatItsHostCallsSavedKnowThatTheyLackIt(t *testing.T) {
+	s := ownSite(t, 0)
+	operator, _ := s.enroll(t, "operator")
+	says := func(words string) {
+		eventually(t, "the table says: "+words, func() bool {
+			var table strings.Builder
+			cli.Run(t.Context(), []string{"status", "--cluster", s.file, "--identity", operator}, nil, &table, io.Discard)
+			return strings.Contains(table.String(), words)
+		})
+	}
+	h := s.host("writing")
+	isHeld := s.holdRepair(everyone, h.name())
+	isHeld.Store(true)
+	h.epoch(t, 2, chain.Turn)
+	h.save(t)
+	for i := range disperse.Needed {
+		s.wipe(t, i)
+	}
+	says("cannot be confirmed: wipe no disk")
+
+	h.epoch(t, 2, chain.Stop)
+	h.save(t)
+	says("SAVED ENTRIES ARE AT RISK: 4 servers")
+
+	isHeld.Store(false)
+	says("survive the loss of 3 more")
+}
+
 // A host has died with a batch that reached three honest servers. One liar claims it too, and
 // does not answer fetches. The other epochs of that life are not in doubt, and must still expire.
 func TestOneLiarCannotKeepAWholeLifeFromBeingCut(t *testing.T) {

@@ -62,6 +62,8 @@ type serverStatus struct {
 	FirstLost      string       `json:"first_lost,omitempty"`
 	ErasedOnHold   uint64       `json:"lives_erased_on_hold"`
 	AwaitsFiles    bool         `json:"awaits_files"`
+	LacksKeys      bool         `json:"lacks_keys"`
+	CannotFetch    bool         `json:"cannot_fetch"`
 	OnProbation    bool         `json:"on_probation"`
 	ComparedAgo    float64      `json:"seconds_since_compared"`
 	Unheard        []int        `json:"unheard_peers,omitempty"`
@@ -106,9 +108,9 @@ func newStatusCommand() *cobra.Command {
 
 Each server has a STANDING. It is confirmed if it has found that it holds all
 that was saved, and has read all its disks since they were mounted. It is
-lacking if it knows that it lacks entries. Any other is unconfirmed, as after a
-start, or if it does not answer. Saved entries are said to be at risk only if
-four servers are lacking.
+lacking if it knows that it lacks entries, or the keys to them. Any other is
+unconfirmed, as after a start, or if it does not answer. Saved entries are said
+to be at risk only if four servers are lacking.
 
 With --wait, it succeeds only once each of the ten has found that it holds all
 that was saved before the command began, and has written to its disk since.
@@ -254,6 +256,7 @@ func summarize(known trust.Known, answers []answer, waited time.Duration) cluste
 			Release: a.about.Release, Writable: a.checkWritable() == nil, Detoured: slices.Collect(claims.Detoured.All()),
 			Lost: claims.Lost, FirstLost: command.Printable(claims.FirstLost), AwaitsFiles: claims.AwaitsFiles,
 			UncheckedFor: math.Ceil(claims.UncheckedFor.Seconds()), ErasedOnHold: claims.ErasedOnHold,
+			LacksKeys: claims.LacksKeys, CannotFetch: claims.CannotFetch,
 		}
 		if a.err != nil {
 			s.State, s.Error = unreachable, command.Printable(strings.TrimPrefix(a.err.Error(), fmt.Sprintf("server %d: ", i)))
@@ -333,6 +336,12 @@ func (s serverStatus) notes(ours *trust.Cluster) string {
 	}
 	if s.AwaitsFiles {
 		notes = append(notes, "misses files that it had, and has yet to find or to repair them: check --disk and --remote")
+	}
+	if s.LacksKeys {
+		notes = append(notes, "cannot help to open some entries, since it has lost their key: restore its old keys")
+	}
+	if s.CannotFetch {
+		notes = append(notes, "lacks SAVED entries, and has so far failed to fetch them")
 	}
 	if s.HeldBack > 0 {
 		notes = append(notes, fmt.Sprintf("hosts that it neither takes nor repairs for want of disk, which its log names: %d", s.HeldBack))

@@ -76,6 +76,8 @@ type Findings struct {
 type Search struct {
 	config   Config
 	findings atomic.Pointer[Findings]
+	// cannotFetch says that there is a stream in unfetched.
+	cannotFetch atomic.Bool
 
 	// The rest belongs to Run.
 	round   expiry.Token // repair's, as of the last pass
@@ -83,6 +85,9 @@ type Search struct {
 	broken  map[chain.Stream]*brokenStream
 	tails   map[chain.Stream]suspect
 	proofs  [disperse.Servers]map[catchup.ThinEnd]proof
+
+	unfetched       chain.Stream // see unfetched.go
+	nextUnfetchedAt time.Time    // when such a stream is looked for again
 
 	awaited       []Hole    // see awaited.go
 	nextAwaitedAt time.Time // when those are looked for again
@@ -140,6 +145,7 @@ func (s *Search) Run(ctx context.Context) {
 		case <-time.After(rest):
 		}
 		s.reviewAwaited(ctx)
+		s.reviewUnfetched(ctx)
 		round, _ := s.config.Repairer.Token()
 		if round != s.round {
 			s.round, s.levelAt = round, time.Time{}

@@ -13,6 +13,11 @@ const (
 	awaitedRest       = 10 * time.Second
 	awaitedRestFactor = 4
 
+	// The rest between two searches for what repair fails to fetch is unfetchedRest,
+	// and unfetchedRestFactor times as long as the first of them took.
+	unfetchedRest       = 2 * time.Second
+	unfetchedRestFactor = 10
+
 	// maxHoles bounds what a stolen host can make a server remember of one stream. The last stands for all further ones.
 	maxHoles = 64
 	// maxEpochsRead bounds the work that it can cause in one pass.

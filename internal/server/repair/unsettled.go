@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"iter"
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -39,4 +40,9 @@ func (r *Repairer) logUnsettled(ctx context.Context) {
 		}
 		logged = first
 	}
+}
+
+// UnsettledStreams yields the streams of which the server may lack something that was saved, in no order.
+func (r *Repairer) UnsettledStreams() iter.Seq[chain.Stream] {
+	return r.published.Load().view.UnsettledStreams()
 }
