@@ -22,9 +22,11 @@
 | At least two cores for each job. | By the recorded times that is 2,400 core seconds more. The 43 jobs under `test` that mostly wait passed on one core each, on a machine with a load of 100. |
 | 18 cores for the run of 40,000 hosts. | A wrong guess, taken back: its load [fills 32](sweep.md#tuning-it). It has all cores, while the tests are built. |
 
-A job gets a quarter more than its recorded average, and most of a core besides. One without a record gets four. The widest start first, so the cores that one frees always suffice for the next.
+A job gets its recorded average and half a core, rounded up, and a single core only if it uses under two fifths of that. One without a record gets four. The widest start first, so the cores that one frees always suffice for the next.
 
-The price is cores that are held and idle. By the old times, the jobs on the real clock hold 25,900 core seconds and use 13,700. The background has 8,300 to fill that with, and the checks and builds about 2,500 more.
+The price is cores that are held and idle. We first gave each job a quarter more than its average, and most of a core besides. By the old times, the jobs on the real clock then held 26,600 core seconds and used 13,900.
+In a whole run the background had run out after twelve minutes, and a third of the machine stood idle from then on. With the present rule they should hold 22,800.
+We think that enough, since some 900 jobs had passed under the first rule while other work kept the machine at a load of 100 to 200.
 The queue no longer yields to other work on the machine, and cannot keep that off a job's cores.
 
 ## The race detector

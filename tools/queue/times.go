@@ -31,7 +31,7 @@ func (c cost) busyCores() float64 { return c.processor / max(c.wall, 0.1) }
 func (c cost) ownCores() int {
 	const shortJob = 4 // seconds
 	average := c.processor / max(c.wall, shortJob)
-	wanted := min(2.5*average, 1.25*average+0.75)
+	wanted := min(2.5*average, average+0.5)
 	return min(max(int(math.Ceil(wanted)), 1), mostOwnCores)
 }
 
