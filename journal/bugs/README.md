@@ -335,6 +335,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [kill-forgets-margin.md](kill-forgets-margin.md) | A killed emitter forgot what it owed to the last three servers |
 | [killed-host-shortens-a-search.md](killed-host-shortens-a-search.md) | One killed host hid the blind spots of all others from a search |
 | [killed-search-leaves-hits.md](killed-search-leaves-hits.md) | A killed search left its hits in clear |
+| [known-lack-is-called-unconfirmed.md](known-lack-is-called-unconfirmed.md) | Four servers that know what they lack are only called unconfirmed |
 | [lab-judged-an-old-comparison.md](lab-judged-an-old-comparison.md) | The lab took "ready" for newer than the server had said |
 | [lane-spins-without-linger.md](lane-spins-without-linger.md) | A fetcher spins when all jobs but one have ended |
 | [large-batch-on-a-narrow-link.md](large-batch-on-a-narrow-link.md) | The largest batches are never repaired over a very narrow link |
