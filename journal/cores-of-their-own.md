@@ -25,7 +25,7 @@
 A job gets its recorded average and half a core, rounded up, and a single core only if it uses under two fifths of that. One without a record gets four. The widest start first, so the cores that one frees always suffice for the next.
 
 The price is cores that are held and idle. We first gave each job a quarter more than its average, and most of a core besides. By the old times, the jobs on the real clock then held 26,600 core seconds and used 13,900.
-In a whole run the background had run out after twelve minutes, and a third of the machine stood idle from then on. With the present rule they should hold 22,800.
+In a whole run the background had run out after twelve minutes, and a third of the machine stood idle from then on. It took 22 minutes and 20,800 processor seconds, beside other work, and no job of its 1,899 failed by chance. With the present rule they should hold 22,800.
 We think that enough, since some 900 jobs had passed under the first rule while other work kept the machine at a load of 100 to 200.
 The queue no longer yields to other work on the machine, and cannot keep that off a job's cores.
 

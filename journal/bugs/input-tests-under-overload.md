@@ -18,6 +18,6 @@ An earlier exit of an idle emitter was not seen again. Its [likely cause](freeze
 **What is fixed.** The first test demanded that an emitter with `--timeout 1s` save its stop within that second. A pause of one of its seven servers brings about the same exit with 75.
 The test now plays twice. With the usual timeout each stop must be clean. With one second an emitter may give up, but only after that second and with all its entries saved, and its next run must stop cleanly.
 That would have let [an old bug](../early-bugs.md#emit-gave-up-with-nothing-to-save) pass. So `TestAShortTimeoutSitsAnOutageOutAndLetsAStopEndCleanly` demands the stop within one second, on a fake clock, and fails with that bug put back.
-The late follower and the waits in vain are not traced.
+The late follower and the waits in vain are not traced. Both tests now have [cores of their own](../cores-of-their-own.md), so only other work on the machine can starve them.
 
 **Shown by.** Those two tests, under such a load.
