@@ -30,6 +30,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | Saving | |
 |---|---|
 | [baseline.md](baseline.md) | The version that all others are measured against |
+| [cheap-gains.md](cheap-gains.md) | Hashing in pairs, the ledger's lock and signing once in a beat, each timed alone, and why the rig's surveys were refused |
 | [copies-in-an-overload.md](copies-in-an-overload.md) | Why hosts sent a quarter of their bytes twice just when the links were full |
 | [declared-rate.md](declared-rate.md) | Each input declares its rate, or has the one that it has proven |
 | [declined-hedges.md](declined-hedges.md) | A spare declines hedges |
