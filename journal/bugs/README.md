@@ -44,7 +44,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [servers-must-reach-each-other.md](servers-must-reach-each-other.md) | Nothing is saved while the servers in a host's reach do not reach each other |
 | [silent-bucket-fails-a-whole-read.md](silent-bucket-fails-a-whole-read.md) | A bucket that is silent for one object fails a server's whole read |
 | [small-cluster-waits-a-round.md](small-cluster-waits-a-round.md) | Behind useless relays, a small cluster's hosts resume half a minute after an outage |
-| [steady-load-is-close-to-its-limit.md](steady-load-is-close-to-its-limit.md) | The scale model's steady load is close to its limit |
 | [tests-depend-on-the-machine.md](tests-depend-on-the-machine.md) | Some tests fail on an overloaded machine, and others were eased so that they do not |
 | [thiefs-receipts-file-forks.md](thiefs-receipts-file-forks.md) | A thief's receipts file can fork what was saved |
 | [thieves-put-off-larger-batches.md](thieves-put-off-larger-batches.md) | Thieves who fill the waiting room put off honest hosts' batches |
@@ -722,6 +721,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [starved-emitter-passes-its-memory.md](starved-emitter-passes-its-memory.md) | An emitter that worked flat out could pass its 64 MB |
 | [starved-rebuild-passes-its-memory.md](starved-rebuild-passes-its-memory.md) | A rebuild on a loaded machine could pass its 1 GiB |
 | [steady-input-refused-after-an-outage.md](steady-input-refused-after-an-outage.md) | A steady input's datagrams are refused while an outage's backlog is saved |
+| [steady-load-is-close-to-its-limit.md](steady-load-is-close-to-its-limit.md) | The test of the scale model's steady load judged one second's chance |
 | [stolen-trickles-fill-the-backlog.md](stolen-trickles-fill-the-backlog.md) | The trickles of many hundreds of stolen lives filled the backlog of logs |
 | [stop-hidden-by-a-fast-clock.md](stop-hidden-by-a-fast-clock.md) | A clock that is put ahead before a stop hid that stop from the windows inside it |
 | [stop-hidden-by-an-old-clock.md](stop-hidden-by-an-old-clock.md) | A restart with an old clock and no network hides a stop from the windows inside it |

@@ -1,20 +1,29 @@
-# The scale model's steady load is close to its limit
+# The test of the scale model's steady load judged one second's chance
 
-Open.
+Fixed, by replacing the test's check. The product takes as many bytes as it did.
 
 **Kind.** The tests can miss a bug, or fail by chance.
 
-**Effect.** `TestTheDoublingFitsTheLinksOfSevenServers` allows the fullest link 310 MB/s in one second of steady load, and the model takes 299 to 311. So a change that adds nothing to the link can make it fail.
+**Effect.** `TestTheDoublingFitsTheLinksOfSevenServers` allowed the fullest link 310 MB/s in the third second. It failed with 311 at 19105ada, and again at bafda6fe, after changes that add nothing to the link.
 
-**Shown by.** No marked test, since it is that test itself, and only at some commits.
+**Found by** whole runs of the tests.
 
-**Found by** a whole run of the tests at 19105ada, in which no other job failed.
+**Cause.** The entries are the same in every run, but the hosts start at random times, which decide in which second a batch is sent. The test [goes the same way every time](../rates-that-repeat.md), and a change to the product draws those times anew.
+These are nine draws at 9cdab7b3, in MB/s. Seed 1 is the test's own. The others were played for five seconds and not seven.
 
-**Evidence.** The first three seconds had 300, 303 and 311 MB/s. The times to saved were within their limit.
-On the runtime that repeats, that second had 309 at bea09a6b, passed at 4d376370, and **had 311 at bafda6fe.**
-We counted that run's frames by kind. For the average of the seven links, that second has 283 MB/s of shares, 9 of echoes and 3.5 of checkpoints, and no list. We had suspected the lists, which come every third second.
-Without the doubling, five seconds had 297, 300, 303, 309 and 302, and the fourth was one with lists.
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | Mean | Deviation |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| First second | 299 | 295 | 297 | 297 | 295 | 299 | 302 | 299 | 296 | | |
+| Second | 305 | 303 | 310 | 304 | 305 | 303 | 303 | 304 | 301 | | |
+| Third | **311** | 308 | 303 | 302 | 307 | 306 | 304 | 302 | 306 | 305.4 | 3.0 |
+| All three | 305.0 | 302.0 | 303.3 | 301.0 | 302.3 | 302.7 | 303.0 | 301.7 | 301.0 | 302.4 | 1.3 |
 
-**Cause.** It is not traced. The hosts and relays start at random times. The test now [goes the same way every time](../rates-that-repeat.md), with the same limit, and each change to the product draws those times anew.
+*Wrong guess:* that the servers' lists made the third second larger. It has 283 MB/s of shares, 9 of echoes and 3.5 of checkpoints on the average link, and no list.
 
-**What is left to try.** Find why the fullest link has 15 MB/s more than those frames, of which some is TLS. Or make each share's offer smaller.
+| Option | |
+|---|---|
+| Send fewer bytes | We looked, and found nothing short of a new wire format. The model has 300 hosts, so it counts each packet's fixed cost 133 times. |
+| Another seed, or taking back the change that drew this one | Either is a rerun until it passes. |
+| **Judge all three seconds, with a lower limit** | Chosen. The workload, the timing and the seed are unchanged. |
+
+The limit of 306 is 3.6 MB/s above the mean, where the old one was 4.6 above its own. So a smaller growth now fails half the draws, and chance fails fewer: it is nearly three deviations away, and was one and a half.

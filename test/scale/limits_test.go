@@ -11,6 +11,7 @@ import (
 func scaleModel() *workload.Workload { return must(workload.Load("../../workloads/scale-model.json")) }
 
 // R46. The limit has room for chance, since the link has only 3% to spare. With an echo for each batch it has none.
+// The link is judged over all three seconds before the doubling, since batches move between those by chance.
 func TestTheDoublingFitsTheLinksOfSevenServers(t *testing.T) {
 	w := scaleModel()
 	w.Duration, w.Faults[0].At, w.Bursts[0].At = 7, 1, 3
@@ -18,7 +19,7 @@ func TestTheDoublingFitsTheLinksOfSevenServers(t *testing.T) {
 		if p99 := quantile(0.99, together(seconds[4:]).toSaved); p99 > 300 {
 			t.Errorf("the doubling has a p99 of %d ms", p99)
 		}
-		if link := seconds[2].link; link > 310 {
+		if link := together(seconds[:3]).link; link > 306 {
 			t.Errorf("the steady load takes %.0f MB/s", link)
 		}
 	})
