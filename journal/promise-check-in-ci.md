@@ -21,6 +21,7 @@ The same seed then held, with 83,460 confirmed entries and 290 rebuilds, in 675 
 
 It demanded that the honest servers settle a stream while three liars claim and withhold its unsaved batch. That [looks just like a saved batch at risk](bugs/liars-keep-servers-unsettled.md), for which they must not.
 It now demands the answer that is true of both: each is ready, has at most that one stream in doubt, and does not say that it lacks anything. Once the liars are gone, all must settle, as before.
+A review found that weaker than it need be: meanwhile it does not bound `behind_entries` by that host's unsaved entries, and the stream in doubt may be any.
 
 Its first run after that broke promise 42 in another way: for a minute, `status` reached none of the ten within its second. Three liars that send garbage, and a second cluster, shared its three cores.
 Alone on those cores the same seed held, in 169 s.

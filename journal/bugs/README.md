@@ -31,6 +31,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [old-offer-needs-the-bucket.md](old-offer-needs-the-bucket.md) | While remote stores are down, an offer of an old batch gets no receipt |
 | [only-pattern-held-to-a-rate.md](only-pattern-held-to-a-rate.md) | A pattern of several files is held to a rate, although it is the host's only input |
 | [paused-holders-outwait-a-rebuild.md](paused-holders-outwait-a-rebuild.md) | A holder that is often paused waits for longer than a rebuild does |
+| [planted-bugs-go-unreached.md](planted-bugs-go-unreached.md) | The simulator did not reach five planted bugs |
 | [promises-without-a-test.md](promises-without-a-test.md) | Some promises and ordinary faults have never been tested |
 | [purged-bytes-can-stay.md](purged-bytes-can-stay.md) | Some purged or expired bytes stay on a disk or in a bucket |
 | [quiet-hold-shows-as-a-version.md](quiet-hold-shows-as-a-version.md) | A quiet hold can show as a cluster file that changes nothing |
@@ -485,7 +486,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [peer-check.md](peer-check.md) | A thief blinds or ends a server's peer checks, and three liars stall them |
 | [pipelined-requests-vanish-after-expect.md](pipelined-requests-vanish-after-expect.md) | Pipelined requests with `Expect: 100-continue` were lost without a finding |
 | [pipelined-requests-vanish.md](pipelined-requests-vanish.md) | The pipelined requests of a client that left were lost without a finding |
-| [planted-bugs-go-unreached.md](planted-bugs-go-unreached.md) | The simulator did not reach five planted bugs |
 | [position-spooled-before-its-note.md](position-spooled-before-its-note.md) | A position was spooled past a loss before its note was |
 | [position-with-two-encodings.md](position-with-two-encodings.md) | A followed file's position had two encodings |
 | [positions-outgrow-the-buffer.md](positions-outgrow-the-buffer.md) | Empty rotations in an outage made the spool outgrow its buffer |

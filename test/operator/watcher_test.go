@@ -82,6 +82,7 @@ func TestTheGuideEndsInAWatchedFleet(t *testing.T) {
 		}
 	}
 	investigator.run("grep 'class=.verdict intact' all-1-0/summary.html && grep 'class=.verdict absent' all-1-2/summary.html")
+	investigate("search -e needle"+until, 5, "not seen: web-2, source")
 	investigate("audit web-1 web-2"+since+until, 5, "absent: 1 hosts unbroken")
 	investigate("search -e needle --hosts web-1 --hosts web-2"+since+until, 5, "not seen: web-2, absent")
 	investigate("search -e needle --since "+reinstalled+until, 0, "not seen: web-2, stopped")

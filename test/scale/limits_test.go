@@ -20,7 +20,10 @@ func TestTheDoublingFitsTheLinksOfSevenServers(t *testing.T) {
 			t.Errorf("the doubling has a p99 of %d ms", p99)
 		}
 		if link := together(seconds[:3]).link; link > 306 {
-			t.Errorf("the steady load takes %.0f MB/s", link)
+			t.Errorf("the steady load takes %.1f MB/s", link)
+		}
+		if link := together(seconds[1:3]).link; link > 308.5 {
+			t.Errorf("with three servers dead, the steady load takes %.1f MB/s", link)
 		}
 	})
 }

@@ -1,0 +1,78 @@
+package lanes
+
+import "crypto/sha256"
+
+// initialState is that of FIPS 180-4, 5.3.3.
+var initialState = [sha256.Size]byte{
+	0x6a, 0x09, 0xe6, 0x67, 0xbb, 0x67, 0xae, 0x85, 0x3c, 0x6e, 0xf3, 0x72, 0xa5, 0x4f, 0xf5, 0x3a,
+	0x51, 0x0e, 0x52, 0x7f, 0x9b, 0x05, 0x68, 0x8c, 0x1f, 0x83, 0xd9, 0xab, 0x5b, 0xe0, 0xcd, 0x19,
+}
+
+// compressInPairs leaves each lane's sum in its state. Whenever one of two messages ends, the next takes its place.
+func compressInPairs(waiting []lane) {
+	var a, b cursor
+	for {
+		if len(a.blocks) == 0 {
+			waiting = a.moveOn(waiting)
+		}
+		if len(b.blocks) == 0 {
+			waiting = b.moveOn(waiting)
+		}
+		switch {
+		case len(a.blocks) > 0 && len(b.blocks) > 0:
+			size := min(len(a.blocks), len(b.blocks))
+			compressPair(a.lane.words(), b.lane.words(), a.from, b.from, &a.blocks[0], &b.blocks[0], size/block)
+			a.pass(size)
+			b.pass(size)
+		case len(a.blocks) > 0:
+			a.compressAlone()
+		case len(b.blocks) > 0:
+			b.compressAlone()
+		default:
+			return
+		}
+	}
+}
+
+// A cursor goes through one padded message, which lies in up to three pieces.
+type cursor struct {
+	lane   *lane
+	from   *[sha256.Size]byte // the state before blocks
+	blocks []byte             // what is left of the present piece
+	middle []byte             // this piece and the next are still to come, unless they are empty
+	tail   []byte
+}
+
+// moveOn finds further blocks: in the cursor's message, or else in the first that waits. It returns those
+// that still wait. The cursor is left without blocks only if there are none.
+func (c *cursor) moveOn(waiting []lane) []lane {
+	if len(c.tail) == 0 { // every message has a tail, for its padding
+		if len(waiting) == 0 {
+			return nil
+		}
+		l := &waiting[0]
+		waiting = waiting[1:]
+		c.lane, c.from = l, &initialState
+		c.blocks, c.middle, c.tail = l.edges[:l.split], l.middle, l.edges[l.split:l.end]
+	}
+	if len(c.blocks) == 0 {
+		c.blocks, c.middle = c.middle, nil
+	}
+	if len(c.blocks) == 0 {
+		c.blocks, c.tail = c.tail, nil
+	}
+	return waiting
+}
+
+// pass goes past so many bytes, which have been compressed.
+func (c *cursor) pass(size int) {
+	c.from = c.lane.words()
+	c.blocks = c.blocks[size:]
+}
+
+// compressAlone pairs the last message with itself.
+func (c *cursor) compressAlone() {
+	to, size := c.lane.words(), len(c.blocks)
+	compressPair(to, to, c.from, c.from, &c.blocks[0], &c.blocks[0], size/block)
+	c.pass(size)
+}
