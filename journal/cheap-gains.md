@@ -11,7 +11,7 @@ A share cost a server about 12 µs at 42feac1f, and 40,000 hosts took 14 s to op
 | Change | Gain by itself | Verdict |
 |---|---|---|
 | Two SHA-256 states at once (84d6085e) | 11.6 µs a share for 13.6, or 14% | Stays, for servers only. |
-| No lock to find a known stream (d958989c) | See below. | Stays. |
+| No lock to find a known stream (d958989c) | 40,000 hosts are open in 4.6 s for 12.0. A share costs the same. | Stays. |
 | Signing once in a beat | None: 11.5 for 11.7, inside the range | Left out. |
 
 ## Method
@@ -20,16 +20,28 @@ Each pair of commits ran alternately, on a virtual machine of 32 AMD EPYC cores 
 
     go test ./test/oneserver -run none -bench Fleet -benchtime 1x -linger 64ms -tick 6ms -silent 3 -for 12s -ahead 4s -cores 0-7 -own-cores 16-31
 
+Where a table has times to open and to resume, this ran before it each time, with the driver on cores 16 to 31:
+
+    go test ./test/oneserver -run none -bench Server -benchtime 1x -linger 1s -backlog 1 -for 1s -silent 3 -cores 0-7
+
 Each table had a fresh machine, so compare only within one. No run was left out. The very first run on a machine costs about 2 µs more in the kernel, probably for memory
-that has never been touched. That always falls on the older commit, so the tables have the time in user space too.
+that has never been touched. That always falls on the older commit, so two of the tables have the time in user space too.
 
 ## Why the server refused 151,000 requests in each run
 
 **The rig was wrong, and the server was right.** A relay writes its clock into each offer, and the server works out from that how long offers queue (R17). The rig left the field at zero.
 So the server saw a queue that grew by a second each second. It stood back as it should: it put off merges and repair, and answered each survey with "this server takes nothing that is resent just now".
-The rig asks 8,000 surveys a second, for 19 s by default, which is the 151,000. No share was among the refusals that we printed.
+The rig asks 8,000 surveys a second, for 19 s by default, which is the 151,000. Our runs last 16 s. No share was among the refusals that we printed.
 
-With 2,000 hosts, 5,974 requests were refused before 80a48618 and none after it. **Earlier figures of this rig are those of a server that answered no survey.** At the full load it now refuses only while there is a real backlog.
+| The first run of each was a warm-up | Without the clock | With it (80a48618) |
+|---|---|---|
+| Refused | 127,101, 127,606, 127,553, 127,586 | 0, 0, 0, 0 |
+| µs a share | 13.75, 11.26, 11.95, 11.26 | 11.46, 11.88, 12.22, 10.48 |
+| p99, ms | 76, 62, 62, 62 | 64, 64, 65, 63 |
+| Writes for 1,000 shares | 41, 43, 43, 44 | 27, 27, 27, 27 |
+
+Earlier figures of this rig are thus those of a server that answered no survey. But a refusal took a write of its own, which a word does not, and the cost of a share is the same within the noise.
+Two later runs refused about 10,000 requests, while they had a real backlog.
 
 ## Hashing in pairs
 
@@ -55,7 +67,15 @@ The prototype also kept each running state in the caller's sum, which saves a co
 Each new stream took the writer's side of an `RWMutex`, and so waited until every reader had had a core. Known streams are now found in a `sync.Map`.
 One look-up still takes the lock: the one that finds nothing. It may have come to pass on a cut, while the stream's state is being made from what the store said before.
 
-A prototype, on a shared machine, opened 40,000 hosts in 7.5, 7.8 and 8.5 s, against 13.7, 13.6 and 15.6.
+| | With the `RWMutex` | Without |
+|---|---|---|
+| 40,000 new hosts are open, s | 11.67, 12.11, 11.98 | **4.33, 5.14, 4.59** |
+| Processor µs for a first checkpoint | 1,260, 956, 1,050 | 795, 894, 828 |
+| All have resumed after a restart, s | 2.48, 5.73, 1.71 | 1.59, 1.62, 1.70 |
+| µs a share | 11.47, 11.60, 11.53 | 10.75, 11.81, 11.17 |
+| p99, ms | 66, 63, 64 | 64, 64, 64 |
+
+The first checkpoints now keep about seven of the eight cores busy, so only cheaper checks could shorten that further. The gain for a share is within the noise.
 
 ## Signing once in a beat
 
@@ -78,3 +98,22 @@ The signer rests for 2 ms after each signature. The guess was that resting until
 
 The two bad p99s were each one episode, in the last seconds of a run. We did not find their cause. The host was taking time away, and on the next machine the same commit had 64 to 65 ms in all four runs.
 So we do not credit the change with that. The rig's peers all keep the same beat. Real ones whose clocks differ may cause more signatures, which was not measured.
+
+## All together
+
+The rig of 42feac1f was given the relay's clock too. The newer commit also has all other changes that lie between the two.
+
+| | 42feac1f | 84d6085e |
+|---|---|---|
+| µs a share | 11.65, 11.79, 11.06 | **did not end,** 10.41, 9.71 |
+| p99, ms | 75, 65, 65 | lost, 64, 63 |
+| 40,000 new hosts are open, s | 11.28, 12.05, 12.11 | lost, 4.35, 4.32 |
+| All have resumed after a restart, s | 4.20, 1.70, 1.70 | lost, 1.86, 1.68 |
+| Memory, GiB | 13.1 | 13.1 |
+
+## What is not explained
+
+**One run of `BenchmarkFleet` at 84d6085e did not end,** and was killed after 140 s, where both benchmarks take 40. Its output was lost with it. The machine had used 246 processor seconds, against about 262 in a whole run.
+So it probably played its load and then waited. The rig waits without a limit for an answer to every request, so a single one that the server never answers would look like this. So would a fault of the rig's.
+The other 29 runs on this page with the relay's clock ended. So did 30 short ones with 2,000 hosts and 8,000 surveys a second, on a busy machine. Reading the code that sends words showed no way to lose one.
+To find the cause, repeat the full load under `timeout -s QUIT`, which prints where the rig waits.
