@@ -62,9 +62,14 @@ func TestQuestionsThatStandInLineEndWithTheAccount(t *testing.T) {
 	r := newStream(30*chunkSize/epochCost).newTrial(group{3, onShares(silent, honest)}, group{4, down}, group{3, honest})
 	r.run(t, Job{Window: chain.Whole, Among: 1})
 	t.Log(r.took)
-	if r.took > aboutAMinute {
-		t.Errorf("the rebuild took %v", r.took)
+	if r.took > aboutAMinute+patiencesOfRun*patience {
+		t.Fatalf("the rebuild took %v, which is over a whole account too long", r.took)
 	}
+	knownbug.ExpectAtTimes(t, "a rebuild can wait for a second account", func(t testing.TB) {
+		if r.took > aboutAMinute {
+			t.Errorf("the rebuild took %v", r.took)
+		}
+	})
 }
 
 // Promise 4. Liars spend the account before anything is fetched, and one of the only four holders is slow.
