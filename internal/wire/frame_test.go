@@ -18,6 +18,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/protocol/parcel"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -72,6 +73,9 @@ func samples() []wire.Message {
 		&wire.Hedge{LongestQueue: 20e6, Batch: wire.RelayBatch{ID: 304, Header: bare, Ciphertext: b.Codeword.Ciphertext()}}, &wire.Declined{ID: 304, Queue: 300e6},
 		&wire.Resent{ID: 303, TookAll: true}, &wire.Leave{}, &wire.Returned{Server: 9},
 		&wire.Ack{Commit: commit, First: 2, IDs: []uint64{7, 1<<64 - 1, 3}, Proof: path},
+		&wire.Parcel{SentAt: 9, Column: parcel.Column{Size: 1, Carried: 1}, Shares: shares},
+		&wire.Parcel{Column: parcel.Column{Size: 5, Carried: 0b100, Cover: path[:3]}, Urgent: 0b100, Shares: shares},
+		&wire.ParcelAck{Commit: commit, First: 2, Parts: []wire.SignedPart{{ID: 300, Items: parcel.First(64)}, {ID: 7, Items: 0b101}}, Proof: path},
 		&wire.Kept{IDs: []uint64{4, 5}},
 		&wire.Refusal{ID: 9, Reason: wire.Error{Code: wire.CodeRival, Text: "taken"}, Rival: rival},
 		&wire.AskStatus{}, &wire.Status{State: chain.CatchingUp, ClusterVersion: 1, Time: 2, BehindEntries: 3, TimeToGo: 4, Unrepaired: 5, Unsettled: 8, IsOnProbation: true, ComparedAgo: 12, Unheard: 513, UnverifiedBytes: 10, HostsHeldBack: 11, DiskFree: 6, DiskTotal: 7, DiskFull: true, ClusterDigest: [32]byte{9}},

@@ -38,8 +38,8 @@ func readID(r *codec.Reader) uint64 { return r.Uvarint(math.MaxUint64) }
 // If the server refuses the checkpoint, the slot is bound to nothing.
 //
 // A carrier's requests have no IDs on the wire. Both ends number them from 0 on each
-// connection: one number for each checkpoint, each share and each AskHeld. The server gives
-// each number back in one Ack, Kept, Held or Refusal.
+// connection: one number for each checkpoint, each share, each place of a Parcel and each
+// AskHeld. The server gives each request's number back in one answer.
 type OfferCheckpoint struct {
 	Slot     uint32
 	Priority Priority

@@ -20,7 +20,7 @@ var layers = [][]string{
 	{"internal/protocol/codec", "internal/protocol/recording", "internal/gate"},
 	{"internal/tune/lanes", "internal/tune/prefetch", "internal/durable", "internal/flow", "internal/release", "internal/glob", "internal/budget"},
 	{"internal/protocol/merkle", "internal/machine"},
-	{"internal/protocol/seal", "internal/protocol/disperse"},
+	{"internal/protocol/seal", "internal/protocol/disperse", "internal/protocol/parcel"},
 	{"internal/protocol/trust"},
 	{"internal/protocol/chain", "internal/identity"},
 	{"internal/protocol/quorum"},
