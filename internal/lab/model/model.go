@@ -1,5 +1,5 @@
 // Package model searches every state of one contested place in a stream, to check the
-// rules by which servers agree (R8, R9), sign (R41), repair (R15), refill (R16) and stop being faults (R36).
+// rules by which servers agree (R8, R9), sign (R41), do both by parcels (R46), repair (R15), refill (R16) and stop being faults (R36).
 // It shares no code with the servers, so it checks the rules and not their implementation.
 //
 // There are 3f+1 servers, of which f may be faults at one time. A fault is a server that has been
@@ -9,6 +9,8 @@
 // old to count, may reach anybody at any time or never. A liar says everything to everybody. That
 // covers loss, delay, partitions and selective echoes. A crash changes nothing that is synced, so it
 // is a step only where a rule about syncing is taken out. A rollback is a lost disk and some steps.
+//
+// Every echo and every receipt is for places of a parcel, and every carrier is hostile. See parcel.go.
 //
 // The host may be frozen with its clocks for any time, so it counts receipts of any age.
 //
@@ -38,6 +40,8 @@ type Model struct {
 	NoSaves bool
 	// SlowLists lets one server at a time read its peers' lists one by one. Otherwise each reads all at one instant.
 	SlowLists bool
+
+	carriers *carriers // during a search
 }
 
 func (m *Model) servers() int { return 3*m.Faults + 1 }
@@ -87,6 +91,16 @@ const (
 	VotesNeverExpire
 	UnmarkedRecordsEndNoRival
 
+	RootsAreComputed
+	RootsFixPlaces
+	BareItemsGetNoBit
+	EachVoteHasItsBit
+	EachRecordHasItsBit
+	ItemsAreJudgedInTurn
+	CopiesAreJudgedAgain
+	OnlySecuredItemsAreSigned
+	EchoesExpireApart
+
 	FourServe
 	FourServeOneSignature
 
@@ -119,6 +133,15 @@ var ruleNames = [ruleCount]string{
 	EchoesAreForNames:         "R9: an echo covers the signature",
 	VotesNeverExpire:          "R9: no time ends a vote",
 	UnmarkedRecordsEndNoRival: "R37: an unmarked record ends no vote but its own, and excuses none",
+	RootsAreComputed:          "R46: a server computes the root itself",
+	RootsFixPlaces:            "R46: the root fixes each name's place",
+	BareItemsGetNoBit:         "R46: an item that is not carried is not echoed",
+	EachVoteHasItsBit:         "R46: a refused item is not echoed with its parcel",
+	EachRecordHasItsBit:       "R46: an item is not called stored with its parcel",
+	ItemsAreJudgedInTurn:      "R46: an item meets the votes of its own parcel",
+	CopiesAreJudgedAgain:      "R46: a vote is not echoed in a further parcel beside a rival",
+	OnlySecuredItemsAreSigned: "R46: a signed tree has zeros for what is not secured",
+	EchoesExpireApart:         "R46: a further echo of a root renews no earlier one",
 	FourServe:                 "R15: four peers serve what is repaired",
 	FourServeOneSignature:     "R15: they serve it with one signature",
 	RefillVotes:               "R16: a refill restores votes",

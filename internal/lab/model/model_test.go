@@ -51,8 +51,10 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		m, want := Model{Faults: 1, Without: rule}, RivalsStored
 		switch rule {
 		case SyncBeforeReceipt, AgreeBeforeReceipt, ReceiptsAreForNames, StoredWordsExpire, FirstWait,
-			SecureBeforeReceipt, SevenHaveStored, StolenKeysAreRetired:
+			SecureBeforeReceipt, SevenHaveStored, StolenKeysAreRetired, EachRecordHasItsBit, OnlySecuredItemsAreSigned:
 			want = SavedIsLost
+		case RootsAreComputed, RootsFixPlaces, BareItemsGetNoBit, EchoesExpireApart:
+			m.NoSaves = true // or it would find a false receipt first
 		case UnmarkedRecordsEndNoRival:
 			m.ThreeRecords, m.Upgraded, m.NoSaves = true, true, true
 		case FourHaveACopiedVote:
@@ -70,4 +72,18 @@ func TestEachRuleIsNeeded(t *testing.T) {
 // R36. This loss takes neither a thief nor more than the allowed faults at once.
 func TestWithoutTheSecondWaitASavedRecordIsLostWithNoThief(t *testing.T) {
 	expect(t, Model{Faults: 2, NoThief: true, SlowLists: true, Without: SecondWait}, SavedIsLost)
+}
+
+// R46. So the searches need no state for parcels, and all that holds for single echoes holds for them.
+func TestCarriersCanMakeOfAServersWordsJustWhatItHasSaid(t *testing.T) {
+	m := Model{Faults: 1, ThreeRecords: true}
+	c := m.newCarriers()
+	for said := range m.allRecords() + 1 {
+		if c.voted[said] != said || c.stored[said] != said || c.renewed[said] != 0 {
+			t.Errorf("of the records %03b, they count %03b as voted and %03b as stored, and renew %03b", said, c.voted[said], c.stored[said], c.renewed[said])
+		}
+	}
+	if c.signed != 0 {
+		t.Errorf("they get receipts for the records %03b, which are not secured", c.signed)
+	}
 }

@@ -17,6 +17,7 @@ type Result struct {
 
 // Search goes through all states, nearest first, until it finds a violation.
 func (m Model) Search() Result {
+	m.carriers = m.newCarriers()
 	reached := []world{m.canonical(m.start())}
 	parents := []int{0} // of each world, where the one before it is
 	isReached := map[world]bool{reached[0]: true}

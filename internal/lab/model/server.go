@@ -37,7 +37,7 @@ func (s server) has() records { return s.votes | s.stored }
 // echoes returns the records that an honest server would echo now.
 func (m *Model) echoes(s server) (echoed records) {
 	for _, record := range m.eachRecord() {
-		if s.has().hasAny(record) && m.mayVote(s, record) {
+		if s.has().hasAny(record) && (m.mayVote(s, record) || !m.keeps(CopiesAreJudgedAgain)) {
 			echoed |= record
 		}
 	}
@@ -57,6 +57,11 @@ func (m *Model) saysStored(s server) bool {
 		return s.stored != 0 // the thief's record is the host's with a spoiled signature
 	}
 	return s.stored.hasAny(hosts)
+}
+
+// isCountedAsStoring reports whether a peer may take what a server says, or has said, for that word.
+func (m *Model) isCountedAsStoring(s server) bool {
+	return m.saysStored(s) || s.oldWord || m.carriers.stored[s.stored].hasAny(hosts)
 }
 
 // provenAgreed returns those of some stored records that show that their rivals can never be agreed.
@@ -105,13 +110,13 @@ func (m *Model) withRecord(s server, record records) server {
 // afterWait returns a server once the time has passed for which anything that it has said counts.
 func (m *Model) afterWait(s server) server {
 	if m.keeps(EchoesExpire) {
-		s.oldEchoes = 0
+		s.oldEchoes = m.carriers.renewed[s.oldEchoes]
 	}
 	if m.keeps(StolenKeysAreRetired) {
 		s.hasStolenKey = false
 	}
 	if m.keeps(StoredWordsExpire) {
-		s.oldWord = false
+		s.oldWord = s.oldWord && m.carriers.renewed[hosts].hasAny(hosts)
 	}
 	if m.keeps(ListsExpire) {
 		s.deniedVotes, s.deniedShares = 0, 0

@@ -73,6 +73,7 @@ func (t *turn) takeAllSteps() {
 		}
 		t.serveProbation(i, me)
 		t.sign(i, me)
+		t.breakParcel(i, me)
 		for _, record := range t.eachRecord() {
 			t.breakSyncs(i, me, record)
 			t.copyVote(i, me, record)
@@ -102,7 +103,7 @@ func (t *turn) sign(i int, me server) {
 	if !t.keeps(SevenHaveStored) {
 		enough--
 	}
-	if t.countSaying(i, func(s server) bool { return t.saysStored(s) || s.oldWord }) >= enough {
+	if t.countSaying(i, t.isCountedAsStoring) >= enough {
 		next := t.from
 		next.isSaved = true
 		t.yield(step{server: i, does: "has its peers' words, and signs for", record: hosts}, next)
@@ -154,7 +155,7 @@ func (t *turn) store(i int, me server, record records) {
 	if !t.keeps(SevenEchoes) {
 		enough--
 	}
-	echoes := t.countSaying(nobody, func(s server) bool { return (t.echoes(s) | s.oldEchoes).hasAny(alike) })
+	echoes := t.countSaying(nobody, func(s server) bool { return t.carriers.voted[t.echoes(s)|s.oldEchoes].hasAny(alike) })
 	if echoes >= enough {
 		t.change(i, t.withRecord(me, record), "has its echoes, and stores", record)
 	}
@@ -201,5 +202,18 @@ func (t *turn) breakSyncs(i int, me server, record records) {
 	}
 	if !t.keeps(VotesNeverExpire) && me.votes.hasAny(record) {
 		t.change(i, t.afterWait(t.withoutVote(me, record)), "drops its old vote for", record)
+	}
+}
+
+// breakParcel has the steps in which a server treats the items of a parcel as one. Its rules allow none.
+func (t *turn) breakParcel(i int, me server) {
+	if !t.keeps(ItemsAreJudgedInTurn) && me.has() == 0 {
+		voter := t.withVote(me, hosts|thiefs)
+		voter.oldEchoes |= hosts | thiefs
+		t.change(i, voter, "votes for two rivals in one parcel, and echoes both", 0)
+	}
+	if t.carriers.signed.hasAny(hosts) && !me.hasSigned {
+		me.hasSigned = true
+		t.change(i, me, "signs for a whole parcel, and so for", hosts)
 	}
 }
