@@ -34,6 +34,7 @@ type Front struct {
 	config  Config
 	relay   *relay.Relay
 	me      *wire.Credentials
+	machine machine.Machine        // from which both call the servers
 	current atomic.Pointer[string] // how it lies now
 }
 
@@ -43,7 +44,8 @@ func Open(config Config) (*Front, error) {
 	if err := f.Turn(config.How); err != nil {
 		return nil, err
 	}
-	config.Relay.Machine = &sevenOnly{Machine: machine.OrReal(config.Relay.Machine), front: f}
+	f.machine = &sevenOnly{Machine: machine.OrReal(config.Relay.Machine), front: f}
+	config.Relay.Machine = f.machine
 	var err error
 	f.relay, err = relay.Open(config.Relay)
 	return f, err
@@ -75,18 +77,26 @@ func (f *Front) Serve(ctx context.Context, l net.Listener) error {
 		defer cancel()
 		_ = f.relay.Serve(ctx, newUnusedListener(l.Addr())) // it cannot fail to accept
 	})
-	for call := uint64(0); ; call++ {
+	for number := uint64(0); ; number++ {
 		raw, err := l.Accept()
 		if ctx.Err() != nil {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		wg.Go(func() { f.handle(ctx, raw, call) })
+		wg.Go(func() { f.handle(ctx, raw, number) })
 	}
 }
 
-func (f *Front) handle(ctx context.Context, raw net.Conn, call uint64) {
+// A call is one host's connection.
+type call struct {
+	ctx    context.Context
+	number uint64
+	caller *wire.Caller
+	tasks  *sync.WaitGroup // which end with ctx
+}
+
+func (f *Front) handle(ctx context.Context, raw net.Conn, number uint64) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -104,11 +114,12 @@ func (f *Front) handle(ctx context.Context, raw net.Conn, call uint64) {
 	})
 
 	real := wire.NewConn(near)
-	up := f.following(func(how string) lie { return f.lies(how, caller, call).up })
-	down := f.following(func(how string) lie { return f.lies(how, caller, call).down })
+	c := &call{ctx: ctx, number: number, caller: caller, tasks: &wg}
+	up := f.following(func(how string) lie { return f.lies(how, c).up })
+	down := f.following(func(how string) lie { return f.lies(how, c).down })
 	for _, way := range []func() error{
-		func() error { return carry(ctx, host, real, up) },
-		func() error { return carry(ctx, real, host, down) },
+		func() error { return carry(ctx, &wg, host, real, up) },
+		func() error { return carry(ctx, &wg, real, host, down) },
 	} {
 		wg.Go(func() {
 			defer cancel()
@@ -141,14 +152,14 @@ func (f *Front) following(choose func(how string) lie) func() lie {
 const mostDelayed = 4096
 
 // carry passes frames on until either connection fails.
-func carry(ctx context.Context, from, to *wire.Conn, inForce func() lie) error {
+func carry(ctx context.Context, tasks *sync.WaitGroup, from, to *wire.Conn, inForce func() lie) error {
 	type delayed struct {
 		message wire.Message
 		due     time.Time
 	}
 	queue := make(chan delayed, mostDelayed)
 	var receiveErr error
-	go func() {
+	tasks.Go(func() {
 		defer close(queue)
 		for {
 			var frame wire.Frame
@@ -170,7 +181,7 @@ func carry(ctx context.Context, from, to *wire.Conn, inForce func() lie) error {
 				}
 			}
 		}
-	}()
+	})
 	for next := range queue {
 		if err := sleep(ctx, time.Until(next.due)); err != nil {
 			return err

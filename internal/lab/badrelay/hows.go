@@ -8,7 +8,8 @@ const (
 	Seven     = "seven"      // it delivers to exactly seven servers, the liars among them
 	Forge     = "forge"      // it answers with receipts, words and refusals that no honest server gave
 	HideRekey = "hide-rekey" // it shows hosts no newer cluster file
+	Repack    = "repack"     // it offers batches in parcels that no honest relay would pack
 )
 
 // Hows lists them, with the default first.
-var Hows = []string{Mixed, Drop, Delay, Seven, Forge, HideRekey}
+var Hows = []string{Mixed, Drop, Delay, Seven, Forge, HideRekey, Repack}

@@ -16,11 +16,11 @@ var delays = []time.Duration{90 * time.Millisecond, 400 * time.Millisecond, 3 * 
 type lies struct{ up, down lie }
 
 // lies chooses them for a connection. The same arguments give the same choice.
-func (f *Front) lies(how string, caller *wire.Caller, call uint64) lies {
+func (f *Front) lies(how string, c *call) lies {
 	var up, down lie
-	random := rand.New(rand.NewPCG(f.config.Seed, call))
+	random := rand.New(rand.NewPCG(f.config.Seed, c.number))
 	if how == Mixed {
-		how = oneOf(random, Drop, Delay, Seven, Forge, HideRekey)
+		how = oneOf(random, Drop, Delay, Seven, Forge, HideRekey, Repack)
 	}
 	switch how {
 	case Drop:
@@ -33,7 +33,10 @@ func (f *Front) lies(how string, caller *wire.Caller, call uint64) lies {
 		down.replace = forger.replace
 	case HideRekey:
 		altersKeys := random.IntN(2) == 0
-		down.replace = func(frame wire.Frame) []wire.Message { return hide(frame, caller.File, altersKeys) }
+		down.replace = func(frame wire.Frame) []wire.Message { return hide(frame, c.caller.File, altersKeys) }
+	case Repack:
+		repacker := &repacker{front: f, call: c, random: random, withholds: c.number%2 == 0}
+		up.replace = repacker.replace
 	}
 	return lies{up, down}
 }

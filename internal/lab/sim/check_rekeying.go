@@ -3,7 +3,8 @@ package sim
 import (
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/wire"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 )
 
 // R30 is checked by what it is for. Once a host has counted a receipt that names a re-keying,
@@ -18,9 +19,11 @@ type rekeying struct {
 
 // noteRekeying takes an acknowledgment that the emitter has checked.
 func (c *carrier) noteRekeying(body []byte) {
-	var ack wire.Ack
-	check(wire.Frame{Kind: wire.KindAck, Body: body}.Decode(&ack))
-	version := c.world.rekeyings[ack.Commit.Keys]
+	var commit chain.Commit // with which both kinds begin
+	r := codec.NewReader(body)
+	commit.Read(r)
+	check(r.Err())
+	version := c.world.rekeyings[commit.Keys]
 	if version > c.rekeying.version {
 		c.rekeying = rekeying{version: version, namedAt: time.Now()}
 	}

@@ -26,6 +26,7 @@ const (
 	robberyDice
 	windowDice
 	agreementDice
+	parcelDice
 )
 
 func newDice(seed, sequence uint64) *dice {

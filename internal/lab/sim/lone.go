@@ -74,18 +74,27 @@ func (w *world) splitVotes() {
 	f.recruitAccomplices(disperse.Liars)
 	w.sleep(settlingTime)
 	t := w.newLastThief()
-	first, later := t.forkEpoch()
+	first, later := pick(w.parcelDice, (*thief).forkEpoch, (*thief).forkBatch, (*thief).forkBatch)(t)
 	w.shareLoot(t.stream, []branch{first})
-	f.announce("%v and its rival %v are offered to different servers", first[0].item, later[0].item)
+	f.announce("%v and its rival %v are offered to different servers", first.firstNotIn(later), later.firstNotIn(first))
 	honest := slices.DeleteFunc(shuffled(w.agreementDice, w.nodes), func(n *node) bool { return n.lie != "" })
 	for i, n := range honest {
 		offered := later
 		if i < disperse.Needed-1 {
 			offered = first
 		}
-		w.spawn(&w.running, func() { t.offer(context.Background(), n, offered, time.Now().Add(robbersPatience)) })
+		w.spawn(&w.running, func() {
+			t.offer(context.Background(), n, offered, time.Now().Add(robbersPatience))
+			// Each has voted by now, and has to refuse the other rival, be that in one parcel with its own (R46).
+			t.offer(context.Background(), n, slices.Concat(first, later), time.Now().Add(robbersPatience))
+		})
 	}
-	w.sleep(robbersPatience)
+	w.sleep(2 * robbersPatience)
+}
+
+// firstNotIn returns the record at which b parts from another branch.
+func (b branch) firstNotIn(other branch) *item {
+	return b[slices.IndexFunc(b, func(f forgery) bool { return !slices.Contains(other, f) })].item
 }
 
 // cutOffFromPeers parts some servers from all others but one. Only that one hears all their echoes.
