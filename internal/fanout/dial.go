@@ -107,7 +107,6 @@ func (d *dialler) attach(s *socket) {
 	var makesSeven bool
 	f.do(func(state *dispatcher) {
 		state.connected(d.server)
-		state.links[d.server].connection.roll = state.roll
 		makesSeven = state.stats.Connected.Len() == disperse.Quorum
 		f.sockets[d.server] = s
 		s.hangUpIfStale() // the cluster file may have changed during the handshake

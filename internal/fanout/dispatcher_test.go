@@ -31,7 +31,7 @@ func TestAnOfferIsSavedOnSevenReceipts(t *testing.T) {
 		t.Fatalf("seven receipts gave %+v", ended)
 	}
 	cluster := r.world.Cluster
-	_, isSaved := chain.Saved(cluster, cluster.Version, batch.Fingerprint, quorum.WithPaths(ended[0].receipts))
+	_, isSaved := chain.Saved(cluster, cluster.Version, batch.Name(), quorum.WithPaths(ended[0].receipts))
 	if !isSaved {
 		t.Error("the receipts do not show that the batch is saved")
 	}

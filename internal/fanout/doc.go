@@ -18,7 +18,8 @@
 //	track.go      what one stream has waiting for one server
 //	line.go       the order in which streams are served
 //	round.go      what is written to a server next
-//	roll.go       the order of names in which a relay's batches are echoed
+//	pack.go       which of a relay's batches share a parcel
+//	column.go     which items of a parcel go to a server together
 //	horizon.go    how far a relay may run ahead of the servers
 //	skip.go       which batches a slow server misses
 //	open.go       what a server has yet to answer

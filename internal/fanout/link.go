@@ -35,6 +35,7 @@ type connection struct {
 	nextWaking time.Time
 	resendLine queue[*track]
 	resendFrom time.Time // until then the resendings wait
+	column     column    // is begun only within a round
 
 	// What was sent.
 	open            openParts
@@ -47,9 +48,6 @@ type connection struct {
 	freeSlots       []uint32
 	paidChecks      int    // signature checks that the server may have without waiting
 	acknowledged    []sent // what the acknowledgment in hand names
-
-	roll *roll  // nil unless the server is told it
-	told uint64 // the serial number that it is told next; zero before the first
 
 	liveness liveness
 	gauge    gauge

@@ -21,6 +21,19 @@ func (o *openParts) add(s sent) {
 	if 2*(o.count-len(o.older)) >= len(o.recent) {
 		o.double()
 	}
+	o.put(s)
+	o.count++
+}
+
+// skip uses up a number that gets no answer.
+func (o *openParts) skip() {
+	if len(o.recent) == 0 {
+		o.double()
+	}
+	o.put(sent{})
+}
+
+func (o *openParts) put(s sent) {
 	place := o.at(o.next)
 	if place.request != nil {
 		if o.older == nil {
@@ -30,7 +43,6 @@ func (o *openParts) add(s sent) {
 	}
 	*place = s
 	o.next++
-	o.count++
 }
 
 func (o *openParts) double() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -14,9 +15,11 @@ import (
 
 // answers is the memory into which one connection's frames are decoded.
 type answers struct {
-	ack     wire.Ack
-	kept    wire.Kept
-	refusal wire.Refusal
+	ack       wire.Ack
+	parcelAck wire.ParcelAck
+	numbers   []uint64 // that the parcelAck answers
+	kept      wire.Kept
+	refusal   wire.Refusal
 }
 
 // readAnswers turns the server's frames into events, until the connection ends.
@@ -43,6 +46,8 @@ func (s *socket) takeFrame(ctx context.Context, frame wire.Frame, decoded *answe
 	switch frame.Kind {
 	case wire.KindAck:
 		return s.takeAck(ctx, frame, &decoded.ack)
+	case wire.KindParcelAck:
+		return s.takeParcelAck(ctx, frame, decoded)
 	case wire.KindKept:
 		return s.takeKept(frame, &decoded.kept)
 	case wire.KindHeld:
@@ -56,23 +61,42 @@ func (s *socket) takeFrame(ctx context.Context, frame wire.Frame, decoded *answe
 	return s.takeEcho(frame)
 }
 
-// takeAck checks that this connection's own server has signed for the very hashes that
-// were offered, and has the receipts counted (R11). A relay checks too, although its hosts
-// will: a liar's junk would otherwise take one of the seven places.
 func (s *socket) takeAck(ctx context.Context, frame wire.Frame, ack *wire.Ack) error {
-	f := s.fanout
 	err := frame.Decode(ack)
 	if err != nil {
 		return err
 	}
+	signed := quorum.SignedCommit{Commit: ack.Commit, First: int(ack.First), Proof: ack.Proof}
+	return s.takeReceipts(ctx, frame, ack.IDs, func(cluster *trust.Cluster, hashes []chain.Hash) (*quorum.Checked, bool) {
+		return quorum.Check(cluster, s.server, signed, hashes)
+	})
+}
+
+func (s *socket) takeParcelAck(ctx context.Context, frame wire.Frame, decoded *answers) error {
+	ack := &decoded.parcelAck
+	err := frame.Decode(ack)
+	if err != nil {
+		return err
+	}
+	decoded.numbers = ack.AppendIDs(decoded.numbers[:0])
+	return s.takeReceipts(ctx, frame, decoded.numbers, func(cluster *trust.Cluster, hashes []chain.Hash) (*quorum.Checked, bool) {
+		return ack.Check(cluster, s.server, hashes)
+	})
+}
+
+// takeReceipts checks that this connection's own server has signed for the very hashes that
+// were offered, and has the receipts counted (R11). A relay checks too, although its hosts
+// will: a liar's junk would otherwise take one of the seven places.
+func (s *socket) takeReceipts(ctx context.Context, frame wire.Frame, numbers []uint64, verify func(*trust.Cluster, []chain.Hash) (*quorum.Checked, bool)) error {
+	f := s.fanout
 	var wanted check
-	f.do(func(d *dispatcher) { wanted, err = d.acknowledged(s.server, ack.IDs) })
+	var err error
+	f.do(func(d *dispatcher) { wanted, err = d.acknowledged(s.server, numbers) })
 	if err != nil || wanted.hashes == nil {
 		return err
 	}
 
-	signed := quorum.SignedCommit{Commit: ack.Commit, First: int(ack.First), Proof: ack.Proof}
-	checked, ok := quorum.Check(f.config.Carrier.Known().Own, s.server, signed, wanted.hashes)
+	checked, ok := verify(f.config.Carrier.Known().Own, wanted.hashes)
 	if !ok {
 		return fmt.Errorf("%w: its receipt does not verify", errProtocol)
 	}

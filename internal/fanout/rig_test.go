@@ -25,6 +25,7 @@ type rig struct {
 // newRig returns a dispatcher that is connected to all ten servers.
 func newRig(t *testing.T) *rig {
 	r := &rig{t: t, world: fixture.New(), d: newDispatcher(), now: time.Unix(1e9, 0)}
+	r.d.packs = true
 	for server := range disperse.Servers {
 		r.d.connected(server)
 	}
@@ -61,7 +62,7 @@ func (r *rig) newHost(name string) *rigHost {
 // begin opens an epoch, and does not offer its checkpoint.
 func (h *rigHost) begin() {
 	c := h.host.Begin()
-	h.checkpoint = &Checkpoint{Hash: c.Hash(), Encoded: c.Append(nil)}
+	h.checkpoint = &Checkpoint{Hash: c.Hash(), Marked: true, Encoded: c.Append(nil)}
 }
 
 func (h *rigHost) nextID() uint64 {
@@ -120,11 +121,13 @@ func (r *rig) write(server int) (all []written) {
 			return all
 		}
 		for _, m := range next.messages {
-			s, _ := c.open.find(number)
-			all = append(all, written{message: m, number: number, size: int(s.size)})
-			if m.part != bareNames {
+			s, isOpen := c.open.find(number)
+			for !isOpen { // a place that its column does not carry
 				number++
+				s, isOpen = c.open.find(number)
 			}
+			all = append(all, written{message: m, number: number, size: int(s.size)})
+			number++
 		}
 	}
 }

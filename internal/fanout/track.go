@@ -145,7 +145,7 @@ func (c *connection) list(t *track) {
 	}
 	t.isListed = true
 	if t.line() == quiet {
-		c.lines[quiet].push(t, t.waiting[0].arrival)
+		c.lines[quiet].push(t, t.waiting[0].turn)
 		return
 	}
 	c.lines[loud].push(t, c.loudTurns)

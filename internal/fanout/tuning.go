@@ -39,8 +39,12 @@ const (
 	ticksUntilKeptBack = 3
 	mostKeptBack       = 8 << 20
 
-	// namesKept is how much of the roll a server can still be told. It is three seconds of a thousand hosts.
-	namesKept = 32 << 10
+	// parcelSize bounds a column of several items. It is thus also the most that a loud stream
+	// gets in one turn, unless a single share is larger.
+	parcelSize = loudAfter
+
+	// nearTheEnd is how many tracks one that joins a line may pass without being sorted apart.
+	nearTheEnd = 8
 
 	// warmAhead is how many shares ahead their memory is loaded.
 	warmAhead = 2
