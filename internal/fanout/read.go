@@ -73,6 +73,9 @@ func (s *socket) takeAck(ctx context.Context, frame wire.Frame, ack *wire.Ack) e
 }
 
 func (s *socket) takeParcelAck(ctx context.Context, frame wire.Frame, decoded *answers) error {
+	if !s.fanout.config.Packs {
+		return fmt.Errorf("%w: it signs for a parcel, and was sent none", errProtocol)
+	}
 	ack := &decoded.parcelAck
 	err := frame.Decode(ack)
 	if err != nil {

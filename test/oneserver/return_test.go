@@ -19,9 +19,8 @@ var absence = flag.Duration("absence", 15*time.Second, "what the server misses b
 const (
 	// These are as with a real relay: it has so many bytes open at a server, and skips a share
 	// that it could not send before seven others had saved the batch.
-	window        = 8 << 20
-	shareOverhead = 210
-	savedAfter    = 50 * time.Millisecond
+	window     = 8 << 20
+	savedAfter = 50 * time.Millisecond
 
 	slice = 500 * time.Millisecond
 )
@@ -73,7 +72,6 @@ func (e *relay) goOnWithoutServer() {
 			}
 		}
 	}
-	e.names = nil
 }
 
 // listOf returns the stretches of a server that has missed nothing.
@@ -126,15 +124,6 @@ type returningRelay struct {
 	*relay
 	taken *takenShares
 	open  atomic.Int64 // bytes
-
-	sentMu sync.Mutex
-	sent   []sentPart // by number
-}
-
-type sentPart struct {
-	host  *host
-	size  int64
-	slice *sliceOfTime // nil for a checkpoint
 }
 
 func (e *returningRelay) run() {
@@ -157,6 +146,7 @@ func (e *returningRelay) run() {
 		e.share(&share, h, due)
 		e.offerOrSkip(h, &share, due, &e.taken.slices[sinceStart/slice])
 		if h.last.End == chain.Turn {
+			e.queueShares() // or the next checkpoint could overtake that share
 			e.begin(h)
 		}
 	}
@@ -181,26 +171,15 @@ func (e *returningRelay) offerOrSkip(h *host, share *wire.OfferedShare, due time
 
 	if h.boundEpoch != h.epoch {
 		h.boundEpoch = h.epoch
-		h.trail = wire.Trail{}
-		e.queueShares()
-		e.note(sentPart{host: h, size: chain.MaxCheckpoint})
-		must(e.conn.Queue(h.checkpoint))
+		e.open.Add(chain.MaxCheckpoint)
+		e.queueCheckpoint(h, request{host: h, size: chain.MaxCheckpoint})
 	}
 	if h.wasRefused.Swap(false) {
 		h.trail = wire.Trail{}
 	}
-	e.note(sentPart{host: h, size: int64(shareOverhead + len(share.Share.Data)), slice: slice})
-	e.shares.Shares = h.trail.Append(e.shares.Shares, h.slot, share)
-	if len(e.shares.Shares) > wire.MaxOffer/2 {
-		e.flush()
-	}
-}
-
-func (e *returningRelay) note(part sentPart) {
-	e.open.Add(part.size)
-	e.sentMu.Lock()
-	defer e.sentMu.Unlock()
-	e.sent = append(e.sent, part)
+	size := int64(shareOverhead + len(share.Share.Data))
+	e.open.Add(size)
+	e.offer(h, share, false, request{host: h, size: size, slice: slice})
 }
 
 func (e *returningRelay) flush() {
@@ -210,32 +189,27 @@ func (e *returningRelay) flush() {
 
 // readAnswers returns once the connection is closed.
 func (e *returningRelay) readAnswers() {
+	var decoded answers
 	for {
 		frame, err := e.conn.Receive()
 		if err != nil {
 			return
 		}
-		if frame.Kind == wire.KindRefusal {
-			var refusal wire.Refusal
-			must(frame.Decode(&refusal))
-			e.answered(refusal.ID).host.wasRefused.Store(true)
-			e.taken.holes.Add(1)
-			continue
-		}
-		var ack wire.Ack
-		must(frame.Decode(&ack))
-		for _, id := range ack.IDs {
-			part := e.answered(id)
-			if part.slice != nil {
-				part.slice.stored.Add(1)
+		for _, id := range decoded.idsIn(frame) {
+			r := e.answered(id)
+			if frame.Kind == wire.KindRefusal {
+				r.host.wasRefused.Store(true)
+				e.taken.holes.Add(1)
+			} else if r.slice != nil {
+				r.slice.stored.Add(1)
 			}
 		}
 	}
 }
 
-func (e *returningRelay) answered(id uint64) sentPart {
-	e.sentMu.Lock()
-	defer e.sentMu.Unlock()
-	e.open.Add(-e.sent[id].size)
-	return e.sent[id]
+func (e *returningRelay) answered(id uint64) request {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.open.Add(-e.requests[id].size)
+	return e.requests[id]
 }
