@@ -1,8 +1,8 @@
 """upgrade.py OLD_BIN [BRIDGE_BIN] NEW_BIN: exits 0 only if all that the old programs wrote is whole under the new ones.
 
 Two clusters run side by side. 'cold' is stopped, and its stores, spools, authority and bundles are opened by the new programs.
-Its stores are first read four at a time, so that repair cannot hide one that was thrown away. 'rolling' is upgraded node by node under load.
-A release from before 42feac1f does that by way of the programs of 42feac1f, which BRIDGE_BIN has.
+Its stores are first read four at a time, so that repair cannot hide one that was thrown away. 'rolling' is upgraded under load, with one pause in saving.
+A release from before 42feac1f first goes node by node to the programs of 42feac1f, which BRIDGE_BIN has.
 """
 
 import json
@@ -13,7 +13,9 @@ import sys
 import tempfile
 import time
 
-from rig import Host, Node, Rig, Server, each, now, text, until
+from rig import Host, Node, Relay, Rig, Server, each, now, text, until
+
+LONGEST_PAUSE = 60  # seconds, by promise 68
 
 
 def stamp(t):
@@ -243,27 +245,63 @@ def switch_to_agreement(r):
     shutil.copy(f"{r.lab}/authority/cluster.json", r.cluster)
 
 
-def roll_to(r: Rig, programs: str, bundles: list) -> None:
-    """Upgrades one node after another."""
-    order = r.servers[:5] + r.relays[:1] + r.hosts[:2] + r.servers[5:] + r.hosts[2:3] + r.relays[1:] + r.hosts[3:]
-    for i, node in enumerate(order):
-        if i % 2:
-            node.kill()
-        elif code := node.stop():
-            r.fail("stop", f"{node.name}: {code}: {node.tail()}")
-        node.bin = programs
-        node.start()
+def replace_programs(r: Rig, node: Node, programs: str, is_killed: bool) -> None:
+    if is_killed:
+        node.kill()
+    elif code := node.stop():
+        r.fail("stop", f"{node.name}: {code}: {node.tail()}")
+    node.bin = programs
+    node.start()
+
+
+def upgrade_in_turn(r: Rig, nodes: list[Node], programs: str) -> None:
+    for i, node in enumerate(nodes):
+        replace_programs(r, node, programs, is_killed=i % 2 == 1)
         ready(r, [node]) if node in r.servers else until(node.listens, 10)
         time.sleep(0.3)
-        if i == 8:
-            bundles.append(make_bundle(r, r.hosts[1]))
-            each(
-                lambda a: r.rebuild(a[0], "open incomplete", bin=a[1], label="half way"),
-                [(h, b) for h in r.hosts for b in (r.bin, programs)],
-            )
-        if node is r.servers[-1]:
-            r.recover("the upgrade of the last server", patience=30)  # some hosts and relays have yet to follow
+
+
+def read_half_way(r: Rig, programs: str, bundles: list) -> None:
+    """Investigators of both releases read from servers of both."""
+    bundles.append(make_bundle(r, r.hosts[1]))
+    each(
+        lambda a: r.rebuild(a[0], "open incomplete", bin=a[1], label="half way"),
+        [(h, b) for h in r.hosts for b in (r.bin, programs)],
+    )
+
+
+def roll_to(r: Rig, programs: str, bundles: list) -> None:
+    """Upgrades one node after another."""
+    upgrade_in_turn(r, r.servers[:5] + r.relays[:1] + r.hosts[:2] + r.servers[5:6], programs)
+    read_half_way(r, programs, bundles)
+    upgrade_in_turn(r, r.servers[6:], programs)
+    r.recover("the upgrade of the last server", patience=30)  # some hosts and relays have yet to follow
+    upgrade_in_turn(r, r.hosts[2:3] + r.relays[1:] + r.hosts[3:], programs)
     r.bin = programs
+    r.recover("the upgrade", patience=30)
+
+
+def pause_for(r: Rig, programs: str, bundles: list) -> None:
+    """Takes the runbook's steps. Servers of 42feac1f count no later one's echoes, so saving pauses once."""
+    upgrade_in_turn(r, r.servers[:3], programs)
+    r.recover("the upgrade of three servers", patience=30)
+    read_half_way(r, programs, bundles)
+
+    began = now()
+    rest = r.servers[3:] + r.relays
+    each(lambda node: replace_programs(r, node, programs, is_killed=rest.index(node) % 2 == 1), rest)
+    r.bin = programs
+    r.recover("the upgrade of the other servers and the relays", limit=LONGEST_PAUSE, patience=LONGEST_PAUSE)
+    paused = now() - began
+    r.say(f"all hosts were saved promptly again after {paused:.1f} s")
+    if paused > LONGEST_PAUSE:
+        r.fail(68, f"saving paused for {paused:.0f} s")
+
+    upgrade_in_turn(r, r.hosts[:2], programs)
+    each(Node.kill, r.relays)
+    r.say(f"without relays, old and new hosts went direct within {r.recover('the death of all relays', patience=60)} s")
+    each(Relay.start, r.relays)
+    upgrade_in_turn(r, r.hosts[2:], programs)
     r.recover("the upgrade", patience=30)
 
 
@@ -278,7 +316,7 @@ def rolling(r):
         roll_to(r, programs, bundles)
         switch_to_agreement(r)
         r.recover("the switch to agreement", patience=30)
-    roll_to(r, NEW, bundles)
+    pause_for(r, NEW, bundles)
     time.sleep(3)
     r.say(
         "all are upgraded; the slowest confirmation took %.2f s"

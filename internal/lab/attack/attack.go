@@ -80,6 +80,7 @@ func kinds() []kind {
 		{name: "fragments", needs: ownHosts, write: fragments},
 		{name: "tiny-batches", needs: ownHosts, connection: tinyBatchesToOne, write: tinyBatchesToAll},
 		{name: "duplicates", needs: ownHosts, write: duplicates},
+		{name: "minted-roots", needs: ownHosts, write: mintRoots},
 		{name: "epochs", needs: ownHosts, write: emptyEpochs},
 		{name: "crowd", needs: ownHosts, write: joinCrowd},
 		{name: "swell", needs: ownHosts, write: swell},

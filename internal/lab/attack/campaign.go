@@ -215,6 +215,10 @@ func (c *campaign) receive(conn *wire.Conn) (last bool, err error) {
 		var ack wire.Ack
 		err = f.Decode(&ack)
 		c.tally.accepted.Add(int64(len(ack.IDs)))
+	case wire.KindParcelAck:
+		var ack wire.ParcelAck
+		err = f.Decode(&ack)
+		c.tally.accepted.Add(int64(len(ack.AppendIDs(nil))))
 	case wire.KindKept:
 		var kept wire.Kept
 		err = f.Decode(&kept)

@@ -90,6 +90,10 @@ func (t *thief) seal(epoch *chain.Epoch, entry []byte, end chain.End) *chain.Bat
 // offer sends batches to targets, behind their checkpoint if a connection has not had
 // it yet. It waits for no answer, and offers nothing again that is lost or refused.
 func (t *thief) offer(ctx context.Context, targets []target, priority wire.Priority, checkpoint *chain.Checkpoint, batches ...*chain.Batch) {
+	t.offerFrames(ctx, targets, func(l *link, to target) []byte { return l.frames(to, priority, checkpoint, batches) })
+}
+
+func (t *thief) offerFrames(ctx context.Context, targets []target, framesFor func(*link, target) []byte) {
 	reached := false
 	for _, to := range targets {
 		l := t.links[to]
@@ -97,7 +101,7 @@ func (t *thief) offer(ctx context.Context, targets []target, priority wire.Prior
 			continue
 		}
 		reached = true
-		frames := l.frames(to, priority, checkpoint, batches)
+		frames := framesFor(l, to)
 		if !t.bytes.wait(ctx, len(frames)) {
 			return
 		}

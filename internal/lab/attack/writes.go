@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/rand"
 	"iter"
+	mathrand "math/rand/v2"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/offers"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -161,6 +163,31 @@ func duplicates(ctx context.Context, t *thief) {
 	t.offer(ctx, t.targets, wire.Live, epoch.Checkpoint, batches...)
 	for ctx.Err() == nil {
 		t.offer(ctx, t.targets, wire.Backfill, epoch.Checkpoint, batches...)
+	}
+}
+
+// mintRoots offers two batches for ever, in parcels of which no two have the same root (R46). One is
+// stored, and so costs no vote. The other has a rival at half of the servers, and waits in vain.
+// Each server then echoes roots that none of its peers knows.
+func mintRoots(ctx context.Context, t *thief) {
+	epoch := t.begin()
+	stored := t.seal(epoch, []byte("stored"), chain.More)
+	t.offer(ctx, t.targets, wire.Live, epoch.Checkpoint, stored)
+	twin := *epoch
+	rivals := []*chain.Batch{t.seal(epoch, []byte("one version"), chain.More), t.seal(&twin, []byte("another version"), chain.More)}
+	random := mathrand.New(mathrand.NewPCG(mathrand.Uint64(), 0))
+	for ctx.Err() == nil {
+		t.offerFrames(ctx, t.targets, func(l *link, to target) []byte {
+			frames := l.frames(to, wire.Live, epoch.Checkpoint, []*chain.Batch{stored})
+			if to.relay != nil {
+				return frames // it packs for itself
+			}
+			for range burst {
+				items := []offers.Item{{Batch: stored}, offers.Filler(random), {Batch: rivals[to.server%2]}}
+				frames = wire.AppendFrame(frames, offers.Parcel(to.server, items...))
+			}
+			return frames
+		})
 	}
 }
 
