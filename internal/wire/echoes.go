@@ -6,6 +6,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/parcel"
 )
 
 // Agreement (R9).
@@ -19,9 +20,12 @@ const (
 	KindDetour
 )
 
-// Listen turns a server's connection to a peer into an echo link, on which that peer sends only Runs.
+// KindEchoes is the only kind that is sent on an echo link. The kinds 140 and 141 are not to be used again.
+const KindEchoes Kind = 139
+
+// Listen turns a server's connection to a peer into an echo link, on which that peer sends only Echoes.
 // The listener sends it again every second or so, with the same key and a new nonce. The peer
-// answers each with Runs, even if it has no echoes, so that a dead link shows.
+// answers each with Echoes, even if it has none, so that a dead link shows.
 type Listen struct {
 	Key   agree.Key
 	Nonce agree.Nonce
@@ -39,46 +43,71 @@ func (m *Listen) Read(r *codec.Reader) {
 	r.Fill(m.Nonce[:])
 }
 
-// MaxEchoes bounds the echoes in one frame, and also its numbers of stored records. MaxEchoesFrame bounds its body.
+// MaxEchoes bounds the echoes in one frame, of both kinds together. MaxEchoesFrame bounds its body.
 const (
 	MaxEchoes      = 4096
-	MaxEchoesFrame = 1 + len(agree.Nonce{}) + 2 + 4 + 2 + MaxEchoes*(maxRangeSize+agree.EchoSize)
-	maxRangeSize   = 5 + 2
+	MaxEchoesFrame = 1 + 1 + len(agree.Nonce{}) + 2*2 + MaxEchoes*maxEchoSize
+	minEchoSize    = 4 + 8 + 1
+	maxEchoSize    = 4 + 8 + 10
 )
 
-// appendStored writes the numbers of stored records as ranges, since most are consecutive.
-func appendStored(b []byte, numbers []uint32) []byte {
-	b = codec.Uvarint(b, len(numbers))
-	next := uint32(0)
-	for rest := numbers; len(rest) > 0; {
-		length := 1
-		for length < len(rest) && rest[length] == rest[0]+uint32(length) {
-			length++
+// Echoes is all that is said on an echo link (R46). A nonce of zero stands for the last one on the link.
+type Echoes agree.Frame
+
+func (*Echoes) Kind() Kind { return KindEchoes }
+
+func (m *Echoes) Append(b []byte) []byte {
+	b = append(b, m.Load)
+	hasNonce := m.Nonce != agree.Nonce{}
+	b = codec.Bool(b, hasNonce)
+	if hasNonce {
+		b = append(b, m.Nonce[:]...)
+	}
+	b = appendEchoes(b, m.Voted)
+	return appendEchoes(b, m.Stored)
+}
+
+// Read uses the memory of m again, and leaves its nonce as it is if the frame has none.
+func (m *Echoes) Read(r *codec.Reader) {
+	m.Load = r.U8(math.MaxUint8)
+	if hasNonce := r.Bool(); hasNonce {
+		r.Fill(m.Nonce[:])
+		if m.Nonce == (agree.Nonce{}) {
+			r.Fail() // a frame has only one encoding
 		}
-		b = codec.Uvarint(b, rest[0]-next)
-		b = codec.Uvarint(b, length-1)
-		next = rest[0] + uint32(length)
-		rest = rest[length:]
+	}
+	m.Voted = readEchoes(r, m.Voted[:0], MaxEchoes)
+	m.Stored = readEchoes(r, m.Stored[:0], MaxEchoes-len(m.Voted))
+}
+
+func appendEchoes(b []byte, echoes []agree.Echo) []byte {
+	b = codec.Uvarint(b, len(echoes))
+	for _, echo := range echoes {
+		b = codec.U32(b, echo.Locator)
+		b = codec.U64(b, echo.Tag)
+		b = codec.Uvarint(b, echo.Places)
 	}
 	return b
 }
 
-func readStored(r *codec.Reader, numbers []uint32) []uint32 {
-	next := uint32(0)
-	for left := r.Uvarint(MaxEchoes); left > 0 && r.Err() == nil; {
-		gap := uint32(r.Uvarint(math.MaxUint32))
-		if gap == 0 && len(numbers) > 0 {
-			r.Fail() // the two ranges would have been written as one
-		}
-		next += gap
-		length := 1 + r.Uvarint(left-1)
-		for range length {
-			numbers = append(numbers, next)
-			next++
-		}
-		left -= length
+func readEchoes(r *codec.Reader, echoes []agree.Echo, most int) []agree.Echo {
+	for range r.Count(most, minEchoSize) {
+		var echo agree.Echo
+		echo.Locator = r.U32()
+		echo.Tag = r.U64()
+		echo.Places = readItems(r, parcel.First(parcel.MaxItems))
+		echoes = append(echoes, echo)
 	}
-	return numbers
+	return echoes
+}
+
+// ReceiveEchoes takes the next frame of an echo link. It has to be given the same m each time.
+func (c *Conn) ReceiveEchoes(m *agree.Frame) error {
+	frame, err := c.Receive()
+	if err != nil {
+		return err
+	}
+	return frame.Decode((*Echoes)(m))
 }
 
 // MaxAskedEchoes bounds the votes in one AskEchoes.

@@ -100,10 +100,9 @@ func samples() []wire.Message {
 		&wire.AskWords{Batches: []wire.AskedBatch{{Stream: stream, Position: chain.Position{Epoch: 1, Index: 2}, Fingerprint: b.Fingerprint}}},
 		&wire.Vouched{Batch: 3, Signature: b.Signature, Word: word},
 		&wire.Listen{Key: agree.Key{1}, Nonce: agree.Nonce{2}},
-		&wire.Runs{Nonce: agree.Nonce{2}, First: 9, Stored: []uint32{0, 1, 2, 7, 1<<32 - 1}, Echoes: agree.NewEchoer(agree.Key{1}).Append(nil, &b.Fingerprint)},
+		&wire.Echoes{Voted: []agree.Echo{agree.NewEchoer(agree.Key{1}).Echo(&b.Fingerprint, agree.Alone)}},
 		&wire.AskEchoes{Votes: []agree.Vote{agree.ForCheckpoint(c), agree.ForBatch(stream, 1, &b.SignedHeader)}, Marked: []bool{false, true}},
-		&wire.Runs{Load: 200, Nonce: agree.Nonce{2}, First: 9, Stored: []uint32{7, 8}, Runs: []agree.Run{{First: agree.Place{Roll: 1, Serial: 2}, Length: agree.MaxRun, Tag: 3}}, Echoes: make([]byte, agree.EchoSize)},
-		&wire.Roll{First: 7, Names: []chain.Hash{c.Hash()}}, &wire.Roll{IsPaused: true},
+		&wire.Echoes{Load: 200, Nonce: agree.Nonce{2}, Voted: []agree.Echo{{Locator: 1, Tag: 2, Places: 1<<64 - 1}}, Stored: []agree.Echo{{Tag: 3, Places: 6}}},
 		&wire.Detour{Server: 9},
 		&wire.Standings{Standings: []agree.Standing{agree.Stored, agree.Silent}},
 		&wire.AskVoting{}, &wire.Voting{Waits: true, Hears: 6, OpenVotes: 300},
@@ -172,16 +171,8 @@ func FuzzFrames(f *testing.F) {
 		kinds[m.Kind()] = m
 		f.Add(wire.AppendFrame(nil, m))
 	}
-	secondEncodingsOfRuns := [][]byte{
-		{8, 0}, // a load of zero
-		append([]byte{1}, make([]byte, len(agree.Nonce{}))...), // a nonce of zero
-		{2, 0},             // no stored records
-		{2, 2, 5, 0, 0, 0}, // the records 5 and 6 as two ranges
-		{4, 0, 0, 0, 0, 0}, // neither runs nor echoes
-	}
-	for _, body := range secondEncodingsOfRuns {
-		f.Add(wire.AppendFrame(nil, wire.Frame{Kind: wire.KindRuns, Body: body}.Raw()))
-	}
+	nonceOfZero := slices.Concat([]byte{0, 1}, make([]byte, len(agree.Nonce{})), []byte{0, 0})
+	f.Add(wire.AppendFrame(nil, wire.Frame{Kind: wire.KindEchoes, Body: nonceOfZero}.Raw()))
 	fuzz.Run(f, func(t *testing.T, stream []byte) {
 		conn := wire.NewConn(replay{from: bytes.NewReader(stream)})
 		for frame, err := conn.Receive(); err == nil && kinds[frame.Kind] != nil; frame, err = conn.Receive() {

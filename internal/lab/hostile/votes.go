@@ -1,13 +1,13 @@
 package hostile
 
 import (
-	"bytes"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
+	"github.com/shardwitness/shardwitness/internal/protocol/parcel"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -109,18 +109,18 @@ func (s *session) serveLink(listen wire.Frame) error {
 			continue
 		case Babble:
 			// A listener reads well-formed frames for as long as they come, which would only take the processors.
-			return s.conn.Send(&wire.Runs{Nonce: echoes.Nonce, Echoes: inventEchoes(wire.MaxEchoes, nil)})
+			return s.conn.Send(&wire.Echoes{Nonce: echoes.Nonce, Voted: inventEchoes(wire.MaxEchoes, nil)})
 		case Noise, Bloat:
 			return s.sendJunk(manner, &wire.Listen{})
 		}
 		lie := s.voteLie(story)
-		forged := agree.Frame{Nonce: echoes.Nonce, First: echoes.First, Stored: forgeStored(lie, &echoes), Runs: forgeRuns(lie, &echoes)}
-		forged.Echoes = s.forgeEchoes(lie, echoes.Echoes, wire.MaxEchoes-forged.Len())
+		forged := agree.Frame{Nonce: echoes.Nonce, Stored: forgeStored(lie, &echoes)}
+		forged.Voted = s.forgeEchoes(lie, echoes.Voted, wire.MaxEchoes-forged.Len())
 		forged.Load = echoes.Load
 		if lie != TrueVotes && lie != ClaimAll {
 			forged.Load = math.MaxUint8
 		}
-		if err := s.conn.Send((*wire.Runs)(&forged)); err != nil {
+		if err := s.conn.Send((*wire.Echoes)(&forged)); err != nil {
 			return err
 		}
 	}
@@ -142,69 +142,46 @@ func passOn(frame wire.Frame, from, to *wire.Conn) {
 const floodEvery = 100 * time.Millisecond
 
 // forgeEchoes returns what to send in place of one frame's true echoes, where there is room for so many.
-func (s *session) forgeEchoes(lie VoteLie, truth []byte, room int) []byte {
-	echoes := slices.Collect(slices.Chunk(bytes.Clone(truth), agree.EchoSize))
+func (s *session) forgeEchoes(lie VoteLie, truth []agree.Echo, room int) []agree.Echo {
+	echoes := slices.Clone(truth[:min(len(truth), room)])
 	switch lie {
 	case DenyVotes:
 		return nil
 	case GarbleEchoes:
-		for _, echo := range echoes {
-			echo[agree.EchoSize-1]++
+		for i := range echoes {
+			echoes[i].Tag++
 		}
 		slices.Reverse(echoes)
 		echoes = slices.Repeat(echoes, 2)
-		return slices.Concat(echoes[:min(len(echoes), room)]...)
+		return echoes[:min(len(echoes), room)]
 	case FloodEchoes:
 		if time.Since(s.floodedAt) >= floodEvery {
 			s.floodedAt = time.Now()
-			return append(inventEchoes(room-len(echoes), echoes), truth...)
+			return append(inventEchoes(room-len(echoes), echoes), echoes...)
 		}
 	}
-	return truth
+	return echoes
 }
 
-// forgeRuns returns what to send in place of one frame's true runs.
-func forgeRuns(lie VoteLie, truth *agree.Frame) []agree.Run {
-	runs := slices.Clone(truth.Runs)
+// forgeStored returns the echoes of what a frame is to call stored.
+func forgeStored(lie VoteLie, truth *agree.Frame) []agree.Echo {
 	switch lie {
-	case DenyVotes:
-		return nil
-	case GarbleEchoes:
-		for i := range runs {
-			runs[i].Tag++
-		}
-		slices.Reverse(runs)
-	case FloodEchoes:
-		// Each true run is followed by one that is further ahead in its roll, and has to wait.
-		room := (wire.MaxEchoes - truth.Len()) / agree.MaxRun
-		for _, run := range truth.Runs[:min(room, len(truth.Runs))] {
-			runs = append(runs, agree.Run{First: run.First.Plus(rand.N(100_000)), Length: agree.MaxRun, Tag: run.Tag})
-		}
-	}
-	return runs
-}
-
-// forgeStored returns the numbers of the echoes that a frame is to call stored.
-func forgeStored(lie VoteLie, truth *agree.Frame) (numbers []uint32) {
-	switch lie {
-	case DenyStoring:
+	case DenyVotes, DenyStoring:
 		return nil
 	case ClaimAtOnce:
-		for i := range uint32(truth.Len()) {
-			numbers = append(numbers, truth.First+i)
-		}
-		return numbers
+		return truth.Voted
 	}
 	return truth.Stored
 }
 
 // inventEchoes returns so many random echoes. Every other one has the locator of one of the true ones.
-func inventEchoes(count int, truth [][]byte) []byte {
-	const locatorSize = 4
-	echoes := make([]byte, count*agree.EchoSize)
-	rand.NewChaCha8([32]byte{byte(rand.Uint32()), byte(rand.Uint32()), byte(rand.Uint32())}).Read(echoes)
-	for i := 0; i < count && len(truth) > 0; i += 2 {
-		copy(echoes[i*agree.EchoSize:], truth[i/2%len(truth)][:locatorSize])
+func inventEchoes(count int, truth []agree.Echo) []agree.Echo {
+	echoes := make([]agree.Echo, count)
+	for i := range echoes {
+		echoes[i] = agree.Echo{Locator: rand.Uint32(), Tag: rand.Uint64(), Places: parcel.Set(rand.Uint64()) | agree.Alone}
+		if i%2 == 0 && len(truth) > 0 {
+			echoes[i].Locator = truth[i/2%len(truth)].Locator
+		}
 	}
 	return echoes
 }

@@ -1,65 +1,54 @@
 package agree
 
 import (
-	"encoding/binary"
-	"math"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
-	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
+	"github.com/shardwitness/shardwitness/internal/protocol/parcel"
 )
 
 // A Count matches the peers' echoes with one server's own synced votes, in whichever order they come.
-// B stands for a vote, and means nothing here. All times are from one clock that never goes back.
+// B stands for a vote. All times are from one clock that never goes back.
 //
 // An echo is admitted to a tally only within admittedFor of the making of its nonce, and a tally is open only
 // for talliedFor. So whatever is agreed was agreed on echoes that were all younger than the sum of those.
+// Outside a tally, only echoes of one age are merged, and nothing makes a tally younger. So a later echo of a
+// parcel cannot keep an earlier one fresh, nor can an earlier one shorten a later one's time.
 //
 // Whatever a Count forgets only costs time, since a vote that it has not decided is handed on as late. And no peer
-// can make it forget another's echoes, or a vote: each has rings of its own.
-type Count[B comparable] struct {
+// can make it forget another's echoes, or a vote: each has a ring of its own.
+type Count[B Seatable] struct {
 	// LifeOf says whose a vote is. Its results must be comparable. At first, each vote counts as of a life of its own.
 	LifeOf func(B) any
 
-	room    int
-	links   [disperse.Servers]link
-	tallies ring[tally[B]]
-	// unexamined is how many of the newest tallies TakeLate has yet to look at.
-	unexamined uint32
-	opened     int // since TakePromptPeers was last called
-	// lastSecuredAt is when a tally was last secured, and usualTime is how long the last few had been open.
-	lastSecuredAt, usualTime time.Duration
-	// probesUsed fades in about a second, and is negative if more have been earned.
-	probesUsed     float64
-	probedNewestAt time.Duration
-	probedLives    map[any]bool // in the present round of probeNewest
-	lookedAt       time.Duration
+	room       int
+	links      [disperse.Servers]link
+	tallies    ring[tally[B]]
+	seats      int // that they have
+	spareSeats []seated[B]
+	opened     int // how many votes, since TakePromptPeers was last called
 
-	rolls map[RollID]*roll
-	// earlyUntil says, for each of many classes of locators, until when some peer's early echo may count.
-	// Most votes have none, and need not search each peer's rings.
-	earlyUntil []coarseTime
+	lateness lateness
 
 	agreed, secured, late []B
+	newlyStored           []uint64 // the tallies with places that TakeStored has yet to return
+}
+
+// A Seatable is a vote as a Count sees it.
+type Seatable interface {
+	comparable
+	// Seat returns memory that belongs to the Count, and is zero at first.
+	Seat() *Seat
 }
 
 // A link is what a Count knows of one peer.
 type link struct {
-	echoer      *Echoer // nil until it is first connected
-	connectedAt time.Duration
-	nonces      []madeNonce
-	// Most early echoes find their votes at once. They stay in recent, which is small enough for the
-	// processor's cache. Those that it pushes out unused go on to overdue, which has the peer's room.
-	recent, overdue ring[earlyEcho]
-	// wasted is how many echoes have gone to overdue and are still unused, less what time has forgiven.
-	// Each costs a wait for memory, during which no other peer is heard. So a liar gets only so many.
-	wasted   float64
-	wastedAt time.Duration
+	echoer *Echoer // nil until it is first connected
+	nonces []madeNonce
+	early  ring[heardEcho] // each with those of its places that have found no tally
 
-	numbered    numberedEchoes
 	promptWords int // see TakePromptPeers
 
 	heardAt time.Duration // when the newest nonce was made that it has quoted
@@ -71,14 +60,17 @@ type madeNonce struct {
 	at    time.Duration
 }
 
-// An earlyEcho has found no tally.
-type earlyEcho struct {
-	tag         uint64
-	number      uint32
-	countsUntil coarseTime // zero once it has found its vote
+// A heardEcho is an echo with all that its frame has said of it.
+type heardEcho struct {
+	tag      uint64
+	places   parcel.Set
+	nonceAt  coarseTime
+	isStored bool // it is from Frame.Stored
 }
 
-func (e *earlyEcho) counts(now time.Duration) bool { return now < e.countsUntil.duration() }
+func (e *heardEcho) counts(now time.Duration) bool {
+	return e.places != 0 && now-e.nonceAt.duration() < admittedFor
+}
 
 // A coarseTime takes half the memory of a time.Duration. It is rounded down, which only makes an echo seem older.
 type coarseTime uint32
@@ -89,50 +81,22 @@ func coarse(t time.Duration) coarseTime { return coarseTime(t / coarseUnit) }
 
 func (t coarseTime) duration() time.Duration { return time.Duration(t) * coarseUnit }
 
-type tally[B any] struct {
-	name     chain.Hash
-	openedAt time.Duration
-	ballot   B
-	echoed   disperse.Set
-	isAgreed bool
-	isLate   bool // it has been handed on ahead of its turn
-
-	// stored has the peers that have said so, all of them after storedSince.
-	stored       disperse.Set
-	isStoredHere bool
-	isSecured    bool
-	storedSince  time.Duration
-}
-
-// isNeeded reports whether the tally is worth a larger ring.
-func (t *tally[B]) isNeeded(now time.Duration) bool {
-	return t.isOpen(now) || t.isAgreed && !t.isSecured && now-t.openedAt < storedCountsFor
-}
-
-func (t *tally[B]) takesEchoes(now time.Duration) bool { return t.isAgreed || t.isOpen(now) }
-
-func (t *tally[B]) isOpen(now time.Duration) bool { return !t.isAgreed && now-t.openedAt < talliedFor }
-
 // NewCount returns a Count with room for so many early echoes of each peer, and so many tallies. The salt must be random.
-func NewCount[B comparable](room int, salt uint64) *Count[B] {
-	c := &Count[B]{room: room, tallies: newRing[tally[B]](salt), earlyUntil: make([]coarseTime, 1+room/echoesForClass)}
+func NewCount[B Seatable](room int, salt uint64) *Count[B] {
+	c := &Count[B]{room: room, tallies: newRing[tally[B]](salt)}
 	c.LifeOf = func(ballot B) any { return ballot }
-	c.probedLives = map[any]bool{}
+	c.lateness.probedLives = map[any]bool{}
 	for peer := range c.links {
-		c.links[peer].recent = newRing[earlyEcho](salt)
-		c.links[peer].overdue = newRing[earlyEcho](salt)
-		c.links[peer].numbered = make(numberedEchoes, 1)
+		c.links[peer].early = newRing[heardEcho](salt)
 	}
 	return c
 }
 
 // Connect begins a new link to a peer. Echoes under its earlier key match nothing any more.
-func (c *Count[B]) Connect(peer int, key Key, now time.Duration) {
+func (c *Count[B]) Connect(peer int, key Key) {
 	l := &c.links[peer]
-	l.connectedAt = now
 	l.echoer = NewEchoer(key)
 	l.nonces = nil
-	clear(l.numbered) // a peer that has started again uses its numbers again
 }
 
 // NoteNonce is called before a new nonce is sent to a peer that is connected.
@@ -159,92 +123,85 @@ func (c *Count[B]) HasQuotedLastNonce(peer int) bool {
 	return l.isHeard && l.heardAt == l.nonces[len(l.nonces)-1].at
 }
 
-// Open begins a tally for each of some votes, which must be synced. Their names and places are in the same order.
-// It returns the number of the first tally, and the others follow that.
-func (c *Count[B]) Open(ballots []B, names []chain.Hash, places []Place, now time.Duration) (firstTally uint32) {
-	firstTally = c.tallies.newest + 1
-	c.opened += len(names)
-	for i := range names {
-		if i%warmAtOnce == 0 {
-			c.warmToOpen(names[i:min(i+warmAtOnce, len(names))], now)
-			c.warmEarlyRuns(places[i])
-		}
-		c.open(ballots[i], &names[i], places[i], now)
-	}
-	return firstTally
-}
-
-func (c *Count[B]) warmToOpen(names []chain.Hash, now time.Duration) {
-	var space [warmAtOnce]uint32
-	locators := space[:len(names)]
-	for i := range names {
-		locators[i] = locatorOf(&names[i])
-		prefetch.Value(c.earlyUntilFor(locators[i]))
-	}
-	c.tallies.warmHeads(locators)
-	locators = slices.DeleteFunc(locators, func(locator uint32) bool { return !c.mayHaveEarlyEcho(locator, now) })
-	for peer := range c.links {
-		c.links[peer].recent.warmHeads(locators)
-		c.links[peer].overdue.warmHeads(locators)
-	}
-	for peer := range c.links {
-		c.links[peer].recent.warmItems(locators)
-		c.links[peer].overdue.warmItems(locators)
-	}
-}
-
-func (c *Count[B]) open(ballot B, name *chain.Hash, place Place, now time.Duration) {
-	c.makeRoomForTally(now)
-	t := c.tallies.add(locatorOf(name))
-	*t = tally[B]{name: *name, openedAt: now, ballot: ballot}
-	c.unexamined++
-	c.useEarlyRuns(t, place, now)
-	if !c.mayHaveEarlyEcho(locatorOf(name), now) {
+// Open begins a tally for some places of a parcel, which the server may echo. Their ballots are in the order
+// of the places. The server has synced the records in those places that are also among stored.
+// It may overwrite the ballots.
+func (c *Count[B]) Open(root *chain.Hash, places, stored parcel.Set, ballots []B, now time.Duration) {
+	places, ballots = c.withoutSeated(root, places, ballots, now)
+	if places == 0 {
 		return
 	}
+	c.makeRoomForTally(now)
+	t := c.tallies.add(locatorOf(root))
+	*t = tally[B]{root: *root, openedAt: now, places: places, storedHere: stored & places}
+	t.seats = c.seat(ballots, places)
+	c.opened += len(ballots)
+	c.lateness.unexamined++
+
 	for peer := range c.links {
 		l := &c.links[peer]
-		echo := l.useEarlyEcho(&l.recent, name, now)
-		if echo == nil {
-			echo = l.useEarlyEcho(&l.overdue, name, now)
-			if echo == nil {
-				continue
+		for echo := range l.early.withLocator(locatorOf(root), mostEarlySearched) {
+			if echo.places&places != 0 && echo.counts(now) && echo.tag == l.echoer.tag(root) {
+				echo.places &^= c.credit(t, peer, echo, now)
 			}
-			l.wasted = max(0, l.wasted-1)
 		}
-		c.credit(t, peer)
-		c.matchNumber(peer, echo.number, c.tallies.newest, now)
 	}
 }
 
-// makeRoomForTally grows the ring before it pushes out an open tally. If it cannot, that vote is late.
+// withoutSeated leaves out the ballots that have those very places in an open tally. Whoever has one item in
+// another's parcel can send that parcel again and again, and would otherwise bury its tally under his own.
+func (c *Count[B]) withoutSeated(root *chain.Hash, places parcel.Set, ballots []B, now time.Duration) (parcel.Set, []B) {
+	for t := range c.tallies.withLocator(locatorOf(root), mostTalliesSearched) {
+		if t.root != *root || !t.isOpen(now) {
+			continue
+		}
+		for place := range (t.places & places).All() {
+			if at := rank(places, place); ballots[at] == t.seatAt(place).ballot {
+				ballots = slices.Delete(ballots, at, at+1)
+				places &^= only(place)
+			}
+		}
+	}
+	return places, ballots
+}
+
+// seat gives some ballots their places in the newest tally.
+func (c *Count[B]) seat(ballots []B, places parcel.Set) []seated[B] {
+	if len(c.spareSeats) < len(ballots) {
+		c.spareSeats = make([]seated[B], seatsAtOnce)
+	}
+	seats := c.spareSeats[:0:len(ballots)]
+	c.spareSeats = c.spareSeats[len(ballots):]
+	c.seats += len(ballots)
+	for place := range places.All() {
+		ballot := ballots[len(seats)]
+		seats = append(seats, seated[B]{ballot: ballot, earlier: *ballot.Seat()})
+		*ballot.Seat() = Seat{tally: c.tallies.newest, place: uint8(place)}
+	}
+	return seats
+}
+
+// makeRoomForTally grows the ring before it pushes out a tally that is needed. If it cannot, those votes are late.
 func (c *Count[B]) makeRoomForTally(now time.Duration) {
-	oldest := c.tallies.nextToGo()
-	if oldest == nil || oldest.item.isNeeded(now) && c.tallies.growWithin(c.room) {
+	for c.tallies.count > c.lateness.unexamined && c.tallies.oldest().isOver(now) {
+		c.dropOldestTally() // or it would keep its ballots from the collector
+	}
+	for c.seats > seatsForTally*c.room+seatsAtOnce {
+		c.dropOldestTally()
+	}
+	if !c.tallies.isFull() || c.tallies.oldest().isNeeded(now) && c.tallies.growWithin(c.room) {
 		return
 	}
-	if c.unexamined == c.tallies.count {
-		c.examine(&oldest.item)
-	}
+	c.dropOldestTally()
 }
 
-func (l *link) useEarlyEcho(early *ring[earlyEcho], name *chain.Hash, now time.Duration) *earlyEcho {
-	for _, echo := range early.withLocator(locatorOf(name)) {
-		if echo.counts(now) && echo.tag == l.echoer.tag(name) {
-			echo.countsUntil = 0
-			return echo
-		}
+func (c *Count[B]) dropOldestTally() {
+	oldest := c.tallies.oldest()
+	if c.lateness.unexamined == c.tallies.count {
+		c.examine(oldest)
 	}
-	return nil
-}
-
-func (c *Count[B]) credit(t *tally[B], peer int) {
-	t.echoed = t.echoed.With(peer)
-	if t.isAgreed || t.echoed.Len() < peersToEcho {
-		return
-	}
-	c.agreed = append(c.agreed, t.ballot)
-	t.isAgreed = true
+	c.seats -= len(oldest.seats)
+	c.tallies.dropOldest()
 }
 
 // Hear counts a frame of a peer's echoes, unless the nonce that it quotes is unknown or old.
@@ -257,165 +214,76 @@ func (c *Count[B]) Hear(peer int, frame *Frame, now time.Duration) {
 	nonceAt := l.nonces[known].at
 	l.heardAt = max(l.heardAt, nonceAt)
 	l.isHeard = true
-	forgiven := float64(c.room) * float64(now-l.wastedAt) / float64(roomForgivenIn)
-	l.wasted = max(0, l.wasted-forgiven)
-	l.wastedAt = now
 
-	var space [warmAtOnce]uint32
-	number := frame.First
-	for some := range slices.Chunk(frame.Echoes, warmAtOnce*EchoSize) {
-		locators := space[:len(some)/EchoSize]
-		for i := range locators {
-			locators[i] = binary.BigEndian.Uint32(some[i*EchoSize:])
-		}
-		c.tallies.warmHeads(locators)
-		l.recent.warmHeads(locators)
-		c.tallies.warmItems(locators)
-		for i, locator := range locators {
-			echo := earlyEcho{tag: binary.BigEndian.Uint64(some[i*EchoSize+locatorSize:]), number: number, countsUntil: coarse(nonceAt + admittedFor)}
-			l.numbered.add(number, nonceAt, now, c.room)
-			c.hear(peer, locator, echo, now)
-			number++
-		}
+	for _, echo := range frame.Voted {
+		c.hear(peer, echo.Locator, heardEcho{tag: echo.Tag, places: echo.Places, nonceAt: coarse(nonceAt)}, now)
 	}
-	for i, run := range frame.Runs {
-		if i+1 < len(frame.Runs) {
-			c.warmLines(&frame.Runs[i+1])
-		}
-		l.numbered.warm(number + uint32(run.Length))
-		heard := heardRun{Run: run, firstNumber: number, countsUntil: coarse(nonceAt + admittedFor)}
-		for range run.Length {
-			l.numbered.add(number, nonceAt, now, c.room)
-			number++
-		}
-		c.hearRun(peer, &heard, now)
+	for _, echo := range frame.Stored {
+		c.hear(peer, echo.Locator, heardEcho{tag: echo.Tag, places: echo.Places, nonceAt: coarse(nonceAt), isStored: true}, now)
 	}
-	c.hearStored(peer, frame.Stored, nonceAt, now)
 }
 
-// hear credits an echo to the tally whose name it fits, and otherwise keeps it.
-func (c *Count[B]) hear(peer int, locator uint32, echo earlyEcho, now time.Duration) {
+// hear credits an echo to all tallies whose root it fits, and keeps the places that none of them has taken.
+func (c *Count[B]) hear(peer int, locator uint32, echo heardEcho, now time.Duration) {
 	l := &c.links[peer]
-	for serial, t := range c.tallies.withLocator(locator) {
-		if t.takesEchoes(now) && echo.tag == l.echoer.tag(&t.name) {
-			c.credit(t, peer)
-			c.matchNumber(peer, echo.number, serial, now)
-			return
+	var taken parcel.Set
+	var root *chain.Hash // that the echo fits, once that is known
+	tags := 0
+	for t := range c.tallies.withLocator(locator, mostTalliesSearched) {
+		if t.places&echo.places == 0 {
+			continue
+		}
+		if root == nil && tags < mostTagsForEcho {
+			tags++
+			if echo.tag == l.echoer.tag(&t.root) {
+				root = &t.root
+			}
+		}
+		if root != nil && t.root == *root {
+			taken |= c.credit(t, peer, &echo, now)
 		}
 	}
-	c.keep(l, locator, echo, now)
+	echo.places &^= taken
+	if echo.places != 0 {
+		l.keep(locator, echo, c.room, now)
+	}
 }
 
 // keep adds an early echo. A peer that has used up its room loses older echoes of its own.
-func (c *Count[B]) keep(l *link, locator uint32, echo earlyEcho, now time.Duration) {
-	pushedOut := l.recent.nextToGo()
-	isOverdue := pushedOut != nil && pushedOut.item.counts(now) && !l.recent.growWithin(min(c.room, recentEchoes))
-	if isOverdue && l.wasted < float64(c.room) {
-		l.wasted++
-		if oldest := l.overdue.nextToGo(); oldest != nil && oldest.item.counts(now) {
-			l.overdue.growWithin(c.room)
+func (l *link) keep(locator uint32, echo heardEcho, room int, now time.Duration) {
+	for other := range l.early.withLocator(locator, mostEarlySearched) {
+		if other.tag == echo.tag && other.isStored == echo.isStored && other.nonceAt == echo.nonceAt {
+			other.places |= echo.places
+			return
 		}
-		*l.overdue.add(pushedOut.locator) = pushedOut.item
 	}
-	*l.recent.add(locator) = echo
-	until := c.earlyUntilFor(locator)
-	*until = max(*until, echo.countsUntil)
+	if l.early.isFull() && l.early.oldest().counts(now) {
+		l.early.growWithin(room)
+	}
+	*l.early.add(locator) = echo
 }
 
-func (c *Count[B]) earlyUntilFor(locator uint32) *coarseTime {
-	return &c.earlyUntil[bucketOf(locator, c.tallies.salt, len(c.earlyUntil))]
-}
-
-func (c *Count[B]) mayHaveEarlyEcho(locator uint32, now time.Duration) bool {
-	return now < c.earlyUntilFor(locator).duration()
+// credit counts an echo of a tally's root, and returns the places for which it need not be kept.
+func (c *Count[B]) credit(t *tally[B], peer int, echo *heardEcho, now time.Duration) (taken parcel.Set) {
+	if echo.isStored {
+		return c.creditStored(t, peer, echo, now)
+	}
+	if !t.isOpen(now) {
+		return t.agreed
+	}
+	if news := echo.places & t.places &^ t.agreed &^ t.votedAt.places[peer]; news != 0 {
+		t.votedAt.add(peer, news)
+		agreed := t.votedAt.sixPeers() &^ t.agreed
+		t.agreed |= agreed
+		c.agreed = t.appendBallots(c.agreed, agreed)
+	}
+	return t.places
 }
 
 // TakeAgreed returns the votes that have been agreed since the last call. They are valid until the next call of any method.
+// A vote comes once for each of its seats in which it is agreed.
 func (c *Count[B]) TakeAgreed() []B {
 	agreed := c.agreed
 	c.agreed = c.agreed[:0]
 	return agreed
 }
-
-// TakeLate returns the votes that are not secured after a while, each once. They may still be agreed or secured here.
-func (c *Count[B]) TakeLate(now time.Duration) []B {
-	c.probesUsed *= math.Exp(-(now - c.lookedAt).Seconds())
-	c.lookedAt = now
-	for c.unexamined > 0 {
-		oldest := &c.tallies.at(c.tallies.newest - c.unexamined + 1).item
-		isDone := oldest.isSecured || oldest.isLate || c.takeIfLate(oldest, now)
-		if !isDone {
-			c.probeNewest(now)
-			break
-		}
-		c.examine(oldest)
-	}
-	late := c.late
-	c.late = nil
-	return late
-}
-
-// takeIfLate reports whether it is worth asking the peers about a tally. That may use up a probe.
-//
-// While others take about as long, its echoes are queued and not lost. A question would wait in
-// the same queue, and has fifty times their bytes. So it would turn a full link into a jammed one.
-// If nothing is secured, a peer has probably stalled. A few probes find out whether questions would help.
-func (c *Count[B]) takeIfLate(t *tally[B], now time.Duration) bool {
-	age := now - t.openedAt
-	nothingMoves := now-c.lastSecuredAt >= lateAfter
-	switch {
-	case age < lateAfter:
-		return false
-	case age >= talliedFor || !nothingMoves && age >= lateAtTimesUsual*c.usualTime:
-		return true
-	case nothingMoves && c.probesUsed+1 <= probesAtOnce:
-		c.probesUsed++
-		return true
-	}
-	return false
-}
-
-// probeNewest hands on the youngest tally that may be late, if nothing is being secured. A thief's
-// hopeless votes can use up all other probes. So lives take turns here, and his hold up another's only by one turn.
-func (c *Count[B]) probeNewest(now time.Duration) {
-	if now-c.lastSecuredAt < lateAfter || now-c.probedNewestAt < probeNewestEvery {
-		return
-	}
-	back := func(steps int) *tally[B] { return &c.tallies.at(c.tallies.newest - uint32(steps)).item }
-	youngest := sort.Search(int(c.unexamined), func(steps int) bool { return now-back(steps).openedAt >= lateAfter })
-	c.probedNewestAt = now
-	for steps := youngest; steps < int(c.unexamined); steps++ {
-		t := back(steps)
-		if t.isSecured || t.isLate || c.probedLives[c.LifeOf(t.ballot)] {
-			continue
-		}
-		c.probedLives[c.LifeOf(t.ballot)] = true
-		t.isLate = true
-		c.late = append(c.late, t.ballot)
-		return
-	}
-	clear(c.probedLives)
-}
-
-func (c *Count[B]) noteSecuredAfter(took, now time.Duration) {
-	if now-c.lastSecuredAt >= lateAfter {
-		c.usualTime = took // a stall may have ended, and all behind it are as old
-	}
-	c.usualTime += (took - c.usualTime) / usualOf
-	c.lastSecuredAt = now
-}
-
-// NoteAnswered says that questions have decided so many votes, each of which earns further probes.
-func (c *Count[B]) NoteAnswered(votes int) {
-	c.probesUsed = max(c.probesUsed-float64(probesForAnswered*votes), -questionsPerSecond)
-}
-
-func (c *Count[B]) examine(oldest *tally[B]) {
-	c.unexamined--
-	if !oldest.isSecured && !oldest.isLate {
-		c.late = append(c.late, oldest.ballot)
-	}
-}
-
-// IsIdle reports whether TakeLate will return nothing before more tallies are opened.
-func (c *Count[B]) IsIdle() bool { return c.unexamined == 0 && len(c.late) == 0 }

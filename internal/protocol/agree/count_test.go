@@ -2,6 +2,7 @@ package agree
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -12,24 +13,40 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/parcel"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 )
 
-// A counter is server 0, with links to all nine peers. Its ballots are their names.
+// A namedVote stands for a ballot.
+type namedVote struct {
+	name chain.Hash
+	seat Seat
+}
+
+func (v *namedVote) Seat() *Seat { return &v.seat }
+
+func namesOf(votes []*namedVote) (names []chain.Hash) {
+	for _, v := range votes {
+		names = append(names, v.name)
+	}
+	return names
+}
+
+// A counter is server 0, with links to all nine peers.
 type counter struct {
-	*Count[chain.Hash]
+	*Count[*namedVote]
 	now     time.Duration
 	echoers [disperse.Servers]*Echoer
-	echoed  [disperse.Servers]uint32 // the number of each peer's next echo
 	nonce   Nonce
+	votes   map[chain.Hash]*namedVote
 	agreed  []chain.Hash
 }
 
 func newCounter(room int) *counter {
-	c := &counter{Count: NewCount[chain.Hash](room, 0x9e3779b97f4a7c15)}
+	c := &counter{Count: NewCount[*namedVote](room, 0x9e3779b97f4a7c15), votes: map[chain.Hash]*namedVote{}}
 	for peer := 1; peer < disperse.Servers; peer++ {
 		c.echoers[peer] = NewEchoer(Key{byte(peer)})
-		c.Connect(peer, Key{byte(peer)}, -1)
+		c.Connect(peer, Key{byte(peer)})
 	}
 	c.renewNonce()
 	return c
@@ -42,27 +59,55 @@ func (c *counter) renewNonce() {
 	}
 }
 
-func (c *counter) vote(names ...chain.Hash) {
-	c.Open(names, names, make([]Place, len(names)), c.now)
-	c.agreed = append(c.agreed, c.TakeAgreed()...)
-}
-
-func (c *counter) hearRaw(peer int, echoes []byte) {
-	c.Hear(peer, &Frame{Nonce: c.nonce, First: c.echoed[peer], Echoes: echoes}, c.now)
-	c.echoed[peer] += uint32(len(echoes) / EchoSize)
-	c.agreed = append(c.agreed, c.TakeAgreed()...)
-}
-
-// echo has the peers from first to last echo some names.
-func (c *counter) echo(first, last int, names ...chain.Hash) {
-	for peer := first; peer <= last; peer++ {
-		var echoes []byte
-		for i := range names {
-			echoes = c.echoers[peer].Append(echoes, &names[i])
+// voteIn opens one tally, for the names in some places of a parcel.
+func (c *counter) voteIn(root chain.Hash, places parcel.Set, names []chain.Hash) {
+	var votes []*namedVote
+	for place := range places.All() {
+		name := names[place]
+		if c.votes[name] == nil {
+			c.votes[name] = &namedVote{name: name}
 		}
-		c.hearRaw(peer, echoes)
+		votes = append(votes, c.votes[name])
+	}
+	c.Open(&root, places, 0, votes, c.now)
+	c.agreed = append(c.agreed, namesOf(c.TakeAgreed())...)
+}
+
+// vote takes each name as a parcel of one.
+func (c *counter) vote(names ...chain.Hash) {
+	for i := range names {
+		c.voteIn(names[i], Alone, names[i:])
 	}
 }
+
+func (c *counter) hearFrame(peer int, frame *Frame) {
+	c.Hear(peer, frame, c.now)
+	c.agreed = append(c.agreed, namesOf(c.TakeAgreed())...)
+}
+
+func (c *counter) hearRaw(peer int, echoes ...Echo) {
+	c.hearFrame(peer, &Frame{Nonce: c.nonce, Voted: echoes})
+}
+
+// echoIn has the peers from first to last echo some places of a parcel.
+func (c *counter) echoIn(first, last int, root chain.Hash, places parcel.Set) {
+	for peer := first; peer <= last; peer++ {
+		c.hearRaw(peer, c.echoers[peer].Echo(&root, places))
+	}
+}
+
+// echo has them echo some names, each alone.
+func (c *counter) echo(first, last int, names ...chain.Hash) {
+	for peer := first; peer <= last; peer++ {
+		var echoes []Echo
+		for i := range names {
+			echoes = append(echoes, c.echoers[peer].Echo(&names[i], Alone))
+		}
+		c.hearRaw(peer, echoes...)
+	}
+}
+
+func (c *counter) takeLate(now time.Duration) []chain.Hash { return namesOf(c.TakeLate(now)) }
 
 func (c *counter) expect(t *testing.T, want ...chain.Hash) {
 	t.Helper()
@@ -108,14 +153,15 @@ func TestAnEchoCountsOnlyForItsNameAndItsLink(t *testing.T) {
 	c.echo(1, 5, name)
 	c.echo(6, 6, sameLocator)
 	c.echo(7, 7, name)
-	c.Connect(7, Key{77}, c.now)
+	c.Connect(7, Key{77})
 	c.renewNonce()
 	c.vote(name)
 	c.echo(7, 7, name)
 	c.echo(6, 6, sameLocator)
-	c.hearRaw(8, c.echoers[1].Append(nil, &name))
-	c.Hear(9, &Frame{Nonce: Nonce{99}, Echoes: c.echoers[9].Append(nil, &name)}, c.now)
-	c.agreed = append(c.agreed, c.TakeAgreed()...)
+	c.hearRaw(8, c.echoers[1].Echo(&name, Alone))
+	c.hearFrame(9, &Frame{Nonce: Nonce{99}, Voted: []Echo{c.echoers[9].Echo(&name, Alone)}})
+	c.hearFrame(9, &Frame{Nonce: c.nonce, Stored: []Echo{c.echoers[9].Echo(&name, Alone)}})
+	c.echoIn(9, 9, name, ^Alone)
 	c.expect(t)
 
 	c.echo(6, 6, name)
@@ -157,18 +203,19 @@ func TestLiarsDisplaceNoHonestEcho(t *testing.T) {
 	twin := names[0]
 	twin[31]++
 	names = append(names, twin)
-	random := rand.NewChaCha8([32]byte{})
 
 	c := newCounter(room)
+	junk := make([]Echo, 10*room)
 	lie := func() {
-		junk := make([]byte, 10*room*EchoSize)
 		for liar := 7; liar <= 9; liar++ {
-			random.Read(junk)
-			c.hearRaw(liar, junk)
-			for i := range 10 * room {
-				copy(junk[i*EchoSize:], names[i%len(names)][:locatorSize])
+			for i := range junk {
+				junk[i] = Echo{Locator: rand.Uint32(), Tag: rand.Uint64(), Places: parcel.First(parcel.MaxItems)}
 			}
-			c.hearRaw(liar, junk)
+			c.hearRaw(liar, junk...)
+			for i := range junk {
+				junk[i].Locator = locatorOf(&names[i%len(names)])
+			}
+			c.hearRaw(liar, junk...)
 		}
 	}
 	lie()
@@ -181,65 +228,47 @@ func TestLiarsDisplaceNoHonestEcho(t *testing.T) {
 	c.echo(6, 6, names...)
 	c.expect(t, names...)
 
-	if allocated := fuzz.AllocatedBy(lie); allocated > 2*10*room*EchoSize {
+	if allocated := fuzz.AllocatedBy(lie); allocated > 64<<10 {
 		t.Errorf("more lies took %d more bytes", allocated)
 	}
 }
 
 // After a stall, a peer's echoes for a whole backlog come before the votes.
 func TestAPeerHasItsWholeRoomForEarlyEchoes(t *testing.T) {
-	names := someNames(3 * recentEchoes)
-	c := newCounter(2 * recentEchoes)
+	names := someNames(32 << 10)
+	c := newCounter(len(names))
 	c.echo(1, 6, names...)
 	c.vote(names...)
 	c.expect(t, names...)
 }
 
-// Only echoes that are never used count against a peer, however long this server lags.
-func TestAFloodReachesOnlyTheSmallRingAndALagDoesNot(t *testing.T) {
-	const room = 4 * recentEchoes
-	names := someNames(4 * room)
-	c := newCounter(room)
-	for some := range slices.Chunk(names, room) {
-		c.echo(1, 6, some...)
-		c.vote(some...)
-	}
-	c.expect(t, names...)
-
-	c.echo(7, 7, names[:2*room]...)
-	c.echo(7, 7, names[:2*room]...)
-	if kept := c.links[7].overdue.newest; kept != room {
-		t.Errorf("%d unused echoes have gone to the large ring", kept)
-	}
-}
-
 func TestEachVoteIsSecuredOrLate(t *testing.T) {
 	names := someNames(1000)
 	c := newCounter(256)
-	c.tallies.newest = math.MaxUint32 - 500 // so that the serial numbers wrap around
+	c.tallies.newest = math.MaxUint32 - 500 // so that the serial numbers pass 32 bits
 	var late []chain.Hash
 	for i, name := range names {
 		c.vote(name)
 		if i%3 > 0 {
 			c.echo(1, 6, name)
-			c.storeLastEchoed(1, 6)
-			c.NoteStored(c.tallies.newest, name, c.now)
+			c.sayStored(1, 6, name, Alone)
+			c.store(name)
 		}
 		c.now += 100 * time.Microsecond
-		late = append(late, c.TakeLate(c.now)...)
+		late = append(late, c.takeLate(c.now)...)
 	}
 	if len(late) == 0 || len(late) > len(names)/3-256/3+1 {
 		t.Errorf("%d are late already, and only those that were pushed out should be", len(late))
 	}
-	late = append(late, c.TakeLate(c.now+lateAfter)...)
+	late = append(late, c.takeLate(c.now+lateAfter)...)
 	c.NoteAnswered(probesAtOnce)
-	late = append(late, c.TakeLate(c.now+lateAfter)...)
+	late = append(late, c.takeLate(c.now+lateAfter)...)
 	for i, name := range names {
 		if isLate := slices.Contains(late, name); isLate != (i%3 == 0) {
 			t.Fatalf("for vote %d, late is %v", i, isLate)
 		}
 	}
-	if secured := c.TakeSecured(); len(late)+len(secured) != len(names) || !slices.Equal(secured, c.agreed) || !c.IsIdle() {
+	if secured := namesOf(c.TakeSecured()); len(late)+len(secured) != len(names) || !slices.Equal(secured, c.agreed) || !c.IsIdle() {
 		t.Errorf("of %d votes, %d are late, %d agreed and %d secured", len(names), len(late), len(c.agreed), len(secured))
 	}
 }
@@ -262,15 +291,18 @@ func TestAPeerIsHeardOnlyWhileItQuotesNewNonces(t *testing.T) {
 // Whatever three liars send, five honest echoes agree on nothing, and six do.
 func FuzzEchoesOfLiars(f *testing.F) {
 	names := someNames(2)
-	f.Add(append(names[0][:EchoSize:EchoSize], names[1][:EchoSize]...))
-	fuzz.Limit{Fixed: 64 << 10}.Run(f, func(t *testing.T, lies []byte) {
-		lies = lies[:len(lies)/EchoSize*EchoSize]
+	f.Add(append(names[0][:20:20], names[1][:20]...))
+	fuzz.Limit{Fixed: 512 << 10}.Run(f, func(t *testing.T, input []byte) {
+		var lies []Echo
+		for ; len(input) >= 20; input = input[20:] {
+			lies = append(lies, Echo{binary.BigEndian.Uint32(input), binary.BigEndian.Uint64(input[4:]), parcel.Set(binary.BigEndian.Uint64(input[12:]))})
+		}
 		c := newCounter(smallestRing)
-		c.hearRaw(7, lies)
+		c.hearRaw(7, lies...)
 		c.echo(1, 5, names...)
-		c.hearRaw(8, lies)
+		c.hearRaw(8, lies...)
 		c.vote(names...)
-		c.hearRaw(9, lies)
+		c.hearRaw(9, lies...)
 		c.expect(t)
 		c.echo(6, 6, names...)
 		c.expect(t, names...)
@@ -281,14 +313,14 @@ func TestWhileNothingIsSecuredOnlyAFewVotesAreAskedAboutUnlessThatHelps(t *testi
 	c := newCounter(4096)
 	names := someNames(2000)
 	c.vote(names...)
-	if asked := c.TakeLate(lateAfter); len(asked) != probesAtOnce+1 || asked[probesAtOnce] != names[len(names)-1] {
+	if asked := c.takeLate(lateAfter); len(asked) != probesAtOnce+1 || asked[probesAtOnce] != names[len(names)-1] {
 		t.Errorf("%d votes are asked about at once, and the newest should be one", len(asked))
 	}
 	c.NoteAnswered(probesAtOnce)
-	if asked := len(c.TakeLate(lateAfter)); asked != probesForAnswered*probesAtOnce {
+	if asked := len(c.takeLate(lateAfter)); asked != probesForAnswered*probesAtOnce {
 		t.Errorf("%d follow once those are decided", asked)
 	}
-	if c.TakeLate(talliedFor); !c.IsIdle() {
+	if c.takeLate(talliedFor); !c.IsIdle() {
 		t.Error("some are not asked about although no echo can decide them any more")
 	}
 }

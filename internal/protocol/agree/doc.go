@@ -20,6 +20,16 @@
 // The word of four adds nothing. One of the four is honest, and has stored the record only because it was agreed.
 // That last step holds only for marked epochs, since other records may date from before the switch (R37).
 //
+// # Parcels
+//
+// A server echoes up to 64 records at once, by the root of their parcel and a set of places (R46). Each place
+// of such an echo counts exactly as an echo of that record's name would.
+//
+// Speaker and listener have each computed the root themselves, from the names of what they were offered. All trees
+// have one height, so equal roots have equal names in each place, whatever a carrier has put in the others. A record
+// that comes alone has its name for a root, and no name is the hash of a node. So nothing rests on a carrier's word.
+// One that tells two servers different parcels only keeps those echoes from adding up.
+//
 // # Receipts
 //
 // A record is secured at a server that has synced it, and has the fresh word of six peers that they have too.

@@ -7,16 +7,29 @@ import (
 	"encoding/binary"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/parcel"
 )
 
-// EchoSize is the length of an echo: a locator of four bytes, and a tag of eight.
-//
-// The locator is the start of the name, and only says where to look. The tag is a MAC over the whole name,
-// under a key that only the two ends of one link have. So a thief cannot search for a second
-// record with the same echo. He can only offer one, and succeeds once in 2^64 offers.
-const EchoSize = locatorSize + 8
+// A Claim is about the records in some places of one parcel. A record that is offered by itself
+// is a parcel of one: its name stands for the root, and it has the places Alone.
+type Claim struct {
+	Root   chain.Hash
+	Places parcel.Set
+}
 
-const locatorSize = 4
+// Alone are the places of a parcel of one.
+const Alone parcel.Set = 1
+
+// An Echo is a Claim as one link carries it.
+//
+// The locator is the start of the root, and only says where to look. The tag is a MAC over the whole root,
+// under a key that only the two ends of one link have. So a thief cannot search for a second
+// parcel with the same echo. He can only offer one, and succeeds once in 2^64 offers.
+type Echo struct {
+	Locator uint32
+	Tag     uint64
+	Places  parcel.Set
+}
 
 // A Key is chosen by the listening end of a link, anew for each connection.
 type Key [16]byte
@@ -28,26 +41,16 @@ type Nonce [8]byte
 // A Frame is what a server says at one time to a peer that listens.
 type Frame struct {
 	Nonce Nonce
-	// Echoes say that the server has synced a vote or a record for each of some names, and has no rival.
-	// Each is written by Echoer.Append. A server numbers its echoes, and these count from First.
-	First  uint32
-	Echoes []byte
-	// Runs say the same of more names, whose numbers follow (R46).
-	Runs []Run
-	// Stored has the numbers of echoes whose records the server has synced since, in ascending order (R41).
-	Stored []uint32
+	// Voted says that the server has synced a vote or a record for each of some records, and has no rival (R9).
+	Voted []Echo
+	// Stored says that it has synced the records and their checkpoints (R41). That is no vote.
+	Stored []Echo
 	// Load is how much the server would like larger batches. It has no part in agreement.
 	Load uint8
 }
 
-// Len returns how many names f echoes.
-func (f *Frame) Len() int {
-	count := len(f.Echoes) / EchoSize
-	for i := range f.Runs {
-		count += f.Runs[i].Length
-	}
-	return count
-}
+// Len returns how many echoes f has, of both kinds.
+func (f *Frame) Len() int { return len(f.Voted) + len(f.Stored) }
 
 // An Echoer makes the echoes of one link. It is not safe for concurrent use.
 type Echoer struct {
@@ -64,22 +67,21 @@ func NewEchoer(key Key) *Echoer {
 	return &Echoer{cipher: block}
 }
 
-// Append appends the echo of a name.
-func (e *Echoer) Append(b []byte, name *chain.Hash) []byte {
-	b = binary.BigEndian.AppendUint32(b, locatorOf(name))
-	return binary.BigEndian.AppendUint64(b, e.tag(name))
+// Echo returns the echo of some places of a parcel.
+func (e *Echoer) Echo(root *chain.Hash, places parcel.Set) Echo {
+	return Echo{Locator: locatorOf(root), Tag: e.tag(root), Places: places}
 }
 
-// tag is the start of the name's CBC-MAC, which is sound because all names have one length.
-func (e *Echoer) tag(name *chain.Hash) uint64 {
+// tag is the start of the root's CBC-MAC, which is sound because all roots have one length.
+func (e *Echoer) tag(root *chain.Hash) uint64 {
 	block := e.block[:]
-	e.cipher.Encrypt(block, name[:aes.BlockSize])
-	subtle.XORBytes(block, block, name[aes.BlockSize:])
+	e.cipher.Encrypt(block, root[:aes.BlockSize])
+	subtle.XORBytes(block, block, root[aes.BlockSize:])
 	e.cipher.Encrypt(block, block)
 	return binary.BigEndian.Uint64(block)
 }
 
-func locatorOf(name *chain.Hash) uint32 { return binary.BigEndian.Uint32(name[:]) }
+func locatorOf(root *chain.Hash) uint32 { return binary.BigEndian.Uint32(root[:]) }
 
 // A Standing is a peer's answer about a record whose echoes are late.
 type Standing uint8

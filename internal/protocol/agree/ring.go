@@ -1,27 +1,23 @@
 package agree
 
-import (
-	"iter"
+import "iter"
 
-	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
-)
-
-// A ring keeps the newest of some items, and finds them by their locators. Nothing is ever deleted: an item
-// goes when a newer one takes its place. It starts small, and its owner may double it up to a fixed room.
+// A ring keeps the newest of some items, and finds them by their locators. An item goes when a newer one
+// takes its place, or when it is the oldest and is dropped. It starts small, and its owner may double it up to a fixed room.
 type ring[T any] struct {
 	places []place[T] // a power of two of them
-	newest uint32     // the serial number of the newest item
-	count  uint32
+	newest uint64     // the serial number of the newest item, which never wraps around
+	count  uint64
 
 	// heads has the serial number of the newest item in each bucket. The salt is odd and secret, so
 	// that nobody can choose locators that share a bucket.
-	heads []uint32
+	heads []uint64
 	salt  uint64
 }
 
 type place[T any] struct {
 	locator uint32
-	older   uint32 // the serial number of the item before it in its bucket
+	older   uint64 // the serial number of the item before it in its bucket
 	item    T
 }
 
@@ -33,28 +29,28 @@ func newRing[T any](salt uint64) ring[T] {
 
 func (r *ring[T]) allocate(size int) {
 	r.places = make([]place[T], size)
-	r.heads = make([]uint32, bucketsPerPlace*size)
+	r.heads = make([]uint64, bucketsPerPlace*size)
 }
 
-func (r *ring[T]) has(serial uint32) bool { return r.newest-serial < r.count }
+func (r *ring[T]) has(serial uint64) bool { return r.newest-serial < r.count }
 
-func (r *ring[T]) at(serial uint32) *place[T] { return &r.places[int(serial)&(len(r.places)-1)] }
+func (r *ring[T]) at(serial uint64) *place[T] { return &r.places[int(serial)&(len(r.places)-1)] }
 
-func (r *ring[T]) head(locator uint32) *uint32 {
-	return &r.heads[bucketOf(locator, r.salt, len(r.heads))]
+func (r *ring[T]) head(locator uint32) *uint64 {
+	mixed := uint64(locator) * r.salt >> 32
+	return &r.heads[mixed*uint64(len(r.heads))>>32]
 }
 
-func bucketOf(locator uint32, salt uint64, buckets int) uint64 {
-	mixed := uint64(locator) * salt >> 32
-	return mixed * uint64(buckets) >> 32
-}
+// isFull reports whether the next add would take the place of the oldest item.
+func (r *ring[T]) isFull() bool { return int(r.count) == len(r.places) }
 
-// nextToGo returns the place that the next add would take from an item, or nil.
-func (r *ring[T]) nextToGo() *place[T] {
-	if int(r.count) < len(r.places) {
-		return nil
-	}
-	return r.at(r.newest + 1)
+// oldest and dropOldest are for a ring that is not empty.
+func (r *ring[T]) oldest() *T { return &r.at(r.newest - r.count + 1).item }
+
+func (r *ring[T]) dropOldest() {
+	var none T
+	*r.oldest() = none
+	r.count--
 }
 
 // growWithin doubles the ring, and reports false if that would exceed a room.
@@ -76,7 +72,7 @@ func (r *ring[T]) growWithin(room int) bool {
 // add returns the place for a new item, which the caller has to overwrite.
 func (r *ring[T]) add(locator uint32) *T {
 	r.newest++
-	r.count = min(r.count+1, uint32(len(r.places)))
+	r.count = min(r.count+1, uint64(len(r.places)))
 	head := r.head(locator)
 	p := r.at(r.newest)
 	p.locator = locator
@@ -85,37 +81,16 @@ func (r *ring[T]) add(locator uint32) *T {
 	return &p.item
 }
 
-// withLocator yields the items with a locator and their serial numbers, newest first. It gives up in a bucket that is too long.
-func (r *ring[T]) withLocator(locator uint32) iter.Seq2[uint32, *T] {
-	return func(yield func(uint32, *T) bool) {
+// withLocator yields the items with a locator, newest first. It gives up after so many steps in their bucket.
+func (r *ring[T]) withLocator(locator uint32, mostSteps int) iter.Seq[*T] {
+	return func(yield func(*T) bool) {
 		serial := *r.head(locator)
-		for steps := 0; steps < longestBucket && r.has(serial); steps++ {
+		for steps := 0; steps < mostSteps && r.has(serial); steps++ {
 			p := r.at(serial)
-			if p.locator == locator && !yield(serial, &p.item) {
+			if p.locator == locator && !yield(&p.item) {
 				return
 			}
 			serial = p.older
-		}
-	}
-}
-
-// warmHeads and then warmItems have the processor load what a search for each of some locators will read.
-func (r *ring[T]) warmHeads(locators []uint32) {
-	if len(r.places) <= smallestRing {
-		return
-	}
-	for _, locator := range locators {
-		prefetch.Value(r.head(locator))
-	}
-}
-
-func (r *ring[T]) warmItems(locators []uint32) {
-	if len(r.places) <= smallestRing {
-		return
-	}
-	for _, locator := range locators {
-		if serial := *r.head(locator); r.has(serial) {
-			prefetch.Value(r.at(serial))
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/hex"
+	"fmt"
 	"testing"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
@@ -102,7 +103,8 @@ func TestAnEchoIsALocatorAndACBCMAC(t *testing.T) {
 	var encrypted chain.Hash
 	cipher.NewCBCEncrypter(block, make([]byte, aes.BlockSize)).CryptBlocks(encrypted[:], name[:])
 
-	got := hex.EncodeToString(NewEchoer(key).Append(nil, &name))
+	echo := NewEchoer(key).Echo(&name, Alone)
+	got := fmt.Sprintf("%08x%016x", echo.Locator, echo.Tag)
 	if want := hex.EncodeToString(name[:4]) + hex.EncodeToString(encrypted[16:24]); got != want || got != "202122232506b7d83eb9978a" {
 		t.Errorf("the echo is %s, want %s", got, want)
 	}

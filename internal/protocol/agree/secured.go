@@ -4,120 +4,81 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
-	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
+	"github.com/shardwitness/shardwitness/internal/protocol/parcel"
 )
 
-// This file counts the peers' words that they have stored a record (R41). Such a word is only the number of
-// the peer's earlier echo, which has been matched with a tally already. So it needs no name, no MAC and no search.
+// This file counts who has stored the records of a tally (R41).
+//
+// A tally remembers the oldest nonce that any peer's word has come with, and secures nothing once that is storedCountsFor
+// old. So all six words are fresh at the moment at which the server has its own copy, however slow its disk is.
 
-// A numberedEcho joins a peer's echo with its word that it has stored the record. The tally may come before or after that.
-type numberedEcho struct {
-	number uint32
-	tally  uint32
-	// nonceAt is when the nonce was made that came with the echo, or with the peer's word on it once it has a tally.
-	nonceAt coarseTime
-
-	isHeard, hasTally, isStored bool
-}
-
-func (e *numberedEcho) counts(now time.Duration) bool {
-	return e.isHeard && now-e.nonceAt.duration() < storedCountsFor
-}
-
-// numberedEchoes has one peer's newest echoes, by the low bits of their numbers. Its length is a power of two.
-type numberedEchoes []numberedEcho
-
-func (n numberedEchoes) at(number uint32) *numberedEcho { return &n[int(number)&(len(n)-1)] }
-
-// warm has the processor load the places of some echoes, from one on.
-func (n numberedEchoes) warm(first uint32) {
-	at := int(first) & (len(n) - 1)
-	prefetch.ToWrite(n[at:min(at+2*warmAtOnce, len(n))])
-}
-
-// find returns nil if the echo was never heard, or is forgotten.
-func (n numberedEchoes) find(number uint32, now time.Duration) *numberedEcho {
-	if e := n.at(number); e.number == number && e.counts(now) {
-		return e
+func (c *Count[B]) creditStored(t *tally[B], peer int, echo *heardEcho, now time.Duration) (taken parcel.Set) {
+	if t.isOver(now) {
+		return 0
 	}
-	return nil
-}
-
-// add doubles the table, within its room, before it overwrites an echo that still counts.
-func (n *numberedEchoes) add(number uint32, nonceAt, now time.Duration, room int) {
-	if old := *n; old.at(number).counts(now) && 2*len(old) <= room {
-		*n = make(numberedEchoes, 2*len(old))
-		for _, e := range old {
-			if e.isHeard {
-				*n.at(e.number) = e
-			}
-		}
+	news := echo.places & t.places &^ t.storedAt.places[peer]
+	if news == 0 {
+		return t.places
 	}
-	*n.at(number) = numberedEcho{number: number, nonceAt: coarse(nonceAt), isHeard: true}
-}
-
-// matchNumber notes which tally a peer's echo has been credited to.
-func (c *Count[B]) matchNumber(peer int, number, tally uint32, now time.Duration) {
-	if e := c.links[peer].numbered.find(number, now); e != nil {
-		e.tally = tally
-		e.hasTally = true
-		c.creditIfStored(peer, e, now)
+	if t.storedAt.peers == 0 || echo.nonceAt.duration() < t.storedSince {
+		t.storedSince = echo.nonceAt.duration()
 	}
-}
-
-func (c *Count[B]) hearStored(peer int, numbers []uint32, nonceAt, now time.Duration) {
-	for _, number := range numbers {
-		if e := c.links[peer].numbered.find(number, now); e != nil {
-			if e.hasTally { // until then this is also the age of the echo, which no later word renews
-				e.nonceAt = coarse(nonceAt)
-			}
-			e.isStored = true
-			c.creditIfStored(peer, e, now)
-		}
-	}
-}
-
-func (c *Count[B]) creditIfStored(peer int, e *numberedEcho, now time.Duration) {
-	if !e.hasTally || !e.isStored {
-		return
-	}
-	e.isHeard = false // its place is free
-	if !c.tallies.has(e.tally) {
-		return
-	}
-	t := &c.tallies.at(e.tally).item
-	if t.stored == 0 || e.nonceAt.duration() < t.storedSince {
-		t.storedSince = e.nonceAt.duration()
-	}
-	t.stored = t.stored.With(peer)
+	t.storedAt.add(peer, news)
 	if now-t.openedAt < promptWithin {
-		c.links[peer].promptWords++
+		c.links[peer].promptWords += news.Len()
 	}
-	c.secureIfStoredBySeven(t, now)
+	c.secureWhatSevenHave(t, now)
+	return t.places
 }
 
-func (c *Count[B]) secureIfStoredBySeven(t *tally[B], now time.Duration) {
-	areSeven := t.isStoredHere && t.stored.Len() >= peersToEcho
-	if t.isSecured || !areSeven || now-t.storedSince >= storedCountsFor {
+func (c *Count[B]) secureWhatSevenHave(t *tally[B], now time.Duration) {
+	waiting := t.storedHere &^ t.secured
+	if waiting == 0 || now-t.storedSince >= storedCountsFor {
 		return
 	}
-	c.secured = append(c.secured, t.ballot)
+	secured := waiting & t.storedAt.sixPeers()
+	if secured == 0 {
+		return
+	}
+	c.secured = t.appendBallots(c.secured, secured)
+	t.secured |= secured
+	t.agreed |= secured
 	var none B
-	t.ballot = none
-	t.isSecured = true
-	c.noteSecuredAfter(now-t.openedAt, now)
+	for place := range secured.All() {
+		t.seatAt(place).ballot = none
+	}
+	c.lateness.noteSecuredAfter(now-t.openedAt, now)
 }
 
-// NoteStored says that this server has synced the record of a tally. It reports whether the ballot
-// is sure to come out of TakeSecured or TakeLate. If it is not, the caller has to ask the peers.
-func (c *Count[B]) NoteStored(tally uint32, ballot B, now time.Duration) (isLookedAfter bool) {
-	t := &c.tallies.at(tally).item
-	if !c.tallies.has(tally) || t.ballot != ballot {
-		return false
+// NoteStored says that this server has synced a record, and its checkpoint. The caller goes on to TakeStored before it opens
+// another tally. It reports whether the ballot is sure to come out of TakeSecured or TakeLate. If it is not, the caller has to ask the peers.
+func (c *Count[B]) NoteStored(ballot B) (isLookedAfter bool) {
+	for seat := *ballot.Seat(); c.tallies.has(seat.tally); {
+		t := &c.tallies.at(seat.tally).item
+		place := only(int(seat.place))
+		if t.storedUnsaid == 0 {
+			c.newlyStored = append(c.newlyStored, seat.tally)
+		}
+		t.storedHere |= place
+		t.storedUnsaid |= place
+		isUnexamined := c.tallies.newest-seat.tally < c.lateness.unexamined
+		isLookedAfter = isLookedAfter || isUnexamined && t.late&place == 0
+		seat = t.seatAt(int(seat.place)).earlier
 	}
-	t.isStoredHere = true
-	c.secureIfStoredBySeven(t, now)
-	return t.isSecured || !t.isLate && c.tallies.newest-tally < c.unexamined
+	return isLookedAfter
+}
+
+// TakeStored counts the records of the last calls of NoteStored, and returns what to tell the peers of them.
+func (c *Count[B]) TakeStored(now time.Duration) []Claim {
+	claims := make([]Claim, 0, len(c.newlyStored))
+	for _, serial := range c.newlyStored {
+		t := &c.tallies.at(serial).item
+		claims = append(claims, Claim{Root: t.root, Places: t.storedUnsaid})
+		t.storedUnsaid = 0
+		c.secureWhatSevenHave(t, now)
+	}
+	c.newlyStored = c.newlyStored[:0]
+	return claims
 }
 
 // TakeSecured is TakeAgreed for the records that seven servers have stored.

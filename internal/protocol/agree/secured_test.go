@@ -5,15 +5,25 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/parcel"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 )
 
-// storeLastEchoed has the peers from first to last say that they have stored what they last echoed.
-func (c *counter) storeLastEchoed(first, last int) {
+// sayStored has the peers from first to last say that they have stored some places of a parcel.
+func (c *counter) sayStored(first, last int, root chain.Hash, places parcel.Set) {
 	for peer := first; peer <= last; peer++ {
-		c.Hear(peer, &Frame{Nonce: c.nonce, Stored: []uint32{c.echoed[peer] - 1}}, c.now)
+		c.hearFrame(peer, &Frame{Nonce: c.nonce, Stored: []Echo{c.echoers[peer].Echo(&root, places)}})
 	}
+}
+
+// store has this server store some records, and returns what it tells its peers.
+func (c *counter) store(names ...chain.Hash) []Claim {
+	for _, name := range names {
+		c.NoteStored(c.votes[name])
+	}
+	return c.TakeStored(c.now)
 }
 
 // R41. Any of the peers may have stored the record before this server is even offered it.
@@ -24,7 +34,7 @@ func TestSixPeersAndAnOwnCopySecureInAnyOrder(t *testing.T) {
 		stored := early.Without(0)
 		for peer := range stored.All() {
 			c.echo(peer, peer, name)
-			c.storeLastEchoed(peer, peer)
+			c.sayStored(peer, peer, name, Alone)
 		}
 		c.vote(name)
 		for peer := range (disperse.Everyone &^ stored).Without(0).All() {
@@ -37,9 +47,9 @@ func TestSixPeersAndAnOwnCopySecureInAnyOrder(t *testing.T) {
 		secured := 0
 		for _, server := range order {
 			if server == 0 {
-				c.NoteStored(c.tallies.newest, name, c.now)
+				c.store(name)
 			} else {
-				c.storeLastEchoed(server, server)
+				c.sayStored(server, server, name, Alone)
 			}
 			stored = stored.With(server)
 			secured += len(c.TakeSecured())
@@ -50,26 +60,25 @@ func TestSixPeersAndAnOwnCopySecureInAnyOrder(t *testing.T) {
 	}
 }
 
-func TestAWordCountsOnlyForTheEchoThatItNumbers(t *testing.T) {
+func TestAWordCountsOnlyForItsRootItsPlaceAndItsLink(t *testing.T) {
 	names := someNames(2)
 	c := newCounter(smallestRing)
 	c.vote(names[1], names[0])
-	c.NoteStored(c.tallies.newest, names[0], c.now)
+	c.store(names[0])
 	c.echo(1, 9, names[0])
-	c.storeLastEchoed(1, 5)
+	c.sayStored(1, 5, names[0], Alone)
 
-	c.echo(6, 6, names[1])
-	c.storeLastEchoed(6, 6)
-	c.Hear(7, &Frame{Nonce: Nonce{99}, Stored: []uint32{0}}, c.now)
-	c.Hear(7, &Frame{Nonce: c.nonce, Stored: []uint32{smallestRing}}, c.now)
-	c.Connect(8, Key{88}, c.now) // it has started again, and its first echo was for something else
+	c.sayStored(6, 6, names[1], Alone)
+	c.sayStored(7, 7, names[0], ^Alone)
+	c.hearFrame(7, &Frame{Nonce: Nonce{99}, Stored: []Echo{c.echoers[7].Echo(&names[0], Alone)}})
+	c.Connect(8, Key{88})
 	c.renewNonce()
-	c.storeLastEchoed(8, 8)
+	c.sayStored(8, 8, names[0], Alone)
 	if len(c.TakeSecured()) > 0 {
 		t.Fatal("a record is secured that six servers have stored")
 	}
-	c.storeLastEchoed(9, 9)
-	if secured := c.TakeSecured(); !slices.Equal(secured, names[:1]) {
+	c.sayStored(9, 9, names[0], Alone)
+	if secured := namesOf(c.TakeSecured()); !slices.Equal(secured, names[:1]) {
 		t.Errorf("%d are secured", len(secured))
 	}
 }
@@ -86,12 +95,12 @@ func TestNoWordOnAStoredRecordCountsForLong(t *testing.T) {
 				c.vote(name)
 				c.echo(1, 6, name)
 				c.now += inTransit
-				c.storeLastEchoed(1, 1)
+				c.sayStored(1, 1, name, Alone)
 				c.now += forOthers
 				c.renewNonce()
-				c.storeLastEchoed(2, 6)
+				c.sayStored(2, 6, name, Alone)
 				c.now += forDisk
-				c.NoteStored(c.tallies.newest, name, c.now)
+				c.store(name)
 				if len(c.TakeSecured()) > 0 {
 					longest = max(longest, c.now)
 				}
@@ -153,19 +162,17 @@ func TestVotesThatWaitInAQueueAreNotAskedAboutUnlessTheyTakeFarLongerOrItStops(t
 	const step, queue = 50 * time.Millisecond, 6
 	names := someNames(100)
 	c := newCounter(1024)
-	var tallies []uint32
 	lateAt := map[int]int{}
 	for now := range 100 {
 		c.now += step
 		c.renewNonce()
 		c.vote(names[now])
-		tallies = append(tallies, c.tallies.newest)
 		if due := now - queue; due >= 0 && due != 40 && now < 80 {
 			c.echo(1, 6, names[due])
-			c.storeLastEchoed(1, 6)
-			c.NoteStored(tallies[due], names[due], c.now)
+			c.sayStored(1, 6, names[due], Alone)
+			c.store(names[due])
 		}
-		for _, name := range c.TakeLate(c.now) {
+		for _, name := range c.takeLate(c.now) {
 			lateAt[slices.Index(names, name)] = now
 		}
 	}
@@ -184,9 +191,9 @@ func TestOnlyPeersThatStoreSoonCountAsPrompt(t *testing.T) {
 	c := newCounter(smallestRing)
 	c.vote(name)
 	c.echo(1, 9, name)
-	c.storeLastEchoed(1, 6)
+	c.sayStored(1, 6, name, Alone)
 	c.now += promptWithin
-	c.storeLastEchoed(7, 8)
+	c.sayStored(7, 8, name, Alone)
 	if prompt := c.TakePromptPeers(); prompt != 0b1111110 {
 		t.Errorf("the peers %010b are prompt", prompt)
 	}

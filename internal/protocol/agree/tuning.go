@@ -25,7 +25,7 @@ const (
 	lateAfter = 250 * time.Millisecond
 	// If others are being secured, it also waits so many times as long as so many of the last took. See takeIfLate.
 	lateAtTimesUsual  = 5
-	usualOf           = 256
+	usualOf           = 64
 	probesAtOnce      = 32
 	probeNewestEvery  = 100 * time.Millisecond
 	probesForAnswered = 4
@@ -38,27 +38,18 @@ const (
 // promptWithin is how soon after a server's vote a peer that keeps up has stored the record.
 const promptWithin = 125 * time.Millisecond
 
-// Rolls.
-const (
-	// namesKeptFor is how far a peer may lag behind before its runs cannot be checked, if there is room.
-	namesKeptFor = 2 * time.Second
-	// A run that is further ahead than this is of another start of its relay.
-	furthestAhead      = 1 << 20
-	linesForWaitingRun = 8
-	digestsKept        = 12
-)
-
 // Rings.
 const (
-	smallestRing = 64
-	recentEchoes = 16 << 10
-	// roomForgivenIn is how often a peer may fill its whole room with echoes that are never used.
-	roomForgivenIn  = 10 * time.Second
+	smallestRing    = 64
 	bucketsPerPlace = 2
-	// longestBucket bounds the work that a peer causes with many echoes of one locator.
-	longestBucket = 16
-	// echoesForClass is how much of a peer's room there is for each class of locators.
-	echoesForClass = 2
-	// warmAtOnce is how many searches wait for memory side by side.
-	warmAtOnce = 16
+	// These bound the work that a peer or a carrier causes with many items of one locator. One root
+	// has two early echoes of an honest peer for each nonce, and at most one open tally for each place.
+	mostEarlySearched   = 16
+	mostTalliesSearched = 80
+	mostTagsForEcho     = 8
+	// A tally that is secured stays until it is so old, for the echoes of the last peers. They would otherwise be kept as early.
+	securedStaysFor = 250 * time.Millisecond
+	// seatsAtOnce is how many are allocated together. The tallies may have seatsForTally each, on average, and one such lot.
+	seatsAtOnce   = 4096
+	seatsForTally = 8
 )

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
+	"github.com/shardwitness/shardwitness/internal/protocol/parcel"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -31,10 +32,14 @@ func (c *Committer) SignSoon(answer *Answer) {
 	secured := &c.secured.shards[to.shard]
 	secured.mu.Lock()
 	defer secured.mu.Unlock()
-	if to.secured == nil || len(to.secured.hashes) == chain.MaxCommit {
+	if to.secured == nil || len(to.secured.hashes) == chain.MaxCommit || len(to.secured.parts) == wire.MaxSignedParts {
 		to.secured = appendList(&secured.lists, to)
 	}
-	to.secured.addReceipt(answer)
+	if answer.Parcel != nil {
+		to.secured.addToPart(answer)
+	} else {
+		to.secured.addReceipt(answer)
+	}
 }
 
 // WakeSigner ends some calls of SignSoon.
@@ -69,7 +74,9 @@ func (c *Committer) signSecured(ctx context.Context) {
 		if len(lists) == 0 {
 			continue
 		}
-		signer.signAndAnswer(lists, c.loads.toSign(c.config.Server), 0)
+		load := c.loads.toSign(c.config.Server)
+		signer.signParts(lists, load)
+		signer.signAndAnswer(lists, load, 0)
 		for _, list := range lists {
 			list.empty()
 		}
@@ -83,6 +90,9 @@ type signer struct {
 	words  *wordSigner
 	leaves []chain.Hash
 	tree   merkle.Tree
+
+	partTree parcel.Tree
+	parts    []wire.SignedPart
 }
 
 func (c *Committer) newSigner() signer { return signer{config: &c.config, words: &c.words} }
@@ -92,12 +102,14 @@ func (s *signer) signAndAnswer(lists []*answerList, load uint8, keptDelay time.D
 	for len(lists) > 0 {
 		count := s.collectLeaves(lists)
 		cluster := s.config.Cluster() // before the clock is read, so that the file was in force by that time
-		ack := wire.Ack{Commit: s.signLeaves(cluster, load)}
+		ack := wire.Ack{Commit: s.signLeaves(cluster, 1, load)}
 		toFlush := make([]*Outbox, 0, count)
 		for _, list := range lists[:count] {
 			if len(list.receiptIDs) > 0 {
 				list.to.queueFile(cluster) // a host counts the receipts only if it knows that file's keys (R30)
 				s.queueAcks(list, &ack)
+			}
+			if len(list.receiptIDs)+len(list.parts) > 0 {
 				toFlush = append(toFlush, list.to)
 			}
 			for _, held := range list.words {
@@ -136,13 +148,13 @@ func (s *signer) collectLeaves(lists []*answerList) (count int) {
 	return count
 }
 
-// signLeaves builds the tree over the leaves, if there are any, and signs its root.
-func (s *signer) signLeaves(cluster *trust.Cluster, load uint8) chain.Commit {
+// signLeaves builds the tree over the leaves, if there are any, and signs its root. Each leaf stands for so many of the commit's.
+func (s *signer) signLeaves(cluster *trust.Cluster, widthOfLeaf int, load uint8) chain.Commit {
 	signed := chain.Commit{
 		ClusterVersion: cluster.Version,
 		Server:         uint8(s.config.Server),
 		Time:           s.config.Now().UnixMicro(),
-		Size:           uint32(len(s.leaves)),
+		Size:           uint32(widthOfLeaf * len(s.leaves)),
 		Load:           load,
 		Keys:           cluster.KeysDigest(),
 	}

@@ -32,12 +32,10 @@ type Ballot struct {
 
 	// wasChecked says that an offer of the record has passed R8's checks here. Only then is the vote echoed.
 	wasChecked bool
-	// mayBeInRun says that its offer had a place in a roll, and that no second copy has come.
-	mayBeInRun bool
-	// isRepeat says that a marked batch has been offered again (R46). It does not change once the record is queued.
-	isRepeat bool
-	// Echo belongs to package voting.
-	Echo  Echo
+	// isProposedAlone says that the offer which waits has come outside a parcel, at least once.
+	isProposedAlone bool
+
+	seat  agree.Seat // belongs to package voting
 	offer *waitingOffer
 	owed  *owedReceipts
 
@@ -57,12 +55,6 @@ type ballotHints struct {
 	share prefetch.Hint[[warmedShare]byte]
 	epoch prefetch.Hint[EpochState]
 	slot  prefetch.Hint[knownBatch]
-}
-
-// An Echo has the numbers of a ballot's last echo and of its last tally.
-type Echo struct {
-	Number, Tally uint32
-	IsSent        bool
 }
 
 // An origin says how a server has come by a ballot.
@@ -98,8 +90,8 @@ func (b *Ballot) IsStored() bool {
 // IsKnownAsMarked reports whether the record was known to be of a marked epoch when the ballot was made.
 func (b *Ballot) IsKnownAsMarked() bool { return b.isKnownAsMarked }
 
-// IsRepeat reports whether the record is to be echoed by its name when it is said to be stored.
-func (b *Ballot) IsRepeat() bool { return b.isRepeat }
+// Seat is for the count of echoes.
+func (b *Ballot) Seat() *agree.Seat { return &b.seat }
 
 func (b *Ballot) isVote() bool { return b.origin != unvoted }
 

@@ -6,29 +6,42 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/server/commit"
 	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
+	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 // This file hands new votes to package voting, which syncs and echoes them. It also knows which
 // votes the file has to keep, without taking any stream's lock.
 
-// A Proposal is a ballot that has got a vote or an offer.
+// A Proposal is a ballot that has got a vote or an offer. Each arrival of a record is echoed in its own parcel (R46).
 type Proposal struct {
 	Ballot *Ballot
 	// IsNewVote means that the vote has to be written. Any other has been in an earlier Proposal.
 	IsNewVote bool
 	// IsOverdue means that its echoes have probably come and gone, so the peers should be asked at once.
 	IsOverdue bool
-	// IsSecondCopy means that the ballot had an offer already, and needs only to be echoed by its name (R46).
-	IsSecondCopy bool
-	// Place is that of its offer.
-	Place agree.Place
+	// Parcel and Place say where its offer stood. Without a parcel, it has come alone.
+	Place  uint8
+	Parcel *commit.Parcel
+	// OfferedAt is an uptime from before the offer was compared with what the server holds.
+	OfferedAt time.Duration
 	// synced, unless it is nil, is closed once the vote is synced.
 	synced chan struct{}
+}
+
+// proposeOffer has a ballot echoed where an offer of its record stands.
+func (s *StreamState) proposeOffer(proposal Proposal, offer *Offer, burst *Burst) {
+	proposal.OfferedAt = burst.Uptime
+	if offer.Parcel != nil {
+		proposal.Parcel = offer.Parcel
+		proposal.Place = uint8(offer.Parcel.PlaceOf(offer.Answer.ID))
+	}
+	s.ledger.proposals.add(proposal, offer.Answer.Priority == wire.Urgent)
 }
 
 // proposals wait in the lanes. Those are emptied with all their locks held, so a proposal is
@@ -228,9 +241,7 @@ func (l *Ledger) OpenVotes() iter.Seq[agree.Vote] {
 func (l *Ledger) CountOpenVotes() int64 { return l.openBallots.exactly() }
 
 // WaitingBytes returns the memory of the offers that are not agreed yet.
-func (l *Ledger) WaitingBytes() int64 {
-	return l.firstWaitingBytes.exactly() + l.furtherWaitingBytes.exactly()
-}
+func (l *Ledger) WaitingBytes() int64 { return l.waitingBytes.exactly() }
 
 // AppendFiled appends the vote as the file keeps it.
 func (b *Ballot) AppendFiled(to []byte) []byte {

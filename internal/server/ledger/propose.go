@@ -28,10 +28,10 @@ func (s *StreamState) propose(e *EpochState, offer *Offer, burst *Burst) (Outcom
 	b := s.ballotNamed(&offer.Vote.Name)
 	if b != nil && b.offer != nil {
 		s.addAnswer(b.offer, offer.Answer)
-		s.noteSecondCopy(b, offer)
+		s.proposeSecondCopy(b, offer, burst)
 		return Outcome{Epoch: e}, nil
 	}
-	if !s.hasRoomToWait(offer) {
+	if !s.makeRoomToWait(offer) {
 		return Outcome{}, s.crowding(burst.Uptime)
 	}
 	if s.waitingBytes == 0 {
@@ -59,23 +59,20 @@ func (s *StreamState) propose(e *EpochState, offer *Offer, burst *Burst) (Outcom
 
 	// Peers that have long had the record will not echo it again.
 	isOverdue := !isNew || offer.Answer.Priority == wire.Backfill
-	proposal := Proposal{Ballot: b, IsNewVote: isNew && b.isVote(), IsOverdue: isOverdue}
-	if !isOverdue {
-		proposal.Place = offer.Place
-	}
-	b.mayBeInRun = proposal.Place != agree.Place{}
-	s.ledger.proposals.add(proposal, offer.Answer.Priority == wire.Urgent)
+	b.isProposedAlone = offer.Parcel == nil
+	s.proposeOffer(Proposal{Ballot: b, IsNewVote: isNew && b.isVote(), IsOverdue: isOverdue}, offer, burst)
 	return Outcome{Epoch: e, IsFirstCopy: isNew}, nil
 }
 
-// noteSecondCopy has a waiting ballot echoed once more, by its name. The relay that brought the first copy
-// may have kept the peers from checking the run in which that was echoed (R46).
-func (s *StreamState) noteSecondCopy(b *Ballot, offer *Offer) {
-	if b.mayBeInRun {
-		b.mayBeInRun = false
-		b.isRepeat = offer.IsMarked
-		s.ledger.proposals.add(Proposal{Ballot: b, IsSecondCopy: true}, offer.Answer.Priority == wire.Urgent)
+// proposeSecondCopy has a waiting ballot echoed once more, unless that would say the same. The relay that
+// brought the first copy may have told each server another parcel (R46).
+func (s *StreamState) proposeSecondCopy(b *Ballot, offer *Offer, burst *Burst) {
+	isAlone := offer.Parcel == nil
+	if isAlone && b.isProposedAlone {
+		return
 	}
+	b.isProposedAlone = b.isProposedAlone || isAlone
+	s.proposeOffer(Proposal{Ballot: b}, offer, burst)
 }
 
 // hasOrAwaitsCheckpoint reports whether a batch could be stored if it were agreed.

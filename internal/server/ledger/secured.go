@@ -64,29 +64,48 @@ func (s *StreamState) owe(b *Ballot, e *EpochState, from writer, answer *commit.
 // memory says that it is secured, the peers are asked. The error may be a *Crowded.
 func (s *StreamState) answerRepeat(e *EpochState, offer *Offer, burst *Burst) error {
 	answer := offer.Answer
-	if answer.NeedsSecuring && !offer.Vote.IsForCheckpoint() {
-		// The relay that brought the first copy may have kept a peer from hearing of it (R46).
-		s.ledger.syncing.add(&Ballot{vote: offer.Vote, stream: s, lane: uint8(s.lane), origin: unvoted, isRepeat: true}, e.lastGroup)
+	if !answer.NeedsSecuring {
+		s.ledger.committer.Add(nil, &answer)
+		return nil
 	}
 	if e.secured.has(offer.Vote.Position.Index) {
 		answer.NeedsSecuring = false
-	}
-	if !answer.NeedsSecuring {
 		s.ledger.committer.Add(nil, &answer)
+		b := s.ballotWithoutVote(offer)
+		b.storedIn.Store(1) // what is secured is durable
+		s.proposeRepeat(Proposal{Ballot: b}, offer, burst)
 		return nil
 	}
 
 	for _, b := range s.unsecured {
 		if b.vote.Name == offer.Vote.Name && b.owed.epoch == e {
 			s.owe(b, e, writerOf(offer, burst), &answer)
+			s.proposeRepeat(Proposal{Ballot: b}, offer, burst)
 			return nil
 		}
 	}
-	if !s.hasRoomToWait(offer) {
+	if !s.makeRoomToWait(offer) {
 		return s.crowding(burst.Uptime)
 	}
-	s.ledger.syncing.add(s.oweWithoutVote(e, offer, burst), e.lastGroup)
+	b := s.oweWithoutVote(e, offer, burst)
+	s.ledger.syncing.add(b, e.lastGroup)
+	s.proposeRepeat(Proposal{Ballot: b, IsOverdue: true}, offer, burst)
 	return nil
+}
+
+// proposeRepeat has a batch that is held echoed again. The relay that brought the first copy may have kept a peer
+// from hearing of it (R46). A marked record is held only if it is agreed, so no rival that comes meanwhile matters.
+// A checkpoint always comes alone, and has been echoed so before.
+func (s *StreamState) proposeRepeat(proposal Proposal, offer *Offer, burst *Burst) {
+	if offer.IsMarked && !offer.Vote.IsForCheckpoint() {
+		s.proposeOffer(proposal, offer, burst)
+	}
+}
+
+func (s *StreamState) ballotWithoutVote(offer *Offer) *Ballot {
+	b := &Ballot{vote: offer.Vote, stream: s, lane: uint8(s.lane), origin: unvoted, isKnownAsMarked: offer.IsMarked}
+	b.vote.Stream = s.id
+	return b
 }
 
 // oweWithoutVote returns a new ballot, which carries the receipt for a record that is stored or queued.
@@ -94,8 +113,7 @@ func (s *StreamState) oweWithoutVote(e *EpochState, offer *Offer, burst *Burst) 
 	if s.waitingBytes == 0 {
 		s.movedAt = burst.Uptime
 	}
-	b := &Ballot{vote: offer.Vote, stream: s, lane: uint8(s.lane), origin: unvoted, isKnownAsMarked: offer.IsMarked}
-	b.vote.Stream = s.id
+	b := s.ballotWithoutVote(offer)
 	s.owe(b, e, writerOf(offer, burst), &offer.Answer)
 	return b
 }
@@ -210,9 +228,6 @@ func (s *syncingBallots) add(b *Ballot, group uint64) {
 	lane := &s.ofLane[b.lane]
 	lane.mu.Lock()
 	defer lane.mu.Unlock()
-	if b.isRepeat && !b.isVote() && len(lane.ballots) >= maxSyncingWithRepeats {
-		return // nothing else bounds them while a commit hangs, and the peers can ask instead
-	}
 	if len(lane.ballots) == 0 {
 		signal(s.wake)
 	}

@@ -29,10 +29,8 @@ const (
 	// A life's offers may take so many bytes, and one part in waitingPartOfLife of the room that is free.
 	maxWaitingOfLife  = 8 << 20
 	waitingPartOfLife = 8
-	// One part in reservedPartOfRoom is only for the first bytes of each life, which hold a checkpoint and a usual batch.
-	// That is enough for 512 lives on the smallest server, and for 18,000 by default.
-	firstWaitingOfLife = 8 << 10
-	reservedPartOfRoom = 8
+	// A life that holds less than this, which is a checkpoint and a usual batch, never has to give way.
+	leastOccupant = 8 << 10
 	// crowdedPatience is how long after its stream last moved an offer still waits for room. It outlasts
 	// a pause of a server that is needed, and ends well before the offers ahead of it do.
 	crowdedPatience = 5 * time.Second
@@ -45,8 +43,6 @@ const (
 	// maxUnsecured bounds a life's stored records whose receipts wait for the peers.
 	maxUnsecured = 1024
 	ballotMemory = 288
-	// With so many records of a lane on their way to the disk, the peers are not told of repeated offers.
-	maxSyncingWithRepeats = 4096
 
 	// lanes is how many connections can enter offers without sharing memory.
 	lanes = 8

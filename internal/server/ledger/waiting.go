@@ -57,25 +57,6 @@ func waitingMemory(record *store.Record) int64 {
 	return price.RequestMemory + int64(len(record.Share.Data))
 }
 
-// hasRoomToWait reports whether an offer may be kept in memory.
-//
-// A life may take only a part of the shared room that is still free. Enough thieves can fill that all the same, so some
-// room is reserved for the first bytes of each life. However large a thief's offers are, he takes no more of that than anyone.
-func (s *StreamState) hasRoomToWait(offer *Offer) bool {
-	if len(s.unsecured) >= maxUnsecured {
-		return false
-	}
-	l := s.ledger
-	size := waitingMemory(&offer.Record)
-	reserved := l.waitingRoom / reservedPartOfRoom
-	firstBytes := l.firstWaitingBytes.roughly()
-	if s.waitingBytes+size <= firstWaitingOfLife && firstBytes+size <= reserved {
-		return true
-	}
-	free := l.waitingRoom - max(firstBytes, reserved) - l.furtherWaitingBytes.roughly()
-	return size <= free && s.waitingBytes < min(maxWaitingOfLife, free/waitingPartOfLife)
-}
-
 func (s *StreamState) beginWaiting(b *Ballot, e *EpochState, offer *Offer, burst *Burst) {
 	w := s.ledger.lanes[s.lane].newWaitingOffer(offer.Record.Share.Data, &s.ledger.shelf)
 	w.record = offer.Record
@@ -167,19 +148,6 @@ func (s *StreamState) endWaiting(b *Ballot) {
 	w.epoch.waitingOffers--
 	s.addWaitingBytes(-waitingMemory(&w.record))
 	w.box.release()
-}
-
-func (s *StreamState) addWaitingBytes(bytes int64) {
-	first := min(s.waitingBytes+bytes, firstWaitingOfLife) - min(s.waitingBytes, firstWaitingOfLife)
-	s.waitingBytes += bytes
-	s.ledger.firstWaitingBytes.add(s.lane, first)
-	if first != bytes {
-		s.ledger.furtherWaitingBytes.add(s.lane, bytes-first)
-	}
-	if bytes < 0 && s.roomFreed != nil {
-		close(s.roomFreed)
-		s.roomFreed = nil
-	}
 }
 
 // giveUp puts off a ballot's offer. Its vote stays.

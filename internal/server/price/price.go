@@ -35,6 +35,9 @@ const (
 	Rebinding = 50 * budget.Microsecond
 	// Word is finding out what a word says, and signing it if no other shares its signature.
 	Word = 40 * budget.Microsecond
+	// Parcel is the root of one, and two echoes that nine peers may each have to keep. It is never refunded,
+	// since a carrier can make any number of parcels around one good item.
+	Parcel = 20 * budget.Microsecond
 	// Ping is reading one, and echoing it.
 	Ping = 3 * budget.Microsecond
 
@@ -137,9 +140,6 @@ func OfShare(size int) budget.Work { return shareOffer + budget.Work(size/2) }
 
 // OfUnread returns what it costs to receive a request of this size, name it, and refuse it without a check.
 func OfUnread(size int) budget.Work { return budget.Work(size / 2) }
-
-// OfRoll returns what it costs to take in so many bare names of a roll.
-func OfRoll(names int) budget.Work { return budget.Microsecond + 64*budget.Work(names) }
 
 // Deposit returns what a carrier pays for a frame before any of it is read. For shares
 // that is less than their price, since they have not been counted.

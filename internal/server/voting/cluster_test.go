@@ -171,8 +171,9 @@ type carrier struct {
 	conn   *wire.Conn
 	server int
 
-	mu      sync.Mutex
-	answers map[string]int
+	mu         sync.Mutex
+	answers    map[string]int
+	parcelAcks []wire.ParcelAck
 }
 
 type carriers []*carrier
@@ -195,15 +196,22 @@ func (c *cluster) dialAs(me *wire.Credentials, first, last int) (all carriers) {
 }
 
 func (to *carrier) readAnswers() {
-	codes := map[wire.Code]string{wire.CodeLater: "later", wire.CodeRival: "rival", wire.CodeOverAllowance: "over", wire.CodeDenied: "denied"}
+	codes := map[wire.Code]string{
+		wire.CodeLater: "later", wire.CodeRival: "rival", wire.CodeOverAllowance: "over", wire.CodeDenied: "denied",
+		wire.CodeInvalid: "invalid", wire.CodeNeedCheckpoint: "checkpoint",
+	}
 	for frame, err := to.conn.Receive(); err == nil; frame, err = to.conn.Receive() {
 		var ack wire.Ack
+		var parcelAck wire.ParcelAck
 		var kept wire.Kept
 		var refusal wire.Refusal
 		to.mu.Lock()
 		switch {
 		case frame.Decode(&ack) == nil:
 			to.answers["receipt"] += len(ack.IDs)
+		case frame.Decode(&parcelAck) == nil:
+			to.answers["receipt"] += len(parcelAck.AppendIDs(nil))
+			to.parcelAcks = append(to.parcelAcks, parcelAck)
 		case frame.Decode(&kept) == nil:
 			to.answers["kept"] += len(kept.IDs)
 		case frame.Decode(&refusal) == nil:

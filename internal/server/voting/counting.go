@@ -9,45 +9,12 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
-	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/server/ledger"
 )
 
-// This file keeps the connections of relays and peers from queueing for the count's lock. Go hands a lock that has
-// a long queue from one waiter to the next on the same core, so they would all be read on that one.
-
-// unlearntNames are those that have been read, and that the count does not have yet.
-type unlearntNames struct {
-	mu sync.Mutex
-	placedNames
-}
-
-type placedNames struct {
-	names []chain.Hash
-	parts []placedPart // divide those, in order
-}
-
-type placedPart struct {
-	first      agree.Place
-	length     int
-	areOffered bool
-}
-
-// Learn takes the names that a relay gives to some consecutive places in its roll. They matter
-// only once a vote or an echo is counted, so they are left to whoever does that next.
-func (v *Voter) Learn(first agree.Place, names []chain.Hash, areOffered bool) {
-	u := &v.unlearnt
-	u.mu.Lock()
-	u.names = append(u.names, names...)
-	u.parts = append(u.parts, placedPart{first: first, length: len(names), areOffered: areOffered})
-	areTooMany := len(u.names) >= maxUnlearnt
-	u.mu.Unlock()
-	if areTooMany {
-		v.lockCount()
-		v.unlockCount()
-	}
-}
+// This file keeps the peers' links from queueing for the count's lock. Go hands a lock that has a long
+// queue from one waiter to the next on the same core, so they would all be read on that one.
 
 // uncountedFrames are those that have been read from the peers. Each peer has room of its own, and waits for that.
 type uncountedFrames struct {
@@ -81,10 +48,9 @@ func copyFrame(peer int, m *agree.Frame) *heardFrame {
 	f := spareFrames.Get().(*heardFrame)
 	old := f.Frame
 	*f = heardFrame{peer: peer, Frame: *m}
-	f.Echoes = append(old.Echoes[:0], m.Echoes...)
-	f.Runs = append(old.Runs[:0], m.Runs...)
+	f.Voted = append(old.Voted[:0], m.Voted...)
 	f.Stored = append(old.Stored[:0], m.Stored...)
-	f.room = int64(max(leastRoomOfFrame, cap(f.Echoes)+runMemory*cap(f.Runs)+4*cap(f.Stored)))
+	f.room = int64(max(leastRoomOfFrame, heardEchoMemory*(cap(f.Voted)+cap(f.Stored))))
 	return f
 }
 
@@ -95,7 +61,7 @@ func (v *Voter) queueForCount(ctx context.Context, peer int, m *agree.Frame) err
 	if err := u.room[peer].Acquire(ctx, f.room); err != nil {
 		return err
 	}
-	weight := max(leastWeightOfFrame, (f.Len()+len(f.Stored))/echoesForOffer)
+	weight := max(leastWeightOfFrame, f.Len()/echoesForOffer)
 	f.weight = min(int64(weight), mostWeightOfPeer-u.weight[peer].Load())
 	u.weight[peer].Add(f.weight)
 	v.ledger.AddToBacklog(int(f.weight))
@@ -131,21 +97,10 @@ func (v *Voter) countFrame(f *heardFrame, now time.Duration) {
 	}
 }
 
-// lockCount takes the count's lock, gives it all names that have been read, and returns its time.
+// lockCount takes the count's lock, and returns its time.
 func (v *Voter) lockCount() (now time.Duration) {
 	v.mu.Lock()
-	u := &v.unlearnt
-	u.mu.Lock()
-	u.placedNames, v.learnt = placedNames{names: v.learnt.names[:0], parts: v.learnt.parts[:0]}, u.placedNames
-	u.mu.Unlock()
-
-	now = v.clock.now()
-	names := v.learnt.names
-	for _, part := range v.learnt.parts {
-		v.count.Learn(part.first, names[:part.length], part.areOffered, now)
-		names = names[part.length:]
-	}
-	return now
+	return v.clock.now()
 }
 
 // unlockCount hands the ledger what the count has found agreed or secured, and lets go of the lock.

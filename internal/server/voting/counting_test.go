@@ -2,48 +2,21 @@ package voting
 
 import (
 	"context"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
-	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/server/ledger"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
-
-func TestARelayIsReadWhileTheCountIsLockedAndItsNamesAreBounded(t *testing.T) {
-	t.Parallel()
-	v := &Voter{ledger: ledger.New(ledger.Config{}), clock: clock{lastRead: time.Now()}, count: agree.NewCount[*ledger.Ballot](1024, 1)}
-	v.count.KeepRolls(slices.Values([]agree.RollID{1}))
-	place := agree.Place{Roll: 1, Serial: 1 << 30}
-	names := make([]chain.Hash, 100)
-
-	v.lockCount()
-	v.Learn(place, names, true)
-	v.unlockCount()
-	now := v.lockCount()
-	if !v.count.IsRecent(place, now) {
-		t.Error("the next to lock the count does not find the names in it")
-	}
-	v.unlockCount()
-
-	for range 3 * maxUnlearnt / len(names) {
-		place = place.Plus(len(names))
-		v.Learn(place, names, true)
-		if waiting := len(v.unlearnt.names); waiting >= maxUnlearnt {
-			t.Fatalf("%d names are waiting", waiting)
-		}
-	}
-}
 
 func TestUncountedEchoesOfFourPeersHoldUpTheCarriersAndThoseOfThreeDoNot(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		v := &Voter{ledger: ledger.New(ledger.Config{}), count: agree.NewCount[*ledger.Ballot](1024, 1), uncounted: newUncountedFrames()}
 		v.clock.lastRead = time.Now()
-		full := &agree.Frame{Echoes: make([]byte, wire.MaxEchoes*agree.EchoSize), Stored: make([]uint32, wire.MaxEchoes)}
+		full := &agree.Frame{Voted: make([]agree.Echo, wire.MaxEchoes/2), Stored: make([]agree.Echo, wire.MaxEchoes/2)}
 		soon := func(wait func(context.Context) error) bool {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -35,7 +34,7 @@ func TestAQuietHostHasRoomToWaitOnceThievesHaveTakenAllThatTheyCan(t *testing.T)
 	})
 }
 
-// Promise 70. The honest batch is too large for the room that is reserved for its life.
+// Promise 70. Thieves have to give way to the honest batch.
 func TestALargerBatchHasRoomToWaitOnceThievesHaveTakenAllThatTheyCan(t *testing.T) {
 	onCluster(t, nil, func(t *testing.T, c *cluster) {
 		honest := c.Enroll("web-1", 1)
@@ -48,13 +47,11 @@ func TestALargerBatchHasRoomToWaitOnceThievesHaveTakenAllThatTheyCan(t *testing.
 		}
 
 		seven.offer(wire.Live, honest.Begin(), batches(honest, 1, 200_000)...)
-		knownbug.Expect(t, "thieves can take all of the waiting room that is not reserved", func(t testing.TB) {
-			seven.expect(t, 4*byEchoes, "receipt:2")
-		})
+		seven.expect(t, 4*byEchoes, "receipt:2")
 	})
 }
 
-// R26. A relay has garbled its roll, so only a question can save a host's batches. A thief's votes stand before and behind them.
+// R26. A relay has garbled its parcel, so only a question can save a host's batches. A thief's votes stand before and behind them.
 func TestHopelessVotesDoNotDelayTheQuestionAboutALostEcho(t *testing.T) {
 	onCluster(t, withTwoRelays, func(t *testing.T, c *cluster) {
 		host, thief := c.Enroll("web-1", 1), c.Enroll("web-2", 1)
@@ -65,7 +62,7 @@ func TestHopelessVotesDoNotDelayTheQuestionAboutALostEcho(t *testing.T) {
 
 		direct[:6].offer(wire.Live, nil, batches(thief, 100, 10)...)
 		time.Sleep(20 * time.Millisecond)
-		relay.offerInRoll(func(server int) uint32 { return 1000 * uint32(server) }, batches(host, 2, 100)...)
+		relay.offerParcel(differentToEach, batches(host, 2, 100)...)
 		time.Sleep(10 * time.Millisecond)
 		direct[:6].offer(wire.Live, nil, batches(thief, 100, 10)...)
 		relay.expect(t, 1500*time.Millisecond, "receipt:2")

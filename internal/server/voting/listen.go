@@ -58,7 +58,7 @@ func (v *Voter) sendNonces(ctx context.Context, conn *wire.Conn, peer int, reach
 	var listen wire.Listen
 	rand.Read(listen.Key[:])
 	v.mu.Lock()
-	v.count.Connect(peer, listen.Key, v.clock.now())
+	v.count.Connect(peer, listen.Key)
 	v.mu.Unlock()
 
 	tick := time.NewTicker(nonceEvery)
@@ -107,7 +107,7 @@ func (v *Voter) hearEchoes(ctx context.Context, conn *wire.Conn, peer int, limit
 		if err := conn.ReceiveEchoes(&m); err != nil {
 			return err
 		}
-		if err := limit.WaitN(ctx, max(echoesForFrame, m.Len()+len(m.Runs)+len(m.Stored)/storedForEcho)); err != nil {
+		if err := limit.WaitN(ctx, max(echoesForFrame, m.Len())); err != nil {
 			return err
 		}
 		v.config.Loads.Note(peer, m.Load)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
-	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -17,9 +16,8 @@ import (
 
 // speakers has the one link on which each peer listens, or nil.
 type speakers struct {
-	mu       sync.Mutex
-	to       [disperse.Servers]*speaker
-	nextEcho uint32
+	mu sync.Mutex
+	to [disperse.Servers]*speaker
 	// A beat's echoes and its stored records are synced side by side. Whichever is first is held for the other,
 	// so that they share a packet. The timer runs while something is held.
 	isHolding bool
@@ -36,39 +34,28 @@ type speaker struct {
 // An utterance has the nonce from when it was queued. However long it waits, its echoes will not pass for younger.
 type utterance struct {
 	nonce agree.Nonce
-	first uint32 // the number of the first name's echo
 	// These are shared by all links.
-	names  []chain.Hash
-	stored []uint32
-	// So many of the names stand alone, and the rest make up the runs.
-	alone int
-	runs  []run
-	// areNamesStored has their numbers added to stored.
-	areNamesStored bool
+	voted, stored []agree.Claim
 }
 
-// send numbers the echoes of an utterance, and queues it for each link. If another is about to follow, it may wait for that.
-func (s *speakers) send(said utterance, isAnotherNear bool) (first uint32) {
+func (u *utterance) len() int { return len(u.voted) + len(u.stored) }
+
+// send queues an utterance for each link. If another is about to follow, it may wait for that.
+func (s *speakers) send(said utterance, isAnotherNear bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	said.first = s.nextEcho
-	s.nextEcho += uint32(len(said.names))
-	for number := said.first; said.areNamesStored && number != s.nextEcho; number++ {
-		said.stored = append(said.stored, number)
-	}
 	for _, to := range s.to {
 		if to != nil {
 			to.hold(said)
 		}
 	}
-	isSmall := len(said.names)+len(said.stored) < worthOwnPacket
+	isSmall := said.len() < worthOwnPacket
 	if isAnotherNear && isSmall && !s.isHolding {
 		s.isHolding = true
 		s.timer.Reset(longestHold)
 	} else {
 		s.release()
 	}
-	return said.first
 }
 
 func newSpeakers() *speakers {
@@ -191,44 +178,29 @@ func (v *Voter) sendEchoes(ctx context.Context, s *speaker, conn *wire.Conn, ech
 
 // queueOn writes an utterance as one frame or more. It has to be given the same m each time.
 func (u utterance) queueOn(conn *wire.Conn, echoer *agree.Echoer, m *agree.Frame) error {
-	if len(u.runs) > 0 {
-		u.names = u.names[:u.alone]
-	}
 	for {
 		lastNonce := m.Nonce
-		u.takeFrame(echoer, m)
-		short := wire.Runs(*m)
+		m.Nonce = u.nonce
+		m.Voted, u.voted = takeEchoes(m.Voted[:0], echoer, u.voted, wire.MaxEchoes)
+		m.Stored, u.stored = takeEchoes(m.Stored[:0], echoer, u.stored, wire.MaxEchoes-len(m.Voted))
+		short := wire.Echoes(*m)
 		if short.Nonce == lastNonce {
 			short.Nonce = agree.Nonce{}
 		}
 		if err := conn.Queue(&short); err != nil {
 			return err
 		}
-		if len(u.names)+len(u.runs)+len(u.stored) == 0 {
+		if u.len() == 0 {
 			return nil
 		}
 	}
 }
 
-// takeFrame moves as much as fits into m. All of the utterance's names have to stand alone.
-func (u *utterance) takeFrame(echoer *agree.Echoer, m *agree.Frame) {
-	names := u.names[:min(len(u.names), wire.MaxEchoes)]
-	stored := u.stored[:min(len(u.stored), wire.MaxEchoes)]
-	if len(names) < len(u.names) {
-		stored = nil // a number must not come before its echo
+// takeEchoes appends the echoes of at most so many claims, and returns the other claims too.
+func takeEchoes(echoes []agree.Echo, echoer *agree.Echoer, claims []agree.Claim, most int) ([]agree.Echo, []agree.Claim) {
+	count := min(len(claims), most)
+	for i := range claims[:count] {
+		echoes = append(echoes, echoer.Echo(&claims[i].Root, claims[i].Places))
 	}
-	*m = agree.Frame{Nonce: u.nonce, Load: m.Load, First: u.first, Echoes: m.Echoes[:0], Runs: m.Runs[:0], Stored: stored}
-	for i := range names {
-		m.Echoes = echoer.Append(m.Echoes, &names[i])
-	}
-	count := len(names)
-	for len(u.runs) > 0 && count+u.runs[0].length <= wire.MaxEchoes {
-		next := &u.runs[0]
-		m.Runs = append(m.Runs, agree.Run{First: next.first, Length: next.length, Tag: echoer.TagOfRun(next.digest)})
-		count += next.length
-		u.runs = u.runs[1:]
-	}
-	u.first += uint32(count)
-	u.names = u.names[len(names):]
-	u.stored = u.stored[len(stored):]
+	return echoes, claims[count:]
 }

@@ -2,7 +2,6 @@ package voting
 
 import (
 	"context"
-	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/server/ledger"
@@ -18,17 +17,9 @@ func (v *Voter) sayWhatIsStored(ctx context.Context) {
 			return
 		}
 		foundAt := v.config.Uptime()
-		said := utterance{areNamesStored: true}
-		for _, b := range stored { // first, so that nobody waits for the count's lock while the ballots are loaded
-			if b.IsRepeat() {
-				said.names = append(said.names, b.Vote().Name)
-			}
-		}
-		numbers, untallied := v.countStored(stored)
-		said.stored = numbers
-		slices.Sort(said.stored)
-		if len(said.stored)+len(said.names) > 0 && v.config.Uptime()-foundAt < agree.EchoedWithin {
-			v.speakers.send(said, v.Writing() != 0)
+		claims, untallied := v.countStored(stored)
+		if len(claims) > 0 && v.config.Uptime()-foundAt < agree.EchoedWithin {
+			v.speakers.send(utterance{stored: claims}, v.Writing() != 0)
 		}
 		v.askAboutStored(untallied)
 		signal(v.asking)
@@ -36,22 +27,18 @@ func (v *Voter) sayWhatIsStored(ctx context.Context) {
 	}
 }
 
-// countStored counts this server among those that have stored some records. It returns the numbers of
-// their echoes, and those of them that the count no longer looks after.
-func (v *Voter) countStored(stored []*ledger.Ballot) (numbers []uint32, untallied []*ledger.Ballot) {
-	numbers = make([]uint32, 0, len(stored))
+// countStored counts this server among those that have stored some records. It returns what to
+// tell the peers, and those of the records that the count no longer looks after.
+func (v *Voter) countStored(stored []*ledger.Ballot) (claims []agree.Claim, untallied []*ledger.Ballot) {
 	now := v.lockCount()
 	defer v.unlockCount()
 	for _, b := range stored {
-		if b.Echo.IsSent {
-			numbers = append(numbers, b.Echo.Number)
-		}
-		isLookedAfter := v.count.NoteStored(b.Echo.Tally, b, now)
+		isLookedAfter := v.count.NoteStored(b)
 		if !isLookedAfter && b.IsWaiting() {
 			untallied = append(untallied, b)
 		}
 	}
-	return numbers, untallied
+	return v.count.TakeStored(now), untallied
 }
 
 // askAboutStored has the peers asked whether they have stored some records, unless their answers show that already.

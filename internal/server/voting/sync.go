@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/protocol/agree"
-	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/server/beat"
 	"github.com/shardwitness/shardwitness/internal/server/ledger"
 )
@@ -25,11 +23,7 @@ type syncer struct {
 	writes     uint64
 	encoded    []byte
 	allEncoded []byte
-
-	arranger arranger
-	echoed   []ledger.Proposal
-	tallied  []*ledger.Ballot
-	places   []agree.Place
+	sorter     sorter
 }
 
 // syncVotes syncs one group of votes after another, until ctx ends or the disk fails.
@@ -82,7 +76,9 @@ func (v *Voter) syncGroup(ctx context.Context, s *syncer) error {
 		}
 	}
 	v.ledger.NoteSynced(s.proposals)
-	v.echoAndCount(s)
+	v.echoAndCount(s.proposals, &s.sorter)
+	v.askAboutOverdue(s.proposals)
+	signal(v.asking)
 	s.filed = v.ledger.PruneFiled(prunedForVote*len(s.proposals) + prunedAtLeast)
 	return nil
 }
@@ -137,42 +133,6 @@ func (v *Voter) checkFile(s *syncer) error {
 	return nil
 }
 
-// echoAndCount is for proposals that are synced. An offer that no longer waits may have met a rival, and is not echoed.
-func (v *Voter) echoAndCount(s *syncer) {
-	foundAt := v.config.Uptime()
-	var secondCopies []chain.Hash
-	s.echoed = s.echoed[:0]
-	for _, p := range s.proposals {
-		switch {
-		case !p.Ballot.IsWaiting() || !p.Ballot.IsVoted():
-		case p.IsSecondCopy:
-			secondCopies = append(secondCopies, p.Ballot.Vote().Name)
-		default:
-			s.echoed = append(s.echoed, p)
-		}
-	}
-	said := v.utteranceOf(secondCopies, s.echoed, &s.arranger)
-	firstEcho, isSent := v.echo(said, foundAt)
-	firstEcho += uint32(len(secondCopies))
-	names := said.names[len(secondCopies):]
-
-	s.tallied = s.tallied[:0]
-	s.places = s.places[:0]
-	for _, p := range s.echoed {
-		s.tallied = append(s.tallied, p.Ballot)
-		s.places = append(s.places, p.Place)
-	}
-
-	now := v.lockCount()
-	firstTally := v.count.Open(s.tallied, names, s.places, now)
-	for i, b := range s.tallied {
-		b.Echo = ledger.Echo{Number: firstEcho + uint32(i), Tally: firstTally + uint32(i), IsSent: isSent}
-	}
-	v.unlockCount()
-	v.askAboutOverdue(s.proposals)
-	signal(v.asking)
-}
-
 func (v *Voter) askAboutOverdue(proposals []ledger.Proposal) {
 	if !slices.ContainsFunc(proposals, func(p ledger.Proposal) bool { return p.IsOverdue }) {
 		return
@@ -184,14 +144,6 @@ func (v *Voter) askAboutOverdue(proposals []ledger.Proposal) {
 			v.inquirer.Add(p.Ballot, now)
 		}
 	}
-}
-
-// echo sends names that were found unrivalled at an uptime, unless that is too long ago.
-func (v *Voter) echo(said utterance, foundAt time.Duration) (first uint32, isSent bool) {
-	if len(said.names) == 0 || v.config.Uptime()-foundAt >= agree.EchoedWithin {
-		return 0, false
-	}
-	return v.speakers.send(said, v.ledger.IsCommitting()), true
 }
 
 // giveRoomBackIfIdle shrinks both files, each while the other has the votes.

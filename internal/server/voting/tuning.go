@@ -39,28 +39,26 @@ const (
 	// leastLeap is the least by which the wall clock must outrun the other for that to count.
 	leastLeap = time.Second
 
-	// An utterance about fewer than worthOwnPacket records waits for at most longestHold to share a packet.
+	// An utterance of fewer than worthOwnPacket echoes waits for at most longestHold to share a packet.
 	worthOwnPacket = 1024
 	longestHold    = time.Millisecond
 
 	// maxQueuedUtterances is about two seconds of groups and commits.
 	maxQueuedUtterances = 1024
-	// A peer's echoes are read at no more than over twice the fleet's peak. Each frame counts for some.
-	maxEchoesPerSecond = 1 << 20
-	echoesForFrame     = 512
-	storedForEcho      = 8 // numbers of stored records
-	// maxEchoesOfPeer is the room for a peer's early echoes, which lasts for over a second of that peak.
+	// A peer's echoes are read at no more than those of 250,000 direct batches a second. Each frame counts for some.
+	maxEchoesPerSecond = 1 << 19
+	echoesForFrame     = 256
+	// maxEchoesOfPeer is the room for a peer's early echoes, which lasts for a second at that rate.
+	// Each takes echoMemory, with a tenth of a tally and its seats.
 	maxEchoesOfPeer = 1 << 19
-	echoMemory      = 64
-	// With so many names waiting for the count, a relay waits too.
-	maxUnlearnt = 64 << 10
+	echoMemory      = 104
 	// So many small frames of a peer may wait for the count, which is over half a second of them. Larger ones take more room.
 	framesOfPeer     = 256
 	leastRoomOfFrame = 8 << 10
 	keptHeardFrame   = 2 * leastRoomOfFrame
-	runMemory        = 24
+	heardEchoMemory  = 24
 	// So many of their echoes weigh as much as one offer. However small the frames are, carriers wait once the count is about 0.1 s behind.
-	echoesForOffer     = 4
+	echoesForOffer     = 2
 	leastWeightOfFrame = 128
 )
 

@@ -75,14 +75,11 @@ type Voter struct {
 	asking   chan struct{}                   // has an element if there may be something to ask about
 	asked    atomic.Uint64
 
-	mu           sync.Mutex
-	clock        clock
-	count        *agree.Count[*ledger.Ballot]
-	rollsVersion uint32      // of the cluster file whose rolls the count keeps
-	learnt       placedNames // only keeps memory
+	mu    sync.Mutex
+	clock clock
+	count *agree.Count[*ledger.Ballot]
 
 	// These are on their way to the count.
-	unlearnt  unlearntNames
 	uncounted *uncountedFrames
 	answered  atomic.Int64 // votes that questions have decided
 
