@@ -21,6 +21,12 @@ const (
 	loudShare = parcelSize / 2
 )
 
+var started = time.Now()
+
+// sentAt is a relay's clock. If it stood still, the server would see its offers queue ever longer, and would
+// refuse every question and put its own work off (R17).
+func sentAt() uint64 { return uint64(time.Since(started).Milliseconds()) }
+
 // A request is what a relay remembers of something that it has sent.
 type request struct {
 	due time.Duration // zero unless its wait is measured
@@ -84,7 +90,7 @@ func (e *relay) queueShares() {
 }
 
 func (e *relay) queueParcel(b *bundle) {
-	m := wire.Parcel{Urgent: b.urgent, Shares: b.shares}
+	m := wire.Parcel{SentAt: sentAt(), Urgent: b.urgent, Shares: b.shares}
 	m.Set(b.names, parcel.First(len(b.names)))
 	e.number(b.requests...)
 	must(e.conn.Queue(&m))
@@ -100,7 +106,7 @@ func (e *relay) queueAlone(b *bundle) {
 	if len(b.names) == 0 {
 		return
 	}
-	m := wire.OfferShares{Shares: b.shares}
+	m := wire.OfferShares{SentAt: sentAt(), Shares: b.shares}
 	if b.urgent != 0 {
 		m.Priority = wire.Urgent
 	}
