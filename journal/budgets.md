@@ -171,9 +171,9 @@ and parses no cluster file that the authority has not signed.
 | processor time | A caller has a little of its own. For more it waits in a line, with one turn for each caller. The hosts' and the strangers' lines get only a small part of the machine. |
 | reads of the store | A caller has only a few under way, and two more for hosts of which it is reading nothing else. Investigators share some more, and the grant with fewest goes first. |
 | room in a commit | A life that brings little never waits. The others share a few megabytes, in turn. |
-| memory for offers that are not agreed | A life may take only a part of what is still free. An eighth is reserved for the first 8 KiB of each life. |
+| memory for offers that are not agreed | A life may take only a part of what is still free. When the room is full, the life that holds most gives way. |
 | time for votes | While the server is behind with its own work, all carriers wait. Offers that wait for peers do not count, so a thief's hold up nobody. |
-| room for early echoes and for rolls | Each peer and each relay has its own, and loses its own oldest. |
+| room for early echoes | Each peer has its own, and loses its own oldest. |
 | questions about late echoes | They have a budget. First questions go first, and those that decide an offer are free. |
 | disk | R27. |
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/offers"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/seal"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -93,5 +94,25 @@ func TestAServerThatSignsWithoutItsKeyShareLeavesTheMargin(t *testing.T) {
 		b.stop(9)
 		b.start(9)
 		staysOut()
+	})
+}
+
+// R52. A parcel's tree has names for leaves, so a weak receipt must never be one of them.
+func TestAnItemOfAParcelGetsOnlyAWeakReceiptFromAServerWithoutItsKey(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T, b *bench) {
+		h := b.Enroll("web-1", 1)
+		checkpoint := h.Begin()
+		batch := h.Batch(chain.More, []byte("an entry"))
+		b.loseKeys(0, 1, 2, 3)
+		b.start(all...)
+		b.ready(all...)
+		b.write(h, []int{4, 5, 6, 7, 8, 9}, checkpoint, batch)
+
+		l := b.dial(h, 0)
+		l.takesWeakly(checkpoint)
+		inParcel := offers.Parcel(0, offers.Item{Slot: l.slots.Of(checkpoint.Hash()), Batch: batch})
+		if refusal := l.send(inParcel, chain.WeakHash(batch.Name())); refusal != nil {
+			t.Fatal(refusal.Reason.Text)
+		}
 	})
 }

@@ -7,7 +7,7 @@ A full disk holds a commit for as long as it stays full.
 
 **Cause.** Since R46, a server tells its peers of each repeat once the record is synced. Those notes waited in a list that no room counted. No release had this.
 
-**Fix.** Beyond 4,096 records of a lane that wait for a commit, repeats are not noted. A peer that needed one asks.
+**Fix.** At first, repeats were not noted beyond 4,096 records of a lane that waited for a commit. Since [parcels](../parcels.md), a repeat waits for no commit. It is echoed with the next group of votes, and counts in the backlog that makes carriers wait.
 
 **Test.** `TestRepeatsThatWaitForACommitAreBoundedAndPushOutNoFirstCopy`.
 

@@ -9,7 +9,7 @@ The room was 32 MiB, and so 64 of those shares. Even without that, a hundred eig
 
 **Fix.** An eighth of the room is reserved for the first 8 KiB of each life, and is counted by itself. So no size of a thief's offers, and no race between them, takes more of it.
 
-**What remains.** While thieves fill the shared room, a batch of over 30 kB [is still put off](thieves-put-off-larger-batches.md). So is any batch once thieves fill the reserved room too, which takes 512 lives on the smallest server, and 18,000 by default.
+**What followed.** The reserve covered neither larger batches nor very many thieves. It has given way to [a rule that does](thieves-put-off-larger-batches.md).
 
 **Tests.** `TestAQuietHostHasRoomToWaitOnceThievesHaveTakenAllThatTheyCan`, `TestLargeBatchesAtTheDefaultAllowanceGetNoHonestHostRefused`.
 

@@ -1,21 +1,15 @@
-# Thieves who fill the waiting room put off honest hosts' batches
+# Thieves who filled the waiting room put off honest hosts' batches
 
-Open.
+Fixed.
 
-**Kind.** Security.
+**How it showed.** While stolen hosts filled a server's waiting room, it put off honest batches of over 30 kB. With 512 stolen lives on the smallest server, or 18,000 by default, it put off all. Nothing was lost. Only a test showed it, and it was not tried on the programs.
 
-**Effect.** While stolen hosts fill a server's waiting room, it puts off honest batches of over 30 kB. With 512 stolen lives on the smallest server, or 18,000 by default, it puts off all. Nothing is lost.
+**Cause.** [The reserved room](thieves-fill-the-waiting-room.md) covered only the first 8 KiB of each life, and was itself bounded. Whoever had come first kept his room for 10 s.
 
-**What to do.** Revoke the stolen hosts. `usage` names the loudest.
+**Fix.** The reserve is gone. When the room is full, the life that holds most has its newest offer put off, in favour of one that would hold less. Lives are compared by powers of two, so equals never push each other out, and finding the largest takes no search. Evicting whatever had waited longest was the other idea. In an outage all offers are hopeless, so that would have a thief's new offers push out a killed host's last ones.
 
-**Breaks.** 14, 70.
+**What remains.** No server can tell a thief's hopeless offer from an honest one in an outage, so it can only share the room out evenly. With 512 thieves on the smallest server, or 18,000 by default, a host is sure of 32 KiB of shares, which is a batch of 128 KiB. With eight times as many, all are too small to give way. An honest host with a large backlog may now have to send its newest batches again, if the room fills.
 
-**Shown by.** `TestALargerBatchHasRoomToWaitOnceThievesHaveTakenAllThatTheyCan`.
+**Tests.** `TestALargerBatchHasRoomToWaitOnceThievesHaveTakenAllThatTheyCan`, `TestAHostHasRoomToWaitBesideSevenHundredThieves`, `TestEqualsDoNotPushEachOtherOutOfTheWaitingRoom`.
 
 **Found by** a review.
-
-**Evidence.** Only that test shows it, and it was not tried on the programs.
-
-**Cause.** [The reserved room](thieves-fill-the-waiting-room.md) covers only the first 8 KiB of each life, and is itself bounded.
-
-**What is left to try.** Let an offer take the room of a life whose offers have long gone unagreed. No fix has been tried.

@@ -88,6 +88,11 @@ func (c *cluster) hold(syncs *gate) (release func()) {
 // onCluster lets prepare, if there is one, change the first cluster file.
 func onCluster(t *testing.T, prepare func(*trust.Cluster), test func(*testing.T, *cluster)) {
 	t.Parallel()
+	onClusterAlone(t, prepare, test)
+}
+
+// onClusterAlone is onCluster for a test that looks at the process's memory.
+func onClusterAlone(t *testing.T, prepare func(*trust.Cluster), test func(*testing.T, *cluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		var addresses []string
 		for i := range disperse.Servers {

@@ -4,12 +4,15 @@ package voting_test
 
 import (
 	"fmt"
+	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/parcel"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -75,5 +78,67 @@ func TestQuestionsAboutAThiefsEpochsHoldUpNoOthersOfThatPeer(t *testing.T) {
 		if took := time.Since(began); took > byEchoes {
 			t.Errorf("the peer has had to wait for %v", took)
 		}
+	})
+}
+
+func liveHeap() int64 {
+	runtime.GC()
+	runtime.GC() // for what was in pools
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+// R26. A thief offers one batch again and again while the disk is full or hangs: alone, and in ever new parcels.
+func TestRepeatsThatWaitForACommitAreBoundedAndPushOutNoFirstCopy(t *testing.T) {
+	onClusterAlone(t, withTwoRelays, func(t *testing.T, c *cluster) {
+		host := c.Enroll("web-1", 1)
+		relay := c.beginByRelay(0, 7, host.Begin())
+		release := c.holdCommits(0)
+		made := batches(host, 2, 1)
+		relay.offer(wire.Live, nil, made[0])
+		time.Sleep(byEchoes)
+
+		repeats := slices.Repeat(made[:1], parcel.MaxItems-1)
+		flood := func(round byte, times int) {
+			for i := range times {
+				relay[:1].offer(wire.Live, nil, repeats...)
+				relay[:1].offerParcel(func(int) chain.Hash { return chain.Hash{round, byte(i), byte(i >> 8)} }, repeats...)
+			}
+			time.Sleep(byEchoes)
+		}
+		flood(1, 400) // which fills whatever has room for some
+		before := liveHeap()
+		flood(2, 800)
+		if grown := liveHeap() - before; grown > 4<<20 {
+			t.Errorf("100,000 more repeats have taken %d bytes", grown)
+		}
+
+		relay.offer(wire.Live, nil, made[1])
+		release()
+		time.Sleep(byEchoes)
+		for _, to := range relay[1:] {
+			to.mu.Lock()
+			if receipts := to.answers["receipt"]; receipts != 2 {
+				t.Errorf("server %d has given %d receipts", to.server, receipts)
+			}
+			to.mu.Unlock()
+		}
+	})
+}
+
+// Promise 70. So many thieves leave so little each that no reserve for a life's first bytes could outlast them.
+func TestAHostHasRoomToWaitBesideSevenHundredThieves(t *testing.T) {
+	onCluster(t, withTwoRelays, func(t *testing.T, c *cluster) {
+		honest := c.Enroll("web-1", 1)
+		seven := c.dial(honest, 0, 6)
+		hostile := c.dialAs(wire.AsRelay(relayKey(0)), 0, 0)
+		for i := range 700 {
+			thief := c.Enroll(fmt.Sprint("stolen-", i), 1)
+			hostile.offer(wire.Live, thief.Begin(), batches(thief, 4, 60_000)...)
+			time.Sleep(5 * time.Millisecond)
+		}
+		seven.offer(wire.Live, honest.Begin(), batches(honest, 3, 20_000)...)
+		seven.expect(t, 4*byEchoes, "receipt:4")
 	})
 }

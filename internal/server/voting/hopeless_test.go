@@ -68,3 +68,19 @@ func TestHopelessVotesDoNotDelayTheQuestionAboutALostEcho(t *testing.T) {
 		relay.expect(t, 1500*time.Millisecond, "receipt:2")
 	})
 }
+
+// R8. In an outage all offers are hopeless. Those that came first keep their room against others that would hold as much.
+func TestEqualsDoNotPushEachOtherOutOfTheWaitingRoom(t *testing.T) {
+	onCluster(t, nil, func(t *testing.T, c *cluster) {
+		var all carriers
+		for i := range 150 {
+			host := c.Enroll(fmt.Sprint("web-", i), 1)
+			one := c.dial(host, 0, 0)
+			one.offer(wire.Live, host.Begin(), batches(host, 1, 1_000_000)...)
+			all = append(all, one...)
+			time.Sleep(5 * time.Millisecond)
+		}
+		all[:100].expect(t, byEchoes, "")
+		all[149:].expect(t, 6*time.Second, "later:1")
+	})
+}
