@@ -169,14 +169,17 @@ func (r *rig) mustAcknowledge(server int, messages []written) check {
 }
 
 func (r *rig) sign(server int, hashes []chain.Hash) *quorum.Checked {
-	r.t.Helper()
-	cluster := r.world.Cluster
+	return signAll(r.world, server, hashes)
+}
+
+func signAll(world *fixture.World, server int, hashes []chain.Hash) *quorum.Checked {
+	cluster := world.Cluster
 	tree := merkle.Build(hashes)
 	commit := chain.Commit{Server: uint8(server), Size: uint32(len(hashes)), Keys: cluster.KeysDigest()}
-	commit.Sign(cluster.ID(), tree.Root(), r.world.Servers[server].Link())
+	commit.Sign(cluster.ID(), tree.Root(), world.Servers[server].Link())
 	checked, ok := quorum.Check(cluster, server, quorum.SignedCommit{Commit: commit}, hashes)
 	if !ok {
-		r.t.Fatal("the rig's own receipt does not verify")
+		panic("the rig's own receipt does not verify")
 	}
 	return checked
 }
