@@ -359,7 +359,7 @@ func TestAParcelWhoseColumnsNeverOverlapIsSaved(t *testing.T) {
 	})
 }
 
-// R28. The seventh vote comes after the revocation.
+// R28. The seventh vote comes after the revocation. The four that do not know of that store the batch, and repair may spread it.
 func TestAHostThatIsRevokedWhileItsParcelWaitsGetsNoReceipt(t *testing.T) {
 	onSimulatedTime(t, marked, 0, func(t *testing.T, s *site) {
 		s.startAll(t)
@@ -373,8 +373,8 @@ func TestAHostThatIsRevokedWhileItsParcelWaitsGetsNoReceipt(t *testing.T) {
 		r.send(everyone&^six, carried(batches...)...)
 		time.Sleep(pushingTime)
 		r.expectReceipts(everyone, batches[1])
-		if wrong := s.holdersOf(t, six, batches[0]) | r.signersOf(batches[0])&six; wrong != 0 {
-			t.Errorf("servers %010b have stored, or signed for, the batch of a host that they know to be revoked", wrong)
+		if wrong := r.signersOf(batches[0]) & six; wrong != 0 {
+			t.Errorf("servers %010b have signed for the batch of a host that they know to be revoked", wrong)
 		}
 	})
 }

@@ -147,6 +147,8 @@ func (s *session) forgeEchoes(lie VoteLie, truth []agree.Echo, room int) []agree
 	switch lie {
 	case DenyVotes:
 		return nil
+	case ClaimAll, ClaimAtOnce:
+		return forAllPlaces(echoes)
 	case GarbleEchoes:
 		for i := range echoes {
 			echoes[i].Tag++
@@ -169,18 +171,33 @@ func forgeStored(lie VoteLie, truth *agree.Frame) []agree.Echo {
 	case DenyVotes, DenyStoring:
 		return nil
 	case ClaimAtOnce:
-		return truth.Voted
+		return forAllPlaces(truth.Voted)
+	case ClaimAll:
+		return forAllPlaces(truth.Stored)
 	}
 	return truth.Stored
 }
 
-// inventEchoes returns so many random echoes. Every other one has the locator of one of the true ones.
+// forAllPlaces returns echoes of the same parcels, which also claim the items that are bare or refused (R46).
+func forAllPlaces(truth []agree.Echo) []agree.Echo {
+	echoes := slices.Clone(truth)
+	for i := range echoes {
+		echoes[i].Places = parcel.First(parcel.MaxItems)
+	}
+	return echoes
+}
+
+// inventEchoes returns so many random echoes. Every other one has the locator of one of the true ones, and
+// half of those its tag too, so that only their places are false.
 func inventEchoes(count int, truth []agree.Echo) []agree.Echo {
 	echoes := make([]agree.Echo, count)
 	for i := range echoes {
 		echoes[i] = agree.Echo{Locator: rand.Uint32(), Tag: rand.Uint64(), Places: parcel.Set(rand.Uint64()) | agree.Alone}
 		if i%2 == 0 && len(truth) > 0 {
 			echoes[i].Locator = truth[i/2%len(truth)].Locator
+		}
+		if i%4 == 0 && len(truth) > 0 {
+			echoes[i].Tag = truth[i/2%len(truth)].Tag
 		}
 	}
 	return echoes

@@ -32,15 +32,16 @@ var inAgreement = []Bug{
 		`func (s *SignedHeader) Name() Hash { if true { return s.Fingerprint };`}, {
 		`r.name = arrivals[i].Name`,
 		`r.name = arrivals[i].Share.Fingerprint`}}},
-	{"run-not-checked", "a server counts a run of echoes for whatever names a relay has given its places", []Edit{{
-		`if !hasAll || run.Tag !=`,
-		`if !hasAll || false && run.Tag !=`}}},
 	{"secured-alone", "a server signs for a record as soon as it has synced it", []Edit{{
-		`areSeven := t.isStoredHere && t.stored.Len() >= peersToEcho`,
-		`areSeven := t.isStoredHere; t.storedSince = now`}}},
+		`if waiting == 0 || now-t.storedSince >= storedCountsFor {`,
+		`if waiting == 0 {`}, {
+		`secured := waiting & t.storedAt.sixPeers()`,
+		`secured := waiting`}}},
 	{"secured-by-six", "a server signs for a record that it and five peers have synced", []Edit{{
-		`t.stored.Len() >= peersToEcho`,
-		`t.stored.Len() >= peersToEcho-1`}}},
+		`secured := waiting & t.storedAt.sixPeers()`,
+		`withOneMore := t.storedAt
+		for peer := range disperse.Servers { if !withOneMore.peers.Has(peer) { withOneMore.add(peer, waiting); break } }
+		secured := waiting & withOneMore.sixPeers()`}}},
 	{"nothing-is-ruled-out", "a rebuild waits for the rivals of a marked record that opens", []Edit{{
 		`if len(l.signedEnds) == 0 && !slices.ContainsFunc(e.Branches, hasUnopened) {`,
 		`if true || !slices.ContainsFunc(e.Branches, hasUnopened) {`}, {

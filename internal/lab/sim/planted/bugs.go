@@ -4,7 +4,7 @@ import "slices"
 
 // Bugs lists them all. An edit keeps every name in use that the old text used, or
 // the product would not compile: hence "false &&" where a line could have been deleted.
-var Bugs = slices.Concat(inTheEmitter, aboutRelays, inTheIntake, inAgreement, aboutRegistrars, aboutThePast, inTheStore, inExpiry, inClusterFiles, inCatchingUp, inTheRebuild)
+var Bugs = slices.Concat(inTheEmitter, aboutRelays, inTheIntake, inAgreement, inParcels, aboutRegistrars, aboutThePast, inTheStore, inExpiry, inClusterFiles, inCatchingUp, inTheRebuild)
 
 var inTheEmitter = []Bug{
 	{"four-receipts", "an emitter takes four receipts for a save", []Edit{{
