@@ -215,18 +215,30 @@ func (c *Count[B]) Hear(peer int, frame *Frame, now time.Duration) {
 	l.heardAt = max(l.heardAt, nonceAt)
 	l.isHeard = true
 
-	for _, echo := range frame.Voted {
-		c.hear(peer, echo.Locator, heardEcho{tag: echo.Tag, places: echo.Places, nonceAt: coarse(nonceAt)}, now)
-	}
-	for _, echo := range frame.Stored {
-		c.hear(peer, echo.Locator, heardEcho{tag: echo.Tag, places: echo.Places, nonceAt: coarse(nonceAt), isStored: true}, now)
+	c.hearAll(peer, frame.Voted, heardEcho{nonceAt: coarse(nonceAt)}, now)
+	c.hearAll(peer, frame.Stored, heardEcho{nonceAt: coarse(nonceAt), isStored: true}, now)
+}
+
+// hearAll is hear for some echoes of one kind and age. Their searches wait for memory side by side.
+func (c *Count[B]) hearAll(peer int, echoes []Echo, heard heardEcho, now time.Duration) {
+	for some := range slices.Chunk(echoes, warmAtOnce) {
+		for i := range some {
+			c.tallies.warmHead(some[i].Locator)
+		}
+		for i := range some {
+			c.tallies.warmItem(some[i].Locator)
+		}
+		for _, echo := range some {
+			heard.tag = echo.Tag
+			heard.places = echo.Places
+			c.hear(peer, echo.Locator, heard, now)
+		}
 	}
 }
 
-// hear credits an echo to all tallies whose root it fits, and keeps the places that none of them has taken.
+// hear credits each place of an echo to the newest tally of its root that takes it, and keeps the other places.
 func (c *Count[B]) hear(peer int, locator uint32, echo heardEcho, now time.Duration) {
 	l := &c.links[peer]
-	var taken parcel.Set
 	var root *chain.Hash // that the echo fits, once that is known
 	tags := 0
 	for t := range c.tallies.withLocator(locator, mostTalliesSearched) {
@@ -240,13 +252,13 @@ func (c *Count[B]) hear(peer int, locator uint32, echo heardEcho, now time.Durat
 			}
 		}
 		if root != nil && t.root == *root {
-			taken |= c.credit(t, peer, &echo, now)
+			echo.places &^= c.credit(t, peer, &echo, now)
+		}
+		if echo.places == 0 {
+			return
 		}
 	}
-	echo.places &^= taken
-	if echo.places != 0 {
-		l.keep(locator, echo, c.room, now)
-	}
+	l.keep(locator, echo, c.room, now)
 }
 
 // keep adds an early echo. A peer that has used up its room loses older echoes of its own.
@@ -271,9 +283,8 @@ func (c *Count[B]) credit(t *tally[B], peer int, echo *heardEcho, now time.Durat
 	if !t.isOpen(now) {
 		return t.agreed
 	}
-	if news := echo.places & t.places &^ t.agreed &^ t.votedAt.places[peer]; news != 0 {
-		t.votedAt.add(peer, news)
-		agreed := t.votedAt.sixPeers() &^ t.agreed
+	if news := t.votedAt.add(peer, echo.places, t.places); news&^t.agreed != 0 {
+		agreed := t.votedAt.sixPeers(t.places) &^ t.agreed
 		t.agreed |= agreed
 		c.agreed = t.appendBallots(c.agreed, agreed)
 	}

@@ -1,6 +1,10 @@
 package agree
 
-import "iter"
+import (
+	"iter"
+
+	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
+)
 
 // A ring keeps the newest of some items, and finds them by their locators. An item goes when a newer one
 // takes its place, or when it is the oldest and is dropped. It starts small, and its owner may double it up to a fixed room.
@@ -92,5 +96,14 @@ func (r *ring[T]) withLocator(locator uint32, mostSteps int) iter.Seq[*T] {
 			}
 			serial = p.older
 		}
+	}
+}
+
+// warmHead and then warmItem have the processor load what a search for a locator will read.
+func (r *ring[T]) warmHead(locator uint32) { prefetch.Value(r.head(locator)) }
+
+func (r *ring[T]) warmItem(locator uint32) {
+	if serial := *r.head(locator); r.has(serial) {
+		prefetch.Value(r.at(serial))
 	}
 }

@@ -16,14 +16,14 @@ func (c *Count[B]) creditStored(t *tally[B], peer int, echo *heardEcho, now time
 	if t.isOver(now) {
 		return 0
 	}
-	news := echo.places & t.places &^ t.storedAt.places[peer]
+	isFirst := t.storedAt.isEmpty()
+	news := t.storedAt.add(peer, echo.places, t.places)
 	if news == 0 {
 		return t.places
 	}
-	if t.storedAt.peers == 0 || echo.nonceAt.duration() < t.storedSince {
+	if isFirst || echo.nonceAt.duration() < t.storedSince {
 		t.storedSince = echo.nonceAt.duration()
 	}
-	t.storedAt.add(peer, news)
 	if now-t.openedAt < promptWithin {
 		c.links[peer].promptWords += news.Len()
 	}
@@ -36,7 +36,7 @@ func (c *Count[B]) secureWhatSevenHave(t *tally[B], now time.Duration) {
 	if waiting == 0 || now-t.storedSince >= storedCountsFor {
 		return
 	}
-	secured := waiting & t.storedAt.sixPeers()
+	secured := waiting & t.storedAt.sixPeers(t.places)
 	if secured == 0 {
 		return
 	}

@@ -71,23 +71,48 @@ func (t *tally[B]) isNeeded(now time.Duration) bool {
 
 // placesByPeer has the places of which each peer has said something. A peer that repeats itself still counts once.
 type placesByPeer struct {
-	peers  disperse.Set
-	places [disperse.Servers]parcel.Set
+	// ofAll has the peers that have said it of all the tally's places. Most do so at once, and a parcel of one knows no other way.
+	ofAll  disperse.Set
+	ofSome *[disperse.Servers]parcel.Set // the places of each other peer, or nil if there are none
 }
 
-func (p *placesByPeer) add(peer int, places parcel.Set) {
-	p.peers = p.peers.With(peer)
-	p.places[peer] |= places
+func (p *placesByPeer) isEmpty() bool { return p.ofAll == 0 && p.ofSome == nil }
+
+// add takes what a peer has said, and returns those of all the tally's places for which that is new.
+func (p *placesByPeer) add(peer int, said, all parcel.Set) (news parcel.Set) {
+	if p.ofAll.Has(peer) {
+		return 0
+	}
+	var before parcel.Set
+	if p.ofSome != nil {
+		before = p.ofSome[peer]
+	}
+	after := before | said&all
+	if after == all {
+		p.ofAll = p.ofAll.With(peer)
+		return after &^ before
+	}
+	if p.ofSome == nil {
+		p.ofSome = new([disperse.Servers]parcel.Set)
+	}
+	p.ofSome[peer] = after
+	return after &^ before
 }
 
-// sixPeers returns the places of which six peers have said it. It counts all 64 side by side.
-func (p *placesByPeer) sixPeers() parcel.Set {
-	if p.peers.Len() < peersToEcho {
+// sixPeers returns those of all the tally's places of which six peers have said it. It counts all 64 side by side.
+func (p *placesByPeer) sixPeers(all parcel.Set) parcel.Set {
+	if p.ofAll.Len() >= peersToEcho {
+		return all
+	}
+	if p.ofSome == nil {
 		return 0
 	}
 	// moreThan[k] has the places that are in more than k of the sets so far.
 	var moreThan [peersToEcho]parcel.Set
-	for _, places := range p.places {
+	for peer, places := range p.ofSome {
+		if p.ofAll.Has(peer) {
+			places = all
+		}
 		for k := len(moreThan) - 1; k > 0; k-- {
 			moreThan[k] |= moreThan[k-1] & places
 		}

@@ -49,6 +49,8 @@ const (
 	mostTagsForEcho     = 8
 	// A tally that is secured stays until it is so old, for the echoes of the last peers. They would otherwise be kept as early.
 	securedStaysFor = 250 * time.Millisecond
+	// warmAtOnce is how many searches wait for memory side by side.
+	warmAtOnce = 16
 	// seatsAtOnce is how many are allocated together. The tallies may have seatsForTally each, on average, and one such lot.
 	seatsAtOnce   = 4096
 	seatsForTally = 8
