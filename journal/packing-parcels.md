@@ -19,7 +19,7 @@ from delaying others, and keep an overload from feeding itself ([horizon.md](hor
 | **A batch gets its parcel when it is offered, and each connection's lines still choose** | Chosen. The dispatcher's tests of fairness and overload pass with packing on, and with their limits unchanged. The price is that a parcel can reach a server in several columns. |
 | Loud hosts' batches go alone | Not built. After an outage every host is loud, so a share would cost most just when the servers have most to do. |
 | Names for the items that a column leaves out | The first design. One refused batch would cost 63 names, 2,016 bytes, three times its share. The roots of the subtrees are at most 192 bytes, and are as safe, since the tree's height is fixed. |
-| Checkpoints as items | They are about one request in 300, and a slot has to be bound again for one server without changing a root. |
+| Checkpoints as items | They are about one offer in 600, and a slot has to be bound again for one server without changing a root. |
 
 Four things keep columns whole:
 
@@ -43,7 +43,7 @@ These are the shares for each column or lone share that one server is sent, and 
 | Saves that take 5 s | 33.7, 29% | 26.2, 73% | 33.1, 32% |
 | The most columns of one parcel | 4 | 7 | 5 |
 
-Three liars that read and sign at once change no figure of the first column by more than 1%. We had expected them to close hosts' own parcels early, but the horizon holds them back too.
+Three liars that read and sign at once change no figure of the first column by more than 1%. We had expected them to close hosts' own parcels early. Probably the horizon, which holds them back too, prevents that.
 
 `BenchmarkRelay` with 600 hosts on two cores of a busy machine, three alternating runs, shows no gain or loss for the relay itself:
 
