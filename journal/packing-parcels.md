@@ -60,9 +60,6 @@ A receipt has about one more hash there, because a parcel takes 64 leaves howeve
 
 - At first a column was finished beyond the lane's window too. The test of a slow server then never saw one. The window is exact again, which is what cuts the columns when saves take 5 s.
 - A relay first was to check a ParcelAck as an ordinary one over 64 leaves for each part. A liar that gave each name a part of its own would then have made a receipt keep 6 kB, and not 200 bytes.
-- **The server refused about 151,000 requests in each run of `BenchmarkFleet`, and the rig was at fault.** Its relays always sent a `sent_at` of zero. So the server saw offers queue ever longer,
-  and refused all 8,000 questions a second, as it should in a backlog. With a clock, a small run went from 1,575 refusals to none. In a backlog a server also puts off merges and lists,
-  so all earlier figures of that rig leave out some of a server's work.
 
 ## What is left
 
