@@ -36,8 +36,9 @@ const (
 	// Word is finding out what a word says, and signing it if no other shares its signature.
 	Word = 40 * budget.Microsecond
 	// Parcel is the root of one, and two echoes that nine peers may each have to keep. It is never refunded,
-	// since a carrier can make any number of parcels around one good item.
-	Parcel = 20 * budget.Microsecond
+	// since a carrier can make any number of parcels around one good item. It must stay near the price of a
+	// share, or a thief behind an honest relay could run up its bill with batches that have to be sent again one by one.
+	Parcel = 4 * budget.Microsecond
 	// Ping is reading one, and echoing it.
 	Ping = 3 * budget.Microsecond
 

@@ -1,7 +1,6 @@
 package voting
 
 import (
-	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
@@ -27,6 +26,8 @@ type arrival struct {
 type sorter struct {
 	arrivals []arrival
 	indexOf  map[*commit.Parcel]int
+	// lastClaims is how many the last group had, which the next will have about too.
+	lastClaims int
 }
 
 // sort returns the arrivals of those proposals that have come in parcels. They are valid until the next call.
@@ -98,8 +99,7 @@ func (f *finding) add(p *ledger.Proposal, uptime time.Duration) {
 // has its seat by the time that it is counted as stored there.
 func (v *Voter) echoAndCount(proposals []ledger.Proposal, s *sorter) {
 	arrivals := s.sort(proposals)
-	var said utterance
-	said.voted = make([]agree.Claim, 0, len(arrivals))
+	said := utterance{voted: make([]agree.Claim, 0, s.lastClaims)}
 	f := finding{ballots: make([]*ledger.Ballot, 0, parcel.MaxItems)}
 
 	now := v.lockCount()
@@ -125,7 +125,6 @@ func (v *Voter) echoAndCount(proposals []ledger.Proposal, s *sorter) {
 		}
 		conclude(agree.Claim{Root: a.parcel.Root})
 	}
-	said.voted = slices.Grow(said.voted, len(proposals)-s.inParcels())
 	for i := range proposals {
 		if p := &proposals[i]; p.Parcel == nil {
 			f.add(p, foundAt)
@@ -133,16 +132,10 @@ func (v *Voter) echoAndCount(proposals []ledger.Proposal, s *sorter) {
 		}
 	}
 	v.unlockCount()
+	s.lastClaims = len(said.voted)
 
 	// Half of the time is for what was found stored when it was offered.
 	if said.len() > 0 && v.config.Uptime()-foundAt < agree.EchoedWithin/2 {
 		v.speakers.send(said, v.ledger.IsCommitting())
 	}
-}
-
-func (s *sorter) inParcels() (proposals int) {
-	for i := range s.arrivals {
-		proposals += s.arrivals[i].places.Len()
-	}
-	return proposals
 }

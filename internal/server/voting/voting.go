@@ -1,7 +1,7 @@
 // Package voting carries out a server's part in agreement (R9). The ledger says what to vote
 // for, package agree does the counting, and this one does the syncing, the sending and the asking.
 //
-//   - One goroutine syncs the ledger's new votes in groups, and only then has them echoed (sync.go, file.go).
+//   - One goroutine syncs the ledger's new votes in groups, and only then has them echoed (sync.go, file.go, echo.go).
 //   - The server keeps a link to each peer, on which it hears that peer's echoes (listen.go), and
 //     each peer keeps one to it (speak.go).
 //   - Where echoes are late, the peers are asked (ask.go).
