@@ -168,7 +168,7 @@ func TestARepeatedParcelKeepsNoEchoFresh(t *testing.T) {
 					r.send(early, whole...)
 					for range wait / time.Second {
 						time.Sleep(time.Second)
-						r.send(everyone, withBare...)
+						r.send(everyone.Without(last), withBare...)
 						r.send(early&servers(listener), whole...)
 					}
 					time.Sleep(byEchoes)

@@ -10,6 +10,10 @@ var seldomReached = map[string]Test{
 	"only-near-rivals":          {"./internal/protocol/agree", "TestRecordsThatAreNoRivalsShareNoNumber"},
 	"votes-not-copied":          {"./test/refill", "TestARefillCopiesAVoteThatFourPeersHaveEvenBesideARival"},
 
+	// It takes a new disk and a whole probation to make use of an old echo. Package model has the history.
+	"parcel-renews-a-tally":       {"./test/attack", "TestARepeatedParcelKeepsNoEchoFresh"},
+	"parcel-renews-an-early-echo": {"./internal/protocol/agree", "TestALaterEchoOfAParcelKeepsNoOtherPlaceFresh"},
+
 	// Agreement backs these rules up, so it takes a further fault to show that one is broken.
 	"no-probation":                  {"./internal/protocol/catchup", "TestAProbationIsAWaitAComparisonAndASecondWait"},
 	"past-has-tickets":              {"./internal/protocol/seal", "TestATicketRatchetHoldsNothingThatLeadsToAnEarlierKey"},
