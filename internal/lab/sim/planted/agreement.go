@@ -35,13 +35,13 @@ var inAgreement = []Bug{
 	{"secured-alone", "a server signs for a record as soon as it has synced it", []Edit{{
 		`if waiting == 0 || now-t.storedSince >= storedCountsFor {`,
 		`if waiting == 0 {`}, {
-		`secured := waiting & t.storedAt.sixPeers()`,
+		`secured := waiting & t.storedAt.sixPeers(t.places)`,
 		`secured := waiting`}}},
 	{"secured-by-six", "a server signs for a record that it and five peers have synced", []Edit{{
-		`secured := waiting & t.storedAt.sixPeers()`,
+		`secured := waiting & t.storedAt.sixPeers(t.places)`,
 		`withOneMore := t.storedAt
-		for peer := range disperse.Servers { if !withOneMore.peers.Has(peer) { withOneMore.add(peer, waiting); break } }
-		secured := waiting & withOneMore.sixPeers()`}}},
+		for peer := range disperse.Servers { if !withOneMore.ofAll.Has(peer) { withOneMore.ofAll = withOneMore.ofAll.With(peer); break } }
+		secured := waiting & withOneMore.sixPeers(t.places)`}}},
 	{"nothing-is-ruled-out", "a rebuild waits for the rivals of a marked record that opens", []Edit{{
 		`if len(l.signedEnds) == 0 && !slices.ContainsFunc(e.Branches, hasUnopened) {`,
 		`if true || !slices.ContainsFunc(e.Branches, hasUnopened) {`}, {

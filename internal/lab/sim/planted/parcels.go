@@ -9,14 +9,14 @@ var inParcels = []Bug{
 		`claim.Places = f.voted`,
 		`claim.Places = parcel.First(parcel.MaxItems)`}}},
 	{"parcel-agreed-whole", "a server stores all its votes of a parcel once one of them has seven echoes", []Edit{{
-		`agreed := t.votedAt.sixPeers() &^ t.agreed`,
-		`var agreed parcel.Set; if t.votedAt.sixPeers() != 0 { agreed = t.places &^ t.agreed }`}}},
+		`agreed := t.votedAt.sixPeers(t.places) &^ t.agreed`,
+		`var agreed parcel.Set; if t.votedAt.sixPeers(t.places) != 0 { agreed = t.places &^ t.agreed }`}}},
 	{"parcel-stored-whole", "a server says that it has stored all its votes of a parcel once it has stored one", []Edit{{
 		`Claim{Root: t.root, Places: t.storedUnsaid}`,
 		`Claim{Root: t.root, Places: t.places}`}}},
 	{"parcel-secured-whole", "a server signs for all that it has stored of a parcel once seven have stored one item", []Edit{{
-		`secured := waiting & t.storedAt.sixPeers()`,
-		`var secured parcel.Set; if t.storedAt.sixPeers() != 0 { secured = waiting }`}}},
+		`secured := waiting & t.storedAt.sixPeers(t.places)`,
+		`var secured parcel.Set; if t.storedAt.sixPeers(t.places) != 0 { secured = waiting }`}}},
 	{"parcel-signed-whole", "a server signs a parcel's own root although only some of its items are secured", []Edit{{
 		`if part.items != part.of.Places {`,
 		`if false {`}}},
