@@ -9,6 +9,10 @@ var seldomReached = map[string]Test{
 	"receipt-for-a-fingerprint": {"./internal/protocol/chain", "TestOnlyInAMarkedEpochIsAReceiptForTheSignatureToo"},
 	"only-near-rivals":          {"./internal/protocol/agree", "TestRecordsThatAreNoRivalsShareNoNumber"},
 	"votes-not-copied":          {"./test/refill", "TestARefillCopiesAVoteThatFourPeersHaveEvenBesideARival"},
+
+	// It takes a new disk and a whole probation to make use of an old echo. Package model has the history.
+	"parcel-renews-a-tally":       {"./test/attack", "TestARepeatedParcelKeepsNoEchoFresh"},
+	"parcel-renews-an-early-echo": {"./internal/protocol/agree", "TestALaterEchoOfAParcelKeepsNoOtherPlaceFresh"},
 }
 
 // backedUp has the bugs in rules that agreement backs up. It takes a further fault to show that such a
