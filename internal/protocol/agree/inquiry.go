@@ -68,6 +68,14 @@ func (q *Inquirer[B]) Add(ballot B, now time.Duration) {
 	q.expiring = append(q.expiring, dueBallot[B]{late: late, dueAt: late.expiresAt})
 }
 
+// AddUnlessAsked is Add for a ballot whose echoes are late. They are so once for each parcel
+// that it has come in, and a carrier must not be able to keep it from expiring.
+func (q *Inquirer[B]) AddUnlessAsked(ballot B, now time.Duration) {
+	if q.late[ballot] == nil {
+		q.Add(ballot, now)
+	}
+}
+
 // AddStored is Add for a ballot whose record has just been synced. It reports whether the answers so far secure that.
 func (q *Inquirer[B]) AddStored(ballot B, now time.Duration) (isSecured bool) {
 	q.Add(ballot, now)

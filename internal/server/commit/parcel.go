@@ -32,7 +32,14 @@ func (p *Parcel) PlaceOf(id uint64) int { return int(id - p.FirstID) }
 type securedPart struct {
 	of    *Parcel
 	items parcel.Set
-	names parcel.Names // in the places of those
+	last  int32 // the index of the one that was added last, among the items of its list
+}
+
+// A securedItem is one of those. Room for 64 names in each part would let a carrier take 2 KiB for every answer.
+type securedItem struct {
+	name    chain.Hash
+	place   uint8
+	earlier int32 // the index of the one before it in its part, if there is one
 }
 
 func (l *answerList) addToPart(answer *Answer) {
@@ -44,7 +51,22 @@ func (l *answerList) addToPart(answer *Answer) {
 	part := &l.parts[p.lastPart]
 	place := p.PlaceOf(answer.ID)
 	part.items = part.items.With(place)
-	part.names[place] = answer.Hash
+	l.items = append(l.items, securedItem{name: answer.Hash, place: uint8(place), earlier: part.last})
+	part.last = int32(len(l.items) - 1)
+}
+
+// rootOf returns the root of the tree that has only the names of one of a list's parts.
+func (s *signer) rootOf(h *lanes.Hasher, list *answerList, part *securedPart) chain.Hash {
+	if part.items == part.of.Places {
+		return part.of.Root
+	}
+	at := part.last
+	for range part.items.Len() {
+		item := &list.items[at]
+		s.partNames[item.place] = item.name
+		at = item.earlier
+	}
+	return s.partTree.Build(h, s.partNames[:], part.items)
 }
 
 // signParts signs one tree for the parts of as many lists as it can hold, until all have their ParcelAck queued.
@@ -74,12 +96,7 @@ func (s *signer) collectRoots(lists []*answerList) (count int) {
 			break
 		}
 		for i := range list.parts {
-			part := &list.parts[i]
-			root := part.of.Root
-			if part.items != part.of.Places {
-				root = s.partTree.Build(h, part.names[:], part.items)
-			}
-			s.leaves = append(s.leaves, root)
+			s.leaves = append(s.leaves, s.rootOf(h, list, &list.parts[i]))
 		}
 		count++
 	}

@@ -91,8 +91,9 @@ type signer struct {
 	leaves []chain.Hash
 	tree   merkle.Tree
 
-	partTree parcel.Tree
-	parts    []wire.SignedPart
+	partNames parcel.Names
+	partTree  parcel.Tree
+	parts     []wire.SignedPart
 }
 
 func (c *Committer) newSigner() signer { return signer{config: &c.config, words: &c.words} }

@@ -34,7 +34,6 @@ const (
 	signEvery = 2 * time.Millisecond
 	// maxReusedAnswers is the most answers for which an emptied list keeps room.
 	maxReusedAnswers = 1 << 10
-	maxReusedParts   = 16
 	// flushAtOnce is how many emitters one goroutine writes to after a commit.
 	flushAtOnce = 32
 	// wordsGatherFor is how long a word waits for others to share its signature.

@@ -65,7 +65,7 @@ func (v *Voter) takeDue() (inquiry *agree.Inquiry[*ledger.Ballot], isIdle bool) 
 	defer v.inquiring.Unlock()
 	for _, late := range allLate {
 		if late.IsWaiting() {
-			v.inquirer.Add(late, now)
+			v.inquirer.AddUnlessAsked(late, now)
 		}
 	}
 	v.ledger.NoteExpired(v.inquirer.TakeExpired(now))

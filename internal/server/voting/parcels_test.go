@@ -205,3 +205,19 @@ func TestAParcelThatComesInTwoPartsIsCountedUnderOneRoot(t *testing.T) {
 		relay.expect(t, beforeAnyQuestion, "receipt:1")
 	})
 }
+
+// R8, R11. A host has to hear "later" in time, since only then does it offer the record again to the others.
+func TestFurtherParcelsDoNotKeepAnOfferFromBeingPutOff(t *testing.T) {
+	onCluster(t, withTwoRelays, func(t *testing.T, c *cluster) {
+		host := c.Enroll("web-1", 1)
+		checkpoint := host.Begin()
+		hostile, spare := c.beginByRelay(0, 7, checkpoint), c.beginByRelay(1, 7, checkpoint)
+		made := batches(host, 1, 100)
+		spare[:6].offerParcel(alike, made...)
+		for i := range byte(3) {
+			time.Sleep(3 * time.Second)
+			hostile[:6].offerParcel(func(int) chain.Hash { return chain.Hash{2, i} }, made...)
+		}
+		spare[:6].expect(t, pastExpiry-9*time.Second, "later:1")
+	})
+}
