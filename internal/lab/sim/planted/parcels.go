@@ -18,8 +18,8 @@ var inParcels = []Bug{
 		`secured := waiting & t.storedAt.sixPeers(t.places)`,
 		`var secured parcel.Set; if t.storedAt.sixPeers(t.places) != 0 { secured = waiting }`}}},
 	{"parcel-signed-whole", "a server signs a parcel's own root although only some of its items are secured", []Edit{{
-		`if part.items != part.of.Places {`,
-		`if false {`}}},
+		`if part.items == part.of.Places {`,
+		`if true {`}}},
 	{"parcel-renews-a-tally", "a further echo of a parcel keeps the earlier ones from expiring", []Edit{{
 		`if !t.isOpen(now) { return t.agreed }`,
 		`t.openedAt = now`}}},
