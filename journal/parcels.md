@@ -64,7 +64,7 @@ In `test/scale`, the steady link takes 308 MB/s, where it took 309. The doubled 
 
 ## What failed, and our wrong guesses
 
-- **We expected parcels to be most of the prototype's gain.** They are not. Runs had already taken the echoes from each batch, and what was left to take was about half a microsecond. The rest of that gain was the book, and the absence of allocations.
+- **We expected parcels to be most of the prototype's gain.** They are not. Runs had already taken the echoes from each batch, and what was left to take was about half a microsecond. The rest of that gain must have been the book, the absence of allocations, and what the prototype left out. Nobody has timed those apart.
 - **A direct batch is dearer to count, by 0.5 to 0.7 µs,** and has 26 bytes of echoes from each peer, where it had about 13. The first form was 1.6 µs dearer, since each tally had two sets for each peer. Most peers echo all places at once, so a tally now has a bit for those. About half of what remains is the second MAC.
 - **At first every arrival opened a tally.** A review pointed out that a thief with one item in an honest parcel could send that root 64 times, and bury its tally. The same would have buried its early echoes. A ballot now has one open seat for each root and place.
 - **Each further parcel gave a hopeless offer another ten seconds,** since its late echoes began the questions anew. A hostile relay could so have kept a host from hearing "later".
