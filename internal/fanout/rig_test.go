@@ -25,6 +25,7 @@ type rig struct {
 // newRig returns a dispatcher that is connected to all ten servers.
 func newRig(t *testing.T) *rig {
 	r := &rig{t: t, world: fixture.New(), d: newDispatcher(), now: time.Unix(1e9, 0)}
+	r.d.packs = true
 	for server := range disperse.Servers {
 		r.d.connected(server)
 	}
@@ -61,7 +62,7 @@ func (r *rig) newHost(name string) *rigHost {
 // begin opens an epoch, and does not offer its checkpoint.
 func (h *rigHost) begin() {
 	c := h.host.Begin()
-	h.checkpoint = &Checkpoint{Hash: c.Hash(), Encoded: c.Append(nil)}
+	h.checkpoint = &Checkpoint{Hash: c.Hash(), Marked: true, Encoded: c.Append(nil)}
 }
 
 func (h *rigHost) nextID() uint64 {
@@ -120,11 +121,13 @@ func (r *rig) write(server int) (all []written) {
 			return all
 		}
 		for _, m := range next.messages {
-			s, _ := c.open.find(number)
-			all = append(all, written{message: m, number: number, size: int(s.size)})
-			if m.part != bareNames {
+			s, isOpen := c.open.find(number)
+			for !isOpen { // a place that its column does not carry
 				number++
+				s, isOpen = c.open.find(number)
 			}
+			all = append(all, written{message: m, number: number, size: int(s.size)})
+			number++
 		}
 	}
 }
@@ -166,14 +169,17 @@ func (r *rig) mustAcknowledge(server int, messages []written) check {
 }
 
 func (r *rig) sign(server int, hashes []chain.Hash) *quorum.Checked {
-	r.t.Helper()
-	cluster := r.world.Cluster
+	return signAll(r.world, server, hashes)
+}
+
+func signAll(world *fixture.World, server int, hashes []chain.Hash) *quorum.Checked {
+	cluster := world.Cluster
 	tree := merkle.Build(hashes)
 	commit := chain.Commit{Server: uint8(server), Size: uint32(len(hashes)), Keys: cluster.KeysDigest()}
-	commit.Sign(cluster.ID(), tree.Root(), r.world.Servers[server].Link())
+	commit.Sign(cluster.ID(), tree.Root(), world.Servers[server].Link())
 	checked, ok := quorum.Check(cluster, server, quorum.SignedCommit{Commit: commit}, hashes)
 	if !ok {
-		r.t.Fatal("the rig's own receipt does not verify")
+		panic("the rig's own receipt does not verify")
 	}
 	return checked
 }

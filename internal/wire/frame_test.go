@@ -18,6 +18,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
+	"github.com/shardwitness/shardwitness/internal/protocol/parcel"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -74,6 +75,9 @@ func samples() []wire.Message {
 		&wire.Hedge{LongestQueue: 20e6, Batch: wire.RelayBatch{ID: 304, Header: bare, Ciphertext: b.Codeword.Ciphertext()}}, &wire.Declined{ID: 304, Queue: 300e6},
 		&wire.Resent{ID: 303, TookAll: true}, &wire.Leave{}, &wire.Returned{Server: 9},
 		&wire.Ack{Commit: commit, First: 2, IDs: []uint64{7, 1<<64 - 1, 3}, Proof: path},
+		&wire.Parcel{SentAt: 9, Column: parcel.Column{Size: 1, Carried: 1}, Shares: shares},
+		&wire.Parcel{Column: parcel.Column{Size: 5, Carried: 0b100, Cover: path[:3]}, Urgent: 0b100, Shares: shares},
+		&wire.ParcelAck{Commit: commit, First: 2, Parts: []wire.SignedPart{{ID: 300, Items: parcel.First(64)}, {ID: 7, Items: 0b101}}, Proof: path},
 		&wire.Kept{IDs: []uint64{4, 5}},
 		&wire.Refusal{ID: 9, Reason: wire.Error{Code: wire.CodeRival, Text: "taken"}, Rival: rival},
 		&wire.AskStatus{}, &wire.Status{State: chain.CatchingUp, ClusterVersion: 1, Time: 2, BehindEntries: 3, TimeToGo: 4, Unrepaired: 5, Unsettled: 8, IsOnProbation: true, ComparedAgo: 12, Unheard: 513, UnverifiedBytes: 10, HostsHeldBack: 11, DiskFree: 6, DiskTotal: 7, DiskFull: true, ClusterDigest: [32]byte{9}},
@@ -98,10 +102,9 @@ func samples() []wire.Message {
 		&wire.AskWords{Batches: []wire.AskedBatch{{Stream: stream, Position: chain.Position{Epoch: 1, Index: 2}, Fingerprint: b.Fingerprint}}},
 		&wire.Vouched{Batch: 3, Signature: b.Signature, Word: word},
 		&wire.Listen{Key: agree.Key{1}, Nonce: agree.Nonce{2}},
-		&wire.Runs{Nonce: agree.Nonce{2}, First: 9, Stored: []uint32{0, 1, 2, 7, 1<<32 - 1}, Echoes: agree.NewEchoer(agree.Key{1}).Append(nil, &b.Fingerprint)},
+		&wire.Echoes{Voted: []agree.Echo{agree.NewEchoer(agree.Key{1}).Echo(&b.Fingerprint, agree.Alone)}},
 		&wire.AskEchoes{Votes: []agree.Vote{agree.ForCheckpoint(c), agree.ForBatch(stream, 1, &b.SignedHeader)}, Marked: []bool{false, true}},
-		&wire.Runs{Load: 200, Nonce: agree.Nonce{2}, First: 9, Stored: []uint32{7, 8}, Runs: []agree.Run{{First: agree.Place{Roll: 1, Serial: 2}, Length: agree.MaxRun, Tag: 3}}, Echoes: make([]byte, agree.EchoSize)},
-		&wire.Roll{First: 7, Names: []chain.Hash{c.Hash()}}, &wire.Roll{IsPaused: true},
+		&wire.Echoes{Load: 200, Nonce: agree.Nonce{2}, Voted: []agree.Echo{{Locator: 1, Tag: 2, Places: 1<<64 - 1}}, Stored: []agree.Echo{{Tag: 3, Places: 6}}},
 		&wire.Detour{Server: 9},
 		&wire.Standings{Standings: []agree.Standing{agree.Stored, agree.Silent}},
 		&wire.AskVoting{}, &wire.Voting{Waits: true, Hears: 6, OpenVotes: 300},
@@ -170,16 +173,8 @@ func FuzzFrames(f *testing.F) {
 		kinds[m.Kind()] = m
 		f.Add(wire.AppendFrame(nil, m))
 	}
-	secondEncodingsOfRuns := [][]byte{
-		{8, 0}, // a load of zero
-		append([]byte{1}, make([]byte, len(agree.Nonce{}))...), // a nonce of zero
-		{2, 0},             // no stored records
-		{2, 2, 5, 0, 0, 0}, // the records 5 and 6 as two ranges
-		{4, 0, 0, 0, 0, 0}, // neither runs nor echoes
-	}
-	for _, body := range secondEncodingsOfRuns {
-		f.Add(wire.AppendFrame(nil, wire.Frame{Kind: wire.KindRuns, Body: body}.Raw()))
-	}
+	nonceOfZero := slices.Concat([]byte{0, 1}, make([]byte, len(agree.Nonce{})), []byte{0, 0})
+	f.Add(wire.AppendFrame(nil, wire.Frame{Kind: wire.KindEchoes, Body: nonceOfZero}.Raw()))
 	fuzz.Run(f, func(t *testing.T, stream []byte) {
 		conn := wire.NewConn(replay{from: bytes.NewReader(stream)})
 		for frame, err := conn.Receive(); err == nil && kinds[frame.Kind] != nil; frame, err = conn.Receive() {
