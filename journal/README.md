@@ -55,7 +55,8 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [one-owner-for-sending.md](one-owner-for-sending.md) | The emitter's sending as a state machine, and receipts checked by the standard library |
 | [outages.md](outages.md) | Keeping a fleet on its relays through an outage |
 | [overload.md](overload.md) | Why hosts sent copies when a server was too slow, and what stopped them |
-| [parcels-not-merged.md](parcels-not-merged.md) | What voting, echoing and signing by parcel gains by itself, and what has to happen before it replaces runs of echoes |
+| [packing-parcels.md](packing-parcels.md) | Which batches share a parcel, what a server is sent when some have to wait, and why the lines stay with each connection |
+| [parcels.md](parcels.md) | How servers echo, count and sign for up to 64 batches at once, what that gained, and what it did not |
 | [real-machines-with-agreement.md](real-machines-with-agreement.md) | What links, disks and stalls do at the fleet's rate, now that servers agree before they store |
 | [real-machines.md](real-machines.md) | 40,000 hosts, three sites, and the knee |
 | [relay-cost.md](relay-cost.md) | A relay's processor time, and the bytes that it sends a host |

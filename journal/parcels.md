@@ -60,6 +60,25 @@ with three peers silent, before the pairs of hashes came in:
 | Of that, by the profiles: counting and saying what is stored | 0.63 | 0.29 |
 | 1,000 hosts, each on a connection of its own, with the first form of the tally | 90, 96 | 67, 103 |
 
+### On a quiet machine
+
+These are alternating runs of a5169945 and of parcels on it, on 32 AMD EPYC cores that ran nothing else, at 417,000 shares a second with three peers silent.
+
+    go test ./test/oneserver -run none -bench Fleet -benchtime 1x -linger 64ms -tick 6ms -silent 3 -for 12s -ahead 4s -cores 0-7 -own-cores 16-31
+
+| | Runs of echoes | Parcels |
+|---|---|---|
+| µs a share | 14.59, 13.06, 12.66 | **13.63, 12.34, 11.60** |
+| Of that in user space | 10.69, 11.56, 11.23 | 10.68, 10.91, 10.28 |
+| p99 to a receipt, ms | 1,056, 75, 67 | 101, 66, 65 |
+| Refused | 122,562, 0, 0 | 10,303, 0, 0 |
+| Memory, GiB | 7.0, 13.1, 13.1 | 13.1, 13.1, 13.1 |
+| A signature's check in the rig, µs | 97, 98, 96 | 98, 97, 93 |
+
+The first pair ran on memory that had never been touched. This machine was about a sixth slower than that of [the cheap gains](cheap-gains.md), and its host took time away, so compare only within the table.
+
+**So parcels by themselves gain about 0.7 µs, or 6%.** Hosts get 6% more bytes from their relays. Saving pauses once during the upgrade, which took 1.1 s in one run.
+
 In `test/scale`, the steady link takes 308 MB/s, where it took 309. The doubled seconds have a p99 of 237 to 254 ms.
 
 ## What failed, and our wrong guesses

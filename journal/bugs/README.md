@@ -48,7 +48,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [small-cluster-waits-a-round.md](small-cluster-waits-a-round.md) | Behind useless relays, a small cluster's hosts resume half a minute after an outage |
 | [tests-depend-on-the-machine.md](tests-depend-on-the-machine.md) | Some tests fail on an overloaded machine, and others were eased so that they do not |
 | [thiefs-receipts-file-forks.md](thiefs-receipts-file-forks.md) | A thief's receipts file can fork what was saved |
-| [thieves-put-off-larger-batches.md](thieves-put-off-larger-batches.md) | Thieves who fill the waiting room put off honest hosts' batches |
 | [waits-for-arriving-shares-have-no-bound.md](waits-for-arriving-shares-have-no-bound.md) | A rebuild's waits for shares that do arrive have no bound |
 | [whole-cuts-stay-for-ever.md](whole-cuts-stay-for-ever.md) | The cuts of lives that have wholly expired are kept for ever |
 | [windows-files-are-open-to-others.md](windows-files-are-open-to-others.md) | On Windows, rebuilt entries get the rights of their folder |
@@ -761,6 +760,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [thiefs-receipts-file.md](thiefs-receipts-file.md) | A thief's receipts file made his rival valid |
 | [thieves-fill-a-relay.md](thieves-fill-a-relay.md) | A few stolen hosts made a relay turn away others' large batches |
 | [thieves-fill-the-waiting-room.md](thieves-fill-the-waiting-room.md) | A hundred thieves left an honest host no room to wait for agreement |
+| [thieves-put-off-larger-batches.md](thieves-put-off-larger-batches.md) | Thieves who filled the waiting room put off honest hosts' batches |
 | [three-that-return-slow-each-other.md](three-that-return-slow-each-other.md) | Three servers that return together slow each other's repair |
 | [too-many-cut-findings.md](too-many-cut-findings.md) | One truncation, or a full disk, gave too many `cut` findings |
 | [truncation-behind-a-backlog.md](truncation-behind-a-backlog.md) | Lines that were cut off behind a backlog left no finding |
