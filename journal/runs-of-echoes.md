@@ -4,6 +4,8 @@
 
 **Subject.** Every byte of a batch on a server's link, echoes in runs, and the linger that fits.
 
+[Parcels](parcels.md) have since replaced the rolls and runs that are described here.
+
 ## The problem
 
 With three servers out, [the scale model](scale-model.md) had a p99 of 635 to 754 ms. Its doubling left about 2% of a link of 445 MB/s. We counted each kind of frame at one server, in a doubled second at a linger of 170 ms.
