@@ -1,6 +1,9 @@
 package commit
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // A loadMeter turns commits into the Load of an Ack. A server's work goes by the
 // batch far more than by the byte, so emitters relieve it by lingering longer.
@@ -11,7 +14,7 @@ type loadMeter struct {
 	lastCommit    time.Duration // uptime
 	recentRecords float64       // in about the last loadWindow
 	usualWait     float64       // for a commit, in nanoseconds
-	usualByCores  float64       // the load that the processors stand for, before it is bounded
+	needed        float64       // see followProcessors
 
 	busyShare     func() float64 // or nil
 	processorTime func() time.Duration
@@ -20,27 +23,42 @@ type loadMeter struct {
 	coresInUse    float64
 }
 
-// observe notes one commit, and returns the load from 0 to 255. That is the worst of three
-// measures: how long offers wait, the processors in use, and the rate of records. The first two
-// show an overload only once it has begun, and a fleet then takes seconds to work that off.
-func (m *loadMeter) observe(now time.Duration, records int, wait time.Duration) uint8 {
-	weight := min(1, float64(now-m.lastCommit)/float64(loadWindow))
+// observe notes one commit, at which the hosts are going by the load inForce. It returns the load that this server asks
+// for, from 0 to 255. The processors set that before any queue forms. Offers that wait all the same raise it at once.
+func (m *loadMeter) observe(now time.Duration, records int, wait time.Duration, inForce uint8) uint8 {
+	passed := min(now-m.lastCommit, loadWindow)
+	weight := float64(passed) / float64(loadWindow)
 	m.lastCommit = now
 	m.recentRecords = m.recentRecords*(1-weight) + float64(records)
 	// The wait moves slowly, since one slow fsync is not load.
 	m.usualWait += (float64(wait) - m.usualWait) * min(weight/4, 0.1)
+	m.followProcessors(m.takenShare(now), float64(inForce)/math.MaxUint8, passed)
 
 	ratePerCore := m.recentRecords / loadWindow.Seconds() / float64(m.cores)
+	byProcessors := min(m.needed, reliefFromLinger(ratePerCore))
 	byWait := (m.usualWait - float64(easyWait)) / float64(hardWait-easyWait)
-	byCores := -m.spareCores(now) / ((exhaustedShare - strainedShare) * float64(m.cores))
+	return uint8(math.MaxUint8 * min(1, max(0, byWait, byProcessors)))
+}
+
+// followProcessors estimates the load, from 0 to 1, under which strainedMachine of the processors would be taken.
+//
+// It corrects the load that is in force, and not this server's own last word. So the server that decides has asked
+// for about what the hosts were doing already, and the linger makes no leap when another becomes the weakest.
+func (m *loadMeter) followProcessors(takenShare, inForce float64, passed time.Duration) {
+	estimate := inForce + loadForShare*(takenShare-strainedMachine)
+	m.needed += (estimate - m.needed) * float64(passed) / float64(coresWindow)
+	m.needed = max(m.needed, -loadInHand)
+}
+
+// takenShare returns the part of its processors that the server could not have had, if it had wanted more.
+// That is its own work, the kernel's, its neighbours', and what a virtual machine's host withholds.
+// A container's quota can be used up on an idle machine, so the process's own share counts too.
+func (m *loadMeter) takenShare(now time.Duration) float64 {
+	share := m.usedCores(now) / float64(m.cores)
 	if m.busyShare != nil {
-		byCores = max(byCores, (m.busyShare()-strainedMachine)/(exhaustedMachine-strainedMachine))
+		share = max(share, m.busyShare())
 	}
-	// So do the processors. A collection fills them for a moment, and a longer linger would only add to its delay.
-	m.usualByCores += (max(byCores, -1) - m.usualByCores) * weight * float64(loadWindow) / float64(coresWindow)
-	byCores = min(m.usualByCores, reliefFromLinger(ratePerCore))
-	byRate := (ratePerCore - easyRate) / (hardRate - easyRate)
-	return uint8(255 * min(1, max(0, byWait, byCores, byRate)))
+	return min(share, 1)
 }
 
 // reliefFromLinger bounds the load that busy processors may stand for, while so many
@@ -54,21 +72,20 @@ func reliefFromLinger(ratePerCore float64) float64 {
 	return part * part
 }
 
-// spareCores returns how many more cores the process could use. It may be negative.
-func (m *loadMeter) spareCores(now time.Duration) float64 {
+func (m *loadMeter) usedCores(now time.Duration) float64 {
 	if now-m.sampledAt >= loadWindow {
 		used := m.processorTime()
 		m.coresInUse = float64(used-m.sampledTime) / float64(now-m.sampledAt)
 		m.sampledAt = now
 		m.sampledTime = used
 	}
-	return strainedShare*float64(m.cores) - m.coresInUse
+	return m.coresInUse
 }
 
-// coresForOtherWork is spareCores for repair and rebuilds (R17). Under a heavy load they also leave room
+// coresForOtherWork returns how many more cores repair and rebuilds could use (R17). It may be negative. Under a heavy load they also leave room
 // for whatever else runs on the machine, since live writes wait for a processor whoever has it.
 func (m *loadMeter) coresForOtherWork(now time.Duration) float64 {
-	spare := m.spareCores(now)
+	spare := strainedShare*float64(m.cores) - m.usedCores(now)
 	if m.busyShare == nil || !m.isHeavy() {
 		return spare
 	}

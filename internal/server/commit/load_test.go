@@ -5,14 +5,14 @@ import (
 	"time"
 )
 
-// loadWithAllCoresBusy returns what an eight-core server reports after a second of quick commits.
+// loadWithAllCoresBusy returns what an eight-core server reports after three seconds of quick commits.
 func loadWithAllCoresBusy(recordsPerSecond int) (load uint8) {
 	const cores, commitsPerSecond = 8, 250
 	var now time.Duration
 	meter := loadMeter{cores: cores, processorTime: func() time.Duration { return cores * now }}
-	for range commitsPerSecond {
+	for range 3 * commitsPerSecond {
 		now += time.Second / commitsPerSecond
-		load = meter.observe(now, recordsPerSecond/commitsPerSecond, 2*time.Millisecond)
+		load = meter.observe(now, recordsPerSecond/commitsPerSecond, 2*time.Millisecond, load)
 	}
 	return load
 }
@@ -33,7 +33,7 @@ func TestAServerThatKeepsUpLeavesTheLingerAloneAndOneThatDoesNotLengthensIt(t *t
 	loadAfterASecond := func(wait time.Duration) (load uint8) {
 		for range commitsPerSecond {
 			now += time.Second / commitsPerSecond
-			load = meter.observe(now, recordsPerSecond/commitsPerSecond, wait)
+			load = meter.observe(now, recordsPerSecond/commitsPerSecond, wait, load)
 		}
 		return load
 	}
@@ -52,7 +52,7 @@ func TestOthersWorkOnTheProcessorsLengthensTheLingerOfALargeFleetOnly(t *testing
 		meter := loadMeter{cores: cores, processorTime: func() time.Duration { return cores * now / 2 }, busyShare: func() float64 { return busy }}
 		for range 3 * commitsPerSecond {
 			now += time.Second / commitsPerSecond
-			load = meter.observe(now, recordsPerSecond/commitsPerSecond, 2*time.Millisecond)
+			load = meter.observe(now, recordsPerSecond/commitsPerSecond, 2*time.Millisecond, load)
 		}
 		return load
 	}
@@ -72,20 +72,8 @@ func TestACollectionLeavesTheLingerAlone(t *testing.T) {
 			coresInUse = cores
 		}
 		used += coresInUse * commitEvery
-		if load := meter.observe(now, 900, 2*time.Millisecond); load != 0 {
+		if load := meter.observe(now, 900, 2*time.Millisecond, 0); load != 0 {
 			t.Fatalf("after %v the load is %d", now, load)
 		}
-	}
-}
-
-func TestAWholeFleetIsAskedForLargeBatchesBeforeAnyQueueForms(t *testing.T) {
-	const cores, commitsPerSecond, recordsPerSecond = 8, 200, 400_000
-	meter := loadMeter{cores: cores, processorTime: func() time.Duration { return 0 }}
-	var load uint8
-	for now := time.Duration(0); now < 100*time.Millisecond; now += time.Second / commitsPerSecond {
-		load = meter.observe(now, recordsPerSecond/commitsPerSecond, 0)
-	}
-	if load != 255 {
-		t.Errorf("the load is only %d", load)
 	}
 }

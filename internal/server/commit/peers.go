@@ -3,39 +3,63 @@ package commit
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
-// Loads has the load that each server has last found for itself. It is safe for concurrent use.
+// Loads has the load that each server last asked for. It is safe for concurrent use.
 //
 // A save is as slow as its seventh server, but a host believes only what four of its signers say. On uneven links
 // six of those have room. So each signs for the fourth highest load of all ten, and counts a server that it does not hear
-// as above that. Three servers that are away or lie thus cannot raise it above a sound server's.
+// as above that. With three away, that is the load of the weakest that is left. Three liars can put it neither
+// above the highest of the other seven, nor below their median.
 type Loads struct {
-	heard [disperse.Servers]atomic.Uint32 // one more than the load, or zero
+	uptime  func() time.Duration
+	servers [disperse.Servers]struct {
+		load        atomic.Uint32
+		countsUntil atomic.Int64 // uptime
+	}
 }
 
 // Note takes a server's load, be that a peer or this one.
-func (l *Loads) Note(server int, load uint8) { l.heard[server].Store(uint32(load) + 1) }
+func (l *Loads) Note(server int, load uint8) {
+	l.servers[server].load.Store(uint32(load))
+	l.servers[server].countsUntil.Store(int64(l.uptime() + peersLoadLasts))
+}
 
 // Forget is for a peer that is no longer heard.
-func (l *Loads) Forget(server int) { l.heard[server].Store(0) }
+func (l *Loads) Forget(server int) { l.servers[server].countsUntil.Store(0) }
 
-// Of returns a server's load, or zero.
-func (l *Loads) Of(server int) uint8 { return uint8(max(l.heard[server].Load(), 1) - 1) }
+// Of returns a server's last load, or zero.
+func (l *Loads) Of(server int) uint8 { return uint8(l.servers[server].load.Load()) }
 
-// toSign returns the load for a server's receipts.
-func (l *Loads) toSign(server int) uint8 {
+// InForce returns the load that the hosts go by.
+func (l *Loads) InForce() uint8 {
+	now := l.uptime()
 	loads := make([]uint8, 0, disperse.Servers)
-	for other := range l.heard {
-		if other == server || l.heard[other].Load() > 0 {
-			loads = append(loads, l.Of(other))
+	for server := range l.servers {
+		if now < time.Duration(l.servers[server].countsUntil.Load()) {
+			loads = append(loads, l.Of(server))
 		}
 	}
+	if len(loads) == 0 {
+		return 0
+	}
 	slices.Sort(loads)
-	return max(l.Of(server), loads[min(len(loads), disperse.Quorum)-1])
+	return loads[min(len(loads), disperse.Quorum)-1]
 }
+
+// toSign returns the load for a server's receipts.
+func (l *Loads) toSign(server int) uint8 { return max(l.Of(server), l.InForce()) }
 
 // Loads returns where the peers' loads are to be noted, and this server's own is found.
 func (c *Committer) Loads() *Loads { return &c.loads }
+
+// findLoad notes this server's own load at a commit, and returns the one for its receipts.
+func (c *Committer) findLoad(now time.Duration, records int, forDisk, inTransit time.Duration) uint8 {
+	ofServer := c.load.observe(now, records, forDisk+inTransit, c.loads.InForce())
+	ofLink := c.link.observe(now, inTransit)
+	c.loads.Note(c.config.Server, max(ofServer, ofLink))
+	return c.loads.toSign(c.config.Server)
+}

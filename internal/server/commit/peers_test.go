@@ -1,9 +1,12 @@
 package commit
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestAServerSignsForTheLoadOfTheSeventhLeastLoaded(t *testing.T) {
-	var loads Loads
+	loads := Loads{uptime: func() time.Duration { return 0 }}
 	for server, load := range []uint8{0, 0, 255, 0, 255, 10, 0, 90, 255, 0} {
 		loads.Note(server, load)
 	}

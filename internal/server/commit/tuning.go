@@ -80,14 +80,20 @@ const (
 	// flowWindow is about how far back the link's rates look.
 	flowWindow = 250 * time.Millisecond
 
-	// Above this share of the processors, offers wait for one although commits are
-	// still quick. The kernel and the network need much of the rest.
-	strainedShare  = 0.65
-	exhaustedShare = 0.85
-	// These are the same for all that runs on those processors. On some virtual machines the network
-	// and the host take nearly half, so the process itself can never reach its shares.
-	strainedMachine  = 0.80
-	exhaustedMachine = 0.95
+	// Above this share of the processors, offers wait for one although commits are still quick. It counts
+	// all that runs on them. On some virtual machines the network and the host take nearly half.
+	strainedMachine = 0.80
+	// Repair and rebuilds also keep the process's own share below this.
+	strainedShare = 0.65
+
+	// The whole range of the load takes about two fifths off a strained server's share, and most of that in
+	// its first half. With a larger loadForShare the linger would overshoot there: see journal/linger-by-processors.md.
+	loadForShare = 1.75
+	// A server with room counts its load as so far below zero. A collection fills the processors
+	// for a moment, and a longer linger would only add to its delay.
+	loadInHand = 0.15
+	// A peer's load counts for so long. It is sent with each frame of echoes, and so at least once a second.
+	peersLoadLasts = 1500 * time.Millisecond
 
 	// From so many records a second for each core, batches count in full as the cause of
 	// busy processors.
@@ -96,13 +102,8 @@ const (
 	// Below so many records a second, a busy neighbour on the machine does not make repair crawl.
 	heavyLoad = 8000
 
-	// Between these records a second for each core, a server asks for ever larger batches even if it keeps up.
-	// A virtual machine can lose a third of its processors from one second to the next.
-	easyRate = 24_000
-	hardRate = 32_000
-
 	// loadWindow is about how far back the measure of load looks.
 	loadWindow = 50 * time.Millisecond
 	// coresWindow is the same for the processors.
-	coresWindow = time.Second
+	coresWindow = 800 * time.Millisecond
 )
