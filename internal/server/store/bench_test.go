@@ -27,6 +27,9 @@ var (
 	benchFor     = flag.Duration("for", 20*time.Second, "length of BenchmarkLoad")
 )
 
+// sharesOfEpoch is what a host of the fleet cuts in a minute.
+const sharesOfEpoch = 600
+
 // traffic makes records of uneven sizes, from streams whose rates follow
 // Zipf's law. It hashes nothing, so the CPU that is measured is the store's.
 type traffic struct {
@@ -36,7 +39,7 @@ type traffic struct {
 	data       []byte
 	bytes      int64
 	hashed     bool // a start computes fingerprints, so they must be true
-	fleetSized bool // shares have the fleet's mean of 416 bytes
+	fleetSized bool // shares have the fleet's mean of 416 bytes, and a linger evens out the streams' numbers of them
 }
 
 func newTraffic(streams int) *traffic {
@@ -52,9 +55,12 @@ func newTraffic(streams int) *traffic {
 
 // next gives the busiest streams larger batches, as a fixed linger would.
 func (t *traffic) next() Record {
-	n := sort.SearchFloat64s(t.cumulative, t.Float64()*t.cumulative[len(t.cumulative)-1])
+	n := t.IntN(len(t.hosts))
+	if !t.fleetSized {
+		n = sort.SearchFloat64s(t.cumulative, t.Float64()*t.cumulative[len(t.cumulative)-1])
+	}
 	h := t.hosts[n]
-	if h.epoch == 0 || h.last.Index >= 300 {
+	if h.epoch == 0 || h.last.Index >= sharesOfEpoch {
 		return h.begin(0)
 	}
 	units := 2 + t.IntN(8+64/(1+n/100))

@@ -36,7 +36,7 @@ func (v *view) firstChapterInLogs(st *stream, chapters chain.Range) uint32 {
 	first := chapters.Last + 1
 	for _, f := range v.logs {
 		f.log.mu.RLock()
-		for _, p := range f.log.parts[st] {
+		for _, p := range f.log.partsOf(st) {
 			if chapters.Has(p.Chapter) {
 				first = min(first, p.Chapter)
 			}

@@ -71,7 +71,7 @@ func (s *Store) piecesInLog(f *file, name chain.Stream, epochs chain.Range) (pie
 	st := s.streams.find(name)
 	f.log.mu.RLock()
 	defer f.log.mu.RUnlock()
-	for _, part := range f.log.parts[st] {
+	for _, part := range f.log.partsOf(st) {
 		pieces = appendPieces(pieces, f, part.pieces)
 	}
 	return slices.DeleteFunc(pieces, func(p piece) bool { return !epochs.Has(p.Epoch) })

@@ -3,7 +3,7 @@ package store
 import "sync/atomic"
 
 // At the fleet's rate, the logs, their rewriting and the merges take most of a disk. So a busy
-// store keeps a copy of each log as it is written, and does not read it back.
+// store encodes each commit into a copy of its log, writes it from there, and does not read the log back.
 //
 // The copy only ever stands in for a sound log. Nothing is lost with it.
 
@@ -41,12 +41,14 @@ func (s *Store) prepareScratch() error {
 	return s.scratch.addTouched(s.usualScratch())
 }
 
-// retain copies a commit that has been written at an offset.
-func (s *Store) retain(f *file, commit []byte, offset int64) {
-	memory := f.log.retained.memory.Load()
-	if memory != nil && offset <= int64(cap(*memory)) {
-		copy((*memory)[offset:cap(*memory)], commit)
+// at returns the memory for a commit, or nil if there is none. A log that gets nil once is not whole in memory.
+func (r *retainedLog) at(offset int64, size int) []byte {
+	memory := r.memory.Load()
+	end := offset + int64(size)
+	if memory == nil || end > int64(cap(*memory)) {
+		return nil
 	}
+	return (*memory)[offset:end]
 }
 
 // takeRetained returns the copy of a log that is no longer appended to, or nil. The

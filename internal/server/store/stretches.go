@@ -188,7 +188,7 @@ func (s *Store) accountOf(st *stream) (*view, *chain.Holdings, error) {
 func addLog(held *chain.Holdings, f *file, st *stream, kept chain.Range) {
 	f.log.mu.RLock()
 	defer f.log.mu.RUnlock()
-	for _, part := range f.log.parts[st] {
+	for _, part := range f.log.partsOf(st) {
 		for i := range part.pieces {
 			if p := &part.pieces[i]; kept.Has(p.Epoch) && !f.hasLost(p) {
 				held.Add(p.Epoch, &p.Span)

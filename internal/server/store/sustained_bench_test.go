@@ -3,6 +3,7 @@ package store
 import (
 	"flag"
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -14,28 +15,57 @@ var benchRetains = flag.Bool("retain", true, "BenchmarkSustained keeps its logs 
 
 var benchScale = flag.Int("one-in", 4, "BenchmarkSustained has one in so many of the fleet's streams, and logs that are as much smaller")
 
+var benchFanIn = flag.Int("fan-in", 64, "BenchmarkSustained merges at most so many segments at a time")
+
 // The fleet's shares, at a linger of 64 ms.
 const (
 	fleetSharesPerSecond = 420_000
 	fleetCommitEvery     = 4 * time.Millisecond
 )
 
+// longestGenerating keeps the time in which the benchmark has no core from counting as that of making records.
+const longestGenerating = 100 * time.Microsecond
+
+// warmUp stores the first checkpoints, and leaves the store the time to get its memory.
+func (t *traffic) warmUp(b *testing.B, s *Store) {
+	var checkpoints []Record
+	for _, h := range t.hosts {
+		checkpoints = append(checkpoints, h.begin(0))
+		h.last.Index = uint32(t.IntN(sharesOfEpoch)) // so that the epochs do not all end together
+	}
+	must(b, s.Append(checkpoints))
+	time.Sleep(4 * time.Second)
+}
+
 // BenchmarkSustained commits at the fleet's rate for long enough to merge. It reports whether
 // merging keeps up, and what it does to commits. Run it with -benchtime 1x -for 90s.
 func BenchmarkSustained(b *testing.B) {
 	t := newTraffic(*benchStreams / *benchScale)
 	t.fleetSized = true
-	s := open(b, b.TempDir(), Options{LogSize: *benchLogSize << 20 / int64(*benchScale), Backlog: 4 << 30 / int64(*benchScale), RetainsLogs: *benchRetains})
+	scale := int64(*benchScale)
+	s := open(b, b.TempDir(), Options{LogSize: *benchLogSize << 20 / scale, Backlog: 4 << 30 / scale, SegmentSize: 16 << 30 / scale, FanIn: *benchFanIn,
+		RetainsLogs: *benchRetains, StaysReady: func() bool { return true }})
+	t.warmUp(b, s)
 	var group Group
 	var alone, besideMerge, ofSecond []time.Duration
 	var worst, merged, fresh []int64
 	var mergedBefore int64
+	var parcel [64]Record
+	var generating time.Duration
+	var memoryBefore, memoryAfter runtime.MemStats
+	runtime.ReadMemStats(&memoryBefore)
 	records, cpu := 0, cpuTime()
 	for start := time.Now(); time.Since(start) < *benchFor; {
 		taken := time.Now()
-		for due := int(taken.Sub(start).Seconds() * fleetSharesPerSecond); records < due && group.Len() < 32_000; records++ {
-			record := t.next()
-			group.Add(&record)
+		for due := int(taken.Sub(start).Seconds() * fleetSharesPerSecond); records < due && group.Len() < 32_000; records += len(parcel) {
+			began := time.Now()
+			for i := range parcel {
+				parcel[i] = t.next()
+			}
+			generating += min(time.Since(began), longestGenerating)
+			for i := range parcel {
+				group.Add(&parcel[i])
+			}
 		}
 		began := time.Now()
 		must(b, s.Commit(&group))
@@ -57,7 +87,10 @@ func BenchmarkSustained(b *testing.B) {
 		mergedBefore, ofSecond = stats.Merged, nil
 	}
 	b.Logf("each second's worst commit, in ms: %v\nsegments: %v\nGiB merged: %v", worst, fresh, merged)
-	b.ReportMetric(float64((cpuTime()-cpu).Nanoseconds())/float64(records), "cpu-ns/record")
+	b.ReportMetric(float64((cpuTime()-cpu-generating).Nanoseconds())/float64(records), "cpu-ns/record")
+	runtime.ReadMemStats(&memoryAfter)
+	b.ReportMetric(float64(memoryAfter.TotalAlloc-memoryBefore.TotalAlloc)/float64(records), "garbage-B/record")
+	b.ReportMetric(float64(s.Stats().Merged)/float64(s.Stats().Rewritten), "merged/rewritten")
 	b.ReportMetric(float64(s.Stats().Logged)/1e6/benchFor.Seconds(), "log-MB/s")
 	reportCommits(b, "alone", alone)
 	reportCommits(b, "merging", besideMerge)

@@ -64,7 +64,7 @@ func (s *Store) dropLog(f *file) {
 	s.viewMu.Unlock()
 	f.retired.Store(true)
 	s.catchUp()
-	s.forgetLog(f)
+	s.dropRetained(f)
 	f.log.saving.Lock()
 	defer f.log.saving.Unlock()
 	s.remove(s.pathOf(f, logIndexExt)) // one that stays is never read

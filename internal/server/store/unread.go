@@ -143,7 +143,7 @@ func (s *Store) eachKeptIndex(f *file, visit func(*segment.Index) error) error {
 	}
 	note, _ := durable.ReadFile(s.fs, s.pathOf(f, keptExt)) // without it, the log is scanned
 	if _, isWhole := s.decodeLogIndex(f, note); !isWhole {
-		f.log.parts = newLogIndex().parts
+		f.log.logParts = logParts{}
 		scan := func(b []byte) error {
 			s.scanLog(f, b)
 			return nil

@@ -26,9 +26,9 @@ func FuzzRecord(f *testing.F) {
 	}
 	var g Group
 	g.AddRun(&Run{Stream: stream, Epoch: 1, Shares: []chain.Share{share}})
-	f.Add(g.frames[frame.HeaderSize+1:])
+	f.Add(g.frames[0][frame.HeaderSize+1:])
 	fuzz.Run(f, func(t *testing.T, b []byte) {
-		if entry, err := parseEntry(frame.Run, b, frame.Extent{}); err == nil && entry.Span.Indexes.First == 0 {
+		if entry, err := parseEntry(frame.Run, b); err == nil && entry.Span.Indexes.First == 0 {
 			t.Fatal("a run passes for a checkpoint")
 		}
 		for _, kind := range []byte{frame.Checkpoint, frame.Share} {

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
@@ -20,24 +21,60 @@ type Record struct {
 
 // A Hint saves the store from looking a stream up by name for each record. The
 // caller keeps one for each stream of one store, and never looks inside.
-type Hint struct{ Stream any }
+type Hint struct{ number uint32 }
+
+// Number returns what the store has set, or zero. The hint may be nil.
+func (h *Hint) Number() uint32 {
+	if h == nil {
+		return 0
+	}
+	return atomic.LoadUint32(&h.number)
+}
+
+// Set notes the store's number for the stream. The hint may be nil.
+func (h *Hint) Set(number uint32) {
+	if h != nil {
+		atomic.StoreUint32(&h.number, number)
+	}
+}
 
 // An Entry is what the index needs to know of one record.
 type Entry struct {
-	Stream   chain.Stream
-	Hint     *Hint
+	Number   uint32 // of the stream, or zero if its hint had none
 	Epoch    uint32
 	Received int64
-	Span     chain.Span
 	At       frame.Extent
+	Span     chain.Span
+	Stream   chain.Stream
+	Hint     *Hint
 }
 
-// entryOf returns the entry of a record whose frame is at some place.
-func entryOf(r *Record, at frame.Extent) Entry {
+// EntryOf returns all of a record's entry but Number and At, which a group fills in.
+func EntryOf(r *Record) Entry {
 	if r.Checkpoint != nil {
-		return Entry{r.Stream, r.Hint, r.Epoch, r.Received, r.Checkpoint.LinkedSpan(), at}
+		return Entry{Stream: r.Stream, Hint: r.Hint, Epoch: r.Epoch, Received: r.Received, Span: r.Checkpoint.LinkedSpan()}
 	}
-	return Entry{r.Stream, r.Hint, r.Epoch, r.Received, r.Share.Span(), at}
+	return Entry{Stream: r.Stream, Hint: r.Hint, Epoch: r.Epoch, Received: r.Received, Span: r.Share.Span()}
+}
+
+// recordOverhead bounds a record's frame, but for its host name and its checkpoint or share data.
+const recordOverhead = frame.HeaderSize + 32 + chain.HeaderSize + 64
+
+// FrameBound returns the most bytes that AppendFrame appends for a record.
+func FrameBound(r *Record) int {
+	if r.Checkpoint != nil {
+		return recordOverhead + len(r.Stream.Host) + chain.MaxCheckpoint
+	}
+	return recordOverhead + len(r.Stream.Host) + len(r.Share.Data)
+}
+
+// AppendFrame appends a record as a log has it, but for the log's id.
+func AppendFrame(b []byte, r *Record) []byte { return appendRecord(b, 0, r) }
+
+// ParseFrame is the inverse of AppendFrame. The record has no hint, and its data aliases b.
+func ParseFrame(b []byte) (Record, error) {
+	kind, fields, _ := frame.Parse(b, 0)
+	return parseRecord(kind, fields)
 }
 
 func appendRecordHead(b []byte, id uint64, kind byte, stream chain.Stream, epoch uint32, received int64) []byte {

@@ -33,14 +33,14 @@ func (r *Run) Size() int {
 
 // AddRun copies a run into g, where it counts as one record.
 func (g *Group) AddRun(r *Run) {
-	start := len(g.frames)
-	g.grow(start + r.Size() + len(r.Stream.Host) + closingSize)
-	g.frames = appendRecordHead(g.frames, 0, frame.Run, r.Stream, r.Epoch, r.Received)
-	g.frames = frame.End(chain.AppendRun(g.frames, r.Shares), start)
-	g.entries = append(g.entries, r.entry(frame.Extent{Offset: int64(start), Length: int64(len(g.frames) - start)}))
+	start := g.makeRoom(r.Size() + len(r.Stream.Host))
+	g.buffer = appendRecordHead(g.buffer, 0, frame.Run, r.Stream, r.Epoch, r.Received)
+	g.buffer = frame.End(chain.AppendRun(g.buffer, r.Shares), start)
+	entry := r.entry()
+	g.Lend(g.buffer[start:], &entry)
 }
 
-func (r *Run) entry(at frame.Extent) Entry {
+func (r *Run) entry() Entry {
 	span := r.Shares[0].Span()
 	for i := 1; i < len(r.Shares); i++ {
 		next := r.Shares[i].Span()
@@ -48,17 +48,17 @@ func (r *Run) entry(at frame.Extent) Entry {
 			panic("wal: the shares make no run") // the encoding would give them other headers
 		}
 	}
-	return Entry{r.Stream, r.Hint, r.Epoch, r.Received, span, at}
+	return Entry{Stream: r.Stream, Hint: r.Hint, Epoch: r.Epoch, Received: r.Received, Span: span}
 }
 
 // parseEntry decodes the fields of a frame that has a record or a run.
-func parseEntry(kind byte, fields []byte, at frame.Extent) (Entry, error) {
+func parseEntry(kind byte, fields []byte) (Entry, error) {
 	if kind != frame.Run {
 		record, err := parseRecord(kind, fields)
 		if err != nil {
 			return Entry{}, err
 		}
-		return entryOf(&record, at), nil
+		return EntryOf(&record), nil
 	}
 	var run Run
 	r := codec.NewReader(fields)
@@ -69,5 +69,5 @@ func parseEntry(kind byte, fields []byte, at frame.Extent) (Entry, error) {
 	if err != nil {
 		return Entry{}, err
 	}
-	return run.entry(at), nil
+	return run.entry(), nil
 }

@@ -49,10 +49,11 @@ func ScanSound(b []byte, offset int64, id uint64, record func(*Entry), commit fu
 			continue
 		}
 		var err error
-		entry, err = parseEntry(kind, fields, place)
+		entry, err = parseEntry(kind, fields)
 		if err != nil {
 			break
 		}
+		entry.At = place
 		record(&entry)
 		at += size
 	}
