@@ -1,10 +1,10 @@
 package server
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/parcel"
 	"github.com/shardwitness/shardwitness/internal/server/ledger"
 	"github.com/shardwitness/shardwitness/internal/tune/lanes"
 	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
@@ -17,18 +17,18 @@ var errInvalidShare = &wire.Error{Code: wire.CodeInvalid, Text: "the share, its 
 
 var errLostTrail = &wire.Error{Code: wire.CodeLater, Text: "the share follows one that was not read"}
 
-var arrivalBatches = sync.Pool{New: func() any { return new([sharesAtOnce]chain.Arrival) }}
+var arrivalBatches = sync.Pool{New: func() any { return new([parcel.MaxItems]chain.Arrival) }}
 
-// nameShares makes the headers of at most sharesAtOnce shares whole, and computes their names. It is for all
+// nameShares makes the headers of at most a parcel's shares whole, and computes their names. It is for all
 // that are read, whatever becomes of them, since the root of their parcel cannot be computed otherwise.
 func (in *intake) nameShares(shares []request) {
-	arrivals := arrivalBatches.Get().(*[sharesAtOnce]chain.Arrival)
+	arrivals := arrivalBatches.Get().(*[parcel.MaxItems]chain.Arrival)
 	defer arrivalBatches.Put(arrivals)
-	var arrived [sharesAtOnce]*request
+	var arrived [parcel.MaxItems]*request
 	count := 0
 	for i := range shares {
 		r := &shares[i]
-		arrivals[count] = r.arrive(arrived[:count])
+		arrivals[count] = r.arrive()
 		if r.flaw == nil {
 			arrived[count] = r
 			count++
@@ -38,12 +38,12 @@ func (in *intake) nameShares(shares []request) {
 	for i, r := range arrived[:count] {
 		r.name = arrivals[i].Name
 		r.binding.trail.Advance(&r.offered.Share.SignedHeader) // even if it is invalid, as the carrier's has
+		r.binding.unnamed = nil
 	}
 }
 
-// arrive makes a share's header whole but for its hashes, or else sets its flaw. The earlier
-// shares are those that are named together with it, and so have no fingerprints yet.
-func (r *request) arrive(earlier []*request) chain.Arrival {
+// arrive makes a share's header whole but for its hashes, or else sets its flaw.
+func (r *request) arrive() chain.Arrival {
 	b := r.binding
 	share := &r.offered.Share
 	r.isChecked = false
@@ -61,29 +61,27 @@ func (r *request) arrive(earlier []*request) chain.Arrival {
 			r.flaw = errLostTrail
 			return chain.Arrival{}
 		}
-		for _, other := range earlier {
-			if other.binding == b {
-				arrival.After = &other.offered.Share
-			}
-		}
+		arrival.After = b.unnamed
 	}
 	share.Checkpoint = b.hash
 	b.trail.Advance(&share.SignedHeader)
+	b.unnamed = share
 	return arrival
 }
 
-// checkShares is R8 for at most sharesAtOnce shares that are named: the host has vouched with a ticket (R10)
+// checkShares is R8 for at most a parcel's shares that are named: the host has vouched with a ticket (R10)
 // for a header that has the root to which the share and its path lead.
 func (in *intake) checkShares(shares []request) {
-	arrivals := arrivalBatches.Get().(*[sharesAtOnce]chain.Arrival)
+	arrivals := arrivalBatches.Get().(*[parcel.MaxItems]chain.Arrival)
 	defer arrivalBatches.Put(arrivals)
 	advanceTickets(shares)
-	var checked [sharesAtOnce]*request
+	var checked [parcel.MaxItems]*request
 	count := 0
 	for i := range shares {
 		r := &shares[i]
 		b := r.binding
 		r.isChecked = true
+		b.isStepping = false
 		if !b.isAccepted() {
 			r.flaw = ledger.ErrNeedCheckpoint
 			continue
@@ -109,11 +107,10 @@ func (in *intake) checkShares(shares []request) {
 func advanceTickets(shares []request) {
 	h := lanes.Get()
 	defer h.Close()
-	stepping := make([]*binding, 0, sharesAtOnce)
 	for i := range shares {
 		b := shares[i].binding
-		if b.isAccepted() && !slices.Contains(stepping, b) {
-			stepping = append(stepping, b)
+		if b.isAccepted() && !b.isStepping {
+			b.isStepping = true
 			b.tickets.AdvanceIn(h, shares[i].offered.Share.Index)
 		}
 	}

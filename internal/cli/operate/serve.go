@@ -54,7 +54,7 @@ no other step. /readyz succeeds once it holds all that was saved, and can write.
 		if config.Limits, err = process.ServerLimits(config.Limits.Memory); err != nil {
 			return err
 		}
-		lanes.UsePairs()
+		lanes.UseAssembly()
 		heap := process.LimitServerHeap(cmd.Context(), budget.Divide(config.Limits).Heap)
 		log := openLog()
 		config.Logger, config.ReadLogger, config.Metrics = log.Logger, log.Patient, monitor.Registry

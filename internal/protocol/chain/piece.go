@@ -61,7 +61,7 @@ func (sum PieceSum) Proves(server int, shares []Share, paths []Hash) bool {
 	}
 	hasher := lanes.Get()
 	defer hasher.Close()
-	disperse.ClimbAll(hasher, server, len(climbs), func(i int) disperse.Climb { return climbs[i] })
+	disperse.ClimbAll(hasher, server, climbs)
 	for i := range shares {
 		if roots[i] != shares[i].Root {
 			return false

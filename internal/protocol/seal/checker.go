@@ -13,7 +13,7 @@ import (
 type Checker struct {
 	hasher *lanes.Hasher
 	n      int
-	checks [16]struct {
+	checks [64]struct {
 		key   [32]byte
 		sum   [sha256.Size]byte // the inner hash, then the outer
 		tag   Tag

@@ -11,13 +11,12 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 )
 
-// eachWay calls f with the library's compression, and with the assembly if this processor can run that.
+// eachWay calls f with the library's compression, and with each assembly that this processor can run.
 func eachWay(f func(way string)) {
-	defer usesPairs.Store(false)
-	f("in turns")
-	if canPair {
-		UsePairs()
-		f("in pairs")
+	defer chosenWay.Store(int32(inTurns))
+	for way, name := range []string{"in turns", "in pairs", "in sixteens"}[:bestWay()+1] {
+		chosenWay.Store(int32(way))
+		f(name)
 	}
 }
 
@@ -27,12 +26,12 @@ func TestEveryHeadAndLengthGivesSHA256(t *testing.T) {
 
 // Neighbouring lanes get different lengths, and each lane is used again and again.
 func checkEveryHeadAndLength(t *testing.T) {
-	data := make([]byte, 1000)
+	data := make([]byte, 1500)
 	rand.Read(data)
 	h := Get()
 	defer h.Close()
 	for head := range MaxHead + 1 {
-		sums := make([][32]byte, 601)
+		sums := make([][32]byte, 1201)
 		size := func(i int) int { return i * 173 % len(sums) }
 		for i := range sums {
 			if n := head + size(i); n <= MaxShort && (head+i)%2 == 0 {
@@ -57,7 +56,7 @@ func TestEveryNumberOfUnevenMessagesGivesSHA256(t *testing.T) {
 	eachWay(func(way string) {
 		random := mathrand.New(mathrand.NewPCG(1, 2))
 		for round := range 1000 {
-			messages := make([][]byte, round%(2*width+2))
+			messages := make([][]byte, round%(mostMessages+20))
 			sums := make([][32]byte, len(messages))
 			h := Get()
 			for i := range messages {
@@ -80,23 +79,34 @@ func FuzzAgreesWithSum256(f *testing.F) {
 	f.Add(make([]byte, 5000), []byte("abc"), uint8(81))
 	fuzz.Run(f, func(t *testing.T, a, b []byte, head uint8) {
 		eachWay(func(way string) {
-			var sums [2][32]byte
+			var sums [10][2][32]byte // enough for sixteen lanes
 			h := Get()
-			for i, m := range [][]byte{a, b} {
-				n := min(int(head), MaxHead, len(m))
-				h.Add(&sums[i], m[:n], m[n:])
+			for i := range sums {
+				for j, m := range [][]byte{a, b} {
+					n := min(int(head), MaxHead, len(m))
+					h.Add(&sums[i][j], m[:n], m[n:])
+				}
 			}
-			if h.Close(); sums != [2][32]byte{sha256.Sum256(a), sha256.Sum256(b)} {
-				t.Fatalf("%s, the sums differ", way)
+			h.Close()
+			for _, both := range sums {
+				if both != [2][32]byte{sha256.Sum256(a), sha256.Sum256(b)} {
+					t.Fatalf("%s, the sums differ", way)
+				}
 			}
 		})
 	})
 }
 
-// BenchmarkTen hashes ten messages of the size of a node, a small share and a large one.
-func BenchmarkTen(b *testing.B) {
+// BenchmarkTen hashes as many messages as a batch has shares.
+func BenchmarkTen(b *testing.B) { benchmarkSizes(b, 10) }
+
+// BenchmarkParcel hashes as many as a parcel has.
+func BenchmarkParcel(b *testing.B) { benchmarkSizes(b, 64) }
+
+// benchmarkSizes hashes messages of the size of a node, a small share and a large one.
+func benchmarkSizes(b *testing.B, count int) {
 	for _, size := range []int{65, 449, 16385} {
-		data, sums := make([]byte, size), make([][32]byte, 10)
+		data, sums := make([]byte, size), make([][32]byte, count)
 		b.Run(fmt.Sprint(size, " one by one"), func(b *testing.B) {
 			for b.Loop() {
 				for i := range sums {

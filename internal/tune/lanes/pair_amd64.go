@@ -1,31 +1,80 @@
 package lanes
 
-import "github.com/klauspost/cpuid/v2"
+import "crypto/sha256"
 
-// canPair says whether this processor can run compressPair.
-var canPair = cpuid.CPU.Supports(cpuid.SHA, cpuid.AVX)
-
-// roundConstants are those of FIPS 180-4, 4.2.2.
-//
-//lint:ignore U1000 The assembly reads them.
-var roundConstants = [64]uint32{
-	0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5,
-	0xd807aa98, 0x12835b01, 0x243185be, 0x550c7dc3, 0x72be5d74, 0x80deb1fe, 0x9bdc06a7, 0xc19bf174,
-	0xe49b69c1, 0xefbe4786, 0x0fc19dc6, 0x240ca1cc, 0x2de92c6f, 0x4a7484aa, 0x5cb0a9dc, 0x76f988da,
-	0x983e5152, 0xa831c66d, 0xb00327c8, 0xbf597fc7, 0xc6e00bf3, 0xd5a79147, 0x06ca6351, 0x14292967,
-	0x27b70a85, 0x2e1b2138, 0x4d2c6dfc, 0x53380d13, 0x650a7354, 0x766a0abb, 0x81c2c92e, 0x92722c85,
-	0xa2bfe8a1, 0xa81a664b, 0xc24b8b70, 0xc76c51a3, 0xd192e819, 0xd6990624, 0xf40e3585, 0x106aa070,
-	0x19a4c116, 0x1e376c08, 0x2748774c, 0x34b0bcb5, 0x391c0cb3, 0x4ed8aa4a, 0x5b9cca4f, 0x682e6ff3,
-	0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2,
+// initialState is that of FIPS 180-4, 5.3.3.
+var initialState = [sha256.Size]byte{
+	0x6a, 0x09, 0xe6, 0x67, 0xbb, 0x67, 0xae, 0x85, 0x3c, 0x6e, 0xf3, 0x72, 0xa5, 0x4f, 0xf5, 0x3a,
+	0x51, 0x0e, 0x52, 0x7f, 0x9b, 0x05, 0x68, 0x8c, 0x1f, 0x83, 0xd9, 0xab, 0x5b, 0xe0, 0xcd, 0x19,
 }
 
-// byteSwap has VPSHUFB reverse the bytes of each word.
+// sumInPairs writes the sums of some messages. Whenever one of two ends, the next takes its place.
 //
-//lint:ignore U1000 The assembly reads it.
-var byteSwap = [4]uint32{0x00010203, 0x04050607, 0x08090a0b, 0x0c0d0e0f}
+// A message's sum holds its state until then.
+func sumInPairs(waiting []message) {
+	var a, b cursor
+	for {
+		if len(a.blocks) == 0 {
+			waiting = a.moveOn(waiting)
+		}
+		if len(b.blocks) == 0 {
+			waiting = b.moveOn(waiting)
+		}
+		switch {
+		case len(a.blocks) > 0 && len(b.blocks) > 0:
+			size := min(len(a.blocks), len(b.blocks))
+			compressPair(a.sum, b.sum, a.from, b.from, &a.blocks[0], &b.blocks[0], size/block)
+			a.pass(size)
+			b.pass(size)
+		case len(a.blocks) > 0:
+			a.compressAlone()
+		case len(b.blocks) > 0:
+			b.compressAlone()
+		default:
+			return
+		}
+	}
+}
 
-// compressPair takes two states through so many blocks each, which must be at least one.
-// A state is written as a digest is. Both are read before either is written.
-//
-//go:noescape
-func compressPair(toA, toB, fromA, fromB *[32]byte, a, b *byte, blocks int)
+// A cursor goes through one padded message, which lies in up to three pieces.
+type cursor struct {
+	sum    *[sha256.Size]byte
+	from   *[sha256.Size]byte // the state before blocks
+	blocks []byte             // what is left of the present piece
+	middle []byte             // this piece and the next are still to come, unless they are empty
+	tail   []byte
+}
+
+// moveOn finds further blocks: in the cursor's message, or else in the first that waits. It returns those
+// that still wait. The cursor is left without blocks only if there are none.
+func (c *cursor) moveOn(waiting []message) []message {
+	if len(c.tail) == 0 { // every message has a tail, for its padding
+		if len(waiting) == 0 {
+			return nil
+		}
+		m := &waiting[0]
+		waiting = waiting[1:]
+		c.sum, c.from = m.sum, &initialState
+		c.blocks, c.middle, c.tail = m.head, m.middle, m.tail
+	}
+	if len(c.blocks) == 0 {
+		c.blocks, c.middle = c.middle, nil
+	}
+	if len(c.blocks) == 0 {
+		c.blocks, c.tail = c.tail, nil
+	}
+	return waiting
+}
+
+// pass goes past so many bytes, which have been compressed.
+func (c *cursor) pass(size int) {
+	c.from = c.sum
+	c.blocks = c.blocks[size:]
+}
+
+// compressAlone pairs the last message with itself.
+func (c *cursor) compressAlone() {
+	to, size := c.sum, len(c.blocks)
+	compressPair(to, to, c.from, c.from, &c.blocks[0], &c.blocks[0], size/block)
+	c.pass(size)
+}

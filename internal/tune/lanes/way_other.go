@@ -1,0 +1,9 @@
+//go:build !amd64
+
+package lanes
+
+func bestWay() way { return inTurns }
+
+func sumInPairs([]message) { panic("this processor cannot hash in pairs") }
+
+func (*Hasher) sumInSixteens() { panic("this processor cannot hash in sixteens") }
