@@ -9,9 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/census"
 	"github.com/shardwitness/shardwitness/internal/protocol/exhibit"
-	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -56,20 +55,11 @@ func (v *Investigator) gatherOrders(ctx context.Context, cluster *trust.Cluster,
 func (v *Investigator) askForOrders(ctx context.Context, s *orderSearch, question wire.Message, subject string) error {
 	asking, stop := context.WithTimeout(ctx, v.patience())
 	defer stop()
-	outcomes := make(chan error)
-	for server := range disperse.Servers {
-		go func() { outcomes <- v.client.ListRetirements(asking, server, question, s.take) }()
+	ask := func(ctx context.Context, server int) (struct{}, error) {
+		return struct{}{}, v.client.ListRetirements(ctx, server, question, s.take)
 	}
-	heard := 0
-	for range disperse.Servers {
-		if err := <-outcomes; err == nil {
-			heard++
-		}
-		if quorum.HeardEnough(heard) {
-			stop()
-		}
-	}
-	if !quorum.HeardEnough(heard) && ctx.Err() == nil {
+	heard := census.Ask(asking, ask, census.Seven, census.For(0)).Answers
+	if !census.Seven(heard) && ctx.Err() == nil {
 		return fmt.Errorf("nothing shows whether the authority has stopped %s: %w", subject, ErrTooFewServers)
 	}
 	return context.Cause(ctx)

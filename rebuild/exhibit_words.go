@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shardwitness/shardwitness/internal/census"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/exhibit"
@@ -75,14 +76,13 @@ func (v *Investigator) askForWords(ctx context.Context, cluster *trust.Cluster, 
 		}
 		return err
 	}
-	var faults [disperse.Servers]error
-	var servers sync.WaitGroup
-	for server := range disperse.Servers {
-		servers.Go(func() {
-			faults[server] = v.client.Ask(asking, server, question, func(f wire.Frame) error { return take(server, f) })
-		})
+	ask := func(ctx context.Context, server int) (struct{}, error) {
+		return struct{}{}, v.client.Ask(ctx, server, question, func(f wire.Frame) error { return take(server, f) })
 	}
-	servers.Wait()
+	var faults census.Failures
+	for reply := range census.Replies(asking, disperse.Everyone, ask) {
+		faults[reply.Server] = reply.Err
+	}
 
 	if at := slices.IndexFunc(tallies, lacksWords); at >= 0 && ctx.Err() == nil {
 		return tallies[at].shortfall(&faults)
@@ -116,7 +116,7 @@ func (t *wordTally) add(cluster *trust.Cluster, server int, answer *wire.Vouched
 }
 
 // shortfall says why a batch lacks its words, with one server's failure as an example.
-func (t *wordTally) shortfall(faults *[disperse.Servers]error) error {
+func (t *wordTally) shortfall(faults *census.Failures) error {
 	var most []chain.Word
 	for _, words := range t.bySignature {
 		if len(words) > len(most) {

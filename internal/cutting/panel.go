@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/census"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 )
@@ -34,27 +35,30 @@ func (p *panel) round(ctx context.Context, run task) {
 	defer cancel(nil)
 	began := time.Now()
 
-	type outcome struct {
-		server int
-		err    error
-	}
-	outcomes := make(chan outcome)
-	for server := range p.answering.All() {
-		go func() { outcomes <- outcome{server, p.untilSilent(ctx, server, run)} }()
-	}
-
-	for running := p.answering.Len(); running > 0; running-- {
+	var limit *time.Timer
+	running := p.answering.Len()
+	limitTheLast := func() {
 		if running == disperse.Liars {
 			grace := max(p.patience, time.Since(began))
 			tooSlow := fmt.Errorf("no whole answer within %s after the others", grace.Round(time.Second))
-			limit := time.AfterFunc(grace, func() { cancel(tooSlow) })
-			defer limit.Stop()
+			limit = time.AfterFunc(grace, func() { cancel(tooSlow) })
 		}
-		ended := <-outcomes
-		if ended.err != nil {
-			p.faults.Note(ended.server, ended.err)
-			p.answering &^= disperse.Set(0).With(ended.server)
+	}
+	ask := func(ctx context.Context, server int) (struct{}, error) {
+		return struct{}{}, p.untilSilent(ctx, server, run)
+	}
+
+	limitTheLast()
+	for reply := range census.Replies(ctx, p.answering, ask) {
+		if reply.Err != nil {
+			p.faults.Note(reply.Server, reply.Err)
+			p.answering = p.answering.Without(reply.Server)
 		}
+		running--
+		limitTheLast()
+	}
+	if limit != nil {
+		limit.Stop()
 	}
 }
 

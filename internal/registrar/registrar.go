@@ -12,16 +12,19 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/census"
 	"github.com/shardwitness/shardwitness/internal/fetch"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 // noticeAttempts allows for a host that begins another epoch while its notice is on the way.
 const noticeAttempts = 3
+
+// shortGrace is how long a slow liar can hold up each step. Only a notice that has failed once waits for longer.
+const shortGrace = 200 * time.Millisecond
 
 // A Registrar is safe for concurrent use, and calls that overlap share their questions.
 type Registrar struct {
@@ -254,10 +257,16 @@ func nextLife(cluster *trust.Cluster, host string, lives []*life) trust.LifeName
 	return next
 }
 
+// stateOf goes only by what ends a life in a rebuild. A revoked or a replaced life still needs its notice.
+func (r *Registrar) stateOf(l *life) census.State {
+	_, isPurged := r.client.Cluster().PurgeOf(l.enrollment)
+	return census.StateOf(census.Life{IsRetired: l.isRetired(), IsExpired: l.isCutWhole, IsPurged: isPurged}, census.Period{})
+}
+
 // hasAnEndToShow is false for a life that has no records, or whose end a purge has taken.
 func (r *Registrar) hasAnEndToShow(l *life) bool {
-	_, isPurged := r.client.Cluster().PurgeOf(l.enrollment)
-	return l.hasBegun() && !l.isCutWhole && !isPurged
+	state := r.stateOf(l)
+	return l.hasBegun() && state != census.Expired && state != census.Purged
 }
 
 // storedEnrollment returns nil unless a life has begun with a request's keys. It fails if that life is over.
@@ -287,7 +296,7 @@ func (r *Registrar) storedEnrollment(ctx context.Context, request identity.Reque
 // openBefore returns the lives below a number that still need a notice.
 func (r *Registrar) openBefore(number uint32, lives []*life) (open []*life) {
 	for _, l := range lives {
-		if l.stream.Life < number && r.hasAnEndToShow(l) && !l.isRetired() {
+		if l.stream.Life < number && l.hasBegun() && !r.stateOf(l).IsOver() {
 			open = append(open, l)
 		}
 	}
@@ -353,7 +362,5 @@ func (r *Registrar) send(ctx context.Context, notices *wire.Notices, grace time.
 	ask := func(ctx context.Context, server int) (int, error) {
 		return server, r.fetcher.AskWhole(ctx, server, notices, func(wire.Frame) error { return fetch.ErrJunk })
 	}
-	areSeven := func(takers []int) bool { return len(takers) >= disperse.Quorum }
-	_, failure := askAll(ctx, ask, areSeven, grace)
-	return failure
+	return census.Ask(ctx, ask, census.Seven, census.For(grace)).LastFailure
 }

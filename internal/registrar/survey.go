@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/census"
 	"github.com/shardwitness/shardwitness/internal/fetch"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -42,7 +43,7 @@ func (l *life) isRetired() bool {
 			showing++
 		}
 	}
-	return l.isCutWhole || showing >= disperse.Quorum
+	return showing >= disperse.Quorum
 }
 
 // survey returns, in order, the lives of a host that have begun or that an order has closed.
@@ -60,10 +61,10 @@ func (r *Registrar) survey(ctx context.Context, host string, grace time.Duration
 		_, err := livesIn(r.client.Cluster(), statements)
 		return err == nil
 	}
-	statements, lastFault := askAll(ctx, ask, areEnough, grace)
-	lives, err := livesIn(r.client.Cluster(), statements)
-	if err != nil && lastFault != nil {
-		return nil, fmt.Errorf("%w (%v)", err, lastFault)
+	statements := census.Ask(ctx, ask, areEnough, census.For(grace))
+	lives, err := livesIn(r.client.Cluster(), statements.Answers)
+	if err != nil && statements.LastFailure != nil {
+		return nil, fmt.Errorf("%w (%v)", err, statements.LastFailure)
 	}
 	return lives, err
 }
@@ -171,7 +172,7 @@ func (r *Registrar) forgetStaleRetirements(ctx context.Context, l *life) {
 func (r *Registrar) lastCheckpoint(ctx context.Context, l *life, grace time.Duration) (*chain.Checkpoint, error) {
 	ask := func(ctx context.Context, server int) (*chain.Checkpoint, error) { return r.fetchLast(ctx, server, l) }
 	areFour := func(shown []*chain.Checkpoint) bool { return len(shown) >= disperse.Needed }
-	shown, _ := askAll(ctx, ask, areFour, grace)
+	shown := census.Ask(ctx, ask, areFour, census.For(grace)).Answers
 	if len(shown) == 0 {
 		return nil, fmt.Errorf("no server has shown a checkpoint of life %d: %w", l.stream.Life, ErrTryAgain)
 	}
@@ -219,7 +220,7 @@ func (r *Registrar) checkCanBeAgreed(ctx context.Context, e *trust.Enrollment) e
 		return vote.Enrollment == trust.Digest{} || vote.Enrollment == e.Digest(), err
 	}
 	sevenAreFree := func(answers []bool) bool { return countTrue(answers) >= disperse.Quorum }
-	answers, _ := askAll(ctx, ask, sevenAreFree, shortGrace)
+	answers := census.Ask(ctx, ask, sevenAreFree, census.For(shortGrace)).Answers
 	if sevenAreFree(answers) {
 		return nil
 	}
@@ -247,12 +248,11 @@ func (r *Registrar) checkWasNotStopped(ctx context.Context, name trust.LifeName)
 		})
 		return wasStopped, err
 	}
-	areSeven := func(answers []bool) bool { return len(answers) >= disperse.Quorum }
-	answers, _ := askAll(ctx, ask, areSeven, shortGrace)
+	answers := census.Ask(ctx, ask, census.Seven, census.For(shortGrace)).Answers
 	if countTrue(answers) > 0 {
 		return errors.New("its last life was stopped: once the host is clean, use 'shardwitness registrar reinstall'")
 	}
-	if !areSeven(answers) {
+	if !census.Seven(answers) {
 		return fmt.Errorf("fewer than seven servers say that life %d was not stopped: %w", name.Life, ErrTryAgain)
 	}
 	return nil

@@ -30,6 +30,7 @@ var layers = [][]string{
 	{"internal/protocol/verdict"},
 	{"internal/protocol/exhibit"},
 	{"internal/wire", "internal/authority", "internal/server/store", "internal/server/lives", "internal/server/beat", "internal/host/spool"},
+	{"internal/census"},
 	{"internal/server/price", "internal/server/commit", "internal/server/detour", "internal/server/spare", "internal/cutting", "internal/fanout", "internal/fetch"},
 	{"internal/server/ledger", "internal/server/repair", "internal/registrar", "internal/investigate/gather", "internal/investigate/salvage"},
 	{"internal/host/outbound", "internal/host/descriptors", "internal/server/voting", "internal/investigate/watch"},

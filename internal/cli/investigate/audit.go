@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardwitness/shardwitness/internal/census"
 	"github.com/shardwitness/shardwitness/internal/cli/command"
 	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
 	"github.com/shardwitness/shardwitness/internal/tune/process"
@@ -120,7 +121,7 @@ func (o *auditOptions) run(cmd *cobra.Command, hosts []string) error {
 // needsLook leaves out what is routine, and what is about servers rather than the host.
 func (o *auditOptions) needsLook(r *rebuild.Report, f rebuild.Finding) bool {
 	if f.IsTail() && f.Life == r.CurrentLife().Life {
-		return r.Rebuilt.Sub(f.Time).Abs() > o.silence
+		return census.IsOverdue(census.Life{LastHeard: f.Time}, census.Lately(r.Rebuilt, o.silence))
 	}
 	if f.Kind == rebuild.Expired {
 		return !o.since.IsZero() // or every host that is older than the retention would be listed
@@ -139,7 +140,8 @@ func isListed(kind rebuild.Kind) bool {
 // addLastStop lists a host that was stopped a while ago and never started again. A
 // rebuild does not call that a finding, but it is how a silenced host looks in a fleet.
 func (o *auditOptions) addLastStop(r *rebuild.Report) {
-	if stop, isStopped := r.StopAtEnd(); isStopped && r.Rebuilt.Sub(stop.Since).Abs() > o.silence {
+	stop, isStopped := r.StopAtEnd()
+	if isStopped && census.IsOverdue(census.Life{LastHeard: stop.Since, IsStopped: true}, census.Lately(r.Rebuilt, o.silence)) {
 		r.Findings = append(r.Findings, stop)
 	}
 }

@@ -10,15 +10,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardwitness/shardwitness/internal/census"
 	"github.com/shardwitness/shardwitness/internal/cli/command"
 	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
-
-// defaultSilence is two epochs: even an idle emitter opens one every minute. The commands
-// hosts, audit and watch share it, so that they call the same hosts silent.
-const defaultSilence = 2 * time.Minute
 
 // Looking back reads every header of every host for the period. By default the
 // hosts share a fixed amount of that work, so that the list stays quick in a large fleet.
@@ -47,8 +44,8 @@ type hostList struct {
 
 type listedLife struct {
 	rebuild.Head
-	State  string `json:"state"`
-	Silent bool   `json:"silent"`
+	State  census.State `json:"state"`
+	Silent bool         `json:"silent"`
 	// Findings are the first of its recent stops, crashes and troubles with inputs.
 	Findings []rebuild.Finding `json:"findings,omitempty"`
 	// Lately sums those up for the whole host, in the row of its last life.
@@ -118,23 +115,23 @@ func (o *hostsOptions) run(cmd *cobra.Command, args []string) error {
 		return errors.New("--enrollments needs a grant for all hosts: ask the authority for one with --hosts '*'")
 	}
 	began := time.Now()
-	census, err := investigator.SomeHosts(cmd.Context(), globs.Matches)
+	listed, err := investigator.SomeHosts(cmd.Context(), globs.Matches)
 	if err != nil {
 		return err
 	}
-	if census.Branched {
+	if listed.Branched {
 		command.Say(cmd, "a server has another branch of the cluster file, and does not count as having listed its hosts: see 'shardwitness status'")
 	}
-	if census.Complete && len(census.Heads) == 0 && len(globs) == 0 {
+	if listed.Complete && len(listed.Heads) == 0 && len(globs) == 0 {
 		return fleet.NoHostsError(investigator)
 	}
 	if o.enrollments {
-		return writeCensusEnrollments(cmd, census)
+		return writeCensusEnrollments(cmd, listed)
 	}
-	list := hostList{Complete: census.Complete, Lives: classify(census.Heads, began.Add(-o.silence), time.Now().Add(o.silence))}
+	list := hostList{Complete: listed.Complete, Lives: classify(listed.Heads, began.Add(-o.silence), time.Now().Add(o.silence))}
 	list.LeftOutUpTo = investigator.LeftOutUpTo()
 	hosts := list.hostNames()
-	if err := fleet.CheckEachMatches(globs, hosts, investigator); census.Complete && err != nil {
+	if err := fleet.CheckEachMatches(globs, hosts, investigator); listed.Complete && err != nil {
 		return err
 	}
 	if !cmd.Flags().Changed("look-back") && !investigator.OnlyWatches() {
@@ -175,11 +172,11 @@ func (o *hostsOptions) run(cmd *cobra.Command, args []string) error {
 	return nil
 }
 
-func writeCensusEnrollments(cmd *cobra.Command, census *rebuild.Census) error {
-	if _, err := cmd.OutOrStdout().Write(census.Enrollments()); err != nil {
+func writeCensusEnrollments(cmd *cobra.Command, listed *rebuild.Census) error {
+	if _, err := cmd.OutOrStdout().Write(listed.Enrollments()); err != nil {
 		return err
 	}
-	if !census.Complete {
+	if !listed.Complete {
 		command.Say(cmd, sayUnlisted)
 		return exitOn(rebuild.Incomplete)
 	}
@@ -187,7 +184,7 @@ func writeCensusEnrollments(cmd *cobra.Command, census *rebuild.Census) error {
 }
 
 func silenceFlag(cmd *cobra.Command, silence *time.Duration) {
-	cmd.Flags().DurationVar(silence, "silent-after", defaultSilence, "how long nothing of a host may come; an idle one sends something every minute")
+	cmd.Flags().DurationVar(silence, "silent-after", census.DefaultSilence, "how long nothing of a host may come; an idle one sends something every minute")
 }
 
 // defaultLookBack returns each host's part of sharedLookBack, or zero if that is too little to tell anything.
@@ -250,7 +247,7 @@ func (list *hostList) hasCrashedLately(l *listedLife, r *rebuild.Report) bool {
 	wasFollowedLately := slices.ContainsFunc(r.Lives, func(next rebuild.Life) bool {
 		return next.Life == l.Life+1 && next.Began.After(list.LookedBackTo)
 	})
-	hasEnded := l.State == "replaced" || l.State == "retired" || l.State == "revoked"
+	hasEnded := l.State == census.Replaced || l.State == census.Retired || l.State == census.Revoked
 	return hasEnded && isOpen && !l.Stopped && (l.Sealed.After(list.LookedBackTo) || wasFollowedLately)
 }
 
@@ -271,42 +268,37 @@ func describeRecentPast(r *rebuild.Report) []string {
 
 // classify calls a life running if its last sealed time lies between two others.
 func classify(heads []rebuild.Head, earliest, latest time.Time) []listedLife {
+	lately := census.Period{Earliest: earliest, Latest: latest}
 	lives := []listedLife{}
 	for i, head := range heads {
-		l := listedLife{Head: head, State: "running", Silent: head.Paused || head.Sealed.Before(earliest) || head.Sealed.After(latest)}
-		switch {
-		case head.PurgedFrom != 0:
-			l.State, l.Silent = "purged", false
-		case head.Held:
-			l.State, l.Silent = "held", false
-		case head.Expired:
-			l.State, l.Silent = "expired", false
-		case !head.Retired.IsZero():
-			l.State, l.Silent = "retired", false
-		case isReplaced(head, heads[i+1:]):
-			l.State, l.Silent = "replaced", false
-		case head.Revoked:
-			l.State, l.Silent = "revoked", false
-		case head.Sealed.After(latest):
-			l.State = "ahead"
-		case head.Stopped:
-			l.State = "stopped"
-		case l.Silent:
-			l.State = "silent"
-		}
-		lives = append(lives, l)
+		life := describeLife(head)
+		life.IsReplaced = isReplaced(head, heads[i+1:])
+		lives = append(lives, listedLife{Head: head, State: census.StateOf(life, lately), Silent: census.IsOverdue(life, lately)})
 	}
 	return lives
 }
 
-// isReplaced is given the heads after one. A life that has ended replaces none, or a registrar's thief could hide a host behind it.
+func describeLife(head rebuild.Head) census.Life {
+	return census.Life{
+		LastHeard:  head.Sealed,
+		IsStopped:  head.Stopped,
+		IsPaused:   head.Paused,
+		HasLostEnd: head.EndIsUnsure,
+		IsRevoked:  head.Revoked,
+		IsRetired:  !head.Retired.IsZero(),
+		IsExpired:  head.Expired,
+		IsHeld:     head.Held,
+		IsPurged:   head.PurgedFrom != 0,
+	}
+}
+
+// isReplaced is given the heads after one.
 func isReplaced(head rebuild.Head, after []rebuild.Head) bool {
 	for _, later := range after {
 		if later.Host != head.Host {
 			break
 		}
-		isOutlived := later.Revoked && !head.Revoked
-		if later.Retired.IsZero() && !later.Expired && !isOutlived {
+		if census.Replaces(describeLife(later), describeLife(head)) {
 			return true
 		}
 	}
@@ -317,7 +309,7 @@ func writeLives(w io.Writer, lives []listedLife) error {
 	table := command.NewTable(w)
 	fmt.Fprintln(table, "HOST\tLIFE\tLAST ENTRY\tLAST SEALED\tSTATE\tLATELY")
 	for _, l := range lives {
-		if l.Silent && l.State != "silent" {
+		if l.Silent && l.State != census.Silent {
 			l.State += ", silent"
 		}
 		lately := "-"

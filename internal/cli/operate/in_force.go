@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"sync"
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardwitness/shardwitness/internal/census"
 	"github.com/shardwitness/shardwitness/internal/cli/command"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -48,25 +48,15 @@ func (s *survey) checkBranch(known trust.Known, answers []answer) error {
 
 // askSeven returns the status of the first seven servers to answer, so that three silent
 // ones cannot delay a revocation.
-func (s *survey) askSeven(ctx context.Context, client *wire.Client) (heard []answer) {
-	var asking sync.WaitGroup
-	defer asking.Wait()
+func (s *survey) askSeven(ctx context.Context, client *wire.Client) []answer {
 	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
-	answers := make(chan answer, disperse.Servers)
-	for server := range disperse.Servers {
-		asking.Go(func() { answers <- askStatus(ctx, client, server) })
+	ask := func(ctx context.Context, server int) (answer, error) {
+		a := askStatus(ctx, client, server)
+		return a, a.err
 	}
-	for range disperse.Servers {
-		a := <-answers
-		if a.err == nil {
-			heard = append(heard, a)
-		}
-		if len(heard) == disperse.Quorum {
-			break
-		}
-	}
-	return heard
+	heard := census.Ask(ctx, ask, census.Seven, census.For(0)).Answers
+	return heard[:min(len(heard), disperse.Quorum)]
 }
 
 func warnOfOtherBranches(cmd *cobra.Command, known trust.Known) {

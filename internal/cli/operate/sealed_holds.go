@@ -10,13 +10,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shardwitness/shardwitness/internal/authority"
+	"github.com/shardwitness/shardwitness/internal/census"
 	"github.com/shardwitness/shardwitness/internal/cli/command"
 	"github.com/shardwitness/shardwitness/internal/cutting"
 	"github.com/shardwitness/shardwitness/internal/durable"
@@ -165,19 +164,12 @@ func areHeldPurgesPublished(ctx context.Context, client *wire.Client, holds expi
 func isAnyFileShown(ctx context.Context, client *wire.Client, patience time.Duration, isWanted func(*trust.Cluster) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	var asking sync.WaitGroup
-	var areShown atomic.Bool
-	for server := range disperse.Servers {
-		asking.Go(func() {
-			file, err := client.OtherFileOf(ctx, server)
-			if err == nil && isWanted(file) {
-				areShown.Store(true)
-				cancel()
-			}
-		})
+	for reply := range census.Replies(ctx, disperse.Everyone, client.OtherFileOf) {
+		if reply.Err == nil && isWanted(reply.Answer) {
+			return true
+		}
 	}
-	asking.Wait()
-	return areShown.Load()
+	return false
 }
 
 var (

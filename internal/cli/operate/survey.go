@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardwitness/shardwitness/internal/census"
 	"github.com/shardwitness/shardwitness/internal/cli/command"
 	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -142,13 +143,16 @@ func (s *survey) askServer(ctx context.Context, client *wire.Client, server int)
 
 // deniedByFour tells a bad identity from three liars that only say so.
 func deniedByFour(answers []answer) error {
-	denials := map[string]int{}
-	for _, a := range answers {
-		if refusal, ok := errors.AsType[*wire.Error](a.err); ok && refusal.Code == wire.CodeDenied {
-			if denials[refusal.Text]++; denials[refusal.Text] == disperse.Needed {
-				return fmt.Errorf("the servers refuse this identity: %w", refusal)
-			}
-		}
+	var failures census.Failures
+	for server, a := range answers {
+		failures[server] = a.err
+	}
+	return refusalIn(failures)
+}
+
+func refusalIn(failures census.Failures) error {
+	if denial := failures.Denial(); denial != nil {
+		return fmt.Errorf("the servers refuse this identity: %w", denial)
 	}
 	return nil
 }

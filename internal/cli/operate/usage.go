@@ -8,11 +8,11 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardwitness/shardwitness/internal/census"
 	"github.com/shardwitness/shardwitness/internal/cli/command"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -238,49 +238,23 @@ func listsOfSeven[T any, M interface {
 	*T
 	wire.Message
 }](ctx context.Context, client *wire.Client, question wire.Message, limit int) ([][]T, error) {
-	var asking sync.WaitGroup
-	defer asking.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-
-	type result struct {
-		list []T
-		err  error
-	}
-	results := make(chan result, disperse.Servers)
-	for server := range disperse.Servers {
-		asking.Go(func() {
-			var list []T
-			err := client.Ask(ctx, server, question, func(f wire.Frame) error {
-				if len(list) == limit {
-					return wire.ErrEnough
-				}
-				var item T
-				err := f.Decode(M(&item))
-				list = append(list, item)
-				return err
-			})
-			results <- result{list, err}
+	ask := func(ctx context.Context, server int) (list []T, err error) {
+		err = client.Ask(ctx, server, question, func(f wire.Frame) error {
+			if len(list) == limit {
+				return wire.ErrEnough
+			}
+			var item T
+			err := f.Decode(M(&item))
+			list = append(list, item)
+			return err
 		})
+		return list, err
 	}
-
-	var lists [][]T
-	var failures []answer
-	for range disperse.Servers {
-		r := <-results
-		if r.err != nil {
-			failures = append(failures, answer{err: r.err})
-			continue
-		}
-		lists = append(lists, r.list)
-		if len(lists) == disperse.Quorum {
-			stragglers := time.AfterFunc(usageStragglers, cancel)
-			defer stragglers.Stop()
-		}
-	}
-	if err := deniedByFour(failures); err != nil {
+	result := census.Ask(ctx, ask, census.Seven, census.For(usageStragglers))
+	if err := refusalIn(result.Failures); err != nil {
 		return nil, err
 	}
+	lists := result.Answers
 	if len(lists) < disperse.Quorum {
 		return nil, command.ExitError{Code: exitPartial, Err: fmt.Errorf("only %d servers answered, and this needs seven: see 'shardwitness status'", len(lists))}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/census"
 	"github.com/shardwitness/shardwitness/internal/gate"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
@@ -41,25 +42,16 @@ func (g *Gatherer) sealedHolds(ctx context.Context, since time.Time) expiry.Seal
 func (g *Gatherer) askForSealedHolds(ctx context.Context, known expiry.SealedHolds) expiry.SealedHolds {
 	ctx, cancel := context.WithTimeout(ctx, g.patience/2) // the job's statements are waiting
 	defer cancel()
-	type reply struct {
-		news expiry.SealedHolds
-		err  error
-	}
-	replies := make(chan reply, disperse.Servers)
-	for server := range disperse.Servers {
-		go func() {
-			news, err := wire.ListSealedHolds(ctx, g.client, server, known)
-			replies <- reply{news, err}
-		}()
+	ask := func(ctx context.Context, server int) (expiry.SealedHolds, error) {
+		return wire.ListSealedHolds(ctx, g.client, server, known)
 	}
 
 	holds, answered := known, 0
-	for range disperse.Servers {
-		r := <-replies
-		if r.err != nil {
+	for reply := range census.Replies(ctx, disperse.Everyone, ask) {
+		if reply.Err != nil {
 			continue
 		}
-		for _, hold := range r.news {
+		for _, hold := range reply.Answer {
 			holds = holds.With(hold)
 		}
 		answered++

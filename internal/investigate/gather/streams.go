@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/census"
 	"github.com/shardwitness/shardwitness/internal/fetch"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -20,10 +21,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-var (
-	errStarting    = errors.New("it is still starting")
-	errOtherBranch = errors.New("it has another branch of the cluster file")
-)
+var errOtherBranch = errors.New("it has another branch of the cluster file")
 
 // A LastSigned is the last signed part of a stream. Of a life that is cut whole, that is its
 // cut: the epoch is trust.WholeLife, and there is neither an enrollment nor a time.
@@ -133,20 +131,18 @@ func (u *streamUnion) hearServers(ctx context.Context) (heard int, err error) {
 	defer noteSeven()
 
 	u.wholeCuts, u.unsure = map[chain.Stream]*wholeCut{}, map[chain.Stream]bool{}
-	var failures [disperse.Servers]error
-	done := make(chan int, disperse.Servers)
-	for server := range disperse.Servers {
-		go func() {
-			failures[server] = u.hear(asking, untilSeven, server)
-			done <- server
-		}()
+	hear := func(ctx context.Context, server int) (struct{}, error) {
+		return struct{}{}, u.hear(ctx, untilSeven, server)
 	}
 	began := time.Now()
+	var failures census.Failures
 	var finished disperse.Set
-	for left := disperse.Servers - 1; left >= 0; left-- {
-		server := <-done
-		if failures[server] == nil {
-			finished = finished.With(server)
+	left := disperse.Servers
+	for reply := range census.Replies(asking, disperse.Everyone, hear) {
+		left--
+		failures[reply.Server] = reply.Err
+		if reply.Err == nil {
+			finished = finished.With(reply.Server)
 		}
 		if quorum.HeardEnough(finished.Len()) && untilSeven.Err() == nil {
 			noteSeven()
@@ -166,7 +162,7 @@ func (u *streamUnion) hearServers(ctx context.Context) (heard int, err error) {
 		}
 	}
 
-	refusal := denial(failures)
+	refusal := failures.Denial()
 	if refusal != nil && !quorum.CanRebuild(finished) {
 		return 0, fmt.Errorf("%w: %w", ErrDenied, refusal)
 	}
@@ -203,7 +199,7 @@ func (u *streamUnion) countStreams() int {
 func (u *streamUnion) hear(ctx, untilSeven context.Context, server int) error {
 	began := time.Now()
 	var listed []listedEnd
-	doubt := persist(untilSeven, errStarting, startGrace, func() (err error) {
+	doubt := persist(untilSeven, census.ErrStarting, startGrace, func() (err error) {
 		tryAgain(ctx, func() bool {
 			tryBegan := time.Now()
 			listed, err = u.list(ctx, server)
@@ -211,7 +207,7 @@ func (u *streamUnion) hear(ctx, untilSeven context.Context, server int) error {
 		})
 		return err
 	})
-	if doubt != nil && !errors.Is(doubt, errStarting) && !errors.Is(doubt, errOtherBranch) {
+	if doubt != nil && !errors.Is(doubt, census.ErrStarting) && !errors.Is(doubt, errOtherBranch) {
 		u.addList(&u.names, server, nil)
 		u.addList(&u.lostEnds, server, nil)
 		return doubt
@@ -321,46 +317,21 @@ func persist(ctx context.Context, passing error, limit time.Duration, try func()
 
 // list asks a server where the streams that it holds end.
 func (u *streamUnion) list(ctx context.Context, server int) (listed []listedEnd, err error) {
-	var mark wire.Mark
-	var frames, nameBytes int
-	var lastKind wire.Kind
-	err = u.gatherer.fetcher.AskWhole(ctx, server, &wire.AskHeads{}, func(f wire.Frame) error {
-		frames++
-		followsMark := lastKind == wire.KindMark
-		lastKind = f.Kind
-		if frames > maxStreams || nameBytes > maxNameBytes {
-			return errTooMuch
-		}
-		if f.Kind == wire.KindMark {
-			return f.Decode(&mark)
-		}
-		if f.Kind == wire.KindCut {
-			var m wire.Cut
-			if err := f.Decode(&m); err != nil {
-				return err
+	reader := census.ListReader{
+		Wants: u.covered,
+		Cut:   func(cut *trust.Cut) error { return u.takeWholeCut(server, cut) },
+		Head: func(head *census.Head) {
+			if head.HasLostEnd || !head.IsEmpty() {
+				listed = append(listed, listedEnd{Stream: head.Stream, Position: head.End(), isLost: head.HasLostEnd, isEmpty: head.IsEmpty()})
 			}
-			if followsMark {
-				u.noteLeftOut(server, m.Cut.Date)
-				return nil
-			}
-			return u.takeWholeCut(server, &m.Cut)
-		}
-		var m wire.Listed
-		if err := f.Decode(&m); err != nil {
-			return err
-		}
-		end := listedEnd{Stream: m.Stream, isLost: followsMark, isEmpty: len(m.Outline.Spans) == 0}
-		if !end.isEmpty {
-			end.Position = chain.Position{Epoch: m.Outline.Epoch, Index: m.Outline.Last()}
-		}
-		if (end.isLost || !end.isEmpty) && u.covered(m.Stream.Host) {
-			nameBytes += len(m.Stream.Host)
-			listed = append(listed, end)
-		}
-		return nil
-	})
+		},
+	}
+	end, err := reader.Ask(ctx, u.gatherer.fetcher, server)
+	if !end.LeftOutUpTo.IsZero() {
+		u.noteLeftOut(server, end.LeftOutUpTo)
+	}
 	if err == nil {
-		err = u.checkMark(ctx, server, mark)
+		err = u.checkBranch(ctx, server, end.Mark)
 	}
 	// One end for each stream, or a liar could have the same one shown for ever.
 	slices.SortFunc(listed, func(a, b listedEnd) int {
@@ -415,11 +386,8 @@ func (u *streamUnion) addWholeCuts(ctx context.Context) {
 	u.markHeld(ctx, contested)
 }
 
-// checkMark says why a server's list may not be relied on, if there is a reason.
-func (u *streamUnion) checkMark(ctx context.Context, server int, mark wire.Mark) error {
-	if mark.State == chain.Starting {
-		return errStarting
-	}
+// checkBranch fails if a server's list is by a cluster file that ours does not include (R34).
+func (u *streamUnion) checkBranch(ctx context.Context, server int, mark wire.Mark) error {
 	if err := u.gatherer.learnFile(ctx, server, mark.ClusterDigest); err != nil {
 		return err
 	}

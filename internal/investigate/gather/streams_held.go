@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/shardwitness/shardwitness/internal/census"
 	"github.com/shardwitness/shardwitness/internal/fetch"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -19,21 +20,17 @@ func (u *streamUnion) markHeld(ctx context.Context, lives []chain.Stream) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, u.gatherer.patience)
 	defer cancel()
-	type reply struct {
-		server int
-		keeps  []bool
-	}
-	replies := make(chan reply, disperse.Servers)
-	for server := range disperse.Servers {
-		go func() { replies <- reply{server, u.askWhichAreKept(ctx, server, lives)} }()
+	ask := func(ctx context.Context, server int) ([]bool, error) {
+		return u.askWhichAreKept(ctx, server, lives), nil
 	}
 
 	keepers := make([]disperse.Set, len(lives))
-	for left := disperse.Servers - 1; left >= 0; left-- {
-		r := <-replies
-		for i, keeps := range r.keeps {
+	left := disperse.Servers
+	for reply := range census.Replies(ctx, disperse.Everyone, ask) {
+		left--
+		for i, keeps := range reply.Answer {
 			if keeps {
-				keepers[i] = keepers[i].With(r.server)
+				keepers[i] = keepers[i].With(reply.Server)
 			}
 		}
 		isUndecided := func(s disperse.Set) bool { return !quorum.Believed(s) && s.Len()+left >= disperse.Needed }

@@ -5,13 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/census"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
 // A server whose operator has accepted the loss of a stream's end says so in its list (R43). If four do, the union
 // says so too, and their lists count. The list of any other does not, so liars can only leave themselves out.
 
-// hearLostEnds returns errStarting unless the union accounts for all that a server has lost of the ends in its list.
+// hearLostEnds returns census.ErrStarting unless the union accounts for all that a server has lost of the ends in its list.
 func (u *streamUnion) hearLostEnds(ctx context.Context, server int, listed []listedEnd, limit time.Duration) error {
 	var lost []listedEnd
 	isAnyUnshowable := false
@@ -24,7 +25,7 @@ func (u *streamUnion) hearLostEnds(ctx context.Context, server int, listed []lis
 	}
 	u.addList(&u.lostEnds, server, lost)
 	if isAnyUnshowable || len(u.leaveOutBelieved(ctx, &u.lostEnds, lost, limit, u.noteLostEnd)) > 0 {
-		return errStarting
+		return census.ErrStarting
 	}
 	return nil
 }

@@ -5,12 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
+	"github.com/shardwitness/shardwitness/internal/census"
 	"github.com/shardwitness/shardwitness/internal/fetch"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
-	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -21,53 +19,23 @@ var (
 	ErrTooFew = errors.New("fewer than seven servers have answered")
 	// ErrDenied means that four servers refuse the grant.
 	ErrDenied = errors.New("the servers refuse the grant")
-
-	errTooMuch  = errors.New("it sends more than any server has")
-	errStarting = errors.New("it is still starting")
 )
 
 // askServers returns the answers of at least seven servers, and of all that are not much slower.
-func askServers[Answer any](ctx context.Context, ask func(ctx context.Context, server int) (Answer, error)) ([]Answer, error) {
+func askServers[Answer any](ctx context.Context, ask census.Question[Answer]) ([]Answer, error) {
 	asking, stopAsking := context.WithTimeout(ctx, patience)
 	defer stopAsking()
-	type result struct {
-		answer Answer
-		err    error
-	}
-	results := make(chan result)
-	for server := range disperse.Servers {
-		go func() {
-			answer, err := ask(asking, server)
-			results <- result{answer, err}
-		}()
-	}
-
-	began := time.Now()
-	var answers []Answer
-	var denials []*wire.Error
-	for range disperse.Servers {
-		r := <-results
-		if refusal, ok := errors.AsType[*wire.Error](r.err); ok && refusal.Code == wire.CodeDenied {
-			denials = append(denials, refusal)
-		}
-		if r.err != nil {
-			continue
-		}
-		answers = append(answers, r.answer)
-		if len(answers) == disperse.Quorum {
-			grace := time.AfterFunc(max(leastGrace, time.Since(began)), stopAsking)
-			defer grace.Stop()
-		}
-	}
+	result := census.Ask(asking, ask, census.Seven, census.AsLongAgain(leastGrace))
+	denial := result.Failures.Denial()
 	switch {
 	case ctx.Err() != nil:
 		return nil, context.Cause(ctx)
-	case quorum.HeardEnough(len(answers)):
-		return answers, nil
-	case len(denials) > disperse.Liars:
-		return nil, fmt.Errorf("%w, and one says: %.200q", ErrDenied, denials[0].Text)
+	case census.Seven(result.Answers):
+		return result.Answers, nil
+	case denial != nil:
+		return nil, fmt.Errorf("%w, and one says: %.200q", ErrDenied, denial.Text)
 	}
-	return nil, fmt.Errorf("%w: only %d", ErrTooFew, len(answers))
+	return nil, fmt.Errorf("%w: only %d", ErrTooFew, len(result.Answers))
 }
 
 // A retirement is what one server says of a life's orders and notices.
@@ -93,8 +61,8 @@ func (w *Watcher) askRetirements(ctx context.Context, server int) (map[chain.Str
 		for _, r := range m.List {
 			listed++
 			nameBytes += len(r.Host)
-			if listed > maxListed || nameBytes > maxNameBytes {
-				return errTooMuch
+			if listed > census.MaxListed || nameBytes > census.MaxNameBytes {
+				return census.ErrTooLong
 			}
 			life := chain.Stream{Host: r.Host, Life: r.Life}
 			before := retirements[life]
@@ -120,32 +88,13 @@ func (w *Watcher) askHeads(ctx context.Context, server int) (list, error) {
 		return list{}, err
 	}
 	heads := map[string]head{}
-	mark := wire.Mark{State: chain.Starting}
-	var frames, nameBytes int
-	var lastKind wire.Kind
-	err = w.fetcher.AskWhole(ctx, server, &wire.AskHeads{}, func(f wire.Frame) error {
-		frames++
-		hasLostEnd := lastKind == wire.KindMark
-		lastKind = f.Kind
-		switch {
-		case frames > maxListed || nameBytes > maxNameBytes:
-			return errTooMuch
-		case f.Kind == wire.KindMark:
-			return f.Decode(&mark)
-		case f.Kind == wire.KindCut:
-			return nil
-		}
-		var m wire.Listed
-		if err := f.Decode(&m); err != nil {
-			return err
-		}
-		nameBytes += len(m.Stream.Host)
-		if len(m.Outline.Spans) == 0 {
-			return nil
+	take := func(m *census.Head) {
+		if m.IsEmpty() {
+			return
 		}
 		listed := headOf(m.Stream.Life, &m.Outline)
 		listed.isClosed = retirements[m.Stream].hasOrder || w.revoked[m.Stream]
-		if hasLostEnd {
+		if m.HasLostEnd {
 			listed.lostAfter = listed.end
 		}
 		if retirements[m.Stream].hasStopOrder {
@@ -157,11 +106,8 @@ func (w *Watcher) askHeads(ctx context.Context, server int) (list, error) {
 		if listed.outranks(heads[m.Stream.Host]) {
 			heads[m.Stream.Host] = listed
 		}
-		return nil
-	})
-	if err == nil && mark.State == chain.Starting {
-		err = errStarting
 	}
+	_, err = census.ListReader{Head: take}.Ask(ctx, w.fetcher, server)
 	return list{server, heads}, err
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/census"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
@@ -69,13 +70,20 @@ func headOf(life uint32, outline *chain.Outline) head {
 	return h
 }
 
-// outranks reports whether a server's list speaks of a host by h rather than by another of its lives. That is the last
-// one that has not ended. A registrar's thief could otherwise begin a life, and its end would hide the true one.
+// outranks reports whether a server's list speaks of a host by h rather than by another of its lives.
+// That is the last one that has not been replaced, or the last of all if all have ended.
 func (h *head) outranks(other head) bool {
-	if other.exists() && h.hasEnded() != other.hasEnded() {
-		return other.hasEnded()
+	if !other.exists() {
+		return true
 	}
-	return h.end.life > other.end.life
+	if h.end.life <= other.end.life {
+		return !other.standsFor(h)
+	}
+	return h.standsFor(&other)
+}
+
+func (h *head) standsFor(earlier *head) bool {
+	return earlier.hasEnded() || census.Replaces(census.Life{IsRetired: h.hasEnded()}, census.Life{})
 }
 
 // believe takes the claims of at least seven servers.

@@ -11,10 +11,6 @@ const (
 	// patience is for one question to all servers.
 	patience = 30 * time.Second
 
-	// Bounds on one server's list.
-	maxListed    = 1 << 19
-	maxNameBytes = 16 << 20
-
 	// partsAtOnce are open at one server.
 	partsAtOnce = 512
 	// stopsAtOnce are shown by one server. Each costs six signatures.

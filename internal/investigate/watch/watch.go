@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/census"
 	"github.com/shardwitness/shardwitness/internal/fetch"
 	"github.com/shardwitness/shardwitness/internal/investigate/gather"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -19,16 +20,16 @@ import (
 )
 
 // A State is what a host is doing.
-type State string
+type State = census.State
 
-// The states.
+// The states are fewer than those of a life, since a watcher tells only what needs an alert of its own.
 const (
-	Running   State = "running"
-	Quiet     State = "quiet"  // it seals checkpoints, but no entries
-	Silent    State = "silent" // nothing of it comes, and it has not stopped cleanly
-	Stopped   State = "stopped"
-	NeverSeen State = "never-seen" // it is in the inventory, and the servers hold nothing of it
-	Retired   State = "retired"    // all its lives are retired or revoked
+	Running         = census.Running
+	Quiet           = census.Quiet
+	Silent          = census.Silent
+	Stopped         = census.Stopped
+	Retired         = census.Retired // all its lives are over
+	NeverSeen State = "never-seen"   // it is in the inventory, and the servers hold nothing of it
 )
 
 // States lists them all.
@@ -68,6 +69,7 @@ type host struct {
 	head
 	signed     signedEnd
 	isListed   bool              // in the last look
+	isRefused  bool              // the authority has revoked or stopped its last life
 	isOutvoted bool              // see addOutvoted
 	lastEntry  time.Time         // zero until the watcher has looked for it
 	enrollment *trust.Enrollment // of the last life; nil until it is needed
@@ -112,14 +114,10 @@ func (w *Watcher) Look(ctx context.Context, inventory []string) ([]Status, error
 	}
 	cluster := w.client.Cluster()
 	for name, h := range w.hosts {
+		h.isRefused = h.isRevoked(cluster) || h.orderedToStop == h.end.life
 		s := Status{Host: name, State: w.stateOf(h, now), Since: h.lastHeard(), Life: h.end.life, LastSeq: max(h.entries.nextSeq, h.signed.nextSeq, 1) - 1}
 		if s.State == Quiet {
 			s.Since = h.lastEntry
-		}
-		isRefused := h.isRevoked(cluster) || h.orderedToStop == h.end.life
-		hasEnded := h.isRetired() || w.isDark(h, now) && isRefused
-		if hasEnded && !h.hasLostEnd() {
-			s.State = Retired
 		}
 		s.NeedsLook = s.State != Running && (s.State != Retired || isExpected[name])
 		statuses = append(statuses, s)
@@ -197,21 +195,41 @@ func (w *Watcher) take(name string, believed head) {
 	h.isListed = true
 }
 
-// isDark is also true of a date in the future. That stays for good, and would otherwise hide a silence until it has passed.
-func (w *Watcher) isDark(h *host, now time.Time) bool {
-	return h.isStopped() || h.isPaused() || h.hasLostEnd() || now.Sub(h.lastHeard()).Abs() > w.SilentAfter
+// describe says what h has last done, without what the authority has ordered.
+func (w *Watcher) describe(h *host, now time.Time) census.Life {
+	return census.Life{
+		LastHeard:  h.lastHeard(),
+		IsIdle:     w.QuietAfter > 0 && now.Sub(h.lastEntry).Abs() > w.QuietAfter,
+		IsStopped:  h.isStopped(),
+		IsPaused:   h.isPaused(),
+		HasLostEnd: h.hasLostEnd(),
+	}
 }
 
+// isDark reports whether h has ceased to write, for whatever reason.
+func (w *Watcher) isDark(h *host, now time.Time) bool {
+	state := census.StateOf(w.describe(h, now), census.Lately(now, w.SilentAfter))
+	return state != Running && state != Quiet
+}
+
+// stateOf ends an alert by an order only where that explains it. A lost end still needs its purge,
+// and a revoked life from which servers still take entries is running.
 func (w *Watcher) stateOf(h *host, now time.Time) State {
-	switch {
-	case h.isStopped():
-		return Stopped
-	case w.isDark(h, now):
-		return Silent
-	case w.QuietAfter > 0 && now.Sub(h.lastEntry).Abs() > w.QuietAfter:
-		return Quiet
+	life := w.describe(h, now)
+	if !life.HasLostEnd {
+		life.IsRetired = h.isRetired()
+		life.IsRevoked = h.isRefused && w.isDark(h, now)
 	}
-	return Running
+	switch state := census.StateOf(life, census.Lately(now, w.SilentAfter)); {
+	case state.IsOver():
+		return Retired
+	case state == census.Ahead && life.IsStopped:
+		return Stopped
+	case state == census.Ahead:
+		return Silent
+	default:
+		return state
+	}
 }
 
 // findLastEntries dates the last entry of each host that is new to the watcher. If an earlier
