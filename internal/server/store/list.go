@@ -75,7 +75,7 @@ func (s *Store) list(f *file, addsRecords bool, cores int) (*listing, error) {
 	if f.isMoved() && d.Salvaged {
 		l.info.RemoteSize = endOfBlocks // all that the indexes need of the object: see usableBytes
 	}
-	return &l, s.catalogue.WriteContents(rows)
+	return &l, s.catalogue.Finish(rows)
 }
 
 func (s *Store) listSection(l *listedSection, section segment.Section, addsRecords bool) error {

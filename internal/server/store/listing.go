@@ -227,13 +227,15 @@ func (s *Store) saveAccount() error {
 }
 
 // takeChanges returns what the catalogue lacks of the account. The caller holds the account's lock.
-func (s *Store) takeChanges() catalogue.Account {
+func (s *Store) takeChanges() catalogue.Changes {
 	a := &s.account
-	changes := catalogue.Account{Streams: make(map[chain.Stream]catalogue.Stream, len(a.changedStreams)), Segments: map[uint64]*catalogue.Segment{}}
+	changes := catalogue.Changes{Streams: make([]catalogue.ChangedStream, 0, len(a.changedStreams)), Segments: map[uint64]*catalogue.Segment{}}
 	stamp := s.opts.Owner.stamp()
-	for st := range a.changedStreams {
-		changes.Streams[st.name] = catalogue.Stream{Stamp: stamp, Last: st.last.Load(), Cut: st.cut.Load(),
+	for _, st := range a.changedStreams {
+		saved := catalogue.Stream{Stamp: stamp, Last: st.last.Load(), Cut: st.cut.Load(),
 			Unpurged: s.lastUnpurged(st.name), Holdings: st.account.holdings}
+		changes.Streams = append(changes.Streams, catalogue.ChangedStream{Name: st.name, Stream: saved})
+		st.account.isUnsaved = false
 	}
 	for id, f := range a.changedFiles {
 		changes.Segments[id] = nil
@@ -245,7 +247,7 @@ func (s *Store) takeChanges() catalogue.Account {
 		changes.Punchable = map[chain.Stream]uint32{}
 		maps.Copy(changes.Punchable, s.punchable.Load().from)
 	}
-	clear(a.changedStreams)
+	a.changedStreams = a.changedStreams[:0]
 	clear(a.changedFiles)
 	a.hasPunchableChanged = false
 	return changes
@@ -333,7 +335,7 @@ func (s *Store) unlist(f *file) {
 	c := s.catalogue
 	err := s.catalogue.Use(func() error {
 		// Its contents are needed until it is traced, and its key is gone.
-		if err := s.saveAccount(); err != nil {
+		if err := s.saveAccountUnlessItHas(f); err != nil {
 			return err
 		}
 		return c.Unlist(f.id, f.possibleTiers(), func(name chain.Stream) uint32 { return s.unexpired(name).First })
@@ -341,6 +343,21 @@ func (s *Store) unlist(f *file) {
 	if err != nil {
 		s.opts.Logger.Debug("rows of a replaced segment stay in the catalogue", "file", f.stem(), "error", err)
 	}
+}
+
+// saveAccountUnlessItHas saves once for all the segments that one merge has replaced.
+// They are removed over many seconds, in each of which most streams change again.
+func (s *Store) saveAccountUnlessItHas(f *file) error {
+	a := &s.account
+	a.saving.Lock() // a save that has taken f's change may not have written it yet
+	a.mu.RLock()
+	hasIt := a.changedFiles[f.id] == nil && len(a.untraced) == 0
+	a.mu.RUnlock()
+	a.saving.Unlock()
+	if hasIt {
+		return nil
+	}
+	return s.saveAccount()
 }
 
 // saved returns what the catalogue keeps of a segment.

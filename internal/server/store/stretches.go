@@ -30,7 +30,7 @@ type account struct {
 	unread   map[*stream]bool // those with doubts, or digests that are not known
 
 	// What the catalogue does not have yet.
-	changedStreams      map[*stream]bool
+	changedStreams      []*stream
 	changedFiles        map[uint64]*file
 	hasPunchableChanged bool
 
@@ -44,7 +44,8 @@ type account struct {
 
 // A streamAccount is one stream's part of the account, under the same lock.
 type streamAccount struct {
-	holdings *chain.Holdings // nil if there are none; never changed once it is here
+	holdings  *chain.Holdings // nil if there are none; never changed once it is here
+	isUnsaved bool            // it is among the account's changedStreams
 
 	// The epochs that have changed since readAgain began, if it is at work.
 	watched bool
@@ -95,10 +96,10 @@ func (a *account) noteIfUnread(st *stream) {
 }
 
 func (a *account) streamChanged(st *stream) {
-	if a.changedStreams == nil {
-		a.changedStreams = map[*stream]bool{}
+	if !st.account.isUnsaved {
+		st.account.isUnsaved = true
+		a.changedStreams = append(a.changedStreams, st)
 	}
-	a.changedStreams[st] = true
 }
 
 func (a *account) fileChanged(f *file) {

@@ -14,12 +14,25 @@ import (
 	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
-// An Account is what the store knows of its segments and streams, or the changes to that.
+// An Account is what the store knows of its segments and streams.
 type Account struct {
-	Segments map[uint64]*Segment // by id; among changes, nil for one that no longer counts
+	Segments map[uint64]*Segment // by id
 	Streams  map[chain.Stream]Stream
-	// Punchable gives the epoch from which each stream may have holes. It is nil if it was never saved, or has not changed.
+	// Punchable gives the epoch from which each stream may have holes. It is nil if it was never saved.
 	Punchable map[chain.Stream]uint32
+}
+
+// Changes are what the catalogue lacks of an account.
+type Changes struct {
+	Segments  map[uint64]*Segment     // nil for one that no longer counts
+	Streams   []ChangedStream         // they are written soonest if they are about in order
+	Punchable map[chain.Stream]uint32 // nil if it has not changed
+}
+
+// A ChangedStream is the key and the value of a stream.
+type ChangedStream struct {
+	Name chain.Stream
+	Stream
 }
 
 // A Version tells the state of a file in which all its blocks were written or read from its other states.
@@ -47,13 +60,15 @@ type Stream struct {
 	Holdings *chain.Holdings
 }
 
-// LoadAccount fails unless the account is that of the owner with some stamp.
+// LoadAccount fails unless the account is that of the owner with some stamp. It comes first after each opening, since it loads the packs too.
 func (c *Catalogue) LoadAccount(stamp uint64) (Account, error) {
 	a := Account{Segments: map[uint64]*Segment{}, Streams: map[chain.Stream]Stream{}}
 	err := errors.Join(c.scanAll(keyPunchable, func(_, value *codec.Reader) {
 		a.Punchable = readPunchable(value)
 	}), c.scanAll(keySegment, func(key, value *codec.Reader) {
-		a.Segments[key.U64()] = new(readSavedSegment(value))
+		if isPacksMark := key.Len() == 0; !isPacksMark {
+			a.Segments[key.U64()] = new(readSavedSegment(value))
+		}
 	}), c.scanAll(keyStream, func(key, value *codec.Reader) {
 		var name chain.Stream
 		name.Read(key)
@@ -64,22 +79,26 @@ func (c *Catalogue) LoadAccount(stamp uint64) (Account, error) {
 			value.Fail()
 		}
 	}))
-	return a, err
+	if err != nil {
+		return a, err
+	}
+	return a, c.loadPacks(a.Segments)
 }
 
 // WriteAccount writes some changes in one batch, so a crash leaves the streams' keys true of the segments that have keys.
-func (c *Catalogue) WriteAccount(changes Account) (err error) {
+func (c *Catalogue) WriteAccount(changes Changes) (err error) {
 	if len(changes.Streams)+len(changes.Segments) == 0 && changes.Punchable == nil {
 		return nil
 	}
-	batch := c.db.NewBatch()
+	const usualStream = 320 // bytes
+	batch := c.db.NewBatchWithSize(usualStream * len(changes.Streams))
 	defer batch.Close()
 	if changes.Punchable != nil {
 		err = batch.Set([]byte{keyPunchable}, appendPunchable(nil, changes.Punchable), nil)
 	}
 	var key, value []byte
-	for name, saved := range changes.Streams {
-		key, value = name.Append(append(key[:0], keyStream)), saved.append(value[:0])
+	for _, saved := range changes.Streams {
+		key, value = saved.Name.Append(append(key[:0], keyStream)), saved.append(value[:0])
 		err = errors.Join(err, batch.Set(key, value, nil))
 	}
 	for id, saved := range changes.Segments {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
@@ -24,7 +25,8 @@ const (
 	// MaxOpenFiles is the catalogue's share of the process's.
 	MaxOpenFiles = 512
 
-	memTablesInCache = 4 // a table that is being filled takes this part of the cache
+	memTablesInCache = 4  // a table that is being filled takes this part of the cache
+	lazyCompaction   = 12 // Pebble then compacts once it has half as many flushes
 )
 
 // Options configure a catalogue.
@@ -46,6 +48,7 @@ type Catalogue struct {
 	disk      durable.FS // nil if the files are in memory
 	reconcile func() error
 	seen      seenFiles
+	packs     packSet
 	cache     int64 // bytes
 	logger    *slog.Logger
 
@@ -63,6 +66,8 @@ type Catalogue struct {
 
 	unsaved  atomic.Bool  // some of the account is only in Pebble's memory
 	nextSave atomic.Int64 // on the caller's clock
+
+	spareBuffers atomic.Pointer[listingBuffers] // of the last listing
 
 	shortages atomic.Uint64 // how often Pebble has met one
 }
@@ -280,6 +285,10 @@ func (c *Catalogue) options() *pebble.Options {
 			BackgroundError: c.Fail,
 		},
 	}
+	// Most of what is flushed is soon replaced or deleted, so it is neither compressed nor compacted at once.
+	o.L0CompactionThreshold = lazyCompaction
+	o.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	o.Levels[1].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression } // the levels below follow it
 	// Pebble's usual scheduler has a goroutine that an Open which fails never stops. It is
 	// for a limit on compactions that changes, and ours does not.
 	o.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()

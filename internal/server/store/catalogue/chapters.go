@@ -104,10 +104,9 @@ func (c *Catalogue) LeadingChapters(name chain.Stream, chapters chain.Range, isW
 	if err != nil || len(dated) == 0 {
 		return nil, err
 	}
-	err = c.scan(rowPrefix(nil, keyFresh, name, chapters.First), rowPrefix(nil, keyFresh, name, end), func(key, _ *codec.Reader) bool {
-		firstWithFreshRow := key.U32()
-		dated = dated[:firstWithFreshRow-chapters.First]
+	err = c.scanRows(Fresh, name, chain.Range{First: chapters.First, Last: end - 1}, func() {}, func(chapter uint32, _ uint64, _ *codec.Reader) bool {
+		end = min(end, chapter)
 		return false
 	})
-	return dated, err
+	return dated[:end-chapters.First], err
 }

@@ -17,6 +17,9 @@ func FuzzAccount(f *testing.F) {
 	f.Add(new(Segment).append(nil))
 	fuzz.Run(f, func(t *testing.T, b []byte) {
 		readSavedSegment(codec.NewReader(b))
+		if p, err := newPack(1, b, 0); err == nil {
+			p.scan(p.search([]byte{keyFresh}, len(b)/8), []byte{keyFresh + 1}, func(uint32, uint64, *codec.Reader) bool { return true })
+		}
 		r := codec.NewReader(b)
 		if saved := readSavedStream(r); r.Done() == nil {
 			saved.Holdings.Add(1, &span)

@@ -13,6 +13,7 @@ import (
 const (
 	keyChapter   = 'a'
 	keyContents  = 'c'
+	keyPack      = 'd'
 	keySegment   = 'f'
 	keyStream    = 'h'
 	keyMerged    = 'm'
@@ -44,10 +45,12 @@ func (c *Catalogue) scanAll(kind byte, each func(key, value *codec.Reader)) erro
 	})
 }
 
+const chapterSize = 4 // in a key
+
 // suffixOf returns how much of a lower bound varies among the keys in range.
 func suffixOf(lower []byte) int {
 	if lower[0] == keyFresh || lower[0] == keyMerged || lower[0] == keyChapter {
-		return 4 // the chapter
+		return chapterSize
 	}
 	return 0
 }
@@ -65,3 +68,9 @@ func rowKey(b []byte, tier byte, st chain.Stream, chapter uint32, id uint64) []b
 func segmentKey(id uint64) []byte { return codec.U64([]byte{keySegment}, id) }
 
 func contentsKey(id uint64) []byte { return codec.U64([]byte{keyContents}, id) }
+
+func packKey(id uint64) []byte { return codec.U64([]byte{keyPack}, id) }
+
+// packsMarkKey is written with each pack. A release that knows no packs would deny what those segments hold.
+// But it takes this for the key of a segment, finds that damaged, and makes the catalogue again.
+func packsMarkKey() []byte { return []byte{keySegment} }

@@ -2,6 +2,7 @@ package catalogue
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -33,30 +34,60 @@ type Row struct {
 // about limit chapters; through is the last one for which the answer is whole.
 func (c *Catalogue) Find(tiers []Tier, name chain.Stream, chapters chain.Range, limit int, counts func(id uint64) bool, each func(Row)) (through uint32, err error) {
 	through = chapters.Last
-	for _, tier := range tiers {
-		seen, last := 0, uint32(0)
-		err := c.scan(rowPrefix(nil, byte(tier), name, chapters.First), rowPrefix(nil, byte(tier), name, through+1), func(key, value *codec.Reader) bool {
-			chapter, id := key.U32(), key.U64()
-			if !counts(id) {
-				return true
-			}
-			if seen == 0 || chapter != last {
-				seen++
-			}
-			if seen > limit {
-				through = last
-				return false
-			}
-			last = chapter
-			at := frame.ReadExtent(value)
-			each(Row{Summary: segment.ReadSummary(value, chapter), Segment: id, Index: at})
+	var seen int    // chapters in this pass
+	var last uint32 // of those
+	visit := func(chapter uint32, id uint64, value *codec.Reader) bool {
+		if chapter > through {
+			return false
+		}
+		if !counts(id) {
 			return true
-		})
-		if err != nil {
+		}
+		if seen == 0 || chapter != last {
+			seen++
+		}
+		if seen > limit {
+			through = last
+			return false
+		}
+		last = chapter
+		at := frame.ReadExtent(value)
+		each(Row{Summary: segment.ReadSummary(value, chapter), Segment: id, Index: at})
+		return true
+	}
+	for _, tier := range tiers {
+		if err := c.scanRows(tier, name, chapters, func() { seen = 0 }, visit); err != nil {
 			return 0, err
 		}
 	}
 	return through, nil
+}
+
+// A rowVisitor is shown a row, and says whether it wants the next of that pass.
+type rowVisitor func(chapter uint32, id uint64, value *codec.Reader) (more bool)
+
+// scanRows shows a stream's rows in some chapters. It makes one pass over the keys and one over
+// each pack, each in order of chapters, and calls beginPass before each.
+func (c *Catalogue) scanRows(tier Tier, name chain.Stream, chapters chain.Range, beginPass func(), each rowVisitor) error {
+	lower, upper := rowPrefix(nil, byte(tier), name, chapters.First), rowPrefix(nil, byte(tier), name, chapters.Last+1)
+	beginPass()
+	err := c.scan(lower, upper, func(key, value *codec.Reader) bool {
+		chapter, id := key.U32(), key.U64()
+		isLeftOver := tier == Fresh && c.packs.has(id) // from a listing that a crash has cut short
+		return isLeftOver || each(chapter, id, value)
+	})
+	if err != nil || tier != Fresh {
+		return err
+	}
+	first := 0 // neighbouring segments have nearly the same streams, and so each at about the same place
+	for _, p := range c.packs.all() {
+		beginPass()
+		first = p.search(lower, first)
+		if err := p.scan(first, upper, each); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Contents calls each with the stream and the epochs of every index that a
@@ -87,40 +118,65 @@ func (c *Catalogue) Contents(id uint64, each func(chain.Stream, chain.Range) err
 
 // A Listing writes rows of one segment.
 type Listing struct {
-	id                   uint64
-	tier                 Tier
-	batch                *pebble.Batch
+	id    uint64
+	tier  Tier
+	batch *pebble.Batch
+	count int // of rows
+	*listingBuffers
+}
+
+type listingBuffers struct {
 	key, value, contents []byte
+	packed               []byte // the rows of a fresh segment
 }
 
 // List begins a listing, which the caller must close.
 func (c *Catalogue) List(id uint64, tier Tier) *Listing {
-	return &Listing{id: id, tier: tier, batch: c.db.NewBatch()}
+	buffers := c.spareBuffers.Swap(nil)
+	if buffers == nil {
+		buffers = new(listingBuffers)
+	}
+	buffers.contents, buffers.packed = buffers.contents[:0], buffers.packed[:0]
+	return &Listing{id: id, tier: tier, batch: c.db.NewBatch(), listingBuffers: buffers}
 }
 
-// Add writes the row of the index at some place.
+// Add writes the row of the index at some place. The rows must come in the order of the segment.
 func (l *Listing) Add(name chain.Stream, m *segment.Summary, at frame.Extent) error {
+	l.count++
 	l.contents = m.Bounds().Append(name.Append(l.contents))
-	l.key = rowKey(l.key[:0], byte(l.tier), name, m.Chapter, l.id)
 	l.value = m.Append(at.Append(l.value[:0]))
-	if l.tier == Merged {
-		if err := widenChapter(l.batch, name, m); err != nil {
+	if l.tier == Fresh {
+		l.key = rowPrefix(l.key[:0], keyFresh, name, m.Chapter)
+		l.packed = appendPackedRow(l.packed, l.key, l.value)
+		return nil
+	}
+	l.key = rowKey(l.key[:0], keyMerged, name, m.Chapter, l.id)
+	return errors.Join(widenChapter(l.batch, name, m), l.batch.Set(l.key, l.value, nil), commitIfLarge(l.batch))
+}
+
+// Commit follows the last row.
+func (l *Listing) Commit() error { return l.batch.Commit(pebble.NoSync) }
+
+// Finish ends the listings that together have all rows of one segment, in order.
+func (c *Catalogue) Finish(listings []*Listing) error {
+	first := listings[0]
+	for _, l := range listings[1:] {
+		first.contents = append(first.contents, l.contents...)
+		first.packed = append(first.packed, l.packed...)
+		first.count += l.count
+	}
+	if first.tier == Fresh {
+		p, err := newPack(first.id, slices.Clone(first.packed), first.count)
+		if err == nil {
+			err = c.writeFreshRows(p)
+		}
+		if err != nil {
 			return err
 		}
 	}
-	return errors.Join(l.batch.Set(l.key, l.value, nil), commitIfLarge(l.batch))
-}
-
-// Commit writes the last rows.
-func (l *Listing) Commit() error { return l.batch.Commit(pebble.NoSync) }
-
-// WriteContents ends the listings that have written all rows of one segment.
-func (c *Catalogue) WriteContents(listings []*Listing) error {
-	var contents []byte
-	for _, l := range listings {
-		contents = append(contents, l.contents...)
-	}
-	return c.db.Set(contentsKey(listings[0].id), contents, pebble.NoSync)
+	err := c.db.Set(contentsKey(first.id), first.contents, pebble.NoSync)
+	c.spareBuffers.Store(first.listingBuffers)
+	return err
 }
 
 // LetPebbleCatchUp is for a caller who lists many segments. No write waits for a flush or a compaction, so
@@ -145,6 +201,10 @@ func (l *Listing) Close() { l.batch.Close() }
 func (c *Catalogue) Unlist(id uint64, tiers []Tier, firstKept func(chain.Stream) uint32) error {
 	batch := c.db.NewBatch()
 	defer batch.Close()
+	if c.packs.remove(id) {
+		// A fresh segment has no part in the chapters' keys.
+		return errors.Join(batch.Delete(packKey(id), nil), batch.Delete(contentsKey(id), nil), batch.Commit(pebble.NoSync))
+	}
 	var key []byte
 	_, err := c.Contents(id, func(name chain.Stream, epochs chain.Range) error {
 		chapter := segment.ChapterOf(epochs.First)

@@ -59,7 +59,9 @@ func (m *Summary) Join(n *Summary) {
 }
 
 // Held returns the epochs of m that are in g, as ranges in order.
-func (m *Summary) Held(g chain.Range) (held []chain.Range) {
+func (m *Summary) Held(g chain.Range) []chain.Range { return m.appendHeld(nil, g) }
+
+func (m *Summary) appendHeld(held []chain.Range, g chain.Range) []chain.Range {
 	for i, word := range m.epochs {
 		for word != 0 {
 			skip := bits.TrailingZeros64(word)
@@ -101,7 +103,8 @@ func (m *Summary) Times() expiry.Times {
 
 // Append encodes all of m but its chapter.
 func (m *Summary) Append(b []byte) []byte {
-	held := m.Held(chain.Everything)
+	var room [4]chain.Range // enough for nearly all
+	held := m.appendHeld(room[:0], chain.Everything)
 	b = codec.Uvarint(b, len(held))
 	for _, g := range held {
 		b = append(b, byte(g.First), byte(g.Last))
