@@ -379,6 +379,27 @@ func TestAHostThatIsRevokedWhileItsParcelWaitsGetsNoReceipt(t *testing.T) {
 	})
 }
 
+// R28. Four honest servers vote, and three liars keep their votes back until every server knows of the revocation.
+func TestAHostThatIsRevokedWhileItsParcelWaitsIsNotStored(t *testing.T) {
+	onSimulatedTime(t, marked, accomplices, func(t *testing.T, s *site) {
+		s.startAll(t)
+		hosts := s.writing(t, 2)
+		batches := nextOfEach(hosts)
+		r := s.relay(t, everyone)
+		r.send(holders, carried(batches...)...)
+		time.Sleep(byEchoes)
+		s.amend(t, everyone, func(c *trust.Cluster) { c.Revoked = append(c.Revoked, hosts[0].link()) })
+		s.tellPeers(accomplices, "", agreesToAll)
+		time.Sleep(pushingTime)
+		if stored := s.holdersOf(t, holders, batches[1]); stored != holders {
+			t.Fatalf("the test cannot tell: servers %010b have stored the neighbour", stored)
+		}
+		if wrong := s.holdersOf(t, everyone&^accomplices, batches[0]); wrong != 0 {
+			t.Errorf("servers %010b have stored the batch of a host that they know to be revoked", wrong)
+		}
+	})
+}
+
 // R37. An honest relay packs no unmarked batch. Its receipt is for the fingerprint, so its signature has to be checked.
 func TestAnUnmarkedBatchInAParcelIsSignedForByItself(t *testing.T) {
 	onSimulatedTime(t, marked, 0, func(t *testing.T, s *site) {

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/lab/fixture"
@@ -44,11 +45,13 @@ func servers(indexes ...int) (s disperse.Set) {
 // until a test gives it a story for some caller. So many tests share one site.
 type site struct {
 	*fixture.World
-	dir, file string
-	ring      hostile.Ring
-	nodes     [disperse.Servers]node
-	idle      chan *investigator
-	probation time.Duration // of the servers that are started from now on
+	dir, file  string
+	ring       hostile.Ring
+	nodes      [disperse.Servers]node
+	idle       chan *investigator
+	probation  time.Duration // of the servers that are started from now on
+	limits     budget.Limits // likewise
+	isCrashing atomic.Bool   // servers may end with an error
 
 	office   machine.Machine // where hosts and investigators run
 	machines [disperse.Servers]machine.Machine
@@ -194,7 +197,7 @@ func (s *site) start(t *testing.T, which disperse.Set) {
 	t.Helper()
 	for i := range which.All() {
 		real, err := server.Open(server.Config{Cluster: s.Cluster, Identity: s.Servers[i], Data: s.data(i),
-			Machine: s.machines[i], Logger: slog.New(slog.DiscardHandler), Probation: s.probation})
+			Machine: s.machines[i], Logger: slog.New(slog.DiscardHandler), Probation: s.probation, Limits: s.limits})
 		check(t, err)
 		l, err := s.listen(s.Cluster.Servers[i].Address)
 		check(t, err)
@@ -208,7 +211,8 @@ func (s *site) start(t *testing.T, which disperse.Set) {
 		go func() { done <- front.Serve(ctx, l) }()
 		s.nodes[i] = node{real, sync.OnceFunc(func() {
 			cancel()
-			if served, closed := <-done, real.Close(); served != nil || closed != nil {
+			served, closed := <-done, real.Close()
+			if (served != nil || closed != nil) && !s.isCrashing.Load() {
 				panic(fmt.Sprintf("server %d: serving: %v; closing: %v", i, served, closed)) // the test may have ended
 			}
 		})}
