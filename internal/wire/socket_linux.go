@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"net"
 	"syscall"
 	"unsafe"
@@ -23,7 +24,8 @@ func preferCubic(_, _ string, c syscall.RawConn) error {
 func (t *transfer) once(fd uintptr) (done bool) {
 	for {
 		n, _, errno := syscall.RawSyscall(t.call, fd, uintptr(unsafe.Pointer(&t.bytes[0])), uintptr(len(t.bytes)))
-		if errno == syscall.EAGAIN {
+		t.isPutOff = errno == syscall.EAGAIN
+		if t.isPutOff {
 			return !t.wait
 		} else if errno == 0 {
 			t.n = int(n)
@@ -33,6 +35,11 @@ func (t *transfer) once(fd uintptr) (done bool) {
 			return true
 		}
 	}
+}
+
+func wakeOnlyFor(raw syscall.RawConn, bytes int) (err error) {
+	closed := raw.Control(func(fd uintptr) { err = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, bytes) })
+	return cmp.Or(closed, err)
 }
 
 func unacknowledgedBytes(raw syscall.RawConn) int64 {
