@@ -26,7 +26,13 @@ func (in *intake) nameShares(shares []request) {
 	defer arrivalBatches.Put(arrivals)
 	var arrived [parcel.MaxItems]*request
 	count := 0
+	for i := range min(bindingsAhead, len(shares)) {
+		in.findBinding(&shares[i])
+	}
 	for i := range shares {
+		if ahead := i + bindingsAhead; ahead < len(shares) {
+			in.findBinding(&shares[ahead])
+		}
 		r := &shares[i]
 		arrivals[count] = r.arrive()
 		if r.flaw == nil {
@@ -40,6 +46,14 @@ func (in *intake) nameShares(shares []request) {
 		r.binding.trail.Advance(&r.offered.Share.SignedHeader) // even if it is invalid, as the carrier's has
 		r.binding.unnamed = nil
 	}
+}
+
+// bindingsAhead is how many bindings are on their way from memory while one is used.
+const bindingsAhead = 8
+
+func (in *intake) findBinding(r *request) {
+	r.binding = in.bindingOf(r.slot)
+	prefetch.HintAt(r.binding).Load()
 }
 
 // arrive makes a share's header whole but for its hashes, or else sets its flaw.

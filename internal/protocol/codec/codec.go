@@ -134,6 +134,11 @@ func (r *Reader) I64() int64 { return int64(r.U64()) }
 
 // Uvarint reads a minimal uvarint that may not exceed limit.
 func (r *Reader) Uvarint(limit uint64) uint64 {
+	if len(r.b) > 0 && uint64(r.b[0]) <= min(limit, 0x7f) { // most have one byte
+		v := uint64(r.b[0])
+		r.b = r.b[1:]
+		return v
+	}
 	v, n := binary.Uvarint(r.b)
 	isPadded := n > 1 && r.b[n-1] == 0
 	if n <= 0 || v > limit || isPadded {

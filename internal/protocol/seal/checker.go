@@ -45,6 +45,13 @@ func (c *Checker) Add(key *[32]byte, head, body, tag []byte, valid *bool) {
 	check := &c.checks[c.n]
 	c.n++
 	check.key, check.tag, check.valid = *key, Tag(tag), valid
+	if size := sha256.BlockSize + len(head) + len(body); size <= lanes.MaxShort {
+		inner := c.hasher.AddShort(&check.sum, size)
+		padKey((*[sha256.BlockSize]byte)(inner), key, innerPad)
+		copy(inner[sha256.BlockSize:], head)
+		copy(inner[sha256.BlockSize+len(head):], body)
+		return
+	}
 	var b [lanes.MaxHead]byte
 	padKey((*[sha256.BlockSize]byte)(b[:]), key, innerPad)
 	copy(b[sha256.BlockSize:], head)
