@@ -21,8 +21,11 @@ type thrift struct {
 	every time.Duration // between looks, which is how long a burst may find few cores
 	steps []thriftStep  // down, from all cores
 	most  int           // cores, however busy it is; zero for all
-	// makesRoom says that it also leaves cores to whatever else runs on the machine: see neighbours.
-	makesRoom bool
+	// mostSpare is how many threads a busy process may run beyond its cores, and at most half as many again.
+	//
+	// Go has no priorities. While all its threads are taken, a goroutine that comes back from a sync queues behind
+	// all background work, for tens of milliseconds. With one to spare, the kernel lets it in at once (journal/intake-cost.md).
+	mostSpare int
 }
 
 // A process takes a thriftStep once it has used less than quiet for a while, and leaves it when it uses more than busy.
@@ -35,8 +38,8 @@ var (
 	// An emitter goes on allocating while any thread of its collector waits for a core. With
 	// many threads on a starved machine, that takes its heap far past the limit.
 	EmitThrift  = thrift{every: 500 * time.Millisecond, most: 4, steps: []thriftStep{{cores: 1, quiet: 0.15, busy: 0.30}}}
-	ServeThrift = thrift{every: 50 * time.Millisecond, makesRoom: true, steps: []thriftStep{
-		{cores: 3, quiet: 1.5, busy: 2.25},
+	ServeThrift = thrift{every: 50 * time.Millisecond, mostSpare: 4, steps: []thriftStep{
+		{cores: 3, quiet: 0.9, busy: 1.3}, // a whole fleet takes more
 		{cores: 1, quiet: 0.40, busy: 0.75},
 	}}
 )
@@ -48,22 +51,28 @@ const (
 	longTurn = 3 * time.Millisecond
 )
 
+// threads returns how many may run Go code at once, on some cores and after some steps.
+func (t thrift) threads(cores, stepsTaken int) int {
+	switch {
+	case stepsTaken > 0:
+		return min(cores, t.steps[stepsTaken-1].cores)
+	case t.most > 0:
+		return min(cores, t.most)
+	}
+	return cores + min(cores/2, t.mostSpare)
+}
+
 // Run follows the process's use of the processor until ctx ends.
 func (t thrift) Run(ctx context.Context) {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
 	taken := 0 // steps
-	others := neighbours{cores: runtime.GOMAXPROCS(0)}
+	cores := runtime.GOMAXPROCS(0)
 	setCores := func() {
-		switch {
-		case taken > 0:
-			runtime.GOMAXPROCS(min(t.steps[taken-1].cores, runtime.GOMAXPROCS(0)))
-		case others.needRoom:
-			runtime.GOMAXPROCS(others.cores - others.cores/partLeftToOthers)
-		case t.most > 0 && others.cores > t.most:
-			runtime.GOMAXPROCS(t.most)
-		default:
+		if threads := t.threads(cores, taken); threads != cores {
+			runtime.GOMAXPROCS(threads)
+		} else {
 			runtime.SetDefaultGOMAXPROCS()
 		}
 	}
@@ -86,12 +95,6 @@ func (t thrift) Run(ctx context.Context) {
 		share := float64(nowUsed-used) / float64(now.Sub(looked))
 		crowded := isCrowded()
 		used, looked = nowUsed, now
-		if t.makesRoom {
-			hasChanged := others.look(now, used)
-			if hasChanged {
-				setCores()
-			}
-		}
 		switch {
 		case crowded || taken > 0 && share > t.steps[taken-1].busy:
 			take(0)

@@ -35,16 +35,15 @@ func TestACrowdIsNoticedBeforeItHasHadItsTurn(t *testing.T) {
 	}
 }
 
-func TestCoresAreLeftToNeighboursUntilThoseAreNearlyQuiet(t *testing.T) {
+func TestOnlyABusyServerHasSpareThreads(t *testing.T) {
 	t.Parallel()
-	n := neighbours{cores: 8}
-	for _, c := range []struct {
-		available float64
-		needRoom  bool
-	}{{60, false}, {7.2, false}, {6.5, true}, {7.2, true}, {7.8, false}} {
-		n.noteAvailable(c.available)
-		if n.needRoom != c.needRoom {
-			t.Errorf("with %v cores to be had, leaving some is %t", c.available, n.needRoom)
+	for _, c := range []struct{ cores, busyServer, quietServer, busyEmitter int }{{1, 1, 1, 1}, {2, 3, 2, 2}, {8, 12, 3, 4}, {64, 68, 3, 4}} {
+		got := c
+		got.busyServer = ServeThrift.threads(c.cores, 0)
+		got.quietServer = ServeThrift.threads(c.cores, 1)
+		got.busyEmitter = EmitThrift.threads(c.cores, 0)
+		if got != c {
+			t.Errorf("got %+v, want %+v", got, c)
 		}
 	}
 }
