@@ -100,8 +100,6 @@ func (in *intake) checkShares(shares []request) {
 			r.flaw = ledger.ErrNeedCheckpoint
 			continue
 		}
-		b.stream.Warm()
-		prefetch.Value(b.epoch)
 		share := &r.offered.Share
 		arrivals[count] = chain.Arrival{Share: share, Path: r.offered.Path, Ticket: r.offered.Ticket, Key: b.ticketKey(share.Index)}
 		checked[count] = r

@@ -16,7 +16,7 @@ import (
 // AgreeToAllVotes does what the echoes of six peers would, for each offer that waits with a synced vote or a synced record.
 func (s *Server) AgreeToAllVotes() {
 	if s.ledger.WaitingBytes() > 0 {
-		s.ledger.NoteAgreed(slices.DeleteFunc(s.ledger.Filed(), func(b *ledger.Ballot) bool { return !b.IsWaiting() || !b.IsVoted() }))
+		s.ledger.NoteAgreed(slices.DeleteFunc(s.ledger.Filed(), func(b ledger.Ballot) bool { return !b.IsWaiting() || !b.IsVoted() }))
 		s.ledger.NoteSecured(s.ledger.Unsecured())
 	}
 }

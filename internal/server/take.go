@@ -15,12 +15,26 @@ import (
 // takeChecked is for shares of one parcel, or that came alone, which have been paid for and checked.
 // Their memory and their data are used again once it returns.
 func (in *intake) takeChecked(shares []request) {
+	defer in.server.ledger.Submit(&in.burst)
+	for i := range min(sharesWarmedAhead, len(shares)) {
+		shares[i].binding.warmStream()
+	}
 	for i := range shares {
+		if ahead := i + sharesWarmedAhead; ahead < len(shares) {
+			shares[ahead].binding.warmStream()
+		}
 		in.takeOrSetAside(&shares[i])
 	}
 }
 
-// takeOrSetAside is for a request that has been paid for.
+// warmStream has the processor begin to load what the ledger will need for a share. It is for the connection's goroutine.
+func (b *binding) warmStream() {
+	if !b.queue.busy.Load() && b.isAccepted() {
+		b.stream.WarmFor(b.epoch)
+	}
+}
+
+// takeOrSetAside is for a request that has been paid for. After a share, the caller goes on to the ledger's Submit.
 func (in *intake) takeOrSetAside(r *request) {
 	if !r.binding.queue.busy.Load() {
 		wasTaken := in.tryToTake(r)
@@ -28,6 +42,7 @@ func (in *intake) takeOrSetAside(r *request) {
 			return
 		}
 	}
+	in.server.ledger.Submit(&in.burst)
 	hadRoom := in.setAside(r)
 	if !hadRoom {
 		in.refuse(r.id, errQueueFull, nil, &in.burst.Bill)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
-	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/server/beat"
 	"github.com/shardwitness/shardwitness/internal/server/store"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -33,9 +32,9 @@ func TestOnlySmallGroupsThatAreNotUrgentWaitLonger(t *testing.T) {
 				t.Fatalf("the group is due %v after the last, want %v", wait, spacing)
 			}
 		}
-		c.add(&store.Record{}, nil)
+		c.add(&Encoded{}, nil)
 		expect(beat.Long)
-		c.add(&store.Record{Share: chain.Share{Data: make([]byte, smallGroup)}}, nil)
+		c.add(&Encoded{ShareBytes: smallGroup}, nil)
 		expect(beat.Short)
 
 		c = newOpenGroup(maxShards, stopwatch())
@@ -59,7 +58,7 @@ func TestWhatIsAddedLaterIsNeverInAnEarlierGroup(t *testing.T) {
 		adders.Go(func() {
 			for range 2000 {
 				order.Lock()
-				number := in.add(&store.Record{}, &Answer{To: out})
+				number := in.add(&Encoded{}, &Answer{To: out})
 				if promised[number]++; number < last {
 					t.Errorf("group %d after group %d", number, last)
 				}

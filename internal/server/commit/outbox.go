@@ -40,14 +40,6 @@ func (c *Committer) NewOutbox(conn *wire.Conn, account *budget.Account, knownVer
 	return &Outbox{conn: conn, account: account, shard: c.open.nextShard(), knownVersion: knownVersion}
 }
 
-// Number is the same for few connections. It is zero for a nil Outbox.
-func (o *Outbox) Number() int {
-	if o == nil {
-		return 0
-	}
-	return o.shard
-}
-
 // Send queues a message and flushes it.
 func (o *Outbox) Send(m wire.Message) {
 	o.Queue(m)

@@ -15,6 +15,8 @@ const (
 	// The first is twice the room that floods share, so they cannot fill their carrier's.
 	maxQueuedByCaller = 8 << 20
 	maxQueuedBackfill = 2 << 20
+	// A caller that has brought this much would soon have to wait for its group.
+	urgentFromCaller = maxQueuedByCaller / 4
 	// recordOverhead is what a record counts for beyond its data.
 	recordOverhead = 512
 

@@ -4,23 +4,21 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
-	"github.com/shardwitness/shardwitness/internal/server/commit"
 	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 // This file stores what is agreed, has what is secured signed for, and puts off what is neither in time.
 //
-// One goroutine does that for all streams, or a few if there is much to do. So it may wait for none of them. A decision
+// One goroutine does that for all streams, so it may wait for none of them. A decision
 // that cannot be carried out at once goes to a goroutine of its stream's own, with all that follow it.
 
 // A decision is what has become of a ballot's offer.
 type decision struct {
-	ballot *Ballot
+	ballot Ballot
 	state  state
 }
 
@@ -42,21 +40,20 @@ type decisions struct {
 
 // decisionsAside are those of one stream that have to wait.
 type decisionsAside struct {
-	isBusy  atomic.Bool // whether the stream's goroutine is running; changes only while mu is held
 	mu      sync.Mutex
 	pending []decision
 }
 
 // NoteAgreed has some records stored. It never waits.
-func (l *Ledger) NoteAgreed(ballots []*Ballot) { l.decide(ballots, agreed) }
+func (l *Ledger) NoteAgreed(ballots []Ballot) { l.decide(ballots, agreed) }
 
 // NoteSecured has the receipts signed that are owed for some records. It never waits.
-func (l *Ledger) NoteSecured(ballots []*Ballot) { l.decide(ballots, secured) }
+func (l *Ledger) NoteSecured(ballots []Ballot) { l.decide(ballots, secured) }
 
 // NoteExpired has some offers put off. Their votes stay. It never waits.
-func (l *Ledger) NoteExpired(ballots []*Ballot) { l.decide(ballots, expired) }
+func (l *Ledger) NoteExpired(ballots []Ballot) { l.decide(ballots, expired) }
 
-func (l *Ledger) decide(ballots []*Ballot, reached state) {
+func (l *Ledger) decide(ballots []Ballot, reached state) {
 	if len(ballots) == 0 {
 		return
 	}
@@ -75,10 +72,10 @@ func (l *Ledger) decide(ballots []*Ballot, reached state) {
 
 // resumeAgreedBatches is called when an epoch's checkpoint has been stored.
 func (s *StreamState) resumeAgreedBatches(epoch uint32) {
-	var batches []*Ballot
+	var batches []Ballot
 	for _, b := range s.ballots {
 		if b.vote.Position.Epoch == epoch && b.offer != nil && b.offer.isAgreed {
-			batches = append(batches, b)
+			batches = append(batches, s.handleOf(b))
 		}
 	}
 	s.ledger.NoteAgreed(batches)
@@ -89,6 +86,8 @@ type storing struct {
 	cluster    *trust.Cluster
 	uptime     time.Duration
 	diskIsFull bool
+	// mayEndUses is only for RunStoring's own goroutine, which reads hints without the lock.
+	mayEndUses bool
 }
 
 func (l *Ledger) newStoring() *storing {
@@ -100,7 +99,6 @@ func (l *Ledger) RunStoring(ctx context.Context) {
 	var patient sync.WaitGroup
 	defer patient.Wait()
 	var taken, takenSecured []decision
-	var parts [maxStoringWorkers][]decision
 	for {
 		select {
 		case <-ctx.Done():
@@ -113,102 +111,64 @@ func (l *Ledger) RunStoring(ctx context.Context) {
 		l.decisions.mu.Unlock()
 
 		if len(takenSecured) > 0 {
-			l.shareOut(ctx, takenSecured, parts[:], &patient)
+			l.carryOutAll(ctx, takenSecured, &patient)
 			l.committer.WakeSigner()
 		}
-		l.shareOut(ctx, taken, parts[:], &patient)
+		l.carryOutAll(ctx, taken, &patient)
 	}
-}
-
-// shareOut is carryOutAll with as many workers as pays. It uses the memory of parts for them.
-func (l *Ledger) shareOut(ctx context.Context, all []decision, parts [][]decision, patient *sync.WaitGroup) {
-	parts = parts[:min(len(all)/decisionsOfWorker, len(parts))]
-	if len(parts) <= 1 {
-		l.carryOutAll(ctx, all, patient)
-		return
-	}
-	divideByLane(all, parts)
-	var workers sync.WaitGroup
-	for _, part := range parts {
-		workers.Go(func() { l.carryOutAll(ctx, part, patient) })
-	}
-	workers.Wait()
-}
-
-// divideByLane moves decisions into parts. Those of one stream stay together and in order, since they have one lane.
-func divideByLane(all []decision, parts [][]decision) {
-	for i := range parts {
-		parts[i] = parts[i][:0]
-	}
-	for _, d := range all {
-		part := &parts[int(d.ballot.lane)%len(parts)]
-		*part = append(*part, d)
-	}
-	clear(all)
 }
 
 // carryOutAll carries out some decisions or sets them aside, and clears them.
 func (l *Ledger) carryOutAll(ctx context.Context, all []decision, patient *sync.WaitGroup) {
 	for part := range slices.Chunk(all, storedAtOnce) {
 		now := l.newStoring()
-		for some := range slices.Chunk(part, warmedAtOnce) {
-			warm(some)
-			for _, d := range some {
-				s := d.ballot.stream
-				isDone := s.carryOutAtOnce(d, now)
-				if isDone {
-					continue
-				}
-				mustStart := s.setAside(d)
-				if mustStart {
-					patient.Go(func() { s.carryOutSetAside(ctx) })
-				}
+		now.mayEndUses = true
+		desk := l.takeDesk()
+		for i, d := range part {
+			warmAhead(part[i:])
+			s := d.ballot.stream
+			isDone := s.carryOutAtOnce(d, desk, now)
+			if isDone {
+				continue
+			}
+			mustStart := s.setAside(d)
+			if mustStart {
+				patient.Go(func() { s.carryOutSetAside(ctx) })
 			}
 		}
+		l.handIn(desk)
 		l.backlog.add(-len(part))
 	}
 	clear(all)
 }
 
-// warm has the processor load the state for some decisions, which has left its caches since the offers came.
-func warm(some []decision) {
-	for _, d := range some {
-		prefetch.Value(d.ballot)
+// warmAhead has the processor load the state for later ones of some decisions, which has left its caches since the offers came.
+func warmAhead(next []decision) {
+	if len(next) > warmedAhead {
+		next[warmedAhead].ballot.warm()
 	}
-	for _, d := range some {
-		hints := &d.ballot.hints
-		d.ballot.stream.Warm()
-		hints.epoch.Load()
-		if d.state == agreed {
-			hints.offer.Load()
-			hints.share.Load()
-			hints.slot.Load()
-			prefetch.String(d.ballot.vote.Stream.Host)
-		} else {
-			prefetch.Hint[owedReceipts](hints.offer).Load() // they are its first field
-		}
+	if len(next) <= decisionsAhead || !next[decisionsAhead].ballot.IsWaiting() {
+		return
 	}
-}
-
-func hintsFor(b *Ballot) ballotHints {
-	w := b.offer
-	hints := ballotHints{
-		offer: prefetch.HintAt(w),
-		epoch: prefetch.HintAt(w.epoch),
-		slot:  prefetch.HintAt(w.epoch.fingerprints.slot(b.vote.Position.Index)),
+	d := &next[decisionsAhead]
+	b := d.ballot.memory
+	prefetch.Value(b)
+	if d.state == agreed {
+		prefetch.Front[busyPart](d.ballot.stream)
+		b.hints.epoch.Load()
+		b.hints.offer.Load()
+	} else {
+		prefetch.Front[answeringPart](d.ballot.stream)
+		prefetch.Hint[securedPart](b.hints.epoch).Load()
 	}
-	if len(w.data) > 0 {
-		hints.share = prefetch.Hint[[warmedShare]byte](prefetch.HintAt(&w.data[0]))
-	}
-	return hints
 }
 
 // carryOutAtOnce reports false, and has done nothing, if it would have to wait.
-func (s *StreamState) carryOutAtOnce(d decision, now *storing) bool {
-	if s.aside.isBusy.Load() || !s.mu.TryLock() {
+func (s *StreamState) carryOutAtOnce(d decision, desk *desk, now *storing) bool {
+	if s.hasDecisionsAside.Load() || !s.tryLockWith(desk) {
 		return false
 	}
-	defer s.mu.Unlock()
+	defer s.leave()
 	return s.carryOut(d, 0, now) != errNoRoom
 }
 
@@ -217,7 +177,7 @@ func (s *StreamState) setAside(d decision) (mustStart bool) {
 	s.aside.mu.Lock()
 	defer s.aside.mu.Unlock()
 	s.aside.pending = append(s.aside.pending, d)
-	return !s.aside.isBusy.Swap(true)
+	return !s.hasDecisionsAside.Swap(true)
 }
 
 func (s *StreamState) takeSetAside() []decision {
@@ -225,7 +185,7 @@ func (s *StreamState) takeSetAside() []decision {
 	defer s.aside.mu.Unlock()
 	taken := s.aside.pending
 	s.aside.pending = nil
-	s.aside.isBusy.Store(len(taken) > 0)
+	s.hasDecisionsAside.Store(len(taken) > 0)
 	return taken
 }
 
@@ -245,33 +205,33 @@ func (s *StreamState) carryOutPatiently(ctx context.Context, d decision) {
 	s.mu.Lock()
 	err := s.carryOut(d, 0, s.ledger.newStoring())
 	if err != errNoRoom {
-		s.mu.Unlock()
+		s.unlock()
 		return
 	}
-	carrier := d.ballot.offer.carrier
-	size := int64(commit.QueuedSize(&d.ballot.offer.record.Share))
-	s.mu.Unlock()
+	carrier := d.ballot.memory.offer.carrier
+	size := int64(d.ballot.memory.offer.record.QueuedSize())
+	s.unlock()
 
 	room, err := carrier.MakeWay(ctx, size)
 	if err != nil {
 		return
 	}
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlock()
 	_ = s.carryOut(d, room, s.ledger.newStoring()) // it has the room now
 }
 
 // carryOut fails only with errNoRoom, and only if it is given none of the room that floods share in a commit.
 func (s *StreamState) carryOut(d decision, room int64, now *storing) error {
-	b := d.ballot
 	defer func() { s.giveRoomBack(&room, s.lastGroup) }()
-	if b.owed != nil {
-		s.settleOwed(d, now)
-		return nil
+	if !d.ballot.IsWaiting() {
+		return nil // it has been answered or put off meanwhile, and its memory may be another's
 	}
+	b := d.ballot.memory
 	w := b.offer
 	if w == nil {
-		return nil // it has been stored or put off meanwhile
+		s.settleOwed(b, d.state, now)
+		return nil
 	}
 	if d.state != agreed {
 		s.giveUp(b, errNotAgreed)
@@ -283,11 +243,12 @@ func (s *StreamState) carryOut(d decision, room int64, now *storing) error {
 	}
 
 	w.isAgreed = true
-	w.epoch.warmSpans()
+	b.epoch.warmSpans()
+	b.epoch.fingerprints.warmLastPage(b.vote.Position.Index)
 	if len(s.ballots) > 1 {
 		s.warmBallots()
 	}
-	if !b.vote.IsForCheckpoint() && !w.epoch.outline.Holds(b.vote.Checkpoint, 0) {
+	if !b.vote.IsForCheckpoint() && !b.epoch.outline.Holds(b.vote.Checkpoint, 0) {
 		return nil // see resumeAgreedBatches
 	}
 	if err := s.takeRoom(&w.record, &room); err != nil {
@@ -299,10 +260,9 @@ func (s *StreamState) carryOut(d decision, room int64, now *storing) error {
 
 // whyNotToStore repeats those checks of an offer that can have changed while it waited. No rival
 // has been stored meanwhile, or the offer would have been put off.
-func (s *StreamState) whyNotToStore(b *Ballot, now *storing) *wire.Error {
-	w := b.offer
+func (s *StreamState) whyNotToStore(b *ballot, now *storing) *wire.Error {
 	switch {
-	case w.epoch.isStale || w.epoch.IsUnloaded():
+	case b.epoch.isStale || b.epoch.IsUnloaded():
 		return ErrNeedCheckpoint
 	case !s.mayAnswer(b, now.cluster):
 		return errOvertaken
@@ -313,14 +273,15 @@ func (s *StreamState) whyNotToStore(b *Ballot, now *storing) *wire.Error {
 }
 
 // store queues an agreed record. Its first answer goes with it, so that its carrier is charged for the bytes.
-func (s *StreamState) store(b *Ballot, now time.Duration) {
+func (s *StreamState) store(b *ballot, now time.Duration) {
 	w := b.offer
-	first := &w.answers[0]
+	first := &b.answers[0]
 	if !first.NeedsSecuring {
-		w.answers = w.answers[1:]
+		b.answers = b.answers[1:]
 	}
 	s.movedAt = now
-	s.put(w.epoch, &w.record, &b.vote, first, now)
+	s.put(b.epoch, &w.record, w.checkpoint, &b.vote, first, now)
+	s.desk().lend(w.box, s.lastGroup)
 	s.settleBy(&b.vote, w.isMarked)
 }
 

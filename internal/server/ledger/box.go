@@ -1,10 +1,10 @@
 package ledger
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/shardwitness/shardwitness/internal/server/store"
 	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
 )
 
@@ -14,9 +14,9 @@ import (
 // A box is used again once all its offers have ended.
 type box struct {
 	shelf   *shelf
-	holders atomic.Int32 // its offers, their owed receipts, and the lane that fills it
+	holders atomic.Int32 // its offers, its loans, and the desk that fills it
 
-	// The lock of that lane guards these.
+	// Only that desk uses these.
 	offersUsed, dataUsed int
 
 	offers [offersInBox]waitingOffer
@@ -66,51 +66,51 @@ func (b *box) release() {
 	}
 }
 
-func (b *box) hasRoomFor(share []byte) bool {
-	return b != nil && b.offersUsed < len(b.offers) && b.dataUsed+len(share) <= len(b.data)
+func (b *box) hasRoomFor(bytes int) bool {
+	return b != nil && b.offersUsed < len(b.offers) && b.dataUsed+bytes <= len(b.data)
 }
 
 // add is newWaitingOffer for a box that has the room.
-func (b *box) add(share []byte) *waitingOffer {
+func (b *box) add(record *store.Record) *waitingOffer {
 	b.hold()
 	w := &b.offers[b.offersUsed]
-	end := b.dataUsed + len(share)
 	w.box = b
-	w.data = b.data[b.dataUsed:end:end]
-	copy(w.data, share)
+	w.record.Encode(record, b.data[b.dataUsed:])
 	b.offersUsed++
-	b.dataUsed = end
+	b.dataUsed += len(w.record.Frame)
 
 	prefetch.ToWrite(b.offers[b.offersUsed:min(b.offersUsed+1, len(b.offers))])
-	prefetch.ToWrite(b.data[end:min(end+usualShare, len(b.data))])
+	prefetch.ToWrite(b.data[b.dataUsed:min(b.dataUsed+usualFrame, len(b.data))])
 	return w
 }
 
-// newWaitingOffer returns an offer with a copy of a share. The caller has to set all fields but box and data.
-func (l *lane) newWaitingOffer(share []byte, from *shelf) *waitingOffer {
-	w := l.addToBox(share, nil)
-	if w == nil && len(share) <= bytesInBox {
-		// Whoever allocates may have to help the collector first, so that is not done under the lock.
-		if empty := from.take(); empty != nil {
-			w = l.addToBox(share, empty)
-		}
+// newWaitingOffer returns an offer with a record's frame. The caller has to set all fields but record and box.
+func (d *desk) newWaitingOffer(record *store.Record, from *shelf) *waitingOffer {
+	bytes := store.FrameBound(record)
+	if !d.box.hasRoomFor(bytes) && bytes <= bytesInBox {
+		d.box.release()
+		d.box = from.take()
 	}
-	if w == nil {
-		w = &waitingOffer{data: slices.Clone(share)}
+	if d.box.hasRoomFor(bytes) {
+		return d.box.add(record)
 	}
+	w := new(waitingOffer)
+	w.record.Encode(record, make([]byte, 0, bytes))
 	return w
 }
 
-// addToBox returns nil if the lane's box has no room. If it is given an empty box, it goes on with that.
-func (l *lane) addToBox(share []byte, empty *box) *waitingOffer {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if empty != nil {
-		l.box.release()
-		l.box = empty
+// A loan keeps a box in use until a commit is durable, since that reads frames from it.
+type loan struct {
+	box   *box
+	group uint64
+}
+
+// lend takes a box, which may be nil. One loan does for all its offers that follow each other into one commit.
+func (d *desk) lend(b *box, group uint64) {
+	next := loan{box: b, group: group}
+	if b == nil || len(d.loans) > 0 && d.loans[len(d.loans)-1] == next {
+		return
 	}
-	if !l.box.hasRoomFor(share) {
-		return nil
-	}
-	return l.box.add(share)
+	b.hold()
+	d.loans = append(d.loans, next)
 }

@@ -5,6 +5,9 @@ import (
 	"math/rand/v2"
 	"testing"
 	"unsafe"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server/store"
 )
 
 // Offers end in any order, and some never do. None may see its share change, and the boxes stay within their bound.
@@ -13,17 +16,18 @@ func TestAWaitingShareKeepsItsBytesWhileBoxesAreUsedAgain(t *testing.T) {
 	const boxes = 8
 	var from shelf
 	from.left.Store(boxes)
-	var through lane
+	var through desk
 	random := rand.New(rand.NewPCG(1, 2))
 	type kept struct {
 		offer *waitingOffer
-		share []byte
+		frame []byte
 	}
 	var waiting []kept
 	boxed, unboxed := 0, 0
 	for i := range 20_000 {
 		share := bytes.Repeat([]byte{byte(i)}, 1+random.IntN(1<<random.IntN(18)))
-		waiting = append(waiting, kept{offer: through.newWaitingOffer(share, &from), share: share})
+		record := &store.Record{Share: chain.Share{Data: share}}
+		waiting = append(waiting, kept{offer: through.newWaitingOffer(record, &from), frame: store.AppendFrame(nil, record)})
 		if waiting[len(waiting)-1].offer.box == nil {
 			unboxed++
 		} else {
@@ -38,7 +42,7 @@ func TestAWaitingShareKeepsItsBytesWhileBoxesAreUsedAgain(t *testing.T) {
 		}
 		for len(waiting) > 50 || i == 19_999 && len(waiting) > 0 {
 			at := random.IntN(len(waiting))
-			if !bytes.Equal(waiting[at].offer.data, waiting[at].share) {
+			if !bytes.Equal(waiting[at].offer.record.Frame, waiting[at].frame) {
 				t.Fatal("a share changed while it waited")
 			}
 			waiting[at].offer.box.release()
@@ -51,27 +55,36 @@ func TestAWaitingShareKeepsItsBytesWhileBoxesAreUsedAgain(t *testing.T) {
 	}
 }
 
+// All offers of a box have ended, and the commit has yet to read their frames.
+func TestABoxIsNotUsedAgainBeforeItsCommit(t *testing.T) {
+	b := newBench(t)
+	host := b.world.Enroll("web-1", 1)
+	e := b.mustEnter(host.Stream(), checkpointOffer(host.Begin()))
+	boxes := b.shelf.left.Load()
+	const batches = 3 * offersInBox
+	for range batches {
+		b.mustEnter(host.Stream(), shareOffer(e, host.Batch(chain.More, []byte("an entry"))))
+	}
+	if taken := boxes - b.shelf.left.Load(); taken < 3 {
+		t.Fatalf("only %d further boxes are in use", taken)
+	}
+
+	b.startCommitting()
+	if _, err := b.AwaitStored(t.Context(), nil); err != nil {
+		t.Fatal(err)
+	}
+	if taken := boxes - b.shelf.left.Load(); taken != 0 {
+		t.Errorf("%d boxes have not come back", taken)
+	}
+}
+
 func TestBoxesAndBallotsTakeNoMoreThanTheyAreCountedFor(t *testing.T) {
 	t.Parallel()
 	if size := unsafe.Sizeof(box{}) + bytesInBox; size > boxMemory {
 		t.Errorf("a box takes %d bytes", size)
 	}
-	if size := unsafe.Sizeof(Ballot{}); size > ballotMemory {
+	if size := unsafe.Sizeof(ballot{}); size > ballotMemory {
 		t.Errorf("a ballot takes %d bytes", size)
-	}
-}
-
-func TestATotalIsOffByAtMostAStepForEachLane(t *testing.T) {
-	t.Parallel()
-	sum := total{step: 100}
-	var want int64
-	for range 10_000 {
-		amount := max(-want, rand.Int64N(90)-40)
-		want += amount
-		sum.add(rand.IntN(lanes), amount)
-		if off := sum.roughly() - want; sum.exactly() != want || max(off, -off) > lanes*sum.step {
-			t.Fatalf("it is %d exactly and %d roughly, want %d", sum.exactly(), sum.roughly(), want)
-		}
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 // A host offers the rest again, which has the peers asked. It may have to read the epoch's headers.
 func (s *StreamState) AnswerChallenge(word *chain.Word, epoch uint32, nonce chain.WordNonce, bill *budget.Work) error {
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlock()
 	e, err := s.epochToList(epoch, s.load, bill) // it stays loaded, so the headers are read only once
 	if err != nil {
 		return err

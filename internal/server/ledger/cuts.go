@@ -30,7 +30,7 @@ func (l *Ledger) Fence(cut *trust.Cut) { l.Stream(chain.StreamOf(cut)).raiseCut(
 // raiseCut takes the lock itself.
 func (s *StreamState) raiseCut(cut *trust.Cut) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlock()
 	if cut.Epoch > s.cut.FirstKept() {
 		s.cut = cut
 	}
@@ -40,7 +40,7 @@ func (s *StreamState) raiseCut(cut *trust.Cut) {
 // It takes the lock itself.
 func (s *StreamState) CheckNotCut(epoch uint32) error {
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlock()
 	return s.checkCut(epoch, nil)
 }
 

@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math"
 	"net"
@@ -37,6 +39,10 @@ func newBench(t *testing.T) *bench { return newBenchOn(t, store.Options{}) }
 
 func newBenchOn(t *testing.T, options store.Options) *bench {
 	t.Parallel()
+	return openBench(t, options)
+}
+
+func openBench(t *testing.T, options store.Options) *bench {
 	b := &bench{t: t, world: fixture.New()}
 	options.FS = faultfs.New()
 	options.Policy = b.world.Cluster
@@ -56,7 +62,7 @@ func newBenchOn(t *testing.T, options store.Options) *bench {
 		t.Fatal(err)
 	}
 	committer := commit.New(commit.Config{
-		Store: files, Budget: accounts, Now: time.Now, Uptime: uptime, ProcessorTime: uptime,
+		Store: files, Budget: accounts, Now: time.Now, Uptime: uptime, ProcessorTime: uptime, Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)),
 		Cluster:   func() *trust.Cluster { return new(trust.Cluster) },
 		Committed: func(commit.Totals, time.Duration) {},
 		Failed:    func(err error) { t.Error(err) },
@@ -68,7 +74,9 @@ func newBenchOn(t *testing.T, options store.Options) *bench {
 		MayVote:     func(chain.Stream) bool { return true },
 		PutOff:      func(_ *commit.Answer, reason *wire.Error) { b.putOffFor = reason },
 	})
-	near, _ := net.Pipe()
+	near, far := net.Pipe()
+	go io.Copy(io.Discard, far)
+	t.Cleanup(func() { far.Close() })
 	b.outbox = committer.NewOutbox(wire.NewConn(near), b.carrier, 0)
 	return b
 }
@@ -93,12 +101,12 @@ func (b *bench) propose(id chain.Stream, offer *Offer, burst *Burst) (Outcome, e
 func (b *bench) agreeOn(id chain.Stream, offer *Offer) error {
 	s := b.Stream(id)
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlock()
 	ballot := s.ballotNamed(&offer.Vote.Name)
 	if ballot == nil {
 		return nil // the record is held
 	}
-	return s.carryOut(decision{ballot: ballot, state: agreed}, 0, b.newStoring())
+	return s.carryOut(decision{ballot: s.handleOf(ballot), state: agreed}, 0, b.newStoring())
 }
 
 // enter has an offer agreed at once.

@@ -15,7 +15,7 @@ var ErrStopped = &wire.Error{Code: wire.CodeDenied, Text: "the authority has ret
 func (l *Ledger) Stop(life chain.Stream) {
 	s := l.Stream(life)
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlock()
 	s.isStopped = true
 }
 
@@ -26,7 +26,7 @@ func (l *Ledger) VotedFor(life chain.Stream) trust.Digest {
 		return trust.Digest{}
 	}
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlock()
 	for _, b := range s.ballots {
 		if b.isVote() && b.vote.IsForCheckpoint() {
 			return b.vote.Enrollment()

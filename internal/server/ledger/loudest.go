@@ -22,7 +22,7 @@ func (l *Ledger) Loudest(lives int, bytes int64) (loudest []LoudLife) {
 	for _, s := range l.all() {
 		s.mu.Lock()
 		life := LoudLife{Stream: s.id, SpaceTaken: s.account.SpaceTaken(now)}
-		s.mu.Unlock()
+		s.unlock()
 		if life.bytes() >= bytes {
 			loudest = append(loudest, life)
 		}
@@ -38,6 +38,6 @@ func (l *Ledger) Recall(life LoudLife) {
 		return
 	}
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlock()
 	s.account.Recall(l.uptime(), life.SpaceTaken)
 }

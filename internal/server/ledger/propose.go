@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -19,23 +20,20 @@ var (
 	errAbstains    = &wire.Error{Code: wire.CodeLater, Text: "this server has yet to restore its votes for this host"}
 )
 
-// propose has a new record wait until it is agreed. No rival of it is stored.
-func (s *StreamState) propose(e *EpochState, offer *Offer, burst *Burst) (Outcome, error) {
+// awaitAgreement has a new record wait until it is agreed. No rival of it is stored.
+func (s *StreamState) awaitAgreement(e *EpochState, offer *Offer, burst *Burst) (Outcome, error) {
 	if !offer.Vote.IsForCheckpoint() && !s.hasOrAwaitsCheckpoint(e, &offer.Vote) {
 		return Outcome{}, ErrNeedCheckpoint
 	}
 	e.lastUsed = burst.Uptime
 	b := s.ballotNamed(&offer.Vote.Name)
 	if b != nil && b.offer != nil {
-		s.addAnswer(b.offer, offer.Answer)
+		s.addAnswer(b, &offer.Answer)
 		s.proposeSecondCopy(b, offer, burst)
 		return Outcome{Epoch: e}, nil
 	}
 	if !s.makeRoomToWait(offer) {
 		return Outcome{}, s.crowding(burst.Uptime)
-	}
-	if s.waitingBytes == 0 {
-		s.lane = offer.Answer.To.Number() % lanes
 	}
 
 	// A life pays once, with its vote. A relay could otherwise run up its bill by offering one batch again and again.
@@ -54,25 +52,25 @@ func (s *StreamState) propose(e *EpochState, offer *Offer, burst *Burst) (Outcom
 	b.wasChecked = true
 	s.beginWaiting(b, e, offer, burst)
 	if isNew {
-		b.hints = hintsFor(b)
+		b.hints = ballotHints{offer: prefetch.HintAt(b.offer), epoch: prefetch.HintAt(e)}
 	}
 
 	// Peers that have long had the record will not echo it again.
 	isOverdue := !isNew || offer.Answer.Priority == wire.Backfill
 	b.isProposedAlone = offer.Parcel == nil
-	s.proposeOffer(Proposal{Ballot: b, IsNewVote: isNew && b.isVote(), IsOverdue: isOverdue}, offer, burst)
+	s.proposeOffer(b, isOverdue, offer, burst)
 	return Outcome{Epoch: e, IsFirstCopy: isNew}, nil
 }
 
 // proposeSecondCopy has a waiting ballot echoed once more, unless that would say the same. The relay that
 // brought the first copy may have told each server another parcel (R46).
-func (s *StreamState) proposeSecondCopy(b *Ballot, offer *Offer, burst *Burst) {
+func (s *StreamState) proposeSecondCopy(b *ballot, offer *Offer, burst *Burst) {
 	isAlone := offer.Parcel == nil
 	if isAlone && b.isProposedAlone {
 		return
 	}
 	b.isProposedAlone = b.isProposedAlone || isAlone
-	s.proposeOffer(Proposal{Ballot: b}, offer, burst)
+	s.proposeOffer(b, false, offer, burst)
 }
 
 // hasOrAwaitsCheckpoint reports whether a batch could be stored if it were agreed.
@@ -85,7 +83,7 @@ func (s *StreamState) hasOrAwaitsCheckpoint(e *EpochState, batch *agree.Vote) bo
 }
 
 // checkMayEcho is for a vote that is offered again. A rival may have been copied in beside it (R16).
-func (s *StreamState) checkMayEcho(b *Ballot) error {
+func (s *StreamState) checkMayEcho(b *ballot) error {
 	if rival := s.voteAgainst(&b.vote); rival != nil {
 		return s.refuseForVote(rival, &b.vote)
 	}
@@ -93,37 +91,43 @@ func (s *StreamState) checkMayEcho(b *Ballot) error {
 }
 
 // newBallot casts a vote, and charges the life. Backfill has been saved elsewhere, and so can do without a vote.
-func (s *StreamState) newBallot(e *EpochState, offer *Offer, burst *Burst) (*Ballot, error) {
-	b := &Ballot{vote: offer.Vote, isKnownAsMarked: offer.IsMarked}
-	b.vote.Stream = s.id // so that the vote shares the stream's name, and does not keep the connection's
-	if err := s.checkMayVote(e, b, offer, burst); err != nil {
-		isUnvoted := func(other *Ballot) bool { return !other.isVote() }
+func (s *StreamState) newBallot(e *EpochState, offer *Offer, burst *Burst) (*ballot, error) {
+	how := cast
+	isBeyondLimit, err := s.checkMayVote(e, offer, burst)
+	if err != nil {
+		isUnvoted := func(other *ballot) bool { return !other.isVote() }
 		if offer.Answer.Priority != wire.Backfill || s.countBallots(isUnvoted) >= maxUnvoted {
 			return nil, err
 		}
-		b.origin = unvoted
+		how = unvoted
 	}
-	return b, s.admit(e, offer, burst)
+	if err := s.admit(e, offer, burst); err != nil {
+		return nil, err
+	}
+	b := s.desk().spareBallot()
+	b.begin(s.id, offer, how, 0)
+	b.isBeyondLimit = isBeyondLimit
+	return b, nil
 }
 
-func (s *StreamState) checkMayVote(e *EpochState, b *Ballot, offer *Offer, burst *Burst) error {
-	if rival := s.voteAgainst(&b.vote); rival != nil {
-		return s.refuseForVote(rival, &b.vote)
+func (s *StreamState) checkMayVote(e *EpochState, offer *Offer, burst *Burst) (isBeyondLimit bool, err error) {
+	if rival := s.voteAgainst(&offer.Vote); rival != nil {
+		return false, s.refuseForVote(rival, &offer.Vote)
 	}
 	if !s.ledger.mayVote(s.id) {
-		return errAbstains
+		return false, errAbstains
 	}
-	if len(s.ballots) < agree.MaxOpenVotes && s.ledger.openBallots.roughly() < s.ledger.waitingRoom/ballotMemory {
-		return nil
+	openBallots := s.ledger.totals.openBallots.Load() + s.desk().openBallots
+	if len(s.ballots) < agree.MaxOpenVotes && openBallots < s.ledger.waitingRoom/ballotMemory {
+		return false, nil
 	}
 
 	// A relay could fill the places with a host's later batches. So the one that is needed next is let in all the same.
-	isBeyondLimit := func(other *Ballot) bool { return other.isBeyondLimit }
-	if s.followsWhatIsStored(e, offer, burst) && s.countBallots(isBeyondLimit) < maxVotesBeyondLimit {
-		b.isBeyondLimit = true
-		return nil
+	wasLetIn := func(other *ballot) bool { return other.isBeyondLimit }
+	if s.followsWhatIsStored(e, offer, burst) && s.countBallots(wasLetIn) < maxVotesBeyondLimit {
+		return true, nil
 	}
-	return s.crowding(burst.Uptime)
+	return false, s.crowding(burst.Uptime)
 }
 
 // followsWhatIsStored reports whether a record comes directly after an epoch's unbroken beginning, or begins its life.

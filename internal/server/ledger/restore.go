@@ -14,10 +14,10 @@ import (
 // This file takes in votes that come with no offer: from the server's own file at a start, and from its peers (R16).
 // Neither is ever refused, even beside a rival vote.
 
-// LoadVotes takes in votes that AppendFiled has written, apart from those that the store has settled.
+// LoadVotes takes in votes that appendFiled has written, apart from those that the store has settled.
 // It must be called once, before any offer is entered.
 func (l *Ledger) LoadVotes(filed []byte) error {
-	byStream := map[chain.Stream][]*Ballot{}
+	byStream := map[chain.Stream][]*ballot{}
 	var streams []chain.Stream
 	r := codec.NewReader(filed)
 	for r.Len() > 0 {
@@ -44,7 +44,7 @@ func (l *Ledger) LoadVotes(filed []byte) error {
 }
 
 // loadVotes looks each epoch up once, since an outage can leave a fleet with a million votes. It takes the lock itself.
-func (s *StreamState) loadVotes(ballots []*Ballot) {
+func (s *StreamState) loadVotes(ballots []*ballot) {
 	epochs := map[uint32]*EpochState{}
 	for _, b := range ballots {
 		if s.isSettledAtStart(b, epochs) {
@@ -53,16 +53,17 @@ func (s *StreamState) loadVotes(ballots []*Ballot) {
 		s.mu.Lock()
 		if s.voteEqualTo(&b.vote) == nil {
 			s.addBallot(b)
-			s.ledger.filed.add(b)
-			s.ledger.proposals.add(Proposal{Ballot: b, IsNewVote: true}, true)
+			s.ledger.filed.addLoaded(s.handleOf(b))
+			s.propose(b)
+			s.desk().isUrgent = true
 		}
-		s.mu.Unlock()
+		s.unlock()
 	}
 }
 
 // isSettledAtStart takes the lock itself. Nearly all votes in a file are for marked records that have been
 // stored since, or have nothing in their way, and an outline shows both. In doubt a vote stays.
-func (s *StreamState) isSettledAtStart(b *Ballot, epochs map[uint32]*EpochState) bool {
+func (s *StreamState) isSettledAtStart(b *ballot, epochs map[uint32]*EpochState) bool {
 	at := b.vote.Position
 	if !s.ledger.store.Keepable(s.id).Has(at.Epoch) {
 		return true
@@ -74,17 +75,17 @@ func (s *StreamState) isSettledAtStart(b *Ballot, epochs map[uint32]*EpochState)
 		var err error
 		e, err = s.lookUpSpans(at.Epoch, &bill)
 		if err != nil {
-			s.mu.Unlock()
+			s.unlock()
 			return false
 		}
 		epochs[at.Epoch] = e
 	}
 	found, err := s.findRecordOrRivalIn(e, &b.vote, &bill)
-	s.mu.Unlock()
+	s.unlock()
 	if found == nil || err != nil {
 		return s.isLostToAnotherEnrollment(&b.vote)
 	}
-	if b.isKnownAsMarked && e.outline.Holds(b.vote.Checkpoint, at.Index) {
+	if b.has(isKnownAsMarked) && e.outline.Holds(b.vote.Checkpoint, at.Index) {
 		return true
 	}
 	isSettled, err := s.isSettled(&b.vote)
@@ -118,7 +119,7 @@ func (s *StreamState) isSettled(v *agree.Vote) (bool, error) {
 // findRecordOrRival returns a span that has something at a vote's position, or else a rival, or nil. It takes the lock itself.
 func (s *StreamState) findRecordOrRival(v *agree.Vote, bill *budget.Work) (*obstacle, error) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlock()
 	e, err := s.lookUpSpans(v.Position.Epoch, bill)
 	if err != nil {
 		return nil, err
@@ -147,9 +148,10 @@ func (l *Ledger) Needs(v *agree.Vote) (bool, error) {
 	}
 	s.mu.Lock()
 	b := s.voteEqualTo(v)
-	s.mu.Unlock()
+	hasSyncedIt := b != nil && b.has(isSynced)
+	s.unlock()
 	if b != nil {
-		return !b.isSynced.Load(), nil
+		return !hasSyncedIt, nil
 	}
 	isSettled, err := s.isSettled(v)
 	return !isSettled, err
@@ -158,7 +160,7 @@ func (l *Ledger) Needs(v *agree.Vote) (bool, error) {
 // CopyVotes takes in votes that four peers have, as far as they are needed, and returns once they are synced.
 // A copied vote is not echoed until its record has been offered, and a rival of it is not echoed any more.
 func (l *Ledger) CopyVotes(ctx context.Context, votes []agree.Vote) error {
-	var last *Ballot
+	hasCopied := false
 	for i := range votes {
 		isNeeded, err := l.Needs(&votes[i])
 		if err != nil {
@@ -168,24 +170,26 @@ func (l *Ledger) CopyVotes(ctx context.Context, votes []agree.Vote) error {
 			continue
 		}
 		s := l.Stream(votes[i].Stream)
-		last = s.copyVote(&votes[i])
+		s.copyVote(&votes[i])
+		hasCopied = true
 
 		// What was stored just before the vote came in has not ended it.
 		if isSettled, _ := s.isSettled(&votes[i]); isSettled {
 			s.mu.Lock()
-			s.endBallots(func(b *Ballot) bool { return b.vote == votes[i] })
-			s.mu.Unlock()
+			s.endBallots(func(b *ballot) bool { return b.vote == votes[i] })
+			s.unlock()
 		}
 	}
-	if last == nil {
+	if !hasCopied {
 		return nil
 	}
 
-	// Proposals are synced in order.
+	// Each of those has had a proposal that is ahead of this one, which only marks their end.
 	synced := make(chan struct{})
-	last.stream.mu.Lock()
-	l.proposals.add(Proposal{Ballot: last, synced: synced}, true)
-	last.stream.mu.Unlock()
+	d := l.takeDesk()
+	d.proposals = append(d.proposals, Proposal{Ballot: noBallot, synced: synced})
+	d.isUrgent = true
+	l.handIn(d)
 	select {
 	case <-synced:
 		return nil
@@ -194,21 +198,21 @@ func (l *Ledger) CopyVotes(ctx context.Context, votes []agree.Vote) error {
 	}
 }
 
-// copyVote returns the stream's ballot for a vote, which is synced or on its way to the file. It takes the lock itself.
-func (s *StreamState) copyVote(v *agree.Vote) *Ballot {
+// copyVote sees to it that a vote is synced or on its way to the file. It takes the lock itself.
+func (s *StreamState) copyVote(v *agree.Vote) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlock()
 	if b := s.voteEqualTo(v); b != nil {
-		return b
+		s.propose(b) // its first proposal may still be on another's desk
+		return
 	}
 	if backfill := s.ballotNamed(&v.Name); backfill != nil {
 		s.giveUp(backfill, errOvertaken)
 	}
 	s.giveUpRivalsOf(v)
-	b := &Ballot{vote: *v, origin: copied}
+	b := &ballot{vote: *v, origin: copied}
 	s.addBallot(b)
-	s.ledger.proposals.add(Proposal{Ballot: b, IsNewVote: true}, false)
-	return b
+	s.propose(b)
 }
 
 // RoomForVotes returns how many more open votes a life may have before its offers are put off.
@@ -218,6 +222,6 @@ func (l *Ledger) RoomForVotes(id chain.Stream) int {
 		return agree.MaxOpenVotes
 	}
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlock()
 	return max(0, agree.MaxOpenVotes-len(s.ballots))
 }

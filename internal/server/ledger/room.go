@@ -62,7 +62,7 @@ func (o *occupants) lockLargest(above int) *StreamState {
 func (s *StreamState) addWaitingBytes(bytes int64) {
 	before := classOf(s.waitingBytes)
 	s.waitingBytes += bytes
-	s.ledger.waitingBytes.add(s.lane, bytes)
+	s.desk().waitingBytes += bytes
 	if after := classOf(s.waitingBytes); after != before {
 		s.ledger.occupants.move(s, before, after)
 	}
@@ -77,14 +77,14 @@ func (s *StreamState) makeRoomToWait(offer *Offer) bool {
 	if len(s.unsecured) >= maxUnsecured || s.waitingBytes >= maxWaitingOfLife {
 		return false
 	}
-	size := waitingMemory(&offer.Record)
+	size := waitingMemory(offer.Record.Checkpoint, len(offer.Record.Share.Data))
 	for !s.hasRoomFor(size) {
 		largest := s.ledger.occupants.lockLargest(classOf(s.waitingBytes + size))
 		if largest == nil {
 			return false
 		}
 		hasGivenWay := largest.giveWay()
-		largest.mu.Unlock()
+		largest.unlock()
 		if !hasGivenWay {
 			return false
 		}
@@ -94,7 +94,7 @@ func (s *StreamState) makeRoomToWait(offer *Offer) bool {
 
 // hasRoomFor lets a life take only a part of what is still free, so that few floods leave the room full.
 func (s *StreamState) hasRoomFor(size int64) bool {
-	free := s.ledger.waitingRoom - s.ledger.waitingBytes.roughly()
+	free := s.ledger.waitingRoom - s.ledger.totals.waitingBytes.Load() - s.desk().waitingBytes
 	return size <= free && s.waitingBytes < free/waitingPartOfLife
 }
 
@@ -110,10 +110,13 @@ func (s *StreamState) giveWay() bool {
 		}
 	}
 	for _, b := range slices.Backward(s.unsecured) {
-		if b.IsStored() {
+		if b.has(isOnDisk) {
 			s.putOffOwed(b, errGaveWay)
 			return true
 		}
 	}
 	return false
 }
+
+// WaitingBytes returns the memory of the offers that are not agreed yet.
+func (l *Ledger) WaitingBytes() int64 { return max(0, l.totals.waitingBytes.Load()) }

@@ -1,11 +1,9 @@
 package ledger
 
 import (
-	"context"
 	"slices"
-	"sync"
 
-	"github.com/shardwitness/shardwitness/internal/server/commit"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/server/price"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -15,49 +13,19 @@ import (
 
 var errNotSecured = &wire.Error{Code: wire.CodeLater, Text: "fewer than seven servers have stored this"}
 
-// owedReceipts are those for one record that is stored or queued. The stream's lock guards them.
-type owedReceipts struct {
-	box          *box // that they lie in, or nil
-	epoch        *EpochState
-	writer       writer
-	answers      []commit.Answer
-	firstAnswers [1]commit.Answer
+// beginOwing has the answers of a ballot, whose record is stored or queued, wait until that is secured.
+func (s *StreamState) beginOwing(b *ballot) {
+	if len(s.unsecured) == 0 {
+		s.unsecured = s.firstUnsecured[:0]
+	}
+	s.unsecured = append(s.unsecured, b)
+	s.addWaitingBytes(price.RequestMemory)
 }
 
-// newOwed uses the room in a ballot's offer, if it has one.
-func newOwed(w *waitingOffer, e *EpochState, from writer) *owedReceipts {
-	var o *owedReceipts
-	if w == nil {
-		o = new(owedReceipts)
-	} else {
-		o = &w.owed
-		o.box = w.box
-		o.box.hold()
-	}
-	o.epoch = e
-	o.writer = from
-	o.answers = o.firstAnswers[:0]
-	return o
-}
-
-// owe adds a receipt to those that wait until a ballot's record is secured. As in addAnswer, the oldest makes room.
-func (s *StreamState) owe(b *Ballot, e *EpochState, from writer, answer *commit.Answer) {
-	if b.owed == nil {
-		b.owed = newOwed(b.offer, e, from)
-		b.isWaiting.Store(true)
-		e.waitingOffers++
-		if len(s.unsecured) == 0 {
-			s.unsecured = s.firstUnsecured[:0]
-		}
-		s.unsecured = append(s.unsecured, b)
-		s.addWaitingBytes(price.RequestMemory)
-	}
-	o := b.owed
-	if len(o.answers) == maxAnswersOfOffer {
-		s.ledger.putOff(&o.answers[0], errRepeated)
-		o.answers = o.answers[1:]
-	}
-	o.answers = append(o.answers, *answer)
+func (s *StreamState) endOwing(b *ballot) {
+	at := slices.Index(s.unsecured, b)
+	s.unsecured = slices.Delete(s.unsecured, at, at+1)
+	s.addWaitingBytes(-price.RequestMemory)
 }
 
 // answerRepeat is for an offer of a record that is held. Holding it shows only that it was agreed. So unless
@@ -68,110 +36,104 @@ func (s *StreamState) answerRepeat(e *EpochState, offer *Offer, burst *Burst) er
 		s.ledger.committer.Add(nil, &answer)
 		return nil
 	}
+	// A batch that is held is echoed again. The relay that brought the first copy may have kept a peer from hearing
+	// of it (R46). A marked record is held only if it is agreed, so no rival that comes meanwhile matters.
+	// A checkpoint always comes alone, and has been echoed so before.
+	isEchoedAgain := offer.IsMarked && !offer.Vote.IsForCheckpoint()
+
 	if e.secured.has(offer.Vote.Position.Index) {
 		answer.NeedsSecuring = false
 		s.ledger.committer.Add(nil, &answer)
-		b := s.ballotWithoutVote(offer)
-		b.storedIn.Store(1) // what is secured is durable
-		s.proposeRepeat(Proposal{Ballot: b}, offer, burst)
+		if isEchoedAgain {
+			s.proposeSecured(offer, burst)
+		}
 		return nil
 	}
 
-	for _, b := range s.unsecured {
-		if b.vote.Name == offer.Vote.Name && b.owed.epoch == e {
-			s.owe(b, e, writerOf(offer, burst), &answer)
-			s.proposeRepeat(Proposal{Ballot: b}, offer, burst)
-			return nil
-		}
-	}
-	if !s.makeRoomToWait(offer) {
+	b := s.unsecuredNamed(&offer.Vote.Name, e)
+	isNew := b == nil
+	switch {
+	case !isNew:
+		s.addAnswer(b, &answer)
+	case s.makeRoomToWait(offer):
+		b = s.oweWithoutVote(e, offer, burst)
+	default:
 		return s.crowding(burst.Uptime)
 	}
-	b := s.oweWithoutVote(e, offer, burst)
-	s.ledger.syncing.add(b, e.lastGroup)
-	s.proposeRepeat(Proposal{Ballot: b, IsOverdue: true}, offer, burst)
+	if isEchoedAgain {
+		s.proposeOffer(b, isNew, offer, burst)
+	}
 	return nil
 }
 
-// proposeRepeat has a batch that is held echoed again. The relay that brought the first copy may have kept a peer
-// from hearing of it (R46). A marked record is held only if it is agreed, so no rival that comes meanwhile matters.
-// A checkpoint always comes alone, and has been echoed so before.
-func (s *StreamState) proposeRepeat(proposal Proposal, offer *Offer, burst *Burst) {
-	if offer.IsMarked && !offer.Vote.IsForCheckpoint() {
-		s.proposeOffer(proposal, offer, burst)
+func (s *StreamState) unsecuredNamed(name *chain.Hash, e *EpochState) *ballot {
+	for _, b := range s.unsecured {
+		if b.vote.Name == *name && b.epoch == e {
+			return b
+		}
 	}
-}
-
-func (s *StreamState) ballotWithoutVote(offer *Offer) *Ballot {
-	b := &Ballot{vote: offer.Vote, stream: s, lane: uint8(s.lane), origin: unvoted, isKnownAsMarked: offer.IsMarked}
-	b.vote.Stream = s.id
-	return b
+	return nil
 }
 
 // oweWithoutVote returns a new ballot, which carries the receipt for a record that is stored or queued.
-func (s *StreamState) oweWithoutVote(e *EpochState, offer *Offer, burst *Burst) *Ballot {
-	if s.waitingBytes == 0 {
-		s.movedAt = burst.Uptime
+func (s *StreamState) oweWithoutVote(e *EpochState, offer *Offer, burst *Burst) *ballot {
+	f := hasEnded | isQueued
+	if s.ledger.committer.IsDurable(e.lastGroup) {
+		f |= isOnDisk
 	}
-	b := s.ballotWithoutVote(offer)
-	s.owe(b, e, writerOf(offer, burst), &offer.Answer)
+	b := s.desk().spareBallot()
+	b.begin(s.id, offer, unvoted, f)
+	s.beginAnswering(b, e, offer, burst)
+	s.beginOwing(b)
+	s.followToDisk(b, e.lastGroup)
 	return b
 }
 
-func writerOf(offer *Offer, burst *Burst) writer {
-	return writer{enrollment: offer.Enrollment, clusterVersion: burst.Cluster.Version}
-}
-
 // settleOwed carries out a decision about a ballot whose record is stored or queued.
-func (s *StreamState) settleOwed(d decision, now *storing) {
-	b, o := d.ballot, d.ballot.owed
+func (s *StreamState) settleOwed(b *ballot, reached state, now *storing) {
 	switch {
-	case d.state == agreed:
-	case !b.IsStored():
+	case reached == agreed:
+	case !b.has(isOnDisk):
 		// It has expired while it waited for this server's own disk. Its time begins again once it is synced.
-	case d.state == expired:
+	case reached == expired:
 		s.putOffOwed(b, errNotSecured)
-	case o.epoch.isStale || o.epoch.IsUnloaded():
+	case b.epoch.isStale || b.epoch.IsUnloaded():
 		s.putOffOwed(b, ErrNeedCheckpoint) // the disk may have lost it
-	case s.isStopped || o.writer.isRevoked(now.cluster) || s.checkCut(b.vote.Position.Epoch, nil) != nil:
+	case s.isStopped || b.writer.isRevoked(now.cluster) || s.checkCut(b.vote.Position.Epoch, nil) != nil:
 		s.putOffOwed(b, errOvertaken)
 	default:
-		o.epoch.secured.add(b.vote.Position.Index)
-		for i := range o.answers {
-			s.ledger.committer.SignSoon(&o.answers[i])
+		b.epoch.secured.add(b.vote.Position.Index)
+		for i := range b.answers {
+			s.ledger.committer.SignSoon(&b.answers[i])
 		}
 		s.movedAt = now.uptime
+		s.endAnswering(b)
 		s.endOwing(b)
+		if now.mayEndUses && b.endUse() {
+			s.desk().spare = append(s.desk().spare, b)
+		}
 	}
 }
 
-func (s *StreamState) putOffOwed(b *Ballot, reason *wire.Error) {
-	for i := range b.owed.answers {
-		s.ledger.putOff(&b.owed.answers[i], reason)
-	}
+func (s *StreamState) putOffOwed(b *ballot, reason *wire.Error) {
+	s.putOffAnswers(b, reason)
 	s.endOwing(b)
 }
 
-func (s *StreamState) endOwing(b *Ballot) {
-	o := b.owed
-	b.owed = nil
-	b.isWaiting.Store(false)
-	o.epoch.waitingOffers--
-	at := slices.Index(s.unsecured, b)
-	s.unsecured = slices.Delete(s.unsecured, at, at+1)
-	s.addWaitingBytes(-price.RequestMemory)
-	o.box.release()
-}
-
 // Unsecured returns the stored records whose receipts wait for the peers. It leaves out streams that are locked.
-func (l *Ledger) Unsecured() (ballots []*Ballot) {
+func (l *Ledger) Unsecured() (ballots []Ballot) {
 	for _, s := range l.all() {
-		if s.mu.TryLock() {
-			ballots = append(ballots, s.unsecured...)
-			s.mu.Unlock()
+		if !s.mu.TryLock() {
+			continue
 		}
+		for _, b := range s.unsecured {
+			if b.has(isOnDisk) {
+				ballots = append(ballots, s.handleOf(b))
+			}
+		}
+		s.unlock()
 	}
-	return slices.DeleteFunc(ballots, func(b *Ballot) bool { return !b.IsStored() })
+	return ballots
 }
 
 // An indexSet has some indexes of an epoch. Nearly all are added in order, and take no memory beyond the set's own.
@@ -203,90 +165,4 @@ func (s *indexSet) add(index uint32) {
 		s.others = append(s.others, 0)
 	}
 	s.others[index/64] |= 1 << (index % 64)
-}
-
-// syncingBallots are those whose records are on their way to the disk.
-type syncingBallots struct {
-	wake   chan struct{} // has an element if a lane that was empty has got one
-	ofLane [lanes]syncingLane
-}
-
-type syncingLane struct {
-	mu      sync.Mutex
-	ballots []syncingBallot
-	_       [128]byte // keeps the next lane out of this one's cache lines
-}
-
-type syncingBallot struct {
-	ballot *Ballot
-	group  uint64
-}
-
-// add takes a ballot whose record, and its checkpoint, are durable with the given commit.
-func (s *syncingBallots) add(b *Ballot, group uint64) {
-	b.storedIn.Store(group + 1)
-	lane := &s.ofLane[b.lane]
-	lane.mu.Lock()
-	defer lane.mu.Unlock()
-	if len(lane.ballots) == 0 {
-		signal(s.wake)
-	}
-	lane.ballots = append(lane.ballots, syncingBallot{ballot: b, group: group})
-}
-
-// nextGroup returns the earliest commit that the first ballot of any lane waits for.
-func (s *syncingBallots) nextGroup() (group uint64, isAny bool) {
-	for i := range s.ofLane {
-		lane := &s.ofLane[i]
-		lane.mu.Lock()
-		if len(lane.ballots) > 0 && (!isAny || lane.ballots[0].group < group) {
-			group = lane.ballots[0].group
-			isAny = true
-		}
-		lane.mu.Unlock()
-	}
-	return group, isAny
-}
-
-// takeDurable appends the ballots of the commits up to one.
-func (l *syncingLane) takeDurable(stored []*Ballot, lastDurable uint64) []*Ballot {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	left := l.ballots[:0]
-	for _, next := range l.ballots {
-		if next.group <= lastDurable {
-			stored = append(stored, next.ballot)
-		} else {
-			left = append(left, next)
-		}
-	}
-	clear(l.ballots[len(left):])
-	l.ballots = left
-	return stored
-}
-
-// IsCommitting reports whether records are being written at this moment.
-func (l *Ledger) IsCommitting() bool { return l.committer.Writing() != 0 }
-
-// AwaitStored appends the ballots whose records have been synced since the last call, and waits if there are none.
-// Only one goroutine may call it.
-func (l *Ledger) AwaitStored(ctx context.Context, stored []*Ballot) ([]*Ballot, error) {
-	s := &l.syncing
-	next, isAny := s.nextGroup()
-	for !isAny {
-		select {
-		case <-s.wake:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-		next, isAny = s.nextGroup()
-	}
-	if err := l.committer.AwaitDurable(next); err != nil {
-		return nil, err
-	}
-	lastDurable := l.committer.LastDurable()
-	for i := range s.ofLane {
-		stored = s.ofLane[i].takeDurable(stored, lastDurable)
-	}
-	return stored, nil
 }

@@ -21,7 +21,7 @@ func (l *Ledger) StandingsAtOnce(q *wire.AskEchoes, answer []agree.Standing, bil
 		err := ErrWouldWait
 		if s.mu.TryLock() {
 			answer[i], err = s.standing(&q.Votes[i], q.IsMarked(i), false, bill)
-			s.mu.Unlock()
+			s.unlock()
 		}
 		if err != ErrWouldWait {
 			continue
@@ -42,13 +42,13 @@ func (l *Ledger) StandingsAtOnce(q *wire.AskEchoes, answer []agree.Standing, bil
 func (l *Ledger) StandingsOfStream(q *wire.AskEchoes, indexes []int, answer []agree.Standing, allowance ReadAllowance) {
 	s := l.Stream(q.Votes[indexes[0]].Stream)
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlock()
 	for _, i := range indexes {
 		var bill budget.Work
 		answer[i], _ = s.standing(&q.Votes[i], q.IsMarked(i), allowance.MayRead(), &bill) // what cannot be read is not echoed
 		if bill > 0 {
 			allowance.Spend(bill)
-			s.mu.Unlock() // so that a liar's many reads do not hold up the stream's writes all at once
+			s.unlock() // so that a liar's many reads do not hold up the stream's writes all at once
 			s.mu.Lock()
 		}
 	}
@@ -65,7 +65,7 @@ type ReadAllowance interface {
 func (s *StreamState) standing(asked *agree.Vote, isMarked, mayRead bool, bill *budget.Work) (agree.Standing, error) {
 	epoch, index := asked.Position.Epoch, asked.Position.Index
 	b := s.ballotNamed(&asked.Name)
-	isVoted := b != nil && b.vote == *asked && b.wasChecked && b.isSynced.Load()
+	isVoted := b != nil && b.vote == *asked && b.wasChecked && b.has(isSynced)
 	if !isVoted && epoch > s.highestEpoch || s.checkCut(epoch, nil) != nil {
 		return agree.Silent, nil
 	}
@@ -154,10 +154,10 @@ func (l *Ledger) holding(asked *agree.Vote, bill *budget.Work) agree.Holding {
 // holdingInMemory returns the answer for the case that the disk does not have the record. It takes the lock itself.
 func (s *StreamState) holdingInMemory(asked *agree.Vote, bill *budget.Work) (holding agree.Holding, mayBeStored bool) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlock()
 	if b := s.voteEqualTo(asked); b != nil {
 		// A vote from the file is vouched for even before it is synced again. The asker only copies it, which is no echo.
-		if b.isSynced.Load() || b.isLoaded {
+		if b.has(isSynced) || b.has(isLoaded) {
 			return agree.HasVote, false
 		}
 		return agree.Unknown, false
@@ -177,7 +177,7 @@ func (s *StreamState) holdingInMemory(asked *agree.Vote, bill *budget.Work) (hol
 	return agree.Lacks, true
 }
 
-func (s *StreamState) voteEqualTo(v *agree.Vote) *Ballot {
+func (s *StreamState) voteEqualTo(v *agree.Vote) *ballot {
 	for _, b := range s.ballots {
 		if b.isVote() && b.vote == *v {
 			return b

@@ -10,8 +10,8 @@ import (
 // R16. A server that has just started has yet to write its votes again, and a read-only one never does.
 func TestAVoteFromTheFileIsVouchedForAsSoonAsItIsListed(t *testing.T) {
 	b := newBench(t)
-	filed := &Ballot{vote: agree.ForCheckpoint(b.world.Enroll("web-1", 1).Begin())}
-	if err := b.LoadVotes(filed.AppendFiled(nil)); err != nil {
+	filed := &ballot{vote: agree.ForCheckpoint(b.world.Enroll("web-1", 1).Begin())}
+	if err := b.LoadVotes(filed.appendFiled(nil)); err != nil {
 		t.Fatal(err)
 	}
 	var bill budget.Work

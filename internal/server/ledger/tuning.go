@@ -3,6 +3,7 @@ package ledger
 import (
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 )
 
@@ -42,19 +43,17 @@ const (
 	maxUnvoted          = 256
 	// maxUnsecured bounds a life's stored records whose receipts wait for the peers.
 	maxUnsecured = 1024
-	ballotMemory = 288
+	ballotMemory = 384
 
-	// lanes is how many connections can enter offers without sharing memory.
-	lanes = 8
-	// The room that offers and votes take in all is known to within one part in stepsInRoom for each lane.
-	stepsInRoom = 4096
+	// maxIdleDesks is more than the goroutines that are usually at work together. Each has a box.
+	maxIdleDesks = 16
 
 	// A box has room for about one message of a relay. All boxes may take one part in boxesPartOfRoom of the waiting room.
-	offersInBox     = 64
+	offersInBox     = 96
 	bytesInBox      = 64 << 10
-	boxMemory       = bytesInBox + offersInBox*768
+	boxMemory       = bytesInBox + offersInBox*288
 	boxesPartOfRoom = 2
-	usualShare      = 512
+	usualFrame      = 768
 
 	// streamsLoadedAtOnce is how many streams a start looks up side by side, for their votes.
 	streamsLoadedAtOnce = 16
@@ -66,16 +65,14 @@ const (
 	MaxBacklog = 64 << 10
 	// An offer whose vote is not synced yet has most of its work ahead, and counts so many times.
 	weightOfProposal = 4
-	// A lane's proposals are counted in that backlog so many at a time.
-	proposalsCountedAtOnce = 64
-	// So many decisions share one look at the clock and the disk, and so many wait for memory side by side.
-	storedAtOnce  = 512
-	warmedAtOnce  = 8
-	warmedShare   = 256
-	warmedBallots = 12
-	// Decisions are carried out side by side once each worker would have so many.
-	decisionsOfWorker = 1024
-	maxStoringWorkers = 4
+	// So many decisions share one look at the clock and the disk.
+	storedAtOnce = 512
+	// The processor is asked for memory so many items ahead: for a ballot's flags, for all that a decision
+	// needs, and for a spare ballot. It is asked for so many open ballots of one stream at once.
+	warmedAhead    = 16
+	decisionsAhead = 6
+	ballotsAhead   = 3
+	warmedBallots  = 12
 	// With so much room left in the backlog of logs, no burst of offers can overshoot it.
 	ampleBacklog = 256 << 20
 )
@@ -87,7 +84,13 @@ const (
 	keepClosedEpoch = 10 * time.Second
 	keepOpenEpoch   = 90 * time.Second
 
-	// After that, the outlines of so many epochs stay, unless they have more spans.
+	// Fingerprints stay for as long as an offer waits, since copies and the peers' questions come within that time.
+	// A whole fleet adds 20 MB of them in a second.
+	keepFingerprints = agree.OfferWaits
+	newestPagesKept  = 2
+	keptPageMemory   = 16
+
+	// When an epoch is unloaded, the outlines of so many epochs stay, unless they have more spans.
 	maxRecentOutlines = 3
 	maxRecentSpans    = 4
 

@@ -7,7 +7,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server/commit"
 	"github.com/shardwitness/shardwitness/internal/server/price"
-	"github.com/shardwitness/shardwitness/internal/server/store"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -21,23 +20,15 @@ var (
 )
 
 // A waitingOffer is a record that is not agreed yet. Only its ballot points to it, under the stream's lock,
-// so its memory is used again at once.
+// so its memory is used again once no commit needs its frame.
 type waitingOffer struct {
-	owed owedReceipts // is the room for its ballot's, once the record is stored
-
-	box    *box   // that it lies in, or nil
-	data   []byte // in which the share is
-	record store.Record
-	epoch  *EpochState
+	record     commit.Encoded
+	checkpoint *chain.Checkpoint // or nil, for a share
+	box        *box              // that it and its frame lie in, or nil
+	carrier    *budget.Account
 	// isAgreed is set for a batch that waits only for its checkpoint, or for room in a commit.
 	isAgreed bool
 	isMarked bool
-
-	answers      []commit.Answer
-	firstAnswers [1]commit.Answer
-
-	carrier *budget.Account
-	writer  writer
 }
 
 // A writer is the host that has signed an offer.
@@ -50,86 +41,116 @@ func (w writer) isRevoked(cluster *trust.Cluster) bool {
 	return w.clusterVersion != cluster.Version && w.enrollment.IsRevoked(cluster)
 }
 
-func waitingMemory(record *store.Record) int64 {
-	if record.Checkpoint != nil {
+func waitingMemory(checkpoint *chain.Checkpoint, shareBytes int) int64 {
+	if checkpoint != nil {
 		return price.RequestMemory + chain.MaxCheckpoint
 	}
-	return price.RequestMemory + int64(len(record.Share.Data))
+	return price.RequestMemory + int64(shareBytes)
 }
 
-func (s *StreamState) beginWaiting(b *Ballot, e *EpochState, offer *Offer, burst *Burst) {
-	w := s.ledger.lanes[s.lane].newWaitingOffer(offer.Record.Share.Data, &s.ledger.shelf)
-	w.record = offer.Record
-	w.record.Received = burst.received()
-	w.record.Share.Data = w.data
-	w.epoch = e
+func (w *waitingOffer) memory() int64 { return waitingMemory(w.checkpoint, w.record.ShareBytes) }
+
+func (s *StreamState) beginWaiting(b *ballot, e *EpochState, offer *Offer, burst *Burst) {
+	s.label(&offer.Record, e, burst.received())
+	w := s.desk().newWaitingOffer(&offer.Record, &s.ledger.shelf)
+	w.checkpoint = offer.Record.Checkpoint
+	w.carrier = burst.Carrier
 	w.isAgreed = false
 	w.isMarked = offer.IsMarked
-	w.answers = append(w.firstAnswers[:0], offer.Answer)
-	w.carrier = burst.Carrier
-	w.writer = writer{enrollment: offer.Enrollment, clusterVersion: burst.Cluster.Version}
+	b.offer = w
+	s.beginAnswering(b, e, offer, burst)
+	s.addWaitingBytes(w.memory())
+}
 
+// beginAnswering gives a ballot the first request that waits. The caller goes on to count the memory.
+func (s *StreamState) beginAnswering(b *ballot, e *EpochState, offer *Offer, burst *Burst) {
 	if s.waitingBytes == 0 {
 		s.movedAt = burst.Uptime
 	}
-	s.addWaitingBytes(waitingMemory(&w.record))
+	b.epoch = e
+	b.writer = writer{enrollment: offer.Enrollment, clusterVersion: burst.Cluster.Version}
+	b.firstAnswer[0] = offer.Answer
+	b.answers = b.firstAnswer[:]
 	e.waitingOffers++
-	b.offer = w
-	b.isWaiting.Store(true)
+	b.set(isWaiting)
 }
 
 // addAnswer is for a second offer of a record that waits. The oldest makes room, so
 // that a relay cannot keep out the host's own.
-func (s *StreamState) addAnswer(w *waitingOffer, answer commit.Answer) {
-	if len(w.answers) == maxAnswersOfOffer {
-		s.ledger.putOff(&w.answers[0], errRepeated)
-		w.answers = w.answers[1:]
+func (s *StreamState) addAnswer(b *ballot, answer *commit.Answer) {
+	if len(b.answers) == maxAnswersOfOffer {
+		s.ledger.putOff(&b.answers[0], errRepeated)
+		b.answers = b.answers[1:]
 	}
-	w.answers = append(w.answers, answer)
+	b.answers = append(b.answers, *answer)
+}
+
+// endAnswering is for a ballot whose requests have all been answered.
+func (s *StreamState) endAnswering(b *ballot) {
+	b.unset(isWaiting)
+	b.epoch.waitingOffers--
+	b.answers = nil
+}
+
+func (s *StreamState) putOffAnswers(b *ballot, reason *wire.Error) {
+	for i := range b.answers {
+		s.ledger.putOff(&b.answers[i], reason)
+	}
+	s.endAnswering(b)
+
+	// A vote may stay for ever, and must keep no connection or epoch in memory.
+	b.epoch = nil
+	b.writer = writer{}
+	clear(b.firstAnswer[:])
 }
 
 // mayAnswer reports whether an offer that has waited may still get a receipt.
 //
 // The word of four and repair can each bring an unmarked record that was never agreed. A vote for its rival may have
 // helped that rival to be agreed, so the server must not help to save it (R37).
-func (s *StreamState) mayAnswer(b *Ballot, cluster *trust.Cluster) bool {
+func (s *StreamState) mayAnswer(b *ballot, cluster *trust.Cluster) bool {
 	w := b.offer
-	isRevoked := s.isStopped || w.writer.isRevoked(cluster)
-	isCut := s.checkCut(b.vote.Position.Epoch, w.record.Checkpoint) != nil
+	isRevoked := s.isStopped || b.writer.isRevoked(cluster)
+	isCut := s.checkCut(b.vote.Position.Epoch, w.checkpoint) != nil
 	isContested := !w.isMarked && s.voteAgainst(&b.vote) != nil
 	return !isRevoked && !isCut && !isContested
 }
 
 // answerOffer is for a ballot whose record has been queued for the disk. It need not have an offer.
-func (s *StreamState) answerOffer(b *Ballot) {
+func (s *StreamState) answerOffer(b *ballot) {
 	if b.offer == nil {
 		return
 	}
-	if len(b.offer.answers) > 0 && !s.mayAnswer(b, s.ledger.cluster()) {
+	if len(b.answers) > 0 && !s.mayAnswer(b, s.ledger.cluster()) {
 		s.dropOffer(b, errOvertaken)
 		return
 	}
-	for i := range b.offer.answers {
-		answer := &b.offer.answers[i]
+	owed := b.answers[:0]
+	for i := range b.answers {
+		answer := &b.answers[i]
 		if answer.NeedsSecuring {
-			s.owe(b, b.offer.epoch, b.offer.writer, answer)
+			owed = append(owed, *answer)
 		} else {
 			s.ledger.committer.Add(nil, answer)
 		}
 	}
-	s.endWaiting(b)
+	b.answers = owed
+	if len(owed) > 0 {
+		s.beginOwing(b)
+	} else {
+		s.endAnswering(b)
+	}
+	s.releaseOffer(b)
 }
 
 // dropOffer puts off a ballot's offer, if it has one.
-func (s *StreamState) dropOffer(b *Ballot, reason *wire.Error) {
+func (s *StreamState) dropOffer(b *ballot, reason *wire.Error) {
 	if b.offer == nil {
 		return
 	}
-	for i := range b.offer.answers {
-		s.ledger.putOff(&b.offer.answers[i], reason)
-	}
-	e := b.offer.epoch
-	s.endWaiting(b)
+	e := b.epoch
+	s.putOffAnswers(b, reason)
+	s.releaseOffer(b)
 	if !b.vote.IsForCheckpoint() || e.outline.Holds(b.vote.Name, 0) {
 		return
 	}
@@ -141,17 +162,15 @@ func (s *StreamState) dropOffer(b *Ballot, reason *wire.Error) {
 	}
 }
 
-func (s *StreamState) endWaiting(b *Ballot) {
+func (s *StreamState) releaseOffer(b *ballot) {
 	w := b.offer
 	b.offer = nil
-	b.isWaiting.Store(b.owed != nil)
-	w.epoch.waitingOffers--
-	s.addWaitingBytes(-waitingMemory(&w.record))
+	s.addWaitingBytes(-w.memory())
 	w.box.release()
 }
 
 // giveUp puts off a ballot's offer. Its vote stays.
-func (s *StreamState) giveUp(b *Ballot, reason *wire.Error) {
+func (s *StreamState) giveUp(b *ballot, reason *wire.Error) {
 	s.dropOffer(b, reason)
 	s.removeSpentBallots()
 }

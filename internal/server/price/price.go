@@ -7,6 +7,7 @@ package price
 
 import (
 	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server/store"
@@ -170,15 +171,15 @@ func Refund(record *store.Record) budget.Work {
 
 // Allowance returns what a record takes from its life's allowance (R27). That is in
 // bytes of ciphertext, and includes the header, so a batch without entries is not free.
-func Allowance(record *store.Record) int64 {
-	if record.Checkpoint != nil {
+func Allowance(record *agree.Vote) int64 {
+	if record.IsForCheckpoint() {
 		return trust.CheckpointCost
 	}
-	return trust.BatchOverhead + int64(record.Share.Size)
+	return trust.BatchOverhead + int64(record.Size)
 }
 
 // Disk returns what a record takes on this server's disk.
-func Disk(record *store.Record) int64 { return Allowance(record) / disperse.Needed }
+func Disk(record *agree.Vote) int64 { return Allowance(record) / disperse.Needed }
 
 // What a peer pays to have its call passed on to another server: once, and for each read beside its bytes.
 const (

@@ -15,7 +15,7 @@ import (
 // Each peer has a queue of its own, so a slow one holds up no question to another.
 
 type question struct {
-	inquiry *agree.Inquiry[*ledger.Ballot]
+	inquiry *agree.Inquiry[ledger.Ballot]
 	message *wire.AskEchoes
 }
 
@@ -54,7 +54,7 @@ func (v *Voter) askAboutLate(ctx context.Context) {
 }
 
 // takeDue has the ledger put off what has expired, and returns what to ask about, if anything.
-func (v *Voter) takeDue() (inquiry *agree.Inquiry[*ledger.Ballot], isIdle bool) {
+func (v *Voter) takeDue() (inquiry *agree.Inquiry[ledger.Ballot], isIdle bool) {
 	now := v.lockCount()
 	v.count.NoteAnswered(int(v.answered.Swap(0)))
 	allLate := v.count.TakeLate(now)
@@ -97,7 +97,7 @@ func (v *Voter) ask(ctx context.Context, peer int, queue <-chan question) {
 			return
 		case q = <-queue:
 		}
-		if !slices.ContainsFunc(q.inquiry.Ballots, (*ledger.Ballot).IsWaiting) {
+		if !slices.ContainsFunc(q.inquiry.Ballots, ledger.Ballot.IsWaiting) {
 			continue
 		}
 		standings, err := v.standingsOf(ctx, peer, q)

@@ -14,7 +14,7 @@ import (
 func TestUncountedEchoesOfFourPeersHoldUpTheCarriersAndThoseOfThreeDoNot(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		v := &Voter{ledger: ledger.New(ledger.Config{}), count: agree.NewCount[*ledger.Ballot](1024, 1), uncounted: newUncountedFrames()}
+		v := &Voter{ledger: ledger.New(ledger.Config{}), count: agree.NewCount[ledger.Ballot](1024, 1), uncounted: newUncountedFrames()}
 		v.clock.lastRead = time.Now()
 		full := &agree.Frame{Voted: make([]agree.Echo, wire.MaxEchoes/2), Stored: make([]agree.Echo, wire.MaxEchoes/2)}
 		soon := func(wait func(context.Context) error) bool {

@@ -67,7 +67,7 @@ type finding struct {
 	voted, stored parcel.Set
 	// waiting are those of the voted places whose offers wait, and ballots are theirs, in order.
 	waiting parcel.Set
-	ballots []*ledger.Ballot
+	ballots []ledger.Ballot
 }
 
 // add judges a proposal that is synced, at an uptime. Places have to come in order.
@@ -100,7 +100,7 @@ func (f *finding) add(p *ledger.Proposal, uptime time.Duration) {
 func (v *Voter) echoAndCount(proposals []ledger.Proposal, s *sorter) {
 	arrivals := s.sort(proposals)
 	said := utterance{voted: make([]agree.Claim, 0, s.lastClaims)}
-	f := finding{ballots: make([]*ledger.Ballot, 0, parcel.MaxItems)}
+	f := finding{ballots: make([]ledger.Ballot, 0, parcel.MaxItems)}
 
 	now := v.lockCount()
 	foundAt := v.config.Uptime()
@@ -128,7 +128,7 @@ func (v *Voter) echoAndCount(proposals []ledger.Proposal, s *sorter) {
 	for i := range proposals {
 		if p := &proposals[i]; p.Parcel == nil {
 			f.add(p, foundAt)
-			conclude(agree.Claim{Root: p.Ballot.Vote().Name})
+			conclude(agree.Claim{Root: p.Name})
 		}
 	}
 	v.unlockCount()

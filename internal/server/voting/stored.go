@@ -9,10 +9,10 @@ import (
 
 // sayWhatIsStored tells the peers and the count of each record that has been synced (R41), until ctx ends.
 func (v *Voter) sayWhatIsStored(ctx context.Context) {
-	var stored []*ledger.Ballot
+	var stored []ledger.Ballot
 	for {
 		var err error
-		stored, err = v.ledger.AwaitStored(ctx, stored[:0])
+		stored, err = v.ledger.AwaitStored(ctx, stored)
 		if err != nil {
 			return
 		}
@@ -29,7 +29,7 @@ func (v *Voter) sayWhatIsStored(ctx context.Context) {
 
 // countStored counts this server among those that have stored some records. It returns what to
 // tell the peers, and those of the records that the count no longer looks after.
-func (v *Voter) countStored(stored []*ledger.Ballot) (claims []agree.Claim, untallied []*ledger.Ballot) {
+func (v *Voter) countStored(stored []ledger.Ballot) (claims []agree.Claim, untallied []ledger.Ballot) {
 	now := v.lockCount()
 	defer v.unlockCount()
 	for _, b := range stored {
@@ -42,11 +42,11 @@ func (v *Voter) countStored(stored []*ledger.Ballot) (claims []agree.Claim, unta
 }
 
 // askAboutStored has the peers asked whether they have stored some records, unless their answers show that already.
-func (v *Voter) askAboutStored(stored []*ledger.Ballot) {
+func (v *Voter) askAboutStored(stored []ledger.Ballot) {
 	if len(stored) == 0 {
 		return
 	}
-	var secured []*ledger.Ballot
+	var secured []ledger.Ballot
 	now := v.lockInquirer()
 	defer v.inquiring.Unlock()
 	for _, b := range stored {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/server/beat"
@@ -134,15 +133,19 @@ func (v *Voter) checkFile(s *syncer) error {
 }
 
 func (v *Voter) askAboutOverdue(proposals []ledger.Proposal) {
-	if !slices.ContainsFunc(proposals, func(p ledger.Proposal) bool { return p.IsOverdue }) {
+	var overdue []ledger.Ballot
+	for i := range proposals {
+		if proposals[i].IsOverdue {
+			overdue = append(overdue, proposals[i].Ballot)
+		}
+	}
+	if len(overdue) == 0 {
 		return
 	}
 	now := v.lockInquirer()
 	defer v.inquiring.Unlock()
-	for _, p := range proposals {
-		if p.IsOverdue {
-			v.inquirer.Add(p.Ballot, now)
-		}
+	for _, b := range overdue {
+		v.inquirer.Add(b, now)
 	}
 }
 

@@ -77,7 +77,7 @@ type Voter struct {
 
 	mu    sync.Mutex
 	clock clock
-	count *agree.Count[*ledger.Ballot]
+	count *agree.Count[ledger.Ballot]
 
 	// These are on their way to the count.
 	uncounted *uncountedFrames
@@ -86,7 +86,7 @@ type Voter struct {
 	// Questions have a lock of their own, since they are many just when the count has most to do.
 	inquiring     sync.Mutex
 	inquirerClock clock
-	inquirer      *agree.Inquirer[*ledger.Ballot]
+	inquirer      *agree.Inquirer[ledger.Ballot]
 }
 
 // Open reads the file of votes into the ledger, which must not have been offered anything yet.
@@ -107,11 +107,11 @@ func Open(config Config) (*Voter, error) {
 		uncounted:     newUncountedFrames(),
 		asking:        make(chan struct{}, 1),
 		clock:         clock{lastRead: time.Now()},
-		count:         agree.NewCount[*ledger.Ballot](room, binary.BigEndian.Uint64(salt[:])),
+		count:         agree.NewCount[ledger.Ballot](room, binary.BigEndian.Uint64(salt[:])),
 		inquirerClock: clock{lastRead: time.Now()},
-		inquirer:      agree.NewInquirer[*ledger.Ballot](),
+		inquirer:      agree.NewInquirer[ledger.Ballot](),
 	}
-	v.count.LifeOf = func(b *ledger.Ballot) any { return b.Stream() }
+	v.count.LifeOf = func(b ledger.Ballot) any { return b.Stream() }
 	for peer := range v.peers.All() {
 		v.redial[peer] = make(chan struct{}, 1)
 	}

@@ -9,6 +9,10 @@ import "unsafe"
 // Value starts to load *p.
 func Value[T any](p *T) { lines(uintptr(unsafe.Pointer(p)), unsafe.Sizeof(*p)) }
 
+// Front starts to load the first fields of *p, which make up a Part. Value(&p.field) would not do:
+// the compiler checks p for nil by reading through it, and so waits for the very memory.
+func Front[Part, T any](p *T) { Hint[Part](HintAt(p)).Load() }
+
 // ToRead starts to load s.
 func ToRead[T any](s []T) {
 	if len(s) > 0 {
@@ -36,6 +40,12 @@ type Hint[T any] uintptr
 
 // HintAt returns a Hint for *p, or zero for nil.
 func HintAt[T any](p *T) Hint[T] { return Hint[T](unsafe.Pointer(p)) }
+
+// Plus returns a Hint for the value that comes so many later in an array.
+func (h Hint[T]) Plus(elements int) Hint[T] {
+	var p *T
+	return h + Hint[T](uintptr(elements)*unsafe.Sizeof(*p))
+}
 
 // Load starts to load the value, unless the Hint is zero.
 func (h Hint[T]) Load() {
