@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"errors"
 	"math"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
@@ -43,16 +44,26 @@ func (m *Listen) Read(r *codec.Reader) {
 	r.Fill(m.Nonce[:])
 }
 
-// MaxEchoes bounds the echoes in one frame, of both kinds together. MaxEchoesFrame bounds its body.
+// MaxEchoes bounds the echoes in one frame, of all kinds together. MaxEchoesFrame bounds its body.
 const (
 	MaxEchoes      = 4096
-	MaxEchoesFrame = 1 + 1 + len(agree.Nonce{}) + 2*2 + MaxEchoes*maxEchoSize
+	MaxEchoesFrame = 1 + 1 + len(agree.Nonce{}) + 3*2 + MaxEchoes*maxEchoSize
 	minEchoSize    = 4 + 8 + 1
 	maxEchoSize    = 4 + 8 + 10
 )
 
-// Echoes is all that is said on an echo link (R46). A nonce of zero stands for the last one on the link.
-type Echoes agree.Frame
+// MaxRecalled is how far back on its link an echo may be recalled.
+const MaxRecalled = 1 << 15
+
+// Echoes is all that is said on an echo link (R46). It is an agree.Frame, but shorter.
+type Echoes struct {
+	Nonce         agree.Nonce // zero stands for the last one on the link
+	Voted, Stored []agree.Echo
+	// Recalled has further echoes of Stored, each of which repeats one of Voted: of this frame, or of an
+	// earlier one on the link. It says how far back that is, where 1 is the latest.
+	Recalled []int
+	Load     uint8
+}
 
 func (*Echoes) Kind() Kind { return KindEchoes }
 
@@ -64,7 +75,14 @@ func (m *Echoes) Append(b []byte) []byte {
 		b = append(b, m.Nonce[:]...)
 	}
 	b = appendEchoes(b, m.Voted)
-	return appendEchoes(b, m.Stored)
+	b = appendEchoes(b, m.Stored)
+	b = codec.Uvarint(b, len(m.Recalled))
+	before := 0
+	for _, back := range m.Recalled {
+		b = codec.Varint(b, int64(back-before))
+		before = back
+	}
+	return b
 }
 
 // Read uses the memory of m again, and leaves its nonce as it is if the frame has none.
@@ -78,6 +96,16 @@ func (m *Echoes) Read(r *codec.Reader) {
 	}
 	m.Voted = readEchoes(r, m.Voted[:0], MaxEchoes)
 	m.Stored = readEchoes(r, m.Stored[:0], MaxEchoes-len(m.Voted))
+	m.Recalled = m.Recalled[:0]
+	var back int64
+	for range r.Count(MaxEchoes-len(m.Voted)-len(m.Stored), 1) {
+		back += r.Varint()
+		if back < 1 || back > MaxRecalled {
+			r.Fail()
+			return
+		}
+		m.Recalled = append(m.Recalled, int(back))
+	}
 }
 
 func appendEchoes(b []byte, echoes []agree.Echo) []byte {
@@ -101,13 +129,40 @@ func readEchoes(r *codec.Reader, echoes []agree.Echo, most int) []agree.Echo {
 	return echoes
 }
 
-// ReceiveEchoes takes the next frame of an echo link. It has to be given the same m each time.
-func (c *Conn) ReceiveEchoes(m *agree.Frame) error {
+// An EchoReader receives the frames of one echo link. The zero value is for a new link.
+type EchoReader struct {
+	message Echoes
+	voted   []agree.Echo // the last MaxRecalled, each at its number modulo that
+	count   uint64       // of all so far
+}
+
+var errNothingToRecall = errors.New("an echo recalls one that the link has not had")
+
+// Receive returns the next frame, which is valid until the next call.
+func (r *EchoReader) Receive(c *Conn) (agree.Frame, error) {
 	frame, err := c.Receive()
 	if err != nil {
-		return err
+		return agree.Frame{}, err
 	}
-	return frame.Decode((*Echoes)(m))
+	m := &r.message
+	if err := frame.Decode(m); err != nil {
+		return agree.Frame{}, err
+	}
+	for _, echo := range m.Voted {
+		if r.count < MaxRecalled {
+			r.voted = append(r.voted, echo)
+		} else {
+			r.voted[r.count%MaxRecalled] = echo
+		}
+		r.count++
+	}
+	for _, back := range m.Recalled {
+		if uint64(back) > r.count {
+			return agree.Frame{}, errNothingToRecall
+		}
+		m.Stored = append(m.Stored, r.voted[(r.count-uint64(back))%MaxRecalled])
+	}
+	return agree.Frame{Nonce: m.Nonce, Voted: m.Voted, Stored: m.Stored, Load: m.Load}, nil
 }
 
 // MaxAskedEchoes bounds the votes in one AskEchoes.

@@ -104,7 +104,7 @@ func samples() []wire.Message {
 		&wire.Listen{Key: agree.Key{1}, Nonce: agree.Nonce{2}},
 		&wire.Echoes{Voted: []agree.Echo{agree.NewEchoer(agree.Key{1}).Echo(&b.Fingerprint, agree.Alone)}},
 		&wire.AskEchoes{Votes: []agree.Vote{agree.ForCheckpoint(c), agree.ForBatch(stream, 1, &b.SignedHeader)}, Marked: []bool{false, true}},
-		&wire.Echoes{Load: 200, Nonce: agree.Nonce{2}, Voted: []agree.Echo{{Locator: 1, Tag: 2, Places: 1<<64 - 1}}, Stored: []agree.Echo{{Tag: 3, Places: 6}}},
+		&wire.Echoes{Load: 200, Nonce: agree.Nonce{2}, Voted: []agree.Echo{{Locator: 1, Tag: 2, Places: 1<<64 - 1}}, Stored: []agree.Echo{{Tag: 3, Places: 6}}, Recalled: []int{wire.MaxRecalled, 1, 2}},
 		&wire.Detour{Server: 9},
 		&wire.Standings{Standings: []agree.Standing{agree.Stored, agree.Silent}},
 		&wire.AskVoting{}, &wire.Voting{Waits: true, Hears: 6, OpenVotes: 300},
@@ -173,7 +173,7 @@ func FuzzFrames(f *testing.F) {
 		kinds[m.Kind()] = m
 		f.Add(wire.AppendFrame(nil, m))
 	}
-	nonceOfZero := slices.Concat([]byte{0, 1}, make([]byte, len(agree.Nonce{})), []byte{0, 0})
+	nonceOfZero := slices.Concat([]byte{0, 1}, make([]byte, len(agree.Nonce{})), []byte{0, 0, 0})
 	f.Add(wire.AppendFrame(nil, wire.Frame{Kind: wire.KindEchoes, Body: nonceOfZero}.Raw()))
 	fuzz.Run(f, func(t *testing.T, stream []byte) {
 		conn := wire.NewConn(replay{from: bytes.NewReader(stream)})

@@ -95,9 +95,10 @@ func (s *session) serveLink(listen wire.Frame) error {
 		defer inner.Close()
 		passOn(listen, s.conn, inner)
 	})
-	var echoes agree.Frame
+	var reader wire.EchoReader
 	for {
-		if err := inner.ReceiveEchoes(&echoes); err != nil {
+		echoes, err := reader.Receive(inner)
+		if err != nil {
 			return err
 		}
 		story := s.story("")
@@ -114,13 +115,13 @@ func (s *session) serveLink(listen wire.Frame) error {
 			return s.sendJunk(manner, &wire.Listen{})
 		}
 		lie := s.voteLie(story)
-		forged := agree.Frame{Nonce: echoes.Nonce, Stored: forgeStored(lie, &echoes)}
-		forged.Voted = s.forgeEchoes(lie, echoes.Voted, wire.MaxEchoes-forged.Len())
+		forged := wire.Echoes{Nonce: echoes.Nonce, Stored: forgeStored(lie, &echoes)}
+		forged.Voted = s.forgeEchoes(lie, echoes.Voted, wire.MaxEchoes-len(forged.Stored))
 		forged.Load = echoes.Load
 		if lie != TrueVotes && lie != ClaimAll {
 			forged.Load = math.MaxUint8
 		}
-		if err := s.conn.Send((*wire.Echoes)(&forged)); err != nil {
+		if err := s.conn.Send(&forged); err != nil {
 			return err
 		}
 	}

@@ -28,6 +28,7 @@ type Count[B Seatable] struct {
 	tallies    ring[tally[B]]
 	seats      int // that they have
 	spareSeats []seated[B]
+	numbered   uint64
 	opened     int // how many votes, since TakePromptPeers was last called
 
 	lateness lateness
@@ -145,6 +146,16 @@ func (c *Count[B]) Open(root *chain.Hash, places, stored parcel.Set, ballots []B
 				echo.places &^= c.credit(t, peer, echo, now)
 			}
 		}
+	}
+}
+
+// Number gives the next number to a claim of the server's own that it has voted. It comes after the claim's Open, if any.
+func (c *Count[B]) Number(claim *Claim) {
+	c.numbered++
+	claim.Number = c.numbered
+	newest := c.tallyBeforeNewest(0)
+	if newest.root == claim.Root && newest.places == claim.Places {
+		newest.number = claim.Number
 	}
 }
 

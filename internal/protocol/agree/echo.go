@@ -15,6 +15,9 @@ import (
 type Claim struct {
 	Root   chain.Hash
 	Places parcel.Set
+	// Number, unless it is zero, is that of a claim to have voted for this very root and these very places.
+	// A link that has had that claim need not spell them out again.
+	Number uint64
 }
 
 // Alone are the places of a parcel of one.

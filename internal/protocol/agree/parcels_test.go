@@ -124,9 +124,31 @@ func TestARecordIsSaidToBeStoredInEachOfItsParcelsAndTheirEchoesAreNotAdded(t *t
 	c.echoIn(6, 9, chain.Hash{2}, 0b01)
 	c.expect(t)
 
-	want := []Claim{{names[2], Alone}, {chain.Hash{2}, 0b11}, {chain.Hash{1}, 0b100}}
+	want := []Claim{{Root: names[2], Places: Alone}, {Root: chain.Hash{2}, Places: 0b11}, {Root: chain.Hash{1}, Places: 0b100}}
 	if said := c.store(names[2]); !slices.Equal(said, want) {
 		t.Errorf("it says %v", said)
+	}
+}
+
+// A peer takes a word that recalls an echo for all of that echo's places.
+func TestAWordHasTheNumberOfAnEchoOnlyIfItIsForJustThosePlaces(t *testing.T) {
+	names := someNames(4)
+	c := newCounter(smallestRing)
+	echo := func(root chain.Hash, tallied, voted parcel.Set, names ...chain.Hash) (number uint64) {
+		c.voteIn(root, tallied, names)
+		claim := Claim{Root: root, Places: voted}
+		c.Number(&claim)
+		return claim.Number
+	}
+	whole := echo(chain.Hash{1}, 0b1, 0b1, names[0])
+	c.Number(&Claim{Root: chain.Hash{9}, Places: 0b1}) // which has no tally
+	echo(chain.Hash{2}, 0b01, 0b11, names[1])
+	echo(chain.Hash{3}, 0b11, 0b11, names[2], names[3])
+
+	for i, want := range []uint64{whole, 0, 0, 0} {
+		if said := c.store(names[i]); len(said) != 1 || said[0].Number != want {
+			t.Errorf("of record %d it says %v, want the number %d", i, said, want)
+		}
 	}
 }
 

@@ -73,7 +73,11 @@ func (c *Count[B]) TakeStored(now time.Duration) []Claim {
 	claims := make([]Claim, 0, len(c.newlyStored))
 	for _, serial := range c.newlyStored {
 		t := &c.tallies.at(serial).item
-		claims = append(claims, Claim{Root: t.root, Places: t.storedUnsaid})
+		claim := Claim{Root: t.root, Places: t.storedUnsaid}
+		if claim.Places == t.places {
+			claim.Number = t.number
+		}
+		claims = append(claims, claim)
 		t.storedUnsaid = 0
 		c.secureWhatSevenHave(t, now)
 	}

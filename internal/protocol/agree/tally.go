@@ -18,6 +18,7 @@ type tally[B any] struct {
 	openedAt time.Duration
 	places   parcel.Set
 	seats    []seated[B] // in the order of the places
+	number   uint64      // of the server's own claim to have voted for just those, or zero
 
 	// All of these are among the places.
 	agreed, secured parcel.Set

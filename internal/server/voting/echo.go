@@ -105,16 +105,17 @@ func (v *Voter) echoAndCount(proposals []ledger.Proposal, s *sorter) {
 	now := v.lockCount()
 	foundAt := v.config.Uptime()
 	conclude := func(claim agree.Claim) {
-		if f.voted != 0 {
-			claim.Places = f.voted
-			said.voted = append(said.voted, claim)
+		if f.waiting != 0 {
+			v.count.Open(&claim.Root, f.waiting, f.stored, f.ballots, now)
 		}
 		if f.stored != 0 {
 			claim.Places = f.stored
 			said.stored = append(said.stored, claim)
 		}
-		if f.waiting != 0 {
-			v.count.Open(&claim.Root, f.waiting, f.stored, f.ballots, now)
+		if f.voted != 0 {
+			claim.Places = f.voted
+			v.count.Number(&claim)
+			said.voted = append(said.voted, claim)
 		}
 		f = finding{ballots: f.ballots[:0]}
 	}

@@ -99,12 +99,13 @@ func (v *Voter) newNonce(peer int) (nonce agree.Nonce) {
 
 func (v *Voter) hearEchoes(ctx context.Context, conn *wire.Conn, peer int, limit *rate.Limiter) error {
 	defer v.config.Loads.Forget(peer)
-	var m agree.Frame
+	var reader wire.EchoReader
 	for {
 		if !conn.Buffered() {
 			conn.SetReadDeadline(time.Now().Add(linkPatience))
 		}
-		if err := conn.ReceiveEchoes(&m); err != nil {
+		m, err := reader.Receive(conn)
+		if err != nil {
 			return err
 		}
 		if err := limit.WaitN(ctx, max(echoesForFrame, m.Len())); err != nil {

@@ -154,7 +154,7 @@ func (v *Voter) Speak(ctx context.Context, peer int, conn *wire.Conn, first wire
 }
 
 func (v *Voter) sendEchoes(ctx context.Context, s *speaker, conn *wire.Conn, echoer *agree.Echoer) error {
-	var m agree.Frame
+	w := echoWriter{conn: conn, echoer: echoer}
 	for {
 		var said utterance
 		select {
@@ -163,8 +163,7 @@ func (v *Voter) sendEchoes(ctx context.Context, s *speaker, conn *wire.Conn, ech
 		case said = <-s.queue:
 		}
 		conn.SetWriteDeadline(time.Now().Add(linkPatience))
-		m.Load = v.config.Loads.Of(v.config.Index)
-		if err := said.queueOn(conn, echoer, &m); err != nil {
+		if err := w.queue(said, v.config.Loads.Of(v.config.Index)); err != nil {
 			return err
 		}
 		if len(s.queue) > 0 {
@@ -176,31 +175,63 @@ func (v *Voter) sendEchoes(ctx context.Context, s *speaker, conn *wire.Conn, ech
 	}
 }
 
-// queueOn writes an utterance as one frame or more. It has to be given the same m each time.
-func (u utterance) queueOn(conn *wire.Conn, echoer *agree.Echoer, m *agree.Frame) error {
+// An echoWriter turns utterances into the frames of one link.
+type echoWriter struct {
+	conn   *wire.Conn
+	echoer *agree.Echoer
+
+	quoted agree.Nonce // last
+	// The link has had the voted claims with all numbers from first up to, but without, next, and none since.
+	first, next uint64
+
+	message wire.Echoes // only to save allocations
+}
+
+// queue writes an utterance as one frame or more.
+func (w *echoWriter) queue(said utterance, load uint8) error {
+	m := &w.message
 	for {
-		lastNonce := m.Nonce
-		m.Nonce = u.nonce
-		m.Voted, u.voted = takeEchoes(m.Voted[:0], echoer, u.voted, wire.MaxEchoes)
-		m.Stored, u.stored = takeEchoes(m.Stored[:0], echoer, u.stored, wire.MaxEchoes-len(m.Voted))
-		short := wire.Echoes(*m)
-		if short.Nonce == lastNonce {
-			short.Nonce = agree.Nonce{}
+		*m = wire.Echoes{Load: load, Voted: m.Voted[:0], Stored: m.Stored[:0], Recalled: m.Recalled[:0]}
+		if said.nonce != w.quoted {
+			m.Nonce = said.nonce
+			w.quoted = said.nonce
 		}
-		if err := conn.Queue(&short); err != nil {
+		voted := takeFirst(&said.voted, wire.MaxEchoes)
+		for i := range voted {
+			w.addVoted(&voted[i])
+		}
+		stored := takeFirst(&said.stored, wire.MaxEchoes-len(voted))
+		for i := range stored {
+			w.addStored(&stored[i])
+		}
+		if err := w.conn.Queue(m); err != nil {
 			return err
 		}
-		if u.len() == 0 {
+		if said.len() == 0 {
 			return nil
 		}
 	}
 }
 
-// takeEchoes appends the echoes of at most so many claims, and returns the other claims too.
-func takeEchoes(echoes []agree.Echo, echoer *agree.Echoer, claims []agree.Claim, most int) ([]agree.Echo, []agree.Claim) {
-	count := min(len(claims), most)
-	for i := range claims[:count] {
-		echoes = append(echoes, echoer.Echo(&claims[i].Root, claims[i].Places))
+func takeFirst(claims *[]agree.Claim, most int) []agree.Claim {
+	taken := (*claims)[:min(len(*claims), most)]
+	*claims = (*claims)[len(taken):]
+	return taken
+}
+
+func (w *echoWriter) addVoted(claim *agree.Claim) {
+	if claim.Number != w.next {
+		w.first = claim.Number // an utterance was dropped
 	}
-	return echoes, claims[count:]
+	w.next = claim.Number + 1
+	w.message.Voted = append(w.message.Voted, w.echoer.Echo(&claim.Root, claim.Places))
+}
+
+func (w *echoWriter) addStored(claim *agree.Claim) {
+	wasSent := claim.Number != 0 && w.first <= claim.Number && claim.Number < w.next
+	if back := w.next - claim.Number; wasSent && back <= wire.MaxRecalled {
+		w.message.Recalled = append(w.message.Recalled, int(back))
+	} else {
+		w.message.Stored = append(w.message.Stored, w.echoer.Echo(&claim.Root, claim.Places))
+	}
 }

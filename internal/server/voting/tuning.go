@@ -45,10 +45,11 @@ const (
 
 	// maxQueuedUtterances is about two seconds of groups and commits.
 	maxQueuedUtterances = 1024
-	// A peer's echoes are read at no more than those of 250,000 direct batches a second. Each frame counts for some.
-	maxEchoesPerSecond = 1 << 19
+	// A peer's echoes are read at no more than those of 500,000 direct batches a second, which is a fleet at its
+	// shortest linger. Each frame counts for some.
+	maxEchoesPerSecond = 1 << 20
 	echoesForFrame     = 256
-	// maxEchoesOfPeer is the room for a peer's early echoes, which lasts for a second at that rate.
+	// maxEchoesOfPeer is the room for a peer's early echoes, which lasts for half a second at that rate.
 	// Each takes echoMemory, with a tenth of a tally and its seats.
 	maxEchoesOfPeer = 1 << 19
 	echoMemory      = 104
