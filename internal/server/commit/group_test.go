@@ -20,7 +20,7 @@ func stopwatch() func() time.Duration {
 
 func TestOnlySmallGroupsThatAreNotUrgentWaitLonger(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newOpenGroup(maxShards, stopwatch())
+		c := newOpenGroup(stopwatch())
 		expect := func(spacing time.Duration) {
 			t.Helper()
 			select {
@@ -37,7 +37,7 @@ func TestOnlySmallGroupsThatAreNotUrgentWaitLonger(t *testing.T) {
 		c.add(&Encoded{ShareBytes: smallGroup}, nil)
 		expect(beat.Short)
 
-		c = newOpenGroup(maxShards, stopwatch())
+		c = newOpenGroup(stopwatch())
 		c.add(nil, &Answer{To: &Outbox{account: new(budget.Account)}, Priority: wire.Urgent})
 		expect(beat.Short)
 		if taken, early := c.takeIfDue(new(group), -beat.Short); !taken {
@@ -48,13 +48,13 @@ func TestOnlySmallGroupsThatAreNotUrgentWaitLonger(t *testing.T) {
 
 // A duplicate on another connection must never be answered before the first copy is durable.
 func TestWhatIsAddedLaterIsNeverInAnEarlierGroup(t *testing.T) {
-	in := newOpenGroup(maxShards, stopwatch())
+	in := newOpenGroup(stopwatch())
 	var order sync.Mutex // stands for a stream's lock
 	var last uint64
 	promised := map[uint64]int{}
 	var adders sync.WaitGroup
-	for range 2 * maxShards {
-		out := &Outbox{account: new(budget.Account), shard: in.nextShard()}
+	for range 16 {
+		out := &Outbox{account: new(budget.Account)}
 		adders.Go(func() {
 			for range 2000 {
 				order.Lock()
@@ -68,7 +68,7 @@ func TestWhatIsAddedLaterIsNeverInAnEarlierGroup(t *testing.T) {
 		})
 	}
 	got, g := map[uint64]int{}, new(group)
-	for total := 0; total < 2*maxShards*2000; {
+	for total := 0; total < 16*2000; {
 		g.records = store.Group{}
 		if taken, _ := in.takeIfDue(g, -time.Hour); taken {
 			answers := 0

@@ -14,9 +14,8 @@ import (
 // that does not read loses its connection, so it cannot hold up a commit.
 type Outbox struct {
 	account *budget.Account
-	shard   int // through which its connection adds to groups
 
-	// These are guarded by that shard's lock.
+	// These are guarded by the lock of the open group's live shard.
 	answers      *answerList
 	answersGroup uint64 // the group that answers belongs to
 
@@ -37,7 +36,7 @@ type Outbox struct {
 // version of the cluster file.
 func (c *Committer) NewOutbox(conn *wire.Conn, account *budget.Account, knownVersion uint32) *Outbox {
 	conn.NeverWait(maxUnsent)
-	return &Outbox{conn: conn, account: account, shard: c.open.nextShard(), knownVersion: knownVersion}
+	return &Outbox{conn: conn, account: account, knownVersion: knownVersion}
 }
 
 // Send queues a message and flushes it.

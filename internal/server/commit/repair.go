@@ -15,7 +15,7 @@ func (c *Committer) AddRun(run *store.Run) (group uint64) {
 	o.unwritten.Add(totals.inLog())
 
 	// Epochs are spread over the shards, and each keeps its order.
-	shard := &o.shards[int(run.Shares[0].Checkpoint[0])%len(o.shards)]
+	shard := &o.shards[1+run.Shares[0].Checkpoint[0]%repairShards]
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
 	shard.open.records.AddRun(run)

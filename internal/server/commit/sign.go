@@ -14,22 +14,17 @@ import (
 
 // securedAnswers are receipts that wait only for a signature.
 type securedAnswers struct {
-	wake   chan struct{}
-	shards [maxShards]securedShard
-}
+	wake chan struct{}
 
-type securedShard struct {
 	mu    sync.Mutex
 	lists []*answerList
-	taken []*answerList // only the goroutine that signs uses these
-	_     [128]byte     // keeps the next shard out of this one's cache lines
 }
 
 // SignSoon has a receipt signed and sent for a record that is durable and secured (R41). It never waits, and
 // the receipt waits for no disk. The caller goes on to WakeSigner, once it has added all that it has.
 func (c *Committer) SignSoon(answer *Answer) {
 	to := answer.To
-	secured := &c.secured.shards[to.shard]
+	secured := &c.secured
 	secured.mu.Lock()
 	defer secured.mu.Unlock()
 	if to.secured == nil || len(to.secured.hashes) == chain.MaxCommit || len(to.secured.parts) == wire.MaxSignedParts {
@@ -45,15 +40,15 @@ func (c *Committer) SignSoon(answer *Answer) {
 // WakeSigner ends some calls of SignSoon.
 func (c *Committer) WakeSigner() { signal(c.secured.wake) }
 
-// take returns the lists. Those that it returned last time must have been emptied.
-func (s *securedShard) take() []*answerList {
+// take returns the lists, in exchange for some that have been emptied.
+func (s *securedAnswers) take(emptied []*answerList) (taken []*answerList) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.lists, s.taken = s.taken[:0], s.lists
-	for _, list := range s.taken {
+	taken, s.lists = s.lists, emptied[:0]
+	for _, list := range taken {
 		list.to.secured = nil
 	}
-	return s.taken
+	return taken
 }
 
 // signSecured signs what SignSoon is given, until ctx ends.
@@ -67,10 +62,7 @@ func (c *Committer) signSecured(ctx context.Context) {
 		case <-c.secured.wake:
 		}
 		began := time.Now()
-		lists = lists[:0]
-		for i := range c.secured.shards {
-			lists = append(lists, c.secured.shards[i].take()...)
-		}
+		lists = c.secured.take(lists)
 		if len(lists) == 0 {
 			continue
 		}

@@ -20,10 +20,8 @@ const (
 	// recordOverhead is what a record counts for beyond its data.
 	recordOverhead = 512
 
-	// maxShards is how many connections can add to a group side by side. With one
-	// lock for all they queue for it, and a server stops at 220,000 records a second
-	// with a third of its processors idle.
-	maxShards = 8
+	// repairShards is how many runs can be encoded side by side.
+	repairShards = 4
 
 	// fullDiskRetry is the pause between two attempts to write to a full disk.
 	fullDiskRetry = 100 * time.Millisecond

@@ -41,12 +41,6 @@ type Hint[T any] uintptr
 // HintAt returns a Hint for *p, or zero for nil.
 func HintAt[T any](p *T) Hint[T] { return Hint[T](unsafe.Pointer(p)) }
 
-// Plus returns a Hint for the value that comes so many later in an array.
-func (h Hint[T]) Plus(elements int) Hint[T] {
-	var p *T
-	return h + Hint[T](uintptr(elements)*unsafe.Sizeof(*p))
-}
-
 // Load starts to load the value, unless the Hint is zero.
 func (h Hint[T]) Load() {
 	if h != 0 {
