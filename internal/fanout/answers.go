@@ -73,6 +73,7 @@ func (d *dispatcher) acknowledged(server int, numbers []uint64) (check, error) {
 		// A preface is no progress. A liar could take each checkpoint and refuse each share.
 		if s.part != preface {
 			s.request.stream.tracks[server].pacing.accepted(int(s.size))
+			s.request.acknowledgedBy = s.request.acknowledgedBy.With(server)
 		}
 		d.madeRoom(c, &s)
 		c.acknowledged = append(c.acknowledged, s)
@@ -132,6 +133,7 @@ func (d *dispatcher) countReceipt(r *request, receipt quorum.Receipt, now time.T
 		d.stats.Saved++
 		d.lastSave = now
 		d.lastSaveTook = now.Sub(r.cameAt)
+		d.lateSaves.add(r, now)
 		d.end(r)
 	}
 }

@@ -22,6 +22,7 @@
 //	column.go     which items of a parcel go to a server together
 //	horizon.go    how far a relay may run ahead of the servers
 //	skip.go       which batches a slow server misses
+//	missed.go     which saved batches a relay keeps for a server
 //	open.go       what a server has yet to answer
 //	answers.go    what becomes of a server's answers
 //	link.go       what a new or a lost connection changes

@@ -1,12 +1,14 @@
 package relay
 
 import (
+	"strconv"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/shardwitness/shardwitness/internal/fanout"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/relay/backlog"
 )
 
 // counters are plain atomics, so a batch pays nothing for their being scraped.
@@ -27,6 +29,7 @@ func (c *counters) countBatch(h *chain.Header) {
 // Stats are a relay's figures.
 type Stats struct {
 	fanout.Stats
+	Backlog       backlog.Stats
 	Hosts         int   // that are connected
 	Memory        int64 // bytes that open requests take
 	OtherBranches int   // cluster files that it has refused, and that are not joined yet (R34)
@@ -43,6 +46,7 @@ type Stats struct {
 func (r *Relay) Stats() Stats {
 	return Stats{
 		Stats:              r.fanout.Stats(),
+		Backlog:            r.backlog.Stats(),
 		Hosts:              r.sessions.count(),
 		Memory:             r.room.Used(),
 		OtherBranches:      len(r.known.Load().Others),
@@ -84,4 +88,12 @@ func (r *Relay) Collect(to chan<- prometheus.Metric) {
 	counter("resent_shares_total", "Shares that hosts have resent, and a server has taken.", s.Resent)
 	counter("requests_turned_away_total", "Requests that there was no memory for.", s.TurnedAway)
 	counter("connections_refused_total", "Connections that failed their handshake, or were not admitted.", s.ConnectionsRefused)
+
+	waiting := prometheus.NewDesc("shardwitness_relay_backlog_bytes", "Shares on the relay's disk that a server has missed, and has yet to pull.", []string{"server"}, nil)
+	for server, bytes := range s.Backlog.Waiting {
+		to <- prometheus.MustNewConstMetric(waiting, prometheus.GaugeValue, float64(bytes), strconv.Itoa(server))
+	}
+	counter("backlog_replayed_bytes_total", "What servers have pulled of their backlogs.", s.Backlog.Replayed)
+	counter("backlog_dropped_bytes_total", "What was dropped from backlogs, for its age or to make room.", s.Backlog.Dropped)
+	counter("backlog_unwritten_shares_total", "Missed shares that the relay's disk did not take.", s.Backlog.Unwritten)
 }

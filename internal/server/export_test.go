@@ -48,6 +48,15 @@ func (s *Server) KeepRepaired(c *chain.Checkpoint) (int, error) {
 	return kept.Records, err
 }
 
+// CheckAndKeep is KeepRepaired after the checks of R8.
+func (s *Server) CheckAndKeep(c *chain.Checkpoint) error {
+	if err := newHolder(s).Check(c); err != nil {
+		return err
+	}
+	_, err := s.KeepRepaired(c)
+	return err
+}
+
 // StopAwaitingUnsaved does at once what a question about the stream would set off.
 func (s *Server) StopAwaitingUnsaved(id chain.Stream) { s.stopAwaitingUnsaved(id) }
 
@@ -75,3 +84,12 @@ func (s *Server) LookForCut(id chain.Stream, date time.Time) (epoch uint32, bill
 
 // NoteLive has the server take it that live writes have brought so many bytes, which have queued for so long.
 func (s *Server) NoteLive(bytes int, backlog time.Duration) { s.link.NoteLive(bytes, backlog) }
+
+// ReceivedAt returns the date of a stream's newest epoch.
+func (s *Server) ReceivedAt(id chain.Stream) time.Time {
+	newest, err := s.store.ReadNewest(id)
+	if newest == nil || err != nil {
+		return time.Time{}
+	}
+	return time.UnixMicro(newest.Outline.Received)
+}

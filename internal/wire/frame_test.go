@@ -19,6 +19,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/parcel"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -41,6 +42,8 @@ func samples() []wire.Message {
 	return []wire.Message{
 		&wire.AskReach{Date: date}, &wire.Reach{Reach: expiry.Reach{Stream: stream, Unbroken: 2, Stop: expiry.AtMissing, PassingOver: 7, IsWhole: true}},
 		&wire.Allow{BytesPerSecond: 5, For: time.Second}, &wire.Allowed{SentAt: time.Hour},
+		&wire.Portion{Bytes: 5, Left: 1 << 40}, &wire.Pull{Bytes: 5}, &wire.Pulled{Piece: shares},
+		&wire.Replayed{Count: 2, Vouchers: []quorum.Voucher{{Commit: commit, Leaves: []quorum.VouchedLeaf{{Leaf: 2, Name: 1}, {Leaf: 7}}, Proof: path}}, Shares: shares},
 		&wire.AskTerm{}, &wire.Term{Term: [16]byte{4}},
 		&wire.AskOpenVotes{}, &wire.OpenVotes{Votes: []agree.Vote{agree.ForCheckpoint(c)}},
 		&wire.AskHoldings{Votes: []agree.Vote{agree.ForBatch(stream, 1, &b.SignedHeader)}}, &wire.Holdings{Holdings: []agree.Holding{agree.Lacks, agree.HasRecord}},

@@ -60,7 +60,7 @@ func (p *Pass) read(r *codec.Reader) {
 func greeting(key ed25519.PrivateKey, hello *Hello, server trust.Generation) ([]string, error) {
 	public, signature := trust.PublicKey(key), trust.Sign(key, passMessage(server.Sign))
 	pass := slices.Concat(public[:], signature[:])
-	if hello.Role == RolePeer || hello.Role == RoleRelay {
+	if hello.Role == RolePeer || hello.Role == RoleRelay || hello.Role == RoleReplay {
 		return []string{passLabel, string(pass)}, nil
 	}
 	pass = hello.Append(pass)

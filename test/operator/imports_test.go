@@ -32,7 +32,7 @@ var layers = [][]string{
 	{"internal/wire", "internal/authority", "internal/server/store", "internal/server/lives", "internal/server/beat", "internal/host/spool"},
 	{"internal/census"},
 	{"internal/server/price", "internal/server/commit", "internal/server/detour", "internal/server/spare", "internal/cutting", "internal/fanout", "internal/fetch"},
-	{"internal/server/ledger", "internal/server/repair", "internal/registrar", "internal/investigate/gather", "internal/investigate/salvage"},
+	{"internal/server/ledger", "internal/server/repair", "internal/server/replay", "internal/relay/backlog", "internal/registrar", "internal/investigate/gather", "internal/investigate/salvage"},
 	{"internal/host/outbound", "internal/host/descriptors", "internal/server/voting", "internal/investigate/watch"},
 	{"internal/host/sender", "internal/host/journald"},
 	{"internal/host/batching"},

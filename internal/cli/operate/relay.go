@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/coreos/go-systemd/v22/daemon"
 	"github.com/spf13/cobra"
@@ -26,8 +27,12 @@ func newRelayCommand() *cobra.Command {
 		Long: `Run a relay, until SIGTERM or SIGINT. The cluster file must list its key.
 
 A relay takes each batch once from a host, divides it among the ten servers, and
-brings back seven receipts. It sees only ciphertext, stores nothing, and is not
-trusted: the host checks every receipt itself. Give it about 1,000 hosts.
+brings back seven receipts. It sees only ciphertext, and is not trusted: the host
+checks every receipt itself. Give it about 1,000 hosts.
+
+While a server is away or slow, the relay keeps the shares that it misses on disk,
+and replays them when it is back. Nothing is lost with that backlog, which ends
+with the process: the server then catches up from its peers, and more slowly.
 
 When it is told to stop, it sends its hosts to other relays and finishes what is
 open. /readyz succeeds while it reaches seven servers. It ends with exit code 1
@@ -41,6 +46,8 @@ once it learns that it has been revoked.`,
 	cmd.Flags().StringVar(&listen, "listen", "", "the `ADDR` to listen on (default its address in the cluster file)")
 	command.BytesFlag(cmd, &config.Limits.Memory, "memory-limit", "the memory that it may use; at least 512MiB\n"+
 		"(0 for 18GiB, or half of what the machine or its control group has if that is less)")
+	cmd.Flags().StringVar(&config.BacklogDir, "backlog-dir", "", "keep what servers have missed in this `DIR` (default $TMPDIR, or "+relay.DefaultBacklogDir+")")
+	command.BytesFlag(cmd, &config.BacklogLimit, "backlog-limit", "the most that it keeps there; it also leaves a tenth of that disk free (0 for 16GiB)")
 	monitor, openLog := command.MonitorFlags(cmd), command.ServiceLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		config.Identity, err = identity.Load(dir)
@@ -52,6 +59,7 @@ once it learns that it has been revoked.`,
 			return err
 		}
 		process.LimitRelayHeap(config.Limits.Memory)
+		config.BacklogDir = cmp.Or(config.BacklogDir, os.Getenv("TMPDIR"))
 		config.Log = openLog().Logger
 		return runRelay(cmd.Context(), config, listen, monitor)
 	}

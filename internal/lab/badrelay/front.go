@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/machine"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/relay"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -31,11 +33,13 @@ type Config struct {
 
 // A Front stands between a real relay and its port.
 type Front struct {
-	config  Config
-	relay   *relay.Relay
-	me      *wire.Credentials
-	machine machine.Machine        // from which both call the servers
-	current atomic.Pointer[string] // how it lies now
+	config   Config
+	relay    *relay.Relay
+	me       *wire.Credentials
+	starving *sevenOnly             // the machine from which both call the servers
+	current  atomic.Pointer[string] // how it lies now
+
+	falsePortions [disperse.Servers]chan []byte // see replayer
 }
 
 // Open opens the real relay, and returns its front.
@@ -44,8 +48,11 @@ func Open(config Config) (*Front, error) {
 	if err := f.Turn(config.How); err != nil {
 		return nil, err
 	}
-	f.machine = &sevenOnly{Machine: machine.OrReal(config.Relay.Machine), front: f}
-	config.Relay.Machine = f.machine
+	for server := range f.falsePortions {
+		f.falsePortions[server] = make(chan []byte, mostErrands)
+	}
+	f.starving = &sevenOnly{Machine: machine.OrReal(config.Relay.Machine), front: f}
+	config.Relay.Machine = f.starving
 	var err error
 	f.relay, err = relay.Open(config.Relay)
 	return f, err
@@ -77,6 +84,9 @@ func (f *Front) Serve(ctx context.Context, l net.Listener) error {
 		defer cancel()
 		_ = f.relay.Serve(ctx, newUnusedListener(l.Addr())) // it cannot fail to accept
 	})
+	for server := range f.falsePortions {
+		wg.Go(func() { f.replayLies(ctx, server) })
+	}
 	for number := uint64(0); ; number++ {
 		raw, err := l.Accept()
 		if ctx.Err() != nil {
@@ -94,6 +104,8 @@ type call struct {
 	number uint64
 	caller *wire.Caller
 	tasks  *sync.WaitGroup // which end with ctx
+
+	replayer *replayer // is shared by both ways
 }
 
 func (f *Front) handle(ctx context.Context, raw net.Conn, number uint64) {
@@ -115,6 +127,7 @@ func (f *Front) handle(ctx context.Context, raw net.Conn, number uint64) {
 
 	real := wire.NewConn(near)
 	c := &call{ctx: ctx, number: number, caller: caller, tasks: &wg}
+	c.replayer = &replayer{front: f, random: rand.New(rand.NewPCG(f.config.Seed, number)), unsaved: map[uint64]savedBatch{}}
 	up := f.following(func(how string) lie { return f.lies(how, c).up })
 	down := f.following(func(how string) lie { return f.lies(how, c).down })
 	for _, way := range []func() error{

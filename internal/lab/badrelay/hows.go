@@ -9,7 +9,8 @@ const (
 	Forge     = "forge"      // it answers with receipts, words and refusals that no honest server gave
 	HideRekey = "hide-rekey" // it shows hosts no newer cluster file
 	Repack    = "repack"     // it offers batches in parcels that no honest relay would pack
+	Replay    = "replay"     // it starves three servers, and replays false shares to them
 )
 
 // Hows lists them, with the default first.
-var Hows = []string{Mixed, Drop, Delay, Seven, Forge, HideRekey, Repack}
+var Hows = []string{Mixed, Drop, Delay, Seven, Forge, HideRekey, Repack, Replay}

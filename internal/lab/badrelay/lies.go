@@ -20,7 +20,7 @@ func (f *Front) lies(how string, c *call) lies {
 	var up, down lie
 	random := rand.New(rand.NewPCG(f.config.Seed, c.number))
 	if how == Mixed {
-		how = oneOf(random, Drop, Delay, Seven, Forge, HideRekey, Repack)
+		how = oneOf(random, Drop, Delay, Seven, Forge, HideRekey, Repack, Replay)
 	}
 	switch how {
 	case Drop:
@@ -37,6 +37,9 @@ func (f *Front) lies(how string, c *call) lies {
 	case Repack:
 		repacker := &repacker{front: f, call: c, random: random, withholds: c.number%2 == 0}
 		up.replace = repacker.replace
+	case Replay:
+		up.replace = c.replayer.noteRequest
+		down.replace = c.replayer.noteAnswer
 	}
 	return lies{up, down}
 }

@@ -107,11 +107,17 @@ func (r *repacker) replace(frame wire.Frame) []wire.Message {
 	return []wire.Message{frame.Raw()}
 }
 
-func (r *repacker) repack(checkpoint *chain.Checkpoint, m *wire.RelayBatch) {
+// batchOf does what a relay does with a host's batch.
+func batchOf(checkpoint *chain.Checkpoint, m *wire.RelayBatch) *chain.Batch {
 	batch := &chain.Batch{SignedHeader: m.Header, Tickets: m.Tickets, Codeword: disperse.Encode(slices.Clone(m.Ciphertext))}
 	batch.Checkpoint = checkpoint.Hash()
 	batch.Root = batch.Codeword.Root()
 	batch.Fingerprint = batch.Sum()
+	return batch
+}
+
+func (r *repacker) repack(checkpoint *chain.Checkpoint, m *wire.RelayBatch) {
+	batch := batchOf(checkpoint, m)
 	if r.previous == nil || r.previous.Checkpoint != batch.Checkpoint {
 		r.previous = batch
 	}
@@ -143,7 +149,7 @@ func (f *Front) runErrands(ctx context.Context, server int, errands <-chan erran
 }
 
 func (f *Front) runOnOneConnection(ctx context.Context, server int, next errand, errands <-chan errand) error {
-	conn, _, err := wire.DialFrom(ctx, f.machine, f.config.Cluster, server, f.me)
+	conn, _, err := wire.DialFrom(ctx, f.starving, f.config.Cluster, server, f.me)
 	if err != nil {
 		return err
 	}

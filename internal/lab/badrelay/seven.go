@@ -32,7 +32,7 @@ type sevenOnly struct {
 
 func (m *sevenOnly) reaches(server int) bool {
 	// A forger starves servers too, or its false words about what they hold would not matter.
-	if how := m.front.how(); how != Seven && how != Forge && how != Mixed {
+	if how := m.front.how(); how != Seven && how != Forge && how != Replay && how != Mixed {
 		return true
 	}
 	m.mu.Lock()

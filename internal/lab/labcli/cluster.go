@@ -88,7 +88,7 @@ func newStartCommand() *cobra.Command {
 		Args:    cobra.MinimumNArgs(2),
 	}
 	how := cmd.Flags().String("hostile", "", "`how` they lie. Servers: edit, drop, reorder, invent, truncate, ack-and-drop, bad-key, garbage, slow or mixed.\n"+
-		"Relays: drop, delay, seven, forge, hide-rekey, repack or mixed")
+		"Relays: drop, delay, seven, forge, hide-rekey, repack, replay or mixed")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		c, servers, relays, err := openMachines(args[0], args[1:])
 		if err != nil {

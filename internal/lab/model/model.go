@@ -1,5 +1,5 @@
 // Package model searches every state of one contested place in a stream, to check the
-// rules by which servers agree (R8, R9), sign (R41), do both by parcels (R46), repair (R15), refill (R16) and stop being faults (R36).
+// rules by which servers agree (R8, R9), sign (R41), do both by parcels (R46), repair (R15), take replays (R47), refill (R16) and stop being faults (R36).
 // It shares no code with the servers, so it checks the rules and not their implementation.
 //
 // There are 3f+1 servers, of which f may be faults at one time. A fault is a server that has been
@@ -104,6 +104,10 @@ const (
 	FourServe
 	FourServeOneSignature
 
+	FourVouch
+	VouchersAreForNames
+	OnlyCurrentKeysVouch
+
 	RefillVotes
 	RefillRivalVotes
 	RefillVotesForJunk
@@ -144,6 +148,9 @@ var ruleNames = [ruleCount]string{
 	EchoesExpireApart:         "R46: a further echo of a root renews no earlier one",
 	FourServe:                 "R15: four peers serve what is repaired",
 	FourServeOneSignature:     "R15: they serve it with one signature",
+	FourVouch:                 "R47: four servers have signed for what is replayed",
+	VouchersAreForNames:       "R47: the server computes the name that they have signed for",
+	OnlyCurrentKeysVouch:      "R47: a retired key vouches for nothing",
 	RefillVotes:               "R16: a refill restores votes",
 	RefillRivalVotes:          "R16: it does so even beside a rival vote",
 	RefillVotesForJunk:        "R16: and for records that repair cannot bring",

@@ -51,8 +51,10 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		m, want := Model{Faults: 1, Without: rule}, RivalsStored
 		switch rule {
 		case SyncBeforeReceipt, AgreeBeforeReceipt, ReceiptsAreForNames, StoredWordsExpire, FirstWait,
-			SecureBeforeReceipt, SevenHaveStored, StolenKeysAreRetired, EachRecordHasItsBit, OnlySecuredItemsAreSigned:
+			SecureBeforeReceipt, SevenHaveStored, EachRecordHasItsBit, OnlySecuredItemsAreSigned:
 			want = SavedIsLost
+		case StolenKeysAreRetired:
+			m.NoThief, want = true, SavedIsLost // or it would find a false replay first
 		case RootsAreComputed, RootsFixPlaces, BareItemsGetNoBit, EchoesExpireApart:
 			m.NoSaves = true // or it would find a false receipt first
 		case UnmarkedRecordsEndNoRival:

@@ -51,7 +51,10 @@ func (m *Model) canonical(w world) world {
 	servers := w.servers[:m.servers()]
 	for i := range servers {
 		if w.isSaved || m.NoSaves {
-			servers[i].oldWord, servers[i].hasSigned, servers[i].hasStolenKey = false, false, false
+			servers[i].oldWord, servers[i].hasSigned = false, false
+		}
+		if m.NoThief && (w.isSaved || m.NoSaves) {
+			servers[i].hasStolenKey = false // there is no rival that it could vouch for
 		}
 		if m.NoSaves {
 			servers[i].deniedShares = 0

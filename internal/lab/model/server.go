@@ -24,6 +24,8 @@ type server struct {
 	hasSigned bool
 	// hasStolenKey says that the key with which it has lied is not retired yet.
 	hasStolenKey bool
+	// hasRetiredKey says that such a key was retired, and still counts in replays. The rules allow none.
+	hasRetiredKey bool
 
 	// These are only for Model.SlowLists. The last two are about the list that it has given to the reader.
 	isReader     bool
@@ -112,6 +114,9 @@ func (m *Model) afterWait(s server) server {
 	if m.keeps(EchoesExpire) {
 		s.oldEchoes = m.carriers.renewed[s.oldEchoes]
 	}
+	if !m.keeps(OnlyCurrentKeysVouch) {
+		s.hasRetiredKey = s.hasRetiredKey || s.hasStolenKey
+	}
 	if m.keeps(StolenKeysAreRetired) {
 		s.hasStolenKey = false
 	}
@@ -135,7 +140,7 @@ func (s server) rank() uint64 {
 	for _, set := range [...]records{records(s.phase), s.votes, s.stored, s.oldEchoes, s.deniedVotes, s.deniedShares} {
 		rank = rank<<8 | uint64(set)
 	}
-	for _, flag := range [...]bool{s.oldWord, s.hasSigned, s.hasStolenKey, s.isReader} {
+	for _, flag := range [...]bool{s.oldWord, s.hasSigned, s.hasStolenKey, s.hasRetiredKey, s.isReader} {
 		rank <<= 1
 		if flag {
 			rank++

@@ -81,6 +81,7 @@ func (t *turn) takeAllSteps() {
 				t.vote(i, me, record)
 				t.store(i, me, record)
 				t.repair(i, me, record)
+				t.replay(i, me, record)
 			}
 		}
 	}
@@ -129,7 +130,7 @@ func (t *turn) fail(i int, me server) {
 	if me.phase == sound && faults == t.Faults {
 		return
 	}
-	t.change(i, server{phase: liar, hasSigned: me.hasSigned, deniedVotes: me.deniedVotes, deniedShares: me.deniedShares}, "is taken over", 0)
+	t.change(i, server{phase: liar, hasSigned: me.hasSigned, hasRetiredKey: me.hasRetiredKey, deniedVotes: me.deniedVotes, deniedShares: me.deniedShares}, "is taken over", 0)
 	t.change(i, t.withDisk(me, 0, 0).in(inFirstWait), "gets an empty disk", 0)
 }
 
@@ -174,6 +175,22 @@ func (t *turn) repair(i int, me server, record records) {
 	}
 	if serving >= t.needed() {
 		t.change(i, t.withRecord(me, record), "repairs", record)
+	}
+}
+
+// replay is R47. Relays keep every receipt for ever. So once any honest server has stored a record, each may have signed
+// for it. That step is in store already. Until then only stolen keys sign, and this has the steps that they would add.
+func (t *turn) replay(i int, me server, record records) {
+	canForge := func(s server) bool { return s.phase == liar || s.hasStolenKey || s.hasRetiredKey }
+	signers := t.count(canForge)
+	if !t.keeps(FourVouch) {
+		signers++
+	}
+	if !t.keeps(VouchersAreForNames) && t.from.agreed != 0 {
+		signers = t.servers() // the relay shows the receipts of another record
+	}
+	if signers >= t.needed() && !t.isUnmarked(record) {
+		t.change(i, t.withRecord(me, record), "is replayed", record)
 	}
 }
 

@@ -13,11 +13,13 @@ func (r *Repairer) outlastBacklog(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
-// giveWay is outlastBacklog for a visit, which does not count as being at work meanwhile.
+// giveWay has a visit wait while there is a backlog, or while relays replay what it would fetch (R47).
+// It does not count as being at work meanwhile.
 func (v *visit) giveWay(ctx context.Context) error {
 	r := v.repairer
 	r.workload.stop()
 	defer r.workload.start()
-	r.outlastBacklog(ctx)
+	for r.outlastBacklog(ctx) && r.isReplaying() && sleep(ctx, heartbeat) {
+	}
 	return ctx.Err()
 }

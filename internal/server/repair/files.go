@@ -163,6 +163,16 @@ func (r *Repairer) RecentFiles(within time.Duration) (files []*trust.Cluster, is
 	return r.client.Known().All(), isInTouch
 }
 
+// AwaitRecentFile returns the newest cluster file, once that includes what six peers have had within some time.
+func (r *Repairer) AwaitRecentFile(ctx context.Context, within time.Duration) (*trust.Cluster, error) {
+	for !r.files.areFresh(within) {
+		if !sleep(ctx, heartbeat) {
+			return nil, ctx.Err()
+		}
+	}
+	return r.client.Cluster(), nil
+}
+
 // adoptFiles gives the holder the cluster files that the peers have shown.
 func (r *Repairer) adoptFiles() {
 	for _, cluster := range r.client.Known().All() {

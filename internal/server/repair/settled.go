@@ -18,7 +18,7 @@ func (r *Repairer) IsSettled(stream chain.Stream) bool {
 
 // IsLeftToRepair reports whether a stream's host should resend nothing for now.
 func (r *Repairer) IsLeftToRepair(stream chain.Stream) bool {
-	return r.hasBacklog() || r.published.Load().view.IsLeftToRepair(stream)
+	return r.hasBacklog() || r.isReplaying() || r.published.Load().view.IsLeftToRepair(stream)
 }
 
 // MayMake reports whether the server makes shares for its peers just now (R44).

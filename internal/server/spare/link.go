@@ -29,7 +29,7 @@ type Link struct {
 	client *wire.Client
 	began  time.Time
 
-	// peers has the sources. The server's own place stands for all that hosts resend.
+	// peers has the sources. The server's own place stands for all that hosts resend and relays replay.
 	peers   [disperse.Servers]peer
 	resends *Valve
 	live    atomic.Int64 // bytes, since the last look
@@ -99,6 +99,21 @@ func (l *Link) AwaitResent(bytes int, cameAt time.Time) {
 		}
 	}
 }
+
+// AwaitPiece returns when a relay may be asked for some of the wanted bytes of a replay, and says for how many.
+func (l *Link) AwaitPiece(ctx context.Context, wanted int) (int, error) {
+	for l.State().HasBacklog { // the server may be the seventh that every save waits for
+		select {
+		case <-time.After(idleLookEvery):
+		case <-ctx.Done():
+			return 0, context.Cause(ctx)
+		}
+	}
+	return l.resends.TakePiece(ctx, wanted)
+}
+
+// NotePiece is told of such bytes when they have come.
+func (l *Link) NotePiece(bytes int) { l.peers[l.index].received.Add(int64(bytes)) }
 
 // Run grants until ctx ends.
 func (l *Link) Run(ctx context.Context) {

@@ -1,0 +1,288 @@
+package backlog
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/fanout"
+	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/lab/fixture"
+	"github.com/shardwitness/shardwitness/internal/lab/offers"
+	"github.com/shardwitness/shardwitness/internal/lab/pipes"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/replay"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// absent is the server that misses everything.
+const absent = 9
+
+// A rig is a backlog between a scripted fanout and the real replayer of one server, whose store is a map.
+type rig struct {
+	*fixture.World
+	t       *testing.T
+	backlog *Backlog
+	disk    *faultfs.FS
+	hosts   []*fixture.Host
+	epochs  []*fanout.Checkpoint
+	saved   []*chain.Batch
+
+	mu         sync.Mutex
+	missed     []fanout.Missed
+	isBack     bool
+	stored     map[chain.Hash][]byte
+	pieces     int
+	breakAfter int // so many pieces, unless that is zero
+	conn       net.Conn
+}
+
+func withRig(t *testing.T, limit int64, test func(r *rig)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var addresses []string
+		for server := range disperse.Servers {
+			addresses = append(addresses, fmt.Sprintf("10.0.0.%d:7400", server+1))
+		}
+		r := &rig{World: fixture.New(addresses...), t: t, stored: map[chain.Hash][]byte{}}
+		for i := range 3 {
+			h := r.Enroll(fmt.Sprint("web-", i), 1)
+			c := h.Begin()
+			r.hosts, r.epochs = append(r.hosts, h), append(r.epochs, &fanout.Checkpoint{Hash: c.Hash(), Marked: true, Encoded: c.Append(nil)})
+		}
+		network := new(pipes.Network)
+		machine := network.NewMachine()
+		r.disk = machine.FS
+		_, key, _ := ed25519.GenerateKey(nil)
+		r.backlog = New(Config{
+			Dir: "/backlog", Limit: limit, Source: r, Machine: machine, Credentials: wire.AsReplay(key),
+			Cluster: func() *trust.Cluster { return r.Cluster }, Log: slog.New(slog.DiscardHandler),
+		})
+		go r.backlog.Run(t.Context())
+		listener := network.Listen(addresses[absent])
+		defer listener.Close()
+		go r.serve(listener)
+		test(r)
+	})
+}
+
+func (r *rig) serve(listener net.Listener) {
+	replayer := replay.New(replay.Config{Index: absent, Holder: r, Link: r, Logger: slog.New(slog.DiscardHandler)})
+	for {
+		raw, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		r.locked(func() { r.conn = raw })
+		conn, caller, err := wire.Accept(raw, wire.AsServer(r.Servers[absent].Link()))
+		if err == nil && conn.Send(&wire.Welcome{}) == nil {
+			_ = replayer.Serve(r.t.Context(), caller.Key, conn, r) // the tests look at what it has stored
+		}
+		raw.Close()
+	}
+}
+
+func (r *rig) locked(f func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f()
+}
+
+// save has the hosts save some batches of a size without the absent server, and lets the backlog take them.
+func (r *rig) save(count, size int) {
+	var missed []fanout.Missed
+	var names []chain.Hash
+	for i := range count {
+		host := (i + i/5) % len(r.hosts)
+		batch := r.hosts[host].Batch(chain.More, make([]byte, size))
+		r.saved = append(r.saved, batch)
+		names = append(names, batch.ReceiptHash(true))
+		missed = append(missed, fanout.Missed{By: disperse.Set(0).With(absent), Checkpoint: r.epochs[host], Batch: batch})
+	}
+	for server := range disperse.Quorum {
+		signed := quorum.SignedCommit{Commit: offers.Voucher(r.Cluster, server, r.Servers[server].Link(), names...).Commit}
+		checked, _ := quorum.Check(r.Cluster, server, signed, names)
+		for i := range missed {
+			missed[i].Receipts = append(missed[i].Receipts, checked.Receipt(i))
+		}
+	}
+	r.locked(func() { r.missed = append(r.missed, missed...) })
+	time.Sleep(2 * collectEvery)
+}
+
+// bringBack lets the server pull its backlog, and returns how many of the newest batches it then has, and how many in all.
+func (r *rig) bringBack() (newest, all int) {
+	r.locked(func() { r.isBack = true })
+	time.Sleep(time.Minute)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, batch := range r.saved {
+		newest++
+		if bytes.Equal(r.stored[batch.Fingerprint], batch.Codeword.Share(absent)) {
+			all++
+		} else {
+			newest = 0
+		}
+	}
+	if all != len(r.stored) || r.backlog.size() != 0 || r.backlog.Stats().Waiting[absent] != 0 {
+		r.t.Errorf("%d of %d stored shares are right, and %d bytes are still kept", all, len(r.stored), r.backlog.size())
+	}
+	return newest, all
+}
+
+func (r *rig) TakeMissed(missed []fanout.Missed) []fanout.Missed {
+	r.locked(func() { missed, r.missed = append(missed, r.missed...), nil })
+	return missed
+}
+
+func (r *rig) Stats() (stats fanout.Stats) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.isBack {
+		stats.Connected = disperse.Everyone
+	}
+	return stats
+}
+
+func (r *rig) AwaitCluster(context.Context) (*trust.Cluster, error) { return r.Cluster, nil }
+func (r *rig) Pay(context.Context, budget.Work) error               { return nil }
+func (r *rig) Hold(int) error                                       { return nil }
+func (r *rig) Release(int)                                          {}
+func (r *rig) Ample() bool                                          { return true }
+func (r *rig) PayAhead(int, int) error                              { return nil }
+
+func (r *rig) Verified(c *chain.Checkpoint, _ chain.Hash) (*chain.Checkpoint, budget.Work, error) {
+	return c, 0, nil
+}
+
+func (r *rig) AwaitPiece(_ context.Context, wanted int) (int, error) {
+	time.Sleep(time.Millisecond)
+	return min(wanted, 50_000), nil
+}
+
+func (r *rig) NotePiece(int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.pieces++
+	if r.pieces == r.breakAfter {
+		r.conn.Close()
+	}
+}
+
+func (r *rig) Store(runs []replay.Proven) (added int, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	before := len(r.stored)
+	for _, run := range runs {
+		for _, share := range run.Shares {
+			r.stored[share.Fingerprint] = bytes.Clone(share.Data)
+		}
+	}
+	return len(r.stored) - before, nil
+}
+
+func TestAServerPullsAllThatItHasMissed(t *testing.T) {
+	withRig(t, 48<<20, func(r *rig) {
+		r.save(2*wire.MaxReplayed+1, 100)
+		r.save(3, chain.MaxBatch/2)
+		r.save(600, 50_000)
+		if names, _ := r.disk.List("/backlog"); len(names) > 0 || r.backlog.size() <= r.backlog.fileSize() {
+			r.t.Errorf("the backlog has %d bytes, and has left the names %q", r.backlog.size(), names)
+		}
+		r.locked(func() { r.breakAfter = 100 }) // in the second portion of the first file
+		if _, all := r.bringBack(); all != len(r.saved) {
+			r.t.Errorf("it has got %d of %d", all, len(r.saved))
+		}
+	})
+}
+
+func TestASlowServerIsReplayedWhatItMissesAsItGoes(t *testing.T) {
+	withRig(t, 1<<30, func(r *rig) {
+		r.locked(func() { r.isBack = true })
+		for _, pause := range []time.Duration{0, time.Second, idleFor - 2*collectEvery, idleFor, 2 * longestWritten, 0} {
+			r.save(5, 100)
+			time.Sleep(2*collectEvery + pause)
+			r.locked(func() {
+				if len(r.stored) != len(r.saved) {
+					r.t.Errorf("it has got %d of %d", len(r.stored), len(r.saved))
+				}
+			})
+		}
+	})
+}
+
+func TestBeyondTheLimitTheOldestAreDropped(t *testing.T) {
+	const limit = 400_000
+	withRig(t, limit, func(r *rig) {
+		for range 100 {
+			r.save(10, 4000)
+			if size := r.backlog.Stats().Waiting[absent]; size > limit {
+				r.t.Fatalf("it keeps %d bytes", size)
+			}
+		}
+		if newest, all := r.bringBack(); newest != all || all < 200 || all > 400 || r.backlog.Stats().Dropped == 0 {
+			r.t.Errorf("it has got %d shares, of which %d are the newest", all, newest)
+		}
+	})
+}
+
+// Neither a cut nor a purge reaches a relay's disk.
+func TestNothingIsKeptForMoreThanAnHour(t *testing.T) {
+	withRig(t, 1<<30, func(r *rig) {
+		r.save(10, 100)
+		time.Sleep(time.Hour / 2)
+		r.save(7, 100)
+		time.Sleep(time.Hour / 2)
+		if newest, all := r.bringBack(); newest != 7 || all != 7 {
+			r.t.Errorf("it has got %d shares, of which %d are the newest", all, newest)
+		}
+	})
+}
+
+func TestADiskThatFailsCostsOnlyWhatItDidNotTake(t *testing.T) {
+	for step := 1; step <= 6; step++ {
+		t.Run(fmt.Sprint("step ", step), func(t *testing.T) {
+			withRig(t, 1<<30, func(r *rig) {
+				r.disk.Fail(faultfs.Fault{Step: step, Persist: step%2 == 0, Err: syscall.ENOSPC})
+				for range 5 {
+					r.save(10, 100)
+				}
+				if _, all := r.bringBack(); all != 40 || r.backlog.Stats().Unwritten != 10 {
+					r.t.Errorf("after a failed %s, it has got %d of 50", r.disk.Failed(), all)
+				}
+			})
+		})
+	}
+}
+
+func TestATenthOfTheDiskIsLeftFree(t *testing.T) {
+	withRig(t, 1<<30, func(r *rig) {
+		r.disk.SetCapacity(1 << 20)
+		other, err := r.disk.Open("/other", durable.Create)
+		if err == nil {
+			_, err = other.WriteAt(make([]byte, 950<<10), 0)
+		}
+		if err != nil {
+			r.t.Fatal(err)
+		}
+		r.save(10, 100)
+		r.disk.SetCapacity(1 << 30)
+		r.save(7, 100)
+		if newest, all := r.bringBack(); newest != 7 || all != 7 {
+			r.t.Errorf("it has got %d shares, of which %d are the newest", all, newest)
+		}
+	})
+}

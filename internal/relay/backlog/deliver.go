@@ -1,0 +1,125 @@
+package backlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/fanout"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// A courier is the connection to one server, of which there is one at a time. The relay dials,
+// since its own port need not be open to the servers.
+type courier struct {
+	hangUp context.CancelFunc
+	isBusy atomic.Bool
+
+	// These belong to the connection's goroutine while it is busy.
+	rest      time.Duration
+	restUntil time.Time
+}
+
+// review has a server called if it has a backlog. It goes by the connection for live offers, which finds
+// out when a server is back, when it has gone silent, and when its keys are retired.
+func (b *Backlog) review(ctx context.Context, tasks *sync.WaitGroup, c *courier, server int, isConnected bool) {
+	if c.isBusy.Load() {
+		if !isConnected {
+			c.hangUp()
+		}
+		return
+	}
+	if !isConnected {
+		c.rest = min(c.rest, time.Second) // it may have been upgraded or mended
+		c.restUntil = time.Now().Add(c.rest / 2)
+		return
+	}
+	if b.queues[server].waiting() == 0 || time.Now().Before(c.restUntil) {
+		return
+	}
+
+	ctx, hangUp := context.WithCancel(ctx)
+	c.hangUp = hangUp
+	c.isBusy.Store(true)
+	tasks.Go(func() {
+		defer c.isBusy.Store(false)
+		defer hangUp()
+		err := b.deliver(ctx, server)
+		b.queues[server].rewind()
+		if err == nil {
+			c.rest = 0
+			return
+		}
+		b.config.Log.Debug("a replay has ended early", "server", server, "error", err)
+		c.rest = min(max(2*c.rest, firstRest), longestRest)
+		c.restUntil = time.Now().Add(c.rest)
+	})
+}
+
+// deliver replays a server's backlog, and returns nil once that has been empty for a while.
+func (b *Backlog) deliver(ctx context.Context, server int) error {
+	cluster := b.config.Cluster()
+	conn, _, err := wire.DialWithLimit(ctx, b.config.Machine, cluster, server, b.config.Credentials, fanout.UsualFrame(cluster))
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+
+	q := &b.queues[server]
+	var bytes []byte
+	for lastAt := time.Now(); time.Since(lastAt) < idleFor; {
+		p, found := q.next()
+		if !found {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-time.After(collectEvery):
+			}
+			continue
+		}
+		size := int(p.to - p.from)
+		bytes = slices.Grow(bytes[:0], size)[:size]
+		if _, err := p.file.ReadAt(bytes, p.from); err != nil {
+			q.discard(p)
+			return fmt.Errorf("reading the backlog: %w", err)
+		}
+		if err := Offer(conn, bytes, uint64(p.left)); err != nil {
+			return err
+		}
+		q.notePulled(p)
+		b.replayed.Add(uint64(size))
+		lastAt = time.Now()
+	}
+	return nil
+}
+
+// Offer offers a server one portion, and returns once it has pulled all of it.
+func Offer(conn *wire.Conn, portion []byte, left uint64) error {
+	conn.SetDeadline(time.Now().Add(pullPatience))
+	if err := conn.Send(&wire.Portion{Bytes: len(portion), Left: left}); err != nil {
+		return err
+	}
+	for len(portion) > 0 {
+		var pull wire.Pull
+		if err := conn.Expect(&pull); err != nil {
+			return err
+		}
+		// A liar that pulls a byte at a time would have the relay make a system call for each (R26).
+		if pull.Bytes > len(portion) || pull.Bytes < min(wire.MinPull, len(portion)) {
+			return errors.New("it pulls more than was offered, or too little")
+		}
+		if err := conn.Queue(&wire.Pulled{Piece: portion[:pull.Bytes]}); err != nil {
+			return err
+		}
+		if err := conn.FlushAsOne(); err != nil {
+			return err
+		}
+		portion = portion[pull.Bytes:]
+	}
+	return nil
+}

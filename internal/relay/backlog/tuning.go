@@ -1,0 +1,33 @@
+package backlog
+
+import "time"
+
+// Tuning. None of it is part of the protocol.
+
+const (
+	collectEvery = 100 * time.Millisecond
+
+	// A block ends with the share that takes it beyond blockSize.
+	blockSize = 256 << 10
+
+	// Each file has its hosts' checkpoints again, which are a thirtieth of the largest. The limit is
+	// divided among at least leastFiles, so that dropping one leaves most of the backlog.
+	largestFile = 64 << 20
+	leastFiles  = 8
+	// A file takes more for longestWritten, and is dropped wire.LongestBacklog after its beginning.
+	longestWritten = 5 * time.Minute
+	partLeftFree   = 10
+
+	warnEvery = 10 * time.Minute
+)
+
+// The connection.
+const (
+	// It is kept for idleFor after the last portion, since a slow server misses more every moment.
+	idleFor = 5 * time.Second
+	// A server may put live writes first for pullPatience.
+	pullPatience = 5 * time.Minute
+	// The rest after a failure doubles. A liar can thus have the same file read again only seldom (R26).
+	firstRest   = 200 * time.Millisecond
+	longestRest = 30 * time.Second
+)

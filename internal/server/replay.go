@@ -1,0 +1,83 @@
+package server
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/commit"
+	"github.com/shardwitness/shardwitness/internal/server/ledger"
+	"github.com/shardwitness/shardwitness/internal/server/price"
+	"github.com/shardwitness/shardwitness/internal/server/replay"
+)
+
+// A replayHolder is the server as package replay sees it: it implements [replay.Holder]. It stores by the
+// way that repair does, and shares repair's room in a commit and its pacer.
+type replayHolder struct {
+	repair *holder
+	turn   budget.Turn  // for all relays together, so that they can take at most half of repair's time
+	unpaid atomic.Int64 // as in holder
+}
+
+func (h *replayHolder) AwaitCluster(ctx context.Context) (*trust.Cluster, error) {
+	return h.repair.server.repairer.AwaitRecentFile(ctx, inTouchFor)
+}
+
+func (h *replayHolder) Pay(ctx context.Context, work budget.Work) error {
+	if budget.Work(h.unpaid.Add(int64(work))) < leastRepairPayment {
+		return nil
+	}
+	return h.repair.server.pacer.Pay(ctx, &h.turn, budget.Work(h.unpaid.Swap(0)))
+}
+
+// Verified does not take the relay's bytes for a checkpoint that is held, since the hash leaves out the signatures.
+func (h *replayHolder) Verified(c *chain.Checkpoint, hash chain.Hash) (*chain.Checkpoint, budget.Work, error) {
+	if h.repair.Remembers(c.Stream(), c.Epoch, new(c.Span())) {
+		held := h.repair.MarkedCheckpoint(c.Stream(), c.Epoch)
+		if held != nil && held.Hash() == hash {
+			return held, price.ComparedStretch, nil
+		}
+	}
+	if err := h.repair.Check(c); err != nil {
+		return nil, price.Checkpoint, err
+	}
+	return c, price.Checkpoint, nil
+}
+
+// Store gathers short runs into chunks, each of which waits for room in a commit.
+func (h *replayHolder) Store(runs []replay.Proven) (added int, err error) {
+	s := h.repair.server
+	now := max(s.now(), s.repairer.TimeOfMostPeers())
+	var chunks []ledger.Repaired
+	size := 0
+	flush := func() error {
+		refilled, err := h.repair.queueChunks(chunks, size)
+		added += refilled.Records
+		s.counters.replayedEntries.Add(refilled.Entries)
+		chunks, size = chunks[:0], 0
+		return err
+	}
+	for _, run := range runs {
+		if h.repair.CheckRoom(run.Checkpoint.Stream(), false) != nil {
+			continue // repair brings it once there is room
+		}
+		for shares := run.Shares; len(shares) > 0; {
+			count, bytes := firstChunk(shares)
+			chunks = append(chunks, ledger.Repaired{Checkpoint: run.Checkpoint, Shares: shares[:count], Received: run.Date(now)})
+			size += commit.QueuedSize(&chain.Share{}) + bytes
+			shares = shares[count:]
+			if size < repairChunk {
+				continue
+			}
+			if err := flush(); err != nil {
+				return added, err
+			}
+		}
+	}
+	if len(chunks) > 0 {
+		err = flush()
+	}
+	return added, err
+}

@@ -1,0 +1,47 @@
+package replay
+
+import (
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/budget"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// Tuning. None of it is part of the protocol. journal/replay.md has the measurements.
+
+const (
+	// allPortions lets each of a fleet's forty relays have one under way. With its decoded headers, a portion takes twice its size.
+	allPortions = 40 * wire.MaxPortion
+	// A relay has sendPatience for the rest of a portion once all of it is pulled, and idlePatience for offering the next.
+	sendPatience = 5 * time.Second
+	idlePatience = time.Minute
+
+	// namedAtOnce is how many shares are hashed side by side.
+	namedAtOnce = 16
+	// commitsKept is about what seven servers sign in two minutes. Relays are served in turn, so they reach the same ones together.
+	commitsKept  = 1 << 17
+	commitShards = 64
+)
+
+// Prices (R26).
+const (
+	shareWork  = 3 * budget.Microsecond // apart from its bytes
+	slotMemory = 3 << 10
+
+	// A portion is of use if one in so many of its bytes is of a new share. After any other, the relay
+	// rests for so many times what it has cost. Its junk thus takes at most a tenth of a core.
+	usefulOneIn  = 8
+	restsForWork = 9
+)
+
+// Precedence over repair.
+const (
+	// A relay loses it after so many portions in a row that have brought less than usefulPortion.
+	mostLetDowns  = 3
+	usefulPortion = wire.MaxPortion / usefulOneIn
+	// It lasts for a moment after a portion, which covers the way to the next.
+	precedenceLingers = 500 * time.Millisecond
+	// At a start, the relays get relaysCallWithin to say that they have a backlog.
+	relaysCallWithin  = time.Second
+	longestPrecedence = 10 * time.Minute
+)
