@@ -162,7 +162,10 @@ func (l *loader) prepare(ctx context.Context, again bool) (record.Begin, []*emit
 	// A real emitter uses the same few pages again and again. The heap that whole emitters share here
 	// takes seconds to touch, which is worth it only in a run that economizes on processors anyway.
 	warmUp := !again && (l.Workload.HostsPerEmitter != 1 || l.Workload.SharedChecks)
-	l.heap = reserveHeap(len(hosts), len(l.emitters), l.rate(), warmUp)
+	l.heap = reserveHeap(len(hosts), len(l.emitters), l.rate())
+	if warmUp {
+		l.heap.touch()
+	}
 	begin.Emitters = len(l.emitters)
 	if again {
 		begin.Start = *l.start.Load()
@@ -172,6 +175,9 @@ func (l *loader) prepare(ctx context.Context, again bool) (record.Begin, []*emit
 	start, err := l.Start()
 	if err != nil {
 		return begin, nil, err
+	}
+	if warmUp {
+		touchAgainBefore(ctx, start, l.heap.touch)
 	}
 	if late := time.Since(start); late > 0 {
 		l.Logger.Warn("ready only after the start: the delay will count as time to saved", "late", late)

@@ -1,13 +1,17 @@
 package load
 
 import (
+	"context"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 )
 
 // The heap that a load may use before it has to grow: enough for its hosts, and
@@ -23,34 +27,51 @@ const (
 	mostReserved = 4 << 30
 )
 
+// touchedAhead leaves a starved machine the time to touch the largest heap.
+const touchedAhead = 8 * time.Second
+
 // A heap is memory that was touched before the load began. By default Go's heap
 // follows the backlog up and down, and on a virtual machine the first touch of a
 // page can cost as much as signing a batch: falling behind would make an emitter slower.
 type heap struct{ reserved, limit int64 }
 
 // reserveHeap leaves the collector alone if the environment has set it.
-func reserveHeap(hosts, emitters int, rate float64, touch bool) *heap {
+func reserveHeap(hosts, emitters int, rate float64) *heap {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return nil
 	}
 	wanted := leastHeap + int64(hosts)*heapPerHost + int64(emitters)*heapPerEmitter + int64(rate*heapPerRate)
 	h := &heap{reserved: min(wanted, mostReserved)}
 	h.follow()
-	debug.SetGCPercent(-1) // so that free pages are not given back either
-	if touch {
-		runtime.GC()
-		block := make([]byte, max(h.reserved*7/8-liveHeap(), 0))
-		unix.Madvise(block, unix.MADV_HUGEPAGE) // if it is refused, only time is lost
-		parts := slices.Collect(slices.Chunk(block, 1+len(block)/runtime.GOMAXPROCS(0)))
-		together(len(parts), func(i int) error {
-			for at := 0; at < len(parts[i]); at += os.Getpagesize() {
-				parts[i][at] = 1
-			}
-			return nil
-		})
-		runtime.GC()
-	}
+	debug.SetGCPercent(-1)
 	return h
+}
+
+// touch has the kernel provide the heap's pages.
+func (h *heap) touch() {
+	if h == nil {
+		return
+	}
+	runtime.GC()
+	block := make([]byte, max(h.reserved*7/8-liveHeap(), 0))
+	unix.Madvise(block, unix.MADV_HUGEPAGE) // if it is refused, only time is lost
+	parts := slices.Collect(slices.Chunk(block, 1+len(block)/runtime.GOMAXPROCS(0)))
+	together(len(parts), func(i int) error {
+		for at := 0; at < len(parts[i]); at += os.Getpagesize() {
+			parts[i][at] = 1
+		}
+		return nil
+	})
+	runtime.GC()
+}
+
+// touchAgainBefore calls touch shortly before a start that is still far off, as it is on many machines.
+// While the hosts are idle the runtime gives the pages back, all of them within half a minute.
+func touchAgainBefore(ctx context.Context, start time.Time, touch func()) {
+	wait := time.Until(start) - touchedAhead
+	if wait > 0 && cluster.Sleep(ctx, wait) == nil {
+		touch()
+	}
 }
 
 // follow lets the heap grow once the backlog takes half of it. Call it often.
