@@ -20,5 +20,26 @@ The four builds ran side by side, three times, on a machine where a signature ch
 **The floor of 40 µs is far off.** The profile is flat: system calls 19%, checking the servers' signatures 7%, coding and hashing 8%, allocation 6%, and TLS and the scheduler much of the rest.
 Each host's message costs two reads, since Go tries a socket before it waits for it. Forty relays need about a core each, and their number is set by their links, so we stopped here.
 
+## Two tricks and larger relays, with parcels
+
+Nobody takes a relay's word, so it could check signatures from tables, in 18 µs and not 45, and hash in the servers' assembly, while hosts keep to the standard library.
+The four builds ran side by side three times on a busy machine, where a signature's check took 54 to 58 µs. So did the last two rows.
+
+| | µs a batch |
+|---|---|
+| Before | 113, 125, 130 |
+| The assembly alone | 110, 123, 128 |
+| The tables alone | 108, 121, 128 |
+| Both | 104, 118, 123 |
+| Both, with 1,000 hosts | 104, 119, 144 |
+| Both, with 2,000 hosts | 88, 103, 117 |
+
+**Together they gain 6 to 8%, and [a trick has to be worth a tenth](tricks.md).** So we kept neither. [The patch](relay-cost.patch) has both, with their tests. The aim of 60 µs is missed.
+
+We had taken the relays' processors for a limit. [Under the whole fleet](where-the-time-goes.md) a relay took 148 µs a batch, or 1.1 of its four cores, and its network took 1.3. Signatures were 11% of its profile.
+Twenty relays of 2,000 hosts would save a sixth of the first part. But each would send 185 MB/s, and those machines drop packets from about 230. So we did not try that there.
+
+## What a host is sent
+
 **A host still gets 3,330 bytes for each batch:** seven commits of 114 bytes, each with a path of eleven hashes. By arithmetic, a signature for each relay would make that 2,200, and cost each server 8,000 signatures a second.
 Trees in which each relay's part is aligned would let the seven paths share their lower halves, for about 2,000, at a third more hashing. Both spend the servers' processors, which are what the fleet is short of. Neither was built.
