@@ -12,8 +12,10 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/cli/command"
+	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/relay"
+	"github.com/shardwitness/shardwitness/internal/relay/backlog"
 	"github.com/shardwitness/shardwitness/internal/tune/process"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -59,6 +61,11 @@ once it learns that it has been revoked.`,
 			return err
 		}
 		process.LimitRelayHeap(config.Limits.Memory)
+		if config.BacklogDir != "" {
+			if err := backlog.CheckDir(durable.OS, config.BacklogDir); err != nil {
+				return fmt.Errorf("%w: give --backlog-dir a folder that the relay may write to", err)
+			}
+		}
 		config.BacklogDir = cmp.Or(config.BacklogDir, os.Getenv("TMPDIR"))
 		config.Log = openLog().Logger
 		return runRelay(cmd.Context(), config, listen, monitor)

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/fanout"
 	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -29,6 +30,7 @@ import (
 type Source interface {
 	TakeMissed([]fanout.Missed) []fanout.Missed
 	Stats() fanout.Stats
+	Queue() time.Duration
 }
 
 // Config has what a Backlog is made of.
@@ -59,6 +61,18 @@ type Backlog struct {
 
 // New returns a backlog that is empty, and touches the disk only once a server misses something.
 func New(config Config) *Backlog { return &Backlog{config: config} }
+
+// CheckDir fails unless a backlog could be kept in a folder.
+func CheckDir(disk durable.FS, dir string) error {
+	if err := disk.MkdirAll(dir); err != nil {
+		return err
+	}
+	f, err := createFile(disk, dir)
+	if err != nil {
+		return err
+	}
+	return f.Close()
+}
 
 // Stats are a backlog's figures.
 type Stats struct {

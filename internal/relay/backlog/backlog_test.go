@@ -47,6 +47,8 @@ type rig struct {
 	stored     map[chain.Hash][]byte
 	pieces     int
 	breakAfter int // so many pieces, unless that is zero
+	breakEvery int
+	queue      time.Duration
 	conn       net.Conn
 }
 
@@ -157,6 +159,12 @@ func (r *rig) Stats() (stats fanout.Stats) {
 	return stats
 }
 
+func (r *rig) Queue() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.queue
+}
+
 func (r *rig) AwaitCluster(context.Context) (*trust.Cluster, error) { return r.Cluster, nil }
 func (r *rig) Pay(context.Context, budget.Work) error               { return nil }
 func (r *rig) Hold(int) error                                       { return nil }
@@ -177,7 +185,8 @@ func (r *rig) NotePiece(int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.pieces++
-	if r.pieces == r.breakAfter {
+	if r.pieces == r.breakAfter || r.breakEvery > 0 && r.pieces%r.breakEvery == 0 {
+		r.isBack = r.breakEvery == 0 // a liar ends the other connection too
 		r.conn.Close()
 	}
 }
@@ -220,6 +229,40 @@ func TestASlowServerIsReplayedWhatItMissesAsItGoes(t *testing.T) {
 					r.t.Errorf("it has got %d of %d", len(r.stored), len(r.saved))
 				}
 			})
+		}
+	})
+}
+
+// R26.
+func TestALiarCannotHaveAFileSentAgainAndAgain(t *testing.T) {
+	withRig(t, 1<<30, func(r *rig) {
+		r.save(80, 1<<20/2)
+		r.save(400, 100_000)
+		r.locked(func() { r.breakEvery = 300 })
+		const seconds = 20
+		for range 4 * seconds {
+			r.locked(func() { r.isBack = true })
+			time.Sleep(time.Second / 4)
+		}
+		r.locked(func() {
+			if sent := r.pieces * 50_000; sent < 3*300*50_000 || sent > seconds*repeatedPerSecond {
+				r.t.Errorf("it was sent %d bytes", sent)
+			}
+		})
+	})
+}
+
+// R17.
+func TestAReplayGivesWayToTheRelaysLiveOffersButNeverStops(t *testing.T) {
+	withRig(t, 1<<30, func(r *rig) {
+		r.save(600, 100_000)
+		r.locked(func() { r.isBack, r.queue = true, time.Second })
+		time.Sleep(time.Second)
+		if r.backlog.Stats().Waiting[absent] == 0 {
+			r.t.Error("it has not given way")
+		}
+		if _, all := r.bringBack(); all != len(r.saved) {
+			r.t.Errorf("it has got %d of %d", all, len(r.saved))
 		}
 	})
 }

@@ -22,6 +22,7 @@ type courier struct {
 	// These belong to the connection's goroutine while it is busy.
 	rest      time.Duration
 	restUntil time.Time
+	paidAt    time.Time // for what is sent twice
 }
 
 // review has a server called if it has a backlog. It goes by the connection for live offers, which finds
@@ -38,7 +39,7 @@ func (b *Backlog) review(ctx context.Context, tasks *sync.WaitGroup, c *courier,
 		c.restUntil = time.Now().Add(c.rest / 2)
 		return
 	}
-	if b.queues[server].waiting() == 0 || time.Now().Before(c.restUntil) {
+	if b.queues[server].waiting() == 0 || time.Now().Before(c.restUntil) || time.Now().Before(c.paidAt) {
 		return
 	}
 
@@ -49,7 +50,7 @@ func (b *Backlog) review(ctx context.Context, tasks *sync.WaitGroup, c *courier,
 		defer c.isBusy.Store(false)
 		defer hangUp()
 		err := b.deliver(ctx, server)
-		b.queues[server].rewind()
+		repeated := b.queues[server].rewind()
 		if err == nil {
 			c.rest = 0
 			return
@@ -57,6 +58,8 @@ func (b *Backlog) review(ctx context.Context, tasks *sync.WaitGroup, c *courier,
 		b.config.Log.Debug("a replay has ended early", "server", server, "error", err)
 		c.rest = min(max(2*c.rest, firstRest), longestRest)
 		c.restUntil = time.Now().Add(c.rest)
+		// A liar can hang up just before the end of a file or a portion, again and again (R26).
+		c.paidAt = time.Now().Add(time.Duration(repeated+wire.MaxPortion) * time.Second / repeatedPerSecond)
 	})
 }
 
@@ -75,10 +78,8 @@ func (b *Backlog) deliver(ctx context.Context, server int) error {
 	for lastAt := time.Now(); time.Since(lastAt) < idleFor; {
 		p, found := q.next()
 		if !found {
-			select {
-			case <-ctx.Done():
+			if !sleep(ctx, collectEvery) {
 				return ctx.Err()
-			case <-time.After(collectEvery):
 			}
 			continue
 		}
@@ -93,9 +94,27 @@ func (b *Backlog) deliver(ctx context.Context, server int) error {
 		}
 		q.notePulled(p)
 		b.replayed.Add(uint64(size))
+		b.giveWay(ctx)
 		lastAt = time.Now()
 	}
 	return nil
+}
+
+// giveWay waits for a while if live offers queue (R17). A server pulls as fast as its own link allows, and the relay's may be narrower.
+func (b *Backlog) giveWay(ctx context.Context) {
+	until := time.Now().Add(longestGivingWay)
+	for b.config.Source.Queue() > easyQueue && time.Now().Before(until) && sleep(ctx, easyQueue) {
+	}
+}
+
+// sleep waits for d, and reports whether ctx is still alive.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
 }
 
 // Offer offers a server one portion, and returns once it has pulled all of it.

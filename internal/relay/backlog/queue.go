@@ -200,11 +200,14 @@ func (q *queue) discard(p portion) {
 }
 
 // rewind is for the end of a connection, with which the server forgets the slots. A file that
-// it has not pulled to the end begins again.
-func (q *queue) rewind() {
+// it has not pulled to the end begins again. It returns how many bytes will thus be sent twice.
+func (q *queue) rewind() (repeated int64) {
 	q.dropFirstIf(func(f *file) bool {
 		isFinished := f.pulled == f.size() && !f.isWriting
-		f.pulled = 0
+		if !isFinished {
+			repeated, f.pulled = f.pulled, 0
+		}
 		return isFinished
 	})
+	return repeated
 }

@@ -27,7 +27,13 @@ const (
 	idleFor = 5 * time.Second
 	// A server may put live writes first for pullPatience.
 	pullPatience = 5 * time.Minute
-	// The rest after a failure doubles. A liar can thus have the same file read again only seldom (R26).
+	// The rest after a failure doubles.
 	firstRest   = 200 * time.Millisecond
 	longestRest = 30 * time.Second
+	// repeatedPerSecond is about what a server is sent anyway.
+	repeatedPerSecond = 8 << 20
+
+	// While live offers queue for over easyQueue, each portion is followed by a pause.
+	easyQueue        = 25 * time.Millisecond
+	longestGivingWay = 400 * time.Millisecond
 )
