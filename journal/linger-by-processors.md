@@ -14,7 +14,7 @@ With 56 ms for a save, **the floor of the p99 was 184 ms, and no cheaper server 
 The signal is the share of its processors that a server could not have had: all but their idle time, so the network, neighbours and stolen time count. If the process's own share of its quota is larger, that counts instead.
 
 Each server asks for *the load in force, plus 1.75 times what that share exceeds 0.8 by*, averaged over 0.8 s. The load in force is the seventh lowest that the servers ask for.
-So it stands still only where the seventh server is 80% busy, or at an end of its range. A queue for the disk or on the link still raises it at once, and it then sinks as fast as the processors allow.
+So it stands still only where the seventh server is 80% busy, or at an end of its range. A queue for the disk or on the link still raises it at once, and it then sinks by at most its whole range in 12 s.
 
 ## The options
 
@@ -32,6 +32,9 @@ It is a model, and has no queues. Each range is the linger in ms over 20 s, afte
 *Wrong guess:* that the old rule at least stood still. In the model it swings between 108 and 140 ms, since the rate answers within 50 ms and the hosts only after 250. We did not look for that on real machines.
 
 A server that corrects its own word runs up to the full load while it is one of the three that are not needed, and hands that to the fleet when it is.
+
+*A second wrong guess:* that the load could sink as fast as the processors allow. On real machines a serial stage queued offers beside three idle cores, and the load swung between 100 and 255 every second.
+With such a stage the model has 33 queues a minute, of up to 62 ms. Sinking slowly leaves 15, of up to 28 ms.
 
 ## Liars, and servers that are away
 

@@ -22,9 +22,12 @@ type fleetModel struct {
 
 type modelServer struct {
 	meter         loadMeter
+	link          linkMeter
 	microsOfShare float64
 	stolenCores   float64
 	isSilent      bool
+	mostBatches   float64                       // a second, if a serial stage limits it before its processors do
+	queue         float64                       // in seconds
 	lie           func(now time.Duration) uint8 // nil if it is honest
 
 	busySum, busyShare float64 // as the kernel's ticks give it, late and coarsely
@@ -78,7 +81,11 @@ func (f *fleetModel) commitOn(server int, linger float64) {
 		s.busyShare = s.busySum/float64(commitsInASample) + 0.02*f.random.NormFloat64()
 		s.busySum = 0
 	}
-	load := s.meter.observe(f.now, int(batchesAt(linger)*modelCommit.Seconds()), 0, f.loads.InForce())
+	if s.mostBatches > 0 {
+		s.queue = max(s.queue+(batchesAt(linger)/s.mostBatches-1)*modelCommit.Seconds(), 0)
+	}
+	queue := time.Duration(s.queue * float64(time.Second))
+	load := max(s.meter.observe(f.now, int(batchesAt(linger)*modelCommit.Seconds()), queue, f.loads.InForce()), s.link.observe(f.now, queue))
 	if s.lie != nil {
 		load = s.lie(f.now)
 	}
@@ -118,7 +125,7 @@ func TestTheLingerFollowsStolenTimeAndReturns(t *testing.T) {
 	}
 	f.expectToSettleFor(t, 0)
 	f.servers[0].stolenCores = 0 // and the other three are not needed
-	f.play(3 * time.Second)
+	f.play(loadSinksIn)
 	if _, longest := f.play(5 * time.Second); longest != 64 {
 		t.Errorf("the linger stays at %.0f ms", longest)
 	}
@@ -137,6 +144,28 @@ func TestWithThreeSilentTheLingerFollowsTheWeakestOfSevenWithoutALeap(t *testing
 		t.Errorf("within three seconds the linger has come to %.0f ms, and 85 would do", longest)
 	}
 	f.expectToSettleFor(t, 0)
+}
+
+func TestAQueueBesideIdleProcessorsComesBackOnlyEveryFewSeconds(t *testing.T) {
+	f := newFleetModel(8)
+	for i := range f.servers {
+		f.servers[i].mostBatches = batchesAt(100)
+	}
+	f.play(10 * time.Second)
+	var queues int
+	var longest float64
+	for range time.Minute / modelCommit {
+		before := f.servers[0].queue
+		f.play(modelCommit)
+		longest = max(longest, f.servers[0].queue)
+		if before == 0 && f.servers[0].queue > 0 {
+			queues++
+		}
+	}
+	t.Logf("%d queues in a minute, of up to %.0f ms", queues, 1000*longest)
+	if queues > 20 || longest > 0.040 {
+		t.Error("the linger swings")
+	}
 }
 
 func TestThreeLiarsDoNotSteerTheLinger(t *testing.T) {

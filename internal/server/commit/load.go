@@ -44,8 +44,14 @@ func (m *loadMeter) observe(now time.Duration, records int, wait time.Duration, 
 //
 // It corrects the load that is in force, and not this server's own last word. So the server that decides has asked
 // for about what the hosts were doing already, and the linger makes no leap when another becomes the weakest.
+//
+// It sinks slowly. Queues may form although processors are idle, and would otherwise form again every second.
 func (m *loadMeter) followProcessors(takenShare, inForce float64, passed time.Duration) {
-	estimate := inForce + loadForShare*(takenShare-strainedMachine)
+	correction := loadForShare * (takenShare - strainedMachine)
+	if inForce > 0 {
+		correction = max(correction, -float64(coresWindow)/float64(loadSinksIn))
+	}
+	estimate := inForce + correction
 	m.needed += (estimate - m.needed) * float64(passed) / float64(coresWindow)
 	m.needed = max(m.needed, -loadInHand)
 }

@@ -89,6 +89,8 @@ const (
 	// The whole range of the load takes about two fifths off a strained server's share, and most of that in
 	// its first half. With a larger loadForShare the linger would overshoot there: see journal/linger-by-processors.md.
 	loadForShare = 1.75
+	// With room to spare, the load sinks all the way in this time.
+	loadSinksIn = 12 * time.Second
 	// A server with room counts its load as so far below zero. A collection fills the processors
 	// for a moment, and a longer linger would only add to its delay.
 	loadInHand = 0.15
