@@ -16,8 +16,11 @@ import (
 //
 // That is so at the start, and after every pause: while the process did not run,
 // the operator could not reach it, but a revoked investigator could leave a
-// question in its socket. The watch then has the peers asked for their cluster
-// files, and key shares wait for that round to end.
+// question in its socket. Key shares then wait for a round in which the peers are
+// asked for their cluster files.
+//
+// After a pause, only such a question begins a round. A server that is short of processor time seems to
+// pause every few seconds, and nine handshakes each time would take most of what it and its peers have.
 type newsWatch struct {
 	askPeers func(context.Context)
 	wanted   chan struct{} // signals that the newest round has yet to begin
@@ -25,6 +28,7 @@ type newsWatch struct {
 	mu      sync.Mutex
 	lastRan time.Time
 	newest  *newsRound
+	isStale bool // there has been a pause since the newest round began
 }
 
 // A newsRound is one attempt to hear from the peers.
@@ -50,7 +54,7 @@ func (w *newsWatch) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-heartbeat.C:
-			w.currentRound()
+			w.beat()
 		case <-w.wanted:
 			round := w.beginRound()
 			rounds.Go(func() {
@@ -89,12 +93,27 @@ func (w *newsWatch) await(ctx context.Context) error {
 func (w *newsWatch) currentRound() *newsRound {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	now := time.Now()
-	if wasPaused(w.lastRan, now) && w.newest.begun {
+	w.noteRunning()
+	if w.isStale {
+		w.isStale = false
 		w.wantRound()
 	}
-	w.lastRan = now
 	return w.newest
+}
+
+func (w *newsWatch) beat() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.noteRunning()
+}
+
+// noteRunning is for a caller who holds w.mu.
+func (w *newsWatch) noteRunning() {
+	now := time.Now()
+	if wasPaused(w.lastRan, now) && w.newest.begun {
+		w.isStale = true
+	}
+	w.lastRan = now
 }
 
 // wantRound never blocks, since run has taken the signal of every round that has begun.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -35,4 +36,26 @@ func TestAnOftenPausedServerGivesKeySharesWithinARebuildsPatience(t *testing.T) 
 	if total := newsPatience + waited; total > wire.LongestWaitForNews {
 		t.Errorf("it waits for %v", total)
 	}
+}
+
+// R28. A starved server seems to pause all the time.
+func TestPausesCauseNoCallsUntilAKeyShareIsAskedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var rounds atomic.Int32
+		w := newNewsWatch(func(context.Context) { rounds.Add(1) })
+		go w.run(t.Context())
+		for range 10 {
+			time.Sleep(time.Second)
+			w.mu.Lock()
+			w.lastRan = w.lastRan.Add(-2 * longestHeartbeat)
+			w.mu.Unlock()
+		}
+		time.Sleep(time.Second)
+		if rounds.Load() != 1 {
+			t.Errorf("there have been %d rounds, and only that of the start is needed", rounds.Load())
+		}
+		if err := w.await(t.Context()); err != nil || rounds.Load() != 2 {
+			t.Errorf("a key share is given after %d rounds: %v", rounds.Load(), err)
+		}
+	})
 }
