@@ -16,11 +16,40 @@ The first sketch tried a detour after each failed call. A server that is merely 
 and begins only if a server of the third site says that it hears that site.
 
 **What is left.** A link that is cut between only some servers of two sites gets no detour. A lying helper can delay echoes by just under a second. Repair through a helper is paid from the same account
-as the echoes, and may delay them. A helper's own socket to the far server is charged to no account, so each peer can take up to twice its number of files. None of this has been measured under a fleet's load.
+as the echoes, and may delay them. A helper's own socket to the far server is charged to no account, so each peer can take up to twice its number of files.
 
 ## When a detour begins
 
 [The protocol](../docs/protocol/saving.md) has the rules and their reasons. These are the details that it leaves out.
 
-**A cut link between two sites** need not stop that. A server that reaches nobody in a site, while a third site hears it, has the servers there pass its calls on, in turn.
-They only copy bytes, and TLS runs from end to end, so a liar among them can forge nothing. One that delays echoes by a second is passed over. The **detour** begins within about ten seconds, and ends once the direct way works.
+A server that reaches nobody in a site, while a third site hears it, has the servers there pass its calls on, in turn. One that delays echoes by a second is passed over.
+Relays and direct hosts do the same for their own calls, once their saves have stalled.
+
+**A cut link cost 12 s, or 26 with three servers out.** Each step waited for a timer that has to outlast an overload: 5 s for echoes, 4 for a ping, 4 for a call, and 5 before a host left its relay.
+Relays made no detours at all, so each host of a site had to find a relay elsewhere by itself.
+
+Shorter timers would take an overload for a cut link, and add handshakes to it. So the first sign is now one that an overload does not give: **no machine of the site takes or refuses a bare TCP call** within 400 ms.
+A server tries that after 1.2 s without echoes from the site. A carrier tries it once in each stall of half a second, or of four times its last save. The old timers stay, for a proxy that takes calls and passes nothing on.
+
+`TestACutLinkBetweenSitesCostsThreeSecondsAtMost` has 30 hosts and six relays in three sites, on the fake clock. This is the longest wait in ms, and each row adds to the one before.
+
+| | Ten servers | Three dead | Three dead, no relays |
+|---|---|---|---|
+| Servers and direct hosts go by silent machines; relays wait for the link, which is back after 6.7 s | 6,922 | 8,293 | 4,390 |
+| Relays make detours too | 1,330 | 4,309 | 4,324 |
+| [Questions](questions-in-an-overload.md) go on with overtaken votes, and a stored record is asked about at once | | 3,014 | |
+| All rests end when a question helps again, and the router wakes when a site falls silent | 1,310 | 2,790 | 3,012 |
+| **A peer's queued questions go in one round trip** | **1,310** | **2,070** | **2,150** |
+
+*Wrong guess:* that noticing the cut was most of it. With three out, the links were up again after 2 s, and the votes whose echoes had been lost took 2.3 s more.
+
+A carrier asks all helpers at once, since those of its own site are cut off too, and take seconds to fail. Each wins only once in a round, so a quick liar cannot keep the turn.
+
+| Not built | Why |
+|---|---|
+| A host moves to a relay of another site at once | It has to guess which site, and hosts of 42feac1f would not do it. In an outage all 40,000 would shake hands anew. |
+| A peer echoes all its open votes again on a new link | Far cheaper than questions for a whole fleet, but it is a new way for an echo to come about, and needs its own argument for R36. |
+| All votes count as late when a link is made anew | One liar could then have everything asked about, in any overload. |
+
+**What is left.** Under the fleet's load each helper would take in about 130 MB/s more, by arithmetic, and a million votes would be decided by questions. That has not been measured.
+A liar among the helpers still costs its turn of 3 to 5 s. A host whose two relays both lie beyond the cut still looks for others, which takes over 5 s.

@@ -36,6 +36,7 @@ type socket struct {
 	hangUp  context.CancelCauseFunc
 
 	isDetoured bool
+	dialTook   time.Duration
 
 	filesShown uint32 // only for the goroutine that reads
 }
@@ -57,7 +58,7 @@ func (d *dialler) run(ctx context.Context) {
 		if d.hasLied(err) {
 			sleep(ctx, redialLate) // a liar gets no quick second chance to make us work
 		}
-		if lasted == 0 && d.needsDetour(err) {
+		if errors.Is(err, errLinkIsCut) || lasted == 0 && d.needsDetour(err) {
 			d.useDetours(ctx)
 			backoff = 0
 		}
@@ -76,6 +77,7 @@ func (d *dialler) connect(ctx context.Context, from machine.Machine, credentials
 	defer d.detach()
 	f.do(func(state *dispatcher) { state.dialling(d.server, time.Now()) })
 	cluster := f.config.Carrier.Known().Own
+	dialledAt := time.Now()
 	conn, welcome, err := wire.DialWithLimit(ctx, from, cluster, d.server, credentials, f.frameLimit())
 	if err != nil {
 		return 0, err
@@ -86,7 +88,7 @@ func (d *dialler) connect(ctx context.Context, from machine.Machine, credentials
 	// What is still unsent is thrown away, so that a server that wakes from a pause does
 	// not begin with offers that are stale.
 	context.AfterFunc(ctx, func() { conn.Reset() })
-	s := &socket{fanout: f, server: d.server, conn: conn, dialled: cluster, hangUp: hangUp}
+	s := &socket{fanout: f, server: d.server, conn: conn, dialled: cluster, hangUp: hangUp, dialTook: began.Sub(dialledAt)}
 	_, s.isDetoured = from.(detour)
 	if len(welcome.Cluster) > 0 {
 		err := s.takeClusterFile(ctx, welcome.Cluster)

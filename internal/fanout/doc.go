@@ -31,7 +31,7 @@
 // Each server has one goroutine that dials and writes (dial.go, write.go), and one that
 // reads (read.go). They give the dispatcher one event at a time, and do everything slow
 // between events: coding frames, checking signatures, and waiting. So no server can hold
-// up another. A host whose link to a site is cut dials through another server (detour.go).
+// up another. A carrier whose link to a site is cut dials through another server (detour.go).
 //
 // Three servers may lie, stay silent or read nothing. So every queue has a bound that
 // does not depend on any server, and each answer has to close something that was sent.

@@ -139,8 +139,13 @@ const (
 	savesStalledAfter = 150 * time.Millisecond
 )
 
-// When a host calls a server through another.
+// When a carrier calls a server through another.
 const (
+	// The sites are looked at once saves have stalled for so long, and for so many times what the last one took.
+	lookAtSitesAfter   = 500 * time.Millisecond
+	savesInAStall      = 4
+	silentSitePatience = 400 * time.Millisecond // beyond what the slowest handshake took
+
 	detourAfter = 3 * time.Second // without a save
 
 	// Between two rounds in which no helper got through.

@@ -11,7 +11,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-// serveDetour calls another server for a peer or a host that cannot reach it, and copies their bytes until either hangs up.
+// serveDetour calls another server for a peer, a relay or a host that cannot reach it, and copies their bytes until either hangs up.
 // It calls only an address of the cluster file, and the caller pays for all of it (R26).
 func (s *Server) serveDetour(from *admittedConn, frame wire.Frame) error {
 	var detour wire.Detour
@@ -23,7 +23,7 @@ func (s *Server) serveDetour(from *admittedConn, frame wire.Frame) error {
 	if err := from.account.Spend(ctx, price.Detour); err != nil {
 		return err
 	}
-	if from.isHost() && (int(detour.Server) == s.index || s.router.IsDetoured(int(detour.Server))) {
+	if !from.isPeer() && (int(detour.Server) == s.index || s.router.IsDetoured(int(detour.Server))) {
 		return from.send(asWireError(refusef(wire.CodeLater, "this server has no link to server %d", detour.Server)))
 	}
 	if err := from.meter.Hold(2 * detourBuffer); err != nil {
@@ -39,8 +39,8 @@ func (s *Server) serveDetour(from *admittedConn, frame wire.Frame) error {
 		far.Close()
 		from.conn.Close()
 	})
-	if from.isHost() {
-		// Hosts are many, so their second files cannot come from those that the server keeps for itself.
+	if !from.isPeer() {
+		// Carriers are many, so their second files cannot come from those that the server keeps for itself.
 		second := s.budget.NewMeter(ctx, far)
 		defer second.Close()
 		if _, err := second.Admit(from.class(), from.key); err != nil {

@@ -19,6 +19,17 @@ type network struct {
 	pipes.Network
 	crossing time.Duration
 	nodes    map[string]*node // by address; any other is in site 0, with no limit
+
+	// isCut, unless it is nil, says whether all that one node sends to another is held up in silence just now.
+	isCut func(from, to *node) bool
+}
+
+// awaitLink returns false if ctx ends while the link between two nodes is cut.
+func (n *network) awaitLink(ctx context.Context, from, to *node) bool {
+	for n.isCut != nil && n.isCut(from, to) && ctx.Err() == nil {
+		time.Sleep(20 * time.Millisecond)
+	}
+	return ctx.Err() == nil
 }
 
 // A node is a machine with a real disk. All that it receives passes one link, in the order of arrival.
@@ -37,8 +48,15 @@ func (*node) ProcessorTime() time.Duration { return 0 }
 func (*node) WipeDeadKeys()                {}
 
 func (n *node) Dial(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
-	far, err := n.network.NewMachine().Dial(ctx, dialer, address)
 	callee := n.network.nodes[address]
+	if callee != nil && n.network.isCut != nil {
+		connecting, stop := context.WithTimeout(ctx, dialer.Timeout)
+		defer stop()
+		if !n.network.awaitLink(connecting, n, callee) {
+			return nil, &net.OpError{Op: "dial", Err: connecting.Err()}
+		}
+	}
+	far, err := n.network.NewMachine().Dial(ctx, dialer, address)
 	if err != nil || callee == nil {
 		return far, err
 	}
@@ -47,8 +65,8 @@ func (n *node) Dial(ctx context.Context, dialer *net.Dialer, address string) (ne
 		delay = n.network.crossing
 	}
 	near, inside := net.Pipe()
-	callee.carry(far, inside, delay)
-	n.carry(inside, far, delay)
+	callee.carry(far, inside, n, delay)
+	n.carry(inside, far, callee, delay)
 	return near, nil
 }
 
@@ -81,7 +99,7 @@ func (n *node) takeReceived() (bytes int) {
 }
 
 // carry moves bytes through the node's link until from is closed, and then closes to.
-func (n *node) carry(to, from net.Conn, delay time.Duration) {
+func (n *node) carry(to, from net.Conn, sender *node, delay time.Duration) {
 	type piece struct {
 		bytes []byte
 		due   time.Time
@@ -99,6 +117,7 @@ func (n *node) carry(to, from net.Conn, delay time.Duration) {
 		defer to.Close()
 		for p := range pieces {
 			time.Sleep(time.Until(p.due))
+			n.network.awaitLink(context.Background(), sender, n)
 			_, _ = to.Write(p.bytes) // what is written to a closed end is lost
 		}
 	}()

@@ -1,7 +1,9 @@
 package scale
 
 import (
+	"cmp"
 	"context"
+	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -46,6 +48,8 @@ type run struct {
 	kill    [disperse.Servers]func()
 	servers [disperse.Servers]atomic.Pointer[server.Server]
 
+	hasSites bool // see playWith
+
 	began   time.Time
 	mu      sync.Mutex
 	seconds []second
@@ -64,6 +68,11 @@ func check(err error) {
 
 // play plays a workload, the same way every time, and gives the result to judge.
 func play(t *testing.T, w *workload.Workload, judge func(t *testing.T, seconds []second)) {
+	playWith(t, w, nil, judge)
+}
+
+// playWith is play with a trouble of the test's own, which is set up before the nodes start. Relays and hosts are then in all three sites.
+func playWith(t *testing.T, w *workload.Workload, trouble func(*run), judge func(t *testing.T, seconds []second)) {
 	repeatable.Test(t, func(t *testing.T) {
 		chain.ShareChecks()
 		t.Chdir(t.TempDir()) // whose random name would otherwise be in every path
@@ -76,6 +85,11 @@ func play(t *testing.T, w *workload.Workload, judge func(t *testing.T, seconds [
 		check(r.Enroll(t.Context(), names...))
 
 		t.Cleanup(func() { time.Sleep(10 * time.Minute) }) // lets all that still waits for a timer end
+		r.began = time.Now().Add(3 * settlesIn)            // and a little later, once the relays have started
+		if trouble != nil {
+			r.hasSites = true
+			trouble(r)
+		}
 		r.startNodes()
 		time.Sleep(settlesIn)
 		r.began = time.Now().Add(2 * settlesIn)
@@ -104,6 +118,15 @@ func addresses() (all []string) {
 // Servers and relays pace themselves by their cores, so those must not be the ones of the test's machine.
 var limits = budget.Limits{Cores: 32}
 
+var printsLogs = flag.Bool("logs", false, "print the logs of servers and relays; the load begins at 00:00:06")
+
+func (r *run) logOf(kind string, n int) *slog.Logger {
+	if !*printsLogs {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(r.t.Output(), nil)).With("of", fmt.Sprint(kind, n))
+}
+
 func (r *run) sleepUntil(at time.Duration) { time.Sleep(time.Until(r.began.Add(at))) }
 
 func (r *run) startNodes() {
@@ -113,12 +136,17 @@ func (r *run) startNodes() {
 		r.network.nodes[r.Address(n)] = &node{network: &r.network, site: cluster.SiteOf(n), rate: r.widthOf(n) * r.plan.FleetLink * 1e6 * r.plan.PartOfFleet()}
 		r.disks[n] = faultfs.New()
 	}
+	for n, listed := range r.Trust.Relays {
+		if r.hasSites {
+			r.network.nodes[listed.Address] = &node{network: &r.network, site: n % 3}
+		}
+	}
 	for n := range disperse.Servers {
 		r.startServer(n)
 	}
 	for n, listed := range r.Trust.Relays {
 		time.Sleep(rand.N(10 * time.Millisecond)) // or all would keep one beat
-		config := relay.Config{Identity: must(identity.Load(r.RelayIdentity(n))), ClusterFile: r.File(), Machine: &node{network: &r.network}, Limits: limits}
+		config := relay.Config{Identity: must(identity.Load(r.RelayIdentity(n))), ClusterFile: r.File(), Machine: cmp.Or(r.network.nodes[listed.Address], &node{network: &r.network}), Limits: limits, Log: r.logOf("relay", n)}
 		go must(relay.Open(config)).Serve(r.t.Context(), r.network.Listen(listed.Address))
 	}
 }
@@ -138,6 +166,7 @@ func (r *run) startServer(n int) {
 	s := must(server.Open(server.Config{
 		Cluster: r.Trust, Identity: must(identity.Load(r.Identity(n))), Data: r.Data(n),
 		Machine: r.network.nodes[r.Address(n)], Store: store.Options{FS: r.disks[n]}, ListsAsInAFleet: true, Limits: limits,
+		Logger: r.logOf("server", n),
 	}))
 	ctx, cancel := context.WithCancel(context.Background())
 	listener := r.network.Listen(r.Address(n))
@@ -208,8 +237,12 @@ func (r *run) playHost(host int) {
 		unsaved = unsaved[saved.Count:]
 	}
 	time.Sleep(rand.N(settlesIn))
+	at, site := &node{network: &r.network}, ""
+	if r.hasSites {
+		at.site, site = host%3, cluster.SiteName(host%3)
+	}
 	e := must(emitter.Open(r.t.Context(), emitter.Config{
-		ClusterFile: r.File(), Identities: []string{r.Host(workload.HostName(host))}, Machine: &node{network: &r.network}, OnSaved: onSaved,
+		ClusterFile: r.File(), Identities: []string{r.Host(workload.HostName(host))}, Machine: at, Site: site, OnSaved: onSaved,
 		Logger: slog.New(slog.DiscardHandler), // or each would say that this build erases no keys
 	}))
 	h := e.Hosts()[0]

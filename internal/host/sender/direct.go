@@ -35,7 +35,7 @@ type directHost struct {
 func newDirectLink(l *link) *directLink {
 	config := &l.sender.config
 	d := &directLink{link: l, hosts: make([]directHost, config.HostCount)}
-	own := fanout.Config{Carrier: d, Machine: config.Machine, Log: config.Log, MayDetour: true, DialSpread: l.route.DialSpread}
+	own := fanout.Config{Carrier: d, Machine: config.Machine, Log: config.Log, DialSpread: l.route.DialSpread}
 	own.OnReturned = l.takeReturn
 	own.OnQuorum = func() { l.sender.Do(func(o *outbound.Outbox) { o.Connected(l.route) }) }
 	if config.OnChecked != nil {

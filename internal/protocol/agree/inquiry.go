@@ -25,10 +25,17 @@ type Ballot interface {
 // batches are late at once, and asking about them all would keep the cluster overloaded long after
 // the stall. So questions have a budget. It gets back those that decide an offer which still waits. Where
 // servers are offered a record many seconds apart, no echo counts any more, and asking is the only way on.
+//
+// An offer's time begins when it is first asked about. To put off one that only stands in this line
+// would have it sent, checked and echoed again, just when the server has no time for that.
 type Inquirer[B Ballot] struct {
 	late map[B]*lateBallot[B]
 	// Each of these is in the order of its times.
-	unasked, asked, expiring []dueBallot[B]
+	unasked, justStored, asked, expiring []dueBallot[B]
+
+	decidedAt time.Duration // when an answer last decided something
+	// Rests that end before restsEndUntil are over: see noteDecided.
+	restsEndUntil time.Duration
 
 	budget   float64
 	budgetAt time.Duration
@@ -37,9 +44,12 @@ type Inquirer[B Ballot] struct {
 // A lateBallot has each peer's newest answer, apart from silence. Each counts for a short time from its own asking (R36).
 type lateBallot[B Ballot] struct {
 	ballot    B
-	expiresAt time.Duration
-	askedAt   [disperse.Servers]time.Duration
-	standings [disperse.Servers]Standing
+	expiresAt time.Duration // zero until it is asked about
+	turn      int           // only its newest place in a queue of questions counts
+	// quickTurns is how many more times it is asked about after askStoredAfter.
+	quickTurns int
+	askedAt    [disperse.Servers]time.Duration
+	standings  [disperse.Servers]Standing
 
 	isAgreed, isSecured, isOver bool
 }
@@ -47,6 +57,7 @@ type lateBallot[B Ballot] struct {
 type dueBallot[B Ballot] struct {
 	late  *lateBallot[B]
 	dueAt time.Duration
+	turn  int
 }
 
 // NewInquirer returns an Inquirer with its whole budget.
@@ -61,11 +72,15 @@ func (q *Inquirer[B]) Add(ballot B, now time.Duration) {
 	if late == nil {
 		late = &lateBallot[B]{ballot: ballot}
 		q.late[ballot] = late
-		q.unasked = append(q.unasked, dueBallot[B]{late: late, dueAt: now})
+		late.queueIn(&q.unasked, now)
 	}
 	late.isAgreed = false // a new offer needs a new decision
-	late.expiresAt = now + OfferWaits
-	q.expiring = append(q.expiring, dueBallot[B]{late: late, dueAt: late.expiresAt})
+	late.expiresAt = 0
+}
+
+func (l *lateBallot[B]) queueIn(queue *[]dueBallot[B], dueAt time.Duration) {
+	l.turn++
+	*queue = append(*queue, dueBallot[B]{late: l, dueAt: dueAt, turn: l.turn})
 }
 
 // AddUnlessAsked is Add for a ballot whose echoes are late. They are so once for each parcel
@@ -78,9 +93,15 @@ func (q *Inquirer[B]) AddUnlessAsked(ballot B, now time.Duration) {
 
 // AddStored is Add for a ballot whose record has just been synced. It reports whether the answers so far secure that.
 func (q *Inquirer[B]) AddStored(ballot B, now time.Duration) (isSecured bool) {
+	wasLate := q.late[ballot] != nil
 	q.Add(ballot, now)
 	late := q.late[ballot]
 	late.isSecured = late.isStoredBySeven(now)
+	// The peers are storing it at about this moment, so the usual rest would be a second wait in a row.
+	late.quickTurns = quickTurnsOfStored
+	if wasLate {
+		late.queueIn(&q.unasked, now)
+	}
 	return late.isSecured
 }
 
@@ -94,14 +115,16 @@ func (q *Inquirer[B]) end(late *lateBallot[B]) {
 func (l *lateBallot[B]) isWaiting() bool { return !l.isOver && l.ballot.IsWaiting() }
 
 // IsIdle reports whether nothing will be due before more is added.
-func (q *Inquirer[B]) IsIdle() bool { return len(q.expiring)+len(q.unasked)+len(q.asked) == 0 }
+func (q *Inquirer[B]) IsIdle() bool {
+	return len(q.expiring)+len(q.unasked)+len(q.justStored)+len(q.asked) == 0
+}
 
 // TakeExpired returns the ballots whose offers are to be put off.
 func (q *Inquirer[B]) TakeExpired(now time.Duration) (expired []B) {
 	for len(q.expiring) > 0 {
 		late := q.expiring[0].late
 		switch {
-		case q.expiring[0].dueAt != late.expiresAt: // it is in the queue again, further back
+		case q.expiring[0].dueAt != late.expiresAt: // its time has begun anew
 		case !late.isWaiting():
 			q.end(late)
 		case now < late.expiresAt:
@@ -130,7 +153,8 @@ func (q *Inquirer[B]) NextInquiry(most int, now time.Duration) *Inquiry[B] {
 	most = min(most, int(q.budget))
 
 	due := q.takeDue(nil, &q.unasked, most, now)
-	due = q.takeDue(due, &q.asked, most, now)
+	due = q.takeDue(due, &q.justStored, most, now)
+	due = q.takeDue(due, &q.asked, most, max(now, q.restsEndUntil))
 	if len(due) == 0 {
 		return nil
 	}
@@ -138,9 +162,22 @@ func (q *Inquirer[B]) NextInquiry(most int, now time.Duration) *Inquiry[B] {
 	inquiry := &Inquiry[B]{late: due, askedAt: now}
 	for _, late := range due {
 		inquiry.Ballots = append(inquiry.Ballots, late.ballot)
-		q.asked = append(q.asked, dueBallot[B]{late: late, dueAt: now + askAgainAfter})
+		q.noteAsked(late, now)
 	}
 	return inquiry
+}
+
+func (q *Inquirer[B]) noteAsked(late *lateBallot[B], now time.Duration) {
+	if late.expiresAt == 0 {
+		late.expiresAt = now + OfferWaits
+		q.expiring = append(q.expiring, dueBallot[B]{late: late, dueAt: late.expiresAt})
+	}
+	if late.quickTurns > 0 {
+		late.quickTurns--
+		late.queueIn(&q.justStored, now+askStoredAfter)
+		return
+	}
+	late.queueIn(&q.asked, now+askAgainAfter)
 }
 
 // takeDue moves from the front of a queue what is due, until there are so many. It drops what no longer waits.
@@ -148,6 +185,7 @@ func (q *Inquirer[B]) takeDue(taken []*lateBallot[B], queue *[]dueBallot[B], mos
 	for len(*queue) > 0 {
 		first := (*queue)[0]
 		switch {
+		case first.turn != first.late.turn:
 		case !first.late.isWaiting():
 			q.end(first.late)
 		case now < first.dueAt || len(taken) >= most:
@@ -180,14 +218,24 @@ func (q *Inquirer[B]) TakeAnswer(inquiry *Inquiry[B], peer int, standings []Stan
 		case late.isStoredBySeven(now):
 			late.isSecured = true
 			secured = append(secured, late.ballot)
-			q.budget++
+			q.noteDecided(now)
 		case !late.isAgreed && !late.ballot.IsQueued() && late.mayBeStored(now):
 			late.isAgreed = true
 			agreed = append(agreed, late.ballot)
-			q.budget++
+			q.noteDecided(now)
 		}
 	}
 	return agreed, secured
+}
+
+// noteDecided gives a question back to the budget. If it is the first in a while that has helped, what
+// stood in the way may be gone for all the others too, so they do not wait for their turns.
+func (q *Inquirer[B]) noteDecided(now time.Duration) {
+	q.budget++
+	if now-q.decidedAt >= askAgainAfter {
+		q.restsEndUntil = now + askAgainAfter
+	}
+	q.decidedAt = now
 }
 
 // peersSaying counts the fresh answers that say at least so much.

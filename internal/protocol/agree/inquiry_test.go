@@ -125,3 +125,29 @@ func TestABallotIsAskedAboutAgainUntilItExpires(t *testing.T) {
 		t.Error("something is left")
 	}
 }
+
+// R8. To put it off would have it sent, checked and echoed again.
+func TestAnOfferThatOnlyWaitsForItsTurnToBeAskedAboutIsNotPutOff(t *testing.T) {
+	q := NewInquirer[*ballot]()
+	q.Add(new(ballot), 0)
+	const turn = 3 * OfferWaits
+	if len(q.TakeExpired(turn)) > 0 {
+		t.Fatal("it has expired unasked")
+	}
+	askFor(q, turn, turn+OfferWaits, Silent)
+	if len(q.TakeExpired(turn+OfferWaits)) != 1 {
+		t.Error("it does not expire although nothing has come of asking")
+	}
+}
+
+func TestOnceQuestionsHelpAgainNoBallotWaitsOutItsRest(t *testing.T) {
+	q := NewInquirer[*ballot]()
+	const began, step = time.Second, 25 * time.Millisecond
+	for now := began; now < began+askAgainAfter; now += step {
+		q.Add(new(ballot), now)
+		askFor(q, now, now+step, Silent)
+	}
+	if asked := askFor(q, began+askAgainAfter, began+askAgainAfter+2*step, Voted); asked != int(askAgainAfter/step) {
+		t.Errorf("only %d were asked about", asked)
+	}
+}

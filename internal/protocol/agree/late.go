@@ -16,6 +16,8 @@ type lateness struct {
 	unexamined uint64
 	// lastSecuredAt is when something was last secured, and usualTime is how long the last few tallies had been open by then.
 	lastSecuredAt, usualTime time.Duration
+	// newestSecured is when the newest tally was opened that echoes have secured something of.
+	newestSecured time.Duration
 	// probesUsed fades in about a second, and is negative if more have been earned.
 	probesUsed     float64
 	probedNewestAt time.Duration
@@ -54,14 +56,16 @@ func (c *Count[B]) tallyBeforeNewest(steps int) *tally[B] {
 // While others take about as long, their echoes are queued and not lost. A question would wait in
 // the same queue, and has far more bytes. So it would turn a full link into a jammed one.
 // If nothing is secured, a peer has probably stalled. A few probes find out whether questions would help.
+// If they have helped, they also go on with the votes that later ones have overtaken, as after a lost link.
 func (l *lateness) takeIfLate(votes int, age, now time.Duration) bool {
 	nothingMoves := now-l.lastSecuredAt >= lateAfter
+	isOvertaken := l.newestSecured-(now-age) >= lateAfter
 	switch {
 	case age < lateAfter:
 		return false
 	case age >= talliedFor || !nothingMoves && age >= lateAtTimesUsual*l.usualTime:
 		return true
-	case nothingMoves && l.probesUsed+1 <= probesAtOnce:
+	case nothingMoves && l.probesUsed+1 <= probesAtOnce || isOvertaken && l.probesUsed+1 <= 0:
 		l.probesUsed += float64(votes)
 		return true
 	}
@@ -98,6 +102,7 @@ func (l *lateness) noteSecuredAfter(took, now time.Duration) {
 	}
 	l.usualTime += (took - l.usualTime) / usualOf
 	l.lastSecuredAt = now
+	l.newestSecured = max(l.newestSecured, now-took)
 }
 
 // NoteAnswered says that questions have decided so many votes, each of which earns further probes.

@@ -31,6 +31,9 @@ const (
 	probesForAnswered = 4
 
 	askAgainAfter = 400 * time.Millisecond
+	// A record that has just been stored is asked about at once, and so many more times after the shorter rest.
+	quickTurnsOfStored = 2
+	askStoredAfter     = 75 * time.Millisecond
 	// questionsPerSecond counts ballots. A second's worth may be asked at once.
 	questionsPerSecond = 5000
 )

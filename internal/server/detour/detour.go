@@ -31,6 +31,16 @@ type Router struct {
 	mu      sync.Mutex
 	detours map[string]*detour // by the site that is cut off
 	heard   disperse.Set       // the peers whose echoes came at the last review
+	ways    map[string]way     // by site
+
+	began      time.Time
+	silentFrom [disperse.Servers]atomic.Int64 // after began, unless the peer speaks again
+}
+
+// A way is one spell of calling a site directly, or of calling it through others.
+type way struct {
+	lasts context.Context
+	end   context.CancelFunc
 }
 
 // A detour is one spell of calling a site through others.
@@ -43,7 +53,7 @@ type detour struct {
 
 // NewRouter returns the Router of one server, which makes all calls directly until it is run.
 func NewRouter(direct machine.Machine, index int, cluster func() *trust.Cluster, credentials *wire.Credentials, log *slog.Logger) *Router {
-	return &Router{Machine: direct, index: index, cluster: cluster, credentials: credentials, log: log, detours: map[string]*detour{}}
+	return &Router{Machine: direct, index: index, cluster: cluster, credentials: credentials, log: log, detours: map[string]*detour{}, ways: map[string]way{}, began: time.Now()}
 }
 
 // Dial calls an address through a helper if it is a server's whose site is cut off, and otherwise directly.
@@ -66,6 +76,46 @@ func (r *Router) IsDetoured(peer int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.detours[site] != nil
+}
+
+// OnPresentWay returns a context that also ends once a detour to a peer's site begins or ends.
+// A call on a link that is cut would otherwise wait for its timeout.
+func (r *Router) OnPresentWay(ctx context.Context, peer int) (context.Context, context.CancelFunc) {
+	site := r.cluster().Servers[peer].Site
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	w, isKnown := r.ways[site]
+	if !isKnown {
+		w.lasts, w.end = context.WithCancel(context.Background())
+		r.ways[site] = w
+	}
+	ctx, end := context.WithCancel(ctx)
+	forget := context.AfterFunc(w.lasts, end)
+	return ctx, func() {
+		forget()
+		end()
+	}
+}
+
+// NoteHeard is for each frame of a peer's echoes. It sends at least one a second.
+func (r *Router) NoteHeard(peer int) {
+	r.silentFrom[peer].Store(int64(time.Since(r.began) + silentAfter))
+}
+
+// lookAtPeers returns those that have lately spoken, and how long it is at least until a site falls silent.
+func (r *Router) lookAtPeers(cluster *trust.Cluster) (heard disperse.Set, nextLook time.Duration) {
+	left := map[string]time.Duration{}
+	for peer, server := range cluster.Servers {
+		if wait := time.Duration(r.silentFrom[peer].Load()) - time.Since(r.began); wait > 0 {
+			heard = heard.With(peer)
+			left[server.Site] = max(left[server.Site], wait)
+		}
+	}
+	nextLook = reviewEvery
+	for _, wait := range left {
+		nextLook = min(nextLook, wait)
+	}
+	return heard, nextLook
 }
 
 // nextHelper returns a nil context if the peer is called directly.
@@ -118,33 +168,54 @@ func (t tunnel) Close() error {
 	return t.Conn.Close()
 }
 
-// Run begins and ends detours, until ctx ends. The client calls through r, and hears returns the peers whose echoes come.
+// Run begins and ends detours, until ctx ends. The client calls through r, and hears returns the peers whose echoes count.
 func (r *Router) Run(ctx context.Context, client *wire.Client, hears func() disperse.Set) {
-	reviews := time.NewTicker(reviewEvery)
-	defer reviews.Stop()
+	reviewedAt := map[string]time.Time{}
 	for {
+		_, nextLook := r.lookAtPeers(r.cluster())
 		select {
 		case <-ctx.Done():
 			return
-		case <-reviews.C:
+		case <-time.After(nextLook):
 		}
-		r.setHeard(hears())
+		now := time.Now()
 		cluster := r.cluster()
-		reviewed := serversIn(cluster, cluster.Servers[r.index].Site)
+		heard, _ := r.lookAtPeers(cluster)
+		r.setHeard(heard)
 		for peer, server := range cluster.Servers {
 			far := serversIn(cluster, server.Site)
-			isInDoubt := !reviewed.Has(peer) && (hears()&far == 0 || r.IsDetoured(peer))
-			reviewed |= far
-			if !isInDoubt {
+			isInDoubt := !far.Has(r.index) && (heard&far == 0 || r.IsDetoured(peer))
+			if !isInDoubt || now.Sub(reviewedAt[server.Site]) < reviewEvery {
 				continue
 			}
-			helpers := r.helpersFor(cluster, server.Site) & hears()
-			isCut := anyHears(ctx, client, helpers, far) && !r.reachesDirectly(ctx, cluster, far)
+			reviewedAt[server.Site] = now
+			helpers := r.helpersFor(cluster, server.Site) & heard
+			hasBeenSilentForLong := hears()&far == 0 || r.IsDetoured(peer)
+			isCut := anyHears(ctx, client, helpers, far) && r.isCutOff(ctx, cluster, far, hasBeenSilentForLong)
 			if isCut != r.IsDetoured(peer) {
 				r.setDetour(ctx, server.Site, isCut)
 				client.DropIdle()
+				r.endWay(server.Site)
 			}
 		}
+	}
+}
+
+// isCutOff judges the direct way to a site. A short silence and a slow handshake may both come from
+// an overload, which a detour would make worse. So at first only the silence of the site's machines counts.
+func (r *Router) isCutOff(ctx context.Context, cluster *trust.Cluster, far disperse.Set, hasBeenSilentForLong bool) bool {
+	if hasBeenSilentForLong {
+		return !r.reachesDirectly(ctx, cluster, far)
+	}
+	return wire.SilentServers(ctx, r.Machine, cluster, far, silentSitePatience) != 0
+}
+
+func (r *Router) endWay(site string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if w, isKnown := r.ways[site]; isKnown {
+		w.end()
+		delete(r.ways, site)
 	}
 }
 
@@ -200,6 +271,7 @@ func isTrueOfAny(ctx context.Context, servers disperse.Set, isTrue func(context.
 		trying.Go(func() {
 			if isTrue(ctx, server) {
 				isFound.Store(true)
+				stop()
 			}
 		})
 	}

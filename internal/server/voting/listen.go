@@ -20,12 +20,14 @@ import (
 func (v *Voter) keepListening(ctx context.Context, peer int) {
 	// A liar can send echoes without end. The limit outlasts his links.
 	limit := rate.NewLimiter(maxEchoesPerSecond, maxEchoesPerSecond)
-	for {
-		err := v.listen(ctx, peer, limit)
+	for ctx.Err() == nil {
+		onThisWay, stop := v.config.Router.OnPresentWay(ctx, peer)
+		err := v.listen(onThisWay, peer, limit)
 		v.config.Logger.Debug("no echo link", "server", peer, "error", err)
-		if !sleep(ctx, leastRedialRest, nil) || !sleep(ctx, redialAfter, v.redial[peer]) {
-			return
+		if sleep(onThisWay, leastRedialRest, nil) {
+			sleep(onThisWay, redialAfter, v.redial[peer])
 		}
+		stop()
 	}
 }
 
@@ -112,6 +114,7 @@ func (v *Voter) hearEchoes(ctx context.Context, conn *wire.Conn, peer int, limit
 			return err
 		}
 		v.config.Loads.Note(peer, m.Load)
+		v.config.Router.NoteHeard(peer)
 		if err := v.queueForCount(ctx, peer, &m); err != nil {
 			return err
 		}
