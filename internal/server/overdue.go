@@ -16,22 +16,29 @@ func (s *Server) watchOverdue() {
 	pay := func(work budget.Work) error { return s.pacer.Pay(s.ctx, &turn, work) }
 
 	// A count reads every stream, so the first waits until the fleet has resumed its writes.
-	rest := time.Duration(s.store.StreamCount()) * firstOverdueRestForLife
-	for {
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-time.After(rest):
-		}
-		rest = time.Duration(s.store.StreamCount()) * overdueRestForLife
-		rest = min(max(rest, shortestOverdueRest), longestOverdueRest)
-
+	for goesOn := s.rest(time.Duration(s.store.StreamCount()) * firstOverdueRestForLife); goesOn; goesOn = s.restAfterCount() {
 		count, err := s.countOverdue(pay)
 		if err == nil {
 			s.counters.overdueLives.Store(count)
 		} else if s.ctx.Err() == nil {
 			s.log.Warn("cannot count the lives that are overdue", "error", err)
 		}
+	}
+}
+
+// restAfterCount goes by the streams that the next count would read, and not by those of the last. An empty
+// server would otherwise read a whole fleet's just as they arrive. It reports false if the server has stopped.
+func (s *Server) restAfterCount() bool {
+	for rested := time.Duration(0); ; {
+		due := time.Duration(s.store.StreamCount()) * overdueRestForLife
+		due = min(max(due, shortestOverdueRest), longestOverdueRest)
+		if rested >= due {
+			return true
+		}
+		if !s.rest(due - rested) {
+			return false
+		}
+		rested = due
 	}
 }
 
