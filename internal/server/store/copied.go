@@ -4,6 +4,7 @@ import (
 	"errors"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 )
@@ -19,6 +20,8 @@ type unfinishedCopies struct {
 	paths  sync.Map // to their files
 	strays sync.Map // the places of those on the disks; see copied_strays.go
 	ended  chan struct{}
+	// wereAny is set before anything is put into either map. Each offer asks, and nearly no server ever has one.
+	wereAny atomic.Bool
 }
 
 // look returns how f's file is now, which is zero after a failure.
@@ -60,6 +63,7 @@ func (s *Store) keepUnfinished(old []*file, before []durable.Info) error {
 func (s *Store) noteKept(f *file) error { return durable.WriteFile(s.fs, s.pathOf(f, keptExt), nil) }
 
 func (s *Store) awaitCopy(f *file) {
+	s.copies.wereAny.Store(true)
 	if _, isKnown := s.copies.paths.Swap(s.path(f), f); !isKnown {
 		s.opts.Logger.Info("a file is still being written, and is kept until that has ended", "file", f.stem())
 	}
@@ -80,6 +84,7 @@ func (s *Store) awaitKept(names []string) {
 }
 
 func (s *Store) awaitReading(f *file) {
+	s.copies.wereAny.Store(true)
 	if _, isKnown := s.copies.paths.Swap(s.path(f), f); !isKnown {
 		s.opts.Logger.Info("a file may have records that the store lacks, and is read before the server is ready", "file", f.stem())
 	}
@@ -208,7 +213,7 @@ func (s *Store) takeInAgain(f *file) error {
 
 // HasUnfinishedCopies reports whether a file may have records that the store has yet to read. They may be of any stream.
 func (s *Store) HasUnfinishedCopies() bool {
-	return countOf(&s.copies.paths)+countOf(&s.copies.strays) > 0
+	return s.copies.wereAny.Load() && countOf(&s.copies.paths)+countOf(&s.copies.strays) > 0
 }
 
 func countOf(m *sync.Map) (count int64) {

@@ -22,6 +22,7 @@ func (s *Store) awaitStrays() {
 		}
 		if !slices.ContainsFunc(v.segments, func(g *file) bool { return g.first <= f.first && f.last <= g.last }) {
 			s.opts.Logger.Info("a file may have records that the store lacks, and is read before the server is ready", "file", f.stem())
+			s.copies.wereAny.Store(true)
 			s.copies.strays.Store(placeOfStray(f), true)
 		}
 	}
@@ -47,6 +48,7 @@ func (s *Store) awaitStrayIfCopied(f *file) bool {
 		}
 	}
 	s.opts.Logger.Info("a file is still being written, and is kept until that has ended", "file", f.stem(), "disk", d.Path())
+	s.copies.wereAny.Store(true)
 	s.copies.strays.Store(placeOfStray(f), true)
 	delete(s.straysTried, copyOfStray(f))
 	return true

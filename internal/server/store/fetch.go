@@ -15,12 +15,20 @@ import (
 )
 
 const (
-	readGap   = 32 << 10  // reading over a gap this small is cheaper than another read
-	ioChunk   = 512 << 10 // the most background I/O that a commit can find ahead of it
-	sweepSize = 1 << 20
+	readGap      = 32 << 10  // reading over a gap this small is cheaper than another read
+	ioChunk      = 512 << 10 // the most background I/O that a commit can find ahead of it, but see chunkFor
+	largestChunk = 2 << 20
+	chunksOfFile = 256
+	sweepSize    = 1 << 20
 
 	mostBadBlocks = 8 // that one read goes around
 )
+
+// chunkFor returns how much of a file is written or read in one call. Each call wakes several threads, which in a
+// virtual machine costs as much as copying half a megabyte. Only a busy server has large logs, and it needs a quick disk anyway.
+func chunkFor(size int64) int64 {
+	return min(max(ioChunk, frame.AlignUp(size/chunksOfFile)), largestChunk)
+}
 
 var errRetired = errors.New("the file was replaced while it was being read")
 
@@ -269,7 +277,7 @@ type sweep struct {
 }
 
 func (s *Store) sweep(f *file, pace pacer, buf []byte) *sweep {
-	return &sweep{file: f, read: s.readAt, size: f.Size, chunk: ioChunk, pace: pace, buf: buf}
+	return &sweep{file: f, read: s.readAt, size: f.Size, chunk: min(chunkFor(f.Size), sweepSize), pace: pace, buf: buf}
 }
 
 // sweepBlocks sweeps the bytes that a segment's pieces point to.
@@ -285,7 +293,8 @@ func (s *Store) sweepBlocks(f *file, pace pacer) *sweep {
 
 func (w *sweep) get(e frame.Extent) ([]byte, error) {
 	if e.Offset < w.at.Offset || e.End() > w.at.End() {
-		start, ahead := e.Offset&^(durable.Block-1), min(e.Offset+max(sweepSize, w.chunk), w.size)
+		start := e.Offset &^ (durable.Block - 1)
+		ahead := min(start+max(sweepSize, w.chunk), w.size)
 		if err := w.load(frame.Extent{Offset: start, Length: frame.AlignUp(max(e.End(), ahead)) - start}); err != nil {
 			return nil, err
 		}

@@ -1,22 +1,19 @@
 package store
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 	"github.com/shardwitness/shardwitness/internal/server/store/wal"
+	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
 )
 
 const (
 	maxUnindexed = 256  // commits; beyond that Commit does the indexing itself
 	worthWaking  = 1024 // entries; fewer are left for later, or to the next reader
 	spareCommits = 16
-
-	// While an entry is indexed, the parts of a later one are fetched, and the extents of one halfway there.
-	indexAhead = 16
 )
 
 // A commit is on the disk, and waits to be indexed.
@@ -35,9 +32,14 @@ type indexer struct {
 	queued, indexed atomic.Uint64
 	unannounced     int // entries since it was last woken; guarded by the log writer
 
-	mu sync.Mutex // held to index
-	// runs has, by stream, how many records its last run had. The next will have about as many.
-	runs []uint8
+	mu     sync.Mutex      // held to index
+	recent []recentRecords // by the number of the stream
+}
+
+// recentRecords are what the indexer remembers of a stream from one log to the next.
+type recentRecords struct {
+	epoch uint32 // the highest; it saves a look at the stream itself
+	inRun uint32 // how many the last run had; the next will have about as many
 }
 
 // recycle keeps an indexed commit's memory. A sync.Pool would drop it at each
@@ -92,27 +94,44 @@ func (s *Store) catchUp() {
 func (s *Store) index(c *commit) {
 	x, log := &s.indexer, c.log.log
 	s.numberStreams(c.entries)
-	x.runs = withLength(x.runs, s.streams.count()+1)
+	x.recent = withLength(x.recent, s.streams.count()+1)
 
 	log.mu.Lock()
 	defer log.mu.Unlock()
-	for i := -indexAhead; i < len(c.entries); i++ {
-		if later := i + indexAhead; later < len(c.entries) {
-			log.fetchPart(c.entries[later].Number)
+	var parts [warmAtOnce]*logPart
+	for entries := range slices.Chunk(c.entries, warmAtOnce) {
+		for i := range entries {
+			prefetch.Value(&x.recent[entries[i].Number])
+			parts[i] = log.latestOf(entries[i].Number)
 		}
-		if next := i + indexAhead/2; 0 <= next && next < len(c.entries) {
-			log.fetchExtents(c.entries[next].Number)
+		warm(parts[:len(entries)])
+		for i := range entries {
+			e := &entries[i]
+			e.At.Offset += c.offset
+			recent := &x.recent[e.Number]
+			part := log.part(e.Number, segment.ChapterOf(e.Epoch))
+			records := part.add(c.log, e, c.written, int(recent.inRun))
+			recent.inRun = uint32(records)
+			if e.Epoch > recent.epoch {
+				recent.epoch = e.Epoch
+				raise(&s.streams.numbered(e.Number).last, e.Epoch)
+			}
 		}
-		if i < 0 {
-			continue
+	}
+}
+
+// warm fetches what adding to some parts will change, one pointer further in each loop,
+// so that the processor waits for them together and not in turn. Some may be nil.
+func warm(parts []*logPart) {
+	for _, p := range parts {
+		if p != nil {
+			prefetch.Value(p)
 		}
-		e := &c.entries[i]
-		e.At.Offset += c.offset
-		part := log.part(e.Number, segment.ChapterOf(e.Epoch))
-		records := part.add(c.log, e, c.written, int(x.runs[e.Number]))
-		x.runs[e.Number] = uint8(min(records, math.MaxUint8))
-		if records == 1 { // any other has the epoch of the one before
-			raise(&s.streams.numbered(e.Number).last, e.Epoch)
+	}
+	for _, p := range parts {
+		if p != nil {
+			extents := p.pieces[len(p.pieces)-1].Extents
+			prefetch.ToRead(extents[len(extents):min(len(extents)+1, cap(extents))])
 		}
 	}
 }

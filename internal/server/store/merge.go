@@ -26,7 +26,7 @@ func (s *Store) mergeSegments() error {
 		if group == nil {
 			return s.mendSegments(s.behindRewriting())
 		}
-		err := s.withClaim(group, func() error { return s.merge(group, s.aheadOfRewriting()) })
+		err := s.withClaim(group, func() error { return s.merge(group, s.aheadOfRewriting(before.freshBytesAfter(group))) })
 		if err != nil || s.view.Load().merges == before.merges {
 			return err
 		}
@@ -57,11 +57,12 @@ func (s *Store) behindCommits() pacer { return s.yielding(func() float64 { retur
 func (s *Store) behindRewriting() pacer { return s.unlessLogsWait(s.behindCommits()) }
 
 // aheadOfRewriting paces one merge. It gives way to commits only while it is well ahead of the segments
-// that have been made since it began. Otherwise those would pile up for as long as the load lasts.
+// that follow its own: so many bytes that are waiting, and those that are made meanwhile. Otherwise they
+// would pile up for as long as the load lasts, and what a slow disk has once piled up would stay.
 //
 // For a backlog of offers it may fall behind them, by less than the room on the disk that it would have left at its end.
-func (s *Store) aheadOfRewriting() pacer {
-	rewrittenBefore := s.counts.rewritten.Load()
+func (s *Store) aheadOfRewriting(waiting int64) pacer {
+	rewrittenBefore := s.counts.rewritten.Load() - waiting
 	var readAndWritten int64
 	behind := func() int64 {
 		arrived := s.counts.rewritten.Load() - rewrittenBefore
@@ -79,6 +80,16 @@ func (s *Store) aheadOfRewriting() pacer {
 		}
 		return yield(bytes, took)
 	})
+}
+
+// freshBytesAfter returns the size of the fresh segments that are newer than a group.
+func (v *view) freshBytesAfter(group []*file) (bytes int64) {
+	for _, f := range v.segments {
+		if f.generation == 0 && f.first > group[len(group)-1].last {
+			bytes += f.Size
+		}
+	}
+	return bytes
 }
 
 // unlessLogsWait stops work for as long as rewriting needs the disk to itself.

@@ -12,6 +12,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
 // A watchedDisk calls hook before each read and write.
@@ -174,7 +175,7 @@ func TestAMergeRestsOnlyWhileItIsAheadOfNewSegments(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s := &Store{opts: Options{manual: true}, ctx: t.Context(), started: time.Now()}
-		pace := s.aheadOfRewriting()
+		pace := s.aheadOfRewriting(0)
 		restAfter := func(arrived int64) time.Duration {
 			s.counts.rewritten.Add(arrived)
 			s.lastAppend.Store(int64(s.elapsed()))
@@ -191,13 +192,32 @@ func TestAMergeRestsOnlyWhileItIsAheadOfNewSegments(t *testing.T) {
 	})
 }
 
+// Each merge would otherwise rest as if it were the only one that is due, and fall behind for a backlog anew.
+func TestAMergeNeitherRestsNorWaitsWhileSegmentsHavePiledUp(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := &Store{opts: Options{manual: true}, ctx: t.Context(), started: time.Now()}
+		s.free.Store(1 << 40)
+		s.GiveWayTo(func() bool { return s.elapsed() < time.Minute })
+		var segments []*file
+		for n := range uint64(4) {
+			segments = append(segments, &file{first: n + 1, last: n + 1, Info: segment.Info{Size: mergeSlack}})
+		}
+		pace := s.aheadOfRewriting(newView(nil, segments, 0).freshBytesAfter(segments[:2]))
+		must(t, pace(2*ioChunk, 10*time.Millisecond))
+		if s.elapsed() > 0 {
+			t.Errorf("it goes on after %v", s.elapsed())
+		}
+	})
+}
+
 func TestAMergeWaitsForABacklogOnlyUntilItIsFarBehind(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s := &Store{opts: Options{manual: true}, ctx: t.Context(), started: time.Now()}
 		s.free.Store(1 << 40)
 		s.GiveWayTo(func() bool { return s.elapsed() < time.Minute })
-		pace := s.aheadOfRewriting()
+		pace := s.aheadOfRewriting(0)
 		time.AfterFunc(10*time.Second, func() { s.counts.rewritten.Add(mergeSlack + ioChunk) })
 		must(t, pace(ioChunk, 0))
 		if waited := s.elapsed().Round(time.Second); waited != 10*time.Second {

@@ -28,7 +28,7 @@ func (s *Store) sizeOf(f *file) (int64, error) {
 func (s *Store) layoutOf(f *file) segment.File {
 	return segment.File{
 		ID:      f.id,
-		Read:    func(e frame.Extent) ([]byte, error) { return s.readExtent(f, e) },
+		Read:    func(buf []byte, offset int64) ([]byte, error) { return s.readAt(f, buf, offset, durable.Read) },
 		Damaged: func(mark int64) { s.report(f, mark, lossOfAnything) },
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 
+	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/server/store/frame"
 	"github.com/shardwitness/shardwitness/internal/server/store/segment"
@@ -16,8 +17,9 @@ var errNoIndex = errors.New("both its beginning and its end are damaged, so noth
 
 // layoutOfObject returns an id of zero if the trailer is damaged.
 func (s *Store) layoutOfObject(f *file, damaged func(mark int64)) (segment.File, error) {
-	object := segment.File{Read: func(e frame.Extent) ([]byte, error) { return s.readBlock(f, e) }, Damaged: damaged}
-	trailer, err := object.Read(segment.Trailer(f.RemoteSize))
+	read := func(buf []byte, offset int64) ([]byte, error) { return s.readBlocksAt(f, buf, offset, durable.Read) }
+	object := segment.File{Read: read, Damaged: damaged}
+	trailer, err := s.readBlock(f, segment.Trailer(f.RemoteSize))
 	id := codec.NewReader(trailer).U64()
 	if kind, _, _ := frame.Parse(trailer, id); kind == frame.Trailer {
 		object.ID = id

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
+	"github.com/shardwitness/shardwitness/internal/tune/process"
 )
 
 var benchLogSize = flag.Int64("log-size", 512, "MiB in each of the fleet's logs, for BenchmarkSustained")
@@ -40,6 +43,7 @@ func (t *traffic) warmUp(b *testing.B, s *Store) {
 // BenchmarkSustained commits at the fleet's rate for long enough to merge. It reports whether
 // merging keeps up, and what it does to commits. Run it with -benchtime 1x -for 90s.
 func BenchmarkSustained(b *testing.B) {
+	process.LimitServerHeap(b.Context(), 16<<30) // for its huge pages
 	t := newTraffic(*benchStreams / *benchScale)
 	t.fleetSized = true
 	scale := int64(*benchScale)
@@ -61,6 +65,7 @@ func BenchmarkSustained(b *testing.B) {
 			began := time.Now()
 			for i := range parcel {
 				parcel[i] = t.next()
+				prefetch.String(parcel[i].Stream.Host) // a server has just used it
 			}
 			generating += min(time.Since(began), longestGenerating)
 			for i := range parcel {

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"io"
+	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/server/store/frame"
@@ -10,8 +11,8 @@ import (
 // A File is a segment's bytes, as far as they can be read.
 type File struct {
 	ID uint64
-	// Read returns the bytes of an extent, or as many as there are.
-	Read func(frame.Extent) ([]byte, error)
+	// Read returns the bytes at an offset that fill buf, or as many as there are.
+	Read func(buf []byte, offset int64) ([]byte, error)
 	// Damaged is told of each index that cannot be read, by its IndexMark, or else of UnknownMark.
 	Damaged func(mark int64)
 }
@@ -37,7 +38,7 @@ func Trailer(size int64) frame.Extent {
 // ReadDirectory reports whether a segment of some size has a sound directory, and returns it.
 func (f File) ReadDirectory(size int64) (d Directory, isSound bool, err error) {
 	d.Size = size
-	b, err := f.Read(Trailer(size))
+	b, err := f.Read(make([]byte, TrailerSize), Trailer(size).Offset)
 	if err != nil {
 		return d, false, err
 	}
@@ -46,7 +47,7 @@ func (f File) ReadDirectory(size int64) (d Directory, isSound bool, err error) {
 	if r.Done() != nil || at.Offset < 0 || at.Length <= 0 || at.Length > size-at.Offset {
 		return d, false, nil
 	}
-	if b, err = f.Read(at); err != nil {
+	if b, err = f.Read(make([]byte, at.Length), at.Offset); err != nil {
 		return d, false, err
 	}
 	r = frame.Fields(b, f.ID, frame.Directory)
@@ -56,14 +57,15 @@ func (f File) ReadDirectory(size int64) (d Directory, isSound bool, err error) {
 
 // A Cursor reads a segment's indexes in order.
 type Cursor struct {
-	Index *Index // the current one; nil at the end
+	Index *Index // the current one, which the next overwrites; nil at the end
 	At    frame.Extent
 
 	file     File
 	clusters []frame.Extent
-	rest     []byte // of the current cluster
+	cluster  []byte // the memory for each in turn
+	rest     []byte // of the current one
 	offset   int64  // of rest
-	room     *Index // if set, each index overwrites the one before here
+	room     Index
 }
 
 // Cursor returns one that is before the first index of some clusters.
@@ -72,7 +74,6 @@ func (f File) Cursor(clusters []frame.Extent) *Cursor { return &Cursor{file: f, 
 // EachIndex calls visit for every sound index of some clusters, which is valid during the call only.
 func (f File) EachIndex(clusters []frame.Extent, visit func(*Index, frame.Extent) error) error {
 	c := f.Cursor(clusters)
-	c.room = new(Index)
 	for {
 		err := c.Next()
 		if err == io.EOF {
@@ -95,7 +96,8 @@ func (c *Cursor) Next() (err error) {
 				return io.EOF
 			}
 			at := c.clusters[0]
-			if c.rest, err = c.file.Read(at); err != nil {
+			c.cluster = slices.Grow(c.cluster[:0], int(at.Length))[:at.Length]
+			if c.rest, err = c.file.Read(c.cluster, at.Offset); err != nil {
 				return err
 			} else if int64(len(c.rest)) < at.Length {
 				c.file.Damaged(UnknownMark)
@@ -104,7 +106,7 @@ func (c *Cursor) Next() (err error) {
 			continue
 		}
 		_, _, size := frame.Parse(c.rest, c.file.ID)
-		if x, err := c.parse(); err == nil {
+		if x, err := c.room.parse(c.rest, c.file.ID); err == nil {
 			c.Index = x
 		} else {
 			c.file.Damaged(IndexMark(c.offset))
@@ -119,11 +121,4 @@ func (c *Cursor) Next() (err error) {
 		c.rest, c.offset = c.rest[size:], c.At.End()
 	}
 	return nil
-}
-
-func (c *Cursor) parse() (*Index, error) {
-	if c.room != nil {
-		return c.room.parse(c.rest, c.file.ID)
-	}
-	return ParseIndex(c.rest, c.file.ID)
 }

@@ -32,7 +32,7 @@ func (f File) Divide(clusters []frame.Extent, n int) ([]Section, error) {
 			return nil, err
 		}
 		// That stream may have begun in an earlier cluster, so it goes to the section before.
-		border := &first.Index.Stream
+		border := new(first.Index.Stream)
 		sections[len(sections)-1].through = border
 		sections = append(sections, Section{file: f, clusters: rest, after: border})
 	}

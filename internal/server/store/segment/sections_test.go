@@ -34,7 +34,7 @@ func TestSectionsHaveEachIndexOnceAndShareNoStream(t *testing.T) {
 			clusters = append(clusters, frame.Extent{Offset: int64(start), Length: int64(len(b) - start)})
 		}
 
-		file := File{ID: id, Read: func(e frame.Extent) ([]byte, error) { return e.Within(b, 0), nil }}
+		file := File{ID: id, Read: func(buf []byte, offset int64) ([]byte, error) { return buf[:copy(buf, b[offset:])], nil }}
 		sections, err := file.Divide(clusters, 8)
 		var got []frame.Extent
 		sectionOf := map[chain.Stream]int{}

@@ -12,6 +12,7 @@ import (
 
 const (
 	closingSize = frame.HeaderSize + 1 + 8
+	usualFrame  = 1 << 10
 	// A group encodes records into buffers of at least leastBuffer, and keeps one of at most keptBuffer once it is committed.
 	leastBuffer = 16 << 10
 	keptBuffer  = 24 << 20
@@ -47,6 +48,7 @@ func (g *Group) Len() int { return len(g.entries) }
 func (g *Group) Add(r *Record) {
 	start := g.makeRoom(FrameBound(r))
 	g.buffer = AppendFrame(g.buffer, r)
+	prefetch.ToWrite(g.buffer[len(g.buffer):min(len(g.buffer)+usualFrame, cap(g.buffer))])
 	entry := EntryOf(r)
 	g.Lend(g.buffer[start:], &entry)
 }
