@@ -59,11 +59,27 @@ type section struct {
 
 // Clone returns a copy that can be changed without changing h.
 func (h *Holdings) Clone() *Holdings {
+	if len(h.sections) == 1 && len(h.sections[0].spans) == 1 && len(h.doubts) == 0 {
+		return h.cloneUnbroken()
+	}
 	clone := &Holdings{sections: slices.Clone(h.sections), doubts: slices.Clone(h.doubts), nextSeq: h.nextSeq}
 	for i := range clone.sections {
 		clone.sections[i].spans = slices.Clone(clone.sections[i].spans)
 	}
 	return clone
+}
+
+// cloneUnbroken is Clone for nearly all streams. It makes one object of three, since a server makes
+// one for each stream every two seconds, and the collector's work goes by their number.
+func (h *Holdings) cloneUnbroken() *Holdings {
+	clone := &struct {
+		Holdings
+		section [1]section
+		span    [1]Span
+	}{section: [1]section(h.sections), span: [1]Span(h.sections[0].spans)}
+	clone.section[0].spans = clone.span[:]
+	clone.Holdings = Holdings{sections: clone.section[:], nextSeq: h.nextSeq}
+	return &clone.Holdings
 }
 
 // Add takes in one more span of an epoch.

@@ -13,7 +13,7 @@ import (
 const (
 	maxUnindexed = 256  // commits; beyond that Commit does the indexing itself
 	worthWaking  = 1024 // entries; fewer are left for later, or to the next reader
-	spareCommits = 16
+	spareCommits = 4
 )
 
 // A commit is on the disk, and waits to be indexed.

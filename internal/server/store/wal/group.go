@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/server/store/frame"
 	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
@@ -66,7 +67,10 @@ func (g *Group) makeRoom(size int) (start int) {
 func (g *Group) Lend(encoded []byte, e *Entry) {
 	g.frames = append(g.frames, encoded)
 	g.entries = append(g.entries, *e)
-	g.entries[len(g.entries)-1].Number = e.Hint.Number()
+	if number := e.Hint.Number(); number != 0 {
+		added := &g.entries[len(g.entries)-1]
+		added.Number, added.Stream, added.Hint = number, chain.Stream{}, nil // the collector then has nothing to follow
+	}
 	g.bytes += len(encoded)
 }
 

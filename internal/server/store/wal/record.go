@@ -40,7 +40,7 @@ func (h *Hint) Set(number uint32) {
 
 // An Entry is what the index needs to know of one record.
 type Entry struct {
-	Number   uint32 // of the stream, or zero if its hint had none
+	Number   uint32 // of the stream; if that is not zero, Stream and Hint may be
 	Epoch    uint32
 	Received int64
 	At       frame.Extent
