@@ -258,6 +258,7 @@ func (c *Catalogue) reopen(overlaid bool) (err error) {
 	c.overlaid.Store(overlaid)
 	options, compactions := c.options(), &compactionScheduler{failed: c.HasFailed}
 	options.Experimental.CompactionScheduler = compactions
+	options.FS = skipNumbers(options.FS, c.dir)
 	c.db, err = pebble.Open(c.dir, options)
 	if err == nil {
 		c.compactions = compactions
