@@ -18,7 +18,7 @@ const module = "github.com/shardwitness/shardwitness/"
 // below its own. One that is not listed counts as a part of the package around it.
 var layers = [][]string{
 	{"internal/protocol/codec", "internal/protocol/recording", "internal/gate"},
-	{"internal/tune/lanes", "internal/tune/prefetch", "internal/durable", "internal/flow", "internal/release", "internal/glob", "internal/budget"},
+	{"internal/tune/crc", "internal/tune/lanes", "internal/tune/prefetch", "internal/durable", "internal/flow", "internal/release", "internal/glob", "internal/budget"},
 	{"internal/protocol/merkle", "internal/machine"},
 	{"internal/protocol/seal", "internal/protocol/disperse", "internal/protocol/parcel"},
 	{"internal/protocol/trust"},

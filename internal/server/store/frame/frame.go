@@ -8,11 +8,11 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
+	"github.com/shardwitness/shardwitness/internal/tune/crc"
 )
 
 // The sizes of a frame.
@@ -45,16 +45,14 @@ const (
 // ErrDamaged means that bytes fail their checksum, or are not well formed.
 var ErrDamaged = errors.New("stored bytes are damaged")
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
 // IsIndex reports whether a kind is that of an index, in any layout.
 func IsIndex(kind byte) bool { return kind == Index || kind == FirstIndex }
 
 // Checksum is that of frames and of blocks.
-func Checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
+func Checksum(b []byte) uint32 { return crc.Checksum(0, b) }
 
 // ExtendChecksum returns the checksum of some bytes and then b, given theirs.
-func ExtendChecksum(sum uint32, b []byte) uint32 { return crc32.Update(sum, castagnoli, b) }
+func ExtendChecksum(sum uint32, b []byte) uint32 { return crc.Checksum(sum, b) }
 
 // Begin starts a frame. The caller appends its fields and calls End.
 func Begin(b []byte, id uint64, kind byte) []byte {
