@@ -23,6 +23,7 @@ func power(n int) uint64 {
 }
 
 // fold returns the CRC-32C of at least 128 bytes.
-//
+func fold(p *byte, size int, before *state) uint32 { return foldBy(p, size, before, &factors) }
+
 //go:noescape
-func fold(p *byte, size int, before *state) uint32
+func foldBy(p *byte, size int, before *state, factors *[6][2]uint64) uint32

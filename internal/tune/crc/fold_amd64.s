@@ -6,12 +6,12 @@
 	VPCLMULQDQ $0x11, factors, sum, sum; \
 	VPTERNLOGD $0x96, more, Z4, sum
 
-// func fold(p *byte, size int, before *state) uint32
+// func foldBy(p *byte, size int, before *state, factors *[6][2]uint64) uint32
 //
 // Zeros in front change no remainder. So the message is taken to begin where that makes it whole blocks of 64.
 // A mask keeps the bytes before it from being read. Two sums of 64 bytes then move on by 128 in each step, and at
 // the end they are folded into 16, whose remainder the processor's own instruction gives.
-TEXT ·fold(SB), NOSPLIT, $0-28
+TEXT ·foldBy(SB), NOSPLIT, $0-36
 	MOVQ p+0(FP), SI
 	MOVQ size+8(FP), DX
 	LEAQ (SI)(DX*1), DI
@@ -24,7 +24,7 @@ TEXT ·fold(SB), NOSPLIT, $0-28
 	MOVQ before+16(FP), BX
 	ADDQ $64, BX
 	SUBQ DX, BX
-	LEAQ ·factors(SB), AX
+	MOVQ factors+24(FP), AX
 	VBROADCASTI32X4 64(AX), Z2
 	VBROADCASTI32X4 80(AX), Z3
 
@@ -63,6 +63,6 @@ end:
 	CRC32Q        BX, AX
 	CRC32Q        CX, AX
 	NOTL          AX
-	MOVL          AX, ret+24(FP)
+	MOVL          AX, ret+32(FP)
 	VZEROUPPER
 	RET
