@@ -27,13 +27,24 @@ func Wait(now time.Time, sinceLast, length time.Duration) time.Duration {
 const (
 	// From this share of the machine's processors, work waits longer for one than for a beat.
 	fullMachine = 0.85
-	// A server with fewer than fewRecords in a group has many beats without any. With manyRecords, a beat's own cost hardly counts.
+	// From this share, a fleet's server is short of processors. The linger grows only from 0.8 on, since that costs far more time.
+	halfMachine = 0.5
+	// A server with fewer than fewRecords in a group has many beats without any. One with manyRecords serves a fleet.
 	fewRecords  = 8
-	manyRecords = 1024
+	manyRecords = 512
 )
 
-// IsTooDear reports whether even urgent groups should wait for a Long beat, going by the last group and by how busy
-// the machine is, from 0 to 1.
+// ForFleet returns the beat for all of a server's steps, reading and signing too, going by the last group and by how
+// busy the machine is, from 0 to 1. A fleet has dozens of relays, which each get a packet in each beat. So
+// Long saves a tenth of a server's time, for 6 ms of a save's (journal/intake-cost.md).
+func ForFleet(lastRecords int, busyShare float64) time.Duration {
+	if lastRecords >= manyRecords && busyShare >= halfMachine {
+		return Long
+	}
+	return Short
+}
+
+// IsTooDear reports whether even urgent groups should wait for a Long beat.
 func IsTooDear(lastRecords int, busyShare float64) bool {
-	return busyShare >= fullMachine && fewRecords <= lastRecords && lastRecords < manyRecords
+	return busyShare >= fullMachine && lastRecords >= fewRecords || ForFleet(lastRecords, busyShare) == Long
 }

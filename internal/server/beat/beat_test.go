@@ -30,3 +30,19 @@ func TestTheFirstGroupOfABeatIsDueAtOnce(t *testing.T) {
 		t.Errorf("it waits for %v", wait)
 	}
 }
+
+func TestBeatsLengthenForAFleetOnlyWhileProcessorsAreShort(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		records   int
+		busyShare float64
+		allSteps  time.Duration
+		isTooDear bool
+	}{{2000, 0.3, Short, false}, {2000, 0.6, Long, true}, {100, 0.6, Short, false}, {100, 0.9, Short, true}, {2, 1, Short, false}} {
+		got := c
+		got.allSteps, got.isTooDear = ForFleet(c.records, c.busyShare), IsTooDear(c.records, c.busyShare)
+		if got != c {
+			t.Errorf("got %+v, want %+v", got, c)
+		}
+	}
+}

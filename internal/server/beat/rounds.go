@@ -6,8 +6,6 @@ import (
 )
 
 const (
-	// A round begins so long before the end of a beat, so that its votes are in that beat's group.
-	roundAhead = Short / 2
 	// Rounds are worth their wait from so many arrivals in a beat, counted over so many beats.
 	manyArrivals = 8
 	countedBeats = 20
@@ -24,6 +22,7 @@ const (
 // then gets a goroutine of its own. So no member waits for more than two beats, whatever the others do.
 type Rounds struct {
 	readers int
+	beat    func() time.Duration
 
 	mu      sync.Mutex
 	members int
@@ -41,8 +40,10 @@ type member struct {
 	left     chan struct{}
 }
 
-// NewRounds returns rounds that may use so many cores.
-func NewRounds(cores int) *Rounds { return &Rounds{readers: min(cores, mostReaders)} }
+// NewRounds returns rounds that may use so many cores. They ask for the length of each beat.
+func NewRounds(cores int, beat func() time.Duration) *Rounds {
+	return &Rounds{readers: min(cores, mostReaders), beat: beat}
+}
 
 // NoteArrival counts something that has come on any connection that could join. It reports whether rounds are now worth joining.
 func (r *Rounds) NoteArrival() (isBusy bool) {
@@ -65,13 +66,17 @@ func (r *Rounds) Join(takeTurn func() (stays bool)) {
 	r.members++
 	r.next = append(r.next, m)
 	if r.timer == nil {
-		r.timer = time.AfterFunc(untilRound(), r.begin)
+		r.timer = time.AfterFunc(r.untilRound(), r.begin)
 	}
 	r.mu.Unlock()
 	<-m.left
 }
 
-func untilRound() time.Duration { return Wait(time.Now().Add(roundAhead), 0, Short) }
+// untilRound has it begin in the middle of a beat, so that its votes are in that beat's group.
+func (r *Rounds) untilRound() time.Duration {
+	length := r.beat()
+	return Wait(time.Now().Add(length/2), 0, length)
+}
 
 // begin runs in a new goroutine for each round.
 func (r *Rounds) begin() {
@@ -81,7 +86,7 @@ func (r *Rounds) begin() {
 	clear(r.next)
 	r.next = r.next[:0]
 	if r.members > 0 {
-		r.timer.Reset(untilRound())
+		r.timer.Reset(r.untilRound())
 	} else {
 		r.timer = nil
 	}

@@ -9,8 +9,9 @@ import (
 
 func TestEachMemberHasOneTurnInABeatUntilItLeaves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		rounds := NewRounds(2)
-		for range 2 { // they begin again after the last has left
+		var length time.Duration
+		rounds := NewRounds(2, func() time.Duration { return length })
+		for _, length = range []time.Duration{Short, Long} { // they begin again after the last has left
 			var members sync.WaitGroup
 			for n := range 40 {
 				members.Go(func() {
@@ -19,10 +20,10 @@ func TestEachMemberHasOneTurnInABeatUntilItLeaves(t *testing.T) {
 						turns = append(turns, time.Now())
 						return len(turns) <= n
 					})
-					if len(turns) != n+1 || turns[n].Sub(turns[0]) != time.Duration(n)*Short {
+					if len(turns) != n+1 || turns[n].Sub(turns[0]) != time.Duration(n)*length {
 						t.Errorf("member %d had its turns at %v", n, turns)
 					}
-					if Wait(turns[0], 0, Short) != roundAhead {
+					if Wait(turns[0], 0, length) != length/2 {
 						t.Errorf("a round began at %v", turns[0])
 					}
 				})
@@ -37,7 +38,7 @@ func TestEachMemberHasOneTurnInABeatUntilItLeaves(t *testing.T) {
 func TestSlowMembersKeepNobodyWaitingForMoreThanTwoBeats(t *testing.T) {
 	for _, slowTurn := range []time.Duration{Short / 3, Short - 1, Short + 1, 3 * Short, time.Second} {
 		synctest.Test(t, func(t *testing.T) {
-			rounds := NewRounds(2)
+			rounds := NewRounds(2, func() time.Duration { return Short })
 			end := time.Now().Add(3 * time.Second)
 			var members sync.WaitGroup
 			for n := range 40 {
@@ -64,7 +65,7 @@ func TestSlowMembersKeepNobodyWaitingForMoreThanTwoBeats(t *testing.T) {
 
 func TestRoundsAreWorthJoiningOnlyWhileMuchArrives(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		rounds := NewRounds(2)
+		rounds := NewRounds(2, func() time.Duration { return Short })
 		for _, inBeat := range []int{1, 4 * manyArrivals, manyArrivals / 2, 2 * manyArrivals} {
 			var isBusy bool
 			for range 3 * countedBeats * inBeat {

@@ -72,7 +72,7 @@ func (c *Committer) signSecured(ctx context.Context) {
 		for _, list := range lists {
 			list.empty()
 		}
-		time.Sleep(signEvery - time.Since(began))
+		time.Sleep(c.betweenSignatures() - time.Since(began))
 	}
 }
 

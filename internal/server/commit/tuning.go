@@ -8,7 +8,7 @@ import "time"
 const (
 	// A group of less than smallGroup bytes waits for a long beat, unless an offer is urgent.
 	smallGroup = 4 << 10
-	// One of largeGroup bytes never does.
+	// One of largeGroup bytes never does, unless it is a fleet's.
 	largeGroup = 1 << 20
 
 	// These many bytes may wait for a commit: from one caller, and of backfill.
