@@ -22,7 +22,9 @@ func TestARelayIsServedInRoundsAndAfterThem(t *testing.T) {
 			for range 100_000 { // as many other relays would
 				rounds.NoteArrival()
 			}
-			c.ping()
+			for range 10 {
+				c.ping()
+			}
 			time.Sleep(time.Millisecond)
 			return rounds.Members() == 1
 		})
