@@ -64,3 +64,6 @@ func (in *intake) readInRoundsIfBusy() (err error) {
 	}
 	return conn.EndPolling()
 }
+
+// HasBusyRelays reports whether any are read in rounds. The server then wakes few threads anyway, and a whole fleet waits for it.
+func (s *Server) HasBusyRelays() bool { return s.rounds.Members() > 0 }

@@ -26,12 +26,12 @@ func TestARelayIsServedInRoundsAndAfterThem(t *testing.T) {
 				c.ping()
 			}
 			time.Sleep(time.Millisecond)
-			return rounds.Members() == 1
+			return b.servers[0].HasBusyRelays()
 		})
 		for _, item := range epoch(h, 10, chain.Turn) {
 			c.saves(item)
 		}
-		b.eventually("the quiet relay to leave them", func() bool { return rounds.Members() == 0 })
+		b.eventually("the quiet relay to leave them", func() bool { return !b.servers[0].HasBusyRelays() })
 		c.saves(epoch(h, 3, chain.Turn)...)
 	}
 }

@@ -102,7 +102,7 @@ func serve(ctx context.Context, config server.Config, listen string, monitor *co
 			log.Info("stopped")
 		}
 	}()
-	go process.ServeThrift.Run(ctx)
+	go process.ServeThrift.Unless(s.HasBusyRelays).Run(ctx)
 	go heap.Tend(ctx, s)
 	if config.Limits.OpenFiles < budget.MinOpenFiles {
 		log.Warn("the limit on open files is too low for a large store: raise it", "limit", config.Limits.OpenFiles, "least", budget.MinOpenFiles)

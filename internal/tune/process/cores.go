@@ -26,6 +26,8 @@ type thrift struct {
 	// Go has no priorities. While all its threads are taken, a goroutine that comes back from a sync queues behind
 	// all background work, for tens of milliseconds. With one to spare, the kernel lets it in at once (journal/intake-cost.md).
 	mostSpare int
+	// needsAll, unless it is nil, reports that the process must keep all its threads, however little it uses them.
+	needsAll func() bool
 }
 
 // A process takes a thriftStep once it has used less than quiet for a while, and leaves it when it uses more than busy.
@@ -39,7 +41,7 @@ var (
 	// many threads on a starved machine, that takes its heap far past the limit.
 	EmitThrift  = thrift{every: 500 * time.Millisecond, most: 4, steps: []thriftStep{{cores: 1, quiet: 0.15, busy: 0.30}}}
 	ServeThrift = thrift{every: 50 * time.Millisecond, mostSpare: 4, steps: []thriftStep{
-		{cores: 3, quiet: 0.9, busy: 1.3}, // a whole fleet takes more
+		{cores: 3, quiet: 1.5, busy: 2.25},
 		{cores: 1, quiet: 0.40, busy: 0.75},
 	}}
 )
@@ -50,6 +52,12 @@ const (
 	// even if little of them is used: reads of a cold disk hold theirs while they wait.
 	longTurn = 3 * time.Millisecond
 )
+
+// Unless returns a thrift that takes no step while needsAll reports true.
+func (t thrift) Unless(needsAll func() bool) thrift {
+	t.needsAll = needsAll
+	return t
+}
 
 // threads returns how many may run Go code at once, on some cores and after some steps.
 func (t thrift) threads(cores, stepsTaken int) int {
@@ -93,10 +101,10 @@ func (t thrift) Run(ctx context.Context) {
 		}
 		nowUsed, now := cpuTime(), time.Now()
 		share := float64(nowUsed-used) / float64(now.Sub(looked))
-		crowded := isCrowded()
+		needsAll := t.needsAll != nil && t.needsAll() || isCrowded()
 		used, looked = nowUsed, now
 		switch {
-		case crowded || taken > 0 && share > t.steps[taken-1].busy:
+		case needsAll || taken > 0 && share > t.steps[taken-1].busy:
 			take(0)
 			quietSince = now
 		case taken == len(t.steps) || share >= t.steps[taken].quiet:
