@@ -66,7 +66,7 @@ func (h *replayHolder) Store(runs []replay.Proven) (added int, err error) {
 		for shares := run.Shares; len(shares) > 0; {
 			count, bytes := firstChunk(shares)
 			chunks = append(chunks, ledger.Repaired{Checkpoint: run.Checkpoint, Shares: shares[:count], Received: run.Date(now)})
-			size += commit.QueuedSize(&chain.Share{}) + bytes
+			size += commit.QueuedSize(bytes)
 			shares = shares[count:]
 			if size < repairChunk {
 				continue

@@ -23,13 +23,13 @@ type Count[B Seatable] struct {
 	// LifeOf says whose a vote is. Its results must be comparable. At first, each vote counts as of a life of its own.
 	LifeOf func(B) any
 
-	room       int
-	links      [disperse.Servers]link
-	tallies    ring[tally[B]]
-	seats      int // that they have
-	spareSeats []seated[B]
-	numbered   uint64
-	opened     int // how many votes, since TakePromptPeers was last called
+	room     int
+	links    [disperse.Servers]link
+	tallies  ring[tally[B]]
+	seats    int      // that they have
+	lots     []lot[B] // from which those were taken, oldest first
+	numbered uint64
+	opened   int // how many votes, since TakePromptPeers was last called
 
 	lateness lateness
 
@@ -178,11 +178,7 @@ func (c *Count[B]) withoutSeated(root *chain.Hash, places parcel.Set, ballots []
 
 // seat gives some ballots their places in the newest tally.
 func (c *Count[B]) seat(ballots []B, places parcel.Set) []seated[B] {
-	if len(c.spareSeats) < len(ballots) {
-		c.spareSeats = make([]seated[B], seatsAtOnce)
-	}
-	seats := c.spareSeats[:0:len(ballots)]
-	c.spareSeats = c.spareSeats[len(ballots):]
+	seats := c.takeSeats(len(ballots))
 	c.seats += len(ballots)
 	for place := range places.All() {
 		ballot := ballots[len(seats)]
@@ -190,6 +186,34 @@ func (c *Count[B]) seat(ballots []B, places parcel.Set) []seated[B] {
 		*ballot.Seat() = Seat{tally: c.tallies.newest, place: uint8(place)}
 	}
 	return seats
+}
+
+// A lot has the seats of some tallies that follow each other. It is used again once the last of those is dropped.
+type lot[B any] struct {
+	seats     []seated[B]
+	lastTally uint64
+}
+
+// takeSeats returns room for so many, for the newest tally.
+func (c *Count[B]) takeSeats(count int) []seated[B] {
+	if len(c.lots) == 0 || len(c.lots[len(c.lots)-1].seats)+count > seatsAtOnce {
+		c.beginLot()
+	}
+	newest := &c.lots[len(c.lots)-1]
+	start := len(newest.seats)
+	newest.seats = newest.seats[:start+count]
+	newest.lastTally = c.tallies.newest
+	return newest.seats[start:start:len(newest.seats)]
+}
+
+func (c *Count[B]) beginLot() {
+	var memory []seated[B]
+	for len(c.lots) > 0 && !c.tallies.has(c.lots[0].lastTally) {
+		memory = c.lots[0].seats
+		c.lots = slices.Delete(c.lots, 0, 1)
+	}
+	clear(memory)
+	c.lots = append(c.lots, lot[B]{seats: slices.Grow(memory[:0], seatsAtOnce)})
 }
 
 // makeRoomForTally grows the ring before it pushes out a tally that is needed. If it cannot, those votes are late.

@@ -13,8 +13,8 @@ import (
 
 // This file stores what is agreed, has what is secured signed for, and puts off what is neither in time.
 //
-// One goroutine does that for all streams, so it may wait for none of them. A decision
-// that cannot be carried out at once goes to a goroutine of its stream's own, with all that follow it.
+// One goroutine stores for all streams, and another hands their receipts on. So neither may wait for any stream. A
+// decision that cannot be carried out at once goes to a goroutine of its stream's own, with all that follow it.
 
 // A decision is what has become of a ballot's offer.
 type decision struct {
@@ -30,12 +30,12 @@ const (
 	secured
 )
 
-// decisions are on their way to RunStoring.
+// decisions are on their way to one of RunStoring's goroutines.
 type decisions struct {
+	wake chan struct{}
+
 	mu      sync.Mutex
 	pending []decision
-	secured []decision // go first, since nothing else stands between them and their receipts
-	wake    chan struct{}
 }
 
 // decisionsAside are those of one stream that have to wait.
@@ -58,23 +58,23 @@ func (l *Ledger) decide(ballots []Ballot, reached state) {
 		return
 	}
 	l.backlog.add(len(ballots))
-	l.decisions.mu.Lock()
-	queue := &l.decisions.pending
+	queue := &l.toStore
 	if reached == secured {
-		queue = &l.decisions.secured
+		queue = &l.toSign
 	}
+	queue.mu.Lock()
+	defer queue.mu.Unlock()
 	for _, b := range ballots {
-		*queue = append(*queue, decision{ballot: b, state: reached})
+		queue.pending = append(queue.pending, decision{ballot: b, state: reached})
 	}
-	l.decisions.mu.Unlock()
-	signal(l.decisions.wake)
+	signal(queue.wake)
 }
 
 // resumeAgreedBatches is called when an epoch's checkpoint has been stored.
 func (s *StreamState) resumeAgreedBatches(epoch uint32) {
 	var batches []Ballot
 	for _, b := range s.ballots {
-		if b.vote.Position.Epoch == epoch && b.offer != nil && b.offer.isAgreed {
+		if b.vote.Position.Epoch == epoch && b.hasOffer() && b.offer.isAgreed {
 			batches = append(batches, s.handleOf(b))
 		}
 	}
@@ -86,8 +86,6 @@ type storing struct {
 	cluster    *trust.Cluster
 	uptime     time.Duration
 	diskIsFull bool
-	// mayEndUses is only for RunStoring's own goroutine, which reads hints without the lock.
-	mayEndUses bool
 }
 
 func (l *Ledger) newStoring() *storing {
@@ -96,25 +94,25 @@ func (l *Ledger) newStoring() *storing {
 
 // RunStoring carries out decisions until ctx ends.
 func (l *Ledger) RunStoring(ctx context.Context) {
-	var patient sync.WaitGroup
-	defer patient.Wait()
-	var taken, takenSecured []decision
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { l.keepCarryingOut(ctx, &l.toSign, &running, l.committer.WakeSigner) })
+	l.keepCarryingOut(ctx, &l.toStore, &running, func() {})
+}
+
+func (l *Ledger) keepCarryingOut(ctx context.Context, queue *decisions, patient *sync.WaitGroup, afterEach func()) {
+	var taken []decision
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-l.decisions.wake:
+		case <-queue.wake:
 		}
-		l.decisions.mu.Lock()
-		taken, l.decisions.pending = l.decisions.pending, taken[:0]
-		takenSecured, l.decisions.secured = l.decisions.secured, takenSecured[:0]
-		l.decisions.mu.Unlock()
-
-		if len(takenSecured) > 0 {
-			l.carryOutAll(ctx, takenSecured, &patient)
-			l.committer.WakeSigner()
-		}
-		l.carryOutAll(ctx, taken, &patient)
+		queue.mu.Lock()
+		taken, queue.pending = queue.pending, taken[:0]
+		queue.mu.Unlock()
+		l.carryOutAll(ctx, taken, patient)
+		afterEach()
 	}
 }
 
@@ -122,7 +120,6 @@ func (l *Ledger) RunStoring(ctx context.Context) {
 func (l *Ledger) carryOutAll(ctx context.Context, all []decision, patient *sync.WaitGroup) {
 	for part := range slices.Chunk(all, storedAtOnce) {
 		now := l.newStoring()
-		now.mayEndUses = true
 		desk := l.takeDesk()
 		for i, d := range part {
 			warmAhead(part[i:])
@@ -145,21 +142,19 @@ func (l *Ledger) carryOutAll(ctx context.Context, all []decision, patient *sync.
 // warmAhead has the processor load the state for later ones of some decisions, which has left its caches since the offers came.
 func warmAhead(next []decision) {
 	if len(next) > warmedAhead {
-		next[warmedAhead].ballot.warm()
+		prefetch.Value(next[warmedAhead].ballot.memory)
 	}
-	if len(next) <= decisionsAhead || !next[decisionsAhead].ballot.IsWaiting() {
+	if len(next) <= decisionsAhead {
 		return
 	}
 	d := &next[decisionsAhead]
-	b := d.ballot.memory
-	prefetch.Value(b)
+	epoch := d.ballot.memory.hint.Load()
 	if d.state == agreed {
 		prefetch.Front[busyPart](d.ballot.stream)
-		b.hints.epoch.Load()
-		b.hints.offer.Load()
+		prefetch.Hint[EpochState](epoch).Load()
 	} else {
 		prefetch.Front[answeringPart](d.ballot.stream)
-		prefetch.Hint[securedPart](b.hints.epoch).Load()
+		prefetch.Hint[securedPart](epoch).Load()
 	}
 }
 
@@ -209,7 +204,7 @@ func (s *StreamState) carryOutPatiently(ctx context.Context, d decision) {
 		return
 	}
 	carrier := d.ballot.memory.offer.carrier
-	size := int64(d.ballot.memory.offer.record.QueuedSize())
+	size := d.ballot.memory.offer.queuedSize()
 	s.unlock()
 
 	room, err := carrier.MakeWay(ctx, size)
@@ -228,8 +223,8 @@ func (s *StreamState) carryOut(d decision, room int64, now *storing) error {
 		return nil // it has been answered or put off meanwhile, and its memory may be another's
 	}
 	b := d.ballot.memory
-	w := b.offer
-	if w == nil {
+	w := &b.offer
+	if !b.hasOffer() {
 		s.settleOwed(b, d.state, now)
 		return nil
 	}
@@ -251,7 +246,7 @@ func (s *StreamState) carryOut(d decision, room int64, now *storing) error {
 	if !b.vote.IsForCheckpoint() && !b.epoch.outline.Holds(b.vote.Checkpoint, 0) {
 		return nil // see resumeAgreedBatches
 	}
-	if err := s.takeRoom(&w.record, &room); err != nil {
+	if err := s.takeRoom(w.queuedSize(), &room); err != nil {
 		return err
 	}
 	s.store(b, now.uptime)
@@ -274,13 +269,14 @@ func (s *StreamState) whyNotToStore(b *ballot, now *storing) *wire.Error {
 
 // store queues an agreed record. Its first answer goes with it, so that its carrier is charged for the bytes.
 func (s *StreamState) store(b *ballot, now time.Duration) {
-	w := b.offer
+	w := &b.offer
 	first := &b.answers[0]
 	if !first.NeedsSecuring {
 		b.answers = b.answers[1:]
 	}
 	s.movedAt = now
-	s.put(b.epoch, &w.record, w.checkpoint, &b.vote, first, now)
+	record := s.encoded(b)
+	s.put(b.epoch, &record, w.checkpoint, &b.vote, first, now)
 	s.desk().lend(w.box, s.lastGroup)
 	s.settleBy(&b.vote, w.isMarked)
 }

@@ -33,8 +33,8 @@ type ballot struct {
 	// isProposedAlone says that the offer which waits has come outside a parcel, at least once.
 	isProposedAlone bool
 
-	hints ballotHints
-	offer *waitingOffer // nil unless the record waits to be agreed
+	// hint says where its epoch is, which a decision will need. It is read without the lock.
+	hint atomic.Uintptr
 
 	// These are for the requests that wait, before the record is stored and after.
 	epoch       *EpochState
@@ -42,13 +42,8 @@ type ballot struct {
 	answers     []commit.Answer
 	firstAnswer [1]commit.Answer
 
-	vote agree.Vote
-}
-
-// ballotHints say where the memory is that a decision about a ballot's first offer will need. They never change during a use.
-type ballotHints struct {
-	offer prefetch.Hint[waitingOffer]
-	epoch prefetch.Hint[EpochState]
+	vote  agree.Vote
+	offer waitingOffer
 }
 
 // An origin says how a server has come by a ballot.
@@ -71,10 +66,12 @@ func (b *ballot) begin(id chain.Stream, offer *Offer, how origin, f flags) {
 	b.isBeyondLimit = false
 	b.wasChecked = false
 	b.isProposedAlone = false
-	b.hints = ballotHints{}
 	b.vote = offer.Vote
 	b.vote.Stream = id // so that the vote shares the stream's name, and does not keep the connection's
 }
+
+// hasOffer reports whether the record waits to be agreed.
+func (b *ballot) hasOffer() bool { return b.offer.frame != nil }
 
 func (b *ballot) isVote() bool { return b.origin != unvoted }
 
@@ -138,7 +135,7 @@ func (s *StreamState) endBallots(isSettled func(*ballot) bool) {
 func (s *StreamState) removeSpentBallots() {
 	before := len(s.ballots)
 	s.ballots = slices.DeleteFunc(s.ballots, func(b *ballot) bool {
-		return b.has(hasEnded) || !b.isVote() && b.offer == nil
+		return b.has(hasEnded) || !b.isVote() && !b.hasOffer()
 	})
 	if len(s.ballots) < before {
 		s.desk().openBallots -= int64(before - len(s.ballots))

@@ -8,19 +8,14 @@ import (
 	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
 )
 
-// This file is the memory of the offers that wait. Offers that come together are agreed together, so they
-// lie side by side in a box. The processor then reads ahead by itself, and the collector gets no garbage.
+// This file is the memory of the records that wait. Those that come together are agreed together, so their
+// frames lie side by side in a box. The processor then reads ahead by itself, and the collector gets no garbage.
 
-// A box is used again once all its offers have ended.
+// A box is used again once no offer and no commit needs any of its frames.
 type box struct {
 	shelf   *shelf
 	holders atomic.Int32 // its offers, its loans, and the desk that fills it
-
-	// Only that desk uses these.
-	offersUsed, dataUsed int
-
-	offers [offersInBox]waitingOffer
-	data   *[bytesInBox]byte
+	frames  []byte       // only that desk uses the slice
 }
 
 // A shelf has the boxes of one ledger.
@@ -40,10 +35,9 @@ func (s *shelf) take() *box {
 	}
 	b, isSpare := s.spare.Get().(*box)
 	if !isSpare {
-		b = &box{shelf: s, data: new([bytesInBox]byte)}
+		b = &box{shelf: s, frames: make([]byte, 0, bytesInBox)}
 	}
-	b.offersUsed = 0
-	b.dataUsed = 0
+	b.frames = b.frames[:0]
 	b.holders.Store(1)
 	return b
 }
@@ -66,37 +60,25 @@ func (b *box) release() {
 	}
 }
 
-func (b *box) hasRoomFor(bytes int) bool {
-	return b != nil && b.offersUsed < len(b.offers) && b.dataUsed+bytes <= len(b.data)
-}
+func (b *box) hasRoomFor(bytes int) bool { return b != nil && len(b.frames)+bytes <= bytesInBox }
 
-// add is newWaitingOffer for a box that has the room.
-func (b *box) add(record *store.Record) *waitingOffer {
-	b.hold()
-	w := &b.offers[b.offersUsed]
-	w.box = b
-	w.record.Encode(record, b.data[b.dataUsed:])
-	b.offersUsed++
-	b.dataUsed += len(w.record.Frame)
-
-	prefetch.ToWrite(b.offers[b.offersUsed:min(b.offersUsed+1, len(b.offers))])
-	prefetch.ToWrite(b.data[b.dataUsed:min(b.dataUsed+usualFrame, len(b.data))])
-	return w
-}
-
-// newWaitingOffer returns an offer with a record's frame. The caller has to set all fields but record and box.
-func (d *desk) newWaitingOffer(record *store.Record, from *shelf) *waitingOffer {
+// encode returns a record's frame, and the box that it holds, if any.
+func (d *desk) encode(record *store.Record, from *shelf) (frame []byte, in *box) {
 	bytes := store.FrameBound(record)
 	if !d.box.hasRoomFor(bytes) && bytes <= bytesInBox {
 		d.box.release()
 		d.box = from.take()
 	}
-	if d.box.hasRoomFor(bytes) {
-		return d.box.add(record)
+	b := d.box
+	if !b.hasRoomFor(bytes) {
+		return store.AppendFrame(make([]byte, 0, bytes), record), nil
 	}
-	w := new(waitingOffer)
-	w.record.Encode(record, make([]byte, 0, bytes))
-	return w
+	b.hold()
+	start := len(b.frames)
+	b.frames = store.AppendFrame(b.frames, record)
+	end := len(b.frames)
+	prefetch.ToWrite(b.frames[end:min(end+usualFrame, bytesInBox)])
+	return b.frames[start:end:end], b
 }
 
 // A loan keeps a box in use until a commit is durable, since that reads frames from it.

@@ -19,33 +19,34 @@ func TestAWaitingShareKeepsItsBytesWhileBoxesAreUsedAgain(t *testing.T) {
 	var through desk
 	random := rand.New(rand.NewPCG(1, 2))
 	type kept struct {
-		offer *waitingOffer
-		frame []byte
+		frame, want []byte
+		box         *box
 	}
 	var waiting []kept
 	boxed, unboxed := 0, 0
 	for i := range 20_000 {
 		share := bytes.Repeat([]byte{byte(i)}, 1+random.IntN(1<<random.IntN(18)))
 		record := &store.Record{Share: chain.Share{Data: share}}
-		waiting = append(waiting, kept{offer: through.newWaitingOffer(record, &from), frame: store.AppendFrame(nil, record)})
-		if waiting[len(waiting)-1].offer.box == nil {
+		frame, in := through.encode(record, &from)
+		waiting = append(waiting, kept{frame: frame, want: store.AppendFrame(nil, record), box: in})
+		if waiting[len(waiting)-1].box == nil {
 			unboxed++
 		} else {
 			boxed++
 		}
 		inUse := map[*box]bool{nil: true}
 		for _, w := range waiting {
-			inUse[w.offer.box] = true
+			inUse[w.box] = true
 		}
 		if len(inUse)-1 > boxes {
 			t.Fatalf("%d boxes are in use", len(inUse)-1)
 		}
 		for len(waiting) > 50 || i == 19_999 && len(waiting) > 0 {
 			at := random.IntN(len(waiting))
-			if !bytes.Equal(waiting[at].offer.record.Frame, waiting[at].frame) {
+			if !bytes.Equal(waiting[at].frame, waiting[at].want) {
 				t.Fatal("a share changed while it waited")
 			}
-			waiting[at].offer.box.release()
+			waiting[at].box.release()
 			waiting = append(waiting[:at], waiting[at+1:]...)
 		}
 	}
@@ -61,9 +62,11 @@ func TestABoxIsNotUsedAgainBeforeItsCommit(t *testing.T) {
 	host := b.world.Enroll("web-1", 1)
 	e := b.mustEnter(host.Stream(), checkpointOffer(host.Begin()))
 	boxes := b.shelf.left.Load()
-	const batches = 3 * offersInBox
+	var noise [bytesInBox]byte // of which a share has a quarter
+	rand.NewChaCha8([32]byte{}).Read(noise[:])
+	const batches = 16
 	for range batches {
-		b.mustEnter(host.Stream(), shareOffer(e, host.Batch(chain.More, []byte("an entry"))))
+		b.mustEnter(host.Stream(), shareOffer(e, host.Batch(chain.More, noise[:])))
 	}
 	if taken := boxes - b.shelf.left.Load(); taken < 3 {
 		t.Fatalf("only %d further boxes are in use", taken)
@@ -78,11 +81,8 @@ func TestABoxIsNotUsedAgainBeforeItsCommit(t *testing.T) {
 	}
 }
 
-func TestBoxesAndBallotsTakeNoMoreThanTheyAreCountedFor(t *testing.T) {
+func TestABallotTakesNoMoreThanItIsCountedFor(t *testing.T) {
 	t.Parallel()
-	if size := unsafe.Sizeof(box{}) + bytesInBox; size > boxMemory {
-		t.Errorf("a box takes %d bytes", size)
-	}
 	if size := unsafe.Sizeof(ballot{}); size > ballotMemory {
 		t.Errorf("a ballot takes %d bytes", size)
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
-	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -27,7 +26,7 @@ func (s *StreamState) awaitAgreement(e *EpochState, offer *Offer, burst *Burst) 
 	}
 	e.lastUsed = burst.Uptime
 	b := s.ballotNamed(&offer.Vote.Name)
-	if b != nil && b.offer != nil {
+	if b != nil && b.hasOffer() {
 		s.addAnswer(b, &offer.Answer)
 		s.proposeSecondCopy(b, offer, burst)
 		return Outcome{Epoch: e}, nil
@@ -51,9 +50,6 @@ func (s *StreamState) awaitAgreement(e *EpochState, offer *Offer, burst *Burst) 
 	}
 	b.wasChecked = true
 	s.beginWaiting(b, e, offer, burst)
-	if isNew {
-		b.hints = ballotHints{offer: prefetch.HintAt(b.offer), epoch: prefetch.HintAt(e)}
-	}
 
 	// Peers that have long had the record will not echo it again.
 	isOverdue := !isNew || offer.Answer.Priority == wire.Backfill
@@ -79,7 +75,7 @@ func (s *StreamState) hasOrAwaitsCheckpoint(e *EpochState, batch *agree.Vote) bo
 		return true
 	}
 	checkpoint := s.ballotNamed(&batch.Checkpoint)
-	return checkpoint != nil && checkpoint.offer != nil
+	return checkpoint != nil && checkpoint.hasOffer()
 }
 
 // checkMayEcho is for a vote that is offered again. A rival may have been copied in beside it (R16).

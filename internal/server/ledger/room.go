@@ -104,7 +104,7 @@ func (s *StreamState) hasRoomFor(size int64) bool {
 // a thief could have any number of them while the disk hangs.
 func (s *StreamState) giveWay() bool {
 	for _, b := range slices.Backward(s.ballots) {
-		if b.offer != nil {
+		if b.hasOffer() {
 			s.giveUp(b, errGaveWay)
 			return true
 		}

@@ -109,7 +109,7 @@ func (s *StreamState) settleOwed(b *ballot, reached state, now *storing) {
 		s.movedAt = now.uptime
 		s.endAnswering(b)
 		s.endOwing(b)
-		if now.mayEndUses && b.endUse() {
+		if b.endUse() {
 			s.desk().spare = append(s.desk().spare, b)
 		}
 	}

@@ -43,15 +43,13 @@ const (
 	maxUnvoted          = 256
 	// maxUnsecured bounds a life's stored records whose receipts wait for the peers.
 	maxUnsecured = 1024
-	ballotMemory = 384
+	ballotMemory = 448
 
 	// maxIdleDesks is more than the goroutines that are usually at work together. Each has a box.
 	maxIdleDesks = 16
 
 	// A box has room for about one message of a relay. All boxes may take one part in boxesPartOfRoom of the waiting room.
-	offersInBox     = 96
 	bytesInBox      = 64 << 10
-	boxMemory       = bytesInBox + offersInBox*288
 	boxesPartOfRoom = 2
 	usualFrame      = 768
 

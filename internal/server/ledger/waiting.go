@@ -7,6 +7,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server/commit"
 	"github.com/shardwitness/shardwitness/internal/server/price"
+	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -19,16 +20,44 @@ var (
 	errRepeated  = &wire.Error{Code: wire.CodeLater, Text: "later offers of this record have taken this one's place"}
 )
 
-// A waitingOffer is a record that is not agreed yet. Only its ballot points to it, under the stream's lock,
-// so its memory is used again once no commit needs its frame.
+// A waitingOffer is what a ballot needs, beside its vote, to store a record that is not agreed yet.
 type waitingOffer struct {
-	record     commit.Encoded
+	frame      []byte            // the record as a log has it
+	box        *box              // that the frame lies in, or nil
 	checkpoint *chain.Checkpoint // or nil, for a share
-	box        *box              // that it and its frame lie in, or nil
 	carrier    *budget.Account
+
+	received         int64
+	minTime, maxTime int64
+	shareBytes       int32
+	end              chain.End
+	isTroubled       bool
+
 	// isAgreed is set for a batch that waits only for its checkpoint, or for room in a commit.
 	isAgreed bool
 	isMarked bool
+}
+
+// encoded returns the record of a ballot's offer.
+func (s *StreamState) encoded(b *ballot) (record commit.Encoded) {
+	w := &b.offer
+	record.Frame = w.frame
+	record.ShareBytes = int(w.shareBytes)
+	entry := &record.Entry
+	entry.Stream = s.id
+	entry.Hint = &s.hint
+	entry.Epoch = b.vote.Position.Epoch
+	entry.Received = w.received
+	if w.checkpoint != nil {
+		entry.Span = w.checkpoint.LinkedSpan()
+		return record
+	}
+	entry.Span = b.vote.Span()
+	entry.Span.MinTime = w.minTime
+	entry.Span.MaxTime = w.maxTime
+	entry.Span.End = w.end
+	entry.Span.Eventful = w.isTroubled
+	return record
 }
 
 // A writer is the host that has signed an offer.
@@ -48,16 +77,24 @@ func waitingMemory(checkpoint *chain.Checkpoint, shareBytes int) int64 {
 	return price.RequestMemory + int64(shareBytes)
 }
 
-func (w *waitingOffer) memory() int64 { return waitingMemory(w.checkpoint, w.record.ShareBytes) }
+func (w *waitingOffer) memory() int64 { return waitingMemory(w.checkpoint, int(w.shareBytes)) }
+
+func (w *waitingOffer) queuedSize() int64 { return int64(commit.QueuedSize(int(w.shareBytes))) }
 
 func (s *StreamState) beginWaiting(b *ballot, e *EpochState, offer *Offer, burst *Burst) {
-	s.label(&offer.Record, e, burst.received())
-	w := s.desk().newWaitingOffer(&offer.Record, &s.ledger.shelf)
-	w.checkpoint = offer.Record.Checkpoint
+	record := &offer.Record
+	s.label(record, e, burst.received())
+	w := &b.offer
+	w.frame, w.box = s.desk().encode(record, &s.ledger.shelf)
+	w.checkpoint = record.Checkpoint
 	w.carrier = burst.Carrier
-	w.isAgreed = false
+	w.received = record.Received
+	w.minTime = record.Share.MinTime
+	w.maxTime = record.Share.MaxTime
+	w.shareBytes = int32(len(record.Share.Data))
+	w.end = record.Share.End
+	w.isTroubled = record.Share.Troubled
 	w.isMarked = offer.IsMarked
-	b.offer = w
 	s.beginAnswering(b, e, offer, burst)
 	s.addWaitingBytes(w.memory())
 }
@@ -68,6 +105,7 @@ func (s *StreamState) beginAnswering(b *ballot, e *EpochState, offer *Offer, bur
 		s.movedAt = burst.Uptime
 	}
 	b.epoch = e
+	b.hint.Store(uintptr(prefetch.HintAt(e)))
 	b.writer = writer{enrollment: offer.Enrollment, clusterVersion: burst.Cluster.Version}
 	b.firstAnswer[0] = offer.Answer
 	b.answers = b.firstAnswer[:]
@@ -109,7 +147,7 @@ func (s *StreamState) putOffAnswers(b *ballot, reason *wire.Error) {
 // The word of four and repair can each bring an unmarked record that was never agreed. A vote for its rival may have
 // helped that rival to be agreed, so the server must not help to save it (R37).
 func (s *StreamState) mayAnswer(b *ballot, cluster *trust.Cluster) bool {
-	w := b.offer
+	w := &b.offer
 	isRevoked := s.isStopped || b.writer.isRevoked(cluster)
 	isCut := s.checkCut(b.vote.Position.Epoch, w.checkpoint) != nil
 	isContested := !w.isMarked && s.voteAgainst(&b.vote) != nil
@@ -118,7 +156,7 @@ func (s *StreamState) mayAnswer(b *ballot, cluster *trust.Cluster) bool {
 
 // answerOffer is for a ballot whose record has been queued for the disk. It need not have an offer.
 func (s *StreamState) answerOffer(b *ballot) {
-	if b.offer == nil {
+	if !b.hasOffer() {
 		return
 	}
 	if len(b.answers) > 0 && !s.mayAnswer(b, s.ledger.cluster()) {
@@ -145,7 +183,7 @@ func (s *StreamState) answerOffer(b *ballot) {
 
 // dropOffer puts off a ballot's offer, if it has one.
 func (s *StreamState) dropOffer(b *ballot, reason *wire.Error) {
-	if b.offer == nil {
+	if !b.hasOffer() {
 		return
 	}
 	e := b.epoch
@@ -163,10 +201,9 @@ func (s *StreamState) dropOffer(b *ballot, reason *wire.Error) {
 }
 
 func (s *StreamState) releaseOffer(b *ballot) {
-	w := b.offer
-	b.offer = nil
-	s.addWaitingBytes(-w.memory())
-	w.box.release()
+	s.addWaitingBytes(-b.offer.memory())
+	b.offer.box.release()
+	b.offer = waitingOffer{}
 }
 
 // giveUp puts off a ballot's offer. Its vote stays.
