@@ -240,9 +240,6 @@ func (s *StreamState) carryOut(d decision, room int64, now *storing) error {
 	w.isAgreed = true
 	b.epoch.warmSpans()
 	b.epoch.fingerprints.warmLastPage(b.vote.Position.Index)
-	if len(s.ballots) > 1 {
-		s.warmBallots()
-	}
 	if !b.vote.IsForCheckpoint() && !b.epoch.outline.Holds(b.vote.Checkpoint, 0) {
 		return nil // see resumeAgreedBatches
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/server/commit"
-	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
 )
 
 // This file keeps a stream's open votes, and ends them (R9).
@@ -75,16 +74,16 @@ func (b *ballot) hasOffer() bool { return b.offer.frame != nil }
 
 func (b *ballot) isVote() bool { return b.origin != unvoted }
 
-// warmBallots has the processor load the open ballots side by side. A server that is behind has several for each stream.
-func (s *StreamState) warmBallots() {
-	for _, b := range s.ballots[:min(len(s.ballots), warmedBallots)] {
-		prefetch.Value(b)
-	}
+// ballotFor returns nil if the stream has no ballot for a record.
+func (s *StreamState) ballotFor(record *agree.Vote) *ballot {
+	return named(s.ballotsNear(record), &record.Name)
 }
 
-// ballotNamed returns nil if the stream has no ballot for a record.
-func (s *StreamState) ballotNamed(name *chain.Hash) *ballot {
-	for _, b := range s.ballots {
+// ballotNamed is ballotFor for a caller that has only the name.
+func (s *StreamState) ballotNamed(name *chain.Hash) *ballot { return named(s.ballots, name) }
+
+func named(ballots []*ballot, name *chain.Hash) *ballot {
+	for _, b := range ballots {
 		if b.vote.Name == *name {
 			return b
 		}
@@ -94,7 +93,7 @@ func (s *StreamState) ballotNamed(name *chain.Hash) *ballot {
 
 // voteAgainst returns an open vote for a rival of a record, or nil.
 func (s *StreamState) voteAgainst(record *agree.Vote) *ballot {
-	for _, b := range s.ballots {
+	for _, b := range s.ballotsNear(record) {
 		if b.isVote() && agree.Rivals(&b.vote, record) {
 			return b
 		}
@@ -115,34 +114,47 @@ func (s *StreamState) addBallot(b *ballot) {
 	if s.ballots == nil {
 		s.ballots = s.firstBallots[:0]
 	}
+	place := placeOf(s.ballots, b.vote.Position)
 	s.ballots = append(s.ballots, b)
+	copy(s.ballots[place+1:], s.ballots[place:])
+	s.ballots[place] = b
+	s.ciphertextOfBallots += int(b.vote.Size)
+	wasComparedWithAll := b.origin == cast && !b.has(isLoaded)
+	if !wasComparedWithAll {
+		s.mayHaveRivalBallots = true
+	}
 	s.desk().openBallots++
 }
 
-// endBallots ends some ballots, whose successors have been queued by now. Any offer of theirs is put off.
-func (s *StreamState) endBallots(isSettled func(*ballot) bool) {
-	for _, b := range s.ballots {
+// endBallots ends some of a range of ballots, whose successors have been queued by now. Any offer of theirs is put off.
+func (s *StreamState) endBallots(first, end int, isSettled func(*ballot) bool) {
+	for _, b := range s.ballots[first:end] {
 		if isSettled(b) {
 			s.dropOffer(b, errOvertaken)
 			b.set(hasEnded)
 			s.followToDisk(b, s.lastGroup)
 		}
 	}
-	s.removeSpentBallots()
+	s.removeSpentBallots(first, end)
 }
 
-// removeSpentBallots takes away those that have ended, or have neither a vote nor an offer.
-func (s *StreamState) removeSpentBallots() {
-	before := len(s.ballots)
-	s.ballots = slices.DeleteFunc(s.ballots, func(b *ballot) bool {
-		return b.has(hasEnded) || !b.isVote() && !b.hasOffer()
-	})
-	if len(s.ballots) < before {
-		s.desk().openBallots -= int64(before - len(s.ballots))
+// removeSpentBallots takes those out of a range that have ended, or have neither a vote nor an offer.
+func (s *StreamState) removeSpentBallots(first, end int) {
+	left := s.ballots[:first]
+	for _, b := range s.ballots[first:end] {
+		isSpent := b.has(hasEnded) || !b.isVote() && !b.hasOffer()
+		if !isSpent {
+			left = append(left, b)
+			continue
+		}
+		s.ciphertextOfBallots -= int(b.vote.Size)
+		s.desk().openBallots--
 	}
+	s.ballots = slices.Delete(s.ballots, len(left), end)
 	if len(s.ballots) == 0 {
 		s.ballots = nil
 		clear(s.firstBallots[:])
+		s.mayHaveRivalBallots = false
 	}
 }
 
@@ -156,7 +168,8 @@ func (s *StreamState) settleBy(stored *agree.Vote, isMarked bool) {
 	if len(s.ballots) == 0 {
 		return
 	}
-	s.endBallots(func(b *ballot) bool {
+	first, end := s.rangeNear(stored)
+	s.endBallots(first, end, func(b *ballot) bool {
 		if b.vote.Name == stored.Name {
 			s.answerOffer(b)
 			b.set(isQueued)
@@ -179,7 +192,7 @@ func (s *StreamState) endUnkeptVotes() {
 		return
 	}
 	kept := s.ledger.store.Keepable(s.id)
-	s.endBallots(func(b *ballot) bool { return !kept.Has(b.vote.Position.Epoch) })
+	s.endBallots(0, len(s.ballots), func(b *ballot) bool { return !kept.Has(b.vote.Position.Epoch) })
 }
 
 // CountOpenVotes returns how many records have a vote or an offer here, and are not stored.

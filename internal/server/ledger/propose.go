@@ -25,7 +25,7 @@ func (s *StreamState) awaitAgreement(e *EpochState, offer *Offer, burst *Burst) 
 		return Outcome{}, ErrNeedCheckpoint
 	}
 	e.lastUsed = burst.Uptime
-	b := s.ballotNamed(&offer.Vote.Name)
+	b := s.ballotFor(&offer.Vote)
 	if b != nil && b.hasOffer() {
 		s.addAnswer(b, &offer.Answer)
 		s.proposeSecondCopy(b, offer, burst)
@@ -179,8 +179,12 @@ func (s *StreamState) crowding(now time.Duration) error {
 	return &Crowded{roomFreed: s.roomFreed, patience: patience}
 }
 
-// bytesProposed returns the ciphertext of an epoch's ballots, apart from one record's own.
-func (s *StreamState) bytesProposed(besides *agree.Vote) (bytes int) {
+// bytesProposed returns the ciphertext of an epoch's ballots, apart from one record's own. It may
+// return more, if that leaves room for the record all the same.
+func (s *StreamState) bytesProposed(e *EpochState, besides *agree.Vote) (bytes int) {
+	if e.measured != notMeasured && e.ciphertext+s.ciphertextOfBallots+int(besides.Size) <= chain.MaxEpochBytes {
+		return s.ciphertextOfBallots
+	}
 	for _, b := range s.ballots {
 		if b.vote.Position.Epoch == besides.Position.Epoch && b.vote.Name != besides.Name {
 			bytes += int(b.vote.Size)
@@ -200,7 +204,7 @@ func (s *StreamState) fitWithBallots(e *EpochState, offer *Offer) (fit chain.Fit
 	}
 	header := &offer.Record.Share.SignedHeader
 	fit = e.outline.Fit(header)
-	for _, b := range s.ballots {
+	for _, b := range s.ballotsNear(&offer.Vote) {
 		at := b.vote.Position
 		isNeighbour := at.Epoch == e.number() && (at.Index+1 == header.Index || at.Index == header.Index+1)
 		if fit == chain.Joins || !isNeighbour {

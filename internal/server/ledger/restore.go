@@ -176,7 +176,7 @@ func (l *Ledger) CopyVotes(ctx context.Context, votes []agree.Vote) error {
 		// What was stored just before the vote came in has not ended it.
 		if isSettled, _ := s.isSettled(&votes[i]); isSettled {
 			s.mu.Lock()
-			s.endBallots(func(b *ballot) bool { return b.vote == votes[i] })
+			s.endBallots(0, len(s.ballots), func(b *ballot) bool { return b.vote == votes[i] })
 			s.unlock()
 		}
 	}

@@ -98,7 +98,7 @@ func (s *StreamState) hasRoomFor(size int64) bool {
 	return size <= free && s.waitingBytes < free/waitingPartOfLife
 }
 
-// giveWay puts off the newest that waits of a life, and reports whether it could. All votes and records stay.
+// giveWay puts off the last that waits of a life, and reports whether it could. All votes and records stay.
 //
 // A receipt that waits for this server's own commit stays too. Its ballot would go on waiting for that, so
 // a thief could have any number of them while the disk hangs.

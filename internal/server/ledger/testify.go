@@ -64,7 +64,7 @@ type ReadAllowance interface {
 // Unless it may read the disk, it returns ErrWouldWait if it would have to.
 func (s *StreamState) standing(asked *agree.Vote, isMarked, mayRead bool, bill *budget.Work) (agree.Standing, error) {
 	epoch, index := asked.Position.Epoch, asked.Position.Index
-	b := s.ballotNamed(&asked.Name)
+	b := s.ballotFor(asked)
 	isVoted := b != nil && b.vote == *asked && b.wasChecked && b.has(isSynced)
 	if !isVoted && epoch > s.highestEpoch || s.checkCut(epoch, nil) != nil {
 		return agree.Silent, nil
@@ -178,7 +178,7 @@ func (s *StreamState) holdingInMemory(asked *agree.Vote, bill *budget.Work) (hol
 }
 
 func (s *StreamState) voteEqualTo(v *agree.Vote) *ballot {
-	for _, b := range s.ballots {
+	for _, b := range s.ballotsNear(v) {
 		if b.isVote() && b.vote == *v {
 			return b
 		}

@@ -66,11 +66,10 @@ const (
 	// So many decisions share one look at the clock and the disk.
 	storedAtOnce = 512
 	// The processor is asked for memory so many items ahead: for a ballot's flags, for all that a decision
-	// needs, and for a spare ballot. It is asked for so many open ballots of one stream at once.
+	// needs, and for a spare ballot.
 	warmedAhead    = 16
 	decisionsAhead = 6
 	ballotsAhead   = 3
-	warmedBallots  = 12
 	// With so much room left in the backlog of logs, no burst of offers can overshoot it.
 	ampleBacklog = 256 << 20
 )

@@ -209,7 +209,7 @@ func (s *StreamState) releaseOffer(b *ballot) {
 // giveUp puts off a ballot's offer. Its vote stays.
 func (s *StreamState) giveUp(b *ballot, reason *wire.Error) {
 	s.dropOffer(b, reason)
-	s.removeSpentBallots()
+	s.removeSpentBallots(0, len(s.ballots))
 }
 
 // giveUpRivalsOf puts off the offers of a record's rivals, so that they are neither echoed nor stored.
@@ -219,5 +219,5 @@ func (s *StreamState) giveUpRivalsOf(record *agree.Vote) {
 			s.dropOffer(b, errOvertaken)
 		}
 	}
-	s.removeSpentBallots()
+	s.removeSpentBallots(0, len(s.ballots))
 }
