@@ -47,8 +47,10 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [host.md](host.md) | Room on the disk, positions that confirm no guess, slowing the loudest input, and hostile servers |
 | [input-speeds.md](input-speeds.md) | The speed of each input, and OpenTelemetry's Collector under faults |
 | [inputs.md](inputs.md) | Keep the bytes, answer only once saved |
+| [intake-cost.md](intake-cost.md) | Sixteen lanes of SHA-256, reading relays in rounds, spare threads, longer beats, and why a restart still unwraps |
 | [journal-files.md](journal-files.md) | The emitter reads the journal's files itself, with a position for each series |
 | [judging-relays.md](judging-relays.md) | How long relays may be slow after an outage, and when going direct is worth it |
+| [linger-by-processors.md](linger-by-processors.md) | Which signal lengthens a fleet's linger, and why it neither swings nor heeds three liars |
 | [linger.md](linger.md) | How long a batch waits |
 | [lost-keys.md](lost-keys.md) | What a server does with an epoch that is wrapped to a key which it has lost, and why some entries are stored and never called saved |
 | [one-machine.md](one-machine.md) | Where the write path's CPU goes |
@@ -57,6 +59,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [overload.md](overload.md) | Why hosts sent copies when a server was too slow, and what stopped them |
 | [packing-parcels.md](packing-parcels.md) | Which batches share a parcel, what a server is sent when some have to wait, and why the lines stay with each connection |
 | [parcels.md](parcels.md) | How servers echo, count and sign for up to 64 batches at once, what that gained, and what it did not |
+| [questions-in-an-overload.md](questions-in-an-overload.md) | When a server asks its peers about late echoes, and when it puts an offer off |
 | [real-machines-with-agreement.md](real-machines-with-agreement.md) | What links, disks and stalls do at the fleet's rate, now that servers agree before they store |
 | [real-machines.md](real-machines.md) | 40,000 hosts, three sites, and the knee |
 | [relay-cost.md](relay-cost.md) | A relay's processor time, and the bytes that it sends a host |
@@ -77,6 +80,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [stalls.md](stalls.md) | What a host does when its saves stall |
 | [starved-agreement.md](starved-agreement.md) | Why starved servers put off a long backlog of one host |
 | [tricks.md](tricks.md) | What each trick on the runtime is worth, and which stay |
+| [where-the-time-goes.md](where-the-time-goes.md) | Each phase of a save under the whole fleet on real machines, what the machines do meanwhile, and what stands in the way |
 
 | Keeping | |
 |---|---|
@@ -106,6 +110,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [ready-is-a-comparison.md](ready-is-a-comparison.md) | Stretches in place of marks: readiness that cannot outlive the data |
 | [relay-memory.md](relay-memory.md) | Hosts that resend, against relays that keep what an absent server has missed |
 | [remote-tier.md](remote-tier.md) | Old segments in an object store |
+| [replay.md](replay.md) | Why a returning server is filled by the relays and not by its peers, what proves a replayed share, and what that cannot do |
 | [resend-or-repair.md](resend-or-repair.md) | Emitters against peers |
 | [return-at-the-peak.md](return-at-the-peak.md) | Repair began at full speed on cold files, and now begins slowly. What the servers' memory goes to, and what is left of a return's cost |
 | [return.md](return.md) | A server that returns: letting the hosts fill it, and how soon it takes live shares |

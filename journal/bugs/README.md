@@ -744,6 +744,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [suspended-purge-is-not-refilled.md](suspended-purge-is-not-refilled.md) | Servers never refilled what a suspended purge had taken, and counted as whole |
 | [suspended-purge-leaves-a-thiefs-epoch.md](suspended-purge-leaves-a-thiefs-epoch.md) | A purge that was suspended half way could leave a thief's epoch valid |
 | [syslog-lost-at-stop.md](syslog-lost-at-stop.md) | A clean stop throws away waiting syslog messages uncounted |
+| [table-of-another-history.md](table-of-another-history.md) | A table from a backup can take the place of one of the catalogue's |
 | [taken-port-stops-start.md](taken-port-stops-start.md) | A port that is taken keeps the emitter from starting |
 | [test-counts-epochs-of-a-late-stop.md](test-counts-epochs-of-a-late-stop.md) | A test of epochs needed servers that answer within five seconds |
 | [test-of-a-flood-needs-a-quick-disk.md](test-of-a-flood-needs-a-quick-disk.md) | A flood and a slow sync made the stream call an input unreadable |
