@@ -23,6 +23,9 @@ var (
 	ErrStarting = errors.New("it is still starting")
 )
 
+// NoEntries is the window for a statement of which only the lives and their ends are wanted. It takes a server the least work.
+var NoEntries = chain.Window{From: chain.MaxSeq, To: chain.MaxSeq, Since: chain.Whole.Since, Until: chain.Whole.Until}
+
 // An Asker puts a question to one server, as a *fetch.Fetcher does.
 type Asker interface {
 	AskWhole(ctx context.Context, server int, question wire.Message, each func(wire.Frame) error) error

@@ -48,7 +48,7 @@ func (l *life) isRetired() bool {
 
 // survey returns, in order, the lives of a host that have begun or that an order has closed.
 func (r *Registrar) survey(ctx context.Context, host string, grace time.Duration) ([]*life, error) {
-	question := chain.Question{Host: host, Window: chain.Window{From: chain.MaxSeq, To: chain.MaxSeq, Since: chain.Whole.Since, Until: chain.Whole.Until}}
+	question := chain.Question{Host: host, Window: census.NoEntries}
 	rand.Read(question.Nonce[:])
 	ask := func(ctx context.Context, server int) (*chain.Statement, error) {
 		statement, err := r.fetcher.Statement(ctx, server, question)

@@ -39,7 +39,7 @@ var layers = [][]string{
 	{"emitter", "internal/server", "internal/relay", "rebuild"},
 	{"internal/host/input", "internal/host/setup", "internal/investigate/report", "internal/investigate/export"},
 	{"internal/investigate/fleet"},
-	{"internal/investigate/search", "internal/investigate/exhibits"},
+	{"internal/investigate/search", "internal/investigate/exhibits", "internal/investigate/tail"},
 	{"internal/cli/command", "internal/tune/process"},
 	{"internal/cli/host", "internal/cli/investigate", "internal/cli/operate", "internal/cli/keys", "internal/cli/authority", "internal/cli/registrar"},
 	{"internal/cli"},

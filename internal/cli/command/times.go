@@ -24,8 +24,13 @@ func TimeFlag(cmd *cobra.Command, t *time.Time, name, usage string) {
 // WindowFlags adds --since and --until for a time in the past, each of which also takes an age.
 // A window that has not begun has no entries, and would pass for proof that nothing happened, so --since refuses the future.
 func WindowFlags(cmd *cobra.Command, since, until *time.Time) {
-	cmd.Flags().Var(&timeValue{time: since, looksBack: true, mustBePast: true}, "since", "the earliest time by the host's clock, as a date in UTC or an age such as 6h")
+	SinceFlag(cmd, since)
 	cmd.Flags().Var(&timeValue{time: until, looksBack: true, timeOfDay: oneDay - time.Microsecond}, "until", "the latest time, likewise")
+}
+
+// SinceFlag adds the first of those alone.
+func SinceFlag(cmd *cobra.Command, since *time.Time) {
+	cmd.Flags().Var(&timeValue{time: since, looksBack: true, mustBePast: true}, "since", "the earliest time by the host's clock, as a date in UTC or an age such as 6h")
 }
 
 // IsRelative reports whether a flag of WindowFlags was given as an age.

@@ -31,7 +31,7 @@ type roundOptions struct {
 func (o *roundOptions) flags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.IntVar(&o.jobs, "jobs", fleet.UsualJobs, "work on at most `N` hosts at a time")
-	flags.StringVar(&o.slice, "slice", "", "take only part `I/N` of the hosts, with I from 0 to N-1, to share the work among N machines")
+	sliceFlag(cmd, &o.slice)
 	patienceFlag(cmd, &o.patience)
 }
 
@@ -50,15 +50,24 @@ func (o *roundOptions) round(hosts []string) (fleet.Round, error) {
 	if o.patience < time.Second {
 		return round, errImpatient
 	}
-	if o.slice == "" {
-		return round, nil
+	var err error
+	round.Slice, err = parseSlice(o.slice)
+	return round, err
+}
+
+func sliceFlag(cmd *cobra.Command, slice *string) {
+	cmd.Flags().StringVar(slice, "slice", "", "take only part `I/N` of the hosts, with I from 0 to N-1, to share the work among N machines")
+}
+
+func parseSlice(typed string) (fleet.Slice, error) {
+	if typed == "" {
+		return fleet.Slice{}, nil
 	}
-	slice, err := fleet.ParseSlice(o.slice)
+	slice, err := fleet.ParseSlice(typed)
 	if err != nil {
-		return round, command.UsageError("--slice: %v", err)
+		return slice, command.UsageError("--slice: %v", err)
 	}
-	round.Slice = slice
-	return round, nil
+	return slice, nil
 }
 
 // windowAsTyped is the same whenever a command is repeated. Its times are not, if they are ages.

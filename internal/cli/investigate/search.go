@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,12 +20,10 @@ import (
 
 type searchOptions struct {
 	cluster, identity string
-	question          search.Question
-	patternFiles      []string
 	inventory, out    string
-	areExact          bool
 	estimate          bool
 	output            hitsOutput
+	patternOptions
 	roundOptions
 }
 
@@ -63,16 +59,8 @@ merge-searches joins their folders.
 	command.ClusterFlag(cmd, &o.cluster)
 	command.IdentityFlag(cmd, &o.identity)
 	flags, q := cmd.Flags(), &o.question
-	flags.StringArrayVarP(&q.Patterns, "pattern", "e", nil, "look for `TEXT`; may be repeated")
-	flags.StringArrayVarP(&o.patternFiles, "file", "f", nil, "look for each line of `FILE`, or of standard input for -")
-	flags.BoolVarP(&q.IgnoreCase, "ignore-case", "i", false, "match letters in any case")
-	flags.BoolVarP(&q.WholeWords, "words", "w", false, "match only where no letter, digit or underscore touches the match")
-	flags.BoolVarP(&q.AreExpressions, "regexp", "E", false, "take the patterns as regular expressions")
-	flags.BoolVarP(&o.areExact, "fixed-strings", "F", false, "take the patterns exactly as they stand, and not as indicators from a report or a spreadsheet")
-	cmd.MarkFlagsMutuallyExclusive("regexp", "fixed-strings")
+	o.patternFlags(cmd, "search")
 	flags.IntVarP(&q.Context, "context", "C", 0, "also write `N` entries of the same host before and after each hit")
-	flags.StringSliceVar(&q.Hosts, "hosts", nil, "search only the hosts that match these `GLOBS`")
-	flags.StringArrayVar(&q.Sources, "source", nil, "search only entries whose source matches `GLOB`; may be repeated")
 	command.WindowFlags(cmd, &q.Since, &q.Until)
 	flags.StringVar(&o.inventory, "inventory", "", "a `FILE` of the hosts that ought to have written, one on each line")
 	flags.BoolVar(&o.estimate, "estimate", false, "only say roughly what the search would cost")
@@ -92,17 +80,9 @@ func (o *searchOptions) readQuestion(cmd *cobra.Command, args []string) (err err
 		return command.UsageError("the window ends before it begins")
 	case q.Context < 0 || q.Context > search.MaxContext:
 		return command.UsageError("-C must be between 0 and %d", search.MaxContext)
-	case slices.ContainsFunc(slices.Concat(q.Patterns, args), hasLineEnd):
-		// To grep that is a list of patterns. As one pattern it would match nothing, and the search would pass for a proof.
-		return command.UsageError(`a pattern has a line end: give a list with -f, or use -E and \n to match across lines`)
-	case cmd.Flags().Changed("hosts") && len(q.Hosts) == 0 || slices.Contains(q.Sources, ""):
-		return command.UsageError("a glob is empty: leave the flag out to search all")
 	}
 	q.WindowAsTyped = windowAsTyped(cmd)
-	for i := range q.Hosts {
-		q.Hosts[i] = strings.TrimSpace(q.Hosts[i])
-	}
-	if q.Patterns, err = o.readPatterns(cmd, append(q.Patterns, args...)); err != nil {
+	if err := o.completePatterns(cmd, args); err != nil {
 		return err
 	}
 	if cmd.Flags().Changed("inventory") {
@@ -110,33 +90,6 @@ func (o *searchOptions) readQuestion(cmd *cobra.Command, args []string) (err err
 	}
 	return err
 }
-
-// readPatterns returns all that the typed patterns and those in the files stand for.
-func (o *searchOptions) readPatterns(cmd *cobra.Command, typed []string) (patterns []string, err error) {
-	reading := lists.AsIndicators
-	if o.question.AreExpressions {
-		reading = lists.AsExpressions
-	} else if o.areExact {
-		reading = lists.AsTheyStand
-	}
-	for _, pattern := range typed {
-		spellings, err := lists.Spellings(pattern, reading)
-		if err != nil {
-			return nil, command.UsageError("the pattern %.100q: %w", pattern, err)
-		}
-		patterns = append(patterns, spellings...)
-	}
-	for _, name := range o.patternFiles {
-		listed, err := readList(cmd, name, func(file io.Reader) ([]string, error) { return lists.Patterns(file, reading) })
-		if err != nil {
-			return nil, err
-		}
-		patterns = append(patterns, listed...)
-	}
-	return patterns, nil
-}
-
-func hasLineEnd(pattern string) bool { return strings.ContainsAny(pattern, "\r\n") }
 
 func readInventory(cmd *cobra.Command, name string) ([]string, error) {
 	hosts, err := readList(cmd, name, lists.Hosts)

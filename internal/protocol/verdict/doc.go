@@ -20,6 +20,7 @@
 //	recording.go          R25        when the host was not recording
 //	named.go, absence.go  R51        what a registrar's word counts for, and when the host did not exist
 //	source.go             R25        trouble with its inputs
+//	follower.go           R55        telling all that once, while a life is being written
 //
 // verifier/ has the same steps in Python, and docs/formats/reports.md is a map of those. Most tests of
 // this package are in package rebuild, where each case is also repeated from its evidence.

@@ -139,6 +139,10 @@ func (l *lifeFold) passOn(e *Entry, receipts *proof.Receipts) error {
 	l.entries++
 	l.outcome.report.Entries++
 	l.outcome.report.Bytes += uint64(len(e.Data))
+	if follower := l.options.Follower; follower != nil {
+		follower.takeEntry(l, e)
+		return nil
+	}
 	return l.options.Valid(*e)
 }
 

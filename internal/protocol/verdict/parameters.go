@@ -63,6 +63,9 @@ type Options struct {
 	// Checker, if not nil, spares the fold a signature that it has passed before. The
 	// statements of hundreds of hosts share one.
 	Checker *chain.StatementChecker
+	// Follower, if not nil, gets the valid entries in the place of Valid. It also takes the
+	// findings as they are made, so the report has only those that it has left.
+	Follower *Follower
 }
 
 // An Entry is one log entry.

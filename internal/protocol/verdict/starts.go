@@ -18,7 +18,8 @@ import (
 type restart struct {
 	run     uint32 // its first epoch
 	claimed int64
-	finding int // the index of the stop or the crash that it ends
+	finding int      // the index of the stop or the crash that it ends
+	taken   *Finding // that finding, if a follower has taken it from the list
 }
 
 // noteRestart follows the report of a stop or a crash, which the given run has ended.
@@ -56,9 +57,18 @@ func (l *lifeFold) dateStartByUptime(run uint32) {
 		record.span.SetBack, record.span.IsDated = setBack, true
 	}
 	if start := record.restart; start != nil && start.run == run {
-		ended := &l.outcome.findings.list[start.finding]
-		l.outcome.report.NotRecording.moveEnd(ended, TimeOf(recording.Clamp(start.claimed)+setBack))
+		l.moveRestart(start, TimeOf(recording.Clamp(start.claimed)+setBack))
 		record.restart = nil
+	}
+}
+
+// moveRestart changes the end of the stop or the crash before a start. If that has been told, it is told again.
+func (l *lifeFold) moveRestart(start *restart, until time.Time) {
+	if start.taken == nil {
+		l.outcome.report.NotRecording.moveEnd(&l.outcome.findings.list[start.finding], until)
+	} else if !start.taken.Until.Equal(until) {
+		start.taken.Until = until
+		l.outcome.findings.add(*start.taken)
 	}
 }
 

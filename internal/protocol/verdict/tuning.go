@@ -13,8 +13,9 @@ const (
 	// MaxLookGaps is for the gaps that a report's scope lists.
 	MaxLookGaps = 100
 
-	maxStretches = 512     // of one life
-	maxPieces    = 1 << 12 // of one hole
+	maxStretches  = 512     // of one life
+	maxToldBeyond = 100     // findings that a Mark remembers; more are told again
+	maxPieces     = 1 << 12 // of one hole
 )
 
 // How much of a batch is loaded ahead of its turn. The processor follows longer stretches by itself.

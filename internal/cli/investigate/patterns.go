@@ -1,0 +1,78 @@
+package investigate
+
+import (
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/cli/command"
+	"github.com/shardwitness/shardwitness/internal/investigate/search"
+	"github.com/shardwitness/shardwitness/internal/investigate/search/lists"
+)
+
+// patternOptions are the flags by which search and tail pick hosts and entries.
+type patternOptions struct {
+	question     search.Question
+	patternFiles []string
+	areExact     bool
+}
+
+// patternFlags describes them with the command's verb.
+func (o *patternOptions) patternFlags(cmd *cobra.Command, verb string) {
+	flags, q := cmd.Flags(), &o.question
+	flags.StringArrayVarP(&q.Patterns, "pattern", "e", nil, "look for `TEXT`; may be repeated")
+	flags.StringArrayVarP(&o.patternFiles, "file", "f", nil, "look for each line of `FILE`, or of standard input for -")
+	flags.BoolVarP(&q.IgnoreCase, "ignore-case", "i", false, "match letters in any case")
+	flags.BoolVarP(&q.WholeWords, "words", "w", false, "match only where no letter, digit or underscore touches the match")
+	flags.BoolVarP(&q.AreExpressions, "regexp", "E", false, "take the patterns as regular expressions")
+	flags.BoolVarP(&o.areExact, "fixed-strings", "F", false, "take the patterns exactly as they stand, and not as indicators from a report or a spreadsheet")
+	cmd.MarkFlagsMutuallyExclusive("regexp", "fixed-strings")
+	flags.StringSliceVar(&q.Hosts, "hosts", nil, verb+" only the hosts that match these `GLOBS`")
+	flags.StringArrayVar(&q.Sources, "source", nil, verb+" only entries whose source matches `GLOB`; may be repeated")
+}
+
+// completePatterns checks the flags, and adds the patterns of the files and some further ones.
+func (o *patternOptions) completePatterns(cmd *cobra.Command, further []string) (err error) {
+	q := &o.question
+	switch {
+	case slices.ContainsFunc(slices.Concat(q.Patterns, further), hasLineEnd):
+		// To grep that is a list of patterns. As one pattern it would match nothing, and the search would pass for a proof.
+		return command.UsageError(`a pattern has a line end: give a list with -f, or use -E and \n to match across lines`)
+	case cmd.Flags().Changed("hosts") && len(q.Hosts) == 0 || slices.Contains(q.Sources, ""):
+		return command.UsageError("a glob is empty: leave the flag out to search all")
+	}
+	for i := range q.Hosts {
+		q.Hosts[i] = strings.TrimSpace(q.Hosts[i])
+	}
+	q.Patterns, err = o.readPatterns(cmd, append(q.Patterns, further...))
+	return err
+}
+
+// readPatterns returns all that the typed patterns and those in the files stand for.
+func (o *patternOptions) readPatterns(cmd *cobra.Command, typed []string) (patterns []string, err error) {
+	reading := lists.AsIndicators
+	if o.question.AreExpressions {
+		reading = lists.AsExpressions
+	} else if o.areExact {
+		reading = lists.AsTheyStand
+	}
+	for _, pattern := range typed {
+		spellings, err := lists.Spellings(pattern, reading)
+		if err != nil {
+			return nil, command.UsageError("the pattern %.100q: %w", pattern, err)
+		}
+		patterns = append(patterns, spellings...)
+	}
+	for _, name := range o.patternFiles {
+		listed, err := readList(cmd, name, func(file io.Reader) ([]string, error) { return lists.Patterns(file, reading) })
+		if err != nil {
+			return nil, err
+		}
+		patterns = append(patterns, listed...)
+	}
+	return patterns, nil
+}
+
+func hasLineEnd(pattern string) bool { return strings.ContainsAny(pattern, "\r\n") }

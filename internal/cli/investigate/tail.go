@@ -1,0 +1,232 @@
+package investigate
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/textproto"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+	"github.com/spf13/cobra"
+
+	"github.com/shardwitness/shardwitness/internal/cli/command"
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/investigate/export"
+	"github.com/shardwitness/shardwitness/internal/investigate/search"
+	"github.com/shardwitness/shardwitness/internal/investigate/tail"
+	"github.com/shardwitness/shardwitness/internal/tune/process"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+type tailOptions struct {
+	cluster, identity string
+	patternOptions
+	since             time.Time
+	cursor, slice     string
+	format            string
+	post, postHeaders string
+	once              bool
+	patience          time.Duration
+	monitor           *command.Monitor
+	newLog            func() *slog.Logger
+}
+
+func newTailCommand() *cobra.Command {
+	var o tailOptions
+	cmd := &cobra.Command{
+		Use:   "tail [HOST...]",
+		Short: "Write proven entries and findings as hosts save them",
+		Long: `Tail follows the hosts that are named, also by globs such as 'web-*', or else all
+that the grant covers. It picks up new hosts and lives. It writes each proven
+entry that matches, and every finding, in its host's order. Patterns are as in
+'search'. It waits at a hole that may still fill, so it skips nothing.
+
+It begins now, or at --since. With --cursor it resumes where it had got to, and
+--since counts only the first time. A kill may repeat lines, and a clean end
+repeats none. With --post the lines go to a web address in place of standard
+output, again and again until it answers with 2xx.
+
+With --once it ends when it has caught up. It then exits with 4 if it has met
+damage, with 3 if servers that are away may have more, and otherwise with 0.`,
+		Example: `  shardwitness tail web-1
+  shardwitness tail --hosts 'db-*' -w -e 203.0.113.66 --since 1h
+  shardwitness tail --cursor /var/lib/feed --post https://siem.example.net/ingest`,
+		RunE: o.run,
+	}
+	command.ClusterFlag(cmd, &o.cluster)
+	command.IdentityFlag(cmd, &o.identity)
+	o.patternFlags(cmd, "follow")
+	command.SinceFlag(cmd, &o.since)
+	flags := cmd.Flags()
+	flags.StringVar(&o.cursor, "cursor", "", "keep in `DIR` how far each host has been delivered, and resume from there")
+	flags.BoolVar(&o.once, "once", false, "catch up, and exit")
+	command.ChoiceFlag(cmd, &o.format, "format", "how to write the lines; on a terminal the default is text", export.JSONL, "text")
+	flags.StringVar(&o.post, "post", "", "send JSON lines to `URL`")
+	flags.StringVar(&o.postHeaders, "post-headers", "", "a `FILE` of headers for those requests, such as 'Authorization: Bearer ...', one on each line")
+	sliceFlag(cmd, &o.slice)
+	patienceFlag(cmd, &o.patience)
+	o.monitor = command.MonitorFlags(cmd)
+	o.newLog = command.LogFlags(cmd)
+	cmd.MarkFlagsMutuallyExclusive("once", "metrics")
+	return cmd
+}
+
+func (o *tailOptions) run(cmd *cobra.Command, hosts []string) error {
+	config, err := o.configure(cmd, hosts)
+	if err != nil {
+		return err
+	}
+	investigator, err := rebuild.Connect(o.cluster, o.identity)
+	if err != nil {
+		return err
+	}
+	defer investigator.Close()
+	investigator.Patience = o.patience
+	config.Investigator = investigator
+	t, err := tail.Open(config)
+	if err != nil {
+		return err
+	}
+	defer t.Close()
+
+	investigator.Refresh(cmd.Context())
+	process.ShapeRebuildHeap()
+	signal.Ignore(syscall.SIGPIPE) // the cursor is still to be saved
+	if o.once {
+		err = catchUp(cmd, t)
+	} else {
+		err = o.follow(cmd.Context(), t, config)
+	}
+	// To a reader such as head, that is the usual end. A feed that keeps a cursor has broken.
+	if errors.Is(err, syscall.EPIPE) && o.cursor == "" {
+		return nil
+	}
+	return err
+}
+
+// configure checks the flags. Its result lacks the investigator.
+func (o *tailOptions) configure(cmd *cobra.Command, hosts []string) (config tail.Config, err error) {
+	config = tail.Config{Since: o.since, CursorDir: o.cursor, Disk: durable.OS, Log: o.newLog()}
+	if config.Since.IsZero() {
+		config.Since = time.Now().Truncate(time.Microsecond)
+	}
+	given := cmd.Flags().Changed
+	switch {
+	case o.patience < time.Second:
+		return config, errImpatient
+	case given("cursor") && o.cursor == "":
+		return config, command.UsageError("--cursor needs the name of a folder")
+	case given("post") && o.format != export.JSONL:
+		return config, command.UsageError("--post sends JSON lines: leave out --format")
+	case given("post-headers") && !given("post"):
+		return config, command.UsageError("--post-headers goes with --post")
+	case o.once && !given("since") && o.cursor == "":
+		command.Say(cmd, "without --since or --cursor, --once begins now, and has next to nothing to write")
+	}
+	if config.Slice, err = parseSlice(o.slice); err != nil {
+		return config, err
+	}
+	if err := o.completePatterns(cmd, nil); err != nil {
+		return config, err
+	}
+	o.question.Hosts = slices.Concat(hosts, o.question.Hosts)
+	config.Hosts = o.question.Hosts
+	picker, err := search.New(o.question)
+	if err != nil {
+		return config, command.UsageError("%w", err)
+	}
+
+	isText := o.format == "text" || !given("format") && !given("post") && command.IsTerminal(cmd.OutOrStdout())
+	config.NewEncoder = func() tail.Encoder { return &tailEncoder{filter: picker.NewFilter(), isText: isText} }
+	if given("post") {
+		config.To, err = o.newPoster(cmd, config.Log)
+	} else {
+		widenPipe(cmd.OutOrStdout())
+		config.To = tailWriter{cmd.OutOrStdout()}
+	}
+	return config, err
+}
+
+func (o *tailOptions) newPoster(cmd *cobra.Command, log *slog.Logger) (*tail.Poster, error) {
+	var header textproto.MIMEHeader
+	if cmd.Flags().Changed("post-headers") {
+		file, err := command.ReadInput(cmd, o.postHeaders)
+		if err != nil {
+			return nil, err
+		}
+		// An empty line would end the headers, and editors may put a mark before the first.
+		lines := bytes.FieldsFunc(bytes.TrimPrefix(file, []byte("\uFEFF")), func(r rune) bool { return r == '\r' || r == '\n' })
+		block := append(bytes.Join(lines, []byte("\n")), "\n\n"...)
+		header, err = textproto.NewReader(bufio.NewReader(bytes.NewReader(block))).ReadMIMEHeader()
+		if err != nil {
+			return nil, fmt.Errorf("%s: write each header as 'Name: value'", o.postHeaders) // err would show the secret
+		}
+	}
+	poster, err := tail.NewPoster(o.post, http.Header(header), log)
+	if err != nil {
+		return nil, command.UsageError("--post: %w", err)
+	}
+	return poster, nil
+}
+
+func catchUp(cmd *cobra.Command, t *tail.Tail) error {
+	bar := newProgressBar(cmd, "tail", "hosts")
+	if command.IsTerminal(cmd.OutOrStdout()) {
+		bar.close() // it would be drawn over the lines
+		bar = nil
+	}
+	verdict, err := t.CatchUp(cmd.Context(), bar.show)
+	bar.close()
+	if err != nil {
+		return err
+	}
+	switch verdict {
+	case rebuild.Incomplete:
+		command.Say(cmd, "incomplete: servers that are away may have more: see 'shardwitness status', and try again")
+	case rebuild.Damaged:
+		command.Say(cmd, "damaged: the findings say where, and 'shardwitness rebuild --report' says more")
+	}
+	return exitOn(verdict)
+}
+
+func (o *tailOptions) follow(ctx context.Context, t *tail.Tail, config tail.Config) error {
+	metrics := tailMetrics{tail: t}
+	metrics.poster, _ = config.To.(*tail.Poster)
+	o.monitor.Registry.MustRegister(metrics)
+	stop, err := o.monitor.Start(config.Log, metrics.checkReady)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	daemon.SdNotify(false, daemon.SdNotifyReady)
+	return t.Follow(ctx)
+}
+
+// A tailWriter is the tail.Receiver for standard output.
+type tailWriter struct{ to io.Writer }
+
+func (w tailWriter) Deliver(_ context.Context, lines []byte) error {
+	_, err := w.to.Write(lines)
+	return err
+}
+
+func (w tailWriter) Secure() error {
+	file, isFile := w.to.(*os.File)
+	if !isFile {
+		return nil
+	}
+	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	return unlessUnsyncable(file.Sync())
+}

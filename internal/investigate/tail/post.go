@@ -1,0 +1,127 @@
+package tail
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"strconv"
+	"sync/atomic"
+	"time"
+)
+
+// A Poster is the Receiver that sends JSON lines by HTTP. It tries again until it gets a status of 2xx.
+type Poster struct {
+	url    string
+	header http.Header
+	client *http.Client
+	log    *slog.Logger
+
+	bodyBytes int // the most that the receiver is thought to take
+	failures  atomic.Uint64
+}
+
+// NewPoster checks an address. Each request will also have the given headers.
+func NewPoster(address string, header http.Header, log *slog.Logger) (*Poster, error) {
+	parsed, err := url.Parse(address)
+	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Hostname() == "" {
+		return nil, errors.New("give an address such as https://siem.example.net/ingest")
+	}
+	all := http.Header{"Content-Type": {"application/x-ndjson"}}
+	for name, values := range header {
+		all[name] = values
+	}
+	// A redirect may turn the request into a GET, whose 200 would pass for a delivery. It could also lead the entries elsewhere.
+	refuseRedirects := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	client := &http.Client{Timeout: postPatience, CheckRedirect: refuseRedirects}
+	return &Poster{url: address, header: all, client: client, log: log, bodyBytes: deliveryBytes}, nil
+}
+
+// Failures counts the requests that got no 2xx.
+func (p *Poster) Failures() uint64 { return p.failures.Load() }
+
+// Secure has nothing to do, since a 2xx is the receiver's word that it has the lines.
+func (p *Poster) Secure() error { return nil }
+
+// Deliver goes on after ctx has ended for as long as all goes well, up to a limit. So a clean end repeats nothing.
+func (p *Poster) Deliver(ctx context.Context, lines []byte) error {
+	posting, giveUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer giveUp()
+	stopWatching := context.AfterFunc(ctx, func() {
+		if sleep(posting, lastPostPatience) == nil {
+			giveUp()
+		}
+	})
+	defer stopWatching()
+
+	pause := firstPostPause
+	for len(lines) > 0 {
+		body := firstLines(lines, p.bodyBytes)
+		err := p.post(posting, body)
+		if err == nil {
+			lines, pause = lines[len(body):], firstPostPause
+			continue
+		}
+		p.failures.Add(1)
+		refusal, _ := errors.AsType[*refusal](err)
+		if refusal != nil && refusal.status == http.StatusRequestEntityTooLarge && len(firstLines(body, 0)) < len(body) {
+			p.bodyBytes = len(body) / 2
+			continue
+		}
+		wait := pause
+		if refusal != nil {
+			wait = min(max(wait, refusal.retryAfter), longestPostPause)
+		}
+		p.log.Warn("the receiver has not taken the lines, and will get them again", "error", err, "in", wait)
+		if err := sleep(ctx, wait); err != nil {
+			return err
+		}
+		pause = min(2*pause, longestPostPause)
+	}
+	return nil
+}
+
+// firstLines returns as many whole lines as fit into a size, and at least one.
+func firstLines(lines []byte, size int) []byte {
+	end := bytes.LastIndexByte(lines[:min(size, len(lines))], '\n')
+	if end < 0 {
+		end = bytes.IndexByte(lines, '\n')
+	}
+	return lines[:end+1]
+}
+
+// A refusal is an answer other than 2xx.
+type refusal struct {
+	status     int
+	text       []byte
+	retryAfter time.Duration
+}
+
+func (r *refusal) Error() string { return fmt.Sprintf("status %d: %.200q", r.status, r.text) }
+
+func (p *Poster) post(ctx context.Context, body []byte) error {
+	// The transport may still be reading the body after it has returned an answer.
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.url, bytes.NewReader(bytes.Clone(body)))
+	if err != nil {
+		return err
+	}
+	request.Header = p.header.Clone()
+	response, err := p.client.Do(request)
+	if failure, ok := errors.AsType[*url.Error](err); ok {
+		return failure.Err // without the address, which may have a token
+	}
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(io.LimitReader(response.Body, longestReply)) // only the status counts
+	if response.StatusCode/100 == 2 {
+		return nil
+	}
+	seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16)
+	return &refusal{status: response.StatusCode, text: text, retryAfter: time.Duration(seconds) * time.Second}
+}

@@ -1,0 +1,226 @@
+// Package tail follows hosts while they write, and delivers each proven entry and finding in its life's order (R55).
+//
+// Each life has a verdict.Follower, which decides what may be told. Two kinds of reading bring it records:
+//
+//	rebuilding.go  a rebuild from its mark: at the start, for a new life, and for whatever is not plain
+//	extending.go   the batches after its mark, of hundreds of lives in one question
+//
+// ends.go asks the servers where the lives end, and plan.go chooses a reading by that. Both only decide when
+// something is read, so liars can at most delay a line. Lines and marks then travel together, through
+// output.go, and cursor.go keeps a mark only once all lines before it are delivered.
+package tail
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/glob"
+	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// A Config says what to follow, and where the lines go.
+type Config struct {
+	Investigator *rebuild.Investigator
+	Hosts        []string // names and globs; none means all that the grant covers
+	Slice        fleet.Slice
+	// Since is where the lives begin that exist already. A cursor that has been used before overrules it.
+	Since time.Time
+
+	// CursorDir is empty if no cursor is to be kept.
+	CursorDir string
+	Disk      durable.FS
+
+	NewEncoder func() Encoder
+	To         Receiver
+	Log        *slog.Logger
+}
+
+// An Encoder writes lines. It may leave out any entry, and is used by one goroutine.
+type Encoder interface {
+	AppendEntry(lines []byte, e *rebuild.Entry) []byte
+	AppendFinding(lines []byte, host string, f rebuild.Finding) []byte
+}
+
+// A Tail can be run once, and must be closed.
+type Tail struct {
+	config Config
+	hosts  glob.Set
+	cursor *cursor
+	output *output
+
+	rebuilds      chan struct{} // has a place for each that may run
+	rebuildsAhead atomic.Int64  // that run, or wait for a place
+
+	counts counts
+	status atomic.Pointer[Status]
+}
+
+// Open checks the hosts, and takes the cursor.
+func Open(config Config) (*Tail, error) {
+	hosts, err := fleet.CompileHosts(config.Hosts)
+	if err != nil {
+		return nil, err
+	}
+	if err := config.Investigator.CheckGrant(); err != nil {
+		return nil, err
+	}
+	for _, host := range config.Hosts {
+		if !glob.HasWildcard(host) && !config.Investigator.Covers(host) {
+			return nil, fmt.Errorf("the grant does not cover %s: ask the authority for one that does", host)
+		}
+	}
+	cursor, err := openCursor(&config)
+	if err != nil {
+		return nil, err
+	}
+	t := &Tail{config: config, hosts: hosts, cursor: cursor, rebuilds: make(chan struct{}, rebuildsAtOnce)}
+	t.output = newOutput(config.To, cursor)
+	t.status.Store(new(Status))
+	return t, nil
+}
+
+// Close lets go of the cursor.
+func (t *Tail) Close() error { return t.cursor.close() }
+
+func (t *Tail) wants(host string) bool {
+	return t.hosts.Matches(host) && t.config.Slice.Has(host) && t.config.Investigator.Covers(host)
+}
+
+// Follow delivers until ctx ends, which is no error.
+func (t *Tail) Follow(ctx context.Context) error {
+	err := t.output.during(ctx, func(ctx context.Context) error {
+		if err := t.awaitCensus(ctx); err != nil {
+			return err
+		}
+		return newPlanner(t).run(ctx)
+	})
+	if ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
+		return nil
+	}
+	return err
+}
+
+// awaitCensus finds out which lives are older than the cursor, unless that knows it already.
+func (t *Tail) awaitCensus(ctx context.Context) error {
+	for !t.cursor.hasCensus() {
+		_, isComplete, err := t.takeCensus(ctx)
+		if err != nil || isComplete {
+			return err
+		}
+		t.config.Log.Warn("waiting for seven servers to list their hosts: see 'shardwitness status'")
+		if err := sleep(ctx, censusPause); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// takeCensus returns the lives that hosts have signed for, and whether seven servers have listed theirs.
+func (t *Tail) takeCensus(ctx context.Context) (lives []chain.Stream, isComplete bool, err error) {
+	census, err := t.config.Investigator.SomeHosts(ctx, t.wants)
+	if err != nil {
+		return nil, false, err
+	}
+	var hosts []string
+	for _, head := range census.Heads {
+		lives = append(lives, chain.Stream{Host: head.Host, Life: head.Life})
+		hosts = append(hosts, head.Host)
+	}
+	isWhole := census.Complete && t.config.Slice.Of == 0
+	if text, isUnmatched := t.hosts.Unmatched(hosts); isUnmatched && isWhole {
+		t.config.Log.Warn("no host of that name has written yet", "hosts", text)
+	}
+	t.cursor.takeCensus(lives, census.Complete)
+	return lives, census.Complete, nil
+}
+
+// CatchUp delivers all that was saved before it began, and calls progress for each host. Its verdict
+// is damaged if it has met damage, and incomplete if servers that are away may have more.
+func (t *Tail) CatchUp(ctx context.Context, progress func(done, total int)) (rebuild.Verdict, error) {
+	var mu sync.Mutex // for the next two
+	verdict, done := rebuild.Intact, 0
+
+	err := t.output.during(ctx, func(ctx context.Context) error {
+		began := time.Now()
+		listed, isComplete, err := t.takeCensus(ctx)
+		if err != nil {
+			return err
+		}
+		if !isComplete {
+			verdict = rebuild.Incomplete
+		}
+		byHost := t.livesByHost(slices.Concat(listed, t.cursor.lives()))
+		hosts, ctx := errgroup.WithContext(ctx)
+		hosts.SetLimit(rebuildsAtOnce)
+		for _, host := range slices.Sorted(maps.Keys(byHost)) {
+			hosts.Go(func() error {
+				hostsVerdict, err := t.catchUpWith(ctx, byHost[host])
+				mu.Lock()
+				defer mu.Unlock()
+				verdict = verdict.Worse(hostsVerdict)
+				done++
+				progress(done, len(byHost))
+				return err
+			})
+		}
+		if err := hosts.Wait(); err != nil || verdict == rebuild.Incomplete {
+			return err
+		}
+		return t.output.send(ctx, &chunk{completeUpTo: began})
+	})
+	if t.counts.hasDamage() {
+		verdict = rebuild.Damaged
+	}
+	return verdict, err
+}
+
+// livesByHost puts each host's lives in order.
+func (t *Tail) livesByHost(streams []chain.Stream) map[string][]*life {
+	slices.SortFunc(streams, chain.Stream.Compare)
+	byHost := map[string][]*life{}
+	for _, stream := range slices.Compact(streams) {
+		if t.wants(stream.Host) {
+			byHost[stream.Host] = append(byHost[stream.Host], t.newLife(stream))
+		}
+	}
+	return byHost
+}
+
+// catchUpWith gives a life that lacks servers a second try, since it may only have had a batch on its way.
+func (t *Tail) catchUpWith(ctx context.Context, lives []*life) (rebuild.Verdict, error) {
+	verdict := rebuild.Intact
+	for _, l := range lives {
+		err := t.rebuild(ctx, l, false)
+		if err == nil && l.follower.HasHole() {
+			err = t.rebuild(ctx, l, true)
+		}
+		if err != nil {
+			return verdict, err
+		}
+		if l.beyond == rebuild.Incomplete || l.beyond == rebuild.Damaged {
+			verdict = verdict.Worse(l.beyond)
+		}
+	}
+	return verdict, nil
+}
+
+func sleep(ctx context.Context, pause time.Duration) error {
+	select {
+	case <-time.After(pause):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

@@ -1,0 +1,348 @@
+package verdict
+
+import (
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/proof"
+)
+
+// This file passes on what folds find in one life, for as long as that is written (R55). It judges nothing.
+//
+// The invariant is that of a Mark: every entry at or before it has been told, or has been named by a finding
+// that no later rebuild can take back. A mark only moves to a place that a fold has accepted, and the fold accounts
+// for all before a place when it moves there. Two of its accounts can change: numbers that are unavailable, and
+// a hole that may still be on its way. At either, the follower stops telling, and its mark stays before the hole.
+
+// A Mark says how much of a life has been told. The zero Mark lies before all of it.
+type Mark struct {
+	Epoch uint32 `json:"epoch,omitzero"`
+	Index uint32 `json:"index,omitzero"`
+	Next  uint64 `json:"next,omitzero"` // the first number after that position
+	// Beyond has the findings that have been told of what follows.
+	Beyond []Finding `json:"beyond,omitempty"`
+}
+
+// Position returns that of the last checkpoint or batch that has been told.
+func (m *Mark) Position() chain.Position { return chain.Position{Epoch: m.Epoch, Index: m.Index} }
+
+// A Listener is told a life's entries and findings, in order.
+type Listener interface {
+	Entry(*Entry)
+	Finding(Finding)
+	// Reached follows all that lies before a mark. Its error ends the reading.
+	Reached(Mark) error
+}
+
+// A Follower tells each part of one life once, whichever reading brings it. A rebuild that has it among
+// its Options tells all that it can. Extend then goes on from there, while the chain is unbroken.
+// A follower is for one goroutine at a time, and is of no further use after an error.
+type Follower struct {
+	To   Listener
+	mark Mark
+
+	// tip is a fold that stands at the mark. It is nil unless the last rebuild has ended there.
+	tip *lifeFold
+	// lost is the damage that a rebuild has proven only after it had been stopped by a hole.
+	lost []Finding
+
+	rebuilding
+}
+
+// rebuilding is what a follower knows of the rebuild that is under way.
+type rebuilding struct {
+	began   chain.Position // where the mark was
+	hole    []Finding      // all that was found where the telling has stopped; nil until it has
+	barred  barredEpochs
+	hasHole bool // see HasHole
+}
+
+// barredEpochs follow each other, and lie outside the grant (R40).
+type barredEpochs struct {
+	firstSeq  uint64
+	lastEpoch uint32
+}
+
+// NewFollower returns a follower that tells what follows a mark.
+func NewFollower(from Mark) *Follower { return &Follower{mark: from} }
+
+// Mark returns how much has been told.
+func (f *Follower) Mark() Mark { return f.mark }
+
+func (f *Follower) beginRebuild() {
+	f.tip = nil
+	f.rebuilding = rebuilding{began: f.mark.Position()}
+}
+
+// takeEntry takes the place of Options.Valid. The window begins at the mark, so the entry is new.
+func (f *Follower) takeEntry(l *lifeFold, e *Entry) {
+	if f.tellFindings(l) {
+		f.To.Entry(e)
+	}
+}
+
+// takePlace follows each checkpoint and each batch that a fold has accepted.
+func (f *Follower) takePlace(l *lifeFold) error {
+	if f == nil || f.hole != nil {
+		return nil
+	}
+	at := l.place.position
+	if at.Compare(f.mark.Position()) <= 0 {
+		l.takeFindings() // they have been told
+		l.shortfalls = nil
+		return nil
+	}
+	beginsLife := at == chain.Position{Epoch: l.record.firstEpoch} && l.record.span.FromStart
+	if beginsLife && l.number > 1 && l.edges.entered {
+		l.report(Finding{Kind: NewLife, Life: l.number, First: 1, Detail: sayNewLife})
+	}
+	// A mark before the window would have a later reading tell what was not asked for.
+	if !f.tellFindings(l) || !l.edges.entered {
+		return nil
+	}
+	f.moveMark(&l.place)
+	return f.To.Reached(f.mark)
+}
+
+func (f *Follower) moveMark(to *place) {
+	f.mark = Mark{Epoch: to.position.Epoch, Index: to.position.Index, Next: max(to.next, f.mark.Next)}
+}
+
+// tellFindings tells what the fold has found since the last call, unless that has a hole which may still fill.
+func (f *Follower) tellFindings(l *lifeFold) (mayGoOn bool) {
+	if f.hole != nil {
+		return false
+	}
+	if len(l.outcome.findings.list) == 0 && len(l.shortfalls) == 0 {
+		return true
+	}
+	found := l.takeFindings()
+	for _, s := range l.shortfalls {
+		if slices.ContainsFunc(f.lost, s.damage.liesWithin) {
+			found = append(found, s.damage)
+		} else {
+			found = append(found, s.asOpenEnd())
+		}
+	}
+	mayFill := func(finding Finding) bool { return finding.mayFill() && !f.isBarred(l, finding) }
+	if slices.ContainsFunc(found, mayFill) {
+		f.hole = found
+		return false
+	}
+	l.shortfalls = nil
+	for _, finding := range found {
+		f.tell(finding)
+	}
+	return true
+}
+
+func (f *Follower) tell(finding Finding) {
+	if !slices.ContainsFunc(f.mark.Beyond, finding.isSameAs) {
+		f.To.Finding(finding)
+	}
+}
+
+// noteMissed takes an epoch that did not open.
+func (f *Follower) noteMissed(br *proof.Branch) {
+	if f == nil || !br.OutsideGrant {
+		return
+	}
+	c := br.Checkpoint
+	if f.barred.lastEpoch == 0 || c.Epoch != f.barred.lastEpoch+1 {
+		f.barred.firstSeq = c.FirstSeq
+	}
+	f.barred.lastEpoch = c.Epoch
+}
+
+// isBarred reports whether a finding is about epochs that the grant does not open, and that end at the place.
+// To wait for those would let a thief end the following of his host with one backdated checkpoint.
+func (f *Follower) isBarred(l *lifeFold, finding Finding) bool {
+	endsAtPlace := f.barred.lastEpoch != 0 && l.place.position == chain.Position{Epoch: f.barred.lastEpoch + 1}
+	return endsAtPlace && finding.Kind == Unavailable && finding.First >= f.barred.firstSeq
+}
+
+// keepTip comes before a fold is finished. It keeps what the next batches will be judged by.
+func (f *Follower) keepTip(l *lifeFold) {
+	if f == nil || l == nil || f.hole != nil || l.place.isAtStart() {
+		return
+	}
+	hasMovedOn := l.hole.followsFork() || l.hole.start != 0 || l.standsAtCut()
+	if hasMovedOn || len(l.purges) > 0 || l.place.position.Compare(f.mark.Position()) < 0 {
+		return
+	}
+	params := *l.params
+	params.Question.Window = chain.Whole
+	tip := newLifeFold(&params, l.options, &outcome{findings: newFindings()}, l.number, l.attested)
+	tip.place = l.place
+	tip.lastEpoch = l.place.position.Epoch
+	tip.version = l.version
+	tip.record = l.record
+	tip.bookmarks = l.bookmarks
+	tip.uptimes = new(*l.uptimes)
+	tip.edges.entered = true
+	f.tip = tip
+}
+
+// Conclude follows a rebuild, and tells what that has found beyond the mark. It returns the verdict of those findings.
+//
+// A running host always has something on its way. So a hole is told only once it has held up a whole rebuild, or if
+// none is to follow. With mustRepeat the hole has turned out to be a loss, and the next rebuild will pass it.
+func (f *Follower) Conclude(report *Report, isLast bool) (beyond Verdict, mustRepeat bool, err error) {
+	found := report.Findings
+	if f.hole != nil {
+		wasKnown := f.holeIsLost()
+		f.lost = slices.DeleteFunc(slices.Clone(found), func(finding Finding) bool { return finding.Kind.Verdict() != Damaged })
+		if !wasKnown && f.holeIsLost() {
+			return Intact, true, nil
+		}
+		found = f.hole
+	} else {
+		f.lost = nil
+	}
+	found = slices.DeleteFunc(slices.Clone(found), func(finding Finding) bool { return !finding.isAboutWhatIsMissing() })
+	beyond = Intact
+	for _, finding := range found {
+		beyond = beyond.Worse(finding.Kind.Verdict())
+	}
+
+	if f.tip != nil && f.tip.place.position != f.mark.Position() { // all that was read lies before the window
+		if beyond == Incomplete {
+			f.tip = nil
+		} else {
+			f.moveMark(&f.tip.place)
+		}
+	}
+	f.hasHole = slices.ContainsFunc(found, Finding.mayFill)
+	if !isLast && f.mark.Position() != f.began {
+		found = slices.DeleteFunc(found, Finding.mayFill)
+	}
+	for _, finding := range found {
+		f.tell(finding)
+	}
+	f.mark.Beyond = found[:min(len(found), maxToldBeyond)]
+	return beyond, false, f.To.Reached(f.mark)
+}
+
+// HasHole reports whether the last rebuild has left something beyond the mark that a later one may bring.
+func (f *Follower) HasHole() bool { return f.hasHole }
+
+// holeIsLost reports whether all that may fill of the hole is among the proven losses.
+func (f *Follower) holeIsLost() bool {
+	return !slices.ContainsFunc(f.hole, func(finding Finding) bool {
+		return finding.mayFill() && !(finding.MayBeOnItsWay() && slices.ContainsFunc(f.lost, finding.liesWithin))
+	})
+}
+
+// A Tip says where a life goes on.
+type Tip struct {
+	chain.Position            // of the next checkpoint or batch, unless the host has crashed
+	Checkpoint     chain.Hash // of that batch's epoch
+}
+
+// Tip returns where Extend can go on. If it cannot, only a rebuild can.
+func (f *Follower) Tip() (_ Tip, canExtend bool) {
+	if f.tip == nil || f.hole != nil {
+		return Tip{}, false
+	}
+	p := &f.tip.place
+	if p.end != chain.More {
+		return Tip{Position: chain.Position{Epoch: p.position.Epoch + 1}}, true
+	}
+	return Tip{Position: chain.Position{Epoch: p.position.Epoch, Index: p.position.Index + 1}, Checkpoint: p.checkpoint}, true
+}
+
+// Extend takes a reading of the tip's epoch from the tip on, and folds in what continues the chain without a break.
+//
+// That needs no statement, and no seven servers. A marked record that opens was agreed, and has no saved rival (R21).
+// It names the place as its parent, so nothing lies between. All else is left for a rebuild.
+func (f *Follower) Extend(e *proof.SignedEpoch) error {
+	l := f.tip
+	tip, _ := f.Tip()
+	agreed := e.AgreedBranch()
+	if agreed == nil || e.Epoch != tip.Epoch || !l.isContinuedBy(agreed, tip) {
+		return nil
+	}
+	next := l.place
+	if tip.Index == 0 {
+		next = place{position: tip.Position, tips: []chain.Hash{agreed.Hash}, next: l.place.next}
+	}
+	br := *agreed
+	br.Batches = unbrokenChain(next, agreed.Batches)
+	piece := *e
+	piece.Branches = []*proof.Branch{&br}
+	switch {
+	case tip.Index == 0:
+		return l.take(&piece)
+	case len(br.Batches) == 0:
+		return nil
+	}
+	return l.takeMore(&piece, &br)
+}
+
+func (l *lifeFold) isContinuedBy(br *proof.Branch, tip Tip) bool {
+	if tip.Index > 0 {
+		return br.Hash == tip.Checkpoint
+	}
+	c := br.Checkpoint
+	return l.place.isParentOfCheckpoint(c) && c.FirstSeq == l.place.next && c.Enrollment.Digest() == l.record.enrollment.Digest()
+}
+
+// unbrokenChain returns the sound batches that follow a place one by one, each as the only one that opens at its index.
+func unbrokenChain(at place, batches []*proof.Batch) (unbroken []*proof.Batch) {
+	opened := slices.DeleteFunc(slices.Clone(batches), func(b *proof.Batch) bool { return !b.Opens() })
+	for len(opened) > 0 && at.end == chain.More {
+		b := opened[0]
+		if len(firstRivals(opened)) > 1 || !b.Sound || !at.isParentOfBatch(b) || b.FirstSeq != at.next {
+			break
+		}
+		unbroken = append(unbroken, b)
+		at = place{position: chain.Position{Index: b.Index}, tips: []chain.Hash{b.Fingerprint}, next: b.NextSeq(), end: b.Contents.End}
+		opened = opened[1:]
+	}
+	return unbroken
+}
+
+// takeMore is take for further batches of the epoch that has the place. They may bring the receipts of its checkpoint.
+func (l *lifeFold) takeMore(e *proof.SignedEpoch, br *proof.Branch) error {
+	for _, rejection := range e.Rejected {
+		l.reportRejected(rejection)
+	}
+	if l.record.lastReceipts != nil {
+		br.Receipts = l.record.lastReceipts
+	} else {
+		dropRetiredKeys(e, l.version)
+		l.record.lastReceipts = br.Receipts
+		l.reportIfAhead(e, br)
+	}
+	return l.takeBatches(e, br)
+}
+
+// takeFindings empties the list, so that a fold which never ends keeps nothing, and meets no bound.
+func (l *lifeFold) takeFindings() []Finding {
+	s := &l.outcome.findings
+	taken := s.list
+	if len(taken) == 0 {
+		return nil
+	}
+	if start := l.record.restart; start != nil && start.taken == nil {
+		start.taken = new(taken[start.finding])
+	}
+	*s = newFindings()
+	return taken
+}
+
+// mayFill reports whether a later rebuild may have what f says is missing.
+func (f Finding) mayFill() bool { return f.Kind == Unavailable || f.MayBeOnItsWay() }
+
+// isAboutWhatIsMissing is false of remarks, and of the doubts about an end that every running host leaves.
+func (f Finding) isAboutWhatIsMissing() bool {
+	return f.mayFill() || f.Kind.Verdict() == Damaged || f.Kind == Expired
+}
+
+func (f Finding) liesWithin(other Finding) bool {
+	return other.First <= f.First && max(f.First, f.LastMissing()) <= max(other.First, other.Last)
+}
+
+func (f Finding) isSameAs(other Finding) bool {
+	return f.Kind == other.Kind && f.First == other.First && f.Last == other.Last && f.Detail == other.Detail
+}
