@@ -162,11 +162,11 @@ func (t *Tail) CatchUp(ctx context.Context, progress func(done, total int)) (reb
 			verdict = rebuild.Incomplete
 		}
 		byHost := t.livesByHost(slices.Concat(listed, t.cursor.lives()))
-		hosts, ctx := errgroup.WithContext(ctx)
+		hosts, untilFailure := errgroup.WithContext(ctx)
 		hosts.SetLimit(rebuildsAtOnce)
 		for _, host := range slices.Sorted(maps.Keys(byHost)) {
 			hosts.Go(func() error {
-				hostsVerdict, err := t.catchUpWith(ctx, byHost[host])
+				hostsVerdict, err := t.catchUpWith(untilFailure, byHost[host])
 				mu.Lock()
 				defer mu.Unlock()
 				verdict = verdict.Worse(hostsVerdict)
