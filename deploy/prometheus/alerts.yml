@@ -293,3 +293,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The watcher is down or cannot look, so a host could go dark unseen.
+
+  - name: shardwitness-tail
+    rules:
+      - alert: ShardWitnessFeedBehind
+        expr: shardwitness_tail_lag_seconds > 120 or up{job="shardwitness-tail"} == 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: A feed is down or minutes behind, so its receiver sees nothing of what happens now.
+      - alert: ShardWitnessFeedDamage
+        # The second part is for damage that a feed meets before its first scrape.
+        expr: increase(shardwitness_tail_damage_total[15m]) > 0 or (shardwitness_tail_damage_total > 0 unless shardwitness_tail_damage_total offset 15m)
+        labels: {severity: critical}
+        annotations:
+          summary: A feed has met entries that are lost or tampered with.

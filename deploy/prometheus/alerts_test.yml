@@ -505,6 +505,28 @@ tests:
           - exp_labels: {severity: warning, instance: c}
             exp_annotations: {summary: "A relay keeps turning requests away for lack of memory."}
 
+  - name: one feed falls behind, one is down, and one meets damage
+    interval: 1m
+    input_series:
+      - {series: 'shardwitness_tail_lag_seconds{instance="a"}', values: '2+60x10'}
+      - {series: 'shardwitness_tail_lag_seconds{instance="c"}', values: '2x10'}
+      - {series: 'up{job="shardwitness-tail", instance="b"}', values: '0x10'}
+      - {series: 'shardwitness_tail_damage_total{instance="a"}', values: '0x10'}
+      - {series: 'shardwitness_tail_damage_total{instance="c"}', values: '0x5 1x5'}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: ShardWitnessFeedBehind
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "A feed is down or minutes behind, so its receiver sees nothing of what happens now."}
+          - exp_labels: {severity: warning, job: shardwitness-tail, instance: b}
+            exp_annotations: {summary: "A feed is down or minutes behind, so its receiver sees nothing of what happens now."}
+      - eval_time: 10m
+        alertname: ShardWitnessFeedDamage
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: c}
+            exp_annotations: {summary: "A feed has met entries that are lost or tampered with."}
+
   - name: one host reboots, one goes dark and one is quiet, and then the watcher is cut off
     interval: 1m
     input_series:

@@ -32,6 +32,11 @@ scrape_configs:
       - targets:
           - watcher.example.net:7405
 
+  # If you feed a SIEM, list its machines here.
+  - job_name: shardwitness-tail
+    static_configs:
+      - targets: []
+
   - job_name: shardwitness-emitter
     static_configs:
       - targets:

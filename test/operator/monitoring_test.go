@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"regexp"
 	"strings"
@@ -49,6 +50,26 @@ func metricsOfAWatcher(m *machine) string {
 	return regexp.MustCompile(`host=".*?",`).ReplaceAllString(metrics, "") // the alerts select no host
 }
 
+// metricsOfATail returns what tail exports once it hears the servers.
+func metricsOfATail(m *machine) string {
+	t := m.site.t
+	cmd := labtest.Command(t.Context(), labtest.Programs(t).Shardwitness(), "tail", "--cluster", m.root+"/etc/shardwitness/cluster.json",
+		"--identity", m.root+"/identity", "--metrics", m.address+":7406")
+	must(t, cmd.Start())
+	defer cmd.Wait()
+	defer cmd.Process.Kill()
+	must(t, eventually(func() error {
+		conn, err := net.Dial("tcp", m.address+":7406")
+		if err != nil {
+			return err
+		}
+		return conn.Close()
+	}))
+	m.await(7406, "/readyz", http.StatusOK, "ready")
+	_, metrics := m.get(7406, "/metrics")
+	return metrics
+}
+
 func TestEndpointsAndAlertsAgree(t *testing.T) {
 	t.Parallel()
 	s := deploy(t, 2)
@@ -69,6 +90,7 @@ func TestEndpointsAndAlertsAgree(t *testing.T) {
 		t.Errorf("a metric names a host:\n%s", metrics)
 	}
 	metrics += metricsOfAWatcher(s.on("the investigator's machine")[0])
+	metrics += metricsOfATail(s.on("the investigator's machine")[0])
 	for _, series := range regexp.MustCompile(`shardwitness_\w+(\{\w+=".*?\})?`).FindAllString(alerts, -1) {
 		if !strings.Contains(metrics, "\n"+series+" ") && !strings.Contains(metrics, "\n"+series+"{") {
 			t.Errorf("an alert reads %s, which no program exports", series)

@@ -41,7 +41,7 @@ func TestPromtoolAcceptsTheRulesAndTheMetrics(t *testing.T) {
 	tool(t, metrics, "promtool", "check", "metrics")
 }
 
-var units = []string{"shardwitness-server.service", "shardwitness-relay.service", "shardwitness-emitter.service", "shardwitness-watch.service"}
+var units = []string{"shardwitness-server.service", "shardwitness-relay.service", "shardwitness-emitter.service", "shardwitness-watch.service", "shardwitness-tail.service"}
 
 func TestSystemdAcceptsTheUnits(t *testing.T) {
 	t.Parallel()
