@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/investigate/gather"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -125,20 +126,8 @@ func (v *Investigator) SomeHosts(ctx context.Context, isWanted func(host string)
 // It is much quicker, since it takes the word of four servers that a host exists. So four liars
 // could invent one, which a rebuild would then not find.
 func (v *Investigator) HostNames(ctx context.Context) (hosts []string, areAll bool, err error) {
-	if err := v.grant.InForce(v.client.Cluster(), time.Now()); err != nil {
-		return nil, false, err
-	}
-	hosts, heard, err := v.gatherer().ListHosts(ctx, v.grant.Covers)
-	if err != nil {
-		return nil, false, err
-	}
-	for _, order := range v.client.Known().Purges() {
-		if v.grant.Covers(order.Host) {
-			hosts = append(hosts, order.Host)
-		}
-	}
-	slices.Sort(hosts)
-	return slices.Compact(hosts), quorum.HeardEnough(heard), nil
+	lives, areAll, err := v.Lives(ctx, func(string) bool { return true })
+	return gather.HostsOf(lives), areAll, err
 }
 
 // markPurged adds a life of which nothing is left, so that a purge cannot take a

@@ -332,6 +332,48 @@ func TestATailAsksOnlyForTheListAndForNewBatches(t *testing.T) {
 	})
 }
 
+// A rebuild would ask for outlines.
+func TestATailBeginsAndResumesWithoutARebuild(t *testing.T) {
+	onSimulatedTime(t, marked, 0, func(t *testing.T, s *site) {
+		s.startAll(t)
+		h := s.hostInAnEpoch(t)
+		h.batch(0, chain.Turn)
+		h.epoch(t, 1, chain.More)
+		h.save(t)
+		time.Sleep(time.Second)
+		f := s.newFeed(t)
+		f.v.hears(everyone, &hostile.Story{Instead: func(_ int, question wire.Message) []wire.Message {
+			if question.Kind() == wire.KindAskOutlines {
+				t.Errorf("it has asked %+v", question)
+			}
+			return nil
+		}})
+		f.start(t).hasAfter(t, time.Second, "")
+		for _, want := range []string{"11-15", "11-20"} {
+			h.batch(perBatch, chain.More) // its clock is a second before the tail's beginning
+			h.save(t)
+			f.hasAfter(t, time.Second, want)
+			f.end(t)
+			f.start(t)
+		}
+	})
+}
+
+// The thief dates a checkpoint before the tail's beginning, so that it would seem to be the place to begin.
+func TestABackdatedCheckpointHidesNothingFromATailThatBegins(t *testing.T) {
+	onSimulatedTime(t, marked, 0, func(t *testing.T, s *site) {
+		s.startAll(t)
+		f := s.newFeed(t)
+		time.Sleep(time.Second)
+		h := s.hostInAnEpoch(t)
+		h.batch(0, chain.Turn)
+		h.Now -= (10 * time.Second).Microseconds()
+		h.epoch(t, 1, chain.More)
+		h.save(t)
+		f.start(t).hasAfter(t, 5*time.Second, "1-5; clock 6-")
+	})
+}
+
 func TestATailReportsAPurge(t *testing.T) {
 	onSimulatedTime(t, marked, 0, func(t *testing.T, s *site) {
 		s.startAll(t)

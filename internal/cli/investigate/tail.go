@@ -100,7 +100,6 @@ func (o *tailOptions) run(cmd *cobra.Command, hosts []string) error {
 	defer t.Close()
 
 	investigator.Refresh(cmd.Context())
-	process.ShapeRebuildHeap()
 	signal.Ignore(syscall.SIGPIPE) // the cursor is still to be saved
 	if o.once {
 		err = catchUp(cmd, t)
@@ -180,6 +179,7 @@ func (o *tailOptions) newPoster(cmd *cobra.Command, log *slog.Logger) (*tail.Pos
 }
 
 func catchUp(cmd *cobra.Command, t *tail.Tail) error {
+	process.ShapeRebuildHeap() // a tail that runs on keeps something of every life, so no fixed limit suits it
 	bar := newProgressBar(cmd, "tail", "hosts")
 	if command.IsTerminal(cmd.OutOrStdout()) {
 		bar.close() // it would be drawn over the lines

@@ -93,21 +93,31 @@ func (g *Gatherer) ListStreams(ctx context.Context, covered func(host string) bo
 	return ends, heard, nil
 }
 
-// ListHosts is ListStreams for a caller that needs only the hosts' names, which it returns in order.
+// ListLives is ListStreams for a caller that needs only the lives' names, which it returns in order.
 //
 // Of four servers that list a stream one is honest, and has verified its checkpoint. So only
 // the other streams have to be shown, which saves six signatures for nearly every host.
-func (g *Gatherer) ListHosts(ctx context.Context, covered func(host string) bool) (hosts []string, heard int, err error) {
+func (g *Gatherer) ListLives(ctx context.Context, covered func(host string) bool) (lives []chain.Stream, heard int, err error) {
 	u := &streamUnion{gatherer: g, covered: covered, ends: map[chain.Stream]LastSigned{}, namesOnly: true}
 	heard, err = u.hearServers(ctx)
 	if err != nil {
 		return nil, 0, err
 	}
-	for stream := range u.ends {
-		hosts = append(hosts, stream.Host)
+	return slices.SortedFunc(maps.Keys(u.ends), chain.Stream.Compare), heard, nil
+}
+
+// ListHosts is ListLives for the hosts' names.
+func (g *Gatherer) ListHosts(ctx context.Context, covered func(host string) bool) (hosts []string, heard int, err error) {
+	lives, heard, err := g.ListLives(ctx, covered)
+	return HostsOf(lives), heard, err
+}
+
+// HostsOf returns the hosts of some lives that are in order.
+func HostsOf(lives []chain.Stream) (hosts []string) {
+	for _, life := range lives {
+		hosts = append(hosts, life.Host)
 	}
-	slices.Sort(hosts)
-	return slices.Compact(hosts), heard, nil
+	return slices.Compact(hosts)
 }
 
 // ShowEnds has one server back the ends that it claims for some streams, and returns what is signed of

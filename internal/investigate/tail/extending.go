@@ -37,13 +37,23 @@ func inGroups(lives []*plannedLife) (groups [][]*plannedLife) {
 	for len(lives) > 0 {
 		count, size := 0, 0
 		for count < min(most, len(lives)) && size < usualAnswer {
-			size += lives[count].answerSize
+			size += lives[count].expectedAnswer()
 			count++
 		}
 		groups = append(groups, lives[:count])
 		lives = lives[count:]
 	}
 	return groups
+}
+
+// expectedAnswer guesses the bytes that one server will send of a busy life.
+func (l *plannedLife) expectedAnswer() int {
+	tip, _ := l.follower.Tip()
+	last := l.to.Index
+	if l.to.Epoch > tip.Epoch {
+		last = usualEpoch
+	}
+	return l.shareSize * max(int(last)-int(tip.Index), 1)
 }
 
 // extend reads some busy lives, epoch by epoch, until each has reached the end that was planned or has ceased to move.
@@ -83,7 +93,6 @@ type piece struct {
 	last     uint32 // the index that it is to reach
 	assembly *proof.Assembly
 	answered disperse.Set
-	size     int         // of the longest answer
 	isDone   atomic.Bool // no further server is to be asked
 }
 
@@ -99,8 +108,8 @@ func (x *extender) newGroup(lives []*plannedLife, w *writer) *group {
 
 func (g *group) newPiece(l *plannedLife, tip verdict.Tip) *piece {
 	p := &piece{life: l, last: chain.MaxEpochBatches, assembly: g.prover.NewAssembly(tip.Epoch)}
-	if l.to.Epoch == tip.Epoch {
-		p.last = l.to.Index
+	if l.to.Epoch <= tip.Epoch {
+		p.last = max(l.to.Index, tip.Index)
 	}
 	// The host has written on since the claims. But a liar can put a false signature at each index that is asked for.
 	indexes := chain.Range{First: tip.Index, Last: min(p.last+batchesAhead, chain.MaxEpochBatches)}
@@ -189,7 +198,6 @@ func (g *group) take(server int, a *answer, suspects disperse.Set) (done []*piec
 			p.assembly.AddRun(server, run)
 		}
 		p.answered = p.answered.With(server)
-		p.size = max(p.size, part.size)
 		if !quorum.CanRebuild(p.answered) {
 			continue
 		}
@@ -236,11 +244,13 @@ func (g *group) tell(pieces []*piece) error {
 		if err := l.follower.Extend(e); err != nil {
 			return err
 		}
-		l.answerSize = p.size
-		if br := e.AgreedBranch(); br != nil {
-			l.unlocked = p.assembly.Unlocked(br.Hash)
-		}
 		tip, canExtend := l.follower.Tip()
+		if br := e.AgreedBranch(); br != nil {
+			l.unlocked = p.assembly.Unlocked(br.Hash, tip.Index)
+		}
+		if batches, _, bytes := e.Opened(); batches > 0 {
+			l.shareSize = bytes/batches/disperse.Needed + chain.HeaderSize
+		}
 		if canExtend && tip.Epoch > e.Epoch && tip.Epoch <= l.to.Epoch {
 			g.goingOn = append(g.goingOn, l)
 		} else {

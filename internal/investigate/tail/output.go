@@ -182,7 +182,7 @@ func (w *writer) Reached(mark verdict.Mark) error {
 
 // flush may be called only at a mark.
 func (w *writer) flush() error {
-	if len(w.open.marks) == 0 {
+	if len(w.open.marks) == 0 && len(w.open.lines) == 0 {
 		return nil
 	}
 	full := w.open

@@ -54,6 +54,7 @@ type plannedLife struct {
 	lacksServer bool // it is for want of servers, and not of a batch that was never saved
 
 	foundAt      time.Time
+	isAnchored   bool
 	hasBeenBegun bool
 }
 
@@ -82,6 +83,7 @@ func (p *planner) run(ctx context.Context) error {
 	})
 	p.readings.Go(func() error { return p.keepFresh(ctx) })
 	p.readings.Go(func() error {
+		p.awaitClaims(ctx)
 		for {
 			if err := p.plan(ctx, time.Now()); err != nil {
 				return err
@@ -92,6 +94,14 @@ func (p *planner) run(ctx context.Context) error {
 		}
 	})
 	return p.readings.Wait()
+}
+
+// awaitClaims gives seven servers a moment to say where the lives end. With fewer, lives begin by rebuilds.
+func (p *planner) awaitClaims(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, firstClaimsWait)
+	defer cancel()
+	for p.ends.look(time.Now()).asOf.IsZero() && sleep(ctx, shortestPeriod/10) == nil {
+	}
 }
 
 // keepFresh learns new cluster files, and has the servers that once wasted time waited for again.
@@ -110,7 +120,7 @@ func (p *planner) keepFresh(ctx context.Context) error {
 }
 
 func (p *planner) add(stream chain.Stream, foundAt time.Time) {
-	l := &plannedLife{life: p.tail.newLife(stream), needsRebuild: true, isJudged: true, foundAt: foundAt, behindSince: foundAt}
+	l := &plannedLife{life: p.tail.newLife(stream), isJudged: true, foundAt: foundAt, behindSince: foundAt}
 	p.lives[stream] = l
 	lives := append(p.hosts[stream.Host], l)
 	slices.SortFunc(lives, func(a, b *plannedLife) int { return cmp.Compare(a.stream.Life, b.stream.Life) })
@@ -143,6 +153,9 @@ func (p *planner) plan(ctx context.Context, now time.Time) error {
 				continue
 			}
 			end := look.endOf(l.stream)
+			if err := p.anchor(l, end, look); err != nil {
+				return err
+			}
 			l.judgeLastReading(now)
 			l.noteEnd(end, now)
 			switch {
@@ -160,6 +173,20 @@ func (p *planner) plan(ctx context.Context, now time.Time) error {
 		p.readings.Go(func() error { return p.extender.extend(ctx, group, look.answering) })
 	}
 	return p.report(ctx, look)
+}
+
+// anchor lets a life's first reading be an extension, which costs a fraction of a rebuild. If the
+// servers claim less than has been told, or nothing, only a rebuild can say why.
+func (p *planner) anchor(l *plannedLife, end chain.Position, look *look) error {
+	if l.isAnchored {
+		return nil
+	}
+	l.isAnchored, l.owed = true, l.owed.Later(end)
+	if look.asOf.IsZero() || end.Epoch == 0 || end.Compare(l.position()) < 0 {
+		l.needsRebuild = true
+		return nil
+	}
+	return p.tail.config.Investigator.Anchor(l.stream, l.since, end, l.follower)
 }
 
 // rebuild leaves a life busy if it fails, since its follower may have told what was not sent.

@@ -64,6 +64,7 @@ func (p *Poster) Deliver(ctx context.Context, lines []byte) error {
 		err := p.post(posting, body)
 		if err == nil {
 			lines, pause = lines[len(body):], firstPostPause
+			p.bodyBytes = min(p.bodyBytes+p.bodyBytes/4+1, deliveryBytes) // one 413 must not slow a feed for good
 			continue
 		}
 		p.failures.Add(1)

@@ -71,6 +71,21 @@ func TestAReceiverWithASmallLimitGetsWholeLines(t *testing.T) {
 	}
 }
 
+func TestOneRefusalOfASizeDoesNotSlowAFeedForGood(t *testing.T) {
+	requests := 0
+	p := posterTo(t, io.Discard, func(*http.Request, string) int {
+		if requests++; requests == 1 {
+			return http.StatusRequestEntityTooLarge
+		}
+		return http.StatusOK
+	})
+	for _, lines := range []int{2, 100_000} {
+		if err := p.Deliver(t.Context(), []byte(strings.Repeat("{}\n", lines))); err != nil || requests > 100 {
+			t.Fatalf("%d requests (%v)", requests, err)
+		}
+	}
+}
+
 func TestAStopAwaitsTheAnswerButTriesNoMore(t *testing.T) {
 	for _, status := range []int{http.StatusOK, http.StatusBadGateway} {
 		synctest.Test(t, func(t *testing.T) {

@@ -19,13 +19,13 @@ type life struct {
 	follower *verdict.Follower
 	beyond   rebuild.Verdict // of what the last rebuild has found beyond the mark
 
-	unlocked   *proof.Unlocked // the last checkpoint that was extended, or nil
-	answerSize int             // of one server, in the last extension
+	unlocked  *proof.Unlocked // the last checkpoint that was extended, or nil
+	shareSize int             // of a batch, in the last extension
 }
 
 func (t *Tail) newLife(stream chain.Stream) *life {
 	mark, since := t.cursor.startOf(stream)
-	return &life{stream: stream, since: since, follower: verdict.NewFollower(mark)}
+	return &life{stream: stream, since: since, follower: verdict.NewFollower(mark), shareSize: usualShare}
 }
 
 func (l *life) position() chain.Position {

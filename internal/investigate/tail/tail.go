@@ -2,7 +2,7 @@
 //
 // Each life has a verdict.Follower, which decides what may be told. Two kinds of reading bring it records:
 //
-//	rebuilding.go  a rebuild from its mark: at the start, for a new life, and for whatever is not plain
+//	rebuilding.go  a rebuild from its mark: for a long backlog, and for whatever is not plain
 //	extending.go   the batches after its mark, of hundreds of lives in one question
 //
 // ends.go asks the servers where the lives end, and plan.go chooses a reading by that. Both only decide when
@@ -26,6 +26,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/glob"
 	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
+	"github.com/shardwitness/shardwitness/internal/investigate/gather"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
@@ -106,7 +107,7 @@ func (t *Tail) Follow(ctx context.Context) error {
 		}
 		return newPlanner(t).run(ctx)
 	})
-	if ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
+	if ctx.Err() != nil && (errors.Is(err, context.Cause(ctx)) || errors.Is(err, ctx.Err())) {
 		return nil
 	}
 	return err
@@ -127,23 +128,18 @@ func (t *Tail) awaitCensus(ctx context.Context) error {
 	return nil
 }
 
-// takeCensus returns the lives that hosts have signed for, and whether seven servers have listed theirs.
+// takeCensus returns the lives that exist, and whether seven servers have listed theirs.
 func (t *Tail) takeCensus(ctx context.Context) (lives []chain.Stream, isComplete bool, err error) {
-	census, err := t.config.Investigator.SomeHosts(ctx, t.wants)
+	lives, isComplete, err = t.config.Investigator.Lives(ctx, t.wants)
 	if err != nil {
 		return nil, false, err
 	}
-	var hosts []string
-	for _, head := range census.Heads {
-		lives = append(lives, chain.Stream{Host: head.Host, Life: head.Life})
-		hosts = append(hosts, head.Host)
-	}
-	isWhole := census.Complete && t.config.Slice.Of == 0
-	if text, isUnmatched := t.hosts.Unmatched(hosts); isUnmatched && isWhole {
+	isWhole := isComplete && t.config.Slice.Of == 0
+	if text, isUnmatched := t.hosts.Unmatched(gather.HostsOf(lives)); isUnmatched && isWhole {
 		t.config.Log.Warn("no host of that name has written yet", "hosts", text)
 	}
-	t.cursor.takeCensus(lives, census.Complete)
-	return lives, census.Complete, nil
+	t.cursor.takeCensus(lives, isComplete)
+	return lives, isComplete, nil
 }
 
 // CatchUp delivers all that was saved before it began, and calls progress for each host. Its verdict

@@ -17,9 +17,10 @@ const (
 
 	pauseAfterFailure = time.Second
 	// claimsLastFor is how overdue a server's next claims may be, before it no longer counts as answering.
-	claimsLastFor = 10 * time.Second
-	refreshEvery  = 30 * time.Second
-	censusPause   = 2 * time.Second
+	claimsLastFor   = 10 * time.Second
+	refreshEvery    = 30 * time.Second
+	firstClaimsWait = 2 * time.Second
+	censusPause     = 2 * time.Second
 )
 
 func periodFor(lives int, longest time.Duration) time.Duration {
@@ -47,6 +48,8 @@ const (
 	leastGroup   = 64
 	largestGroup = 512
 
+	usualShare    = 512  // bytes
+	usualEpoch    = 1000 // batches
 	usualAnswer   = 2 << 20
 	largestAnswer = 12 << 20
 	largestPart   = 6 << 20 // a server's share of the largest epoch, with its headers

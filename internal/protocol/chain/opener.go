@@ -24,7 +24,9 @@ const stride = 256
 type Opener struct {
 	origin    int64
 	firstSeq  uint64
-	batchKeys []seal.BatchKey
+	firstKey  seal.BatchKey
+	batchKeys []seal.BatchKey // from the index after forgotten on
+	forgotten uint32
 	waypoints []seal.EntryKey
 	key       seal.EntryKey
 	at        uint64 // key's distance from firstSeq
@@ -54,7 +56,7 @@ func NewOpener(c *Checkpoint, secret *disperse.Secret) (*Opener, error) {
 	}
 	entry, batch := seal.Ratchets(secret[:], c.Context("epoch"))
 	return &Opener{origin: c.Time, firstSeq: c.FirstSeq,
-		batchKeys: []seal.BatchKey{batch}, waypoints: []seal.EntryKey{entry}, key: entry}, nil
+		firstKey: batch, batchKeys: []seal.BatchKey{batch}, waypoints: []seal.EntryKey{entry}, key: entry}, nil
 }
 
 // Open decrypts a batch into plaintext, which needs the capacity of the
@@ -107,13 +109,22 @@ func (o *Opener) IsStamped(h *Header) bool {
 	return h.Stamp == h.stampUnder(&key)
 }
 
+// ForgetBefore saves the memory of the keys below an index. They are derived again if they are needed.
+func (o *Opener) ForgetBefore(index uint32) {
+	o.batchKeys = []seal.BatchKey{*o.batchKey(index)}
+	o.forgotten = index - 1
+}
+
 func (o *Opener) batchKey(index uint32) *seal.BatchKey {
-	for len(o.batchKeys) < int(index) {
+	if index <= o.forgotten {
+		o.batchKeys, o.forgotten = []seal.BatchKey{o.firstKey}, 0
+	}
+	for len(o.batchKeys) < int(index-o.forgotten) {
 		next := o.batchKeys[len(o.batchKeys)-1]
 		next.Step()
 		o.batchKeys = append(o.batchKeys, next)
 	}
-	return &o.batchKeys[index-1]
+	return &o.batchKeys[index-o.forgotten-1]
 }
 
 func (o *Opener) seek(to uint64) {

@@ -15,13 +15,14 @@ type Unlocked struct {
 	branch     openBranch
 }
 
-// Unlocked returns the checkpoint with some hash, or nil if its secret has not come. What
-// was given to AddCheckpoint must last as long as the result.
-func (a *Assembly) Unlocked(hash chain.Hash) *Unlocked {
+// Unlocked returns the checkpoint with some hash, for the batches from an index on, or nil if its secret has not come.
+// What was given to AddCheckpoint must last as long as the result.
+func (a *Assembly) Unlocked(hash chain.Hash, from uint32) *Unlocked {
 	br := a.findBranch(hash)
 	if br == nil || br.opener == nil {
 		return nil
 	}
+	br.opener.ForgetBefore(max(from, 1))
 	kept := openBranch{
 		Branch:   Branch{Checkpoint: br.Checkpoint, Hash: br.Hash, Secret: br.Secret},
 		encoded:  br.encoded,

@@ -41,8 +41,9 @@ type Follower struct {
 	To   Listener
 	mark Mark
 
-	// tip is a fold that stands at the mark. It is nil unless the last rebuild has ended there.
-	tip *lifeFold
+	// tip is a fold that stands at the mark. It is nil unless the last rebuild has ended there, or Anchor has made it.
+	tip    *lifeFold
+	anchor anchor // of that fold, while it has accepted nothing
 	// lost is the damage that a rebuild has proven only after it had been stopped by a hole.
 	lost []Finding
 
@@ -231,90 +232,6 @@ func (f *Follower) holeIsLost() bool {
 	return !slices.ContainsFunc(f.hole, func(finding Finding) bool {
 		return finding.mayFill() && !(finding.MayBeOnItsWay() && slices.ContainsFunc(f.lost, finding.liesWithin))
 	})
-}
-
-// A Tip says where a life goes on.
-type Tip struct {
-	chain.Position            // of the next checkpoint or batch, unless the host has crashed
-	Checkpoint     chain.Hash // of that batch's epoch
-}
-
-// Tip returns where Extend can go on. If it cannot, only a rebuild can.
-func (f *Follower) Tip() (_ Tip, canExtend bool) {
-	if f.tip == nil || f.hole != nil {
-		return Tip{}, false
-	}
-	p := &f.tip.place
-	if p.end != chain.More {
-		return Tip{Position: chain.Position{Epoch: p.position.Epoch + 1}}, true
-	}
-	return Tip{Position: chain.Position{Epoch: p.position.Epoch, Index: p.position.Index + 1}, Checkpoint: p.checkpoint}, true
-}
-
-// Extend takes a reading of the tip's epoch from the tip on, and folds in what continues the chain without a break.
-//
-// That needs no statement, and no seven servers. A marked record that opens was agreed, and has no saved rival (R21).
-// It names the place as its parent, so nothing lies between. All else is left for a rebuild.
-func (f *Follower) Extend(e *proof.SignedEpoch) error {
-	l := f.tip
-	tip, _ := f.Tip()
-	agreed := e.AgreedBranch()
-	if agreed == nil || e.Epoch != tip.Epoch || !l.isContinuedBy(agreed, tip) {
-		return nil
-	}
-	next := l.place
-	if tip.Index == 0 {
-		next = place{position: tip.Position, tips: []chain.Hash{agreed.Hash}, next: l.place.next}
-	}
-	br := *agreed
-	br.Batches = unbrokenChain(next, agreed.Batches)
-	piece := *e
-	piece.Branches = []*proof.Branch{&br}
-	switch {
-	case tip.Index == 0:
-		return l.take(&piece)
-	case len(br.Batches) == 0:
-		return nil
-	}
-	return l.takeMore(&piece, &br)
-}
-
-func (l *lifeFold) isContinuedBy(br *proof.Branch, tip Tip) bool {
-	if tip.Index > 0 {
-		return br.Hash == tip.Checkpoint
-	}
-	c := br.Checkpoint
-	return l.place.isParentOfCheckpoint(c) && c.FirstSeq == l.place.next && c.Enrollment.Digest() == l.record.enrollment.Digest()
-}
-
-// unbrokenChain returns the sound batches that follow a place one by one, each as the only one that opens at its index.
-func unbrokenChain(at place, batches []*proof.Batch) (unbroken []*proof.Batch) {
-	opened := slices.DeleteFunc(slices.Clone(batches), func(b *proof.Batch) bool { return !b.Opens() })
-	for len(opened) > 0 && at.end == chain.More {
-		b := opened[0]
-		if len(firstRivals(opened)) > 1 || !b.Sound || !at.isParentOfBatch(b) || b.FirstSeq != at.next {
-			break
-		}
-		unbroken = append(unbroken, b)
-		at = place{position: chain.Position{Index: b.Index}, tips: []chain.Hash{b.Fingerprint}, next: b.NextSeq(), end: b.Contents.End}
-		opened = opened[1:]
-	}
-	return unbroken
-}
-
-// takeMore is take for further batches of the epoch that has the place. They may bring the receipts of its checkpoint.
-func (l *lifeFold) takeMore(e *proof.SignedEpoch, br *proof.Branch) error {
-	for _, rejection := range e.Rejected {
-		l.reportRejected(rejection)
-	}
-	if l.record.lastReceipts != nil {
-		br.Receipts = l.record.lastReceipts
-	} else {
-		dropRetiredKeys(e, l.version)
-		l.record.lastReceipts = br.Receipts
-		l.reportIfAhead(e, br)
-	}
-	return l.takeBatches(e, br)
 }
 
 // takeFindings empties the list, so that a fold which never ends keeps nothing, and meets no bound.
