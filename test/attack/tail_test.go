@@ -58,16 +58,27 @@ func compareTailWithRebuild(t *testing.T, s *site, seed uint64) {
 		}
 	}
 
+	write := func(h *tailedHost) {
+		if h.writer == nil {
+			h.writer = s.writer(t, h.dir)
+		}
+		count := 1 + random.Uint64N(20)
+		h.writer.write(t, h.next, h.next+count-1)
+		h.next += count
+	}
+
 	for range 120 {
 		h := hosts[random.IntN(len(hosts))]
 		switch dice := random.IntN(100); {
-		case dice < 55:
-			if h.writer == nil {
-				h.writer = s.writer(t, h.dir)
+		case dice < 50:
+			write(h)
+		case dice < 55: // the liars are needed to make four, and leave holes
+			honest := slices.Collect((everyone &^ accomplices).All())
+			f.v.hears(everyone, down).hears(servers(honest[random.IntN(5):][:3]...), nil).hears(accomplices, s.named(t, "drop", 0))
+			for range 6 {
+				write(h)
+				time.Sleep(time.Second)
 			}
-			count := 1 + random.Uint64N(20)
-			h.writer.write(t, h.next, h.next+count-1)
-			h.next += count
 		case dice < 62 && h.writer != nil:
 			ended, cancel := context.WithTimeout(t.Context(), time.Duration(random.IntN(2))*time.Second)
 			_ = h.writer.close(ended) // without time, or without servers, that is a crash
@@ -104,10 +115,7 @@ func compareTailWithRebuild(t *testing.T, s *site, seed uint64) {
 	f.v.hears(everyone&^accomplices, nil)
 	s.waitGreen(t, everyone)
 	for _, h := range hosts {
-		if h.writer == nil {
-			h.writer = s.writer(t, h.dir)
-		}
-		h.writer.write(t, h.next, h.next)
+		write(h)
 		check(t, h.writer.close(patient(t)))
 	}
 	time.Sleep(time.Minute)

@@ -71,6 +71,25 @@ func TestBatchesOpenInAnyOrder(t *testing.T) {
 	}
 }
 
+func TestBatchesOpenWhateverKeysWereForgotten(t *testing.T) {
+	w, random := fixture.New(), rand.New(rand.NewPCG(7, 8))
+	h := w.Enroll("web-1", 1)
+	c := h.Begin()
+	var batches []*chain.Batch
+	for range 9 {
+		batches = append(batches, h.Batch(chain.More, []byte("entry")))
+	}
+	secret := w.Secret(c)
+	o := must(chain.NewOpener(c, &secret))
+	for range 200 {
+		o.ForgetBefore(1 + random.Uint32N(10))
+		b := batches[random.IntN(len(batches))]
+		if _, err := o.Open(&b.Header, b.Codeword.Ciphertext(), nil, nil); err != nil {
+			t.Fatalf("batch %d: %v", b.Index, err)
+		}
+	}
+}
+
 // fillEpoch writes entries of one size until the sealer ends the epoch.
 func fillEpoch(h *fixture.Host, size int, notes chain.Notes) (headers []chain.Header) {
 	h.Begin()
