@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/investigate/export"
 	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
@@ -138,4 +139,28 @@ func TestAResumedRoundRebuildsAHostWhoseEntriesApartHaveChanged(t *testing.T) {
 	if text, _ := os.ReadFile(apart); len(text) == 0 {
 		t.Error("the host is kept without its entries apart")
 	}
+}
+
+func TestAWindowOfBothANumberAndATimeIsReadFromTheLater(t *testing.T) {
+	onSimulatedTime(t, marked, 0, func(t *testing.T, s *site) {
+		s.startAll(t)
+		since := time.Now()
+		time.Sleep(time.Second)
+		h := s.host("web")
+		for range 19 {
+			h.epoch(t, 1, chain.Turn)
+		}
+		h.epoch(t, 1, chain.Stop)
+		h.save(t)
+
+		v := s.newInvestigator(t)
+		defer v.Close()
+		v.hears(everyone, &hostile.Story{Instead: func(_ int, question wire.Message) []wire.Message {
+			if fetch, isFetch := question.(*wire.Fetch); isFetch && fetch.Epochs.First < 18 {
+				t.Errorf("it has asked for the epochs %v", fetch.Epochs)
+			}
+			return nil
+		}})
+		v.rebuild(t, rebuild.Request{Host: h.name(), From: 93, Since: since}).is(t, "intact; valid 93-100")
+	})
 }
