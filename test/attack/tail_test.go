@@ -382,6 +382,32 @@ func TestABackdatedCheckpointHidesNothingFromATailThatBegins(t *testing.T) {
 	})
 }
 
+func TestATailNamesWhatHasExpiredWhileItWasDown(t *testing.T) {
+	onSimulatedTime(t, marked, 0, func(t *testing.T, s *site) {
+		s.startAll(t)
+		f := s.newFeed(t).start(t)
+		h := s.hostInAnEpoch(t)
+		f.hasAfter(t, time.Second, "1-5")
+		f.end(t)
+
+		h.batch(perBatch, chain.Turn)
+		h.epoch(t, 1, chain.More)
+		h.save(t)
+		s.publish(t, h.CutAt(h.Epoch.Checkpoint), everyone)
+		f.start(t).hasAfter(t, 5*time.Second, "1-5; expired 6-10; 11-15")
+		f.end(t)
+
+		h.batch(perBatch, chain.More)
+		h.batch(0, chain.Stop)
+		h.save(t)
+		s.publish(t, h.CutWhole(), everyone)
+		for range 2 {
+			f.start(t).hasAfter(t, 5*time.Second, "1-5; expired 6-10; 11-15; expired 16-20")
+			f.end(t)
+		}
+	})
+}
+
 func TestATailReportsAPurge(t *testing.T) {
 	onSimulatedTime(t, marked, 0, func(t *testing.T, s *site) {
 		s.startAll(t)
