@@ -22,7 +22,7 @@ goroutines, channel and timer. Two parsed the list of heads, and three counted d
 
 ## What it gained
 
-It removed `registrar/ask.go`, and 396 lines in all. It added 255, and 367 in the new package without its tests, so **the product grew by about 200 lines.** The review had hoped for 2,700 fewer from its
+It removed `registrar/ask.go`, and 438 lines in all. It added 594, of which 339 are the new package, so **the product grew by about 150 lines.** The review had hoped for 2,700 fewer from its
 two items. Most of that was to come from merging the sources of facts, and from the resumable folders and the status messages, which were not touched. No test changed.
 
 ## What is still different
