@@ -44,6 +44,8 @@ With three `mixed` liars, and a machine so busy that saves had a p99 of 979 ms, 
 
 - **We thought that one rebuild for each life at the start would not matter.** It was the worst gap. A running host's ends are always in dispute, so each rebuild checks several signed ends, and the signed
   census did the same again. `Follower.Anchor` and a census of names took the place of both. A start still reads half an epoch of each life on average, since the fold needs its bookmarks, uptimes and receipts.
-- **The seeded comparison passed with the rule against holes switched off.** With ten full copies, liars and outages leave all of a batch or none. It now makes the three liars necessary for four shares, and all three seeds fail without the rule.
+- **The seeded comparison passed with the rule against holes switched off.** With ten full copies, liars and outages leave all of a batch or none. It now makes the three liars necessary for four shares, and each of three seeds fails without the rule.
+- **We thought that a hole before the mark could not matter.** One of 30 seeds lost a `stopped` finding. The hole began before the mark and had the stop, which has no number, so a rebuild from the mark's number
+  did not name it. Such a hole now counts as a broken link at the mark (`TestATailPassesNoStopInAHoleThatBeginsBeforeItsMark`).
 - **A status of 413 halved the bodies for good.** An independent tester's receiver, which refused 7% at random, had 1,742 of 55,000 lines at the end. The size now grows again.
 - An opener kept every batch key of its epoch, up to 24 KB for each life. It now forgets those behind the mark. A life takes about 18 KB.

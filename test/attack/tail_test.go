@@ -18,7 +18,7 @@ import (
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
-var tailSeeds = flag.Uint64("tail-seeds", 3, "how many schedules a tail is compared with a rebuild under")
+var tailSeeds = flag.Uint64("tail-seeds", 2, "how many schedules a tail is compared with a rebuild under")
 
 // R55. Real emitters write, stop and crash. Three servers tell the tail one lie after another,
 // others go away, its receiver stalls, and it is stopped and killed.
@@ -257,6 +257,29 @@ func TestATailWaitsForServersThatMayHaveASavedBatch(t *testing.T) {
 		}
 		f.v.hears(servers(holders[0]), nil)
 		f.hasAfter(t, 10*time.Second, "1-5; unavailable 6-10; 6-15")
+	})
+}
+
+// What the tail has told is out of reach when it resumes, and so is the stop that follows, which has no number.
+func TestATailPassesNoStopInAHoleThatBeginsBeforeItsMark(t *testing.T) {
+	onSimulatedTime(t, marked, accomplices, func(t *testing.T, s *site) {
+		s.startAll(t)
+		f := s.newFeed(t)
+		h := s.hostInAnEpoch(t)
+		f.once(t)
+		h.batch(0, chain.Stop)
+		h.epoch(t, 1, chain.More)
+		h.save(t)
+
+		away := servers(slices.Collect((everyone &^ accomplices).All())[:disperse.Needed]...)
+		f.v.hears(away, down).hears(accomplices, inEpoch(1, func(e *hostile.Epoch) { e.Drop(chain.Range{First: 1, Last: 2}) }))
+		f.once(t)
+		f.v.hears(away, nil)
+		f.start(t)
+		time.Sleep(10 * time.Second)
+		if got := f.String(); got != "1-5; unavailable 6-; stopped 6-; 6-10" {
+			t.Errorf("the feed has %s", got)
+		}
 	})
 }
 

@@ -143,6 +143,16 @@ func (f *Follower) tell(finding Finding) {
 	}
 }
 
+// mayMissNotes reports whether a hole has the mark, and ends at a position and a number before any entry that is yet to be told.
+// The window then has none of its numbers. But it may have a stop or a note that follows the mark.
+func (f *Follower) mayMissNotes(l *lifeFold, proven chain.Position, first uint64) bool {
+	if f == nil || first != f.mark.Next {
+		return false
+	}
+	mark := f.mark.Position()
+	return l.place.position.Compare(mark) < 0 && mark.Compare(proven) < 0
+}
+
 // noteMissed takes an epoch that did not open.
 func (f *Follower) noteMissed(br *proof.Branch) {
 	if f == nil || !br.OutsideGrant {
