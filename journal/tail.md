@@ -37,8 +37,7 @@ These are 2,000 hosts at 100,000 entries a second, for 100 s, on 16 cores that o
 | Joining a running fleet: until it had caught up | 35 s, joining after 26 s | 18 s, joining after 50 s |
 | Processor seconds until then | 55, for 3.4M entries | 21, for 1.5M |
 
-With three `mixed` liars, and a machine so busy that saves had a p99 of 979 ms, it was 2.1 s behind (at most 8.3), for 1.5 times a scan without liars. One host's lines were 0.22 s old (p99 0.66, at most 1.44).
-[The performance page](../docs/performance.md#following-a-fleet) has a quiet machine's figures.
+[The performance page](../docs/performance.md#following-a-fleet) has a run with three liars.
 
 ## Wrong guesses
 
@@ -47,5 +46,6 @@ With three `mixed` liars, and a machine so busy that saves had a p99 of 979 ms, 
 - **The seeded comparison passed with the rule against holes switched off.** With ten full copies, liars and outages leave all of a batch or none. It now makes the three liars necessary for four shares, and each of three seeds fails without the rule.
 - **We thought that a hole before the mark could not matter.** One of 30 seeds lost a `stopped` finding. The hole began before the mark and had the stop, which has no number, so a rebuild from the mark's number
   did not name it. Such a hole now counts as a broken link at the mark (`TestATailPassesNoStopInAHoleThatBeginsBeforeItsMark`).
+- **A resumed tail took no census.** An independent tester had a new life purged, or cut whole, while the tail was down. No server claimed an end of it, so nothing named it. Each start now lists the lives.
 - **A status of 413 halved the bodies for good.** An independent tester's receiver, which refused 7% at random, had 1,742 of 55,000 lines at the end. The size now grows again.
 - An opener kept every batch key of its epoch, up to 24 KB for each life. It now forgets those behind the mark. A life takes about 18 KB.

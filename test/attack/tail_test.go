@@ -431,6 +431,26 @@ func TestATailNamesWhatHasExpiredWhileItWasDown(t *testing.T) {
 	})
 }
 
+func TestATailNamesALifeThatHasComeAndGoneWhileItWasDown(t *testing.T) {
+	onSimulatedTime(t, marked, 0, func(t *testing.T, s *site) {
+		s.startAll(t)
+		f := s.newFeed(t).start(t)
+		f.hasAfter(t, time.Second, "")
+		f.end(t)
+		h := s.host("web").usual(t)
+		s.publish(t, h.CutWhole(), everyone)
+		f.start(t).hasAfter(t, 5*time.Second, "expired 1-60")
+		f.end(t)
+
+		h = s.host("web").usual(t)
+		s.amend(t, everyone, func(c *trust.Cluster) {
+			c.Revoked = append(c.Revoked, h.link())
+			c.Purges = append(c.Purges, trust.Purge{Host: h.name(), Life: 1, Enrollment: h.Enrollment.Digest(), FromEpoch: 1, Ordered: time.Now().Truncate(time.Second)})
+		})
+		f.start(t).hasAfter(t, time.Minute, "expired 1-60; purged 1-")
+	})
+}
+
 func TestATailReportsAPurge(t *testing.T) {
 	onSimulatedTime(t, marked, 0, func(t *testing.T, s *site) {
 		s.startAll(t)

@@ -63,14 +63,14 @@ func newPlanner(t *Tail) *planner {
 }
 
 // run returns when ctx ends, or a reading fails.
-func (p *planner) run(ctx context.Context) error {
+func (p *planner) run(ctx context.Context, lives []chain.Stream) error {
 	investigator := p.tail.config.Investigator
 	fetcher := fetch.New(investigator.Servers(), fetch.Config{Patience: investigator.Patience})
 	defer fetcher.Close()
 	p.ends = &endWatcher{tail: p.tail, fetcher: fetcher}
 	p.extender = newExtender(p.tail, fetcher)
-	for _, stream := range p.tail.cursor.lives() {
-		if p.tail.wants(stream.Host) {
+	for _, stream := range lives {
+		if p.lives[stream] == nil && p.tail.wants(stream.Host) {
 			p.add(stream, p.tail.cursor.completeUpTo())
 		}
 	}
@@ -144,7 +144,7 @@ func (p *planner) plan(ctx context.Context, now time.Time) error {
 		return fmt.Errorf("%w: %w", rebuild.ErrDenied, denial)
 	}
 	p.findNewLives(look, now)
-	p.findPurges()
+	p.findPurges(now)
 
 	var toExtend []*plannedLife
 	for _, lives := range p.hosts {
@@ -216,9 +216,13 @@ func (p *planner) findNewLives(look *look, now time.Time) {
 }
 
 // findPurges has each purge reported. One only lowers a life's end, so nothing else would.
-func (p *planner) findPurges() {
+func (p *planner) findPurges(now time.Time) {
 	for _, order := range p.tail.config.Investigator.Servers().Known().Purges() {
-		l := p.lives[chain.Stream{Host: order.Host, Life: order.Life}]
+		stream := chain.Stream(order.LifeName())
+		if p.lives[stream] == nil && p.tail.wants(stream.Host) {
+			p.add(stream, now)
+		}
+		l := p.lives[stream]
 		if l != nil && (l.purge == nil || order.FromEpoch < l.purge.FromEpoch) {
 			l.purge = &order
 			l.needsRebuild = true

@@ -102,10 +102,11 @@ func (t *Tail) wants(host string) bool {
 // Follow delivers until ctx ends, which is no error.
 func (t *Tail) Follow(ctx context.Context) error {
 	err := t.output.during(ctx, func(ctx context.Context) error {
-		if err := t.awaitCensus(ctx); err != nil {
+		listed, err := t.awaitCensus(ctx)
+		if err != nil {
 			return err
 		}
-		return newPlanner(t).run(ctx)
+		return newPlanner(t).run(ctx, slices.Concat(listed, t.cursor.lives()))
 	})
 	if ctx.Err() != nil && (errors.Is(err, context.Cause(ctx)) || errors.Is(err, ctx.Err())) {
 		return nil
@@ -113,19 +114,19 @@ func (t *Tail) Follow(ctx context.Context) error {
 	return err
 }
 
-// awaitCensus finds out which lives are older than the cursor, unless that knows it already.
-func (t *Tail) awaitCensus(ctx context.Context) error {
-	for !t.cursor.hasCensus() {
-		_, isComplete, err := t.takeCensus(ctx)
-		if err != nil || isComplete {
-			return err
+// awaitCensus insists on seven servers only for a new cursor. A later census still has
+// the lives that have come and gone while the tail was down, of which no server claims an end.
+func (t *Tail) awaitCensus(ctx context.Context) ([]chain.Stream, error) {
+	for {
+		lives, _, err := t.takeCensus(ctx)
+		if err != nil || t.cursor.hasCensus() {
+			return lives, err
 		}
 		t.config.Log.Warn("waiting for seven servers to list their hosts: see 'shardwitness status'")
 		if err := sleep(ctx, censusPause); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
 }
 
 // takeCensus returns the lives that exist, and whether seven servers have listed theirs.
