@@ -15,8 +15,8 @@ A share of the fleet has 650 bytes, of which 437 are data. No format may change,
 
 | | The work | ns a share, at least | Before | Now |
 |---|---|---|---|---|
-| Hashing | 28.5 blocks: 7.5 for the leaf, 6.8 for the path, 3 for the header, 2 for the name, 5 for the ticket, 2.2 for its key, 2 for the parcel's root | 400, at 14 a block | 1,010 | 520 |
-| Around it | Parsing, padding, and four or five lines from memory | 200 | 1,150 | 740 |
+| Hashing | 28.5 blocks: 7.5 for the leaf, 6.8 for the path, 3 for the header, 2 for the name, 5 for the ticket, 2.2 for its key, 2 for the parcel's root | 400, at 14 a block | 950 | 520 |
+| Around it | Parsing, padding, and four or five lines from memory | 200 | 1,100 | 740 |
 | Reading | One copy out of the kernel, and AES-GCM at 4 GB/s | 220 | 480 | 490 |
 | Checkpoints | 740 a second, each two signatures and one X25519 | 280 | 370 | 360 |
 | Receipts and echoes | 49 packets in a beat, at about 12 µs | 280, or 140 with long beats | 380 | 370, or 200 |
