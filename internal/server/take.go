@@ -105,5 +105,10 @@ func (in *intake) refuse(id uint64, reason error, word *chain.Word, bill *budget
 		*bill += price.Fine
 	}
 	in.server.counters.refused[code].Add(1)
+	if reason == errLeftToRepair {
+		// A server that is behind refuses thousands of these questions a second, and can least afford a packet for each.
+		in.outbox.SendSoon(refusal)
+		return
+	}
 	in.outbox.Queue(refusal)
 }
