@@ -25,23 +25,27 @@ func (s *Store) datedChapters(name chain.Stream, chapters chain.Range, isWanted 
 		if s.view.Load().merges != v.merges {
 			continue // a fresh row may have gone after its chapter's key was read
 		}
-		inLogs := v.firstChapterInLogs(s.streams.find(name), chapters)
+		inLogs, err := v.firstChapterInLogs(s.streams.find(name), chapters)
+		if err != nil {
+			continue // a log has become a fresh segment meanwhile
+		}
 		return slices.DeleteFunc(dated, func(c catalogue.DatedChapter) bool { return c.Chapter >= inLogs }), nil
 	}
 }
 
 // firstChapterInLogs returns the first of some chapters of which a log has anything, or else
 // the one after them.
-func (v *view) firstChapterInLogs(st *stream, chapters chain.Range) uint32 {
-	first := chapters.Last + 1
+func (v *view) firstChapterInLogs(st *stream, chapters chain.Range) (first uint32, err error) {
+	first = chapters.Last + 1
 	for _, f := range v.logs {
-		f.log.mu.RLock()
-		for _, p := range f.log.partsOf(st) {
+		err := f.readParts(st, func(p *logPart) {
 			if chapters.Has(p.Chapter) {
 				first = min(first, p.Chapter)
 			}
+		})
+		if err != nil {
+			return 0, err
 		}
-		f.log.mu.RUnlock()
 	}
-	return first
+	return first, nil
 }

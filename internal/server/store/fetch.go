@@ -12,12 +12,12 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/server/store/frame"
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
 const (
 	readGap      = 32 << 10  // reading over a gap this small is cheaper than another read
 	ioChunk      = 512 << 10 // the most background I/O that a commit can find ahead of it, but see chunkFor
-	largestChunk = 2 << 20
 	chunksOfFile = 256
 	sweepSize    = 1 << 20
 
@@ -27,7 +27,7 @@ const (
 // chunkFor returns how much of a file is written or read in one call. Each call wakes several threads, which in a
 // virtual machine costs as much as copying half a megabyte. Only a busy server has large logs, and it needs a quick disk anyway.
 func chunkFor(size int64) int64 {
-	return min(max(ioChunk, frame.AlignUp(size/chunksOfFile)), largestChunk)
+	return min(max(ioChunk, frame.AlignUp(size/chunksOfFile)), segment.LargestChunk)
 }
 
 var errRetired = errors.New("the file was replaced while it was being read")

@@ -248,10 +248,8 @@ func effortOfIndexes(parts []part, epochs chain.Range) (effort Effort) {
 		p := &parts[i]
 		switch {
 		case !p.Bounds().Overlaps(epochs):
-		case p.inLog != nil:
-			p.file.log.mu.RLock()
-			effort.Pieces += len(p.inLog.pieces)
-			p.file.log.mu.RUnlock()
+		case p.inLog > 0:
+			effort.Pieces += p.inLog
 		default:
 			effort.Indexes++
 			effort.Pieces += int(p.index.Length / segment.LeastPieceSize)

@@ -280,7 +280,7 @@ func (s *Store) findListing(found map[*file][]purgedIndex, name chain.Stream, ep
 			return err
 		}
 		for _, p := range parts {
-			if p.inLog == nil && len(p.Held(left)) > 0 {
+			if p.inLog == 0 && len(p.Held(left)) > 0 {
 				found[p.file] = append(found[p.file], purgedIndex{p.index, epochs.First})
 			}
 		}

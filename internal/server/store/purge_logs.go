@@ -68,12 +68,11 @@ func (s *Store) freePurgedInLog(f *file, orders *purgeOrders) error {
 // piecesInLog includes those that are marked.
 func (s *Store) piecesInLog(f *file, name chain.Stream, epochs chain.Range) (pieces []piece) {
 	s.catchUp()
-	st := s.streams.find(name)
-	f.log.mu.RLock()
-	defer f.log.mu.RUnlock()
-	for _, part := range f.log.partsOf(st) {
+	_ = f.readParts(s.streams.find(name), func(part *logPart) { // a log that has been replaced has nothing to free
+		before := len(pieces)
 		pieces = appendPieces(pieces, f, part.pieces)
-	}
+		ownExtents(pieces[before:])
+	})
 	return slices.DeleteFunc(pieces, func(p piece) bool { return !epochs.Has(p.Epoch) })
 }
 

@@ -56,12 +56,7 @@ var (
 func hasManyPieces(parts []part) bool {
 	var pieces int64
 	for _, p := range parts {
-		pieces += p.index.Length / segment.LeastPieceSize
-		if p.inLog != nil {
-			p.file.log.mu.RLock()
-			pieces += int64(len(p.inLog.pieces))
-			p.file.log.mu.RUnlock()
-		}
+		pieces += p.index.Length/segment.LeastPieceSize + int64(p.inLog)
 	}
 	return pieces > manyPieces
 }

@@ -142,7 +142,15 @@ func (s *Store) WholeEpoch(name chain.Stream, epoch uint32) (span chain.Span, is
 }
 
 // holdings adds the logs to what the segments hold of a stream.
-func (s *Store) holdings(name chain.Stream) (*chain.Holdings, error) {
+func (s *Store) holdings(name chain.Stream) (held *chain.Holdings, err error) {
+	err = againIfRetired(func() (err error) {
+		held, err = s.holdingsInOneView(name)
+		return err
+	})
+	return held, err
+}
+
+func (s *Store) holdingsInOneView(name chain.Stream) (*chain.Holdings, error) {
 	s.catchUp()
 	st := s.streams.find(name)
 	if st == nil {
@@ -161,7 +169,9 @@ func (s *Store) holdings(name chain.Stream) (*chain.Holdings, error) {
 	held := cloneOf(inSegments)
 	kept := chain.Range{First: st.firstKept(), Last: s.lastUnpurged(name)}
 	for _, f := range v.logs {
-		addLog(held, f, st, kept)
+		if err := addLog(held, f, st, kept); err != nil {
+			return nil, err
+		}
 	}
 	held.Expire(kept.First)
 	if len(held.Doubts()) > 0 {
@@ -186,16 +196,14 @@ func (s *Store) accountOf(st *stream) (*view, *chain.Holdings, error) {
 	}
 }
 
-func addLog(held *chain.Holdings, f *file, st *stream, kept chain.Range) {
-	f.log.mu.RLock()
-	defer f.log.mu.RUnlock()
-	for _, part := range f.log.partsOf(st) {
+func addLog(held *chain.Holdings, f *file, st *stream, kept chain.Range) error {
+	return f.readParts(st, func(part *logPart) {
 		for i := range part.pieces {
 			if p := &part.pieces[i]; kept.Has(p.Epoch) && !f.hasLost(p) {
 				held.Add(p.Epoch, &p.Span)
 			}
 		}
-	}
+	})
 }
 
 // keepIfUnchanged saves the next caller from settling the same doubts.
@@ -309,7 +317,7 @@ func (s *Store) outlinesAround(st *stream, epochs chain.Range, files scope) (bef
 func (s *Store) linkedOutlines(st *stream, epochs chain.Range, files scope, each func(chain.Outline)) error {
 	return s.walk(st.name, epochs, func(parts []part, left *chain.Range) error {
 		if files == segmentsOnly {
-			parts = slices.DeleteFunc(slices.Clone(parts), func(p part) bool { return p.inLog != nil })
+			parts = slices.DeleteFunc(slices.Clone(parts), func(p part) bool { return p.inLog > 0 })
 		}
 		pieces, err := s.untidyPieces(st.name, parts, *left)
 		if err != nil {

@@ -70,12 +70,9 @@ func (u *usageCount) add(name chain.Stream, pieces []segment.Piece, weight float
 
 func (u *usageCount) addLog(log *file) {
 	for _, st := range u.store.streams.inOrder() {
-		log.log.mu.RLock()
-		parts := log.log.partsOf(st)
-		for _, p := range parts {
-			u.add(st.name, p.pieces, 1)
+		if log.readParts(st, func(p *logPart) { u.add(st.name, p.pieces, 1) }) != nil {
+			return
 		}
-		log.log.mu.RUnlock()
 	}
 }
 

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"sync"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
@@ -14,6 +15,9 @@ type Output struct {
 	pace func(bytes int, took time.Duration) error
 	err  error // the first failure, after which nothing is written
 
+	chunk int
+	lent  []*[]byte // by spareChunks
+
 	size    int64        // of all chunks before buf
 	buf     []byte       // aligned
 	before  []byte       // the disk's, while a write is under way
@@ -22,12 +26,33 @@ type Output struct {
 
 // NewOutput returns one that calls pace after each write of up to chunk bytes.
 func NewOutput(file durable.File, chunk int64, pace func(bytes int, took time.Duration) error) *Output {
-	return &Output{file: file, pace: pace, buf: durable.Aligned(int(frame.AlignUp(chunk)))[:0]}
+	o := &Output{file: file, pace: pace, chunk: int(frame.AlignUp(chunk))}
+	o.buf = o.newChunk()
+	return o
+}
+
+// LargestChunk is the most that a segment is written with in one call.
+const LargestChunk = 2 << 20
+
+var spareChunks = sync.Pool{New: func() any { return new(durable.Aligned(LargestChunk)) }}
+
+// newChunk returns an empty one. Only those of a busy store are worth using again.
+func (o *Output) newChunk() []byte {
+	if o.chunk <= LargestChunk/2 || o.chunk > LargestChunk {
+		return durable.Aligned(o.chunk)[:0]
+	}
+	spare := spareChunks.Get().(*[]byte)
+	o.lent = append(o.lent, spare)
+	return (*spare)[:0:o.chunk]
 }
 
 // Close closes the file, once no write is under way.
 func (o *Output) Close() error {
 	o.awaitWrite()
+	for _, spare := range o.lent {
+		spareChunks.Put(spare)
+	}
+	o.lent = nil
 	return o.file.Close()
 }
 
@@ -56,7 +81,7 @@ func (o *Output) Write(b []byte) frame.Extent {
 func (o *Output) beginWrite() {
 	o.awaitWrite()
 	if o.before == nil {
-		o.before = durable.Aligned(cap(o.buf))
+		o.before = o.newChunk()
 	}
 	chunk, offset := o.buf, o.size
 	o.size = o.offset()

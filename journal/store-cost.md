@@ -1,0 +1,84 @@
+# What a share costs the store
+
+**Part.** Keeping.
+
+**Subject.** Fewer copies, a catalogue without a key for each fresh row, a quicker checksum, and whether merging keeps up.
+
+## The problem, and how we knew
+
+A share cost a server about 10 µs, where the target is 5.5. Profiles gave the store 2.5 to 3 of those, and we wanted about 1.
+No profile had lasted until the first merge, or until the catalogue had as many rows as it keeps under the fleet. That takes two minutes.
+
+## The roofline
+
+A share is 695 bytes in a log and 560 in a segment. This is arithmetic, for a core that copies 10 GB a second from or to memory that is not in its cache.
+
+| | ns a share |
+|---|---|
+| Encoding it, with its checksum, and gathering it into the log's memory | 160 |
+| Indexing it: ten lines of the cache, fetched together | 70 |
+| Rewriting: a scattered read, two checksums and a write | 170 |
+| Merging: the same, read in order | 150 |
+| Three direct writes and a read, at the 0.2 s a GB that [real machines](real-machines-with-agreement.md) gave | 470 |
+| An index, a row and new holdings for each stream in each log, at 2 µs for 19 shares | 100 |
+| **Together** | **1,120** |
+
+So 1 µs is the roofline of this layout, and not a target with room to spare. To go far below it, a byte would have to be [written less often](write-once.md).
+
+## What we changed
+
+| Change | What it gains by itself |
+|---|---|
+| **The rows of a fresh segment are one value,** which is searched in memory. Each used to be a key that was written, compacted several times, and deleted within two minutes. | 400 ns a share became 103. |
+| The account is saved in the order of its streams. Flushed tables are not compressed, and are compacted after six flushes, not two. | 103 became 58. |
+| The account is saved once after a merge. Each removed segment used to save it again. | Not timed. It is up to 36 saves of 40,000 keys in a minute, beside the usual six. |
+| A group notes where its frames are, and a commit gathers them straight into the log's memory. | Two copies of four. Not timed alone. |
+| A log's index is an array by the stream's number, with its parts in slabs. | Not timed alone. Indexing takes 185 ns in the server's profile. |
+| The rewriter fetches each frame six frames ahead, across streams. | 321 ns for the rewriting of a share, against 719 with no fetching. The old code fetched a run at a time, and was not timed so. |
+| CRC-32C by carry-less multiplication, in 65 lines of assembly | 24 ns for 61, five times for each share. In whole runs, 0.0 to 0.3 µs: see below. |
+| Large logs are rewritten in calls of 2 MiB, and read in calls of 1 MiB. A sweep made three reads for each megabyte. | Not timed alone. A commit's p99 rose by about 1.4 ms with all changes, probably from this. |
+
+The first two rows are from a model of the catalogue alone, on a busy machine: 144 segments of 40,000 rows, of which 36 are merged whenever there are 60, and a save for every five.
+A look-up of one stream took 53 µs before, and takes 51. With a plain binary search of each pack it took 127, so a search begins where the last one ended.
+The packs take about 2 MB each, and up to 170 MB under the fleet.
+
+### All together
+
+These are three alternating runs on a quiet machine of 32 AMD EPYC cores. The figure is all of the process's time but the making of records, so it includes the scheduler, the collector and the heap's growth.
+
+    go test ./internal/server/store -run none -bench Sustained -benchtime 1x -one-in 1 -fan-in 4 -for 20s
+
+| | 1f09d36f | Now | Now, with the library's checksum |
+|---|---|---|---|
+| ns a share | 2,712, 2,361, 2,165 | **1,837, 2,019, 2,019** | 2,045, 2,017, 1,880 |
+| The part of the bytes that was also merged by then | 0.31 to 0.34 | 0.70 | 0.70 |
+| A commit's p99 beside rewriting, ms | 4.9, 3.8, 3.3 | 5.2, 5.2, 5.0 | 5.2, 5.3, 4.9 |
+| The same beside a merge | 3.8, 4.0, 3.0 | 4.2, 5.3, 4.9 | 5.5, 5.6, 4.8 |
+
+That flatters the old code twice: it merged half as much, and its catalogue was still nearly empty. With both allowed for it takes about 3.0 µs, and the new one 2.1.
+Those runs cannot tell the checksums apart. Three pairs on a busy machine had 1,957, 1,910 and 1,765 with the library's, and 1,696, 1,597 and 1,618 with ours. We kept it for those, and for the profile.
+
+**In the real server under the fleet the store takes about 1.2 µs before merging, and so about 1.5 with it.** This is one profile on a busy machine, in ns a share:
+rewriting 460, encoding 220, indexing 185, listing 115, committing 110, and the rest 110. The benchmark adds 0.3 for a scheduler that wakes only for the store. **So the aim of 1 µs is missed.**
+
+## Whether merging keeps up
+
+In two runs of 30 s no merge had ended. **That was the pacing, and the runs were too short to show anything.** A merge begins once 64 segments or 16 GiB have come, and then rests
+while it is 1.5 times as fast as they come. So it ends after five thirds of the time that its segments took: 110 s under the fleet.
+
+There was a real fault beside that. A merge counted only the segments that came while it ran. After a slow disk or an overload had left a pile, each merge still rested, and could fall 4 GiB behind for a backlog anew.
+Removing its 36 files took more time, which nobody counted. A merge now counts the segments that already wait behind it too (`TestAMergeNeitherRestsNorWaitsWhileSegmentsHavePiledUp`).
+
+## What failed, and our wrong guesses
+
+- **We expected the copies to be the largest part.** It was Pebble, which no short run shows.
+- **Writing segments past the cache** with streaming stores gained nothing: 1,845, 2,194 and 1,939 ns without it, against the second column above. It is not in the product. [Its code](patches/streaming-stores.patch) is kept.
+- **Fetching further ahead,** or touching each frame's page long before the frame: 321 to 346 ns in all five forms. The rewriter waits for the memory's bandwidth, and not for one line.
+- **Tables without compression** brought out [an old bug](bugs/table-of-another-history.md), since equal sizes became likely.
+- A tmpfs is no stand-in for a disk here. It copies each direct write, which doubled the figure.
+
+## Not done
+
+- **Using a log's index again.** Its parts and extents are 12 MB of garbage a second, and the holdings' copies 6. Readers keep both without a lock, and a stale one would deny what the store holds.
+- **Finding a listing's streams by their order,** in place of a map: 30 ns.
+- **Sorting records into buckets as they come,** so that the rewriter reads within its cache. It might save 80 ns, for one more copy.
