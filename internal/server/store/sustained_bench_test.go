@@ -20,6 +20,8 @@ var benchScale = flag.Int("one-in", 4, "BenchmarkSustained has one in so many of
 
 var benchFanIn = flag.Int("fan-in", 64, "BenchmarkSustained merges at most so many segments at a time")
 
+var benchTimes = flag.Float64("times", 1, "BenchmarkSustained has so many times the fleet's streams and shares")
+
 // The fleet's shares, at a linger of 64 ms.
 const (
 	fleetSharesPerSecond = 420_000
@@ -44,7 +46,7 @@ func (t *traffic) warmUp(b *testing.B, s *Store) {
 // merging keeps up, and what it does to commits. Run it with -benchtime 1x -for 90s.
 func BenchmarkSustained(b *testing.B) {
 	process.LimitServerHeap(b.Context(), 16<<30) // for its huge pages
-	t := newTraffic(*benchStreams / *benchScale)
+	t := newTraffic(int(*benchTimes*float64(*benchStreams)) / *benchScale)
 	t.fleetSized = true
 	scale := int64(*benchScale)
 	s := open(b, b.TempDir(), Options{LogSize: *benchLogSize << 20 / scale, Backlog: 4 << 30 / scale, SegmentSize: 16 << 30 / scale, FanIn: *benchFanIn,
@@ -52,7 +54,7 @@ func BenchmarkSustained(b *testing.B) {
 	t.warmUp(b, s)
 	var group Group
 	var alone, besideMerge, ofSecond []time.Duration
-	var worst, merged, fresh []int64
+	var worst, merged, fresh, backlog []int64
 	var mergedBefore int64
 	var parcel [64]Record
 	var generating time.Duration
@@ -61,7 +63,7 @@ func BenchmarkSustained(b *testing.B) {
 	records, cpu := 0, cpuTime()
 	for start := time.Now(); time.Since(start) < *benchFor; {
 		taken := time.Now()
-		for due := int(taken.Sub(start).Seconds() * fleetSharesPerSecond); records < due && group.Len() < 32_000; records += len(parcel) {
+		for due := int(taken.Sub(start).Seconds() * fleetSharesPerSecond * *benchTimes); records < due && group.Len() < 32_000; records += len(parcel) {
 			began := time.Now()
 			for i := range parcel {
 				parcel[i] = t.next()
@@ -89,9 +91,10 @@ func BenchmarkSustained(b *testing.B) {
 		worst = append(worst, slices.Max(ofSecond).Milliseconds())
 		merged = append(merged, stats.Merged>>30)
 		fresh = append(fresh, int64(stats.Segments))
+		backlog = append(backlog, stats.Backlog>>20)
 		mergedBefore, ofSecond = stats.Merged, nil
 	}
-	b.Logf("each second's worst commit, in ms: %v\nsegments: %v\nGiB merged: %v", worst, fresh, merged)
+	b.Logf("each second's worst commit, in ms: %v\nsegments: %v\nGiB merged: %v\nMiB of logs: %v", worst, fresh, merged, backlog)
 	b.ReportMetric(float64((cpuTime()-cpu-generating).Nanoseconds())/float64(records), "cpu-ns/record")
 	runtime.ReadMemStats(&memoryAfter)
 	b.ReportMetric(float64(memoryAfter.TotalAlloc-memoryBefore.TotalAlloc)/float64(records), "garbage-B/record")
