@@ -3,7 +3,6 @@ package agree
 import (
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/parcel"
 )
 
