@@ -46,7 +46,7 @@ func (p *puller) run(ctx context.Context) error {
 func (p *puller) takeAndJudge(ctx context.Context, offered wire.Portion) error {
 	r, from := p.replayer, p.relay
 	// What a slow server misses from moment to moment holds up nothing.
-	isBehind := offered.Left > 0 || !p.wasDrained
+	isBehind := offered.Left > 0 || offered.Bytes >= usefulPortion || !p.wasDrained
 	p.wasDrained = offered.Left == 0
 	if isBehind && from.letDowns < mostLetDowns {
 		r.precedence.claim(time.Now())
