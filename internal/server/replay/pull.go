@@ -88,7 +88,11 @@ func (p *puller) take(ctx context.Context, size int) (newBytes int, err error) {
 	if err := p.pull(ctx, portion); err != nil {
 		return 0, err
 	}
+	if err := r.checking.Acquire(ctx, 1); err != nil {
+		return 0, err
+	}
 	proven, err := p.checker.check(ctx, portion)
+	r.checking.Release(1)
 	if err != nil || len(proven.runs) == 0 {
 		return 0, err
 	}

@@ -79,6 +79,7 @@ type Config struct {
 type Replayer struct {
 	config     Config
 	room       *semaphore.Weighted // bytes of portions
+	checking   *semaphore.Weighted // see checkedAtOnce
 	commits    commits
 	precedence precedence
 
@@ -102,7 +103,7 @@ func New(c Config) *Replayer {
 	if c.Scale != 0 {
 		room = max(int64(c.Scale*allPortions), wire.MaxPortion)
 	}
-	r := &Replayer{config: c, room: semaphore.NewWeighted(room), relays: map[trust.Key]*relay{}}
+	r := &Replayer{config: c, room: semaphore.NewWeighted(room), checking: semaphore.NewWeighted(checkedAtOnce), relays: map[trust.Key]*relay{}}
 	if c.HasRelays {
 		r.precedence = precedence{lastAt: time.Now(), until: time.Now().Add(relaysCallWithin)}
 	}

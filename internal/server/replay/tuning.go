@@ -16,6 +16,9 @@ const (
 	sendPatience = 5 * time.Second
 	idlePatience = time.Minute
 
+	// Only checkedAtOnce portions are checked at a time. Otherwise all relays would keep in step, and
+	// the link and the processors would each stand idle while the other worked.
+	checkedAtOnce = 4
 	// namedAtOnce is how many shares are hashed side by side.
 	namedAtOnce = 16
 	// commitsKept is about what seven servers sign in two minutes. Relays are served in turn, so they reach the same ones together.
