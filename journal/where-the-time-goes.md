@@ -19,3 +19,7 @@ One server carries the fleet's batches with a third of its cores idle, so its co
 1. With the whole of `fleet.json`, in which phase of a save, and at which machine, do the slowest entries lose their time?
 2. What does plain TCP need for the same traffic on the same machines?
 3. Does the linger stay at 64 ms, now that it follows the servers' processors, and do the links carry that?
+
+## The question for the same machines, after the first changes
+
+A server now has spare threads, reads its relays in rounds, and uses its ballots again. The rig had not shown the queue that those are meant to remove, so it cannot judge them either. Is that queue gone, and what gives out next?
