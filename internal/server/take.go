@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -16,21 +17,25 @@ import (
 // Their memory and their data are used again once it returns.
 func (in *intake) takeChecked(shares []request) {
 	defer in.server.ledger.Submit(&in.burst)
-	for i := range min(sharesWarmedAhead, len(shares)) {
-		shares[i].binding.warmStream()
-	}
-	for i := range shares {
-		if ahead := i + sharesWarmedAhead; ahead < len(shares) {
-			shares[ahead].binding.warmStream()
+	for some := range slices.Chunk(shares, sharesWarmedAtOnce) {
+		warmStreams(some)
+		for i := range some {
+			in.takeOrSetAside(&some[i])
 		}
-		in.takeOrSetAside(&shares[i])
 	}
 }
 
-// warmStream has the processor begin to load what the ledger will need for a share. It is for the connection's goroutine.
-func (b *binding) warmStream() {
-	if !b.queue.busy.Load() && b.isAccepted() {
-		b.stream.WarmFor(b.epoch)
+// warmStreams has the processor load what the ledger will need for some shares. It is for the connection's goroutine.
+func warmStreams(shares []request) {
+	streams := make([]*ledger.StreamState, 0, sharesWarmedAtOnce)
+	for i := range shares {
+		if b := shares[i].binding; !b.queue.busy.Load() && b.isAccepted() {
+			b.stream.WarmFor(b.epoch)
+			streams = append(streams, b.stream)
+		}
+	}
+	for _, stream := range streams {
+		stream.WarmName()
 	}
 }
 

@@ -39,6 +39,9 @@ func (c *Committer) NewOutbox(conn *wire.Conn, account *budget.Account, knownVer
 	return &Outbox{conn: conn, account: account, knownVersion: knownVersion}
 }
 
+// Account returns the carrier's.
+func (o *Outbox) Account() *budget.Account { return o.account }
+
 // Send queues a message and flushes it.
 func (o *Outbox) Send(m wire.Message) {
 	o.Queue(m)

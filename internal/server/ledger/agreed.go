@@ -122,7 +122,9 @@ func (l *Ledger) carryOutAll(ctx context.Context, all []decision, patient *sync.
 		now := l.newStoring()
 		desk := l.takeDesk()
 		for i, d := range part {
-			warmAhead(part[i:])
+			if i%warmedAtOnce == 0 {
+				warm(part[i:min(i+warmedAtOnce, len(part))])
+			}
 			s := d.ballot.stream
 			isDone := s.carryOutAtOnce(d, desk, now)
 			if isDone {
@@ -139,22 +141,23 @@ func (l *Ledger) carryOutAll(ctx context.Context, all []decision, patient *sync.
 	clear(all)
 }
 
-// warmAhead has the processor load the state for later ones of some decisions, which has left its caches since the offers came.
-func warmAhead(next []decision) {
-	if len(next) > warmedAhead {
-		prefetch.Value(next[warmedAhead].ballot.memory)
+// warm has the processor load the state for some decisions, which has left its caches since the offers came.
+// It does so for several at once. Each lock waits until the addresses of all earlier loads have been translated.
+func warm(some []decision) {
+	for i := range some {
+		prefetch.Value(some[i].ballot.memory)
 	}
-	if len(next) <= decisionsAhead {
-		return
-	}
-	d := &next[decisionsAhead]
-	epoch := d.ballot.memory.hint.Load()
-	if d.state == agreed {
-		prefetch.Front[busyPart](d.ballot.stream)
-		prefetch.Hint[EpochState](epoch).Load()
-	} else {
-		prefetch.Front[answeringPart](d.ballot.stream)
-		prefetch.Hint[securedPart](epoch).Load()
+	for i := range some {
+		d := &some[i]
+		hints := &d.ballot.memory.hints
+		if d.state == agreed {
+			prefetch.Front[busyPart](d.ballot.stream)
+			prefetch.Hint[EpochState](hints.epoch.Load()).Load()
+			prefetch.Hint[knownBatch](hints.fingerprint.Load()).Load()
+		} else {
+			prefetch.Front[answeringPart](d.ballot.stream)
+			prefetch.Hint[securedPart](hints.epoch.Load()).Load()
+		}
 	}
 }
 
@@ -203,7 +206,7 @@ func (s *StreamState) carryOutPatiently(ctx context.Context, d decision) {
 		s.unlock()
 		return
 	}
-	carrier := d.ballot.memory.offer.carrier
+	carrier := d.ballot.memory.answers[0].To.Account()
 	size := d.ballot.memory.offer.queuedSize()
 	s.unlock()
 
@@ -239,7 +242,6 @@ func (s *StreamState) carryOut(d decision, room int64, now *storing) error {
 
 	w.isAgreed = true
 	b.epoch.warmSpans()
-	b.epoch.fingerprints.warmLastPage(b.vote.Position.Index)
 	if !b.vote.IsForCheckpoint() && !b.epoch.outline.Holds(b.vote.Checkpoint, 0) {
 		return nil // see resumeAgreedBatches
 	}

@@ -32,8 +32,8 @@ type ballot struct {
 	// isProposedAlone says that the offer which waits has come outside a parcel, at least once.
 	isProposedAlone bool
 
-	// hint says where its epoch is, which a decision will need. It is read without the lock.
-	hint atomic.Uintptr
+	// hints say where the memory is that a decision will need. They are read without the lock.
+	hints struct{ epoch, fingerprint atomic.Uintptr }
 
 	// These are for the requests that wait, before the record is stored and after.
 	epoch       *EpochState

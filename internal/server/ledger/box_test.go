@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/parcel"
 	"github.com/shardwitness/shardwitness/internal/server/store"
 )
 
@@ -78,6 +79,29 @@ func TestABoxIsNotUsedAgainBeforeItsCommit(t *testing.T) {
 	}
 	if taken := boxes - b.shelf.left.Load(); taken != 0 {
 		t.Errorf("%d boxes have not come back", taken)
+	}
+}
+
+// A whole fleet's garbage is what decides how often the collector holds a server up.
+func TestTheBallotOfASecuredBatchIsUsedAgain(t *testing.T) {
+	f := &fleet{bench: openBench(t, store.Options{}), share: make([]byte, 440)}
+	f.addHosts(parcel.MaxItems)
+	used := map[*ballot]bool{}
+	for range 20 {
+		f.offerParcel(f.newBurst())
+		proposals, _ := f.TakeProposals(nil, nil)
+		f.NoteSynced(proposals)
+		var ballots []Ballot
+		for i := range proposals {
+			ballots = append(ballots, proposals[i].Ballot)
+			used[proposals[i].Ballot.memory] = true
+		}
+		f.carryOut(ballots, agreed, &f.toStore)
+		f.awaitStored(len(ballots))
+		f.carryOut(ballots, secured, &f.toSign)
+	}
+	if len(used) > parcel.MaxItems {
+		t.Errorf("%d batches have taken %d ballots", f.offered, len(used))
 	}
 }
 

@@ -104,8 +104,10 @@ func (d *desk) spareBallot() *ballot {
 	b := d.spare[last]
 	d.spare[last] = nil
 	d.spare = d.spare[:last]
-	if last >= ballotsAhead {
-		prefetch.Value(d.spare[last-ballotsAhead])
+	if last%warmedAtOnce == warmedAtOnce-1 {
+		for _, next := range d.spare[max(0, last-warmedAtOnce):] {
+			prefetch.Value(next)
+		}
 	}
 	return b
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"iter"
+	"slices"
 	"sync"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
@@ -28,10 +29,14 @@ func (f *filedVotes) addLoaded(b Ballot) {
 func (f *filedVotes) addVotesOf(proposals []Proposal) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for i := range proposals {
-		proposals[min(i+warmedAhead, len(proposals)-1)].Ballot.warm()
-		if proposals[i].bringsVote {
-			f.add(proposals[i].Ballot)
+	for some := range slices.Chunk(proposals, warmedAtOnce) {
+		for i := range some {
+			some[i].Ballot.warm()
+		}
+		for i := range some {
+			if some[i].bringsVote {
+				f.add(some[i].Ballot)
+			}
 		}
 	}
 }
@@ -54,7 +59,7 @@ func (l *Ledger) PruneFiled(looks int) (left int) {
 			f.next = 0
 		}
 		last := len(f.ballots) - 1
-		f.ballots[min(f.next+warmedAhead, last)].warm()
+		f.ballots[min(f.next+warmedAtOnce, last)].warm()
 		isSettled := f.ballots[f.next].has(isOnDisk)
 		if isSettled {
 			f.ballots[f.next] = f.ballots[last] // which is the newest, and is looked at in the next round
@@ -84,7 +89,7 @@ func (l *Ledger) AppendAllFiled(to []byte) []byte {
 	defer l.filed.mu.Unlock()
 	all := l.filed.ballots
 	for i, b := range all {
-		prefetch.Value(all[min(i+warmedAhead, len(all)-1)].memory)
+		prefetch.Value(all[min(i+warmedAtOnce, len(all)-1)].memory)
 		if b.has(isOnDisk) {
 			continue
 		}

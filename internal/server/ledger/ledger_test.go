@@ -26,7 +26,7 @@ import (
 // A bench is a real ledger and store, whose committer runs only once it is told to.
 type bench struct {
 	*Ledger
-	t       *testing.T
+	t       testing.TB
 	world   *fixture.World
 	carrier *budget.Account
 	outbox  *commit.Outbox
@@ -43,10 +43,14 @@ func newBenchOn(t *testing.T, options store.Options) *bench {
 }
 
 func openBench(t *testing.T, options store.Options) *bench {
-	b := &bench{t: t, world: fixture.New()}
 	options.FS = faultfs.New()
+	return openBenchIn(t, "/store", options)
+}
+
+func openBenchIn(t testing.TB, folder string, options store.Options) *bench {
+	b := &bench{t: t, world: fixture.New()}
 	options.Policy = b.world.Cluster
-	files, err := store.Open("/store", options)
+	files, err := store.Open(folder, options)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -70,7 +74,7 @@ func openBench(t *testing.T, options store.Options) *bench {
 	b.Ledger = New(Config{
 		Store: files, Committer: committer, Budget: accounts, Uptime: uptime, Logger: slog.New(slog.DiscardHandler),
 		Cluster:     func() *trust.Cluster { return b.world.Cluster },
-		WaitingRoom: 1 << 30,
+		WaitingRoom: 2 << 30,
 		MayVote:     func(chain.Stream) bool { return true },
 		PutOff:      func(_ *commit.Answer, reason *wire.Error) { b.putOffFor = reason },
 	})

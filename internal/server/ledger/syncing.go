@@ -103,11 +103,15 @@ func (l *Ledger) AwaitStored(ctx context.Context, spare []Ballot) (stored []Ball
 
 	settled := s.takeDurable(spare[:0], l.committer.LastDurable())
 	stored = settled[:0]
-	for i, b := range settled {
-		settled[min(i+warmedAhead, len(settled)-1)].warm()
-		b.set(isOnDisk)
-		if b.IsQueued() {
-			stored = append(stored, b)
+	for some := range slices.Chunk(settled, warmedAtOnce) {
+		for _, b := range some {
+			b.warm()
+		}
+		for _, b := range some {
+			b.set(isOnDisk)
+			if b.IsQueued() {
+				stored = append(stored, b)
+			}
 		}
 	}
 	return stored, nil

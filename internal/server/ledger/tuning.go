@@ -63,13 +63,9 @@ const (
 	MaxBacklog = 64 << 10
 	// An offer whose vote is not synced yet has most of its work ahead, and counts so many times.
 	weightOfProposal = 4
-	// So many decisions share one look at the clock and the disk.
+	// So many decisions share one look at the clock and the disk, and so many items wait for memory side by side.
 	storedAtOnce = 512
-	// The processor is asked for memory so many items ahead: for a ballot's flags, for all that a decision
-	// needs, and for a spare ballot.
-	warmedAhead    = 16
-	decisionsAhead = 6
-	ballotsAhead   = 3
+	warmedAtOnce = 16
 	// With so much room left in the backlog of logs, no burst of offers can overshoot it.
 	ampleBacklog = 256 << 20
 )

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -25,7 +24,6 @@ type waitingOffer struct {
 	frame      []byte            // the record as a log has it
 	box        *box              // that the frame lies in, or nil
 	checkpoint *chain.Checkpoint // or nil, for a share
-	carrier    *budget.Account
 
 	received         int64
 	minTime, maxTime int64
@@ -87,7 +85,6 @@ func (s *StreamState) beginWaiting(b *ballot, e *EpochState, offer *Offer, burst
 	w := &b.offer
 	w.frame, w.box = s.desk().encode(record, &s.ledger.shelf)
 	w.checkpoint = record.Checkpoint
-	w.carrier = burst.Carrier
 	w.received = record.Received
 	w.minTime = record.Share.MinTime
 	w.maxTime = record.Share.MaxTime
@@ -105,7 +102,8 @@ func (s *StreamState) beginAnswering(b *ballot, e *EpochState, offer *Offer, bur
 		s.movedAt = burst.Uptime
 	}
 	b.epoch = e
-	b.hint.Store(uintptr(prefetch.HintAt(e)))
+	b.hints.epoch.Store(uintptr(prefetch.HintAt(e)))
+	b.hints.fingerprint.Store(uintptr(e.fingerprints.hintFor(b.vote.Position.Index)))
 	b.writer = writer{enrollment: offer.Enrollment, clusterVersion: burst.Cluster.Version}
 	b.firstAnswer[0] = offer.Answer
 	b.answers = b.firstAnswer[:]
