@@ -95,6 +95,6 @@ In `test/scale`, the steady link takes 308 MB/s, where it took 309. The doubled 
 ## What is left
 
 In a profile at 125,000 shares a second, of about 10 µs a share, the ledger's entering and storing take 2.5, naming and checking 2.1, reading and TLS 0.9, and the store 0.9.
-Counting, echoing and signing together take about 1.5, most of it in system calls. So the next step is one truth for each stream, without pointers.
+Counting, echoing and signing together take about 1.5, most of it in system calls. [The ledger has been reworked since](the-ledger-by-the-parcel.md).
 
 A share that cannot be named changes its parcel's root at that server, which then has to ask about the others. No honest relay sends one.
