@@ -11,7 +11,10 @@ import (
 const mergePeriod = int64(24 * time.Hour / time.Microsecond)
 
 // mergeLead is how much faster a merge copies than segments come. It has their files to remove too.
-const mergeLead = 1.5
+const mergeLead = 1.25
+
+// mergeRest is how many times as long as it has used the disk a merge rests while it has that lead.
+const mergeRest = 3
 
 // mergeSlack is how many bytes of new segments a merge may fall behind. That is 17 s of the fleet.
 const mergeSlack = 4 << 30
@@ -26,7 +29,9 @@ func (s *Store) mergeSegments() error {
 		if group == nil {
 			return s.mendSegments(s.behindRewriting())
 		}
-		err := s.withClaim(group, func() error { return s.merge(group, s.aheadOfRewriting(before.freshBytesAfter(group))) })
+		err := s.withClaim(group, func() error {
+			return s.merge(group, s.sparingSlowCommits(group, s.aheadOfRewriting(before.freshBytesAfter(group))))
+		})
 		if err != nil || s.view.Load().merges == before.merges {
 			return err
 		}
@@ -69,7 +74,7 @@ func (s *Store) aheadOfRewriting(waiting int64) pacer {
 		return arrived - int64(float64(readAndWritten/2)/mergeLead)
 	}
 	slack := min(mergeSlack, (s.free.Load()-s.reserve())/8)
-	yield := s.behindCommits()
+	yield := s.yielding(func() float64 { return mergeRest })
 	return s.unlessLogsWait(func(bytes int, took time.Duration) error {
 		readAndWritten += int64(bytes)
 		if err := s.outlastBacklog(func() bool { return behind() < slack }); err != nil {
@@ -158,9 +163,9 @@ func (s *Store) rank(f *file) int {
 
 // nextMerge returns the oldest segments that should become one, if any.
 func (s *Store) nextMerge(segments []*file) []*file {
-	room := s.free.Load() - s.reserve() // a merge must not make the store Full
+	room := s.free.Load() - s.reserve() // a merge must not make the store Full, even if it rests while new segments come
 	for i := range segments {
-		group, complete := s.group(segments[i:], min(s.opts.SegmentSize, room/2))
+		group, complete := s.group(segments[i:], min(s.opts.SegmentSize, room/4))
 		if len(group) > 1 && complete {
 			return group
 		}
