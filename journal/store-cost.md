@@ -64,21 +64,33 @@ rewriting 460, encoding 220, indexing 185, listing 115, committing 110, and the 
 ## Whether merging keeps up
 
 In two runs of 30 s no merge had ended. **That was the pacing, and the runs were too short to show anything.** A merge begins once 64 segments or 16 GiB have come, and then rests
-while it is 1.5 times as fast as they come. So it ends after five thirds of the time that its segments took: 110 s under the fleet.
+while it is ahead of 1.5 times their rate. So it ended after five thirds of the time that its segments took: 110 s under the fleet.
 
 There was a real fault beside that. A merge counted only the segments that came while it ran. After a slow disk or an overload had left a pile, each merge still rested, and could fall 4 GiB behind for a backlog anew.
 Removing its 36 files took more time, which nobody counted. A merge now counts the segments that already wait behind it too (`TestAMergeNeitherRestsNorWaitsWhileSegmentsHavePiledUp`).
 
+**On the fleet's real machines the disks do not all keep up.** A server there wrote 550 MB a second, and about 1,050 once its first merge began in second 36.
+Eight seconds later, two or three of the seven disks took only about 650. The p90 of their synced writes went from 2 ms to between 10 and 39, and stayed there. The fleet's median rose from 165 ms to between 250 and 500.
+We infer that their hosts' caches were full. The log, its rewriting and the merges need 810 MB a second at that linger, so no pacing lets such a disk carry them for good.
+
+What pacing can do is to give the saves the disk for a while, and to ask no more than it must:
+
+- A merge keeps a lead of 1.25, and not 1.5. While it has that, it uses the disk for a quarter of the time, and not half.
+- One of over 1 GiB rests after each slow commit, for fifty times as long as that took.
+- It stops resting once 128 segments wait, which is after four minutes of the fleet, or when it would lack the room to finish. So that it has such room on a small disk, it takes a quarter of what is free, and not half.
+
+**A run of 70 s therefore does not show that a disk is fast enough.** Count the fresh segments at its end too.
+
 ## What failed, and our wrong guesses
 
 - **We expected the copies to be the largest part.** It was Pebble, which no short run shows.
-- **Writing segments past the cache** with streaming stores gained nothing: 1,845, 2,194 and 1,939 ns without it, against the second column above. It is not in the product. [Its code](patches/streaming-stores.patch) is kept.
+- **Writing segments past the cache** with streaming stores gained nothing: 1,845, 2,194 and 1,939 ns without it, against the second column above. [Its patch](streaming-stores.patch) is kept.
 - **Fetching further ahead,** or touching each frame's page long before the frame: 321 to 346 ns in all five forms. The rewriter waits for the memory's bandwidth, and not for one line.
 - **Tables without compression** brought out [an old bug](bugs/table-of-another-history.md), since equal sizes became likely.
 - A tmpfs is no stand-in for a disk here. It copies each direct write, which doubled the figure.
 
 ## Not done
 
-- **Using a log's index again.** Its parts and extents are 12 MB of garbage a second, and the holdings' copies 6. Readers keep both without a lock, and a stale one would deny what the store holds.
+- **Changing holdings in place.** Their copies are 6 MB of garbage a second. [The rest of the garbage](server-memory.md) is gone.
 - **Finding a listing's streams by their order,** in place of a map: 30 ns.
 - **Sorting records into buckets as they come,** so that the rewriter reads within its cache. It might save 80 ns, for one more copy.
