@@ -18,7 +18,7 @@ A prototype did the first two steps in about 1 µs, with a *book*: a head of 64 
 |---|---|
 | A *desk* gathers one parcel's votes, totals and memory, and is handed in once | The ballot is in the stream before it is on the desk. A second proposal may overtake the first, so each brings the vote along until that is synced. |
 | A ballot's memory is used again | Outsiders hold the memory and the number of its use. A use ends only when the record is secured, after which no decision has any effect. |
-| Fingerprints are forgotten after 10 s | The outline still has the position. Only durable records are forgotten. An offer for one is set aside, and has sixteen read back. |
+| Fingerprints are forgotten after 10 s | The outline still has the position. Only durable records are forgotten. An offer for one is set aside, and has 32 read back. |
 | A batch is compared only with the ballots near it | Ballots that are no rivals have their numbers in the order of their positions. If one was copied or loaded, all are compared. |
 
 `TestTheLedgerJudgesAsAPlainReferenceDoes` takes random steps in the ledger and in a reference that forgets nothing and compares everything. It and the tests beside it caught the four faults that we planted.
@@ -80,6 +80,7 @@ These are single runs of the same load. The last column also has the offer in it
 | 80,000 hosts on eight cores: p99, ms | 901 | 457 |
 
 The ballots were not all of the garbage. Checkpoints, words and the store's indexes still brought a collection about every 4 s, and on four cores each held saves up for half a second.
+With 40,000 streams and nothing else, a collection took 114 to 118 ms of processor time, of which about 65 were for the pages of fingerprints. Pages of 32, for 16, make that 75 to 82.
 At 80,000 hosts the store's backlog of logs filled in both runs, and hosts were held back. Storing took 0.8 µs a share there, which is two thirds of its one goroutine.
 
 ### A direct host

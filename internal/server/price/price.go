@@ -124,7 +124,7 @@ const (
 	// EpochMemory, SpanMemory and FingerprintPageMemory make up an epoch that is loaded.
 	EpochMemory           = 512
 	SpanMemory            = 256
-	FingerprintPageMemory = 776
+	FingerprintPageMemory = 1536
 )
 
 // OfEffort returns what some reading of the store costs. BenchmarkStatement, in the store, measures it.
