@@ -68,6 +68,7 @@ type Budget struct {
 	split        Split
 	pacer        *Pacer
 	rebuildPacer *Pacer // for investigators: see Observe
+	replayPacer  *Pacer
 	usualCommit  usualCommit
 	bulk         *semaphore.Weighted // room in the next commit for those who bring much
 	spareReads   map[Class]places    // see BeginRead
@@ -106,6 +107,7 @@ func New(limits Limits, uptime func() time.Duration) *Budget {
 		split:        Divide(limits),
 		pacer:        pacer,
 		rebuildPacer: newPacer(limits.Cores, uptime),
+		replayPacer:  newPacer(limits.Cores, uptime),
 		bulk:         semaphore.NewWeighted(bulkRoom),
 		spareReads: map[Class]places{
 			Investigator: make(places, limits.Memory/memoryPerSpareRead),
@@ -125,6 +127,10 @@ func New(limits Limits, uptime func() time.Duration) *Budget {
 // Pacer returns the pacer, for work that the server does for itself.
 func (b *Budget) Pacer() *Pacer { return b.pacer }
 
+// ReplayPacer returns the pacer for what relays replay (R47). That reads no disk, so it need not start slowly.
+// It comes in portions, and a rate that follows what was just used would stay at its floor.
+func (b *Budget) ReplayPacer() *Pacer { return b.replayPacer }
+
 // Observe takes a commit's live bytes, how long its offers waited for the disk and in transit,
 // and the cores that are to spare.
 //
@@ -134,6 +140,7 @@ func (b *Budget) Pacer() *Pacer { return b.pacer }
 func (b *Budget) Observe(now time.Duration, live int, forDisk, inTransit time.Duration, spare float64) {
 	forDisk = b.usualCommit.judge(now, forDisk)
 	b.pacer.Observe(now, live, forDisk+inTransit, spare)
+	b.replayPacer.Observe(now, live, forDisk+inTransit, spare)
 	b.rebuildPacer.Observe(now, live, forDisk, spare)
 }
 

@@ -185,3 +185,22 @@ func TestEndlessBackfillNeverStopsRepair(t *testing.T) {
 		time.Sleep(time.Second) // for the backfill to end
 	})
 }
+
+// R47. A replay works in bursts, between which it waits for the link.
+func TestAReplayHasTheSpareProcessorsAtOnceAndStepsBackForSlowCommits(t *testing.T) {
+	const cores = 32
+	b, now := New(Limits{OpenFiles: 20_000, Memory: MinMemory, Cores: cores}, startClock()), time.Duration(0)
+	timeForASecond := func(waited time.Duration) time.Duration {
+		for end := now + 5*time.Second; now < end; now += paceEvery {
+			b.Observe(now, heavyLive, waited, 0, cores/2)
+		}
+		b.ReplayPacer().reserve(now, Second)
+		return b.ReplayPacer().reserve(now, 0)
+	}
+	if took := timeForASecond(time.Millisecond); took != time.Second/(cores/2) {
+		t.Errorf("with half of the processors to spare, a second of work takes %v", took)
+	}
+	if took := timeForASecond(alwaysSlowCommit); took < time.Second {
+		t.Errorf("while commits are slow, it takes %v", took)
+	}
+}

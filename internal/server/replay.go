@@ -14,10 +14,10 @@ import (
 )
 
 // A replayHolder is the server as package replay sees it: it implements [replay.Holder]. It stores by the
-// way that repair does, and shares repair's room in a commit and its pacer.
+// way that repair does, and shares repair's room in a commit.
 type replayHolder struct {
 	repair *holder
-	turn   budget.Turn  // for all relays together, so that they can take at most half of repair's time
+	turn   budget.Turn  // for all relays together
 	unpaid atomic.Int64 // as in holder
 }
 
@@ -29,7 +29,7 @@ func (h *replayHolder) Pay(ctx context.Context, work budget.Work) error {
 	if budget.Work(h.unpaid.Add(int64(work))) < leastRepairPayment {
 		return nil
 	}
-	return h.repair.server.pacer.Pay(ctx, &h.turn, budget.Work(h.unpaid.Swap(0)))
+	return h.repair.server.budget.ReplayPacer().Pay(ctx, &h.turn, budget.Work(h.unpaid.Swap(0)))
 }
 
 // Verified does not take the relay's bytes for a checkpoint that is held, since the hash leaves out the signatures.

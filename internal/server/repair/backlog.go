@@ -19,7 +19,12 @@ func (v *visit) giveWay(ctx context.Context) error {
 	r := v.repairer
 	r.workload.stop()
 	defer r.workload.start()
-	for r.outlastBacklog(ctx) && r.isReplaying() && sleep(ctx, heartbeat) {
+	for r.outlastBacklog(ctx) && r.awaitsRelays() && sleep(ctx, heartbeat) {
 	}
 	return ctx.Err()
+}
+
+// awaitsRelays also gives the relays a moment after a start, to say that they have a backlog.
+func (r *Repairer) awaitsRelays() bool {
+	return r.isReplaying() || r.uptime() < relaysCallWithin && len(r.client.Cluster().Relays) > 0
 }

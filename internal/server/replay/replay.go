@@ -66,11 +66,10 @@ func (p *Proven) Date(now int64) int64 {
 
 // Config describes a Replayer.
 type Config struct {
-	Index     int
-	Holder    Holder
-	Link      Link
-	Logger    *slog.Logger
-	HasRelays bool
+	Index  int
+	Holder Holder
+	Link   Link
+	Logger *slog.Logger
 	// Scale is the part of the usual memory that portions may take. Zero stands for all.
 	Scale float64
 }
@@ -103,11 +102,7 @@ func New(c Config) *Replayer {
 	if c.Scale != 0 {
 		room = max(int64(c.Scale*allPortions), wire.MaxPortion)
 	}
-	r := &Replayer{config: c, room: semaphore.NewWeighted(room), checking: semaphore.NewWeighted(checkedAtOnce), relays: map[trust.Key]*relay{}}
-	if c.HasRelays {
-		r.precedence = precedence{lastAt: time.Now(), until: time.Now().Add(relaysCallWithin)}
-	}
-	return r
+	return &Replayer{config: c, room: semaphore.NewWeighted(room), checking: semaphore.NewWeighted(checkedAtOnce), relays: map[trust.Key]*relay{}}
 }
 
 // HasPrecedence reports whether repair and resending should wait, since relays are bringing what they would.

@@ -44,7 +44,5 @@ const (
 	usefulPortion = wire.MaxPortion / usefulOneIn
 	// It lasts for a moment after a portion, which covers the way to the next.
 	precedenceLingers = 500 * time.Millisecond
-	// At a start, the relays get relaysCallWithin to say that they have a backlog.
-	relaysCallWithin  = time.Second
 	longestPrecedence = 10 * time.Minute
 )
