@@ -49,6 +49,8 @@ func TestABadBitInASavedRecordDoesNotEndAHostsLife(t *testing.T) {
 			check(t, durable.WriteFile(damaged, name, log))
 			return w.config("a").WithFS(damaged)
 		}
+		// Each of these starts is a clone of the host, so none may reach a server.
+		w.stop(0, 1, 2, 3, 4, 5)
 		// The very last frame cannot be told from one that a crash has torn.
 		for i := range len(frames) - 1 {
 			e, err := emitter.Open(w.ctx, withBadBits(i, i))
@@ -61,7 +63,7 @@ func TestABadBitInASavedRecordDoesNotEndAHostsLife(t *testing.T) {
 			}
 		}
 
-		w.start(6, 7, 8, 9)
+		w.start(0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
 		check(t, w.open(withBadBits(2, 5)).Close(w.ctx))
 		w.expect("a", rebuild.Open, written)
 	})
