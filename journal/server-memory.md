@@ -30,7 +30,7 @@ Beside the heap, two logs take 1,152 MiB.
 
 | Change | What it gains by itself |
 |---|---|
-| No floor, and no timed collections: 330 lines with their tests | 13.1 GiB became 3.3. |
+| No floor, and no timed collections: 346 lines with their tests | 13.1 GiB became 3.3. |
 | Memory for two logs is kept ready, and for a third only once rewriting has fallen behind | 576 MiB. A server that does fall behind touches those pages then. |
 | A log's index takes the memory of an earlier one. | 11 MB of garbage a second |
 | Ordinary holdings are one object, and not three. An entry has no pointer once its stream has a number. | 80,000 objects to mark, and up to 500,000 pointers. Not timed. |
