@@ -171,6 +171,30 @@ func TestAWriteThatFailsBehindTheRewriterKeepsTheLog(t *testing.T) {
 	m.check(t, s)
 }
 
+// It would otherwise wait for the listing and the removal of the one before, and soon find no memory to be retained in.
+func TestALogIsRewrittenWhileTheOneBeforeIsStillAtWork(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var isHeld atomic.Bool
+		release := make(chan struct{})
+		disk := watchedDisk{FS: faultfs.New(), hook: func(name string, isWrite bool, _ int64) error {
+			if strings.HasSuffix(name, segmentExt+tmpExt) && isWrite && !isHeld.Swap(true) {
+				<-release
+			}
+			return nil
+		}}
+		s, h := open(t, "/store", Options{FS: disk}), newHost(0)
+		defer close(release)
+		for range 2 {
+			must(t, s.Append(h.epochs(1, 3)))
+			time.Sleep(5 * time.Second)
+		}
+		if stats := s.Stats(); stats.Segments != 1 || stats.Logs != 2 {
+			t.Errorf("there are %d segments and %d logs", stats.Segments, stats.Logs)
+		}
+	})
+}
+
 func TestAMergeRestsOnlyWhileItIsAheadOfNewSegments(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
