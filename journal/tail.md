@@ -37,7 +37,10 @@ These are 2,000 hosts at 100,000 entries a second, for 100 s, on 16 cores that o
 | Joining a running fleet: until it had caught up | 35 s, joining after 26 s | 18 s, joining after 50 s |
 | Processor seconds until then | 55, for 3.4M entries | 21, for 1.5M |
 
-[The performance page](../docs/performance.md#following-a-fleet) has a run with three liars.
+With three `mixed` liars, on a machine so busy that saves had a p99 of 979 ms, it was 2.1 s behind (at most 8.3), for 1.5 times a scan without liars. A tail that joined
+halfway was up to 22 s behind. [The performance page](../docs/performance.md#following-a-fleet) has three runs on a machine of their own.
+
+**What is left** is that start. It could skip the batches before the mark, but would then lack the epoch's bookmarks and receipts. We did not build that.
 
 ## Wrong guesses
 
