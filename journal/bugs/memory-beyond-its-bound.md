@@ -4,7 +4,7 @@ Open.
 
 **Kind.** Security.
 
-**Effect.** Stolen hosts can take a server past `--memory-limit`, by its socket buffers, and by 300 kB each for the summary of a broken chain. Large messages can take an emitter about 150 MiB past its 64 MB for each listener. A hard limit would kill either.
+**Effect.** Stolen hosts can take a server past `--memory-limit`, by its socket buffers, and by up to 512 KiB each for the summary of a broken chain. Large messages can take an emitter about 150 MiB past its 64 MB for each listener. A hard limit would kill either.
 
 **What to do.** Leave room above `--memory-limit` in a control group, and revoke stolen hosts.
 
