@@ -2,7 +2,6 @@ package badrelay
 
 import (
 	"context"
-	"errors"
 	"net"
 	"slices"
 	"sync"
@@ -11,12 +10,14 @@ import (
 	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 // chooseEvery is how often the seven are chosen anew, since servers turn hostile and back.
 const chooseEvery = 200 * time.Millisecond
 
-var errStarved = errors.New("this server is to get nothing")
+// errStarved passes for the server's own refusal, or the real relay would reach it by a detour (R41).
+var errStarved = &wire.Error{Code: wire.CodeLater, Text: "this server is to get nothing"}
 
 // sevenOnly is a machine that reaches only seven servers: the hostile ones, and then those
 // with the lowest numbers. With three liars among them, what it saves is on four honest
