@@ -8,6 +8,22 @@ var initialState = [sha256.Size]byte{
 	0x51, 0x0e, 0x52, 0x7f, 0x9b, 0x05, 0x68, 0x8c, 0x1f, 0x83, 0xd9, 0xab, 0x5b, 0xe0, 0xcd, 0x19,
 }
 
+// sumEqualPairs hashes neighbours of equal length together, which most short messages are. The others are treated as long.
+func (h *Hasher) sumEqualPairs() {
+	waiting := h.short
+	for len(waiting) > 1 {
+		a, b := &waiting[0], &waiting[1]
+		if a.blocks != b.blocks {
+			h.treatAsLong(waiting[:1])
+			waiting = waiting[1:]
+			continue
+		}
+		compressPair(a.sum, b.sum, &initialState, &initialState, &h.room[a.at], &h.room[b.at], int(a.blocks))
+		waiting = waiting[2:]
+	}
+	h.treatAsLong(waiting)
+}
+
 // sumInPairs writes the sums of some messages. Whenever one of two ends, the next takes its place.
 //
 // A message's sum holds its state until then.
