@@ -131,6 +131,7 @@ func (d *dispatcher) countReceipt(r *request, receipt quorum.Receipt, now time.T
 	if r.tally.IsDecided() {
 		r.receipts = r.tally.Deciding(r.receipts)
 		d.stats.Saved++
+		d.begun.noteSaved(r, now)
 		d.lastSave = now
 		d.lastSaveTook = now.Sub(r.cameAt)
 		d.lateSaves.add(r, now)
@@ -171,7 +172,7 @@ func (d *dispatcher) kept(server int, numbers []uint64) error {
 		}
 		if s.part == share {
 			d.stats.Resent++
-			c.latelyKept.bytes += float64(s.size)
+			c.latelyKept.amount += float64(s.size)
 		}
 		if s.request.kind == resending {
 			d.resendingAnswered(s.request)

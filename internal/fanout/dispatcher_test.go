@@ -490,7 +490,7 @@ func TestAServerIsResentMoreOnlyAsItAnswers(t *testing.T) {
 	if c.unanswered[backfill] > windows[backfill]/4 {
 		t.Errorf("a server that has answered nothing is sent %d bytes", c.unanswered[backfill])
 	}
-	c.latelyKept.bytes += 200_000
+	c.latelyKept.amount += 200_000
 	if !c.mayResendMore(now) || c.mayResendMore(now.Add(time.Second)) {
 		t.Error("what is sent does not follow what the server has lately kept")
 	}

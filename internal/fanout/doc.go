@@ -21,6 +21,7 @@
 //	pack.go       which of a relay's batches share a parcel
 //	column.go     which items of a parcel go to a server together
 //	horizon.go    how far a relay may run ahead of the servers
+//	begun.go      how much servers that are short of time may have begun
 //	skip.go       which batches a slow server misses
 //	missed.go     which saved batches a relay keeps for a server
 //	open.go       what a server has yet to answer

@@ -89,7 +89,7 @@ func (c *connection) ownHorizon() position {
 
 func (c *connection) isAtHorizon(lane lane, next *round) bool {
 	r := c.firstIn(lane)
-	return r != nil && !r.hasEnded && r.position > next.horizon
+	return r != nil && !r.hasEnded && (r.position > next.horizon || r.offersUpTo > next.lastToBegin)
 }
 
 // needsPing reports whether others may soon have to wait for news of how far the server has read.

@@ -16,11 +16,14 @@ type horizonRig struct {
 	batch   *chain.Batch
 	offered int
 	sent    [disperse.Servers]int
+
+	// savesAll keeps the bound on what is begun out of the way, as if each offer were saved at once.
+	savesAll bool
 }
 
 func newHorizonRig(t *testing.T) *horizonRig {
 	t.Parallel()
-	r := &horizonRig{rig: newRig(t)}
+	r := &horizonRig{rig: newRig(t), savesAll: true}
 	r.d.timesLinks = true
 	for n := range 40 {
 		r.hosts = append(r.hosts, r.newHost(fmt.Sprint("web-", n)))
@@ -36,6 +39,10 @@ func (r *horizonRig) play(length time.Duration, offers bool, reading disperse.Se
 			h := r.hosts[r.offered%len(r.hosts)]
 			r.d.offer(h.stream, h.nextID(), Offer{Checkpoint: h.checkpoint, Batch: r.batch}, r.now)
 			r.offered++
+		}
+		if r.savesAll {
+			r.d.begun.newestSaved = r.d.begun.offers + 1
+			r.d.begun.latelySaved = fading{amount: float64(r.offered), at: r.now}
 		}
 		for server := range disperse.Servers {
 			for _, m := range r.d.nextRound(server, nil, r.now).messages {

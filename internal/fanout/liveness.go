@@ -63,6 +63,7 @@ func (d *dispatcher) echoed(server int, now time.Time) error {
 // connections should be ended.
 func (d *dispatcher) tick(now time.Time) (dead disperse.Set) {
 	d.endOverdueErrands(now)
+	d.begun.waiting.removeIf(hasEnded)
 	for server := range d.stats.Connected.All() {
 		l := &d.links[server]
 		for lane := range l.connection.lines {

@@ -27,10 +27,18 @@ type resendState struct {
 // mayGoOn reports whether the track may be sent another resending. An honest host has only one at a time.
 func (s *resendState) mayGoOn() bool { return !s.isKeptBack && s.unanswered < loudAfter }
 
-// A fading is a count of bytes in which the past counts ever less.
+// A fading is a count in which the past counts ever less.
 type fading struct {
-	bytes float64
-	at    time.Time
+	amount float64
+	at     time.Time
+}
+
+// fade brings the count up to date, so that it stands for about the last span.
+func (f *fading) fade(now time.Time, span time.Duration) {
+	if now.After(f.at) {
+		f.amount *= math.Exp(-now.Sub(f.at).Seconds() / span.Seconds())
+		f.at = now
+	}
 }
 
 // mayResendMore keeps what is on its way to about what the server has kept in the last resentAhead.
@@ -38,10 +46,8 @@ type fading struct {
 // A server answers as fast as its link can spare the room (R17). A whole window that was sent at once would
 // stand in the way of live offers. A few streams may always go on, since a thief's may never be answered.
 func (c *connection) mayResendMore(now time.Time) bool {
-	kept := &c.latelyKept
-	kept.bytes *= math.Exp(-now.Sub(kept.at).Seconds() / resentAhead.Seconds())
-	kept.at = now
-	return len(c.inWindow) < leastResending || float64(c.unanswered[backfill]) < kept.bytes
+	c.latelyKept.fade(now, resentAhead)
+	return len(c.inWindow) < leastResending || float64(c.unanswered[backfill]) < c.latelyKept.amount
 }
 
 func hasEnded(r *request) bool { return r.hasEnded }

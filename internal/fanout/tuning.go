@@ -118,6 +118,16 @@ const (
 	usualWaitInLine     = 10 * time.Millisecond // for the next write
 )
 
+// How much servers that are short of time may have begun. journal/finishing-what-is-begun.md has the measurements.
+const (
+	shortOfTimeFrom   = 50 * time.Millisecond // of a ping, beyond the distance
+	shortOfTimeLasts  = 2 * time.Second
+	begunAhead        = 500 * time.Millisecond // well within the 3 s for which a server counts echoes
+	roundTripsOfASave = 3
+	leastBegun        = 64
+	hopelessAfter     = 3 * time.Second
+)
+
 // When a stream sits out at a slow server.
 const (
 	holesApart     = 2 * time.Second

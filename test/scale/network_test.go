@@ -39,6 +39,8 @@ type node struct {
 	site    int
 	rate    float64 // in bytes a second; zero is no limit
 
+	isProcessor bool // see processor_test.go
+
 	mu       sync.Mutex
 	freeAt   time.Time
 	received int
@@ -59,6 +61,11 @@ func (n *node) Dial(ctx context.Context, dialer *net.Dialer, address string) (ne
 	far, err := n.network.NewMachine().Dial(ctx, dialer, address)
 	if err != nil || callee == nil {
 		return far, err
+	}
+	for _, end := range []*node{n, callee} {
+		if end.isProcessor {
+			end.pass(handshakeBytes)
+		}
 	}
 	var delay time.Duration
 	if callee.site != n.site {

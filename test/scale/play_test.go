@@ -34,6 +34,7 @@ const settlesIn = 2 * time.Second
 type second struct {
 	toSaved, flushed []time.Duration
 	batches          int
+	saved            int     // entries, in this second, whenever they arrived
 	link             float64 // in MB/s, at the fleet's size
 	behind           uint64  // entries, on the server that lacks most
 }
@@ -48,7 +49,10 @@ type run struct {
 	kill    [disperse.Servers]func()
 	servers [disperse.Servers]atomic.Pointer[server.Server]
 
-	hasSites bool // see playWith
+	// These are for playWith.
+	hasSites  bool
+	linger    time.Duration // of each host, unless it is zero
+	processor float64       // the bytes of work that each server does in a second, unless it is zero
 
 	began   time.Time
 	mu      sync.Mutex
@@ -92,6 +96,9 @@ func playWith(t *testing.T, w *workload.Workload, trouble func(*run), judge func
 		}
 		r.startNodes()
 		time.Sleep(settlesIn)
+		if r.processor > 0 {
+			time.Sleep(time.Minute) // the servers end the probation of their start
+		}
 		r.began = time.Now().Add(2 * settlesIn)
 		var playing sync.WaitGroup
 		for host := range w.Hosts {
@@ -163,11 +170,18 @@ func (r *run) widthOf(server int) float64 {
 }
 
 func (r *run) startServer(n int) {
-	s := must(server.Open(server.Config{
+	at := r.network.nodes[r.Address(n)]
+	config := server.Config{
 		Cluster: r.Trust, Identity: must(identity.Load(r.Identity(n))), Data: r.Data(n),
-		Machine: r.network.nodes[r.Address(n)], Store: store.Options{FS: r.disks[n]}, ListsAsInAFleet: true, Limits: limits,
+		Machine: at, Store: store.Options{FS: r.disks[n]}, ListsAsInAFleet: true, Limits: limits,
 		Logger: r.logOf("server", n),
-	}))
+	}
+	if r.processor > 0 {
+		at.rate, at.isProcessor = r.processor, true
+		config.Store.FS = workingDisk{FS: r.disks[n], node: at}
+		config.BusyShare = at.watchBusyShare(r.t.Context())
+	}
+	s := must(server.Open(config))
 	ctx, cancel := context.WithCancel(context.Background())
 	listener := r.network.Listen(r.Address(n))
 	var serving sync.WaitGroup
@@ -235,6 +249,9 @@ func (r *run) playHost(host int) {
 			}
 		}
 		unsaved = unsaved[saved.Count:]
+		if at := int(now / time.Second); now >= 0 && at < len(r.seconds) {
+			r.seconds[at].saved += int(saved.Count)
+		}
 	}
 	time.Sleep(rand.N(settlesIn))
 	at, site := &node{network: &r.network}, ""
@@ -242,7 +259,7 @@ func (r *run) playHost(host int) {
 		at.site, site = host%3, cluster.SiteName(host%3)
 	}
 	e := must(emitter.Open(r.t.Context(), emitter.Config{
-		ClusterFile: r.File(), Identities: []string{r.Host(workload.HostName(host))}, Machine: at, Site: site, OnSaved: onSaved,
+		ClusterFile: r.File(), Identities: []string{r.Host(workload.HostName(host))}, Machine: at, Site: site, Linger: r.linger, OnSaved: onSaved,
 		Logger: slog.New(slog.DiscardHandler), // or each would say that this build erases no keys
 	}))
 	h := e.Hosts()[0]
@@ -274,22 +291,25 @@ func together(seconds []second) (all second) {
 		all.toSaved = append(all.toSaved, s.toSaved...)
 		all.flushed = append(all.flushed, s.flushed...)
 		all.batches += s.batches
+		all.saved += s.saved
 		all.link += s.link / float64(len(seconds))
 	}
 	all.batches /= len(seconds)
+	all.saved /= len(seconds)
 	return all
 }
 
 // describe has a column for each second, and a last one for all.
 func describe(seconds []second) string {
 	p99, flush, link, batches := "p99 ms      ", "flush p50 ms", "link MB/s   ", "batches     "
-	behind := "1000s behind"
+	behind, saved := "1000s behind", "saved       "
 	for _, s := range append(seconds, together(seconds)) {
-		p99 += fmt.Sprintf("%5d", quantile(0.99, s.toSaved))
-		flush += fmt.Sprintf("%5d", quantile(0.5, s.flushed))
-		link += fmt.Sprintf("%5.0f", s.link)
-		behind += fmt.Sprintf("%5d", s.behind/1000)
-		batches += fmt.Sprintf("%5d", s.batches)
+		p99 += fmt.Sprintf("%6d", quantile(0.99, s.toSaved))
+		flush += fmt.Sprintf("%6d", quantile(0.5, s.flushed))
+		link += fmt.Sprintf("%6.0f", s.link)
+		behind += fmt.Sprintf("%6d", s.behind/1000)
+		saved += fmt.Sprintf("%6d", s.saved)
+		batches += fmt.Sprintf("%6d", s.batches)
 	}
-	return p99 + "\n" + flush + "\n" + link + "\n" + batches + "\n" + behind
+	return p99 + "\n" + flush + "\n" + link + "\n" + batches + "\n" + saved + "\n" + behind
 }

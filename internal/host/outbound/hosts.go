@@ -23,6 +23,8 @@ type hostQueue struct {
 	pace          Pace
 	stopped       bool
 
+	overloadedUntil time.Time // see noteOverload
+
 	deniedBy      disperse.Set
 	overAllowance [disperse.Servers]time.Time // until when each server's word stands
 	lastWord      [disperse.Servers]int64     // the time that it signed in that word

@@ -1,6 +1,10 @@
 package outbound
 
-import "time"
+import (
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+)
 
 // When the servers are overloaded, both of a host's relays are slow, and each copy takes the place of a batch.
 // This file keeps a backlog from causing more bytes as it grows (R32):
@@ -10,6 +14,19 @@ import "time"
 //     widely, and a changeover sends all that is open again.
 //
 // Only the spare's own answers can make it count as slow. So a hostile main relay cannot bring this about.
+
+// noteOverload follows a save that has taken so long, and whose load has been noted.
+//
+// While four of its signers say that they are overloaded, a backlog is nobody's fault. The host then has not stalled, so
+// it tries no further relay and does not call the servers, until it is overdue (R45). A call would pass the relays' line and
+// be saved, and a whole fleet would then go direct. That word lasts for about as long as the next save may take.
+func (o *Outbox) noteOverload(h *hostQueue, took time.Duration, now time.Time) {
+	if o.load == quorum.Overloaded {
+		h.overloadedUntil = now.Add(min(stalledAfter+savesInAnOverload*took, longestTrial))
+	}
+}
+
+func (h *hostQueue) isOverloaded(now time.Time) bool { return now.Before(h.overloadedUntil) }
 
 // chargeForCopy is for an offer that is being written to the spare.
 func (o *Outbox) chargeForCopy(it *Item) {

@@ -238,3 +238,30 @@ func TestAFleetsLoudestHostKeepsPaceWhileSavesAreSlow(t *testing.T) {
 		n.expectNoWaitOver((reachOneIn + 1) * took)
 	}
 }
+
+// R45. The relays save a third of what the host writes, and a call would pass their line.
+func TestAHostStaysWithItsRelaysWhileTheServersSignThatTheyAreOverloaded(t *testing.T) {
+	t.Parallel()
+	for _, isOverloaded := range []bool{false, true} {
+		n := newNetwork(t, 3)
+		n.box.progress.turn = 0.5
+		n.isOverloaded = isOverloaded
+		lastDue := n.now
+		n.takes = func(route string, _ *Item) time.Duration {
+			if route == "" {
+				return quick
+			}
+			lastDue = lastDue.Add(3 * linger)
+			return lastDue.Sub(n.now)
+		}
+		routesBefore := len(n.opened)
+		n.write(25 * time.Second)
+		if hasTriedOthers := len(n.opened) > routesBefore; hasTriedOthers == isOverloaded {
+			t.Errorf("where overloaded is %v, it has opened %d more routes", isOverloaded, len(n.opened)-routesBefore)
+		}
+		n.write(longestRound)
+		if n.offered[""] == 0 {
+			t.Errorf("where overloaded is %v, it has never called the servers", isOverloaded)
+		}
+	}
+}

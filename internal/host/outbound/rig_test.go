@@ -33,11 +33,12 @@ func hashOf(number int) (hash chain.Hash) {
 
 // These have one real commit of each server, over every hash that a rig makes, or over the names for those.
 var (
-	commitsOfHashes = sync.OnceValue(func() [disperse.Servers]*quorum.Checked { return signAll(false) })
-	commitsOfNames  = sync.OnceValue(func() [disperse.Servers]*quorum.Checked { return signAll(true) })
+	commitsOfHashes     = sync.OnceValue(func() [disperse.Servers]*quorum.Checked { return signAll(false, testLoad) })
+	commitsOfNames      = sync.OnceValue(func() [disperse.Servers]*quorum.Checked { return signAll(true, testLoad) })
+	commitsOfOverloaded = sync.OnceValue(func() [disperse.Servers]*quorum.Checked { return signAll(true, quorum.Overloaded) })
 )
 
-func signAll(isMarked bool) (checked [disperse.Servers]*quorum.Checked) {
+func signAll(isMarked bool, load uint8) (checked [disperse.Servers]*quorum.Checked) {
 	world := fixture.New()
 	hashes := make([]chain.Hash, mostItems)
 	for number := range hashes {
@@ -47,21 +48,22 @@ func signAll(isMarked bool) (checked [disperse.Servers]*quorum.Checked) {
 	}
 	root := merkle.Build(hashes).Root()
 	for server := range checked {
-		commit := chain.Commit{Server: uint8(server), Size: mostItems, Load: testLoad, Keys: world.Cluster.KeysDigest()}
+		commit := chain.Commit{Server: uint8(server), Size: mostItems, Load: load, Keys: world.Cluster.KeysDigest()}
 		commit.Sign(world.Cluster.ID(), root, world.Servers[server].Link())
 		checked[server], _ = quorum.Check(world.Cluster, server, quorum.SignedCommit{Commit: commit}, hashes)
 	}
 	return checked
 }
 
+func numberOf(it *Item) int { return int(binary.BigEndian.Uint64(it.Header.Fingerprint[:])) }
+
 func receiptsFor(it *Item, signers disperse.Set) (receipts []quorum.Receipt) {
-	number := int(binary.BigEndian.Uint64(it.Header.Fingerprint[:]))
 	commits := commitsOfHashes
 	if it.Checkpoint.Marked && !it.IsCheckpoint() {
 		commits = commitsOfNames
 	}
 	for server := range signers.All() {
-		receipts = append(receipts, commits()[server].Receipt(number))
+		receipts = append(receipts, commits()[server].Receipt(numberOf(it)))
 	}
 	return receipts
 }
@@ -73,7 +75,8 @@ type rig struct {
 	now      time.Time
 	reviewAt time.Time
 
-	isUnmarked bool // the epochs that it opens
+	isUnmarked   bool // the epochs that it opens
+	isOverloaded bool // so the servers say in their receipts for batches
 
 	hosts   []rigHost
 	made    int // items, from which their fingerprints are made
@@ -186,7 +189,13 @@ func (r *rig) requests(route *Route) (all []Request) {
 func (r *rig) save(route *Route, offers ...Request) {
 	r.t.Helper()
 	for _, offer := range offers {
-		err := r.box.Saved(route, offer.ID, receiptsFor(offer.Item, firstSeven), r.now)
+		receipts := receiptsFor(offer.Item, firstSeven)
+		if r.isOverloaded && !offer.Item.IsCheckpoint() {
+			for server := range receipts {
+				receipts[server] = commitsOfOverloaded()[server].Receipt(numberOf(offer.Item))
+			}
+		}
+		err := r.box.Saved(route, offer.ID, receipts, r.now)
 		if err != nil {
 			r.t.Fatal(err)
 		}

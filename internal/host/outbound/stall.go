@@ -87,7 +87,11 @@ func (o *Outbox) stallsAt() time.Time {
 	// The first second was open when the clock restarted, and may have come in that same burst.
 	streamSaved := o.Oldest(0).Made.Sub(p.oldestMade) - leastReach
 	putOff := min(max(streamSaved, 0)+o.queueAtRelays(), o.fleetSpread())
-	return p.since.Add(stalledAfter + putOff + o.timeToSend(slowLink))
+	stallsAt := p.since.Add(stalledAfter + putOff + o.timeToSend(slowLink))
+	if until := o.hosts[0].overloadedUntil; until.After(stallsAt) && !o.IsDirect() {
+		return until
+	}
+	return stallsAt
 }
 
 // queueAtRelays returns how long the last save by a relay took, if that was not in good time. A quiet

@@ -37,6 +37,8 @@ type Inquirer[B Ballot] struct {
 	// Rests that end before restsEndUntil are over: see noteDecided.
 	restsEndUntil time.Duration
 
+	isQueueing bool // see NoteQueueing
+
 	budget   float64
 	budgetAt time.Duration
 }
@@ -138,6 +140,9 @@ func (q *Inquirer[B]) TakeExpired(now time.Duration) (expired []B) {
 	return expired
 }
 
+// NoteQueueing is as for a Count. Each question about a ballot is then followed by a longer rest.
+func (q *Inquirer[B]) NoteQueueing(isQueueing bool) { q.isQueueing = isQueueing }
+
 // An Inquiry is one question to all peers.
 type Inquiry[B Ballot] struct {
 	Ballots []B
@@ -153,8 +158,13 @@ func (q *Inquirer[B]) NextInquiry(most int, now time.Duration) *Inquiry[B] {
 	most = min(most, int(q.budget))
 
 	due := q.takeDue(nil, &q.unasked, most, now)
-	due = q.takeDue(due, &q.justStored, most, now)
-	due = q.takeDue(due, &q.asked, most, max(now, q.restsEndUntil))
+	if q.isQueueing {
+		due = q.takeDue(due, &q.justStored, most, now-longerRest)
+		due = q.takeDue(due, &q.asked, most, now-longerRest)
+	} else {
+		due = q.takeDue(due, &q.justStored, most, now)
+		due = q.takeDue(due, &q.asked, most, max(now, q.restsEndUntil))
+	}
 	if len(due) == 0 {
 		return nil
 	}

@@ -12,6 +12,7 @@ import (
 // of a tally is secured or handed on. When that happens is only tuning.
 
 type lateness struct {
+	isQueueing bool // see NoteQueueing
 	// unexamined is how many of the newest tallies TakeLate has yet to look at.
 	unexamined uint64
 	// lastSecuredAt is when something was last secured, and usualTime is how long the last few tallies had been open by then.
@@ -36,7 +37,9 @@ func (c *Count[B]) TakeLate(now time.Duration) []B {
 	for l.unexamined > 0 {
 		oldest := c.tallyBeforeNewest(int(l.unexamined) - 1)
 		votes := oldest.undecided().Len()
-		if votes > 0 && !l.takeIfLate(votes, now-oldest.openedAt, now) {
+		age := now - oldest.openedAt
+		awaitsOnlyCommits := l.isQueueing && oldest.undecided()&^oldest.agreed == 0 && age < queuedCommitsTake
+		if votes > 0 && (awaitsOnlyCommits || !l.takeIfLate(votes, age, now)) {
 			c.probeNewest(now)
 			break
 		}
@@ -46,6 +49,10 @@ func (c *Count[B]) TakeLate(now time.Duration) []B {
 	c.late = nil
 	return late
 }
+
+// NoteQueueing says whether work queues at the servers that a save needs. Echoes then come late and in bursts, and a
+// question that happens to pass them only takes their time. So no vote is handed on while echoes can still decide it.
+func (c *Count[B]) NoteQueueing(isQueueing bool) { c.lateness.isQueueing = isQueueing }
 
 func (c *Count[B]) tallyBeforeNewest(steps int) *tally[B] {
 	return &c.tallies.at(c.tallies.newest - uint64(steps)).item
@@ -61,7 +68,7 @@ func (l *lateness) takeIfLate(votes int, age, now time.Duration) bool {
 	nothingMoves := now-l.lastSecuredAt >= lateAfter
 	isOvertaken := l.newestSecured-(now-age) >= lateAfter
 	switch {
-	case age < lateAfter:
+	case age < lateAfter || l.isQueueing && age < talliedFor:
 		return false
 	case age >= talliedFor || !nothingMoves && age >= lateAtTimesUsual*l.usualTime:
 		return true
@@ -76,7 +83,7 @@ func (l *lateness) takeIfLate(votes int, age, now time.Duration) bool {
 // hopeless votes can use up all other probes. So lives take turns here, and his hold up another's only by one turn.
 func (c *Count[B]) probeNewest(now time.Duration) {
 	l := &c.lateness
-	if now-l.lastSecuredAt < lateAfter || now-l.probedNewestAt < probeNewestEvery {
+	if l.isQueueing || now-l.lastSecuredAt < lateAfter || now-l.probedNewestAt < probeNewestEvery {
 		return
 	}
 	l.probedNewestAt = now

@@ -185,3 +185,15 @@ func TestVotesThatWaitInAQueueAreNotAskedAboutUnlessTheyTakeFarLongerOrItStops(t
 		t.Errorf("the first vote behind a stop is late at step %d", at)
 	}
 }
+
+func TestWhileWorkQueuesNoVoteIsAskedAboutThatEchoesCanStillDecide(t *testing.T) {
+	c := newCounter(1024)
+	c.NoteQueueing(true)
+	c.vote(someNames(100)...)
+	if late := c.takeLate(talliedFor - 1); len(late) > 0 {
+		t.Errorf("%d are asked about", len(late))
+	}
+	if late := c.takeLate(talliedFor); len(late) != 100 {
+		t.Errorf("only %d are asked about in the end", len(late))
+	}
+}

@@ -34,6 +34,10 @@ const (
 	// A record that has just been stored is asked about at once, and so many more times after the shorter rest.
 	quickTurnsOfStored = 2
 	askStoredAfter     = 75 * time.Millisecond
+	// While work queues, each rest is so much longer.
+	longerRest = time.Second
+	// What is agreed is then not asked about either, for most of the time in which a word that it is stored counts.
+	queuedCommitsTake = storedCountsFor * 3 / 4
 	// questionsPerSecond counts ballots. A second's worth may be asked at once.
 	questionsPerSecond = 5000
 )

@@ -23,6 +23,9 @@ func BelievedUntil(claims [disperse.Servers]time.Time) time.Time {
 	return claims[fourthHighest]
 }
 
+// Overloaded is the load that a server signs only if its processors, or those of the seventh server, cannot keep up.
+const Overloaded = 255
+
 // BelievedLoad returns the median of the loads that are signed in the seven receipts of a
 // save. By it a host decides how long a batch waits for more entries.
 //

@@ -1,6 +1,10 @@
 package commit
 
-import "time"
+import (
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
+)
 
 // A backlog decides when repair stands back because the relays say that their offers queue (R17).
 // Only the committer's goroutine uses it.
@@ -46,6 +50,9 @@ func (c *Committer) heededBacklog(now time.Duration) time.Duration {
 	inTransit := c.transit.usualWait(now)
 	if c.load.isHeavy() {
 		inTransit = c.backlog.bridge(now, inTransit)
+	}
+	if c.loads.InForce() == quorum.Overloaded {
+		inTransit = max(inTransit, leastBacklog) // the relays keep that backlog, so offers come without a queue
 	}
 	return c.backlog.observe(now, inTransit)
 }

@@ -3,6 +3,8 @@ package commit
 import (
 	"math"
 	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 )
 
 // A loadMeter turns commits into the Load of an Ack. A server's work goes by the
@@ -54,6 +56,15 @@ func (m *loadMeter) followProcessors(takenShare, inForce float64, passed time.Du
 	estimate := inForce + correction
 	m.needed += (estimate - m.needed) * float64(passed) / float64(coresWindow)
 	m.needed = max(m.needed, -loadInHand)
+}
+
+// withOverload keeps the highest load for a server whose processors are too few even for the longest linger.
+// Hosts are patient with their relays then (R45). So the queue alone, which hostile relays can feign, must not reach it.
+func (m *loadMeter) withOverload(load uint8) uint8 {
+	if m.needed >= 1 && load > quorum.Overloaded/2 {
+		return quorum.Overloaded
+	}
+	return min(load, quorum.Overloaded-1)
 }
 
 // takenShare returns the part of its processors that the server could not have had, if it had wanted more.

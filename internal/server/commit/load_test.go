@@ -3,6 +3,8 @@ package commit
 import (
 	"testing"
 	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 )
 
 // loadWithAllCoresBusy returns what an eight-core server reports after three seconds of quick commits.
@@ -74,6 +76,20 @@ func TestACollectionLeavesTheLingerAlone(t *testing.T) {
 		used += coresInUse * commitEvery
 		if load := meter.observe(now, 900, 2*time.Millisecond, 0); load != 0 {
 			t.Fatalf("after %v the load is %d", now, load)
+		}
+	}
+}
+
+// R45. Hostile relays can make their offers seem to have queued.
+func TestOnlyAServerWithoutSpareProcessorsSaysThatItIsOverloaded(t *testing.T) {
+	for busy, want := range map[float64]uint8{0.5: quorum.Overloaded - 1, 1: quorum.Overloaded} {
+		meter := loadMeter{cores: 8, processorTime: func() time.Duration { return 0 }, busyShare: func() float64 { return busy }}
+		var load uint8
+		for now := time.Duration(0); now < 3*time.Second; now += 5 * time.Millisecond {
+			load = meter.withOverload(meter.observe(now, 10, time.Second, load))
+		}
+		if load != want {
+			t.Errorf("with a long queue and processors that are %.1f busy, the load is %d", busy, load)
 		}
 	}
 }

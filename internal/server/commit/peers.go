@@ -60,6 +60,6 @@ func (c *Committer) Loads() *Loads { return &c.loads }
 func (c *Committer) findLoad(now time.Duration, records int, forDisk, inTransit time.Duration) uint8 {
 	ofServer := c.load.observe(now, records, forDisk+inTransit, c.loads.InForce())
 	ofLink := c.link.observe(now, inTransit)
-	c.loads.Note(c.config.Server, max(ofServer, ofLink))
+	c.loads.Note(c.config.Server, c.load.withOverload(max(ofServer, ofLink)))
 	return c.loads.toSign(c.config.Server)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 	"github.com/shardwitness/shardwitness/internal/server/ledger"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -67,7 +68,9 @@ func (v *Voter) askAboutLate(ctx context.Context) {
 
 // takeDue has the ledger put off what has expired, and returns what to ask about, if anything.
 func (v *Voter) takeDue(mayAsk bool) (inquiry *agree.Inquiry[ledger.Ballot], isIdle bool) {
+	isQueueing := v.config.Loads.InForce() >= quorum.Overloaded-1
 	now := v.lockCount()
+	v.count.NoteQueueing(isQueueing)
 	v.count.NoteAnswered(int(v.answered.Swap(0)))
 	allLate := v.count.TakeLate(now)
 	isCountIdle := v.count.IsIdle()
@@ -75,6 +78,7 @@ func (v *Voter) takeDue(mayAsk bool) (inquiry *agree.Inquiry[ledger.Ballot], isI
 
 	now = v.lockInquirer()
 	defer v.inquiring.Unlock()
+	v.inquirer.NoteQueueing(isQueueing)
 	for _, late := range allLate {
 		if late.IsWaiting() {
 			v.inquirer.AddUnlessAsked(late, now)

@@ -1,0 +1,92 @@
+package fanout
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+)
+
+// playSlowly has all servers take 100 ms over each ping, and save so many offers meanwhile. It returns the most that they had begun.
+func (r *horizonRig) playSlowly(length time.Duration, savedEachTime int, saved *int) (mostBegun int) {
+	const step = 100 * time.Millisecond
+	for range length / step {
+		r.play(step-time.Millisecond, true, 0)
+		r.play(time.Millisecond, true, disperse.Everyone)
+		mostBegun = max(mostBegun, r.sent[0]-*saved)
+		for range min(savedEachTime, r.sent[0]-*saved) {
+			*saved++
+			r.d.begun.noteSaved(&request{offersUpTo: uint64(*saved)}, r.now)
+		}
+	}
+	return mostBegun
+}
+
+func newBegunRig(t *testing.T) *horizonRig {
+	r := newHorizonRig(t)
+	r.savesAll = false
+	r.play(30*time.Millisecond, true, disperse.Everyone) // which shows the distance
+	return r
+}
+
+// The servers read all that they are sent, and finish a third of the load.
+func TestServersThatAreShortOfTimeAreSentMoreOnlyAsTheyFinish(t *testing.T) {
+	r := newBegunRig(t)
+	saved := 0
+	if begun := r.playSlowly(5*time.Second, 33, &saved); begun > 333 {
+		t.Errorf("they have had %d offers begun, which is over a second's work", begun)
+	}
+	if saved < 33*49 {
+		t.Errorf("they have run out of work, and saved only %d", saved)
+	}
+}
+
+func TestSlowSavesAloneHoldNothingBack(t *testing.T) {
+	r := newBegunRig(t)
+	saved := 0
+	r.playSlowly(time.Second, 0, &saved)
+	r.play(shortOfTimeLasts+time.Second, true, disperse.Everyone)
+	r.expectBehind(0, 0)
+}
+
+// R26. A thief has left more offers than may be begun, and none of them is ever saved.
+func TestOneSavePassesOverAllHopelessOffersBeforeIt(t *testing.T) {
+	r := newBegunRig(t)
+	r.play(time.Second, true, disperse.Everyone)
+	saved := r.sent[0] - 1
+	r.playSlowly(2*time.Second, 100, &saved)
+	if behind := r.offered - r.sent[0]; behind > leastBegun {
+		t.Errorf("%d offers are held back", behind)
+	}
+}
+
+// R26. Here they have yet to be sent, so no later save can come.
+func TestHopelessOffersInTheLineHoldUpThoseBehindThemOnlyForAFewWaits(t *testing.T) {
+	r := newBegunRig(t)
+	saved := 0
+	r.playSlowly(2*time.Second, 0, &saved)
+	for range 6 * hopelessAfter / (100 * time.Millisecond) {
+		r.play(99*time.Millisecond, false, 0)
+		r.play(time.Millisecond, true, disperse.Everyone)
+	}
+	if r.sent[0] < 2000 {
+		t.Errorf("only %d have been sent", r.sent[0])
+	}
+}
+
+// Hosts hang up while their offers wait in the relay, and call again. Other relays keep the servers busy.
+func TestOffersThatEndUnsavedDoNotCloseTheBound(t *testing.T) {
+	r := newBegunRig(t)
+	saved := 0
+	r.playSlowly(2*time.Second, 33, &saved)
+	for n, h := range r.hosts {
+		r.d.close(h.stream)
+		r.hosts[n] = r.newHost(fmt.Sprint("again-", n))
+	}
+	before := r.sent[0]
+	r.playSlowly(20*time.Second, 0, &saved)
+	if r.sent[0] == before {
+		t.Errorf("nothing is begun, and in 20 s none of %d open offers is sent", r.d.stats.OpenOffers)
+	}
+}

@@ -1,0 +1,37 @@
+//go:build slow
+
+package scale
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/lab/workload"
+)
+
+// carried is a little more than the servers of starvedFleet carry, in entries a second. Under a steady 300, its p99 passes 3 s once logs are being rewritten.
+const carried = 300
+
+// starvedFleet cuts a batch for nearly each entry, so that longer lingers cannot relieve its servers.
+func starvedFleet(seconds workload.Seconds) (*workload.Workload, func(*run)) {
+	w := smallFleet(seconds)
+	w.Hosts, w.Rate, w.Relays = 60, carried/3, 2
+	return w, func(r *run) {
+		r.linger = time.Millisecond
+		r.processor = 500_000
+	}
+}
+
+// Promise 109. The load is three times what is carried. This says nothing of the time after it: see journal/finishing-what-is-begun.md.
+func TestAnOverloadOfTheProcessorsCostsOnlyItsExcess(t *testing.T) {
+	const from, until, span = 2, 22, 10
+	w, starve := starvedFleet(until)
+	w.Bursts = []workload.Burst{{Period: workload.Period{At: from, For: until - from}, HostShare: 1, Times: 9}}
+	playWith(t, w, starve, func(t *testing.T, seconds []second) {
+		for at := from; at < len(seconds); at += span {
+			if saved := together(seconds[at : at+span]).saved; saved < carried*8/10 {
+				t.Errorf("from second %d on, %d entries a second are saved", at, saved)
+			}
+		}
+	})
+}
