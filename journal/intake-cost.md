@@ -2,7 +2,7 @@
 
 **Part.** Saving.
 
-**Subject.** Sixteen lanes of SHA-256, reading relays in rounds, spare threads, longer beats, and why a restart still unwraps.
+**Subject.** Hashing a parcel at once, reading relays in rounds, spare threads, longer beats, and why a restart still unwraps.
 
 ## The problem, and how we knew
 
@@ -21,38 +21,38 @@ A share of the fleet has 650 bytes, of which 437 are data. No format may change,
 | Checkpoints | 740 a second, each two signatures and one X25519 | 280 | 370 | 360 |
 | Receipts and echoes | 49 packets in a beat, at about 12 µs | 280, or 140 with long beats | 380 | 370, or 200 |
 
-These are from single profiles on a busy AMD Zen 5. On the Zen 4 of the tables below, each is about half as much again.
+These are from single profiles on a busy AMD Zen 5. "Now" has sixteen lanes, and hashing is about 250 more without them. On the older machine of the tables below, each is about half as much again.
 
 ## Method
 
     go test ./test/oneserver -run none -bench Fleet -benchtime 1x -linger 64ms -tick 6ms -silent 3 -for 7s -ahead 2s -cores 0-7 -own-cores 16-31
 
-That is 417,000 shares a second, with the profiler on. Each table had a fresh virtual machine of 32 Zen 4 cores that ran nothing else, and three rounds of all its rows in turn.
+That is 417,000 shares a second, with the profiler on. Each table had a fresh virtual machine of 32 AMD EPYC cores without AVX-512 that ran nothing else, and three rounds of all its rows in turn.
 No run was left out. The speed of such a machine drifts by a tenth, as the signature's check shows. So compare only within a round.
 
-## Sixteen lanes
+## Hashing
 
-`tune/lanes` now copies each message of up to 16 blocks, with its padding, into one array. It sorts them by length, and hashes sixteen at a time with AVX-512.
-Those that would leave most lanes idle still go in pairs. A server names and checks a whole parcel at once, where it took 16 shares.
+`tune/lanes` now copies each message of up to 16 blocks, with its padding, into one array. A server names and checks a whole parcel at once, where it took 16 shares.
 
-| At 41d31e2d, with one switch | In pairs | In sixteens |
-|---|---|---|
-| µs a share | 10.26, 11.72, 10.29 | **9.34, 10.47, 9.68** |
-| Of that naming, checking and the root | 3.05, 3.61, 3.08 | **1.85, 2.08, 2.09** |
-| A signature's check, µs | 85, 94, 89 | 79, 94, 93 |
-
-That is 9%, so it is just about what [a trick must earn](tricks.md). **But the table flatters it.** The commit itself gained far less against its parent, on a quicker machine:
-
-| | 53a26249 | 2b925d6f |
+| In pairs, both | 53a26249 | 2b925d6f |
 |---|---|---|
 | µs a share | 10.31, 9.50, 10.03 | 10.39, 9.60, 10.28 |
 | Of that naming and checking | 1.85, 1.85, 1.76 | 1.43, 1.59, 1.68 |
 
-So on Zen 4 the gain lies between 0.25 and 1.1 µs. Part of the difference is the wait for each slot's memory, which d3bc85c8 moved from parsing into naming in both columns of the first table.
-We did not find the rest. Pairs may have become slower through the copying, which would hurt processors without AVX-512.
-On Zen 5, whose vector unit is twice as wide, single profiles gave 1.69 µs before and 1.02 after. The fleet's machines were Zen 5.
+So that gains about 0.25 µs, which the whole does not show. Handing neighbours of equal length straight to the assembly gained up to 0.3 more in a loop: 1,524, 1,437 and 1,177 ns, then 1,229, 1,295 and 1,189.
 
-No kept library does this. `minio/sha256-simd` has sixteen lanes only behind a goroutine and channels, for long messages. Hosts and readers still use `crypto/sha256` alone.
+**Sixteen lanes lost.** [The patch](sixteen-lanes.patch) sorts the messages by length, and hashes sixteen at a time with AVX-512. A block then takes 14 ns for 24. These are alternating runs on a busy Zen 5:
+
+| | In pairs | In sixteens |
+|---|---|---|
+| Naming, checking and the root in the rig, µs | 1.53, 1.55, 1.35 | 1.27, 1.23, 1.29 |
+| The same with parsing, in a loop | 1.23, 1.30, 1.19 | 0.92, 1.07, 1.07 |
+| The whole share in the rig | 8.95, 7.13, 6.93 | 8.00, 6.71, 6.72 |
+
+That is about 0.25 µs, or 4%, for 270 lines. [A trick must earn](tricks.md) 10%. They were on main from 2b925d6f until this page said so, and the fleet's runs of that time had them.
+
+**For an hour we believed that they gained 9%.** A switch on the quiet machine chose "one way less than the best", and we took that for pairs. But a later profile there had no sixteen lanes at all: that machine has no AVX-512.
+So we had timed the pairs against the library. That is worth knowing too: 9.34, 10.47 and 9.68 µs a share in pairs, and 10.26, 11.72 and 10.29 without. Look at a profile before believing a switch.
 
 ## Reading in rounds
 
@@ -127,6 +127,7 @@ And a re-keying voids the file, so nothing that a thief has planted with a retir
 
 ## Other wrong guesses
 
+- **Building with a profile (PGO)** gains 3% at most: 9.89, 9.98, 9.65 and 9.09 µs, then 9.30, 9.90, 9.53 and 8.55, with the machine 2 to 9% quicker in three of the second runs. It compiles everything once more, and is left out.
 - **Prefetching in a tight loop,** so that the walks of the page tables overlap. In a model it cost 30 to 150 ns an item, against 10 to 50 when the hints were spread between hashes. Dense arrays of bindings gained little more.
 - **A profile blamed the prefetch of a binding.** Much of that was the load of its pointer from the table of slots. Asking for that first gained about 0.1 µs in a loop without the ledger: 1,092, 1,037 and 1,143 ns, then 988, 996 and 910.
 - **0.3 µs of each share in the rig was not the share's.** An empty server counted its overdue lives again after two seconds, when the fleet had just arrived, and that count ran through the measurement. It now rests by the streams that it would read.

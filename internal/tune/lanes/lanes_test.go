@@ -11,10 +11,10 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 )
 
-// eachWay calls f with the library's compression, and with each assembly that this processor can run.
+// eachWay calls f with the library's compression, and with the assembly if this processor can run that.
 func eachWay(f func(way string)) {
 	defer chosenWay.Store(int32(inTurns))
-	for way, name := range []string{"in turns", "in pairs", "in sixteens"}[:bestWay()+1] {
+	for way, name := range []string{"in turns", "in pairs"}[:bestWay()+1] {
 		chosenWay.Store(int32(way))
 		f(name)
 	}
@@ -79,7 +79,7 @@ func FuzzAgreesWithSum256(f *testing.F) {
 	f.Add(make([]byte, 5000), []byte("abc"), uint8(81))
 	fuzz.Run(f, func(t *testing.T, a, b []byte, head uint8) {
 		eachWay(func(way string) {
-			var sums [10][2][32]byte // enough for sixteen lanes
+			var sums [10][2][32]byte
 			h := Get()
 			for i := range sums {
 				for j, m := range [][]byte{a, b} {

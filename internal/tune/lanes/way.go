@@ -2,18 +2,17 @@ package lanes
 
 import "sync/atomic"
 
-// A way says what compresses the blocks. A processor that can go one way can go all earlier ones.
+// A way says what compresses the blocks.
 type way int32
 
 const (
-	inTurns    way = iota // crypto/sha256
-	inPairs               // two states in the processor's SHA unit
-	inSixteens            // sixteen states in its vector unit, and pairs for the messages that would leave that idle
+	inTurns way = iota // crypto/sha256
+	inPairs            // two states in the processor's SHA unit
 )
 
 var chosenWay atomic.Int32
 
-// UseAssembly has this process compress several messages at once in this package's own assembly, if the
+// UseAssembly has this process compress two messages at once in this package's own assembly, if the
 // processor has the instructions. That makes a share cheaper for a server (journal/cheap-gains.md, journal/intake-cost.md).
 //
 // Only a server's process calls it. Hosts and readers keep to crypto/sha256, so no proof rests on the

@@ -3,13 +3,10 @@ package lanes
 import "github.com/klauspost/cpuid/v2"
 
 func bestWay() way {
-	switch {
-	case !cpuid.CPU.Supports(cpuid.SHA, cpuid.AVX):
-		return inTurns
-	case !cpuid.CPU.Supports(cpuid.AVX512F, cpuid.AVX512BW):
+	if cpuid.CPU.Supports(cpuid.SHA, cpuid.AVX) {
 		return inPairs
 	}
-	return inSixteens
+	return inTurns
 }
 
 // roundConstants are those of FIPS 180-4, 4.2.2.
@@ -36,9 +33,3 @@ var byteSwap = [4]uint32{0x00010203, 0x04050607, 0x08090a0b, 0x0c0d0e0f}
 //
 //go:noescape
 func compressPair(toA, toB, fromA, fromB *[32]byte, a, b *byte, blocks int)
-
-// sumSixteen writes the sums of sixteen messages in a room, given the blocks of each, and the most of those.
-// It reads that many blocks of every message, and leaves the state of one that has ended as it is.
-//
-//go:noescape
-func sumSixteen(room *byte, messages *[16]shortMessage, blocks *[16]uint32, most int)

@@ -7,5 +7,3 @@ func bestWay() way { return inTurns }
 func sumInPairs([]message) { panic("this processor cannot hash in pairs") }
 
 func (*Hasher) sumEqualPairs() { panic("this processor cannot hash in pairs") }
-
-func (*Hasher) sumInSixteens() { panic("this processor cannot hash in sixteens") }
