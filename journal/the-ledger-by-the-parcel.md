@@ -31,7 +31,7 @@ In a loop that did nothing else, an object at a random address cost 20 ns, and e
 
 ## The options
 
-| | By estimate, µs from check to receipt, without system calls | Why, or why not |
+| | By estimate, µs to enter, store and secure | Why, or why not |
 |---|---|---|
 | A book in front of the ledger | 1.4 | It is two truths, and adds to the code. |
 | A book in place of the ledger | 1.4 | The heads would have to take over holes, rivals side by side, absent disks, cuts, copied votes and the waiting room: nearly all of 5,000 lines. We did not build it. |
@@ -89,6 +89,16 @@ A word that a record is stored now recalls its echo by how far back on the link 
 A batch takes 14 bytes on each link, where it took 26 with parcels and about 13 before them. The speaker saves nine MACs. The listener still computes its second, which is about 0.3 µs.
 Keeping each peer's tag in the tally would save that for 80 bytes a tally, and was not built. A peer may send 2^20 echoes a second again, which is 500,000 direct batches.
 
+These are µs a share for the whole server, on three cores of a busy machine, alternately. The flags were `-surveys 1h -for 4s`, with `-rolls=false` for the older and `-parcels=false` for the newer.
+
+| | 42feac1f | 632b9bc6 |
+|---|---|---|
+| 4,000 hosts on four connections, each share by itself | 15.7, 14.6, 14.8 | 15.5, 15.3, 12.3 |
+| 500 hosts, each on a connection of its own | 84, 97, 80 | **104, 93, 105** |
+| The same, both at once for 15 s | 99 | **104** |
+
+**So we have not shown that a direct host's batch is no dearer.** On its own connection it may cost 5 to 25% more. In the last pair's profiles the difference was in the scheduler and in reading, and was not traced further. No quiet machine has timed it.
+
 ## What failed, and our wrong guesses
 
 - **We expected the first step to gain 1.5 µs. It gained 0.4.** Allocation and some forty atomic operations for each batch looked like the cost. They were a small part, and the rest is waiting for memory and a long, flat list of small checks.
@@ -100,5 +110,6 @@ Keeping each peer's tag in the tally would save that for 80 bytes a tally, and w
 
 ## What is left
 
-About 2.4 µs of a share are still spent from its check to its receipt, where a book would take 1.4. That last microsecond is the price of one truth with general rules.
+The last quiet profiles are from before the bursts. They have 2.4 µs a share for entering, storing and securing, and 0.9 for syncing, echoing, counting and signing.
+We estimate that a book would take about 1 µs less. That is the price of one truth with general rules.
 A vote now takes 448 bytes for 288, so a server with 8 GiB keeps 1.2 million open votes, and not 1.9.
