@@ -15,7 +15,7 @@ This is one heap profile of `BenchmarkFleet`, once ballots were used again.
 
 | | Alive, MB | Objects | Garbage, MB a second |
 |---|---|---|---|
-| Pages of fingerprints, before they came in slabs | 360 | 490,000 | |
+| Pages of fingerprints | 360 | 490,000 | |
 | The rest of the ledger, with a checkpoint for each stream | 230 | 400,000 | 5 |
 | The count and the carriers' slots | 95 | 150,000 | 9 |
 | The indexes of two logs | 77 | 12,000 | 13 |
@@ -30,7 +30,7 @@ Beside the heap, two logs take 1,152 MiB.
 
 | Change | What it gains by itself |
 |---|---|
-| No floor, and no timed collections: 346 lines with their tests | 13.1 GiB became 3.3. |
+| No floor, and no timed collections: 346 lines with their tests | 13.1 GiB became 2.8 to 3.3 in runs of up to 24 s, with the heap allowed to double. The packs and the cache fill later, and we made no longer run. |
 | Memory for two logs is kept ready, and for a third only once rewriting has fallen behind | 576 MiB. A server that does fall behind touches those pages then. |
 | A log's index takes the memory of an earlier one. | 11 MB of garbage a second |
 | Ordinary holdings are one object, and not three. An entry has no pointer once its stream has a number. | 80,000 objects to mark, and up to 500,000 pointers. Not timed. |
@@ -42,13 +42,13 @@ Beside the heap, two logs take 1,152 MiB.
 
 | p99 to a receipt, ms | With the floor | Without |
 |---|---|---|
-| Eight cores | about 65 | 77 |
+| Eight cores | about 65, in other runs | 77 |
 | Four cores | 66 to 68 | 143 to 157 |
 
 A collection then came every four seconds, and took 0.17 processor seconds. A trace showed no long pause. The collector takes every idle thread,
 and the kernel then shares the cores between those and the threads that saves wait for, for 10 ms at a time.
 
-We let the heap triple, as a server without a floor always has. That halves the number of collections, but does not shorten them.
+We let the heap triple, as a server without a floor always has. That halves the number of collections, but does not shorten them. With less garbage in the ledger too, one run of 14 s on eight cores then took 3,138 MiB, with a p99 of 60 ms.
 Seven servers that each collect for 0.3 s in every 30 still have one of them at it for 7% of the time, so the fleet's p99 has a collection in it.
 Whoever has the memory can set `GOGC=1000`, which gives about the old floor without its preparation.
 

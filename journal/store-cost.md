@@ -37,6 +37,7 @@ So 1 µs is the roofline of this layout, and not a target with room to spare. To
 | The rewriter fetches each frame six frames ahead, across streams. | 321 ns for the rewriting of a share, against 719 with no fetching. The old code fetched a run at a time, and was not timed so. |
 | CRC-32C by carry-less multiplication, in 65 lines of assembly | 24 ns for 61, five times for each share. In whole runs, 0.0 to 0.3 µs: see below. |
 | Large logs are rewritten in calls of 2 MiB, and read in calls of 1 MiB. A sweep made three reads for each megabyte. | Not timed alone. A commit's p99 rose by about 1.4 ms with all changes, probably from this. |
+| A log is rewritten as soon as it ends, even while the one before is still being listed and removed. | At twice the fleet's rate, over 1 GiB of logs waited in 10, 11 and 10 of 12 seconds before, and in 1, 5 and 6 after. A commit's p99 was 7 to 18 ms in both. |
 
 The first two rows are from a model of the catalogue alone, on a busy machine: 144 segments of 40,000 rows, of which 36 are merged whenever there are 60, and a save for every five.
 A look-up of one stream took 53 µs before, and takes 51. With a plain binary search of each pack it took 127, so a search begins where the last one ended.
@@ -63,10 +64,23 @@ rewriting 460, encoding 220, indexing 185, listing 115, committing 110, and the 
 
 ## Whether merging keeps up
 
-In two runs of 30 s no merge had ended. **That was the pacing, and the runs were too short to show anything.** A merge begins once 64 segments or 16 GiB have come, and then rests
+In two runs of 30 s no merge had ended. **Merging keeps up where the disk sustains three times the shares' bytes, and none of the virtual disks that we had is known to.**
+
+Part of the cause was the pacing, for which those runs were too short. A merge begins once 64 segments or 16 GiB have come, and then rests
 while it is ahead of 1.5 times their rate. So it ended after five thirds of the time that its segments took: 110 s under the fleet.
 
-There was a real fault beside that. A merge counted only the segments that came while it ran. After a slow disk or an overload had left a pile, each merge still rested, and could fall 4 GiB behind for a backlog anew.
+The other part is the disk, which we first overlooked. A merge stops altogether while rewriting is behind. These are single runs at the fleet's rate:
+
+| The store is on | Logs and segments | Segments, over time |
+|---|---|---|
+| A tmpfs, with the old code and with the new | a sixteenth of their size, for 16 s | They swing between 34 and 68, so merging keeps up. |
+| A disk that others were using | a thirty-second, for 13 s | They rise to 185, and no merge ends. In two more runs the backlog of logs filled. |
+| The disk of a quiet machine, with the final code | their true size, for 135 s | They rise to 70, and **the first merge does not end.** |
+
+In that last run no commit took over 9 ms for 33 s. Then the worst of most seconds took 35 to 116 ms, also while no merge ran, and the p99 was 55 ms without a merge and 65 with one.
+So that disk does not even sustain the 530 MB a second of the log and its rewriting without stalls, and the merge mostly rested, as described below. The run cost 1,957 ns a share. We made none that reached 128 segments.
+
+There was a fault in the pacing too. A merge counted only the segments that came while it ran. After a slow disk or an overload had left a pile, each merge still rested, and could fall 4 GiB behind for a backlog anew.
 Removing its 36 files took more time, which nobody counted. A merge now counts the segments that already wait behind it too (`TestAMergeNeitherRestsNorWaitsWhileSegmentsHavePiledUp`).
 
 **On the fleet's real machines the disks do not all keep up.** A server there wrote 550 MB a second, and about 1,050 once its first merge began in second 36.
