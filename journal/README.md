@@ -40,6 +40,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [fifth-of-the-fleet.md](fifth-of-the-fleet.md) | The linger, relays on the servers' machines, and 40,000 idle emitters, on real machines |
 | [figures-with-agreement.md](figures-with-agreement.md) | `peak.json` and `own-emitters.json`, beside older commits |
 | [files-by-identity.md](files-by-identity.md) | Followed files are found by what they are, and each has one owner |
+| [finishing-what-is-begun.md](finishing-what-is-begun.md) | Why an overload of the processors stopped all saves and outlasted its cause, and which of the ways in which waiting caused work are gone |
 | [fleet-by-relays.md](fleet-by-relays.md) | The first runs of 40,000 whole emitters: a start that collapsed, restarts, and a queue below the sockets |
 | [full-disks-and-bad-bits.md](full-disks-and-bad-bits.md) | Freeing a full disk takes no room, and damage to what is saved ends no life |
 | [full-link.md](full-link.md) | Seeing a queue below the sockets, sending fewer packets, and a server that returns to a busy fleet |
@@ -47,7 +48,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [host.md](host.md) | Room on the disk, positions that confirm no guess, slowing the loudest input, and hostile servers |
 | [input-speeds.md](input-speeds.md) | The speed of each input, and OpenTelemetry's Collector under faults |
 | [inputs.md](inputs.md) | Keep the bytes, answer only once saved |
-| [intake-cost.md](intake-cost.md) | Sixteen lanes of SHA-256, reading relays in rounds, spare threads, longer beats, and why a restart still unwraps |
+| [intake-cost.md](intake-cost.md) | Hashing a parcel at once, reading relays in rounds, spare threads, longer beats, and why a restart still unwraps |
 | [journal-files.md](journal-files.md) | The emitter reads the journal's files itself, with a position for each series |
 | [judging-relays.md](judging-relays.md) | How long relays may be slow after an outage, and when going direct is worth it |
 | [linger-by-processors.md](linger-by-processors.md) | Which signal lengthens a fleet's linger, and why it neither swings nor heeds three liars |
@@ -79,6 +80,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [spools-on-one-disk.md](spools-on-one-disk.md) | Why a thousand whole emitters on one machine were slow, and what a spool's sync costs |
 | [stalls.md](stalls.md) | What a host does when its saves stall |
 | [starved-agreement.md](starved-agreement.md) | Why starved servers put off a long backlog of one host |
+| [the-ledger-by-the-parcel.md](the-ledger-by-the-parcel.md) | What a batch costs between its check and its signature, why the ledger was not replaced by a "book", and what was done to it instead |
 | [tricks.md](tricks.md) | What each trick on the runtime is worth, and which stay |
 | [where-the-time-goes.md](where-the-time-goes.md) | Each phase of a save under the whole fleet on real machines, what the machines do meanwhile, and what stands in the way |
 
@@ -117,10 +119,12 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [rewriting-at-the-fleets-rate.md](rewriting-at-the-fleets-rate.md) | Why logs are large and are rewritten from memory, and how a merge is paced |
 | [scattered-holes.md](scattered-holes.md) | Why many small holes made repair crawl, and compactions that had stopped |
 | [second-merge.md](second-merge.md) | Large segments, and the catalogue's size |
+| [server-memory.md](server-memory.md) | Why the heap's floor and the timed collections went and came back, and what bounds the store's indexes |
 | [sightings.md](sightings.md) | Sightings: the authority knows by its own clock how old an epoch is |
 | [spare-link.md](spare-link.md) | Why a return made seven healthy servers slow, the grants that share out a link, and why hosts no longer fill a server that is far behind |
 | [starved-tests.md](starved-tests.md) | What five tests that failed on a starved machine were telling us |
 | [statements.md](statements.md) | Finding a window in 90 days of one host |
+| [store-cost.md](store-cost.md) | Fewer copies, a catalogue without a key for each fresh row, a quicker checksum, and whether merging keeps up |
 | [store.md](store.md) | A log, rewritten into host-major segments |
 | [stored-bytes.md](stored-bytes.md) | Why `peak.json` stores 3.7 to 3.8 bytes for each byte, and not the 3.25 that we wanted |
 | [sweep.md](sweep.md) | Catching up with 40,000 hosts: one sweep, and two words for a stream |
@@ -130,6 +134,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 
 | Rebuilding | |
 |---|---|
+| [census.md](census.md) | How the commands came to share one way of asking the ten servers, and one function for how a life stands |
 | [exhibits.md](exhibits.md) | Proving single lines without giving away their epochs' secrets |
 | [filling-eight-cores.md](filling-eight-cores.md) | Tuning the fleet's rebuild, and what did not make one host faster |
 | [fleet-tools.md](fleet-tools.md) | Listing and auditing 40,000 hosts |
@@ -155,6 +160,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [salvage.md](salvage.md) | Salvaging a spool that can never be saved |
 | [search-ends-and-losses.md](search-ends-and-losses.md) | Each host's own end of a window, and the findings over which a search does not exit with 0 |
 | [search.md](search.md) | A search that judges nothing itself, its matcher, and where its window ends |
+| [tail.md](tail.md) | How `tail` reads inside an open epoch, why its cursor skips nothing, and what it costs beside a scan |
 | [views-of-an-entry.md](views-of-an-entry.md) | One function that undoes the encodings of an entry's writers, and what it costs |
 | [waiting-for-liars.md](waiting-for-liars.md) | A budget for the time that a server wastes |
 | [watch.md](watch.md) | What a watcher goes by, and what it costs |

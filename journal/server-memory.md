@@ -2,7 +2,7 @@
 
 **Part.** Keeping.
 
-**Subject.** Why the heap's floor and the timed collections went, what that costs, and what bounds the store's indexes.
+**Subject.** Why the heap's floor and the timed collections went and came back, and what bounds the store's indexes.
 
 ## The problem, and how we knew
 
@@ -36,7 +36,9 @@ Beside the heap, two logs take 1,152 MiB.
 | Ordinary holdings are one object, and not three. An entry has no pointer once its stream has a number. | 80,000 objects to mark, and up to 500,000 pointers. Not timed. |
 | A merge reads each index and each cluster into the memory of the one before. | About 8 MB a second while it runs (arithmetic) |
 
-## What it costs
+The first two rows were taken back, for the reason below. They are [a patch](no-heap-floor.patch).
+
+## What deleting the floor costs
 
 **Collections now happen under load, and they show.** Marking goes by the objects, at up to 500 ns each in a virtual machine. These are runs on a quiet machine, with the heap allowed to double.
 
@@ -50,11 +52,15 @@ and the kernel then shares the cores between those and the threads that saves wa
 
 We let the heap triple, as a server without a floor always has. That halves the number of collections, but does not shorten them. With less garbage in the ledger too, one run of 14 s on eight cores then took 3,138 MiB, with a p99 of 60 ms.
 Seven servers that each collect for 0.3 s in every 30 still have one of them at it for 7% of the time, so the fleet's p99 has a collection in it.
-Whoever has the memory can set `GOGC=1000`, which gives about the old floor without its preparation.
+
+*Wrong guess:* that this was small enough. **The whole fleet then ran without the floor, at 06798731.** Each server collected every 8 to 15 s, for 250 to 790 ms,
+and each collection left a queue of 130 to 270 ms in front of it, also with a quiet disk and nothing stolen. With three out, one of the seven was collecting for a quarter of the time.
+With the floor, at 4f6e699f, a server had collected at most once while three were out, and its queue was 45 to 75 ms. The two runs had different machines, and the later ones were slower.
+The p99 is the main number, so the floor and the turns are back, and the target of 3 GiB is missed. They can go once a collection takes a tenth as long.
 
 | Option | |
 |---|---|
-| Keep the floor | The best p99 on four cores, for 10 GiB, and a slow return. |
+| **Keep the floor** | The best p99 on four cores, for 10 GiB, and a slow return. |
 | Delete it before the ledger's garbage had gone | A p99 of 368 ms on eight busy cores. We waited. |
 | Fewer threads during a collection | Not built. It would be a timed collection again. |
 | A ledger without pointers | The prototype collected in 46 ms. That is the way on. |

@@ -55,10 +55,10 @@ no other step. /readyz succeeds once it holds all that was saved, and can write.
 			return err
 		}
 		lanes.UseAssembly()
-		process.LimitServerHeap(cmd.Context(), budget.Divide(config.Limits).Heap)
+		heap := process.LimitServerHeap(cmd.Context(), budget.Divide(config.Limits).Heap)
 		log := openLog()
 		config.Logger, config.ReadLogger, config.Metrics = log.Logger, log.Patient, monitor.Registry
-		return serve(cmd.Context(), config, listen, monitor)
+		return serve(cmd.Context(), config, listen, monitor, heap)
 	}
 	return cmd
 }
@@ -88,11 +88,11 @@ func storeFlags(cmd *cobra.Command, o *store.Options) {
 	command.BytesFlag(cmd, &o.Reserve, "reserve", "refuse writes when the disk has less than this free; 0 is 1GiB, or less on a small disk")
 }
 
-func serve(ctx context.Context, config server.Config, listen string, monitor *command.Monitor) (err error) {
+func serve(ctx context.Context, config server.Config, listen string, monitor *command.Monitor, heap *process.ServerHeap) (err error) {
 	log := config.Logger
 	process.SlackenTimers()
 	config.BusyShare = process.WatchBusyShare(ctx)
-	config.Store.StaysReady = process.MayStayReady
+	config.Store.StaysReady = heap.HasFloor
 	s, err := server.Open(config)
 	if err != nil {
 		return err
@@ -103,6 +103,7 @@ func serve(ctx context.Context, config server.Config, listen string, monitor *co
 		}
 	}()
 	go process.ServeThrift.Unless(s.HasBusyRelays).Run(ctx)
+	go heap.Tend(ctx, s)
 	if config.Limits.OpenFiles < budget.MinOpenFiles {
 		log.Warn("the limit on open files is too low for a large store: raise it", "limit", config.Limits.OpenFiles, "least", budget.MinOpenFiles)
 	}

@@ -29,6 +29,7 @@ type Count[B Seatable] struct {
 	seats    int      // that they have
 	lots     []lot[B] // from which those were taken, oldest first
 	numbered uint64
+	opened   int // how many votes, since TakePromptPeers was last called
 
 	lateness lateness
 
@@ -48,6 +49,8 @@ type link struct {
 	echoer *Echoer // nil until it is first connected
 	nonces []madeNonce
 	early  ring[heardEcho] // each with those of its places that have found no tally
+
+	promptWords int // see TakePromptPeers
 
 	heardAt time.Duration // when the newest nonce was made that it has quoted
 	isHeard bool
@@ -133,6 +136,7 @@ func (c *Count[B]) Open(root *chain.Hash, places, stored parcel.Set, ballots []B
 	t := c.tallies.add(locatorOf(root))
 	*t = tally[B]{root: *root, openedAt: now, places: places, storedHere: stored & places}
 	t.seats = c.seat(ballots, places)
+	c.opened += len(ballots)
 	c.lateness.unexamined++
 
 	for peer := range c.links {

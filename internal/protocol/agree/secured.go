@@ -3,6 +3,7 @@ package agree
 import (
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/parcel"
 )
 
@@ -22,6 +23,9 @@ func (c *Count[B]) creditStored(t *tally[B], peer int, echo *heardEcho, now time
 	}
 	if isFirst || echo.nonceAt.duration() < t.storedSince {
 		t.storedSince = echo.nonceAt.duration()
+	}
+	if now-t.openedAt < promptWithin {
+		c.links[peer].promptWords += news.Len()
 	}
 	c.secureWhatSevenHave(t, now)
 	return t.places
@@ -86,4 +90,18 @@ func (c *Count[B]) TakeSecured() []B {
 	secured := c.secured
 	c.secured = c.secured[:0]
 	return secured
+}
+
+// TakePromptPeers returns the peers that have promptly said of most votes since the last call that they have stored the record.
+// A liar can say that too, so it is only for tuning.
+func (c *Count[B]) TakePromptPeers() (peers disperse.Set) {
+	for peer := range c.links {
+		l := &c.links[peer]
+		if l.promptWords > c.opened*3/4 {
+			peers = peers.With(peer)
+		}
+		l.promptWords = 0
+	}
+	c.opened = 0
+	return peers
 }

@@ -197,3 +197,19 @@ func TestWhileWorkQueuesNoVoteIsAskedAboutThatEchoesCanStillDecide(t *testing.T)
 		t.Errorf("only %d are asked about in the end", len(late))
 	}
 }
+
+func TestOnlyPeersThatStoreSoonCountAsPrompt(t *testing.T) {
+	name := someNames(1)[0]
+	c := newCounter(smallestRing)
+	c.vote(name)
+	c.echo(1, 9, name)
+	c.sayStored(1, 6, name, Alone)
+	c.now += promptWithin
+	c.sayStored(7, 8, name, Alone)
+	if prompt := c.TakePromptPeers(); prompt != 0b1111110 {
+		t.Errorf("the peers %010b are prompt", prompt)
+	}
+	if prompt := c.TakePromptPeers(); prompt != 0 {
+		t.Errorf("the peers %010b are still prompt, although they have said nothing since", prompt)
+	}
+}

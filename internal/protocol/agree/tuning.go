@@ -42,6 +42,9 @@ const (
 	questionsPerSecond = 5000
 )
 
+// promptWithin is how soon after a server's vote a peer that keeps up has stored the record.
+const promptWithin = 125 * time.Millisecond
+
 // Rings.
 const (
 	smallestRing    = 64

@@ -7,12 +7,8 @@ import "sync/atomic"
 //
 // The copy only ever stands in for a sound log. Nothing is lost with it.
 
-const (
-	// usuallyRetained is the newest log, and the one that is being rewritten.
-	usuallyRetained = 2
-	// mostRetained has one more, for a store whose rewriting has fallen behind.
-	mostRetained = 3
-)
+// mostRetained is the newest log, and the two that may be being rewritten.
+const mostRetained = 3
 
 // A retainedLog has the bytes of all of a log's commits, or nothing.
 type retainedLog struct{ memory atomic.Pointer[[]byte] }
@@ -33,13 +29,13 @@ func (s *Store) retainIfBusy(f *file) {
 }
 
 func (s *Store) staysReady() bool {
-	return s.opts.RetainsLogs && s.opts.StaysReady != nil && s.opts.StaysReady(s.streams.count())
+	return s.opts.RetainsLogs && s.opts.StaysReady != nil && s.opts.StaysReady()
 }
 
 // prepareScratch touches the memory for one more log, until there is enough. The first logs of a load would
 // otherwise be read into fresh pages. That takes so long that the next ones find no memory free, and are read back too.
 func (s *Store) prepareScratch() error {
-	if s.scratch.mappings.Load() >= usuallyRetained || !s.staysReady() {
+	if !s.staysReady() || s.scratch.mappings.Load() >= mostRetained {
 		return nil
 	}
 	return s.scratch.addTouched(s.usualScratch())

@@ -101,7 +101,7 @@ func TestAStoreThatStaysReadyDoesNotReadBackEvenTheFirstLogOfALoad(t *testing.T)
 		}
 		return nil
 	}}
-	options := Options{FS: disk, manual: true, LogSize: 256 << 10, RetainsLogs: true, StaysReady: func(int) bool { return true }}
+	options := Options{FS: disk, manual: true, LogSize: 256 << 10, RetainsLogs: true, StaysReady: func() bool { return true }}
 	s, m, h := open(t, "/store", options), model{}, newHost(0)
 	for range 2 * mostRetained {
 		must(t, s.prepareScratch())
@@ -116,7 +116,7 @@ func TestAStoreThatStaysReadyDoesNotReadBackEvenTheFirstLogOfALoad(t *testing.T)
 	must(t, s.turn())
 	m.fillLog(t, s, h, 10)
 	settle(t, s)
-	if mappings := s.scratch.mappings.Load(); reads.Load() > 0 || mappings != usuallyRetained {
+	if mappings := s.scratch.mappings.Load(); reads.Load() > 0 || mappings != mostRetained {
 		t.Errorf("it has read logs %d times, and has memory for %d", reads.Load(), mappings)
 	}
 	m.check(t, s)

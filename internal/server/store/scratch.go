@@ -80,11 +80,11 @@ func (s *scratch) giveBack(buf []byte) {
 	s.spare = append(s.spare, mapping{buf, time.Now()})
 }
 
-// release unmaps what has lain unused for idle, until only so many mappings are left.
-func (s *scratch) release(idle time.Duration, kept int32) {
+// release unmaps what has lain unused for idle.
+func (s *scratch) release(idle time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for len(s.spare) > 0 && s.mappings.Load() > kept && time.Since(s.spare[0].returned) >= idle {
+	for len(s.spare) > 0 && time.Since(s.spare[0].returned) >= idle {
 		s.unmap(s.spare[0].bytes)
 		s.spare = s.spare[1:]
 	}

@@ -50,7 +50,7 @@ func BenchmarkSustained(b *testing.B) {
 	t.fleetSized = true
 	scale := int64(*benchScale)
 	s := open(b, b.TempDir(), Options{LogSize: *benchLogSize << 20 / scale, Backlog: 4 << 30 / scale, SegmentSize: 16 << 30 / scale, FanIn: *benchFanIn,
-		RetainsLogs: *benchRetains, StaysReady: func(int) bool { return true }})
+		RetainsLogs: *benchRetains, StaysReady: func() bool { return true }})
 	t.warmUp(b, s)
 	var group Group
 	var alone, besideMerge, ofSecond []time.Duration

@@ -141,6 +141,13 @@ func (v *Voter) Hears() disperse.Set {
 	return v.count.Hears(v.clock.now())
 }
 
+// IsNeeded reports whether fewer than seven peers have kept up since the last call.
+func (v *Voter) IsNeeded() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.count.TakePromptPeers().Len() < disperse.Quorum
+}
+
 // Asked returns how many times a record has been asked about.
 func (v *Voter) Asked() uint64 { return v.asked.Load() }
 

@@ -70,7 +70,7 @@ func adviseHugeHeap(size int) (heap heapRange) {
 	if unix.Sysinfo(&machine) != nil {
 		return heap
 	}
-	size = int(min(int64(size), int64(machine.Totalram)*int64(machine.Unit)*3/8))
+	size = int(min(int64(size), mostAdvised(int64(machine.Totalram)*int64(machine.Unit))))
 	// Where addresses are rationed, the runtime would die of being refused.
 	trial, err := unix.Mmap(-1, 0, 2*size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil || unix.Munmap(trial) != nil {
@@ -92,6 +92,10 @@ func adviseHugeHeap(size int) (heap heapRange) {
 	debug.FreeOSMemory()
 	return heap
 }
+
+// mostAdvised has to cover a server's largest floor by default. Its heap would otherwise
+// reach fresh pages in the midst of a load.
+func mostAdvised(machineMemory int64) int64 { return machineMemory * 3 / 8 }
 
 // A preparation is how far the heap has its pages.
 //
@@ -115,10 +119,10 @@ func (p *preparation) noteSize(size uintptr, now time.Time) (isAgain bool) {
 	return true
 }
 
-// prepare has the kernel provide the heap's pages a little before they are needed,
+// prepare has the kernel provide the heap's pages a little before they are needed, taking its size to be at least the floor,
 // until ctx ends or the kernel refuses. In a virtual machine the first touch of a
 // megabyte can take 5 ms, and whoever is first may hold a lock that receipts wait for.
-func (h heapRange) prepare(ctx context.Context) {
+func (h heapRange) prepare(ctx context.Context, floor func() int64) {
 	held := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
 		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	var p preparation
@@ -130,8 +134,11 @@ func (h heapRange) prepare(ctx context.Context) {
 		}
 		began := time.Now()
 		isAgain := p.noteSize(size, began)
-		wanted := min(size+size/8+prepareAhead, h.size)
-		for ; p.done+hugePage <= wanted; p.done += hugePage {
+		wanted := func() uintptr {
+			expected := max(size, uintptr(floor()))
+			return min(expected+expected/8+prepareAhead, h.size)
+		}
+		for ; p.done+hugePage <= wanted(); p.done += hugePage {
 			if _, _, err := unix.Syscall(unix.SYS_MADVISE, h.start+p.done, hugePage, unix.MADV_POPULATE_WRITE); err != 0 && err != unix.EINTR {
 				return
 			}

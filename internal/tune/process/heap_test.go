@@ -18,7 +18,7 @@ func TestTheHeapGrowsIntoItsRangeAndPreparingChangesNothing(t *testing.T) {
 	}
 	once, cancel := context.WithCancel(t.Context())
 	cancel()
-	heap.prepare(once)
+	heap.prepare(once, func() int64 { return 64 << 20 })
 	for i, object := range objects {
 		if slices.Min(object) != byte(i+1) || slices.Max(object) != byte(i+1) {
 			t.Fatalf("object %d has changed", i)

@@ -11,13 +11,6 @@ import (
 // A machine counts as shared once others use one part in sharedAt of the memory that this process could have.
 const sharedAt = 6
 
-// MayStayReady reports whether a server with so many streams should take the memory for its logs before a load needs it.
-// With few, its logs are small. And ten servers on one machine should not each keep a gigabyte for nothing.
-func MayStayReady(streams int) bool {
-	const fewestStreams = 8000
-	return streams >= fewestStreams && !readMemory().isShared(availableMemory())
-}
-
 // memoryUse is in bytes. Whatever the kernel does not say is zero.
 type memoryUse struct{ total, available, own int64 }
 

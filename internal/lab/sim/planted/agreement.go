@@ -40,7 +40,7 @@ var inAgreement = []Bug{
 	{"secured-by-six", "a server signs for a record that it and five peers have synced", []Edit{{
 		`secured := waiting & t.storedAt.sixPeers(t.places)`,
 		`withOneMore := t.storedAt
-		for peer := range len(c.links) { if !withOneMore.ofAll.Has(peer) { withOneMore.ofAll = withOneMore.ofAll.With(peer); break } }
+		for peer := range disperse.Servers { if !withOneMore.ofAll.Has(peer) { withOneMore.ofAll = withOneMore.ofAll.With(peer); break } }
 		secured := waiting & withOneMore.sixPeers(t.places)`}}},
 	{"nothing-is-ruled-out", "a rebuild waits for the rivals of a marked record that opens", []Edit{{
 		`if len(l.signedEnds) == 0 && !slices.ContainsFunc(e.Branches, hasUnopened) {`,
