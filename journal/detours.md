@@ -43,6 +43,9 @@ A server tries that after 1.2 s without echoes from the site. A carrier tries it
 
 *Wrong guess:* that noticing the cut was most of it. With three out, the links were up again after 2 s, and the votes whose echoes had been lost took 2.3 s more.
 
+With real processes, nine hosts of 42feac1f, three servers down and a firewall for the cut, the backlog was gone within 2 s in one run, and two more cuts had longest waits of 2.0 and 4.6 s.
+Two cuts on processors that another experiment filled had 7.3 and 7.5 s, which was the whole cut. We did not find out why. That firewall can miss connections that are older than its rules, so all but the first may have been partial cuts.
+
 A carrier asks all helpers at once, since those of its own site are cut off too, and take seconds to fail. Each wins only once in a round, so a quick liar cannot keep the turn.
 
 | Not built | Why |

@@ -32,15 +32,26 @@ We sampled the servers from outside, since their own profiles and metrics timed 
 ## The numbers
 
 `TestAnOverloadOfTheProcessorsCostsOnlyItsExcess` has 60 hosts and two relays on the fake clock. All that a server receives, syncs or dials waits for one processor, which carries under 300 entries a second.
-The load is 900 for 20 s. These are the entries saved a second, with one schedule for each figure.
+The load is 900 for 20 s. These are the entries saved a second, in one schedule for the first row, and four to six for the others.
 
 | | The first ten seconds | The second ten |
 |---|---|---|
 | The bound on what is begun, and the hosts' patience | 231 | 56 |
-| And no questions for 3 s while work queues | 387 to 471 | 78 to 320 |
-| **And none about what is agreed for 6 s, and repair stands back** | **430 to 480** | **278 to 440** |
+| And no questions for 3 s while work queues | 411 to 465 | 73 to 311 |
+| **And none about what is agreed for 6 s, and repair stands back** | **428 to 479** | **278 to 401** |
 
 The first ten seconds are above what is carried, since no log is rewritten yet.
+
+These are real processes, as in the problem above. Each is one run on a busy machine, so they are not alternating runs, and the third has another overload. The figures are entries confirmed a second.
+
+| | Busy loops | In each ten to twenty seconds of the overload | Afterwards |
+|---|---|---|---|
+| With only the paced questions and the lazy calls | 6 | 1,204, 814, 9, 28, 116, 139 | 200 a second, and the backlog grew for all 26 s that we watched |
+| With the first bound, the hosts' patience, and fewer lists | 6 | 2,299, 2,535, 3,494, 3,902, 3,057, 2,654 | Gone in 12 s |
+| As built | 20 | 1,746, 1,501, 1,056, 694, 308, 90 | It shrank from the first 6 s, and was gone in 70. All 355,432 entries were rebuilt. |
+
+In the second run the emitters could not offer three times what was carried. In the third a server stored 330 to 810 records a second for 45 s, and then 310 and 180, once hosts were overdue and went direct.
+**So 80% for a whole minute is not met.** Lists took a fifth of the servers' time there. The second run had rested them for fifty times the queue, which we took out again, wrongly believing that a small cluster's lists stand back as a fleet's do.
 
 ## What failed, and our wrong guesses
 
@@ -52,9 +63,9 @@ The first ten seconds are above what is carried, since no log is rewritten yet.
 ## What is left
 
 - **The model sags after 20 s.** In the ten seconds after its overload, six schedules saved 95, 145, 170, 197, 200 and 290 a second, against a load of 100. So in one the backlog did not shrink, and the test, which at first demanded that, does not.
-  The peers' lists, and the rewriting that is owed, took over half of the processor in the traces that we have. We did not trace the worst one.
+  The peers' lists, and the rewriting that is owed, took over half of the processor in the traces that we have. We did not trace the worst one, whose backlog took 170 s to go.
 - While servers are short of time, each burst of a thief's hopeless offers can cost his relay 3 s. A review found that the first form of the bound never opened again if all offers within it ended unsaved.
 - R45 still has a host call once its wait has grown by 33 to 66 s, and that call succeeds. In an overload of several minutes hosts therefore go direct. To excuse that too would let hostile relays starve a host for as long as the servers are busy.
-- Hosts of 42feac1f do not heed the servers' word, and go direct after about 20 s.
+- Hosts of 42feac1f do not heed the servers' word, so they still go direct in an overload.
 - An entry is reported only once its checkpoint's receipts are saved, and those join the end of the backlog. So a host that is a minute behind reports nothing for up to a minute after each new epoch, although its batches are being saved.
   We began to send checkpoints ahead, and stopped: the note of weakly stored entries (R52) travels with those receipts, and a crash could then have lost it.

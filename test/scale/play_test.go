@@ -108,6 +108,7 @@ func playWith(t *testing.T, w *workload.Workload, trouble func(*run), judge func
 			playing.Go(func() { r.playFault(fault) })
 		}
 		r.watchLinks()
+		r.endStarvation()
 		playing.Wait()
 		t.Log("\n" + describe(r.seconds))
 		judge(t, r.seconds)

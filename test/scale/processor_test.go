@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
 // This file lets a node's link stand for its processor. All that the node receives, all that it
@@ -66,4 +67,15 @@ func (n *node) watchBusyShare(ctx context.Context) func() float64 {
 		}
 	}()
 	return func() float64 { return float64(percent.Load()) / 100 }
+}
+
+// endStarvation lets the servers save the backlog at once, when all that is judged is over.
+func (r *run) endStarvation() {
+	for n := range disperse.Servers {
+		if at := r.network.nodes[r.Address(n)]; at.isProcessor {
+			at.mu.Lock()
+			at.rate = 0
+			at.mu.Unlock()
+		}
+	}
 }
