@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/workload"
 )
 
@@ -22,16 +23,21 @@ func starvedFleet(seconds workload.Seconds) (*workload.Workload, func(*run)) {
 	}
 }
 
-// Promise 109. The load is three times what is carried. This says nothing of the time after it: see journal/finishing-what-is-begun.md.
+// Promise 109. The load is three times what is carried.
 func TestAnOverloadOfTheProcessorsCostsOnlyItsExcess(t *testing.T) {
 	const from, until, span = 2, 22, 10
-	w, starve := starvedFleet(until)
+	w, starve := starvedFleet(until + span)
 	w.Bursts = []workload.Burst{{Period: workload.Period{At: from, For: until - from}, HostShare: 1, Times: 9}}
 	playWith(t, w, starve, func(t *testing.T, seconds []second) {
-		for at := from; at < len(seconds); at += span {
+		for at := from; at < until; at += span {
 			if saved := together(seconds[at : at+span]).saved; saved < carried*8/10 {
 				t.Errorf("from second %d on, %d entries a second are saved", at, saved)
 			}
 		}
+		knownbug.ExpectAtTimes(t, "saves sag after an overload", func(t testing.TB) {
+			if saved := together(seconds[until:]).saved; saved <= int(w.Rate) {
+				t.Errorf("the backlog does not shrink: %d entries a second are saved afterwards", saved)
+			}
+		})
 	})
 }
