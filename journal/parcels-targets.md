@@ -6,10 +6,10 @@
 
 ## The result
 
-**A share is 1.4 times cheaper, and misses its target.** Opening and the direct host meet theirs. Four cores and twice the fleet did so in one run of three.
+**A share is 1.4 times cheaper, and misses its target.** Opening and the direct host meet theirs. Four cores do so with the heap's floor. Twice the fleet did so in one run of three, without it.
 
 **These runs had no floor under the heap, and that floor has since come back,** after the whole fleet was measured without it. Its removal is [a patch](no-heap-floor.patch).
-So a server takes about 13 GiB again, and misses that target too. The other rows were not measured again.
+So a server takes about 13 GiB again, and misses that target too.
 
 | | 42feac1f | f95b4478 | Target | |
 |---|---|---|---|---|
@@ -24,6 +24,19 @@ So a server takes about 13 GiB again, and misses that target too. The other rows
 | 40,000 hosts are open, s | 5.6, 4.6, 5.8 | **4.2, 3.9, 4.6** | 5 | Met |
 | All have resumed after a restart, from its start, s | 3.5, 2.5, 3.7 | 2.0, 1.9, 2.5 | | |
 | µs a share, with a connection for each of 1,000 hosts | 89, 90, 99 | **88, 80, 99** | no dearer | Met |
+
+### With the floor
+
+These are three alternating runs of 12 s on another such machine, after one that warmed it up. Twice the fleet, the opening and the direct hosts were not measured again.
+
+| | 42feac1f | e3cb0103 | Target |
+|---|---|---|---|
+| µs a share, on eight cores | 12.38, 11.78, 11.57 | **8.71, 8.38, 8.09** | 5.5: missed |
+| Its p99, ms | 64, 63, 62 | 67, 66, 66 | |
+| µs a share, on four cores | 11.01, 10.28, 10.82 | 7.34, 6.97, 7.56 | |
+| Its p99, ms | 5,012, 3,966, 4,011 | **72, 72, 73** | 100: met |
+| Refused there | about 127,000 in each | none | |
+| Memory, GiB | 13.1 | 12.6 to 13.1 | 3: missed |
 
 ## Method
 
