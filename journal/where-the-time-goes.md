@@ -81,7 +81,7 @@ A server now has spare threads, reads its relays in rounds, and uses its ballots
 The queue was gone, and the p99 was 647 ms. This was another cluster, from whose servers half as much was stolen, and we did not time the changes apart.
 
 Merges began in second 36. A disk then wrote about 1,000 MB/s and read 500, where it had written 550. On two of the seven, the p90 of a synced write rose from 2 to 5 ms to between 10 and 40, and stayed there. We suppose that their hosts limit them.
-Those two then read up to 300 ms late with nothing stolen, and the fleet's median rose from 165 ms to between 200 and 570.
+One of them then read up to 300 ms late with nothing stolen, and the fleet's median rose from 165 ms to between 200 and 570.
 
 We also found that the load machines' heaps, which we had touched beforehand, were given back while the hosts waited for the start. They are now touched again just before it.
 
