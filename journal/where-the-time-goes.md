@@ -4,6 +4,84 @@
 
 **Subject.** Each phase of a save under the whole fleet on real machines, what the machines do meanwhile, and what stands in the way.
 
+## The result
+
+At cdebe3b1, three runs of the whole fleet had a p99 of **1,458, 2,966 and 28,574 ms,** against a target of 250. The last refused 123,547 entries. Every saved entry was rebuilt past three liars in all three.
+No smaller fleet held the target on those machines. The table is of the first and best of the three. The last column is of an earlier commit on quicker machines, which had our lowest p99.
+
+| ms | Limit | Median | p99 | Mean of the slowest 1% | 4f6e699f: median, p99, slowest 1% |
+|---|---|---|---|---|---|
+| Linger, and waiting to be cut | 64 at most | 63 | 437 | 933 | 50, 157, 136 |
+| Signing and spool | | 0.2 | 73 | 597 | 0.1, 7, 6 |
+| Host to relay | | 7 | 209 | 404 | 4, 50, 22 |
+| The relay's queue | 1 | 4 | 473 | 98 | 3, 58, 32 |
+| To the server, until it is read | 15 | 36 | 449 | 101 | 25, 248, 224 |
+| Waiting for the first sync | | 5 | 63 | 6 | 3, 36, 6 |
+| First sync | 1 | 2 | 63 | 5 | 2, 39, 7 |
+| First round | 15 | 31 | 321 | 78 | 25, 163, 78 |
+| Second sync, with its wait | 1 | 13 | 141 | 31 | 8, 89, 58 |
+| Second round | 15 | 21 | 72 | 25 | 23, 113, 76 |
+| Signature | 1 | 7 | 25 | 7 | 2, 28, 11 |
+| Back to the relay | 15 | 21 | 175 | 24 | 19, 109, 63 |
+| Back to the host | | 8 | 228 | 181 | 5, 60, 93 |
+| **In all** | **128** | **282** | **1,437** | **2,489** | **200, 645, 810** |
+
+Only the means add up. The limit has four crossings between sites, where we used to count three.
+
+| Cores, while three are out | Of | The program | The network and kernel | Stolen | Waiting for the disk | Idle |
+|---|---|---|---|---|---|---|
+| The seven honest servers | 8 | 3.2 to 4.6 | 1.7 to 1.9 | 0.2 to 0.3 | 0.2 to 0.5 | 1.1 to 2.4 |
+| The median relay | 4 | 1.2 | 1.2 | 0.3, and 1.9 on the worst | | 1.2 |
+| The median machine of 833 hosts | 8 | 2.9 | 0.9 | 1.2, and 5.7 on the worst | | 2.8 |
+
+A server then took in 265 MB/s and wrote 450 to 590. A share cost it 14 to 20 µs, and about 13 GB were resident.
+
+| Server: median, p99 in ms | To it | First sync | First round | Second sync | Second round and signature | Back | Cores stolen |
+|---|---|---|---|---|---|---|---|
+| 0 | 22, 127 | 5, 60 | 38, 632 | 10, 69 | 39, 340 | 18, 110 | 0.1 |
+| 1, which lies | 26, 448 | 6, 46 | 32, 402 | 11, 56 | 28, 209 | 19, 132 | 0.2 |
+| 2 | 23, 122 | 5, 20 | 40, 702 | 10, 29 | 39, 330 | 18, 120 | 0.1 |
+| 3 | 46, 573 | 9, 127 | 60, 479 | 14, 174 | 18, 283 | 18, 117 | 0.3 |
+| 4, which lies | 35, 873 | 8, 140 | 29, 3,125 | 12, 157 | 22, 62 | 20, 177 | 0.8 |
+| 5 | 31, 317 | 8, 32 | 40, 734 | 13, 44 | 30, 320 | 19, 126 | 0.4 |
+| 6 | 25, 389 | 6, 22 | 33, 691 | 10, 31 | 35, 363 | 18, 118 | 0.4 |
+| 7, which lies | 26, 587 | 6, 88 | 32, 447 | 11, 188 | 28, 141 | 19, 133 | 0.0 |
+| 8 | 25, 162 | 6, 23 | 41, 706 | 10, 36 | 38, 339 | 18, 117 | 0.2 |
+| 9 | 24, 467 | 6, 145 | 32, 565 | 11, 152 | 36, 319 | 18, 117 | 0.1 |
+
+## What stands in the way
+
+1. **With three out, the weakest of seven servers sets the pace, and its link has no room.** It must take in about 270 MB/s. In the run that refused entries, one lost 3.6 cores to other tenants and took in 150.
+   The fleet then saved 1.33M entries a second, and the rest piled up. A longer linger saves work for each batch, but hardly any bytes.
+2. **Starved machines of hosts.** Most of the slowest 1% of the first run lost their time before the relay or after it. In the second, 91% were on the machine of the loudest host.
+   That is partly the lab's doing, as 833 emitters share one heap and its collections. But entries whose host and relay were not stolen from still had a p99 of 1,093 ms, and of 496 before the faults.
+3. **Servers read late, and the first round waits for the seventh that has read.** Those two phases have a p90 of 150 and 205 ms, where the limit is 15 each. The linger then grows as well.
+4. **Merges share the disk with votes,** from about second 36. That was what gave out at 4f6e699f.
+5. **Nothing is left for catching up.** With 40,000 hosts, none of the three caught up before the rebuild began. After the runs of cdebe3b1 they were up to 59M entries behind.
+6. **The quiet case has little room.** Even the least disturbed entries of our best run had a p99 of 246 ms before the faults.
+
+## Every run
+
+| Cluster | Commit | Hosts | p50, ms | p99, ms | Before, during and after the faults | Most cores stolen: server, relay, hosts | Plain TCP's p99: seventh of ten, last of seven | Rebuilt |
+|---|---|---|---|---|---|---|---|---|
+| 1 | aa756baa | 40,000 | 348 | 1,401 | 745, 1,098, 2,294 | 1.1, 2.4, 4.1 | 113, 300 | all |
+| 1 | the same, twelve threads | 40,000 | 479 | 3,424 | 1,057, 4,915, 5,931 | 1.8, 1.6, 4.5 | 170, 432 | not tried |
+| 2 | 4f6e699f | 40,000 | 202 | 647 | 422, 510, 725 | 0.7, 1.7, 3.0 | 82, 113 | all |
+| 3 | 06798731 | 40,000 | 557 | 2,834 | 922, 2,261, 5,636 | 0.8, 0.5, 2.6 | 66, 195 | all, with **3,677 false alarms** |
+| 3 | the same, with other heaps | 24,000 | 175 | 614 | 401, 713, 569 | 0.9, 0.5, 1.8 | 57, 226 | not tried |
+| 4 | cdebe3b1 | 40,000 | 289 | 1,458 | 1,057, 1,966, 1,319 | 0.8, 1.8, 5.5 | 85, 110 | all |
+| 4 | cdebe3b1 | 40,000 | 358 | 2,966 | 1,761, 1,892, 6,357 | 0.9, 2.1, 5.7 | 82, 206 | all |
+| 4 | cdebe3b1 | 16,000 | 162 | 522 | 311, 659, 301 | 2.5, 2.1, 5.4 | 68, 142 | all |
+| 4 | cdebe3b1 | 40,000 | 1,475 | 28,574 | 1,073, 36,962, 27,787 | 3.0, 2.5, 5.4 | 99, 819 | all that was saved, with **123,547 refused and 7 false alarms** |
+| 4 | cdebe3b1 | 8,000 | 146 | 276 | 257, 305, 264 | 3.1, 2.4, 5.1 | 67, 85 | all |
+
+The runs are in their order. Two more starts came too late, and played no load. Smaller fleets have 50 entries a second for each host, as the whole one has.
+In each of the last two runs, the lab also counted one server as not ready, when we stopped the process that was waiting for it.
+
+**The clusters differ, so these rows do not compare commits.** The first two had a later generation of processors than the others, and the third had no AVX-512.
+The servers' links carried 325 to 693 MB/s, and the slowest machine's 127. Plain TCP alone, with the fleet's traffic and no product, had a p99 of 108, 79 and 90 ms to the seventh of ten servers in clusters 1, 2 and 4.
+To the last of seven it had 170, 111 and 1,032.
+
 ## The method
 
 The load is `fleet.json` without its doubling: 40,000 whole emitters and 2M entries a second for 70 s, in three sites 30 ms apart. Servers 1, 4 and 7 acknowledge and drop from second 30 to 45, and then return.
@@ -85,7 +163,29 @@ One of them then read up to 300 ms late with nothing stolen, and the fleet's med
 
 We also found that the load machines' heaps, which we had touched beforehand, were given back while the hosts waited for the start. They are now touched again just before it.
 
+## The same question, at 06798731: collections
+
+This commit had no floor under the servers' heaps. Each server collected every 8 to 15 s, for 250 to 790 ms, and a queue of 130 to 270 ms stood in front of it meanwhile. These machines' disks also stalled above 450 MB/s.
+
+So we gave some of the servers `GOGC=1000` in a run of 24,000 hosts. They collected once, and the others four or five times. The p99 of the way to them was 56, 88, 88 and, on one that was stolen from, 228 ms, against 74, 171 and 230. The floor went back in.
+
+A relay collects every 3.5 s for 70 ms. That meets 3% of the batches, whose way back then has a p90 of 119 ms instead of 26. With `GOGC=1600`, half of the relays collected a quarter as often, but their p99 was 170 ms against 42.
+We suppose that fresh pages cost more than was saved, and changed nothing.
+
+**The rebuild of the whole fleet called 3,677 honest hosts `incomplete`,** because fewer than seven servers testified, though it had all of their entries.
+It began 22 s after the load, with three liars, and with two honest servers still 1.3M and 5.2M entries behind. We have not shown that this was the cause.
+
 ## The questions for the last runs
 
 1. What is the fleet's p99 on the code that we release, in three runs on one cluster?
 2. If it misses, what is the largest fleet that these machines hold within 250 ms?
+
+### Their answers, at cdebe3b1
+
+The first is [the result](#the-result) above. For the second we found no size: 16,000 hosts had 522 ms, and 8,000 had 276. We tried nothing smaller.
+With 16,000, three quarters of the slowest 1% waited for one server's first round, in the two seconds in which the three left. With 8,000, about 70% lost their time on starved machines of hosts.
+There one of the three caught up after 27 s, and the other two had not when we rebuilt.
+
+**The run that refused entries also raised seven false `clock` findings,** which say that a clock was put ahead by over ten seconds or that the machine stood still. All were of hosts on one machine, from their first entry. We did not find the cause, and have no test of it.
+
+We have never run this size with spools on disks, or with every emitter checking its own signatures.
