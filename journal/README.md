@@ -59,6 +59,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [outages.md](outages.md) | Keeping a fleet on its relays through an outage |
 | [overload.md](overload.md) | Why hosts sent copies when a server was too slow, and what stopped them |
 | [packing-parcels.md](packing-parcels.md) | Which batches share a parcel, what a server is sent when some have to wait, and why the lines stay with each connection |
+| [parcels-targets.md](parcels-targets.md) | One server under the whole fleet, at 42feac1f and after the work on parcels, the ledger, the store and the intake |
 | [parcels.md](parcels.md) | How servers echo, count and sign for up to 64 batches at once, what that gained, and what it did not |
 | [questions-in-an-overload.md](questions-in-an-overload.md) | When a server asks its peers about late echoes, and when it puts an offer off |
 | [real-machines-with-agreement.md](real-machines-with-agreement.md) | What links, disks and stalls do at the fleet's rate, now that servers agree before they store |

@@ -186,6 +186,6 @@ The first is [the result](#the-result) above. For the second we found no size: 1
 With 16,000, three quarters of the slowest 1% waited for one server's first round, in the two seconds in which the three left. With 8,000, about 70% lost their time on starved machines of hosts.
 There one of the three caught up after 27 s, and the other two had not when we rebuilt.
 
-**The run that refused entries also raised seven false `clock` findings,** which say that a clock was put ahead by over ten seconds or that the machine stood still. All were of hosts on one machine, from their first entry. We did not find the cause, and have no test of it.
+**The run that refused entries also raised seven false `clock` findings,** which say that a clock was put ahead by over ten seconds or that the machine stood still. All were of hosts on one machine, from their first entry. [A slow start](bugs/slow-start-looks-like-a-jump.md) gave that very finding in a test, and has been fixed since.
 
 We have never run this size with spools on disks, or with every emitter checking its own signatures.

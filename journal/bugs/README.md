@@ -704,6 +704,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [slow-holder-is-given-up.md](slow-holder-is-given-up.md) | A rebuild gave up on a needed holder whose shares were arriving |
 | [slow-liars-hold-an-audit.md](slow-liars-hold-an-audit.md) | Slow liars held up `hosts` and `audit` over one unsaved batch |
 | [slow-link-large-entry.md](slow-link-large-entry.md) | A host on a slow link might never save a large entry |
+| [slow-start-looks-like-a-jump.md](slow-start-looks-like-a-jump.md) | A slow start looked like a jump of the host's clock |
 | [slow-to-go-direct.md](slow-to-go-direct.md) | With hostile relays and slow servers, a host took too long to go direct |
 | [spans-beyond-the-bound.md](spans-beyond-the-bound.md) | Over 1,024 spans hid saved batches from repair |
 | [split-by-a-contested-cut.md](split-by-a-contested-cut.md) | Servers that obeyed a contested cut count as down for the others |
