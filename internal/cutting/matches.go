@@ -17,16 +17,10 @@ import (
 func FindUnmatched(ctx context.Context, client *wire.Client, asked disperse.Set, lives []trust.LifeName, patience time.Duration) ([]trust.LifeName, error) {
 	var answers [disperse.Servers][]wire.Beginning
 	servers := &panel{patience: patience, answering: asked}
-	servers.round(ctx, func(ctx context.Context, server int, heard func()) error {
-		for some := range slices.Chunk(lives, wire.MaxLivesAsked) {
-			said, err := client.AskBegun(ctx, server, some)
-			if err != nil {
-				return err
-			}
-			answers[server] = append(answers[server], said...)
-			heard()
-		}
-		return nil
+	inParts(ctx, servers, slices.Chunk(lives, wire.MaxLivesAsked), func(ctx context.Context, server int, some []trust.LifeName) error {
+		said, err := client.AskBegun(ctx, server, some)
+		answers[server] = append(answers[server], said...)
+		return err
 	})
 
 	var unmatched []trust.LifeName

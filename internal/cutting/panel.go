@@ -3,6 +3,7 @@ package cutting
 import (
 	"context"
 	"fmt"
+	"iter"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/census"
@@ -60,6 +61,21 @@ func (p *panel) round(ctx context.Context, run task) {
 	if limit != nil {
 		limit.Stop()
 	}
+}
+
+// inParts is a round that has a step for each part of some orders or lives, and returns the panel's faults.
+// A server gets its parts one after another, and none after one that has failed.
+func inParts[Part any](ctx context.Context, p *panel, parts iter.Seq[Part], step func(ctx context.Context, server int, part Part) error) expiry.Faults {
+	p.round(ctx, func(ctx context.Context, server int, heard func()) error {
+		for part := range parts {
+			if err := step(ctx, server, part); err != nil {
+				return err
+			}
+			heard()
+		}
+		return nil
+	})
+	return p.faults
 }
 
 // untilSilent runs a task, and ends it if the server is not heard for as long as our patience.

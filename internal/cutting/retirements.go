@@ -11,11 +11,10 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/retiring"
-	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
-// This file takes the same two steps for retirements, which travel with the cuts (R50).
+// This file asks the servers which lives have ended. Retirements take the same three steps as cuts (R50).
 
 // AskEnds collects the servers' signed word on each life that four of them would have retired. It is as patient as Ask.
 func AskEnds(ctx context.Context, client *wire.Client, patience time.Duration) (*retiring.Answers, expiry.Faults) {
@@ -34,24 +33,21 @@ func AskEndsOf(ctx context.Context, client *wire.Client, lives []chain.Stream, p
 // askEndsOf returns only answers that it has checked.
 func (a *asker) askEndsOf(ctx context.Context, lives []chain.Stream) (*retiring.Answers, expiry.Faults) {
 	var signed [disperse.Servers][]retiring.Answer
-	a.panel.round(ctx, func(ctx context.Context, server int, heard func()) error {
-		for some := range slices.Chunk(lives, retiring.MaxEnds) {
-			var m wire.Ends
-			if err := a.client.AskOne(ctx, server, &wire.AskEnds{Moment: a.moment, Lives: some}, &m); err != nil {
-				return err
-			}
-			if err := m.Check(a.client.Cluster(), a.moment.ID()); err != nil {
-				return err
-			}
-			if slices.ContainsFunc(m.Ends, func(e retiring.End) bool { return !slices.Contains(some, e.Stream) }) {
-				return errors.New("it answers what was not asked")
-			}
-			signed[server] = append(signed[server], m.Answer)
-			heard()
+	faults := inParts(ctx, a.panel, slices.Chunk(lives, retiring.MaxEnds), func(ctx context.Context, server int, some []chain.Stream) error {
+		var m wire.Ends
+		if err := a.client.AskOne(ctx, server, &wire.AskEnds{Moment: a.moment, Lives: some}, &m); err != nil {
+			return err
 		}
+		if err := m.Check(a.client.Cluster(), a.moment.ID()); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(m.Ends, func(e retiring.End) bool { return !slices.Contains(some, e.Stream) }) {
+			return errors.New("it answers what was not asked")
+		}
+		signed[server] = append(signed[server], m.Answer)
 		return nil
 	})
-	return &retiring.Answers{Moment: a.moment.ID(), Signed: slices.Concat(signed[:]...)}, a.panel.faults
+	return &retiring.Answers{Moment: a.moment.ID(), Signed: slices.Concat(signed[:]...)}, faults
 }
 
 // askWhichHaveEnded returns, in order, the lives that four servers name.
@@ -86,20 +82,4 @@ func (a *asker) listEnded(ctx context.Context, server int, heard func()) ([]chai
 		return nil
 	})
 	return list, err
-}
-
-// PublishOrders is Publish for orders of retirement.
-func PublishOrders(ctx context.Context, client *wire.Client, orders []trust.Retirement, patience time.Duration) expiry.Faults {
-	expectOnlyDone := func(f wire.Frame) error { return f.Decode(&wire.Done{}) }
-	servers := newPanel(patience)
-	servers.round(ctx, func(ctx context.Context, server int, heard func()) error {
-		for some := range slices.Chunk(orders, wire.MaxRetirements) {
-			if err := client.Ask(ctx, server, &wire.Retirements{List: some}, expectOnlyDone); err != nil {
-				return err
-			}
-			heard()
-		}
-		return nil
-	})
-	return servers.faults
 }

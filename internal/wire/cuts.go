@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
@@ -21,10 +22,11 @@ func (*Cut) Kind() Kind { return KindCut }
 const MaxCuts = 1024
 
 // Cuts carries cuts of any lives, and answers AskCuts. To a server it is a question, which
-// is answered by Done once the server has synced all of them that are higher than its own.
+// is answered by Done once the server obeys all that are higher than its own. They are synced by then, unless its disk is full.
 type Cuts struct{ Cuts []trust.Cut }
 
-func (*Cuts) Kind() Kind { return KindCuts }
+func (*Cuts) Kind() Kind            { return KindCuts }
+func (m *Cuts) orders() []trust.Cut { return m.Cuts }
 
 func (m *Cuts) Append(b []byte) []byte {
 	b = codec.Uvarint(b, len(m.Cuts))
@@ -77,12 +79,18 @@ func (m *AskCuts) Read(r *codec.Reader) {
 	}
 }
 
-// PublishCuts hands any number of cuts to one server. It returns nil once the server has
-// synced each of them, or a higher cut of the same life. It is safe to repeat.
+// ListCuts gives each part of one server's list to a function. Cuts are kept for ever, so the list has no
+// bound. A liar's comes to an end if the function verifies each cut that is new.
+func (c *Client) ListCuts(ctx context.Context, server int, question *AskCuts, each func([]trust.Cut) error) error {
+	byLife := func(a, b *trust.Cut) int { return chain.StreamOf(a).Compare(chain.StreamOf(b)) }
+	return readList[Cuts](ctx, c, server, question, byLife, each)
+}
+
+// PublishCuts hands any number of cuts to one server. It returns nil once the server
+// obeys each of them, or a higher cut of the same life. It is safe to repeat.
 func (c *Client) PublishCuts(ctx context.Context, server int, cuts []trust.Cut) error {
-	expectOnlyDone := func(f Frame) error { return f.Decode(&Done{}) }
 	for part := range slices.Chunk(cuts, MaxCuts) {
-		if err := c.Ask(ctx, server, &Cuts{Cuts: part}, expectOnlyDone); err != nil {
+		if err := c.Hand(ctx, server, &Cuts{Cuts: part}); err != nil {
 			return err
 		}
 	}

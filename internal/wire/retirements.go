@@ -75,8 +75,9 @@ const MaxRetirements = 1024
 // is a question that has only orders, and is answered by Done once the server has synced them.
 type Retirements struct{ List []trust.Retirement }
 
-func (*Retirements) Kind() Kind               { return KindRetirements }
-func (m *Retirements) Append(b []byte) []byte { return trust.AppendRetirements(b, m.List) }
+func (*Retirements) Kind() Kind                   { return KindRetirements }
+func (m *Retirements) orders() []trust.Retirement { return m.List }
+func (m *Retirements) Append(b []byte) []byte     { return trust.AppendRetirements(b, m.List) }
 
 func (m *Retirements) Read(r *codec.Reader) {
 	m.List = trust.ReadRetirements(r, MaxRetirements)
@@ -85,28 +86,18 @@ func (m *Retirements) Read(r *codec.Reader) {
 	}
 }
 
-// maxRetirementsListed ends a liar's list. It is 25 for each of 40,000 hosts.
+// maxRetirementsListed ends a liar's list, since not every reader verifies them all. It is 25 for each of 40,000 hosts.
 const maxRetirementsListed = 1 << 20
-
-var errRetirementsOutOfOrder = errors.New("lists its retirements out of order, or without end")
 
 // ListRetirements gives each part of one server's list to each. It checks their order, and no signature.
 func (c *Client) ListRetirements(ctx context.Context, server int, question Message, each func([]trust.Retirement) error) error {
-	var previous trust.Retirement
 	listed := 0
-	return c.Ask(ctx, server, question, func(frame Frame) error {
-		var part Retirements
-		if err := frame.Decode(&part); err != nil {
-			return err
+	return readList[Retirements](ctx, c, server, question, (*trust.Retirement).Compare, func(some []trust.Retirement) error {
+		listed += len(some)
+		if listed > maxRetirementsListed {
+			return errors.New("lists retirements without end")
 		}
-		for _, next := range part.List {
-			listed++
-			if next.Compare(&previous) <= 0 || listed > maxRetirementsListed {
-				return errRetirementsOutOfOrder
-			}
-			previous = next
-		}
-		return each(part.List)
+		return each(some)
 	})
 }
 

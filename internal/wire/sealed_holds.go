@@ -2,7 +2,6 @@ package wire
 
 import (
 	"context"
-	"errors"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
@@ -29,31 +28,15 @@ func (m *AskSealedHolds) Read(r *codec.Reader)   { r.Fill(m.Unless[:]) }
 // question, which is answered by Done once the server has synced it.
 type SealedHold struct{ expiry.SealedHold }
 
-func (*SealedHold) Kind() Kind { return KindSealedHold }
-
-var errSealedHoldsOutOfOrder = errors.New("lists its sealed holds out of order")
-
-// An Asker puts questions to the servers, as a Client does.
-type Asker interface {
-	Cluster() *trust.Cluster
-	Ask(ctx context.Context, server int, question Message, each func(Frame) error) error
-}
+func (*SealedHold) Kind() Kind                    { return KindSealedHold }
+func (m *SealedHold) orders() []expiry.SealedHold { return []expiry.SealedHold{m.SealedHold} }
 
 // ListSealedHolds returns those of a server's sealed holds that a list lacks, once it has checked their signatures.
-// A liar's answer comes to an end: each ID comes once, and one that is not in the list must be signed.
 func ListSealedHolds(ctx context.Context, c Asker, server int, known expiry.SealedHolds) (expiry.SealedHolds, error) {
 	var news expiry.SealedHolds
-	var previous *expiry.SealedHold
-	err := c.Ask(ctx, server, &AskSealedHolds{Unless: known.Digest()}, func(frame Frame) error {
-		var m SealedHold
-		if err := frame.Decode(&m); err != nil {
-			return err
-		}
-		hold := &m.SealedHold
-		if previous != nil && hold.Compare(previous) <= 0 {
-			return errSealedHoldsOutOfOrder
-		}
-		previous = hold
+	question := &AskSealedHolds{Unless: known.Digest()}
+	err := readList[SealedHold](ctx, c, server, question, (*expiry.SealedHold).Compare, func(one []expiry.SealedHold) error {
+		hold := &one[0]
 		if !known.Lacks(hold) {
 			return nil
 		}

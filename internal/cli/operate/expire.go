@@ -243,15 +243,20 @@ func (s *survey) publishCuts(cmd *cobra.Command, client *wire.Client, signedUnde
 	faults := cutting.Publish(cmd.Context(), client, cuts, s.timeout)
 	lacking := sayFaults(cmd, &faults)
 	sayIfErasingWaits(cmd, client, &faults, s.timeout)
+	return reportTaken(cmd, lacking, "the cuts", "the cuts of "+countLives(len(cuts)))
+}
+
+// reportTaken ends the publishing of orders that spread among the servers, given the servers that lack them.
+func reportTaken(cmd *cobra.Command, lacking []string, inShort, inFull string) error {
 	switch len(lacking) {
 	case 0:
-		command.Say(cmd, "All ten servers have the cuts of %s.", countLives(len(cuts)))
+		command.Say(cmd, "All ten servers have %s.", inFull)
 		return nil
 	case disperse.Servers:
-		return errors.New("no server has taken all of the cuts")
+		return fmt.Errorf("no server has taken all of %s", inShort)
 	}
-	return command.ExitError{Code: exitPartial, Err: fmt.Errorf("%d of ten servers have the cuts of %s. The others (%s) get them from their peers: "+
-		"publish again to be sure", disperse.Servers-len(lacking), countLives(len(cuts)), strings.Join(lacking, ", "))}
+	return command.ExitError{Code: exitPartial, Err: fmt.Errorf("%d of ten servers have %s. The others (%s) get them from their peers: "+
+		"publish again to be sure", disperse.Servers-len(lacking), inFull, strings.Join(lacking, ", "))}
 }
 
 // checkCutsAreCurrent refuses cuts if the authority has signed a cluster file that it did not
@@ -304,13 +309,17 @@ func checkOverwritesNoStop(name string) error {
 }
 
 // sayFaults names the servers that were left out, and returns their numbers.
-func sayFaults(cmd *cobra.Command, faults *expiry.Faults) (servers []string) {
+func sayFaults(cmd *cobra.Command, faults *expiry.Faults) []string {
+	return sayEachFault(cmd, faults, "is left out")
+}
+
+func sayEachFault(cmd *cobra.Command, faults *expiry.Faults, outcome string) (servers []string) {
 	for server, fault := range faults {
 		if fault == nil {
 			continue
 		}
 		reason := strings.TrimPrefix(fault.Error(), fmt.Sprintf("server %d: ", server))
-		command.Say(cmd, "Server %d is left out: %s", server, command.Printable(reason))
+		command.Say(cmd, "Server %d %s: %s", server, outcome, command.Printable(reason))
 		servers = append(servers, strconv.Itoa(server))
 	}
 	return servers

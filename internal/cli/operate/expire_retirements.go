@@ -1,10 +1,8 @@
 package operate
 
 import (
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,7 +11,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/cutting"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
-	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/protocol/retiring"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -70,8 +67,7 @@ func publishRetirements(cmd *cobra.Command, client *wire.Client, orders []trust.
 	}
 	published := slices.Concat(ofClosedLives, recheck.Proven)
 	if len(published) > 0 {
-		faults := cutting.PublishOrders(cmd.Context(), client, published, patience)
-		if err := reportOrders(cmd, published, faults); err != nil {
+		if _, err := publishOrders(cmd, client, published, patience); err != nil {
 			return err
 		}
 	}
@@ -120,15 +116,7 @@ func recheckOrders(cmd *cobra.Command, client *wire.Client, orders []trust.Retir
 
 // publishStops asks nothing beforehand, since a thief must be stopped at once.
 func publishStops(cmd *cobra.Command, client *wire.Client, orders []trust.Retirement, patience time.Duration) error {
-	faults := cutting.PublishOrders(cmd.Context(), client, orders, patience)
-	publishErr := reportOrders(cmd, orders, faults)
-
-	var takers disperse.Set
-	for server, fault := range faults {
-		if fault == nil {
-			takers = takers.With(server)
-		}
-	}
+	takers, publishErr := publishOrders(cmd, client, orders, patience)
 	var lives []trust.LifeName
 	for _, order := range orders {
 		lives = append(lives, order.LifeName())
@@ -136,15 +124,7 @@ func publishStops(cmd *cobra.Command, client *wire.Client, orders []trust.Retire
 	return worseOf(cmd, checkOrdersMatch(cmd, client, takers, lives, patience), publishErr)
 }
 
-func reportOrders(cmd *cobra.Command, orders []trust.Retirement, faults expiry.Faults) error {
-	lacking := sayFaults(cmd, &faults)
-	switch len(lacking) {
-	case 0:
-		command.Say(cmd, "All ten servers have the orders for %s.", countLives(len(orders)))
-		return nil
-	case disperse.Servers:
-		return errors.New("no server has taken all of the orders")
-	}
-	return command.ExitError{Code: exitPartial, Err: fmt.Errorf("%d of ten servers have the orders for %s. The others (%s) get them from their peers: "+
-		"publish again to be sure", disperse.Servers-len(lacking), countLives(len(orders)), strings.Join(lacking, ", "))}
+func publishOrders(cmd *cobra.Command, client *wire.Client, orders []trust.Retirement, patience time.Duration) (takers disperse.Set, err error) {
+	faults := cutting.PublishOrders(cmd.Context(), client, orders, patience)
+	return faultless(&faults), reportTaken(cmd, sayFaults(cmd, &faults), "the orders", "the orders for "+countLives(len(orders)))
 }

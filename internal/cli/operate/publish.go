@@ -98,54 +98,48 @@ never written. The revocation is in force, but its name may be misspelt.`,
 // publishToAll returns each server's last answer. One without an error says that
 // the server has the given file.
 func publishToAll(ctx context.Context, client *wire.Client, given *trust.Cluster, timeout time.Duration) []answer {
-	var publishing sync.WaitGroup
-	defer publishing.Wait()
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no answer within %s", timeout))
 	defer cancel()
 
-	type attempt struct {
-		server int
-		answer answer
-		last   bool
-	}
-	attempts := make(chan attempt)
-	for server := range disperse.Servers {
-		publishing.Go(func() {
-			for last := false; !last; {
-				a := publishTo(ctx, client, server, given)
-				// A server that has this version, a later one or another branch will never take the file.
-				isFinal := a.ClusterVersion >= given.Version || a.isOnOtherBranch(client.Known())
-				last = isFinal || !pause(ctx, publishRetry)
-				attempts <- attempt{server, a, last}
-			}
-		})
-	}
-
+	var mu sync.Mutex
 	answers := make([]answer, disperse.Servers)
-	for trying := disperse.Servers; trying > 0; {
-		a := <-attempts
-		if a.last {
-			trying--
-		}
+	note := func(server int, a answer) {
+		mu.Lock()
+		defer mu.Unlock()
 		// An attempt that we have cut short says less than the one before it. A dial
 		// meets the deadline by itself, a moment before ctx does, and in its own words.
-		cutShort := errors.Is(a.answer.err, context.DeadlineExceeded) || errors.Is(a.answer.err, os.ErrDeadlineExceeded)
-		if ctx.Err() != nil && errors.Is(a.answer.err, context.Cause(ctx)) {
+		cutShort := errors.Is(a.err, context.DeadlineExceeded) || errors.Is(a.err, os.ErrDeadlineExceeded)
+		if ctx.Err() != nil && errors.Is(a.err, context.Cause(ctx)) {
 			cutShort = true
 		}
-		if !cutShort || answers[a.server].err == nil {
-			answers[a.server] = a.answer
+		if !cutShort || answers[server].err == nil {
+			answers[server] = a
 		}
 		if deniedByFour(answers) != nil {
 			cancel() // an honest server refuses this identity, so trying again is useless
 		}
 	}
+
+	var publishing sync.WaitGroup
+	for server := range disperse.Servers {
+		publishing.Go(func() {
+			for {
+				a := publishTo(ctx, client, server, given)
+				note(server, a)
+				// A server that has this version, a later one or another branch will never take the file.
+				isFinal := a.ClusterVersion >= given.Version || a.isOnOtherBranch(client.Known())
+				if isFinal || !pause(ctx, publishRetry) {
+					return
+				}
+			}
+		})
+	}
+	publishing.Wait()
 	return answers
 }
 
 func publishTo(ctx context.Context, client *wire.Client, server int, given *trust.Cluster) answer {
-	file := &wire.ClusterFile{File: client.Cluster().Marshal()}
-	sendErr := client.Ask(ctx, server, file, func(wire.Frame) error { return errors.New("an answer that was not asked for") })
+	sendErr := client.Hand(ctx, server, &wire.ClusterFile{File: client.Cluster().Marshal()})
 	refusal, isRefused := errors.AsType[*wire.Error](sendErr)
 	isFileRefused := isRefused && refusal.Code == wire.CodeInvalid // its status may show why
 	if sendErr != nil && !isFileRefused {

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -183,14 +182,7 @@ func publishSealedHolds(cmd *cobra.Command, client *wire.Client, holds expiry.Se
 		return nil
 	}
 	faults := cutting.PublishSealedHolds(cmd.Context(), client, holds, patience)
-	var lacking []string
-	for server, fault := range faults {
-		if fault != nil {
-			reason := strings.TrimPrefix(fault.Error(), fmt.Sprintf("server %d: ", server))
-			command.Say(cmd, "Server %d has not confirmed the sealed holds: %s", server, command.Printable(reason))
-			lacking = append(lacking, strconv.Itoa(server))
-		}
-	}
+	lacking := sayEachFault(cmd, &faults, "has not confirmed the sealed holds")
 	having := disperse.Servers - len(lacking)
 	switch {
 	case having == disperse.Servers:

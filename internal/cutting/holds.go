@@ -2,12 +2,28 @@ package cutting
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/expiry"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
+
+// AskSealedHolds collects the servers' sealed holds. Any seven answers have each one that seven servers have taken.
+func AskSealedHolds(ctx context.Context, client *wire.Client, asked disperse.Set, patience time.Duration) (expiry.SealedHolds, expiry.Faults) {
+	var lists [disperse.Servers]expiry.SealedHolds
+	servers := &panel{patience: patience, answering: asked}
+	servers.round(ctx, func(ctx context.Context, server int, _ func()) (err error) {
+		lists[server], err = wire.ListSealedHolds(ctx, client, server, nil)
+		return err
+	})
+	var holds expiry.SealedHolds
+	for _, hold := range slices.Concat(lists[:]...) {
+		holds = holds.With(hold)
+	}
+	return holds, servers.faults
+}
 
 // AskWaits asks some servers what they have yet to erase.
 func AskWaits(ctx context.Context, client *wire.Client, asked disperse.Set, patience time.Duration) (waits expiry.Waits, faults expiry.Faults) {
@@ -21,14 +37,4 @@ func AskWaits(ctx context.Context, client *wire.Client, asked disperse.Set, pati
 		return err
 	})
 	return waits, servers.faults
-}
-
-// PublishClearance hands a clearance to the servers whose waits it has. They do not pass it on.
-func PublishClearance(ctx context.Context, client *wire.Client, clearance *expiry.Clearance, patience time.Duration) expiry.Faults {
-	expectOnlyDone := func(f wire.Frame) error { return f.Decode(&wire.Done{}) }
-	servers := &panel{patience: patience, answering: clearance.Waits.Servers()}
-	servers.round(ctx, func(ctx context.Context, server int, _ func()) error {
-		return client.Ask(ctx, server, &wire.Clearance{Clearance: *clearance}, expectOnlyDone)
-	})
-	return servers.faults
 }
