@@ -26,12 +26,9 @@ const fileMagic = "shardwitness/2 kept retirements\n"
 // It is written anew at each change. That is affordable because it does not grow with the years:
 // a notice goes when its order comes, and an order when its life is cut whole.
 type File struct {
-	disk durable.FS
-	name string
-	held atomic.Pointer[List]
-
-	writing   gate.Lock
-	isUnsaved bool // the disk lacks the last change
+	kept     *durable.KeptFile
+	held     atomic.Pointer[List]
+	updating gate.Lock
 }
 
 // A List is what a File held at some time. It is never changed.
@@ -78,30 +75,27 @@ func (l *List) OfHost(host string) []trust.Retirement {
 
 // Open reads a file, which need not exist. After an error the File is empty, and can be used.
 func Open(disk durable.FS, name string) (*File, error) {
-	all, err := read(disk, name)
-	f := &File{disk: disk, name: name}
-	f.held.Store(newList(all))
-	return f, err
-}
-
-func read(disk durable.FS, name string) ([]trust.Retirement, error) {
-	file, err := durable.ReadFile(disk, name)
+	f := &File{kept: durable.NewKeptFile(disk, name)}
+	f.held.Store(newList(nil))
+	file, err := f.kept.Read()
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return f, nil
 	}
 	if err != nil {
-		return nil, err
+		return f, err
 	}
 	body, _ := bytes.CutPrefix(file, []byte(fileMagic))
-	all := trust.ReadRetirements(codec.NewReader(body), math.MaxInt32)
-	if !bytes.Equal(encode(all), file) {
-		return nil, fmt.Errorf("%s is damaged", name)
+	list := newList(trust.ReadRetirements(codec.NewReader(body), math.MaxInt32))
+	if !bytes.Equal(list.marshal(), file) {
+		return f, fmt.Errorf("%s is damaged", name)
 	}
-	return all, nil
+	f.held.Store(list)
+	f.kept.Expect(list.marshal)
+	return f, nil
 }
 
-func encode(all []trust.Retirement) []byte {
-	b := trust.AppendRetirements([]byte(fileMagic), all)
+func (l *List) marshal() []byte {
+	b := trust.AppendRetirements([]byte(fileMagic), l.All)
 	sum := sha256.Sum256(b)
 	return append(b, sum[:]...)
 }
@@ -113,10 +107,10 @@ func (f *File) List() *List { return f.held.Load() }
 // outrank what is left. The caller has checked their signatures.
 //
 // The change holds in memory even if it cannot be synced, since a full disk must not
-// keep a thief from being stopped. Each later call then tries the disk again.
+// keep a thief from being stopped. Restore then tries the disk again.
 func (f *File) Update(more []trust.Retirement, isWanted func(*trust.Retirement) bool) error {
-	f.writing.Lock()
-	defer f.writing.Unlock()
+	f.updating.Lock()
+	defer f.updating.Unlock()
 	before := f.List().All
 	candidates := slices.Concat(before, more)
 	slices.SortStableFunc(candidates, func(a, b trust.Retirement) int { return a.LifeName().Compare(b.LifeName()) })
@@ -132,24 +126,19 @@ func (f *File) Update(more []trust.Retirement, isWanted func(*trust.Retirement) 
 			after[last] = *next
 		}
 	}
-	if !slices.Equal(before, after) {
-		f.held.Store(newList(after))
-		f.isUnsaved = true
+	if slices.Equal(before, after) {
+		return f.Restore()
 	}
-	if !f.isUnsaved {
-		return nil
-	}
-	err := durable.WriteFile(f.disk, f.name, encode(after))
-	f.isUnsaved = err != nil
-	return err
+	list := newList(after)
+	f.held.Store(list)
+	return f.kept.Write(list.marshal)
 }
 
-// IsSaved reports whether the disk has all that f holds.
-func (f *File) IsSaved() bool {
-	f.writing.Lock()
-	defer f.writing.Unlock()
-	return !f.isUnsaved
-}
+// Restore writes the file again unless the disk has all that f holds.
+func (f *File) Restore() error { return f.kept.Restore() }
+
+// IsSaved reports whether the last write has succeeded.
+func (f *File) IsSaved() bool { return f.kept.IsSaved() }
 
 // Merged yields two sorted lists as one.
 func Merged(a, b []trust.Retirement) iter.Seq[*trust.Retirement] {
