@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"path/filepath"
 	"time"
 
@@ -379,16 +380,37 @@ func LoadClusterFrom(disk durable.FS, name string) (*trust.Cluster, error) {
 	return c, nil
 }
 
-// RereadCluster reads a cluster file that the operator may have replaced. It returns
-// trust.ErrNotNewer if the file is known already.
-func RereadCluster(known trust.Known, disk durable.FS, name string) (*trust.Cluster, error) {
-	file, err := durable.ReadFile(disk, name)
-	if err != nil {
-		return nil, fmt.Errorf("reading the cluster file: %w", err)
+// A ClusterWatch looks for a newer cluster file where the operator puts it. Servers, relays and hosts each have one.
+type ClusterWatch struct {
+	Disk durable.FS
+	Name string
+	Log  *slog.Logger
+
+	lastProblem string
+}
+
+// Reread gives the file to adopt unless it is known already. It logs a problem only if that differs from the last.
+func (w *ClusterWatch) Reread(known trust.Known, adopt func(*trust.Cluster)) {
+	var cluster *trust.Cluster
+	file, err := durable.ReadFile(w.Disk, w.Name)
+	if err == nil {
+		cluster, err = known.Parse(PlainClusterFile(file))
 	}
-	cluster, err := known.Parse(PlainClusterFile(file))
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", name, err)
+	switch {
+	case err == nil:
+		w.lastProblem = ""
+		adopt(cluster)
+	case errors.Is(err, trust.ErrNotNewer):
+		w.lastProblem = ""
+	case err.Error() != w.lastProblem:
+		w.lastProblem = err.Error()
+		w.Log.Warn("ignoring the changed cluster file", "file", w.Name, "error", err)
 	}
-	return cluster, nil
+}
+
+// WarnOfOtherBranch logs that a signed cluster file neither supersedes the one in force, nor is included in it (R34).
+func WarnOfOtherBranch(log *slog.Logger, other, inForce *trust.Cluster) {
+	log.Error("refusing a cluster file of another branch: was the authority restored from an old backup?",
+		"version", other.Version, "digest", other.Digest().Short(),
+		"version_in_force", inForce.Version, "digest_in_force", inForce.Digest().Short())
 }

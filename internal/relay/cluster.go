@@ -1,8 +1,6 @@
 package relay
 
 import (
-	"errors"
-
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -24,9 +22,7 @@ func (r *Relay) adopt(cluster *trust.Cluster) {
 	known := before.With(cluster)
 	r.known.Store(&known)
 	if known.Own == before.Own {
-		r.log.Error("refusing a cluster file of another branch: was the authority restored from an old backup?",
-			"version", cluster.Version, "digest", cluster.Digest().Short(),
-			"version_in_force", known.Own.Version, "digest_in_force", known.Own.Digest().Short())
+		identity.WarnOfOtherBranch(r.log, cluster, known.Own)
 		return
 	}
 
@@ -48,23 +44,6 @@ func (r *Relay) passOnCluster() {
 			s.meter.HangUp(trust.ErrRevoked)
 		}
 	}
-}
-
-// rereadCluster looks for a newer cluster file where the operator puts it. It logs a
-// problem unless that is the same as the last, and returns it.
-func (r *Relay) rereadCluster(lastProblem string) (problem string) {
-	cluster, err := identity.RereadCluster(*r.known.Load(), r.config.Machine.Disk(), r.config.ClusterFile)
-	if err == nil {
-		r.adopt(cluster)
-		return ""
-	}
-	if errors.Is(err, trust.ErrNotNewer) {
-		return ""
-	}
-	if err.Error() != lastProblem {
-		r.log.Warn("ignoring the changed cluster file", "error", err)
-	}
-	return err.Error()
 }
 
 // carrier is the relay as its fanout sees it.

@@ -63,7 +63,7 @@ func IsKnownToLack(status wire.Status, account wire.Account, levelWithin time.Du
 
 // mayLackUnseen reports whether the server may lack something that no comparison with its peers would show.
 func (s *Server) mayLackUnseen() bool {
-	return s.hasPurgedWhatIsHeld.Load() || s.mayHoldUnopenable() || s.mayAwaitObject() || s.store.MayHoldMore()
+	return s.orders.HasPurgedWhatIsHeld() || s.mayHoldUnopenable() || s.mayAwaitObject() || s.store.MayHoldMore()
 }
 
 // writeFault says what keeps the server from writing, apart from a lack of room.

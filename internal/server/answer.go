@@ -95,8 +95,9 @@ func memoryFor(question wire.Frame, asker *caller, streams int) int {
 		wire.KindAskSealedHolds:
 		return price.QuestionMemory + decoded
 	}
-	if question.Kind == wire.KindAskCuts && asker.isPeer() {
-		return price.QuestionMemory + price.CutsMemory
+	isForOrders := question.Kind == wire.KindAskCuts || question.Kind == wire.KindAskRetirements || question.Kind == wire.KindAskStops
+	if isForOrders && asker.isPeer() {
+		return price.QuestionMemory + decoded // peers ask after each list, and mostly get nothing
 	}
 	if asker.isHost() {
 		return price.QuestionMemory + decoded // a host is refused before anything is listed

@@ -38,7 +38,7 @@ func (r *response) beginningOf(life trust.LifeName) (wire.Beginning, error) {
 	}
 
 	// An operator's grant covers no host. It learns this much only of names that the authority has signed an order for.
-	isOrdered := s.Cluster().HasRevocationNaming(life.Host) || s.orders.List().Of(life) != nil
+	isOrdered := s.Cluster().HasRevocationNaming(life.Host) || s.orders.Retirements().Of(life) != nil
 	if err := r.checkMaySee(life.Host); err != nil && !isOrdered {
 		return 0, err
 	}

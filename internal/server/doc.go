@@ -12,6 +12,8 @@
 // whether the server may have lost something. The intake then withholds a receipt until
 // six peers have shown no rival (R16).
 //
+// Package orders has what the authority has signed: cluster files, holds, cuts and retirements.
+//
 // Every caller pays first (R26). Package budget keeps the accounts, and package price
 // has the prices.
 package server

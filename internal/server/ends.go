@@ -66,8 +66,8 @@ func (r *response) ends(q *wire.AskEnds) error {
 
 // hasEnded reports whether a life needs no further order.
 func (s *Server) hasEnded(life chain.Stream) bool {
-	order := s.orders.List().Of(trust.LifeName(life))
-	return s.isCutWhole(life) || order != nil && order.Epoch >= s.store.Last(life)
+	order := s.orders.Retirements().Of(trust.LifeName(life))
+	return s.orders.IsCutWhole(life) || order != nil && order.Epoch >= s.store.Last(life)
 }
 
 // endsOf leaves out the lives about which the server has no say. A purge hides the end of its life, so that is one of them.
@@ -80,7 +80,7 @@ func (q *inquiry) endsOf(lives []chain.Stream) ([]retiring.End, error) {
 			return nil, err
 		}
 		purgesIt := func(p trust.Purge) bool { return p.LifeName() == trust.LifeName(life) }
-		if canJudge && !s.isCutWhole(life) && !slices.ContainsFunc(q.cluster.Purges, purgesIt) {
+		if canJudge && !s.orders.IsCutWhole(life) && !slices.ContainsFunc(q.cluster.Purges, purgesIt) {
 			lastEpochs = append(lastEpochs, store.EpochName{Stream: life, Epoch: s.store.Last(life)})
 		}
 	}
@@ -94,7 +94,7 @@ func (q *inquiry) endsOf(lives []chain.Stream) ([]retiring.End, error) {
 		if c := checkpoints[i]; c != nil {
 			end.Enrollment = c.Enrollment.Digest()
 			end.Checkpoint = c.Hash()
-			end.IsRefused = s.isRefused(&c.Enrollment, q.cluster)
+			end.IsRefused = s.orders.IsRefused(&c.Enrollment, q.cluster)
 		}
 		ends = append(ends, end)
 	}

@@ -12,15 +12,11 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/orders"
 )
 
-// Beside the store, the data folder says whose it is, and keeps the newest
-// cluster file seen, so that an old file cannot undo a revocation.
-const (
-	ownerFile     = "owner" // the cluster's ID, the server's index, and the SHA-256 of both
-	clusterCopy   = "cluster.json"
-	otherBranches = "other-branches" // the cluster files that it has refused, each after its length
-)
+// ownerFile says whose the data folder is: it has the cluster's ID, the server's index, and the SHA-256 of both.
+const ownerFile = "owner"
 
 // claimFolder locks the data folder, and settles who the server is.
 func (s *Server) claimFolder() error {
@@ -39,27 +35,17 @@ func (s *Server) claimFolder() error {
 	return nil
 }
 
-// readFolder chooses between the given cluster file and the folder's copy, finds the
-// server's place in it, and checks that the folder is that server's.
+// readFolder reads the orders, finds the server's place in the newest cluster file,
+// and checks that the folder is that server's.
 func (s *Server) readFolder() error {
 	dir := s.config.Data
 	locked, err := s.fs.Stat(dir)
 	if err != nil {
 		return err
 	}
-	s.folder = folderCheck{locked: locked.Identity, sound: map[string]durable.Info{}}
-
-	kept, _ := durable.ReadFile(s.fs, filepath.Join(dir, clusterCopy))           // peers pass it on again if it is lost
-	keptBranches, _ := durable.ReadFile(s.fs, filepath.Join(dir, otherBranches)) // most servers have none
-	known := withKeptBranches(trust.Resume(s.config.Cluster, kept), keptBranches)
-	s.known.Store(&known)
-	cluster := known.Own
-	if cluster.Supersedes(s.config.Cluster) {
-		s.log.Warn("using a newer cluster file than the one given", "given", s.config.Cluster.Version, "newer", cluster.Version)
-	}
-	for _, other := range known.Others {
-		s.warnOfOtherBranch(other)
-	}
+	s.folder = folderCheck{locked: locked.Identity}
+	s.orders = orders.Open(s.fs, dir, s.config.Cluster, s.log)
+	cluster := s.Cluster()
 
 	s.index, s.key = placeIn(cluster, s.config.Identity)
 	if s.key == nil {
@@ -73,9 +59,7 @@ func (s *Server) readFolder() error {
 	if err != nil && !durable.IsFull(err) {
 		return err
 	}
-	if !bytes.Equal(kept, cluster.Marshal()) {
-		s.keepCluster(cluster)
-	}
+	s.warnOfFolder(s.orders.RestoreFiles())
 	return nil
 }
 

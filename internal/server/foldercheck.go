@@ -1,61 +1,56 @@
 package server
 
 import (
-	"bytes"
 	"errors"
 	"io/fs"
 	"path/filepath"
-	"sync/atomic"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
 )
 
-// A folderCheck notices that someone has changed the data folder under a running
-// server. The store checks its own files; this is for the folder's lock, its owner
-// and its copy of the cluster file. An older copy of that would undo a revocation
-// at the next start, until the peers had passed on the newer one again.
+// A folderCheck notices that someone has changed the data folder under a running server. The
+// store checks its own files; this is for the folder's lock, its owner and the orders.
 type folderCheck struct {
-	locked uint64                  // the identity of the folder that is locked
-	sound  map[string]durable.Info // the files, as they were when last found right
-
-	// hasFailedToKeep says that a file is out of date although nobody has touched it. Any goroutine sets it.
-	hasFailedToKeep atomic.Bool
+	locked uint64        // the identity of the folder that is locked
+	owner  *durable.Info // the owner file, as it was when last found right
 }
 
 // checkFolder stops the server if the folder has become another's. Any other
 // failure is tried again at the next check.
 func (s *Server) checkFolder() {
-	err := s.restoreFolder()
-	if err == nil {
-		return
-	}
+	err := s.reclaimFolder()
 	_, isOfTheDisk := errors.AsType[*fs.PathError](err)
-	if !isOfTheDisk {
+	switch {
+	case err == nil:
+		s.warnOfFolder(errors.Join(s.orders.RestoreFiles(), s.notices.Restore()))
+	case isOfTheDisk:
+		s.warnOfFolder(err)
+	default:
 		s.fail(err)
-		return
 	}
-	if !durable.IsFull(err) {
+}
+
+// warnOfFolder says nothing of a full disk, which shows in the status.
+func (s *Server) warnOfFolder(err error) {
+	if err != nil && !durable.IsFull(err) {
 		s.log.Warn("cannot check the data folder", "error", err)
 	}
 }
 
-func (s *Server) restoreFolder() error {
+// reclaimFolder reads the owner file only if someone has touched it.
+func (s *Server) reclaimFolder() error {
 	if err := s.lockAgainIfReplaced(); err != nil {
 		return err
 	}
-	ownerErr := s.ifChanged(ownerFile, func() error { return s.checkOwner(s.Cluster().ID()) })
-	if ownerErr != nil {
-		return ownerErr
+	found, err := s.fs.Stat(filepath.Join(s.config.Data, ownerFile))
+	if err == nil && s.folder.owner != nil && found == *s.folder.owner {
+		return nil
 	}
-	if s.folder.hasFailedToKeep.Swap(false) {
-		delete(s.folder.sound, clusterCopy)
-		delete(s.folder.sound, otherBranches)
+	if err := s.checkOwner(s.Cluster().ID()); err != nil {
+		return err
 	}
-	copyErr := s.ifChanged(clusterCopy, s.restoreClusterCopy)
-	if copyErr != nil || len(s.Known().Others) == 0 {
-		return copyErr
-	}
-	return s.ifChanged(otherBranches, s.restoreOtherBranches)
+	s.folder.owner = &found
+	return nil
 }
 
 // lockAgainIfReplaced is needed since the lock stays with a folder that is
@@ -78,39 +73,4 @@ func (s *Server) lockAgainIfReplaced() error {
 	s.lock = lock
 	s.folder.locked = found.Identity
 	return nil
-}
-
-// ifChanged calls restore, unless the file is untouched since restore last passed it.
-func (s *Server) ifChanged(name string, restore func() error) error {
-	found, err := s.fs.Stat(filepath.Join(s.config.Data, name))
-	sound, known := s.folder.sound[name]
-	if err == nil && known && found == sound {
-		return nil
-	}
-	if err := restore(); err != nil {
-		return err
-	}
-	s.folder.sound[name] = found
-	return nil
-}
-
-func (s *Server) restoreClusterCopy() error {
-	s.adopting.Lock()
-	defer s.adopting.Unlock()
-	return s.restoreFile(clusterCopy, s.Cluster().Marshal())
-}
-
-func (s *Server) restoreOtherBranches() error {
-	s.adopting.Lock()
-	defer s.adopting.Unlock()
-	return s.restoreFile(otherBranches, encodeBranches(s.Known().Others))
-}
-
-func (s *Server) restoreFile(name string, current []byte) error {
-	name = filepath.Join(s.config.Data, name)
-	kept, _ := durable.ReadFile(s.fs, name) // one that cannot be read is written again too
-	if bytes.Equal(kept, current) {
-		return nil
-	}
-	return durable.WriteFile(s.fs, name, current)
 }

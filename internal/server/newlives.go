@@ -33,14 +33,14 @@ func (s *Server) checkMayWrite(e *trust.Enrollment) error {
 }
 
 func (s *Server) checkLife(e *trust.Enrollment) error {
-	mayHaveToObey := s.mayHaveToObey(e.LifeName()) // first, since an order is forgotten there once it is in force
-	if s.orders.List().Of(e.LifeName()) != nil {
+	life := chain.Stream(e.LifeName())
+	mayHaveToObey := s.orders.MayHaveToRetire(life) // first, since an order is forgotten there once it is in force
+	if s.orders.Retirements().Of(e.LifeName()) != nil {
 		return ledger.ErrStopped
 	}
 	if mayHaveToObey {
 		return refusef(wire.CodeLater, "this server cannot tell yet whether life %d of %s is retired", e.Life, e.Host)
 	}
-	life := chain.Stream(e.LifeName())
 	if !e.IsRegistrars() || s.store.IsKnownToHold(life, e.Digest()) {
 		return nil
 	}
@@ -62,7 +62,7 @@ func (s *Server) checkLife(e *trust.Enrollment) error {
 // keys, and each that connects has an account (R26). So a new life counts towards the rate from then.
 func (s *Server) checkMayConnect(e *trust.Enrollment) error {
 	// Its order was dropped when it was cut whole.
-	if s.Cluster().HasRegistrars() && s.isCutWhole(chain.Stream(e.LifeName())) {
+	if s.Cluster().HasRegistrars() && s.orders.IsCutWhole(chain.Stream(e.LifeName())) {
 		return ledger.ErrStopped
 	}
 	return s.checkLife(e)
@@ -110,7 +110,7 @@ func (s *Server) isNextNumber(life trust.LifeName) bool {
 	}
 	before := trust.LifeName{Host: life.Host, Life: life.Life - 1}
 	hasBegun := slices.Contains(stored, chain.Stream(before)) || s.listed.ByFour(chain.Stream(before))
-	isClosed := s.orders.List().Of(before) != nil || s.Cluster().IsLifeRevoked(before)
+	isClosed := s.orders.Retirements().Of(before) != nil || s.Cluster().IsLifeRevoked(before)
 	return before.Life == 0 || hasBegun || isClosed
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/census"
 	"github.com/shardwitness/shardwitness/internal/gate"
 	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -195,32 +196,17 @@ func (s *Server) askPeersAfterPause(ctx context.Context) {
 // together with us. The moment lets the rest of the honest ones in, and is all
 // that three silent servers can cost.
 func (s *Server) askPeersForNews(ctx context.Context, ask func(ctx context.Context, peer int) bool) (heard int) {
-	var asking sync.WaitGroup
-	defer asking.Wait()
 	ctx, cancel := context.WithTimeout(ctx, newsPatience)
 	defer cancel()
-
-	outcomes := make(chan bool, disperse.Servers)
-	for peer := range disperse.Servers {
-		if peer != s.index {
-			asking.Go(func() { outcomes <- ask(ctx, peer) })
+	hasAnswered := func(ctx context.Context, peer int) (bool, error) { return ask(ctx, peer), nil }
+	for reply := range census.Replies(ctx, disperse.Everyone.Without(s.index), hasAnswered) {
+		if !reply.Answer {
+			continue
 		}
-	}
-
-	var stragglersAreLate <-chan time.Time
-	for range disperse.Servers - 1 {
-		if heard == catchup.Witnesses && stragglersAreLate == nil {
-			stragglersAreLate = time.After(newsStragglers)
-		}
-		select {
-		case hasAnswered := <-outcomes:
-			if hasAnswered {
-				heard++
-			}
-		case <-stragglersAreLate:
-			return heard
-		case <-ctx.Done():
-			return heard
+		heard++
+		if heard == catchup.Witnesses {
+			limit := time.AfterFunc(newsStragglers, cancel)
+			defer limit.Stop()
 		}
 	}
 	return heard
@@ -236,7 +222,7 @@ func (s *Server) askPeerForNews(ctx context.Context, peer int) bool {
 	defer conn.Close()
 	shown, err := s.Known().Parse(welcome.Cluster)
 	if err == nil {
-		s.adopt(shown)
+		s.orders.Adopt(shown)
 	}
 	s.askSteadyTime(ctx, peer, conn)
 	return true

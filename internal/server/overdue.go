@@ -70,7 +70,7 @@ func (s *Server) countOverdue(pay func(budget.Work) error) (count int64, err err
 
 // isSpared reports whether the last expiry has left a life uncut for a quiet hold.
 func (s *Server) isSpared(life chain.Stream) (bool, error) {
-	holds := s.sealedHolds()
+	holds := s.orders.Holds()
 	if len(holds) == 0 {
 		return false, nil
 	}

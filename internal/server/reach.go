@@ -174,7 +174,7 @@ func (q *inquiry) reachOf(walk *expiry.Walk) (expiry.Reach, error) {
 		return reach, nil
 	}
 	checkpoint, err := q.checkpointAt(reach.Stream, reach.PassingOver)
-	isRevoked := checkpoint != nil && q.server.isRefused(&checkpoint.Enrollment, q.cluster)
+	isRevoked := checkpoint != nil && q.server.orders.IsRefused(&checkpoint.Enrollment, q.cluster)
 	if !isRevoked {
 		reach.PassingOver = reach.Unbroken
 	}
@@ -309,7 +309,7 @@ func (q *inquiry) consentToWhole(id chain.Stream, walk *expiry.Walk) (*expiry.Co
 	if checkpoint == nil {
 		return nil, err
 	}
-	order := q.server.orders.List().Of(trust.LifeName(id))
+	order := q.server.orders.Retirements().Of(trust.LifeName(id))
 	if !expiry.IsOverSince(q.date, q.cluster, &checkpoint.Enrollment, order) {
 		return nil, nil
 	}

@@ -34,7 +34,7 @@ func (e *Emitter) loadCluster() error {
 	known := e.withCopiesOfHosts(trust.Resume(given, kept))
 	e.known.Store(&known)
 	for _, other := range known.Others {
-		e.warnOfOtherBranch(other)
+		identity.WarnOfOtherBranch(e.log, other, known.Own)
 	}
 	if !known.Agreement() {
 		e.log.Warn("this cluster file is from before agreement, and nothing is saved until the servers have a later one: have the authority run 'shardwitness switch-to-agreement'")
@@ -66,7 +66,7 @@ func (e *Emitter) learnNewestCluster(ctx context.Context) {
 		known := before.With(cluster)
 		e.known.Store(&known)
 		if known.Own == before.Own {
-			e.warnOfOtherBranch(cluster)
+			identity.WarnOfOtherBranch(e.log, cluster, known.Own)
 		} else {
 			e.log.Info("using a newer cluster file", "version", cluster.Version)
 		}
@@ -98,19 +98,12 @@ func (e *Emitter) adopt(cluster *trust.Cluster) {
 	known := before.With(cluster)
 	e.known.Store(&known)
 	if known.Own == before.Own {
-		e.tasks.Go(func() { e.warnOfOtherBranch(cluster) })
+		e.tasks.Go(func() { identity.WarnOfOtherBranch(e.log, cluster, known.Own) })
 		return
 	}
 	e.sender.ClusterChanged()
 	e.tasks.Go(func() { e.follow(cluster) })
 	e.untidy.raise()
-}
-
-func (e *Emitter) warnOfOtherBranch(other *trust.Cluster) {
-	inForce := e.cluster()
-	e.log.Error("refusing a cluster file of another branch: was the authority restored from an old backup?",
-		"version", other.Version, "digest", other.Digest().Short(),
-		"version_in_force", inForce.Version, "digest_in_force", inForce.Digest().Short())
 }
 
 // follow stops the hosts that a new cluster file revokes, and turns the epochs
@@ -139,14 +132,6 @@ func (h *Host) turnIfOlderThan(clusterVersion uint32) {
 	now := h.e.config.Now()
 	h.epoch.ends = time.Time{} // if the turn is put off, the next entry brings it about, whatever the clock then says
 	h.turn(now)
-}
-
-// rereadCluster looks for a newer cluster file where the operator puts it.
-func (e *Emitter) rereadCluster() {
-	cluster, err := identity.RereadCluster(*e.known.Load(), e.config.Machine.Disk(), e.config.ClusterFile)
-	if err == nil {
-		e.adopt(cluster)
-	}
 }
 
 // keepCluster is writeClusterCopy for the tidier, which tries again in its next round.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/host/outbound"
 	"github.com/shardwitness/shardwitness/internal/host/spool"
+	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
@@ -18,6 +19,7 @@ func (e *Emitter) runTidier() {
 	ticker := time.NewTicker(tidyEvery + rand.N(tidyEvery))
 	defer ticker.Stop()
 	lastRefreshed := 0
+	watch := identity.ClusterWatch{Disk: e.config.Machine.Disk(), Name: e.config.ClusterFile, Log: e.log}
 	for {
 		isTick := false
 		select {
@@ -38,7 +40,7 @@ func (e *Emitter) runTidier() {
 		if isTick && e.sender.ConnectedServers() < disperse.Servers {
 			// The servers may have moved or have new keys, and then none can show the new file.
 			// Relays may not want to.
-			e.rereadCluster()
+			watch.Reread(*e.known.Load(), e.adopt)
 		}
 		e.keepCluster()
 		if isTick {

@@ -158,7 +158,7 @@ func (s *shownCuts) add(server int, cut *trust.Cut) error {
 	}
 	if cut.Epoch > life.cuts[server].FirstKept() {
 		life.cuts[server] = cut
-		life.showings.Note(server, cut)
+		life.showings.Note(server, cut.Epoch)
 		s.weigh(life)
 	}
 	return nil
@@ -173,7 +173,7 @@ func (s *shownCuts) weigh(life *shownOfLife) {
 		}
 	}
 	for _, cut := range life.cuts {
-		if cut.FirstKept() == 0 || cut.Epoch <= s.cuts.Of(cut.Life).FirstKept() || !life.showings.Confirm(cut) {
+		if cut.FirstKept() == 0 || cut.Epoch <= s.cuts.Of(cut.Life).FirstKept() || !life.showings.Confirm(cut.Epoch) {
 			continue
 		}
 		byEpoch := func(other *trust.Cut, epoch uint32) int { return cmp.Compare(other.Epoch, epoch) }

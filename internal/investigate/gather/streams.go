@@ -371,7 +371,7 @@ func (u *streamUnion) takeWholeCut(server int, cut *trust.Cut) error {
 	if u.wholeCuts[stream] == nil {
 		u.wholeCuts[stream] = &wholeCut{cut: cut}
 	}
-	u.wholeCuts[stream].showings.Note(server, cut)
+	u.wholeCuts[stream].showings.Note(server, cut.Epoch)
 	return nil
 }
 
@@ -385,10 +385,10 @@ func (u *streamUnion) addWholeCuts(ctx context.Context) {
 	var contested []chain.Stream
 	for stream, shown := range u.wholeCuts {
 		cut := shown.cut
-		if shown.showings.Confirm(cut) && isContested(cut) {
+		if shown.showings.Confirm(cut.Epoch) && isContested(cut) {
 			contested = append(contested, stream)
 		}
-		if shown.showings.Confirm(cut) || !isContested(cut) {
+		if shown.showings.Confirm(cut.Epoch) || !isContested(cut) {
 			u.add(LastSigned{Stream: stream, Position: chain.Position{Epoch: cut.Epoch}, NextSeq: cut.FirstSeq, EndIsUnsure: cut.EndIsUnsure})
 		}
 	}

@@ -19,11 +19,11 @@ import (
 // counts. Even where it does, servers keep what is on hold, and a rebuild reads that.
 type Showings [disperse.Servers]uint32
 
-// Note records that a server has shown a cut.
-func (s *Showings) Note(server int, cut *trust.Cut) { s[server] = max(s[server], cut.Epoch) }
+// Note records that a server has shown a cut with some epoch.
+func (s *Showings) Note(server int, epoch uint32) { s[server] = max(s[server], epoch) }
 
-// Confirm reports whether four servers have shown a cut that is at least as high as this one.
-func (s *Showings) Confirm(cut *trust.Cut) bool { return cut.Epoch <= quorum.BelievedValue(*s) }
+// Confirm reports whether four servers have shown an epoch that is at least as high as this one.
+func (s *Showings) Confirm(epoch uint32) bool { return epoch <= quorum.BelievedValue(*s) }
 
 // MayTakeWhatIsHeld reports whether a file contests a cut by a hold whose period can reach below it.
 // All that lies below a cut is older than its date.

@@ -114,8 +114,8 @@ const (
 	// VotesMemory is one part of a list of votes, and ListedVoteMemory is added for each that is open.
 	VotesMemory      = 512 * wire.MaxVotesListed
 	ListedVoteMemory = 8
-	// CutsMemory is one part of a list of cuts.
-	CutsMemory = 256 * wire.MaxCuts
+	// ListedOrderMemory is added for each order in one part of a list of them.
+	ListedOrderMemory = 256
 	// ProposalMemory is added for each proposed cut, whose checkpoint is kept until all are judged.
 	ProposalMemory = 2 << 10
 	// UsageMemory is added for each stream, to add up the room that it takes.

@@ -55,47 +55,17 @@ func (l *latestCut) passTo(holder Holder, peer int) error {
 	if l.count == 0 {
 		return nil
 	}
-	return holder.TakeCuts(peer, []trust.Cut{l.cut})
+	return holder.TakeShownCut(peer, l.cut)
 }
 
-var errCutsOutOfOrder = errors.New("lists its cuts out of order")
-
-// takeCuts gets those of the peer's cuts that this server lacks. It is called after the
-// peer's list was read, so they cover all that the list has left out. While both servers
-// have the same cuts, that costs one short question.
-//
-// A liar's answer comes to an end: it must name each life once, in order, and a cut of a
-// life that has none here must be signed.
-//
+// takeOrders is called after the peer's list was read, so the peer's cuts cover all that the list has left out.
 // What a contested cut hides is added to the peer's claims.
-func (f *follower) takeCuts(ctx context.Context, claims map[chain.Stream]*catchup.Claim) error {
-	// A peer drops a life's order of retirement once it has cut that life whole, so the orders come first (R50).
-	if afterList := f.repairer.afterList; afterList != nil {
-		if err := afterList(ctx, f.peer, maps.Keys(claims)); err != nil {
-			return err
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, cutsPatience)
-	defer cancel()
-	holder := f.repairer.holder
-	var previous chain.Stream
-	question := holder.CutsQuestion()
-	return f.repairer.client.Ask(ctx, f.peer, question, func(frame wire.Frame) error {
-		var part wire.Cuts
-		if err := frame.Decode(&part); err != nil {
-			return err
-		}
-		f.listed += len(part.Cuts)
-		for i := range part.Cuts {
-			stream := chain.StreamOf(&part.Cuts[i])
-			if stream.Compare(previous) <= 0 {
-				return errCutsOutOfOrder
-			}
-			previous = stream
-		}
-		err := holder.TakeCuts(f.peer, part.Cuts)
+func (f *follower) takeOrders(ctx context.Context, claims map[chain.Stream]*catchup.Claim) error {
+	f.repairer.holder.NoteListed(f.peer, maps.Keys(claims))
+	return f.repairer.holder.PullAfterList(ctx, f.peer, func(cuts []trust.Cut, err error) error {
+		f.listed += len(cuts)
 		if errors.Is(err, ErrContestedCut) {
-			return f.doubtHiddenEpochs(part.Cuts, claims)
+			return f.doubtHiddenEpochs(cuts, claims)
 		}
 		return err
 	})

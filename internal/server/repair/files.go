@@ -9,7 +9,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
-	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 // ErrOutOfTouch means that the peers may have a cluster file which this server has missed.
@@ -20,7 +19,7 @@ type peerFiles struct {
 	mu      sync.Mutex
 	knownAt [disperse.Servers]time.Time
 
-	// calls counts the calls of PeersFiles and OutdatePeersFiles, and knownAfter is that count when each peer was last asked.
+	// calls counts the calls of AwaitPeersFiles and OutdatePeersFiles, and knownAfter is that count when each peer was last asked.
 	// A clock could not order two things that happen at the same instant.
 	calls      uint64
 	knownAfter [disperse.Servers]uint64
@@ -114,19 +113,29 @@ func (p *peerFiles) areFresh(freshFor time.Duration) bool {
 	return fresh >= catchup.Witnesses
 }
 
-// PeersFiles returns the cluster files that the peers have shown, once those include what six of
-// them have had since the call. Any six include one of any four, so no hold that four honest peers
-// had before it is missing, even if this server has been down, cut off, or given a new disk.
-func (r *Repairer) PeersFiles(ctx context.Context) ([]*trust.Cluster, error) {
-	ctx, cancel := context.WithTimeout(ctx, silentAfter)
+// AwaitPeersFiles returns once the holder has the cluster files and sealed holds that six peers have had
+// since the call. Any six include one of any four, so no hold that four honest peers had
+// before it is missing, even if this server has been down, cut off, or given a new disk.
+//
+// It then gives the other peers a moment, unless one is out of touch, and returns HasAllPeersFiles.
+func (r *Repairer) AwaitPeersFiles(ctx context.Context) (hasAll bool, err error) {
+	forSix, cancel := context.WithTimeout(ctx, silentAfter)
 	defer cancel()
 	call := r.files.callPeers()
 	for !r.files.haveAnswered(call) {
-		if !sleep(ctx, lookForFilesEvery) {
-			return nil, ErrOutOfTouch
+		if !sleep(forSix, lookForFilesEvery) {
+			return false, ErrOutOfTouch
 		}
 	}
-	return r.client.Known().All(), nil
+
+	forAll, cancel := context.WithTimeout(ctx, pingEvery)
+	defer cancel()
+	for {
+		haveAnswered, areInTouch := r.files.lookAtAll(r.peers)
+		if haveAnswered || !areInTouch || !sleep(forAll, lookForFilesEvery) {
+			return r.HasAllPeersFiles(), nil
+		}
+	}
 }
 
 // OutdatePeersFiles has HasAllPeersFiles wait for each peer's next ping.
@@ -137,27 +146,14 @@ func (r *Repairer) OutdatePeersFiles() {
 }
 
 // HasAllPeersFiles reports whether the holder has the cluster files and sealed holds that all nine
-// peers have had since the start, and since the last call of PeersFiles or OutdatePeersFiles.
+// peers have had since the start, and since the last call of AwaitPeersFiles or OutdatePeersFiles.
 func (r *Repairer) HasAllPeersFiles() bool {
 	haveAnswered, _ := r.files.lookAtAll(r.peers)
 	r.adoptFiles() // afterwards, so that none of theirs is missing
 	return haveAnswered
 }
 
-// AwaitAllPeersFiles is HasAllPeersFiles, and gives the slower peers a moment unless one is out of touch.
-func (r *Repairer) AwaitAllPeersFiles(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, pingEvery)
-	defer cancel()
-	for {
-		haveAnswered, areInTouch := r.files.lookAtAll(r.peers)
-		if haveAnswered || !areInTouch || !sleep(ctx, lookForFilesEvery) {
-			return r.HasAllPeersFiles()
-		}
-	}
-}
-
-// RecentFiles is PeersFiles for a caller that does not wait, and that says how lately six peers
-// must have been heard. It reports whether they have.
+// RecentFiles returns the cluster files that the peers have shown, and whether six were heard within some time.
 func (r *Repairer) RecentFiles(within time.Duration) (files []*trust.Cluster, isInTouch bool) {
 	isInTouch = r.files.areFresh(within) // first, so that the files are no older than that
 	return r.client.Known().All(), isInTouch
@@ -185,18 +181,4 @@ func (r *Repairer) keepAdoptingFiles(ctx context.Context) {
 	for sleep(ctx, heartbeat) {
 		r.adoptFiles()
 	}
-}
-
-// takeSealedHolds comes before a peer's cluster file counts as known, so PeersFiles misses no quiet hold either.
-func (f *follower) takeSealedHolds(ctx context.Context) error {
-	r := f.repairer
-	news, err := wire.ListSealedHolds(ctx, r.client, f.peer, r.holder.SealedHolds())
-	if err != nil {
-		return err
-	}
-	if len(news) > 0 {
-		r.adoptFiles() // a quiet hold is released when one in a cluster file takes its place
-	}
-	r.holder.AdoptSealedHolds(news)
-	return nil
 }

@@ -102,7 +102,7 @@ func (r *Repairer) copyVotesOf(stream chain.Stream, u *unbrought) error {
 }
 
 func (r *Repairer) isRevoked(e *trust.Enrollment) bool {
-	return e != nil && r.isRefused(e, r.client.Cluster())
+	return e != nil && r.holder.IsRefused(e, r.client.Cluster())
 }
 
 // MayVote reports whether the server may cast a new vote in a life.

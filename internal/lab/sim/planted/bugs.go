@@ -116,8 +116,8 @@ var inExpiry = []Bug{
 		`err := s.writeCuts(all)`,
 		`err := s.writeCuts(all[:0])`}}},
 	{"cut-not-spread", "a server that was wiped does not take the cuts from its peers", []Edit{{
-		`err := holder.TakeCuts(f.peer, part.Cuts)`,
-		`err := holder.TakeCuts(f.peer, nil)`}}},
+		`judge(some, k.TakeCuts(from, some))`,
+		`judge(some, k.TakeCuts(from, nil))`}}},
 	{"cut-not-verified", "a rebuild believes a cut that a liar has forged", []Edit{{
 		`if err := cut.Verify(s.cluster); err != nil { return err } s.highest`,
 		"s.highest"}}},

@@ -1,4 +1,4 @@
-package server
+package orders
 
 import (
 	"crypto/hmac"
@@ -26,77 +26,76 @@ type unerasedOrders struct {
 	purges []trust.Purge
 }
 
-func (s *Server) unerasedOrders() unerasedOrders {
-	s.adopting.Lock()
-	defer s.adopting.Unlock()
-	waitsForNothing := func(order trust.Purge) bool { return order.FromEpoch == trust.Suspended || s.erasablePurges[order] }
-	return unerasedOrders{cuts: s.store.UnerasedCuts(), purges: slices.DeleteFunc(s.purgesUnder(s.Cluster()), waitsForNothing)}
+func (k *Keeper) unerasedOrders() unerasedOrders {
+	k.adopting.Lock()
+	defer k.adopting.Unlock()
+	waitsForNothing := func(order trust.Purge) bool { return order.FromEpoch == trust.Suspended || k.erasablePurges[order] }
+	return unerasedOrders{cuts: k.server.Store.UnerasedCuts(), purges: slices.DeleteFunc(k.purgesUnder(k.Cluster()), waitsForNothing)}
 }
 
 // withoutHeld leaves out the orders that may take what is on hold. Those wait for the release, whoever is heard.
-func (s *Server) withoutHeld(orders unerasedOrders) (unheld unerasedOrders) {
-	known := s.Known()
-	files := known.All()
+func (k *Keeper) withoutHeld(orders unerasedOrders) (unheld unerasedOrders) {
 	for _, cut := range orders.cuts {
-		if !s.mayTakeWhatIsHeld(cut, files) {
+		if !k.mayTakeWhatIsHeld(cut) {
 			unheld.cuts = append(unheld.cuts, cut)
 		}
 	}
 	for _, order := range orders.purges {
 		alone := &trust.Cluster{Purges: []trust.Purge{order}}
-		if !slices.ContainsFunc(known.Others, alone.PurgesWhatIsHeldBy) {
+		if !slices.ContainsFunc(k.Known().Others, alone.PurgesWhatIsHeldBy) {
 			unheld.purges = append(unheld.purges, order)
 		}
 	}
 	return unheld
 }
 
-// eraseIfAllAreHeard looks at the orders first, since the peers are asked anew before each order is obeyed.
-func (s *Server) eraseIfAllAreHeard() {
-	orders := s.unerasedOrders()
-	if len(orders.cuts)+len(orders.purges) > 0 && s.repairer.HasAllPeersFiles() {
-		s.erase(orders)
+// eraseIfAllAreHeard lists the orders before it looks at the peers. Each new order makes the peers' earlier answers
+// stop counting, so answers that still count are later than all orders in that list.
+func (k *Keeper) eraseIfAllAreHeard() {
+	orders := k.unerasedOrders()
+	if len(orders.cuts)+len(orders.purges) > 0 && k.server.Repairer.HasAllPeersFiles() {
+		k.erase(orders)
 	}
 }
 
 // erase is for orders against which the server now has all holds.
-func (s *Server) erase(orders unerasedOrders) {
-	orders = s.withoutHeld(orders)
-	s.store.AllowErasing(orders.cuts)
+func (k *Keeper) erase(orders unerasedOrders) {
+	orders = k.withoutHeld(orders)
+	k.server.Store.AllowErasing(orders.cuts)
 	if len(orders.purges) == 0 {
 		return
 	}
-	s.adopting.Lock()
-	defer s.adopting.Unlock()
+	k.adopting.Lock()
+	defer k.adopting.Unlock()
 	for _, order := range orders.purges {
-		s.erasablePurges[order] = true
+		k.erasablePurges[order] = true
 	}
-	s.store.SetUnerasedPurges(s.reviewErasablePurges(s.purgesUnder(s.Cluster())))
+	k.server.Store.SetUnerasedPurges(k.reviewErasablePurges(k.purgesUnder(k.Cluster())))
 	for _, order := range orders.purges {
-		s.ledger.ForgetPurged(chain.Stream{Host: order.Host, Life: order.Life}, order.FromEpoch)
+		k.server.Ledger.ForgetPurged(chain.Stream{Host: order.Host, Life: order.Life}, order.FromEpoch)
 	}
 }
 
 // reviewErasablePurges forgets those that are no longer in force, and returns the lives of all other purges.
-// The caller holds s.adopting.
-func (s *Server) reviewErasablePurges(inForce []trust.Purge) (unerased map[chain.Stream]bool) {
+// The caller holds k.adopting.
+func (k *Keeper) reviewErasablePurges(inForce []trust.Purge) (unerased map[chain.Stream]bool) {
 	erasable, unerased := map[trust.Purge]bool{}, map[chain.Stream]bool{}
 	for _, order := range inForce {
-		if s.erasablePurges[order] {
+		if k.erasablePurges[order] {
 			erasable[order] = true
 		} else {
 			unerased[chain.Stream{Host: order.Host, Life: order.Life}] = true
 		}
 	}
-	s.erasablePurges = erasable
+	k.erasablePurges = erasable
 	return unerased
 }
 
 // waitFor names orders that were listed before the call. It names all cuts together, and those only rise.
 // So a name that is still the same stands for no cut that has come since it was given out.
-func (s *Server) waitFor(orders unerasedOrders) (wait expiry.Wait) {
+func (k *Keeper) waitFor(orders unerasedOrders) (wait expiry.Wait) {
 	if len(orders.cuts) > 0 {
-		wait.Cuts = s.secretName(s.store.Cuts().Digest[:])
+		wait.Cuts = k.secretName(k.server.Store.Cuts().Digest[:])
 	}
 	var purges []byte
 	for _, order := range orders.purges {
@@ -104,62 +103,56 @@ func (s *Server) waitFor(orders unerasedOrders) (wait expiry.Wait) {
 		purges = expiry.AppendDate(purges, order.Ordered)
 	}
 	if len(purges) > 0 {
-		wait.Purges = s.secretName(purges)
+		wait.Purges = k.secretName(purges)
 	}
 	return wait
 }
 
 // secretName is the same after a restart, and only this server can work it out.
-func (s *Server) secretName(of []byte) trust.Digest {
-	mac := hmac.New(sha256.New, s.key.Seed())
+func (k *Keeper) secretName(of []byte) trust.Digest {
+	mac := hmac.New(sha256.New, k.server.Key.Seed())
 	mac.Write([]byte("shardwitness/2 wait\x00"))
 	mac.Write(of)
 	return trust.Digest(mac.Sum(nil))
 }
 
-// wait answers whoever takes the servers' answers to the authority.
-func (r *response) wait(*wire.AskWait) error {
-	orders, err := r.ordersToClear()
+// Wait names what the server would erase if it had a clearance.
+func (k *Keeper) Wait(asker Source) (expiry.Wait, error) {
+	orders, err := k.ordersToClear(asker)
 	if err != nil {
-		return err
+		return expiry.Wait{}, err
 	}
-	return r.send(&wire.Wait{Wait: r.server.waitFor(orders)}, 0)
+	return k.waitFor(orders), nil
 }
 
-// takeClearance passes over a wait that is not the server's present one, so it is safe to repeat.
-func (r *response) takeClearance(m *wire.Clearance) error {
-	s := r.server
-	orders, err := r.ordersToClear()
+// TakeClearance passes over a wait that is not the server's present one, so it is safe to repeat.
+// A clearance is neither kept nor passed on: it names each server's wait, and is spent once that has erased.
+func (k *Keeper) TakeClearance(from Source, clearance *expiry.Clearance) error {
+	orders, err := k.ordersToClear(from)
 	if err != nil {
 		return err
 	}
-	if err := r.charge(price.Signature); err != nil {
+	if err := k.verify(from, clearance); err != nil {
 		return err
 	}
-	if err := m.Verify(s.Cluster()); err != nil {
-		return refusef(wire.CodeInvalid, "%v", err)
-	}
-	if !m.NamesOnly(s.Known(), s.sealedHolds()) {
+	if !clearance.NamesOnly(k.Known(), k.Holds()) {
 		return refusef(wire.CodeInvalid, "this server lacks the authority's cluster file, or one of its sealed holds: publish those first")
 	}
-	own, cleared := s.waitFor(orders), m.Waits[s.index]
+	own, cleared := k.waitFor(orders), clearance.Waits[k.server.Index]
 	if own.Cuts != cleared.Cuts {
 		orders.cuts = nil
 	}
 	if own.Purges != cleared.Purges {
 		orders.purges = nil
 	}
-	s.erase(orders)
+	k.erase(orders)
 	return nil
 }
 
-func (r *response) ordersToClear() (unerasedOrders, error) {
-	if err := r.checkMayKnowOfHolds(); err != nil {
+func (k *Keeper) ordersToClear(asker Source) (unerasedOrders, error) {
+	if err := asker.charge(price.KeptCut * budget.Work(k.server.Store.StreamCount())); err != nil {
 		return unerasedOrders{}, err
 	}
-	if err := r.charge(price.KeptCut * budget.Work(r.server.store.StreamCount())); err != nil {
-		return unerasedOrders{}, err
-	}
-	r.server.eraseIfAllAreHeard() // or an order that has just come would seem to need a clearance
-	return r.server.withoutHeld(r.server.unerasedOrders()), nil
+	k.eraseIfAllAreHeard() // or an order that has just come would seem to need a clearance
+	return k.withoutHeld(k.unerasedOrders()), nil
 }
