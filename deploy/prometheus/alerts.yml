@@ -266,9 +266,36 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The emitter has refused entries. Their number is sealed, and they are not.
+      - alert: ShardWitnessLogCut
+        # The second part is for what a new process finds before its first scrape.
+        expr: |
+          increase(shardwitness_emitter_findings_total{trouble="cut"}[10m]) > 0
+            or (shardwitness_emitter_findings_total{trouble="cut"} > 0
+                unless on (instance) process_start_time_seconds == last_over_time(process_start_time_seconds[1h] offset 10m))
+        labels: {severity: critical}
+        annotations:
+          summary: A log was emptied, shortened or rewritten.
+      - alert: ShardWitnessLogLost
+        expr: |
+          increase(shardwitness_emitter_findings_total{trouble="lost"}[10m]) > 0
+            or (shardwitness_emitter_findings_total{trouble="lost"} > 0
+                unless on (instance) process_start_time_seconds == last_over_time(process_start_time_seconds[1h] offset 10m))
+        labels: {severity: warning}
+        annotations:
+          summary: A log was removed or replaced before it was known to have ended.
 
   - name: shardwitness-watch
     rules:
+      - alert: ShardWitnessHostSealedTrouble
+        expr: shardwitness_watch_host_event{event="trouble"}
+        labels: {severity: critical}
+        annotations:
+          summary: A host has signed that it had trouble, such as an emptied log.
+      - alert: ShardWitnessHostRestarted
+        expr: shardwitness_watch_host_event unless shardwitness_watch_host_event{event="trouble"}
+        labels: {severity: warning}
+        annotations:
+          summary: A host's emitter has started again, after a stop or a crash.
       - alert: ShardWitnessHostDark
         # A reboot stops a host too, and should page nobody.
         expr: max without (state) (shardwitness_watch_host_troubled unless shardwitness_watch_host_troubled{state="quiet"})

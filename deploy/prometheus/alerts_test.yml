@@ -648,3 +648,39 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, job: shardwitness-emitter, instance: web-1}
             exp_annotations: {summary: "The emitter runs, but does not read or save all that its host logs."}
+
+  - name: logs are wiped, one of them during a stop, and the watcher sees it too
+    interval: 1m
+    input_series:
+      - {series: 'process_start_time_seconds{instance="web-1"}', values: '1x40'}
+      - {series: 'shardwitness_emitter_findings_total{instance="web-1",trouble="cut"}', values: '0x14 1x25'}
+      - {series: 'shardwitness_emitter_findings_total{instance="web-1",trouble="lost"}', values: '0x40'}
+      - {series: 'process_start_time_seconds{instance="web-2"}', values: '1x14 900x25'}
+      - {series: 'shardwitness_emitter_findings_total{instance="web-2",trouble="lost"}', values: '1x40'}
+      - {series: 'shardwitness_watch_host_event{host="web-1",event="trouble"}', values: '_x15 1x14 stale'}
+      - {series: 'shardwitness_watch_host_event{host="web-2",event="crashed"}', values: '_x15 1x14 stale'}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: ShardWitnessLogCut}
+      - {eval_time: 14m, alertname: ShardWitnessLogLost}
+      - eval_time: 16m
+        alertname: ShardWitnessLogCut
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: web-1, trouble: cut}
+            exp_annotations: {summary: "A log was emptied, shortened or rewritten."}
+      - eval_time: 16m
+        alertname: ShardWitnessLogLost
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: web-2, trouble: lost}
+            exp_annotations: {summary: "A log was removed or replaced before it was known to have ended."}
+      - eval_time: 16m
+        alertname: ShardWitnessHostSealedTrouble
+        exp_alerts:
+          - exp_labels: {severity: critical, host: web-1, event: trouble}
+            exp_annotations: {summary: "A host has signed that it had trouble, such as an emptied log."}
+      - eval_time: 16m
+        alertname: ShardWitnessHostRestarted
+        exp_alerts:
+          - exp_labels: {severity: warning, host: web-2, event: crashed}
+            exp_annotations: {summary: "A host's emitter has started again, after a stop or a crash."}
+      - {eval_time: 35m, alertname: ShardWitnessLogCut}
+      - {eval_time: 35m, alertname: ShardWitnessHostSealedTrouble}

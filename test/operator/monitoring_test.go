@@ -33,8 +33,8 @@ func (m *machine) await(port int, path string, want int, text string) {
 	}))
 }
 
-// metricsOfAWatcher returns what watch exports while the hosts are quiet.
-func metricsOfAWatcher(m *machine) string {
+// metricsOfAWatcher returns what watch exports while the hosts are quiet, and one has refused an entry.
+func metricsOfAWatcher(m, host *machine) string {
 	t := m.site.t
 	cmd := labtest.Command(t.Context(), labtest.Programs(t).Shardwitness(), "watch", "--cluster", m.root+"/etc/shardwitness/cluster.json",
 		"--identity", m.root+"/identity", "--quiet-after", "1ns", "--metrics", m.address+":7405")
@@ -46,8 +46,10 @@ func metricsOfAWatcher(m *machine) string {
 	_, err = out.Read(make([]byte, 1))
 	must(t, err)
 	m.await(7405, "/readyz", http.StatusOK, "ready")
+	host.run("head -c 2000000 /dev/zero | tr '\\0' x | curl --silent --unix-socket /run/shardwitness-emitter/http http://localhost/ --data-binary @-")
+	m.await(7405, "/metrics", http.StatusOK, `shardwitness_watch_host_event{event="trouble"`)
 	_, metrics := m.get(7405, "/metrics")
-	return regexp.MustCompile(`host=".*?",`).ReplaceAllString(metrics, "") // the alerts select no host
+	return regexp.MustCompile(`host=".*?",|,host=".*?"`).ReplaceAllString(metrics, "") // the alerts select no host
 }
 
 // metricsOfATail returns what tail exports once it hears the servers.
@@ -89,7 +91,7 @@ func TestEndpointsAndAlertsAgree(t *testing.T) {
 	if strings.Contains(metrics, "web-") {
 		t.Errorf("a metric names a host:\n%s", metrics)
 	}
-	metrics += metricsOfAWatcher(s.on("the investigator's machine")[0])
+	metrics += metricsOfAWatcher(s.on("the investigator's machine")[0], host)
 	metrics += metricsOfATail(s.on("the investigator's machine")[0])
 	for _, series := range regexp.MustCompile(`shardwitness_\w+(\{\w+=".*?\})?`).FindAllString(alerts, -1) {
 		if !strings.Contains(metrics, "\n"+series+" ") && !strings.Contains(metrics, "\n"+series+"{") {

@@ -50,6 +50,15 @@ func (o *emitOptions) registerMetrics(r prometheus.Registerer) {
 		func(s emitter.Stats) uint64 { return s.Saved })
 	counter("entries_refused_total", "Entries turned away or dropped, and sealed as such.",
 		func(s emitter.Stats) uint64 { return s.Refused })
+	findings := func(trouble string, value func(emitter.Stats) uint64) {
+		opts := prometheus.CounterOpts{Name: prefix + "findings_total", Help: "Notes sealed of trouble with an input.", ConstLabels: prometheus.Labels{"trouble": trouble}}
+		r.MustRegister(prometheus.NewCounterFunc(opts, func() float64 { return float64(value(o.stats())) }))
+	}
+	findings("cut", func(s emitter.Stats) uint64 { return s.Findings.Cut })
+	findings("lost", func(s emitter.Stats) uint64 { return s.Findings.Lost })
+	findings("unreadable", func(s emitter.Stats) uint64 { return s.Findings.Unreadable })
+	findings("dropped", func(s emitter.Stats) uint64 { return s.Findings.Dropped })
+	findings("slowed", func(s emitter.Stats) uint64 { return s.Findings.Slowed })
 	gauge("spool_bytes", "Bytes waiting to be saved.",
 		func(s emitter.Stats) float64 { return float64(s.UnsavedBytes) })
 	gauge("spool_limit_bytes", "Bytes that may wait before inputs are pushed back.",

@@ -52,7 +52,13 @@ a grant with --no-entries. The states are:
 
 All but the first need a look, and the last only if the host is in the inventory.
 With --once, watch exits with 5 if a host needs a look, and with 3 if fewer than
-seven servers have answered.`,
+seven servers have answered.
+
+While it runs it also writes a line for each event that a host has signed:
+
+  trouble     such as an emptied log, refused entries or a pause; a rebuild says which
+  restarted   its emitter has started after a clean stop
+  crashed     its emitter has started without one`,
 		Example: `  shardwitness watch --inventory hosts.txt --metrics 10.0.0.5:7405
   shardwitness watch --inventory hosts.txt --once`,
 		Args: cobra.NoArgs,
@@ -81,6 +87,7 @@ type watching struct {
 	expected []string
 	told     map[string]watch.Status
 	last     atomic.Pointer[look]
+	events   recentEvents
 }
 
 // A look is the outcome of the last one.
@@ -184,7 +191,7 @@ func (w *watching) lookOnce(ctx context.Context) error {
 
 func (w *watching) keepLooking(ctx context.Context, log *slog.Logger) error {
 	w.last.Store(&look{failure: errors.New("the first look is not over")})
-	w.monitor.Registry.MustRegister(w)
+	w.monitor.Registry.MustRegister(w, &w.events)
 	stop, err := w.monitor.Start(log, func() error { return w.last.Load().failure })
 	if err != nil {
 		return err
@@ -199,18 +206,21 @@ func (w *watching) keepLooking(ctx context.Context, log *slog.Logger) error {
 		// A bad inventory must not blind the watcher to the hosts that it has, nor pass unnoticed.
 		badInventory := w.readInventory()
 		statuses, err := w.look(ctx)
-		if ctx.Err() != nil {
-			return nil
-		}
+		var events []watch.Event
 		if err == nil {
 			next.statuses, next.at = statuses, time.Now()
+			events, err = w.watcher.Events(ctx)
+		}
+		w.events.add(events, time.Now())
+		if ctx.Err() != nil {
+			return w.tellEvents(events)
 		}
 		next.failure = errors.Join(err, badInventory)
 		w.last.Store(&next)
 		if next.failure != nil {
 			log.Warn("cannot watch all hosts", "error", next.failure)
 		}
-		if err := w.tellChanges(next.statuses); err != nil {
+		if err := errors.Join(w.tellChanges(next.statuses), w.tellEvents(events)); err != nil {
 			return err
 		}
 		select {

@@ -113,13 +113,17 @@ func (w *Watcher) askHeads(ctx context.Context, server int) (list, error) {
 
 // askParts asks one server a part for each of some hosts. Each is given a frame with its host's place among them.
 func (w *Watcher) askParts(ctx context.Context, server int, parts []wire.Part, each func(place int, f wire.Frame) error) error {
-	const framesOfAPart = 16
+	return w.askLongParts(ctx, server, parts, framesOfAPart, each)
+}
+
+// askLongParts is askParts for answers of up to so many frames.
+func (w *Watcher) askLongParts(ctx context.Context, server int, parts []wire.Part, mostFrames int, each func(place int, f wire.Frame) error) error {
 	var requests []fetch.Request
 	for place, part := range parts {
 		frames := 0
 		requests = append(requests, fetch.Request{Server: server, Part: part, Each: func(f wire.Frame) error {
 			frames++
-			if frames > framesOfAPart {
+			if frames > mostFrames {
 				return wire.ErrEnough
 			}
 			return each(place, f)

@@ -52,6 +52,7 @@ type head struct {
 
 	// Only in one server's claim.
 	endsInStop bool // of either kind
+	isEventful bool // its last epoch is
 	isClosed   bool // the authority has ordered that nobody may write this life
 }
 
@@ -63,6 +64,7 @@ func headOf(life uint32, outline *chain.Outline) head {
 		beforeEpoch: count{life, outline.Spans[0].FirstSeq},
 		received:    outline.Received,
 	}
+	h.isEventful = slices.ContainsFunc(outline.Spans, func(s chain.Span) bool { return s.Eventful })
 	h.endsInStop = last.End == chain.Stop
 	if h.endsInStop && !last.Eventful {
 		h.plainStop = h.end

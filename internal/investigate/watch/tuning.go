@@ -13,8 +13,15 @@ const (
 
 	// partsAtOnce are open at one server.
 	partsAtOnce = 512
+	// framesOfAPart are read of an answer about one position.
+	framesOfAPart = 16
 	// stopsAtOnce are shown by one server. Each costs six signatures.
 	stopsAtOnce = 128
 	// outvotedOfAList are asked about in one look. If there are more, each look takes others.
 	outvotedOfAList = 128
+
+	// epochsOfALook are read of one host for events. A longer backlog takes several looks.
+	epochsOfALook = 64
+	// epochPatience is how long an epoch is asked for again, while fewer than four servers give all of it.
+	epochPatience = 10 * time.Minute
 )

@@ -1,4 +1,4 @@
-// Package watch says which hosts have gone dark, by what the servers hold of them (R39).
+// Package watch says which hosts have gone dark, by what the servers hold of them, and which have sealed trouble or a new start (R39).
 //
 // It takes no host's word, and reads no entry. It proves nothing either: that is a rebuild's task.
 package watch
@@ -60,7 +60,9 @@ type Watcher struct {
 	fetcher  *fetch.Fetcher
 	gatherer *gather.Gatherer
 	hosts    map[string]*host
-	revoked  map[chain.Stream]bool // the lives that were found to be so
+	revoked  map[chain.Stream]bool   // the lives that were found to be so
+	lists    []list                  // of the last look
+	trails   map[chain.Stream]*trail // nil until events are first asked for
 }
 
 // A host is what a watcher remembers. One that the servers no longer list stays, and so falls silent, unless it was retired.
@@ -136,6 +138,7 @@ func (w *Watcher) findHeads(ctx context.Context, now time.Time) error {
 		if err != nil {
 			return err
 		}
+		w.lists = lists
 		w.takeLists(lists)
 		displaced := w.addOutvoted(ctx, lists)
 		w.proveStops(ctx, lists)

@@ -1,0 +1,262 @@
+package watch
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
+	"github.com/shardwitness/shardwitness/internal/wire"
+)
+
+// This file has one server show the events that it holds. An epoch that its outline calls uneventful,
+// and that ends in a turn, costs nothing more. Of any other the server shows the signed parts.
+
+// A claimedEpoch is one server's outline of an epoch, and what it then shows of that.
+type claimedEpoch struct {
+	*trail
+	chain.Outline
+	following uint32 // the next epoch that the server holds, or zero
+
+	checkpoint *chain.Checkpoint // verified; nil unless it was needed and shown
+}
+
+func (e *claimedEpoch) isEventful() bool {
+	return slices.ContainsFunc(e.Spans, func(s chain.Span) bool { return s.Eventful })
+}
+
+func (e *claimedEpoch) lastSpan() *chain.Span { return &e.Spans[len(e.Spans)-1] }
+
+func (e *claimedEpoch) isOnePiece() bool { return len(e.Spans) == 1 && e.Spans[0].Indexes.First == 0 }
+
+func (e *claimedEpoch) turns() bool {
+	return e.lastSpan().End == chain.Turn && e.following == e.Epoch+1
+}
+
+// read has a server show what is new of some trails.
+func (s *eventSearch) read(ctx context.Context, server int, trails []*trail) error {
+	trails = slices.Clone(trails)
+	if place := slices.IndexFunc(s.lists, func(l list) bool { return l.server == server }); place >= 0 {
+		s.mu.Lock()
+		trails = slices.DeleteFunc(trails, func(t *trail) bool { return !t.mayHaveNews(s.lists[place].heads[t.stream.Host]) })
+		s.mu.Unlock()
+	}
+	// What one server has shown is not asked of another. In different orders, they share the work.
+	rand.Shuffle(len(trails), func(i, j int) { trails[i], trails[j] = trails[j], trails[i] })
+	for some := range slices.Chunk(trails, partsAtOnce) {
+		epochs, err := s.askOutlines(ctx, server, some)
+		if err != nil {
+			return err
+		}
+		if err := s.findTrouble(ctx, server, epochs); err != nil {
+			return err
+		}
+		if err := s.findStarts(ctx, server, epochs); err != nil {
+			return err
+		}
+		s.noteGiven(server, epochs)
+	}
+	return nil
+}
+
+func (s *eventSearch) askOutlines(ctx context.Context, server int, trails []*trail) ([]*claimedEpoch, error) {
+	var parts []wire.Part
+	for _, t := range trails {
+		parts = append(parts, &wire.AskOutlines{Stream: t.stream, Epochs: t.window()})
+	}
+	claimed := make([][]*claimedEpoch, len(trails))
+	err := s.askLongParts(ctx, server, parts, epochsOfALook+framesOfAPart, func(place int, f wire.Frame) error {
+		var m wire.Listed
+		if f.Kind != wire.KindListed || f.Decode(&m) != nil || len(m.Outline.Spans) == 0 || !trails[place].window().Has(m.Outline.Epoch) {
+			return nil
+		}
+		if earlier := claimed[place]; len(earlier) > 0 {
+			before := earlier[len(earlier)-1]
+			if m.Outline.Epoch <= before.Epoch {
+				return nil
+			}
+			before.following = m.Outline.Epoch
+		}
+		m.Outline.Spans = summedUp(m.Outline.Spans)
+		claimed[place] = append(claimed[place], &claimedEpoch{trail: trails[place], Outline: m.Outline})
+		return nil
+	})
+	return slices.Concat(claimed...), err
+}
+
+// summedUp bounds the memory of a liar's outline. Of several spans it keeps the last, and one that stands for the others.
+func summedUp(spans []chain.Span) []chain.Span {
+	if len(spans) <= 2 {
+		return spans
+	}
+	isEventful := slices.ContainsFunc(spans, func(s chain.Span) bool { return s.Eventful })
+	return []chain.Span{{Eventful: isEventful}, spans[len(spans)-1]}
+}
+
+// selectEpochs returns those for which a question about their facts has the answer yes.
+func (s *eventSearch) selectEpochs(epochs []*claimedEpoch, isWanted func(*claimedEpoch, *epochFacts) bool) []*claimedEpoch {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(epochs), func(e *claimedEpoch) bool { return !isWanted(e, e.factsOf(e.Epoch)) })
+}
+
+// findTrouble reads the headers of each eventful epoch, as far as the first that is troubled and signed.
+func (s *eventSearch) findTrouble(ctx context.Context, server int, epochs []*claimedEpoch) error {
+	epochs = s.selectEpochs(epochs, func(e *claimedEpoch, facts *epochFacts) bool {
+		wasSearched := e.isOnePiece() && facts.searched[server] == e.lastSpan().Tip
+		return e.isEventful() && !facts.isTroubled && !wasSearched
+	})
+	var parts []wire.Part
+	for _, e := range epochs {
+		all := chain.Range{Last: chain.MaxEpochBatches}
+		parts = append(parts, &wire.Fetch{Stream: e.stream, Epochs: chain.Only(e.Epoch), Indexes: all, Want: wire.Checkpoints | wire.Headers})
+	}
+	err := s.askLongParts(ctx, server, parts, chain.MaxEpochBatches+framesOfAPart, func(place int, f wire.Frame) error {
+		e := epochs[place]
+		if e.checkpoint == nil {
+			e.checkpoint = s.signedCheckpoint(f, e.stream, e.Epoch)
+			return nil
+		}
+		for _, header := range headersIn(f) {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			if header.Troubled && header.SignedUnder(e.checkpoint, e.checkpoint.Hash()) {
+				s.takeTrouble(e, header.MaxTime)
+				return wire.ErrEnough
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, e := range epochs {
+		if e.isOnePiece() && e.checkpoint != nil {
+			e.factsOf(e.Epoch).searched[server] = e.lastSpan().Tip
+		}
+	}
+	return nil
+}
+
+func (s *eventSearch) takeTrouble(e *claimedEpoch, at int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if facts := e.factsOf(e.Epoch); !facts.isTroubled {
+		facts.isTroubled = true
+		s.tell(e.stream, Trouble, at)
+	}
+}
+
+// findStarts has the server show how each epoch has ended that does not simply turn. The checkpoint
+// that follows names the last part by its hash, so its signature vouches for that part too.
+func (s *eventSearch) findStarts(ctx context.Context, server int, epochs []*claimedEpoch) error {
+	epochs = s.selectEpochs(epochs, func(e *claimedEpoch, facts *epochFacts) bool {
+		return e.following != 0 && !e.turns() && facts.lastPart == chain.Hash{}
+	})
+	var checkpoints, lastParts []wire.Part
+	for _, e := range epochs {
+		last := chain.Only(e.lastSpan().Indexes.Last)
+		checkpoints = append(checkpoints, &wire.Fetch{Stream: e.stream, Epochs: chain.Only(e.following), Indexes: chain.Only(0), Want: wire.Checkpoints})
+		lastParts = append(lastParts, &wire.Fetch{Stream: e.stream, Epochs: chain.Only(e.Epoch), Indexes: last, Want: wire.Checkpoints | wire.Headers})
+	}
+	starts := make([]*chain.Checkpoint, len(epochs))
+	err := s.askParts(ctx, server, checkpoints, func(place int, f wire.Frame) error {
+		starts[place] = cmp.Or(starts[place], s.signedCheckpoint(f, epochs[place].stream, epochs[place].following))
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	// Without this, a liar could pass off the end of a later epoch as that of this one, and have it told twice.
+	isOwnCheckpointNamed := make([]bool, len(epochs))
+	return s.askParts(ctx, server, lastParts, func(place int, f wire.Frame) error {
+		e, start := epochs[place], starts[place]
+		if start == nil {
+			return wire.ErrEnough
+		}
+		if own := checkpointIn(f); own != nil && own.Epoch == e.Epoch && own.Hash() == start.PrevCheckpoint {
+			isOwnCheckpointNamed[place] = true
+			if start.PrevBatch == start.PrevCheckpoint {
+				s.takeStart(e, start, &chain.Header{End: chain.More})
+			}
+		}
+		for _, header := range headersIn(f) {
+			if isOwnCheckpointNamed[place] && header.Fingerprint == start.PrevBatch {
+				s.takeStart(e, start, &header.Header)
+			}
+		}
+		return nil
+	})
+}
+
+func (s *eventSearch) takeStart(e *claimedEpoch, start *chain.Checkpoint, last *chain.Header) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	facts := e.factsOf(e.Epoch)
+	if facts.lastPart != (chain.Hash{}) {
+		return
+	}
+	facts.lastPart = start.PrevBatch
+	lostAnEpoch := last.End == chain.Turn && start.Epoch != e.Epoch+1
+	switch {
+	case last.EndsRun():
+		s.tell(e.stream, Restarted, start.Time)
+	case last.End == chain.More || lostAnEpoch:
+		s.tell(e.stream, Crashed, start.Time)
+	}
+	// What is left is a turn, or the stop for a freeze, which is troubled (R25).
+}
+
+// tell is for a caller that holds s.mu.
+func (s *eventSearch) tell(stream chain.Stream, kind EventKind, at int64) {
+	s.found = append(s.found, Event{Host: stream.Host, Life: stream.Life, Kind: kind, At: verdict.TimeOf(at)})
+}
+
+// noteGiven counts a server for the epochs that it holds from the checkpoint to the end, and has answered for.
+func (s *eventSearch) noteGiven(server int, epochs []*claimedEpoch) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, e := range epochs {
+		facts := e.factsOf(e.Epoch)
+		reachesEnd := e.turns() || e.following != 0 && e.lastSpan().Tip == facts.lastPart
+		if e.isOnePiece() && reachesEnd {
+			facts.givenBy = facts.givenBy.With(server)
+			facts.following[server] = e.following
+		}
+	}
+}
+
+// signedCheckpoint returns nil unless a frame has the checkpoint of an epoch, and that is signed.
+func (s *eventSearch) signedCheckpoint(f wire.Frame, stream chain.Stream, epoch uint32) *chain.Checkpoint {
+	c := checkpointIn(f)
+	if c == nil || c.Stream() != stream || c.Epoch != epoch || c.Verify(s.client.Cluster(), nil) != nil {
+		return nil
+	}
+	return c
+}
+
+func checkpointIn(f wire.Frame) *chain.Checkpoint {
+	var m wire.HeldCheckpoint
+	if f.Kind != wire.KindHeldCheckpoint || f.Decode(&m) != nil {
+		return nil
+	}
+	checkpoint, err := chain.ParseCheckpoint(slices.Clone(m.Checkpoint))
+	if err != nil {
+		return nil
+	}
+	return checkpoint
+}
+
+func headersIn(f wire.Frame) []chain.Share {
+	var m wire.HeldRun
+	if f.Kind != wire.KindHeldRun || f.Decode(&m) != nil {
+		return nil
+	}
+	headers, _ := chain.ParseRun(nil, m.Run) // a malformed run has none
+	return headers
+}
