@@ -84,7 +84,14 @@ func appendParameters(b []byte, p *verdict.Parameters) []byte {
 	if !p.Grant.Since.IsZero() && !p.PredatesUngranted {
 		rules |= knowsUngranted
 	}
-	return append(b, rules)
+	if len(p.ImageSignatures) == 0 {
+		return append(b, rules)
+	}
+	b = codec.Uvarint(append(b, rules|fromImages), len(p.ImageSignatures))
+	for _, s := range p.ImageSignatures {
+		b = append(append(b, s.Server), s.Signature[:]...)
+	}
+	return b
 }
 
 func hasPurges(p *verdict.Parameters) bool { return len(p.Cluster.PurgesOf(p.Question.Host)) > 0 }
@@ -96,6 +103,7 @@ const (
 	receiptsTrusted     = 3 // or there are none
 
 	knowsUngranted = 4 // is added under a grant with a beginning: a life from before that is not awaited
+	fromImages     = 8 // is added if the servers' signatures on the grant follow
 )
 
 // parseParameters accepts only a cluster file that the trusted authority has signed.
@@ -119,10 +127,13 @@ func parseParameters(trusted *trust.Cluster, body []byte) (p verdict.Parameters,
 	p.PredatesAbsence = r.Len() == 0
 	word := uint8(asInEarlierReleases)
 	if !p.PredatesAbsence {
-		word = r.U8(receiptsTrusted | knowsUngranted)
+		word = r.U8(receiptsTrusted | knowsUngranted | fromImages)
+	}
+	if word&fromImages != 0 {
+		p.ImageSignatures = readImageSignatures(r)
 	}
 	p.PredatesUngranted = word&knowsUngranted == 0
-	word &^= knowsUngranted
+	word &^= knowsUngranted | fromImages
 	if word == 0 {
 		r.Fail()
 	}
@@ -136,6 +147,18 @@ func parseParameters(trusted *trust.Cluster, body []byte) (p verdict.Parameters,
 	}
 	p.PredatesUncheckable = word == asInEarlierReleases && hasPurges(&p)
 	return p, nil
+}
+
+func readImageSignatures(r *codec.Reader) []trust.ImageSignature {
+	signatures := make([]trust.ImageSignature, r.Count(disperse.Servers, 1+ed25519.SignatureSize))
+	for i := range signatures {
+		signatures[i].Server = r.U8(disperse.Servers - 1)
+		r.Fill(signatures[i].Signature[:])
+	}
+	if len(signatures) == 0 {
+		r.Fail()
+	}
+	return signatures
 }
 
 // recordedVerdicts are numbered by their places in the last record.

@@ -38,7 +38,12 @@ class Brief:
         self.now = r.time()
         self.last_saved = r.list(lambda r: whole(LastSaved, r.bytes()), 4096)
         self.knows_absence: bool = not r.done()  # evidence from before R51 keeps its verdict
-        knows_ungranted, rules = divmod(1 if r.done() else r.uint(1, 1, 7), 4)
+        from_images, rules = divmod(1 if r.done() else r.uint(1, 1, 15), 8)
+        knows_ungranted, rules = divmod(rules, 4)
+        self.from_images: bool = bool(from_images)
+        self.image_signatures: list[tuple[int, bytes]] = []
+        if from_images:
+            self.image_signatures = r.list(lambda r: (r.uint(1, high=SERVERS - 1), r.take(64)), SERVERS)
         require(rules, "the parameters name no rules")
         self.knows_ungranted: bool = bool(knows_ungranted)
         self.trusts_receipts: bool = rules != 2
@@ -48,7 +53,10 @@ class Brief:
         return self.only_life in (0, life)
 
     def check(self):
-        require(self.grant.verifies(self.cluster), "the grant is not this authority's")
+        if self.from_images:
+            require(self.grant.verifies_for_images(self.cluster, self.image_signatures), "the grant is not signed with the keys of four servers")
+        else:
+            require(self.grant.verifies(self.cluster), "the grant is not this authority's")
         require(self.grant.entries, "the grant is only for watching")
         require(self.grant.covers(self.question.host), "the grant does not cover the host")
         for last in self.last_saved:

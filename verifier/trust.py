@@ -275,6 +275,14 @@ class Grant:
     def verifies(self, cluster):
         return self.cluster_id == cluster.id and signed(cluster.authority, self.signature, L(self.label) + self.body)
 
+    def verifies_for_images(self, cluster: Cluster, signatures: list[tuple[int, bytes]]) -> bool:
+        """R1: the keys of four servers stand in for the authority's."""
+        servers = [server for server, _ in signatures]
+        if self.cluster_id != cluster.id or self.holder != b"holder-of-the-images" or len(servers) < THRESHOLD or not rising(servers):
+            return False
+        message = L("grant for images") + self.body
+        return all(signed(cluster.servers[server].generations[-1].sign, signature, message) for server, signature in signatures)
+
     def covers(self, host):
         # A pattern cannot hold ? or [, so only * is special to fnmatch.
         return any(fnmatch.fnmatchcase(host, pattern) for pattern in self.patterns)

@@ -259,7 +259,8 @@ class Case:
                    "ordered": rfc3339(p.ordered * 1_000_000)[:19] + "Z", "cluster_version": self.order_versions[p.enrollment]}
                   for p in self.orders]
         cuts = [describe_cut(self.cuts[life]) for life in sorted(self.cuts) if self.brief.asks_for(life)]
-        optional = {"life": self.brief.only_life, "purges": purges, "cuts": cuts, "evidence_discloses": self.disclosures.report()}
+        optional = {"from_images": self.brief.from_images, "life": self.brief.only_life,
+                    "purges": purges, "cuts": cuts, "evidence_discloses": self.disclosures.report()}
         has_cut_of_a_stop = any(cut.epoch == Cut.WHOLE and cut.ending() == Cut.END_IS_STOP for cut in self.cuts.values())
         if self.bundle.verdict != verdict and (self.bundle.verdict or verdict != "intact" or has_cut_of_a_stop):
             optional["signers_verdict"] = self.bundle.verdict or "unrecorded"
@@ -442,6 +443,8 @@ def main(arguments, out):
         print(f"The authority has {deed} {{ordered}}.".format(**order), file=sys.stderr)
     for order in report.get("cuts", []):
         print("The authority has let life {life} expire below number {first_seq}, as older than {date}.".format(**order), file=sys.stderr)
+    if bundle.brief.from_images:
+        print("This was read from images of the servers' disks, which show nothing that was saved after they were taken.", file=sys.stderr)
     if bundle.brief.grant.link in trusted.revoked or bundle.brief.grant.holder in trusted.revoked_holders:
         print("The authority has revoked the key that signed this evidence.", file=sys.stderr)
     if report.get("signers_verdict") == "unrecorded":

@@ -46,7 +46,7 @@ type stateTeller struct {
 func (r *response) newStateTeller(stream chain.Stream, epochs chain.Range, assumed chain.State) *stateTeller {
 	s := r.server
 	t := &stateTeller{response: r, stream: stream, epochs: epochs, assumed: assumed, losses: s.store.Losses()}
-	t.state = min(assumed, s.repairer.StateFor(stream.Host))
+	t.state = min(assumed, s.stateFor(stream.Host))
 	t.lowerIfAwaiting()
 	return t
 }

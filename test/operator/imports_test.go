@@ -37,7 +37,7 @@ var layers = [][]string{
 	{"internal/host/sender", "internal/host/journald"},
 	{"internal/host/batching"},
 	{"emitter", "internal/server", "internal/relay", "rebuild"},
-	{"internal/host/input", "internal/host/setup", "internal/investigate/report", "internal/investigate/export"},
+	{"internal/images", "internal/host/input", "internal/host/setup", "internal/investigate/report", "internal/investigate/export"},
 	{"internal/investigate/fleet"},
 	{"internal/investigate/search", "internal/investigate/exhibits", "internal/investigate/tail"},
 	{"internal/cli/command", "internal/tune/process"},

@@ -26,6 +26,7 @@ const (
 )
 
 type hostsOptions struct {
+	images            []string
 	cluster, identity string
 	silence, lookBack time.Duration
 	asJSON            bool
@@ -83,6 +84,7 @@ host that the grant covers, and otherwise with 0.`,
 	}
 	command.ClusterFlag(cmd, &o.cluster)
 	command.IdentityFlag(cmd, &o.identity)
+	imageFlag(cmd, &o.images)
 	silenceFlag(cmd, &o.silence)
 	cmd.Flags().DurationVar(&o.lookBack, "look-back", 0, "how far back to look for stops; 0 is not at all (default: by the number of hosts)")
 	// JSON can be read by a program. It is off because a person reads the table more easily, so turn it on in scripts.
@@ -104,11 +106,11 @@ func (o *hostsOptions) run(cmd *cobra.Command, args []string) error {
 	if o.enrollments && len(globs) > 0 {
 		return command.UsageError("--enrollments is for all hosts: name none")
 	}
-	investigator, err := rebuild.Connect(o.cluster, o.identity)
+	investigator, source, err := connect(cmd, o.cluster, o.identity, o.images)
 	if err != nil {
 		return err
 	}
-	defer investigator.Close()
+	defer source.Close()
 	investigator.Refresh(cmd.Context())
 	// A part of the enrollments would have the authority believe that it has recalled all its lives.
 	if o.enrollments && !slices.Contains(investigator.Patterns(), trust.EveryHost) {

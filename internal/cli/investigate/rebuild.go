@@ -20,6 +20,7 @@ import (
 )
 
 type rebuildOptions struct {
+	images             []string
 	cluster, identity  string
 	evidence, receipts string
 	request            rebuild.Request
@@ -66,6 +67,7 @@ writing a folder of its own.
 	}
 	command.ClusterFlag(cmd, &o.cluster)
 	command.IdentityFlag(cmd, &o.identity)
+	imageFlag(cmd, &o.images)
 	flags := cmd.Flags()
 	flags.Uint32Var(&o.request.Life, "life", 0, "only life `N` of the host, counting its enrollments from 1")
 	flags.Uint64Var(&o.request.From, "from", 0, "the first sequence number `N`")
@@ -131,11 +133,11 @@ func (o *rebuildOptions) run(cmd *cobra.Command, hosts []string) error {
 	if err := addInventory(cmd, o.inventory, &round); err != nil {
 		return err
 	}
-	investigator, err := rebuild.Connect(o.cluster, o.identity)
+	investigator, source, err := connect(cmd, o.cluster, o.identity, o.images, o.out, o.evidence, o.output.report, o.output.apart)
 	if err != nil {
 		return err
 	}
-	defer investigator.Close()
+	defer source.Close()
 	investigator.Refresh(cmd.Context())
 	investigator.Patience = o.patience
 	if o.receipts != "" {

@@ -14,6 +14,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/cli/command"
 	"github.com/shardwitness/shardwitness/internal/investigate/export"
 	"github.com/shardwitness/shardwitness/internal/investigate/report"
+	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
 	"github.com/shardwitness/shardwitness/internal/tune/process"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
@@ -126,6 +127,9 @@ func sayFindings(cmd *cobra.Command, report *rebuild.Report) {
 		command.Say(cmd, "%d entries are signed but not valid: --apart writes them", report.Apart)
 	}
 	warnWithheld(cmd, report)
+	if report.FromImages && report.Offline {
+		command.Say(cmd, "%s", verdict.OfImages)
+	}
 	if report.SignerRevoked {
 		command.Say(cmd, "WARNING: the authority has revoked the key of %s that signed this evidence. The entries are still proven, "+
 			"but that nothing was left out is only that key's word.", report.Investigator)

@@ -19,6 +19,7 @@ import (
 )
 
 type searchOptions struct {
+	images            []string
 	cluster, identity string
 	inventory, out    string
 	estimate          bool
@@ -58,6 +59,7 @@ merge-searches joins their folders.
 	}
 	command.ClusterFlag(cmd, &o.cluster)
 	command.IdentityFlag(cmd, &o.identity)
+	imageFlag(cmd, &o.images)
 	flags, q := cmd.Flags(), &o.question
 	o.patternFlags(cmd, "search")
 	flags.IntVarP(&q.Context, "context", "C", 0, "also write `N` entries of the same host before and after each hit")
@@ -124,11 +126,12 @@ func (o *searchOptions) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return command.UsageError("%w", err)
 	}
-	round.Investigator, err = rebuild.Connect(o.cluster, o.identity)
+	investigator, source, err := connect(cmd, o.cluster, o.identity, o.images, o.out, o.output.report)
 	if err != nil {
 		return err
 	}
-	defer round.Investigator.Close()
+	defer source.Close()
+	round.Investigator = investigator
 	round.Investigator.Refresh(cmd.Context())
 	round.Investigator.Patience = o.patience
 	if o.estimate {

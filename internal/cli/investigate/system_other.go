@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
+	"github.com/shardwitness/shardwitness/rebuild"
 )
 
 // This file stands in for system_linux.go. A result has a hidden name while it is written.
@@ -22,6 +23,10 @@ func widenPipe(io.Writer)                    {}
 func createNameless(string) *os.File         { return nil }
 func giveName(*os.File, string) error        { return errors.ErrUnsupported }
 func syncFileSystemOf(string) error          { return errors.ErrUnsupported }
+
+func openImages(*cobra.Command, string, [][]string) (*rebuild.Investigator, io.Closer, error) {
+	return nil, nil, errors.New("--image uses the server's own code, which runs only on Linux")
+}
 
 func duplicate(*os.File, string) (*os.File, error) {
 	return nil, errors.New("the entries or the warnings are being written there")

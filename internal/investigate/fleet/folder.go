@@ -124,6 +124,7 @@ type orderRecord struct {
 
 	WindowAsTyped  string `json:"window_as_typed,omitzero"`
 	TrustsReceipts bool   `json:"trusts_receipts,omitzero"`
+	FromImages     bool   `json:"from_images,omitzero"`
 }
 
 // claim sees to it that one summary never mixes the answers to different questions.
@@ -142,6 +143,7 @@ func (f *folder) claim() error {
 
 		WindowAsTyped:  f.WindowAsTyped,
 		TrustsReceipts: f.Request.TrustReceipts,
+		FromImages:     f.investigator.ReadsImages(),
 	}
 	got, err := os.ReadFile(f.path(orderFile))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -157,6 +159,9 @@ func (f *folder) claim() error {
 		f.Request.Since, f.Request.Until = begun.Since, begun.Until
 	}
 	want.WindowAsTyped = begun.WindowAsTyped // its dates will do as well
+	if begun.Authority != "" && begun.FromImages != want.FromImages {
+		return fmt.Errorf("%s would mix results from images and from running servers: choose another folder", f.dir)
+	}
 	if !bytes.Equal(got, encode(want)) {
 		return fmt.Errorf("%s was begun with another cluster, life, range, format, evidence, receipts or slice: repeat those in its %s, or choose another folder", f.dir, orderFile)
 	}

@@ -15,6 +15,10 @@ import (
 // A Gatherer is what all jobs of one run have in common: the fetcher, the memory, and
 // what has been learned of the servers. It is safe for concurrent use.
 type Gatherer struct {
+	// HearsAll has the last three servers waited for as patiently as the first seven. It is for images, of
+	// which any number may be old and none can stall. Set it before the first use. See journal/images.md.
+	HearsAll bool
+
 	client   Client
 	patience time.Duration
 	fetcher  *fetch.Fetcher

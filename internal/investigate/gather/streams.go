@@ -189,6 +189,9 @@ func (u *streamUnion) hearServers(ctx context.Context) (heard int, err error) {
 func (u *streamUnion) hearOutTheRest(ctx context.Context, sevenTook time.Duration) {
 	g := u.gatherer
 	allowance := min(2*3*sevenTook, g.patience/headListWaitRatio) + 2*(farAway+g.grace())
+	if g.HearsAll {
+		allowance = max(allowance, g.patience)
+	}
 	for {
 		before := u.countStreams()
 		if g.pauses.sleep(ctx, allowance) != nil || u.countStreams() == before {

@@ -53,6 +53,7 @@ type order struct {
 	Asked         Asked       `json:"asked"`
 	WindowAsTyped string      `json:"window_as_typed"`
 	Slice         fleet.Slice `json:"slice,omitzero"`
+	FromImages    bool        `json:"from_images,omitzero"`
 
 	Since time.Time `json:"since,omitzero"`
 	Until time.Time `json:"until,omitzero"`
@@ -101,8 +102,12 @@ func (s *Search) newOrder(round fleet.Round) order {
 	q := s.question
 	digest := sha256.New()
 	fmt.Fprintf(digest, "%s %#v %d %q %q %q", round.Investigator.Authority(), q.Options, q.Context, q.Hosts, q.Sources, q.Inventory)
+	if round.Investigator.ReadsImages() {
+		fmt.Fprint(digest, " from images")
+	}
 	return order{
 		Digest:        fmt.Sprintf("%x", digest.Sum(nil)),
+		FromImages:    round.Investigator.ReadsImages(),
 		WindowAsTyped: q.WindowAsTyped,
 		Slice:         round.Slice,
 		Since:         q.Since.UTC(),

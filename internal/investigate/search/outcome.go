@@ -46,6 +46,8 @@ type Report struct {
 	LatestUntil time.Time `json:"latest_until,omitzero"`
 
 	Slice fleet.Slice `json:"slice,omitzero"` // if set, the report speaks only of the hosts in it
+	// FromImages says that nothing which was saved after the servers' images were taken has been searched.
+	FromImages bool `json:"from_images,omitzero"`
 	// Grant has the patterns of the hosts that could be asked about. Nothing shows whether there are others.
 	Grant []string `json:"grant"`
 
@@ -64,7 +66,7 @@ func newOutcome(parts ...*part) *Outcome {
 	o := &Outcome{Report: Report{
 		Verdict: rebuild.Intact, BlindSpots: []BlindSpot{}, HitsByHost: map[string]uint64{}, ScopeByHost: map[string]*rebuild.Scope{},
 		Asked: first.Asked, Digest: first.Digest, Since: first.Since, Until: first.Until, QuietestHost: first.QuietestHost,
-		Slice: first.Slice, Grant: parts[0].Grant, SourcesUnmet: slices.Clone(first.Asked.Sources),
+		Slice: first.Slice, FromImages: first.FromImages, Grant: parts[0].Grant, SourcesUnmet: slices.Clone(first.Asked.Sources),
 	}}
 	if first.hasChosenItsEnd() {
 		o.Report.Until, o.Report.LatestUntil = first.forHost(first.QuietestHost).Until, first.Until

@@ -19,6 +19,8 @@ type Parameters struct {
 	OnlyLife  uint32             // zero if all lives were asked for
 	Now       int64              // the investigator's clock
 	LastSaved []*chain.LastSaved // from the host's receipts file
+	// ImageSignatures are on the grant, in the place of the authority's, if the servers' images were read (R1).
+	ImageSignatures []trust.ImageSignature
 	// TrustsReceipts is the investigator's word that no thief has written to that file: see unmarked_receipts.go.
 	TrustsReceipts bool
 	// PredatesAbsence is set for evidence from before R51, which keeps the verdict that it was given.

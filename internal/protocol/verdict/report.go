@@ -190,10 +190,11 @@ type Report struct {
 	Until time.Time `json:"until,omitzero"`
 
 	Cluster      string    `json:"cluster"`
-	Authority    string    `json:"authority"`    // its public key, in hexadecimal
-	Investigator string    `json:"investigator"` // the holder of the grant
-	Rebuilt      time.Time `json:"rebuilt"`      // by the investigator's clock
-	Offline      bool      `json:"offline"`      // repeated from evidence, by Verify
+	Authority    string    `json:"authority"`            // its public key, in hexadecimal
+	Investigator string    `json:"investigator"`         // the holder of the grant
+	Rebuilt      time.Time `json:"rebuilt"`              // by the investigator's clock
+	Offline      bool      `json:"offline"`              // repeated from evidence, by Verify
+	FromImages   bool      `json:"from_images,omitzero"` // of the servers' disks, and not from running servers
 	// SignerRevoked says that the cluster file given to Verify revokes the evidence's key.
 	SignerRevoked bool     `json:"signer_revoked,omitzero"`
 	Servers       []Server `json:"servers,omitempty"`

@@ -1,0 +1,91 @@
+//go:build integration
+
+package images
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/identity"
+	"github.com/shardwitness/shardwitness/internal/lab/labtest"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+)
+
+func TestBothVerifiersTakeEvidenceFromImagesAndSaySo(t *testing.T) {
+	t.Parallel()
+	r := rig{t, labtest.Up(t, "web-1")}
+	r.emit("web-1", 1, 100)
+	images, evidence := r.seize(), filepath.Join(t.TempDir(), "evidence")
+	for count, exit := range map[int]int{4: 3, 10: 0} {
+		if got := r.rebuilt(images[:count], "web-1", "--evidence", evidence); got.Exit != exit || !got.FromImages {
+			t.Fatalf("the report of %d images is %+v", count, got.Report)
+		}
+		for _, out := range r.verifyTwice(evidence) {
+			r.expect(out, exit, "read from images")
+			r.expect(out, exit, string(lines(1, 100)))
+		}
+	}
+
+	// The evidence of ten images ends its first record with ten signatures.
+	r.rebuilt(images, "web-1", "--evidence", evidence)
+	genuine, err := os.ReadFile(evidence)
+	must(t, err)
+	for _, c := range []struct {
+		claimed, signers []int
+		exit             int
+	}{
+		{[]int{1, 4, 5, 9}, []int{1, 4, 5, 9}, 0},
+		{[]int{1, 4, 5}, []int{1, 4, 5}, 1},
+		{[]int{1, 4, 5, 5}, []int{1, 4, 5, 5}, 1},
+		{[]int{1, 4, 5, 9}, []int{1, 4, 5, 5}, 1},
+		{nil, nil, 1},
+	} {
+		must(t, os.WriteFile(evidence, r.signAgain(genuine, c.claimed, c.signers), 0o600))
+		for _, out := range r.verifyTwice(evidence) {
+			if out.Exit != c.exit {
+				t.Errorf("signed by %v as %v, the evidence gives %d: %s", c.signers, c.claimed, out.Exit, out.Stderr)
+			}
+		}
+	}
+}
+
+func (r rig) verifyTwice(evidence string) []labtest.Output {
+	second := labtest.Run(r, nil, "/usr/bin/python3", "-B", "../../verifier/verify.py", "--cluster", r.c.File(), evidence, "--format", "raw")
+	return []labtest.Output{r.run("verify", evidence, "--format", "raw"), second}
+}
+
+// signAgain makes the evidence of ten images that of a new key, whose grant some servers sign.
+func (r rig) signAgain(evidence []byte, claimed, signers []int) []byte {
+	public, key, err := ed25519.GenerateKey(nil)
+	must(r, err)
+	grant := trust.GrantForImages(r.c.Trust, trust.Key(public))
+	const line = "shardwitness/2 evidence\n"
+	signed, rest := []byte(line), evidence[len(line):]
+	var link [sha256.Size]byte
+	for isFirst := true; len(rest) > 0; isFirst = false {
+		kind, size := rest[0], binary.BigEndian.Uint32(rest[1:])
+		body := slices.Clone(rest[5 : 5+size])
+		rest = rest[5+size+ed25519.SignatureSize:]
+		if isFirst {
+			copy(body[bytes.Index(body, []byte(trust.HolderOfImages))+len(trust.HolderOfImages):], public)
+			body = append(body[:len(body)-1-10*(1+ed25519.SignatureSize)], byte(len(signers)))
+			for i, signer := range signers {
+				id, err := identity.Load(r.c.Identity(signer))
+				must(r, err)
+				signature := grant.SignForImages(signer, id.Keys[0].Sign).Signature
+				body = append(append(body, byte(claimed[i])), signature[:]...)
+			}
+		}
+		sum := sha256.Sum256(body)
+		link = sha256.Sum256(slices.Concat(link[:], []byte{kind}, sum[:]))
+		signed = append(binary.BigEndian.AppendUint32(append(signed, kind), uint32(len(body))), body...)
+		signed = append(signed, ed25519.Sign(key, append([]byte("shardwitness/2 evidence\x00"), link[:]...))...)
+	}
+	return signed
+}
