@@ -16,6 +16,7 @@ contents:
   - {src: sysusers.conf, dst: /usr/lib/sysusers.d/shardwitness.conf}
   - {src: prometheus/alerts.yml, dst: /usr/share/shardwitness/prometheus/alerts.yml}
   - {src: prometheus/prometheus.yml, dst: /usr/share/shardwitness/prometheus/prometheus.yml}
+  - {src: grafana/shardwitness.json, dst: /usr/share/shardwitness/grafana/shardwitness.json}
   - {src: LICENSE, dst: /usr/share/doc/shardwitness/copyright}
   - {dst: /etc/shardwitness, type: dir, file_info: {mode: 0755}}
 scripts:

@@ -28,13 +28,13 @@ tests:
         alertname: ShardWitnessNoWriteMargin
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "Only seven servers take writes. One more failure stops them."}
+            exp_annotations: {summary: "Only seven servers take writes. One more failure stops them.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#the-cluster"}
       - {eval_time: 19m, alertname: ShardWitnessWritesStopped}
       - eval_time: 22m
         alertname: ShardWitnessWritesStopped
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "Fewer than seven servers take writes, so nothing is being saved."}
+            exp_annotations: {summary: "Fewer than seven servers take writes, so nothing is being saved.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#the-cluster"}
 
   - name: seven servers are up, and then one of them hears too few echoes or holds its hosts back
     interval: 1m
@@ -60,7 +60,7 @@ tests:
         alertname: ShardWitnessWritesStopped
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "Fewer than seven servers take writes, so nothing is being saved."}
+            exp_annotations: {summary: "Fewer than seven servers take writes, so nothing is being saved.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#the-cluster"}
 
   - name: the servers are upgraded, and the switch comes only after 25 hours
     interval: 4m
@@ -77,7 +77,7 @@ tests:
         alertname: ShardWitnessSwitchDue
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "The cluster has not been switched to agreement, so it takes no writes."}
+            exp_annotations: {summary: "The cluster has not been switched to agreement, so it takes no writes.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#the-cluster"}
       - {eval_time: 1520m, alertname: ShardWitnessSwitchDue}
 
   - name: seven are ready, then a disk fills
@@ -105,12 +105,12 @@ tests:
         alertname: ShardWitnessSavedUnconfirmed
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "Fewer than seven servers are confirmed to hold all saved entries, so wipe no disk."}
+            exp_annotations: {summary: "Fewer than seven servers are confirmed to hold all saved entries, so wipe no disk.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#the-cluster"}
       - eval_time: 10m
         alertname: ShardWitnessDiskFull
         exp_alerts:
           - exp_labels: {severity: critical, instance: "0"}
-            exp_annotations: {summary: "The server refuses writes for lack of room, or its disk hangs."}
+            exp_annotations: {summary: "The server refuses writes for lack of room, or its disk hangs.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-server"}
 
   - name: seven are ready, then one may lack something that was saved
     interval: 1m
@@ -137,7 +137,7 @@ tests:
         alertname: ShardWitnessSavedUnconfirmed
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "Fewer than seven servers are confirmed to hold all saved entries, so wipe no disk."}
+            exp_annotations: {summary: "Fewer than seven servers are confirmed to hold all saved entries, so wipe no disk.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#the-cluster"}
 
   - name: three servers lack entries, and then a fourth
     interval: 1m
@@ -153,7 +153,7 @@ tests:
         alertname: ShardWitnessSavedAtRisk
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "Four servers or more lack entries, so three liars could make a rebuild lose them."}
+            exp_annotations: {summary: "Four servers or more lack entries, so three liars could make a rebuild lose them.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#the-cluster"}
 
   - name: seven are ready, then one reads its disks after a boot
     interval: 1m
@@ -181,7 +181,7 @@ tests:
         alertname: ShardWitnessSavedUnconfirmed
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "Fewer than seven servers are confirmed to hold all saved entries, so wipe no disk."}
+            exp_annotations: {summary: "Fewer than seven servers are confirmed to hold all saved entries, so wipe no disk.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#the-cluster"}
 
   - name: no server answers at all
     interval: 1m
@@ -193,12 +193,12 @@ tests:
         alertname: ShardWitnessServerDown
         exp_alerts:
           - exp_labels: {severity: warning, job: shardwitness-server, instance: "0"}
-            exp_annotations: {summary: "The server does not answer."}
+            exp_annotations: {summary: "The server does not answer.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-server"}
       - eval_time: 3m
         alertname: ShardWitnessWritesStopped
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "Fewer than seven servers take writes, so nothing is being saved."}
+            exp_annotations: {summary: "Fewer than seven servers take writes, so nothing is being saved.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#the-cluster"}
 
   - name: a short stall passes, and a long one does not
     interval: 1m
@@ -214,19 +214,19 @@ tests:
         alertname: ShardWitnessServerBehind
         exp_alerts:
           - exp_labels: {severity: warning, instance: "1", state: ready}
-            exp_annotations: {summary: "The server has not caught up for 15 minutes."}
+            exp_annotations: {summary: "The server has not caught up for 15 minutes.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-server"}
       - {eval_time: 20m, alertname: ShardWitnessEpochsBeyondRepair}
       - eval_time: 35m
         alertname: ShardWitnessEpochsBeyondRepair
         exp_alerts:
           - exp_labels: {severity: warning, instance: "1"}
-            exp_annotations: {summary: "The server knows of batches that fewer than four peers will supply."}
+            exp_annotations: {summary: "The server knows of batches that fewer than four peers will supply.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-server"}
       - {eval_time: 12m, alertname: ShardWitnessClusterFilesDiffer}
       - eval_time: 20m
         alertname: ShardWitnessClusterFilesDiffer
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "A server has an old cluster file, and may miss a revocation or a legal hold."}
+            exp_annotations: {summary: "A server has an old cluster file, and may miss a revocation or a legal hold.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#the-cluster"}
 
   - name: another branch of the cluster file is shown, and then joined
     interval: 1m
@@ -240,12 +240,12 @@ tests:
         alertname: ShardWitnessClusterFileBranched
         exp_alerts:
           - exp_labels: {severity: critical, job: shardwitness-server}
-            exp_annotations: {summary: "The authority has signed two branches of the cluster file, so one of them lacks a change."}
+            exp_annotations: {summary: "The authority has signed two branches of the cluster file, so one of them lacks a change.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#the-cluster"}
       - eval_time: 17m
         alertname: ShardWitnessClusterFileBranched
         exp_alerts:
           - exp_labels: {severity: critical, job: shardwitness-emitter}
-            exp_annotations: {summary: "The authority has signed two branches of the cluster file, so one of them lacks a change."}
+            exp_annotations: {summary: "The authority has signed two branches of the cluster file, so one of them lacks a change.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#the-cluster"}
       - {eval_time: 22m, alertname: ShardWitnessClusterFileBranched}
 
   - name: lives are overdue on three servers, then on a fourth, and then they are cut
@@ -262,7 +262,7 @@ tests:
         alertname: ShardWitnessExpiryOverdue
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "Some lives could have been cut 17 days ago. Until the authority signs, the disks only fill."}
+            exp_annotations: {summary: "Some lives could have been cut 17 days ago. Until the authority signs, the disks only fill.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#the-cluster"}
       - {eval_time: 370m, alertname: ShardWitnessExpiryOverdue}
 
   - name: a disk that is nearly full
@@ -277,7 +277,7 @@ tests:
         alertname: ShardWitnessDiskFilling
         exp_alerts:
           - exp_labels: {severity: warning, instance: "0"}
-            exp_annotations: {summary: "The disk has under 15% left, or will be full within a day."}
+            exp_annotations: {summary: "The disk has under 15% left, or will be full within a day.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-server"}
 
   - name: a disk that fills fast
     interval: 1m
@@ -289,7 +289,7 @@ tests:
         alertname: ShardWitnessDiskFilling
         exp_alerts:
           - exp_labels: {severity: warning, instance: "0"}
-            exp_annotations: {summary: "The disk has under 15% left, or will be full within a day."}
+            exp_annotations: {summary: "The disk has under 15% left, or will be full within a day.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-server"}
 
   - name: an emitter is cut off from the servers, fills its spool, and dies
     interval: 1m
@@ -306,25 +306,25 @@ tests:
         alertname: ShardWitnessEntriesUnsaved
         exp_alerts:
           - exp_labels: {severity: critical, instance: web}
-            exp_annotations: {summary: "Entries have waited over 30 s, and so far exist only on their host."}
+            exp_annotations: {summary: "Entries have waited over 30 s, and so far exist only on their host.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-host"}
       - {eval_time: 12m, alertname: ShardWitnessSpoolFilling}
       - eval_time: 20m
         alertname: ShardWitnessSpoolFilling
         exp_alerts:
           - exp_labels: {severity: warning, instance: web}
-            exp_annotations: {summary: "The spool is over 80% full. When it is full, entries are refused."}
+            exp_annotations: {summary: "The spool is over 80% full. When it is full, entries are refused.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-host"}
       - {eval_time: 14m, alertname: ShardWitnessEntriesRefused}
       - eval_time: 16m
         alertname: ShardWitnessEntriesRefused
         exp_alerts:
           - exp_labels: {severity: warning, instance: web}
-            exp_annotations: {summary: "The emitter has refused entries. Their number is sealed, and they are not."}
+            exp_annotations: {summary: "The emitter has refused entries. Their number is sealed, and they are not.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-host"}
       - {eval_time: 29m, alertname: ShardWitnessEmitterDown}
       - eval_time: 36m
         alertname: ShardWitnessEmitterDown
         exp_alerts:
           - exp_labels: {severity: warning, job: shardwitness-emitter, instance: web}
-            exp_annotations: {summary: "The emitter does not answer. An intruder's first step looks like this."}
+            exp_annotations: {summary: "The emitter does not answer. An intruder's first step looks like this.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-host"}
 
   - name: an input is unreadable for a moment, and later stays so
     interval: 1m
@@ -337,7 +337,7 @@ tests:
         alertname: ShardWitnessInputUnreadable
         exp_alerts:
           - exp_labels: {severity: critical, instance: web}
-            exp_annotations: {summary: "An input is not being read, so what the host logs there is not being saved."}
+            exp_annotations: {summary: "An input is not being read, so what the host logs there is not being saved.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-host"}
 
   - name: a host is flooded for a minute, and later its disk fills
     interval: 1m
@@ -350,14 +350,14 @@ tests:
         alertname: ShardWitnessHostSlowed
         exp_alerts:
           - exp_labels: {severity: warning, instance: web}
-            exp_annotations: {summary: "The host is over its allowance, and holds its loudest input back. A flood can be an intruder's cover."}
+            exp_annotations: {summary: "The host is over its allowance, and holds its loudest input back. A flood can be an intruder's cover.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-host"}
       - {eval_time: 12m, alertname: ShardWitnessHostSlowed}
       - {eval_time: 12m, alertname: ShardWitnessSpoolDiskFull}
       - eval_time: 23m
         alertname: ShardWitnessSpoolDiskFull
         exp_alerts:
           - exp_labels: {severity: warning, instance: web}
-            exp_annotations: {summary: "The spool's disk is full. Entries are pushed back or refused."}
+            exp_annotations: {summary: "The spool's disk is full. Entries are pushed back or refused.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-host"}
 
   - name: a server refuses offers, and has a damaged disk
     interval: 1m
@@ -373,12 +373,12 @@ tests:
         alertname: ShardWitnessOffersRefused
         exp_alerts:
           - exp_labels: {severity: warning, instance: "0", reason: rival}
-            exp_annotations: {summary: "The server keeps refusing what some host sends."}
+            exp_annotations: {summary: "The server keeps refusing what some host sends.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-server"}
       - eval_time: 35m
         alertname: ShardWitnessDiskDamaged
         exp_alerts:
           - exp_labels: {severity: warning, instance: "0"}
-            exp_annotations: {summary: "Files of the store have been damaged, cut or deleted."}
+            exp_annotations: {summary: "Files of the store have been damaged, cut or deleted.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-server"}
 
   - name: servers find damage as they start, and an emitter refuses entries as it starts
     interval: 1m
@@ -398,15 +398,15 @@ tests:
         alertname: ShardWitnessDiskDamaged
         exp_alerts:
           - exp_labels: {severity: warning, instance: "0"}
-            exp_annotations: {summary: "Files of the store have been damaged, cut or deleted."}
+            exp_annotations: {summary: "Files of the store have been damaged, cut or deleted.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-server"}
           - exp_labels: {severity: warning, instance: "1"}
-            exp_annotations: {summary: "Files of the store have been damaged, cut or deleted."}
+            exp_annotations: {summary: "Files of the store have been damaged, cut or deleted.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-server"}
       - {eval_time: 95m, alertname: ShardWitnessDiskDamaged}
       - eval_time: 65m
         alertname: ShardWitnessEntriesRefused
         exp_alerts:
           - exp_labels: {severity: warning, instance: web}
-            exp_annotations: {summary: "The emitter has refused entries. Their number is sealed, and they are not."}
+            exp_annotations: {summary: "The emitter has refused entries. Their number is sealed, and they are not.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-host"}
       - {eval_time: 75m, alertname: ShardWitnessEntriesRefused}
 
   - name: a server cannot vouch for what it has stored
@@ -419,7 +419,7 @@ tests:
         alertname: ShardWitnessStoreUnverified
         exp_alerts:
           - exp_labels: {severity: warning, instance: "0"}
-            exp_annotations: {summary: "The remote store does not answer, or files have been changed and are being read again."}
+            exp_annotations: {summary: "The remote store does not answer, or files have been changed and are being read again.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-server"}
 
   - name: one server loses a disk and fills the others, and another's disk hangs for a moment
     interval: 1m
@@ -433,12 +433,12 @@ tests:
         alertname: ShardWitnessDataDiskInTrouble
         exp_alerts:
           - exp_labels: {severity: warning, instance: "0"}
-            exp_annotations: {summary: "One of the server's disks is away, cannot be written, or is not named."}
+            exp_annotations: {summary: "One of the server's disks is away, cannot be written, or is not named.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-server"}
       - eval_time: 40m
         alertname: ShardWitnessDataDisksFilling
         exp_alerts:
           - exp_labels: {severity: warning, instance: "0"}
-            exp_annotations: {summary: "The server's disks together have under 10% left."}
+            exp_annotations: {summary: "The server's disks together have under 10% left.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-server"}
 
   - name: a remote store fails for good, and another for a moment
     interval: 1m
@@ -450,7 +450,7 @@ tests:
         alertname: ShardWitnessRemoteFails
         exp_alerts:
           - exp_labels: {severity: warning, instance: "0"}
-            exp_annotations: {summary: "The remote store fails to take or to remove objects."}
+            exp_annotations: {summary: "The remote store fails to take or to remove objects.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-server"}
 
   - name: a server slows one host, holds others back, and runs short of connections
     interval: 1m
@@ -467,17 +467,17 @@ tests:
         alertname: ShardWitnessHostOverAllowance
         exp_alerts:
           - exp_labels: {severity: warning, instance: "0"}
-            exp_annotations: {summary: "A host writes more than its allowance, and the server is slowing it."}
+            exp_annotations: {summary: "A host writes more than its allowance, and the server is slowing it.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-server"}
       - eval_time: 20m
         alertname: ShardWitnessHostsHeldBack
         exp_alerts:
           - exp_labels: {severity: critical, instance: "0"}
-            exp_annotations: {summary: "The disk is nearly full or too slow, so the hosts that write most are held back."}
+            exp_annotations: {summary: "The disk is nearly full or too slow, so the hosts that write most are held back.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-server"}
       - eval_time: 20m
         alertname: ShardWitnessCallersTurnedAway
         exp_alerts:
           - exp_labels: {severity: warning, instance: "0"}
-            exp_annotations: {summary: "The server has more callers than it has open files or memory for."}
+            exp_annotations: {summary: "The server has more callers than it has open files or memory for.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-server"}
 
   - name: one relay is down, one is cut off and one is overloaded
     interval: 1m
@@ -493,17 +493,17 @@ tests:
         alertname: ShardWitnessRelayDown
         exp_alerts:
           - exp_labels: {severity: warning, job: shardwitness-relay, instance: a}
-            exp_annotations: {summary: "A relay does not answer. Its hosts have moved to the others."}
+            exp_annotations: {summary: "A relay does not answer. Its hosts have moved to the others.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-relay"}
       - eval_time: 20m
         alertname: ShardWitnessRelayCutOff
         exp_alerts:
           - exp_labels: {severity: warning, instance: b}
-            exp_annotations: {summary: "A relay reaches fewer than seven servers, so nothing is saved through it."}
+            exp_annotations: {summary: "A relay reaches fewer than seven servers, so nothing is saved through it.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-relay"}
       - eval_time: 20m
         alertname: ShardWitnessRelayOverloaded
         exp_alerts:
           - exp_labels: {severity: warning, instance: c}
-            exp_annotations: {summary: "A relay keeps turning requests away for lack of memory."}
+            exp_annotations: {summary: "A relay keeps turning requests away for lack of memory.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-relay"}
 
   - name: one feed falls behind, one is down, and one meets damage
     interval: 1m
@@ -518,14 +518,14 @@ tests:
         alertname: ShardWitnessFeedBehind
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
-            exp_annotations: {summary: "A feed is down or minutes behind, so its receiver sees nothing of what happens now."}
+            exp_annotations: {summary: "A feed is down or minutes behind, so its receiver sees nothing of what happens now.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-host"}
           - exp_labels: {severity: warning, job: shardwitness-tail, instance: b}
-            exp_annotations: {summary: "A feed is down or minutes behind, so its receiver sees nothing of what happens now."}
+            exp_annotations: {summary: "A feed is down or minutes behind, so its receiver sees nothing of what happens now.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-host"}
       - eval_time: 10m
         alertname: ShardWitnessFeedDamage
         exp_alerts:
           - exp_labels: {severity: critical, instance: c}
-            exp_annotations: {summary: "A feed has met entries that are lost or tampered with."}
+            exp_annotations: {summary: "A feed has met entries that are lost or tampered with.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-host"}
 
   - name: one host reboots, one goes dark and one is quiet, and then the watcher is cut off
     interval: 1m
@@ -542,24 +542,24 @@ tests:
         alertname: ShardWitnessHostDark
         exp_alerts:
           - exp_labels: {severity: critical, host: b}
-            exp_annotations: {summary: "The servers get nothing of a host that ought to write. An intruder's first step looks like this."}
+            exp_annotations: {summary: "The servers get nothing of a host that ought to write. An intruder's first step looks like this.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-host"}
       - eval_time: 10m
         alertname: ShardWitnessHostQuiet
         exp_alerts:
           - exp_labels: {severity: warning, host: c, state: quiet}
-            exp_annotations: {summary: "A host's emitter runs, but seals no entries."}
+            exp_annotations: {summary: "A host's emitter runs, but seals no entries.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-host"}
       - eval_time: 20m
         alertname: ShardWitnessManyHostsTroubled
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "More hosts need a look than can have an alert of their own."}
+            exp_annotations: {summary: "More hosts need a look than can have an alert of their own.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-host"}
       - eval_time: 20m
         alertname: ShardWitnessWatchBlind
         exp_alerts:
           - exp_labels: {severity: critical, instance: v}
-            exp_annotations: {summary: "The watcher is down or cannot look, so a host could go dark unseen."}
+            exp_annotations: {summary: "The watcher is down or cannot look, so a host could go dark unseen.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-host"}
           - exp_labels: {severity: critical, job: shardwitness-watch, instance: w}
-            exp_annotations: {summary: "The watcher is down or cannot look, so a host could go dark unseen."}
+            exp_annotations: {summary: "The watcher is down or cannot look, so a host could go dark unseen.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-host"}
 
   - name: ten servers can write, and then cut links stop them, and saved entries are lost
     interval: 1m
@@ -594,12 +594,12 @@ tests:
         alertname: ShardWitnessWritesStopped
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "Fewer than seven servers take writes, so nothing is being saved."}
+            exp_annotations: {summary: "Fewer than seven servers take writes, so nothing is being saved.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#the-cluster"}
       - eval_time: 13m
         alertname: ShardWitnessSavedEntriesLost
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "Entries that their host has called saved are on fewer than four servers."}
+            exp_annotations: {summary: "Entries that their host has called saved are on fewer than four servers.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#the-cluster"}
 
   - name: an emitter waits for an enrollment, and tries the old one again
     interval: 30s
@@ -611,7 +611,7 @@ tests:
         alertname: ShardWitnessNotEnrolled
         exp_alerts:
           - exp_labels: {severity: critical, instance: web}
-            exp_annotations: {summary: "The emitter waits for an enrollment, and records nothing."}
+            exp_annotations: {summary: "The emitter waits for an enrollment, and records nothing.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-host"}
 
   - name: one server restarts once, and another again and again, so that it misses scrapes
     interval: 1m
@@ -626,13 +626,13 @@ tests:
         alertname: ShardWitnessKeepsRestarting
         exp_alerts:
           - exp_labels: {severity: warning, job: shardwitness-server, instance: "9"}
-            exp_annotations: {summary: "The program has been restarted five times in 15 minutes."}
+            exp_annotations: {summary: "The program has been restarted five times in 15 minutes.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-server"}
       - {eval_time: 11m, alertname: ShardWitnessServerOutOfMargin}
       - eval_time: 17m
         alertname: ShardWitnessServerOutOfMargin
         exp_alerts:
           - exp_labels: {severity: warning, instance: "9"}
-            exp_annotations: {summary: "For 15 minutes the server has not been sure that it holds all that was saved."}
+            exp_annotations: {summary: "For 15 minutes the server has not been sure that it holds all that was saved.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-server"}
 
   - name: an emitter waits for an enrollment, while a server is being refilled
     interval: 1m
@@ -647,7 +647,7 @@ tests:
         alertname: ShardWitnessEmitterNotReady
         exp_alerts:
           - exp_labels: {severity: critical, job: shardwitness-emitter, instance: web-1}
-            exp_annotations: {summary: "The emitter runs, but does not read or save all that its host logs."}
+            exp_annotations: {summary: "The emitter runs, but does not read or save all that its host logs.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-host"}
 
   - name: logs are wiped, one of them during a stop, and the watcher sees it too
     interval: 1m
@@ -666,21 +666,44 @@ tests:
         alertname: ShardWitnessLogCut
         exp_alerts:
           - exp_labels: {severity: critical, instance: web-1, trouble: cut}
-            exp_annotations: {summary: "A log was emptied, shortened or rewritten."}
+            exp_annotations: {summary: "A log was emptied, shortened or rewritten.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-host"}
       - eval_time: 16m
         alertname: ShardWitnessLogLost
         exp_alerts:
           - exp_labels: {severity: warning, instance: web-2, trouble: lost}
-            exp_annotations: {summary: "A log was removed or replaced before it was known to have ended."}
+            exp_annotations: {summary: "A log was removed or replaced before it was known to have ended.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-host"}
       - eval_time: 16m
         alertname: ShardWitnessHostSealedTrouble
         exp_alerts:
           - exp_labels: {severity: critical, host: web-1, event: trouble}
-            exp_annotations: {summary: "A host has signed that it had trouble, such as an emptied log."}
+            exp_annotations: {summary: "A host has signed that it had trouble, such as an emptied log.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-host"}
       - eval_time: 16m
         alertname: ShardWitnessHostRestarted
         exp_alerts:
           - exp_labels: {severity: warning, host: web-2, event: crashed}
-            exp_annotations: {summary: "A host's emitter has started again, after a stop or a crash."}
+            exp_annotations: {summary: "A host's emitter has started again, after a stop or a crash.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#a-host"}
       - {eval_time: 35m, alertname: ShardWitnessLogCut}
       - {eval_time: 35m, alertname: ShardWitnessHostSealedTrouble}
+
+  - name: saves become slow, and a delegation runs out
+    interval: 1m
+    input_series:
+      - {series: 'shardwitness_emitter_save_seconds_bucket{instance="web-1",le="0.25"}', values: '0+995x19 19885+980x20'}
+      - {series: 'shardwitness_emitter_save_seconds_bucket{instance="web-1",le="0.5"}', values: '0+1000x40'}
+      - {series: 'shardwitness_emitter_save_seconds_bucket{instance="web-1",le="+Inf"}', values: '0+1000x40'}
+      - {series: 'shardwitness_credential_expires_seconds{instance="0",kind="delegation",holder="provisioning"}', values: '1210800-60x40'}
+      - {series: 'shardwitness_credential_expires_seconds{instance="1",kind="delegation",holder="provisioning"}', values: '1210800-60x40'}
+      - {series: 'shardwitness_credential_expires_seconds{instance="w",kind="grant",holder="watcher"}', values: '9000000-60x40'}
+    alert_rule_test:
+      - {eval_time: 19m, alertname: ShardWitnessSavesSlow}
+      - {eval_time: 19m, alertname: ShardWitnessCredentialEnding}
+      - eval_time: 38m
+        alertname: ShardWitnessSavesSlow
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Over 1% of the fleet's entries take more than 250 ms to be saved.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#the-cluster"}
+      - eval_time: 22m
+        alertname: ShardWitnessCredentialEnding
+        exp_alerts:
+          - exp_labels: {severity: warning, kind: delegation, holder: provisioning}
+            exp_annotations: {summary: "A grant or a registrar's delegation ends within 14 days, or has ended.", runbook_url: "https://github.com/shardwitness/shardwitness/blob/main/docs/runbooks.md#the-cluster"}

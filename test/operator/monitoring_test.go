@@ -121,3 +121,19 @@ func TestEndpointsAndAlertsAgree(t *testing.T) {
 		}
 	}
 }
+
+func TestEachAlertLinksToItsRunbook(t *testing.T) {
+	t.Parallel()
+	sections := map[string]string{}
+	for section := range strings.SplitSeq(readFile(t, repository, "docs/runbooks.md"), "\n### ") {
+		heading, text, _ := strings.Cut(section, "\n")
+		sections[strings.ReplaceAll(strings.ToLower(heading), " ", "-")] = text
+	}
+	link := regexp.MustCompile(`runbook_url: https://\S+/docs/runbooks\.md#(\S+)`)
+	for _, rule := range strings.Split(readFile(t, repository, "deploy/prometheus/alerts.yml"), "- alert: ")[1:] {
+		name, _, _ := strings.Cut(rule, "\n")
+		if anchor := link.FindStringSubmatch(rule); anchor == nil || !strings.Contains(sections[anchor[1]], "`"+name+"`") {
+			t.Errorf("%s does not link to the section that has it", name)
+		}
+	}
+}

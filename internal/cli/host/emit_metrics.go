@@ -44,6 +44,9 @@ func (o *emitOptions) registerMetrics(r prometheus.Registerer) {
 		r.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help},
 			func() float64 { return value(o.stats()) }))
 	}
+	times := new(saveTimes)
+	o.emitter.OnSaved = times.observe
+	r.MustRegister(times)
 	counter("entries_accepted_total", "Entries sealed.",
 		func(s emitter.Stats) uint64 { return s.Accepted })
 	counter("entries_saved_total", "Entries for which seven servers have given a receipt.",

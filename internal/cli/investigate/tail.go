@@ -203,6 +203,7 @@ func (o *tailOptions) follow(ctx context.Context, t *tail.Tail, config tail.Conf
 	metrics := tailMetrics{tail: t}
 	metrics.poster, _ = config.To.(*tail.Poster)
 	o.monitor.Registry.MustRegister(metrics)
+	o.monitor.WatchGrant(config.Investigator.GrantEnds())
 	stop, err := o.monitor.Start(config.Log, metrics.checkReady)
 	if err != nil {
 		return err

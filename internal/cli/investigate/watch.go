@@ -192,6 +192,7 @@ func (w *watching) lookOnce(ctx context.Context) error {
 func (w *watching) keepLooking(ctx context.Context, log *slog.Logger) error {
 	w.last.Store(&look{failure: errors.New("the first look is not over")})
 	w.monitor.Registry.MustRegister(w, &w.events)
+	w.monitor.WatchGrant(w.grant.Holder, w.grant.NotAfter)
 	stop, err := w.monitor.Start(log, func() error { return w.last.Load().failure })
 	if err != nil {
 		return err

@@ -108,6 +108,7 @@ func serve(ctx context.Context, config server.Config, listen string, monitor *co
 	}
 	warnOfLostKeys(log, s.Cluster().Servers[s.Index()], config.Identity)
 	monitor.Registry.MustRegister(statusCollector{s})
+	monitor.WatchEnds("delegation", func() map[string]time.Time { return endsOfDelegations(s.Cluster()) })
 	stop, err := monitor.Start(log, func() error { return ownAnswer(s).checkReady() })
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/cli/command"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -60,6 +61,17 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	}
 	gauge("data_disks_in_trouble", "Disks that are away, cannot be written, or are needed and not named.", inTrouble, nil)
 	gauge("data_disks_used_ratio", "How full the disks that take segments are together. It is 0 without any.", usedOfDisks(diskStatuses(voting.Disks)), nil)
+}
+
+// endsOfDelegations returns the end of each registrar that is not revoked. One that has run out stays, since nobody can enroll its hosts.
+func endsOfDelegations(cluster *trust.Cluster) map[string]time.Time {
+	ends := map[string]time.Time{}
+	for _, r := range cluster.Registrars {
+		if !cluster.IsRevoked(r.Key) {
+			ends[r.Name] = r.Until
+		}
+	}
+	return ends
 }
 
 // A server that has metrics asks all ten at this interval, and gives each so long to answer.
