@@ -150,6 +150,40 @@ func TestAWatcherTakesEventsFromTheirOneHonestHolder(t *testing.T) {
 	})
 }
 
+// Four servers never give one epoch. It hides no later event, and is given up in time.
+func TestAWatcherGetsPastAnEpochThatTooFewGive(t *testing.T) {
+	liars, behind := servers(0, 1, 2), servers(7, 8, 9)
+	onSimulatedTime(t, marked, liars, func(t *testing.T, s *site) {
+		s.startAll(t)
+		h := s.host("web")
+		s.noRepair(h.Stream().Host)
+		h.epoch(t, 1, chain.Turn)
+		h.save(t)
+		client, key := s.narrowClient(t, trust.Narrowing{NoEntries: true})
+		s.tell(liars, key, &hostile.Story{Epoch: func(e *hostile.Epoch) { e.Shares = nil }})
+		s.tell(servers(3, 4, 5), key, down)
+		w := watch.New(client, watch.Limits{SilentAfter: 2 * time.Minute})
+		defer w.Close()
+		expectEvents(t, "nothing", w, "")
+
+		h.to = everyone &^ behind
+		h.epoch(t, 1, chain.Turn)
+		h.save(t)
+		h.to = everyone
+		for epoch := range 80 {
+			time.Sleep(20 * time.Second)
+			want := ""
+			h.notes = chain.Notes{}
+			if epoch%39 == 0 {
+				h.notes.Refused, want = 1, "trouble"
+			}
+			h.epoch(t, 1, chain.Turn)
+			h.save(t)
+			expectEvents(t, "nothing", w, want)
+		}
+	})
+}
+
 // An intruder cannot bury an event under more epochs than one look reads.
 func TestAWatcherReadsALongBacklogOfEpochs(t *testing.T) {
 	onSimulatedTime(t, marked, accomplices, func(t *testing.T, s *site) {

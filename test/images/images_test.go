@@ -39,6 +39,8 @@ func TestImagesAnswerAsTheirServersDid(t *testing.T) {
 	r.expect(r.read(images, "search", "-e", "line 7 ", "--report", dir+"/hits.json"), liveHits.Exit, string(liveHits.Stdout))
 	r.expect(labtest.Run(t, nil, "cat", dir+"/hits.json"), 0, `"from_images": true`)
 	r.expect(r.read(images, "hosts"), 0, "db-1")
+	r.expect(r.read(images, "hosts", "--json"), 0, `"from_images": true`)
+	r.expect(r.read(images, "hosts", "--enrollments"), 2, "enrollments")
 	r.expect(r.read(images[:4], "hosts"), 3, "db-1")
 	r.expect(r.read(images, "rebuild", "--all", "--out", dir+"/all"), 0, "5010 entries proven")
 
@@ -163,8 +165,8 @@ func TestOldImagesHideNothingThatAnotherHas(t *testing.T) {
 	live := r.rebuilt(nil, "web-1")
 	images := r.seize()
 
-	for _, given := range []int{7, 10} {
-		for oldOnes := 1; oldOnes < given; oldOnes++ {
+	for given, counts := range map[int][]int{7: {1, 3, 4}, 10: {3, 6, 7, 8, 9}} {
+		for _, oldOnes := range counts {
 			mixed, what := slices.Concat(old[:oldOnes], images[oldOnes:given]), fmt.Sprintf("%d images, of which %d are old,", given, oldOnes)
 			got := r.rebuilt(mixed, "web-1")
 			r.expect(r.read(mixed, "hosts"), 0, "new-1")

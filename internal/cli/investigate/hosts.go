@@ -35,7 +35,8 @@ type hostsOptions struct {
 
 // A hostList is what 'hosts --json' writes.
 type hostList struct {
-	Complete bool `json:"complete"`
+	FromImages bool `json:"from_images,omitzero"`
+	Complete   bool `json:"complete"`
 	// LeftOutUpTo is set if lives that expired by then are no longer listed.
 	LeftOutUpTo time.Time `json:"lives_left_out_up_to,omitzero"`
 	// LookedBackTo is zero if the hosts' recent past was not looked at.
@@ -95,6 +96,7 @@ host that the grant covers, and otherwise with 0.`,
 	// journal/bug-runbook-recalls-too-little.md.
 	cmd.Flags().BoolVar(&o.enrollments, "enrollments", false, "write the lives' enrollments instead, for 'shardwitness recall'")
 	cmd.MarkFlagsMutuallyExclusive("json", "enrollments")
+	cmd.MarkFlagsMutuallyExclusive("image", "enrollments") // old images would have the authority believe that it has recalled all lives
 	return cmd
 }
 
@@ -130,7 +132,7 @@ func (o *hostsOptions) run(cmd *cobra.Command, args []string) error {
 	if o.enrollments {
 		return writeCensusEnrollments(cmd, listed)
 	}
-	list := hostList{Complete: listed.Complete, Lives: classify(listed.Heads, began.Add(-o.silence), time.Now().Add(o.silence))}
+	list := hostList{Complete: listed.Complete, FromImages: investigator.ReadsImages(), Lives: classify(listed.Heads, began.Add(-o.silence), time.Now().Add(o.silence))}
 	list.LeftOutUpTo = investigator.LeftOutUpTo()
 	hosts := list.hostNames()
 	if err := fleet.CheckEachMatches(globs, hosts, investigator); listed.Complete && err != nil {

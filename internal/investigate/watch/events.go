@@ -56,7 +56,6 @@ type epochFacts struct {
 	lastPart   chain.Hash                   // as the following checkpoint names it; zero until that is shown
 	searched   [disperse.Servers]chain.Hash // the tip up to which each server's headers have had no trouble
 	givenBy    disperse.Set                 // the servers that have given all of it
-	following  [disperse.Servers]uint32     // the epoch that comes next, by each of those
 }
 
 func (t *trail) factsOf(epoch uint32) *epochFacts {
@@ -89,7 +88,7 @@ func (t *trail) advance(lastEpoch uint32, now time.Time) {
 		t.next = t.stuckBelow
 	}
 	for facts := t.known[t.next]; facts != nil && quorum.Believed(facts.givenBy); facts = t.known[t.next] {
-		t.next = fourthHighest(facts.following[:], func(epoch uint32) uint32 { return epoch }, cmp.Compare)
+		t.next++
 	}
 	maps.DeleteFunc(t.known, func(epoch uint32, _ *epochFacts) bool { return epoch < t.next })
 	if t.next >= t.stuckBelow {

@@ -202,11 +202,10 @@ func (s *eventSearch) takeStart(e *claimedEpoch, start *chain.Checkpoint, last *
 		return
 	}
 	facts.lastPart = start.PrevBatch
-	lostAnEpoch := last.End == chain.Turn && start.Epoch != e.Epoch+1
 	switch {
 	case last.EndsRun():
 		s.tell(e.stream, Restarted, start.Time)
-	case last.End == chain.More || lostAnEpoch:
+	case last.End == chain.More:
 		s.tell(e.stream, Crashed, start.Time)
 	}
 	// What is left is a turn, or the stop for a freeze, which is troubled (R25).
@@ -226,7 +225,6 @@ func (s *eventSearch) noteGiven(server int, epochs []*claimedEpoch) {
 		reachesEnd := e.turns() || e.following != 0 && e.lastSpan().Tip == facts.lastPart
 		if e.isOnePiece() && reachesEnd {
 			facts.givenBy = facts.givenBy.With(server)
-			facts.following[server] = e.following
 		}
 	}
 }
