@@ -147,7 +147,7 @@ func TestThreeForgedImagesChangeNoAnswer(t *testing.T) {
 		if got.Exit != 0 && got.Exit != 3 || !bytes.Equal(got.Stdout, live.Stdout) {
 			t.Errorf("seven images, of which three have %s, give: %s", name, got.Stderr)
 		}
-		if got := r.rebuilt(mixed[:6], "web-1"); got.Exit == 0 || !isAmong(got.Stdout, live.Stdout) {
+		if got := r.read(mixed[:6], "rebuild", "web-1", "--format", "raw"); got.Exit == 0 || !isAmong(got.Stdout, live.Stdout) {
 			t.Errorf("three honest images, and three that have %s, give: %s", name, got.Stderr)
 		}
 	}
