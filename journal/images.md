@@ -37,4 +37,4 @@ Evidence without any signer could be edited by anybody who has one bundle. So th
 ## What it costs
 
 One host with 2,000,000 entries of 77 bytes, on three shared cores, once each: 1.4 s from ten running servers, and 1.4, 1.2 and 1.0 s from ten, seven and four images, in 850, 670 and 550 MB.
-Nothing larger was tried. Each store also begins to read a copied folder again in the background, as after any copy.
+Thirty hosts with 898,000 entries, whose servers were killed under load, took 0.9 s both ways, and gave the same bytes. Nothing larger was tried. Each store also begins to read a copied folder again in the background, as after any copy.
