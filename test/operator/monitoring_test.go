@@ -33,8 +33,8 @@ func (m *machine) await(port int, path string, want int, text string) {
 	}))
 }
 
-// metricsOfAWatcher returns what watch exports while the hosts are quiet.
-func metricsOfAWatcher(m *machine) string {
+// metricsOfAWatcher returns what watch exports while the hosts are quiet, and one has refused an entry.
+func metricsOfAWatcher(m, host *machine) string {
 	t := m.site.t
 	cmd := labtest.Command(t.Context(), labtest.Programs(t).Shardwitness(), "watch", "--cluster", m.root+"/etc/shardwitness/cluster.json",
 		"--identity", m.root+"/identity", "--quiet-after", "1ns", "--metrics", m.address+":7405")
@@ -46,8 +46,10 @@ func metricsOfAWatcher(m *machine) string {
 	_, err = out.Read(make([]byte, 1))
 	must(t, err)
 	m.await(7405, "/readyz", http.StatusOK, "ready")
+	host.run("head -c 2000000 /dev/zero | tr '\\0' x | curl --silent --unix-socket /run/shardwitness-emitter/http http://localhost/ --data-binary @-")
+	m.await(7405, "/metrics", http.StatusOK, `shardwitness_watch_host_event{event="trouble"`)
 	_, metrics := m.get(7405, "/metrics")
-	return regexp.MustCompile(`host=".*?",`).ReplaceAllString(metrics, "") // the alerts select no host
+	return regexp.MustCompile(`host=".*?",|,host=".*?"`).ReplaceAllString(metrics, "") // the alerts select no host
 }
 
 // metricsOfATail returns what tail exports once it hears the servers.
@@ -89,7 +91,7 @@ func TestEndpointsAndAlertsAgree(t *testing.T) {
 	if strings.Contains(metrics, "web-") {
 		t.Errorf("a metric names a host:\n%s", metrics)
 	}
-	metrics += metricsOfAWatcher(s.on("the investigator's machine")[0])
+	metrics += metricsOfAWatcher(s.on("the investigator's machine")[0], host)
 	metrics += metricsOfATail(s.on("the investigator's machine")[0])
 	for _, series := range regexp.MustCompile(`shardwitness_\w+(\{\w+=".*?\})?`).FindAllString(alerts, -1) {
 		if !strings.Contains(metrics, "\n"+series+" ") && !strings.Contains(metrics, "\n"+series+"{") {
@@ -116,6 +118,22 @@ func TestEndpointsAndAlertsAgree(t *testing.T) {
 	for line := range strings.Lines(readFile(t, server.root, "log") + readFile(t, relay.root, "log") + readFile(t, host.root, "log")) {
 		if !json.Valid([]byte(line)) {
 			t.Errorf("a line of a log is not JSON: %s", line)
+		}
+	}
+}
+
+func TestEachAlertLinksToItsRunbook(t *testing.T) {
+	t.Parallel()
+	sections := map[string]string{}
+	for section := range strings.SplitSeq(readFile(t, repository, "docs/runbooks.md"), "\n### ") {
+		heading, text, _ := strings.Cut(section, "\n")
+		sections[strings.ReplaceAll(strings.ToLower(heading), " ", "-")] = text
+	}
+	link := regexp.MustCompile(`runbook_url: https://\S+/docs/runbooks\.md#(\S+)`)
+	for _, rule := range strings.Split(readFile(t, repository, "deploy/prometheus/alerts.yml"), "- alert: ")[1:] {
+		name, _, _ := strings.Cut(rule, "\n")
+		if anchor := link.FindStringSubmatch(rule); anchor == nil || !strings.Contains(sections[anchor[1]], "`"+name+"`") {
+			t.Errorf("%s does not link to the section that has it", name)
 		}
 	}
 }

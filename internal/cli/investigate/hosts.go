@@ -26,6 +26,7 @@ const (
 )
 
 type hostsOptions struct {
+	images            []string
 	cluster, identity string
 	silence, lookBack time.Duration
 	asJSON            bool
@@ -34,7 +35,8 @@ type hostsOptions struct {
 
 // A hostList is what 'hosts --json' writes.
 type hostList struct {
-	Complete bool `json:"complete"`
+	FromImages bool `json:"from_images,omitzero"`
+	Complete   bool `json:"complete"`
 	// LeftOutUpTo is set if lives that expired by then are no longer listed.
 	LeftOutUpTo time.Time `json:"lives_left_out_up_to,omitzero"`
 	// LookedBackTo is zero if the hosts' recent past was not looked at.
@@ -83,6 +85,7 @@ host that the grant covers, and otherwise with 0.`,
 	}
 	command.ClusterFlag(cmd, &o.cluster)
 	command.IdentityFlag(cmd, &o.identity)
+	imageFlag(cmd, &o.images)
 	silenceFlag(cmd, &o.silence)
 	cmd.Flags().DurationVar(&o.lookBack, "look-back", 0, "how far back to look for stops; 0 is not at all (default: by the number of hosts)")
 	// JSON can be read by a program. It is off because a person reads the table more easily, so turn it on in scripts.
@@ -93,6 +96,7 @@ host that the grant covers, and otherwise with 0.`,
 	// journal/bug-runbook-recalls-too-little.md.
 	cmd.Flags().BoolVar(&o.enrollments, "enrollments", false, "write the lives' enrollments instead, for 'shardwitness recall'")
 	cmd.MarkFlagsMutuallyExclusive("json", "enrollments")
+	cmd.MarkFlagsMutuallyExclusive("image", "enrollments") // old images would have the authority believe that it has recalled all lives
 	return cmd
 }
 
@@ -104,11 +108,11 @@ func (o *hostsOptions) run(cmd *cobra.Command, args []string) error {
 	if o.enrollments && len(globs) > 0 {
 		return command.UsageError("--enrollments is for all hosts: name none")
 	}
-	investigator, err := rebuild.Connect(o.cluster, o.identity)
+	investigator, source, err := connect(cmd, o.cluster, o.identity, o.images)
 	if err != nil {
 		return err
 	}
-	defer investigator.Close()
+	defer source.Close()
 	investigator.Refresh(cmd.Context())
 	// A part of the enrollments would have the authority believe that it has recalled all its lives.
 	if o.enrollments && !slices.Contains(investigator.Patterns(), trust.EveryHost) {
@@ -128,7 +132,7 @@ func (o *hostsOptions) run(cmd *cobra.Command, args []string) error {
 	if o.enrollments {
 		return writeCensusEnrollments(cmd, listed)
 	}
-	list := hostList{Complete: listed.Complete, Lives: classify(listed.Heads, began.Add(-o.silence), time.Now().Add(o.silence))}
+	list := hostList{Complete: listed.Complete, FromImages: investigator.ReadsImages(), Lives: classify(listed.Heads, began.Add(-o.silence), time.Now().Add(o.silence))}
 	list.LeftOutUpTo = investigator.LeftOutUpTo()
 	hosts := list.hostNames()
 	if err := fleet.CheckEachMatches(globs, hosts, investigator); listed.Complete && err != nil {
