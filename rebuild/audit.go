@@ -151,12 +151,7 @@ func (v *Investigator) checkClock(ctx context.Context, report *Report, epochs []
 func (v *Investigator) rebuildMoment(ctx context.Context, req Request, moment int64) (_ *Report, doubtsClock bool, err error) {
 	req.Since = verdict.TimeOf(moment)
 	req.Until = req.Since
-	r := &run{req: req, each: func(Entry) error { return nil }}
-	report, err := v.perform(ctx, r)
-	if err != nil {
-		return nil, false, err
-	}
-	return report, r.fold.DoubtsClock(), nil
+	return v.RebuildPart(ctx, req, func(Entry) error { return nil })
 }
 
 // AuditHeaders is Audit without the rebuild of both edges, for those who want the stops and troubles

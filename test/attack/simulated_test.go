@@ -27,6 +27,7 @@ func onSimulatedTime(t *testing.T, r rules, ring disperse.Set, test func(*testin
 		network := new(pipes.Network)
 		s := layOut(t, r, ring)
 		s.probation = 0
+		s.newMachine = network.NewMachine
 		s.office = network.NewMachine()
 		s.listen = func(address string) (net.Listener, error) { return network.Listen(address), nil }
 		for i := range s.machines {

@@ -53,9 +53,11 @@ type site struct {
 	limits     budget.Limits // likewise
 	isCrashing atomic.Bool   // servers may end with an error
 
-	office   machine.Machine // where hosts and investigators run
-	machines [disperse.Servers]machine.Machine
-	listen   func(address string) (net.Listener, error)
+	office     machine.Machine       // where hosts and investigators run
+	now        func() time.Time      // the servers' clock; nil is the test's
+	newMachine func() *pipes.Machine // only on simulated time
+	machines   [disperse.Servers]machine.Machine
+	listen     func(address string) (net.Listener, error)
 
 	mu      sync.Mutex
 	stories map[audience]*hostile.Story
@@ -197,7 +199,7 @@ func (s *site) start(t *testing.T, which disperse.Set) {
 	t.Helper()
 	for i := range which.All() {
 		real, err := server.Open(server.Config{Cluster: s.Cluster, Identity: s.Servers[i], Data: s.data(i),
-			Machine: s.machines[i], Logger: slog.New(slog.DiscardHandler), Probation: s.probation, Limits: s.limits})
+			Machine: s.machines[i], Logger: slog.New(slog.DiscardHandler), Probation: s.probation, Limits: s.limits, Now: s.now})
 		check(t, err)
 		l, err := s.listen(s.Cluster.Servers[i].Address)
 		check(t, err)

@@ -11,6 +11,7 @@ func Commands() []*cobra.Command {
 		newAuditCommand(),
 		newSearchCommand(),
 		newMergeSearchesCommand(),
+		newIndexCommand(),
 		newTailCommand(),
 		newRebuildCommand(),
 		newExhibitCommand(),

@@ -138,6 +138,9 @@ func sayCoverage(cmd *cobra.Command, r *search.Report) {
 	if r.ContextLeftOut > 0 {
 		command.Say(cmd, "%d entries of context found no room in memory: lower -C or --jobs to get them", r.ContextLeftOut)
 	}
+	if r.Index != nil {
+		command.Say(cmd, "%s", r.Index.Sentence())
+	}
 	if r.Kept > 0 {
 		command.Say(cmd, "%d hosts were kept from an earlier run, without what they have saved since", r.Kept)
 	}

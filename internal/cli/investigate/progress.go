@@ -37,3 +37,26 @@ func (p *progressBar) close() {
 		p.screen.Wait()
 	}
 }
+
+// A passingBar is on the screen only from a task's first step to its last, and comes again for the next task.
+type passingBar struct {
+	cmd        *cobra.Command
+	name, unit string
+	bar        *progressBar
+}
+
+func (p *passingBar) show(done, total int) {
+	if done == total {
+		p.close()
+		return
+	}
+	if p.bar == nil {
+		p.bar = newProgressBar(p.cmd, p.name, p.unit)
+	}
+	p.bar.show(done, total)
+}
+
+func (p *passingBar) close() {
+	p.bar.close()
+	p.bar = nil
+}

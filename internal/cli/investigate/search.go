@@ -21,7 +21,8 @@ import (
 type searchOptions struct {
 	cluster, identity string
 	inventory, out    string
-	estimate          bool
+	estimate, leads   bool
+	index             search.Index
 	output            hitsOutput
 	patternOptions
 	roundOptions
@@ -50,6 +51,10 @@ For a large search, look at --estimate first, and give --out. The same command
 then resumes it. With --slice, several machines share the hosts, and
 merge-searches joins their folders.
 
+With --index, which 'shardwitness index' writes, it reads only the hours that have
+all words of some pattern, and those that the index lacks. That takes whole words
+or addresses, so give -w. An age in --since is then rounded down to the hour.
+
 ` + verdictHelp,
 		Example: `  shardwitness search -w -e 203.0.113.66 --since 6h --report hits.html
   shardwitness search -f indicators.txt -i --hosts 'web-*' --since 2027-01-30 --until 2027-01-31 --out case-42
@@ -65,6 +70,7 @@ merge-searches joins their folders.
 	flags.StringVar(&o.inventory, "inventory", "", "a `FILE` of the hosts that ought to have written, one on each line")
 	flags.BoolVar(&o.estimate, "estimate", false, "only say roughly what the search would cost")
 	flags.StringVar(&o.out, "out", "", "keep the hits in `DIR`, so that the search can be resumed or merged")
+	o.indexFlags(cmd)
 	o.output.flags(cmd)
 	o.roundOptions.flags(cmd)
 	return cmd
@@ -80,6 +86,9 @@ func (o *searchOptions) readQuestion(cmd *cobra.Command, args []string) (err err
 		return command.UsageError("the window ends before it begins")
 	case q.Context < 0 || q.Context > search.MaxContext:
 		return command.UsageError("-C must be between 0 and %d", search.MaxContext)
+	}
+	if err := o.addIndex(cmd); err != nil {
+		return err
 	}
 	q.WindowAsTyped = windowAsTyped(cmd)
 	if err := o.completePatterns(cmd, args); err != nil {
@@ -131,18 +140,27 @@ func (o *searchOptions) run(cmd *cobra.Command, args []string) error {
 	defer round.Investigator.Close()
 	round.Investigator.Refresh(cmd.Context())
 	round.Investigator.Patience = o.patience
+	filesBar := &passingBar{cmd: cmd, name: "index", unit: "files"}
+	defer filesBar.close()
+	o.index.Progress = filesBar.show
+	read := append([]string{o.cluster, o.inventory, filepath.Join(o.identity, identity.KeysFile), filepath.Join(o.identity, identity.CredentialFile)}, o.patternFiles...)
 	if o.estimate {
 		return estimate(cmd, s, round)
+	}
+	if o.leads {
+		return o.writeLeads(cmd, s, round, read)
 	}
 
 	isWindowOpenToChance := command.IsRelative(cmd, "since") || command.IsRelative(cmd, "until") || !o.question.Since.IsZero() && o.question.Until.IsZero()
 	if o.slice != "" && isWindowOpenToChance {
 		command.Say(cmd, "WARNING: each slice will get a window of its own, so they cannot be merged: give --since and --until as dates")
 	}
-	read := append([]string{o.cluster, o.inventory, filepath.Join(o.identity, identity.KeysFile), filepath.Join(o.identity, identity.CredentialFile)}, o.patternFiles...)
 	return o.output.produce(cmd, o.out, read, func(dir string) (*search.Outcome, error) {
 		process.ShapeRebuildHeap()
-		bar := newProgressBar(cmd, "search", "hosts")
+		bar := &passingBar{cmd: cmd, name: "search", unit: "hosts"}
+		if o.question.Index == nil { // or else the bar of its files comes first
+			bar.show(0, 1)
+		}
 		defer bar.close()
 		round.Progress = bar.show
 		if o.out == "" {
@@ -160,9 +178,16 @@ func estimate(cmd *cobra.Command, s *search.Search, round fleet.Round) error {
 	if err := json.NewEncoder(cmd.OutOrStdout()).Encode(e); err != nil {
 		return err
 	}
-	cores := time.Duration(e.CoreSeconds+1) * time.Second
-	command.Say(cmd, "%d hosts have roughly %d entries there: %.1f GB to fetch and %v of one core's time, if they wrote evenly and entries are of the usual size",
-		e.Hosts, e.Entries, float64(e.Bytes)/1e9, cores)
+	const sayCost = "%d hosts have roughly %d entries %s: %.1f GB to fetch and %v of one core's time, if they wrote evenly and entries are of the usual size"
+	say := func(e *search.Estimate, where string) {
+		command.Say(cmd, sayCost, e.Hosts, e.Entries, where, float64(e.Bytes)/1e9, time.Duration(e.CoreSeconds+1)*time.Second)
+	}
+	if e.WithoutIndex == nil {
+		say(e, "there")
+	} else {
+		say(e.WithoutIndex, "there")
+		say(e, "that the index leaves to be read")
+	}
 	if e.Unlisted {
 		command.Say(cmd, sayUnlisted)
 		return exitOn(rebuild.Incomplete)

@@ -105,13 +105,16 @@ func mayHaveInput(report *rebuild.Report, isWanted func(name string) bool) bool 
 
 // noteSender keeps the last time in which senders brought entries without a pause.
 func (h *hostResult) noteSender(e *rebuild.Entry) {
-	if !isSender(e.Source) {
-		return
+	if isSender(e.Source) {
+		h.noteSending(span{Since: e.Time, Until: e.Time})
 	}
-	if e.Time.Sub(h.sending.Until) > longestSilence {
-		h.sending.Since = e.Time
+}
+
+func (h *hostResult) noteSending(next span) {
+	if next.Since.Sub(h.sending.Until) > longestSilence {
+		h.sending.Since = next.Since
 	}
-	h.sending.Until = later(h.sending.Until, e.Time)
+	h.sending.Until = later(h.sending.Until, next.Until)
 }
 
 // doubtBacklogs takes the time up to which the host was read. If its senders have been busy

@@ -34,8 +34,9 @@ type hostResult struct {
 	// Backlogs are the times in which the host may have sealed what was logged while it was not recording.
 	Backlogs []span `json:"backlogs,omitempty"`
 
-	Entries        uint64 `json:"entries"`  // proven
-	Searched       uint64 `json:"searched"` // of those, by their source
+	Entries        uint64 `json:"entries"`         // proven
+	Searched       uint64 `json:"searched"`        // of those, by their source
+	Unread         uint64 `json:"unread,omitzero"` // of the proven ones: only the indexer has read them
 	Hits           uint64 `json:"hits"`
 	MatchesApart   uint64 `json:"matches_apart,omitzero"`
 	ContextLeftOut uint64 `json:"context_left_out,omitzero"`

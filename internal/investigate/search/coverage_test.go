@@ -22,6 +22,7 @@ type answer struct {
 
 // A script gives its answers in turn, and present to every audit.
 type script struct {
+	prover  // for what only a search with an index asks
 	answers []answer
 	present rebuild.Report
 }

@@ -80,6 +80,11 @@ func (o order) forHost(host string) *order {
 	return &o
 }
 
+// commonWindow returns the time that is in every host's window.
+func (o *order) commonWindow() span {
+	return span{Since: o.Since, Until: o.forHost(o.QuietestHost).Until}
+}
+
 // hasChosenItsEnd reports whether Until bounds only the verdict, since nobody has asked for an end.
 func (o *order) hasChosenItsEnd() bool { return o.QuietestHost != "" }
 
@@ -95,12 +100,18 @@ type Asked struct {
 	WholeWords     bool     `json:"whole_words,omitzero"`
 	Hosts          []string `json:"hosts,omitempty"`
 	Sources        []string `json:"sources,omitempty"`
+	Indexer        string   `json:"indexer,omitzero"`
 }
 
 func (s *Search) newOrder(round fleet.Round) order {
 	q := s.question
 	digest := sha256.New()
 	fmt.Fprintf(digest, "%s %#v %d %q %q %q", round.Investigator.Authority(), q.Options, q.Context, q.Hosts, q.Sources, q.Inventory)
+	var indexer string
+	if q.Index != nil {
+		indexer = q.Index.Indexer
+		fmt.Fprintf(digest, " by the index of %q", indexer)
+	}
 	return order{
 		Digest:        fmt.Sprintf("%x", digest.Sum(nil)),
 		WindowAsTyped: q.WindowAsTyped,
@@ -115,6 +126,7 @@ func (s *Search) newOrder(round fleet.Round) order {
 			WholeWords:     q.WholeWords,
 			Hosts:          q.Hosts,
 			Sources:        q.Sources,
+			Indexer:        indexer,
 		},
 	}
 }
@@ -129,7 +141,9 @@ type part struct {
 	Kept      int           `json:"hosts_kept_from_before,omitzero"`
 	SetAside  int           `json:"files_of_earlier_hits,omitzero"`
 
-	LeftOutUpTo time.Time `json:"lives_left_out_up_to,omitzero"` // as in a Report
+	// These are as in a Report.
+	LeftOutUpTo   time.Time `json:"lives_left_out_up_to,omitzero"`
+	UnusableFiles int       `json:"unusable_files,omitzero"`
 }
 
 // A folder is where one search keeps its results.

@@ -26,6 +26,9 @@ type Report struct {
 	Hosts        int    `json:"hosts"`
 	HostsCovered int    `json:"hosts_covered"` // all of whose sealed entries were searched, with no blind spot
 
+	// Index is set if the search has used one.
+	Index *IndexReport `json:"index,omitzero"`
+
 	fleet.Gone
 	// LeftOutUpTo is set if lives that expired by then are no longer listed, and may have recorded in the window.
 	LeftOutUpTo time.Time `json:"lives_left_out_up_to,omitzero"`
@@ -59,6 +62,22 @@ type Report struct {
 	SetAside int `json:"files_of_earlier_hits,omitzero"`
 }
 
+// An IndexReport says how much of a search rests on an indexer's word.
+type IndexReport struct {
+	Indexer string `json:"indexer"`
+	// Unread counts the entries that the indexer has proven, and the search has not. Nothing shows that the servers still hold them.
+	Unread uint64 `json:"entries_unread"`
+	// HostsScanned counts those that have entries, and were read in full.
+	HostsScanned  int `json:"hosts_scanned"`
+	UnusableFiles int `json:"unusable_files"` // missing or damaged
+}
+
+// Sentence says all of that.
+func (r *IndexReport) Sentence() string {
+	return fmt.Sprintf("%d entries were not read, since the indexer %s has found none of the patterns in their hours; nothing shows that the servers still hold them. "+
+		"%d hosts were read in full, and %d files of the index were missing or damaged.", r.Unread, r.Indexer, r.HostsScanned, r.UnusableFiles)
+}
+
 func newOutcome(parts ...*part) *Outcome {
 	first := parts[0].Order
 	o := &Outcome{Report: Report{
@@ -70,6 +89,9 @@ func newOutcome(parts ...*part) *Outcome {
 		o.Report.Until, o.Report.LatestUntil = first.forHost(first.QuietestHost).Until, first.Until
 		o.Report.UntilByHost = map[string]time.Time{}
 	}
+	if first.Asked.Indexer != "" {
+		o.Report.Index = &IndexReport{Indexer: first.Asked.Indexer}
+	}
 	isUnlisted := false
 	var leftOutUpTo time.Time
 	for _, p := range parts {
@@ -77,6 +99,9 @@ func newOutcome(parts ...*part) *Outcome {
 		o.Report.GivenUpOn = append(o.Report.GivenUpOn, p.GivenUpOn...)
 		o.Report.Kept += p.Kept
 		o.Report.SetAside += p.SetAside
+		if o.Report.Index != nil {
+			o.Report.Index.UnusableFiles += p.UnusableFiles
+		}
 		isUnlisted = isUnlisted || p.Unlisted
 		leftOutUpTo = later(leftOutUpTo, p.LeftOutUpTo)
 	}
@@ -114,6 +139,12 @@ func (r *Report) add(host *hostResult) {
 	r.Searched += host.Searched
 	r.ContextLeftOut += host.ContextLeftOut
 	r.Hosts++
+	if r.Index != nil {
+		r.Index.Unread += host.Unread
+		if host.Unread == 0 && host.Entries > 0 {
+			r.Index.HostsScanned++
+		}
+	}
 	r.SourcesUnmet = slices.DeleteFunc(r.SourcesUnmet, func(glob string) bool { return slices.Contains(host.SourcesMet, glob) })
 	if host.Hits > 0 {
 		r.HitsByHost[host.Host] = host.Hits
@@ -181,7 +212,7 @@ func (p *part) checkBelongsWith(first *part) error {
 	a, b := &first.Order, &p.Order
 	switch {
 	case a.Digest != b.Digest:
-		return fmt.Errorf("their clusters, patterns, hosts, sources or inventories differ")
+		return fmt.Errorf("their clusters, patterns, hosts, sources, inventories or indexers differ")
 	case !a.Since.Equal(b.Since) || !a.Until.Equal(b.Until) || !maps.EqualFunc(a.Ends, b.Ends, time.Time.Equal):
 		return fmt.Errorf("their windows differ, so give each slice the same --since and --until, as dates")
 	case a.Slice.Of != b.Slice.Of:

@@ -44,6 +44,7 @@ func (s *scanner) beginAgain() {
 	s.hits.discard()
 	r := s.result
 	r.Entries, r.Searched, r.Hits, r.MatchesApart, r.ContextLeftOut = 0, 0, 0, 0, 0
+	r.Unread = 0
 	r.Seen, r.sending = span{}, span{}
 }
 
@@ -71,13 +72,16 @@ func (s *scanner) take(e rebuild.Entry) error {
 	return nil
 }
 
+// besideALog begins the sender of an entry whose file was found beside a followed log.
+const besideALog = "beside "
+
 // isOfAWantedSource is true of an entry that has no sealed source, since that may have come by any. It is also
 // true of a file that was found beside a wanted log, since that may be one of the log's rotated files.
 func (s *scanner) isOfAWantedSource(e *rebuild.Entry) bool {
 	if e.Source == "" || s.isWanted(e.Source) {
 		return true
 	}
-	log, isBesideALog := strings.CutPrefix(e.Sender, "beside ")
+	log, isBesideALog := strings.CutPrefix(e.Sender, besideALog)
 	return isBesideALog && s.isWanted(log)
 }
 

@@ -3,6 +3,8 @@
 // Each host is rebuilt, with the full proof, and its verdict is never better than that rebuild's. So if
 // every host is intact and there is no hit, nothing that those hosts sealed in the window matches.
 // A host that is known to have refused or lost entries is not intact either, since those may have matched.
+//
+// With an index, the hours that lack the patterns' words were proven when they were indexed, and are not read again.
 package search
 
 import (
@@ -15,6 +17,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/glob"
 	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
+	"github.com/shardwitness/shardwitness/internal/investigate/search/index"
 	"github.com/shardwitness/shardwitness/internal/investigate/search/match"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
@@ -31,6 +34,9 @@ type Question struct {
 	Since, Until time.Time
 	// WindowAsTyped tells a search that is resumed from another one. The times cannot, since "6h" gives others each time.
 	WindowAsTyped string
+
+	// Index, unless it is nil, says in which hours nothing can match.
+	Index *Index
 }
 
 // A Search is a question that is ready to be asked.
@@ -40,6 +46,7 @@ type Search struct {
 	hosts    glob.Set
 	sources  glob.Set
 	expected fleet.Expected
+	query    *index.Query // nil without an index
 }
 
 // New checks a question.
@@ -53,13 +60,19 @@ func New(q Question) (*Search, error) {
 	}
 	hosts, hostsErr := fleet.CompileHosts(q.Hosts)
 	sources, sourcesErr := glob.Compile(q.Sources)
-	return &Search{question: q, matcher: matcher, hosts: hosts, sources: sources, expected: fleet.Expect(q.Hosts, q.Inventory)}, errors.Join(hostsErr, sourcesErr)
+	s := &Search{question: q, matcher: matcher, hosts: hosts, sources: sources, expected: fleet.Expect(q.Hosts, q.Inventory)}
+	if q.Index != nil {
+		s.query, err = index.NewQuery(q.Options)
+	}
+	return s, errors.Join(hostsErr, sourcesErr, err)
 }
 
 // A prover is what a run needs of a rebuild.Investigator.
 type prover interface {
 	Covers(host string) bool
 	Rebuild(ctx context.Context, request rebuild.Request, each func(rebuild.Entry) error) (*rebuild.Report, error)
+	RebuildPart(ctx context.Context, request rebuild.Request, each func(rebuild.Entry) error) (report *rebuild.Report, doubtsClock bool, err error)
+	IsEmpty(ctx context.Context, request rebuild.Request) (bool, error)
 	AuditHeaders(ctx context.Context, host string, since, until time.Time) (*rebuild.Report, error)
 }
 
@@ -69,7 +82,8 @@ type run struct {
 	investigator prover
 	folder       *folder
 	contextRoom  *room
-	hostCount    int // roughly, in all slices, since those may be merged
+	plan         *plan // nil without an index
+	hostCount    int   // roughly, in all slices, since those may be merged
 
 	mu      sync.Mutex
 	results map[string]*hostResult
@@ -110,6 +124,12 @@ func (s *Search) carryOut(ctx context.Context, wanted order, round fleet.Round, 
 	hosts, err := folder.withEarlierHosts(slices.Concat(scope.hosts, scope.outsideGrant))
 	if err != nil {
 		return nil, err
+	}
+	if s.question.Index != nil {
+		if r.plan, err = s.makePlan(ctx, round.Investigator, folder.order.commonWindow(), hosts); err != nil {
+			return nil, err
+		}
+		part.UnusableFiles = r.plan.unusableFiles
 	}
 	if part.Hosts, part.GivenUpOn, err = r.searchEach(ctx, round, hosts); err != nil {
 		return nil, err
@@ -190,7 +210,7 @@ func (r *run) searchHost(ctx context.Context, host string, hits *hitsFile) (*hos
 	defer scanner.forgetContext()
 
 	request := rebuild.Request{Host: host, Since: o.Since, Until: o.Until, Apart: scanner.takeApart, SkipWitnessed: true}
-	report, err := r.investigator.Rebuild(ctx, request, scanner.take)
+	report, err := r.readWindow(ctx, request, scanner)
 	if errors.Is(err, rebuild.ErrUnknownHost) {
 		return unseen(host, rebuild.OpenEnd, fleet.SayNeverWrote, o), nil
 	}

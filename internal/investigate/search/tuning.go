@@ -39,6 +39,26 @@ const (
 	patternsReported = 100
 )
 
+// The index.
+const (
+	// indexersLag is how long after its end an hour is indexed. By then a running host has begun an epoch beyond it, and sealed that epoch's receipts.
+	indexersLag = 5 * time.Minute
+	// edgeOfAnHour is how far a batch, an epoch or a note can reach across the edge of an hour.
+	edgeOfAnHour = 2 * time.Minute
+	betweenTries = time.Minute
+
+	// roomForKeys, of eight bytes each, is shared by the hosts that are being indexed.
+	roomForKeys      = 1 << 27
+	keysBookedAtOnce = 1 << 12
+	// A file is written once it has pairsInAFile, at about four bytes each.
+	pairsInAFile = 1 << 25
+	filesAtOnce  = 256
+	// maxRoutes is for the sources of one host's hour, and for its inputs.
+	maxRoutes = 1000
+	// Once a host's skips have findingsInSkips, its further hours with findings are read.
+	findingsInSkips = 500
+)
+
 // Bounds on the page. Standard output and the JSON report have all the rest.
 const (
 	patternsOnPage = 5
@@ -58,4 +78,6 @@ const (
 	bytesOfAnEpoch = 16 << 10
 	workForAnEpoch = time.Millisecond
 	workForAHost   = 2 * time.Millisecond
+	// epochsAtASkip are read to prove its edges, and that nothing was backdated into it.
+	epochsAtASkip = 9
 )

@@ -188,9 +188,10 @@ func (d *dictionary) liesAround(entry []byte, at int, extents []extent) bool {
 }
 
 func touchesAWord(entry []byte, start, end int) bool {
-	return start > 0 && isOfAWord(entry[start-1]) || end < len(entry) && isOfAWord(entry[end])
+	return start > 0 && IsOfAWord(entry[start-1]) || end < len(entry) && IsOfAWord(entry[end])
 }
 
-func isOfAWord(c byte) bool {
+// IsOfAWord reports whether a byte may not touch a match of whole words.
+func IsOfAWord(c byte) bool {
 	return c == '_' || '0' <= c && c <= '9' || 'a' <= lowerCase[c] && lowerCase[c] <= 'z'
 }

@@ -3,7 +3,6 @@
 package match
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"regexp"
@@ -102,7 +101,7 @@ func (m *Matcher) matchesText(text []byte) bool {
 	if m.hasExpression(text) {
 		return true
 	}
-	if !m.ignoreCase || isPlainASCII(text) || !bytes.ContainsAny(text, oddCases) {
+	if !m.ignoreCase || isPlainASCII(text) || !HasOddCases(text) {
 		return false
 	}
 	return m.hasExpression([]byte(withoutOddCases.Replace(string(text))))
