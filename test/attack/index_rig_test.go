@@ -1,3 +1,5 @@
+//go:build slow
+
 package attack
 
 import (
@@ -18,21 +20,22 @@ import (
 	"github.com/shardwitness/shardwitness/internal/investigate/search"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/lab/pipes"
+	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
-// A history is a site whose servers and hosts begin some hours behind the test's clock, and catch up in leaps.
+// A leapingSite is one whose servers and hosts begin some hours behind the test's clock, and catch up in leaps.
 // Ten idle servers would take a quarter of an hour of a processor to live through six hours.
-type history struct {
+type leapingSite struct {
 	*site
 	first     time.Time // the hour in which it has begun
 	lag       atomic.Int64
 	computers []*computer
 }
 
-func (s *site) beginHistory(t *testing.T, length time.Duration) *history {
-	h := &history{site: s, first: time.Now().Truncate(time.Hour)}
+func (s *site) beginHistory(t *testing.T, length time.Duration) *leapingSite {
+	h := &leapingSite{site: s, first: time.Now().Truncate(time.Hour)}
 	time.Sleep(length)
 	h.lag.Store(int64(length))
 	s.now = func() time.Time { return time.Now().Add(-time.Duration(h.lag.Load())) }
@@ -40,11 +43,11 @@ func (s *site) beginHistory(t *testing.T, length time.Duration) *history {
 	return h
 }
 
-func (h *history) hour(n int) time.Time { return h.first.Add(time.Duration(n) * time.Hour) }
+func (h *leapingSite) hour(n int) time.Time { return h.first.Add(time.Duration(n) * time.Hour) }
 
 // leap lets all be saved, moves the clocks on by less than a minute, and has each running host begin an epoch.
-func (h *history) leap(by time.Duration) {
-	const forSaves = 150 * time.Millisecond
+func (h *leapingSite) leap(by time.Duration) {
+	const forSaves = 50 * time.Millisecond
 	time.Sleep(forSaves)
 	h.lag.Store(max(h.lag.Load()-int64(by), 0))
 	for _, c := range h.computers {
@@ -56,9 +59,9 @@ func (h *history) leap(by time.Duration) {
 }
 
 // leapTo has each running host log a line after each leap.
-func (h *history) leapTo(t *testing.T, end time.Time) {
+func (h *leapingSite) leapTo(t *testing.T, end time.Time) {
 	for h.now().Before(end) {
-		h.leap(55 * time.Second)
+		h.leap(59 * time.Second)
 		for _, c := range h.computers {
 			if c.emitter != nil && c.name != "indexer" {
 				c.log(t, "stdin", "all is well")
@@ -66,6 +69,14 @@ func (h *history) leapTo(t *testing.T, end time.Time) {
 		}
 	}
 }
+
+// A leapingMachine has no uptime, which would show each leap as a pause. Its other methods are those of the pipes.
+type leapingMachine struct {
+	*pipes.Machine
+	withoutUptime
+}
+
+type withoutUptime struct{ machine.WithoutUptime }
 
 // A computer runs the real emitter on a disk of its own, so that it can crash.
 type computer struct {
@@ -80,7 +91,7 @@ type computer struct {
 	inputs  map[string]*emitter.Input
 }
 
-func (h *history) newComputer(t *testing.T, name string) *computer {
+func (h *leapingSite) newComputer(t *testing.T, name string) *computer {
 	c := &computer{site: h.site, name: name}
 	h.computers = append(h.computers, c)
 	c.reinstall(t)
@@ -105,7 +116,7 @@ func (c *computer) start(t *testing.T) *emitter.Host {
 		check(t, durable.WriteFile(c.machine.Disk(), "/identity/cluster.json", c.site.Cluster.Marshal()))
 		behind := c.behind
 		var err error
-		c.emitter, err = emitter.Open(t.Context(), emitter.Config{ClusterFile: "/identity/cluster.json", Identities: []string{"/identity"}, Machine: c.machine,
+		c.emitter, err = emitter.Open(t.Context(), emitter.Config{ClusterFile: "/identity/cluster.json", Identities: []string{"/identity"}, Machine: leapingMachine{Machine: c.machine},
 			Logger: slog.New(slog.DiscardHandler), Now: func() time.Time { return c.site.now().Add(-behind) }})
 		check(t, err)
 		c.inputs = map[string]*emitter.Input{}
@@ -164,7 +175,7 @@ type indexer struct {
 	disk *faultfs.FS
 }
 
-func (h *history) newIndexer(t *testing.T) *indexer {
+func (h *leapingSite) newIndexer(t *testing.T) *indexer {
 	return &indexer{computer: h.newComputer(t, "indexer"), disk: faultfs.New()}
 }
 

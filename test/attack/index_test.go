@@ -1,3 +1,5 @@
+//go:build slow
+
 package attack
 
 import (
@@ -62,8 +64,8 @@ func compareIndexWithScan(t *testing.T, s *site, seed uint64) {
 	first, end := h.first, h.hour(hoursCompared)
 	anyTime := func() time.Time { return first.Add(time.Duration(random.Int64N(int64(h.now().Sub(first))))) }
 	for indexedAt := h.now(); h.now().Before(end); {
-		if random.IntN(3) == 0 {
-			h.leap(time.Duration(40_000+random.IntN(15_000)) * time.Millisecond)
+		if random.IntN(4) == 0 {
+			h.leap(time.Duration(50_000+random.IntN(9_000)) * time.Millisecond)
 		}
 		c := hosts[random.IntN(len(hosts))]
 		input := indexedInputs[random.IntN(len(indexedInputs))]
@@ -131,7 +133,7 @@ func compareIndexWithScan(t *testing.T, s *site, seed uint64) {
 }
 
 // fourIndexedHours has one host, which begins in hour 0, is stopped and refuses entries in the middle of hour 2, and sees mallory in hour 3.
-func (s *site) fourIndexedHours(t *testing.T) (*history, *computer, *indexer, *investigator) {
+func (s *site) fourIndexedHours(t *testing.T) (*leapingSite, *computer, *indexer, *investigator) {
 	h := s.beginHistory(t, 5*time.Hour)
 	web, x := h.newComputer(t, "web"), h.newIndexer(t)
 	web.start(t)

@@ -35,7 +35,7 @@ func (s *Search) makePlan(ctx context.Context, investigator *rebuild.Investigato
 	mayExpire := time.Now().Add(time.Hour - investigator.Retention())
 	unusable, err := s.eachCellIn(ctx, investigator, window, hosts, func(c *cell) error {
 		if planners[c.host] == nil {
-			planners[c.host] = &planner{Search: s, window: window, mayExpire: mayExpire, among: len(hosts), intactUntil: window.Since}
+			planners[c.host] = &planner{Search: s, window: window, mayExpire: mayExpire, among: len(hosts), intactUntil: window.Since, unreadUntil: window.Since}
 		}
 		planners[c.host].take(c)
 		return nil
