@@ -184,6 +184,13 @@ func joinStretches(stretches []rebuild.Stretch) (joined []rebuild.Stretch) {
 func (p *parts) checkOtherNumbers(ctx context.Context, lives []rebuild.Life) error {
 	for _, life := range lives {
 		for _, other := range numbersOutside(life.Proven) {
+			// Without an end in time, the last part has read to the life's end. What follows has come since, as it can after a scan.
+			if other.Last == 0 && p.whole.Until.IsZero() {
+				other.Last = life.Next - 1
+				if other.Last < other.First {
+					continue
+				}
+			}
 			request := rebuild.Request{Host: p.whole.Host, Life: life.Life, From: other.First, To: other.Last, Since: p.whole.Since, Until: p.whole.Until}
 			isEmpty, err := p.investigator.IsEmpty(ctx, request)
 			if err != nil {

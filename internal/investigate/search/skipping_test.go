@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"testing"
@@ -23,9 +24,10 @@ const steadyHours = 6
 func steadyHour(n int) time.Time { return time.Date(2027, 1, 31, n, 0, 0, 0, time.UTC) }
 
 func (h *steadyHost) Rebuild(_ context.Context, request rebuild.Request, each func(rebuild.Entry) error) (*rebuild.Report, error) {
-	life := rebuild.Life{Life: 1}
+	life := rebuild.Life{Life: 1, Next: steadyHours + 1}
+	window := span{Since: request.Since, Until: cmp.Or(request.Until, steadyHour(steadyHours))}
 	for n := range steadyHours {
-		if e := (rebuild.Entry{Life: 1, Seq: uint64(n + 1), Time: steadyHour(n)}); (span{request.Since, request.Until}).has(e.Time) {
+		if e := (rebuild.Entry{Life: 1, Seq: uint64(n + 1), Time: steadyHour(n)}); window.has(e.Time) {
 			life.Proven = append(life.Proven, rebuild.Stretch{First: e.Seq, Last: e.Seq})
 			h.hoursRead = append(h.hoursRead, n)
 			each(e)
@@ -41,7 +43,21 @@ func (h *steadyHost) RebuildPart(ctx context.Context, request rebuild.Request, e
 	return report, h.doubtsClock, err
 }
 
-func (*steadyHost) IsEmpty(context.Context, rebuild.Request) (bool, error) { return true, nil }
+// IsEmpty finds the entry that the host has saved since it was read, unless the request has an end.
+func (*steadyHost) IsEmpty(_ context.Context, request rebuild.Request) (bool, error) {
+	return request.To != 0 || !request.Until.IsZero(), nil
+}
+
+func TestAHostThatWritesOnIsNotScannedForThat(t *testing.T) {
+	s, _ := New(Question{Options: match.Options{Patterns: []string{"trudy"}}})
+	host := &steadyHost{amend: func(*rebuild.Report) {}}
+	skips := []*skip{{since: steadyHour(1), before: steadyHour(5), life: 1, first: 2, last: 5}}
+	r := &run{Search: s, investigator: host, plan: &plan{skips: map[string][]*skip{"web": skips}}}
+	_, err := r.readWindow(t.Context(), rebuild.Request{Host: "web"}, &scanner{Search: s, result: new(hostResult), hits: new(hitsFile), room: new(room)})
+	if got := fmt.Sprint(host.hoursRead); err != nil || got != "[0 5]" {
+		t.Errorf("it reads the hours %s; %v", got, err)
+	}
+}
 
 func TestSkipsAreReadAfterAllIfTheyMayHaveChanged(t *testing.T) {
 	const scan = "[0 0 1 2 3 4 5], 0 unread"
