@@ -15,7 +15,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
-var indexSeeds = flag.Uint64("index-seeds", 1, "how many schedules a search with an index is compared with a scan under")
+var indexSeeds = flag.Uint64("index-seeds", 2, "how many schedules a search with an index is compared with a scan under")
 
 // R56. Real emitters write for hours, stop, crash, lose entries, are reinstalled and backdate. Three servers
 // lie to the indexer and to the searches, and files of the index are damaged.

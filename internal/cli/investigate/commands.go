@@ -11,7 +11,6 @@ func Commands() []*cobra.Command {
 		newAuditCommand(),
 		newSearchCommand(),
 		newMergeSearchesCommand(),
-		newIndexCommand(),
 		newTailCommand(),
 		newRebuildCommand(),
 		newExhibitCommand(),

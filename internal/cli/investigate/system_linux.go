@@ -15,8 +15,10 @@ import (
 // modeForSync is how a result is opened once more, to be synced.
 const modeForSync = durable.Read
 
-// commandsOfThisSystem has salvage, which reads a spool as its host would.
-func commandsOfThisSystem() []*cobra.Command { return []*cobra.Command{newSalvageCommand()} }
+// commandsOfThisSystem has those that use a spool as its host would.
+func commandsOfThisSystem() []*cobra.Command {
+	return []*cobra.Command{newIndexCommand(), newSalvageCommand()}
+}
 
 // widenPipe spares a pipe's two ends from waking each other every 64 kB. Where w
 // is no pipe, or the kernel refuses, nothing changes.

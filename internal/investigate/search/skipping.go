@@ -98,7 +98,8 @@ func (p *parts) read(ctx context.Context, part rebuild.Request, each func(rebuil
 	if err != nil {
 		return err
 	}
-	if doubtsClock || !standsForAPart(report) {
+	followsASkip := part.Since.After(p.whole.Since)
+	if doubtsClock || !standsForAPart(report) || followsASkip && mayDoubtItsStart(report) {
 		return errNeedsScan
 	}
 	p.last = report
@@ -121,6 +122,18 @@ func (p *parts) read(ctx context.Context, part rebuild.Request, each func(rebuil
 func standsForAPart(report *rebuild.Report) bool {
 	lacksNothing := report.Verdict.Worse(rebuild.Open) == rebuild.Open && len(report.Purges) == 0
 	return lacksNothing && report.Apart == 0 && report.Count(rebuild.Clock) == 0 && len(report.Omitted) == 0
+}
+
+// mayDoubtItsStart reports whether a finding may speak of the time before a part, or of the edge at which the part begins.
+// The whole window has no such edge. A life that was revoked long ago is an example, if the receipts just before the part do not show that.
+func mayDoubtItsStart(report *rebuild.Report) bool {
+	return slices.ContainsFunc(hidingFindings(report), func(f rebuild.Finding) bool {
+		if !f.Time.IsZero() {
+			return f.Time.Before(report.Since.Add(-edgeOfAnHour))
+		}
+		hasAnEarlierEntry := func(l rebuild.Life) bool { return l.Life == f.Life && len(l.Proven) > 0 && l.Proven[0].First < f.First }
+		return f.Kind == rebuild.OpenEnd && !slices.ContainsFunc(report.Lives, hasAnEarlierEntry)
+	})
 }
 
 // pass takes a skip as if it had been read.

@@ -33,7 +33,7 @@ func (h *steadyHost) Rebuild(_ context.Context, request rebuild.Request, each fu
 			each(e)
 		}
 	}
-	report := &rebuild.Report{Verdict: rebuild.Intact, Lives: []rebuild.Life{life}}
+	report := &rebuild.Report{Verdict: rebuild.Intact, Since: request.Since, Lives: []rebuild.Life{life}}
 	h.amend(report)
 	return report, nil
 }
@@ -72,6 +72,12 @@ func TestSkipsAreReadAfterAllIfTheyMayHaveChanged(t *testing.T) {
 		"a cut whose date is in it": {steadyHost{amend: func(r *rebuild.Report) {
 			r.Cuts = []rebuild.CutOrder{{Life: 2, Date: steadyHour(2)}}
 		}}, "[0 3 5 0 1 2 3 5], 1 unread"},
+		"an open end before a later part": {steadyHost{amend: func(r *rebuild.Report) {
+			r.Findings = []rebuild.Finding{{Kind: rebuild.OpenEnd, Life: 2, Time: steadyHour(0)}}
+		}}, "[0 3 0 1 2 3 4 5], 0 unread"},
+		"an open end at a later part's first entry": {steadyHost{amend: func(r *rebuild.Report) {
+			r.Findings = []rebuild.Finding{{Kind: rebuild.OpenEnd, Life: 1, First: 6}}
+		}}, "[0 3 5 0 1 2 3 4 5], 0 unread"},
 		"a purge":          {steadyHost{amend: func(r *rebuild.Report) { r.Purges = []rebuild.PurgeOrder{{Life: 1}} }}, scan},
 		"an outage":        {steadyHost{amend: func(r *rebuild.Report) { r.Verdict = rebuild.Incomplete }}, scan},
 		"a doubtful clock": {steadyHost{amend: func(*rebuild.Report) {}, doubtsClock: true}, scan},
