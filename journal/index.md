@@ -46,7 +46,7 @@ That many touch every bucket of one host's file, so the search hashes and decode
 ## Wrong guesses
 
 - **We thought that hours on a fake clock were free.** Ten idle servers cost two to three processor seconds for each minute, so six hours would have taken a quarter of an hour. The tests' servers and hosts now leap a minute at a time.
-  The first such histories had no intact hour, since the hosts' uptimes rightly showed each leap as a pause. So **these hosts seal no uptimes,** and the comparison does not cover the findings that rest on those.
+  The first such histories had no intact hour, since the hosts' uptimes rightly showed each leap as a pause. Their uptimes now leap too. No host in the comparison is paused, or has a clock that drifts.
 - **We thought that a part which follows an intact hour has a proven start.** Seed 1 of the comparison had an open end too many. A life had crashed and been revoked hours before, and the receipts
   just before that part did not show the order. Any finding that may be about a later part's own beginning now has the host scanned.
 - **A search with no window would have scanned every busy host.** The check for backdated entries found those that had been saved since the last part was read. The comparison missed it, since its hosts are quiet by then, and a scan gives the right answer.

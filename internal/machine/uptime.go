@@ -17,15 +17,18 @@ func (WithoutUptime) lacksUptime() {}
 // UptimeOf returns a clock that starts now and that nobody can set, or nil if m has none.
 // Only the real machine asks the kernel, since any other may be on a fake clock.
 func UptimeOf(m Machine) func() time.Duration {
-	switch m.(type) {
+	now := time.Now
+	switch m := m.(type) {
+	case interface{ SteadyNow() time.Time }: // a test's, whose time leaps
+		now = m.SteadyNow
 	case interface{ lacksUptime() }:
 		return nil
 	case Real:
 		began := rawUptime()
 		return func() time.Duration { return rawUptime() - began }
 	}
-	began := time.Now()
-	return func() time.Duration { return time.Since(began) }
+	began := now()
+	return func() time.Duration { return now().Sub(began) }
 }
 
 // rawUptime differs from the monotonic clock of package time in that adjtimex cannot move it.

@@ -18,7 +18,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/investigate/search"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 	"github.com/shardwitness/shardwitness/internal/lab/pipes"
-	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
@@ -68,13 +67,13 @@ func (h *leapingSite) leapTo(t *testing.T, end time.Time) {
 	}
 }
 
-// A leapingMachine has no uptime, which would show each leap as a pause. Its other methods are those of the pipes.
+// A leapingMachine has an uptime that leaps too. Any other would show each leap as a pause.
 type leapingMachine struct {
 	*pipes.Machine
-	withoutUptime
+	site *site
 }
 
-type withoutUptime struct{ machine.WithoutUptime }
+func (m leapingMachine) SteadyNow() time.Time { return m.site.now() }
 
 // A computer runs the real emitter on a disk of its own, so that it can crash.
 type computer struct {
@@ -114,7 +113,7 @@ func (c *computer) start(t *testing.T) *emitter.Host {
 		check(t, durable.WriteFile(c.machine.Disk(), "/identity/cluster.json", c.site.Cluster.Marshal()))
 		behind := c.behind
 		var err error
-		c.emitter, err = emitter.Open(t.Context(), emitter.Config{ClusterFile: "/identity/cluster.json", Identities: []string{"/identity"}, Machine: leapingMachine{Machine: c.machine},
+		c.emitter, err = emitter.Open(t.Context(), emitter.Config{ClusterFile: "/identity/cluster.json", Identities: []string{"/identity"}, Machine: leapingMachine{c.machine, c.site},
 			Logger: slog.New(slog.DiscardHandler), Now: func() time.Time { return c.site.now().Add(-behind) }})
 		check(t, err)
 		c.inputs = map[string]*emitter.Input{}
