@@ -82,6 +82,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [stalls.md](stalls.md) | What a host does when its saves stall |
 | [starved-agreement.md](starved-agreement.md) | Why starved servers put off a long backlog of one host |
 | [the-ledger-by-the-parcel.md](the-ledger-by-the-parcel.md) | What a batch costs between its check and its signature, why the ledger was not replaced by a "book", and what was done to it instead |
+| [time-to-saved-as-a-metric.md](time-to-saved-as-a-metric.md) | What `shardwitness_emitter_save_seconds` counts, and why it errs high |
 | [tricks.md](tricks.md) | What each trick on the runtime is worth, and which stay |
 | [where-the-time-goes.md](where-the-time-goes.md) | Each phase of a save under the whole fleet on real machines, what the machines do meanwhile, and what stands in the way |
 
@@ -105,6 +106,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [one-stream-one-queue.md](one-stream-one-queue.md) | One bad host among a thousand on a connection, and slots |
 | [one-test-for-rivals.md](one-test-for-rivals.md) | One rule where there were three, and a lock that waits for no commit |
 | [operating.md](operating.md) | What an operator touches |
+| [orders.md](orders.md) | What the six kinds of order have in common, where their copies disagreed, and which were left apart |
 | [pacing.md](pacing.md) | Giving way to live writes |
 | [packages.md](packages.md) | What `make dist` makes, and what a package does not do |
 | [purges.md](purges.md) | Getting back the room that a flood has taken |
@@ -141,6 +143,8 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [fleet-tools.md](fleet-tools.md) | Listing and auditing 40,000 hosts |
 | [history.md](history.md) | Ninety days of one host |
 | [hosts-that-did-not-exist.md](hosts-that-did-not-exist.md) | When a host is `absent` or `retired`, and what a registrar's word counts for in a rebuild |
+| [images.md](images.md) | How `--image` reads servers that are switched off, and what stands in for R16's comparison and for the grant |
+| [index.md](index.md) | Why the index is on the reader's side, why a search with it answers as a scan does, and what it gains |
 | [liars-and-a-rebuilds-time.md](liars-and-a-rebuilds-time.md) | Each rule by which a rebuild bounds the time and the memory that liars can take, and what none of them bounds |
 | [liars-and-writes.md](liars-and-writes.md) | Hostile against killed, like for like |
 | [lists-of-indicators.md](lists-of-indicators.md) | How a search reads patterns that come from a spreadsheet or a report |
@@ -165,6 +169,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [views-of-an-entry.md](views-of-an-entry.md) | One function that undoes the encodings of an entry's writers, and what it costs |
 | [waiting-for-liars.md](waiting-for-liars.md) | A budget for the time that a server wastes |
 | [watch.md](watch.md) | What a watcher goes by, and what it costs |
+| [watching-for-events.md](watching-for-events.md) | How `watch` learns that a host has sealed trouble or started again, and why it reads signed headers for that |
 
 | Doubting | |
 |---|---|

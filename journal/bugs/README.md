@@ -465,6 +465,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [one-schedule-hangs.md](one-schedule-hangs.md) | The simulator said that a schedule's clock stood still, although it ran |
 | [one-stop-as-two-signals.md](one-stop-as-two-signals.md) | Closing the terminal could kill `emit` |
 | [only-4096-purges.md](only-4096-purges.md) | A cluster could have only 4,096 purges |
+| [orders-not-written-again.md](orders-not-written-again.md) | A restart undid a stop or a quiet hold that the disk had lost |
 | [orphan-rule-cleared-the-way-for-a-thief.md](orphan-rule-cleared-the-way-for-a-thief.md) | With four servers away, the host's checkpoint was taken for an orphan, and a thief's epoch was valid |
 | [other-branch-counts-for-writes.md](other-branch-counts-for-writes.md) | Servers on another branch counted towards the margin of writes |
 | [otlp-batch-loses-small-records.md](otlp-batch-loses-small-records.md) | Small OTLP records were refused under a 200 |
