@@ -8,6 +8,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/orders"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -39,7 +40,7 @@ func OpenImage(c Config, reader *trust.Grant) (*Server, error) {
 
 // ClusterKeptIn returns the cluster file that a data folder keeps, if that supersedes the given one, and otherwise the given one.
 func ClusterKeptIn(disk durable.FS, data string, given *trust.Cluster) *trust.Cluster {
-	file, _ := durable.ReadFile(disk, filepath.Join(data, clusterCopy)) // any image may lack it
+	file, _ := durable.ReadFile(disk, filepath.Join(data, orders.ClusterFileName)) // any image may lack it
 	if kept := trust.Resume(given, file).Own; kept.Supersedes(given) {
 		return kept
 	}

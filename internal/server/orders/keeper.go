@@ -33,6 +33,9 @@ import (
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
+// ClusterFileName names the copy of the cluster file that a server keeps in its data folder.
+const ClusterFileName = "cluster.json"
+
 // A Keeper has one server's orders.
 type Keeper struct {
 	server Server
@@ -82,7 +85,7 @@ type Server struct {
 func Open(disk durable.FS, dir string, given *trust.Cluster, log *slog.Logger) *Keeper {
 	k := &Keeper{
 		log:          log,
-		clusterFile:  durable.NewKeptFile(disk, filepath.Join(dir, "cluster.json")),
+		clusterFile:  durable.NewKeptFile(disk, filepath.Join(dir, ClusterFileName)),
 		branchesFile: durable.NewKeptFile(disk, filepath.Join(dir, "other-branches")),
 		holdsFile:    durable.NewKeptFile(disk, filepath.Join(dir, "sealed-holds")),
 	}
