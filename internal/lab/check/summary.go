@@ -105,6 +105,9 @@ func (r *Result) Summary(windows []Window) *Summary {
 		s.HostsShared += "; within each process: a cache of checked signatures"
 		s.Shortcuts = append(s.Shortcuts, "shared_checks: the emitters of a load process check each server's signature only once")
 	}
+	if r.Workload.LoadHeap > 0 {
+		s.Shortcuts = append(s.Shortcuts, "load_heap_bytes: a load process collects only when its heap is full, and not to wipe dead keys")
+	}
 	for _, n := range r.Violations {
 		s.Violations += n
 	}

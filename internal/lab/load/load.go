@@ -21,6 +21,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/record"
 	"github.com/shardwitness/shardwitness/internal/lab/workload"
+	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -161,8 +162,13 @@ func (l *loader) prepare(ctx context.Context, again bool) (record.Begin, []*emit
 	}
 	// A real emitter uses the same few pages again and again. The heap that whole emitters share here
 	// takes seconds to touch, which is worth it only in a run that economizes on processors anyway.
-	warmUp := !again && (l.Workload.HostsPerEmitter != 1 || l.Workload.SharedChecks)
-	l.heap = reserveHeap(len(hosts), len(l.emitters), l.rate())
+	hasOwnHeap := l.Workload.LoadHeap > 0
+	warmUp := !again && (l.Workload.HostsPerEmitter != 1 || l.Workload.SharedChecks || hasOwnHeap)
+	if hasOwnHeap {
+		l.heap = reserveHeap(l.Workload.LoadHeap)
+	} else {
+		l.heap = reserveHeap(usualHeap(len(hosts), len(l.emitters), l.rate()))
+	}
 	if warmUp {
 		l.heap.touch()
 	}
@@ -176,7 +182,7 @@ func (l *loader) prepare(ctx context.Context, again bool) (record.Begin, []*emit
 	if err != nil {
 		return begin, nil, err
 	}
-	if warmUp {
+	if warmUp && !hasOwnHeap {
 		touchAgainBefore(ctx, start, l.heap.touch)
 	}
 	if late := time.Since(start); late > 0 {
@@ -197,6 +203,18 @@ func (l *loader) wrongClock() time.Time {
 	return now.Add(l.HostFaults.ClockOffset(now.Sub(*start)))
 }
 
+// hostsMachine returns the machine that the emitters run on.
+func (l *loader) hostsMachine() machine.Machine {
+	var m machine.Machine = machine.Real{}
+	if len(l.machine.periods) > 0 {
+		m = &l.machine
+	}
+	if l.Workload.LoadHeap > 0 {
+		return unwipedMachine{m}
+	}
+	return m
+}
+
 func (l *loader) open(ctx context.Context) error {
 	size := len(l.Hosts)
 	if l.Workload.HostsPerEmitter > 0 {
@@ -207,9 +225,7 @@ func (l *loader) open(ctx context.Context) error {
 	return together(len(groups), func(i int) (err error) {
 		config := emitter.Config{ClusterFile: l.Cluster.File(), Buffer: l.Buffer, Linger: l.Linger, Logger: l.Logger, OnSaved: l.saved, OnAck: l.acknowledged}
 		config.Site = l.Site
-		if len(l.machine.periods) > 0 {
-			config.Machine = &l.machine
-		}
+		config.Machine = l.hostsMachine()
 		if l.HostFaults.Has(workload.Clock) {
 			config.Now = l.wrongClock
 		}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
+	"github.com/shardwitness/shardwitness/internal/machine"
 )
 
 // The heap that a load may use before it has to grow: enough for its hosts, and
@@ -35,13 +36,26 @@ const touchedAhead = 8 * time.Second
 // page can cost as much as signing a batch: falling behind would make an emitter slower.
 type heap struct{ reserved, limit int64 }
 
+// An unwipedMachine forces no collections. An emitter asks for one every few seconds, which takes a real host
+// about a millisecond. In a heap of 800 emitters it takes a hundred, and slows them all at once.
+//
+// It is off because it leaves a real cost of the emitter out. Turn it on, with load_heap_bytes, to time the
+// slowest saves of a large fleet. See journal/where-the-time-goes.md.
+type unwipedMachine struct{ machine.Machine }
+
+func (unwipedMachine) WipeDeadKeys() {}
+
+func usualHeap(hosts, emitters int, rate float64) int64 {
+	wanted := leastHeap + int64(hosts)*heapPerHost + int64(emitters)*heapPerEmitter + int64(rate*heapPerRate)
+	return min(wanted, mostReserved)
+}
+
 // reserveHeap leaves the collector alone if the environment has set it.
-func reserveHeap(hosts, emitters int, rate float64) *heap {
+func reserveHeap(size int64) *heap {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return nil
 	}
-	wanted := leastHeap + int64(hosts)*heapPerHost + int64(emitters)*heapPerEmitter + int64(rate*heapPerRate)
-	h := &heap{reserved: min(wanted, mostReserved)}
+	h := &heap{reserved: size}
 	h.follow()
 	debug.SetGCPercent(-1)
 	return h
@@ -66,7 +80,7 @@ func (h *heap) touch() {
 }
 
 // touchAgainBefore calls touch shortly before a start that is still far off, as it is on many machines.
-// While the hosts are idle the runtime gives the pages back, all of them within half a minute.
+// After the next collection the runtime gives the pages back, all of them within half a minute.
 func touchAgainBefore(ctx context.Context, start time.Time, touch func()) {
 	wait := time.Until(start) - touchedAhead
 	if wait > 0 && cluster.Sleep(ctx, wait) == nil {
