@@ -33,6 +33,10 @@ Evidence without any signer could be edited by anybody who has one bundle. So th
 
 - The first disk hid all but the image's folders. A store looks at the folders above a further disk to find its mount point, so every such disk counted as failed. The verdict was `incomplete`.
 - The first grant ended in the year 9000, which no date in a record can be. Rebuilds worked, and their evidence did not verify.
+- An independent tester gave one file of one image a size of 500 GB, with no contents. For 13 of 23 files that ended the whole rebuild for want of memory, and for two it hung for minutes. The disk now
+  refuses every file over 2 GiB but a segment. Many files below that bound can still stall it. Only a process for each image would end that, and it was not built.
+- The same tester saw that a bundle names its own cluster file. So four old keys, stolen at four different times and long replaced, signed evidence that verified without a warning.
+  Verifiers now call that signer revoked. They cannot refuse it, since servers are re-keyed after an honest imaging too.
 
 ## What it costs
 

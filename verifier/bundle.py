@@ -52,6 +52,17 @@ class Brief:
     def asks_for(self, life):
         return self.only_life in (0, life)
 
+    def is_signer_revoked(self, trusted: Cluster) -> bool:
+        """A grant for images is revoked by re-keying, once that leaves it fewer than four signatures."""
+        if self.grant.link in trusted.revoked or self.grant.holder in trusted.revoked_holders:
+            return True
+        standing = 0
+        for server, _ in self.image_signatures:
+            replaced = [generation.sign for generation in trusted.servers[server].generations[:-1]]
+            if self.cluster.servers[server].generations[-1].sign not in replaced:
+                standing += 1
+        return self.from_images and standing < THRESHOLD
+
     def check(self):
         if self.from_images:
             require(self.grant.verifies_for_images(self.cluster, self.image_signatures), "the grant is not signed with the keys of four servers")

@@ -445,7 +445,7 @@ def main(arguments, out):
         print("The authority has let life {life} expire below number {first_seq}, as older than {date}.".format(**order), file=sys.stderr)
     if bundle.brief.from_images:
         print("This was read from images of the servers' disks, which show nothing that was saved after they were taken.", file=sys.stderr)
-    if bundle.brief.grant.link in trusted.revoked or bundle.brief.grant.holder in trusted.revoked_holders:
+    if bundle.brief.is_signer_revoked(trusted):
         print("The authority has revoked the key that signed this evidence.", file=sys.stderr)
     if report.get("signers_verdict") == "unrecorded":
         print("An earlier release wrote this evidence, and may have shown its signer a better or a worse verdict.", file=sys.stderr)

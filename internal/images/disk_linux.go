@@ -11,6 +11,12 @@ import (
 	"github.com/shardwitness/shardwitness/internal/durable"
 )
 
+// A server reads all files but its segments whole, and an intruder can give one any size. No honest one comes near this bound.
+const (
+	largestWholeFile = 2 << 30
+	segmentExt       = ".segment"
+)
+
 // A disk shows the folders of one image as a read-only file system, and nothing else. An image names the
 // paths at which its server had further disks, and on this machine those may be anything.
 //
@@ -42,6 +48,9 @@ func (d disk) check(op, name string) error {
 	info, err := os.Stat(name)
 	if err == nil && !info.IsDir() && !info.Mode().IsRegular() {
 		return &fs.PathError{Op: op, Path: name, Err: syscall.ENOENT}
+	}
+	if err == nil && info.Size() > largestWholeFile && filepath.Ext(name) != segmentExt {
+		return &fs.PathError{Op: op, Path: name, Err: syscall.EFBIG}
 	}
 	return err
 }

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/shardwitness/shardwitness/internal/authority"
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -51,6 +52,44 @@ func TestBothVerifiersTakeEvidenceFromImagesAndSaySo(t *testing.T) {
 			if out.Exit != c.exit {
 				t.Errorf("signed by %v as %v, the evidence gives %d: %s", c.signers, c.claimed, out.Exit, out.Stderr)
 			}
+		}
+	}
+}
+
+// Each of the old keys may have been stolen at another time, so that no thief ever had more than three servers.
+func TestBothVerifiersWarnOfEvidenceFromImagesWhoseKeysWereReplaced(t *testing.T) {
+	t.Parallel()
+	r := rig{t, labtest.Up(t, "web-1")}
+	r.emit("web-1", 1, 100)
+	evidence := filepath.Join(t.TempDir(), "evidence")
+	old := r.seize()
+	r.rebuilt(old[:5], "web-1", "--evidence", evidence)
+	a, err := authority.Open(r.c.Authority())
+	must(t, err)
+	for server, warns := range []bool{false, true} {
+		id, err := identity.Load(r.c.Identity(server))
+		must(t, err)
+		request, err := id.Rekey()
+		must(t, err)
+		next, err := a.Rekey(server, request)
+		must(t, err)
+		must(t, os.WriteFile(r.c.File(), next.Marshal(), 0o600))
+		for _, out := range r.verifyTwice(evidence) {
+			if out.Exit != 3 || bytes.Contains(out.Stderr, []byte("has revoked the key")) != warns {
+				t.Errorf("with %d of five keys replaced, the evidence gives %d: %s", server+1, out.Exit, out.Stderr)
+			}
+		}
+	}
+
+	// The images of those two servers open their old key shares with the keys that they have kept.
+	mixed := old[2:7:7]
+	for server := range 2 {
+		mixed = append(mixed, r.c.Identity(server)+","+r.c.Data(server))
+	}
+	r.expect(r.read(mixed, "rebuild", "web-1", "--format", "raw", "--evidence", evidence), 0, string(lines(1, 100)))
+	for _, out := range r.verifyTwice(evidence) {
+		if out.Exit != 0 || bytes.Contains(out.Stderr, []byte("has revoked the key")) {
+			t.Errorf("evidence under the new keys gives %d: %s", out.Exit, out.Stderr)
 		}
 	}
 }

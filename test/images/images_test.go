@@ -153,6 +153,25 @@ func TestThreeForgedImagesChangeNoAnswer(t *testing.T) {
 	}
 }
 
+// A file without contents costs an intruder nothing, whatever its size.
+func TestAHugeFileInAForgedImageChangesNoAnswer(t *testing.T) {
+	t.Parallel()
+	r := rig{t, labtest.Up(t, "web-1")}
+	r.emit("web-1", 1, 100)
+	images := r.seize()
+	for _, name := range []string{"cluster.json", "owner", "votes-a", "stop-orders", "store/cuts"} {
+		forged := r.copyOf(images[0])
+		path := filepath.Join(dataOf(forged), name)
+		must(t, os.WriteFile(path, nil, 0o600))
+		must(t, os.Truncate(path, 8<<40))
+		args := []string{"web-1", "--format", "raw", "--image", forged}
+		for _, image := range images[1:] {
+			args = append(args, "--image", image)
+		}
+		r.expect(r.run("rebuild", args...), 0, string(lines(1, 100)))
+	}
+}
+
 // The old images end with a clean stop, and lack a whole host. Only the others can show that this is not all.
 func TestOldImagesHideNothingThatAnotherHas(t *testing.T) {
 	t.Parallel()

@@ -3,6 +3,7 @@ package trust
 import (
 	"crypto/ed25519"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
@@ -48,6 +49,21 @@ func (g *Grant) VerifyForImages(c *Cluster, signatures []ImageSignature) error {
 		}
 	}
 	return nil
+}
+
+// IsUndoneByRekeying reports whether a later file has replaced so many keys that fewer than four of a
+// grant's good signatures stand. A thief can collect old keys over the years, and name the file that had them.
+func IsUndoneByRekeying(signatures []ImageSignature, under, later *Cluster) bool {
+	standing := 0
+	for _, s := range signatures {
+		key := under.Servers[s.Server].Current().Sign
+		server := &later.Servers[s.Server]
+		isKnown := slices.ContainsFunc(server.Keys, func(g Generation) bool { return g.Sign == key })
+		if !isKnown || server.Current().Sign == key {
+			standing++
+		}
+	}
+	return standing < disperse.Needed
 }
 
 var errNotForImages = errors.New("the grant is not signed with the keys of four servers")
