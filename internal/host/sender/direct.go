@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/fanout"
 	"github.com/shardwitness/shardwitness/internal/host/outbound"
+	"github.com/shardwitness/shardwitness/internal/host/spool"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
@@ -81,6 +82,10 @@ func (d *directLink) offer(request *outbound.Request, batch *chain.Batch) error 
 	}
 	stream.Offer(request.ID, offer)
 	return nil
+}
+
+func (d *directLink) offerRecord(request *outbound.Request, record *spool.Record) error {
+	return d.offer(request, restore(nil, record))
 }
 
 func (d *directLink) ask(request *outbound.Request) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/fanout"
@@ -37,7 +38,8 @@ type refuser struct {
 
 // A carrier takes a route's requests. Only one goroutine calls it. An error ends the route.
 type carrier interface {
-	offer(request *outbound.Request, batch *chain.Batch) error // batch is nil for a checkpoint
+	offer(request *outbound.Request, batch *chain.Batch) error        // batch is nil for a checkpoint
+	offerRecord(request *outbound.Request, batch *spool.Record) error // which it must not keep
 	ask(request *outbound.Request) error
 	resend(request *outbound.Request, shares []wire.OfferedShare) error
 	stopHost(host int)
@@ -127,12 +129,14 @@ func (l *link) offer(request *outbound.Request, to carrier) error {
 	if request.Item.IsCheckpoint() || request.Shares != nil {
 		return to.offer(request, request.Shares)
 	}
-	batch, err := l.sender.readBack(request.Item, new(scratch))
+	room := scratches.Get().(*scratch)
+	defer scratches.Put(room)
+	record, err := l.sender.readRecord(request.Item, room)
 	if err != nil {
 		l.withdraw(request, err)
 		return nil
 	}
-	return to.offer(request, batch)
+	return to.offerRecord(request, record)
 }
 
 // withdraw gives up on an offer whose batch cannot be read back.
@@ -150,19 +154,32 @@ type scratch struct {
 	shares []byte
 }
 
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+// readRecord returns a spooled batch, which is good until the scratch is next used.
+func (s *Sender) readRecord(it *outbound.Item, room *scratch) (*spool.Record, error) {
+	room.record = slices.Grow(room.record, int(it.Place.Size))
+	record, err := s.config.Hosts.ReadSpool(room.record, it.Place)
+	if err == nil && record.Header.Fingerprint != it.Header.Fingerprint {
+		return nil, spool.ErrDamaged
+	}
+	return record, err
+}
+
 // readBack makes a spooled batch's shares again. They are good until the scratch is next used.
 func (s *Sender) readBack(it *outbound.Item, room *scratch) (*chain.Batch, error) {
-	room.record = slices.Grow(room.record, int(it.Place.Size))
-	room.shares = slices.Grow(room.shares, int(it.SharesSize()))
-	record, err := s.config.Hosts.ReadSpool(room.record, it.Place)
+	record, err := s.readRecord(it, room)
 	if err != nil {
 		return nil, err
 	}
-	if record.Header.Fingerprint != it.Header.Fingerprint {
-		return nil, spool.ErrDamaged
-	}
-	codeword := disperse.Restore(room.shares, record.Ciphertext, &record.Leaves)
-	return &chain.Batch{SignedHeader: record.Header, Tickets: record.Tickets, Codeword: codeword}, nil
+	room.shares = slices.Grow(room.shares, int(it.SharesSize()))
+	return restore(room.shares, record), nil
+}
+
+// restore makes a record's shares, in memory if that is large enough.
+func restore(memory []byte, record *spool.Record) *chain.Batch {
+	codeword := disperse.Restore(memory, record.Ciphertext, &record.Leaves)
+	return &chain.Batch{SignedHeader: record.Header, Tickets: record.Tickets, Codeword: codeword}
 }
 
 // requested returns the open request that an answer names.

@@ -64,12 +64,31 @@ func Restore(scratch, ciphertext []byte, leaves *[Servers]merkle.Hash) *Codeword
 	return c
 }
 
-func (c *Codeword) addParity() {
-	var shards [Servers][]byte
+// Summarize returns the Leaves and the Root that Encode would give, and keeps no share.
+// It works in scratch, whose capacity must reach what Expanded adds to the ciphertext.
+func Summarize(scratch, ciphertext []byte) (leaves [Servers]merkle.Hash, root merkle.Hash) {
+	n := len(ciphertext) / Needed
+	shards := slices.Collect(slices.Chunk(ciphertext, n))
+	shards = slices.AppendSeq(shards, slices.Chunk(scratch[:(Servers-Needed)*n], n))
+	computeParity(shards)
+	t := treeOfShares(shards)
+	return t.leaves(len(ciphertext)), t[rootNode]
+}
+
+func (c *Codeword) shards() (shards [Servers][]byte) {
 	for i := range shards {
 		shards[i] = c.Share(i)
 	}
-	if err := code().Encode(shards[:]); err != nil {
+	return shards
+}
+
+func (c *Codeword) addParity() {
+	shards := c.shards()
+	computeParity(shards[:])
+}
+
+func computeParity(shards [][]byte) {
+	if err := code().Encode(shards); err != nil {
 		panic(err) // the shards are equal and not empty
 	}
 }
@@ -79,11 +98,16 @@ func (c *Codeword) wholeTree() *tree {
 	if c.tree != nil {
 		return c.tree
 	}
+	shards := c.shards()
+	return treeOfShares(shards[:])
+}
+
+func treeOfShares(shares [][]byte) *tree {
 	h := lanes.Get()
 	defer h.Close()
 	trees := make([]tree, 1)
-	for server := range Servers {
-		trees[0].addShare(h, server, c.Share(server))
+	for server, share := range shares {
+		trees[0].addShare(h, server, share)
 	}
 	hashUp(h, trees)
 	return &trees[0]
@@ -106,10 +130,12 @@ func (c *Codeword) Warm(server int) {
 }
 
 // Leaves returns the hashes of the ten shares.
-func (c *Codeword) Leaves() (leaves [Servers]merkle.Hash) {
-	t := c.wholeTree()
+func (c *Codeword) Leaves() [Servers]merkle.Hash { return c.wholeTree().leaves(len(c.Ciphertext())) }
+
+// leaves is for a ciphertext of the given size.
+func (t *tree) leaves(size int) (leaves [Servers]merkle.Hash) {
 	for server := range leaves {
-		leaves[server] = t[leafNode(server, len(c.Ciphertext()))]
+		leaves[server] = t[leafNode(server, size)]
 	}
 	return leaves
 }
