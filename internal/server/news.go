@@ -212,8 +212,11 @@ func (s *Server) askPeersForNews(ctx context.Context, ask func(ctx context.Conte
 	return heard
 }
 
-// askPeerForNews calls a peer once, and reports whether it has answered.
+// askPeerForNews calls a peer once, and reports whether it has answered in time.
 // A peer's Welcome has its file unless we have the same.
+//
+// One that stalls after its Welcome does not count. A round that it has drawn out would
+// otherwise pass for a success whose news is already too old, and the next would begin at once.
 func (s *Server) askPeerForNews(ctx context.Context, peer int) bool {
 	conn, welcome, err := wire.DialFrom(ctx, s.config.Machine, s.Cluster(), peer, s.credentials)
 	if err != nil {
@@ -225,5 +228,5 @@ func (s *Server) askPeerForNews(ctx context.Context, peer int) bool {
 		s.orders.Adopt(shown)
 	}
 	s.askSteadyTime(ctx, peer, conn)
-	return true
+	return ctx.Err() == nil
 }

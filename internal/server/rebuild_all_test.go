@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,9 +12,11 @@ import (
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/investigate/export"
 	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
+	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server"
+	"github.com/shardwitness/shardwitness/internal/wire"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -84,4 +87,42 @@ func (b *bench) connectInvestigator() *rebuild.Investigator {
 	must(err)
 	b.t.Cleanup(func() { investigator.Close() })
 	return investigator
+}
+
+// Beside three liars, a rebuild needs the word of every honest server. One that stalls is a fourth fault,
+// and may leave a host incomplete. It costs no entry, and a round's second try outlasts a short stall.
+func TestAnHonestServerThatStallsBesideThreeLiarsCostsARoundNoEntry(t *testing.T) {
+	const hosts, entriesOfHost, stalling = 40, 4, 5
+	for stall, want := range map[time.Duration]rebuild.Verdict{15 * time.Second: rebuild.Intact, 3 * time.Minute: rebuild.Incomplete} {
+		t.Run(stall.String(), func(t *testing.T) {
+			onSimulatedTime(t, func(t *testing.T, b *bench) {
+				round := fleet.Round{Jobs: fleet.UsualJobs, Progress: func(int, int) {}}
+				for _, h := range b.plantFleet(all, hosts) {
+					round.Hosts = append(round.Hosts, h.stream.Host)
+				}
+				var stallEnds atomic.Int64
+				waitsOutTheStall := func(wire.Kind) hostile.Manner {
+					time.Sleep(time.Until(time.Unix(0, stallEnds.Load())))
+					return hostile.Prompt
+				}
+				b.stories = map[int]*hostile.Story{stalling: {Honest: true, Manner: waitsOutTheStall}}
+				for _, liar := range []int{1, 4, 7} {
+					b.stories[liar] = &hostile.Story{Manner: hostile.Always(hostile.Silent)}
+				}
+				b.start(all...)
+				b.ready(0, 2, 3, 5, 6, 8, 9)
+
+				round.Investigator = b.connectInvestigator()
+				stallEnds.Store(time.Now().Add(stall).UnixNano())
+				summary, err := round.Rebuild(t.Context(), t.TempDir(), fleet.Order{Format: export.JSONL})
+				if err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(stall) // for the questions that still wait
+				if summary.Entries != hosts*entriesOfHost || summary.Tally[want] != hosts {
+					t.Errorf("%d entries, of hosts that are %v", summary.Entries, summary.Tally)
+				}
+			})
+		})
+	}
 }
