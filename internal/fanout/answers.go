@@ -31,12 +31,14 @@ func (d *dispatcher) take(c *connection, number uint64) (sent, error) {
 
 // madeRoom is called once an answer has been acted on. What waited for it can now be sent.
 func (d *dispatcher) madeRoom(c *connection, s *sent) {
-	t := &s.request.stream.tracks[c.server]
-	c.list(t)
-	c.listForResending(t)
+	if s.lane == backfill {
+		c.listForResending(s.track)
+	} else {
+		c.list(s.track)
+	}
 	somethingWaits := !c.lines[quiet].isEmpty() || !c.lines[loud].isEmpty() || !c.resendLine.isEmpty()
 	if somethingWaits {
-		d.wake(c.server)
+		d.wake()
 	}
 }
 
@@ -44,7 +46,7 @@ func (d *dispatcher) madeRoom(c *connection, s *sent) {
 // between two events, while those of other servers go on.
 type check struct {
 	// hashes has what was sent under the numbers that the server named. It is nil if
-	// there is nothing to check.
+	// there is nothing to check, and valid until the server's next acknowledgment.
 	hashes []chain.Hash
 	// isUnpaid says that the server has caused more checks than its offers pay for, and
 	// should have to wait afterwards (R26).
@@ -72,7 +74,7 @@ func (d *dispatcher) acknowledged(server int, numbers []uint64) (check, error) {
 		}
 		// A preface is no progress. A liar could take each checkpoint and refuse each share.
 		if s.part != preface {
-			s.request.stream.tracks[server].pacing.accepted(int(s.size))
+			s.track.pacing.accepted(int(s.size))
 			s.request.acknowledgedBy = s.request.acknowledgedBy.With(server)
 		}
 		d.madeRoom(c, &s)
@@ -84,24 +86,23 @@ func (d *dispatcher) acknowledged(server int, numbers []uint64) (check, error) {
 		return check{}, nil // seven others were faster, so the signature is not worth checking
 	}
 
-	wanted := check{hashes: make([]chain.Hash, len(numbers)), isUnpaid: c.paidChecks == 0}
+	c.hashes = c.hashes[:0]
 	for i := range c.acknowledged {
-		wanted.hashes[i] = c.acknowledged[i].hash()
+		s := &c.acknowledged[i]
+		c.hashes = append(c.hashes, s.hash())
+		prefetch.ToWrite(s.request.receipts[:cap(s.request.receipts)])
 	}
+	wanted := check{hashes: c.hashes, isUnpaid: c.paidChecks == 0}
 	c.paidChecks = max(c.paidChecks-1, 0)
 	return wanted, nil
 }
 
-// warmAnswered has the processor load the requests of some parts side by side, and then their tracks.
+// warmAnswered has the processor load what an answer changes, for some parts side by side.
 func (c *connection) warmAnswered(numbers []uint64) {
 	for _, number := range numbers {
 		s, _ := c.open.find(number)
-		prefetch.Value(s.request)
-	}
-	for _, number := range numbers {
-		if s, isOpen := c.open.find(number); isOpen {
-			prefetch.Value(&s.request.stream.tracks[c.server])
-		}
+		prefetch.Front[receiptState](s.request)
+		prefetch.Front[answerState](s.track)
 	}
 }
 
@@ -268,7 +269,7 @@ func (d *dispatcher) offerRefused(l *link, s *sent, code wire.Code, now time.Tim
 	if !isTemporary(code) {
 		r.refusedForGood = r.refusedForGood.With(l.server)
 	}
-	r.stream.tracks[l.server].pacing.refused(now)
+	s.track.pacing.refused(now)
 	switch {
 	case quorum.Believed(r.refusedForGood):
 		d.stats.Failed++

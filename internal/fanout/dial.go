@@ -39,6 +39,16 @@ type socket struct {
 	dialTook   time.Duration
 
 	filesShown uint32 // only for the goroutine that reads
+
+	// Only for the composer.
+	encoder     encoder
+	next        round
+	connectedAt time.Time
+
+	mayWrite chan struct{} // a round has been composed
+	// These are under the Fanout's lock.
+	isWriting bool // from when a round is chosen
+	hasMore   bool // it should get another as soon as that is written
 }
 
 func (d *dialler) run(ctx context.Context) {
@@ -89,6 +99,9 @@ func (d *dialler) connect(ctx context.Context, from machine.Machine, credentials
 	// not begin with offers that are stale.
 	context.AfterFunc(ctx, func() { conn.Reset() })
 	s := &socket{fanout: f, server: d.server, conn: conn, dialled: cluster, hangUp: hangUp, dialTook: began.Sub(dialledAt)}
+	s.encoder = encoder{conn: conn, server: d.server}
+	s.connectedAt = began
+	s.mayWrite = make(chan struct{}, 1)
 	_, s.isDetoured = from.(detour)
 	if len(welcome.Cluster) > 0 {
 		err := s.takeClusterFile(ctx, welcome.Cluster)
@@ -173,7 +186,11 @@ func (d *dialler) pauseInAFleet(ctx context.Context, took, lasted time.Duration,
 	if lasted == 0 {
 		wait -= took // a call that has timed out has been a pause itself
 	}
-	await(ctx, d.fanout.mayDial[d.server], time.NewTimer(wait))
+	select {
+	case <-d.fanout.mayDial[d.server]:
+	case <-time.After(wait):
+	case <-ctx.Done():
+	}
 }
 
 // pause waits before the next attempt. A server that is needed is tried again at once, and

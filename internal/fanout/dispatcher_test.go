@@ -460,11 +460,13 @@ func TestAnUrgentOfferGoesToAllAndAsUrgent(t *testing.T) {
 	r := newRig(t)
 	h := r.newHost("web-1")
 	r.d.offer(h.stream, h.nextID(), Offer{Checkpoint: h.checkpoint, Urgent: true}, r.now)
-	if woken := r.d.takeEffects().wake; woken != disperse.Everyone {
-		t.Errorf("the writers to the servers %010b are woken", woken)
+	if !r.d.takeEffects().wake {
+		t.Error("the composer is not woken")
 	}
-	if sent := r.write(0); len(sent) != 1 || sent[0].priority != wire.Urgent {
-		t.Errorf("it was sent as %+v", sent)
+	for server := range disperse.Servers {
+		if sent := r.write(server); len(sent) != 1 || sent[0].priority != wire.Urgent {
+			t.Errorf("it was sent to server %d as %+v", server, sent)
+		}
 	}
 }
 

@@ -29,8 +29,8 @@
 //	link.go       what a new or a lost connection changes
 //	liveness.go   when a connection is pinged, or given up
 //
-// Each server has one goroutine that dials and writes (dial.go, write.go), and one that
-// reads (read.go). They give the dispatcher one event at a time, and do everything slow
+// One goroutine composes the frames for all servers (compose.go, write.go). Each server has one that
+// dials and writes (dial.go), and one that reads (read.go). They give the dispatcher one event at a time, and do everything slow
 // between events: coding frames, checking signatures, and waiting. So no server can hold
 // up another. A carrier whose link to a site is cut dials through another server (detour.go).
 //

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
 )
@@ -46,8 +47,9 @@ type connection struct {
 	keptBack        int             // bytes of the other resendings
 	slotCount       uint32
 	freeSlots       []uint32
-	paidChecks      int    // signature checks that the server may have without waiting
-	acknowledged    []sent // what the acknowledgment in hand names
+	paidChecks      int          // signature checks that the server may have without waiting
+	acknowledged    []sent       // what the acknowledgment in hand names
+	hashes          []chain.Hash // of those
 
 	liveness liveness
 	gauge    gauge
@@ -101,7 +103,7 @@ func (d *dispatcher) disconnected(server int) {
 	d.stats.Connected &^= disperse.Set(0).With(server)
 	for place := d.streams.Front(); place != nil; place = place.Next() {
 		t := &place.Value.(*stream).tracks[server]
-		*t = track{pacing: t.pacing}
+		*t = track{answerState: answerState{pacing: t.pacing}}
 	}
 }
 

@@ -54,7 +54,7 @@ func (d *dispatcher) echoed(server int, now time.Time) error {
 	c.gauge.echoed(now)
 	c.progress.read = c.progress.pinged
 	if d.needsPing(c) {
-		d.wake(server)
+		d.wake()
 	}
 	return nil
 }
@@ -105,7 +105,7 @@ func (d *dispatcher) tickLink(to *link) (isDead bool) {
 	if to.connection.open.count > 0 || l.silentTicks >= idleTicksBeforePing {
 		l.awaitsEcho = true
 		l.owesPing = true
-		d.wake(to.server)
+		d.wake()
 	}
 	return false
 }

@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -28,6 +29,7 @@ type Missed struct {
 type lateSave struct {
 	Missed
 	request *request
+	loan    Loan
 	at      time.Time
 }
 
@@ -40,7 +42,8 @@ func (s *lateSave) memory() int64 {
 // lateSaves has them in the order in which they were saved.
 type lateSaves struct {
 	queue[lateSave]
-	room int64 // bytes that are still free
+	room  int64  // bytes that are still free
+	shown []Loan // of those that takeMissed has last returned
 }
 
 // add takes an offer that is about to end as decided. Without room, the batch is left to the servers' repair.
@@ -48,16 +51,21 @@ func (l *lateSaves) add(r *request, now time.Time) {
 	if !r.mayBePacked || !r.tally.Saved() {
 		return // it is no marked batch of a relay's, or its receipts are weak
 	}
-	save := lateSave{Missed: Missed{Checkpoint: r.checkpoint, Batch: r.batch, Receipts: r.receipts}, request: r, at: now}
+	save := lateSave{Missed: Missed{Checkpoint: r.checkpoint, Batch: r.batch, Receipts: r.receipts}, request: r, loan: r.loan, at: now}
 	if save.memory() <= l.room {
 		l.room -= save.memory()
 		l.push(save)
+		r.loan = nil
 	}
 }
 
 // takeMissed appends the oldest saves that some server has missed, up to the first that has to be waited for.
 func (d *dispatcher) takeMissed(missed []Missed, now time.Time) []Missed {
 	l := &d.lateSaves
+	for _, loan := range l.shown {
+		d.giveUp(loan)
+	}
+	l.shown = slices.Delete(l.shown, 0, len(l.shown))
 	for !l.isEmpty() {
 		first := &l.rest()[0]
 		first.By = disperse.Everyone &^ first.request.acknowledgedBy
@@ -67,14 +75,17 @@ func (d *dispatcher) takeMissed(missed []Missed, now time.Time) []Missed {
 		}
 		save := l.pop()
 		l.room += save.memory()
-		if save.By != 0 {
-			missed = append(missed, save.Missed)
+		if save.By == 0 {
+			d.giveUp(save.loan)
+			continue
 		}
+		missed = append(missed, save.Missed)
+		l.shown = append(l.shown, save.loan)
 	}
 	return missed
 }
 
-// TakeMissed appends the saved batches that have been found missed since the last call.
+// TakeMissed appends the saved batches that have been found missed since the last call. They are valid until the next.
 func (f *Fanout) TakeMissed(missed []Missed) []Missed {
 	f.do(func(d *dispatcher) { missed = d.takeMissed(missed, time.Now()) })
 	return missed

@@ -3,6 +3,7 @@ package fanout
 import (
 	"testing"
 
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -53,5 +54,51 @@ func TestServersThatAreAwayAreNotWaitedFor(t *testing.T) {
 	}
 	if r := savedBySeven(t, 1<<10, away); len(r.d.takeMissed(nil, r.now)) != 0 {
 		t.Error("the batch is kept without room")
+	}
+}
+
+type testLoan struct{}
+
+func (testLoan) Return() {}
+
+func TestABatchsMemoryIsGivenUpOnceAndOnlyWhenNobodyMayReadIt(t *testing.T) {
+	// Each way to end has the number of calls of takeMissed that the memory has to outlast.
+	for name, c := range map[string]struct {
+		room     int64
+		end      func(r *rig, h *rigHost)
+		outlasts int
+	}{
+		"its stream closes": {1 << 20, func(r *rig, h *rigHost) { r.d.close(h.stream) }, -1},
+		"there is no room":  {0, func(r *rig, _ *rigHost) { r.serve(disperse.Quorum) }, -1},
+		"three miss it":     {1 << 20, func(r *rig, _ *rigHost) { r.serve(disperse.Quorum) }, 1},
+		"all sign": {1 << 20, func(r *rig, _ *rigHost) {
+			var sent [disperse.Servers][]written
+			for server := range sent {
+				sent[server] = r.write(server)
+			}
+			for server := range sent {
+				r.acknowledge(server, sent[server]...)
+			}
+		}, 0},
+	} {
+		r := newRig(t)
+		r.d.lateSaves.room = c.room
+		h := r.newHost("a")
+		r.d.offer(h.stream, 1, Offer{Checkpoint: h.checkpoint, Batch: h.host.Batch(chain.More, nil), Loan: testLoan{}}, r.now)
+		if len(r.d.loans) > 0 {
+			t.Fatal("it is given up while the offer is open")
+		}
+		c.end(r, h)
+		r.pass(signsWithin)
+		for calls := range 4 {
+			want := 0
+			if calls == c.outlasts+1 {
+				want = 1
+			}
+			if got := len(r.d.takeLoans(nil)); got != want {
+				t.Errorf("if %s, it is given up %d times after %d calls", name, got, calls)
+			}
+			r.d.takeMissed(nil, r.now)
+		}
 	}
 }

@@ -122,8 +122,8 @@ func (p *packer) isFilling(r *request) bool {
 
 // A beat spaces the writes to a server.
 //
-// The ten writers keep to one beat. Otherwise seven near servers could save a batch while the
-// writers of the other three were still waiting, and those would then never be sent it.
+// All ten keep to one beat. Otherwise seven near servers could save a batch while the
+// other three were still waiting for theirs, and those would then never be sent it.
 type beat struct {
 	origin  time.Time
 	spacing time.Duration // zero if writes are not spaced

@@ -132,7 +132,8 @@ func (r *frameReader) must(err error) {
 }
 
 func (r *frameReader) read(next *round) (all []seenFrame) {
-	r.must(r.encoder.write(next))
+	r.must(r.encoder.queue(next))
+	r.must(r.encoder.conn.Flush())
 	conn := wire.NewConn(buffered{Buffer: r.written})
 	conn.Limit = wire.MaxOffer
 	for frame, err := conn.Receive(); err == nil; frame, err = conn.Receive() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -68,7 +69,7 @@ func (s *socket) takeAck(ctx context.Context, frame wire.Frame, ack *wire.Ack) e
 	}
 	signed := quorum.SignedCommit{Commit: ack.Commit, First: int(ack.First), Proof: ack.Proof}
 	return s.takeReceipts(ctx, frame, ack.IDs, func(cluster *trust.Cluster, hashes []chain.Hash) (*quorum.Checked, bool) {
-		return quorum.Check(cluster, s.server, signed, hashes)
+		return quorum.Check(cluster, s.server, signed, slices.Clone(hashes))
 	})
 }
 

@@ -124,7 +124,7 @@ func (d *dispatcher) passOverKeptBack(c *connection) {
 	maps.DeleteFunc(c.inWindow, func(t *track, _ bool) bool { return t.resend.isKeptBack })
 	c.unanswered[backfill] -= bytes
 	c.keptBack += bytes
-	d.wake(c.server)
+	d.wake()
 }
 
 // dropEndedResendings is for a line that does not move, which would keep closed streams for ever.

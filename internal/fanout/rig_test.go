@@ -177,7 +177,7 @@ func signAll(world *fixture.World, server int, hashes []chain.Hash) *quorum.Chec
 	tree := merkle.Build(hashes)
 	commit := chain.Commit{Server: uint8(server), Size: uint32(len(hashes)), Keys: cluster.KeysDigest()}
 	commit.Sign(cluster.ID(), tree.Root(), world.Servers[server].Link())
-	checked, ok := quorum.Check(cluster, server, quorum.SignedCommit{Commit: commit}, hashes)
+	checked, ok := quorum.Check(cluster, server, quorum.SignedCommit{Commit: commit}, slices.Clone(hashes))
 	if !ok {
 		panic("the rig's own receipt does not verify")
 	}

@@ -15,18 +15,23 @@ import (
 // has must go to the oldest. If each server took whichever came at a good moment, seven
 // would seldom take the same, and nothing would be saved until nearly all of a backlog was.
 type track struct {
-	waiting    []*request // in the order of byUrgency; some may have ended
-	isListed   bool       // in one of its connection's lines, or among those that rest
-	unanswered int        // bytes that were sent
-	slots      []*slot    // that are bound on the connection, the one last used first
-
-	pacing   pacing
-	skipping skipping
-	resend   resendState
+	answerState
+	slots []*slot // that are bound on the connection, the one last used first
 
 	// A batch visits ten tracks. With these as the first memory of the slices, each visit waits for one place.
 	firstWaiting [2]*request
 	firstSlots   [slotsPerTrack]*slot
+
+	skipping skipping
+	resend   resendState
+}
+
+// answerState is all of a track that an acknowledgment looks at.
+type answerState struct {
+	waiting    []*request // in the order of byUrgency; some may have ended
+	isListed   bool       // in one of its connection's lines, or among those that rest
+	unanswered int        // bytes that were sent
+	pacing     pacing
 }
 
 // pacing slows a track whose offers a server refuses. It outlasts a connection, so that
@@ -36,9 +41,9 @@ type track struct {
 // round of receipts. So a server that refuses for ever is sent one offer a second, and a
 // host that is over its allowance wastes no more than it saves.
 type pacing struct {
-	restUntil time.Time
 	lastRest  time.Duration // zero if a receipt has come since
 	window    int           // the bytes that may be unanswered; zero means no limit
+	restUntil time.Time
 }
 
 // refused begins a rest. The refusals of offers that were already on their way when it
@@ -93,7 +98,7 @@ func byUrgency(a, b *request) int {
 
 // enqueue has a request wait for a server that is connected.
 func (d *dispatcher) enqueue(l *link, r *request) {
-	d.wake(l.server)
+	d.wake()
 	t := &r.stream.tracks[l.server]
 	if r.kind == resending {
 		if len(t.resend.waiting) > 2*len(r.stream.open) {
@@ -186,7 +191,8 @@ type slot struct {
 // slotOf returns the slot that is bound to a checkpoint, or nil. One from before a renewal has to be bound again.
 func (t *track) slotOf(checkpoint *Checkpoint) *slot {
 	for i, s := range t.slots {
-		if s.checkpoint.Hash == checkpoint.Hash && !s.isLost && s.edition == checkpoint.edition() {
+		isSame := s.checkpoint == checkpoint || s.checkpoint.Hash == checkpoint.Hash
+		if isSame && !s.isLost && s.edition == checkpoint.edition() {
 			copy(t.slots[1:], t.slots[:i])
 			t.slots[0] = s
 			return s

@@ -43,6 +43,9 @@ const (
 	// gets in one turn, unless a single share is larger.
 	parcelSize = loudAfter
 
+	// toldInTurn is how many Owners one goroutine tells after an event.
+	toldInTurn = 32
+
 	// nearTheEnd is how many tracks one that joins a line may pass without being sorted apart.
 	nearTheEnd = 8
 

@@ -9,6 +9,7 @@
 //
 //	accept.go    who may call; strangers pay as they do at a server (R26)
 //	session.go   one host's requests, of its own enrollment only, and their answers
+//	batch.go     the memory in which batches are coded
 //	share.go     how memory and processor time are shared out
 //	cluster.go   newer cluster files, which it passes on
 //

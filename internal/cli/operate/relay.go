@@ -16,6 +16,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/relay"
 	"github.com/shardwitness/shardwitness/internal/relay/backlog"
+	"github.com/shardwitness/shardwitness/internal/tune/lanes"
 	"github.com/shardwitness/shardwitness/internal/tune/process"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -61,6 +62,7 @@ once it learns that it has been revoked.`,
 			return err
 		}
 		process.LimitRelayHeap(config.Limits.Memory)
+		lanes.UseAssembly()
 		if config.BacklogDir != "" {
 			if err := backlog.CheckDir(durable.OS, config.BacklogDir); err != nil {
 				return fmt.Errorf("%w: give --backlog-dir a folder that the relay may write to", err)

@@ -16,14 +16,24 @@ import (
 const Unit = 256
 
 // code is systematic: shares 0-3 are the quarters of the ciphertext.
-var code = sync.OnceValue(func() reedsolomon.Encoder {
-	enc, err := reedsolomon.New(Needed, Servers-Needed,
-		reedsolomon.WithCauchyMatrix(), reedsolomon.WithMaxGoroutines(1))
+var code = sync.OnceValue(func() reedsolomon.Encoder { return newCode() })
+
+// codeOfSmall gives the same shares. With the GFNI instructions, the library leaves 900 bytes of garbage
+// for each call, which up to smallCodeword costs more than they save.
+var codeOfSmall = sync.OnceValue(func() reedsolomon.Encoder {
+	return newCode(reedsolomon.WithGFNI(false), reedsolomon.WithAVXGFNI(false))
+})
+
+const smallCodeword = 16 << 10
+
+func newCode(options ...reedsolomon.Option) reedsolomon.Encoder {
+	options = append(options, reedsolomon.WithCauchyMatrix(), reedsolomon.WithMaxGoroutines(1))
+	enc, err := reedsolomon.New(Needed, Servers-Needed, options...)
 	if err != nil {
 		panic(err) // the arguments are constants
 	}
 	return enc
-})
+}
 
 // A Codeword is a ciphertext with its ten shares and the root over them.
 type Codeword struct {
@@ -39,9 +49,7 @@ func Expanded(size int) int { return size / Needed * Servers }
 // multiple of Unit. It takes the slice over, and uses its spare capacity if
 // that reaches Expanded.
 func Encode(ciphertext []byte) *Codeword {
-	if len(ciphertext) == 0 || len(ciphertext)%Unit != 0 {
-		panic("disperse: ciphertext is not padded")
-	}
+	mustBePadded(ciphertext)
 	total := Expanded(len(ciphertext))
 	if cap(ciphertext) < total {
 		ciphertext = append(make([]byte, 0, total), ciphertext...)
@@ -71,8 +79,37 @@ func Summarize(scratch, ciphertext []byte) (leaves [Servers]merkle.Hash, root me
 	shards := slices.Collect(slices.Chunk(ciphertext, n))
 	shards = slices.AppendSeq(shards, slices.Chunk(scratch[:(Servers-Needed)*n], n))
 	computeParity(shards)
-	t := treeOfShares(shards)
+	t := treeOfShares(new([1]tree), shards)
 	return t.leaves(len(ciphertext)), t[rootNode]
+}
+
+// A Buffer is memory in which one codeword after another is built. It must not be copied.
+type Buffer struct {
+	word   Codeword
+	trees  [1]tree
+	shards [Servers][]byte
+}
+
+// Grow makes room for the shares of so many bytes of ciphertext.
+func (b *Buffer) Grow(size int) { b.word.shares = slices.Grow(b.word.shares[:0], Expanded(size)) }
+
+// Encode is like the function of that name, but copies the ciphertext. Its result is valid until the next call.
+func (b *Buffer) Encode(ciphertext []byte) *Codeword {
+	mustBePadded(ciphertext)
+	b.Grow(len(ciphertext))
+	c := &b.word
+	c.shares = append(c.shares, ciphertext...)[:Expanded(len(ciphertext))]
+	b.shards = c.shards()
+	computeParity(b.shards[:])
+	c.tree = treeOfShares(&b.trees, b.shards[:])
+	c.root = c.tree[rootNode]
+	return c
+}
+
+func mustBePadded(ciphertext []byte) {
+	if len(ciphertext) == 0 || len(ciphertext)%Unit != 0 {
+		panic("disperse: ciphertext is not padded")
+	}
 }
 
 func (c *Codeword) shards() (shards [Servers][]byte) {
@@ -88,7 +125,11 @@ func (c *Codeword) addParity() {
 }
 
 func computeParity(shards [][]byte) {
-	if err := code().Encode(shards); err != nil {
+	enc := code
+	if Servers*len(shards[0]) <= smallCodeword {
+		enc = codeOfSmall
+	}
+	if err := enc().Encode(shards); err != nil {
 		panic(err) // the shards are equal and not empty
 	}
 }
@@ -99,17 +140,17 @@ func (c *Codeword) wholeTree() *tree {
 		return c.tree
 	}
 	shards := c.shards()
-	return treeOfShares(shards[:])
+	return treeOfShares(new([1]tree), shards[:])
 }
 
-func treeOfShares(shares [][]byte) *tree {
+// treeOfShares computes it in the given memory.
+func treeOfShares(trees *[1]tree, shares [][]byte) *tree {
 	h := lanes.Get()
 	defer h.Close()
-	trees := make([]tree, 1)
 	for server, share := range shares {
 		trees[0].addShare(h, server, share)
 	}
-	hashUp(h, trees)
+	hashUp(h, trees[:])
 	return &trees[0]
 }
 
@@ -125,7 +166,7 @@ func (c *Codeword) Share(server int) []byte {
 // Warm has the processor load the start of a server's share, and its path.
 func (c *Codeword) Warm(server int) {
 	share := c.Share(server)
-	prefetch.ToRead(share[:min(len(share), Unit)])
+	prefetch.ToRead(share[:min(len(share), 4*Unit)])
 	prefetch.Value(c.tree)
 }
 

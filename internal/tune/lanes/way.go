@@ -15,6 +15,6 @@ var chosenWay atomic.Int32
 // UseAssembly has this process compress two messages at once in this package's own assembly, if the
 // processor has the instructions. That makes a share cheaper for a server (journal/cheap-gains.md, journal/intake-cost.md).
 //
-// Only a server's process calls it. Hosts and readers keep to crypto/sha256, so no proof rests on the
-// assembly, and a server whose sums were wrong would refuse their tickets.
+// Only servers and relays call it. Hosts and readers keep to crypto/sha256, so no proof rests on the
+// assembly: if its sums were wrong, the hosts' tickets would be refused.
 func UseAssembly() { chosenWay.Store(int32(bestWay())) }
