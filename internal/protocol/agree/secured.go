@@ -92,6 +92,9 @@ func (c *Count[B]) TakeSecured() []B {
 	return secured
 }
 
+// Opened returns how many votes have got a seat since TakePromptPeers was last called.
+func (c *Count[B]) Opened() int { return c.opened }
+
 // TakePromptPeers returns the peers that have promptly said of most votes since the last call that they have stored the record.
 // A liar can say that too, so it is only for tuning.
 func (c *Count[B]) TakePromptPeers() (peers disperse.Set) {

@@ -141,11 +141,12 @@ func (v *Voter) Hears() disperse.Set {
 	return v.count.Hears(v.clock.now())
 }
 
-// IsNeeded reports whether fewer than seven peers have kept up since the last call.
+// IsNeeded reports whether there have been votes since the last call, with which fewer than seven peers have kept up.
 func (v *Voter) IsNeeded() bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.count.TakePromptPeers().Len() < disperse.Quorum
+	wereAny := v.count.Opened() > 0
+	return v.count.TakePromptPeers().Len() < disperse.Quorum && wereAny
 }
 
 // Asked returns how many times a record has been asked about.

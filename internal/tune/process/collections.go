@@ -21,8 +21,6 @@ const (
 
 	// A server still counts as needed so long after it was, since faulty peers may keep up now and then.
 	neededFor = 8 * time.Second
-	// It counts as idle if its room would last for so many of the shortest terms.
-	termsOfIdleRoom = 10
 )
 
 type collections struct {
@@ -55,14 +53,15 @@ func (c *collections) note(moment time.Time, allocated int64, isNeeded bool) {
 // isDue is for the moment that was last noted. The heap has some room, and a collection would leave it wholeRoom.
 func (c *collections) isDue(moment time.Time, room, wholeRoom int64) bool {
 	usedInTerm := c.allocated[len(c.allocated)-1].bytes - c.allocated[0].bytes
-	isIdle := usedInTerm < wholeRoom/termsOfIdleRoom
-	isCheap := isIdle && room < wholeRoom-wholeRoom/4
+	if room <= 0 {
+		return true
+	}
 	if c.neededSince.IsZero() {
 		isItsTurn := isMultiple(moment.Add(-time.Duration(c.server)*turnLength), shortestTerm)
-		return isItsTurn && (isCheap || room-usedInTerm < wholeRoom/3*2)
+		return isItsTurn && room-usedInTerm < wholeRoom/3*2
 	}
 
-	isInVain := usedInTerm > wholeRoom // the runtime will collect before the next moment anyway
+	isInVain := usedInTerm > wholeRoom // the room will be used up before the next moment anyway
 	if !isMultiple(moment, shortestTerm) || isInVain {
 		return false
 	}
@@ -73,7 +72,7 @@ func (c *collections) isDue(moment time.Time, room, wholeRoom int64) bool {
 		term *= 2
 	}
 	needed := usedInTerm * int64(term/shortestTerm)
-	return isCheap || room < needed+needed/8 // the runtime would begin a little before the goal
+	return room < needed+needed/8
 }
 
 func isMultiple(moment time.Time, term time.Duration) bool {

@@ -28,8 +28,6 @@ const (
 	// With fewer hosts, collections are too short to matter, and there is no floor. Nor is there a smaller one.
 	fewestHosts   = 8000
 	smallestFloor = 2000 << 20
-	// A heap outgrows its floor when the server is behind, and can least afford fresh pages.
-	percentAboveFloor = 100
 
 	tendEvery = 500 * time.Millisecond
 )
@@ -80,13 +78,14 @@ type Server interface {
 
 // Tend fits the heap to the most hosts that have been writing at one time, until ctx ends.
 // Only a server that has its machine to itself gets a floor. It gives that up for good if it finds company later.
+//
+// With a floor, the runtime collects by itself only at the heap's limit. It would otherwise do so every two minutes,
+// at another moment on each server.
 func (h *ServerHeap) Tend(ctx context.Context, server Server) {
 	if h.mostFloor == 0 {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"},
-		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
-	percent := roomyPercent
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	limit := availableMemory()
 	plan := collections{server: server.Index()}
 	for {
@@ -107,15 +106,14 @@ func (h *ServerHeap) Tend(ctx context.Context, server Server) {
 			h.giveFloorUp(memory.own)
 			return
 		}
-		h.floor.Store(floor)
+		if before := h.floor.Swap(floor); before == 0 {
+			debug.SetGCPercent(-1)
+		}
 
 		metrics.Read(samples)
 		value := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
-		live, goal, inUse, allocated := value(0), value(1), value(2), value(3)
-		if wanted := percentFor(h.floor.Load(), live); wanted != percent {
-			percent = wanted
-			debug.SetGCPercent(percent)
-		}
+		live, inUse, allocated := value(0), value(1), value(2)
+		goal := goalFor(floor, live)
 		plan.note(moment, allocated, server.IsNeeded())
 		if plan.isDue(moment, goal-inUse, goal-live) {
 			runtime.GC()
@@ -135,7 +133,5 @@ func (h *ServerHeap) giveFloorUp(resident int64) {
 	}
 }
 
-// percentFor returns the setting under which a heap is next collected at the floor, or once it has doubled.
-func percentFor(floor, live int64) int {
-	return int(max(percentAboveFloor, 100*(floor-live)/max(live, heapPiece)))
-}
+// goalFor lets a heap grow to its floor, or double. It outgrows the floor when the server is behind, and can least afford fresh pages.
+func goalFor(floor, live int64) int64 { return max(floor, 2*live) }

@@ -79,8 +79,8 @@ func TestServersThatStartedApartSoonCollectTogetherAndInTime(t *testing.T) {
 
 func TestAHeapGrowsToItsFloorOrDoubles(t *testing.T) {
 	t.Parallel()
-	if small, large := percentFor(6<<30, 1<<30), percentFor(6<<30, 5<<30); small != 500 || large != percentAboveFloor {
-		t.Errorf("the settings are %d and %d", small, large)
+	if small, large := goalFor(6<<30, 1<<30), goalFor(6<<30, 5<<30); small != 6<<30 || large != 10<<30 {
+		t.Errorf("the goals are %d and %d", small, large)
 	}
 }
 
@@ -115,18 +115,18 @@ func TestAllOfTheLargestFloorCanBePreparedByDefault(t *testing.T) {
 	}
 }
 
-func TestACollectionIsAddedWhenAServerIsIdleAndNotWhenItIsSwamped(t *testing.T) {
+func TestAServerThatIsNeededCollectsOnlyWhenItsRoomIsRunningOut(t *testing.T) {
 	t.Parallel()
 	const wholeRoom = 8 << 30
 	moment := time.Unix(1_800_000_015, 0)
-	if !isTimeToCollect(moment, wholeRoom/2, wholeRoom, wholeRoom/20) {
-		t.Error("an idle server keeps half of its room full of garbage")
-	}
-	if isTimeToCollect(moment, wholeRoom*9/10, wholeRoom, wholeRoom/20) {
-		t.Error("an idle server collects next to nothing")
+	if isTimeToCollect(moment, wholeRoom/2, wholeRoom, wholeRoom/12) {
+		t.Error("a server with a fleet's garbage collects with half of its room left")
 	}
 	if isTimeToCollect(moment, wholeRoom*4/5, wholeRoom, wholeRoom*5/4) {
 		t.Error("a server collects twice in each term")
+	}
+	if !isTimeToCollect(moment.Add(tendEvery), 0, wholeRoom, wholeRoom*5/4) {
+		t.Error("a server without room waits for a round moment")
 	}
 }
 
