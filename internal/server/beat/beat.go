@@ -4,6 +4,8 @@
 // busy server takes all three at the same moment, and so do its peers, if their clocks agree. A record
 // then waits for one beat's end at each step, and not for the latest of seven. The peers' messages also
 // come together, which saves wake-ups. A clock that is wrong only loses those gains.
+//
+// A fleet's server goes by the clock only for reading (rounds.go). Each later step follows the one before it (pace.go).
 package beat
 
 import "time"
@@ -34,17 +36,17 @@ const (
 	manyRecords = 512
 )
 
-// ForFleet returns the beat for all of a server's steps, reading and signing too, going by the last group and by how
+// ForFleet returns the beat for all of a server's steps, reading and signing too, going by the records in a beat and by how
 // busy the machine is, from 0 to 1. A fleet has dozens of relays, which each get a packet in each beat. So
 // Long saves a tenth of a server's time, for 6 ms of a save's (journal/intake-cost.md).
-func ForFleet(lastRecords int, busyShare float64) time.Duration {
-	if lastRecords >= manyRecords && busyShare >= halfMachine {
+func ForFleet(records int, busyShare float64) time.Duration {
+	if records >= manyRecords && busyShare >= halfMachine {
 		return Long
 	}
 	return Short
 }
 
 // IsTooDear reports whether even urgent groups should wait for a Long beat.
-func IsTooDear(lastRecords int, busyShare float64) bool {
-	return busyShare >= fullMachine && lastRecords >= fewRecords || ForFleet(lastRecords, busyShare) == Long
+func IsTooDear(records int, busyShare float64) bool {
+	return busyShare >= fullMachine && records >= fewRecords || ForFleet(records, busyShare) == Long
 }

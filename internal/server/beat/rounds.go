@@ -2,6 +2,7 @@ package beat
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -23,6 +24,7 @@ const (
 type Rounds struct {
 	readers int
 	beat    func() time.Duration
+	onEnd   func()
 
 	mu      sync.Mutex
 	members int
@@ -40,9 +42,9 @@ type member struct {
 	left     chan struct{}
 }
 
-// NewRounds returns rounds that may use so many cores. They ask for the length of each beat.
-func NewRounds(cores int, beat func() time.Duration) *Rounds {
-	return &Rounds{readers: min(cores, mostReaders), beat: beat}
+// NewRounds returns rounds that may use so many cores. They ask for the length of each beat, and tell onEnd when all turns of a round are over.
+func NewRounds(cores int, beat func() time.Duration, onEnd func()) *Rounds {
+	return &Rounds{readers: min(cores, mostReaders), beat: beat, onEnd: onEnd}
 }
 
 // NoteArrival counts something that has come on any connection that could join. It reports whether rounds are now worth joining.
@@ -92,15 +94,20 @@ func (r *Rounds) begin() {
 	}
 	r.mu.Unlock()
 
+	atWork := new(atomic.Int64)
+	atWork.Store(int64(readers))
 	for range readers - 1 {
-		go r.giveTurns()
+		go r.giveTurns(atWork)
 	}
-	r.giveTurns()
+	r.giveTurns(atWork)
 }
 
-func (r *Rounds) giveTurns() {
+func (r *Rounds) giveTurns(atWork *atomic.Int64) {
 	for m := r.takeDue(); m != nil; m = r.takeDue() {
 		r.endTurn(m, m.takeTurn())
+	}
+	if atWork.Add(-1) == 0 {
+		r.onEnd()
 	}
 }
 

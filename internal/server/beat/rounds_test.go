@@ -10,7 +10,7 @@ import (
 func TestEachMemberHasOneTurnInABeatUntilItLeaves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var length time.Duration
-		rounds := NewRounds(2, func() time.Duration { return length })
+		rounds := NewRounds(2, func() time.Duration { return length }, func() {})
 		for _, length = range []time.Duration{Short, Long} { // they begin again after the last has left
 			var members sync.WaitGroup
 			for n := range 40 {
@@ -38,7 +38,7 @@ func TestEachMemberHasOneTurnInABeatUntilItLeaves(t *testing.T) {
 func TestSlowMembersKeepNobodyWaitingForMoreThanTwoBeats(t *testing.T) {
 	for _, slowTurn := range []time.Duration{Short / 3, Short - 1, Short + 1, 3 * Short, time.Second} {
 		synctest.Test(t, func(t *testing.T) {
-			rounds := NewRounds(2, func() time.Duration { return Short })
+			rounds := NewRounds(2, func() time.Duration { return Short }, func() {})
 			end := time.Now().Add(3 * time.Second)
 			var members sync.WaitGroup
 			for n := range 40 {
@@ -65,7 +65,7 @@ func TestSlowMembersKeepNobodyWaitingForMoreThanTwoBeats(t *testing.T) {
 
 func TestRoundsAreWorthJoiningOnlyWhileMuchArrives(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		rounds := NewRounds(2, func() time.Duration { return Short })
+		rounds := NewRounds(2, func() time.Duration { return Short }, func() {})
 		for _, inBeat := range []int{1, 4 * manyArrivals, manyArrivals / 2, 2 * manyArrivals} {
 			var isBusy bool
 			for range 3 * countedBeats * inBeat {
@@ -80,5 +80,23 @@ func TestRoundsAreWorthJoiningOnlyWhileMuchArrives(t *testing.T) {
 		if rounds.NoteArrival() {
 			t.Error("the first arrival after a silence would wait for a round")
 		}
+	})
+}
+
+func TestARoundEndsWhenItsLastTurnDoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ends := make(chan time.Time, 2)
+		rounds := NewRounds(2, func() time.Duration { return Long }, func() { ends <- time.Now() })
+		began := time.Now().Add(Long / 2)
+		for _, turn := range []time.Duration{time.Millisecond, 3 * time.Millisecond} {
+			go rounds.Join(func() bool {
+				time.Sleep(turn)
+				return false
+			})
+		}
+		if took := (<-ends).Sub(began); took != 3*time.Millisecond {
+			t.Errorf("the round has ended after %v", took)
+		}
+		time.Sleep(time.Second)
 	})
 }

@@ -6,11 +6,12 @@ import (
 	"github.com/shardwitness/shardwitness/internal/server/beat"
 )
 
-// chooseBeat follows each group, and is given the number of its records.
-func (c *Committer) chooseBeat(records int) {
+// chooseBeat follows each group.
+func (c *Committer) chooseBeat() {
 	if c.config.BusyShare == nil {
 		return
 	}
+	records := c.open.pace.Usual(c.config.Uptime(), beat.Short)
 	busyShare := c.config.BusyShare()
 	c.open.areBeatsDear = beat.IsTooDear(records, busyShare)
 	c.open.areAllBeatsLong.Store(beat.ForFleet(records, busyShare) == beat.Long)
@@ -22,12 +23,4 @@ func (c *Committer) Beat() time.Duration {
 		return beat.Long
 	}
 	return beat.Short
-}
-
-// betweenSignatures is from the beginning of one to that of the next. It ends early enough for the next beat's echoes.
-func (c *Committer) betweenSignatures() time.Duration {
-	if c.open.areAllBeatsLong.Load() {
-		return beat.Long - signEvery/2
-	}
-	return signEvery
 }

@@ -28,7 +28,8 @@ func TestOnlySmallGroupsThatAreNotUrgentWaitLonger(t *testing.T) {
 			default:
 				t.Fatal("the committer was not woken")
 			}
-			if taken, wait := c.takeIfDue(new(group), 0); taken || wait != spacing {
+			c.pace.NoteTaken(0, 0)
+			if taken, wait := c.takeIfDue(new(group), false); taken || wait != spacing {
 				t.Fatalf("the group is due %v after the last, want %v", wait, spacing)
 			}
 		}
@@ -40,7 +41,8 @@ func TestOnlySmallGroupsThatAreNotUrgentWaitLonger(t *testing.T) {
 		c = newOpenGroup(stopwatch())
 		c.add(nil, &Answer{To: &Outbox{account: new(budget.Account)}, Priority: wire.Urgent})
 		expect(beat.Short)
-		if taken, early := c.takeIfDue(new(group), -beat.Short); !taken {
+		time.Sleep(beat.Short)
+		if taken, early := c.takeIfDue(new(group), false); !taken {
 			t.Fatalf("after a quiet moment an urgent group has to wait for %v", early)
 		}
 	})
@@ -70,7 +72,8 @@ func TestWhatIsAddedLaterIsNeverInAnEarlierGroup(t *testing.T) {
 	got, g := map[uint64]int{}, new(group)
 	for total := 0; total < 16*2000; {
 		g.records = store.Group{}
-		if taken, _ := in.takeIfDue(g, -time.Hour); taken {
+		in.pace = beat.NewPace()
+		if taken, _ := in.takeIfDue(g, false); taken {
 			answers := 0
 			for _, list := range g.answers {
 				answers += len(list.receiptIDs)

@@ -9,6 +9,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/merkle"
 	"github.com/shardwitness/shardwitness/internal/protocol/parcel"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/beat"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
@@ -18,6 +19,7 @@ type securedAnswers struct {
 
 	mu    sync.Mutex
 	lists []*answerList
+	count int // of the answers in those
 }
 
 // SignSoon has a receipt signed and sent for a record that is durable and secured (R41). It never waits, and
@@ -30,6 +32,7 @@ func (c *Committer) SignSoon(answer *Answer) {
 	if to.secured == nil || len(to.secured.hashes) == chain.MaxCommit || len(to.secured.parts) == wire.MaxSignedParts {
 		to.secured = appendList(&secured.lists, to)
 	}
+	secured.count++
 	if answer.Parcel != nil {
 		to.secured.addToPart(answer)
 	} else {
@@ -40,11 +43,18 @@ func (c *Committer) SignSoon(answer *Answer) {
 // WakeSigner ends some calls of SignSoon.
 func (c *Committer) WakeSigner() { signal(c.secured.wake) }
 
+func (s *securedAnswers) len() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.count
+}
+
 // take returns the lists, in exchange for some that have been emptied.
 func (s *securedAnswers) take(emptied []*answerList) (taken []*answerList) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	taken, s.lists = s.lists, emptied[:0]
+	s.count = 0
 	for _, list := range taken {
 		list.to.secured = nil
 	}
@@ -55,24 +65,46 @@ func (s *securedAnswers) take(emptied []*answerList) (taken []*answerList) {
 func (c *Committer) signSecured(ctx context.Context) {
 	signer := c.newSigner()
 	var lists []*answerList
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-c.secured.wake:
-		}
+	pace := beat.NewPace()
+	timer := time.NewTimer(0)
+	for c.awaitSecured(ctx, &pace, timer) {
 		began := time.Now()
 		lists = c.secured.take(lists)
-		if len(lists) == 0 {
-			continue
-		}
 		load := c.loads.toSign(c.config.Server)
 		signer.signParts(lists, load)
 		signer.signAndAnswer(lists, load, 0)
 		for _, list := range lists {
 			list.empty()
 		}
-		time.Sleep(c.betweenSignatures() - time.Since(began))
+		time.Sleep(signEvery - time.Since(began))
+	}
+}
+
+// awaitSecured returns once a signature is due, and reports false if ctx ends first. Only long beats space those further than signEvery.
+func (c *Committer) awaitSecured(ctx context.Context, pace *beat.Pace, timer *time.Timer) bool {
+	defer timer.Stop()
+	next := beat.Gathered{IsLull: true} // it is woken only then
+	for {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-c.secured.wake:
+		case <-timer.C:
+		}
+		now := c.config.Uptime()
+		if next.Records == 0 {
+			next.Since = now
+		}
+		next.Records = c.secured.len()
+		if next.Records == 0 {
+			continue
+		}
+		wait := pace.Wait(now, next, beat.Long)
+		if wait == 0 || c.Beat() == beat.Short {
+			pace.NoteTaken(now, next.Records)
+			return true
+		}
+		timer.Reset(wait)
 	}
 }
 

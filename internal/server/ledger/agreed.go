@@ -97,7 +97,11 @@ func (l *Ledger) RunStoring(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { l.keepCarryingOut(ctx, &l.toSign, &running, l.committer.WakeSigner) })
-	l.keepCarryingOut(ctx, &l.toStore, &running, func() {})
+	l.keepCarryingOut(ctx, &l.toStore, &running, func() {
+		if hasMore := len(l.toStore.wake) > 0; !hasMore {
+			l.committer.NoteLull()
+		}
+	})
 }
 
 func (l *Ledger) keepCarryingOut(ctx context.Context, queue *decisions, patient *sync.WaitGroup, afterEach func()) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server/beat"
 	"github.com/shardwitness/shardwitness/internal/server/commit"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
@@ -71,17 +72,21 @@ type proposals struct {
 
 	mu        sync.Mutex
 	pending   []Proposal
-	newVotes  []byte // of those, as the file keeps them
-	areUrgent bool   // they are many, or someone is waiting for one
+	since     time.Duration // the uptime at which the first of those came
+	newVotes  []byte        // of those, as the file keeps them
+	areUrgent bool          // they are many, or someone is waiting for one
 }
 
-func (p *proposals) add(more []Proposal, newVotes []byte, isUrgent bool) {
+func (p *proposals) add(more []Proposal, newVotes []byte, isUrgent bool, uptime func() time.Duration) {
 	if len(more) == 0 {
 		return
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	wereAny := len(p.pending) > 0
+	if !wereAny {
+		p.since = uptime()
+	}
 	wereUrgent := p.areUrgent
 	p.pending = append(p.pending, more...)
 	p.newVotes = append(p.newVotes, newVotes...)
@@ -94,12 +99,12 @@ func (p *proposals) add(more []Proposal, newVotes []byte, isUrgent bool) {
 // Proposed has an element when the results of PendingProposals may have changed.
 func (l *Ledger) Proposed() <-chan struct{} { return l.proposals.wake }
 
-// PendingProposals reports whether there are any, and whether they are many or someone is waiting for one.
-func (l *Ledger) PendingProposals() (areAny, areUrgent bool) {
+// PendingProposals says what has gathered, and whether that is much or someone is waiting for it.
+func (l *Ledger) PendingProposals() (pending beat.Gathered, areUrgent bool) {
 	p := &l.proposals
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return len(p.pending) > 0, p.areUrgent
+	return beat.Gathered{Records: len(p.pending), Since: p.since}, p.areUrgent
 }
 
 // TakeProposals returns all that are pending, and their new votes as the file keeps them. It does that in

@@ -16,7 +16,7 @@ import (
 // A syncer is the state of syncVotes.
 type syncer struct {
 	timer      *time.Timer
-	lastTaken  time.Duration // uptime
+	pace       beat.Pace
 	proposals  []ledger.Proposal
 	filed      int // how many votes the file has to keep, at most
 	writes     uint64
@@ -28,13 +28,16 @@ type syncer struct {
 // syncVotes syncs one group of votes after another, until ctx ends or the disk fails.
 func (v *Voter) syncVotes(ctx context.Context) error {
 	defer v.file.close()
-	s := &syncer{timer: time.NewTimer(0), lastTaken: -beat.Long}
+	s := &syncer{timer: time.NewTimer(0), pace: beat.NewPace()}
 	checks := time.NewTicker(checkFileEvery)
 	defer checks.Stop()
 	for {
+		isLull := false
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-v.lulls:
+			isLull = true
 		case <-checks.C:
 			if err := v.checkFile(s); err != nil {
 				return err
@@ -46,25 +49,30 @@ func (v *Voter) syncVotes(ctx context.Context) error {
 		case <-s.timer.C:
 		}
 
-		areAny, areUrgent := v.ledger.PendingProposals()
-		if !areAny {
+		pending, areUrgent := v.ledger.PendingProposals()
+		if pending.Records == 0 {
 			continue
 		}
+		pending.IsLull = isLull
+		now := v.config.Uptime()
 		length := beat.Long
-		if areUrgent && !beat.IsTooDear(len(s.proposals), v.config.BusyShare()) {
+		if areUrgent && !beat.IsTooDear(s.pace.Usual(now, beat.Short), v.config.BusyShare()) {
 			length = beat.Short
 		}
-		now := v.config.Uptime()
-		if wait := beat.Wait(time.Now(), now-s.lastTaken, length); wait > 0 {
+		if wait := s.pace.Wait(now, pending, length); wait > 0 {
 			s.timer.Reset(wait)
 			continue
 		}
-		s.lastTaken = now
+		s.timer.Stop()
+		s.pace.NoteTaken(now, pending.Records)
 		if err := v.syncGroup(ctx, s); err != nil {
 			return err
 		}
 	}
 }
+
+// NoteLull says that no more offers will be read for a moment. It never waits.
+func (v *Voter) NoteLull() { signal(v.lulls) }
 
 func (v *Voter) syncGroup(ctx context.Context, s *syncer) error {
 	s.proposals, s.encoded = v.ledger.TakeProposals(s.proposals, s.encoded)
@@ -151,7 +159,7 @@ func (v *Voter) askAboutOverdue(proposals []ledger.Proposal) {
 
 // giveRoomBackIfIdle shrinks both files, each while the other has the votes.
 func (v *Voter) giveRoomBackIfIdle(s *syncer) error {
-	if v.config.Uptime()-s.lastTaken < idleAfter {
+	if v.config.Uptime()-s.pace.LastTaken() < idleAfter {
 		return nil
 	}
 	s.filed = v.ledger.PruneFiled(min(s.filed, prunedWhenIdle))
