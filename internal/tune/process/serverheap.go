@@ -29,6 +29,10 @@ const (
 	fewestHosts   = 8000
 	smallestFloor = 2000 << 20
 
+	// To touch the whole floor takes a core for up to half a minute, which a server that returns to a fleet has least
+	// to spare. From this share of the processors, pages are prepared only as the heap comes near them.
+	tooBusyToPrepare = 0.4
+
 	tendEvery = 500 * time.Millisecond
 )
 
@@ -46,7 +50,14 @@ func LimitServerHeap(ctx context.Context, heap int64) *ServerHeap {
 	// The race detector would touch several times as much, and take a minute over it.
 	const margin = 1 << 30
 	if heap > margin && !hasRaceDetector {
-		go adviseHugeHeap(int(min(largestFloor+largestFloor/8, heap-margin))).prepare(ctx, h.floor.Load)
+		busyShare := WatchBusyShare(ctx)
+		floorToPrepare := func() int64 {
+			if !h.HasFloor() || busyShare() >= tooBusyToPrepare {
+				return 0
+			}
+			return h.floor.Load()
+		}
+		go adviseHugeHeap(int(min(largestFloor+largestFloor/8, heap-margin))).prepare(ctx, floorToPrepare)
 	}
 	fromEnvironment := debug.SetMemoryLimit(-1) // only reads it
 	heap = min(heap, fromEnvironment)
