@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -41,9 +42,9 @@ func TestAFingerprintIsForgottenOnlyOnceItsBatchIsDurable(t *testing.T) {
 		}
 		isKnownAfterAWhile := func() bool {
 			time.Sleep(time.Second)
-			b.UnloadIdle()
+			b.Sweep(b.t.Context(), math.MaxInt64)
 			time.Sleep(keepFingerprints)
-			b.UnloadIdle()
+			b.Sweep(b.t.Context(), math.MaxInt64)
 			return e.fingerprints.has(1, first.Fingerprint)
 		}
 		if !isKnownAfterAWhile() {

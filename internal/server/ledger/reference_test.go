@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -244,9 +245,9 @@ func (c *comparison) forgetFingerprints() {
 	for _, s := range c.streams {
 		s.epoch.lastUsed = c.uptime()
 	}
-	c.UnloadIdle()
+	c.Sweep(c.t.Context(), math.MaxInt64)
 	time.Sleep(keepFingerprints)
-	c.UnloadIdle()
+	c.Sweep(c.t.Context(), math.MaxInt64)
 	for _, s := range c.streams {
 		c.hasForgotten = c.hasForgotten || s.epoch.fingerprints.memory() > 0 && s.epoch.fingerprints.slot(1) == nil
 	}

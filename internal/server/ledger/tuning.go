@@ -93,6 +93,10 @@ const (
 	// Room for so many bytes of hosts' names is allocated at a time.
 	namesAtOnce = 16 << 10
 
+	// A sweep visits 10,000 streams in a second.
+	sweptAtOnce = 1000
+	sweepRest   = 100 * time.Millisecond
+
 	// leastWorthFreeing is the memory below which a stream has nothing worth letting go of.
 	leastWorthFreeing = 4 << 10
 )
