@@ -33,13 +33,13 @@ func TestOnlySmallGroupsThatAreNotUrgentWaitLonger(t *testing.T) {
 				t.Fatalf("the group is due %v after the last, want %v", wait, spacing)
 			}
 		}
-		c.add(&Encoded{}, nil)
+		c.add(0, &Encoded{}, nil)
 		expect(beat.Long)
-		c.add(&Encoded{ShareBytes: smallGroup}, nil)
+		c.add(0, &Encoded{ShareBytes: smallGroup}, nil)
 		expect(beat.Short)
 
 		c = newOpenGroup(stopwatch())
-		c.add(nil, &Answer{To: &Outbox{account: new(budget.Account)}, Priority: wire.Urgent})
+		c.add(0, nil, &Answer{To: &Outbox{account: new(budget.Account)}, Priority: wire.Urgent})
 		expect(beat.Short)
 		time.Sleep(beat.Short)
 		if taken, early := c.takeIfDue(new(group), false); !taken {
@@ -55,12 +55,12 @@ func TestWhatIsAddedLaterIsNeverInAnEarlierGroup(t *testing.T) {
 	var last uint64
 	promised := map[uint64]int{}
 	var adders sync.WaitGroup
-	for range 16 {
+	for adder := range 16 {
 		out := &Outbox{account: new(budget.Account)}
 		adders.Go(func() {
 			for range 2000 {
 				order.Lock()
-				number := in.add(&Encoded{}, &Answer{To: out})
+				number := in.add(Lane(adder%Lanes), &Encoded{}, &Answer{To: out})
 				if promised[number]++; number < last {
 					t.Errorf("group %d after group %d", number, last)
 				}

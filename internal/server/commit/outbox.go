@@ -15,9 +15,11 @@ import (
 type Outbox struct {
 	account *budget.Account
 
-	// These are guarded by the lock of the open group's live shard.
-	answers      *answerList
-	answersGroup uint64 // the group that answers belongs to
+	// lastLists are its newest in the open group or an earlier one. The lock of each lane's shard guards that lane's.
+	lastLists [Lanes]struct {
+		list  *answerList
+		group uint64
+	}
 
 	secured *answerList // of those that wait for SignSoon's next signature; guarded by their lock
 	kept    keptLine

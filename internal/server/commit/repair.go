@@ -12,15 +12,14 @@ func (c *Committer) AddRun(run *store.Run) (group uint64) {
 		totals.ShareBytes += len(run.Shares[i].Data)
 	}
 	o := c.open
-	o.unwritten.Add(totals.inLog())
 
 	// Epochs are spread over the shards, and each keeps its order.
-	shard := &o.shards[1+run.Shares[0].Checkpoint[0]%repairShards]
+	shard := &o.shards[Lanes+run.Shares[0].Checkpoint[0]%repairShards]
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
 	shard.open.records.AddRun(run)
-	shard.open.totals.add(totals)
-	o.grow(int64(run.Size()), false)
+	shard.count(totals)
+	o.grow(shard, int64(run.Size()), false)
 	return o.number
 }
 

@@ -9,7 +9,7 @@ import (
 // AwaitRoom waits until a caller may queue more. A flood therefore waits in its own socket.
 func (c *Committer) AwaitRoom(ctx context.Context, caller *budget.Account) error {
 	c.await(func() bool {
-		hasRoom := caller.Queued() < maxQueuedByCaller && c.open.bytes.Load() < c.config.MaxQueued
+		hasRoom := caller.Queued() < maxQueuedByCaller && c.open.bytes() < c.config.MaxQueued
 		return hasRoom || ctx.Err() != nil
 	})
 	if c.stopped.Load() {

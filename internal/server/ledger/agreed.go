@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/server/commit"
 	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
 	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 // This file stores what is agreed, has what is secured signed for, and puts off what is neither in time.
 //
-// One goroutine stores for all streams, and another hands their receipts on. So neither may wait for any stream. A
+// One goroutine stores for all streams, with helpers if there is much, and another hands their receipts on. So none may wait for any stream. A
 // decision that cannot be carried out at once goes to a goroutine of its stream's own, with all that follow it.
 
 // A decision is what has become of a ballot's offer.
@@ -96,28 +97,56 @@ func (l *Ledger) newStoring() *storing {
 func (l *Ledger) RunStoring(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	running.Go(func() { l.keepCarryingOut(ctx, &l.toSign, &running, l.committer.WakeSigner) })
-	l.keepCarryingOut(ctx, &l.toStore, &running, func() {
+	running.Go(func() {
+		l.toSign.keepTaking(ctx, func(taken []decision) {
+			l.carryOutAll(ctx, taken, &running)
+			l.committer.WakeSigner()
+		})
+	})
+	var byLane [commit.Lanes][]decision
+	l.toStore.keepTaking(ctx, func(taken []decision) {
+		if len(taken) < storedSideBySide {
+			l.carryOutAll(ctx, taken, &running)
+		} else {
+			l.carryOutByLane(ctx, taken, &byLane, &running)
+		}
 		if hasMore := len(l.toStore.wake) > 0; !hasMore {
 			l.committer.NoteLull()
 		}
 	})
 }
 
-func (l *Ledger) keepCarryingOut(ctx context.Context, queue *decisions, patient *sync.WaitGroup, afterEach func()) {
+func (q *decisions) keepTaking(ctx context.Context, carryOut func([]decision)) {
 	var taken []decision
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-queue.wake:
+		case <-q.wake:
 		}
-		queue.mu.Lock()
-		taken, queue.pending = queue.pending, taken[:0]
-		queue.mu.Unlock()
-		l.carryOutAll(ctx, taken, patient)
-		afterEach()
+		q.mu.Lock()
+		taken, q.pending = q.pending, taken[:0]
+		q.mu.Unlock()
+		carryOut(taken)
 	}
+}
+
+// carryOutByLane is carryOutAll on one core for each lane. Each stream's decisions keep their order.
+func (l *Ledger) carryOutByLane(ctx context.Context, all []decision, byLane *[commit.Lanes][]decision, patient *sync.WaitGroup) {
+	for lane := range byLane {
+		byLane[lane] = byLane[lane][:0]
+	}
+	for _, d := range all {
+		byLane[d.ballot.lane] = append(byLane[d.ballot.lane], d)
+	}
+	clear(all)
+
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	for _, some := range byLane[1:] {
+		helpers.Go(func() { l.carryOutAll(ctx, some, patient) })
+	}
+	l.carryOutAll(ctx, byLane[0], patient)
 }
 
 // carryOutAll carries out some decisions or sets them aside, and clears them.

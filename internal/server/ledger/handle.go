@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/server/commit"
 	"github.com/shardwitness/shardwitness/internal/tune/prefetch"
 )
 
@@ -20,6 +21,7 @@ type Ballot struct {
 	memory *ballot
 	stream *StreamState
 	use    uint32
+	lane   commit.Lane // the stream's, whose memory is seldom in the processor's cache
 }
 
 // flags are what may be known of a ballot without its stream's lock. They are the lower half of
@@ -55,7 +57,7 @@ func (b *ballot) set(f flags)      { b.state.Or(uint64(f)) }
 func (b *ballot) unset(f flags)    { b.state.And(^uint64(f)) }
 
 func (s *StreamState) handleOf(b *ballot) Ballot {
-	return Ballot{memory: b, stream: s, use: useOf(b.state.Load())}
+	return Ballot{memory: b, stream: s, use: useOf(b.state.Load()), lane: s.lane}
 }
 
 // endUse is for a ballot that has just been secured. It reports whether its memory is now free.

@@ -33,7 +33,7 @@ func (s *StreamState) endOwing(b *ballot) {
 func (s *StreamState) answerRepeat(e *EpochState, offer *Offer, burst *Burst) error {
 	answer := offer.Answer
 	if !answer.NeedsSecuring {
-		s.ledger.committer.Add(nil, &answer)
+		s.ledger.committer.Add(s.lane, nil, &answer)
 		return nil
 	}
 	// A batch that is held is echoed again. The relay that brought the first copy may have kept a peer from hearing
@@ -43,7 +43,7 @@ func (s *StreamState) answerRepeat(e *EpochState, offer *Offer, burst *Burst) er
 
 	if e.secured.has(offer.Vote.Position.Index) {
 		answer.NeedsSecuring = false
-		s.ledger.committer.Add(nil, &answer)
+		s.ledger.committer.Add(s.lane, nil, &answer)
 		if isEchoedAgain {
 			s.proposeSecured(offer, burst)
 		}

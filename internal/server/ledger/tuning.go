@@ -66,6 +66,8 @@ const (
 	// So many decisions share one look at the clock and the disk, and so many items wait for memory side by side.
 	storedAtOnce = 512
 	warmedAtOnce = 16
+	// From so many, which take half a millisecond, it is worth waking other cores.
+	storedSideBySide = 512
 	// With so much room left in the backlog of logs, no burst of offers can overshoot it.
 	ampleBacklog = 256 << 20
 )

@@ -167,7 +167,7 @@ func (s *StreamState) answerOffer(b *ballot) {
 		if answer.NeedsSecuring {
 			owed = append(owed, *answer)
 		} else {
-			s.ledger.committer.Add(nil, answer)
+			s.ledger.committer.Add(s.lane, nil, answer)
 		}
 	}
 	b.answers = owed
