@@ -109,6 +109,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [orders.md](orders.md) | What the six kinds of order have in common, where their copies disagreed, and which were left apart |
 | [pacing.md](pacing.md) | Giving way to live writes |
 | [packages.md](packages.md) | What `make dist` makes, and what a package does not do |
+| [passphrase.md](passphrase.md) | How the one key that can read every host is kept on its disk |
 | [purges.md](purges.md) | Getting back the room that a flood has taken |
 | [quiet-holds.md](quiet-holds.md) | Holds that tell an intruder nothing |
 | [reading-after-cuts.md](reading-after-cuts.md) | How a rebuild comes to have a cut, and what it does with it |

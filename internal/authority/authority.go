@@ -41,16 +41,21 @@ func Create(dir, name string) (*Authority, error) {
 	return Open(dir)
 }
 
-// Open loads the authority in dir.
+// Open loads the authority in dir, whose key has no passphrase.
 func Open(dir string) (*Authority, error) {
 	id, err := identity.Load(dir)
 	if err != nil {
 		return nil, err
 	}
+	return Of(id)
+}
+
+// Of returns the authority of an identity that is loaded already.
+func Of(id *identity.Identity) (*Authority, error) {
 	if err := id.Expect(identity.Authority); err != nil {
 		return nil, err
 	}
-	return &Authority{dir: dir, name: id.Name, key: id.Link(), fs: durable.OS}, nil
+	return &Authority{dir: id.Dir, name: id.Name, key: id.Link(), fs: durable.OS}, nil
 }
 
 // ClusterPath returns where the current cluster file is kept.

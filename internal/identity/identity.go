@@ -68,7 +68,8 @@ type Identity struct {
 	Enrollment *trust.Enrollment // of a host, once installed
 	Grant      *trust.Grant      // of an investigator, once installed
 
-	disk durable.FS // the one that Dir is on
+	disk       durable.FS // the one that Dir is on
+	passphrase string     // under which its keys are written, unless it is empty
 }
 
 // A Generation is one set of private keys.
@@ -114,6 +115,15 @@ func AfterVersion(cluster *trust.Cluster, host string) uint32 {
 
 // CreateOn is Create on the given disk.
 func CreateOn(disk durable.FS, dir string, role Role, name string) (*Identity, Request, error) {
+	return createWith(disk, dir, role, name, "")
+}
+
+// CreateAuthority is Create for an authority. Given a passphrase, it never writes the key in the clear.
+func CreateAuthority(dir, name, passphrase string) (*Identity, Request, error) {
+	return createWith(durable.OS, dir, Authority, name, passphrase)
+}
+
+func createWith(disk durable.FS, dir string, role Role, name, passphrase string) (*Identity, Request, error) {
 	if err := errors.Join(trust.CheckName(name), disk.MkdirAll(dir)); err != nil {
 		return nil, Request{}, err
 	}
@@ -122,7 +132,7 @@ func CreateOn(disk durable.FS, dir string, role Role, name string) (*Identity, R
 	} else if there {
 		return nil, Request{}, fmt.Errorf("%s already holds keys: choose an empty folder", dir)
 	}
-	id := &Identity{Dir: dir, Role: role, Name: name, disk: disk}
+	id := &Identity{Dir: dir, Role: role, Name: name, disk: disk, passphrase: passphrase}
 	var root trust.Key
 	if role == Host {
 		tree := seal.NewTree()
@@ -177,6 +187,13 @@ func (id *Identity) addGeneration(root trust.Key) (Request, error) {
 		req.FirstLink = trust.PublicKey(id.Keys[0].Sign)
 	}
 	id.Keys = append(id.Keys, g)
+	if err := id.writeKeys(); err != nil {
+		return Request{}, err
+	}
+	return req, id.writeJSON(RequestFile, req)
+}
+
+func (id *Identity) writeKeys() error {
 	file := keysFile{Role: id.Role, Name: id.Name}
 	for _, g := range id.Keys {
 		s := seeds{Sign: g.Sign.Seed()}
@@ -185,10 +202,14 @@ func (id *Identity) addGeneration(root trust.Key) (Request, error) {
 		}
 		file.Keys = append(file.Keys, s)
 	}
-	if err := id.writeJSON(KeysFile, file); err != nil {
-		return Request{}, err
+	if id.passphrase == "" {
+		return id.writeJSON(KeysFile, file)
 	}
-	return req, id.writeJSON(RequestFile, req)
+	encrypted, err := encryptKeys(file, id.passphrase)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(id.disk, filepath.Join(id.Dir, KeysFile), encrypted)
 }
 
 func (id *Identity) writeJSON(name string, v any) error {
@@ -203,14 +224,24 @@ func (id *Identity) writeJSON(name string, v any) error {
 func Load(dir string) (*Identity, error) { return LoadFrom(durable.OS, dir) }
 
 // LoadFrom is Load from the given disk.
-func LoadFrom(disk durable.FS, dir string) (*Identity, error) {
+func LoadFrom(disk durable.FS, dir string) (*Identity, error) { return load(disk, dir, nil) }
+
+// Unlock is Load for a folder that may be an authority's. It asks for a passphrase only if the keys have one.
+func Unlock(dir string, ask AskPassphrase) (*Identity, error) { return load(durable.OS, dir, ask) }
+
+func load(disk durable.FS, dir string, ask AskPassphrase) (*Identity, error) {
 	b, err := durable.ReadFile(disk, filepath.Join(dir, KeysFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no identity: make one with 'shardwitness keygen'", dir)
 	} else if err != nil {
 		return nil, err
 	}
-	damaged := fmt.Errorf("%s is damaged: restore it from its backup", filepath.Join(dir, KeysFile))
+	if isEncrypted(b) {
+		if b, err = decryptKeys(dir, b, ask); err != nil {
+			return nil, err
+		}
+	}
+	damaged := errKeysDamaged(dir)
 	var file keysFile
 	if json.Unmarshal(b, &file) != nil || len(file.Keys) == 0 {
 		return nil, damaged
@@ -236,6 +267,10 @@ func LoadFrom(disk durable.FS, dir string) (*Identity, error) {
 		return nil, err
 	}
 	return id, id.Adopt(b)
+}
+
+func errKeysDamaged(dir string) error {
+	return fmt.Errorf("%s is damaged: restore it from its backup", filepath.Join(dir, KeysFile))
 }
 
 // Expect checks that id has the given role and the credential that goes with it.

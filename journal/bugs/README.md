@@ -716,6 +716,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [stale-receipt-tests-are-blind.md](stale-receipt-tests-are-blind.md) | Some cases of the tests of stale receipts would miss a host that counts them |
 | [stale-receipts.md](stale-receipts.md) | A receipt outlived the disk that gave it, and a saved entry was lost |
 | [stalled-log-stops-a-server.md](stalled-log-stops-a-server.md) | A server whose log is not read stops repairing, and dies if the reader has gone |
+| [stalled-peers-starve-a-rebuild.md](stalled-peers-starve-a-rebuild.md) | Four peers that stalled made the other six servers give out hardly any key shares |
 | [standard-error-ends-or-holds-emit.md](standard-error-ends-or-holds-emit.md) | Standard error could still kill `emit`, or keep it from exiting |
 | [standard-output-holds-emit.md](standard-output-holds-emit.md) | Standard output could keep `emit` from exiting |
 | [start-deletes-a-segment-that-was-put-back.md](start-deletes-a-segment-that-was-put-back.md) | A start deletes a sound segment that was put back, because its damaged copy had been mended |

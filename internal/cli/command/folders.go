@@ -17,8 +17,13 @@ import (
 func WithAuthority(cmd *cobra.Command, run func(a *authority.Authority, args []string) error) *cobra.Command {
 	var dir string
 	DirFlag(cmd, &dir, "authority", "the authority's `DIR`")
+	passphrase := PassphraseFlag(cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		a, err := authority.Open(dir)
+		id, err := passphrase.Unlock(dir)
+		if err != nil {
+			return err
+		}
+		a, err := authority.Of(id)
 		if err != nil {
 			return err
 		}

@@ -24,12 +24,14 @@ const registrarRole = "registrar"
 func newKeygenCommand() *cobra.Command {
 	var dir, clusterFile string
 	var again bool
+	var passphrase *command.Passphrase
 	cmd := &cobra.Command{
 		Use:   "keygen ROLE NAME",
 		Short: "Make keys for an authority, a server, a relay, a host, an investigator or a registrar",
 		Long: `Make private keys in a new folder, and print their public half: the request
 that the authority needs. Run this on the machine that will use the keys, and
-never copy a host's folder. An authority's name becomes its cluster's.
+never copy a host's folder. An authority's name becomes its cluster's, and on a
+terminal it asks for a passphrase.
 
 Keys are never replaced. Repeated for the same role and name, this prints the
 same request again. For new keys, use an empty folder.`,
@@ -54,6 +56,10 @@ same request again. For new keys, use an empty folder.`,
 				return command.UsageError("unknown role %q: use authority, server, relay, host, investigator or registrar", role)
 			case again && role != identity.Server:
 				return command.UsageError("--rekey is for servers: any other %s makes new keys in a new folder", role)
+			case role == identity.Authority:
+				request, err = makeAuthority(cmd, dir, name, passphrase)
+			case cmd.Flags().Changed("passphrase-file"):
+				return command.UsageError("only an authority's key can have a passphrase")
 			case again:
 				request, err = addServerKeys(dir, name)
 			case role == identity.Host:
@@ -79,6 +85,7 @@ same request again. For new keys, use an empty folder.`,
 		},
 	}
 	command.IdentityFlag(cmd, &dir)
+	passphrase = command.PassphraseFlag(cmd)
 	cmd.Flags().StringVar(&clusterFile, "cluster", os.Getenv("SHARDWITNESS_CLUSTER"),
 		"the current cluster `FILE`, which a registrar's host needs once it was revoked, or $SHARDWITNESS_CLUSTER")
 	cmd.MarkFlagFilename("cluster", "json")
@@ -98,10 +105,9 @@ func loadClusterIfAny(cmd *cobra.Command, file string) (*trust.Cluster, error) {
 }
 
 // makeKeysOnce can be repeated, since the shell has emptied the request's file before it runs.
-// An authority has no request that anybody needs.
 func makeKeysOnce(cmd *cobra.Command, dir string, role identity.Role, name string, cluster *trust.Cluster) (identity.Request, error) {
 	id, err := identity.Load(dir)
-	isRepeated := err == nil && id.Role == role && id.Name == name && role != identity.Authority
+	isRepeated := err == nil && id.Role == role && id.Name == name
 	if !isRepeated && role == identity.Host {
 		_, request, err := identity.CreateHost(dir, name, cluster)
 		return request, err

@@ -14,7 +14,8 @@ import (
 )
 
 func newShowCommand() *cobra.Command {
-	return &cobra.Command{
+	var passphrase *command.Passphrase
+	cmd := &cobra.Command{
 		Use:   "show FILE|DIR",
 		Short: "Describe a cluster file, an identity, or all that an authority has signed",
 		Long: `Check and describe a cluster file, or describe an identity's folder. Nothing
@@ -25,7 +26,7 @@ authority's key with one that reached you by another way.`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			show := showCluster
 			if info, err := os.Stat(args[0]); err == nil && info.IsDir() {
-				show = showIdentity
+				show = func(w io.Writer, dir string) error { return showIdentity(w, dir, passphrase) }
 			}
 			table := command.NewTable(cmd.OutOrStdout())
 			if err := show(table, args[0]); err != nil {
@@ -34,6 +35,8 @@ authority's key with one that reached you by another way.`,
 			return table.Flush()
 		},
 	}
+	passphrase = command.PassphraseFlag(cmd)
+	return cmd
 }
 
 func showCluster(w io.Writer, file string) error {
@@ -94,8 +97,8 @@ func showCluster(w io.Writer, file string) error {
 	return nil
 }
 
-func showIdentity(w io.Writer, dir string) error {
-	id, err := identity.Load(dir)
+func showIdentity(w io.Writer, dir string, passphrase *command.Passphrase) error {
+	id, err := passphrase.Unlock(dir)
 	if err != nil {
 		return err
 	}
@@ -117,7 +120,7 @@ func showIdentity(w io.Writer, dir string) error {
 			fmt.Fprintf(w, "entries\tsince %s\n", command.TimeOr(g.Since, ""))
 		}
 	case id.Role == identity.Authority:
-		return showRegister(w, dir)
+		return showRegister(w, id)
 	case id.Role == identity.Host || id.Role == identity.Investigator:
 		fmt.Fprint(w, "credential\tnone yet\n")
 	}
@@ -131,8 +134,8 @@ func hasDamagedUnwrapKey(id *identity.Identity) bool {
 	return err == nil && unwrap != nil && trust.Key(unwrap.PublicKey().Bytes()) != request.Unwrap
 }
 
-func showRegister(w io.Writer, dir string) error {
-	a, err := authority.Open(dir)
+func showRegister(w io.Writer, id *identity.Identity) error {
+	a, err := authority.Of(id)
 	if err != nil {
 		return err
 	}

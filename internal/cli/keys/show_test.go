@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/shardwitness/shardwitness/internal/cli/command"
 	"github.com/shardwitness/shardwitness/internal/identity"
 )
 
@@ -17,7 +18,7 @@ func TestShowRefusesADamagedUnwrapKey(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := showIdentity(io.Discard, dir); err != nil {
+	if err := showIdentity(io.Discard, dir, new(command.Passphrase)); err != nil {
 		t.Fatal(err)
 	}
 
@@ -32,7 +33,7 @@ func TestShowRefusesADamagedUnwrapKey(t *testing.T) {
 	if err := os.WriteFile(name, bytes.Replace(file, sound, base64.StdEncoding.AppendEncode(nil, key), 1), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if showIdentity(io.Discard, dir) == nil {
+	if showIdentity(io.Discard, dir, new(command.Passphrase)) == nil {
 		t.Error("one wrong bit has passed")
 	}
 }
