@@ -49,7 +49,7 @@ type check struct {
 	// there is nothing to check, and valid until the server's next acknowledgment.
 	hashes []chain.Hash
 	// isUnpaid says that the server has caused more checks than its offers pay for, and
-	// should have to wait afterwards (R26).
+	// may have to wait afterwards (R26).
 	isUnpaid bool
 }
 

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/shardwitness/shardwitness/internal/machine"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -38,7 +40,9 @@ type socket struct {
 	isDetoured bool
 	dialTook   time.Duration
 
-	filesShown uint32 // only for the goroutine that reads
+	// Only for the goroutine that reads.
+	filesShown   uint32
+	unpaidChecks *rate.Limiter
 
 	// Only for the composer.
 	encoder     encoder
@@ -49,6 +53,18 @@ type socket struct {
 	// These are under the Fanout's lock.
 	isWriting bool // from when a round is chosen
 	hasMore   bool // it should get another as soon as that is written
+}
+
+func (f *Fanout) newSocket(server int, conn *wire.Conn) *socket {
+	return &socket{
+		fanout:       f,
+		server:       server,
+		conn:         conn,
+		unpaidChecks: rate.NewLimiter(unpaidChecksPerSecond, unpaidChecksAtOnce),
+		encoder:      encoder{conn: conn, server: server},
+		connectedAt:  time.Now(),
+		mayWrite:     make(chan struct{}, 1),
+	}
 }
 
 func (d *dialler) run(ctx context.Context) {
@@ -98,10 +114,10 @@ func (d *dialler) connect(ctx context.Context, from machine.Machine, credentials
 	// What is still unsent is thrown away, so that a server that wakes from a pause does
 	// not begin with offers that are stale.
 	context.AfterFunc(ctx, func() { conn.Reset() })
-	s := &socket{fanout: f, server: d.server, conn: conn, dialled: cluster, hangUp: hangUp, dialTook: began.Sub(dialledAt)}
-	s.encoder = encoder{conn: conn, server: d.server}
-	s.connectedAt = began
-	s.mayWrite = make(chan struct{}, 1)
+	s := f.newSocket(d.server, conn)
+	s.dialled = cluster
+	s.hangUp = hangUp
+	s.dialTook = began.Sub(dialledAt)
 	_, s.isDetoured = from.(detour)
 	if len(welcome.Cluster) > 0 {
 		err := s.takeClusterFile(ctx, welcome.Cluster)

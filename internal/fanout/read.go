@@ -109,7 +109,7 @@ func (s *socket) takeReceipts(ctx context.Context, frame wire.Frame, numbers []u
 	}
 	f.do(func(d *dispatcher) { d.receiptsChecked(s.server, checked, time.Now()) })
 	if wanted.isUnpaid {
-		sleep(ctx, unpaidCheckRest)
+		s.unpaidChecks.Wait(ctx) // it fails only once the connection has ended
 	}
 	return nil
 }

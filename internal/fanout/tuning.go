@@ -76,11 +76,13 @@ const (
 
 // What a server pays for the work that it causes in vain (R26).
 const (
-	// An honest server signs once for many offers. Each round pays for two signature
-	// checks, and a server that needs more waits unpaidCheckRest after each.
-	checksPerRound  = 2
-	maxChecks       = 256
-	unpaidCheckRest = time.Millisecond
+	// An honest server signs once for many offers, and each round pays for two signature checks.
+	checksPerRound = 2
+	maxChecks      = 256
+	// But it signs for parcels and checkpoints apart, and by its own beat. So further checks wait only beyond this rate.
+	// A rest after each would have an honest server's answers fall behind just when the relay has few rounds.
+	unpaidChecksPerSecond = 1000
+	unpaidChecksAtOnce    = 100
 
 	// staleFileRest follows each cluster file that it cannot have had a reason to show.
 	staleFileRest = time.Second
