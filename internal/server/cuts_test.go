@@ -172,8 +172,12 @@ func TestACutLifesNumberIsNotTakenByAnotherEnrollment(t *testing.T) {
 	}
 }
 
+// A server that misses a peer's ping only hides what is cut, and still lists it to peers (R33). On this clock none is late.
 func TestEveryAnswerThatLeavesOutWhatWasCutCarriesTheCut(t *testing.T) {
-	b := newBench(t)
+	onSimulatedTime(t, testEveryAnswerThatLeavesOutWhatWasCutCarriesTheCut)
+}
+
+func testEveryAnswerThatLeavesOutWhatWasCutCarriesTheCut(t *testing.T, b *bench) {
 	b.start(all...)
 	life, gone := b.newCutLife("web-1"), b.newCutLife("web-2")
 	b.writeLife(life, all[:1])
