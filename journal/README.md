@@ -75,6 +75,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [server-on-real-machines.md](server-on-real-machines.md) | What profiles and traces of the whole fleet showed of one server, and what tuning could take away |
 | [server-under-the-fleet.md](server-under-the-fleet.md) | A server's processor time, its serial parts, its heap and its beat |
 | [setting-up-a-host.md](setting-up-a-host.md) | One command gives a host its keys, and brings it back when its life cannot go on |
+| [shares-on-loan.md](shares-on-loan.md) | How a busy emitter uses the memory of its shares again, within its 64 MB |
 | [sharing.md](sharing.md) | How hosts share a relay and its connections |
 | [slow-disks.md](slow-disks.md) | Slow disks cost time, and neither copies nor a growing backlog |
 | [small-machines.md](small-machines.md) | The fleet on 237 machines: overload, faults at half the rate, an absence, and restarts |

@@ -21,10 +21,10 @@ type unspooled struct {
 	record spool.Record
 
 	// For a batch.
-	draft     *chain.Draft  // until release
+	draft     *chain.Draft  // until it is signed
 	signer    *chain.Signer // until it is signed
 	dispersed sync.Once
-	shares    *chain.Batch // from then on, unless it is large or memory is short
+	shares    *chain.Batch // from then on, unless memory is short
 
 	// For a checkpoint: the key file without its key.
 	keys identity.TreeImage
@@ -38,24 +38,8 @@ func (h *Host) checkpointItem(c *outbound.Checkpoint) *outbound.Item {
 	return it
 }
 
-// disperse computes the root of the shares. Those of a large batch are not kept, since to read it
-// back from the spool costs far less than to collect them as garbage.
 func (u *unspooled) disperse() {
-	u.dispersed.Do(func() {
-		if u.draft.Header.Size >= largeBatch {
-			u.draft.Summarize()
-		} else {
-			u.draft.Disperse()
-		}
-	})
-}
-
-// release is for when the record no longer needs the draft's memory.
-func (u *unspooled) release() {
-	if u.draft != nil {
-		u.draft.Release()
-		u.draft = nil
-	}
+	u.dispersed.Do(func() { u.draft.Disperse() })
 }
 
 // sign returns once a batch, and every batch of h before it, is signed and queued for
@@ -79,26 +63,26 @@ func (h *Host) signNext(u *unspooled) {
 	e := h.e
 	u.disperse()
 	signed := u.signer.Sign(u.draft)
+	u.draft = nil
 	u.signer = nil
-	ciphertext, leaves := u.draft.Kept()
 	u.item.Header = signed.SignedHeader
 	u.record = spool.Record{
 		Stream:     h.stream(),
 		Epoch:      u.item.Checkpoint.Epoch,
 		Header:     signed.SignedHeader,
 		Tickets:    signed.Tickets,
-		Leaves:     leaves,
+		Leaves:     signed.Codeword.Leaves(),
 		Sources:    u.item.Sources,
-		Ciphertext: ciphertext,
+		Ciphertext: signed.Codeword.Ciphertext(),
 
 		CarriesReceipts: u.item.CarriesReceipts,
 	}
 	diskIsBehind := e.room.unspooled.Load() > e.room.cache/2
 	if diskIsBehind {
-		// The draft's memory is up to two and a half times as large. The shares can be made again from the spool.
-		u.record.Ciphertext = bytes.Clone(ciphertext)
-		u.release()
-	} else if signed.Codeword != nil {
+		// The shares are two and a half times as large. They can be made again from the spool.
+		u.record.Ciphertext = bytes.Clone(u.record.Ciphertext)
+		signed.Return()
+	} else {
 		u.shares = signed
 	}
 	worthASync := u.item.Urgent || signed.Size >= outbound.RoundSize

@@ -167,7 +167,6 @@ func (e *Emitter) spooled(group []*unspooled, places []spool.Place) {
 		cost += u.item.Cost
 		onDisk += u.onDisk
 		u.host.noteSpooled(u, places[i])
-		u.release()
 	}
 	// Still under e.mu, so that no host can stop between the test and the event.
 	e.sender.Do(func(o *outbound.Outbox) {
@@ -178,6 +177,7 @@ func (e *Emitter) spooled(group []*unspooled, places []spool.Place) {
 			} else {
 				o.Spooled(u.item, u.shares, u.host.pace(), now)
 			}
+			u.shares.Return()
 		}
 	})
 	e.mu.Unlock()

@@ -66,6 +66,7 @@ func (o *Outbox) Spooled(it *Item, shares *chain.Batch, pace Pace, now time.Time
 	h := &o.hosts[it.Host]
 	h.pace = pace
 	if shares != nil && o.mayCache(h, it.SharesSize()) {
+		shares.Hold()
 		it.shares = shares
 		o.cached += it.SharesSize()
 	}
@@ -178,6 +179,7 @@ func (o *Outbox) settleInOrder(h *hostQueue, now time.Time) {
 func (o *Outbox) finish(it *Item) {
 	if it.shares != nil {
 		o.cached -= it.SharesSize()
+		it.shares.Return()
 		it.shares = nil
 	}
 	it.finished = true

@@ -7,7 +7,6 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/fanout"
 	"github.com/shardwitness/shardwitness/internal/host/outbound"
-	"github.com/shardwitness/shardwitness/internal/host/spool"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/quorum"
@@ -70,6 +69,9 @@ func (d *directLink) streamFor(request *outbound.Request) (*fanout.Stream, *fano
 func (d *directLink) offer(request *outbound.Request, batch *chain.Batch) error {
 	stream, checkpoint := d.streamFor(request)
 	offer := fanout.Offer{Checkpoint: checkpoint, Batch: batch, Urgent: request.Item.Urgent}
+	if batch != nil {
+		offer.Loan = batch
+	}
 	if request.StaysInSpool {
 		spooled := &outbound.Request{ID: request.ID, Item: request.Item}
 		offer.ReadShare = func(server int) (*wire.OfferedShare, error) {
@@ -82,10 +84,6 @@ func (d *directLink) offer(request *outbound.Request, batch *chain.Batch) error 
 	}
 	stream.Offer(request.ID, offer)
 	return nil
-}
-
-func (d *directLink) offerRecord(request *outbound.Request, record *spool.Record) error {
-	return d.offer(request, restore(nil, record))
 }
 
 func (d *directLink) ask(request *outbound.Request) error {

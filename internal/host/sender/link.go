@@ -38,8 +38,7 @@ type refuser struct {
 
 // A carrier takes a route's requests. Only one goroutine calls it. An error ends the route.
 type carrier interface {
-	offer(request *outbound.Request, batch *chain.Batch) error        // batch is nil for a checkpoint
-	offerRecord(request *outbound.Request, batch *spool.Record) error // which it must not keep
+	offer(request *outbound.Request, batch *chain.Batch) error // batch is nil for a checkpoint, and the carrier returns it
 	ask(request *outbound.Request) error
 	resend(request *outbound.Request, shares []wire.OfferedShare) error
 	stopHost(host int)
@@ -124,19 +123,18 @@ func (l *link) handAll(requests []outbound.Request, to carrier, reader *resendRe
 
 func (l *link) offer(request *outbound.Request, to carrier) error {
 	if request.StaysInSpool {
+		request.Shares.Return()
 		return to.offer(request, &chain.Batch{SignedHeader: request.Item.Header})
 	}
 	if request.Item.IsCheckpoint() || request.Shares != nil {
 		return to.offer(request, request.Shares)
 	}
-	room := scratches.Get().(*scratch)
-	defer scratches.Put(room)
-	record, err := l.sender.readRecord(request.Item, room)
+	batch, err := l.sender.readBack(request.Item)
 	if err != nil {
 		l.withdraw(request, err)
 		return nil
 	}
-	return to.offerRecord(request, record)
+	return to.offer(request, batch)
 }
 
 // withdraw gives up on an offer whose batch cannot be read back.
@@ -148,38 +146,22 @@ func (l *link) withdraw(request *outbound.Request, cause error) {
 	}
 }
 
-// scratch is the memory in which batches are read back, one by one.
-type scratch struct {
-	record []byte
-	shares []byte
-}
+// frames has the memory in which records are read.
+var frames = sync.Pool{New: func() any { return new([]byte) }}
 
-var scratches = sync.Pool{New: func() any { return new(scratch) }}
-
-// readRecord returns a spooled batch, which is good until the scratch is next used.
-func (s *Sender) readRecord(it *outbound.Item, room *scratch) (*spool.Record, error) {
-	room.record = slices.Grow(room.record, int(it.Place.Size))
-	record, err := s.config.Hosts.ReadSpool(room.record, it.Place)
-	if err == nil && record.Header.Fingerprint != it.Header.Fingerprint {
-		return nil, spool.ErrDamaged
-	}
-	return record, err
-}
-
-// readBack makes a spooled batch's shares again. They are good until the scratch is next used.
-func (s *Sender) readBack(it *outbound.Item, room *scratch) (*chain.Batch, error) {
-	record, err := s.readRecord(it, room)
+// readBack makes a spooled batch's shares again. The caller holds the result.
+func (s *Sender) readBack(it *outbound.Item) (*chain.Batch, error) {
+	frame := frames.Get().(*[]byte)
+	defer frames.Put(frame)
+	*frame = slices.Grow(*frame, int(it.Place.Size))
+	record, err := s.config.Hosts.ReadSpool(*frame, it.Place)
 	if err != nil {
 		return nil, err
 	}
-	room.shares = slices.Grow(room.shares, int(it.SharesSize()))
-	return restore(room.shares, record), nil
-}
-
-// restore makes a record's shares, in memory if that is large enough.
-func restore(memory []byte, record *spool.Record) *chain.Batch {
-	codeword := disperse.Restore(memory, record.Ciphertext, &record.Leaves)
-	return &chain.Batch{SignedHeader: record.Header, Tickets: record.Tickets, Codeword: codeword}
+	if record.Header.Fingerprint != it.Header.Fingerprint {
+		return nil, spool.ErrDamaged
+	}
+	return chain.RestoreBatch(record.Header, &record.Tickets, record.Ciphertext, &record.Leaves), nil
 }
 
 // requested returns the open request that an answer names.

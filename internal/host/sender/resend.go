@@ -54,10 +54,9 @@ func (r *resendReader) begin(request outbound.Request) {
 // readShares makes one server's shares of some saved batches again, as far as they can be read.
 func (r *resendReader) readShares(request *outbound.Request) []wire.OfferedShare {
 	s := r.link.sender
-	var room scratch
 	shares := make([]wire.OfferedShare, 0, len(request.Items))
 	for _, it := range request.Items {
-		batch, err := s.readBack(it, &room)
+		batch, err := s.readBack(it)
 		if err != nil {
 			s.Do(func(o *outbound.Outbox) { o.Unreadable(it) })
 			continue
@@ -65,6 +64,7 @@ func (r *resendReader) readShares(request *outbound.Request) []wire.OfferedShare
 		var share wire.OfferedShare
 		share.Set(batch, request.Server)
 		share.Share.Data = slices.Clone(share.Share.Data)
+		batch.Return()
 		shares = append(shares, share)
 	}
 	return shares

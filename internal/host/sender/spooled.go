@@ -15,15 +15,15 @@ type shareReader struct {
 	mu    gate.Lock
 	item  *outbound.Item // the last that was read
 	batch *chain.Batch
-	room  scratch
 }
 
 func (r *shareReader) read(s *Sender, it *outbound.Item, server int) (*wire.OfferedShare, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.item != it {
-		r.item = nil
-		batch, err := s.readBack(it, &r.room)
+		r.batch.Return()
+		r.item, r.batch = nil, nil
+		batch, err := s.readBack(it)
 		if err != nil {
 			return nil, err
 		}

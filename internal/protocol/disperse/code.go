@@ -72,17 +72,6 @@ func Restore(scratch, ciphertext []byte, leaves *[Servers]merkle.Hash) *Codeword
 	return c
 }
 
-// Summarize returns the Leaves and the Root that Encode would give, and keeps no share.
-// It works in scratch, whose capacity must reach what Expanded adds to the ciphertext.
-func Summarize(scratch, ciphertext []byte) (leaves [Servers]merkle.Hash, root merkle.Hash) {
-	n := len(ciphertext) / Needed
-	shards := slices.Collect(slices.Chunk(ciphertext, n))
-	shards = slices.AppendSeq(shards, slices.Chunk(scratch[:(Servers-Needed)*n], n))
-	computeParity(shards)
-	t := treeOfShares(new([1]tree), shards)
-	return t.leaves(len(ciphertext)), t[rootNode]
-}
-
 // A Buffer is memory in which one codeword after another is built. It must not be copied.
 type Buffer struct {
 	word   Codeword

@@ -167,18 +167,3 @@ func BenchmarkRecover4kB(b *testing.B) {
 	run("three unknown liars", spoilt, 0)
 	run("three known liars", spoilt, 0b111)
 }
-
-func TestASummaryIsThatOfTheWholeCodeword(t *testing.T) {
-	for _, units := range []int{1, 2, 3, 4, 5, 17, 96, 1025} {
-		ciphertext := make([]byte, units*Unit)
-		for i := range ciphertext {
-			ciphertext[i] = byte(i*i>>3 + units)
-		}
-		usedScratch := bytes.Repeat([]byte{0xff}, Expanded(len(ciphertext))-len(ciphertext))
-		whole := Encode(bytes.Clone(ciphertext))
-		leaves, root := Summarize(usedScratch[:0], ciphertext)
-		if leaves != whole.Leaves() || root != whole.Root() || !bytes.Equal(ciphertext, whole.Ciphertext()) {
-			t.Errorf("the summary of %d units differs", units)
-		}
-	}
-}
