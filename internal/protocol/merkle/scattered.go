@@ -1,34 +1,50 @@
 package merkle
 
 import (
-	"slices"
-
 	"github.com/shardwitness/shardwitness/internal/tune/lanes"
 )
 
 // This file proves any set of leaves at once. The proof has the siblings that the climb from
 // those leaves needs and cannot compute, level by level from the bottom, and from left to right.
 
-// MergePaths returns the proof for the leaves at some rising positions, given the path of each.
-func MergePaths(size int, positions []int, paths [][]Hash) (proof []Hash) {
-	positions, paths = slices.Clone(positions), slices.Clone(paths)
+// A Merger makes one such proof after another, from the paths of single leaves.
+type Merger struct{ climbers []climber }
+
+// A climber is the node above a leaf, on the level in hand.
+type climber struct {
+	position int
+	leaf     int // counted in the order of Add
+	step     int // of that leaf's path
+}
+
+// Add takes the position of a leaf, which must be above those before it.
+func (m *Merger) Add(position int) {
+	m.climbers = append(m.climbers, climber{position: position, leaf: len(m.climbers)})
+}
+
+// Merge returns the proof for the leaves that were added since the last call. It asks for the path of a leaf
+// only when the proof needs a hash of that, which for neighbouring leaves is seldom.
+func (m *Merger) Merge(size int, pathOf func(leaf int) []Hash) (proof []Hash) {
+	climbers := m.climbers
+	m.climbers = m.climbers[:0]
 	for ; size > 1; size = (size + 1) / 2 {
 		above := 0
-		for i := 0; i < len(positions); i++ {
-			at, path := positions[i], paths[i]
+		for i := 0; i < len(climbers); i++ {
+			c := climbers[i]
 			switch {
-			case at^1 >= size: // it moves up unchanged
-			case i+1 < len(positions) && positions[i+1] == at^1:
-				path = path[1:]
+			case c.position^1 >= size: // it moves up unchanged
+			case i+1 < len(climbers) && climbers[i+1].position == c.position^1:
+				c.step++
 				i++
 			default:
-				proof = append(proof, path[0])
-				path = path[1:]
+				proof = append(proof, pathOf(c.leaf)[c.step])
+				c.step++
 			}
-			positions[above], paths[above] = at/2, path
+			c.position /= 2
+			climbers[above] = c
 			above++
 		}
-		positions, paths = positions[:above], paths[:above]
+		climbers = climbers[:above]
 	}
 	return proof
 }

@@ -25,7 +25,11 @@ func TestEverySetOfLeavesHasOneProofThatFitsNothingElse(t *testing.T) {
 					positions, leaves, paths = append(positions, at), append(leaves, all[at]), append(paths, tree.AppendProof(nil, at, at+1))
 				}
 			}
-			proof := MergePaths(size, positions, paths)
+			var merger Merger
+			for _, position := range positions {
+				merger.Add(position)
+			}
+			proof := merger.Merge(size, func(leaf int) []Hash { return paths[leaf] })
 			if !passes(positions, leaves, proof) {
 				t.Fatalf("the leaves %v of %d fail", positions, size)
 			}

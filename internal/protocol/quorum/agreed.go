@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -37,47 +38,67 @@ type VouchedLeaf struct {
 // make the vouchers larger than the shares, and have a signature checked for each. It passes over those
 // that are dated well after four others, since the latest of the four dates the record.
 func Vouch(receipts [][]Receipt) []Voucher {
-	covered := map[*Checked]int{}
-	for _, ofRecord := range receipts {
-		for _, r := range ofRecord {
-			covered[r.checked]++
+	drafts := map[*Checked]*draft{}
+	for first, end := range runsOf(receipts) {
+		for _, r := range receipts[first] {
+			if drafts[r.checked] == nil {
+				drafts[r.checked] = &draft{checked: r.checked}
+			}
+			drafts[r.checked].covered += end - first
 		}
 	}
 
-	var drafts []*draft
-	byCommit := map[*Checked]*draft{}
-	var choices []choice
-	var paths []chain.Hash
-	for name, ofRecord := range receipts {
-		choices = choices[:0]
-		latest := fourthTime(ofRecord) + lateAfter.Microseconds()
-		for _, r := range ofRecord {
-			c := choice{Receipt: r}
-			if r.checked.commit.Time <= latest {
-				c.covered = covered[r.checked]
+	var chosen []*draft
+	for first, end := range runsOf(receipts) {
+		for _, c := range chooseFour(receipts[first], drafts) {
+			d := c.draft
+			if d.leaves == nil {
+				d.leaves = make([]VouchedLeaf, 0, d.covered)
+				chosen = append(chosen, d)
 			}
-			choices = append(choices, c)
-		}
-		slices.SortFunc(choices, byPreference)
-		for _, r := range choices[:disperse.Needed] {
-			d := byCommit[r.checked]
-			if d == nil {
-				d = &draft{commit: r.checked.commit}
-				byCommit[r.checked] = d
-				drafts = append(drafts, d)
+			for name := first; name < end; name++ {
+				d.leaves = append(d.leaves, VouchedLeaf{Leaf: d.checked.leafOf(receipts[name][c.place].index), Name: name})
 			}
-			start := len(paths)
-			var leaf int
-			paths, leaf = r.checked.appendPath(paths, r.index)
-			d.leaves = append(d.leaves, leafWithPath{VouchedLeaf{Leaf: leaf, Name: name}, paths[start:]})
 		}
 	}
 
-	vouchers := make([]Voucher, len(drafts))
-	for i, d := range drafts {
-		vouchers[i] = d.finish()
+	vouchers := make([]Voucher, len(chosen))
+	var merger merkle.Merger
+	for i, d := range chosen {
+		vouchers[i] = d.finish(receipts, &merger)
 	}
 	return vouchers
+}
+
+// runsOf yields where each run of records begins and ends whose receipts are of the same commits, as those of a parcel are.
+func runsOf(receipts [][]Receipt) iter.Seq2[int, int] {
+	isOfSameCommit := func(a, b Receipt) bool { return a.checked == b.checked }
+	return func(yield func(first, end int) bool) {
+		first := 0
+		for end := 1; end <= len(receipts); end++ {
+			if end < len(receipts) && slices.EqualFunc(receipts[first], receipts[end], isOfSameCommit) {
+				continue
+			}
+			if !yield(first, end) {
+				return
+			}
+			first = end
+		}
+	}
+}
+
+func chooseFour(ofRecord []Receipt, drafts map[*Checked]*draft) [disperse.Needed]choice {
+	latest := fourthTime(ofRecord) + lateAfter.Microseconds()
+	choices := make([]choice, 0, disperse.Servers)
+	for place, r := range ofRecord {
+		c := choice{draft: drafts[r.checked], place: place}
+		if r.checked.commit.Time <= latest {
+			c.worth = c.covered
+		}
+		choices = append(choices, c)
+	}
+	slices.SortFunc(choices, byPreference)
+	return [disperse.Needed]choice(choices)
 }
 
 // lateAfter leaves room for clocks that differ.
@@ -92,37 +113,37 @@ func fourthTime(receipts []Receipt) int64 {
 	return times[disperse.Liars]
 }
 
-// A choice is a receipt, with the number of records that its commit covers, or zero if it is late.
+// A choice is one of a record's receipts.
 type choice struct {
-	Receipt
-	covered int
+	*draft
+	place int // among those
+	worth int // the records that its commit covers, or zero if it is late
 }
 
 func byPreference(a, b choice) int {
-	return cmp.Or(cmp.Compare(b.covered, a.covered), cmp.Compare(a.Server(), b.Server()))
+	return cmp.Or(cmp.Compare(b.worth, a.worth), cmp.Compare(a.checked.commit.Server, b.checked.commit.Server))
 }
 
-// A draft is a voucher whose leaves still have a path each.
+// A draft is a commit that may become a voucher.
 type draft struct {
-	commit chain.Commit
-	leaves []leafWithPath
+	checked *Checked
+	covered int           // records
+	leaves  []VouchedLeaf // of those for which it is chosen
 }
 
-type leafWithPath struct {
-	VouchedLeaf
-	path []chain.Hash
-}
-
-func (d *draft) finish() Voucher {
-	slices.SortFunc(d.leaves, func(a, b leafWithPath) int { return cmp.Compare(a.Leaf, b.Leaf) })
-	v := Voucher{Commit: d.commit, Leaves: make([]VouchedLeaf, len(d.leaves))}
-	positions := make([]int, len(d.leaves))
-	paths := make([][]chain.Hash, len(d.leaves))
-	for i, l := range d.leaves {
-		v.Leaves[i], positions[i], paths[i] = l.VouchedLeaf, l.Leaf, l.path
+func (d *draft) finish(receipts [][]Receipt, merger *merkle.Merger) Voucher {
+	slices.SortFunc(d.leaves, func(a, b VouchedLeaf) int { return cmp.Compare(a.Leaf, b.Leaf) })
+	for _, l := range d.leaves {
+		merger.Add(l.Leaf)
 	}
-	v.Proof = merkle.MergePaths(int(d.commit.Size), positions, paths)
-	return v
+	var path []chain.Hash
+	proof := merger.Merge(int(d.checked.commit.Size), func(i int) []chain.Hash {
+		ofRecord := receipts[d.leaves[i].Name]
+		place := slices.IndexFunc(ofRecord, func(r Receipt) bool { return r.checked == d.checked })
+		path = d.checked.appendPath(path[:0], ofRecord[place].index)
+		return path
+	})
+	return Voucher{Commit: d.checked.commit, Leaves: d.leaves, Proof: proof}
 }
 
 // A CommitCheck is CommitCounts under one cluster file. It may remember its answers.

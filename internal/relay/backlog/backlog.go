@@ -55,6 +55,7 @@ type Backlog struct {
 
 	// Only the goroutine of Run uses these.
 	encoders    [disperse.Servers]Encoder // of each queue's last file
+	own         []fanout.Missed           // of one server
 	block       []byte
 	mayWarnFrom time.Time
 }
@@ -121,12 +122,14 @@ func (b *Backlog) Run(ctx context.Context) {
 
 // write adds one server's shares of some batches to its queue.
 func (b *Backlog) write(server int, missed []fanout.Missed) {
-	var own []fanout.Missed
+	own := b.own[:0]
 	for _, m := range missed {
 		if m.By.Has(server) {
 			own = append(own, m)
 		}
 	}
+	b.own = own
+	defer clear(own)
 	for len(own) > 0 {
 		count := blockLength(own)
 		if err := b.writeBlock(server, own[:count]); err != nil {
