@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -27,6 +26,10 @@ const (
 	leastHeap    = 64 << 20
 	mostReserved = 4 << 30
 )
+
+// touchedAtOnce is the size of the blocks in which a heap is touched. If any page of a block has been used
+// before, the runtime clears all of it, on one core and in small pages. With 11 GB that took 40 s.
+const touchedAtOnce = 16 << 20
 
 // touchedAhead leaves a starved machine the time to touch the largest heap.
 const touchedAhead = 8 * time.Second
@@ -67,12 +70,12 @@ func (h *heap) touch() {
 		return
 	}
 	runtime.GC()
-	block := make([]byte, max(h.reserved*7/8-liveHeap(), 0))
-	unix.Madvise(block, unix.MADV_HUGEPAGE) // if it is refused, only time is lost
-	parts := slices.Collect(slices.Chunk(block, 1+len(block)/runtime.GOMAXPROCS(0)))
-	together(len(parts), func(i int) error {
-		for at := 0; at < len(parts[i]); at += os.Getpagesize() {
-			parts[i][at] = 1
+	blocks := make([][]byte, max(h.reserved*7/8-liveHeap(), 0)/touchedAtOnce)
+	together(len(blocks), func(i int) error {
+		blocks[i] = make([]byte, touchedAtOnce)
+		unix.Madvise(blocks[i], unix.MADV_HUGEPAGE) // if it is refused, only time is lost
+		for at := 0; at < touchedAtOnce; at += os.Getpagesize() {
+			blocks[i][at] = 1
 		}
 		return nil
 	})
