@@ -142,6 +142,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [census.md](census.md) | How the commands came to share one way of asking the ten servers, and one function for how a life stands |
 | [exhibits.md](exhibits.md) | Proving single lines without giving away their epochs' secrets |
 | [filling-eight-cores.md](filling-eight-cores.md) | Tuning the fleet's rebuild, and what did not make one host faster |
+| [finding-addresses.md](finding-addresses.md) | How `--ip` reads addresses, and what `--and` and `--not` mean |
 | [fleet-tools.md](fleet-tools.md) | Listing and auditing 40,000 hosts |
 | [history.md](history.md) | Ninety days of one host |
 | [hosts-that-did-not-exist.md](hosts-that-did-not-exist.md) | When a host is `absent` or `retired`, and what a registrar's word counts for in a rebuild |

@@ -57,6 +57,9 @@ func (p *Passphrase) Choose(prompt string) (string, error) {
 	if err != nil || first == "" {
 		return "", err
 	}
+	if len(first) > longestPassphrase {
+		return "", fmt.Errorf("a passphrase may have %d bytes, and nothing was changed", longestPassphrase)
+	}
 	second, err := p.ask("The same again: ")
 	if err == nil && second != first {
 		err = errors.New("the two passphrases differ, and nothing was changed")
@@ -71,13 +74,13 @@ func (p *Passphrase) read() (string, error) {
 		return "", fmt.Errorf("reading the passphrase: %w", err)
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, longestPassphrase+1))
+	text, err := io.ReadAll(io.LimitReader(file, 2*longestPassphrase))
 	if err != nil {
 		return "", fmt.Errorf("reading the passphrase: %w", err)
 	}
 	line := bytes.TrimRight(identity.WithoutByteOrderMark(text), "\r\n")
-	if len(line) == 0 || len(text) > longestPassphrase || bytes.ContainsAny(line, "\r\n\x00") {
-		return "", fmt.Errorf("%s has to hold the passphrase as one line of UTF-8, of under %d bytes", p.File, longestPassphrase)
+	if len(line) == 0 || len(line) > longestPassphrase || bytes.ContainsAny(line, "\r\n\x00") {
+		return "", fmt.Errorf("%s has to hold the passphrase as one line of UTF-8, of at most %d bytes", p.File, longestPassphrase)
 	}
 	return string(line), nil
 }

@@ -22,10 +22,13 @@ import (
 )
 
 // hitsOutput is what search and merge-searches share.
-type hitsOutput struct{ format, report string }
+type hitsOutput struct{ format, report, countBy string }
 
 func (o *hitsOutput) flags(cmd *cobra.Command) {
 	command.ChoiceFlag(cmd, &o.format, "format", "how to write the hits", "text", export.JSONL)
+	command.ChoiceFlag(cmd, &o.countBy, "count-by", "write how many hits each has, in place of the hits", search.ByHost, search.BySource, search.ByHour)
+	o.countBy = ""
+	cmd.Flags().Lookup("count-by").DefValue = ""
 	cmd.Flags().StringVar(&o.report, "report", "", "write the verdict and the blind spots to `FILE`: a page with the hits if it ends in .html, or else JSON")
 }
 
@@ -99,14 +102,23 @@ func (o *hitsOutput) writeHits(cmd *cobra.Command, outcome *search.Outcome, scra
 	appendLine := lineFormat(o.format)
 	widenPipe(cmd.OutOrStdout())
 	out := bufio.NewWriterSize(cmd.OutOrStdout(), 1<<20)
+	counts := search.NewCounts(o.countBy)
 	err := outcome.Each(cmd.Context(), scratch, func(hit *search.Hit) error {
+		if page != nil {
+			page.Add(hit)
+		}
+		if o.countBy != "" {
+			return counts.Add(hit)
+		}
 		_, err := out.Write(appendLine(out.AvailableBuffer(), hit))
 		if page == nil {
 			return err
 		}
-		page.Add(hit)
 		return nil // the page needs all hits, and Flush returns the error
 	})
+	if err == nil {
+		err = counts.Write(out, o.format == export.JSONL)
+	}
 	if err := cmp.Or(err, out.Flush()); !errors.Is(err, syscall.EPIPE) {
 		return err
 	}

@@ -39,6 +39,8 @@ match to standard output, in the order of their times. With no pattern it writes
 them all. Patterns are fixed text unless -E is given, and thousands cost little
 more than one. Entries are also searched without the escapes of JSON, URLs, nginx
 and rsyslog, without colour codes, and with auditd's hexadecimal decoded.
+An entry is a hit if it has one pattern or an address of --ip, every text of
+--and, and none of --not.
 
 It then names its blind spots: the times in which a host was not recording, and
 whatever is missing, expired or outside the grant. Exit code 0 with no hit proves
@@ -58,6 +60,7 @@ or addresses, so give -w. An age in --since is then rounded down to the hour.
 
 ` + verdictHelp,
 		Example: `  shardwitness search -w -e 203.0.113.66 --since 6h --report hits.html
+  shardwitness search --ip 203.0.113.0/24 --and sshd --not 'Failed password' --since 24h --count-by host
   shardwitness search -f indicators.txt -i --hosts 'web-*' --since 2027-01-30 --until 2027-01-31 --out case-42
   shardwitness search --hosts db-2 --since '2027-01-31 09:00' --until '2027-01-31 09:05' --format jsonl`,
 		RunE: func(cmd *cobra.Command, args []string) error { return o.run(cmd, args) },
@@ -75,6 +78,7 @@ or addresses, so give -w. An age in --since is then rounded down to the hour.
 	o.indexFlags(cmd)
 	o.output.flags(cmd)
 	o.roundOptions.flags(cmd)
+	cmd.MarkFlagsMutuallyExclusive("count-by", "leads")
 	return cmd
 }
 

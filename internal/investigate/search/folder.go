@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -94,20 +95,37 @@ func (o *order) wasAskedToEnd() bool { return !o.Until.IsZero() && !o.hasChosenI
 
 // Asked is a question as a report shows it.
 type Asked struct {
-	Patterns       []string `json:"patterns"` // the first ones
-	PatternCount   int      `json:"pattern_count"`
-	AreExpressions bool     `json:"expressions,omitzero"`
-	IgnoreCase     bool     `json:"ignore_case,omitzero"`
-	WholeWords     bool     `json:"whole_words,omitzero"`
-	Hosts          []string `json:"hosts,omitempty"`
-	Sources        []string `json:"sources,omitempty"`
-	Indexer        string   `json:"indexer,omitzero"`
+	Patterns       []string       `json:"patterns"` // the first ones
+	PatternCount   int            `json:"pattern_count"`
+	AreExpressions bool           `json:"expressions,omitzero"`
+	IgnoreCase     bool           `json:"ignore_case,omitzero"`
+	WholeWords     bool           `json:"whole_words,omitzero"`
+	Networks       []netip.Prefix `json:"networks,omitempty"`
+	And            [][]string     `json:"and,omitempty"` // the first spellings of each
+	Not            []string       `json:"not,omitempty"` // the first ones
+	Hosts          []string       `json:"hosts,omitempty"`
+	Sources        []string       `json:"sources,omitempty"`
+	Indexer        string         `json:"indexer,omitzero"`
+}
+
+// IsForAll reports whether every entry is a hit.
+func (a Asked) IsForAll() bool { return a.PatternCount+len(a.Networks)+len(a.And)+len(a.Not) == 0 }
+
+func firstPatterns(patterns []string) []string {
+	return append([]string{}, patterns[:min(len(patterns), patternsReported)]...)
 }
 
 func (s *Search) newOrder(round fleet.Round) order {
 	q := s.question
 	digest := sha256.New()
 	fmt.Fprintf(digest, "%s %#v %d %q %q %q", round.Investigator.Authority(), q.Options, q.Context, q.Hosts, q.Sources, q.Inventory)
+	if !q.Conditions.IsEmpty() {
+		fmt.Fprintf(digest, " in %q and %q not %q", q.Networks, q.And, q.Not)
+	}
+	var and [][]string
+	for _, spellings := range q.And {
+		and = append(and, firstPatterns(spellings))
+	}
 	if round.Investigator.ReadsImages() {
 		fmt.Fprint(digest, " from images")
 	}
@@ -124,11 +142,14 @@ func (s *Search) newOrder(round fleet.Round) order {
 		Since:         q.Since.UTC(),
 		Until:         q.Until.UTC().Truncate(time.Microsecond),
 		Asked: Asked{
-			Patterns:       append([]string{}, q.Patterns[:min(len(q.Patterns), patternsReported)]...),
+			Patterns:       firstPatterns(q.Patterns),
 			PatternCount:   len(q.Patterns),
 			AreExpressions: q.AreExpressions,
 			IgnoreCase:     q.IgnoreCase,
 			WholeWords:     q.WholeWords,
+			Networks:       q.Networks,
+			And:            and,
+			Not:            firstPatterns(q.Not),
 			Hosts:          q.Hosts,
 			Sources:        q.Sources,
 			Indexer:        indexer,

@@ -25,6 +25,7 @@ import (
 // A Question says what to look for, and where.
 type Question struct {
 	match.Options
+	match.Conditions
 	Context int // how many entries to give before and after each hit
 
 	Hosts     []string // patterns; none means all that the grant covers
@@ -42,7 +43,7 @@ type Question struct {
 // A Search is a question that is ready to be asked.
 type Search struct {
 	question Question
-	matcher  *match.Matcher
+	matcher  *match.Selector
 	hosts    glob.Set
 	sources  glob.Set
 	expected fleet.Expected
@@ -51,7 +52,7 @@ type Search struct {
 
 // New checks a question.
 func New(q Question) (*Search, error) {
-	matcher, err := match.New(q.Options)
+	matcher, err := match.NewSelector(q.Options, q.Conditions)
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +62,11 @@ func New(q Question) (*Search, error) {
 	hosts, hostsErr := fleet.CompileHosts(q.Hosts)
 	sources, sourcesErr := glob.Compile(q.Sources)
 	s := &Search{question: q, matcher: matcher, hosts: hosts, sources: sources, expected: fleet.Expect(q.Hosts, q.Inventory)}
+	if q.Index != nil && len(q.Networks) > 0 {
+		return nil, errors.New("the index cannot serve --ip, since it knows addresses only as words: give them with -w and -e, or search without --index")
+	}
 	if q.Index != nil {
+		// The other conditions only take hits away, so the patterns still say which hours have none.
 		s.query, err = index.NewQuery(q.Options)
 	}
 	return s, errors.Join(hostsErr, sourcesErr, err)

@@ -81,3 +81,6 @@ const (
 	// epochsAtASkip are read to prove its edges, and that nothing was backdated into it.
 	epochsAtASkip = 9
 )
+
+// mostCounts bounds the values by which hits are counted. A stolen host can seal any number of sources and hours.
+const mostCounts = 1 << 18

@@ -74,7 +74,7 @@ func spellingsOfIndicator(text string) ([]string, error) {
 
 func addressesIn(network netip.Prefix) (addresses []string, err error) {
 	if !network.IsSingleIP() && (!network.Addr().Is4() || network.Bits() < widestNetwork) {
-		return nil, fmt.Errorf("a network must be of IPv4, and no wider than /%d: give the text with which its addresses begin", widestNetwork)
+		return nil, fmt.Errorf("a network must be of IPv4, and no wider than /%d: give it with --ip", widestNetwork)
 	}
 	for address := network.Masked().Addr(); network.Contains(address); address = address.Next() {
 		addresses = append(addresses, address.String())

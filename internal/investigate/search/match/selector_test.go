@@ -1,0 +1,120 @@
+package match
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"strings"
+	"testing"
+)
+
+func selectorOf(t testing.TB, o Options, c Conditions) *Selector {
+	t.Helper()
+	s, err := NewSelector(o, c)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func inNetwork(t testing.TB, network string) *Selector {
+	return selectorOf(t, Options{}, Conditions{Networks: []netip.Prefix{netip.MustParsePrefix(network)}})
+}
+
+func TestAnAddressIsFoundInEachOfItsForms(t *testing.T) {
+	for network, texts := range map[string][]string{
+		"203.0.113.66/32": {
+			"203.0.113.66", "from 203.0.113.66.", "rhost=203.0.113.66:443", "IP 203.0.113.66.22 > x", "203.000.113.066", "203[.]0[.]113[.]66",
+			"ec2-203-0-113-66.example", "ip-203-0-113-66", "203-0-113-66-1.static", "scan_203_0_113_66.txt", "eth0.203.0.113.66", "4711.203.0.113.66",
+			"1.3.6.1.2.1.4.20.1.1.203.0.113.66", "5-203.0.113.66", "198.51.100.1-203.0.113.66", "0xCB007142", "0xcb007142,", "http://3405803842/a",
+			"::ffff:203.0.113.66", "[::FFFF:cb00:7142]:22", "66.113.0.203.in-addr.arpa", "saddr=020001BBCB0071420000000000000000",
+			"u=http%3A%2F%2F203%2E0%2E113%2E66", `{"m":"a\n203.0.113.66"}`, "src:203.0.113.66", "2027-01-10 203.0.113.66",
+		},
+		"2001:db8::1/128": {
+			"2001:db8::1", "[2001:DB8:0::1]:22", "2001:0db8:0000:0000:0000:0000:0000:0001", "src:2001:db8::1", "IPv6:2001:db8::1", "to 2001:db8::1.",
+			"2001:db8::1: refused", "2001:db8::1.443 >", "2001:db8::1:443", "2001:db8:0:0:0:0:0:1:443", "2001:db8::1%eth0", "2001%3Adb8%3A%3A1", "at 12:30:45 2001:db8::1",
+			"1.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.8.b.d.0.1.0.0.2.ip6.arpa",
+		},
+		"::1/128":       {"from ::1 port 22", "addr:::1"},
+		"2001:db8::/32": {"2001:db8::", "2001:db8:ffff::7"},
+	} {
+		s := inNetwork(t, network)
+		for _, text := range texts {
+			if !s.Matches([]byte(text)) {
+				t.Errorf("%s is not found in %q", network, text)
+			}
+		}
+	}
+}
+
+func TestOtherNumbersAreNoAddress(t *testing.T) {
+	for network, texts := range map[string][]string{
+		"203.0.113.66/32": {"1203.0.113.66", "203.0.113.661", "203.0.113.6", "203.0.113", "203.0-113.66", "size 3405803842", "0xCB00714200", "203.0.113.66.in-addr.arpa"},
+		"10.0.0.0/8":      {"2027-10-01-12-30", "2027-01-10-12-30-45", "192.10.1.1.53", "110.0.0.1", "10.0.0.256", "10:30:45"},
+		"2001:db8::1/128": {"2001:db8::10", "2001:db8:1::1", "12001:db8::1"},
+		"2001:db8::/32":   {"2001:db9::1", "20:01:0d:b8:00:01", "std::vector"},
+	} {
+		s := inNetwork(t, network)
+		for _, text := range texts {
+			if s.Matches([]byte(text)) {
+				t.Errorf("%s is found in %q", network, text)
+			}
+		}
+	}
+}
+
+func TestAnyAddressIsFoundBetweenAnyWords(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	around := []string{"", " ", "=", ",", "[", "]", "\"", "/", "\n", " 12:30:45 ", " 1.2.3 ", "<", ">"}
+	for range 20_000 {
+		var raw [16]byte
+		for i := range raw {
+			raw[i] = byte(random.IntN(256) * random.IntN(2) * random.IntN(2)) // zeros make an address short
+		}
+		address := netip.AddrFrom16(raw)
+		if random.IntN(2) == 0 {
+			address = netip.AddrFrom4([4]byte(raw[:4]))
+		}
+		spellings := []string{address.String(), strings.ToUpper(address.StringExpanded()), netip.AddrPortFrom(address, 443).String()}
+		text := around[random.IntN(len(around))] + spellings[random.IntN(len(spellings))] + around[random.IntN(len(around))]
+		if !inNetwork(t, fmt.Sprint(address, "/", address.BitLen())).Matches([]byte(text)) {
+			t.Fatalf("%s is not found in %q", address, text)
+		}
+	}
+}
+
+func TestAHitHasOnePatternAllThatIsRequiredAndNothingThatIsExcluded(t *testing.T) {
+	s := selectorOf(t, Options{Patterns: []string{"mallory"}, IgnoreCase: true}, Conditions{
+		Networks: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")},
+		And:      [][]string{{"sshd"}, {"root", "admin"}},
+		Not:      []string{"failed password", "probe"},
+	})
+	for text, want := range map[string]bool{
+		"sshd: Mallory is root":                   true,
+		"SSHD: admin from 10.1.2.3":               true,
+		"sshd: root from 11.1.2.3":                false,
+		"cron: mallory is root":                   false,
+		"sshd: mallory":                           false,
+		"sshd: Failed password for root 10.0.0.1": false,
+		"sshd: root 10.0.0.1 failed%20password":   false,
+	} {
+		if got := s.Matches([]byte(text)); got != want {
+			t.Errorf("%q: %v", text, got)
+		}
+	}
+	allBut := selectorOf(t, Options{}, Conditions{Not: []string{"cron"}})
+	if !allBut.Matches([]byte("sshd")) || allBut.Matches([]byte("cron")) {
+		t.Error("without a pattern, not all other entries are hits")
+	}
+}
+
+func FuzzAddresses(f *testing.F) {
+	f.Add([]byte("1.2.3.4.in-addr.arpa 0x01020304 ://16909060 a:1::2.3 ip6.arpa"))
+	s := inNetwork(f, "203.0.113.66/32")
+	f.Fuzz(func(t *testing.T, text []byte) {
+		s.Matches(text)
+		if !s.Matches(append(text, " 203.0.113.66"...)) {
+			t.Errorf("%q hides an address that follows it", text)
+		}
+	})
+}
