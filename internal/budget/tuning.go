@@ -283,6 +283,8 @@ type Split struct {
 	Log int64
 	// RetainsLogs says that the memory beside the heap has room for a third log.
 	RetainsLogs bool
+	// LogsAtOnce is how many logs the store may sort into one segment.
+	LogsAtOnce int
 	// Backlog is the bytes of logs that may wait to be rewritten, with their indexes in
 	// memory. FanIn is how many segments are merged at once, each through a buffer.
 	Backlog int64
@@ -292,12 +294,28 @@ type Split struct {
 	Repair float64
 }
 
+const (
+	// FleetMemory is enough for a server of 40,000 hosts, each with its own emitter.
+	FleetMemory = 18 << 30
+	// AmpleMemory also lets the store sort enough logs at once to need no merge. That saves it
+	// a third of its writes and all of its reads: see journal/two-writes.md.
+	AmpleMemory = FleetMemory + sortingMemory
+
+	logsSortedAtOnce = 5
+	sortingMemory    = 2 * (logsSortedAtOnce - 1) * (largestLog + largestLog/8)
+	largestLog       = 512 << 20
+)
+
 // Divide splits the limits. The parts of the heap add up to less than the heap, so
 // that the collector has room to work in even when every part is used up.
 func Divide(limits Limits) Split {
 	files := int64(limits.OpenFiles)
-	bytes := limits.Memory
+	bytes, logsAtOnce := limits.Memory, 1
+	if bytes >= AmpleMemory {
+		bytes, logsAtOnce = bytes-sortingMemory, logsSortedAtOnce
+	}
 	s := Split{
+		LogsAtOnce:        logsAtOnce,
 		connectionsByPeer: min(maxConnectionsByPeer, max(8, files/8/peerCount)),
 		Queued:            min(64<<20, bytes/64),
 		Ledger:            bytes / 16,
@@ -307,7 +325,7 @@ func Divide(limits Limits) Split {
 		Backlog:           min(4<<30, bytes/2),
 		FanIn:             int(min(64, bytes/(32<<20))),
 		Moves:             int(min(4, 1+bytes/(2<<30))),
-		Log:               max(min(256<<20, bytes/16), min(512<<20, bytes/32)),
+		Log:               max(min(256<<20, bytes/16), min(largestLog, bytes/32)),
 	}
 	const repairMemory = 512 << 20
 	s.Repair = min(1, float64(bytes/8)/repairMemory, float64(s.connectionsByPeer)/maxConnectionsByPeer)

@@ -42,7 +42,7 @@ no other step. /readyz succeeds once it holds all that was saved, and can write.
 	command.DirFlag(cmd, &config.Data, "data", "the `DIR` for its shares, apart from its keys")
 	cmd.Flags().StringVar(&listen, "listen", "", "the `ADDR` to listen on (default its address in the cluster file)")
 	command.BytesFlag(cmd, &config.Limits.Memory, "memory-limit", "the memory that it may use; callers lose connections before it uses more; at least 512MiB\n"+
-		"(0 for 18GiB, or half of what the machine or its control group has if that is less)")
+		"(0 for half of what the machine or its control group has, or for 22.5GiB if that is at least 30GiB)")
 	storeFlags(cmd, &config.Store)
 	cmd.Flags().BoolVar(&config.ListsAsInAFleet, "lists-as-in-a-fleet", false, "for scale models: compare with peers as seldom as for 40,000 hosts")
 	cmd.Flag("lists-as-in-a-fleet").Hidden = true

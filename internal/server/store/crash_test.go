@@ -88,6 +88,7 @@ func (l *life) live(t *testing.T, disk *faultfs.FS) {
 func (l *life) recovers(t *testing.T, disk *faultfs.FS) model {
 	o := l.options
 	o.FS = disk
+	o.LogIdle = time.Nanosecond // so that no log waits for others
 	s, err := Open("/data", o)
 	must(t, err)
 	defer s.Close()
@@ -157,6 +158,10 @@ func TestFailingEveryStepLosesNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			failEveryStep(t, fault, faultfs.Losses, func() Options { return Options{} })
+		})
+		t.Run(name+" while logs are sorted together", func(t *testing.T) {
+			t.Parallel()
+			failEveryStep(t, fault, faultfs.Losses, func() Options { return sorting(2, nil) })
 		})
 	}
 }

@@ -129,6 +129,9 @@ func (s *Store) readBlocksUntil(ctx context.Context, f *file, buf []byte, offset
 	if f.onDisk {
 		return s.readFromDisk(f, buf, offset, mode)
 	}
+	if f.readRetained(buf, offset) {
+		return buf, nil
+	}
 	if !f.remote {
 		return s.readAt(f, buf, offset, mode)
 	}
@@ -199,7 +202,11 @@ func (s *Store) fetch(ctx context.Context, into *haul, pieces []piece) error {
 	}
 	var total int64
 	for f, wanted := range into.stretches {
-		into.stretches[f] = joinStretches(wanted)
+		gap := int64(readGap)
+		if f.isRetained() {
+			gap = 0
+		}
+		into.stretches[f] = joinStretches(wanted, gap)
 		for _, t := range into.stretches[f] {
 			total += t.Length
 		}
@@ -218,13 +225,13 @@ func (s *Store) fetch(ctx context.Context, into *haul, pieces []piece) error {
 	return nil
 }
 
-// joinStretches joins neighbours, as long as the gaps at most double what is read.
-func joinStretches(wanted []stretch) []stretch {
+// joinStretches joins those that are at most gap apart, as long as the gaps at most double what is read.
+func joinStretches(wanted []stretch, gap int64) []stretch {
 	slices.SortFunc(wanted, func(a, b stretch) int { return cmp.Compare(a.Offset, b.Offset) })
 	joined, slack := wanted[:1], int64(sweepSize)
 	for _, t := range wanted[1:] {
 		slack += t.Length
-		if last := &joined[len(joined)-1]; t.Offset-last.End() <= min(readGap, slack) {
+		if last := &joined[len(joined)-1]; t.Offset-last.End() <= min(gap, slack) {
 			slack -= t.Offset - last.End()
 			last.Length = max(last.End(), t.End()) - last.Offset
 		} else {
@@ -238,30 +245,6 @@ func (h *haul) get(f *file, e frame.Extent) ([]byte, error) {
 	stretches := h.stretches[f]
 	i, _ := slices.BinarySearchFunc(stretches, e.Offset, func(t stretch, offset int64) int { return cmp.Compare(t.Offset, offset+1) })
 	return e.Within(stretches[i-1].bytes, stretches[i-1].Offset), nil
-}
-
-// A pacer is told how long each piece of background I/O took, and waits
-// before the next.
-type pacer func(bytes int, took time.Duration) error
-
-func (s *Store) unpaced() pacer { return func(int, time.Duration) error { return nil } }
-
-// yielding leaves the disk to commits for rest times as long as it was used.
-// When nothing is being appended there is no one to leave it to.
-func (s *Store) yielding(rest func() float64) pacer {
-	var owed time.Duration // timers are coarse, so short rests are saved up
-	return func(_ int, took time.Duration) error {
-		if s.elapsed()-time.Duration(s.lastAppend.Load()) < 250*time.Millisecond {
-			owed += time.Duration(float64(min(took, 50*time.Millisecond)) * rest())
-		}
-		if owed < time.Millisecond {
-			return s.sleep(0)
-		}
-		began := time.Now()
-		err := s.sleep(owed)
-		owed -= min(time.Since(began), 2*owed)
-		return err
-	}
 }
 
 // A sweep reads one file from front to back, past the page cache: background

@@ -6,7 +6,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/server/store/frame"
 )
 
-// The index of one of the fleet's logs takes 25 MB, and lives for three seconds. So its memory goes on to a later log.
+// The index of one of the fleet's logs takes 25 MB, and lives for seconds. So its memory goes on to a later log.
 //
 // The invariant: nobody looks at a part of a log that has been recycled. Readers come only by way of readParts, which
 // then fails, and keep nothing of a part that they have not copied. The rewriter and whoever saves the index are done by then.
@@ -77,7 +77,10 @@ func ownExtents(pieces []piece) {
 func (s *Store) recycleIndex(f *file) {
 	f.log.mu.Lock()
 	defer f.log.mu.Unlock()
-	s.spareSlabs.Store(&logSlabs{parts: f.log.slabs.parts.again(), extents: f.log.slabs.extents.again()})
+	select {
+	case s.spareSlabs <- logSlabs{parts: f.log.slabs.parts.again(), extents: f.log.slabs.extents.again()}:
+	default:
+	}
 	f.log.logParts = logParts{}
 	f.log.isRecycled = true
 }

@@ -10,14 +10,8 @@ import (
 // expired record waits for its segment to go.
 const mergePeriod = int64(24 * time.Hour / time.Microsecond)
 
-// mergeLead is how much faster a merge copies than segments come. It has their files to remove too.
-const mergeLead = 1.25
-
-// mergeRest is how many times as long as it has used the disk a merge rests while it has that lead.
-const mergeRest = 3
-
-// mergeSlack is how many bytes of new segments a merge may fall behind. That is 17 s of the fleet.
-const mergeSlack = 4 << 30
+// finalFromPart is the part of the largest size from which a segment of several logs is not merged again.
+const finalFromPart = 16
 
 const remoteGrace = time.Hour
 
@@ -30,7 +24,7 @@ func (s *Store) mergeSegments() error {
 			return s.mendSegments(s.behindRewriting())
 		}
 		err := s.withClaim(group, func() error {
-			return s.merge(group, s.sparingSlowCommits(group, s.aheadOfRewriting(before.freshBytesAfter(group))))
+			return s.merge(group, s.aheadOfRewriting(before.freshBytesAfter(group)))
 		})
 		if err != nil || s.view.Load().merges == before.merges {
 			return err
@@ -56,37 +50,6 @@ func (s *Store) mendSegments(pace pacer) error {
 	return nil
 }
 
-func (s *Store) behindCommits() pacer { return s.yielding(func() float64 { return 1 }) }
-
-// behindRewriting paces work that gives way both to commits and to rewriting.
-func (s *Store) behindRewriting() pacer { return s.unlessLogsWait(s.behindCommits()) }
-
-// aheadOfRewriting paces one merge. It gives way to commits only while it is well ahead of the segments
-// that follow its own: so many bytes that are waiting, and those that are made meanwhile. Otherwise they
-// would pile up for as long as the load lasts, and what a slow disk has once piled up would stay.
-//
-// For a backlog of offers it may fall behind them, by less than the room on the disk that it would have left at its end.
-func (s *Store) aheadOfRewriting(waiting int64) pacer {
-	rewrittenBefore := s.counts.rewritten.Load() - waiting
-	var readAndWritten int64
-	behind := func() int64 {
-		arrived := s.counts.rewritten.Load() - rewrittenBefore
-		return arrived - int64(float64(readAndWritten/2)/mergeLead)
-	}
-	slack := min(mergeSlack, (s.free.Load()-s.reserve())/8)
-	yield := s.yielding(func() float64 { return mergeRest })
-	return s.unlessLogsWait(func(bytes int, took time.Duration) error {
-		readAndWritten += int64(bytes)
-		if err := s.outlastBacklog(func() bool { return behind() < slack }); err != nil {
-			return err
-		}
-		if behind() > 0 {
-			return s.sleep(0)
-		}
-		return yield(bytes, took)
-	})
-}
-
 // freshBytesAfter returns the size of the fresh segments that are newer than a group.
 func (v *view) freshBytesAfter(group []*file) (bytes int64) {
 	for _, f := range v.segments {
@@ -95,26 +58,6 @@ func (v *view) freshBytesAfter(group []*file) (bytes int64) {
 		}
 	}
 	return bytes
-}
-
-// unlessLogsWait stops work for as long as rewriting needs the disk to itself.
-func (s *Store) unlessLogsWait(yield pacer) pacer {
-	return func(bytes int, took time.Duration) error {
-		for !s.opts.manual && s.lag() > 1 {
-			if err := s.sleep(100 * time.Millisecond); err != nil {
-				return err
-			}
-		}
-		return yield(bytes, took)
-	}
-}
-
-// paceOn is for reading a disk, or the data folder if that is nil. Only there are commits to give way to.
-func (s *Store) paceOn(d *dataDisk) pacer {
-	if d == nil {
-		return s.behindRewriting()
-	}
-	return func(int, time.Duration) error { return s.sleep(0) }
 }
 
 func (s *Store) merge(group []*file, pace pacer) error {
@@ -142,7 +85,7 @@ func (s *Store) merge(group []*file, pace pacer) error {
 // copied once for each rank, however long the server runs.
 const (
 	rankFresh = iota // rewritten from one log
-	rankSmall        // merged, but a quiet server's
+	rankSmall        // of several logs, but a quiet server's
 	rankFinal
 	rankEmpty
 )
@@ -155,7 +98,7 @@ func (s *Store) rank(f *file) int {
 		return rankFresh
 	case f.Pieces == 0:
 		return rankEmpty
-	case f.generation == 1 && f.Size < s.opts.SegmentSize/8:
+	case f.generation == 1 && f.Size < s.opts.SegmentSize/finalFromPart:
 		return rankSmall
 	}
 	return rankFinal
@@ -163,7 +106,7 @@ func (s *Store) rank(f *file) int {
 
 // nextMerge returns the oldest segments that should become one, if any.
 func (s *Store) nextMerge(segments []*file) []*file {
-	room := s.free.Load() - s.reserve() // a merge must not make the store Full, even if it rests while new segments come
+	room := s.free.Load() - s.reserve() // a merge must not make the store Full, whatever comes while it lasts
 	for i := range segments {
 		group, complete := s.group(segments[i:], min(s.opts.SegmentSize, room/4))
 		if len(group) > 1 && complete {

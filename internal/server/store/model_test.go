@@ -25,15 +25,17 @@ type trial struct {
 	late  []Record
 	now   int64
 
+	sortsLogs bool // several together
+
 	wholeEpochs, newestEpochs int // how often each shortcut has given an answer
 }
 
 func TestRandomHistoriesMatchAModel(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(9) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := &trial{T: t, Rand: rand.New(rand.NewPCG(seed, 1)), dir: t.TempDir(), model: model{},
-				now: 1_800_000_000e6}
+				now: 1_800_000_000e6, sortsLogs: seed >= 6}
 			for n := range 4 {
 				r.hosts = append(r.hosts, newHost(n))
 			}
@@ -54,7 +56,15 @@ func TestRandomHistoriesMatchAModel(t *testing.T) {
 }
 
 func (r *trial) open() {
-	r.store = open(r, r.dir, Options{manual: true, FanIn: 3, Now: func() time.Time { return time.UnixMicro(r.now) }})
+	options := Options{manual: true, FanIn: 3}
+	if r.sortsLogs {
+		options = sorting(3, nil)
+	}
+	options.Now = func() time.Time { return time.UnixMicro(r.now) }
+	r.store = open(r, r.dir, options)
+	for range r.store.mostRetained() {
+		must(r, r.store.prepareScratch())
+	}
 }
 
 func (r *trial) step() {

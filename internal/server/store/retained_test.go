@@ -103,7 +103,7 @@ func TestAStoreThatStaysReadyDoesNotReadBackEvenTheFirstLogOfALoad(t *testing.T)
 	}}
 	options := Options{FS: disk, manual: true, LogSize: 256 << 10, RetainsLogs: true, StaysReady: func() bool { return true }}
 	s, m, h := open(t, "/store", options), model{}, newHost(0)
-	for range 2 * mostRetained {
+	for range 2 * s.mostRetained() {
 		must(t, s.prepareScratch())
 	}
 	trickle := h.epochs(1, 1)
@@ -116,7 +116,7 @@ func TestAStoreThatStaysReadyDoesNotReadBackEvenTheFirstLogOfALoad(t *testing.T)
 	must(t, s.turn())
 	m.fillLog(t, s, h, 10)
 	settle(t, s)
-	if mappings := s.scratch.mappings.Load(); reads.Load() > 0 || mappings != mostRetained {
+	if mappings := s.scratch.mappings.Load(); reads.Load() > 0 || mappings != 3 {
 		t.Errorf("it has read logs %d times, and has memory for %d", reads.Load(), mappings)
 	}
 	m.check(t, s)

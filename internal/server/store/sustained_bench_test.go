@@ -3,8 +3,11 @@ package store
 import (
 	"flag"
 	"fmt"
+	"os"
 	"runtime"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -19,6 +22,10 @@ var benchRetains = flag.Bool("retain", true, "BenchmarkSustained keeps its logs 
 var benchScale = flag.Int("one-in", 4, "BenchmarkSustained has one in so many of the fleet's streams, and logs that are as much smaller")
 
 var benchFanIn = flag.Int("fan-in", 64, "BenchmarkSustained merges at most so many segments at a time")
+
+var benchLogsAtOnce = flag.Int("logs-at-once", 5, "BenchmarkSustained rewrites so many logs together")
+
+var benchKeeps = flag.Bool("keep", true, "BenchmarkSustained keeps its final segments, and so needs room for all that it writes")
 
 var benchTimes = flag.Float64("times", 1, "BenchmarkSustained has so many times the fleet's streams and shares")
 
@@ -39,7 +46,7 @@ func (t *traffic) warmUp(b *testing.B, s *Store) {
 		h.last.Index = uint32(t.IntN(sharesOfEpoch)) // so that the epochs do not all end together
 	}
 	must(b, s.Append(checkpoints))
-	time.Sleep(4 * time.Second)
+	time.Sleep(time.Duration(s.mostRetained()+1) * time.Second)
 }
 
 // BenchmarkSustained commits at the fleet's rate for long enough to merge. It reports whether
@@ -50,16 +57,19 @@ func BenchmarkSustained(b *testing.B) {
 	t.fleetSized = true
 	scale := int64(*benchScale)
 	s := open(b, b.TempDir(), Options{LogSize: *benchLogSize << 20 / scale, Backlog: 4 << 30 / scale, SegmentSize: 16 << 30 / scale, FanIn: *benchFanIn,
-		RetainsLogs: *benchRetains, StaysReady: func() bool { return true }})
+		RetainsLogs: *benchRetains, LogsAtOnce: *benchLogsAtOnce, StaysReady: func() bool { return true }})
 	t.warmUp(b, s)
 	var group Group
 	var alone, besideMerge, ofSecond []time.Duration
 	var worst, merged, fresh, backlog []int64
 	var mergedBefore int64
 	var parcel [64]Record
+	var removing sync.WaitGroup
+	defer removing.Wait()
 	var generating time.Duration
 	var memoryBefore, memoryAfter runtime.MemStats
 	runtime.ReadMemStats(&memoryBefore)
+	readBefore, writtenBefore := bytesOfDisk(b)
 	records, cpu := 0, cpuTime()
 	for start := time.Now(); time.Since(start) < *benchFor; {
 		taken := time.Now()
@@ -82,6 +92,9 @@ func BenchmarkSustained(b *testing.B) {
 			continue
 		}
 
+		if !*benchKeeps {
+			s.forgetFinalSegments(&removing)
+		}
 		stats := s.Stats()
 		if stats.Merged > mergedBefore || slices.ContainsFunc(s.view.Load().segments, s.isClaimed) {
 			besideMerge = append(besideMerge, ofSecond...)
@@ -100,8 +113,39 @@ func BenchmarkSustained(b *testing.B) {
 	b.ReportMetric(float64(memoryAfter.TotalAlloc-memoryBefore.TotalAlloc)/float64(records), "garbage-B/record")
 	b.ReportMetric(float64(s.Stats().Merged)/float64(s.Stats().Rewritten), "merged/rewritten")
 	b.ReportMetric(float64(s.Stats().Logged)/1e6/benchFor.Seconds(), "log-MB/s")
+	read, written := bytesOfDisk(b)
+	b.ReportMetric(float64(read-readBefore)/1e6/benchFor.Seconds(), "read-MB/s")
+	b.ReportMetric(float64(written-writtenBefore)/1e6/benchFor.Seconds(), "written-MB/s")
 	reportCommits(b, "alone", alone)
 	reportCommits(b, "merging", besideMerge)
+	reportCommits(b, "all", slices.Concat(alone, besideMerge))
+}
+
+// bytesOfDisk returns what this process has had read and written.
+func bytesOfDisk(b *testing.B) (read, written int64) {
+	text, err := os.ReadFile("/proc/self/io")
+	must(b, err)
+	_, counts, _ := strings.Cut(string(text), "read_bytes:")
+	_, err = fmt.Sscanf(counts, "%d\nwrite_bytes: %d", &read, &written)
+	must(b, err)
+	return read, written
+}
+
+// forgetFinalSegments frees their room. Their rows stay, so the catalogue grows as it would.
+func (s *Store) forgetFinalSegments(removing *sync.WaitGroup) {
+	s.viewMu.Lock()
+	defer s.viewMu.Unlock()
+	v := s.view.Load()
+	kept := slices.DeleteFunc(slices.Clone(v.segments), func(f *file) bool {
+		isDone := s.rank(f) == rankFinal && (f.onDisk || len(s.opts.Disks) == 0) && !f.claimed
+		if isDone {
+			f.retired.Store(true)
+			s.handles.drop(f)
+			removing.Go(func() { s.removeSegment(f) })
+		}
+		return isDone
+	})
+	s.view.Store(newView(v.logs, kept, v.merges))
 }
 
 func (s *Store) isClaimed(f *file) bool {
@@ -115,7 +159,7 @@ func reportCommits(b *testing.B, name string, took []time.Duration) {
 		return
 	}
 	slices.Sort(took)
-	for _, percent := range []int{50, 99} {
+	for _, percent := range []int{50, 90, 99} {
 		b.ReportMetric(milliseconds(took[len(took)*percent/100]), fmt.Sprintf("%s-p%d-ms", name, percent))
 	}
 }

@@ -29,7 +29,9 @@ func (s *Store) keepUnread(f *file) error {
 	}
 	var note []byte
 	if f.log != nil && !f.isBad(segment.UnknownMark) {
-		note = s.encodeLogIndex(f, 0)
+		for encoded := range s.framesOfLogIndex(f, 0) {
+			note = append(note, encoded...)
+		}
 	}
 	if err := durable.WriteFile(s.fs, s.pathOf(f, keptExt), note); err != nil {
 		return err

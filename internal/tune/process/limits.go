@@ -20,14 +20,18 @@ import (
 	"github.com/shardwitness/shardwitness/internal/budget"
 )
 
-// usualMemory is enough for a server of 40,000 hosts, each with its own emitter.
-const usualMemory = 18 << 30
+// defaultMemory leaves half of a machine to the page cache and the sockets, which are the kernel's. A quarter of a large one is enough.
+func defaultMemory(available int64) int64 {
+	if available/4*3 >= budget.AmpleMemory {
+		return budget.AmpleMemory
+	}
+	return max(budget.MinMemory, available/2)
+}
 
 // ServerLimits returns what this process may use. memory is the operator's limit, or zero.
 func ServerLimits(memory int64) (budget.Limits, error) {
 	if memory == 0 {
-		// The other half is for the page cache and the sockets, which are the kernel's.
-		memory = max(budget.MinMemory, min(usualMemory, availableMemory()/2))
+		memory = defaultMemory(availableMemory())
 	}
 	if memory < budget.MinMemory {
 		return budget.Limits{}, errors.New("it cannot work in less than 512MiB: raise --memory-limit")
@@ -43,7 +47,7 @@ func ServerLimits(memory int64) (budget.Limits, error) {
 // availableMemory returns the machine's memory, or the lowest limit of the control
 // groups that this process is in.
 func availableMemory() int64 {
-	available := int64(2 * usualMemory)
+	available := int64(2 * budget.FleetMemory)
 	var machine unix.Sysinfo_t
 	if unix.Sysinfo(&machine) == nil {
 		available = int64(machine.Totalram) * int64(machine.Unit)
