@@ -21,10 +21,10 @@ func (s *Store) findBallast() (err error) {
 	return err
 }
 
-// holdRoomToMove makes the ballast large enough for a segment, if the disk can spare that.
-func (s *Store) holdRoomToMove(f *file) {
-	needed := leastBallast + f.Size/ballastPartOfSegment
-	if s.ballast == nil || f.isMoved() || needed <= s.ballast.Size() || s.free.Load() < 2*needed {
+// holdRoomToMove makes the ballast large enough for some segments that move together, if the disk can spare that.
+func (s *Store) holdRoomToMove(segments ...*file) {
+	needed := leastBallast + blockBytesOf(segments)/ballastPartOfSegment
+	if s.ballast == nil || segments[0].isMoved() || needed <= s.ballast.Size() || s.free.Load() < 2*needed {
 		return
 	}
 	if err := unlessFull(s.ballast.Hold(needed)); err != nil {

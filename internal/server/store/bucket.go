@@ -278,10 +278,17 @@ func (b *bucket) stat(ctx context.Context, name string, size int64) (objectInfo,
 }
 
 func (b *bucket) put(ctx context.Context, name string, r io.Reader, size int64) error {
-	ctx, cancel := context.WithTimeout(ctx, b.timeout*time.Duration(1+size/partSize))
+	return b.upload(ctx, name, r, size, size)
+}
+
+// unknownSize has an upload go on until its reader ends.
+const unknownSize = -1
+
+func (b *bucket) upload(ctx context.Context, name string, r io.Reader, size, expectedSize int64) error {
+	ctx, cancel := context.WithTimeout(ctx, b.timeout*time.Duration(1+expectedSize/partSize))
 	defer cancel()
 	o := minio.PutObjectOptions{
-		PartSize:              uint64(max(partSize, size/9000)), // an object has at most 10,000 parts
+		PartSize:              uint64(max(partSize, expectedSize/9000)), // an object has at most 10,000 parts
 		NumThreads:            partsAtOnce,
 		ConcurrentStreamParts: true,
 		SendContentMd5:        true, // a bucket with Object Lock takes nothing without a checksum

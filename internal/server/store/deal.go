@@ -1,9 +1,9 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
+	"io"
 	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/server/store/disk"
@@ -21,19 +21,20 @@ func (s *Store) dealSegments() (failure error) {
 	before := s.opts.Now().Add(-s.opts.DiskAfter).UnixMicro()
 	drainWaits := false
 	mayHaveCopies := s.disksWithUnusedFiles()
-	for _, f := range s.view.Load().segments {
-		isDue := s.rank(f) == rankFinal || f.Written < before || s.isFilling()
+	for c := range s.candidates() {
+		isDue := c.isFinal || c.written() < before || s.isFilling()
+		f := c.segments[0]
 		if f.onDisk {
 			from := f.disk.Load()
 			isToDrain := from != nil && from.role == draining || len(mayHaveCopies) > 0 && f.hasSecondCopy(mayHaveCopies)
 			drainWaits = drainWaits || isToDrain && s.hasUrgentSegments()
 			isDue = isToDrain && !drainWaits
 		}
-		if !isDue || !f.isMovable() {
+		if !isDue {
 			continue
 		}
-		s.holdRoomToMove(f)
-		err := s.withClaim([]*file{f}, func() error { return s.deal(f) })
+		s.holdRoomToMove(c.segments...)
+		err := s.withClaim(c.segments, func() error { return s.deal(c.segments) })
 		if errors.Is(err, ErrClosed) {
 			return err
 		}
@@ -48,9 +49,9 @@ func (s *Store) hasUrgentSegments() bool {
 }
 
 // deal tries one disk after another, for as long as it is the disks that fail.
-func (s *Store) deal(old *file) error {
+func (s *Store) deal(old []*file) error {
 	for {
-		to := s.takeDisk(old.blockBytes())
+		to := s.takeDisk(blockBytesOf(old))
 		if to == nil {
 			return nil
 		}
@@ -83,45 +84,50 @@ func (s *Store) takeDisk(size int64) *dataDisk {
 	return nil
 }
 
-// moveToDisk is move for a disk. What a crash leaves there is a stray object.
-func (s *Store) moveToDisk(old *file, to *dataDisk) error {
-	f := s.newFile(old.first, old.last, old.generation+1)
-	f.onDisk, f.RemoteSize = true, old.blockBytes()
+func (s *Store) moveToDisk(old []*file, to *dataDisk) error {
+	f := s.successorOf(old)
+	f.onDisk = true
 	f.disk.Store(to)
-	err := s.moveAs(f, old, func(pace pacer) error {
-		if err := to.Put(f.object(), &sweepReader{in: s.sweepBlocks(old, pace)}, f.RemoteSize); err != nil {
-			return err
-		}
-		written := versionOf(to.Object(f.object()))
-		f.ofObject.set(written, written)
-		return s.compareCopy(f, old, pace)
-	})
+	m := move{store: s, to: diskPlace{store: s, disk: to}, f: f, old: old}
+	err := m.run()
 	if s.view.Load().has(f) {
 		s.placeObject(f)
-	} else if !f.retired.Load() {
+	} else if !f.retired.Load() && s.removeIndexesForGood(f) == nil {
 		s.removeFromItsDisk(f)
 	}
 	return err
 }
 
-// compareCopy reads all of a new object back from its disk, and the original once more.
-func (s *Store) compareCopy(f, old *file, pace pacer) error {
-	original, copied := s.sweepBlocks(old, pace), s.sweepBlocks(f, s.unpaced())
+// A diskPlace is one of the disks, as a move uses it.
+type diskPlace struct {
+	store *Store
+	disk  *dataDisk
+}
+
+func (p diskPlace) put(f *file, from io.Reader, size int64, _ bool) error {
+	return p.disk.Put(f.object(), from, size)
+}
+
+func (p diskPlace) version(f *file) (version, error) {
+	return versionOf(p.disk.Object(f.object())), nil
+}
+
+func (p diskPlace) readBack(f *file, each func([]byte) error) error {
+	in := p.store.sweepBlocks(f, p.store.unpaced())
 	for offset := int64(0); offset < f.RemoteSize; offset += sweepSize {
-		part := frame.Extent{Offset: offset, Length: min(sweepSize, f.RemoteSize-offset)}
-		want, err := original.get(part)
+		part, err := in.get(frame.Extent{Offset: offset, Length: min(sweepSize, f.RemoteSize-offset)})
 		if err != nil {
 			return err
 		}
-		got, err := copied.get(part)
-		if err != nil {
+		if err := each(part); err != nil {
 			return err
-		}
-		if int64(len(got)) != part.Length || !bytes.Equal(got, want) {
-			return f.disk.Load().NoteWrite(errors.New("a segment does not read back as it was written"))
 		}
 	}
 	return nil
+}
+
+func (p diskPlace) blame() error {
+	return p.disk.NoteWrite(errors.New("a segment does not read back as it was written"))
 }
 
 // areDisksFilling reports whether the disks together have less than a part of their room left.

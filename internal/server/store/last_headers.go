@@ -20,25 +20,92 @@ import (
 // their signatures with the stored ones (R9), and no index has those. So the data folder keeps the last headers
 // of each life that ends in a remote segment. They are only a copy: without them, the object is read.
 
-// collectLastHeaders returns the fields of such a file. Blocks have the same offsets before and after a move.
+// collectLastHeaders returns the fields of such a file. Blocks have the same offsets in a segment and in its copy.
 func (s *Store) collectLastHeaders(f *file) (fields []byte, err error) {
-	var ends []frame.Extent // the indexes that reach into a life's last epochs
+	ends, err := s.endsOfLives(f)
+	if err != nil {
+		return nil, err
+	}
+	for _, at := range ends {
+		fields, err = s.appendLastHeaders(fields, f, at, lastHeadersOfEach(len(ends)))
+		if err != nil {
+			return nil, err
+		}
+	}
+	return fields, nil
+}
+
+// endsOfLives returns the indexes of a segment that reach into a life's last epochs.
+func (s *Store) endsOfLives(f *file) (ends []frame.Extent, err error) {
 	_, err = s.eachIndex(f, s.behindCommits(), func(x *segment.Index, at frame.Extent) error {
 		if s.lastEpochs(x.Stream).Overlaps(new(x.Summary()).Bounds()) {
 			ends = append(ends, at)
 		}
 		return s.sleep(0)
 	})
-	if err != nil {
-		return nil, err
-	}
-	for _, at := range ends {
-		fields, err = s.appendLastHeaders(fields, f, at, min(lastHeadersOfLife, lastHeadersOfSegment/len(ends)))
+	return ends, err
+}
+
+// lastHeadersOfEach returns about how many bytes are kept for each of so many lives.
+func lastHeadersOfEach(lives int) int {
+	return min(lastHeadersOfLife, lastHeadersOfSegment/max(1, lives))
+}
+
+// A headersCollector makes the fields of such a file from the blocks of an object, as that is being merged.
+type headersCollector struct {
+	store  *Store
+	ofEach int
+	fields []byte // of the streams that are done
+
+	stream chain.Stream
+	wanted chain.Range // its last epochs
+	newest [][]byte    // the fields of its latest blocks,
+	bytes  int         // and their size
+}
+
+func (s *Store) newHeadersCollector(old []*file) (*headersCollector, error) {
+	lives := 0 // a life is counted for each segment that has some of its end, which only makes the file smaller
+	for _, f := range old {
+		ends, err := s.endsOfLives(f)
 		if err != nil {
 			return nil, err
 		}
+		lives += len(ends)
 	}
-	return fields, nil
+	return &headersCollector{store: s, ofEach: lastHeadersOfEach(lives)}, nil
+}
+
+func (c *headersCollector) add(name chain.Stream, p *segment.Piece, parts [][]byte) {
+	if name != c.stream {
+		c.finish()
+		c.stream, c.wanted = name, c.store.lastEpochs(name)
+	}
+	if !c.wanted.Has(p.Epoch) {
+		return
+	}
+	block := slices.Concat(parts...)
+	if !p.IsCheckpoint() {
+		var err error
+		if block, err = chain.RunWithoutData(block); err != nil {
+			return // a reader then asks the remote store
+		}
+	}
+	field := codec.Bytes(codec.I64(nil, p.Extents[0].Offset), block)
+	c.newest = append(c.newest, field)
+	c.bytes += len(field)
+	for c.bytes-len(c.newest[0]) >= c.ofEach && len(c.newest) > 1 {
+		c.bytes -= len(c.newest[0])
+		c.newest = c.newest[1:]
+	}
+}
+
+// finish ends the current stream, and returns all fields so far.
+func (c *headersCollector) finish() []byte {
+	for _, field := range c.newest {
+		c.fields = append(c.fields, field...)
+	}
+	c.newest, c.bytes = nil, 0
+	return c.fields
 }
 
 func (s *Store) lastEpochs(name chain.Stream) chain.Range {

@@ -10,8 +10,11 @@ import (
 // expired record waits for its segment to go.
 const mergePeriod = int64(24 * time.Hour / time.Microsecond)
 
-// finalFromPart is the part of the largest size from which a segment of several logs is not merged again.
-const finalFromPart = 16
+// A segment of several logs is large from one part in largeFromPart of the most that a segment has, and final from one in finalFromPart.
+const (
+	largeFromPart = 16
+	finalFromPart = 2
+)
 
 const remoteGrace = time.Hour
 
@@ -61,7 +64,6 @@ func (v *view) freshBytesAfter(group []*file) (bytes int64) {
 }
 
 func (s *Store) merge(group []*file, pace pacer) error {
-	f := s.newFile(group[0].first, group[len(group)-1].last, 0)
 	for _, g := range group {
 		if s.awaitsItsIndexes(g) {
 			return nil
@@ -69,9 +71,8 @@ func (s *Store) merge(group []*file, pace pacer) error {
 		if isAwaited, err := s.awaitsRestOfObject(g); isAwaited || err != nil {
 			return err
 		}
-		f.generation = max(f.generation, g.generation+1)
 	}
-	err := s.replace(f, group, pace)
+	err := s.replace(s.successorOf(group), group, pace)
 	if errors.Is(err, errGone) {
 		return nil // tidySegments takes it out of the view
 	}
@@ -86,6 +87,7 @@ func (s *Store) merge(group []*file, pace pacer) error {
 const (
 	rankFresh = iota // rewritten from one log
 	rankSmall        // of several logs, but a quiet server's
+	rankLarge        // enough for the data folder, so it is merged only as it moves
 	rankFinal
 	rankEmpty
 )
@@ -98,8 +100,10 @@ func (s *Store) rank(f *file) int {
 		return rankFresh
 	case f.Pieces == 0:
 		return rankEmpty
-	case f.generation == 1 && f.Size < s.opts.SegmentSize/finalFromPart:
+	case f.generation == 1 && f.Size < s.opts.SegmentSize/largeFromPart:
 		return rankSmall
+	case f.generation == 1 && f.Size < s.opts.SegmentSize/finalFromPart:
+		return rankLarge
 	}
 	return rankFinal
 }
@@ -107,7 +111,10 @@ func (s *Store) rank(f *file) int {
 // nextMerge returns the oldest segments that should become one, if any.
 func (s *Store) nextMerge(segments []*file) []*file {
 	room := s.free.Load() - s.reserve() // a merge must not make the store Full, whatever comes while it lasts
-	for i := range segments {
+	for i, first := range segments {
+		if rank := s.rank(first); rank == rankLarge || rank == rankFinal {
+			continue
+		}
 		group, complete := s.group(segments[i:], min(s.opts.SegmentSize, room/4))
 		if len(group) > 1 && complete {
 			return group
@@ -121,9 +128,6 @@ func (s *Store) nextMerge(segments []*file) []*file {
 func (s *Store) group(segments []*file, limit int64) (group []*file, complete bool) {
 	first := segments[0]
 	rank, size, since := s.rank(first), first.Size, first.Since
-	if rank == rankFinal {
-		return nil, false
-	}
 	for n := 1; n < len(segments); n++ {
 		f := segments[n]
 		if since == 0 {

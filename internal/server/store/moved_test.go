@@ -279,7 +279,7 @@ func TestDamageThatIsFoundDuringAMoveIsNotForgotten(t *testing.T) {
 	if s.Losses() == 0 {
 		t.Fatal("the read has not found the damage")
 	}
-	must(t, s.withClaim([]*file{segment}, func() error { return s.move(segment) }))
+	must(t, s.withClaim([]*file{segment}, func() error { return s.moveToBucket(segment) }))
 
 	after, err := s.Stretches(h.stream)
 	must(t, err)

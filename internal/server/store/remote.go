@@ -1,8 +1,8 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -41,15 +41,15 @@ func (s *Store) moveWhatIsDue() (failure error) {
 		underWay--
 		areDisksFilling = s.areDisksFilling()
 	}
-	for _, f := range s.view.Load().segments {
-		s.holdRoomToMove(f)
-		lacksRoom := areDisksFilling && (f.onDisk && s.usesDisks() || s.isFilling())
-		isDue := f.Written < before || lacksRoom
-		if !isDue || !f.isMovable() {
+	for c := range s.candidates() {
+		s.holdRoomToMove(c.segments...)
+		lacksRoom := areDisksFilling && (c.segments[0].onDisk && s.usesDisks() || s.isFilling())
+		isDue := c.written() < before || lacksRoom
+		if !isDue {
 			continue
 		}
 		underWay++
-		go func() { ended <- s.withClaim([]*file{f}, func() error { return s.move(f) }) }()
+		go func() { ended <- s.withClaim(c.segments, func() error { return s.moveToBucket(c.segments...) }) }()
 		if underWay == s.bucket.moves {
 			awaitOne()
 		}
@@ -90,129 +90,67 @@ func (s *Store) AwaitsMoves() bool {
 	return movable >= lacking
 }
 
-// move replaces a segment with a copy in the remote store and a local file of
+// moveToBucket replaces segments with an object in the remote store and a local file of
 // its indexes, so that only reading share data ever waits for that store. A crash
 // leaves a stray, or the parts of an upload, which a note then has dropped.
-func (s *Store) move(old *file) error {
-	f := s.newFile(old.first, old.last, old.generation+1)
-	f.remote, f.RemoteSize = true, old.blockBytes()
-	headers, err := s.collectLastHeaders(old)
-	if err != nil || old.hurt.Load() {
-		return err // damage is mended first
-	}
+func (s *Store) moveToBucket(old ...*file) error {
+	f := s.successorOf(old)
+	f.remote = true
 	losses := s.Losses()
 	s.mayHaveUploads.Store(true)
 	if err := durable.WriteFile(s.fs, s.pathOf(f, unwantedExt), nil); err != nil {
 		return err
 	}
-	err = s.moveAs(f, old, func(pace pacer) error {
-		if err := s.bucket.put(s.ctx, f.object(), &sweepReader{in: s.sweepBlocks(old, pace)}, f.RemoteSize); err != nil {
-			return err
-		}
-		sent, err := s.bucket.stat(s.ctx, f.object(), f.RemoteSize) // before the reading, so that a change during it counts
-		if err != nil {
-			return err
-		}
-		f.ofObject.set(sent.version, sent.version)
-		return s.verifyCopy(f, old, pace)
-	})
-	if err != nil {
-		if isInForce := old.retired.Load(); !isInForce {
-			s.unwanted.add(f, losses)
-		}
+	m := move{store: s, to: bucketPlace{ctx: s.ctx, bucket: s.bucket}, f: f, old: old}
+	err := m.run()
+	if isInForce := s.view.Load().has(f) || f.retired.Load(); !isInForce {
+		s.unwanted.add(f, losses)
 		return err
 	}
-	err = s.withClaim([]*file{f}, func() error { return s.writeLastHeaders(f, headers) })
+	if err != nil {
+		return err
+	}
+	err = s.withClaim([]*file{f}, func() error { return s.writeLastHeaders(f, m.lastHeaders) })
 	return errors.Join(err, s.remove(s.pathOf(f, unwantedExt)))
 }
 
-// moveAs has send write and check the object of f, and then puts f in the place of old.
-func (s *Store) moveAs(f, old *file, send func(pacer) error) error {
-	s.moving.Store(f.id, true)
-	defer s.moving.Delete(f.id)
-	failedReads := old.failedReads.Load()
-	err := send(s.paceOn(old.disk.Load()))
-	if old.failedReads.Load() > failedReads {
-		// The copy may have zeros for what was not read, and the comparison may have met the same
-		// failure. The segment moves once it has been read whole, or mended.
-		if v, _ := old.on(old.disk.Load()); v != nil {
-			s.vouchFor(old, v, neverVerified)
-		}
-		return fmt.Errorf("%w: %s", errUnreadable, old.stem())
-	}
-	if err != nil {
-		return err
-	}
-	if err := s.makeRoomToMove(); err != nil {
-		return err
-	}
-	return s.replace(f, []*file{old}, s.behindRewriting())
+// A bucketPlace is the remote store, as a move uses it.
+type bucketPlace struct {
+	ctx    context.Context
+	bucket *bucket
 }
 
-// inheritDamagedBlocks is for the copy that a move has made. It has all the blocks of the original, at
-// the same offsets, and so also those that have been found damaged since the move began.
-func (f *file) inheritDamagedBlocks(original *file) {
-	original.mu.RLock()
-	defer original.mu.RUnlock()
-	for mark := range original.bad {
-		isOfBlock := mark > segment.UnknownMark
-		if isOfBlock {
-			f.mark(func() { f.addMark(mark) })
-		}
+func (p bucketPlace) put(f *file, from io.Reader, size int64, isExact bool) error {
+	if isExact {
+		return p.bucket.put(p.ctx, f.object(), from, size)
 	}
+	return p.bucket.upload(p.ctx, f.object(), from, unknownSize, size)
 }
 
-type sweepReader struct {
-	in     *sweep
-	offset int64
+func (p bucketPlace) version(f *file) (version, error) {
+	found, err := p.bucket.stat(p.ctx, f.object(), f.RemoteSize)
+	return found.version, err
 }
 
-func (r *sweepReader) Read(p []byte) (int, error) {
-	b, err := r.in.get(frame.Extent{Offset: r.offset, Length: min(int64(len(p)), sweepSize)})
-	if r.offset += int64(len(b)); err == nil && len(b) == 0 && len(p) > 0 {
-		err = io.EOF
-	}
-	return copy(p, b), err
-}
-
-// verifyCopy reads all of it back. The remote store's own checksums would only
-// show what it received, not what it gives.
-func (s *Store) verifyCopy(f, old *file, pace pacer) error {
-	local := s.sweepBlocks(old, pace)
+func (p bucketPlace) readBack(f *file, each func([]byte) error) error {
 	buffer := make([]byte, min(partsAtOnce*partSize, f.RemoteSize))
 	for from := int64(0); from < f.RemoteSize; from += int64(len(buffer)) {
-		wanted := buffer[:min(int64(len(buffer)), f.RemoteSize-from)]
-		got, err := s.bucket.readAt(s.ctx, f.object(), f.RemoteSize, wanted, from)
+		got, err := p.bucket.readAt(p.ctx, f.object(), f.RemoteSize, buffer[:min(int64(len(buffer)), f.RemoteSize-from)], from)
 		if err != nil {
 			return err
 		}
-		if len(got) < len(wanted) {
-			return errCopyDiffers
-		}
-		at := from
 		for part := range slices.Chunk(got, partSize) {
-			sent, err := local.get(frame.Extent{Offset: at, Length: int64(len(part))})
-			if err != nil {
+			if err := each(part); err != nil {
 				return err
 			}
-			if !bytes.Equal(part, sent) {
-				return errCopyDiffers
-			}
-			at += partSize
 		}
 	}
 	return nil
 }
 
-var errCopyDiffers = remoteError(errors.New("a segment does not read back as it was sent"))
+func (bucketPlace) blame() error { return errCopyDiffers }
 
-// copyIndexes writes the local part of a remote segment.
-func (s *Store) copyIndexes(w *segment.Writer, old *file, pace pacer) error {
-	_, err := s.eachIndex(old, pace, func(x *segment.Index, _ frame.Extent) error {
-		return w.AddIndex(x)
-	})
-	return err
-}
+var errCopyDiffers = remoteError(errors.New("a segment does not read back as it was sent"))
 
 // objectEnd returns how many bytes of its object a remote segment still counts on.
 func (f *file) objectEnd() int64 {

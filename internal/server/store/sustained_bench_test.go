@@ -137,7 +137,7 @@ func (s *Store) forgetFinalSegments(removing *sync.WaitGroup) {
 	defer s.viewMu.Unlock()
 	v := s.view.Load()
 	kept := slices.DeleteFunc(slices.Clone(v.segments), func(f *file) bool {
-		isDone := s.rank(f) == rankFinal && (f.onDisk || len(s.opts.Disks) == 0) && !f.claimed
+		isDone := s.rank(f) >= rankLarge && (f.onDisk || len(s.opts.Disks) == 0) && !f.claimed
 		if isDone {
 			f.retired.Store(true)
 			s.handles.drop(f)

@@ -85,11 +85,7 @@ func (s *Store) removeIfStillUnwanted(object unwantedObject) error {
 	if s.view.Load().hasID(object.file.id) {
 		return nil // its indexes have been put back
 	}
-	// No crash may bring back a file whose object has gone.
-	if err := s.remove(s.path(object.file)); err != nil {
-		return err
-	}
-	if err := s.fs.SyncDir(filepath.Join(s.dir, segmentDir)); err != nil {
+	if err := s.removeIndexesForGood(object.file); err != nil {
 		return err
 	}
 	if !s.isStillUnwanted(object) {
@@ -99,6 +95,14 @@ func (s *Store) removeIfStillUnwanted(object unwantedObject) error {
 		return s.bucket.removeNewest(s.ctx, object.file.object())
 	}
 	return s.bucket.remove(s.ctx, object.file.object())
+}
+
+// removeIndexesForGood comes before the removal of an object, since no crash may bring back a file whose object has gone.
+func (s *Store) removeIndexesForGood(f *file) error {
+	if err := s.remove(s.path(f)); err != nil {
+		return err
+	}
+	return s.fs.SyncDir(filepath.Join(s.dir, segmentDir))
 }
 
 // endUploads drops the parts of uploads that were cut off, which no listing of objects shows. It removes no object.

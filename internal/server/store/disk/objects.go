@@ -36,8 +36,8 @@ func (d *Disk) read(name string, length int, offset int64, mode durable.Mode) ([
 	})
 }
 
-// Put stores an object whose size is a multiple of durable.Block. It has its name only once it is whole and synced.
-// A chunk of zeros takes no room, so a move keeps what a purge has freed.
+// Put stores all that a reader gives, which is about size bytes and a multiple of durable.Block. The object has its name only once
+// it is whole and synced. A chunk of zeros takes no room, so a move keeps what a purge has freed.
 func (d *Disk) Put(name string, from io.Reader, size int64) error {
 	if d.opts.IsReadOnly {
 		return errors.ErrUnsupported
@@ -47,25 +47,34 @@ func (d *Disk) Put(name string, from io.Reader, size int64) error {
 		return err
 	}
 	buf := durable.Aligned(int(min(chunkSize, size)))
-	for offset := int64(0); offset < size; offset += chunkSize {
-		chunk := buf[:min(chunkSize, size-offset)]
-		if _, err := io.ReadFull(from, chunk); err != nil {
+	var offset int64
+	for isLast := false; !isLast; {
+		n, err := io.ReadFull(from, buf)
+		isLast = err == io.EOF || err == io.ErrUnexpectedEOF
+		if err != nil && !isLast {
 			return err
 		}
-		isLast := offset+chunkSize >= size
-		if !isLast && !slices.ContainsFunc(chunk, func(b byte) bool { return b != 0 }) {
+		chunk, at := buf[:n], offset
+		offset += int64(n)
+		if !slices.ContainsFunc(chunk, func(b byte) bool { return b != 0 }) {
 			continue
 		}
 		writeChunk := func(out durable.File) error {
-			_, err := out.WriteAt(chunk, offset)
-			if err == nil && isLast {
-				err = out.Sync()
-			}
+			_, err := out.WriteAt(chunk, at)
 			return err
 		}
 		if err := d.write(path+tmpExt, durable.Write, writeChunk); err != nil {
 			return err
 		}
+	}
+	end := func(out durable.File) error {
+		if err := out.Truncate(offset); err != nil { // in case that it ends with zeros
+			return err
+		}
+		return out.Sync()
+	}
+	if err := d.write(path+tmpExt, durable.Write, end); err != nil {
+		return err
 	}
 	return d.change(name, func() error {
 		if err := d.fs.Rename(path+tmpExt, path); err != nil {

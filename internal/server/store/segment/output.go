@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"io"
 	"sync"
 	"time"
 
@@ -8,10 +9,17 @@ import (
 	"github.com/shardwitness/shardwitness/internal/server/store/frame"
 )
 
+// A Sink is what an Output needs of a file. It is written from front to back, and synced once it is whole.
+type Sink interface {
+	io.WriterAt
+	io.Closer
+	Sync() error
+}
+
 // An Output writes a file from front to back, past the page cache. One chunk is filled while
 // the disk takes the one before, so a commit never finds more than one ahead of it.
 type Output struct {
-	file durable.File
+	file Sink
 	pace func(bytes int, took time.Duration) error
 	err  error // the first failure, after which nothing is written
 
@@ -25,7 +33,7 @@ type Output struct {
 }
 
 // NewOutput returns one that calls pace after each write of up to chunk bytes.
-func NewOutput(file durable.File, chunk int64, pace func(bytes int, took time.Duration) error) *Output {
+func NewOutput(file Sink, chunk int64, pace func(bytes int, took time.Duration) error) *Output {
 	o := &Output{file: file, pace: pace, chunk: int(frame.AlignUp(chunk))}
 	o.buf = o.newChunk()
 	return o

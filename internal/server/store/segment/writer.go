@@ -1,9 +1,9 @@
 package segment
 
 import (
+	"slices"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/server/store/frame"
@@ -31,12 +31,26 @@ type Writer struct {
 	// The run that may still grow.
 	open   Piece // its Size is that of the runs that it is made of, or 0 if there is none
 	joined chain.RunJoiner
+
+	indexes   *Writer                                             // or nil; see AlsoIndexIn
+	showBlock func(stream chain.Stream, p *Piece, parts [][]byte) // or nil
 }
 
 // NewWriter returns a writer that calls pace after each write of up to chunk bytes.
-func NewWriter(id uint64, out durable.File, chunk int64, pace func(bytes int, took time.Duration) error) *Writer {
+func NewWriter(id uint64, out Sink, chunk int64, pace func(bytes int, took time.Duration) error) *Writer {
 	return &Writer{id: id, out: NewOutput(out, chunk, pace)}
 }
+
+// AlsoIndexIn has each index added to a second file too.
+func (w *Writer) AlsoIndexIn(indexes *Writer) { w.indexes = indexes }
+
+// ShowBlocksTo has a function called with each piece, and the parts of its block. It must keep neither.
+func (w *Writer) ShowBlocksTo(show func(stream chain.Stream, p *Piece, parts [][]byte)) {
+	w.showBlock = show
+}
+
+// IsEmpty reports whether no index has been added.
+func (w *Writer) IsEmpty() bool { return len(w.clusters) == 0 && len(w.cluster) == 0 }
 
 // Close closes the file. It is for a segment that has failed too.
 func (w *Writer) Close() error { return w.out.Close() }
@@ -78,6 +92,9 @@ func (w *Writer) EndChapter() error { return w.AddIndex(&w.index) }
 func (w *Writer) AddIndex(x *Index) error {
 	if len(x.Pieces) == 0 {
 		return w.out.err
+	}
+	if w.indexes != nil {
+		w.out.fail(w.indexes.AddIndex(x))
 	}
 	w.cluster = x.AppendFrame(w.cluster, w.id)
 	var last frame.Extent
@@ -134,6 +151,9 @@ func (w *Writer) addBlock(p Piece, parts ...[]byte) {
 		p.Enrollment = EnrollmentOf(parts[0])
 	}
 	w.index.Pieces = append(w.index.Pieces, p)
+	if w.showBlock != nil {
+		w.showBlock(w.index.Stream, &w.index.Pieces[len(w.index.Pieces)-1], slices.Clone(parts))
+	}
 }
 
 func (w *Writer) endCluster() {
