@@ -64,15 +64,15 @@ func TestRemoveGentlyShrinksOnlyAFileThatHasNoNameLeft(t *testing.T) {
 		steps++
 		return true
 	}
-	if err := durable.RemoveGently(durable.OS, name, count); err != nil {
+	if err := durable.RemoveGently(durable.OS, []string{name}, count); err != nil {
 		t.Fatal(err)
 	} else if got, _ := os.ReadFile(backup); !bytes.Equal(got, data) {
 		t.Fatal("the backup has changed")
 	}
-	if err := durable.RemoveGently(durable.OS, backup, count); err != nil || steps < 2 {
+	if err := durable.RemoveGently(durable.OS, []string{backup}, count); err != nil || steps < 2 {
 		t.Fatalf("%d steps: %v", steps, err)
 	}
-	if err := durable.RemoveGently(durable.OS, name, count); !errors.Is(err, fs.ErrNotExist) {
+	if err := durable.RemoveGently(durable.OS, []string{name}, count); err != nil {
 		t.Fatal("removing it again:", err)
 	}
 }

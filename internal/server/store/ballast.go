@@ -16,15 +16,18 @@ const (
 	leastBallast         = 64 << 10
 )
 
+// roomToMove returns what the indexes of so many bytes of segments may take.
+func roomToMove(bytes int64) int64 { return leastBallast + bytes/ballastPartOfSegment }
+
 func (s *Store) findBallast() (err error) {
 	s.ballast, err = durable.OpenBallast(s.fs, filepath.Join(s.dir, ballastFile))
 	return err
 }
 
-// holdRoomToMove makes the ballast large enough for some segments that move together, if the disk can spare that.
-func (s *Store) holdRoomToMove(segments ...*file) {
-	needed := leastBallast + blockBytesOf(segments)/ballastPartOfSegment
-	if s.ballast == nil || segments[0].isMoved() || needed <= s.ballast.Size() || s.free.Load() < 2*needed {
+// holdRoomToMove makes the ballast large enough for a segment, if the disk can spare that.
+func (s *Store) holdRoomToMove(f *file) {
+	needed := roomToMove(f.Size)
+	if s.ballast == nil || f.isMoved() || needed <= s.ballast.Size() || s.free.Load() < 2*needed {
 		return
 	}
 	if err := unlessFull(s.ballast.Hold(needed)); err != nil {

@@ -33,7 +33,7 @@ func (s *Store) dealSegments() (failure error) {
 		if !isDue {
 			continue
 		}
-		s.holdRoomToMove(c.segments...)
+		s.holdRoomToMove(c.segments[0])
 		err := s.withClaim(c.segments, func() error { return s.deal(c.segments) })
 		if errors.Is(err, ErrClosed) {
 			return err

@@ -68,6 +68,9 @@ func (s *Store) firstCandidate(segments []*file) candidate {
 			return candidate{segments: group[:i]}
 		}
 	}
+	if s.free.Load() < roomToMove(blockBytesOf(group)) {
+		return candidate{segments: group[:1]} // a copy needs its room only at its end, so the ballast can hold that
+	}
 	return candidate{segments: group, isFinal: isComplete}
 }
 
@@ -184,9 +187,6 @@ func (m *move) readBack(each func(part []byte) error) error {
 // merge writes the object, and a second copy of its indexes to a path in the data folder.
 func (m *move) merge(path string) error {
 	s, f := m.store, m.f
-	if err := s.makeRoomToMove(); err != nil {
-		return err
-	}
 	out, err := s.fs.Open(path, durable.Create|durable.Direct)
 	if err != nil {
 		return err

@@ -42,7 +42,7 @@ func (s *Store) moveWhatIsDue() (failure error) {
 		areDisksFilling = s.areDisksFilling()
 	}
 	for c := range s.candidates() {
-		s.holdRoomToMove(c.segments...)
+		s.holdRoomToMove(c.segments[0])
 		lacksRoom := areDisksFilling && (c.segments[0].onDisk && s.usesDisks() || s.isFilling())
 		isDue := c.written() < before || lacksRoom
 		if !isDue {

@@ -63,8 +63,9 @@ func mayShareSegment(log, next *file) bool {
 
 func (s *Store) rewrite(logs []*file) error {
 	f := s.newFile(logs[0].first, logs[len(logs)-1].last, 0)
-	if len(logs) > 1 {
-		f.generation = 1 // as if each had been rewritten, and those merged
+	if len(logs) > 1 || s.logsOfSegment() > 1 {
+		// As if each had been rewritten, and those merged. A lone one among such would find no fresh neighbour to be merged with.
+		f.generation = 1
 	}
 	err := s.replace(f, logs, s.aheadOfNewLogs(logs))
 	if !errors.Is(err, errGone) {

@@ -180,3 +180,18 @@ func TestRewritingRestsOnlyWhileItIsAheadOfNewLogs(t *testing.T) {
 		}
 	})
 }
+
+func TestALoneLogAmongSeveralIsMergedWithThem(t *testing.T) {
+	t.Parallel()
+	options := sorting(2, faultfs.New())
+	options.LogIdle, options.SegmentSize, options.FanIn = time.Nanosecond, 1<<30, 4
+	s, m, hosts := open(t, "/store", options), model{}, threeHosts()
+	for i := range 8 {
+		m.fillLogs(t, s, hosts, 1+i%2)
+		must(t, s.rewriteLogs())
+		must(t, s.mergeSegments())
+	}
+	if m.check(t, s); s.Stats().Segments != 2 {
+		t.Errorf("%+v", s.Stats())
+	}
+}

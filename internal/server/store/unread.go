@@ -128,11 +128,13 @@ func (s *Store) retryKeptFile(f *file) error {
 		return err
 	}
 	s.opts.Logger.Info("all that is wanted of a kept file is held again", "file", f.stem())
-	remove := s.removeSegment
+	var err error
 	if f.remote && f.hasDamagedIndexes() {
-		remove = s.removeLarge // its object is then a stray
+		err = s.removeLarge(f) // its object is then a stray
+	} else {
+		err = s.removeSegment(f)
 	}
-	if err := remove(f); err != nil {
+	if err != nil {
 		return err
 	}
 	return s.remove(s.pathOf(f, keptExt))

@@ -46,7 +46,7 @@ func (d *Disk) Put(name string, from io.Reader, size int64) error {
 	if err := d.write(path+tmpExt, durable.Create, func(durable.File) error { return nil }); err != nil {
 		return err
 	}
-	buf := durable.Aligned(int(min(chunkSize, size)))
+	buf := durable.Aligned(int(min(chunkSize, max(size, durable.Block))))
 	var offset int64
 	for isLast := false; !isLast; {
 		n, err := io.ReadFull(from, buf)
