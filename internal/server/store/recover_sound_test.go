@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -32,23 +33,32 @@ func TestAStartTakesNoMemoryForAWholeLogThatIsSound(t *testing.T) {
 	m.check(t, open(t, "/store", Options{FS: disk.Crash(faultfs.LoseAll, 1), manual: true}))
 }
 
-// BenchmarkStartAfterAKill starts with one full log and most of another, neither of which has an index.
+// BenchmarkStartAfterAKill starts with full logs and most of another. One full log has no index, and several have theirs.
 func BenchmarkStartAfterAKill(b *testing.B) {
-	dir, t := b.TempDir(), newTraffic(*benchStreams)
-	t.fleetSized = true
-	t.hashed = true
-	options := Options{manual: true, LogSize: 512 << 20}
-	s := open(b, dir, options)
-	t.fill(b, s, options.LogSize)
-	must(b, s.turn())
-	t.fill(b, s, options.LogSize*3/4)
-	must(b, s.Close())
-	indexes, _ := filepath.Glob(filepath.Join(dir, logDir, "*"+logIndexExt))
-	for _, index := range indexes {
-		must(b, os.Remove(index))
+	for _, full := range []int{1, 7} {
+		b.Run(fmt.Sprint(full), func(b *testing.B) {
+			dir, t := b.TempDir(), newTraffic(*benchStreams)
+			t.fleetSized = true
+			t.hashed = true
+			options := Options{manual: true, LogSize: 512 << 20, LogsAtOnce: 5}
+			s := open(b, dir, options)
+			for range full {
+				t.fill(b, s, options.LogSize)
+				must(b, s.turn())
+			}
+			t.fill(b, s, options.LogSize*3/4)
+			must(b, s.Close())
+			indexes, _ := filepath.Glob(filepath.Join(dir, logDir, "*"+logIndexExt))
+			if full > 1 {
+				indexes = indexes[full:]
+			}
+			for _, index := range indexes {
+				must(b, os.Remove(index))
+			}
+			began, cpu := time.Now(), cpuTime()
+			open(b, dir, options)
+			b.ReportMetric(time.Since(began).Seconds(), "start-s")
+			b.ReportMetric((cpuTime() - cpu).Seconds(), "cpu-s")
+		})
 	}
-	began, cpu := time.Now(), cpuTime()
-	open(b, dir, options)
-	b.ReportMetric(time.Since(began).Seconds(), "start-s")
-	b.ReportMetric((cpuTime() - cpu).Seconds(), "cpu-s")
 }
