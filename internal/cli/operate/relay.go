@@ -57,7 +57,7 @@ once it learns that it has been revoked.`,
 		if err != nil {
 			return err
 		}
-		config.Limits, err = process.ServerLimits(config.Limits.Memory)
+		config.Limits, err = process.RelayLimits(config.Limits.Memory)
 		if err != nil {
 			return err
 		}

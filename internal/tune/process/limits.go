@@ -3,6 +3,7 @@
 package process
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -20,19 +21,30 @@ import (
 	"github.com/shardwitness/shardwitness/internal/budget"
 )
 
-// defaultMemory leaves half of a machine to the page cache and the sockets, which are the kernel's. A quarter of a large one is enough.
-func defaultMemory(available int64) int64 {
+// halfOf leaves the other half of a machine to the page cache and the sockets, which are the kernel's.
+func halfOf(available int64) int64 {
+	return max(budget.MinMemory, min(budget.FleetMemory, available/2))
+}
+
+// memoryOfServer takes more of a large machine, for sorting logs.
+func memoryOfServer(available int64) int64 {
 	if available/4*3 >= budget.AmpleMemory {
 		return budget.AmpleMemory
 	}
-	return max(budget.MinMemory, available/2)
+	return halfOf(available)
 }
 
 // ServerLimits returns what this process may use. memory is the operator's limit, or zero.
 func ServerLimits(memory int64) (budget.Limits, error) {
-	if memory == 0 {
-		memory = defaultMemory(availableMemory())
-	}
+	return limitsWith(cmp.Or(memory, memoryOfServer(availableMemory())))
+}
+
+// RelayLimits is ServerLimits for a relay.
+func RelayLimits(memory int64) (budget.Limits, error) {
+	return limitsWith(cmp.Or(memory, halfOf(availableMemory())))
+}
+
+func limitsWith(memory int64) (budget.Limits, error) {
 	if memory < budget.MinMemory {
 		return budget.Limits{}, errors.New("it cannot work in less than 512MiB: raise --memory-limit")
 	}

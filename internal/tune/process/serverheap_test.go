@@ -108,7 +108,7 @@ func TestOnlyAServerThatHasItsMachineToItselfMayHaveAFloor(t *testing.T) {
 func TestAllOfTheLargestFloorCanBePreparedByDefault(t *testing.T) {
 	t.Parallel()
 	for machine := int64(8 << 30); machine <= 64<<30; machine += 1 << 30 {
-		floor := mostFloorOf(budget.Divide(budget.Limits{Memory: defaultMemory(machine)}).Heap)
+		floor := mostFloorOf(budget.Divide(budget.Limits{Memory: memoryOfServer(machine)}).Heap)
 		if advised := mostAdvised(machine); advised < floor+floor/8 {
 			t.Errorf("a machine of %d GiB prepares %d MiB for a floor of %d", machine>>30, advised>>20, floor>>20)
 		}
