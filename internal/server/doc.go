@@ -9,8 +9,7 @@
 //   - Package commit syncs it, and only then signs its receipt (R8).
 //
 // Package repair fills the holes, through the same ledger and committer. It also knows
-// whether the server may have lost something. The intake then withholds a receipt until
-// six peers have shown no rival (R16).
+// whether the server may have lost something, and whether it has its peers' orders (R16).
 //
 // Package orders has what the authority has signed: cluster files, holds, cuts and retirements.
 //

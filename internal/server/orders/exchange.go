@@ -79,12 +79,12 @@ func (k *Keeper) PullHolds(ctx context.Context, peer int) error {
 	return k.reportUnsaved(k.fromPeer(peer), k.adoptHolds(news...))
 }
 
-// PullAfterList gets a peer's retirements, stops and cuts. A peer's list of streams counts only once this has
-// succeeded, so a new disk has the orders of six peers before it votes. While both servers have the
-// same orders, that costs three short questions.
+// PullOrders gets a peer's retirements, stops and cuts. A server votes only once this has succeeded with six
+// peers, and a peer's list of streams counts only once it has succeeded after that list. While both servers have the
+// same orders, it costs three short questions.
 //
 // judge is given each part of the cuts with the result of TakeCuts, and ends the list if it returns an error.
-func (k *Keeper) PullAfterList(ctx context.Context, peer int, judge func([]trust.Cut, error) error) error {
+func (k *Keeper) PullOrders(ctx context.Context, peer int, judge func([]trust.Cut, error) error) error {
 	ctx, cancel := context.WithTimeout(ctx, listsPatience)
 	defer cancel()
 	client, from := k.server.Peers, k.fromPeer(peer)

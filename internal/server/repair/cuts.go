@@ -3,7 +3,6 @@ package repair
 import (
 	"context"
 	"errors"
-	"maps"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -61,8 +60,7 @@ func (l *latestCut) passTo(holder Holder, peer int) error {
 // takeOrders is called after the peer's list was read, so the peer's cuts cover all that the list has left out.
 // What a contested cut hides is added to the peer's claims.
 func (f *follower) takeOrders(ctx context.Context, claims map[chain.Stream]*catchup.Claim) error {
-	f.repairer.holder.NoteListed(f.peer, maps.Keys(claims))
-	return f.repairer.holder.PullAfterList(ctx, f.peer, func(cuts []trust.Cut, err error) error {
+	return f.repairer.holder.PullOrders(ctx, f.peer, func(cuts []trust.Cut, err error) error {
 		f.listed += len(cuts)
 		if errors.Is(err, ErrContestedCut) {
 			return f.doubtHiddenEpochs(cuts, claims)

@@ -33,7 +33,7 @@ func TestAStarvedServerDoesNotTakeItselfForPaused(t *testing.T) {
 			before := o.round
 			for _, gap := range gapsBetweenOffers {
 				time.Sleep(gap)
-				r.AwaitLearned(ctx, 0)
+				r.AwaitOrders(ctx, 0)
 			}
 			o.step(ctx, catchup.Tick{})
 			return o.round != before

@@ -17,8 +17,10 @@ func (r *Repairer) IsSettled(stream chain.Stream) bool {
 }
 
 // IsLeftToRepair reports whether a stream's host should resend nothing for now.
+// A server that is starting cannot tell yet how far it is behind.
 func (r *Repairer) IsLeftToRepair(stream chain.Stream) bool {
-	return r.hasBacklog() || r.isReplaying() || r.published.Load().view.IsLeftToRepair(stream)
+	view := r.published.Load().view
+	return view.State == chain.Starting || r.hasBacklog() || r.isReplaying() || view.IsLeftToRepair(stream)
 }
 
 // MayMake reports whether the server makes shares for its peers just now (R44).

@@ -1,0 +1,73 @@
+package repair
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
+)
+
+// This file says when a server that has just started may take offers (R16).
+//
+// It may have missed a revocation, a retirement or a cut. Any six peers include one of any four, so it first takes the
+// orders of six. It need not wait for their lists of streams: no vote depends on those, and whatever it has
+// lost makes it a fault until its probation ends (R36). A fleet's lists take seconds, in which saves would go without it.
+
+// firstOrders has the peers whose orders have been taken since the start. It is safe for concurrent use.
+type firstOrders struct {
+	mu      sync.Mutex
+	from    disperse.Set
+	fromSix chan struct{} // closed once there are that many
+}
+
+func (o *firstOrders) note(peer int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	before := o.from.Len()
+	o.from = o.from.With(peer)
+	if before < catchup.Witnesses && o.from.Len() == catchup.Witnesses {
+		close(o.fromSix)
+	}
+}
+
+func (o *firstOrders) areTaken() bool {
+	select {
+	case <-o.fromSix:
+		return true
+	default:
+		return false
+	}
+}
+
+// takeFirstOrders comes between a ping, which has brought the peer's cluster file and holds, and the peer's list.
+func (f *follower) takeFirstOrders(ctx context.Context) error {
+	r := f.repairer
+	if r.firstOrders.areTaken() {
+		return nil
+	}
+	if err := f.takeOrders(ctx, map[chain.Stream]*catchup.Claim{}); err != nil {
+		return err
+	}
+	r.adoptFiles()
+	r.firstOrders.note(f.peer)
+	return nil
+}
+
+// AwaitOrders reports whether the server has taken the orders of six peers, and waits a while for that if it has not.
+func (r *Repairer) AwaitOrders(ctx context.Context, patience time.Duration) bool {
+	r.pulse.beat() // all offers pass here
+	if r.firstOrders.areTaken() {
+		return true
+	}
+	select {
+	case <-r.firstOrders.fromSix:
+		return true
+	case <-time.After(patience):
+		return false
+	case <-ctx.Done():
+		return false
+	}
+}
