@@ -71,7 +71,7 @@ func (a *Account) Spend(ctx context.Context, work Work) error {
 
 	owed := a.adjust(work)
 	for owed > 0 {
-		paid, wait := a.pacer().reserveOverdraft(a.class, owed)
+		paid, wait := a.budget.pacer.reserveOverdraft(a.class, owed)
 		if err := a.overdrawing.sleep(ctx, wait); err != nil {
 			return err
 		}
@@ -125,17 +125,10 @@ func (a *Account) Pace(ctx context.Context, work Work) error {
 	if a.class == Host {
 		return a.Spend(ctx, work) // hosts are many, and must not crowd out a rebuild
 	}
-	if err := a.pacer().Pay(ctx, &a.reading, work); err != nil {
+	if err := a.budget.pacer.pay(ctx, &a.reading, work, a.class == Peer); err != nil {
 		return err
 	}
 	return a.limitPeer(ctx, work)
-}
-
-func (a *Account) pacer() *Pacer {
-	if a.class.hasGrant() {
-		return a.budget.rebuildPacer
-	}
-	return a.budget.pacer
 }
 
 // limitPeer holds a peer to a rate of its own, since a liar can ask for repair for ever.

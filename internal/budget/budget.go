@@ -64,15 +64,13 @@ type Limits struct {
 // A Budget is the accounts of one server. All its methods, and those of its
 // accounts and connections, may be called at once.
 type Budget struct {
-	uptime       func() time.Duration
-	split        Split
-	pacer        *Pacer
-	rebuildPacer *Pacer // for investigators: see Observe
-	replayPacer  *Pacer
-	usualCommit  usualCommit
-	bulk         *semaphore.Weighted // room in the next commit for those who bring much
-	spareReads   map[Class]places    // see BeginRead
-	grantReads   grantReads
+	uptime      func() time.Duration
+	split       Split
+	pacer       *Pacer
+	usualCommit usualCommit
+	bulk        *semaphore.Weighted // room in the next commit for those who bring much
+	spareReads  map[Class]places    // see BeginRead
+	grantReads  grantReads
 
 	// mu guards who holds what: the pools, the maps, and those fields of accounts
 	// and connections that say so.
@@ -100,15 +98,11 @@ type Budget struct {
 // New returns a budget in which nobody has used anything. uptime is a clock that
 // never jumps.
 func New(limits Limits, uptime func() time.Duration) *Budget {
-	pacer := newPacer(limits.Cores, uptime)
-	pacer.startsSlowly = true
 	return &Budget{
-		uptime:       uptime,
-		split:        Divide(limits),
-		pacer:        pacer,
-		rebuildPacer: newPacer(limits.Cores, uptime),
-		replayPacer:  newPacer(limits.Cores, uptime),
-		bulk:         semaphore.NewWeighted(bulkRoom),
+		uptime: uptime,
+		split:  Divide(limits),
+		pacer:  newPacer(limits.Cores, uptime),
+		bulk:   semaphore.NewWeighted(bulkRoom),
 		spareReads: map[Class]places{
 			Investigator: make(places, limits.Memory/memoryPerSpareRead),
 			Watcher:      make(places, limits.Memory/memoryPerWatchersSpareRead),
@@ -127,21 +121,10 @@ func New(limits Limits, uptime func() time.Duration) *Budget {
 // Pacer returns the pacer, for work that the server does for itself.
 func (b *Budget) Pacer() *Pacer { return b.pacer }
 
-// ReplayPacer returns the pacer for what relays replay (R47). That reads no disk, so it need not start slowly.
-// It comes in portions, and a rate that follows what was just used would stay at its floor.
-func (b *Budget) ReplayPacer() *Pacer { return b.replayPacer }
-
-// Observe takes a commit's live bytes, how long its offers waited for the disk and in transit,
-// and the cores that are to spare.
-//
-// The time in transit is the word of the relays, who may all be hostile (R29). It tells of the
-// way into this server, and a rebuild's answers go out. So rebuilds give way only to what the
-// server has seen for itself.
-func (b *Budget) Observe(now time.Duration, live int, forDisk, inTransit time.Duration, spare float64) {
-	forDisk = b.usualCommit.judge(now, forDisk)
-	b.pacer.Observe(now, live, forDisk+inTransit, spare)
-	b.replayPacer.Observe(now, live, forDisk+inTransit, spare)
-	b.rebuildPacer.Observe(now, live, forDisk, spare)
+// Observe takes a commit's live bytes, how long its offers waited for the disk, how long the relays
+// say that they queued before that if it is to be heeded, and the cores that are to spare.
+func (b *Budget) Observe(now time.Duration, live int, forDisk, backlog time.Duration, spare float64) {
+	b.pacer.observe(now, live, b.usualCommit.judge(now, forDisk), spare, backlog > 0)
 }
 
 // Stats are a budget's figures, for metrics.

@@ -8,7 +8,8 @@ import (
 	"time"
 )
 
-// A Pacer spreads all work but live writes evenly over time (R17). Its rate grows
+// A Pacer spreads all work but live writes evenly over time (R17). Repair, replays, rebuilds and the
+// peers' questions take turns in one line. Its rate goes only by what the server sees for itself: it grows
 // while there are processors to spare, and falls when there are none or commits
 // are slow. Switching the work off and on instead lets it come back in bursts.
 type Pacer struct {
@@ -18,18 +19,18 @@ type Pacer struct {
 	overdraftRate float64
 	// The rate never falls below lowestRate for want of processors.
 	lowestRate float64
-	// startsSlowly is for repair, which nobody is waiting for: see adjustRate.
-	startsSlowly bool
 
 	mu       sync.Mutex
 	rate     float64       // in Work a second
-	adjusted time.Duration // when the rate last was
+	forPeers float64       // the most of it that they may have: see adjustPeersPart
+	adjusted time.Duration // when those last were
 	slow     bool          // a commit was, since then
 
 	lastLive time.Duration
 	live     float64 // bytes in about the last liveMemory
 
-	work       line // repair, and the questions of peers and investigators
+	work       line
+	peers      line // their part of that
 	backfill   line // it is paid for afterwards and far ahead
 	overdrafts line // of hosts and strangers
 
@@ -69,6 +70,7 @@ func newPacer(cores int, uptime func() time.Duration) *Pacer {
 		overdraftRate:    oneCoreIn(coresPerOverdraftCore),
 		lowestRate:       max(leastRate, float64(Work(cores)*Second/coresPerLeastCore)),
 		rate:             float64(Second),
+		forPeers:         float64(Second),
 		lastLive:         -liveLull,
 		passes:           strangersLine{rate: oneCoreIn(coresPerPassCore)},
 		unpaidHandshakes: strangersLine{rate: oneCoreIn(coresPerUnpaidCore), ahead: handshakesAhead},
@@ -76,28 +78,31 @@ func newPacer(cores int, uptime func() time.Duration) *Pacer {
 	}
 }
 
-// Observe takes a commit's live bytes, its wait, and the cores that are to spare.
-func (p *Pacer) Observe(now time.Duration, live int, waited time.Duration, spare float64) {
+// observe takes a commit's live bytes, its wait, the cores that are to spare, and whether the relays say that offers queue.
+func (p *Pacer) observe(now time.Duration, live int, waited time.Duration, spare float64, hasBacklog bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	stillCounts := max(0, 1-float64(now-p.lastLive)/float64(liveMemory))
 	p.live = p.live*stillCounts + float64(live)
 	p.lastLive = now
 	p.slow = p.slow || waited > slowCommit
-	if now-p.adjusted >= paceEvery {
-		p.adjustRate(now, spare)
+	elapsed := now - p.adjusted
+	if elapsed < paceEvery {
+		return
 	}
+	p.adjustRate(elapsed, spare)
+	p.adjustPeersPart(elapsed, hasBacklog)
+	p.adjusted = now
+	p.slow = false
+	p.work.spent = 0
+	p.peers.spent = 0
+	p.backfill.spent = 0
 }
 
 // adjustRate lowers the rate if a commit was slow, and otherwise raises it. It never
 // leaves it above what is in use and to spare, or work could return in a burst after a
 // quiet time. The caller holds p.mu.
-//
-// Spare processors say nothing of the disk. When a peer returns, all the others begin to read in the same
-// moment, and saves would wait before any had stepped back. So under a heavy load, repair
-// begins at leastRate, and gets more only as it uses what it has (journal/return-at-the-peak.md).
-func (p *Pacer) adjustRate(now time.Duration, spare float64) {
-	elapsed := now - p.adjusted
+func (p *Pacer) adjustRate(elapsed time.Duration, spare float64) {
 	used := float64(max(p.work.spent, p.backfill.spent)) / elapsed.Seconds()
 	if p.slow {
 		p.rate = min(p.rate, used) * slowDown
@@ -105,28 +110,46 @@ func (p *Pacer) adjustRate(now time.Duration, spare float64) {
 		p.rate *= math.Pow(speedUp, float64(min(elapsed, time.Minute))/float64(paceEvery))
 	}
 	forProcessors := max(p.lowestRate, used+spare*float64(Second))
-	if p.startsSlowly && p.live >= heavyLive {
-		p.rate = max(leastRate, min(p.rate, forProcessors, used*speedUp))
-	} else {
-		p.rate = max(p.lowestRate, min(p.rate, forProcessors))
+	least := p.lowestRate
+	if p.live >= heavyLive {
+		least = leastRate // a large machine's disk is no faster than a small one's
 	}
+	p.rate = max(least, min(p.rate, forProcessors))
+}
 
-	p.adjusted = now
-	p.slow = false
-	p.work.spent = 0
-	p.backfill.spent = 0
+// adjustPeersPart bounds what a server does for those that are behind, since saves may be waiting for it. The caller holds p.mu.
+//
+// Spare processors say nothing of the disk. When a peer returns, all the others begin to read in the same
+// moment, and saves would wait before any had stepped back. So under a heavy load, peers
+// begin at leastRate, and get more only as they use what they have (journal/return-at-the-peak.md).
+//
+// A backlog is the word of the relays, who may all be hostile (R29). It must not reach the rate, or they could slow a rebuild.
+func (p *Pacer) adjustPeersPart(elapsed time.Duration, hasBacklog bool) {
+	used := float64(p.peers.spent) / elapsed.Seconds()
+	switch {
+	case hasBacklog:
+		p.forPeers = leastRate
+	case p.live >= heavyLive:
+		p.forPeers = max(leastRate, min(p.rate, p.forPeers*speedUp, used*speedUp))
+	default:
+		p.forPeers = p.rate
+	}
 }
 
 // Pay waits for the time of some work. Those who share a turn go one after another,
 // so a liar with many connections gets no more than anyone else. Much work takes
 // several turns, so that it holds up nobody for long.
 func (p *Pacer) Pay(ctx context.Context, turn *Turn, work Work) error {
+	return p.pay(ctx, turn, work, false)
+}
+
+func (p *Pacer) pay(ctx context.Context, turn *Turn, work Work, isForPeer bool) error {
 	if err := turn.take(ctx); err != nil {
 		return err
 	}
 	defer turn.end()
 	for ; work > 0; work -= longestTurn {
-		wait := p.reserve(p.uptime(), min(work, longestTurn))
+		wait := p.reserve(p.uptime(), min(work, longestTurn), isForPeer)
 		if err := turn.sleep(ctx, wait); err != nil {
 			return err
 		}
@@ -135,13 +158,17 @@ func (p *Pacer) Pay(ctx context.Context, turn *Turn, work Work) error {
 }
 
 // reserve returns how long some work has to wait.
-func (p *Pacer) reserve(now time.Duration, work Work) time.Duration {
+func (p *Pacer) reserve(now time.Duration, work Work, isForPeer bool) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if now-p.lastLive >= liveLull {
 		return 0
 	}
-	return p.work.reserve(now, work, p.rate)
+	wait := p.work.reserve(now, work, p.rate)
+	if isForPeer {
+		wait = max(wait, p.peers.reserve(now, work, p.forPeers))
+	}
+	return wait
 }
 
 // reserveOverdraft takes one turn towards what a caller owes.
@@ -149,7 +176,7 @@ func (p *Pacer) reserveOverdraft(class Class, owed Work) (paid Work, wait time.D
 	now := p.uptime()
 	if class == Peer || class.hasGrant() {
 		paid = min(owed, longestTurn)
-		return paid, p.reserve(now, paid)
+		return paid, p.reserve(now, paid, class == Peer)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -20,10 +20,10 @@ func TestOtherWorkGetsTheCoresThatLiveWritesLeaveAndNeverNothing(t *testing.T) {
 	// twice the cost that the pacer assumes, and returns the cores that it ends with.
 	settle := func(free float64, waited time.Duration) (cores float64) {
 		for end := now + 10*time.Second; now < end; now += paceEvery {
-			p.Observe(now, 1, waited, free-cores)
+			p.observe(now, 1, waited, free-cores, false)
 			done := 0
 			for ; p.work.until < now+paceEvery; done += lookUp {
-				p.reserve(now, lookUp)
+				p.reserve(now, lookUp, false)
 			}
 			cores += (2*float64(done)/paceEvery.Seconds()/float64(Second) - cores) / 2
 		}
@@ -39,7 +39,7 @@ func TestOtherWorkGetsTheCoresThatLiveWritesLeaveAndNeverNothing(t *testing.T) {
 			t.Errorf("with %v cores free and commits of %v, other work gets %.2f, want %.2f", c.free, c.waited, got, c.want)
 		}
 	}
-	if wait := p.reserve(now+liveLull, 1<<30) + p.reserve(now+liveLull, 1<<30); wait > 0 {
+	if wait := p.reserve(now+liveLull, 1<<30, false) + p.reserve(now+liveLull, 1<<30, false); wait > 0 {
 		t.Errorf("work waits %v although nothing is being written", wait)
 	}
 }
@@ -53,8 +53,8 @@ func TestUnderAHeavyLoadRepairBeginsSlowlyAndStepsBackAsFarOnAnyMachine(t *testi
 		for end := now + length; now < end; now += paceEvery {
 			b.Observe(now, heavyLive, waited, 0, cores/2)
 			var done Work
-			for ; isRepairing && b.pacer.work.until < now+paceEvery; done += 100 * Microsecond {
-				b.pacer.reserve(now, 100*Microsecond)
+			for ; isRepairing && max(b.pacer.work.until, b.pacer.peers.until) < now+paceEvery; done += 100 * Microsecond {
+				b.pacer.reserve(now, 100*Microsecond, true)
 			}
 			timesLeast = float64(done) / paceEvery.Seconds() / leastRate
 		}
@@ -87,7 +87,7 @@ func TestAFloodOfBackfillIsForgottenSoonAfterItEnds(t *testing.T) {
 func TestLiarsCannotTakeLongTurnsWithThePacer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, began := New(Limits{OpenFiles: 20_000, Memory: MinMemory, Cores: 8}, startClock()), time.Now()
-		b.rebuildPacer.rate, b.rebuildPacer.lastLive = leastRate, time.Hour
+		b.pacer.rate, b.pacer.lastLive = leastRate, time.Hour
 		pay := func(times int, work Work) {
 			account := &Account{budget: b, class: Investigator}
 			for range times {
@@ -159,7 +159,7 @@ func TestEndlessBackfillNeverStopsRepair(t *testing.T) {
 		go func() {
 			for ctx.Err() == nil {
 				p.KeptDelay(p.uptime(), 16<<20)
-				p.Observe(p.uptime(), 1000, 10*slowCommit, 0)
+				p.observe(p.uptime(), 1000, 10*slowCommit, 0, false)
 				time.Sleep(10 * time.Millisecond)
 			}
 		}()
@@ -194,8 +194,8 @@ func TestAReplayHasTheSpareProcessorsAtOnceAndStepsBackForSlowCommits(t *testing
 		for end := now + 5*time.Second; now < end; now += paceEvery {
 			b.Observe(now, heavyLive, waited, 0, cores/2)
 		}
-		b.ReplayPacer().reserve(now, Second)
-		return b.ReplayPacer().reserve(now, 0)
+		b.pacer.reserve(now, Second, false)
+		return b.pacer.reserve(now, 0, false)
 	}
 	if took := timeForASecond(time.Millisecond); took != time.Second/(cores/2) {
 		t.Errorf("with half of the processors to spare, a second of work takes %v", took)
@@ -203,4 +203,42 @@ func TestAReplayHasTheSpareProcessorsAtOnceAndStepsBackForSlowCommits(t *testing
 	if took := timeForASecond(alwaysSlowCommit); took < time.Second {
 		t.Errorf("while commits are slow, it takes %v", took)
 	}
+}
+
+// R17. A server that is the slow seventh would otherwise lose that much to each kind of work.
+func TestAllOtherWorkSharesOneLeastRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lasts = 10 * time.Second
+		uptime := startClock()
+		b := New(Limits{OpenFiles: 20_000, Memory: MinMemory, Cores: 8}, uptime)
+		var working sync.WaitGroup
+		working.Go(func() {
+			for uptime() < lasts {
+				b.Observe(uptime(), heavyLive, time.Millisecond, 0, -1)
+				time.Sleep(paceEvery)
+			}
+		})
+		time.Sleep(time.Second)
+
+		var ownTurn Turn
+		kinds := []func(context.Context, Work) error{
+			(&Account{budget: b, class: Investigator}).Pace,
+			(&Account{budget: b, class: Peer}).Pace,
+			func(ctx context.Context, work Work) error { return b.Pacer().Pay(ctx, &ownTurn, work) },
+		}
+		done := make([]Work, len(kinds))
+		for i, pay := range kinds {
+			working.Go(func() {
+				for ; uptime() < lasts; done[i] += Millisecond {
+					pay(t.Context(), Millisecond)
+				}
+			})
+		}
+		working.Wait()
+		for i := range done {
+			if part := float64(done[i]) / (lasts - time.Second).Seconds() / leastRate; part < 0.3 || part > 0.4 {
+				t.Errorf("kind %d gets %.2f of the least rate", i, part)
+			}
+		}
+	})
 }

@@ -87,6 +87,6 @@ func (a *Account) takeTurnInLine(ctx context.Context, debt Work) (Work, error) {
 		return 0, err
 	}
 	defer a.overdrawing.end()
-	paid, wait := a.pacer().reserveOverdraft(a.class, debt)
+	paid, wait := a.budget.pacer.reserveOverdraft(a.class, debt)
 	return paid, a.overdrawing.sleep(ctx, wait)
 }

@@ -215,7 +215,7 @@ const (
 	// Without a live write for this long, nothing has to wait.
 	liveLull   = 300 * time.Millisecond
 	liveMemory = time.Second
-	// From so many live bytes in that time, repair starts slowly. They are about 20,000 entries of usual hosts.
+	// From so many live bytes in that time, peers start slowly. They are about 20,000 entries of usual hosts.
 	heavyLive = 4 << 20
 
 	// backfillTimes is the Work of checking and storing a byte that an emitter resends.

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"sync/atomic"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -14,23 +13,14 @@ import (
 )
 
 // A replayHolder is the server as package replay sees it: it implements [replay.Holder]. It stores by the
-// way that repair does, and shares repair's room in a commit.
-type replayHolder struct {
-	repair *holder
-	turn   budget.Turn  // for all relays together
-	unpaid atomic.Int64 // as in holder
-}
+// way that repair does, and shares repair's turn with the pacer and its room in a commit.
+type replayHolder struct{ repair *holder }
 
 func (h *replayHolder) AwaitCluster(ctx context.Context) (*trust.Cluster, error) {
 	return h.repair.server.repairer.AwaitRecentFile(ctx, inTouchFor)
 }
 
-func (h *replayHolder) Pay(ctx context.Context, work budget.Work) error {
-	if budget.Work(h.unpaid.Add(int64(work))) < leastRepairPayment {
-		return nil
-	}
-	return h.repair.server.budget.ReplayPacer().Pay(ctx, &h.turn, budget.Work(h.unpaid.Swap(0)))
-}
+func (h *replayHolder) Pay(work budget.Work) { h.repair.pay(&h.repair.filling, work) }
 
 // Verified does not take the relay's bytes for a checkpoint that is held, since the hash leaves out the signatures.
 func (h *replayHolder) Verified(c *chain.Checkpoint, hash chain.Hash) (*chain.Checkpoint, budget.Work, error) {

@@ -80,7 +80,7 @@ func (c *checker) check(ctx context.Context, portion []byte) (provenPortion, err
 		}
 		portion = rest
 		if frame.Kind == wire.KindOfferCheckpoint {
-			err = c.bind(ctx, frame)
+			err = c.bind(frame)
 		} else {
 			err = c.checkShares(ctx, frame)
 		}
@@ -88,17 +88,17 @@ func (c *checker) check(ctx context.Context, portion []byte) (provenPortion, err
 			return provenPortion{}, err
 		}
 	}
-	return c.collect(ctx)
+	return c.collect(), nil
 }
 
-func (c *checker) pay(ctx context.Context, work budget.Work) error {
+func (c *checker) pay(work budget.Work) {
 	c.spent += work
-	return c.replayer.config.Holder.Pay(ctx, work)
+	c.replayer.config.Holder.Pay(work)
 }
 
 var errNoMemory = errors.New("there is no memory to spare for a replay")
 
-func (c *checker) bind(ctx context.Context, frame wire.Frame) error {
+func (c *checker) bind(frame wire.Frame) error {
 	var m wire.OfferCheckpoint
 	if err := frame.Decode(&m); err != nil {
 		return err
@@ -126,7 +126,8 @@ func (c *checker) bind(ctx context.Context, frame wire.Frame) error {
 		c.slots = append(c.slots, nil)
 	}
 	c.slots[m.Slot] = &slot{claimed: claimed, hash: claimed.Hash()}
-	return c.pay(ctx, price.OfShare(len(frame.Body)))
+	c.pay(price.OfShare(len(frame.Body)))
+	return nil
 }
 
 // checkShares notes those shares of a frame that were agreed.
@@ -135,9 +136,7 @@ func (c *checker) checkShares(ctx context.Context, frame wire.Frame) error {
 	if err := frame.Decode(&m); err != nil {
 		return err
 	}
-	if err := c.pay(ctx, shareWork*budget.Work(m.Count)+budget.Work(len(frame.Body)/2)); err != nil {
-		return err
-	}
+	c.pay(shareWork*budget.Work(m.Count) + budget.Work(len(frame.Body)/2))
 	names, err := c.name(&m)
 	if err != nil {
 		return fmt.Errorf("a replayed share: %w", err)
@@ -167,7 +166,8 @@ func (c *checker) checkShares(ctx context.Context, frame wire.Frame) error {
 		s.signedAt = max(s.signedAt, vouched[i].Time)
 		c.agreed = append(c.agreed, agreedShare{*share, s})
 	}
-	return c.pay(ctx, signatures)
+	c.pay(signatures)
+	return nil
 }
 
 // name reads the shares of a frame, and computes their names. Each name covers the share's bytes, through
@@ -230,7 +230,7 @@ func (c *checker) sortBySlot() {
 // collect returns the agreed shares whose checkpoints pass.
 //
 // The checkpoints were agreed too, since no honest server signs for a batch before it has stored that (R8).
-func (c *checker) collect(ctx context.Context) (proven provenPortion, err error) {
+func (c *checker) collect() (proven provenPortion) {
 	config := &c.replayer.config
 	c.sortBySlot()
 	for _, s := range c.used {
@@ -238,14 +238,12 @@ func (c *checker) collect(ctx context.Context) (proven provenPortion, err error)
 		s.agreed, s.count, s.signedAt = nil, 0, 0
 		if !s.wasTried {
 			s.wasTried = true
-			var work budget.Work
-			s.verified, work, err = config.Holder.Verified(s.claimed, s.hash)
+			verified, work, err := config.Holder.Verified(s.claimed, s.hash)
 			if err != nil {
 				config.Logger.Debug("passing over a replayed epoch", "stream", s.claimed.Stream(), "epoch", s.claimed.Epoch, "error", err)
 			}
-			if err := c.pay(ctx, work); err != nil {
-				return provenPortion{}, err
-			}
+			s.verified = verified
+			c.pay(work)
 		}
 		if s.verified == nil {
 			continue
@@ -258,5 +256,5 @@ func (c *checker) collect(ctx context.Context) (proven provenPortion, err error)
 			proven.bytes += wire.MaxShareOverhead + len(shares[i].Data)
 		}
 	}
-	return proven, nil
+	return proven
 }

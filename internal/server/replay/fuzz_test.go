@@ -25,7 +25,7 @@ type lenient struct {
 }
 
 func (l lenient) AwaitCluster(context.Context) (*trust.Cluster, error) { return l.cluster, nil }
-func (lenient) Pay(context.Context, budget.Work) error                 { return nil }
+func (lenient) Pay(budget.Work)                                        {}
 func (lenient) Ample() bool                                            { return true }
 func (lenient) Hold(int) error                                         { return nil }
 

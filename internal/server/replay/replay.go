@@ -38,7 +38,7 @@ type Holder interface {
 	// Store adds proven shares to the store as repair does, and returns how many were new.
 	Store([]Proven) (added int, err error)
 	// Pay returns when live writes can spare the time for some work (R17).
-	Pay(context.Context, budget.Work) error
+	Pay(budget.Work)
 }
 
 // A Link is the way into the server.
