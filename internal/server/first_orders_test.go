@@ -32,6 +32,7 @@ func TestAServerVotesOnceItHasItsPeersOrdersAndBeforeItHasTheirLists(t *testing.
 		b.start(all...)
 		gone, revoked, h := b.newCutLife("web-1"), b.Enroll("web-2", 1), b.Enroll("web-3", 1)
 		b.writeLife(gone, all)
+		b.write(h, all, epoch(h, 1, chain.Turn)...)
 		b.stop(0)
 		for _, server := range all[1:] {
 			b.mustPublish(server, gone.CutWhole())
@@ -66,10 +67,12 @@ func TestAServerVotesOnceItHasItsPeersOrdersAndBeforeItHasTheirLists(t *testing.
 
 func TestTheOrdersOfFivePeersEarnNoVote(t *testing.T) {
 	onSimulatedTime(t, func(t *testing.T, b *bench) {
-		b.start(all[6:]...)
-		b.restartSilentAbout(wire.KindAskCuts, all[6:]...)
-		b.start(all[:6]...)
+		b.start(all...)
 		h := b.Enroll("web-1", 1)
+		b.write(h, all, epoch(h, 1, chain.Turn)...)
+		b.stop(0)
+		b.restartSilentAbout(wire.KindAskCuts, all[6:]...)
+		b.start(0)
 		l := b.dial(h, 0)
 		offer, _ := l.offerOf(h.Begin(), wire.Urgent)
 		l.conn.Send(offer)

@@ -43,9 +43,12 @@ func (o *firstOrders) areTaken() bool {
 }
 
 // takeFirstOrders comes between a ping, which has brought the peer's cluster file and holds, and the peer's list.
+//
+// An empty disk leaves them until after the list. It needs the lists to tell a registrar's old
+// lives from new ones (R49), and would check and put off a whole fleet's checkpoints meanwhile.
 func (f *follower) takeFirstOrders(ctx context.Context) error {
 	r := f.repairer
-	if r.firstOrders.areTaken() {
+	if r.firstOrders.areTaken() || r.holder.StreamCount() == 0 {
 		return nil
 	}
 	if err := f.takeOrders(ctx, map[chain.Stream]*catchup.Claim{}); err != nil {
