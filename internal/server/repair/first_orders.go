@@ -23,12 +23,12 @@ type firstOrders struct {
 	fromSix chan struct{} // closed once there are that many
 }
 
-func (o *firstOrders) note(peer int) {
+func (o *firstOrders) note(peers disperse.Set) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	before := o.from.Len()
-	o.from = o.from.With(peer)
-	if before < catchup.Witnesses && o.from.Len() == catchup.Witnesses {
+	o.from |= peers
+	if before < catchup.Witnesses && o.from.Len() >= catchup.Witnesses {
 		close(o.fromSix)
 	}
 }
@@ -55,7 +55,7 @@ func (f *follower) takeFirstOrders(ctx context.Context) error {
 		return err
 	}
 	r.adoptFiles()
-	r.firstOrders.note(f.peer)
+	r.firstOrders.note(disperse.Set(0).With(f.peer))
 	return nil
 }
 
