@@ -1,6 +1,8 @@
 package oneserver
 
 import (
+	"cmp"
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -23,36 +25,48 @@ const (
 	savedAfter = 50 * time.Millisecond
 
 	slice = 500 * time.Millisecond
+	// fleetsLinger is that at which the hosts' batches add up to the fleet's bytes, whatever the flag says.
+	fleetsLinger = 200 * time.Millisecond
 )
 
 // BenchmarkReturn kills a server under the fleet, and starts it again after an absence. It reports
-// how long the server then takes to store nearly all live shares, and how many holes it has by the end.
-// Its peers list what it has missed and serve none of it, so every stream stays unsettled (R16).
+// how long the server then takes to store nearly all live shares in time, how fast it pulls the relays' backlogs
+// beside those, and how many new holes it has by the end. Its peers list what it has missed and serve none of it, so every stream stays unsettled (R16).
 func BenchmarkReturn(b *testing.B) {
 	f, server := makeServer(b)
 	server.start()
 	all := make([]*relay, *relays)
 	inTurn(all, func(n int) {
 		all[n] = newRelay(f, n)
+		for _, h := range all[n].hosts {
+			h.units *= float64(*linger) / float64(fleetsLinger)
+		}
 		all[n].connect(b.Context())
 		all[n].open()
 	})
 	began := time.Now()
 	inTurn(all, func(n int) { all[n].run(began, began.Add(warmUp)) })
 	server.kill()
-	inTurn(all, func(n int) { all[n].goOnWithoutServer() })
+	kept := make([]*keptAbsence, len(all))
+	inTurn(all, func(n int) { kept[n] = all[n].goOnWithoutServer() })
 	f.listed.Store(new(listOf(all)))
 
 	began = time.Now()
 	pid := server.start()
 	taken := &takenShares{began: began, slices: make([]sliceOfTime, *length/slice)}
-	var profiling sync.WaitGroup
-	defer profiling.Wait()
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	ctx, endReplays := context.WithTimeout(b.Context(), *length)
+	defer endReplays()
 	inTurn(all, func(n int) {
 		all[n].connect(b.Context())
 		if n == 0 {
-			profiling.Go(func() { server.profile("return", *length/2) })
+			beside.Go(func() {
+				server.profile("return", *length/3)
+				server.profile("replay", *length/3)
+			})
 		}
+		beside.Go(func() { all[n].replay(ctx, kept[n], taken) })
 		(&returningRelay{relay: all[n], taken: taken}).run()
 	})
 	b.ReportMetric(cpuTime(pid).Seconds(), "cpu-s")
@@ -60,18 +74,26 @@ func BenchmarkReturn(b *testing.B) {
 }
 
 // goOnWithoutServer makes the batches of the absence.
-func (e *relay) goOnWithoutServer() {
+func (e *relay) goOnWithoutServer() *keptAbsence {
+	kept := &keptAbsence{fleet: e.fleet, slots: map[chain.Hash]uint32{}}
 	var share wire.OfferedShare
 	now := time.Now()
 	for _, h := range e.hosts {
 		h.turnAt = now.Add(rand.N(epochLength) - *absence)
-		for ago := *absence; ago > 0; ago -= *linger {
+	}
+	for ago := *absence; ago > 0; ago -= *linger {
+		for _, h := range e.hosts {
 			e.share(&share, h, now.Add(-ago))
+			if *replays {
+				kept.add(h, &share)
+			}
 			if h.last.End == chain.Turn {
 				e.begin(h)
 			}
 		}
 	}
+	kept.endBlock()
+	return kept
 }
 
 // listOf returns the stretches of a server that has missed nothing.
@@ -102,20 +124,33 @@ type takenShares struct {
 	holes  atomic.Int64
 }
 
-type sliceOfTime struct{ due, stored atomic.Int64 }
+type sliceOfTime struct {
+	due, stored atomic.Int64 // shares
+	replayed    atomic.Int64 // entries
+}
 
 func (t *takenShares) report(b *testing.B) {
-	var untilLive time.Duration
-	var percents string
+	var untilLive, untilReplayed time.Duration
+	var percents, rates string
+	var replayed int64
 	for i := range t.slices {
-		percent := 100 * t.slices[i].stored.Load() / max(t.slices[i].due.Load(), 1)
+		s, end := &t.slices[i], time.Duration(i+1)*slice
+		percent := 100 * s.stored.Load() / max(s.due.Load(), 1)
 		percents += fmt.Sprint(" ", percent)
-		if percent < 95 {
-			untilLive = time.Duration(i+1) * slice
+		if percent >= 95 && untilLive == 0 {
+			untilLive = end
+		}
+		rates += fmt.Sprintf(" %.1f", float64(s.replayed.Load())/slice.Seconds()/1e6)
+		replayed += s.replayed.Load()
+		if s.replayed.Load() > 0 {
+			untilReplayed = end
 		}
 	}
-	b.Logf("percent stored, for each %v from the start:%s", slice, percents)
-	b.ReportMetric(untilLive.Seconds(), "s-to-live")
+	b.Logf("percent stored within %v, for each %v from the start:%s", recovered, slice, percents)
+	b.Logf("million entries replayed a second:%s", rates)
+	b.ReportMetric(cmp.Or(untilLive, *length).Seconds(), "s-to-live")
+	b.ReportMetric(untilReplayed.Seconds(), "s-to-replayed")
+	b.ReportMetric(float64(replayed)/1e6, "M-replayed")
 	b.ReportMetric(float64(t.holes.Load())/float64(*hosts), "holes/host")
 }
 
@@ -179,7 +214,7 @@ func (e *returningRelay) offerOrSkip(h *host, share *wire.OfferedShare, due time
 	}
 	size := int64(shareOverhead + len(share.Share.Data))
 	e.open.Add(size)
-	e.offer(h, share, false, request{host: h, size: size, slice: slice})
+	e.offer(h, share, false, request{due: due.Sub(e.taken.began), host: h, size: size, slice: slice})
 }
 
 func (e *returningRelay) flush() {
@@ -200,7 +235,7 @@ func (e *returningRelay) readAnswers() {
 			if frame.Kind == wire.KindRefusal {
 				r.host.wasRefused.Store(true)
 				e.taken.holes.Add(1)
-			} else if r.slice != nil {
+			} else if r.slice != nil && time.Since(e.taken.began)-r.due <= recovered {
 				r.slice.stored.Add(1)
 			}
 		}
