@@ -169,6 +169,7 @@ func (t *Tracker) excuseAllTried(now time.Duration) {
 		return
 	}
 	t.hasNewLists = false
+	t.view = nil
 	for stream := range t.owed {
 		t.excuseIfTried(stream, now)
 	}
@@ -270,6 +271,7 @@ func (t *Tracker) nextVisits(now time.Duration) []*Visit {
 			continue
 		}
 		for l := lane.take(); l != nil; l = lane.take() {
+			t.view = nil
 			if t.needsVisit(l) {
 				visits = append(visits, t.beginVisit(l, lane, now))
 			} else {

@@ -42,6 +42,9 @@ type Tracker struct {
 	// behindBefore is how many entries it was behind when the last round ended. It stands in
 	// until six peers are heard.
 	behindBefore uint64
+
+	// view is the last that was made, or nil if anything but the time has changed since.
+	view *View
 }
 
 // A peerState is how one peer has answered in this round.
@@ -89,6 +92,12 @@ func (t *Tracker) Streams() int { return len(t.lags) }
 // Step takes in an event, and returns the visits that are to be begun.
 func (t *Tracker) Step(event Event, now time.Duration) []*Visit {
 	t.now = now
+	switch event.(type) {
+	case Tick, TermNamed:
+		// Most of these change nothing. The others come to conclude, excuseAllTried or nextVisits.
+	default:
+		t.view = nil
+	}
 	switch e := event.(type) {
 	case Paused, FilesLost:
 		t.beginRound()
@@ -188,6 +197,7 @@ func (t *Tracker) setPeer(peer int, c contact, claims map[chain.Stream]*Claim, n
 
 // conclude goes by the lists that count now. It draws or lowers the frontier, and has the streams visited that need it.
 func (t *Tracker) conclude() {
+	t.view = nil
 	listers := t.listers()
 	if !t.hasWitnesses && listers.Len() >= Witnesses {
 		t.hasWitnesses = true

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"reflect"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -36,9 +37,42 @@ func newBench(t *testing.T) *bench { return &bench{Tracker: NewTracker(self), t:
 func (b *bench) step(event Event) {
 	for peer := range (peers(0, 8) &^ b.mute).All() {
 		named := TermNamed{Round: b.Round(), Peer: peer, AskedAt: b.now, Term: b.terms[peer]}
-		b.visits = append(b.visits, b.Step(named, b.now)...)
+		b.stepOnce(named)
 	}
+	b.stepOnce(event)
+}
+
+// stepOnce also checks that the view is what a new one would be, if that is quick.
+func (b *bench) stepOnce(event Event) {
 	b.visits = append(b.visits, b.Step(event, b.now)...)
+	if b.Streams() > 10 {
+		return
+	}
+	if kept, fresh := sorted(b.View()), sorted(b.makeView(b.listers())); !reflect.DeepEqual(kept, fresh) {
+		b.t.Fatalf("after %T the view is %+v, and should be %+v", event, kept, fresh)
+	}
+}
+
+func sorted(v *View) View {
+	inOrder := *v
+	inOrder.unsettledStreams = slices.SortedFunc(v.UnsettledStreams(), chain.Stream.Compare)
+	for peer := range inOrder.thinEnds {
+		inOrder.thinEnds[peer] = v.ThinEnds(peer)
+	}
+	return inOrder
+}
+
+func TestNoViewIsMadeWhileOnlyTimePasses(t *testing.T) {
+	b := newBench(t)
+	b.list(peers(0, 8), web)
+	b.wait(time.Second)
+	first := b.View()
+	for range 60 {
+		b.wait(time.Second)
+	}
+	if b.View() != first {
+		t.Error("it has made another, although every list still counts")
+	}
 }
 
 func (b *bench) wait(d time.Duration) {

@@ -41,13 +41,26 @@ type View struct {
 // acknowledged. It shows in BehindEntries and in StateFor. If it did more, one stolen host
 // could keep six servers from ever being ready, by writing only to the other four.
 func (t *Tracker) View() *View {
+	// A fleet's view takes tens of milliseconds while any server is behind. Time alone changes it only by letting lists lapse.
 	listers := t.listers()
+	if t.view == nil || t.view.Unheard != t.allBut(listers) {
+		t.view = t.makeView(listers)
+	}
+	return t.view
+}
+
+// allBut returns the peers that are not among some.
+func (t *Tracker) allBut(peers disperse.Set) disperse.Set {
+	return disperse.Everyone &^ peers.With(t.self)
+}
+
+func (t *Tracker) makeView(listers disperse.Set) *View {
 	v := &View{
 		State:          t.State(),
 		Progress:       t.progress,
 		ComparedAt:     t.comparedAt(listers),
 		MayLackAwaited: t.mayLackAwaited(listers),
-		Unheard:        disperse.Everyone &^ listers.With(t.self),
+		Unheard:        t.allBut(listers),
 		lackingHosts:   make(map[string]bool, t.progress.BehindStreams),
 		leftToRepair:   t.leftToRepair(),
 		thinEnds:       t.thinEnds(listers),
