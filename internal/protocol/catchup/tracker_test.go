@@ -1,8 +1,8 @@
 package catchup
 
 import (
-	"reflect"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
