@@ -166,7 +166,7 @@ func (r *rig) Queue() time.Duration {
 }
 
 func (r *rig) AwaitCluster(context.Context) (*trust.Cluster, error) { return r.Cluster, nil }
-func (r *rig) Pay(context.Context, budget.Work) error               { return nil }
+func (r *rig) Pay(budget.Work)                                      {}
 func (r *rig) Hold(int) error                                       { return nil }
 func (r *rig) Release(int)                                          {}
 func (r *rig) Ample() bool                                          { return true }
