@@ -28,7 +28,7 @@ func classOf(size int) (class, rounded int) {
 	return 4*dropped + kept, (kept + 1) << dropped * disperse.Unit
 }
 
-// sizeClasses is enough for chain.MaxBatch.
+// sizeClasses is just enough for chain.MaxBatch.
 const sizeClasses = 48
 
 // code computes the shares, the root and the fingerprint of a batch. The result keeps nothing of m.

@@ -136,12 +136,11 @@ func (d *draft) finish(receipts [][]Receipt, merger *merkle.Merger) Voucher {
 	for _, l := range d.leaves {
 		merger.Add(l.Leaf)
 	}
-	var path []chain.Hash
+	var path [16]chain.Hash // enough for chain.MaxCommit leaves
 	proof := merger.Merge(int(d.checked.commit.Size), func(i int) []chain.Hash {
 		ofRecord := receipts[d.leaves[i].Name]
 		place := slices.IndexFunc(ofRecord, func(r Receipt) bool { return r.checked == d.checked })
-		path = d.checked.appendPath(path[:0], ofRecord[place].index)
-		return path
+		return d.checked.appendPath(path[:0], ofRecord[place].index)
 	})
 	return Voucher{Commit: d.checked.commit, Leaves: d.leaves, Proof: proof}
 }
