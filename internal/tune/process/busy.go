@@ -4,8 +4,10 @@ package process
 
 import (
 	"context"
+	"io/fs"
 	"math"
 	"os"
+	"path"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -19,12 +21,15 @@ const busyEvery = 200 * time.Millisecond
 
 // WatchBusyShare returns a function that says, from 0 to 1, how busy the processors that this process may use have
 // lately been. That includes the kernel's work for the network, other programs, and what a virtual machine's
-// host has withheld. It is zero where the kernel does not say. The watch ends with ctx.
+// host has withheld. A quota that keeps running out counts likewise, since it can do so on an idle machine.
+// The share is zero where the kernel does not say. The watch ends with ctx.
 func WatchBusyShare(ctx context.Context) func() float64 {
 	var share atomic.Uint64
 	asked := make(chan struct{}, 1)
 	go func() {
-		before := readTicks()
+		root := os.DirFS("/")
+		groups := controlGroups(root, "cpu")
+		before, periodsBefore := readTicks(), readPeriods(root, groups)
 		for {
 			time.Sleep(busyEvery)
 			select {
@@ -32,9 +37,13 @@ func WatchBusyShare(ctx context.Context) func() float64 {
 				return
 			case <-asked:
 			}
-			now := readTicks()
-			share.Store(math.Float64bits(now.busyShareSince(before)))
-			before = now
+			now, periods := readTicks(), readPeriods(root, groups)
+			busy := now.busyShareSince(before)
+			for group := range groups {
+				busy = max(busy, periods[group].busyShareSince(periodsBefore[group]))
+			}
+			share.Store(math.Float64bits(busy))
+			before, periodsBefore = now, periods
 		}
 	}()
 	return func() float64 {
@@ -54,6 +63,27 @@ func (t ticks) busyShareSince(before ticks) float64 {
 	}
 	idle := float64(t.idle-before.idle) / float64(t.all-before.all)
 	return min(max(1-idle, 0), 1)
+}
+
+// readPeriods counts the periods of each group's quota, and as idle those in which it has not run out.
+// A group that has no quota has no periods.
+func readPeriods(root fs.FS, groups []string) []ticks {
+	periods := make([]ticks, len(groups))
+	for i, folder := range groups {
+		stat, _ := fs.ReadFile(root, path.Join(folder, "cpu.stat"))
+		for line := range strings.Lines(string(stat)) {
+			name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
+			count, _ := strconv.ParseInt(value, 10, 64)
+			switch name {
+			case "nr_periods":
+				periods[i].all += count
+				periods[i].idle += count
+			case "nr_throttled":
+				periods[i].idle -= count
+			}
+		}
+	}
+	return periods
 }
 
 // readTicks returns zeros if it fails.

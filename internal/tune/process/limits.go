@@ -71,34 +71,36 @@ func availableMemory() int64 {
 // slows the process to a crawl. A file that is missing, or says "max", sets no limit.
 func limitOfControlGroups(root fs.FS) int64 {
 	lowest := int64(math.MaxInt64)
-	membership, _ := fs.ReadFile(root, "proc/self/cgroup")
-	for line := range strings.Lines(string(membership)) {
-		_, rest, _ := strings.Cut(strings.TrimSpace(line), ":")
-		controllers, group, _ := strings.Cut(rest, ":")
-		switch {
-		case controllers == "":
-			lowest = min(lowest, lowestLimit(root, "sys/fs/cgroup", group, "memory.max", "memory.high"))
-		case slices.Contains(strings.Split(controllers, ","), "memory"):
-			lowest = min(lowest, lowestLimit(root, "sys/fs/cgroup/memory", group, "memory.limit_in_bytes"))
+	for _, folder := range controlGroups(root, "memory") {
+		for _, file := range []string{"memory.max", "memory.high", "memory.limit_in_bytes"} {
+			text, _ := fs.ReadFile(root, path.Join(folder, file))
+			if limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
+				lowest = min(lowest, limit)
+			}
 		}
 	}
 	return lowest
 }
 
-// lowestLimit goes from a group up to the top. In a container, the top is often the process's own group.
-func lowestLimit(root fs.FS, top, group string, files ...string) int64 {
-	lowest := int64(math.MaxInt64)
-	for group = path.Clean("/" + group); ; group = path.Dir(group) {
-		for _, file := range files {
-			text, _ := fs.ReadFile(root, path.Join(top, group, file))
-			if limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
-				lowest = min(lowest, limit)
-			}
+// controlGroups returns the folders of the groups, of both versions, in which a controller may limit this process.
+// They go from its own up to the top. In a container, the top is often the process's own group.
+func controlGroups(root fs.FS, controller string) (folders []string) {
+	membership, _ := fs.ReadFile(root, "proc/self/cgroup")
+	for line := range strings.Lines(string(membership)) {
+		_, rest, _ := strings.Cut(strings.TrimSpace(line), ":")
+		controllers, group, _ := strings.Cut(rest, ":")
+		top := "sys/fs/cgroup"
+		if slices.Contains(strings.Split(controllers, ","), controller) {
+			top = path.Join(top, controller)
+		} else if controllers != "" {
+			continue
 		}
-		if group == "/" {
-			return lowest
+		for group = path.Clean("/" + group); group != "/"; group = path.Dir(group) {
+			folders = append(folders, path.Join(top, group))
 		}
+		folders = append(folders, top)
 	}
+	return folders
 }
 
 // LimitRelayHeap keeps garbage from taking a relay past its limit. Nearly all that a relay
