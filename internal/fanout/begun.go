@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -12,12 +13,15 @@ import (
 //
 // The horizon bounds only what a server has not read. Reading is the smaller part of its work, so it goes on reading
 // while its votes, echoes and commits fall seconds behind. Then the echoes no longer count, and every record takes
-// questions to nine peers, and is put off and sent again. So while pings show a queue, a relay goes no further beyond
-// its newest saved offer than it has lately been saving in begunAhead. The rest waits here, in the order of arrival.
+// questions to nine peers, and is put off and sent again. So while pings show a queue, a relay has no more
+// begun and unsaved than it has lately been saving in begunAhead. The rest waits here, in the order of arrival.
 //
-// Quick pings lift that bound. Saves are then slow for another reason, such as a slow disk, and fewer would be no quicker.
-// A thief's offers may never be saved. Any later save passes over those. If there is none, they stop counting after
-// hopelessAfter and make as much more room, so each such wait lets twice as many through.
+// That bound begins only once saves are late. It opens as slowly as saves come, and would draw out every short stall.
+// Quick pings lift it. Saves are then slow for another reason, such as a slow disk, and fewer would be no quicker.
+//
+// A thief's offers may never be saved. A later save passes over those, once they are twice as old as usual: the copy of a batch
+// that another relay has brought is saved at once, and says nothing of those before it. If no later one is saved, they
+// stop counting after hopelessAfter and make as much more room, so each such wait lets twice as many through.
 
 // begun is what a dispatcher knows of that. Offers are counted in the order in which they came.
 type begun struct {
@@ -25,17 +29,23 @@ type begun struct {
 	last    uint64          // the count of the last that may be sent
 	waiting queue[*request] // those after it
 	counted queue[begunOffer]
+	unsaved int // of those
+	room    int // for such offers
 
 	newestSaved uint64
-	latelySaved fading // offers, over about the time that may be begun
-	hopeless    int    // offers that have stopped counting since the last save
+	usualTime   time.Duration // from begun to saved
+	latelySaved fading        // offers, over about the time that may be begun
+	hopeless    int           // offers that have stopped counting since the last save
 	ahead       time.Duration
 	boundUntil  time.Time
+	isHolding   bool // some had to go on waiting at the last look
 }
 
 type begunOffer struct {
 	request *request
+	number  uint64
 	at      time.Time
+	isSaved bool
 }
 
 // add takes any new request. A question waits for the offers before it.
@@ -48,6 +58,15 @@ func (b *begun) add(r *request) {
 }
 
 func (b *begun) noteSaved(r *request, now time.Time) {
+	took := min(now.Sub(r.cameAt), hopelessAfter) // if it has been passed over too soon
+	counted := b.counted.rest()
+	byNumber := func(offer begunOffer, number uint64) int { return cmp.Compare(offer.number, number) }
+	if i, isCounted := slices.BinarySearchFunc(counted, r.offersUpTo, byNumber); isCounted && !counted[i].isSaved {
+		counted[i].isSaved = true
+		took = now.Sub(counted[i].at)
+		b.unsaved--
+	}
+	b.usualTime += (took - b.usualTime) / usualOfSaves
 	b.newestSaved = max(b.newestSaved, r.offersUpTo)
 	b.latelySaved.fade(now, max(b.ahead, begunAhead))
 	b.latelySaved.amount++
@@ -58,30 +77,42 @@ func (b *begun) noteSaved(r *request, now time.Time) {
 func (d *dispatcher) lastToBegin(now time.Time) uint64 {
 	b := &d.begun
 	b.passOverFinished(now)
-	room := math.MaxInt
+	b.room = math.MaxInt32
 	if d.areServersShortOfTime(now) {
 		b.latelySaved.fade(now, b.ahead)
-		room = leastBegun + int(b.latelySaved.amount) + b.hopeless
+		b.room = leastBegun + int(b.latelySaved.amount) + b.hopeless
 	}
-	for !b.waiting.isEmpty() && len(b.counted.rest()) < room {
+	for !b.waiting.isEmpty() && b.unsaved < b.room {
 		r := b.waiting.pop()
 		b.last = r.offersUpTo
 		if d.timesLinks && !r.hasEnded {
-			b.counted.push(begunOffer{request: r, at: now})
+			b.counted.push(begunOffer{request: r, number: r.offersUpTo, at: now})
+			b.unsaved++
 		}
 	}
-	if b.waiting.isEmpty() {
+	b.isHolding = !b.waiting.isEmpty()
+	if !b.isHolding {
 		b.last = b.offers
 	}
 	return b.last
 }
 
+// hasEnoughBegun holds a server to about the same bound while saves go on without it. Otherwise it would fall
+// seconds behind what it has read, and ask the others about each record. And it may be needed at any moment.
+func (d *dispatcher) hasEnoughBegun(c *connection) bool {
+	return c.open.next-c.highestAnswered > uint64(d.begun.room)*3/2
+}
+
 func (b *begun) passOverFinished(now time.Time) {
 	for !b.counted.isEmpty() {
 		oldest := b.counted.rest()[0]
+		age := now.Sub(oldest.at)
 		switch {
-		case oldest.request.hasEnded || oldest.request.offersUpTo < b.newestSaved:
-		case now.Sub(oldest.at) >= hopelessAfter:
+		case oldest.isSaved:
+		case oldest.request.hasEnded, oldest.number < b.newestSaved && age >= passedOverAtTimes*b.usualTime:
+			b.unsaved--
+		case age >= hopelessAfter:
+			b.unsaved--
 			b.hopeless++
 		default:
 			return
@@ -91,29 +122,40 @@ func (b *begun) passOverFinished(now time.Time) {
 }
 
 func (d *dispatcher) areServersShortOfTime(now time.Time) bool {
-	if !d.timesLinks || d.stats.Connected.Len() < disperse.Quorum {
-		return false
-	}
 	b := &d.begun
-	queue, distance := d.seventhPing(now)
-	if queue > shortOfTimeFrom {
+	if !d.timesLinks || d.stats.Connected.Len() < disperse.Quorum {
+		return b.isHolding // starved servers lose connections, and must not be sent the whole backlog for that
+	}
+	// The wait in the relay's own line is left out, since the bound causes that itself.
+	queue, distance := d.neededQueue(now, func(c *connection) time.Duration { return c.gauge.delay(now) })
+	if queue > shortOfTimeFrom && (b.isHolding || b.areLate(now)) {
 		b.boundUntil = now.Add(shortOfTimeLasts)
 	}
 	b.ahead = begunAhead + roundTripsOfASave*distance
 	return now.Before(b.boundUntil)
 }
 
-// seventhPing is queue without the wait in the relay's own line, which that bound causes itself.
-func (d *dispatcher) seventhPing(now time.Time) (queue, distance time.Duration) {
-	delays := make([]time.Duration, 0, disperse.Servers)
-	distances := make([]time.Duration, 0, disperse.Servers)
-	for server := range d.stats.Connected.All() {
-		g := &d.links[server].connection.gauge
-		delays = append(delays, g.delay(now))
-		distances = append(distances, g.least)
+// ifSavedInOrder returns as many of the newest offers as are begun and unsaved.
+func (b *begun) ifSavedInOrder() []begunOffer {
+	counted := b.counted.rest()
+	return counted[len(counted)-b.unsaved:]
+}
+
+func (b *begun) areLate(now time.Time) bool {
+	return b.unsaved > 0 && now.Sub(b.ifSavedInOrder()[0].at) >= savesAreLateFrom
+}
+
+// unsavedFor returns about how long ago the offers were begun that are being saved now, or zero if that does not show.
+// It goes by several hosts, so a thief's hopeless offers alone show nothing.
+func (b *begun) unsavedFor(now time.Time) time.Duration {
+	hosts := make([]*stream, 0, hostsOfLateSaves)
+	for _, offer := range b.ifSavedInOrder()[:min(b.unsaved, mostOffersSearched)] {
+		if !offer.isSaved && !slices.Contains(hosts, offer.request.stream) {
+			hosts = append(hosts, offer.request.stream)
+		}
+		if len(hosts) == hostsOfLateSaves {
+			return now.Sub(offer.at)
+		}
 	}
-	slices.Sort(delays)
-	slices.Sort(distances)
-	distance = distances[disperse.Quorum-1]
-	return delays[disperse.Quorum-1] - distance, distance
+	return 0
 }

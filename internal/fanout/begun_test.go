@@ -34,18 +34,44 @@ func newBegunRig(t *testing.T) *horizonRig {
 func TestServersThatAreShortOfTimeAreSentMoreOnlyAsTheyFinish(t *testing.T) {
 	r := newBegunRig(t)
 	saved := 0
+	if begun := r.playSlowly(4*time.Second, 33, &saved); begun > 1100 {
+		t.Errorf("they have had %d offers begun before the bound held, which is well over a second's load", begun)
+	}
 	if begun := r.playSlowly(5*time.Second, 33, &saved); begun > 333 {
 		t.Errorf("they have had %d offers begun, which is over a second's work", begun)
 	}
-	if saved < 33*49 {
+	if saved < 33*89 {
 		t.Errorf("they have run out of work, and saved only %d", saved)
+	}
+}
+
+// Pings show a queue, and nothing is saved for half a second. Then each save takes that long.
+func TestAStallAndASlowRoundTripCloseNoWindow(t *testing.T) {
+	r := newBegunRig(t)
+	saved := 0
+	r.playSlowly(500*time.Millisecond, 0, &saved)
+	for range 30 {
+		r.playSlowly(100*time.Millisecond, 100, &saved)
+		r.expectBehind(0, 0)
+	}
+}
+
+func TestAServerThatSavesDoWithoutIsSentNoMoreThanItFinishesEither(t *testing.T) {
+	r := newBegunRig(t)
+	saved := 0
+	r.playSlowly(5*time.Second, 33, &saved)
+	r.finishesNothing = r.finishesNothing.With(9)
+	before := r.sent
+	r.playSlowly(5*time.Second, 33, &saved)
+	if toOthers, toIt := r.sent[0]-before[0], r.sent[9]-before[9]; toOthers < 33*49 || toIt > 450 {
+		t.Errorf("it is sent %d offers, and the others %d", toIt, toOthers)
 	}
 }
 
 func TestSlowSavesAloneHoldNothingBack(t *testing.T) {
 	r := newBegunRig(t)
 	saved := 0
-	r.playSlowly(time.Second, 0, &saved)
+	r.playSlowly(2*time.Second, 0, &saved)
 	r.play(shortOfTimeLasts+time.Second, true, disperse.Everyone)
 	r.expectBehind(0, 0)
 }
@@ -88,5 +114,20 @@ func TestOffersThatEndUnsavedDoNotCloseTheBound(t *testing.T) {
 	r.playSlowly(20*time.Second, 0, &saved)
 	if r.sent[0] == before {
 		t.Errorf("nothing is begun, and in 20 s none of %d open offers is sent", r.d.stats.OpenOffers)
+	}
+}
+
+// Each newest offer is the copy of a batch that another relay has brought, and the servers finish nothing else.
+func TestCopiesThatAreSavedAtOnceDoNotOpenTheBound(t *testing.T) {
+	r := newBegunRig(t)
+	saved := 0
+	r.playSlowly(5*time.Second, 33, &saved)
+	before := r.sent[0]
+	for range 5 {
+		r.d.begun.noteSaved(&request{offersUpTo: uint64(r.sent[0])}, r.now)
+		r.playSlowly(100*time.Millisecond, 0, &saved)
+	}
+	if begun := r.sent[0] - before; begun > 5+33 {
+		t.Errorf("five copies have let %d more offers begin", begun)
 	}
 }

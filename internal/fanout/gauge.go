@@ -11,7 +11,7 @@ import (
 // a hedge which would only wait in the same queue (R32).
 //
 // It times pings, which wait behind the offers on a link and in a server's sockets, and adds the wait in
-// the relay's own line. It does not time saves, since a stolen host can make its own as slow as it likes.
+// the relay's own line. Saves alone would not do, since a stolen host can make its own as slow as it likes.
 
 // NoQuorum is the Queue of a Fanout that has fewer than seven connections.
 const NoQuorum = time.Minute
@@ -55,22 +55,43 @@ func (d *dispatcher) addGaugesPing(c *connection, next *round) {
 	}
 }
 
-// queue returns how much longer than its distance the seventh quickest server takes. A save needs no
-// slower one, and three liars cannot raise that above an honest server's time.
+// queue returns how long an offer would wait, here and on its way, for the slowest server that a save needs.
 func (d *dispatcher) queue(now time.Time) time.Duration {
 	if d.stats.Connected.Len() < disperse.Quorum {
 		return NoQuorum
 	}
+	queue, _ := d.neededQueue(now, func(c *connection) time.Duration {
+		return c.gauge.delay(now) + max(d.waitInLine(c, now)-usualWaitInLine, 0)
+	})
+	return queue
+}
+
+// neededQueue returns how much longer than the distance the slowest server takes that a save needs. Seven must be connected.
+//
+// That is the seventh quickest, unless liars among those read quickly and do not vote. A slower server therefore counts
+// too, as far as saves are in fact as late as it is. So liars can neither hide a queue, nor feign more than saves show.
+func (d *dispatcher) neededQueue(now time.Time, delayOf func(*connection) time.Duration) (queue, distance time.Duration) {
 	delays := make([]time.Duration, 0, disperse.Servers)
 	distances := make([]time.Duration, 0, disperse.Servers)
 	for server := range d.stats.Connected.All() {
 		c := d.links[server].connection
-		delays = append(delays, c.gauge.delay(now)+max(d.waitInLine(c, now)-usualWaitInLine, 0))
+		delays = append(delays, delayOf(c))
 		distances = append(distances, c.gauge.least)
 	}
 	slices.Sort(delays)
 	slices.Sort(distances)
-	return delays[disperse.Quorum-1] - distances[disperse.Quorum-1]
+	distance = distances[disperse.Quorum-1]
+
+	needed := delays[disperse.Quorum-1]
+	unsavedFor := d.begun.unsavedFor(now)
+	savesAllowFor := unsavedFor - distance - usualSyncs // the servers' own two rounds cross that distance once more
+	for _, delay := range delays[disperse.Quorum:] {
+		isOvertaken := delay > overtakenAtTimes*unsavedFor
+		if !isOvertaken {
+			needed = max(needed, min(delay, savesAllowFor))
+		}
+	}
+	return needed - distance, distance
 }
 
 // Queue returns how much longer than usual an offer would now wait before seven servers have read it.

@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -56,5 +57,51 @@ func TestTheQueueIsThatOfTheSeventhQuickestLink(t *testing.T) {
 	r.d.disconnected(0)
 	if got := r.d.queue(r.now); got != NoQuorum {
 		t.Errorf("with six servers it says %v", got)
+	}
+}
+
+// R32. Three liars read at once and do not vote, so all saves wait for one slow server. A fifth of the offers are
+// copies, which are saved at once. If that server is not needed, its pings are just as slow.
+func TestASlowServersQueueCountsOnlyIfSavesWaitForIt(t *testing.T) {
+	const slowPing = 125 * time.Millisecond
+	for saveTakes, want := range map[time.Duration]time.Duration{slowPing + 150*time.Millisecond: slowPing, usualSyncs: 0} {
+		t.Run(fmt.Sprint(saveTakes), func(t *testing.T) {
+			r := newBegunRig(t)
+			save := func(number int) { r.d.begun.noteSaved(&request{offersUpTo: uint64(number), cameAt: r.now.Add(-saveTakes)}, r.now) }
+			saved := 0
+			var sent []int // by each millisecond
+			for passed := time.Duration(0); passed < 2*time.Second; passed += time.Millisecond {
+				reading := disperse.Everyone.Without(0)
+				if passed%slowPing == 0 {
+					reading = disperse.Everyone
+				}
+				r.play(time.Millisecond, true, reading)
+				if r.sent[1] == r.offered && r.offered%5 == 0 {
+					save(r.offered)
+				}
+				sent = append(sent, r.sent[1])
+				for ; passed >= saveTakes && saved < sent[(passed-saveTakes)/time.Millisecond]; saved++ {
+					if (saved+1)%5 != 0 {
+						save(saved + 1)
+					}
+				}
+			}
+			if got := r.d.queue(r.now); (got - want).Abs() > gaugeEvery {
+				t.Errorf("the queue is taken to be %v, and not %v", got, want)
+			}
+		})
+	}
+}
+
+// R32. A liar answers no ping, and a thief's offers are all that the relay has.
+func TestAThiefAndALiarCannotFeignAQueue(t *testing.T) {
+	r := newHorizonRig(t)
+	r.savesAll = false
+	r.hosts = r.hosts[:hostsOfLateSaves-1]
+	for range 20 {
+		r.play(100*time.Millisecond, true, disperse.Everyone.Without(0))
+		if queue := r.d.queue(r.now); queue > 0 {
+			t.Fatalf("the queue is taken to be %v", queue)
+		}
 	}
 }

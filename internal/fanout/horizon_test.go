@@ -19,6 +19,8 @@ type horizonRig struct {
 
 	// savesAll keeps the bound on what is begun out of the way, as if each offer were saved at once.
 	savesAll bool
+	// finishesNothing has the servers that do not even count as keeping up with what they read.
+	finishesNothing disperse.Set
 }
 
 func newHorizonRig(t *testing.T) *horizonRig {
@@ -41,7 +43,7 @@ func (r *horizonRig) play(length time.Duration, offers bool, reading disperse.Se
 			r.offered++
 		}
 		if r.savesAll {
-			r.d.begun.newestSaved = r.d.begun.offers + 1
+			r.d.begun.counted, r.d.begun.unsaved = queue[begunOffer]{}, 0
 			r.d.begun.latelySaved = fading{amount: float64(r.offered), at: r.now}
 		}
 		for server := range disperse.Servers {
@@ -51,6 +53,10 @@ func (r *horizonRig) play(length time.Duration, offers bool, reading disperse.Se
 				}
 			}
 			if reading.Has(server) {
+				if !r.finishesNothing.Has(server) {
+					c := r.d.links[server].connection
+					c.highestAnswered = c.open.next
+				}
 				r.d.echoed(server, r.now) // if a ping is under way
 			}
 		}

@@ -113,6 +113,12 @@ const (
 	gaugeEvery        = 20 * time.Millisecond
 	longestEchoStands = time.Second
 	forgetOneIn       = 2000 // a link's least time grows by this part of the time that passes
+
+	// See neededQueue.
+	usualSyncs         = 40 * time.Millisecond // of a save, with the beats that they wait for
+	overtakenAtTimes   = 2
+	hostsOfLateSaves   = 8
+	mostOffersSearched = 256
 )
 
 // How far a relay runs ahead of the servers. journal/horizon.md has the measurements.
@@ -126,10 +132,13 @@ const (
 // How much servers that are short of time may have begun. journal/finishing-what-is-begun.md has the measurements.
 const (
 	shortOfTimeFrom   = 50 * time.Millisecond // of a ping, beyond the distance
+	savesAreLateFrom  = time.Second
 	shortOfTimeLasts  = 2 * time.Second
 	begunAhead        = 500 * time.Millisecond // well within the 3 s for which a server counts echoes
 	roundTripsOfASave = 3
 	leastBegun        = 64
+	passedOverAtTimes = 2
+	usualOfSaves      = 32
 	hopelessAfter     = 3 * time.Second
 )
 

@@ -18,6 +18,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
+	"github.com/shardwitness/shardwitness/internal/lab/hostile"
 	"github.com/shardwitness/shardwitness/internal/lab/repeatable"
 	"github.com/shardwitness/shardwitness/internal/lab/workload"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -25,6 +26,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/relay"
 	"github.com/shardwitness/shardwitness/internal/server"
 	"github.com/shardwitness/shardwitness/internal/server/store"
+	"github.com/shardwitness/shardwitness/internal/wire"
 )
 
 // settlesIn is for the servers to become ready, and again for the hosts to save their first checkpoints.
@@ -39,7 +41,7 @@ type second struct {
 	behind           uint64  // entries, on the server that lacks most
 }
 
-// A run plays one workload. Of its faults, it knows only those that kill or pause servers.
+// A run plays one workload. Of its faults, it knows only those that kill or pause servers, and the lie "ack-and-drop".
 type run struct {
 	t    *testing.T
 	plan *workload.Plan
@@ -150,7 +152,7 @@ func (r *run) startNodes() {
 		}
 	}
 	for n := range disperse.Servers {
-		r.startServer(n)
+		r.startServer(n, false)
 	}
 	for n, listed := range r.Trust.Relays {
 		time.Sleep(rand.N(10 * time.Millisecond)) // or all would keep one beat
@@ -170,7 +172,7 @@ func (r *run) widthOf(server int) float64 {
 	return 1
 }
 
-func (r *run) startServer(n int) {
+func (r *run) startServer(n int, lies bool) {
 	at := r.network.nodes[r.Address(n)]
 	config := server.Config{
 		Cluster: r.Trust, Identity: must(identity.Load(r.Identity(n))), Data: r.Data(n),
@@ -182,11 +184,19 @@ func (r *run) startServer(n int) {
 		config.Store.FS = workingDisk{FS: r.disks[n], node: at}
 		config.BusyShare = at.watchBusyShare(r.t.Context())
 	}
+	if lies {
+		config.Machine = &node{network: new(network)} // it reaches no peer, and so repairs nothing that it has dropped
+	}
 	s := must(server.Open(config))
+	serve := s.Serve
+	if lies {
+		story := must(hostile.Named("ack-and-drop", new(hostile.Ring), n))
+		serve = hostile.NewFrontOn(config.Machine, s, config.Identity, new(hostile.Ring), func(*wire.Caller, string) *hostile.Story { return story }).Serve
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	listener := r.network.Listen(r.Address(n))
 	var serving sync.WaitGroup
-	serving.Go(func() { s.Serve(ctx, listener) })
+	serving.Go(func() { serve(ctx, listener) })
 	r.servers[n].Store(s)
 	r.kill[n] = sync.OnceFunc(func() {
 		r.servers[n].Store(nil)
@@ -208,12 +218,21 @@ func (r *run) playFault(fault workload.Fault) {
 	for _, n := range fault.Servers {
 		go r.kill[n]()
 	}
+	if fault.Do == workload.Hostile {
+		for _, n := range fault.Servers {
+			r.kill[n]()
+			r.startServer(n, true)
+		}
+	}
 	if fault.At+fault.For >= r.plan.Duration {
 		return
 	}
 	r.sleepUntil((fault.At + fault.For).Duration())
 	for _, n := range fault.Servers {
-		r.startServer(n)
+		if fault.Do == workload.Hostile {
+			r.kill[n]()
+		}
+		r.startServer(n, false)
 	}
 }
 
