@@ -63,4 +63,4 @@ These are tuning, and no promise rests on them.
 A batch is cut when it is full, on request, or after the **linger**. That is 64 ms, or 32 once the batch has 24 KiB. Two things lengthen it, and neither three liars nor one relay can bring them about.
 
 - It grows to 140 ms with the median of the loads that a batch's seven receipts report. A server reports at least the load of the seventh least loaded server that it hears, which [follows its spare processors](linger-by-processors.md).
-- While both of a host's relays are slow, it is up to two thirds of the quicker one's time, and at most half a second.
+- While both of a host's relays are slow, it is a quarter of the quicker one's time, or two thirds if the servers ask for the longest linger too, and at most half a second.

@@ -16,7 +16,9 @@ func TestTheLingerGrowsWithTheLoadAndWithTheDelay(t *testing.T) {
 		{0, 0, DefaultLinger},
 		{0, outbound.HedgeAfter, DefaultLinger},
 		{math.MaxUint8, 0, LongestLinger},
-		{0, 600 * time.Millisecond, 400 * time.Millisecond},
+		{0, 250 * time.Millisecond, DefaultLinger},
+		{0, 600 * time.Millisecond, 150 * time.Millisecond},
+		{math.MaxUint8 - 1, 600 * time.Millisecond, 400 * time.Millisecond},
 		{math.MaxUint8, time.Hour, fallBackLinger},
 	} {
 		if got := lingerFor(c.load, c.delay); got != c.want {

@@ -29,6 +29,7 @@ type Count[B Seatable] struct {
 	seats    int      // that they have
 	lots     []lot[B] // from which those were taken, oldest first
 	numbered uint64
+	help     help
 	opened   int // how many votes, since TakePromptPeers was last called
 
 	lateness lateness

@@ -260,9 +260,9 @@ func TestEachVoteIsSecuredOrLate(t *testing.T) {
 	if len(late) == 0 || len(late) > len(names)/3-256/3+1 {
 		t.Errorf("%d are late already, and only those that were pushed out should be", len(late))
 	}
-	late = append(late, c.takeLate(c.now+lateAfter)...)
+	late = append(late, c.takeLate(c.now+longestPause)...)
 	c.NoteAnswered(probesAtOnce)
-	late = append(late, c.takeLate(c.now+lateAfter)...)
+	late = append(late, c.takeLate(c.now+longestPause)...)
 	for i, name := range names {
 		if isLate := slices.Contains(late, name); isLate != (i%3 == 0) {
 			t.Fatalf("for vote %d, late is %v", i, isLate)
@@ -313,11 +313,11 @@ func TestWhileNothingIsSecuredOnlyAFewVotesAreAskedAboutUnlessThatHelps(t *testi
 	c := newCounter(4096)
 	names := someNames(2000)
 	c.vote(names...)
-	if asked := c.takeLate(lateAfter); len(asked) != probesAtOnce+1 || asked[probesAtOnce] != names[len(names)-1] {
+	if asked := c.takeLate(longestPause); len(asked) != probesAtOnce+1 || asked[probesAtOnce] != names[len(names)-1] {
 		t.Errorf("%d votes are asked about at once, and the newest should be one", len(asked))
 	}
 	c.NoteAnswered(probesAtOnce)
-	if asked := len(c.takeLate(lateAfter)); asked != probesForAnswered*probesAtOnce {
+	if asked := len(c.takeLate(longestPause)); asked != probesForAnswered*probesAtOnce {
 		t.Errorf("%d follow once those are decided", asked)
 	}
 	if c.takeLate(talliedFor); !c.IsIdle() {

@@ -66,11 +66,13 @@ func (c *Count[B]) tallyBeforeNewest(steps int) *tally[B] {
 // If they have helped, they also go on with the votes that later ones have overtaken, as after a lost link.
 func (l *lateness) takeIfLate(votes int, age, now time.Duration) bool {
 	nothingMoves := now-l.lastSecuredAt >= lateAfter
+	// Its age counts only up to the last that was secured, or all would be late just after a peer has paused.
+	hasFallenBehind := l.lastSecuredAt-(now-age) >= lateAtTimesUsual*l.usualTime
 	isOvertaken := l.newestSecured-(now-age) >= lateAfter
 	switch {
 	case age < lateAfter || l.isQueueing && age < talliedFor:
 		return false
-	case age >= talliedFor || !nothingMoves && age >= lateAtTimesUsual*l.usualTime:
+	case age >= talliedFor || !nothingMoves && hasFallenBehind:
 		return true
 	case nothingMoves && l.probesUsed+1 <= probesAtOnce || isOvertaken && l.probesUsed+1 <= 0:
 		l.probesUsed += float64(votes)
@@ -113,8 +115,14 @@ func (l *lateness) noteSecuredAfter(took, now time.Duration) {
 }
 
 // NoteAnswered says that questions have decided so many votes, each of which earns further probes.
+//
+// They earn none while a needed peer may only have paused. Liars who answer, and do not echo, would otherwise have
+// everything asked about, and those questions would meet the peer just when it has its own queue to work off.
 func (c *Count[B]) NoteAnswered(votes int) {
 	l := &c.lateness
+	if stalledFor := l.lookedAt - l.lastSecuredAt; lateAfter <= stalledFor && stalledFor < longestPause {
+		return
+	}
 	l.probesUsed = max(l.probesUsed-float64(probesForAnswered*votes), -questionsPerSecond)
 }
 

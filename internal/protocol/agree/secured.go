@@ -24,6 +24,7 @@ func (c *Count[B]) creditStored(t *tally[B], peer int, echo *heardEcho, now time
 	if isFirst || echo.nonceAt.duration() < t.storedSince {
 		t.storedSince = echo.nonceAt.duration()
 	}
+	c.help.words[peer] += float64(news.Len())
 	if now-t.openedAt < promptWithin {
 		c.links[peer].promptWords += news.Len()
 	}

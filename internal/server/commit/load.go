@@ -28,13 +28,14 @@ type loadMeter struct {
 // observe notes one commit, at which the hosts are going by the load inForce. It returns the load that this server asks
 // for, from 0 to 255. The processors set that before any queue forms. Offers that wait all the same raise it at once.
 func (m *loadMeter) observe(now time.Duration, records int, wait time.Duration, inForce uint8) uint8 {
-	passed := min(now-m.lastCommit, loadWindow)
-	weight := float64(passed) / float64(loadWindow)
+	passed := now - m.lastCommit
+	weight := float64(min(passed, loadWindow)) / float64(loadWindow)
 	m.lastCommit = now
 	m.recentRecords = m.recentRecords*(1-weight) + float64(records)
 	// The wait moves slowly, since one slow fsync is not load.
 	m.usualWait += (float64(wait) - m.usualWait) * min(weight/4, 0.1)
-	m.followProcessors(m.takenShare(now), float64(inForce)/math.MaxUint8, passed)
+	// A starved server commits seldom. The time in which it did not for want of offers says nothing.
+	m.followProcessors(m.takenShare(now), float64(inForce)/math.MaxUint8, min(passed, max(wait, loadWindow), coresWindow))
 
 	ratePerCore := m.recentRecords / loadWindow.Seconds() / float64(m.cores)
 	byProcessors := min(m.needed, reliefFromLinger(ratePerCore))

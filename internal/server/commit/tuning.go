@@ -77,6 +77,9 @@ const (
 	// A queue that is gone sooner than the first time was a hiccup. One that stands for the second shows the link's width.
 	queueCountsAfter = 25 * time.Millisecond
 	queueStandsAfter = 80 * time.Millisecond
+	// A queue that grows by leastLeap between two commits is a stall's, while it shrinks by this part of the time that passes.
+	leastLeap        = 25 * time.Millisecond
+	stallDrainsOneIn = 8
 	// flowWindow is about how far back the link's rates look.
 	flowWindow = 250 * time.Millisecond
 

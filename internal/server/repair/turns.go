@@ -37,8 +37,5 @@ func (t *listTurns) await(ctx context.Context, length time.Duration) bool {
 // also waits while live offers queue. It would add to their wait, and show little but what is in that queue.
 func (f *follower) awaitTurn(ctx context.Context) bool {
 	length := (f.listRest() - shortestListRest) / listsInRest
-	if length == 0 {
-		return true
-	}
 	return f.repairer.outlastBacklog(ctx) && f.repairer.listTurns.await(ctx, length)
 }

@@ -68,10 +68,13 @@ func (v *Voter) askAboutLate(ctx context.Context) {
 
 // takeDue has the ledger put off what has expired, and returns what to ask about, if anything.
 func (v *Voter) takeDue(mayAsk bool) (inquiry *agree.Inquiry[ledger.Ballot], isIdle bool) {
-	isQueueing := v.config.Loads.InForce() >= quorum.Overloaded-1
+	load := v.config.Loads.OfHelpers()
+	isQueueing := load >= quorum.Overloaded-1
 	now := v.lockCount()
 	v.count.NoteQueueing(isQueueing)
 	v.count.NoteAnswered(int(v.answered.Swap(0)))
+	v.config.Loads.NoteBystanders(v.count.Bystanders(now) & v.peers)
+	securedRate := v.count.SecuredRate()
 	allLate := v.count.TakeLate(now)
 	isCountIdle := v.count.IsIdle()
 	v.unlockCount()
@@ -79,6 +82,7 @@ func (v *Voter) takeDue(mayAsk bool) (inquiry *agree.Inquiry[ledger.Ballot], isI
 	now = v.lockInquirer()
 	defer v.inquiring.Unlock()
 	v.inquirer.NoteQueueing(isQueueing)
+	v.inquirer.NoteOverload(load == quorum.Overloaded, securedRate)
 	for _, late := range allLate {
 		if late.IsWaiting() {
 			v.inquirer.AddUnlessAsked(late, now)
