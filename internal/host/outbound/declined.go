@@ -51,7 +51,9 @@ func (o *Outbox) awaitsAShorterQueue(it *Item, now time.Time) bool {
 	if r.declinedUntil.IsZero() || o.longestQueueFor(r, it, now) == 0 {
 		return false
 	}
-	return r.offers.Len() > 0 || !o.hasCome(r.declinedUntil, now)
+	// A hedge that is declined has still cost the host and the spare all its bytes. So that word stands for later batches too.
+	worthItAt := now.Add(HedgeAfter + queuesBeforeAHedge*r.lastDecline.queue - o.mainWait(now))
+	return r.offers.Len() > 0 || !o.hasCome(r.declinedUntil, now) || !o.hasCome(earlier(worthItAt, r.lastDecline.at.Add(declineStands)), now)
 }
 
 // A decline is a spare's word on the queue at some time.

@@ -23,7 +23,7 @@ func withAQueue(t *testing.T, queue time.Duration, isMainHostile bool) *network 
 func TestNothingGoesTwiceOverAFullLink(t *testing.T) {
 	n := withAQueue(t, 150*time.Millisecond, false)
 	n.write(30 * time.Second)
-	if n.offered["r1"] > 0 || n.declined == 0 || n.declined > n.offered["r0"]/2 {
+	if n.offered["r1"] > 0 || n.declined == 0 || n.declined > n.offered["r0"]/10 {
 		t.Errorf("the batches went by %v, and %d were declined", n.offered, n.declined)
 	}
 }
