@@ -67,7 +67,9 @@ func TestASlowServersQueueCountsOnlyIfSavesWaitForIt(t *testing.T) {
 	for saveTakes, want := range map[time.Duration]time.Duration{slowPing + 150*time.Millisecond: slowPing, usualSyncs: 0} {
 		t.Run(fmt.Sprint(saveTakes), func(t *testing.T) {
 			r := newBegunRig(t)
-			save := func(number int) { r.d.begun.noteSaved(&request{offersUpTo: uint64(number), cameAt: r.now.Add(-saveTakes)}, r.now) }
+			save := func(number int) {
+				r.d.begun.noteSaved(&request{offersUpTo: uint64(number), cameAt: r.now.Add(-saveTakes)}, r.now)
+			}
 			saved := 0
 			var sent []int // by each millisecond
 			for passed := time.Duration(0); passed < 2*time.Second; passed += time.Millisecond {

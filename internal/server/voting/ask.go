@@ -47,6 +47,7 @@ func (v *Voter) askAboutLate(ctx context.Context) {
 		if inquiry != nil {
 			q := question{inquiry: inquiry, message: new(wire.AskEchoes), replies: new(atomic.Int32)}
 			awaited = append(awaited, q)
+			q.message.Votes = make([]agree.Vote, 0, len(inquiry.Ballots))
 			for _, b := range inquiry.Ballots {
 				q.message.Votes = append(q.message.Votes, *b.Vote())
 				q.message.Marked = append(q.message.Marked, b.IsKnownAsMarked())
@@ -115,9 +116,10 @@ func (v *Voter) restBetweenLooks(ctx context.Context, isIdle bool) bool {
 // All that have queued go in one round trip. A far or slow peer would otherwise get each only when it is stale.
 func (v *Voter) ask(ctx context.Context, peer int, queue <-chan question) {
 	var taken []question
+	var together wire.AskEchoes
 	for ctx.Err() == nil {
 		taken = takeQueued(ctx, taken, queue)
-		var together wire.AskEchoes
+		together.Votes, together.Marked = together.Votes[:0], together.Marked[:0]
 		fitting := 0
 		for _, q := range taken {
 			if len(together.Votes)+len(q.message.Votes) > wire.MaxAskedEchoes {
