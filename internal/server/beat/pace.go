@@ -24,8 +24,8 @@ func NewPace() Pace { return Pace{lastTaken: -Long} }
 type Gathered struct {
 	Records int
 	Since   time.Duration // uptime
-	// IsLull says that the step before has just run out of work.
-	IsLull bool
+	// IsLull says that the step before has just run out of work, and IsWhole that it will have none for a beat.
+	IsLull, IsWhole bool
 }
 
 // Wait returns how long it is until a group is due, at an uptime and for beats of some length.
@@ -34,11 +34,12 @@ func (p *Pace) Wait(now time.Duration, next Gathered, length time.Duration) time
 	if usual < manyRecords {
 		return Wait(time.Now(), now-p.lastTaken, length)
 	}
-	isWave := next.IsLull && next.Records >= usual*3/4
+	isWave := next.IsWhole || next.IsLull && next.Records >= usual*3/4
 	if isWave {
 		return 0
 	}
-	return max(0, next.Since+length-now)
+	// The next wave is due after one beat, and is not to be cut in two if it is a little late.
+	return max(0, next.Since+length+length/4-now)
 }
 
 // NoteTaken counts a group.

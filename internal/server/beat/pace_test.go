@@ -16,7 +16,7 @@ func paceOf(records int) (p Pace, now time.Duration) {
 	return p, now
 }
 
-func TestAWaveIsTakenAtOnceAndWhatIsLeftOverWithinABeat(t *testing.T) {
+func TestAWaveIsTakenAtOnceAndWhatIsLeftOverSoonAfterABeat(t *testing.T) {
 	t.Parallel()
 	p, last := paceOf(3000)
 	since, now := last+2*time.Millisecond, last+7*time.Millisecond
@@ -26,9 +26,10 @@ func TestAWaveIsTakenAtOnceAndWhatIsLeftOverWithinABeat(t *testing.T) {
 		want time.Duration
 	}{
 		{"a wave", Gathered{Records: 2800, Since: since, IsLull: true}, 0},
-		{"one that is still coming in", Gathered{Records: 2800, Since: since}, Long / 2},
-		{"a small part of one", Gathered{Records: 1000, Since: since, IsLull: true}, Long / 2},
-		{"one record that has waited", Gathered{Records: 1, Since: now - Long}, 0},
+		{"one that is still coming in", Gathered{Records: 2800, Since: since}, Long * 3 / 4},
+		{"a small part of one", Gathered{Records: 1000, Since: since, IsLull: true}, Long * 3 / 4},
+		{"a small round", Gathered{Records: 1000, Since: since, IsWhole: true}, 0},
+		{"one record that has waited", Gathered{Records: 1, Since: now - Long*5/4}, 0},
 	} {
 		if wait := p.Wait(now, c.next, Long); wait != c.want {
 			t.Errorf("%s waits for %v, want %v", c.name, wait, c.want)
@@ -40,7 +41,7 @@ func TestWithoutAFleetALullHurriesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, last := paceOf(100)
 		time.Sleep(time.Millisecond)
-		wait := p.Wait(last+time.Millisecond, Gathered{Records: 100, Since: last, IsLull: true}, Long)
+		wait := p.Wait(last+time.Millisecond, Gathered{Records: 100, Since: last, IsWhole: true}, Long)
 		if wait != Long-time.Millisecond {
 			t.Errorf("a second group in one beat waits for %v", wait)
 		}

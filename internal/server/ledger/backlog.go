@@ -52,6 +52,7 @@ func (l *Ledger) AwaitRoom(ctx context.Context) error {
 		if shrunken == nil {
 			break
 		}
+		l.NoteReadingPaused()
 		select {
 		case <-shrunken:
 		case <-ctx.Done():

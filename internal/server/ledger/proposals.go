@@ -68,7 +68,7 @@ func (d *desk) place(proposal *Proposal, offer *Offer, burst *Burst) {
 
 // proposals wait for the next sync of votes.
 type proposals struct {
-	wake chan struct{}
+	wake, paused chan struct{}
 
 	mu        sync.Mutex
 	pending   []Proposal
@@ -98,6 +98,12 @@ func (p *proposals) add(more []Proposal, newVotes []byte, isUrgent bool, uptime 
 
 // Proposed has an element when the results of PendingProposals may have changed.
 func (l *Ledger) Proposed() <-chan struct{} { return l.proposals.wake }
+
+// NoteReadingPaused says that no more offers will be read for a while, so their votes need not wait for any. It never waits.
+func (l *Ledger) NoteReadingPaused() { signal(l.proposals.paused) }
+
+// ReadingPaused has an element after that.
+func (l *Ledger) ReadingPaused() <-chan struct{} { return l.proposals.paused }
 
 // PendingProposals says what has gathered, and whether that is much or someone is waiting for it.
 func (l *Ledger) PendingProposals() (pending beat.Gathered, areUrgent bool) {

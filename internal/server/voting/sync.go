@@ -32,12 +32,12 @@ func (v *Voter) syncVotes(ctx context.Context) error {
 	checks := time.NewTicker(checkFileEvery)
 	defer checks.Stop()
 	for {
-		isLull := false
+		isWhole := false
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-v.lulls:
-			isLull = true
+		case <-v.ledger.ReadingPaused():
+			isWhole = true
 		case <-checks.C:
 			if err := v.checkFile(s); err != nil {
 				return err
@@ -53,7 +53,7 @@ func (v *Voter) syncVotes(ctx context.Context) error {
 		if pending.Records == 0 {
 			continue
 		}
-		pending.IsLull = isLull
+		pending.IsWhole = isWhole
 		now := v.config.Uptime()
 		length := beat.Long
 		if areUrgent && !beat.IsTooDear(s.pace.Usual(now, beat.Short), v.config.BusyShare()) {
@@ -70,9 +70,6 @@ func (v *Voter) syncVotes(ctx context.Context) error {
 		}
 	}
 }
-
-// NoteLull says that no more offers will be read for a moment. It never waits.
-func (v *Voter) NoteLull() { signal(v.lulls) }
 
 func (v *Voter) syncGroup(ctx context.Context, s *syncer) error {
 	s.proposals, s.encoded = v.ledger.TakeProposals(s.proposals, s.encoded)

@@ -67,7 +67,6 @@ type Voter struct {
 
 	file    *file         // only the goroutine that syncs uses it
 	writing atomic.Uint64 // see Writing
-	lulls   chan struct{} // see NoteLull
 	// hasFailed is about the last write to the file of votes.
 	hasFailed atomic.Bool
 
@@ -106,7 +105,6 @@ func Open(config Config) (*Voter, error) {
 		file:          f,
 		speakers:      newSpeakers(),
 		uncounted:     newUncountedFrames(),
-		lulls:         make(chan struct{}, 1),
 		asking:        make(chan struct{}, 1),
 		clock:         clock{lastRead: time.Now()},
 		count:         agree.NewCount[ledger.Ballot](room, binary.BigEndian.Uint64(salt[:])),
