@@ -26,13 +26,13 @@ func (in *intake) nameShares(shares []request) {
 	defer arrivalBatches.Put(arrivals)
 	var arrived [parcel.MaxItems]*request
 	count := 0
-	for i := range min(bindingsAhead, len(shares)) {
-		in.findBinding(&shares[i])
+	for i := range shares {
+		shares[i].binding = in.bindingOf(shares[i].slot)
 	}
 	for i := range shares {
-		if ahead := i + bindingsAhead; ahead < len(shares) {
-			in.findBinding(&shares[ahead])
-		}
+		prefetch.HintAt(shares[i].binding).Load()
+	}
+	for i := range shares {
 		r := &shares[i]
 		arrivals[count] = r.arrive()
 		if r.flaw == nil {
@@ -40,20 +40,15 @@ func (in *intake) nameShares(shares []request) {
 			count++
 		}
 	}
+	for _, r := range arrived[:count] {
+		prefetch.HintAt(r.binding.queue).Load()
+	}
 	chain.NameArrivals(in.server.index, arrivals[:count])
 	for i, r := range arrived[:count] {
 		r.name = arrivals[i].Name
 		r.binding.trail.Advance(&r.offered.Share.SignedHeader) // even if it is invalid, as the carrier's has
 		r.binding.unnamed = nil
 	}
-}
-
-// bindingsAhead is how many bindings are on their way from memory while one is used.
-const bindingsAhead = 8
-
-func (in *intake) findBinding(r *request) {
-	r.binding = in.bindingOf(r.slot)
-	prefetch.HintAt(r.binding).Load()
 }
 
 // arrive makes a share's header whole but for its hashes, or else sets its flaw.
@@ -67,7 +62,6 @@ func (r *request) arrive() chain.Arrival {
 		r.flaw = ledger.ErrNeedCheckpoint
 		return chain.Arrival{}
 	}
-	prefetch.Value(b.queue)
 
 	arrival := chain.Arrival{Share: share, Path: r.offered.Path}
 	if r.follows {

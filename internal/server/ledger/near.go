@@ -9,13 +9,18 @@ import (
 
 // This file keeps a batch from costing more the further the cluster is behind. Each stream then has many open ballots.
 
-// ballotsNear returns those of the stream's ballots among which are a record's own, its neighbours and all its rivals.
+// ballotsNear returns those of the stream's ballots among which are a record's own and all its rivals. So are
+// its neighbours, unless the record is the very vote of a ballot.
 func (s *StreamState) ballotsNear(record *agree.Vote) []*ballot {
 	first, end := s.rangeNear(record)
 	return s.ballots[first:end]
 }
 
 func (s *StreamState) rangeNear(record *agree.Vote) (first, end int) {
+	// The first is nearly always the one that is being stored, and the others are not in the processor's cache.
+	if len(s.ballots) > 0 && record == &s.ballots[0].vote && !s.mayHaveRivalBallots {
+		return 0, 1
+	}
 	if len(s.ballots) <= len(s.firstBallots) || s.mayHaveRivalBallots || record.IsForCheckpoint() {
 		return 0, len(s.ballots)
 	}

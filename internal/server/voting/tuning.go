@@ -7,7 +7,7 @@ import "time"
 // Groups of votes.
 const (
 	// After each group, so many filed votes are looked at for each of its own, and some more.
-	prunedForVote  = 3
+	prunedForVote  = 2
 	prunedAtLeast  = 256
 	prunedWhenIdle = 64 << 10
 )
