@@ -82,6 +82,34 @@ func (h *Holdings) cloneUnbroken() *Holdings {
 	return &clone.Holdings
 }
 
+// A HoldingsCopy is memory for a copy of some holdings that is soon thrown away. A server makes one of each stream
+// for each list that it reads or writes, which was a fifth of all its garbage.
+type HoldingsCopy struct {
+	holdings Holdings
+	spans    []Span
+}
+
+// Of is Clone, but what it returns is valid only until the next call. It takes nil for holdings that are empty.
+func (c *HoldingsCopy) Of(h *Holdings) *Holdings {
+	if h == nil {
+		h = new(Holdings)
+	}
+	copied := &c.holdings
+	copied.sections = append(copied.sections[:0], h.sections...)
+	copied.doubts = append(copied.doubts[:0], h.doubts...)
+	copied.nextSeq = h.nextSeq
+	c.spans = c.spans[:0]
+	for i := range copied.sections {
+		s := &copied.sections[i]
+		if s.spans != nil {
+			first := len(c.spans)
+			c.spans = append(c.spans, s.spans...)
+			s.spans = slices.Clip(c.spans[first:])
+		}
+	}
+	return copied
+}
+
 // Add takes in one more span of an epoch.
 func (h *Holdings) Add(epoch uint32, span *Span) {
 	h.nextSeq = max(h.nextSeq, span.NextSeq)
@@ -212,7 +240,7 @@ func (h *Holdings) Stretches() []Stretch {
 		sections = h.withDoubtsAsSections()
 	}
 	sections = fewEnough(sections)
-	var stretches []Stretch
+	stretches := slices.Grow([]Stretch(nil), len(sections))
 	for i := range sections {
 		stretch := sections[i].stretch()
 		if i > 0 && linked(&sections[i-1], &sections[i]) {
@@ -457,7 +485,7 @@ func (s *section) sum() Hash {
 	if s.spans == nil {
 		return s.digest
 	}
-	b := s.epochs.Append([]byte("shardwitness/2 held spans\x00"))
+	b := s.epochs.Append(append(make([]byte, 0, 1<<10), "shardwitness/2 held spans\x00"...))
 	for i := range s.spans {
 		b = append(s.spans[i].Indexes.Append(b), s.spans[i].Tip[:]...)
 	}

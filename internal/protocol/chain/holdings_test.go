@@ -175,3 +175,22 @@ func TestADividedChainEndsLikeOneThatWasPurged(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyOfHoldingsTakesSpansAsACloneDoesAndLeavesTheOriginal(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var room HoldingsCopy
+	for range 200 {
+		parts := madeUpChain(6)
+		random.Shuffle(len(parts), func(i, j int) { parts[i], parts[j] = parts[j], parts[i] })
+		original := holdingsOf(parts[:random.IntN(len(parts))])
+		before := original.Append(nil)
+		copied, clone := room.Of(original), original.Clone()
+		for _, p := range parts[random.IntN(len(parts)):] {
+			copied.Add(p.epoch, &p.span)
+			clone.Add(p.epoch, &p.span)
+		}
+		if !slices.Equal(copied.Append(nil), clone.Append(nil)) || !slices.Equal(original.Append(nil), before) {
+			t.Fatalf("the copy is %+v, the clone %+v, and the original %+v", copied, clone, original)
+		}
+	}
+}

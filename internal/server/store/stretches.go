@@ -113,7 +113,9 @@ func (a *account) fileChanged(f *file) {
 // expired or purged. It reads nothing from the disk, unless the stream has just had a
 // loss, a rival or a record twice.
 func (s *Store) Stretches(name chain.Stream) ([]chain.Stretch, error) {
-	held, err := s.holdings(name)
+	room := spareCopies.Get().(*chain.HoldingsCopy)
+	defer spareCopies.Put(room)
+	held, err := s.holdings(name, room)
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +124,9 @@ func (s *Store) Stretches(name chain.Stream) ([]chain.Stretch, error) {
 
 // Tallies counts the entries of a stream that Stretches sums up. It returns none if Stretches would fail.
 func (s *Store) Tallies(name chain.Stream) []chain.Tally {
-	held, err := s.holdings(name)
+	room := spareCopies.Get().(*chain.HoldingsCopy)
+	defer spareCopies.Put(room)
+	held, err := s.holdings(name, room)
 	if err != nil {
 		return nil
 	}
@@ -133,7 +137,9 @@ func (s *Store) Tallies(name chain.Stream) []chain.Tally {
 // known without an index. So it is for the last two epochs of an ordinary stream. It reads the
 // disk only when Stretches would.
 func (s *Store) WholeEpoch(name chain.Stream, epoch uint32) (span chain.Span, isKnown bool, err error) {
-	held, err := s.holdings(name)
+	room := spareCopies.Get().(*chain.HoldingsCopy)
+	defer spareCopies.Put(room)
+	held, err := s.holdings(name, room)
 	if err != nil || !s.unexpired(name).Has(epoch) {
 		return chain.Span{}, false, err
 	}
@@ -141,16 +147,18 @@ func (s *Store) WholeEpoch(name chain.Stream, epoch uint32) (span chain.Span, is
 	return span, isKnown, nil
 }
 
-// holdings adds the logs to what the segments hold of a stream.
-func (s *Store) holdings(name chain.Stream) (held *chain.Holdings, err error) {
+var spareCopies = sync.Pool{New: func() any { return new(chain.HoldingsCopy) }}
+
+// holdings adds the logs to what the segments hold of a stream. The result may lie in the room.
+func (s *Store) holdings(name chain.Stream, room *chain.HoldingsCopy) (held *chain.Holdings, err error) {
 	err = againIfRetired(func() (err error) {
-		held, err = s.holdingsInOneView(name)
+		held, err = s.holdingsInOneView(name, room)
 		return err
 	})
 	return held, err
 }
 
-func (s *Store) holdingsInOneView(name chain.Stream) (*chain.Holdings, error) {
+func (s *Store) holdingsInOneView(name chain.Stream, room *chain.HoldingsCopy) (*chain.Holdings, error) {
 	s.catchUp()
 	st := s.streams.find(name)
 	if st == nil {
@@ -166,7 +174,7 @@ func (s *Store) holdingsInOneView(name chain.Stream) (*chain.Holdings, error) {
 		inSegments = settled
 	}
 
-	held := cloneOf(inSegments)
+	held := room.Of(inSegments)
 	kept := chain.Range{First: st.firstKept(), Last: s.lastUnpurged(name)}
 	for _, f := range v.logs {
 		if err := addLog(held, f, st, kept); err != nil {
