@@ -64,6 +64,14 @@ func TestTheBallotsNearARecordHaveAllItsRivals(t *testing.T) {
 				continue
 			}
 			s.addBallot(b)
+
+			first := s.ballots[0]
+			near = s.ballotsNear(&first.vote)
+			for _, other := range s.ballots {
+				if (other == first || agree.Rivals(&other.vote, &first.vote)) && !slices.Contains(near, other) {
+					t.Fatalf("%+v is not near the ballot for %+v", other.vote, first.vote)
+				}
+			}
 		}
 	}
 	if passedOver == 0 {
