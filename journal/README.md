@@ -173,6 +173,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [waiting-for-liars.md](waiting-for-liars.md) | A budget for the time that a server wastes |
 | [watch.md](watch.md) | What a watcher goes by, and what it costs |
 | [watching-for-events.md](watching-for-events.md) | How `watch` learns that a host has sealed trouble or started again, and why it reads signed headers for that |
+| [what-an-entry-claims.md](what-an-entry-claims.md) | How `--parse` and `--order event` show an entry's own time, message and fields |
 
 | Doubting | |
 |---|---|

@@ -14,14 +14,15 @@ And a log may spell one IPv6 address in thousands of ways.
 | | µs a line | Why |
 |---|---|---|
 | More spellings of each address, as patterns | 0.6 to 0.7 | No list covers IPv6 or a wide network. |
-| **Read each address in the entry, and compare numbers** | 2.6 at first, and 2.0 once lone numbers and lines without colons were passed over | It costs the same for any network. |
+| **Read each address in the entry, and compare numbers** | 2.0 to 2.6 | It costs the same for any network. |
 
 These are the matcher alone, on 200,000 lines of real logs with no hit, and each is the best of at least five runs on a crowded machine. To prove a line costs about 3 µs more.
 
 ## Choices
 
 - **Where a text has two readings, both count.** `src:2001:db8::1` begins with the hexadecimal digit `c`, and `2001:db8::1:443` may end in a port. A needless hit is seen, and a missed one is not.
-- **But not every four numbers in a row.** `2027-01-10-12-30-45` would then be in `10.0.0.0/8`. So a row's first four count, and its last four only behind a letter, or in a row of dots that has another start.
+- **We first took only the first or the last four numbers of a row,** to spare needless hits, and only two beginnings and three ends of an IPv6 address. An independent tester then wrote eight lines in which `-w -e` found an address
+  and `--ip` did not, such as `grep -n`'s `access.log:17:2001:db8::1`. Now every four in a row count, and every stretch between colons. That is less code, and a fuzzer holds it against `-w -e`. Only a date with dashes is passed over.
 - **A decimal number counts only as the host of a URL.** Any Unix time is an address too, and today's are all in one `/8`.
 - **`--not` drops exactly what `-e` would find,** in any decoding. To look only at the sealed bytes would be safer against a wrong decoding, but the same text would then mean two things.
 - **The index refuses `--ip`.** It has an address only as the words in which it was written. `--and` and `--not` only take hits away, so it serves those.

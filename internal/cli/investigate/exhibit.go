@@ -181,7 +181,7 @@ func thisProgram() string { return "shardwitness " + command.Version() }
 // listExtra writes the entries that were not chosen. It is no error if their reader has had enough.
 func (o *exhibitOptions) listExtra(cmd *cobra.Command, shows *rebuild.Exhibit) error {
 	signal.Ignore(syscall.SIGPIPE)
-	appendLine := lineFormat(o.format)
+	appendLine := lineFormat(o.format, false)
 	out := bufio.NewWriter(cmd.OutOrStdout())
 	for _, e := range shows.Entries {
 		if !e.IsChosen {

@@ -22,13 +22,22 @@ import (
 )
 
 // hitsOutput is what search and merge-searches share.
-type hitsOutput struct{ format, report, countBy string }
+type hitsOutput struct {
+	format, report, countBy, order string
+	parses                         bool
+}
+
+const byEvent = "event"
 
 func (o *hitsOutput) flags(cmd *cobra.Command) {
 	command.ChoiceFlag(cmd, &o.format, "format", "how to write the hits", "text", export.JSONL)
 	command.ChoiceFlag(cmd, &o.countBy, "count-by", "write how many hits each has, in place of the hits", search.ByHost, search.BySource, search.ByHour)
 	o.countBy = ""
 	cmd.Flags().Lookup("count-by").DefValue = ""
+	cmd.Flags().BoolVar(&o.parses, "parse", false, "add the time, the message and the fields that syslog, journal, OTLP and auditd entries claim")
+	command.ChoiceFlag(cmd, &o.order, "order", "sort the hits by when they were sealed, or by the time that they claim, as --parse gives it", "sealed", byEvent)
+	cmd.MarkFlagsMutuallyExclusive("count-by", "parse")
+	cmd.MarkFlagsMutuallyExclusive("count-by", "order")
 	cmd.Flags().StringVar(&o.report, "report", "", "write the verdict and the blind spots to `FILE`: a page with the hits if it ends in .html, or else JSON")
 }
 
@@ -67,6 +76,7 @@ func (o *hitsOutput) produce(cmd *cobra.Command, dir string, read []string, find
 	var page *search.Page
 	if isPage(o.report) {
 		page = outcome.NewPage()
+		page.Parses = o.showsClaims()
 	}
 	if err := o.writeHits(cmd, outcome, dir, page); err != nil {
 		return err
@@ -99,11 +109,15 @@ func (o *hitsOutput) checkSparesSearches(dirs ...string) error {
 
 // writeHits also adds them to the page, unless that is nil. It is no error if their reader has had enough.
 func (o *hitsOutput) writeHits(cmd *cobra.Command, outcome *search.Outcome, scratch string, page *search.Page) error {
-	appendLine := lineFormat(o.format)
+	appendLine := lineFormat(o.format, o.showsClaims())
+	eachHit := outcome.Each
+	if o.order == byEvent {
+		eachHit = outcome.EachByEvent
+	}
 	widenPipe(cmd.OutOrStdout())
 	out := bufio.NewWriterSize(cmd.OutOrStdout(), 1<<20)
 	counts := search.NewCounts(o.countBy)
-	err := outcome.Each(cmd.Context(), scratch, func(hit *search.Hit) error {
+	err := eachHit(cmd.Context(), scratch, func(hit *search.Hit) error {
 		if page != nil {
 			page.Add(hit)
 		}
@@ -125,8 +139,11 @@ func (o *hitsOutput) writeHits(cmd *cobra.Command, outcome *search.Outcome, scra
 	return nil
 }
 
-func lineFormat(format string) func([]byte, *search.Hit) []byte {
-	encoder := new(search.Encoder)
+// showsClaims is true of the order of events too, which could not be followed without their times.
+func (o *hitsOutput) showsClaims() bool { return o.parses || o.order == byEvent }
+
+func lineFormat(format string, parses bool) func([]byte, *search.Hit) []byte {
+	encoder := &search.Encoder{Parses: parses}
 	if format == export.JSONL {
 		return encoder.AppendJSON
 	}

@@ -25,7 +25,7 @@ func (o *patternOptions) patternFlags(cmd *cobra.Command, verb string) {
 	flags, q := cmd.Flags(), &o.question
 	flags.StringArrayVarP(&q.Patterns, "pattern", "e", nil, "look for `TEXT`; may be repeated")
 	flags.StringArrayVarP(&o.patternFiles, "file", "f", nil, "look for each line of `FILE`, or of standard input for -")
-	flags.StringSliceVar(&o.networks, "ip", nil, "look for an `ADDRESS-OR-CIDR` in every form that logs give it; may be repeated")
+	flags.StringSliceVar(&o.networks, "ip", nil, "look for an `ADDRESS-OR-CIDR` in the forms that logs give it; may be repeated")
 	flags.StringArrayVar(&o.and, "and", nil, "take only entries that also have `TEXT`; may be repeated")
 	flags.StringArrayVar(&o.not, "not", nil, "leave out entries that have `TEXT`; may be repeated")
 	flags.BoolVarP(&q.IgnoreCase, "ignore-case", "i", false, "match letters in any case")

@@ -117,6 +117,9 @@ func (c *Choice) addObject(line []byte) error {
 		Life, Seq json.Number // other tools give them back as strings
 		Message   *string
 		Bytes     []byte `json:"message_base64"`
+		// With --parse, search writes the sealed text in these, and the message is only a part of it.
+		Raw      *string
+		RawBytes []byte `json:"raw_base64"`
 		// Salvage and 'rebuild --apart' write these, for a text that is not proven.
 		Claimed      *string `json:"claimed_message"`
 		ClaimedBytes []byte  `json:"claimed_message_base64"`
@@ -129,6 +132,9 @@ func (c *Choice) addObject(line []byte) error {
 	}
 	if err := c.Add(fmt.Sprintf("%s/%s:%s", hit.Host, hit.Life, hit.Seq)); err != nil {
 		return err
+	}
+	if hit.Raw != nil {
+		return c.expectMessage(hit.Raw, hit.RawBytes)
 	}
 	return cmp.Or(c.expectMessage(hit.Message, hit.Bytes), c.expectMessage(hit.Claimed, hit.ClaimedBytes))
 }

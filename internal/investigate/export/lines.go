@@ -10,6 +10,14 @@ func (l *LineEncoder) AppendOpenObject(b []byte, e *rebuild.Entry) []byte {
 	return l.json.appendObject(b, e, "message")
 }
 
+// AppendOpenObjectAs gives the entry's bytes another name than "message".
+func (l *LineEncoder) AppendOpenObjectAs(b []byte, e *rebuild.Entry, field string) []byte {
+	return l.json.appendObject(b, e, field)
+}
+
+// AppendString appends a text as a string of JSON.
+func AppendString(b, text []byte) []byte { return append(appendText(append(b, '"'), text, false), '"') }
+
 // AppendTime appends an entry's time as its JSON has it.
 func (l *LineEncoder) AppendTime(b []byte, e *rebuild.Entry) []byte {
 	return l.json.claimed.append(b, e.Time)

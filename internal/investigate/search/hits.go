@@ -129,7 +129,8 @@ func sumOf(path string, key scratchKey) (uint32, error) {
 
 // A hitsReader reads one file of hits.
 type hitsReader struct {
-	hit      Hit
+	hit      placedHit
+	timeOf   func(*Hit) time.Time
 	in       *bufio.Reader
 	encoded  []byte
 	backlogs []span
@@ -159,5 +160,6 @@ func (r *hitsReader) next() error {
 			r.hit.IsAfterStop = true
 		}
 	}
+	r.hit.at = r.timeOf(&r.hit.Hit)
 	return nil
 }

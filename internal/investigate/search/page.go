@@ -33,6 +33,9 @@ type Page struct {
 	Lines    []line
 	NotLined uint64 // hits that are not among the lines
 
+	// Parses has each line show what its entry says of itself, above the sealed bytes.
+	Parses bool
+
 	rowOf map[string]*row
 }
 
@@ -61,6 +64,7 @@ type kindCount struct {
 type line struct {
 	Time                   time.Time
 	Place, Source, Text    string
+	Claim                  string
 	IsContext, IsAfterStop bool
 	BytesCut               uint64
 }
@@ -191,7 +195,14 @@ func (p *Page) Add(h *Hit) {
 		return
 	}
 	shown := h.Data[:min(len(h.Data), lineOnPage)]
+	var claim string
+	if p.Parses {
+		if text, remark := h.asClaimed(); remark != "" {
+			claim = remark + ": " + string(export.AppendReadable(nil, text[:min(len(text), lineOnPage)]))
+		}
+	}
 	p.Lines = append(p.Lines, line{
+		Claim:       claim,
 		Time:        h.Time,
 		Place:       string(h.appendPlace(nil)),
 		Source:      h.Source,

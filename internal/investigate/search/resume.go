@@ -111,7 +111,7 @@ func (f *folder) setAside(ctx context.Context, earlier *hostResult, newer *hitsF
 	}
 	out := bufio.NewWriter(file)
 	var encoder Encoder
-	err = merge(ctx, []strand{earlier.strand()}, func(hit *Hit) error {
+	err = merge(ctx, []strand{earlier.strand()}, sealedTime, func(hit *Hit) error {
 		_, err := out.Write(encoder.AppendJSON(out.AvailableBuffer(), hit))
 		return err
 	})

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 )
 
 // A strand is a file of hits that are in their order: those of one host, or of several that have been merged.
@@ -33,8 +34,15 @@ func (o *Outcome) Each(ctx context.Context, scratch string, each func(*Hit) erro
 			strands = append(strands, host.strand())
 		}
 	}
+	return mergeAll(ctx, scratch, strands, sealedTime, each)
+}
+
+func sealedTime(h *Hit) time.Time { return h.Time }
+
+// mergeAll merges any number of strands by the time that timeOf gives each hit.
+func mergeAll(ctx context.Context, scratch string, strands []strand, timeOf func(*Hit) time.Time, each func(*Hit) error) error {
 	if len(strands) <= mergedAtOnce {
-		return merge(ctx, strands, each)
+		return merge(ctx, strands, timeOf, each)
 	}
 
 	dir, err := os.MkdirTemp(scratch, "merging")
@@ -45,17 +53,17 @@ func (o *Outcome) Each(ctx context.Context, scratch string, each func(*Hit) erro
 	for made := 0; len(strands) > mergedAtOnce; made++ {
 		count := min(mergedAtOnce, len(strands)-mergedAtOnce+1)
 		merged := &hitsFile{path: filepath.Join(dir, fmt.Sprint(made)), key: newScratchKey()}
-		err := merge(ctx, strands[:count], merged.write)
+		err := merge(ctx, strands[:count], timeOf, merged.write)
 		_, closing := merged.finish()
 		if err := cmp.Or(err, closing); err != nil {
 			return err
 		}
 		strands = append(strands[count:], strand{path: merged.path, key: merged.key})
 	}
-	return merge(ctx, strands, each)
+	return merge(ctx, strands, timeOf, each)
 }
 
-func merge(ctx context.Context, strands []strand, each func(*Hit) error) error {
+func merge(ctx context.Context, strands []strand, timeOf func(*Hit) time.Time, each func(*Hit) error) error {
 	var open readers
 	for _, s := range strands {
 		file, err := os.Open(s.path)
@@ -67,7 +75,7 @@ func merge(ctx context.Context, strands []strand, each func(*Hit) error) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", s.path, err)
 		}
-		r := &hitsReader{in: bufio.NewReaderSize(hits, fileBuffer), backlogs: s.backlogs}
+		r := &hitsReader{in: bufio.NewReaderSize(hits, fileBuffer), backlogs: s.backlogs, timeOf: timeOf}
 		if err := r.next(); err != nil {
 			return fmt.Errorf("%s: %w", s.path, err)
 		}
@@ -75,7 +83,7 @@ func merge(ctx context.Context, strands []strand, each func(*Hit) error) error {
 	}
 	heap.Init(&open)
 	for len(open) > 0 && ctx.Err() == nil {
-		if err := each(&open[0].hit); err != nil {
+		if err := each(&open[0].hit.Hit); err != nil {
 			return err
 		}
 		switch err := open[0].next(); {
@@ -90,6 +98,19 @@ func merge(ctx context.Context, strands []strand, each func(*Hit) error) error {
 	return context.Cause(ctx)
 }
 
+// A placedHit has the time by which it is ordered.
+type placedHit struct {
+	Hit
+	at time.Time
+}
+
+func (a *placedHit) compare(b *placedHit) int {
+	if byTime := a.at.Compare(b.at); byTime != 0 {
+		return byTime
+	}
+	return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Life, b.Life), cmp.Compare(a.Seq, b.Seq))
+}
+
 // readers are a heap, with the earliest hit on top.
 type readers []*hitsReader
 
@@ -97,13 +118,7 @@ func (r readers) Len() int      { return len(r) }
 func (r readers) Swap(i, j int) { r[i], r[j] = r[j], r[i] }
 func (r *readers) Push(x any)   { *r = append(*r, x.(*hitsReader)) }
 
-func (r readers) Less(i, j int) bool {
-	a, b := &r[i].hit, &r[j].hit
-	if byTime := a.Time.Compare(b.Time); byTime != 0 {
-		return byTime < 0
-	}
-	return a.Host < b.Host
-}
+func (r readers) Less(i, j int) bool { return r[i].hit.compare(&r[j].hit) < 0 }
 
 func (r *readers) Pop() any {
 	last := (*r)[len(*r)-1]

@@ -35,6 +35,9 @@ const (
 	// mergedAtOnce files of hits are open together, each with one entry in memory.
 	mergedAtOnce = 128
 	fileBuffer   = 16 << 10
+	// sortedAtOnce bytes of hits are put in the order of their events in memory. Each counts for hitOverhead more.
+	sortedAtOnce = 64 << 20
+	hitOverhead  = 512
 	// patternsReported are named in a report. Its digest stands for them all.
 	patternsReported = 100
 )

@@ -5,11 +5,13 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strconv"
 )
 
 // This file reads the addresses in a text. Where a text can be read in two ways, both count: a needless hit is seen, and a missed one is not.
+// So an address is found at least wherever its text stands as a whole word.
 
 type networks []netip.Prefix
 
@@ -40,99 +42,82 @@ func hasPrefixInAnyCase(text []byte, prefix string) bool {
 	return len(text) >= len(prefix) && bytes.EqualFold(text[:len(prefix)], []byte(prefix))
 }
 
-// separators may stand between the numbers of an IPv4 address. Hosts' names and files' names have the last two.
-var separators = []string{".", "[.]", "-", "_"}
-
-func beginsSeparator(c byte) bool { return c == '.' || c == '[' || c == '-' || c == '_' }
-
-// noOctet stands for a number that is over 255, or has more than three digits.
-const noOctet = -1
-
-// A row is decimal numbers with the same separator between them.
-type row struct {
-	first, last [4]int // the first and the last four numbers
-	count       int
-	separator   string
-	lastBegins  int // in the text
-	ends        int
-}
-
-func readRow(text []byte, at int) (r row) {
-	for {
-		r.lastBegins = at
-		r.ends = at + lengthOf(text[at:], isDecimal)
-		r.add(text[at:r.ends])
-		rest := text[r.ends:]
-		goesOn := func(separator string) bool {
-			return len(rest) > len(separator) && string(rest[:len(separator)]) == separator && isDecimal(rest[len(separator)])
-		}
-		if r.count == 1 {
-			if place := slices.IndexFunc(separators, goesOn); place >= 0 {
-				r.separator = separators[place]
-			}
-		}
-		if r.separator == "" || !goesOn(r.separator) {
-			return r
-		}
-		at = r.ends + len(r.separator)
+// separatorAt returns the length of what may stand between two numbers of an IPv4 address, and its kind, or zeros.
+// Names of hosts and of files have dashes or underscores.
+func separatorAt(text []byte) (length int, kind byte) {
+	switch {
+	case len(text) < 2:
+	case (text[0] == '.' || text[0] == '-' || text[0] == '_') && isDecimal(text[1]):
+		return 1, text[0]
+	case len(text) > 3 && text[1] == '.' && isDecimal(text[3]) && (text[0] == '[' && text[2] == ']' || text[0] == '(' && text[2] == ')'):
+		return 3, '.'
 	}
+	return 0, 0
 }
 
-func (r *row) add(digits []byte) {
+// octetOf allows leading zeros.
+func octetOf(digits []byte) (octet byte, isOctet bool) {
 	number := 0
 	for _, digit := range digits[:min(len(digits), 3)] {
 		number = 10*number + int(digit-'0')
 	}
-	if len(digits) > 3 || number > 255 {
-		number = noOctet
-	}
-	if r.count < len(r.first) {
-		r.first[r.count] = number
-	}
-	r.last = [4]int{r.last[1], r.last[2], r.last[3], number}
-	r.count++
+	return byte(number), len(digits) <= 3 && number <= 255
 }
 
-func (n networks) containOctets(octets [4]int) bool {
-	address := [4]byte{byte(octets[0]), byte(octets[1]), byte(octets[2]), byte(octets[3])}
-	return !slices.Contains(octets[:], noOctet) && n.contain(netip.AddrFrom4(address))
-}
+// dateWithDashes would otherwise put 2027-01-10-12-30-45 into 10.0.0.0/8.
+var dateWithDashes = regexp.MustCompile(`^(19|20)\d\d[-_](0[1-9]|1[0-2])[-_](0[1-9]|[12]\d|3[01])`)
 
-// haveFourNumbers finds 203.0.113.66, also with leading zeros and with other separators.
+const yearLength, dateLength = len("2027"), len("2027-01-10")
+
+// haveFourNumbers finds any four octets in a row that have the same kind of separator.
 func (n networks) haveFourNumbers(text []byte) bool {
+	var last [4]byte // the latest octets
+	var inRow int    // of those
+	var kindOfRow byte
 	for at := 0; at < len(text); {
-		if !isDecimal(text[at]) {
+		length := lengthOf(text[at:], isDecimal)
+		if length == 0 {
 			at++
 			continue
 		}
-		if ends := at + lengthOf(text[at:], isDecimal); ends == len(text) || !beginsSeparator(text[ends]) {
-			at = ends // most numbers stand alone
+		if length == yearLength && beginsWithDate(text[at:]) {
+			at, inRow = at+dateLength, 0
 			continue
 		}
-		r := readRow(text, at)
-		if r.count >= 4 && n.haveRow(&r, text[:at], text[r.ends:]) {
+		octet, isOctet := octetOf(text[at : at+length])
+		at += length
+		last = [4]byte{last[1], last[2], last[3], octet}
+		if inRow++; !isOctet {
+			inRow = 0
+		}
+		if inRow >= len(last) && n.haveOctets(last, text[at:]) {
 			return true
 		}
-		at = r.ends
-		if r.count > 1 {
-			at = r.lastBegins // that number may begin a row with another separator
+
+		skipped, kind := separatorAt(text[at:])
+		at += skipped
+		if skipped == 0 {
+			inRow = 0
+		} else if kind != kindOfRow {
+			inRow, kindOfRow = min(inRow, 1), kind
 		}
 	}
 	return false
 }
 
-// haveRow is for a row of at least four numbers.
-func (n networks) haveRow(r *row, before, after []byte) bool {
-	if hasPrefixInAnyCase(after, ".in-addr.arpa") {
-		return n.containOctets([4]int{r.last[3], r.last[2], r.last[1], r.last[0]})
+// beginsWithDate is false if the day may begin an address.
+func beginsWithDate(text []byte) bool {
+	if len(text) < dateLength || text[yearLength] != '-' && text[yearLength] != '_' {
+		return false
 	}
-	if n.containOctets(r.first) { // tcpdump and the BSDs add the port as a fifth number
-		return true
-	}
-	// The address comes last in ec2-203-0-113-66, in an SNMP identifier, and behind a number that is no octet. A date with dashes has none.
-	endsAWord := len(before) > 0 && isASCIILetter(before[len(before)-1])
-	hasOtherStart := r.separator == "." && (r.count > 5 || slices.Contains(r.first[:], noOctet))
-	return (endsAWord || hasOtherStart) && n.containOctets(r.last)
+	_, kind := separatorAt(text[dateLength:])
+	goesOn := kind == '.' || len(text) > dateLength && isDecimal(text[dateLength])
+	return !goesOn && dateWithDashes.Match(text[:dateLength])
+}
+
+func (n networks) haveOctets(octets [4]byte, after []byte) bool {
+	reversed := [4]byte{octets[3], octets[2], octets[1], octets[0]}
+	return n.contain(netip.AddrFrom4(octets)) || hasPrefixInAnyCase(after, ".in-addr.arpa") && n.contain(netip.AddrFrom4(reversed))
 }
 
 // haveOneNumber finds 0xCB007142, and 3405803842 as the host of a URL. Elsewhere such a number is a time or a size.
@@ -158,47 +143,43 @@ func (n networks) haveNumberAfter(text []byte, mark string, base int) bool {
 	}
 }
 
-// longestColons is an IPv6 address with a label, a port and some punctuation.
-const longestColons = 80
-
-func hasColonsOfAnAddress(text []byte) bool {
-	return bytes.Count(text, []byte(":")) >= 6 || bytes.Contains(text, []byte("::"))
-}
-
-// haveColons finds IPv6 addresses in any spelling.
+// haveColons finds IPv6 addresses in any spelling. Labels, times and ports have colons too, so
+// an address may begin wherever no hexadecimal digit comes before, and end wherever none follows.
 func (n networks) haveColons(text []byte) bool {
-	isPart := func(c byte) bool { return isHex(c) || c == ':' || c == '.' }
-	if !hasColonsOfAnAddress(text) {
+	if bytes.Count(text, []byte(":")) < 6 && !bytes.Contains(text, []byte("::")) {
 		return false
 	}
-	for {
-		colon := bytes.IndexByte(text, ':')
-		if colon < 0 {
-			return false
-		}
-		begins, ends := colon, colon+lengthOf(text[colon:], isPart)
-		for begins > 0 && isHex(text[begins-1]) {
-			begins--
-		}
-		word := text[begins:ends]
-		if len(word) >= len("::") && len(word) <= longestColons && hasColonsOfAnAddress(word) && n.haveWord(word) {
+	for at, c := range text {
+		mayBegin := (c == ':' || isHex(c)) && (at == 0 || !isHex(text[at-1]))
+		if mayBegin && n.beginText(text[at:]) {
 			return true
 		}
-		text = text[ends:]
 	}
+	return false
 }
 
-// haveWord reads a word with and without what may be the end of a label, as in src:2001:db8::1, and with and without a port.
-func (n networks) haveWord(word []byte) bool {
-	_, withoutLabel, _ := bytes.Cut(word, []byte(":"))
-	for _, whole := range [][]byte{word, withoutLabel} {
-		withoutPunctuation := bytes.TrimRight(whole, ":.")
-		withoutPort := withoutPunctuation[:max(bytes.LastIndexAny(withoutPunctuation, ":."), 0)]
-		for _, reading := range [][]byte{bytes.TrimRight(whole, "."), withoutPunctuation, withoutPort} {
-			address, err := netip.ParseAddr(string(reading))
-			if err == nil && n.contain(address) {
-				return true
+// beginText reports whether a text begins with an IPv6 address of one of the networks.
+func (n networks) beginText(text []byte) bool {
+	const longest, mostColons = len("0000:0000:0000:0000:0000:ffff:203.100.113.166"), 8
+	colons, gaps := 0, 0
+	for at, c := range text[:min(len(text), longest)] {
+		if c == ':' {
+			colons++
+			if at > 0 && text[at-1] == ':' {
+				gaps++
 			}
+		} else if !isHex(c) && (c != '.' || colons == 0) {
+			return false
+		}
+		if colons > mostColons || gaps > 1 {
+			return false
+		}
+		mayEnd := (gaps == 1 || colons >= 6) && (at+1 == len(text) || !isHex(text[at+1]))
+		if !mayEnd {
+			continue
+		}
+		if address, err := netip.ParseAddr(string(text[:at+1])); err == nil && n.contain(address) {
+			return true
 		}
 	}
 	return false

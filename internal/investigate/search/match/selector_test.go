@@ -29,10 +29,13 @@ func TestAnAddressIsFoundInEachOfItsForms(t *testing.T) {
 			"1.3.6.1.2.1.4.20.1.1.203.0.113.66", "5-203.0.113.66", "198.51.100.1-203.0.113.66", "0xCB007142", "0xcb007142,", "http://3405803842/a",
 			"::ffff:203.0.113.66", "[::FFFF:cb00:7142]:22", "66.113.0.203.in-addr.arpa", "saddr=020001BBCB0071420000000000000000",
 			"u=http%3A%2F%2F203%2E0%2E113%2E66", `{"m":"a\n203.0.113.66"}`, "src:203.0.113.66", "2027-01-10 203.0.113.66",
+			"flows.1.203.0.113.66.log", "10.0.0.1.22.203.0.113.66.443", "203.0.113[.]66", "203(.)0(.)113(.)66", "web-1-203-0-113-66", "scan_20270110_203_0_113_66.xml",
+			"2027-01-10-203-0-113-66", "2027-01-203.0.113.66",
 		},
 		"2001:db8::1/128": {
 			"2001:db8::1", "[2001:DB8:0::1]:22", "2001:0db8:0000:0000:0000:0000:0000:0001", "src:2001:db8::1", "IPv6:2001:db8::1", "to 2001:db8::1.",
 			"2001:db8::1: refused", "2001:db8::1.443 >", "2001:db8::1:443", "2001:db8:0:0:0:0:0:1:443", "2001:db8::1%eth0", "2001%3Adb8%3A%3A1", "at 12:30:45 2001:db8::1",
+			"access.log.1:17:2001:db8::1", "10:15:01:2001:db8::1", "tcp:22:2001:db8::1", "2001:db8::1:443:deny", "2001:db8::1.dead.example",
 			"1.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.8.b.d.0.1.0.0.2.ip6.arpa",
 		},
 		"::1/128":       {"from ::1 port 22", "addr:::1"},
@@ -49,9 +52,10 @@ func TestAnAddressIsFoundInEachOfItsForms(t *testing.T) {
 
 func TestOtherNumbersAreNoAddress(t *testing.T) {
 	for network, texts := range map[string][]string{
-		"203.0.113.66/32": {"1203.0.113.66", "203.0.113.661", "203.0.113.6", "203.0.113", "203.0-113.66", "size 3405803842", "0xCB00714200", "203.0.113.66.in-addr.arpa"},
-		"10.0.0.0/8":      {"2027-10-01-12-30", "2027-01-10-12-30-45", "192.10.1.1.53", "110.0.0.1", "10.0.0.256", "10:30:45"},
+		"203.0.113.66/32": {"1203.0.113.66", "203.0.113.661", "203.0.113.6", "203.0.113", "203.0-113.66", "size 3405803842", "0xCB00714200"},
+		"10.0.0.0/8":      {"2027-10-01-12-30", "2027-01-10-12-30-45", "110.0.0.1", "10.0.0.256", "10:30:45"},
 		"2001:db8::1/128": {"2001:db8::10", "2001:db8:1::1", "12001:db8::1"},
+		"::1/128":         {"2001:db8::1"},
 		"2001:db8::/32":   {"2001:db9::1", "20:01:0d:b8:00:01", "std::vector"},
 	} {
 		s := inNetwork(t, network)
@@ -108,13 +112,20 @@ func TestAHitHasOnePatternAllThatIsRequiredAndNothingThatIsExcluded(t *testing.T
 	}
 }
 
-func FuzzAddresses(f *testing.F) {
-	f.Add([]byte("1.2.3.4.in-addr.arpa 0x01020304 ://16909060 a:1::2.3 ip6.arpa"))
-	s := inNetwork(f, "203.0.113.66/32")
-	f.Fuzz(func(t *testing.T, text []byte) {
-		s.Matches(text)
-		if !s.Matches(append(text, " 203.0.113.66"...)) {
-			t.Errorf("%q hides an address that follows it", text)
+func FuzzAnAddressIsFoundWhereverItsTextIsAWord(f *testing.F) {
+	f.Add("1.2.3.4.in-addr.arpa 0x01020304 ://16909060 2027-01-", " a:1::2.3 ip6.arpa")
+	addresses := []string{"10.0.113.66", "2001:db8::1", "::1", "1:2:3:4:5:6:7:8"}
+	var asText, asNetwork []*Selector
+	for _, address := range addresses {
+		asText = append(asText, selectorOf(f, Options{Patterns: []string{address}, WholeWords: true}, Conditions{}))
+		asNetwork = append(asNetwork, inNetwork(f, fmt.Sprint(address, "/", netip.MustParseAddr(address).BitLen())))
+	}
+	f.Fuzz(func(t *testing.T, before, after string) {
+		for i, address := range addresses {
+			text := []byte(before + address + after)
+			if !asNetwork[i].Matches(text) && asText[i].Matches(text) {
+				t.Errorf("%s is not found in %q", address, text)
+			}
 		}
 	})
 }

@@ -1,0 +1,67 @@
+// Package claims reads what an entry says of itself: when its event happened, its message and its fields.
+//
+// The seal proves only that the host wrote these bytes. Whoever could write to its log has chosen all that
+// is in them, so nothing here decides a hit, a window or a verdict.
+package claims
+
+import (
+	"bytes"
+	"time"
+)
+
+// A Claim is what one entry says.
+type Claim struct {
+	Format  string    // syslog, journal, otlp or auditd
+	Time    time.Time // zero if it gives none
+	Program string    // that has written it, with its process if it names one
+	Message string
+	Fields  map[string]string
+
+	// LacksZone means that the time was written without a zone or a year. It is taken for UTC, and may be hours off.
+	LacksZone bool
+}
+
+// Read goes by the entry's bytes alone, since a file can hold any of the formats. The time at which it was sealed supplies a missing year.
+func Read(entry []byte, sealed time.Time) (c Claim, isKnown bool) {
+	switch {
+	case bytes.HasPrefix(entry, []byte(`{"resourceLogs"`)):
+		c, isKnown = readOTLP(entry)
+	case bytes.HasPrefix(entry, []byte("{")):
+		c, isKnown = readJournal(entry)
+	case bytes.HasPrefix(entry, []byte("type=")), bytes.HasPrefix(entry, []byte("node=")):
+		c, isKnown = readAudit(string(entry))
+	default:
+		c, isKnown = readSyslog(entry, sealed)
+	}
+	c.Time = c.Time.UTC()
+	if c.Time.Year() < 1970 || c.Time.Year() > 9999 { // RFC 3339 has four digits
+		c.Time, c.LacksZone = time.Time{}, false
+	}
+	return c, isKnown
+}
+
+// Summary returns the message as a classic log would have it.
+func (c *Claim) Summary() string {
+	if c.Program == "" {
+		return c.Message
+	}
+	return c.Program + ": " + c.Message
+}
+
+func program(name, process string) string {
+	if name == "" || process == "" {
+		return name
+	}
+	return name + "[" + process + "]"
+}
+
+// set leaves out a field that is empty.
+func (c *Claim) set(name, value string) {
+	if value == "" {
+		return
+	}
+	if c.Fields == nil {
+		c.Fields = map[string]string{}
+	}
+	c.Fields[name] = value
+}

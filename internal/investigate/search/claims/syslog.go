@@ -1,0 +1,67 @@
+package claims
+
+import (
+	"time"
+
+	"github.com/leodido/go-syslog/v4"
+	"github.com/leodido/go-syslog/v4/rfc3164"
+	"github.com/leodido/go-syslog/v4/rfc5424"
+)
+
+// readSyslog takes a message of RFC 5424 or RFC 3164, or a line of the files that syslog daemons write.
+func readSyslog(entry []byte, sealed time.Time) (c Claim, isKnown bool) {
+	message, _ := rfc5424.NewMachine(rfc5424.WithOptionalPriority()).Parse(entry)
+	if modern, isModern := message.(*rfc5424.SyslogMessage); isModern && modern != nil {
+		c = claimOf(&modern.Base)
+		for element, parameters := range valueOf(modern.StructuredData) {
+			for name, value := range parameters {
+				c.set("data."+element+"."+name, value)
+			}
+		}
+		return c, true
+	}
+
+	message, _ = rfc3164.NewMachine(rfc3164.WithOptionalPriority(), rfc3164.WithRFC3339(), rfc3164.WithSecondFractions(),
+		rfc3164.WithLenientDay(), rfc3164.WithEmbeddedNewlines()).Parse(entry)
+	classic, isClassic := message.(*rfc3164.SyslogMessage)
+	if !isClassic || classic == nil || classic.Timestamp == nil {
+		return Claim{}, false
+	}
+	c = claimOf(&classic.Base)
+	if c.Time.Year() == 0 {
+		c.Time, c.LacksZone = withYear(c.Time, sealed), true
+	}
+	return c, true
+}
+
+func claimOf(m *syslog.Base) (c Claim) {
+	c.Format = "syslog"
+	c.Time = valueOf(m.Timestamp)
+	c.Program = program(valueOf(m.Appname), valueOf(m.ProcID))
+	c.Message = valueOf(m.Message)
+	c.set("facility", valueOf(m.FacilityLevel()))
+	c.set("severity", valueOf(m.SeverityLevel()))
+	c.set("hostname", valueOf(m.Hostname))
+	c.set("program", valueOf(m.Appname))
+	c.set("pid", valueOf(m.ProcID))
+	c.set("message_id", valueOf(m.MsgID))
+	return c
+}
+
+func valueOf[T any](pointer *T) (value T) {
+	if pointer != nil {
+		value = *pointer
+	}
+	return value
+}
+
+// withYear returns the last such date that is no more than a day after the seal, since a zone can be ahead of UTC.
+func withYear(t, sealed time.Time) time.Time {
+	latest := sealed.Add(24 * time.Hour)
+	for year := latest.UTC().Year(); ; year-- {
+		dated := time.Date(year, t.Month(), t.Day(), t.Hour(), t.Minute(), t.Second(), t.Nanosecond(), time.UTC)
+		if dated.Day() == t.Day() && !dated.After(latest) { // not every year has 29 February
+			return dated
+		}
+	}
+}
