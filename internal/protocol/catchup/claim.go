@@ -27,6 +27,8 @@ type Holdings struct {
 	// Keepable is the epochs that have not been cut or purged.
 	Keepable chain.Range
 	Holds    HoldsSpan
+	// HoldsAgreed may be nil.
+	HoldsAgreed HoldsAgreed
 	// Tallies counts what is held. It is called at most once, and only if the stream has a hole.
 	Tallies func() []chain.Tally
 
@@ -64,7 +66,7 @@ func WithHiddenEpochs(listed []chain.Stretch, cut *trust.Cut) []chain.Stretch {
 }
 
 func (own *Holdings) doubts(theirs []chain.Stretch) Ranges {
-	return Doubts(own.Stretches, theirs, own.Holds).Within(Ranges{own.Keepable})
+	return Doubts(own.Stretches, own.withoutAgreed(theirs), own.holdsEndOfChain).Within(Ranges{own.Keepable})
 }
 
 // condense shortens the stretches that a claim has to keep in memory. Stolen hosts
