@@ -8,7 +8,6 @@ import (
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/server/commit"
 	"github.com/shardwitness/shardwitness/internal/server/ledger"
-	"github.com/shardwitness/shardwitness/internal/server/price"
 	"github.com/shardwitness/shardwitness/internal/server/replay"
 )
 
@@ -22,19 +21,12 @@ func (h *replayHolder) AwaitCluster(ctx context.Context) (*trust.Cluster, error)
 
 func (h *replayHolder) Pay(work budget.Work) { h.repair.pay(&h.repair.filling, work) }
 
-// Verified does not take the relay's bytes for a checkpoint that is held, since the hash leaves out the signatures.
-func (h *replayHolder) Verified(c *chain.Checkpoint, hash chain.Hash) (*chain.Checkpoint, budget.Work, error) {
-	if h.repair.Remembers(c.Stream(), c.Epoch, new(c.Span())) {
-		held := h.repair.MarkedCheckpoint(c.Stream(), c.Epoch)
-		if held != nil && held.Hash() == hash {
-			return held, price.ComparedStretch, nil
-		}
-	}
-	if err := h.repair.Check(c); err != nil {
-		return nil, price.Checkpoint, err
-	}
-	return c, price.Checkpoint, nil
+func (h *replayHolder) Holds(c *chain.Checkpoint) bool {
+	h.repair.server.ledger.Verified(c.Stream()) // loads the epoch in which the server was stopped
+	return h.repair.Remembers(c.Stream(), c.Epoch, new(c.Span()))
 }
+
+func (h *replayHolder) Check(c *chain.Checkpoint) error { return h.repair.Check(c) }
 
 // Store gathers short runs into chunks, each of which waits for room in a commit.
 func (h *replayHolder) Store(runs []replay.Proven) (added int, err error) {
@@ -55,7 +47,7 @@ func (h *replayHolder) Store(runs []replay.Proven) (added int, err error) {
 		}
 		for shares := run.Shares; len(shares) > 0; {
 			count, bytes := firstChunk(shares)
-			chunks = append(chunks, ledger.Repaired{Checkpoint: run.Checkpoint, Shares: shares[:count], Received: run.Date(now)})
+			chunks = append(chunks, ledger.Repaired{Checkpoint: run.Checkpoint, IsUnchecked: run.IsUnchecked, Shares: shares[:count], Received: run.Date(now)})
 			size += commit.QueuedSize(bytes)
 			shares = shares[count:]
 			if size < repairChunk {

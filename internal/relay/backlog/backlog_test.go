@@ -172,9 +172,8 @@ func (r *rig) Release(int)                                          {}
 func (r *rig) Ample() bool                                          { return true }
 func (r *rig) PayAhead(int, int) error                              { return nil }
 
-func (r *rig) Verified(c *chain.Checkpoint, _ chain.Hash) (*chain.Checkpoint, budget.Work, error) {
-	return c, 0, nil
-}
+func (r *rig) Holds(*chain.Checkpoint) bool  { return false }
+func (r *rig) Check(*chain.Checkpoint) error { return nil }
 
 func (r *rig) AwaitPiece(_ context.Context, wanted int) (int, error) {
 	time.Sleep(time.Millisecond)

@@ -350,3 +350,24 @@ func TestARecordCountsInTheBacklogFromItsAdmission(t *testing.T) {
 		})
 	}
 }
+
+// R47. The server's own copy may be lost between the look at it and the refill.
+func TestACheckpointThatIsUncheckedIsNeverStored(t *testing.T) {
+	b := newBench(t)
+	host := b.world.Enroll("web-1", 1)
+	checkpoint := host.Begin()
+	shares := []chain.Share{fixture.ShareOf(host.Batch(chain.More, []byte("entry")), 0)}
+	for _, step := range []struct {
+		repaired Repaired
+		added    int
+	}{
+		{Repaired{Checkpoint: checkpoint, IsUnchecked: true, Shares: shares}, 0},
+		{Repaired{Checkpoint: checkpoint}, 1},
+		{Repaired{Checkpoint: checkpoint, IsUnchecked: true, Shares: shares}, 1},
+	} {
+		added, err := b.Stream(host.Stream()).Refill(step.repaired)
+		if err != nil || added.Records != step.added {
+			t.Fatalf("it has added %d records, want %d: %v", added.Records, step.added, err)
+		}
+	}
+}

@@ -58,10 +58,18 @@ type slot struct {
 	agreed   []chain.Share
 	signedAt int64
 
-	// A checkpoint is verified with the first agreed share under it, so a relay cannot have any other checked.
-	wasTried bool
-	verified *chain.Checkpoint // nil if it has failed
+	// A checkpoint is judged with the first agreed share under it, so a relay cannot have any other checked.
+	judgement judgement
 }
+
+type judgement uint8
+
+const (
+	notJudged judgement = iota
+	wasHeld
+	hasPassed
+	hasFailed
+)
 
 // A provenPortion has the shares of a portion that may be stored.
 type provenPortion struct {
@@ -231,30 +239,36 @@ func (c *checker) sortBySlot() {
 //
 // The checkpoints were agreed too, since no honest server signs for a batch before it has stored that (R8).
 func (c *checker) collect() (proven provenPortion) {
-	config := &c.replayer.config
 	c.sortBySlot()
 	for _, s := range c.used {
 		shares, signedAt := s.agreed, s.signedAt
 		s.agreed, s.count, s.signedAt = nil, 0, 0
-		if !s.wasTried {
-			s.wasTried = true
-			verified, work, err := config.Holder.Verified(s.claimed, s.hash)
-			if err != nil {
-				config.Logger.Debug("passing over a replayed epoch", "stream", s.claimed.Stream(), "epoch", s.claimed.Epoch, "error", err)
-			}
-			s.verified = verified
-			c.pay(work)
+		if s.judgement == notJudged {
+			s.judgement = c.judge(s.claimed)
 		}
-		if s.verified == nil {
+		if s.judgement == hasFailed {
 			continue
 		}
-		s.claimed = s.verified // of which the ledger may hold the only copy
 		slices.SortFunc(shares, func(a, b chain.Share) int { return cmp.Compare(a.Index, b.Index) })
-		proven.runs = append(proven.runs, Proven{Checkpoint: s.verified, Shares: shares, SignedAt: signedAt})
+		proven.runs = append(proven.runs, Proven{Checkpoint: s.claimed, IsUnchecked: s.judgement == wasHeld, Shares: shares, SignedAt: signedAt})
 		proven.shares += len(shares)
 		for i := range shares {
 			proven.bytes += wire.MaxShareOverhead + len(shares[i].Data)
 		}
 	}
 	return proven
+}
+
+func (c *checker) judge(claimed *chain.Checkpoint) judgement {
+	config := &c.replayer.config
+	if config.Holder.Holds(claimed) {
+		c.pay(price.ComparedStretch)
+		return wasHeld
+	}
+	c.pay(price.Checkpoint)
+	if err := config.Holder.Check(claimed); err != nil {
+		config.Logger.Debug("passing over a replayed epoch", "stream", claimed.Stream(), "epoch", claimed.Epoch, "error", err)
+		return hasFailed
+	}
+	return hasPassed
 }

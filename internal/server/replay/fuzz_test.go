@@ -29,9 +29,8 @@ func (lenient) Pay(budget.Work)                                        {}
 func (lenient) Ample() bool                                            { return true }
 func (lenient) Hold(int) error                                         { return nil }
 
-func (lenient) Verified(c *chain.Checkpoint, _ chain.Hash) (*chain.Checkpoint, budget.Work, error) {
-	return c, 0, nil
-}
+func (lenient) Holds(*chain.Checkpoint) bool  { return false }
+func (lenient) Check(*chain.Checkpoint) error { return nil }
 
 func FuzzPortion(f *testing.F) {
 	w := fixture.New()

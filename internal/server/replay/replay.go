@@ -33,8 +33,10 @@ type Holder interface {
 	// AwaitCluster returns the cluster file, once the server has those that six peers have just had. A server
 	// that has been away could otherwise count the receipts of keys that were retired meanwhile.
 	AwaitCluster(context.Context) (*trust.Cluster, error)
-	// Verified returns a copy of a marked checkpoint that may be stored: the server's own, or else the given one if it passes R8.
-	Verified(c *chain.Checkpoint, hash chain.Hash) (*chain.Checkpoint, budget.Work, error)
+	// Holds reports whether the server is known to have a checkpoint with the same hash.
+	Holds(*chain.Checkpoint) bool
+	// Check is R8 for a checkpoint.
+	Check(*chain.Checkpoint) error
 	// Store adds proven shares to the store as repair does, and returns how many were new.
 	Store([]Proven) (added int, err error)
 	// Pay returns when live writes can spare the time for some work (R17).
@@ -52,8 +54,10 @@ type Link interface {
 // Proven is some of this server's shares under one checkpoint, in the order of their indexes.
 type Proven struct {
 	Checkpoint *chain.Checkpoint
-	Shares     []chain.Share
-	SignedAt   int64 // the latest time of their receipts
+	// IsUnchecked says that the server has had its own copy of that. This one must not be stored, since a hash leaves out the signatures.
+	IsUnchecked bool
+	Shares      []chain.Share
+	SignedAt    int64 // the latest time of their receipts
 }
 
 // Date returns when the shares count as received (R33), given the time that a live offer would get.
