@@ -19,7 +19,7 @@ type precedence struct {
 	lastAt   time.Time
 }
 
-// claim is for the beginning of a portion that counts, and release for its end.
+// claim is for the beginning of a portion that counts, and release for its end. That is told whether any relay has more.
 func (p *precedence) claim(now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -32,6 +32,7 @@ func (p *precedence) release(now time.Time, isMoreLeft bool) {
 	defer p.mu.Unlock()
 	p.advance(now)
 	p.claims--
+	p.until = now
 	if isMoreLeft {
 		p.until = now.Add(precedenceLingers)
 	}

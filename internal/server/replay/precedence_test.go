@@ -28,3 +28,15 @@ func TestRelaysHoldUpRepairForAThirdOfTheTimeAtMost(t *testing.T) {
 		}
 	}
 }
+
+func TestRepairGoesOnAsSoonAsNoRelayHasMore(t *testing.T) {
+	var p precedence
+	now := time.Now()
+	for _, isMoreLeft := range []bool{true, false} {
+		p.claim(now)
+		p.release(now, isMoreLeft)
+		if p.holds(now) != isMoreLeft {
+			t.Errorf("with more left (%v), repair waits: %v", isMoreLeft, p.holds(now))
+		}
+	}
+}

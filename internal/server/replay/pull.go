@@ -20,10 +20,22 @@ type puller struct {
 	conn     *wire.Conn
 	checker  checker
 
-	wasDrained bool // the last portion has left nothing
+	wasDrained   bool // the last portion has left nothing
+	isUnfinished bool // it has left more, and the connection counts among the Replayer's unfinished
+}
+
+func (p *puller) setUnfinished(is bool) {
+	switch {
+	case is && !p.isUnfinished:
+		p.replayer.unfinished.Add(1)
+	case !is && p.isUnfinished:
+		p.replayer.unfinished.Add(-1)
+	}
+	p.isUnfinished = is
 }
 
 func (p *puller) run(ctx context.Context) error {
+	defer p.setUnfinished(false)
 	p.conn.Limit = wire.MaxPull
 	for {
 		var offered wire.Portion
@@ -48,9 +60,11 @@ func (p *puller) takeAndJudge(ctx context.Context, offered wire.Portion) error {
 	// What a slow server misses from moment to moment holds up nothing.
 	isBehind := offered.Left > 0 || offered.Bytes >= usefulPortion || !p.wasDrained
 	p.wasDrained = offered.Left == 0
-	if isBehind && from.letDowns < mostLetDowns {
+	isBelieved := isBehind && from.letDowns < mostLetDowns
+	p.setUnfinished(isBelieved && offered.Left > 0)
+	if isBelieved {
 		r.precedence.claim(time.Now())
-		defer func() { r.precedence.release(time.Now(), offered.Left > 0) }()
+		defer func() { r.precedence.release(time.Now(), r.unfinished.Load() > 0) }()
 	}
 
 	p.checker.spent = 0

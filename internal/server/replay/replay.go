@@ -18,6 +18,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -85,6 +86,7 @@ type Replayer struct {
 	checking   *semaphore.Weighted // see checkedAtOnce
 	commits    commits
 	precedence precedence
+	unfinished atomic.Int64 // connections whose last portion has left more
 
 	mu     sync.Mutex
 	relays map[trust.Key]*relay
