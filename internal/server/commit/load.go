@@ -103,11 +103,10 @@ func (m *loadMeter) usedCores(now time.Duration) float64 {
 // coresForOtherWork returns how many more cores repair and rebuilds could use (R17). It may be negative. Under a heavy load they also leave room
 // for whatever else runs on the machine, since live writes wait for a processor whoever has it.
 func (m *loadMeter) coresForOtherWork(now time.Duration) float64 {
-	spare := strainedShare*float64(m.cores) - m.usedCores(now)
-	if m.busyShare == nil || !m.isHeavy() {
-		return spare
+	if m.isHeavy() {
+		return (calmMachine - m.takenShare(now)) * float64(m.cores)
 	}
-	return min(spare, (strainedMachine-m.busyShare())*float64(m.cores))
+	return calmMachine*float64(m.cores) - m.usedCores(now)
 }
 
 func (m *loadMeter) isHeavy() bool { return m.recentRecords/loadWindow.Seconds() >= heavyLoad }

@@ -93,3 +93,24 @@ func TestOnlyAServerWithoutSpareProcessorsSaysThatItIsOverloaded(t *testing.T) {
 		}
 	}
 }
+
+// R17. An outage has lengthened the linger, and repair then takes all that it is given.
+func TestTheLingerComesDownWhileOtherWorkFillsTheProcessors(t *testing.T) {
+	const cores, commitEvery, byLiveWrites = 8, 5 * time.Millisecond, 0.6
+	var now time.Duration
+	busy := 1.0
+	meter := loadMeter{cores: cores, processorTime: func() time.Duration { return 3 * now }, busyShare: func() float64 { return busy }}
+	var load uint8
+	for ; now < 20*time.Second; now += commitEvery {
+		load = meter.observe(now, 900, 2*time.Millisecond, load)
+		if now == time.Second && load < 50 {
+			t.Fatalf("the outage has made the load only %d", load)
+		}
+		if now >= time.Second {
+			busy = max(byLiveWrites, busy+meter.coresForOtherWork(now)/cores)
+		}
+	}
+	if load != 0 || busy < 0.7 {
+		t.Errorf("the load is %d, and %.2f of the processors are used", load, busy)
+	}
+}

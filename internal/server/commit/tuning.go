@@ -86,8 +86,9 @@ const (
 	// Above this share of the processors, offers wait for one although commits are still quick. It counts
 	// all that runs on them. On some virtual machines the network and the host take nearly half.
 	strainedMachine = 0.80
-	// Repair and rebuilds also keep the process's own share below this.
-	strainedShare = 0.65
+	// Repair, replays and rebuilds fill the processors only up to this share. If they went on to the
+	// one above, the load would never sink again, and the hosts would linger for as long as that work lasted.
+	calmMachine = 0.75
 
 	// The whole range of the load takes about two fifths off a strained server's share, and most of that in
 	// its first half. With a larger loadForShare the linger would overshoot there: see journal/linger-by-processors.md.
