@@ -17,19 +17,22 @@ import (
 
 // HoldsAgreed reports whether this server is known to hold an epoch of the stream that is being compared, from
 // a marked checkpoint through an index, with no hole and nothing beside it. It may say no where it is not sure.
-type HoldsAgreed func(epoch, through uint32) bool
+//
+// Tip is the peer's fingerprint at that index, or zero if its list shows none. If memory has another there, one
+// of the two servers has broken the rules. The answer is then no, so that repair can mend that.
+type HoldsAgreed func(epoch, through uint32, tip chain.Hash) bool
 
 // holdsAgreed goes by the files as well, since memory also counts what is on its way to them.
-func (own *Holdings) holdsAgreed(epoch, through uint32) bool {
+func (own *Holdings) holdsAgreed(epoch, through uint32, tip chain.Hash) bool {
 	mine := stretchAt(own.Stretches, epoch)
 	isInFiles := mine != nil && mine.Whole && (epoch < mine.Epochs.Last || through <= mine.Index)
-	return isInFiles && own.HoldsAgreed != nil && own.HoldsAgreed(epoch, through)
+	return isInFiles && own.HoldsAgreed != nil && own.HoldsAgreed(epoch, through, tip)
 }
 
 // holdsEndOfChain is Holds for the last batch of a peer's whole stretch, whose checkpoint is known to be ours.
 func (own *Holdings) holdsEndOfChain(epoch uint32, span *chain.Span) bool {
 	isBatch := span.Indexes.Last > 0
-	return isBatch && own.holdsAgreed(epoch, span.Indexes.Last) || own.Holds(epoch, span)
+	return isBatch && own.holdsAgreed(epoch, span.Indexes.Last, span.Tip) || own.Holds(epoch, span)
 }
 
 // withoutAgreed leaves out a peer's epochs with holes that end within what this server holds.
@@ -37,7 +40,7 @@ func (own *Holdings) holdsEndOfChain(epoch uint32, span *chain.Span) bool {
 func (own *Holdings) withoutAgreed(theirs []chain.Stretch) []chain.Stretch {
 	isCovered := func(s chain.Stretch) bool {
 		showsItsEnd := s.Epochs.First == s.Epochs.Last && s.Tip != chain.Hash{}
-		return !s.Whole && showsItsEnd && own.holdsAgreed(s.Epochs.Last, s.Index)
+		return !s.Whole && showsItsEnd && own.holdsAgreed(s.Epochs.Last, s.Index, chain.Hash{})
 	}
 	if !slices.ContainsFunc(theirs, isCovered) {
 		return theirs

@@ -9,7 +9,7 @@ import (
 
 // holdsAgreed takes the checkpoints of some epochs for marked.
 func (d disk) holdsAgreed(marked Ranges) HoldsAgreed {
-	return func(epoch, through uint32) bool {
+	return func(epoch, through uint32, _ chain.Hash) bool {
 		spans := d.outline(epoch).Spans
 		return marked.Has(epoch) && len(spans) == 1 && spans[0].Indexes.First == 0 && through <= spans[0].Indexes.Last
 	}

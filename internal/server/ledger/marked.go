@@ -25,7 +25,7 @@ func (s *StreamState) noteIfMarked(c *chain.Checkpoint) {
 }
 
 // HoldsAgreed is a [catchup.HoldsAgreed], from memory.
-func (l *Ledger) HoldsAgreed(id chain.Stream, epoch, through uint32) bool {
+func (l *Ledger) HoldsAgreed(id chain.Stream, epoch, through uint32, tip chain.Hash) bool {
 	s := l.find(id)
 	if s == nil {
 		return false
@@ -37,5 +37,9 @@ func (l *Ledger) HoldsAgreed(id chain.Stream, epoch, through uint32) bool {
 		return false
 	}
 	span := &e.outline.Spans[0]
-	return span.Indexes.First == 0 && through <= span.Indexes.Last && s.marked.has(epoch, span.Checkpoint)
+	if span.Indexes.First > 0 || through > span.Indexes.Last || !s.marked.has(epoch, span.Checkpoint) {
+		return false
+	}
+	canCompare := tip != chain.Hash{} && (through == span.Indexes.Last || e.fingerprints.count(through) > 0)
+	return !canCompare || e.isKnownToHold(span.Checkpoint, through, tip)
 }
