@@ -151,6 +151,14 @@ func TestTheUnitsUnderARealSystemd(t *testing.T) {
 		systemctl stop shardwitness-emitter
 		echo the break-in >> /var/log/auth.log`)
 
+	// Three servers are away, so the relay keeps their shares, in files that have no names.
+	m.run(`relay=$(systemctl show --value --property MainPID shardwitness-relay)
+		for _ in {1..300}; do
+			for file in $(find /proc/$relay/fd -lname '/var/tmp/shardwitness-backlog-*'); do test -s $file && exit; done
+			sleep 0.1
+		done
+		exit 1`)
+
 	for harm, undo := range map[string]string{
 		"echo x >> /etc/shardwitness/emit.toml":                  "sed -i '$d' /etc/shardwitness/emit.toml",
 		"mv /etc/systemd/system/shardwitness-emitter.service /a": "mv /a /etc/systemd/system/shardwitness-emitter.service",
