@@ -268,8 +268,11 @@ class Grant:
         self.patterns, self.not_after = r.list(lambda r: r.name(PATTERN), 4096), r.date()
         self.label, self.since, self.entries = "grant", 0, True
         if len(r.data) - r.at > 64:
-            self.label, self.since, self.entries = "narrow grant", r.date(), r.uint(1, high=1) == 1
-            require(self.since or not self.entries, "a narrow grant takes nothing away")
+            self.label, self.since, opens = "narrow grant", r.date(), r.uint(1, high=2)
+            self.entries = opens != 0
+            if opens == 2:
+                require(r.date(), "a grant's period has no end")
+            require(self.since or opens != 1, "a narrow grant takes nothing away")
         self.body, self.signature = r.since(start), r.take(64)
 
     def verifies(self, cluster):

@@ -170,7 +170,7 @@ func (a *Authority) Grant(r identity.Request, hosts []string, until time.Time) (
 
 // GrantNarrowly is Grant with something taken away (R40).
 func (a *Authority) GrantNarrowly(r identity.Request, hosts []string, until time.Time, narrowing trust.Narrowing) (*trust.Grant, error) {
-	narrowing.Since = wholeSeconds(narrowing.Since)
+	narrowing.Since, narrowing.Until = wholeSeconds(narrowing.Since), wholeSeconds(narrowing.Until)
 	g := &trust.Grant{Holder: r.Name, Link: r.Link, Hosts: hosts, NotAfter: wholeSeconds(until), Narrowing: narrowing}
 	err := a.locked(func(c *trust.Cluster) error {
 		if slices.Contains(c.RevokedHolders, r.Name) {

@@ -17,7 +17,7 @@ import (
 
 var errSalvageTooEarly = refusef(wire.CodeLater, "this server is starting, and may lack a cut: ask again")
 
-var errSalvageSince = refusef(wire.CodeDenied, "a grant with a beginning opens no spool, since no server has dated that")
+var errSalvageSince = refusef(wire.CodeDenied, "a grant for a period opens no spool, since no server has dated that")
 
 // salvage answers for each checkpoint in turn. One that the host has not signed ends the answer.
 func (r *response) salvage(q *wire.AskSalvage) error {
@@ -25,7 +25,7 @@ func (r *response) salvage(q *wire.AskSalvage) error {
 	if err := s.checkMayAskForKeyShares(r.to); err != nil {
 		return err
 	}
-	if !r.to.grant.Since.IsZero() {
+	if r.to.grant.HasPeriod() {
 		return errSalvageSince
 	}
 	if s.repairer.State() == chain.Starting {

@@ -107,3 +107,50 @@ func TestALifeThatEndedBeforeAGrantLeavesNoLaterWindowIncomplete(t *testing.T) {
 		v.rebuild(t, request).is(t, "open; valid; open-end 1-")
 	})
 }
+
+// R40. Server 9 receives the whole past after the period has ended.
+func TestAGrantForAPastPeriodOpensThatAndNothingLater(t *testing.T) {
+	onSimulatedTime(t, marked, 0, func(t *testing.T, s *site) {
+		s.startAll(t)
+		dir, _ := s.enroll(t, "web")
+		w := s.writer(t, dir)
+		w.save(t, 1, 5)
+		request := hostIn(dir)
+		request.Until = time.Now()
+		period := trust.Narrowing{Until: request.Until.Add(trust.EdgeOfAGrant).Truncate(time.Second)}
+		time.Sleep(5 * time.Minute)
+		w.save(t, 6, 10)
+		check(t, w.close(patient(t)))
+		s.wipe(t, 9)
+		s.waitGreen(t, everyone)
+
+		client, _ := s.narrowClient(t, period)
+		fetch := wire.Fetch{Stream: chain.Stream{Host: request.Host, Life: 1}, Epochs: chain.Everything, Indexes: chain.Everything, Want: wire.Checkpoints | wire.KeyShares}
+		var last []byte
+		for server := range disperse.Servers {
+			check(t, client.Ask(patient(t), server, &fetch, func(f wire.Frame) error {
+				var held wire.HeldCheckpoint
+				if f.Decode(&held) != nil {
+					return nil
+				}
+				checkpoint, err := chain.ParseCheckpoint(held.Checkpoint)
+				if err != nil {
+					return err
+				}
+				last = checkpoint.Append(nil)
+				if isEarly := checkpoint.Time <= period.Until.UnixMicro(); isEarly != (held.KeyShare != nil) {
+					t.Errorf("server %d, epoch %d: is it early enough? %v. Is it opened? %v", server, checkpoint.Epoch, isEarly, !isEarly)
+				}
+				return nil
+			}))
+		}
+		if err := client.Ask(patient(t), 0, &wire.AskSalvage{Checkpoints: [][]byte{last}}, nil); last == nil || !isDenied(err) {
+			t.Errorf("a salvage ends with %v", err)
+		}
+
+		v := s.newNarrowInvestigator(t, period)
+		defer v.Close()
+		v.rebuild(t, request).is(t, "intact; valid 1-5")
+		v.rebuild(t, hostIn(dir)).is(t, "incomplete; valid 1-5; unavailable 6-10")
+	})
+}

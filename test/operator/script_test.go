@@ -17,6 +17,8 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"github.com/shardwitness/shardwitness/internal/authority"
+	"github.com/shardwitness/shardwitness/internal/identity"
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
 	"github.com/shardwitness/shardwitness/internal/lab/labtest"
 )
@@ -35,7 +37,7 @@ func runScripts(t *testing.T, dir string) {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits": exits, "cluster": createCluster, "servers": controlServers, "edit": edit, "junk": junk,
-			"appears": appears, "says": says,
+			"appears": appears, "says": says, "ended-grant": giveEndedGrant,
 		},
 	})
 }
@@ -45,6 +47,19 @@ type scriptKey struct{}
 type script struct {
 	programs cluster.Programs
 	cluster  *cluster.Cluster
+}
+
+// ended-grant DIR gives an investigator a grant that has ended, which no command signs.
+func giveEndedGrant(ts *testscript.TestScript, _ bool, args []string) {
+	a, err := authority.Open(ts.Value(scriptKey{}).(*script).cluster.Authority())
+	ts.Check(err)
+	id, err := identity.Load(ts.MkAbs(args[0]))
+	ts.Check(err)
+	request, err := id.Request()
+	ts.Check(err)
+	grant, err := a.Grant(request, []string{"*"}, time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC))
+	ts.Check(err)
+	ts.Check(id.Install(identity.EncodeGrant(grant)))
 }
 
 // exits CODE ARGS... runs shardwitness, which must end with that exit code.

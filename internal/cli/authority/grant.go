@@ -25,6 +25,7 @@ reads nothing, and is good only for 'status' and 'publish'.
 
 A narrow grant takes back no wider one that the same keys have. Give it to new keys.`,
 		Example: `  shardwitness grant --authority /media/vault/authority --hosts 'web-*,db-1' --days 14 alice.json > alice.pem
+  shardwitness grant --authority /media/vault/authority --hosts db-1 --since 2027-01-04 --entries-until 2027-01-06 --days 30 expert.json > expert.pem
   shardwitness grant --authority /media/vault/authority --days 365 operator.json > operator.pem
   shardwitness grant --authority /media/vault/authority --hosts '*' --no-entries --days 365 watcher.json > watcher.pem`,
 		Args: cobra.ExactArgs(1),
@@ -33,8 +34,10 @@ A narrow grant takes back no wider one that the same keys have. Give it to new k
 	command.TimeFlag(cmd, &until, "until", "when the grant ends")
 	cmd.Flags().Uint16Var(&days, "days", 0, "how long the grant lasts from now")
 	command.TimeFlag(cmd, &narrowing.Since, "since", "open only what was sealed from this time on, and in the three minutes before")
+	command.TimeFlag(cmd, &narrowing.Until, "entries-until", "open only what was sealed up to this time, and in the four minutes after")
 	cmd.Flags().BoolVar(&narrowing.NoEntries, "no-entries", false, "open no entries at all, which is enough for 'watch' and 'hosts'")
 	cmd.MarkFlagsMutuallyExclusive("since", "no-entries")
+	cmd.MarkFlagsMutuallyExclusive("entries-until", "no-entries")
 	cmd.MarkFlagsOneRequired("until", "days")
 	cmd.MarkFlagsMutuallyExclusive("until", "days")
 	return command.WithAuthority(cmd, func(a *authority.Authority, args []string) error {
@@ -45,9 +48,15 @@ A narrow grant takes back no wider one that the same keys have. Give it to new k
 		if until.IsZero() {
 			until = time.Now().AddDate(0, 0, int(days))
 		}
-		warnIfPast(cmd, until)
-		if narrowing.Since.After(until) {
+		if now := time.Now(); !until.After(now) {
+			return command.UsageError("the grant would have ended already, by this machine's clock (%s): --until and --days say for how long it can be used, "+
+				"and --entries-until which entries it opens", now.UTC().Format(time.RFC3339))
+		}
+		if narrowing.Since.After(until) || !narrowing.Until.IsZero() && narrowing.Since.After(narrowing.Until) {
 			return command.UsageError("the grant would end before it begins")
+		}
+		if !narrowing.Until.IsZero() {
+			narrowing.Until = narrowing.Until.Add(trust.EdgeOfAGrant)
 		}
 		if !narrowing.Since.IsZero() {
 			narrowing.Since = narrowing.Since.Add(-trust.EdgeOfAGrant)
@@ -70,8 +79,8 @@ func describeRight(g *trust.Grant) string {
 	switch {
 	case g.NoEntries:
 		return "watch " + hosts + ", without their entries,"
-	case !g.Since.IsZero():
-		return "read " + hosts + " from " + g.Since.Format(time.RFC3339) + " on,"
+	case g.HasPeriod():
+		return "read " + hosts + " " + command.DescribePeriod(g.Narrowing) + ","
 	}
 	return "read " + hosts
 }

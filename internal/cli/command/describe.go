@@ -69,3 +69,14 @@ func ExactSize(bytes int64) string {
 	}
 	return fmt.Sprint(bytes, "B")
 }
+
+// DescribePeriod is for a grant that has one.
+func DescribePeriod(n trust.Narrowing) string {
+	switch {
+	case n.Until.IsZero():
+		return "from " + TimeOr(n.Since, "") + " on"
+	case n.Since.IsZero():
+		return "up to " + TimeOr(n.Until, "")
+	}
+	return "from " + TimeOr(n.Since, "") + " to " + TimeOr(n.Until, "")
+}

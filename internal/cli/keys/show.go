@@ -119,6 +119,9 @@ func showIdentity(w io.Writer, dir string, passphrase *command.Passphrase) error
 		} else if !g.Since.IsZero() {
 			fmt.Fprintf(w, "entries\tsince %s\n", command.TimeOr(g.Since, ""))
 		}
+		if !g.Until.IsZero() {
+			fmt.Fprintf(w, "entries\tuntil %s\n", command.TimeOr(g.Until, ""))
+		}
 	case id.Role == identity.Authority:
 		return showRegister(w, id)
 	case id.Role == identity.Host || id.Role == identity.Investigator:

@@ -102,15 +102,34 @@ func (r *Report) Warnings() (sentences []string) {
 		sentences = append(sentences, fmt.Sprintf("The authority has retired %s. That is usual for a computer that is no longer needed, "+
 			"but the order does not say why it was given: ask whether the keys were stolen.", strings.Join(r.RetiredLives, ", ")))
 	}
+	sentences = append(sentences, r.sayRegistrars()...)
+	if r.DatesInDoubt > 0 {
+		sentences = append(sentences, fmt.Sprintf("For %d of the lines, fewer than four servers bear out the witnessed time with keys that are still theirs.", r.DatesInDoubt))
+	}
+	return sentences
+}
+
+// sayRegistrars gives each registrar one sentence, however many of the lives it has enrolled.
+func (r *Report) sayRegistrars() (sentences []string) {
+	type registrar struct {
+		name      string
+		isRevoked bool
+	}
+	var registrars []registrar
+	lives := map[registrar][]string{}
 	for _, life := range r.Registered {
-		sentence := fmt.Sprintf("%s was enrolled by the registrar %s. That its keys are those of this host is the registrar's word.", life.Life, life.Registrar)
-		if life.IsRevoked {
+		its := registrar{life.Registrar, life.IsRevoked}
+		if lives[its] == nil {
+			registrars = append(registrars, its)
+		}
+		lives[its] = append(lives[its], life.Life)
+	}
+	for _, its := range registrars {
+		sentence := fmt.Sprintf("The registrar %s enrolled %s. Which keys belong to which host is the registrar's word.", its.name, strings.Join(lives[its], ", "))
+		if its.isRevoked {
 			sentence += " The authority has since revoked that registrar."
 		}
 		sentences = append(sentences, sentence)
-	}
-	if r.DatesInDoubt > 0 {
-		sentences = append(sentences, fmt.Sprintf("For %d of the lines, fewer than four servers bear out the witnessed time with keys that are still theirs.", r.DatesInDoubt))
 	}
 	return sentences
 }

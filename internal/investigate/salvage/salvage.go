@@ -100,8 +100,8 @@ type salvaging struct {
 
 // Salvage calls each for every entry of a spool that opens, in the order of the spool. Its fate is Salvaged or Unnamed.
 func Salvage(ctx context.Context, job Job, each func(verdict.Entry, Fate) error) (*Report, error) {
-	if job.Grant.NoEntries || !job.Grant.Since.IsZero() {
-		return nil, fmt.Errorf("the grant of %s opens no spool: ask the authority for one without --since or --no-entries", job.Grant.Holder)
+	if job.Grant.NoEntries || job.Grant.HasPeriod() {
+		return nil, fmt.Errorf("the grant of %s opens no spool: ask the authority for one without --since, --entries-until or --no-entries", job.Grant.Holder)
 	}
 	s := &salvaging{Job: job, epochs: map[chain.Hash]*epoch{}, needed: map[chain.Hash]bool{}, others: map[string]bool{}, seen: map[chain.Hash]bool{}}
 	s.savedBelow = map[chain.Stream]uint32{}

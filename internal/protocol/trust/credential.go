@@ -172,10 +172,45 @@ type Grant struct {
 // A Narrowing takes something away from a grant (R40). The zero one takes nothing.
 type Narrowing struct {
 	Since     time.Time // it opens no epoch from before
+	Until     time.Time // nor one from after
 	NoEntries bool      // it opens no epoch at all, and signs no evidence
 }
 
-func (n Narrowing) isNarrow() bool { return n.NoEntries || !n.Since.IsZero() }
+// What a narrow grant opens, in its encoding.
+const (
+	opensNothing = iota
+	opensSince
+	opensPeriod // and its end follows
+)
+
+func (n Narrowing) isNarrow() bool { return n.NoEntries || n.HasPeriod() }
+
+// HasPeriod reports whether the entries that the grant opens have a beginning or an end of their own.
+func (n Narrowing) HasPeriod() bool { return !n.Since.IsZero() || !n.Until.IsZero() }
+
+func (n Narrowing) appendNarrowing(b []byte) []byte {
+	b = appendTime(b, n.Since)
+	switch {
+	case n.NoEntries:
+		return append(b, opensNothing)
+	case n.Until.IsZero():
+		return append(b, opensSince)
+	}
+	return appendTime(append(b, opensPeriod), n.Until)
+}
+
+func readNarrowing(r *codec.Reader) (n Narrowing) {
+	n.Since = readTime(r)
+	opens := r.U8(opensPeriod)
+	n.NoEntries = opens == opensNothing
+	if opens == opensPeriod {
+		n.Until = readTime(r)
+	}
+	if !n.isNarrow() || opens == opensPeriod && n.Until.IsZero() {
+		r.Fail() // it has another encoding
+	}
+	return n
+}
 
 // CoversEpochSince reports whether an epoch is late enough, by a server's date or its host's, in microseconds.
 func (n Narrowing) CoversEpochSince(date int64) bool {
@@ -190,7 +225,7 @@ func (g *Grant) appendBody(b []byte) []byte {
 	}
 	b = appendTime(b, g.NotAfter)
 	if g.isNarrow() {
-		b = codec.Bool(appendTime(b, g.Since), !g.NoEntries)
+		b = g.appendNarrowing(b)
 	}
 	return b
 }
@@ -217,7 +252,7 @@ func (g *Grant) Sign(c *Cluster, authority ed25519.PrivateKey) error {
 	}
 	g.Cluster = c.ID()
 	g.Signature = Sign(authority, g.signed())
-	errs := []error{CheckName(g.Holder), CheckTime(g.NotAfter), CheckTime(g.Since), g.Verify(c)}
+	errs := []error{CheckName(g.Holder), CheckTime(g.NotAfter), CheckTime(g.Since), CheckTime(g.Until), g.Verify(c)}
 	for _, h := range g.Hosts {
 		errs = append(errs, CheckPattern(h))
 	}
@@ -256,7 +291,10 @@ func MatchesAny(patterns []string, host string) bool {
 // CoversEpochReceived reports whether g covers an epoch that servers first received
 // at a time, in microseconds (R28). A server whose clock was set back would
 // otherwise give an ended grant all that has been written since.
-func (g *Grant) CoversEpochReceived(received int64) bool { return received <= g.NotAfter.UnixMicro() }
+func (g *Grant) CoversEpochReceived(received int64) bool {
+	isAfterItsPeriod := !g.Until.IsZero() && received > g.Until.UnixMicro()
+	return received <= g.NotAfter.UnixMicro() && !isAfterItsPeriod
+}
 
 // Append appends g's encoding.
 func (g *Grant) Append(b []byte) []byte { return append(g.appendBody(b), g.Signature[:]...) }
@@ -273,11 +311,7 @@ func (g *Grant) Read(r *codec.Reader) {
 	g.NotAfter = readTime(r)
 	g.Narrowing = Narrowing{}
 	if r.Len() > len(g.Signature) {
-		g.Since = readTime(r)
-		g.NoEntries = !r.Bool()
-		if !g.isNarrow() {
-			r.Fail()
-		}
+		g.Narrowing = readNarrowing(r)
 	}
 	r.Fill(g.Signature[:])
 }
@@ -315,5 +349,5 @@ func inForce(isRevoked bool, notAfter, now time.Time) error {
 	return nil
 }
 
-// EdgeOfAGrant is how much earlier a grant begins than was asked. To prove a window's edge, a rebuild opens the epoch before it.
+// EdgeOfAGrant is how much wider a grant's period is than was asked, at each end. To prove a window's edge, a rebuild opens the epoch beyond it.
 const EdgeOfAGrant = 3 * time.Minute

@@ -307,7 +307,7 @@ def absence(case: dict, result: dict) -> None:
 
 def main():
     checks = {f.__name__: f for f in (absence, agreement, answers, batches, clusters, cuts, exhibits, later, receipts, registrars, runs, secrets, statements, unwrap, words)}
-    checks["rivals"] = checks["held"] = checks["images"] = absence  # these are bundles too
+    checks["rivals"] = checks["held"] = checks["images"] = checks["periods"] = absence  # these are bundles too
     cases = failures = 0
     for path in sorted(set(FOLDER.glob("*.json")) - {FOLDER / "cluster.json"}):
         for case in json.loads(path.read_text()):
