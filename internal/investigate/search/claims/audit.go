@@ -1,3 +1,5 @@
+//go:build !windows
+
 package claims
 
 import (
@@ -20,7 +22,7 @@ func readAudit(line string) (c Claim, isKnown bool) {
 	if err != nil {
 		return Claim{}, false
 	}
-	c.Format, c.Time, c.Program, c.Message = "auditd", record.Timestamp, record.RecordType.String(), record.RawData
+	c.Format, c.Time, c.Writer, c.Message = "auditd", record.Timestamp, record.RecordType.String(), record.RawData
 
 	if decoded, err := record.Data(); err == nil {
 		var pairs []string
@@ -30,7 +32,7 @@ func readAudit(line string) (c Claim, isKnown bool) {
 		}
 		c.Message = strings.Join(pairs, " ")
 	}
-	c.set("record_type", c.Program)
+	c.set("record_type", c.Writer)
 	c.set("sequence", strconv.FormatUint(uint64(record.Sequence), 10))
 	return c, true
 }

@@ -13,7 +13,7 @@ import (
 type Claim struct {
 	Format  string    // syslog, journal, otlp or auditd
 	Time    time.Time // zero if it gives none
-	Program string    // that has written it, with its process if it names one
+	Writer  string    // the program, with its machine and its process where the entry has those before its message
 	Message string
 	Fields  map[string]string
 
@@ -42,10 +42,10 @@ func Read(entry []byte, sealed time.Time) (c Claim, isKnown bool) {
 
 // Summary returns the message as a classic log would have it.
 func (c *Claim) Summary() string {
-	if c.Program == "" {
+	if c.Writer == "" {
 		return c.Message
 	}
-	return c.Program + ": " + c.Message
+	return c.Writer + ": " + c.Message
 }
 
 func program(name, process string) string {

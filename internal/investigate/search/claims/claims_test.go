@@ -8,13 +8,15 @@ import (
 var sealed = time.Date(2027, 1, 10, 12, 0, 0, 0, time.UTC)
 
 var samples = []struct{ entry, format, time, summary, field, value string }{
-	{"Jan  9 13:06:56 web sshd[1291]: Accepted müller", "syslog", "2027-01-09T13:06:56Z", "sshd[1291]: Accepted müller", "hostname", "web"},
-	{"Dec 31 23:59:59 web sudo: x", "syslog", "2026-12-31T23:59:59Z", "sudo: x", "program", "sudo"},
-	{"Jan 11 01:00:00 web cron: in a zone ahead", "syslog", "2027-01-11T01:00:00Z", "cron: in a zone ahead", "program", "cron"},
-	{"Feb 29 01:00:00 web cron: x", "syslog", "2024-02-29T01:00:00Z", "cron: x", "program", "cron"},
+	{"Jan  9 13:06:56 web sshd[1291]: Accepted müller", "syslog", "2027-01-09T13:06:56Z", "web sshd[1291]: Accepted müller", "hostname", "web"},
+	{"Dec 31 23:59:59 web sudo: x", "syslog", "2026-12-31T23:59:59Z", "web sudo: x", "program", "sudo"},
+	{"Jan 11 01:00:00 web cron: in a zone ahead", "syslog", "2027-01-11T01:00:00Z", "web cron: in a zone ahead", "program", "cron"},
+	{"Feb 29 01:00:00 web cron: x", "syslog", "2024-02-29T01:00:00Z", "web cron: x", "program", "cron"},
 	{"<38>Jan  9 13:06:56 sshd[7]: local", "syslog", "2027-01-09T13:06:56Z", "sshd[7]: local", "facility", "auth"},
-	{"2027-01-10T11:00:00.123456+01:00 web systemd[1]: Started", "syslog", "2027-01-10T10:00:00.123456Z", "systemd[1]: Started", "pid", "1"},
-	{`<165>1 2003-10-11T22:14:15.003Z m app - ID47 [ex@1 iut="3"] An event`, "syslog", "2003-10-11T22:14:15.003Z", "app: An event", "data.ex@1.iut", "3"},
+	{"2027-01-10T11:00:00.123456+01:00 web systemd[1]: Started", "syslog", "2027-01-10T10:00:00.123456Z", "web systemd[1]: Started", "pid", "1"},
+	{`<165>1 2003-10-11T22:14:15.003Z m app - ID47 [ex@1 iut="3"] An event`, "syslog", "2003-10-11T22:14:15.003Z", "m app: An event", "data.ex@1.iut", "3"},
+	{"2027-01-10T11:00:00Z ERROR no such user", "syslog", "2027-01-10T11:00:00Z", "2027-01-10T11:00:00Z ERROR no such user", "hostname", ""},
+	{"Jan 10 12:00:00 web sshd[1] x", "syslog", "2027-01-10T12:00:00Z", "Jan 10 12:00:00 web sshd[1] x", "pid", ""},
 	{`<165>1 - - - - - - no time`, "syslog", "", "no time", "severity", "notice"},
 	{
 		`{"__CURSOR":"s=1","__REALTIME_TIMESTAMP":"1799578800000009","_SOURCE_REALTIME_TIMESTAMP":"1799578800000001","_PID":"7","_COMM":"sshd","_SYSTEMD_UNIT":"ssh.service","MESSAGE":"a \"b\""}`,

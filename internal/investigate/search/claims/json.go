@@ -18,7 +18,7 @@ func readJournal(entry []byte) (c Claim, isKnown bool) {
 	}
 	c.Format, c.Message = "journal", c.Fields["MESSAGE"]
 	delete(c.Fields, "MESSAGE")
-	c.Program = program(cmp.Or(c.Fields["SYSLOG_IDENTIFIER"], c.Fields["_COMM"]), c.Fields["_PID"])
+	c.Writer = program(cmp.Or(c.Fields["SYSLOG_IDENTIFIER"], c.Fields["_COMM"]), c.Fields["_PID"])
 	// As in journalctl, the time at which the writer sent it comes before that at which journald took it.
 	micros, err := strconv.ParseInt(cmp.Or(c.Fields["_SOURCE_REALTIME_TIMESTAMP"], c.Fields["__REALTIME_TIMESTAMP"]), 10, 64)
 	if err == nil {
@@ -95,7 +95,7 @@ func readOTLP(entry []byte) (c Claim, isKnown bool) {
 	c.set("severity", record.SeverityText)
 	c.set("trace_id", record.TraceID)
 	c.set("span_id", record.SpanID)
-	c.Format, c.Program, c.Message = "otlp", c.Fields["resource.service.name"], record.Body.String()
+	c.Format, c.Writer, c.Message = "otlp", c.Fields["resource.service.name"], record.Body.String()
 
 	happened, _ := record.TimeUnixNano.Int64()
 	observed, _ := record.ObservedTimeUnixNano.Int64()

@@ -1,6 +1,8 @@
 package claims
 
 import (
+	"bytes"
+	"strings"
 	"time"
 
 	"github.com/leodido/go-syslog/v4"
@@ -28,6 +30,10 @@ func readSyslog(entry []byte, sealed time.Time) (c Claim, isKnown bool) {
 		return Claim{}, false
 	}
 	c = claimOf(&classic.Base)
+	// The parser takes any line that begins with a time, and can then lose a word of it.
+	if classic.Appname == nil || !bytes.HasSuffix(entry, []byte(c.Summary())) {
+		c = Claim{Format: c.Format, Time: c.Time, Message: string(entry)}
+	}
 	if c.Time.Year() == 0 {
 		c.Time, c.LacksZone = withYear(c.Time, sealed), true
 	}
@@ -37,7 +43,7 @@ func readSyslog(entry []byte, sealed time.Time) (c Claim, isKnown bool) {
 func claimOf(m *syslog.Base) (c Claim) {
 	c.Format = "syslog"
 	c.Time = valueOf(m.Timestamp)
-	c.Program = program(valueOf(m.Appname), valueOf(m.ProcID))
+	c.Writer = strings.TrimSpace(valueOf(m.Hostname) + " " + program(valueOf(m.Appname), valueOf(m.ProcID)))
 	c.Message = valueOf(m.Message)
 	c.set("facility", valueOf(m.FacilityLevel()))
 	c.set("severity", valueOf(m.SeverityLevel()))
