@@ -169,3 +169,4 @@ that saves at under two thirds of the relays' pace, as on a host's own full link
 2. A vain call **excuses** relays that save something in every round, until the backlog is gone. A fleet thus stays on its relays while the servers work off an outage. A host that reaches no relay, or is about to give up, excuses nothing.
 3. Excuse or not, a host calls once its oldest item's wait has grown by 33 to 66 s, and goes direct unless that call shows that it would not help. The growth counts from the last call or outage, or from the end of the
    relays' first silence, which may have been one. The wait that is allowed then shrinks by a second in every eight.
+4. A call whose receipts say that the servers are overloaded is in vain too, if the relays have kept [an eighth of its pace](calls-in-an-overload.md) since the last one.

@@ -16,6 +16,7 @@ import (
 //   - A host whose relays save too little calls in its turn, unless it has done no better without them since it last
 //     had no backlog. Neither relays nor three liars can make a call fail, so they cannot earn that excuse.
 //   - Excuse or not, it calls before its oldest item's wait has grown by longestRound (overdue.go).
+//   - A call that is saved has it go direct, unless that promises too little: see promisesNothing and hasHadItsShare.
 //
 // The excuse is for the end of an outage. Servers that are working off a fleet's backlog answer any one
 // host's own call sooner than its relays do, but could not answer those of all.
@@ -31,6 +32,9 @@ type calls struct {
 	foundRoom  bool // the last save was a call's, by servers that signed for less than a full load
 
 	roundBegan time.Time // with a relay's last save, or the end of the last call
+
+	judgedFrom  time.Time // the end of the last call, or when the host last had no backlog
+	settledThen uint64    // items
 }
 
 // fleetSpread returns over how long a time the fleet's calls to the servers have to be spread.
@@ -95,6 +99,7 @@ type standby struct {
 	relaysHaveCome  bool   // since it was opened, a relay has brought receipts for the oldest item
 	hasReachedSeven bool
 	beganInOutage   bool
+	foundOverload   bool // four signers of its save have said so
 	isOverdue       bool // see Outbox.isOverdue
 	isLastResort    bool // see FallBack
 }
@@ -160,7 +165,7 @@ func (o *Outbox) reviewStandby(now time.Time) {
 		o.calls.isInOutage = true
 	case r.savedAt.IsZero():
 		o.offerOldest(r, now)
-	case o.standby.isOverdue && o.promisesNothing(r.lastTook, now):
+	case o.standby.isOverdue && o.promisesNothing(r.lastTook, now), o.hasHadItsShare(now):
 		o.endVainCall(now)
 	case o.hasCome(r.savedAt.Add(grace), now):
 		o.goDirect(now)
@@ -214,6 +219,27 @@ func (o *Outbox) promisesNothing(took time.Duration, now time.Time) bool {
 	return last.wasSlower && isAsLate && last.pace < h.paceSince(last.began, now)
 }
 
+// hasHadItsShare reports whether the call has found the servers overloaded, and the relays have done their part of what
+// such servers allow. One record passes any backlog, but overloaded servers let a direct host go on only one record at a time.
+//
+// So the relays may have taken longerThanDirect times as long for each item as the call has. That counts only from
+// the last call, so they can bank nothing. And the receipts come straight from the servers, so they are of no earlier overload.
+func (o *Outbox) hasHadItsShare(now time.Time) bool {
+	if !o.standby.foundOverload || !o.mayHangUp() {
+		return false
+	}
+	h := &o.hosts[0]
+	byDirect := time.Duration(h.settled-o.calls.settledThen) * o.standby.route.lastTook
+	byRelays := min(now.Sub(o.calls.judgedFrom), h.oldestWait(now))
+	return byRelays <= longerThanDirect*byDirect
+}
+
+// judgeFrom begins the time for which the relays answer at the next call.
+func (c *calls) judgeFrom(h *hostQueue, now time.Time) {
+	c.judgedFrom = now
+	c.settledThen = h.settled
+}
+
 func (o *Outbox) endVainCall(now time.Time) {
 	o.hangUp(o.standby.route, now)
 	o.calls.hasExcuse = true
@@ -223,6 +249,7 @@ func (o *Outbox) endVainCall(now time.Time) {
 func (o *Outbox) hangUp(r *Route, now time.Time) {
 	o.closeRoute(r, now)
 	o.calls.roundBegan = now
+	o.calls.judgeFrom(&o.hosts[0], now)
 	o.pardon.grant(&o.hosts[0], now)
 }
 
@@ -233,6 +260,7 @@ func (o *Outbox) noteServersSave(it *Item, now time.Time) {
 	if isOldest && now.Sub(it.Made) < stalledAfter {
 		o.calls.hasExcuse = false
 		o.calls.unanswered = 0
+		o.calls.judgeFrom(h, now)
 		o.pardon = pardon{}
 	}
 	// A silence that ends before the host's turn may have been an outage too. Relays get that benefit of the doubt once.

@@ -265,3 +265,87 @@ func TestAHostStaysWithItsRelaysWhileTheServersSignThatTheyAreOverloaded(t *test
 		}
 	}
 }
+
+// inAnOverload returns a network whose servers sign that they are overloaded, and take so long for what comes direct.
+// Its relays, together, save one batch in each interval.
+func inAnOverload(t *testing.T, byDirect, interval time.Duration) *network {
+	n := newNetwork(t, 40)
+	n.isOverloaded = true
+	began := n.now
+	n.takes = func(route string, it *Item) time.Duration {
+		if route == direct {
+			return byDirect
+		}
+		return max(began.Add(time.Duration(it.serial)*interval).Sub(n.now), byDirect)
+	}
+	return n
+}
+
+// R45. The relays save a third of what the host writes. Each call passes their line, and is saved.
+func TestALongOverloadMakesAHostCallButNotGoDirect(t *testing.T) {
+	t.Parallel()
+	n := inAnOverload(t, 600*time.Millisecond, 3*linger)
+	const length = 10 * time.Minute
+	for range length / linger {
+		n.write(linger)
+		if n.box.IsDirect() {
+			t.Fatalf("it goes direct when its oldest batch has waited for %v", n.box.hosts[0].oldestWait(n.now))
+		}
+	}
+	if calls := n.offered[direct]; calls < int(length/longestRound)/2 || calls > int(2*length/longestRound) {
+		t.Errorf("it has offered the servers %d batches itself", calls)
+	}
+}
+
+// R45. The servers are overloaded, and hostile relays use that to starve one host.
+func TestRelaysCannotHideBehindAnOverload(t *testing.T) {
+	t.Parallel()
+	const byDirect, batches = 100 * time.Millisecond, 500
+	for _, times := range []time.Duration{longerThanDirect - 1, longerThanDirect + 1, 10 * longerThanDirect, 1000 * longerThanDirect} {
+		n := inAnOverload(t, byDirect, times*byDirect)
+		n.write(batches * linger)
+		n.run(longerThanDirect*batches*byDirect + 2*longestRound)
+		if oldest := n.box.Oldest(0); oldest != nil {
+			t.Errorf("relays that take %d times as long as the servers still hold batch %d", times, oldest.serial)
+		}
+		if isStarved := times > longerThanDirect; isStarved != (n.offered[direct] > 20) {
+			t.Errorf("where they take %d times as long, %d batches went direct", times, n.offered[direct])
+		}
+	}
+}
+
+// R45. The overload ends, and the relays go on handing out receipts that were signed during it.
+func TestRelaysCannotKeepAnOverloadsExcuse(t *testing.T) {
+	t.Parallel()
+	n := inAnOverload(t, 600*time.Millisecond, 3*linger)
+	n.write(3 * time.Minute)
+	n.isOverloadOver = true
+	for range (longestRound + stalledAfter) / linger {
+		if n.write(linger); n.box.IsDirect() {
+			return
+		}
+	}
+	t.Error("a round later, the host is still with them")
+}
+
+// R45. The relays save their part of a large backlog, and then nothing.
+func TestRelaysBankNoCreditInAnOverload(t *testing.T) {
+	t.Parallel()
+	const batches, lastSaved, interval = 3000, 2500, 3 * linger
+	n := inAnOverload(t, 600*time.Millisecond, interval)
+	inTurn := n.takes
+	n.takes = func(route string, it *Item) time.Duration {
+		if route != direct && it.serial > lastSaved {
+			return never
+		}
+		return inTurn(route, it)
+	}
+	n.write(batches * linger)
+	n.run(lastSaved*interval - batches*linger)
+	for range 2 * longestRound / time.Second {
+		if n.run(time.Second); n.box.IsDirect() {
+			return
+		}
+	}
+	t.Error("two rounds later, the host is still with them")
+}

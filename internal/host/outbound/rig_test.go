@@ -75,8 +75,9 @@ type rig struct {
 	now      time.Time
 	reviewAt time.Time
 
-	isUnmarked   bool // the epochs that it opens
-	isOverloaded bool // so the servers say in their receipts for batches
+	isUnmarked     bool // the epochs that it opens
+	isOverloaded   bool // so the servers say in their receipts for batches
+	isOverloadOver bool // and only relays still bring such receipts
 
 	hosts   []rigHost
 	made    int // items, from which their fingerprints are made
@@ -190,7 +191,7 @@ func (r *rig) save(route *Route, offers ...Request) {
 	r.t.Helper()
 	for _, offer := range offers {
 		receipts := receiptsFor(offer.Item, firstSeven)
-		if r.isOverloaded && !offer.Item.IsCheckpoint() {
+		if r.isOverloaded && !offer.Item.IsCheckpoint() && !(r.isOverloadOver && route.IsDirect()) {
 			for server := range receipts {
 				receipts[server] = commitsOfOverloaded()[server].Receipt(numberOf(offer.Item))
 			}
