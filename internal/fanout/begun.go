@@ -20,8 +20,8 @@ import (
 // Quick pings lift it. Saves are then slow for another reason, such as a slow disk, and fewer would be no quicker.
 //
 // A thief's offers may never be saved. A later save passes over those, once they are twice as old as usual: the copy of a batch
-// that another relay has brought is saved at once, and says nothing of those before it. If no later one is saved, they
-// stop counting after hopelessAfter and make as much more room, so each such wait lets twice as many through.
+// that another relay has brought is saved at once, and says nothing of those before it. They stop counting
+// after hopelessAfter in any case. If nothing is saved in that time they make as much more room, so each such wait lets twice as many through.
 
 // begun is what a dispatcher knows of that. Offers are counted in the order in which they came.
 type begun struct {
@@ -33,6 +33,7 @@ type begun struct {
 	room    int // for such offers
 
 	newestSaved uint64
+	savedAt     time.Time     // of any offer
 	usualTime   time.Duration // from begun to saved
 	latelySaved fading        // offers, over about the time that may be begun
 	hopeless    int           // offers that have stopped counting since the last save
@@ -70,6 +71,7 @@ func (b *begun) noteSaved(r *request, now time.Time) {
 	b.newestSaved = max(b.newestSaved, r.offersUpTo)
 	b.latelySaved.fade(now, max(b.ahead, begunAhead))
 	b.latelySaved.amount++
+	b.savedAt = now
 	b.hopeless = 0
 }
 
@@ -113,7 +115,9 @@ func (b *begun) passOverFinished(now time.Time) {
 			b.unsaved--
 		case age >= hopelessAfter:
 			b.unsaved--
-			b.hopeless++
+			if now.Sub(b.savedAt) >= hopelessAfter {
+				b.hopeless++
+			}
 		default:
 			return
 		}

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
 	"github.com/shardwitness/shardwitness/internal/lab/workload"
 )
 
@@ -23,21 +22,29 @@ func starvedFleet(seconds workload.Seconds) (*workload.Workload, func(*run)) {
 	}
 }
 
-// Promise 109. The load is three times what is carried.
+// Promise 109. The load is three times what is carried, for so long that most hosts are overdue and call the servers (R45).
 func TestAnOverloadOfTheProcessorsCostsOnlyItsExcess(t *testing.T) {
-	const from, until, span = 2, 22, 10
-	w, starve := starvedFleet(until + span)
-	w.Bursts = []workload.Burst{{Period: workload.Period{At: from, For: until - from}, HostShare: 1, Times: 9}}
+	expectOnlyTheExcessToWait(t, 3, 90)
+}
+
+// Here the servers have read several seconds of work before any save is late.
+func TestASuddenOverloadOfNineTimesCostsOnlyItsExcess(t *testing.T) {
+	expectOnlyTheExcessToWait(t, 9, 20)
+}
+
+func expectOnlyTheExcessToWait(t *testing.T, times float64, length int) {
+	const from, span = 2, 10
+	until := from + length
+	w, starve := starvedFleet(workload.Seconds(until + span))
+	w.Bursts = []workload.Burst{{Period: workload.Period{At: from, For: workload.Seconds(length)}, HostShare: 1, Times: times * carried / w.Rate}}
 	playWith(t, w, starve, func(t *testing.T, seconds []second) {
 		for at := from; at < until; at += span {
 			if saved := together(seconds[at : at+span]).saved; saved < carried*8/10 {
 				t.Errorf("from second %d on, %d entries a second are saved", at, saved)
 			}
 		}
-		knownbug.ExpectAtTimes(t, "saves sag after an overload", func(t testing.TB) {
-			if saved := together(seconds[until:]).saved; saved <= int(w.Rate) {
-				t.Errorf("the backlog does not shrink: %d entries a second are saved afterwards", saved)
-			}
-		})
+		if saved := together(seconds[until:]).saved; saved <= int(w.Rate) {
+			t.Errorf("the backlog does not shrink: %d entries a second are saved afterwards", saved)
+		}
 	})
 }

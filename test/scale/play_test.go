@@ -215,12 +215,13 @@ func (r *run) playFault(fault workload.Fault) {
 		}
 		return
 	}
+	var killing sync.WaitGroup
 	for _, n := range fault.Servers {
-		go r.kill[n]()
+		killing.Go(r.kill[n])
 	}
 	if fault.Do == workload.Hostile {
+		killing.Wait()
 		for _, n := range fault.Servers {
-			r.kill[n]()
 			r.startServer(n, true)
 		}
 	}
