@@ -10,13 +10,16 @@ import shutil
 import signal
 import sys
 import tempfile
+import time
 import traceback
 
 sys.dont_write_bytecode = True
 
 import record
 import selftest
-from judge import Judge, Verdicts
+from comparisons import judge
+from judge import Verdicts
+from long_scenarios import LENGTHS
 from scenarios import SCENARIOS, Run
 from world import MachineLacks, World
 
@@ -39,21 +42,22 @@ PROMISES = {
     41: "writes resume after a fault", 42: "servers get ready again", 43: "commands end in time", 44: "nothing crashes",
     46: "a cut takes nothing young or held", 47: "expiry is not damage", 48: "expiry works with three out", 49: "a full disk loses nothing; a purge shows",
     59: "a revocation makes no gap", 60: "a hole that may be filled is shown", 62: "SIGINT and SIGHUP stop cleanly",
-    68: "an upgrade under load loses nothing", 80: "search is exact, or names what it missed", 81: "watch shows each host's true state",
+    68: "an upgrade under load loses nothing", 75: "what is on hold stays", 80: "search is exact, or names what it missed", 81: "watch shows each host's true state",
     83: "what a frozen host saves is safe", 84: "a cut between two sites stops no writes",
     85: "an exhibit verifies to its lines, unless changed", 86: "an exhibit lists true neighbors only", 87: "three liars prevent no exhibit",
     89: "one of many disks can be replaced", 90: "disks that are away mislead nobody", 91: "drains, swaps and missing flags lose nothing",
     115: "a registrar works with three out", 116: "a stolen registrar replaces no life", 117: "no notice stops a host",
     121: "'absent' and 'retired' are true", 122: "a retirement hides nothing", 123: "a stolen registrar and liars hide nothing",
+    135: "tail skips nothing, and invents nothing", 136: "an index changes no answer", 137: "images answer as servers do",
 }
 
 
 def limit_time(world, seconds):
     """Ends a run that hangs. Waits for servers to be ready do not count, since each has its own limit, which promise 42 judges."""
-    end = record.now() + seconds
+    end = time.monotonic() + seconds
 
     def look(*_):
-        left = end + sum(e["t1"] - e["t0"] for e in list(world.record.events) if e["kind"] == "settle") - record.now()
+        left = end + sum(e["t1"] - e["t0"] for e in list(world.record.events) if e["kind"] == "settle") - time.monotonic()
         if left < 1:
             raise TimeoutError("the run is out of time")
         signal.alarm(int(left))
@@ -66,7 +70,8 @@ def play(name, seed, seconds, programs, old=None):
     """Returns the run's folder, its events, and whatever went wrong with the harness itself."""
     folder = tempfile.mkdtemp(prefix=f"promise-check-{name}-{seed}-")
     world = World(os.getcwd(), folder, f"{name} {seed}", old, programs)
-    limit_time(world, seconds + OVERTIME)
+    record.Calendar.ahead = 0
+    limit_time(world, seconds + LENGTHS.get(name, 0) + OVERTIME)
     try:
         run = Run(world, seconds)
         SCENARIOS[name](run)
@@ -99,7 +104,8 @@ def totals_of(events):
             totals["fault: rebuild killed"] += e["resumed"]
         elif e["kind"] == "send" and e["answer"] == "saved":
             totals["entries confirmed"] += e["count"]
-        elif e["kind"] in ("verify", "audit", "hosts", "status", "theft", "revoke", "expiry", "purge", "watch", "registrar", "impostor"):
+        elif e["kind"] in ("verify", "audit", "hosts", "status", "theft", "revoke", "expiry", "purge", "watch", "registrar", "impostor",
+                           "tail", "seizure", "hold", "indexed"):
             totals[e["kind"]] += 1
     return totals
 
@@ -117,7 +123,7 @@ def show(verdicts, totals):
 def main():
     about = "\n".join(f"  {name:13} {play.__doc__}" for name, play in SCENARIOS.items())
     parser = argparse.ArgumentParser(description=__doc__, epilog=f"scenarios:\n{about}", formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--scenario", default="random", help="one name, several with commas, or 'all' (default random)")
+    parser.add_argument("--scenario", help="one name, several with commas, or 'all' (default random, and outage for --self-test)")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--runs", type=int, default=1, help="of each scenario, with the seeds that follow --seed")
     parser.add_argument("--seconds", type=int, default=40, help="of faults in each run (default 40)")
@@ -127,13 +133,20 @@ def main():
     parser.add_argument("--judge", metavar="RECORD", help="only judge a record that was kept")
     parser.add_argument("--json", metavar="FILE", help="append one line of JSON for each run")
     parser.add_argument("--self-test", action="store_true", help="plant faults in a good record, and see that each is found")
+    parser.add_argument("--logs", metavar="FILE", nargs="+", default=[], help="real logs, whose lines some hosts write; give them to --judge too")
     args = parser.parse_args()
+    args.scenario = args.scenario or ("outage" if args.self_test else "random")
+    for path in args.logs:
+        with open(path, "rb") as log:
+            record.LOG_LINES += log.read().splitlines()
     names = list(SCENARIOS) if args.scenario == "all" else args.scenario.split(",")
     if unknown := set(names) - set(SCENARIOS):
         parser.error(f"no scenario is called {', '.join(unknown)}")
     if args.judge:
         events = record.load(args.judge)
-        verdicts = Judge(events).judge()
+        if args.self_test:
+            return selftest.run(events)
+        verdicts = judge(events)
         show(verdicts, totals_of(events))
         return 1 if verdicts.broken else 0
     if not all(os.access(f"{args.programs}/{program}", os.X_OK) for program in ("shardwitness", "swlab")):
@@ -142,7 +155,7 @@ def main():
     resource.setrlimit(resource.RLIMIT_NOFILE, (min(most, 16384) if most > 0 else 16384, most))
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     if args.self_test:
-        folder, events, errors = play("outage", args.seed, 0, args.programs)
+        folder, events, errors = play(names[0], args.seed, 0, args.programs)
         shutil.rmtree(folder)
         print(*errors, sep="\n", end="", file=sys.stderr)
         return 2 if errors else selftest.run(events)
@@ -158,7 +171,7 @@ def main():
                 failed = failed or args.scenario != "all"
                 continue
             try:
-                verdicts = Judge(events).judge()
+                verdicts = judge(events)
             except Exception:
                 verdicts = Verdicts()
                 errors.append(traceback.format_exc())

@@ -11,16 +11,17 @@ from investigators import read_json, stamp
 from record import NAME, digest, now, seconds
 
 
+def line_of(e: dict) -> list:
+    """Returns an entry's host, life, number, client, n, digest and time, and whether it is marked as sealed after a stop."""
+    data = base64.b64decode(e["message_base64"]) if "message_base64" in e else e["message"].encode()
+    name = NAME.search(data)
+    return [e["host"], e["life"], e["seq"], name and name[1].decode(), name and int(name[2]), digest(data),
+            seconds(e["datetime"]), e.get("sealed_after_stop", False)]
+
+
 def read_lines(path):
-    """Returns [host, life, number, client, n, digest, time, whether it is marked as sealed after a stop] for each line."""
-    result = []
     with open(path, "rb") as lines:
-        for e in (json.loads(line) for line in lines if line.endswith(b"\n")):
-            data = base64.b64decode(e["message_base64"]) if "message_base64" in e else e["message"].encode()
-            name = NAME.search(data)
-            result.append([e["host"], e["life"], e["seq"], name and name[1].decode(), name and int(name[2]), digest(data),
-                           seconds(e["datetime"]), e.get("sealed_after_stop", False)])
-    return result
+        return [line_of(json.loads(line)) for line in lines if line.endswith(b"\n")]
 
 
 class Searcher:

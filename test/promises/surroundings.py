@@ -125,10 +125,10 @@ class PoweredDisk:
 
 
 class Clocks:
-    """Builds the product once more, with a wall clock that is wrong by the seconds in a file."""
+    """Builds the programs once more, with a wall clock that is wrong by the seconds in a file."""
 
     def __init__(self, world):
-        self.program, folder = f"{world.folder}/shardwitness", f"{world.folder}/overlay"
+        self.program, self.swlab, folder = f"{world.folder}/shardwitness", f"{world.folder}/swlab", f"{world.folder}/overlay"
         package = go(world.root, "env", "GOROOT") + "/src/time"
         with open(f"{package}/time.go") as f:
             source = f.read()
@@ -140,7 +140,8 @@ class Clocks:
         for name, text in {**files, "overlay.json": overlay}.items():
             with open(f"{folder}/{name}", "w") as f:
                 f.write(text)
-        go(world.root, "build", "-trimpath", "-overlay", f"{folder}/overlay.json", "-o", self.program, "./cmd/shardwitness", GOEXPERIMENT="runtimesecret")
+        self.overlay = f"{folder}/overlay.json"
+        go(world.root, "build", "-trimpath", "-overlay", self.overlay, "-o", f"{world.folder}/", "./cmd/...", GOEXPERIMENT="runtimesecret")
 
     def fit(self, emitter):
         emitter.clock = Clock(f"{emitter.world.folder}/clock-{emitter.name}")
@@ -163,9 +164,12 @@ class RemoteStore:
 
     name, port, user, password = "store", 7800, "tester", "not-a-secret"
 
-    def __init__(self, world):
+    def __init__(self, world, overlay=None):
+        """With the overlay of Clocks, it goes by the same clock as the servers."""
         self.world, self.folder = world, f"{world.folder}/buckets"
-        program = go(f"{world.root}/tools/s3", "tool", "-n", "versitygw", GOFLAGS="")
+        program = f"{world.folder}/versitygw"
+        flags = ["-overlay", overlay] if overlay else []
+        go(f"{world.root}/tools/s3", "build", "-trimpath", *flags, "-o", program, "github.com/versity/versitygw/cmd/versitygw", GOFLAGS="")
         attributes = f"{world.folder}/bucket-attributes"
         os.mkdir(self.folder)
         os.mkdir(attributes)
