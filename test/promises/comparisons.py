@@ -179,9 +179,10 @@ def check_hold(j: Judge, hold: dict) -> None:
     if not hold["t1"]:
         return
     host = hold["host"]
-    answers = [(r, j.calm(r) or r.get("has_four_holders")) for r in j.of["rebuild"] if r["host"] == host and r["report"] and not r["window"] and not j.beyond_margin(r)]
+    whole = [r for r in j.of["rebuild"] if r["host"] == host and r["report"] and not r["window"] and not j.beyond_margin(r)]
+    answers = [(r, j.calm(r) or r.get("has_four_holders")) for r in whole]
     answers += [(as_rebuild(e, host), True) for e in j.of["seizure"] if host in e["hosts"] and len(e["images"]) == 10 and not e["remote"]]
-    for r, calm in answers:
+    for r, must_have_all in answers:
         if not hold["t1"] < r["t0"] < r["t1"] < (hold["released"] or math.inf):
             continue
         for life in j.lives_of(host):
@@ -189,5 +190,5 @@ def check_hold(j: Judge, hold: dict) -> None:
             first = hold["first_kept"].get(str(life[1]), 1)
             lacking = [n for n in range(first, j.saved_through(life, r["t0"]) + 1) if n not in got]
             says_so = any(f["kind"] == "unavailable" for f in r["report"]["findings"])
-            j.expect([46, 75], not lacking or says_so and not calm,
+            j.expect([46, 75], not lacking or says_so and not must_have_all,
                      f"{j.name(r)} lacks {ranges(lacking)} of life {life[1]}, on hold ({hold['how']}) since {j.at(hold['t1'])}: {brief(r['report'])}")
