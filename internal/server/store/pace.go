@@ -9,10 +9,8 @@ const (
 	// copyLead is how much faster files are copied than their successors come. They have to be listed and removed too.
 	copyLead = 1.125
 
-	// While a copy has that lead, it rests for restWhileAhead times as long as it has used the disk, and
-	// at least so long that it stays below speedWhileAhead bytes a second.
-	restWhileAhead  = 3
-	speedWhileAhead = 256 << 20
+	// slowestCopy is the bytes a second at which a copy goes on although it has that lead.
+	slowestCopy = 32 << 20
 
 	// mergeSlack is how many bytes of new segments a merge may fall behind while offers queue. That is 17 s of the fleet.
 	mergeSlack = 4 << 30
@@ -24,14 +22,13 @@ type pacer func(bytes int, took time.Duration) error
 
 func (s *Store) unpaced() pacer { return func(int, time.Duration) error { return nil } }
 
-// resting leaves the disk to commits for some time after each piece.
+// yielding leaves the disk to commits for rest times as long as it was used.
 // When nothing is being appended there is no one to leave it to.
-func (s *Store) resting(restAfter func(bytes int, took time.Duration) time.Duration) pacer {
+func (s *Store) yielding(rest func() float64) pacer {
 	var owed time.Duration // timers are coarse, so short rests are saved up
-	return func(bytes int, took time.Duration) error {
-		rest := restAfter(bytes, min(took, 50*time.Millisecond))
-		if s.elapsed()-time.Duration(s.lastAppend.Load()) < 250*time.Millisecond {
-			owed += rest
+	return func(_ int, took time.Duration) error {
+		if s.isBeingAppendedTo() {
+			owed += time.Duration(float64(min(took, 50*time.Millisecond)) * rest())
 		}
 		if owed < time.Millisecond {
 			return s.sleep(0)
@@ -43,14 +40,20 @@ func (s *Store) resting(restAfter func(bytes int, took time.Duration) time.Durat
 	}
 }
 
-// restOfLeader is the rest of a copy that has its lead.
-func restOfLeader(bytes int, took time.Duration) time.Duration {
-	return max(restWhileAhead*took, time.Duration(bytes)*time.Second/speedWhileAhead)
+// restWhileAhead follows a piece of a copy. It rests until the copy has lost its lead, or nothing is being appended.
+func (s *Store) restWhileAhead(bytes int, isAhead func() bool) error {
+	const looks = 16
+	step := time.Duration(bytes) * time.Second / slowestCopy / looks
+	for look := 0; look < looks && isAhead() && s.isBeingAppendedTo(); look++ {
+		if err := s.sleep(step); err != nil {
+			return err
+		}
+	}
+	return s.sleep(0)
 }
 
-// restOfRewriter is shorter the more logs are overdue.
-func (s *Store) restOfRewriter(_ int, took time.Duration) time.Duration {
-	return time.Duration(float64(took) * max(0, 1-s.lag()))
+func (s *Store) isBeingAppendedTo() bool {
+	return s.elapsed()-time.Duration(s.lastAppend.Load()) < 250*time.Millisecond
 }
 
 // lag is 0 when no log is overdue, and 1 when rewriting needs the disk to itself.
@@ -62,7 +65,10 @@ func (s *Store) backlog() int64 {
 	return max(0, s.view.Load().weight()-usual)
 }
 
-func (s *Store) whileKeepingUp() pacer { return s.resting(s.restOfRewriter) }
+// whileKeepingUp gives way the less, the more logs are overdue.
+func (s *Store) whileKeepingUp() pacer {
+	return s.yielding(func() float64 { return max(0, 1-s.lag()) })
+}
 
 // aheadOfNewLogs paces the rewriting of some logs, so that it ends a little before as many new ones have come.
 func (s *Store) aheadOfNewLogs(logs []*file) pacer {
@@ -73,14 +79,15 @@ func (s *Store) aheadOfNewLogs(logs []*file) pacer {
 		}
 	}
 	written := -toRead // the reading comes first
-	return s.resting(func(bytes int, took time.Duration) time.Duration {
+	isAhead := func() bool { return float64(written) > copyLead*float64(s.view.Load().weightAfter(logs[len(logs)-1])) }
+	whileBehind := s.whileKeepingUp()
+	return func(bytes int, took time.Duration) error {
 		written += int64(bytes)
-		arrived := s.view.Load().weightAfter(logs[len(logs)-1])
-		if float64(written) > copyLead*float64(arrived) {
-			return restOfLeader(bytes, took)
+		if isAhead() {
+			return s.restWhileAhead(bytes, isAhead)
 		}
-		return s.restOfRewriter(bytes, took)
-	})
+		return whileBehind(bytes, took)
+	}
 }
 
 // aheadOfRewriting paces one merge. It gives way to commits only while it is ahead of the segments
@@ -96,23 +103,17 @@ func (s *Store) aheadOfRewriting(waiting int64) pacer {
 		return arrived - int64(float64(readAndWritten/2)/copyLead)
 	}
 	slack := min(mergeSlack, (s.free.Load()-s.reserve())/8)
-	yield := s.resting(restOfLeader)
-	return s.unlessLogsWait(func(bytes int, took time.Duration) error {
+	return s.unlessLogsWait(func(bytes int, _ time.Duration) error {
 		readAndWritten += int64(bytes)
 		if err := s.outlastBacklog(func() bool { return behind() < slack }); err != nil {
 			return err
 		}
-		if behind() > 0 {
-			return s.sleep(0)
-		}
-		return yield(bytes, took)
+		return s.restWhileAhead(bytes/2, func() bool { return behind() <= 0 })
 	})
 }
 
 // behindCommits leaves the disk to commits for as long as it has used it.
-func (s *Store) behindCommits() pacer {
-	return s.resting(func(_ int, took time.Duration) time.Duration { return took })
-}
+func (s *Store) behindCommits() pacer { return s.yielding(func() float64 { return 1 }) }
 
 // behindRewriting paces work that gives way both to commits and to rewriting.
 func (s *Store) behindRewriting() pacer { return s.unlessLogsWait(s.behindCommits()) }
