@@ -11,6 +11,8 @@ estimate put the catalogue of such segments at 90 billion rows, and quiet hosts 
 
 ## What we do
 
+A large server now does this [only as its segments move](two-writes.md).
+
 64 neighbouring segments become one of up to 16 GiB. On a quiet server, where that is still small, 64 of those are merged once more.
 No segment covers more than a day, so that expiry can free it. Each byte is copied a fixed number of times, however old the store is.
 

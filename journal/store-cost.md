@@ -93,7 +93,7 @@ What pacing can do is to give the saves the disk for a while, and to ask no more
 - One of over 1 GiB rests after each slow commit, for fifty times as long as that took.
 - It stops resting once 128 segments wait, which is after four minutes of the fleet, or when it would lack the room to finish. So that it has such room on a small disk, it takes a quarter of what is free, and not half.
 
-**A run of 70 s therefore does not show that a disk is fast enough.** Count the fresh segments at its end too.
+**A run of 70 s therefore did not show that a disk is fast enough.** Those rests went with [the third write](two-writes.md).
 
 ## What failed, and our wrong guesses
 

@@ -77,7 +77,7 @@ func (s *Store) awaitKept(names []string) {
 		if noted == nil || ext != keptExt || s.view.Load().hasID(noted.id) {
 			continue
 		}
-		if f, _ := s.findKept(noted); f != nil && !f.remote {
+		if f := s.findKept(noted); f != nil && !f.remote {
 			s.awaitReading(f)
 		}
 	}

@@ -195,3 +195,30 @@ func TestALoneLogAmongSeveralIsMergedWithThem(t *testing.T) {
 		t.Errorf("%+v", s.Stats())
 	}
 }
+
+func TestLogsThatACrashLeavesBesideTheirSegmentAreComparedAfterTheStart(t *testing.T) {
+	t.Parallel()
+	for step := 1; ; step++ {
+		disk, m := faultfs.New(), model{}
+		s := open(t, "/store", sorting(3, disk))
+		m.fillLogs(t, s, threeHosts(), 3)
+		disk.Fail(faultfs.Fault{Step: step, Halt: true})
+		if s.rewriteLogs(); disk.Failed() == "" {
+			t.Fatal("no log is removed")
+		} else if !strings.HasPrefix(disk.Failed(), "remove") {
+			continue
+		}
+		disk = disk.Kill()
+		s = open(t, "/store", sorting(3, disk))
+		if m.check(t, s); s.MayHoldMore() {
+			t.Error("the server has to wait for them")
+		}
+		before, _ := disk.List("/store/log")
+		must(t, s.retryKeptFiles())
+		after, _ := disk.List("/store/log")
+		if len(before) != 4 || len(after) != 1 || s.Stats().Logged > 0 {
+			t.Errorf("the logs are %q, and then %q: %+v", before, after, s.Stats())
+		}
+		return
+	}
+}

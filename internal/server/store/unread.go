@@ -53,10 +53,21 @@ func (s *Store) sortedSegmentNames() ([]string, error) {
 	return names, err
 }
 
-func (s *Store) retryKeptFiles() error { return s.retryKept(logExt, remoteExt, segmentExt) }
+func (s *Store) retryKeptFiles() error { return s.retryKept(func(*file) bool { return true }) }
 
-// retryKept tries again to read the kept files that have some endings.
-func (s *Store) retryKept(endings ...string) error {
+// isReadAtStart chooses among the kept files. A start reads logs anyway, but a segment can be far larger. So can the logs
+// that a crash has left beside a segment of several, and unless the server awaits those, they are left to the background too.
+func (s *Store) isReadAtStart(f *file) bool {
+	if f.log == nil {
+		return false
+	}
+	_, isAwaited := s.copies.paths.Load(s.path(f))
+	isOfSeveral := func(g *file) bool { return g.first < g.last && g.first <= f.first && f.last <= g.last }
+	return isAwaited || !slices.ContainsFunc(s.view.Load().segments, isOfSeveral)
+}
+
+// retryKept tries again to read some of the kept files.
+func (s *Store) retryKept(isWanted func(*file) bool) error {
 	names, err := s.sortedSegmentNames()
 	if err != nil {
 		return unlessMissing(err)
@@ -66,17 +77,16 @@ func (s *Store) retryKept(endings ...string) error {
 		if noted == nil || ext != keptExt || s.view.Load().hasID(noted.id) {
 			continue
 		}
-		f, ext := s.findKept(noted)
-		if f != nil && slices.Contains(endings, ext) {
+		if f := s.findKept(noted); f != nil && isWanted(f) {
 			err = errors.Join(err, s.retryKeptFile(f))
 		}
 	}
 	return err
 }
 
-// findKept returns the file that a note is about, and its ending. It returns nil if that is away or
+// findKept returns the file that a note is about. It returns nil if that is away or
 // cannot even be looked at. The note stays, since the file may come back.
-func (s *Store) findKept(noted *file) (*file, string) {
+func (s *Store) findKept(noted *file) *file {
 	for _, ext := range []string{logExt, remoteExt, segmentExt} {
 		found, err := s.fs.Stat(s.pathOf(noted, ext))
 		if err != nil || ext == remoteExt && s.bucket == nil {
@@ -87,9 +97,9 @@ func (s *Store) findKept(noted *file) (*file, string) {
 			f.log = newLogIndex()
 			f.log.size.Store(found.Size)
 		}
-		return f, ext
+		return f
 	}
-	return nil, ""
+	return nil
 }
 
 // retryKeptFile takes back what the store lacks of f, and removes f unless a read has failed.
@@ -254,8 +264,12 @@ func (s *Store) lackingPieces(name chain.Stream, pieces []piece) (lacking []piec
 	if len(pieces) == 0 || err != nil {
 		return nil, err
 	}
+	indexes := pieces[0].Span.Indexes
+	for _, p := range pieces {
+		indexes = indexes.Hull(p.Span.Indexes)
+	}
 	before := map[chain.Hash]chain.Hash{} // for the hash of each record that is held, that of the one before
-	err = s.Read(name, chain.Only(pieces[0].Epoch), chain.Everything, false, func(b Block) error {
+	err = s.Read(name, chain.Only(pieces[0].Epoch), indexes, false, func(b Block) error {
 		records, err := parseBlock(b.Bytes, b.Checkpoint)
 		for _, r := range records {
 			span := r.Share.Span()
