@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
 )
 
 func selectorOf(t testing.TB, o Options, c Conditions) *Selector {
@@ -120,7 +122,7 @@ func FuzzAnAddressIsFoundWhereverItsTextIsAWord(f *testing.F) {
 		asText = append(asText, selectorOf(f, Options{Patterns: []string{address}, WholeWords: true}, Conditions{}))
 		asNetwork = append(asNetwork, inNetwork(f, fmt.Sprint(address, "/", netip.MustParseAddr(address).BitLen())))
 	}
-	f.Fuzz(func(t *testing.T, before, after string) {
+	fuzz.Run(f, func(t *testing.T, before, after string) {
 		for i, address := range addresses {
 			text := []byte(before + address + after)
 			if !asNetwork[i].Matches(text) && asText[i].Matches(text) {
