@@ -5,7 +5,7 @@ import "time"
 // None of these values is part of the protocol.
 const (
 	// Between two passes lies restForStream for each stream, and at least shortestRest.
-	restForStream = 100 * time.Microsecond
+	restForStream = 250 * time.Microsecond
 	shortestRest  = 250 * time.Millisecond
 
 	// What is awaited is first listed after awaitedRest. The rest between two such passes is longer by
