@@ -1,10 +1,12 @@
 package server_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/lab/hostile"
+	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/wire"
@@ -33,6 +35,10 @@ func TestAServerVotesOnceItHasItsPeersOrdersAndBeforeItHasTheirLists(t *testing.
 		gone, revoked, h := b.newCutLife("web-1"), b.Enroll("web-2", 1), b.Enroll("web-3", 1)
 		b.writeLife(gone, all)
 		b.write(h, all, epoch(h, 1, chain.Turn)...)
+		for n := uint64(0); !catchup.IsFarBehind(0, n); n++ {
+			other := b.Enroll(fmt.Sprint("db-", n), 1)
+			b.write(other, []int{0}, other.Begin())
+		}
 		b.stop(0)
 		for _, server := range all[1:] {
 			b.mustPublish(server, gone.CutWhole())

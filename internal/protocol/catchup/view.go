@@ -150,9 +150,12 @@ func (v *View) StateFor(host string) chain.State {
 // which they cannot put off. What they do for repair they can. And the two together would fill the link with copies.
 func (v *View) IsLeftToRepair(stream chain.Stream) bool { return v.leftToRepair[stream] }
 
+// IsFarBehind reports whether a server that lacks so many entries, of so many streams, leaves those to repair.
+func IsFarBehind(entries, streams uint64) bool { return workOf(entries, streams) >= farBehind }
+
 // leftToRepair leaves out a stream once a try at it has failed. The host may have what liars withhold.
 func (t *Tracker) leftToRepair() map[chain.Stream]bool {
-	if t.progress.workLeft() < farBehind {
+	if !IsFarBehind(t.progress.BehindEntries, t.progress.BehindStreams) {
 		return nil
 	}
 	streams := make(map[chain.Stream]bool, t.progress.BehindStreams)

@@ -1,6 +1,9 @@
 package repair
 
-import "github.com/shardwitness/shardwitness/internal/protocol/chain"
+import (
+	"github.com/shardwitness/shardwitness/internal/protocol/catchup"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+)
 
 // IsSettled reports whether the server is ready, and no four peers could hold anything of a stream that it lacks (R24).
 func (r *Repairer) IsSettled(stream chain.Stream) bool {
@@ -17,10 +20,11 @@ func (r *Repairer) IsSettled(stream chain.Stream) bool {
 }
 
 // IsLeftToRepair reports whether a stream's host should resend nothing for now.
-// A server that is starting cannot tell yet how far it is behind.
+// A server that is starting cannot tell yet how far it is behind, and takes all its streams for lacking something.
 func (r *Repairer) IsLeftToRepair(stream chain.Stream) bool {
 	view := r.published.Load().view
-	return view.State == chain.Starting || r.hasBacklog() || r.isReplaying() || view.IsLeftToRepair(stream)
+	mayBeFarBehind := view.State == chain.Starting && catchup.IsFarBehind(0, uint64(r.holder.StreamCount()))
+	return mayBeFarBehind || r.hasBacklog() || r.isReplaying() || view.IsLeftToRepair(stream)
 }
 
 // MayMake reports whether the server makes shares for its peers just now (R44).
