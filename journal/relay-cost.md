@@ -39,7 +39,5 @@ The four builds ran side by side three times on a busy machine, where a signatur
 We had taken the relays' processors for a limit. [Under the whole fleet](where-the-time-goes.md) a relay took 148 µs a batch, or 1.1 of its four cores, and its network took 1.3. Signatures were 11% of its profile.
 Twenty relays of 2,000 hosts would save a sixth of the first part. But each would send 185 MB/s, and those machines drop packets from about 230. So we did not try that there.
 
-## What a host is sent
-
-**A host still gets 3,330 bytes for each batch:** seven commits of 114 bytes, each with a path of eleven hashes. By arithmetic, a signature for each relay would make that 2,200, and cost each server 8,000 signatures a second.
-Trees in which each relay's part is aligned would let the seven paths share their lower halves, for about 2,000, at a third more hashing. Both spend the servers' processors, which are what the fleet is short of. Neither was built.
+The relay has since been [reworked](relay-by-the-beat.md), and now uses the assembly. [What a host is sent](bytes-on-the-wire.md#what-goes-back-to-a-host) is as it was.
+By arithmetic, a signature for each relay would make that 2,200 bytes, and cost each server 8,000 signatures a second. That was not built either.
