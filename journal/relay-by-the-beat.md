@@ -31,7 +31,7 @@ These are 1,000 hosts on a relay of four cores, which is 10,400 batches a second
 
     go test ./test/onerelay -run none -bench Relay -benchtime 1x -for 12s -cores 0-3 [-three-out]
 
-The rig now also offers 100 checkpoints a second, which adds a third to the signatures. So compare only within a table. Where two runs share a row of the yardstick, they shared their moment too.
+The rig now also offers 100 checkpoints a second, which adds a third to the signatures. So compare only within a table. The rows under each signature's check ran at the same moments.
 
 | | µs a batch | Garbage, bytes a batch | p99, ms |
 |---|---|---|---|
@@ -49,9 +49,28 @@ The rig now also offers 100 checkpoints a second, which adds a third to the sign
 **So a batch costs 17% less, and the aim of 60 µs is missed.** The assembly gains 2.5%. Using batches again gains nothing that we can measure in time, and is kept for the collections that it spares.
 The other changes were not timed apart. By the profiles, choosing and encoding rounds fell from 10% of a relay to 8%, acknowledgments without their signatures from 6% to 4%, and allocation from 5% to 2%.
 
-The rig's own p99 does not show a collection, since its cores are never taken away. On real machines, with all but the change to vouchers, a relay collected 4 times in a run of 70 s, and had 10 times before. That run was overloaded, so its heap grew throughout.
+The rig's own p99 does not show a collection, since its cores are never taken away. On real machines, with all but the change to vouchers, a relay collected 4 times in a run of 70 s, where the run before had 10. Both were overloaded, so their heaps grew throughout.
+In the later one the way back to the relay had a median, p90 and p99 of 19, 31 and 103 ms before the faults, where an earlier cluster had 23, 60 and 238. Clusters differ, so that is no comparison of commits.
 
-THREADS
+## Fewer wake-ups
+
+Two cores were a fifth cheaper than four. Each host's message wakes a thread, which wakes another to look for more, and both begin with cold caches. So we built two ways to wake less, and ran them on four cores.
+A signature's check took 66 to 87 µs.
+
+| | µs a batch | Sleeps a batch | p50, ms | p99, ms |
+|---|---|---|---|---|
+| Before the rework | 115, 124, 127 | 0.66 | 74.0 | 79.0, 78.7, 80.3 |
+| **As it is** | 104, 103, 104; and 102, 108 beside the row above | 0.55 | 73.5 | **78.0, 79.1, 78.5** |
+| `GOMAXPROCS=2` | 82, 87, 88 | 0.19 | 74.0 | 81.1, 81.1, 82.3 |
+| [Threads that follow the load](relay-on-fewer-threads.patch), as a server's do | 89, 89, 86 | 0.22 | 74.0 | 82.6, 81.9, 82.7 |
+| [Hosts read once in a beat](hosts-read-in-rounds.patch), by an epoll of its own | 88, 91, 93 | 0.30 | 75.3 | 81.2, 82.1, 82.8 |
+| That, with the tables | 86, 86, 87 | 0.30 | 75.6 | 83.2, 82.6, 82.9 |
+| That, with two threads and no tables | 80, 84, 82 | 0.14 | 76.2 | 86.7, 89.6, 88.1 |
+
+One more run of the second row is missing, as its relay did not start. We suppose that two of the rigs had chosen one port.
+
+**Each gains about 15%, and adds 3 to 4 ms to the p99. We kept neither.** The fleet misses its p99, and its relays have one or two cores idle. None reaches 60 µs on this machine.
+An operator who is short of processors, and not of milliseconds, can set `GOMAXPROCS=2`.
 
 ## What failed, and our wrong guesses
 
