@@ -74,7 +74,7 @@ An operator who is short of processors, and not of milliseconds, can set `GOMAXP
 
 ## What failed, and our wrong guesses
 
-- **We expected the bookkeeping for ten servers to be most of the cost,** and planned a queue of parcels in place of the lines. The profile gave it 13 µs of 91. System calls, TLS and the scheduler have half, and go by the host's message.
+- **We expected the bookkeeping for ten servers to be most of the cost,** and planned a queue of parcels in place of the lines. The profile gave it about 16 µs of 91. System calls, TLS and the scheduler have half, and go by the host's message.
 - **We first took the writes to the hosts for what made a reader late.** On real machines they were only 0.16 of a core. They are moved all the same, but the rests fit the figures better.
 - **Our first cure had the reader wait for its helpers.** It would then have waited for whichever core was stolen.
 - **A host's message still costs two reads.** Go forgets that a socket was readable whenever a read begins, so it has to try first. A session could run inside one such read, but closing the socket would then wait for the session, which may be the one that closes it.
