@@ -31,6 +31,8 @@ type calls struct {
 	isInOutage bool // the last was unanswered, and nothing has been saved since
 	foundRoom  bool // the last save was a call's, by servers that signed for less than a full load
 
+	foundOverload bool // four signers of the last save by the direct route have said so
+
 	roundBegan time.Time // with a relay's last save, or the end of the last call
 
 	judgedFrom  time.Time // the end of the last call, or when the host last had no backlog
@@ -99,7 +101,6 @@ type standby struct {
 	relaysHaveCome  bool   // since it was opened, a relay has brought receipts for the oldest item
 	hasReachedSeven bool
 	beganInOutage   bool
-	foundOverload   bool // four signers of its save have said so
 	isOverdue       bool // see Outbox.isOverdue
 	isLastResort    bool // see FallBack
 }
@@ -225,7 +226,7 @@ func (o *Outbox) promisesNothing(took time.Duration, now time.Time) bool {
 // So the relays may have taken longerThanDirect times as long for each item as the call has. That counts only from
 // the last call, so they can bank nothing. And the receipts come straight from the servers, so they are of no earlier overload.
 func (o *Outbox) hasHadItsShare(now time.Time) bool {
-	if !o.standby.foundOverload || !o.mayHangUp() {
+	if !o.calls.foundOverload || !o.mayHangUp() {
 		return false
 	}
 	h := &o.hosts[0]

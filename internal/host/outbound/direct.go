@@ -54,12 +54,19 @@ func (o *Outbox) isSlowerThanRelays(now time.Time) bool {
 }
 
 // reviewSpell ends one that has made things worse.
+//
+// While the servers are overloaded, no relay is ever in good time. Each host that had once gone direct would stay
+// there, and cost them more than it does by a relay. So the relays are then tried again after a while.
 func (o *Outbox) reviewSpell(now time.Time) {
-	if o.HasFallenBack() && o.reachesARelay() && o.isSlowerThanRelays(now) {
+	switch {
+	case !o.HasFallenBack() || !o.reachesARelay():
+	case o.isSlowerThanRelays(now):
 		o.returnToRelays(now)
 		o.calls.hasExcuse = true
 		o.spell.wasSlower = true
 		o.spell.pace = o.hosts[0].paceSince(o.spell.began, now)
+	case o.calls.foundOverload && now.Sub(o.spell.began.at) >= longestTrial:
+		o.returnToRelays(now)
 	}
 }
 

@@ -349,3 +349,23 @@ func TestRelaysBankNoCreditInAnOverload(t *testing.T) {
 	}
 	t.Error("two rounds later, the host is still with them")
 }
+
+// R45. The relays have saved nothing for a while, and then do their part again. The overload goes on.
+func TestAHostThatHasGoneDirectInAnOverloadReturnsToItsRelays(t *testing.T) {
+	t.Parallel()
+	const byDirect = 600 * time.Millisecond
+	n := inAnOverload(t, byDirect, time.Hour)
+	for !n.box.IsDirect() {
+		n.write(linger)
+	}
+	n.takes = func(route string, _ *Item) time.Duration {
+		if route == direct {
+			return 2 * goodTime
+		}
+		return 2 * stalledAfter
+	}
+	n.write(longestTrial + stalledAfter)
+	if n.box.IsDirect() {
+		t.Error("it still goes direct")
+	}
+}
