@@ -55,6 +55,18 @@ func TestACutLinkBetweenSitesCostsThreeSecondsAtMost(t *testing.T) {
 	}
 }
 
+// Servers 1 and 4 still reach each other. With three dead, each of them also needs all the others.
+func TestALinkThatIsCutForOnlySomeConnectionsGetsADetourToo(t *testing.T) {
+	w := smallFleet(12)
+	w.Faults = []workload.Fault{{Period: workload.Period{At: 0, For: 12}, Do: workload.Kill, Servers: []int{0, 8, 9}}}
+	playWith(t, w, func(r *run) {
+		isSpared := func(n *node) bool { return n == r.network.nodes[r.Address(1)] || n == r.network.nodes[r.Address(4)] }
+		r.network.isCut = func(from, to *node) bool {
+			return from.site+to.site == 1 && r.isDuring(2.3, 10) && !(isSpared(from) && isSpared(to))
+		}
+	}, expectLongestWait(3000))
+}
+
 // R32. A sixth of the hosts have that relay as their main one.
 func TestARelayThatHangsLeavesTheP99Within250Milliseconds(t *testing.T) {
 	playWith(t, smallFleet(10), func(r *run) {

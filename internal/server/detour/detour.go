@@ -47,6 +47,8 @@ type way struct {
 type detour struct {
 	lasts context.Context
 	end   context.CancelFunc
+	// lost has the servers for whose sake it began. It ends once one of those can be reached directly.
+	lost disperse.Set
 	// calls counts those to each server. The helpers take turns, so a liar spoils only some.
 	calls [disperse.Servers]int
 }
@@ -102,18 +104,14 @@ func (r *Router) NoteHeard(peer int) {
 	r.silentFrom[peer].Store(int64(time.Since(r.began) + silentAfter))
 }
 
-// lookAtPeers returns those that have lately spoken, and how long it is at least until a site falls silent.
+// lookAtPeers returns those that have lately spoken, and how long it is at least until one of them has fallen silent.
 func (r *Router) lookAtPeers(cluster *trust.Cluster) (heard disperse.Set, nextLook time.Duration) {
-	left := map[string]time.Duration{}
-	for peer, server := range cluster.Servers {
+	nextLook = reviewEvery
+	for peer := range cluster.Servers {
 		if wait := time.Duration(r.silentFrom[peer].Load()) - time.Since(r.began); wait > 0 {
 			heard = heard.With(peer)
-			left[server.Site] = max(left[server.Site], wait)
+			nextLook = min(nextLook, wait+fallSilentWithin)
 		}
-	}
-	nextLook = reviewEvery
-	for _, wait := range left {
-		nextLook = min(nextLook, wait)
 	}
 	return heard, nextLook
 }
@@ -184,21 +182,44 @@ func (r *Router) Run(ctx context.Context, client *wire.Client, hears func() disp
 		r.setHeard(heard)
 		for peer, server := range cluster.Servers {
 			far := serversIn(cluster, server.Site)
-			isInDoubt := !far.Has(r.index) && (heard&far == 0 || r.IsDetoured(peer))
-			if !isInDoubt || now.Sub(reviewedAt[server.Site]) < reviewEvery {
+			lost := r.lostOf(server.Site, far, heard)
+			if lost == 0 || now.Sub(reviewedAt[server.Site]) < reviewEvery {
 				continue
 			}
 			reviewedAt[server.Site] = now
 			helpers := r.helpersFor(cluster, server.Site) & heard
 			hasBeenSilentForLong := hears()&far == 0 || r.IsDetoured(peer)
-			isCut := anyHears(ctx, client, helpers, far) && r.isCutOff(ctx, cluster, far, hasBeenSilentForLong)
+			isCut := anyHears(ctx, client, helpers, lost) && r.isCutOff(ctx, cluster, lost, hasBeenSilentForLong)
 			if isCut != r.IsDetoured(peer) {
-				r.setDetour(ctx, server.Site, isCut)
+				r.setDetour(ctx, server.Site, isCut, lost)
 				client.DropIdle()
 				r.endWay(server.Site)
 			}
 		}
 	}
+}
+
+// lostOf returns those of a site's servers that may be cut off. A link can fail for only some connections, so the site
+// need not be wholly silent. But such a part counts only while no save is possible without it, or
+// a liar could keep its site on a detour by taking no calls.
+func (r *Router) lostOf(site string, far, heard disperse.Set) disperse.Set {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	lost := far &^ heard
+	d := r.detours[site]
+	if d != nil {
+		lost = d.lost
+	}
+	isNeeded := (heard &^ lost).With(r.index).Len() < disperse.Quorum
+	switch {
+	case far.Has(r.index):
+		return 0
+	case isNeeded:
+		return lost
+	case lost == far || d != nil:
+		return far
+	}
+	return 0
 }
 
 // isCutOff judges the direct way to a site. A short silence and a slow handshake may both come from
@@ -225,7 +246,7 @@ func (r *Router) setHeard(peers disperse.Set) {
 	r.heard = peers
 }
 
-func (r *Router) setDetour(ctx context.Context, site string, isCut bool) {
+func (r *Router) setDetour(ctx context.Context, site string, isCut bool, lost disperse.Set) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if d := r.detours[site]; d != nil {
@@ -235,7 +256,7 @@ func (r *Router) setDetour(ctx context.Context, site string, isCut bool) {
 	}
 	if isCut {
 		r.log.Warn("the link to a site is cut, so calls to it go through a third one", "site", site)
-		d := new(detour)
+		d := &detour{lost: lost}
 		d.lasts, d.end = context.WithCancel(ctx)
 		r.detours[site] = d
 	}
