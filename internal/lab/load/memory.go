@@ -8,6 +8,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/shardwitness/shardwitness/internal/lab/cluster"
@@ -71,15 +72,25 @@ func (h *heap) touch() {
 	}
 	runtime.GC()
 	blocks := make([][]byte, max(h.reserved*7/8-liveHeap(), 0)/touchedAtOnce)
-	together(len(blocks), func(i int) error {
-		blocks[i] = make([]byte, touchedAtOnce)
-		unix.Madvise(blocks[i], unix.MADV_HUGEPAGE) // if it is refused, only time is lost
-		for at := 0; at < touchedAtOnce; at += os.Getpagesize() {
-			blocks[i][at] = 1
-		}
-		return nil
-	})
+	var group errgroup.Group
+	group.SetLimit(1 + runtime.GOMAXPROCS(0)/2) // an emitter that gets no thread for a second seals a stop
+	for i := range blocks {
+		group.Go(func() error {
+			blocks[i] = touchedBlock()
+			return nil
+		})
+	}
+	group.Wait()
 	runtime.GC()
+}
+
+func touchedBlock() []byte {
+	block := make([]byte, touchedAtOnce)
+	unix.Madvise(block, unix.MADV_HUGEPAGE) // if it is refused, only time is lost
+	for at := 0; at < len(block); at += os.Getpagesize() {
+		block[at] = 1
+	}
+	return block
 }
 
 // touchAgainBefore calls touch shortly before a start that is still far off, as it is on many machines.
