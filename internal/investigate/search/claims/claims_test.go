@@ -74,7 +74,7 @@ func FuzzClaims(f *testing.F) {
 	for _, kind := range []string{"SYSCALL", "EXECVE", "PATH", "AVC", "LOGIN", "USER_CMD", "TTY", "SECCOMP"} {
 		f.Add([]byte("type=" + kind + ` msg=audit(1.2:3): arch=c000003e syscall=59 exit=-2 argc=1 a0="x" sig=9 subj=a:b:c:d key=6162 msg='cmd=6162 res=1'`))
 	}
-	fuzz.Run(f, func(t *testing.T, entry []byte) {
+	fuzz.Limit{PerByte: 512, Fixed: 256 << 10}.Run(f, func(t *testing.T, entry []byte) {
 		c, _ := Read(entry, sealed)
 		if _, err := c.Time.MarshalText(); err != nil {
 			t.Errorf("%q claims a time that cannot be written: %v", entry, err)

@@ -122,7 +122,8 @@ func FuzzAnAddressIsFoundWhereverItsTextIsAWord(f *testing.F) {
 		asText = append(asText, selectorOf(f, Options{Patterns: []string{address}, WholeWords: true}, Conditions{}))
 		asNetwork = append(asNetwork, inNetwork(f, fmt.Sprint(address, "/", netip.MustParseAddr(address).BitLen())))
 	}
-	fuzz.Run(f, func(t *testing.T, before, after string) {
+	// Each stretch between colons that is no address costs an error, and there are four searches.
+	fuzz.Limit{PerByte: 4096}.Run(f, func(t *testing.T, before, after string) {
 		for i, address := range addresses {
 			text := []byte(before + address + after)
 			if !asNetwork[i].Matches(text) && asText[i].Matches(text) {
