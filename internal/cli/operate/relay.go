@@ -61,7 +61,7 @@ once it learns that it has been revoked.`,
 		if err != nil {
 			return err
 		}
-		process.LimitRelayHeap(config.Limits.Memory)
+		process.LimitRelayHeap(cmd.Context(), config.Limits.Memory)
 		lanes.UseAssembly()
 		if config.BacklogDir != "" {
 			if err := backlog.CheckDir(durable.OS, config.BacklogDir); err != nil {

@@ -4,6 +4,7 @@ package process
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -103,14 +104,17 @@ func controlGroups(root fs.FS, controller string) (folders []string) {
 	return folders
 }
 
-// LimitRelayHeap keeps garbage from taking a relay past its limit. Nearly all that a relay
-// allocates is garbage within a second, and batches wait while it is collected, so it
-// spends memory on having few collections.
-func LimitRelayHeap(memory int64) {
+// LimitRelayHeap keeps garbage from taking a relay past its limit. Batches wait while it is collected, so a relay spends
+// memory on having few collections. They would also wait for fresh pages, so those are prepared as a server's are, until ctx ends.
+func LimitRelayHeap(ctx context.Context, memory int64) {
+	heap := memory - memory/8 // the rest is for the program and its stacks
+	const usualHeap, margin = 2 << 30, 1 << 30
+	if heap > margin && !hasRaceDetector {
+		go adviseHugeHeap(int(min(usualHeap, heap-margin))).prepare(ctx, func() int64 { return 0 })
+	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(400)
 	}
-	heap := memory - memory/8                   // the rest is for the program and its stacks
 	fromEnvironment := debug.SetMemoryLimit(-1) // only reads it
 	debug.SetMemoryLimit(min(heap, fromEnvironment))
 }
