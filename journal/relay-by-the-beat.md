@@ -52,6 +52,19 @@ The other changes were not timed apart. By the profiles, choosing and encoding r
 The rig's own p99 does not show a collection, since its cores are never taken away. On real machines, with all but the change to vouchers, a relay collected 4 times in a run of 70 s, where the run before had 10. Both were overloaded, so their heaps grew throughout.
 In the later one the way back to the relay had a median, p90 and p99 of 19, 31 and 103 ms before the faults, where an earlier cluster had 23, 60 and 238. Clusters differ, so that is no comparison of commits.
 
+## Fresh pages, and the last collections
+
+With all of that, a relay of the whole fleet collected three times in a run, for about 120 ms each. Two of those came while its heap was still growing. We also sorted each relay's seconds by what was stolen from it:
+
+| Cores stolen | Under 0.15 | 0.3 | 0.6 | 1 | 1.5 | More |
+|---|---|---|---|---|---|---|
+| Back to the relay before the faults, ms: median, p99 | 16, 28 | 17, 56 | 17, 82 | 19, 102 | 22, 157 | 39, 259 |
+
+**So what is left of that tail is mostly the machine's.** But one of the worst relays spent 0.45 to 0.55 cores in the kernel while its heap grew by 20 MB a second, and 0.33 once it had stopped.
+A relay's heap now has huge pages, prepared ahead as a server's are. With 400 hosts that cut its page faults from 25,800 to 4,300, for 25 MB more.
+
+Its collector's setting went from 400 to 2,000. By arithmetic it then collects every two minutes, at about 2 GB. [That had lost before](where-the-time-goes.md), when a relay made over ten times the garbage, in pages that nobody had prepared.
+
 ## Fewer wake-ups
 
 Two cores were a fifth cheaper than four. Each host's message wakes a thread, which wakes another to look for more, and both begin with cold caches. So we built two ways to wake less, and ran them on four cores.
@@ -70,6 +83,7 @@ A signature's check took 66 to 87 µs.
 One more run of the second row is missing, as its relay did not start. We suppose that two of the rigs had chosen one port.
 
 **Each gains about 15%, and adds 3 to 4 ms to the p99. We kept neither.** The fleet misses its p99, and its relays have one or two cores idle. None reaches 60 µs on this machine.
+On real machines, the relays with two threads used 7% less, and their way back had a p99 of 111 ms against 70.
 An operator who is short of processors, and not of milliseconds, can set `GOMAXPROCS=2`.
 
 ## What failed, and our wrong guesses

@@ -108,12 +108,12 @@ func controlGroups(root fs.FS, controller string) (folders []string) {
 // memory on having few collections. They would also wait for fresh pages, so those are prepared as a server's are, until ctx ends.
 func LimitRelayHeap(ctx context.Context, memory int64) {
 	heap := memory - memory/8 // the rest is for the program and its stacks
-	const usualHeap, margin = 2 << 30, 1 << 30
+	const usualHeap, margin = 3 << 30, 1 << 30
 	if heap > margin && !hasRaceDetector {
 		go adviseHugeHeap(int(min(usualHeap, heap-margin))).prepare(ctx, func() int64 { return 0 })
 	}
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(400)
+		debug.SetGCPercent(2000) // the runtime still collects every two minutes, so a quiet relay stays small
 	}
 	fromEnvironment := debug.SetMemoryLimit(-1) // only reads it
 	debug.SetMemoryLimit(min(heap, fromEnvironment))
