@@ -32,7 +32,7 @@ const (
 
 	// To touch the whole floor takes a core for up to half a minute, which a server that returns to a fleet has least
 	// to spare. From this share of the processors, pages are prepared only as the heap comes near them.
-	tooBusyToPrepare = 0.4
+	tooBusyToPrepare = 0.6
 
 	leastCollectingThreads = 4
 
