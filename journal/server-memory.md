@@ -57,6 +57,7 @@ Seven servers that each collect for 0.3 s in every 30 still have one of them at 
 and each collection left a queue of 130 to 270 ms in front of it, also with a quiet disk and nothing stolen. With three out, one of the seven was collecting for a quarter of the time.
 With the floor, at 4f6e699f, a server had collected at most once while three were out, and its queue was 45 to 75 ms. The two runs had different machines, and the later ones were slower.
 The p99 is the main number, so the floor and the turns are back, and the target of 3 GiB is missed. They can go once a collection takes a tenth as long.
+[A ledger without pointers would not bring that about.](waves.md#why-there-is-still-no-book)
 
 | Option | |
 |---|---|

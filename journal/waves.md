@@ -1,0 +1,100 @@
+# A server's tail: waves, lanes and collections
+
+**Part.** Saving.
+
+**Subject.** What makes a server with idle cores fall behind, what was changed, and why the ledger is still no "book".
+
+## The problem, and how we knew
+
+[On the fleet's machines](where-the-time-goes.md) the second sync took 13 ms with its wait, and the signature 7, where 1 each would do. Servers seemed to read late beside idle cores.
+We read traces of the scheduler, from the rig and from those machines, and their profiles of processor time and of the heap.
+
+| Suspect | What we found |
+|---|---|
+| Beats in series | True. A record waited for the end of a beat three times after it had been read. |
+| One goroutine that stores | True while a server catches up. It ran for 84% of the time, and the readers waited for it. On the fleet's machines a record took it 1.2 to 1.4 µs. |
+| Collections | **True, and the largest.** Four of the seven needed servers collected within the 15 s in which three were out. |
+| Sweeps | Each took a core for 90 ms at once, every four seconds, in the rig. |
+| Locks | No. In no trace did a step wait for one for more than 6% of its time. |
+| Reading late | Mostly not the server. The weakest one's batches were read after 54 ms at the median and 355 at the p99, and a ping without the product took 57 and 316. A sound one had 23 and 72, against 34 and 84. That queue is in front of the socket. |
+
+## Waves
+
+Relays are read in rounds, so a fleet's records move in waves. Each step now takes a wave as soon as it is in. Votes are synced when the round ends. Records are
+committed, and receipts signed, once the step before has run out of work with three quarters of a usual beat's records. What is left over waits for a beat and a quarter at most.
+Below 512 records in a beat, all goes by the clock as before.
+
+| Option | Why, or why not |
+|---|---|
+| Short beats always | They gain about as much time, for [a tenth more processor time](intake-cost.md#longer-beats). |
+| A group as soon as it is large enough | It cuts each wave in two, and the rest waits for the next. |
+| At most one group in a beat, but at any moment | It settles on the first small echo from the own site, and the wave then waits. |
+| **A group at a lull, if it is most of a beat** | Chosen. There are about as many syncs and packets as before. |
+
+| Waves alone, one run each | c7bc8662: p50, p99 in ms | With waves |
+|---|---|---|
+| The rig, eight cores | 49, 74 | 49, 72 |
+| The rig, four cores | 56, 81 | 51, 76 |
+
+On the fleet's machines, in two runs with three cores more stolen in the second, the signature's median fell from 6.8 ms to 3.5, and its p90 stayed at 11.
+**The two syncs did not get quicker:** 6.3 and 11.8 ms with their waits before, and 8.1 and 13.2 after. We had expected 11 ms in all, and saw 3 at best.
+A synced write takes 2.4 to 4 ms there, echoes come spread out, and a save goes by the last of seven servers, which is the one that has just missed a group.
+
+## Storing in lanes
+
+Each stream has one of three lanes into a commit, with a lock and counters of its own. From 512 decisions on, three goroutines store side by side. A stream's records keep their order.
+
+A server that is behind has many open votes in each stream, and compared each record with its neighbours again as it stored it. But votes that were cast are no rivals of each other.
+In `BenchmarkBeat`, with both versions running at once, storing 1.6 s behind took 1,073, 1,012 and 1,068 ns, and now 764, 742 and 747. Without a lag nothing changed.
+
+LANES
+
+## Collections
+
+Three faults made needed servers collect:
+
+1. **A server counted as idle under the whole fleet.** The rule went by its garbage, of which there had come to be so little. It then collected once a quarter of its room was used, needed or not. That rule is gone. A server without votes is simply not needed.
+2. **The runtime collects every two minutes,** at another moment on each server. With a floor, it now does so only at the heap's limit.
+3. **A real server makes 200 to 330 MB of garbage a second, where the rig's makes 50.** We saw that only after the first two were mended, when all seven still collected, together, in seconds 42 and 57.
+
+| One server's 19 GB in that run | GB | |
+|---|---|---|
+| Copies of a stream's holdings, for lists | 3.5 | They now lie in memory that is used again. |
+| The rest of reading, writing and judging lists | 3.6 | |
+| Questions about late echoes | 1.7 | |
+| Opening and parsing checkpoints | 2.0 | Half is inside `crypto/hpke`. |
+| Ballots and boxes, as the backlog grew | 1.0 | |
+
+Those collections marked 3.5 million objects in 2.2 GB, and took 2 to 2.5 processor seconds within 0.7 to 0.9 s. The collector takes a quarter of the threads, which was three of twelve on eight cores, and every idle one.
+So a collection now runs with only as many threads as the server has been using or leaving idle. It takes longer, and takes less at a time.
+The number cannot be lowered for its start alone, since the runtime does not change it until a collection has ended.
+
+GENTLE
+
+Touching the floor took a core for 25 s from a server that returned. That is now done ahead only while under 60% of the machine is busy. Otherwise pages are prepared as the heap comes near them.
+A sweep rests after each 1,000 streams, and visits each once, where it did twice. Neither was timed by itself.
+
+## Why there is still no book
+
+A ledger without pointers was to make a collection ten times shorter, so that the floor could go. **On real machines the ledger has about a quarter of the live objects.**
+Repair's claims have as many, and the carriers' bindings a sixth. So the best book would shorten a collection by a quarter. The floor stays, and the target of 3 GiB is missed: 2.2 GB were alive in an overload.
+
+For processor time, these are the shares of seven servers' profiles under the whole fleet, at 0d4cc111. They used 3.6 cores each.
+
+| Entering | Storing, securing | Naming, checking | Checkpoints | Reading, TLS | Votes, echoes, signing | Lists | The store | All else |
+|---|---|---|---|---|---|---|---|---|
+| 15% | 12% | 14% | 7% | 7% | 11% | 9% | 10% | 15% |
+
+The cheapest safe book that we found stores and signs without a visit to the stream, which catches up with its ballots when it is next locked. By the lines of memory that it spares, at 25 ns for
+an object and 6 for each line, it would save 3 to 4%. It would add a second way to decide a ballot, and a race with each cut, stop and repair. We did not build it.
+
+**Processor time still counts.** The linger follows the weakest server's processors, so by arithmetic each 1% of its time is 3 to 6 ms of the fleet's p99.
+
+## What failed, and our wrong guesses
+
+- **A hint at a stream's newest ballot,** to fetch it before the next offer is compared with it: 1,390, 1,263 and 1,333 ns for entering 1.6 s behind, and 1,344, 1,260 and 1,415 with it.
+- **Fetching three lines of a ballot for its receipt, and not seven:** 309, 267 and 272 ns, then 311, 265 and 262.
+- **Fetching a parcel's bindings in one burst** stays, since it is less code. Against the hashing in the same profiles, naming took 1.15 to 1.21 before and 1.09 and 1.15 after, which is near the noise.
+- **Reading on while the votes' sync is slow.** A server stops reading once 16,384 votes wait for the disk, which a sync of 30 ms brings about. We raised that fourfold, so that its link would not stand idle.
+  `TestCarriersWaitWhileVotesAreNotSynced` holds the bound, and we had no figure to set against it. So it stays.
+- **We took the rig's garbage for the fleet's.** The rig has no lists, no questions and no replay.
