@@ -36,9 +36,16 @@ Below 512 records in a beat, all goes by the clock as before.
 | The rig, eight cores | 49, 74 | 49, 72 |
 | The rig, four cores | 56, 81 | 51, 76 |
 
-On the fleet's machines, in two runs with three cores more stolen in the second, the signature's median fell from 6.8 ms to 3.5, and its p90 stayed at 11.
-**The two syncs did not get quicker:** 6.3 and 11.8 ms with their waits before, and 8.1 and 13.2 after. We had expected 11 ms in all, and saw 3 at best.
-A synced write takes 2.4 to 4 ms there, echoes come spread out, and a save goes by the last of seven servers, which is the one that has just missed a group.
+These are medians of single servers under the whole fleet, before the faults, in ms. The clusters differ, so servers are compared by their disks.
+
+| A synced write of votes, and of shares | First sync with its wait: before, after | Second sync with its wait |
+|---|---|---|
+| 1 and 2 | 5, and 4 to 5 | 8, and 5 to 8 |
+| 1 or 2, and 3 | 6 to 8, and 5 to 8 | 10 to 12, and 8 to 13 |
+| 2 or 3, and 5 | 9, and 9 to 11 | 14, and 13 to 18 |
+
+The signature's median fell from 6.8 ms to 3.2, 3.4 and 3.5 in three runs, and its p90 stayed at 11. **We had expected 11 ms in all, and got about 5 on a sound server, and 3 or less on a weak one.**
+For the server that came seventh, the two syncs had medians of 18 ms before and 19 to 21 after, on worse machines. A trace shows why: echoes come spread over the whole beat, so agreement is no wave.
 
 ## Storing in lanes
 
@@ -47,7 +54,8 @@ Each stream has one of three lanes into a commit, with a lock and counters of it
 A server that is behind has many open votes in each stream, and compared each record with its neighbours again as it stored it. But votes that were cast are no rivals of each other.
 In `BenchmarkBeat`, with both versions running at once, storing 1.6 s behind took 1,073, 1,012 and 1,068 ns, and now 764, 742 and 747. Without a lag nothing changed.
 
-LANES
+After a stall of 700 ms in the rig, a server of eight cores was level again in 0.39 s before, which is three times the live rate, and all its cores were busy. So lanes can gain little there.
+On sixteen cores it took 0.73 s before and 0.23 s with all of this page's changes. That is one pair, and the first on its machine, while both still touched fresh memory.
 
 ## Collections
 
@@ -65,11 +73,20 @@ Three faults made needed servers collect:
 | Opening and parsing checkpoints | 2.0 | Half is inside `crypto/hpke`. |
 | Ballots and boxes, as the backlog grew | 1.0 | |
 
-Those collections marked 3.5 million objects in 2.2 GB, and took 2 to 2.5 processor seconds within 0.7 to 0.9 s. The collector takes a quarter of the threads, which was three of twelve on eight cores, and every idle one.
-So a collection now runs with only as many threads as the server has been using or leaving idle. It takes longer, and takes less at a time.
-The number cannot be lowered for its start alone, since the runtime does not change it until a collection has ended.
+In the next two runs one server made 5 GB in all, about 120 MB a second under load. Others had made lists and questions cheaper too, and no server was as far behind.
+In the second of those we counted the collections: **none of the seven collected from the moment that three were killed to the end of the run.** In a long outage they still will, together, about once a minute.
 
-GENTLE
+### Collecting on fewer threads lost
+
+The two collections above marked 3.5 million objects in 2.2 GB, and took 2 to 2.5 processor seconds within 0.7 to 0.9 s. The collector takes a quarter of the threads, which is three of twelve on eight cores.
+[The patch](collect-on-fewer-threads.patch) runs a collection on only as many threads as the server has been using or leaving idle, which was 5 to 7. We expected it to take twice as long, and to leave no queue.
+
+| | All threads | Fewer |
+|---|---|---|
+| The rig on five cores, collecting every 3 s: p99 in ms | 149, 139, 133 | 147, 159, 120 |
+| The fleet's machines: the queue in ms around a collection, where there was none before: median, most | 68, 618 (40 collections in four runs) | **222, 393** (16 in three runs) |
+
+The clusters differ, but nothing spoke for it. We suppose that the work lacked threads, as it did [with six](intake-cost.md#spare-threads). The number cannot be lowered for a collection's start alone, since the runtime changes it only between two.
 
 Touching the floor took a core for 25 s from a server that returned. That is now done ahead only while under 60% of the machine is busy. Otherwise pages are prepared as the heap comes near them.
 A sweep rests after each 1,000 streams, and visits each once, where it did twice. Neither was timed by itself.
@@ -89,6 +106,21 @@ The cheapest safe book that we found stores and signs without a visit to the str
 an object and 6 for each line, it would save 3 to 4%. It would add a second way to decide a ballot, and a race with each cut, stop and repair. We did not build it.
 
 **Processor time still counts.** The linger follows the weakest server's processors, so by arithmetic each 1% of its time is 3 to 6 ms of the fleet's p99.
+
+## Twice the fleet still misses
+
+The target is a p99 of 100 ms to a receipt on eight cores, at 834,000 shares a second. That takes 6.4 to 8.4 cores, so it goes by the machine's speed. These are all our runs, in alternating pairs.
+
+    go test ./test/oneserver -run none -bench Fleet -benchtime 1x -silent 3 -linger 64ms -tick 6ms -ahead 3s -peers-beat 10ms -own-cores 16-31 -cores 0-7 -hosts 80000 -relays 80 -for 7s
+
+| | Before: µs a share, p50, p99 in ms | After |
+|---|---|---|
+| A quicker machine, 5 s, waves alone | 8.4, 73, 289 | 7.7, 55, 78 |
+| A slower one, with all changes and the store's larger segments | 10.1, 2,139, 3,627 | 10.1, 1,369, 2,836 |
+| | 9.2, 678, 1,975 | 8.8, 120, 2,226 |
+| | 8.9, and over 2 s at worst | 7.9, 71, 3,270 |
+
+In the last two, the new server stopped reading for 3 s from its ninth second on, when it had logged about 5 GB. We have no trace of that, and suspect the first rewriting of five logs.
 
 ## What failed, and our wrong guesses
 

@@ -4,7 +4,6 @@ package process
 
 import (
 	"context"
-	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -34,28 +33,26 @@ const (
 	// to spare. From this share of the processors, pages are prepared only as the heap comes near them.
 	tooBusyToPrepare = 0.6
 
-	leastCollectingThreads = 4
-
 	tendEvery = 500 * time.Millisecond
 )
 
 // A ServerHeap is the heap of a process that is one server.
 type ServerHeap struct {
 	mostFloor int64 // zero if the collector is left alone
-	busyShare func() float64
 	floor     atomic.Int64
 }
 
 // LimitServerHeap keeps garbage from taking a server past its limit. The budget
 // bounds what is alive.
 func LimitServerHeap(ctx context.Context, heap int64) *ServerHeap {
-	h := &ServerHeap{busyShare: WatchBusyShare(ctx)}
+	h := new(ServerHeap)
 	// The kernel refills the holes in huge pages, so they stop well short of the limit.
 	// The race detector would touch several times as much, and take a minute over it.
 	const margin = 1 << 30
 	if heap > margin && !hasRaceDetector {
+		busyShare := WatchBusyShare(ctx)
 		floorToPrepare := func() int64 {
-			if !h.HasFloor() || h.busyShare() >= tooBusyToPrepare {
+			if !h.HasFloor() || busyShare() >= tooBusyToPrepare {
 				return 0
 			}
 			return h.floor.Load()
@@ -104,7 +101,6 @@ func (h *ServerHeap) Tend(ctx context.Context, server Server) {
 	plan := collections{server: server.Index()}
 	for {
 		moment := time.Now().Truncate(tendEvery).Add(tendEvery)
-		began, usedBefore := time.Now(), cpuTime()
 		select {
 		case <-ctx.Done():
 			return
@@ -130,29 +126,9 @@ func (h *ServerHeap) Tend(ctx context.Context, server Server) {
 		live, inUse, allocated := value(0), value(1), value(2)
 		goal := goalFor(floor, live)
 		plan.note(moment, allocated, server.IsNeeded())
-		ownCores := float64(cpuTime()-usedBefore) / float64(time.Since(began))
-		idleCores := (1 - h.busyShare()) * float64(runtime.NumCPU())
 		if plan.isDue(moment, goal-inUse, goal-live) {
-			collectWith(int(math.Ceil(ownCores + idleCores)))
+			runtime.GC()
 		}
-	}
-}
-
-// collectWith runs a collection on at most so many threads, which should be the cores that the process can have.
-//
-// The collector takes a quarter of the threads, and all that are idle. A busy server has more threads than cores.
-// So the kernel would take turns between the collector, the saves and the network, and a queue would form.
-func collectWith(threads int) {
-	threads = max(threads, leastCollectingThreads)
-	usual := runtime.GOMAXPROCS(0)
-	if threads >= usual {
-		runtime.GC()
-		return
-	}
-	runtime.GOMAXPROCS(threads)
-	runtime.GC()
-	if isUnchanged := runtime.GOMAXPROCS(0) == threads; isUnchanged { // by a thrift
-		runtime.GOMAXPROCS(usual)
 	}
 }
 
