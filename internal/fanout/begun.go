@@ -35,7 +35,7 @@ type begun struct {
 	newestSaved uint64
 	savedAt     time.Time     // of any offer
 	usualTime   time.Duration // from begun to saved
-	latelySaved fading        // offers, over about the time that may be begun
+	latelySaved fading        // offers
 	hopeless    int           // offers that have stopped counting since the last save
 	ahead       time.Duration
 	boundUntil  time.Time
@@ -69,7 +69,7 @@ func (b *begun) noteSaved(r *request, now time.Time) {
 	}
 	b.usualTime += (took - b.usualTime) / usualOfSaves
 	b.newestSaved = max(b.newestSaved, r.offersUpTo)
-	b.latelySaved.fade(now, max(b.ahead, begunAhead))
+	b.latelySaved.fade(now, savesCountFor)
 	b.latelySaved.amount++
 	b.savedAt = now
 	b.hopeless = 0
@@ -81,8 +81,9 @@ func (d *dispatcher) lastToBegin(now time.Time) uint64 {
 	b.passOverFinished(now)
 	b.room = math.MaxInt32
 	if d.areServersShortOfTime(now) {
-		b.latelySaved.fade(now, b.ahead)
-		b.room = leastBegun + int(b.latelySaved.amount) + b.hopeless
+		b.latelySaved.fade(now, savesCountFor)
+		savedInASecond := b.latelySaved.amount / savesCountFor.Seconds()
+		b.room = leastBegun + int(savedInASecond*b.ahead.Seconds()) + b.hopeless
 	}
 	for !b.waiting.isEmpty() && b.unsaved < b.room {
 		r := b.waiting.pop()

@@ -135,6 +135,7 @@ const (
 	savesAreLateFrom  = time.Second
 	shortOfTimeLasts  = 2 * time.Second
 	begunAhead        = 500 * time.Millisecond // well within the 3 s for which a server counts echoes
+	savesCountFor     = 2 * time.Second        // saves come in bursts, and the room must not follow the top of each
 	roundTripsOfASave = 3
 	leastBegun        = 64
 	passedOverAtTimes = 2
