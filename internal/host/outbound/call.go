@@ -226,7 +226,7 @@ func (o *Outbox) promisesNothing(took time.Duration, now time.Time) bool {
 // So the relays may have taken longerThanDirect times as long for each item as the call has. That counts only from
 // the last call, so they can bank nothing. And the receipts come straight from the servers, so they are of no earlier overload.
 func (o *Outbox) hasHadItsShare(now time.Time) bool {
-	if !o.calls.foundOverload || !o.mayHangUp() {
+	if !o.calls.foundOverload || o.standby.isLastResort || !o.reachesARelay() {
 		return false
 	}
 	h := &o.hosts[0]

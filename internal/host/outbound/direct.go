@@ -67,6 +67,7 @@ func (o *Outbox) reviewSpell(now time.Time) {
 		o.spell.pace = o.hosts[0].paceSince(o.spell.began, now)
 	case o.calls.foundOverload && now.Sub(o.spell.began.at) >= longestTrial:
 		o.returnToRelays(now)
+		o.calls.hasExcuse = true
 	}
 }
 

@@ -281,10 +281,18 @@ func inAnOverload(t *testing.T, byDirect, interval time.Duration) *network {
 	return n
 }
 
-// R45. The relays save a third of what the host writes. Each call passes their line, and is saved.
+// R45. The relays save a third of what the host writes, in bursts. Each call passes their line, and is saved.
 func TestALongOverloadMakesAHostCallButNotGoDirect(t *testing.T) {
 	t.Parallel()
+	const burstEvery = 4 * time.Second
 	n := inAnOverload(t, 600*time.Millisecond, 3*linger)
+	inTurn := n.takes
+	n.takes = func(route string, it *Item) time.Duration {
+		if route == direct {
+			return inTurn(route, it)
+		}
+		return n.now.Add(inTurn(route, it) + burstEvery).Truncate(burstEvery).Sub(n.now)
+	}
 	const length = 10 * time.Minute
 	for range length / linger {
 		n.write(linger)
