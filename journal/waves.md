@@ -73,8 +73,8 @@ Three faults made needed servers collect:
 | Opening and parsing checkpoints | 2.0 | Half is inside `crypto/hpke`. |
 | Ballots and boxes, as the backlog grew | 1.0 | |
 
-In the next two runs one server made 5 GB in all, about 120 MB a second under load. Others had made lists and questions cheaper too, and no server was as far behind.
-In the second of those we counted the collections: **none of the seven collected from the moment that three were killed to the end of the run.** In a long outage they still will, together, about once a minute.
+In the next run a sound server made about 120 MB a second. Others had made lists and questions cheaper too, and no server was as far behind.
+In the run after that, **none of the seven collected from the moment that three were killed to the end of the run.** In a long outage they still will, together, about once a minute.
 
 ### Collecting on fewer threads lost
 
