@@ -76,6 +76,8 @@ Three faults made needed servers collect:
 In the next run a sound server made about 120 MB a second. Others had made lists and questions cheaper too, and no server was as far behind.
 In the run after that, **none of the seven collected from the moment that three were killed to the end of the run.** In a long outage they still will, together, about once a minute.
 
+Those copies at first had no room for more spans. A server that relays had skipped has holes in every stream, and spent 2% of its time on growing them. They now have that room.
+
 ### Collecting on fewer threads lost
 
 The two collections above marked 3.5 million objects in 2.2 GB, and took 2 to 2.5 processor seconds within 0.7 to 0.9 s. The collector takes a quarter of the threads, which is three of twelve on eight cores.

@@ -38,6 +38,8 @@ type Holdings struct {
 	sections []section // in order, and apart
 	doubts   []Range   // in order, and apart
 	nextSeq  uint64    // the highest that was ever added
+
+	room []Span // for the spans of a HoldingsCopy, and otherwise nil
 }
 
 // A section is one of three things:
@@ -86,8 +88,11 @@ func (h *Holdings) cloneUnbroken() *Holdings {
 // for each list that it reads or writes, which was a fifth of all its garbage.
 type HoldingsCopy struct {
 	holdings Holdings
-	spans    []Span
+	room     [roomyEpochs * roomOfEpoch]Span
 }
+
+// An honest stream has holes only in its last few epochs. One has a span more than is kept just before they are dropped.
+const roomyEpochs, roomOfEpoch = 8, maxKeptSpans + 1
 
 // Of is Clone, but what it returns is valid only until the next call. It takes nil for holdings that are empty.
 func (c *HoldingsCopy) Of(h *Holdings) *Holdings {
@@ -98,16 +103,23 @@ func (c *HoldingsCopy) Of(h *Holdings) *Holdings {
 	copied.sections = append(copied.sections[:0], h.sections...)
 	copied.doubts = append(copied.doubts[:0], h.doubts...)
 	copied.nextSeq = h.nextSeq
-	c.spans = c.spans[:0]
-	for i := range copied.sections {
-		s := &copied.sections[i]
-		if s.spans != nil {
-			first := len(c.spans)
-			c.spans = append(c.spans, s.spans...)
-			s.spans = slices.Clip(c.spans[first:])
+	copied.room = c.room[:]
+	for i := range slices.Backward(copied.sections) {
+		if s := &copied.sections[i]; s.spans != nil {
+			s.spans = copied.keep(s.spans...)
 		}
 	}
 	return copied
+}
+
+// keep returns a copy of one epoch's spans, which may be added to.
+func (h *Holdings) keep(spans ...Span) []Span {
+	if len(h.room) == 0 {
+		return slices.Clone(spans)
+	}
+	kept := h.room[:0:roomOfEpoch]
+	h.room = h.room[roomOfEpoch:]
+	return append(kept, spans...)
 }
 
 // Add takes in one more span of an epoch.
@@ -118,7 +130,7 @@ func (h *Holdings) Add(epoch uint32, span *Span) {
 	}
 	at, found := h.find(epoch)
 	if !found {
-		h.insert(at, sectionOf(epoch, []Span{*span}))
+		h.insert(at, sectionOf(epoch, h.keep(*span)))
 	} else if h.sections[at].add(epoch, span) {
 		h.joinAround(at)
 	} else {

@@ -180,7 +180,7 @@ func TestACopyOfHoldingsTakesSpansAsACloneDoesAndLeavesTheOriginal(t *testing.T)
 	random := rand.New(rand.NewPCG(1, 1))
 	var room HoldingsCopy
 	for range 200 {
-		parts := madeUpChain(6)
+		parts := madeUpChain(1 + random.Uint32N(2*roomyEpochs))
 		random.Shuffle(len(parts), func(i, j int) { parts[i], parts[j] = parts[j], parts[i] })
 		original := holdingsOf(parts[:random.IntN(len(parts))])
 		before := original.Append(nil)
@@ -192,5 +192,21 @@ func TestACopyOfHoldingsTakesSpansAsACloneDoesAndLeavesTheOriginal(t *testing.T)
 		if !slices.Equal(copied.Append(nil), clone.Append(nil)) || !slices.Equal(original.Append(nil), before) {
 			t.Fatalf("the copy is %+v, the clone %+v, and the original %+v", copied, clone, original)
 		}
+	}
+}
+
+// This is what a server that relays have skipped does for each stream of each list.
+func TestACopyOfHoldingsTakesHolesWithoutAllocating(t *testing.T) {
+	parts := madeUpChain(4)
+	original := holdingsOf(parts[:2])
+	room := new(HoldingsCopy)
+	allocations := testing.AllocsPerRun(10, func() {
+		copied := room.Of(original)
+		for i := 3; i < len(parts); i += 2 {
+			copied.Add(parts[i].epoch, &parts[i].span)
+		}
+	})
+	if allocations > 0 {
+		t.Errorf("it takes %v allocations", allocations)
 	}
 }
