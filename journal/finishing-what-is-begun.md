@@ -60,9 +60,11 @@ In the second run the emitters could not offer three times what was carried. In 
 - **The harshest case is not met.** With 100 busy loops a server gets 9 ms of each second, in two turns. An idle server used about 30 ms a second on that machine, for its pings, lists, timers and the scheduler.
   Even 40 entries a second from 20 hosts were then not saved, with all timeouts raised to 30 s. That needs a server that is cheaper when idle, and no rule for overloads.
 
-## What is left
+## What was left
 
-- **The model sags after 20 s.** In the ten seconds after its overload, six schedules saved 95, 145, 170, 197, 200 and 290 a second, against a load of 100. So in one the backlog did not shrink. That is [an open bug](bugs/saves-sag-in-a-long-overload.md), and the test is marked for it.
+[A later decision](calls-in-an-overload.md) found the cause of the sag, and changed when the bound begins, what passes over an offer, and what a call shows.
+
+- **The model sags after 20 s.** In the ten seconds after its overload, six schedules saved 95, 145, 170, 197, 200 and 290 a second, against a load of 100. So in one the backlog did not shrink. That was [a bug](bugs/saves-sag-in-a-long-overload.md).
   The peers' lists, and the rewriting that is owed, took over half of the processor in the traces that we have. We did not trace the worst one, whose backlog took 170 s to go.
 - While servers are short of time, each burst of a thief's hopeless offers can cost his relay 3 s. A review found that the first form of the bound never opened again if all offers within it ended unsaved.
 - R45 still has a host call once its wait has grown by 33 to 66 s, and that call succeeds. In an overload of several minutes hosts therefore go direct. To excuse that too would let hostile relays starve a host for as long as the servers are busy.

@@ -1,19 +1,18 @@
-# Saves sag in a long overload of the servers' processors
+# Saves sagged in a long overload of the servers' processors
 
-Open.
+Fixed.
 
 **Kind.** Writes can stop.
 
-**Effect.** If servers lack processors for over about 45 s, saves can fall far below what they carry, and the backlog can be slow to shrink afterwards. With under about 3% of a core, a server saves nothing. Hosts keep their entries in their spools meanwhile.
-
-**What to do.** Give the servers their processors back, and upgrade hosts of 42feac1f, which add to an overload sooner.
+**Effect.** If servers lacked processors for over about half a minute, saves could fall far below what they carry, or stop, and the backlog could be slow to shrink afterwards. Hosts kept their entries in their spools meanwhile.
 
 **Breaks.** 109.
 
-**Shown by.** `TestAnOverloadOfTheProcessorsCostsOnlyItsExcess`, in some schedules, for the time after the overload. The sag within a longer overload has been seen only on real processes.
+**Shown by.** `TestAnOverloadOfTheProcessorsCostsOnlyItsExcess`, `TestASuddenOverloadOfNineTimesCostsOnlyItsExcess` and `TestALongOverloadMakesAHostCallButNotGoDirect`.
 
-**Found by** that test, and by runs of real processes beside busy loops.
+**Found by** the first of those tests, and by runs of real processes beside busy loops.
 
-**Evidence.** [The record of the decision](../finishing-what-is-begun.md) has the figures.
+**Cause.** The three servers that saves did without fell seconds behind what they had read, and asked their peers about each record. That slowed the others until all were asking. Later, overdue hosts went direct (R45), which passed the relays' bound.
 
-**Cause.** Hosts whose wait has grown by 33 to 66 s call the servers directly (R45), which passes the relays' bound. A small cluster's lists do not stand back, and rewriting that is owed competes with the backlog. The slowest recovery is not traced.
+**Fix.** Relays hold each server to that bound, questions have a ration, and a call that finds the servers overloaded leaves a host with relays that do their part. [The record of the decision](../calls-in-an-overload.md) has the figures.
+A server with about 1% of a core still saves nothing, and hosts of earlier releases still go direct.
