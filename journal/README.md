@@ -30,6 +30,8 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | Saving | |
 |---|---|
 | [baseline.md](baseline.md) | The version that all others are measured against |
+| [bytes-on-the-wire.md](bytes-on-the-wire.md) | Every byte that a server takes in for a share, and that a host gets back, and why none was removed |
+| [calls-in-an-overload.md](calls-in-an-overload.md) | Why saves still fell away in an overload of the processors after [the relays' bound](finishing-what-is-begun.md), and how R45 keeps its promise without sending a fleet direct |
 | [cheap-gains.md](cheap-gains.md) | Hashing in pairs, the ledger's lock and signing once in a beat, each timed alone, and why the rig's surveys were refused |
 | [copies-in-an-overload.md](copies-in-an-overload.md) | Why hosts sent a quarter of their bytes twice just when the links were full |
 | [declared-rate.md](declared-rate.md) | Each input declares its rate, or has the one that it has proven |
@@ -51,6 +53,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [intake-cost.md](intake-cost.md) | Hashing a parcel at once, reading relays in rounds, spare threads, longer beats, and why a restart still unwraps |
 | [journal-files.md](journal-files.md) | The emitter reads the journal's files itself, with a position for each series |
 | [judging-relays.md](judging-relays.md) | How long relays may be slow after an outage, and when going direct is worth it |
+| [liars-hide-a-queue.md](liars-hide-a-queue.md) | Why three liars blinded every rule for overloads, and what made a short stall cost more than its length |
 | [linger-by-processors.md](linger-by-processors.md) | Which signal lengthens a fleet's linger, and why it neither swings nor heeds three liars |
 | [linger.md](linger.md) | How long a batch waits |
 | [lost-keys.md](lost-keys.md) | What a server does with an epoch that is wrapped to a key which it has lost, and why some entries are stored and never called saved |
@@ -64,6 +67,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [questions-in-an-overload.md](questions-in-an-overload.md) | When a server asks its peers about late echoes, and when it puts an offer off |
 | [real-machines-with-agreement.md](real-machines-with-agreement.md) | What links, disks and stalls do at the fleet's rate, now that servers agree before they store |
 | [real-machines.md](real-machines.md) | 40,000 hosts, three sites, and the knee |
+| [relay-by-the-beat.md](relay-by-the-beat.md) | Why batches waited in a relay that had processors to spare, and what became of its garbage and its cost |
 | [relay-cost.md](relay-cost.md) | A relay's processor time, and the bytes that it sends a host |
 | [relays-in-the-lab.md](relays-in-the-lab.md) | Why a revoked relay is not listed, hostile relays that wrap the real one, and what a whole emitter costs |
 | [relays.md](relays.md) | Relays: one fanout for them and for emitters, and words in place of ten receipts |
@@ -85,6 +89,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [the-ledger-by-the-parcel.md](the-ledger-by-the-parcel.md) | What a batch costs between its check and its signature, why the ledger was not replaced by a "book", and what was done to it instead |
 | [time-to-saved-as-a-metric.md](time-to-saved-as-a-metric.md) | What `shardwitness_emitter_save_seconds` counts, and why it errs high |
 | [tricks.md](tricks.md) | What each trick on the runtime is worth, and which stay |
+| [waves.md](waves.md) | What makes a server with idle cores fall behind, what was changed, and why the ledger is still no "book" |
 | [where-the-time-goes.md](where-the-time-goes.md) | Each phase of a save under the whole fleet on real machines, what the machines do meanwhile, and what stands in the way |
 
 | Keeping | |
@@ -134,6 +139,8 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [stored-bytes.md](stored-bytes.md) | Why `peak.json` stores 3.7 to 3.8 bytes for each byte, and not the 3.25 that we wanted |
 | [sweep.md](sweep.md) | Catching up with 40,000 hosts: one sweep, and two words for a stream |
 | [three-standings.md](three-standings.md) | A server is confirmed, known to lack something, or unconfirmed |
+| [two-writes.md](two-writes.md) | Sorting five logs in memory, merging only on the way to slow storage, and what virtual disks do after 12 GB |
+| [what-a-return-costs.md](what-a-return-costs.md) | Why saves were slowest after three servers had returned, what a returning server waits for, and how fast it can catch up |
 | [what-may-be-deleted.md](what-may-be-deleted.md) | Every call that removes, punches or rewrites stored data, and what proves that it may |
 | [write-once.md](write-once.md) | Writing twice against writing once |
 

@@ -42,7 +42,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [restart-with-many-logs-is-slow.md](restart-with-many-logs-is-slow.md) | A restart takes processor time by the square of the followed logs |
 | [rewritten-mapped-log-is-not-read.md](rewritten-mapped-log-is-not-read.md) | A mapped log that is rewritten to the same length in a stop is not always read again |
 | [rival-valid-while-the-epoch-after-a-crash-is-awaited.md](rival-valid-while-the-epoch-after-a-crash-is-awaited.md) | A thief's batch is valid while the host's epoch after a crash is awaited |
-| [saves-sag-in-a-long-overload.md](saves-sag-in-a-long-overload.md) | Saves sag in a long overload of the servers' processors |
 | [server-needs-mending-by-hand.md](server-needs-mending-by-hand.md) | Two faults leave a server in need of mending by hand |
 | [servers-must-reach-each-other.md](servers-must-reach-each-other.md) | Nothing is saved while the servers in a host's reach do not reach each other |
 | [silent-bucket-fails-a-whole-read.md](silent-bucket-fails-a-whole-read.md) | A bucket that is silent for one object fails a server's whole read |
@@ -641,6 +640,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [saved-entries-are-called-given-up.md](saved-entries-are-called-given-up.md) | After a crash and an expiry, `emit` gave up entries that had been saved |
 | [saved-files-are-refused.md](saved-files-are-refused.md) | A cluster file or a credential was refused as people save it |
 | [saved-list-of-indicators-finds-nothing.md](saved-list-of-indicators-finds-nothing.md) | A list of indicators from a spreadsheet or a report found nothing |
+| [saves-sag-in-a-long-overload.md](saves-sag-in-a-long-overload.md) | Saves sagged in a long overload of the servers' processors |
 | [schedule-near-its-limit.md](schedule-near-its-limit.md) | One schedule of the simulator came near its limit |
 | [scrub-skips-the-bucket.md](scrub-skips-the-bucket.md) | One failed request makes the scrub skip the rest of a bucket |
 | [sealed-hold-names-a-released-host.md](sealed-hold-names-a-released-host.md) | A quiet hold told a server which of the once held hosts it covers |
