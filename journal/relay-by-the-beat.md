@@ -65,6 +65,19 @@ A relay's heap now has huge pages, prepared ahead as a server's are. With 400 ho
 
 Its collector's setting went from 400 to 2,000. By arithmetic it then collects every two minutes, at about 2 GB. [That had lost before](where-the-time-goes.md), when a relay made over ten times the garbage, in pages that nobody had prepared.
 
+Neither change was timed on a quiet machine.
+
+## A starved relay
+
+We gave a relay 800 hosts, and one core that it shared with a busy loop. These are two alternating runs, on a busy machine.
+
+| | p50, ms | p99, ms | µs a batch |
+|---|---|---|---|
+| Before the rework | 591, 1,366 | 1,293, 1,899 | 59, 59 |
+| Now | 108, 171 | 259, 306 | 59, 61 |
+
+On one thread that never sleeps, the old relay was as cheap, since it fell behind and then read several batches at once. So much of what a batch costs on four idle cores is waking up.
+
 ## Fewer wake-ups
 
 Two cores were a fifth cheaper than four. Each host's message wakes a thread, which wakes another to look for more, and both begin with cold caches. So we built two ways to wake less, and ran them on four cores.
