@@ -16,8 +16,10 @@ import (
 // questions to nine peers, and is put off and sent again. So while pings show a queue, a relay has no more
 // begun and unsaved than it has lately been saving in begunAhead. The rest waits here, in the order of arrival.
 //
-// That bound begins only once saves are late. It opens as slowly as saves come, and would draw out every short stall.
-// Quick pings lift it. Saves are then slow for another reason, such as a slow disk, and fewer would be no quicker.
+// That time is long enough not to draw out a short stall. It must be the same for all relays: one that aims at a shorter
+// queue than the others keep standing gives up ever more of its room to them.
+//
+// Quick pings lift the bound. Saves are then slow for another reason, such as a slow disk, and fewer would be no quicker.
 //
 // A thief's offers may never be saved. A later save passes over those, once they are twice as old as usual: the copy of a batch
 // that another relay has brought is saved at once, and says nothing of those before it. They stop counting
@@ -133,28 +135,20 @@ func (d *dispatcher) areServersShortOfTime(now time.Time) bool {
 	}
 	// The wait in the relay's own line is left out, since the bound causes that itself.
 	queue, distance := d.neededQueue(now, func(c *connection) time.Duration { return c.gauge.delay(now) })
-	if queue > shortOfTimeFrom && (b.isHolding || b.areLate(now)) {
+	if queue > shortOfTimeFrom {
 		b.boundUntil = now.Add(shortOfTimeLasts)
 	}
 	b.ahead = begunAhead + roundTripsOfASave*distance
 	return now.Before(b.boundUntil)
 }
 
-// ifSavedInOrder returns as many of the newest offers as are begun and unsaved.
-func (b *begun) ifSavedInOrder() []begunOffer {
-	counted := b.counted.rest()
-	return counted[len(counted)-b.unsaved:]
-}
-
-func (b *begun) areLate(now time.Time) bool {
-	return b.unsaved > 0 && now.Sub(b.ifSavedInOrder()[0].at) >= savesAreLateFrom
-}
-
 // unsavedFor returns about how long ago the offers were begun that are being saved now, or zero if that does not show.
 // It goes by several hosts, so a thief's hopeless offers alone show nothing.
 func (b *begun) unsavedFor(now time.Time) time.Duration {
+	counted := b.counted.rest()
+	ifSavedInOrder := counted[len(counted)-b.unsaved:]
 	hosts := make([]*stream, 0, hostsOfLateSaves)
-	for _, offer := range b.ifSavedInOrder()[:min(b.unsaved, mostOffersSearched)] {
+	for _, offer := range ifSavedInOrder[:min(b.unsaved, mostOffersSearched)] {
 		if !offer.isSaved && !slices.Contains(hosts, offer.request.stream) {
 			hosts = append(hosts, offer.request.stream)
 		}

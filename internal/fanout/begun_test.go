@@ -34,26 +34,35 @@ func newBegunRig(t *testing.T) *horizonRig {
 func TestServersThatAreShortOfTimeAreSentMoreOnlyAsTheyFinish(t *testing.T) {
 	r := newBegunRig(t)
 	saved := 0
-	if begun := r.playSlowly(4*time.Second, 33, &saved); begun > 1100 {
-		t.Errorf("they have had %d offers begun before the bound held, which is well over a second's load", begun)
-	}
 	if begun := r.playSlowly(5*time.Second, 33, &saved); begun > 333 {
 		t.Errorf("they have had %d offers begun, which is over a second's work", begun)
 	}
-	if saved < 33*89 {
+	if saved < 33*49 {
 		t.Errorf("they have run out of work, and saved only %d", saved)
 	}
 }
 
-// Pings show a queue, and nothing is saved for half a second. Then each save takes that long.
-func TestAStallAndASlowRoundTripCloseNoWindow(t *testing.T) {
-	r := newBegunRig(t)
-	saved := 0
-	r.playSlowly(500*time.Millisecond, 0, &saved)
-	for range 30 {
-		r.playSlowly(100*time.Millisecond, 100, &saved)
-		r.expectBehind(0, 0)
+// playWithSavesAfter has pings show a queue, and each offer saved a fixed time after it is sent. The history is of what was sent by each step.
+func (r *horizonRig) playWithSavesAfter(length, took time.Duration, saved *int, history *[]int) {
+	const step = 100 * time.Millisecond
+	for range length / step {
+		due := (*history)[max(len(*history)-int(took/step)+1, 1)-1]
+		r.playSlowly(step, max(due-*saved, 0), saved)
+		*history = append(*history, r.sent[0])
 	}
+}
+
+// Other relays keep a queue standing at the servers. Then those stall, so that one relay has a backlog.
+func TestARelayGainsOnItsBacklogBehindAStandingQueue(t *testing.T) {
+	r := newBegunRig(t)
+	saved, history := 0, []int{0}
+	r.playWithSavesAfter(10*time.Second, 400*time.Millisecond, &saved, &history)
+	r.playSlowly(300*time.Millisecond, 0, &saved)
+	r.expectBehind(0, 0)
+
+	r.playSlowly(time.Second, 0, &saved)
+	r.playWithSavesAfter(10*time.Second, 500*time.Millisecond, &saved, &history)
+	r.expectBehind(0, 0)
 }
 
 func TestAServerThatSavesDoWithoutIsSentNoMoreThanItFinishesEither(t *testing.T) {
@@ -63,7 +72,7 @@ func TestAServerThatSavesDoWithoutIsSentNoMoreThanItFinishesEither(t *testing.T)
 	r.finishesNothing = r.finishesNothing.With(9)
 	before := r.sent
 	r.playSlowly(5*time.Second, 33, &saved)
-	if toOthers, toIt := r.sent[0]-before[0], r.sent[9]-before[9]; toOthers < 33*49 || toIt > 450 {
+	if toOthers, toIt := r.sent[0]-before[0], r.sent[9]-before[9]; toOthers < 33*49 || toIt > 550 {
 		t.Errorf("it is sent %d offers, and the others %d", toIt, toOthers)
 	}
 }

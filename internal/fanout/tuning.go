@@ -132,9 +132,8 @@ const (
 // How much servers that are short of time may have begun. journal/finishing-what-is-begun.md has the measurements.
 const (
 	shortOfTimeFrom   = 50 * time.Millisecond // of a ping, beyond the distance
-	savesAreLateFrom  = time.Second
 	shortOfTimeLasts  = 2 * time.Second
-	begunAhead        = 500 * time.Millisecond // well within the 3 s for which a server counts echoes
+	begunAhead        = 800 * time.Millisecond // well within the 3 s for which a server counts echoes
 	savesCountFor     = 2 * time.Second        // saves come in bursts, and the room must not follow the top of each
 	roundTripsOfASave = 3
 	leastBegun        = 64
