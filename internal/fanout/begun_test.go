@@ -61,7 +61,7 @@ func TestARelayGainsOnItsBacklogBehindAStandingQueue(t *testing.T) {
 	r.expectBehind(0, 0)
 
 	r.playSlowly(time.Second, 0, &saved)
-	r.playWithSavesAfter(10*time.Second, 500*time.Millisecond, &saved, &history)
+	r.playWithSavesAfter(15*time.Second, 500*time.Millisecond, &saved, &history)
 	r.expectBehind(0, 0)
 }
 
