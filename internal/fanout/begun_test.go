@@ -56,12 +56,13 @@ func (r *horizonRig) playWithSavesAfter(length, took time.Duration, saved *int, 
 func TestARelayGainsOnItsBacklogBehindAStandingQueue(t *testing.T) {
 	r := newBegunRig(t)
 	saved, history := 0, []int{0}
-	r.playWithSavesAfter(10*time.Second, 400*time.Millisecond, &saved, &history)
+	r.playWithSavesAfter(4*time.Second, 100*time.Millisecond, &saved, &history)
+	r.playWithSavesAfter(3*time.Second, 400*time.Millisecond, &saved, &history)
 	r.playSlowly(300*time.Millisecond, 0, &saved)
 	r.expectBehind(0, 0)
 
 	r.playSlowly(time.Second, 0, &saved)
-	r.playWithSavesAfter(15*time.Second, 500*time.Millisecond, &saved, &history)
+	r.playWithSavesAfter(10*time.Second, 500*time.Millisecond, &saved, &history)
 	r.expectBehind(0, 0)
 }
 
