@@ -34,6 +34,7 @@ At nine times the capacity that design still collapsed: 334, 23, 0. The ration n
 A relay that lost its fourth connection also let its whole backlog go. With both mended the model saves 413, 394 and 376. We did not time those two apart.
 
 The room used to follow the saves of the last half second. Starved servers save in bursts, and it followed the top of each, so twice as much was begun as was meant. It now goes by two seconds.
+That left room to raise the bound to 0.8 s, [for the sake of short stalls](liars-hide-a-queue.md). Eight schedules of 90 s then had 254 to 493 in each ten seconds. Unless they say otherwise, the figures here are with half a second.
 
 **A container's quota was invisible.** A server compared its processor time with whole cores, so with a quota of one core or less it never said that it was overloaded. The periods in which the quota runs out now count as busy.
 

@@ -24,24 +24,30 @@ func starvedFleet(seconds workload.Seconds) (*workload.Workload, func(*run)) {
 
 // Promise 109. The load is three times what is carried, for so long that most hosts are overdue and call the servers (R45).
 func TestAnOverloadOfTheProcessorsCostsOnlyItsExcess(t *testing.T) {
-	expectOnlyTheExcessToWait(t, 3, 90)
+	expectOnlyTheExcessToWait(t, 3, 10, 10, 20, 25, 25)
 }
 
 // Here the servers have read several seconds of work before any save is late.
 func TestASuddenOverloadOfNineTimesCostsOnlyItsExcess(t *testing.T) {
-	expectOnlyTheExcessToWait(t, 9, 20)
+	expectOnlyTheExcessToWait(t, 9, 10, 10)
 }
 
-func expectOnlyTheExcessToWait(t *testing.T, times float64, length int) {
-	const from, span = 2, 10
-	until := from + length
-	w, starve := starvedFleet(workload.Seconds(until + span))
-	w.Bursts = []workload.Burst{{Period: workload.Period{At: from, For: workload.Seconds(length)}, HostShare: 1, Times: times * carried / w.Rate}}
+// expectOnlyTheExcessToWait judges each of some spans of seconds. Entries are confirmed in order, and so in larger bursts as the backlog grows.
+func expectOnlyTheExcessToWait(t *testing.T, times float64, spans ...int) {
+	const from, afterwards = 2, 10
+	until := from
+	for _, span := range spans {
+		until += span
+	}
+	w, starve := starvedFleet(workload.Seconds(until + afterwards))
+	w.Bursts = []workload.Burst{{Period: workload.Period{At: from, For: workload.Seconds(until - from)}, HostShare: 1, Times: times * carried / w.Rate}}
 	playWith(t, w, starve, func(t *testing.T, seconds []second) {
-		for at := from; at < until; at += span {
+		at := from
+		for _, span := range spans {
 			if saved := together(seconds[at : at+span]).saved; saved < carried*8/10 {
 				t.Errorf("from second %d on, %d entries a second are saved", at, saved)
 			}
+			at += span
 		}
 		if saved := together(seconds[until:]).saved; saved <= int(w.Rate) {
 			t.Errorf("the backlog does not shrink: %d entries a second are saved afterwards", saved)
