@@ -56,7 +56,7 @@ func (s *Store) keepChecking() error {
 
 // checkFiles takes one look at the files. Each step runs even if others fail.
 func (s *Store) checkFiles() error {
-	return errors.Join(s.checkFolders(), s.checkLogs(), s.checkSegments(), s.checkSmallFiles(), s.checkCopies(),
+	return errors.Join(s.checkFolders(), s.checkLogs(), s.checkSegments(), s.checkSmallFiles(), s.importer.checkCopies(),
 		s.catalogue.CheckFiles(), s.catalogue.Use(s.saveIfDue))
 }
 
@@ -161,7 +161,7 @@ func (s *Store) checkSegments() (err error) {
 	} else {
 		c.next = 0
 		if c.watch == nil || c.allDue || c.hasMetUnreadable {
-			s.mayHaveStrays.Store(true)
+			s.mayHaveReturned.Store(true)
 		}
 	}
 
@@ -190,11 +190,11 @@ func (s *Store) reportedSegments(v *view) (reported []*file) {
 				continue
 			}
 			if f.owner != s.opts.Owner {
-				s.mayHaveStrays.Store(true)
+				s.mayHaveReturned.Store(true)
 			} else if known := s.view.Load().byID[f.id]; known != nil {
 				reported = append(reported, known)
 			} else if !s.view.Load().overlaps(f) {
-				s.mayHaveStrays.Store(true)
+				s.mayHaveReturned.Store(true)
 			}
 		}
 		if complete {
@@ -227,7 +227,7 @@ func (s *Store) checkSegment(f *file) error {
 		return err
 	}
 	if f.isBad(segment.UnknownMark) {
-		s.awaitIfCopied(f, found)
+		s.importer.awaitIfCopied(f, found)
 	}
 	seen, _ := f.ofFile.get()
 	hasChanged := found.Changed != seen.Mounted
@@ -241,14 +241,14 @@ func (s *Store) checkSegment(f *file) error {
 		return unlessRetired(err)
 	}
 	if whole && hasChanged && f.isBad(segment.UnknownMark) {
-		s.awaitReading(f) // its end has come since, perhaps while the store was closed
+		s.importer.awaitReading(f) // its end has come since, perhaps while the store was closed
 	}
 	if whole {
 		s.see(f, &f.ofFile, found)
 		return nil
 	}
-	s.awaitIfCopied(f, found)
-	s.awaitObjectsIndexes(f)
+	s.importer.awaitIfCopied(f, found)
+	s.importer.awaitObjectsIndexes(f)
 	if found.Size < f.Size && !f.isMoved() {
 		s.loseBlocks(f, found.Size)
 	}

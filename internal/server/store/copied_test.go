@@ -53,7 +53,7 @@ func TestAFileThatIsStillBeingCopiedInLosesNothing(t *testing.T) {
 				must(t, s.checkFiles())
 				settle(t, s)
 				must(t, s.mergeSegments())
-				must(t, s.retryKeptFiles())
+				must(t, s.importer.retryKeptFiles())
 				must(t, s.verifySegments())
 			}
 

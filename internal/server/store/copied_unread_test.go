@@ -64,7 +64,7 @@ func (r *rack) tendUntilItVouches() {
 	r.Helper()
 	for range 3 {
 		r.tend()
-		must(r, r.store.retryKeptFiles())
+		must(r, r.store.importer.retryKeptFiles())
 	}
 	if r.store.HasUnfinishedCopies() || r.store.Unverified() > 0 {
 		r.Fatal("the store does not come to vouch for itself")
@@ -322,7 +322,7 @@ func TestAStrayThatStaysCountsOnlyUntilItIsRead(t *testing.T) {
 		t.Error("the store vouches for its streams before it has read the objects")
 	}
 	must(t, r.store.settleObjects())
-	if r.store.MayHoldMore() || len(r.store.findStrays(nil)) == 0 {
+	if r.store.MayHoldMore() || len(r.store.importer.findStrays(nil)) == 0 {
 		t.Errorf("the store still waits (%t), or has removed its strays", r.store.MayHoldMore())
 	}
 }

@@ -97,7 +97,7 @@ func (l *life) recovers(t *testing.T, disk *faultfs.FS) model {
 	}
 	held := l.holds(t, s)
 	// It is a working store again, with nothing left over.
-	must(t, s.retryKeptFiles())
+	must(t, s.importer.retryKeptFiles())
 	must(t, s.Append(newHost(7).epochs(1, 1)))
 	settle(t, s)
 	must(t, s.mergeSegments())

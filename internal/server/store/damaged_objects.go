@@ -163,7 +163,7 @@ func (s *Store) takeBackDamaged(f *file) error {
 		_, err := s.eachIndex(f, s.behindCommits(), func(x *segment.Index, _ frame.Extent) error {
 			damaged := *x
 			damaged.Pieces = slices.DeleteFunc(slices.Clone(x.Pieces), func(p segment.Piece) bool { return !f.awaits(&p) })
-			return s.takeBack(from, &damaged)
+			return s.importer.takeBack(from, &damaged)
 		})
 		failure = cmp.Or(failure, unlessAway(err))
 	}

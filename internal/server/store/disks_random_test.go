@@ -40,8 +40,8 @@ func TestTroublesThatPassCostARunningStoreNothing(t *testing.T) {
 				r.heal()
 				time.Sleep(2*retryKeptEvery + settleObjectsEvery)
 				r.model.check(t, r.store)
-				if r.store.LacksObjects() || r.store.Unverified() > 0 || len(r.store.findStrays(nil)) > 0 {
-					t.Errorf("it lacks objects (%t), or has %d bytes unverified and %d strays", r.store.LacksObjects(), r.store.Unverified(), len(r.store.findStrays(nil)))
+				if r.store.LacksObjects() || r.store.Unverified() > 0 || len(r.store.importer.findStrays(nil)) > 0 {
+					t.Errorf("it lacks objects (%t), or has %d bytes unverified and %d strays", r.store.LacksObjects(), r.store.Unverified(), len(r.store.importer.findStrays(nil)))
 				}
 			})
 		})

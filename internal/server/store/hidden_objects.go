@@ -14,14 +14,15 @@ import (
 // shown again, and is settled like any other stray.
 
 // revealHiddenStrays takes the markers off this server's objects of which the data folder knows nothing.
-func (s *Store) revealHiddenStrays() error {
+func (i *importer) revealHiddenStrays() error {
+	s := i.store
 	isStray := func(name string) bool {
 		f, ext := s.parseOwnName(name)
 		if f == nil || ext != segmentExt {
 			return false
 		}
 		f.remote = true
-		return !s.view.Load().hasID(f.id) && !s.isSeenTo(f)
+		return !s.view.Load().hasID(f.id) && !i.isSeenTo(f)
 	}
 	objects, err := s.bucket.listVersions(s.ctx, s.bucket.folder(), isStray)
 	if err != nil {

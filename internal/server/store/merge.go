@@ -65,7 +65,7 @@ func (v *view) freshBytesAfter(group []*file) (bytes int64) {
 
 func (s *Store) merge(group []*file, pace pacer) error {
 	for _, g := range group {
-		if s.awaitsItsIndexes(g) {
+		if s.importer.awaitsItsIndexes(g) {
 			return nil
 		}
 		if isAwaited, err := s.awaitsRestOfObject(g); isAwaited || err != nil {

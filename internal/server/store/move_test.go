@@ -157,7 +157,7 @@ func TestFailingEveryStepOfAMergingMoveLosesNothing(t *testing.T) {
 				t.Run(fmt.Sprint(fault, loss), func(t *testing.T) {
 					after := open(t, "/data", options(disk.Crash(loss, uint64(fault.Step))))
 					m.check(t, after)
-					must(t, errors.Join(after.retryKeptFiles(), after.verifySegments(), after.readUnreadOn(nil), after.dealSegments(), after.settleObjects()))
+					must(t, errors.Join(after.importer.retryKeptFiles(), after.verifySegments(), after.readUnreadOn(nil), after.dealSegments(), after.settleObjects()))
 					if m.check(t, after); after.Stats().Segments != 1 || after.Stats().DiskBytes == 0 {
 						t.Errorf("%+v", after.Stats())
 					}

@@ -425,7 +425,7 @@ func TestANewDataFolderSettlesTheObjectsThatAreOnlyHidden(t *testing.T) {
 
 	s = open(t, t.TempDir(), options)
 	must(t, s.AddCuts(cutOf(h, 11, 89*day)))
-	must(t, errors.Join(s.revealHiddenStrays(), s.checkObjects(), s.settleObjects(), s.expire(), s.moveSegments()))
+	must(t, errors.Join(s.importer.revealHiddenStrays(), s.checkObjects(), s.settleObjects(), s.expire(), s.moveSegments()))
 	if keys := versionsIn(t, s); len(keys) != 9 || slices.Contains(keys, expired) {
 		t.Errorf("the bucket has %q", keys)
 	}

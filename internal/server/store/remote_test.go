@@ -782,7 +782,7 @@ func TestTheHolesOfARemoteSegmentThatIsPutBackAreFound(t *testing.T) {
 	for _, name := range names {
 		must(t, os.Rename(filepath.Join(away, filepath.Base(name)), name))
 	}
-	must(t, errors.Join(s.adoptStrays(), s.checkObjects(), s.verifyObjects()))
+	must(t, errors.Join(s.adoptReturned(), s.checkObjects(), s.verifyObjects()))
 	if vouchesFor(t, s, thief, 375) || !vouchesFor(t, s, thief, 299) {
 		t.Error("it is wrong about what it holds")
 	}
@@ -833,7 +833,7 @@ func TestAKeptFileWaitsForNoBucket(t *testing.T) {
 	if !s.HasUnfinishedCopies() {
 		t.Fatal("the store vouches for itself before it has read the segment")
 	}
-	if err := s.retryKeptFiles(); s.HasUnfinishedCopies() {
+	if err := s.importer.retryKeptFiles(); s.HasUnfinishedCopies() {
 		t.Errorf("the store still waits: %v", err)
 	}
 	remote.state.Store(up)

@@ -214,7 +214,7 @@ func TestLogsThatACrashLeavesBesideTheirSegmentAreComparedAfterTheStart(t *testi
 			t.Error("the server has to wait for them")
 		}
 		before, _ := disk.List("/store/log")
-		must(t, s.retryKeptFiles())
+		must(t, s.importer.retryKeptFiles())
 		after, _ := disk.List("/store/log")
 		if len(before) != 4 || len(after) != 1 || s.Stats().Logged > 0 {
 			t.Errorf("the logs are %q, and then %q: %+v", before, after, s.Stats())

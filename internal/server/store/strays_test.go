@@ -170,7 +170,7 @@ func TestASoundSegmentThatIsPutBackCountsAlthoughItsDamagedCopyWasMended(t *test
 
 	must(t, os.WriteFile(path, sound, 0o600))
 	s = open(t, dir, Options{manual: true})
-	must(t, s.retryKeptFiles())
+	must(t, s.importer.retryKeptFiles())
 	m.check(t, s)
 	if _, err := os.Stat(path); err == nil {
 		t.Error("it stays, although all of it is held")

@@ -16,18 +16,18 @@ func isGone(f *file) bool { return f.gone.Load() }
 // tidySegments takes deleted segments out of the view and the catalogue, and
 // takes in those that have been put back.
 func (s *Store) tidySegments() error {
-	return errors.Join(s.takeInEndedCopies(), s.dropAndAdopt())
+	return errors.Join(s.importer.takeInEndedCopies(), s.dropAndAdopt())
 }
 
 func (s *Store) dropAndAdopt() error {
 	s.dropGoneSegments()
 	s.unlistDropped()
-	if !s.mayHaveStrays.Swap(false) {
+	if !s.mayHaveReturned.Swap(false) {
 		return nil
 	}
-	err := errors.Join(s.reportForeignFiles(), s.adoptStrays())
+	err := errors.Join(s.reportForeignFiles(), s.adoptReturned())
 	if err != nil {
-		s.mayHaveStrays.Store(true)
+		s.mayHaveReturned.Store(true)
 	}
 	return err
 }
@@ -91,23 +91,23 @@ func (s *Store) unlistDropped() {
 	}
 }
 
-// adoptStrays enters the segments that the store did not make, if they are whole
+// adoptReturned enters the segments that the store did not make, if they are whole
 // and fit into a gap. The others are left for the next start to judge.
-func (s *Store) adoptStrays() (failure error) {
+func (s *Store) adoptReturned() (failure error) {
 	names, err := s.sortedSegmentNames()
 	if err != nil {
 		return unlessMissing(err)
 	}
-	var strays []*file
+	var returned []*file
 	for _, name := range names {
 		f, ext := s.parseOwnName(name)
 		readable := ext == segmentExt || ext == onDiskExt || ext == remoteExt && s.bucket != nil
 		if f != nil && readable && s.view.Load().byID[f.id] == nil && !hasNote(f, names) {
-			strays = append(strays, f)
+			returned = append(returned, f)
 		}
 	}
-	slices.SortFunc(strays, compareFiles)
-	for _, f := range strays {
+	slices.SortFunc(returned, compareFiles)
+	for _, f := range returned {
 		failure = cmp.Or(failure, s.adopt(f))
 	}
 	return failure

@@ -231,9 +231,9 @@ func TestAKeptFileOutlastsRestartsAndIsTakenBackWhileTheStoreRuns(t *testing.T) 
 		dir, records, m := t.TempDir(), newHost(0).epochs(10, 5), model{}
 		m.add(records...)
 		s, disk := giveUp(t, dir, kind, records)
-		must(t, errors.Join(s.retryKeptFiles(), s.Close()))
+		must(t, errors.Join(s.importer.retryKeptFiles(), s.Close()))
 		s = open(t, dir, Options{FS: disk, manual: true})
-		must(t, s.retryKeptFiles())
+		must(t, s.importer.retryKeptFiles())
 		look(t, s)
 		if len(tellsTheTruth(t, s, m)) == len(m) {
 			t.Fatalf("the %s has been read in spite of the fault", kind)
@@ -241,7 +241,7 @@ func TestAKeptFileOutlastsRestartsAndIsTakenBackWhileTheStoreRuns(t *testing.T) 
 
 		s.TakeLosses()
 		disk.failing = false
-		must(t, s.retryKeptFiles())
+		must(t, s.importer.retryKeptFiles())
 		look(t, s)
 		m.check(t, s)
 		if len(s.TakeLosses()) == 0 {
@@ -267,12 +267,12 @@ func TestAKeptFileGoesOnceItsOwnRecordsAreRepaired(t *testing.T) {
 			rivals[i].Share.Root[0]++
 			rivals[i].Share.Fingerprint = rivals[i].Share.Sum()
 		}
-		must(t, errors.Join(s.Append(rivals), s.retryKeptFiles()))
+		must(t, errors.Join(s.Append(rivals), s.importer.retryKeptFiles()))
 		if !isThere(disk.path) {
 			t.Fatalf("rivals have taken the place of the %s", kind)
 		}
 
-		must(t, errors.Join(s.Append(records), s.retryKeptFiles()))
+		must(t, errors.Join(s.Append(records), s.importer.retryKeptFiles()))
 		if isThere(disk.path) {
 			t.Errorf("the %s is still kept", kind)
 		}
@@ -328,9 +328,9 @@ func keepAndTakeBack(t *testing.T, simulated *faultfs.FS, kind string, records [
 	}
 	simulated.Fail(fault)
 	replace()
-	s.retryKeptFiles()
+	s.importer.retryKeptFiles()
 	disk.failing = false
-	s.retryKeptFiles()
+	s.importer.retryKeptFiles()
 	return disk.path
 }
 
@@ -341,10 +341,10 @@ func TestFailingEveryStepOfKeepingAFileLosesNothing(t *testing.T) {
 	recovers := func(t *testing.T, disk *faultfs.FS, path string) {
 		// The fault outlasts one start.
 		s := open(t, "/data", Options{FS: &stretchDisk{FS: disk, path: path, failing: true}, manual: true})
-		must(t, errors.Join(s.retryKeptFiles(), s.Close()))
+		must(t, errors.Join(s.importer.retryKeptFiles(), s.Close()))
 
 		s = open(t, "/data", Options{FS: disk.Crash(faultfs.LoseAll, 0), manual: true})
-		must(t, s.retryKeptFiles())
+		must(t, s.importer.retryKeptFiles())
 		settle(t, s)
 		look(t, s)
 		m.check(t, s)
@@ -408,7 +408,7 @@ func TestOneWrongReadOfAKeptFileDeletesNothing(t *testing.T) {
 			s, failing := giveUp(t, t.TempDir(), kind, records)
 			garbling := &garblingDisk{FS: durable.OS, path: failing.path, reads: read}
 			failing.FS, failing.failing = garbling, false
-			must(t, errors.Join(s.retryKeptFiles(), s.retryKeptFiles()))
+			must(t, errors.Join(s.importer.retryKeptFiles(), s.importer.retryKeptFiles()))
 			if garbling.reads > 0 {
 				break
 			}

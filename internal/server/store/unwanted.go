@@ -13,7 +13,7 @@ import (
 //
 // The proof that an object may go is that the store holds what is wanted of it. No file can carry that
 // proof, since a data folder may be put back from any earlier moment. So it is kept in memory, and ends
-// with the run or with a loss. An object that outlasts it is a stray, and is compared anew (strays.go).
+// with the run or with a loss. An object that outlasts it is a stray, and is compared anew (importer_strays.go).
 
 // An unwantedObject has the count of Store.Losses at which it was found unwanted.
 type unwantedObject struct {

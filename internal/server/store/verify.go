@@ -120,11 +120,13 @@ func (f *file) hasUnverifiedObject() bool {
 // that did not answer the last check. Losses rises before this falls.
 //
 // A stream that verifySuspended has yet to read counts as one byte. So does each unfinished copy, and all suspended cuts together.
-func (s *Store) Unverified() int64 { return countOf(&s.copies.strays) + s.unverifiedBesideStrays() }
+func (s *Store) Unverified() int64 {
+	return countOf(&s.importer.awaitedStrays) + s.unverifiedBesideStrays()
+}
 
 // unverifiedBesideStrays is for the settling of strays, which must not wait for itself.
 func (s *Store) unverifiedBesideStrays() (bytes int64) {
-	bytes = int64(len(s.streamsWithUnseenHoles())) + countOf(&s.copies.paths)
+	bytes = int64(len(s.streamsWithUnseenHoles())) + countOf(&s.importer.awaitedFiles)
 	if s.hasUnreadBelowSuspendedCuts() {
 		bytes++
 	}

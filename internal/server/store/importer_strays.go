@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -9,73 +8,15 @@ import (
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/durable"
-	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/server/store/frame"
 	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
-// This file settles the two ways in which indexes and objects can disagree, on a disk or in the bucket (R43).
+// An object without indexes is a stray, on a disk or in the bucket (R43). It comes of a crash, of a disk that was away, or of
+// a data folder that was lost or put back from a backup. It is a whole segment, and so says itself what it has.
 //
-// Indexes without their object stay until all that they list is held elsewhere. An object without
-// indexes is a stray. It comes of a crash, of a disk that was away, or of a data folder that was lost or
-// put back from a backup. It is a whole segment, and so says itself what it has.
-//
-// The invariant is that a stray is removed only once the store holds, verified, all that is wanted of it.
-// So forgetting a missing object loses nothing even if that was the last copy, and a cut or a purge reaches a
-// disk that was away without any note of it.
-
-// settleObjects runs when the objects have changed, and now and then.
-func (s *Store) settleObjects() error {
-	return errors.Join(s.forgetRepaired(), s.settleStrays(), s.rereadDamagedObjects())
-}
-
-// forgetRepaired puts an empty segment in the place of each whose object is missing, once nothing of it is awaited.
-func (s *Store) forgetRepaired() (failure error) {
-	for _, f := range s.view.Load().segments {
-		if !f.lacksObject() || f.gone.Load() {
-			continue
-		}
-		err := s.withClaim([]*file{f}, func() error {
-			isAwaited, err := s.isAnyAwaited(f)
-			if isAwaited || err != nil || !f.lacksObject() {
-				return err
-			}
-			return s.forget(f)
-		})
-		failure = cmp.Or(failure, err)
-	}
-	return failure
-}
-
-// isAnyAwaited begins where it has last found something, since that usually still is.
-func (s *Store) isAnyAwaited(f *file) (bool, error) {
-	last := f.lastAwaited
-	awaited, err := s.FirstAwaitedIn(last.Stream, chain.Only(last.Epoch))
-	if awaited != nil || err != nil {
-		return true, err
-	}
-	failedReads := f.failedReads.Load()
-	_, err = s.eachIndex(f, s.behindCommits(), func(x *segment.Index, _ frame.Extent) error {
-		awaited, err := s.FirstAwaitedIn(x.Stream, new(x.Summary()).Bounds())
-		if awaited != nil {
-			f.lastAwaited = EpochName{x.Stream, awaited.Epoch}
-			return errAwaited
-		}
-		return cmp.Or(err, s.sleep(0))
-	})
-	if err == errAwaited {
-		return true, nil
-	}
-	return f.failedReads.Load() > failedReads, err
-}
-
-// forget leaves the object alone, wherever that is. The caller has claimed f.
-func (s *Store) forget(f *file) error {
-	f.isForgotten = true
-	err := s.replace(s.newFile(f.first, f.last, f.generation+1), []*file{f}, s.behindCommits())
-	f.isForgotten = f.retired.Load()
-	return err
-}
+// A stray is removed only once the store holds, verified, all that is wanted of it. So forgetting a missing object
+// loses nothing even if that was the last copy, and a cut or a purge reaches a disk that was away without any note of it.
 
 // A bucketListing is what one listing has shown besides the objects of some segments.
 type bucketListing struct {
@@ -98,23 +39,24 @@ func copyOfStray(f *file) strayCopy {
 }
 
 // settleStrays leaves a stray that it could not settle alone for some time, or until that changes.
-func (s *Store) settleStrays() (failure error) {
+func (i *importer) settleStrays() (failure error) {
+	s := i.store
 	listing := s.newListing.Swap(nil)
-	strays := s.findAndReviewStrays(listing)
-	defer s.reviewStrays(strays, listing)
-	if err := s.skipLogsPast(strays); err != nil {
+	strays := i.findAndReviewStrays(listing)
+	defer i.reviewStrays(strays, listing)
+	if err := i.skipLogsPast(strays); err != nil {
 		return err
 	}
 	// The bucket's strays are found only after each listing, so they are remembered in between.
-	maps.DeleteFunc(s.straysTried, func(_ strayCopy, at time.Duration) bool { return s.elapsed() > at+forgetStraysAfter })
-	s.forgetCopiedStraysBut(strays)
+	maps.DeleteFunc(i.straysTried, func(_ strayCopy, at time.Duration) bool { return s.elapsed() > at+forgetStraysAfter })
+	i.forgetCopiedStraysBut(strays)
 	for _, f := range strays {
 		seen := copyOfStray(f)
-		if s.awaitStrayIfCopied(f) {
+		if i.awaitStrayIfCopied(f) {
 			continue
 		}
-		isAwaited := s.isStrayAwaited(f) || !s.unreadStrays.read[seen]
-		triedAt, isUnchanged := s.straysTried[seen]
+		isAwaited := i.isStrayAwaited(f) || !i.unreadStrays.read[seen]
+		triedAt, isUnchanged := i.straysTried[seen]
 		if isUnchanged && !isAwaited && s.elapsed() < triedAt+retryKeptEvery && !s.opts.manual {
 			continue
 		}
@@ -122,26 +64,26 @@ func (s *Store) settleStrays() (failure error) {
 			continue // another copy of it has just been taken in
 		}
 		fitsIntoGap := !s.view.Load().overlaps(f)
-		isEarly := !fitsIntoGap && !s.vouchesForAll()
+		isEarly := !fitsIntoGap && !i.vouchesForAll()
 		if isEarly && !isAwaited {
 			continue
 		}
-		s.straysTried[seen] = s.elapsed()
+		i.straysTried[seen] = s.elapsed()
 		var err error
 		if fitsIntoGap {
-			err = s.indexStray(f)
+			err = i.indexStray(f)
 		}
 		if !fitsIntoGap || errors.Is(err, frame.ErrDamaged) {
-			err = s.absorbStray(f, seen, isUnchanged)
-			s.unreadStrays.noteAttempt(seen, err)
+			err = i.absorbStray(f, seen, isUnchanged)
+			i.unreadStrays.noteAttempt(seen, err)
 		} else if errors.Is(err, errNoObject) {
-			s.unreadStrays.noteAttempt(seen, err)
+			i.unreadStrays.noteAttempt(seen, err)
 		}
 		if !lacksRoom(err) {
-			s.copies.strays.Delete(placeOfStray(f))
+			i.awaitedStrays.Delete(placeOfStray(f))
 		}
 		if isEarly || s.view.Load().hasID(f.id) { // an early attempt does not put off the one that removes it
-			delete(s.straysTried, seen)
+			delete(i.straysTried, seen)
 		}
 		if err = unlessAway(err); err != nil && failure == nil {
 			failure = fmt.Errorf("the object %s: %w", f.object(), err)
@@ -155,23 +97,24 @@ func (s *Store) settleStrays() (failure error) {
 
 // skipLogsPast begins a log whose number is above those of all strays, so that they fit into a gap and are indexed
 // where they lie. A start with a new data folder cannot do that for a bucket, or for a disk that is mounted later.
-func (s *Store) skipLogsPast(strays []*file) error {
+func (i *importer) skipLogsPast(strays []*file) error {
 	var highest uint64
 	for _, f := range strays {
 		highest = max(highest, f.last)
 	}
-	logs := s.view.Load().logs
+	logs := i.store.view.Load().logs
 	if highest < logs[len(logs)-1].first {
 		return nil
 	}
-	return s.turnPast(highest)
+	return i.store.turnPast(highest)
 }
 
 // findStrays returns a file before all that it replaces.
 //
 // A move ends after its segment has entered the view, and an object leaves the listing after its segment has
 // left the view. So by looking in this order, it never takes the object of a move for a stray.
-func (s *Store) findStrays(listing *bucketListing) (strays []*file) {
+func (i *importer) findStrays(listing *bucketListing) (strays []*file) {
+	s := i.store
 	consider := func(name string, size int64, d *dataDisk) {
 		f, ext := s.parseOwnName(name)
 		if f == nil || ext != segmentExt {
@@ -182,7 +125,7 @@ func (s *Store) findStrays(listing *bucketListing) (strays []*file) {
 		}
 		f.remote, f.onDisk, f.RemoteSize = d == nil, d != nil, size
 		f.disk.Store(d)
-		if !s.isSeenTo(f) {
+		if !i.isSeenTo(f) {
 			strays = append(strays, f)
 		}
 	}
@@ -201,13 +144,15 @@ func (s *Store) findStrays(listing *bucketListing) (strays []*file) {
 }
 
 // isSeenTo reports whether other work will see to an object: the data folder has its indexes, or it is about to be removed.
-func (s *Store) isSeenTo(f *file) bool {
+func (i *importer) isSeenTo(f *file) bool {
+	s := i.store
 	_, err := s.fs.Stat(s.path(f))
 	return !isMissing(err) || s.unwanted.has(f)
 }
 
 // indexStray writes the indexes of an object that fits into a gap, and takes them in like a file that was put back.
-func (s *Store) indexStray(f *file) error {
+func (i *importer) indexStray(f *file) error {
+	s := i.store
 	tmp := s.path(f) + tmpExt
 	out, err := s.fs.Open(tmp, durable.Create|durable.Direct)
 	if err != nil {
@@ -224,48 +169,43 @@ func (s *Store) indexStray(f *file) error {
 	if err := s.fs.Rename(tmp, s.path(f)); err != nil {
 		return err
 	}
-	s.mayHaveStrays.Store(true) // in case that the next step fails
+	s.mayHaveReturned.Store(true) // in case that the next step fails
 	return s.adopt(f)
 }
 
 // absorbStray appends what the store lacks of an object, and then removes that.
-// As in a rewrite, bytes that are wrong for the first time are read again.
 //
 // A damaged object looks like one that is still being copied. So it goes only if it has no writer, and is unchanged since
 // an earlier attempt. That it has been replaced shows nothing: the replacement has only what could be read then.
-func (s *Store) absorbStray(f *file, seen strayCopy, isUnchanged bool) error {
-	for {
-		marks, losses, purges := f.marks(), s.Losses(), s.purges.Load()
-		isDamaged, err := s.eachSoundIndexOfObject(f, func(x *segment.Index) error { return s.takeBack(f, x) })
-		if f.failedReads.Load() > 0 {
-			return errUnreadable
-		}
-		if err != nil && err != errNoIndex {
+func (i *importer) absorbStray(f *file, seen strayCopy, isUnchanged bool) error {
+	s := i.store
+	var isDamaged, hasNoIndex bool
+	isAllHeld, err := i.drain(f, func(visit func(*segment.Index) error) (err error) {
+		isDamaged, err = s.eachSoundIndexOfObject(f, visit)
+		hasNoIndex = err == errNoIndex
+		if err != nil && !hasNoIndex {
 			return err
 		}
-		if isDamaged {
+		if isDamaged && f.failedReads.Load() == 0 {
 			s.report(f, segment.UnknownMark, lossOfAnything)
 		}
-		if f.marks() > marks {
-			continue
-		}
-		isReplaced := s.view.Load().hasReplaced(f)
-		if f.marks() > 0 && !isUnchanged {
-			if isDamaged && !isReplaced {
-				s.counts.damaged.Add(1)
-				s.opts.Logger.Warn("an object's own indexes are damaged: what is lost will be repaired", "file", f.stem())
-			}
-			return nil
-		}
-		if err == errNoIndex && !isReplaced {
-			return err
-		}
-		isAllHeld := s.Losses() == losses && !s.isAnyLifted(purges)
-		if isAllHeld {
-			break
-		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
-	if !s.vouchesForAll() {
+	isReplaced := s.view.Load().hasReplaced(f)
+	if f.marks() > 0 && !isUnchanged {
+		if isDamaged && !isReplaced {
+			s.counts.damaged.Add(1)
+			s.opts.Logger.Warn("an object's own indexes are damaged: what is lost will be repaired", "file", f.stem())
+		}
+		return nil
+	}
+	if hasNoIndex && !isReplaced {
+		return errNoIndex
+	}
+	if !isAllHeld || !i.vouchesForAll() {
 		return nil
 	}
 	if err := s.syncCuts(); err != nil { // what they hide was not taken back
@@ -278,7 +218,9 @@ func (s *Store) absorbStray(f *file, seen strayCopy, isUnchanged bool) error {
 }
 
 // vouchesForAll reports whether the store has read all that it holds, so that no stray may be the only sound copy of that.
-func (s *Store) vouchesForAll() bool { return s.unverifiedBesideStrays() == 0 && s.Unread() == 0 }
+func (i *importer) vouchesForAll() bool {
+	return i.store.unverifiedBesideStrays() == 0 && i.store.Unread() == 0
+}
 
 func unlessAway(err error) error {
 	if errors.Is(err, errNoObject) {
@@ -289,10 +231,10 @@ func unlessAway(err error) error {
 
 // highestOnDisks returns the highest log number that an object has. A new run must begin above it,
 // or the objects of a lost data folder would not fit in.
-func (s *Store) highestOnDisks() (highest uint64) {
-	for _, d := range s.disks.all {
+func (i *importer) highestOnDisks() (highest uint64) {
+	for _, d := range i.store.disks.all {
 		for _, name := range d.Names() {
-			if f, _ := s.parseOwnName(name); f != nil {
+			if f, _ := i.store.parseOwnName(name); f != nil {
 				highest = max(highest, f.last)
 			}
 		}
