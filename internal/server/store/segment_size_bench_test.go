@@ -61,3 +61,17 @@ func dropFromCache(b *testing.B, dir string) {
 		must(b, f.Close())
 	}
 }
+
+// BenchmarkStretchesInLogs sums up each stream of a fleet that has some of it in each of eight logs.
+func BenchmarkStretchesInLogs(b *testing.B) {
+	t, s := newTraffic(40_000), open(b, b.TempDir(), Options{manual: true})
+	t.fleetSized = true
+	for range 8 {
+		t.fill(b, s, 64<<20)
+		must(b, s.turn())
+	}
+	for b.Loop() {
+		_, err := s.Stretches(t.hosts[t.IntN(len(t.hosts))].stream)
+		must(b, err)
+	}
+}

@@ -174,6 +174,9 @@ func (s *Store) holdingsInOneView(name chain.Stream, room *chain.HoldingsCopy) (
 		inSegments = settled
 	}
 
+	for _, f := range v.logs {
+		f.log.fetchPartOf(st)
+	}
 	held := room.Of(inSegments)
 	kept := chain.Range{First: st.firstKept(), Last: s.lastUnpurged(name)}
 	for _, f := range v.logs {
