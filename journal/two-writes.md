@@ -59,6 +59,8 @@ A server with under 22.5 GiB, under 8,000 hosts, or company on its machine still
 
 **Readers use the logs in memory.** A record now stays in a log for up to 16 s, where picking it off the disk would be a read of its own. This was not timed alone.
 
+**Summing up a stream** now goes through eight logs, and took 0.2 cores of a server in the fleet, twice as much as before. Fetching its parts of all logs together took that from 5.9 µs to 3.2, in three pairs on a busy machine.
+
 **A waiting log's index is saved,** past the page cache. A start after a kill with seven such logs and an unfinished one took 2.3 processor seconds. With one full log and no index, as before, it took 3.8.
 
 ## What it costs
@@ -89,6 +91,10 @@ While we built this, the fleet's disks slowed down after 25 to 50 s although mer
 **Nearly every layout slowed down once it had kept about 12 GB, even the one that writes once.** We infer that the hosts keep that much in their own caches, whatever the guest syncs, and only then write it out.
 A log that is deleted soon may then never reach a real disk, which favours short-lived logs. One run of each on another machine fits that: a p99 of 3.5 ms with logs deleted after two more, and of 20 after eight.
 So on such disks the old layout, for as long as its merges rest, may be easier than this one. In its steady state it is not, since fresh segments live for a minute.
+
+**At twice the fleet's rate that makes the new layout worse in a short run.** In `BenchmarkFleet` with 80,000 hosts for 14 s, the log's writes went from under 15 ms to between 40 and 100 after 8 to 11 s, in all four runs.
+Saves then fell 2 to 10 s behind. About 7 GB lay on the disk by then. With one log at a time no write took over 22 ms in two runs, which ended with about 6 GB there and no merge begun. Its worst waits were 156 ms, and 1.6 s on a busy host.
+We first blamed the removal of five logs at once, but three of the four runs slowed down before it, and spreading it out changed nothing. No disk of this kind carries twice the fleet for good, in either layout.
 
 We did not build the ring. It gains about 3 ms of a p99 that varies by more between machines. And a log's length would no longer show that someone has put an older copy in its place.
 
