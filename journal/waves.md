@@ -122,7 +122,7 @@ The target is a p99 of 100 ms to a receipt on eight cores, at 834,000 shares a s
 | | 9.2, 678, 1,975 | 8.8, 120, 2,226 |
 | | 8.9, and over 2 s at worst | 7.9, 71, 3,270 |
 
-In the last two, the new server stopped reading for 3 s from its ninth second on, when it had logged about 5 GB. We have no trace of that, and suspect the first rewriting of five logs.
+In the last two, the new server stopped reading for 3 s from its ninth second on, when it had logged about 5 GB. We suspected the first rewriting of five logs. [It was the disk,](two-writes.md) whose synced writes then take 50 to 100 ms.
 
 ## What failed, and our wrong guesses
 
