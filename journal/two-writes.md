@@ -103,5 +103,7 @@ We did not build the ring. It gains about 3 ms of a p99 that varies by more betw
 - **We took the bytes written for the whole cause.** On these disks it is also the bytes kept, which no layout lowers.
 - **A failed move to a disk removed its object before the removal of its indexes was synced.** A power cut could then leave indexes without an object, beside the segments that they replace. Those are kept and taken back,
   so nothing was lost for good, but the server lacked them for a while. Plain moves had the same fault. `TestFailingEveryStepOfAMergingMoveLosesNothing` found it.
+- **A server that returned under the fleet's load spent 0.6 cores for 25 s on touching this memory,** which was all that it had to spare for catching up. Under load that now takes a tenth of a core,
+  and a segment has only as many logs as there is memory for so far. Such a server writes three times for its first minutes. We have not timed this on the fleet.
 - **A lone log among groups of five became a fresh segment,** which never found a neighbour to be merged with. An independent tester found that, and also that a merging move gave up the ballast minutes before it needed the room.
 - **Leaving every replaced log to the background** had a start show less than it later held, after a commit that had failed. `TestFailingEveryStepLosesNothing` refused that, so a log with a segment of its own is still compared at once.

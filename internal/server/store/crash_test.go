@@ -53,6 +53,7 @@ func (l *life) live(t *testing.T, disk *faultfs.FS) {
 		return
 	}
 	defer s.Close()
+	prepareToSort(t, s)
 	a, b, failed := newHost(0), newHost(1), false
 	add := func(age time.Duration, records []Record) {
 		l.offered.add(aged(age, records)...)

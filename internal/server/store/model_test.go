@@ -62,9 +62,6 @@ func (r *trial) open() {
 	}
 	options.Now = func() time.Time { return time.UnixMicro(r.now) }
 	r.store = open(r, r.dir, options)
-	for range r.store.mostRetained() {
-		must(r, r.store.prepareScratch())
-	}
 }
 
 func (r *trial) step() {

@@ -12,6 +12,10 @@ const (
 	// slowestCopy is the bytes a second at which a copy goes on although it has that lead.
 	slowestCopy = 32 << 20
 
+	// Above heavyLoad bytes of log a second, the touching of memory rests restAfterTouching times as long as it has worked.
+	heavyLoad         = 32 << 20
+	restAfterTouching = 9
+
 	// mergeSlack is how many bytes of new segments a merge may fall behind while offers queue. That is 17 s of the fleet.
 	mergeSlack = 4 << 30
 )
@@ -109,6 +113,19 @@ func (s *Store) aheadOfRewriting(waiting int64) pacer {
 			return err
 		}
 		return s.restWhileAhead(bytes/2, func() bool { return behind() <= 0 })
+	})
+}
+
+// slowlyUnderLoad paces the touching of memory. In a virtual machine, that for ten logs takes a core for 25 s,
+// which a server that returns under load needs for catching up.
+func (s *Store) slowlyUnderLoad() pacer {
+	began, loggedBefore := s.elapsed(), s.counts.logged.Load()
+	return s.yielding(func() float64 {
+		logged := float64(s.counts.logged.Load() - loggedBefore)
+		if logged > heavyLoad*(s.elapsed()-began).Seconds() {
+			return restAfterTouching
+		}
+		return 0
 	})
 }
 

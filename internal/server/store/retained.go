@@ -42,10 +42,10 @@ func (s *Store) staysReady() bool {
 // prepareScratch touches the memory for one more log, until there is enough. The first logs of a load would
 // otherwise be read into fresh pages. That takes so long that the next ones find no memory free, and are read back too.
 func (s *Store) prepareScratch() error {
-	if !s.staysReady() || int(s.scratch.mappings.Load()) >= s.mostRetained() {
+	if !s.staysReady() || int(s.scratch.mappings.Load()) >= 1+rewritesAtOnce*s.opts.LogsAtOnce {
 		return nil
 	}
-	return s.scratch.addTouched(s.usualScratch())
+	return s.scratch.addTouched(s.usualScratch(), s.slowlyUnderLoad())
 }
 
 // at returns the memory for a commit, or nil if there is none.

@@ -17,13 +17,14 @@ import (
 // rewritesAtOnce lets some logs be sorted while those before are being listed and removed.
 const rewritesAtOnce = 2
 
-// logsOfSegment returns how many logs are rewritten together just now.
+// logsOfSegment returns how many logs are rewritten together just now. It goes by the memory that has been prepared.
 func (s *Store) logsOfSegment() int {
 	hasRoom := s.free.Load()-s.reserve() >= 2*int64(s.opts.LogsAtOnce)*s.opts.LogSize
 	if !s.staysReady() || !hasRoom {
 		return 1
 	}
-	return s.opts.LogsAtOnce
+	withMemory := (int(s.scratch.mappings.Load()) - 1) / rewritesAtOnce
+	return max(1, min(withMemory, s.opts.LogsAtOnce))
 }
 
 // rewriteLogs turns the logs that are due into segments, unless another call is at work on them.

@@ -23,9 +23,6 @@ func sorting(logs int, disk durable.FS) Options {
 // openReady returns a store whose newest log, and all that follow, are retained.
 func openReady(t *testing.T, dir string, o Options) *Store {
 	s := open(t, dir, o)
-	for range s.mostRetained() {
-		must(t, s.prepareScratch())
-	}
 	must(t, s.turnPast(0))
 	return s
 }
@@ -221,4 +218,35 @@ func TestLogsThatACrashLeavesBesideTheirSegmentAreComparedAfterTheStart(t *testi
 		}
 		return
 	}
+}
+
+func TestAStoreSortsOnlyAsManyLogsAsItHasTouchedTheMemoryFor(t *testing.T) {
+	t.Parallel()
+	s, err := Open("/store", sorting(3, faultfs.New()))
+	must(t, err)
+	defer s.Close()
+	for mappings, want := range []int{1, 1, 1, 1, 1, 2, 2, 3, 3} {
+		if got := s.logsOfSegment(); got != want {
+			t.Errorf("after %d steps it sorts %d logs", mappings, got)
+		}
+		must(t, s.prepareScratch())
+	}
+}
+
+func TestMemoryIsTouchedSlowlyOnlyUnderLoad(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := &Store{ctx: t.Context(), started: time.Now()}
+		for logged, isSlow := range map[int64]bool{heavyLoad / 100: false, 2 * heavyLoad: true} {
+			pace := s.slowlyUnderLoad()
+			time.Sleep(time.Second)
+			s.counts.logged.Add(logged)
+			s.lastAppend.Store(int64(s.elapsed()))
+			began := time.Now()
+			must(t, pace(touchedAtOnce, 10*time.Millisecond))
+			if rest := time.Since(began); rest > 0 != isSlow {
+				t.Errorf("with %d bytes a second it rests for %v", logged, rest)
+			}
+		}
+	})
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,14 +42,24 @@ func (s *scratch) take(size, usual int64) ([]byte, error) {
 	return buf[:size], nil
 }
 
+// touchedAtOnce is one huge page.
+const touchedAtOnce = 2 << 20
+
 // addTouched adds a spare mapping that has all its pages.
-func (s *scratch) addTouched(size int64) error {
+func (s *scratch) addTouched(size int64, pace pacer) error {
 	buf, err := s.mapFresh(size)
 	if err != nil {
 		return err
 	}
-	for at := 0; at < len(buf); at += os.Getpagesize() {
-		buf[at] = 0
+	for part := range slices.Chunk(buf, touchedAtOnce) {
+		began := time.Now()
+		for at := 0; at < len(part); at += os.Getpagesize() {
+			part[at] = 0
+		}
+		if err := pace(len(part), time.Since(began)); err != nil {
+			s.unmap(buf)
+			return err
+		}
 	}
 	s.giveBack(buf)
 	return nil

@@ -46,7 +46,7 @@ func (t *traffic) warmUp(b *testing.B, s *Store) {
 		h.last.Index = uint32(t.IntN(sharesOfEpoch)) // so that the epochs do not all end together
 	}
 	must(b, s.Append(checkpoints))
-	time.Sleep(time.Duration(s.mostRetained()+1) * time.Second)
+	time.Sleep(time.Duration(2*s.opts.LogsAtOnce+2) * time.Second)
 }
 
 // BenchmarkSustained commits at the fleet's rate for long enough to merge. It reports whether

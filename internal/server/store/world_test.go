@@ -140,7 +140,17 @@ func open(t testing.TB, dir string, o Options) *Store {
 	s, err := Open(dir, o)
 	must(t, err)
 	t.Cleanup(func() { s.Close() })
+	prepareToSort(t, s)
 	return s
+}
+
+// prepareToSort gets the memory of a store that is to rewrite several logs together, as its background would.
+func prepareToSort(t testing.TB, s *Store) {
+	if s.opts.manual && s.opts.LogsAtOnce > 1 {
+		for range 1 + rewritesAtOnce*s.opts.LogsAtOnce {
+			must(t, s.prepareScratch())
+		}
+	}
 }
 
 // awaitForkedChildren waits for the files of a store that has just been closed. When another test starts a program,
