@@ -90,6 +90,7 @@ The last two rows include the servers' idle work for as long as each run took, s
 
 We also meant to put one pacer with one signal in place of repair's several, and did not. The grant guards the link, the pacer the disk and the processors, and the pause a slow seventh server,
 and [each was added](spare-link.md) for a loss that the others had let through. The pacer also bounds what peers and thieves can ask. A replay has the same three limits, and no further one.
+[The three instances of the pacer have since become one](what-a-return-costs.md#one-pacer).
 
 ## What is left
 

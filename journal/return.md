@@ -69,7 +69,7 @@ question already had up to 4,096 bids. And by arithmetic a relay's account lasts
 | Peer checks | 1.5 | each question had only a few bids; they now wait for each other for up to 20 ms |
 
 No live share of a host can be checked before its key share is open, and the fleet's 40,000 take about ten seconds of processor time. So eight cores cannot do it in much under two.
-To keep the ticket secrets and the open epochs on the disk would avoid most of that. It is a new format and a second truth, and was not built.
+[Opening ahead has since gone](what-a-return-costs.md), with the wait that it filled. To keep the ticket secrets and the open epochs on the disk would avoid most of that. It is a new format and a second truth, and was not built.
 
 ## Figures
 

@@ -45,6 +45,14 @@ That follows from R9, which the exhaustive model checks. `TestComparingPositions
 We first compared positions even where memory had another fingerprint. `TestRepairKeepsTheTrueBatchBesideARival` then failed: three servers that had stored a thief's longer branch no longer fetched the true batch.
 No honest server comes to hold that, and R36 gives the others an empty disk. But a doubt that memory can see costs nothing, so it stays. Once the fingerprint is forgotten, such a server mends only when the host writes on.
 
+### On real machines afterwards
+
+At be547232, with much other work between, the seven used 3.0 to 3.2 cores after a return, which was no more than before it. A server that had been killed took offers a second after it listened, and all of the live load six seconds later.
+It still replayed nothing while the load lasted: touching fresh memory for its heap and its store took a whole core, and so offers queued in front of it.
+
+**It was also `starting` for 12 to 23 s, where that had been 2.** We had not foreseen that its first lists would now give way to the live writes, and its statements do not count meanwhile.
+Those lists are no longer paced, which has not been measured on real machines.
+
 ## One pacer
 
 There were three instances of `budget.Pacer`: for repair and the peers, for rebuilds, and for replays. Each took all the spare processors, and each had its own least rate. So a starved seventh server could lose three eighths of a core.
@@ -71,7 +79,55 @@ We did not cap the peers' work at a tenth of their processor time. A tenth of ni
 
 With holes of 15 s in 6,000 streams, `BenchmarkRefill` cost the peers 7.4 µs an entry on a crowded machine. Its profile is flat: an eighth is sending, a sixth reading, and a tenth decoding.
 
+## Catching up within half the absence
+
+**We miss that for short absences.** These are three runs of `workloads/three-return.json` with 1,600 hosts and three relays on 32 quiet cores.
+Three servers were killed for 15 s, and every entry was then rebuilt past three liars. The load ended 11 s after their return. They did not alternate with [the earlier runs](replay.md#the-numbers), which took 18 to 19 s.
+
+| | Target | |
+|---|---|---|
+| Seconds to catch up | 7.5 | **12.4, 11.8, 12.2** |
+| p99 meanwhile, ms; it was 145 to 150 before the fault | 1.25 times | 167, 154, 170 |
+| The seven's cores before the fault | | 3.6, 3.5, 3.6 |
+| The same while the three catch up | 1.1 times | 3.8, 3.6, 3.7 |
+
+We have not found why real processes take four seconds longer than the fake clock.
+
+One server beside the fleet's live load, at 400,000 shares a second, pulled a backlog of 30M entries from forty relays:
+
+    go test ./test/oneserver -run none -bench Return -benchtime 1x -linger 100ms -tick 6ms -for 21s -cores 0-15
+
+| Three runs each | Eight cores | Sixteen |
+|---|---|---|
+| Seconds from its start until it stores 95% of live shares within 150 ms | 6.0, 4.5, 5.0 | 4.0, 3.5, 4.0 |
+| Million entries replayed a second from then on; the target is 4 | **0.1, 0.7, 0.7** | **1.7, 2.2, 2.4** |
+| The same in its best half second | 1.1, 2.3, 2.1 | 3.9, 4.1, 3.8 |
+
+On eight cores the processors are the limit. The live load takes 4.5, and 4M entries would take 5.6 more, at 1.4 µs each. On sixteen it used about ten, so something else held it back.
+We suppose that it was the disk, which then writes 1.2 GB/s, and did not check.
+
+On the fake clock, 15 s took 8.6 to 9.1 s before these changes. The link needs 6.7 of those, since a replayed share has its proof, and the grants fill 94% of what is spare.
+The start and the grants' first growth lose 1.25, and the end lost 0.65 to 1.1, of which half a second is now gone.
+
+[Beginning the grants at the whole live rate](grants-from-the-live-rate.patch) just after a start gained another 0.4 to 0.6 s. But on links of 445 MB/s the p99 of the first second rose from 221 ms to 272,
+and three cases of `TestRepairFillsWhatLinksHaveToSpareAndNoMore` failed. We did not keep it.
+
+Three servers that were away for ten minutes were level after 295 s, where the target is 300. That is one run of 150 hosts on four crowded cores, in memory, and all 7.0M entries were then rebuilt past three liars.
+The p99 was 623 ms meanwhile, and 553 during the absence.
+
+**Liars cost the seven far more than a tenth.** With 1,600 hosts on 32 quiet cores, three acknowledged and dropped for 8 s, and the load went on for 13 s more. These runs alternated.
+
+| | 68f4d1eb | bd53a7b7 |
+|---|---|---|
+| Seconds to catch up | 25.7, 16.4, 14.4 | 16.2, 15.4, 14.2 |
+| p99 while they lie, ms | 342, 157, 162 | 152, 152, 154 |
+| p99 while they catch up, ms | 729, 167, 183 | 188, 195, 177 |
+
+The first of those runs was robbed of its processors, so nothing has changed here. The seven went from 3.3 cores to between 5 and 6, on a machine that had those to spare.
+
 ## What is left
 
 - **Lists cost a healthy server 4 to 5% of its time,** or 0.17 cores: 7 µs for each stream of each list, nearly all of it waiting for memory. Only rarer lists would halve that, and promise a later notice of a hole.
+  The search for lost entries now rests for 10 s in a fleet, and not 4, which should save 0.4%.
+- **Repair is no smaller.** Two pacers and the opening ahead went, and the two new rules added more lines than that.
 - **A start opens 40,000 checkpoints,** at 220 µs each on a quiet machine and 675 on the fleet's. [Keeping their secrets](kept-ticket-secrets.patch) would save a fifth.
