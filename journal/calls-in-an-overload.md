@@ -65,7 +65,7 @@ The receipts that hosts were sent never fell below what stands for about 265 ent
 
 ## Real processes
 
-Each of ten servers had a quota of its own, and 60 or 30 real emitters wrote by RELP through three relays. These are single runs on a busy machine, before the last two changes above. We did not run the old code in this rig.
+Each of ten servers had a quota of its own, and 60 or 30 real emitters wrote by RELP through three relays. These are single runs on a busy machine, before the last changes above.
 
 | A server's quota | Offered a second | Confirmed a second, in each ten seconds |
 |---|---|---|
@@ -73,6 +73,15 @@ Each of ten servers had a quota of its own, and 60 or 30 real emitters wrote by 
 | 4% | 3,000 for 150 s | 548 to 3,034, and 1,710 on average. The last 50 s had 1,860. The backlog then shrank at once, by 1,400 a second. |
 | 2% | 1,200 for 60 s | 260 to 508 |
 | 1% | 1,200 for 70 s | **Nothing.** The backlog shrank from 6 s after the quota was lifted. |
+
+**This rig does not show that the change helps, since the old code did not collapse in it.** These are with 3% of a core and 3,000 entries offered a second. The new code has the bound of 0.8 s, and other changes to the server besides.
+
+| Confirmed a second, in each ten seconds | Before | After |
+|---|---|---|
+| 40 hosts for 60 s, side by side | 1,119 to 1,747, and 1,490 on average | 826 to 1,640, and 1,365 on average |
+| 60 hosts for 100 s, one after the other | 1,099 to 2,922 | 488 to 874, with no trend. All 312,372 entries were rebuilt. |
+
+We have not explained the second row. The emitters had more neighbours in the old code's run, which makes their batches larger, but we did not count records there. The collapse on real processes had been seen with 300 hosts and busy loops, which we did not play again.
 
 ## What is left
 

@@ -14,5 +14,5 @@ Fixed.
 
 **Cause.** The three servers that saves did without fell seconds behind what they had read, and asked their peers about each record. That slowed the others until all were asking. Later, overdue hosts went direct (R45), which passed the relays' bound.
 
-**Fix.** Relays hold each server to that bound, questions have a ration, and a call that finds the servers overloaded leaves a host with relays that do their part. [The record of the decision](../calls-in-an-overload.md) has the figures.
+**Fix.** Relays hold each server to that bound, questions have a ration, and a call that finds the servers overloaded leaves a host with relays that do their part. [The record of the decision](../calls-in-an-overload.md) has the figures. The gain is shown in the model, and not on real processes.
 A server with about 1% of a core still saves nothing, and hosts of earlier releases still go direct.
