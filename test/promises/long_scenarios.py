@@ -193,7 +193,8 @@ def holds(r: Run) -> None:
 def remote_holds(r: Run) -> None:
     """The same, while segments move to a remote store within seconds."""
     leaps = Leaps(r)
-    r.world.fit_server = RemoteStore(r.world, leaps.overlay).fit
+    store = RemoteStore(r.world, leaps.overlay)
+    r.world.fit_server = lambda server: store.fit(server, directly=True)  # its reads would take all of the proxy's time
     hold_and_cut(r, leaps)
 
 

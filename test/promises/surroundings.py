@@ -184,9 +184,9 @@ class RemoteStore:
         if not until(listens, 60):
             raise HarnessError("the remote store did not start")
 
-    def fit(self, server):
+    def fit(self, server, directly=False):
         bucket = f"server-{server.index}"
         server.bucket = f"{self.folder}/{bucket}"
         os.mkdir(server.bucket)
         server.program = ["env", f"AWS_ACCESS_KEY_ID={self.user}", f"AWS_SECRET_ACCESS_KEY={self.password}", self.world.program]
-        server.flags = ["--remote", f"http://{self.world.address}:{self.port}/{bucket}/shares", "--remote-after", "1s"]
+        server.flags = ["--remote", f"http://{self.world.address}:{self.port + 100 * directly}/{bucket}/shares", "--remote-after", "1s"]
