@@ -279,7 +279,7 @@ def hours(r: Run) -> None:
     leaps.advance(until_minute(59))
     first_hour = now() // HOUR * HOUR
     r.readers.rest = 15
-    r.begin(hosts=uneven_hosts(10, 15, [["stdin"], ["file"], ["relp"]]))  # RELP has refusals, and one near an edge has the hour read
+    r.begin(hosts=uneven_hosts(10, 15, [["stdin"], ["stdin"], ["relp", "file"]]))  # RELP has refusals, and one near an edge has the hour read
     w.sign("retain", 1, "--yes")
     w.publish()
     index, purged = Index(r.readers, first_hour), r.dice.choice(r.hosts())
