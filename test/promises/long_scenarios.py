@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import urllib.request
 from collections.abc import Callable, Iterator
 
 import faults as do
@@ -12,6 +13,7 @@ from surroundings import Clock, Clocks, RemoteStore
 from world import Emitter, HarnessError, MachineLacks, Server
 
 HOUR = 3600
+METRICS = 550  # the port of a server's metrics lies this far above its own
 LENGTHS = {"overload": 120, "holds": 600, "remote-holds": 600, "held-purge": 120, "hours": 1800}  # seconds that these take beyond --seconds
 
 
@@ -21,18 +23,38 @@ def uneven_hosts(count: int, busiest: float, kinds: list[list[str]] | None = Non
     return [(f"log-{n}", next(inputs), busiest / n) for n in range(1, count + 1)]
 
 
+def has_replayed(server: Server) -> bool:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with opener.open(f"http://{server.world.address}:{server.port + METRICS}/metrics", timeout=5) as metrics:
+            return any(line.startswith(b"shardwitness_server_replayed_entries_total") and float(line.split()[-1]) > 0 for line in metrics)
+    except OSError:
+        return False
+
+
 @scenario
 def replay(r: Run) -> None:
     """Three servers return to the relays' backlogs, and are killed, wiped or lied to as they pull. Then they and one more must serve."""
+    w, kills_after_a_pull = r.world, 0
+    w.fit_server = lambda server: server.flags.append(f"--metrics={w.address}:{server.port + METRICS}")
     r.begin(relays=3, hosts=uneven_hosts(10, 250))
     for _ in r.rounds():
         three = r.some_servers(3)
-        with r.on(r.dice.choice([do.kill, do.pause, do.cut]), three):
-            r.storm(r.dice.uniform(8, 20), {"host kill": 2, "host stop": 1, "relay kill": 0.3}, gap=3)
+        with contextlib.ExitStack() as narrow_links:
+            with r.on(r.dice.choice([do.kill, do.pause, do.cut]), three):
+                r.storm(r.dice.uniform(8, 20), {"host kill": 2, "host stop": 1, "relay kill": 0.3}, gap=3)
+                # Otherwise a replay would be over before any kill.
+                narrow_links.enter_context(r.on(do.cut, three, peers=[relay.name for relay in r.relays], delay=0.05, rate=2e5))
+            for _ in range(6):
+                r.sleep(0.5, 3)
+                kills_after_a_pull += any(has_replayed(server) for server in three)
+                r.faults.attempt(do.kill, r.dice.choice(three * 3 + r.relays), 0)
         menu = {"server kill": 6, "server split": 1, "server slow": 2, "server rollback": 1, "server wipe": 0.5, "relay kill": 1, "relay lie": 1}
         r.storm(5, menu, gap=0.5, servers=three)
         if r.readers.await_settled(r.servers, "after a replay"):
             r.from_four(three + r.some_servers(1, but=three))
+    if not kills_after_a_pull:
+        raise HarnessError("no server had pulled anything from a relay before a kill")
 
 
 @scenario
