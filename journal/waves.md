@@ -55,7 +55,7 @@ A server that is behind has many open votes in each stream, and compared each re
 In `BenchmarkBeat`, with both versions running at once, storing 1.6 s behind took 1,073, 1,012 and 1,068 ns, and now 764, 742 and 747. Without a lag nothing changed.
 
 After a stall of 700 ms in the rig, a server of eight cores was level again in 0.39 s before, which is three times the live rate, and all its cores were busy. So lanes can gain little there.
-On sixteen cores it took 0.73 s before and 0.23 s with all of this page's changes. That is one pair, and the first on its machine, while both still touched fresh memory.
+On sixteen cores, with all of this page's changes, two pairs took 0.73 and 0.44 s before, and 0.23 and 0.25 s after. That is about four times the live rate. The first pair was still touching fresh memory.
 
 ## Collections
 
@@ -74,7 +74,7 @@ Three faults made needed servers collect:
 | Ballots and boxes, as the backlog grew | 1.0 | |
 
 In the next run a sound server made about 120 MB a second. Others had made lists and questions cheaper too, and no server was as far behind.
-In the run after that, **none of the seven collected from the moment that three were killed to the end of the run.** In a long outage they still will, together, about once a minute.
+**In both later runs of the whole fleet with three out, no server collected during those 15 s.** In a long outage they still will, together, about once a minute.
 
 Those copies at first had no room for more spans. A server that relays had skipped has holes in every stream, and spent 2% of its time on growing them. They now have that room.
 
@@ -108,6 +108,16 @@ The cheapest safe book that we found stores and signs without a visit to the str
 an object and 6 for each line, it would save 3 to 4%. It would add a second way to decide a ballot, and a race with each cut, stop and repair. We did not build it.
 
 **Processor time still counts.** The linger follows the weakest server's processors, so by arithmetic each 1% of its time is 3 to 6 ms of the fleet's p99.
+
+## A share costs what it did
+
+These are three alternating runs of 8 s on a quiet machine, with the command below but for the usual 40,000 hosts and 40 relays. The newer commit also has the store's larger segments.
+
+| | 77f17a22 | 1200aeff |
+|---|---|---|
+| µs a share | 7.84, 8.20, 7.78 | 8.63, 7.50, 7.98 |
+| p99, ms | 73, 74, 72 | 73, 72, 74 |
+| Memory, GiB | 12.6 to 13.1 | 17.5, with the store's further logs |
 
 ## Twice the fleet still misses
 
