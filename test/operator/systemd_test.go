@@ -140,6 +140,7 @@ func TestTheUnitsUnderARealSystemd(t *testing.T) {
 	m.bring(c.Host("web-1"), "var/lib/shardwitness-emitter/identity")
 	m.write("etc/shardwitness/emit.toml", "syslog = ['unix:///run/shardwitness-emitter/syslog']\nfollow = ['/var/log/auth.log']\n")
 	m.write("var/log/auth.log", "")
+	m.run("mount --mkdir -t tmpfs tmpfs /var/tmp") // a relay keeps no backlog on a disk that is nearly full, as this machine's may be
 	m.run(`chown -R shardwitness: /var/lib/shardwitness; chown -R shardwitness-emitter: /var/lib/shardwitness-emitter
 		systemctl daemon-reload; systemctl start shardwitness-{server,relay,watch,emitter}`)
 
