@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
@@ -65,7 +66,8 @@ func (n *node) noteLoss() {
 
 // noteLossOf is noteLoss for one file.
 func (n *node) noteLossOf(file string) {
-	if n.process != nil && slices.Contains(filesKeptInMemory, file) {
+	isOfCatalogue := strings.HasPrefix(file, dataDir+"/store/catalogue/") // which is made again from the segments
+	if n.process != nil && (isOfCatalogue || slices.Contains(filesKeptInMemory, file)) {
 		n.noteFault()
 	} else {
 		n.noteLoss()
