@@ -108,6 +108,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [lost-files.md](lost-files.md) | A store that says what its files really hold |
 | [many-disks.md](many-disks.md) | Sixty plain disks, of which a lost one costs only its own bytes |
 | [narrow-link.md](narrow-link.md) | Repair that queued its own pings out of time, and a throttle that goes by them |
+| [one-importer.md](one-importer.md) | One owner, and one loop, for every file that may have records which the store lacks |
 | [one-signature-a-piece.md](one-signature-a-piece.md) | Why segments still keep every batch's signature, and a design for keeping fewer |
 | [one-stream-one-queue.md](one-stream-one-queue.md) | One bad host among a thousand on a connection, and slots |
 | [one-test-for-rivals.md](one-test-for-rivals.md) | One rule where there were three, and a lock that waits for no commit |
@@ -204,6 +205,7 @@ has the published ones. *Full size* is 40,000 hosts and two million entries a se
 | [model.md](model.md) | A model of the agreement is searched in full |
 | [one-queue.md](one-queue.md) | How all checks came to run from one queue, and which tests run on a fake clock |
 | [promise-check-after-agreement.md](promise-check-after-agreement.md) | The promise check after agreement |
+| [promise-check-after-parcels.md](promise-check-after-parcels.md) | The promise check after parcels |
 | [promise-check-after-registrars.md](promise-check-after-registrars.md) | The promise check after registrars and paced repair |
 | [promise-check-of-every-scenario.md](promise-check-of-every-scenario.md) | The promise check of every scenario |
 | [race.md](race.md) | Why the race detector made clusters crawl |
