@@ -5,8 +5,8 @@
 [The last check](promise-check-of-every-scenario.md) came before parcels, replay, `tail`, the index and images, and had never placed a hold among faults.
 An independent tester, a model that wrote none of the product, extended [the check](../test/promises/README.md) to those, and ran it while the store, the ledger and the relays were being reworked.
 
-In 22 runs, clients had 738,812 entries confirmed. The judge was given 4,357 rebuilds, 1,537 runs of `tail`, 81 readings of images, 60 searches with an index and 5 holds.
-**No confirmed entry was lost, and no command gave a false entry or a false verdict.** No bug of the product was established. Some commands and servers were late, and for two of those cases the cause is not established.
+In 27 runs, clients had 973,940 entries confirmed. The judge was given 4,995 rebuilds, 2,119 runs of `tail`, 106 readings of images, 60 searches with an index and 8 holds.
+**No confirmed entry was lost, and no command gave a false entry or a false verdict.** No bug of the product was established. Some commands and servers were late, and for four of those cases the cause is not established.
 
 Three to five runs shared four cores, on a machine whose load was between 50 and 350. The data lay in memory, so a sync cost nothing, except in `power-cuts`, whose ext4 lay in memory too.
 So the runs say little about the limits of time. The hosts of the new scenarios had rates by Zipf's law, and wrote 11,360 lines of real logs of sshd, Apache, nginx and auditd.
@@ -40,6 +40,11 @@ Seeds 31001 to 31003 had the harness without `tail` and images.
 | `rolling-upgrade` | 31071 | ed973cbe | 46,234 | 195 | none |
 | `replay` | 31073 | fc92db33 | 26,782 | 182 | none |
 | `replay` | 31079 | fc92db33 | 18,194 | 65 | **44**, but the harness failed |
+| `many-disks` | 31076 | fc92db33 | 40,382 | 46 | **42**, but out of time |
+| `upgrade` | 31074 | fc92db33 | 56,072 | 134 | **42, 43, 68**, but out of time |
+| `overload` | 31077 | fc92db33 | 21,649 | 93 | none |
+| `replay` | 31081 | fc92db33 | 22,490 | 148 | none |
+| `remote-holds` | 31080 | fc92db33 | 94,535 | 217 | **42, 43** |
 
 Two more were stopped and not judged. `remote-holds` 31036 had saturated the harness's proxy with reads of the store, which now go round it. A first start of `replay` 31079 was stopped after 18 s, to add a check that a replay happens.
 
@@ -58,12 +63,16 @@ Two more were stopped and not judged. `remote-holds` 31036 had saturated the har
 | `hours` 31040 | 41 | The scenario was wrong. All 16 complaints are about the three hosts that only followed a file, and so had no client to confirm anything to. They have RELP too now, and `hours` has not been run since. |
 | `upgrade` 31031 | 42, 68 | The scenario was wrong. Three new servers beside seven of 42feac1f get everything by repair, so under load they were `ready` and 274 to 911 entries behind. It now demands `ready` and `status --wait` under load, and that they are level once the hosts stop. Another tester checked that. |
 | `replay` 31079 | 44 | The harness gave the servers' metrics the relays' ports. |
+| `many-disks` 31076 | 42 | A starved machine, by inference: `status` got no answer from any of the ten within its second, while saves went on. The run reached its limit of time among three liars, before the rebuilds from four servers. |
+| `upgrade` 31074 | 42, 68 | **Not established.** Beside seven old servers and under load, the three new ones were `ready`, but the new demand of `status --wait 90s` failed. The runbook asks only for `ready` there. It may be that they cannot be confirmed before the second step, or the machine may have been too slow. The demand stands. |
+| `upgrade` 31074 | 42, 43 | Later two servers were still catching up after 90 s, `status` then got no answer from any, and five commands of one period took about 50 s. We infer a starved machine. The run reached its limit of time while images were read, so **no upgrade from 42feac1f has passed whole.** |
+| `remote-holds` 31080 | 42, 43 | **Not established.** Eight commands were late, and the longest was killed after 150 s. `status` once got no answer from any server, so the machine was starved. But both runs with a remote store had a command killed, so its reads need timing on a quiet machine. |
 
 ## Each promise
 
 - **Held in every run that reached it:** 1 to 5, 7 to 13, 15 to 31, 33 to 40, 47 to 49, 59, 80, 85 to 87, 89 to 91, 121, 122, 135, 137.
-- **Broken only by a wrong scenario, and held in the others:** 41, 44, 46, 68, 75, 81, 136.
-- **Broken by lateness:** 42, 43.
+- **Broken only by a wrong scenario, and held in the others:** 41, 44, 46, 75, 81, 136.
+- **Broken by lateness:** 42 and 43, and 68 only in that it includes 42.
 - **Not reached:** 6, 14, 32, 45, 50 to 58, 60 to 67, 69 to 74, 76 to 79, 82 to 84, 92 to 95, 97, 108, 109, 115 to 120, 123 to 125, 138. [The map](../test/promises/tests.md) has the tests of those.
 
 Against the manual, the list of promises lacked images and the watcher's events. They are now 137 and 138. Promises 52 to 54 are figures, which this check does not measure.
