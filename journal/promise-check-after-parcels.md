@@ -66,7 +66,7 @@ Two more were stopped and not judged. `remote-holds` 31036 had saturated the har
 | `many-disks` 31076 | 42 | A starved machine, by inference: `status` got no answer from any of the ten within its second, while saves went on. The run reached its limit of time among three liars, before the rebuilds from four servers. |
 | `upgrade` 31074 | 42, 68 | **Not established.** Beside seven old servers and under load, the three new ones were `ready`, but the new demand of `status --wait 90s` failed. The runbook asks only for `ready` there. It may be that they cannot be confirmed before the second step, or the machine may have been too slow. The demand stands. |
 | `upgrade` 31074 | 42, 43 | Later two servers were still catching up after 90 s, `status` then got no answer from any, and five commands of one period took about 50 s. We infer a starved machine. The run reached its limit of time while images were read, so **no upgrade from 42feac1f has passed whole.** |
-| `remote-holds` 31080 | 42, 43 | **Not established.** Eight commands were late, and the longest was killed after 150 s. `status` once got no answer from any server, so the machine was starved. But both runs with a remote store had a command killed, so its reads need timing on a quiet machine. |
+| `remote-holds` 31080 | 42, 43 | **Not established.** Eight commands were late, and two of them, both audits, were killed after 150 s while they waited for answers. `status` once got no answer from any server, so the machine was starved. But both runs with a remote store had a command killed, so its reads need timing on a quiet machine. |
 
 ## Each promise
 
