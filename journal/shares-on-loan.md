@@ -36,3 +36,17 @@ A holder that forgets to return them costs only garbage. One that returned them 
 Pools come in sizes of a power of two and of three quarters of one. With the former alone, a full batch would take twice its size.
 
 A limit of 32 MiB left only 20 collections, but `emit` then took 57 MB of its 64. So it is 28, which leaves about 200.
+
+## On a quiet machine
+
+These are three alternating runs of `scripts/time-commands inputs`, with 400,000 lines and no relays. That machine had no tool to write a journal.
+
+| Seconds; processor seconds | 42feac1f | 9bd25d76 |
+|---|---|---|
+| A pipe | 3.36, 2.95, 3.43; 5.3, 4.7, 5.3 | 2.41, 2.37, 2.33; 3.7, 3.6, 3.4 |
+| A file | 3.49, 3.49, 5.20; 5.4, 5.5, 5.7 | 2.74, 2.65, 2.46; 4.0, 3.9, 3.5 |
+| Syslog | 3.38, 3.50, 3.00; 5.0, 5.1, 4.4 | 2.69, 2.67, 2.72; 3.7, 3.7, 3.8 |
+| HTTP | 4.34, 6.14, 4.19; 7.1, 8.5, 6.8 | 3.25, 3.23, 3.08; 5.4, 5.4, 4.9 |
+| OTLP in JSON | 10.08, 9.99, 8.93; 16.8, 17.6, 14.5 | 7.13, 6.77, 6.48; 10.2, 10.5, 9.6 |
+
+**The target of 300,000 lines a second is missed,** at 146,000 to 172,000, and neither HTTP nor OTLP has doubled. `emit` uses only a core and a half, so it waits, for its one reading goroutine or for the spool's syncs. We have not found out which.
