@@ -15,10 +15,11 @@ func TestWhatAServerOwesAfterTheLossOfAFile(t *testing.T) {
 		file                   string
 		isRunning, takesShares bool
 	}{
-		"the cluster file, while it runs":       {"/data/cluster.json", true, false},
-		"the cluster file, while it is stopped": {"/data/cluster.json", false, true},
-		"a log":                                 {"/data/store/log/1.log", true, true},
-		"a file of the catalogue":               {"/data/store/catalogue/1.sst", true, true},
+		"the cluster file, while it runs":              {"/data/cluster.json", true, false},
+		"the cluster file, while it is stopped":        {"/data/cluster.json", false, true},
+		"a log":                                        {"/data/store/log/1.log", true, true},
+		"a file of the catalogue, while it runs":       {"/data/store/catalogue/1.sst", true, false},
+		"a file of the catalogue, while it is stopped": {"/data/store/catalogue/1.sst", false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
