@@ -189,3 +189,8 @@ There one of the three caught up after 27 s, and the other two had not when we r
 **The run that refused entries also raised seven false `clock` findings,** which say that a clock was put ahead by over ten seconds or that the machine stood still. All were of hosts on one machine, from their first entry. [A slow start](bugs/slow-start-looks-like-a-jump.md) gave that very finding in a test, and has been fixed since.
 
 We have never run this size with spools on disks, or with every emitter checking its own signatures.
+
+## The question for a few machines of each size: what is stolen time?
+
+Up to 5.7 of a machine's 8 cores were stolen. Is that other tenants' work, our own machines on one host, or the host's work for our packets and wake-ups? Which size of machine is disturbed least?
+Our own machine is one sample, so we ask ten of each size, with plain loops and no product.
