@@ -194,3 +194,8 @@ We have never run this size with spools on disks, or with every emitter checking
 
 Up to 5.7 of a machine's 8 cores were stolen. Is that other tenants' work, our own machines on one host, or the host's work for our packets and wake-ups? Which size of machine is disturbed least?
 Our own machine is one sample, so we ask ten of each size, with plain loops and no product.
+
+## The question for a quarter of the fleet: which lab disturbs least?
+
+Stolen time is the wait for a host's core at each wake-up, and a process of 833 emitters is forced to collect every six seconds. With each relay and each machine of hosts as busy as in the whole fleet,
+what is gained by a heap that is not collected, and by keeping idle cores from halting? Are half as many relays better or worse?
