@@ -199,3 +199,9 @@ Our own machine is one sample, so we ask ten of each size, with plain loops and 
 
 Stolen time is the wait for a host's core at each wake-up, and a process of 833 emitters is forced to collect every six seconds. With each relay and each machine of hosts as busy as in the whole fleet,
 what is gained by a heap that is not collected, and by keeping idle cores from halting? Are half as many relays better or worse?
+
+## The questions for the whole fleet, with the mended lab
+
+1. Did a change between 4f6e699f and 0d4cc111 make the fleet slower? The two have never run on one cluster.
+2. What comes in to a server, by kind, and why does a share cost it twice as much as in the rig?
+3. Are 60 relays better than 40?
