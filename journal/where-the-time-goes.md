@@ -205,3 +205,7 @@ what is gained by a heap that is not collected, and by keeping idle cores from h
 1. Did a change between 4f6e699f and 0d4cc111 make the fleet slower? The two have never run on one cluster.
 2. What comes in to a server, by kind, and why does a share cost it twice as much as in the rig?
 3. Are 60 relays better than 40?
+
+## The question for 25 disks
+
+Servers' synced writes stall for seconds after about 12 GB. Which way of writing avoids that: logs that are overwritten in place, or writing each byte once? A small program writes in each of five ways, with no product.
