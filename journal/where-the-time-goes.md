@@ -195,10 +195,51 @@ We have never run this size with spools on disks, or with every emitter checking
 Up to 5.7 of a machine's 8 cores were stolen. Is that other tenants' work, our own machines on one host, or the host's work for our packets and wake-ups? Which size of machine is disturbed least?
 Our own machine is one sample, so we ask ten of each size, with plain loops and no product.
 
+### Its answer: the wait for a host's core, at each wake-up
+
+| Stolen from ten machines of eight cores, % | Median | Mean | Worst |
+|---|---|---|---|
+| Idle | 0.1 | 0.2 | 1 |
+| All cores busy without a pause | 0.2 | 1.3 | 15 |
+| Each works 4 ms and sleeps 4 | 0.7 | 3.7 | 48 |
+| Each works 0.2 ms and sleeps 0.2 | 3.6 | 5.5 | 35 |
+| Each only wakes, every 0.2 ms | 2.3 | 4.4 | 25 |
+| 44,000 packets a second, and no other work | 14 | 16 | 31 |
+
+So a machine is stolen from by how often it wakes, on a host that is busy at that moment. A machine that is tested while it is idle tells nothing.
+The busy ones are other tenants. In five earlier runs, the stolen time of 48 machines moved together, by the quarter second, in one group of two to five at most.
+It lasts for minutes: from one run to the next it has a correlation of about 0.5, and with a trial of eight seconds only 0.1 to 0.4.
+
+Machines of one, two and four cores lost about the same share. But the tunnel takes 1.3 cores at 44,000 packets a second, whatever their size. It swamped those of one core, and doubled the round trips of those of two.
+
 ## The question for a quarter of the fleet: which lab disturbs least?
 
 Stolen time is the wait for a host's core at each wake-up, and a process of 833 emitters is forced to collect every six seconds. With each relay and each machine of hosts as busy as in the whole fleet,
 what is gained by a heap that is not collected, and by keeping idle cores from halting? Are half as many relays better or worse?
+
+### Its answer, at 0d4cc111: the relays
+
+These are 10,000 hosts for 28 s with no faults, in the order of the runs. The servers had cores to spare, and each of their rounds had a p99 of 20 to 30 ms.
+
+| Hosts' heaps | Relays | p50, p99 in ms | p99 of the way back to the relay | of its queue | of the way back to the host |
+|---|---|---|---|---|---|
+| As before | 10 of 4 cores | 174, 1,581 | 333 | 420 | 110 |
+| Not collected | the same | 165, 881 | 297 | 112 | 73 |
+| Not collected, and no core may halt | the same | 299, 1,155 | 441 | 649 | 64 |
+| As before | the same | 143, 481 | 183 | 42 | 48 |
+| Not collected | the same | 169, 1,065 | 323 | 525 | 73 |
+| Not collected | 10 of 8 cores | 139, 541 | 151 | 26 | 96 |
+| Not collected | 6 of 8 cores | 188, 2,884 | 451 | 915 | 128 |
+
+**The weakest relay decided each run,** so they cannot show what the heap gains. Its readers of the servers waited for the fan-out's lock for two thirds of their time, and for a thread for up to 160 ms.
+
+The hosts' collections were not for lack of room. An emitter forces one every few seconds to wipe dead keys, and in a shared heap that took 60 ms at the median and 1,525 at worst.
+It was also what gave the touched pages back. With `load_heap_bytes` there are none. We did not split a machine's hosts among more processes, as each would check the same signatures again.
+
+*A wrong guess.* We kept the cores from halting with a loop of the lowest priority, since busy cores are hardly stolen from. Every machine then lost half a core, however good its host, and the median nearly doubled.
+We suppose that the host's own work for a machine counts against the same allowance of cores. We took the loop out.
+
+*A mistake.* The large heap was at first touched as one block, which the runtime cleared on one core in a fifth of the processes. That added 40 s to each run.
 
 ## The questions for the whole fleet, with the mended lab
 
@@ -206,6 +247,48 @@ what is gained by a heap that is not collected, and by keeping idle cores from h
 2. What comes in to a server, by kind, and why does a share cost it twice as much as in the rig?
 3. Are 60 relays better than 40?
 
+### Their answers: no change made it slower, and the weakest of seven sets the pace
+
+| In their order | Relays | p50, ms | p99: in all | Before, during and after the faults | Most cores stolen from one of the seven | Plain TCP's p99 to the last of seven |
+|---|---|---|---|---|---|---|
+| 0d4cc111 | 40 | 326 | 1,671 | 598, 1,458, 2,007 | 0.8 | 229 to 341 |
+| 4f6e699f | 40 | 518 | 3,326 | 794, 2,752, 8,978 | 1.5 | 243 to 381 |
+| 0d4cc111 | 60 | 494 | 11,862 | 520, 8,519, 18,874 | 2.3 | 284 to 701 |
+| 6b9aa421 | 40 | 741 | 26,870, with 42,242 refused | 1,474, 34,340, 24,903 | 4.0 | 490 to 999 |
+
+None was rebuilt. The commit that once had 647 ms was the slower of the first two. We ran no second pair, since the servers, which were chosen once, lost more to other tenants in each run, and that decided the order.
+Since then they are chosen before each run. Sixty relays were a little better than forty before the faults, which is within the noise.
+
+A server took in 259 MB/s: parcels 242, lone shares 8, checkpoints 5, echoes 3 and lists 1. A third of all batches were offered to a spare relay too, before any fault.
+With one of the seven starved, the servers asked each other 20 MB/s of questions, on the very link that was short.
+
+**A share is not dearer than in the rig. There are fewer of them.** A server used 2.9 to 3.8 cores, where the rig uses 3.5. But the linger had grown to about 110 ms, so those cores went over 273,000 shares a second and not 417,000,
+and 1.6 cores do not go by the share. Three times as many checkpoints came as in the rig, for 0.2 cores, and the lists, which the rig lacks, took 0.26. The tunnel took 1.7 more beside the program.
+
+After 25 to 50 s, five of the seven disks had spells in which a synced write had a p90 of 25 ms instead of 2. The loudest hosts then got nearly all of the backlog: in the three worse runs they were the slowest 1% by themselves.
+No packets were lost. Of 5,625 that one machine of hosts sent again, 5,545 had arrived.
+
 ## The question for 25 disks
 
 Servers' synced writes stall for seconds after about 12 GB. Which way of writing avoids that: logs that are overwritten in place, or writing each byte once? A small program writes in each of five ways, with no product.
+
+### Its answer
+
+| Mean of ten runs, ms of a synced write | p90 | p99 | Longest |
+|---|---|---|---|
+| New logs, deleted after they are rewritten | 3.7 | 11.6 | 61 |
+| Ten logs, overwritten in place | 2.9 | 8.6 | 39 |
+| The same, and the rewriting yields | 2.7 | 8.1 | 50 |
+| Three logs, overwritten in place | 2.2 | 6.5 | 35 |
+| Each byte once | 2.7 | 6.4 | 31 |
+
+In the first round nearly every disk slowed after 45 s, whichever way it was written. None stalled as in the fleet.
+
+## The questions for the faults at full size
+
+None of these has been run with 40,000 hosts since parcels.
+
+1. What is the p99 of `fleet.json` after the changes that the last answers led to, and with the three killed instead?
+2. What does it cost when a relay is killed, a server stalls, a link between sites is cut, or a whole site is?
+3. How soon do saves resume after all ten lose their power? Do the links carry the doubling?
+4. Do a lower priority for our programs, or fewer threads in relays and hosts, help the tunnel? Half of the machines try it in a run that is not the headline's.
