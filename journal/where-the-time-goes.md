@@ -292,3 +292,33 @@ None of these has been run with 40,000 hosts since parcels.
 2. What does it cost when a relay is killed, a server stalls, a link between sites is cut, or a whole site is?
 3. How soon do saves resume after all ten lose their power? Do the links carry the doubling?
 4. Do a lower priority for our programs, or fewer threads in relays and hosts, help the tunnel? Half of the machines try it in a run that is not the headline's.
+
+### Their answers, at be547232 and ed973cbe
+
+| In their order | p50, p99 in ms | What it showed | Most cores stolen: one of the seven, relay, hosts |
+|---|---|---|---|
+| Three lie | 291, 12,124 | The p99 was 802 before the faults. Four relays then starved under a new bound on their queues, [which has been changed](liars-hide-a-queue.md). | 1.7, 2.2, 3.6 |
+| Three are killed | 287, 1,393 | 778, 2,146 and 1,220 before, during and after. Half of the machines had the settings of question 4. | 2.1, 2.3, 4.2 |
+| A relay is killed for 10 s, and later a server stalls for 6 | 211, 528 | Neither showed. The server caught up after 20 s. Another, on a slow host, never kept up. | 0.7, 1.7, 4.8 |
+| One link between sites is cut for 10 s, and later a whole site for 8 | 334, 15,335 | Without the link, the worst second had a median of 712 and a p99 of 4,882. Without the site, the two others kept a median under 300. Once it was back, all hosts had a median of up to 2,932, and the backlog took 20 s. | 0.9, 1.9, 4.7 |
+| All ten lose their power | 12,648, 24,642 | From their start, they listened after 3 to 6 s, saved after 7, and reached the full rate after 16. These were ten machines that we had not chosen. | 4 or so on the worst of each kind |
+| 16,000 hosts: three lie, and later the load doubles for 10 s | 151, 295 | The doubling's seconds had a p99 of 284 to 372. The whole fleet's would need twice what these links carry. | 1.6, 1.8, 4.6 |
+| 20,000 hosts on the best 27 machines, with 33 relays: three lie | 154, 422 | 286, 536 and 331. One server was most of the slowest 1%. It was not rebuilt. | 2.4, 2.2, 3.8 |
+
+Nothing was refused. In all but the last, every entry was rebuilt past three liars, and every host was `intact`. With 40,000 hosts the three that returned took in only two thirds of the live load, and so fell further behind until it ended.
+
+**A machine that loses more than one core takes in at most 200 to 240 MB/s,** and a server needs 250. The queue stands in front of the machine, since plain TCP waits in it too.
+We lowered our programs' priority for five seconds at a time, in case they held up the tunnel. Plain TCP to a server then took 10, 50 and 271 ms at the median, p90 and p99, against 10, 50 and 229.
+
+Relays with two threads instead of four used 7% less, but their way back had a p99 of 111 ms against 70. Machines of hosts with five threads instead of eight used 12% less and were no slower, so we kept that.
+
+*Two mistakes.* The first run without power is void: our script had not synced the servers' cluster files, so none started again. And the first two runs had 14 false `stopped` findings.
+The lab had touched its heap on so many goroutines that some emitters did stand still for a second, before the load.
+
+## The questions for the last runs, with the mended lab
+
+1. What is the fleet's p99 on the code that we release, in three runs on one cluster?
+2. If it misses, what is the largest fleet that these machines hold within 250 ms?
+
+We fix the rules beforehand. There are 76 machines of eight cores and 60 of four, and the roles are given anew before each run, as [the method](#the-method) says. A smaller fleet has one relay and one machine of hosts for each 600 hosts.
+We begin with 12,000 hosts, and go up or down by 4,000.
