@@ -301,7 +301,7 @@ None of these has been run with 40,000 hosts since parcels.
 | Three are killed | 287, 1,393 | 778, 2,146 and 1,220 before, during and after. Half of the machines had the settings of question 4. | 2.1, 2.3, 4.2 |
 | A relay is killed for 10 s, and later a server stalls for 6 | 211, 528 | Neither showed. The server caught up after 20 s. Another, on a slow host, never kept up. | 0.7, 1.7, 4.8 |
 | One link between sites is cut for 10 s, and later a whole site for 8 | 334, 15,335 | Without the link, the worst second had a median of 712 and a p99 of 4,882. Without the site, the two others kept a median under 300. Once it was back, all hosts had a median of up to 2,932, and the backlog took 20 s. | 0.9, 1.9, 4.7 |
-| All ten lose their power | 12,648, 24,642 | From their start, they listened after 3 to 6 s, saved after 7, and reached the full rate after 16. These were ten machines that we had not chosen. | 4 or so on the worst of each kind |
+| All ten lose their power | 12,648, 24,642 | From their start, they listened after 3 to 6 s, saved after 7, and reached the full rate after 16. These were ten machines that we had not chosen. | 4.6, 2.1, 4.2 |
 | 16,000 hosts: three lie, and later the load doubles for 10 s | 151, 295 | The doubling's seconds had a p99 of 284 to 372. The whole fleet's would need twice what these links carry. | 1.6, 1.8, 4.6 |
 | 20,000 hosts on the best 27 machines, with 33 relays: three lie | 154, 422 | 286, 536 and 331. One server was most of the slowest 1%. It was not rebuilt. | 2.4, 2.2, 3.8 |
 
