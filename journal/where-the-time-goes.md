@@ -315,6 +315,10 @@ Relays with two threads instead of four used 7% less, but their way back had a p
 *Two mistakes.* The first run without power is void: our script had not synced the servers' cluster files, so none started again. And the first two runs had 14 false `stopped` findings.
 The lab had touched its heap on so many goroutines that some emitters did stand still for a second, before the load.
 
+## The question before the release
+
+The bound that starved relays has been replaced, and only a model has run the new one. Do relays still starve under the whole fleet while three lie? One run, without a rebuild.
+
 ## The questions for the last runs, with the mended lab
 
 1. What is the fleet's p99 on the code that we release, in three runs on one cluster?
