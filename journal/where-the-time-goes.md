@@ -297,7 +297,7 @@ None of these has been run with 40,000 hosts since parcels.
 
 | In their order | p50, p99 in ms | What it showed | Most cores stolen: one of the seven, relay, hosts |
 |---|---|---|---|
-| Three lie | 291, 12,124 | The p99 was 802 before the faults. Four relays then starved under a new bound on their queues, [which has been changed](liars-hide-a-queue.md). | 1.7, 2.2, 3.6 |
+| Three lie | 291, 12,124 | The p99 was 802 before the faults. Four relays then starved under a new bound on their queues, which has been replaced. | 1.7, 2.2, 3.6 |
 | Three are killed | 287, 1,393 | 778, 2,146 and 1,220 before, during and after. Half of the machines had the settings of question 4. | 2.1, 2.3, 4.2 |
 | A relay is killed for 10 s, and later a server stalls for 6 | 211, 528 | Neither showed. The server caught up after 20 s. Another, on a slow host, never kept up. | 0.7, 1.7, 4.8 |
 | One link between sites is cut for 10 s, and later a whole site for 8 | 334, 15,335 | Without the link, the worst second had a median of 712 and a p99 of 4,882. Without the site, the two others kept a median under 300. Once it was back, all hosts had a median of up to 2,932, and the backlog took 20 s. | 0.9, 1.9, 4.7 |
@@ -318,6 +318,11 @@ The lab had touched its heap on so many goroutines that some emitters did stand 
 ## The question before the release
 
 The bound that starved relays has been replaced, and only a model has run the new one. Do relays still starve under the whole fleet while three lie? One run, without a rebuild.
+
+### Its answer, at 761838fb: a disk stalled instead
+
+The p99 was 23,593 ms, and 73,106 entries were refused. Before the faults it was 589. While three lied, the disk of one of the seven stalled for eight seconds, with nothing stolen, and the fleet saved a quarter of its load.
+This time the backlog was shared, at a median of 3 to 6 s, but the loudest hosts again waited six times as long. So the run does not say whether relays starve.
 
 ## The questions for the last runs, with the mended lab
 
