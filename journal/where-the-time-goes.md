@@ -6,6 +6,10 @@
 
 ## The result
 
+RESULT
+
+## The earlier result, at cdebe3b1
+
 At cdebe3b1, three runs of the whole fleet had a p99 of **1,458, 2,966 and 28,574 ms,** against a target of 250. The last refused 123,547 entries. Every saved entry was rebuilt past three liars in all three.
 No smaller fleet held the target on those machines. The table is of the first and best of the three. The last column is of an earlier commit on quicker machines, which had our lowest p99.
 
@@ -49,7 +53,7 @@ A server then took in 265 MB/s and wrote 450 to 590. A share cost it 14 to 20 µ
 | 8 | 25, 162 | 6, 23 | 41, 706 | 10, 36 | 38, 339 | 18, 117 | 0.2 |
 | 9 | 24, 467 | 6, 145 | 32, 565 | 11, 152 | 36, 319 | 18, 117 | 0.1 |
 
-## What stands in the way
+### What stood in the way
 
 1. **With three out, the weakest of seven servers sets the pace, and its link has no room.** It must take in about 270 MB/s. In the run that refused entries, one lost 3.6 cores to other tenants and took in 150.
    The fleet then saved 1.33M entries a second, and the rest piled up. A longer linger saves work for each batch, but hardly any bytes.
@@ -60,7 +64,7 @@ A server then took in 265 MB/s and wrote 450 to 590. A share cost it 14 to 20 µ
 5. **Nothing is left for catching up.** With 40,000 hosts, none of the three caught up before the rebuild began. After the runs of cdebe3b1 they were up to 59M entries behind.
 6. **The quiet case has little room.** Even the least disturbed entries of our best run had a p99 of 246 ms before the faults.
 
-## Every run
+### Every run until then
 
 | Cluster | Commit | Hosts | p50, ms | p99, ms | Before, during and after the faults | Most cores stolen: server, relay, hosts | Plain TCP's p99: seventh of ten, last of seven | Rebuilt |
 |---|---|---|---|---|---|---|---|---|
@@ -87,10 +91,13 @@ To the last of seven it had 170, 111 and 1,032.
 The load is `fleet.json` without its doubling: 40,000 whole emitters and 2M entries a second for 70 s, in three sites 30 ms apart. Servers 1, 4 and 7 acknowledge and drop from second 30 to 45, and then return.
 As in [the earlier runs](real-machines-with-agreement.md), spools are in memory, and the emitters of one machine share their checks of signatures.
 
-There are 40 relays of four cores, and 58 machines of eight. Plain TCP is sent into each of the 58 for three seconds. In each site, those with the most MB/s for the µs of a signature's check become the servers, once for each cluster.
-All of the other 48 run the hosts, however slow they are. All are virtual machines with AMD EPYC processors, which they share with other tenants, and their traffic goes through software tunnels.
+There are 40 relays of four cores, and ten servers and 48 machines of hosts with eight. All are virtual machines with AMD EPYC processors, which they share with other tenants, and their traffic goes through software tunnels.
+Before each run, every machine of the cluster works, sleeps and sends for five seconds, and then times a fixed piece of work on all its cores. Its score is that time, multiplied by one more than the cores that were stolen, and is averaged with its earlier trials and runs.
+In each site the best become the servers, the next the machines of hosts, and the best small ones the relays. The rest stand idle. The hosts connect at least 30 s before the load, run on five threads a machine, and have heaps that are not collected.
 
-- **The phases** come from [a patch](where-the-time-goes.patch) that notes the time at 14 steps for one batch in 512. Every program chooses the same batches, by their names. Each round is followed back to the server whose word came seventh,
+Up to cdebe3b1 the servers were chosen once for each cluster, by their links and processors, all other machines were used, and the hosts' heaps were collected.
+
+- **The phases** come from [a patch](where-the-time-goes.patch) that notes the time at 14 steps for one batch in 1,024, and earlier in 512. Every program chooses the same batches, by their names. Each round is followed back to the server whose word came seventh,
   so an entry's phases add up to its time. The patch is in the measured programs, and its p99 was within 4% of the checker's in the first run. Histograms in each program could not have said why the slowest were slowest.
 - **The clocks** drift by 25 µs a second, and were 7 ms apart after six minutes. So we set them before each run, and measure them again after it.
 - **The machines** are read from `/proc` four times a second, and the metrics once. Servers are profiled throughout, and two are traced for half a second at a time.
@@ -182,7 +189,7 @@ It began 22 s after the load, with three liars, and with two honest servers stil
 
 ### Their answers, at cdebe3b1
 
-The first is [the result](#the-result) above. For the second we found no size: 16,000 hosts had 522 ms, and 8,000 had 276. We tried nothing smaller.
+The first is [the earlier result](#the-earlier-result-at-cdebe3b1) above. For the second we found no size: 16,000 hosts had 522 ms, and 8,000 had 276. We tried nothing smaller.
 With 16,000, three quarters of the slowest 1% waited for one server's first round, in the two seconds in which the three left. With 8,000, about 70% lost their time on starved machines of hosts.
 There one of the three caught up after 27 s, and the other two had not when we rebuilt.
 
