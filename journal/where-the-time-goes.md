@@ -6,7 +6,50 @@
 
 ## The result
 
-RESULT
+At 9bd25d76, three runs of the whole fleet had a p99 of **24,248, 26,214 and 47,448 ms,** against a target of 250, and each refused about one entry in a thousand.
+Before the faults they had 440, 442 and 688. 12,000 hosts had 247, 223 and **276,** and one run of 16,000 had 249. So no size held the target three times.
+
+| In their order | p50, p99 in ms | Before, during and after the faults | Refused | Most cores stolen: one of the seven, relay, hosts | Longest synced write while three lie, ms | Plain TCP's p99: seventh of ten, last of seven |
+|---|---|---|---|---|---|---|
+| 40,000 hosts | 406, 24,248 | 440, 33,161, 23,461 | 124,780 | 3.7, 2.0, 3.9 | 835 | 145, 630 |
+| 40,000 | 569, 26,214 | 442, 32,899, 25,165 | 74,233 | 2.9, 2.2, 4.1 | 3,348 | 197, 553 |
+| 40,000 | 4,063, 47,448 | 688, 54,525, 44,302 | 177,114 | 3.8, 1.4, 5.3 | 1,204 | 117, 518 |
+| 12,000 | 136, 247 | 251, 241, 247 | 0 | 2.4, 2.5, 4.1 | | 78, 113 |
+| 16,000 | 141, 249 | 211, 231, 272 | 0 | 2.8, 1.3, 4.5 | | 62, 128 |
+| 12,000 | 129, 223 | 206, 226, 236 | 0 | 1.2, 1.0, 3.9 | | 53, 64 |
+| 12,000 | 142, 276 | 246, 307, 249 | 0 | 3.6, 2.1, 4.4 | | 70, 113 |
+
+Stolen cores and plain TCP are of the worst of the three periods. The run of 16,000 was not rebuilt. In the others, every saved entry was rebuilt past three liars, and every host was `intact`.
+**But in the third, 18 of 48 rebuilds of one second called an honest host `open`,** which the checker counts as false alarms. That run ended with half a minute of backlog. We have not found the cause.
+
+| ms | Limit | 40,000 hosts before the faults, first run: median, p99 | 12,000 hosts, the whole first run: median, p99 |
+|---|---|---|---|
+| Linger, and waiting to be cut | 64 at most | 52, 126 | 37, 86 |
+| Signing and spool | | 0.1, 7 | 0.1, 11 |
+| Host to relay | | 4, 38 | 3, 27 |
+| The relay's queue | 1 | 3, 66 | 3, 8 |
+| To the server, until it is read | 15 | 29, 100 | 21, 44 |
+| Waiting for the first sync | | 6, 23 | 1, 8 |
+| First sync | 1 | 2, 19 | 1, 7 |
+| First round | 15 | 27, 58 | 17, 34 |
+| Second sync, with its wait | 1 | 14, 83 | 4, 21 |
+| Second round | 15 | 23, 48 | 16, 27 |
+| Signature | 1 | 4, 17 | 1, 9 |
+| Back to the relay | 15 | 18, 76 | 16, 33 |
+| Back to the host | | 6, 72 | 5, 50 |
+| **In all** | **128** | **207, 436** | **135, 241** |
+
+### What stands in the way
+
+1. **With three out, all seven are needed, and one of seven such machines is nearly always in trouble.** A server takes in 265 MB/s and writes 450. A machine that is stolen from takes in 240 at most, and the disks stalled for seconds.
+   In all three runs the fleet saved under half of its load for nine seconds or more. No choice beforehand prevents it: the worst server of the first run had lost 0.02 cores in its trial.
+2. **A server that has lagged while ten were up is suddenly needed.** When the three left, such servers replayed 110,000 to 450,000 entries a second beside the live load. We have not separated what that cost from the first point.
+3. **The loudest hosts get most of a backlog,** and are the p99 by themselves. In the first two runs they waited 36 s where the median entry waited 9 to 15.
+4. **The three that return do not keep up** with 40,000 hosts. One spent over a minute on five files before it listened. In one run of 12,000, two caught up 36 s after an absence of 15.
+5. **The quiet case has no room.** A server uses 3 to 4 cores beside the tunnel's 1.8, so the linger stays near 100 ms.
+
+**These are among our worst runs, and we cannot say whether the code is.** 0d4cc111 had 1,671 and 11,862 on one cluster, and never ran on this one. That comparison is the next to make.
+The quiet p99 is the lowest since 4f6e699f. With the smaller fleets, most of the slowest 1% is lost on machines of hosts and relays that are stolen from.
 
 ## The earlier result, at cdebe3b1
 
@@ -93,7 +136,7 @@ As in [the earlier runs](real-machines-with-agreement.md), spools are in memory,
 
 There are 40 relays of four cores, and ten servers and 48 machines of hosts with eight. All are virtual machines with AMD EPYC processors, which they share with other tenants, and their traffic goes through software tunnels.
 Before each run, every machine of the cluster works, sleeps and sends for five seconds, and then times a fixed piece of work on all its cores. Its score is that time, multiplied by one more than the cores that were stolen, and is averaged with its earlier trials and runs.
-In each site the best become the servers, the next the machines of hosts, and the best small ones the relays. The rest stand idle. The hosts connect at least 30 s before the load, run on five threads a machine, and have heaps that are not collected.
+In each site the best become the servers, the next the machines of hosts, and the best small ones the relays. The rest stand idle. The hosts connect about 30 s before the load, run on five threads a machine, and have heaps that are not collected.
 
 Up to cdebe3b1 the servers were chosen once for each cluster, by their links and processors, all other machines were used, and the hosts' heaps were collected.
 
@@ -338,3 +381,5 @@ This time the backlog was shared, at a median of 3 to 6 s, but the loudest hosts
 
 We fix the rules beforehand. There are 76 machines of eight cores and 60 of four, and the roles are given anew before each run, as [the method](#the-method) says. A smaller fleet has one relay and one machine of hosts for each 600 hosts.
 We begin with 12,000 hosts, and go up or down by 4,000.
+
+Their answers are [the result](#the-result) above. We ran 16,000 hosts once and nothing between that and the whole fleet, so we do not know the largest fleet that holds. For the smaller fleets the hosts connected only 20 s ahead.
