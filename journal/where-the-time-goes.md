@@ -20,7 +20,9 @@ Before the faults they had 440, 442 and 688. 12,000 hosts had 247, 223 and **276
 | 12,000 | 142, 276 | 246, 307, 249 | 0 | 3.6, 2.1, 4.4 | | 70, 113 |
 
 Stolen cores and plain TCP are of the worst of the three periods. The run of 16,000 was not rebuilt. In the others, every saved entry was rebuilt past three liars, and every host was `intact`.
-**But in the third, 18 of 48 rebuilds of one second called an honest host `open`,** which the checker counts as false alarms. That run ended with half a minute of backlog. We have not found the cause.
+**But in the third, 18 of 48 rebuilds of one second called an honest host `open`,** which the checker counts as false alarms. That run ended with half a minute of backlog, and all 18 windows lie in its last 24 s.
+On a fake clock, a host that stops while its saves are 40 s late gets that very finding for such windows: it has sealed no receipts from after them, so nothing proves that it was running (R38).
+So `open` is probably the true answer, which the lab's checker does not allow for in an overload. The run's reports were not kept.
 
 | ms | Limit | 40,000 hosts before the faults, first run: median, p99 | 12,000 hosts, the whole first run: median, p99 |
 |---|---|---|---|
