@@ -14,6 +14,6 @@ The version is part of the cluster's ID, so a server also refuses its old disk u
 
 The case was run again with both programs. Each command refused, no file of a server, a host or the authority changed, and the earlier program then rebuilt all 1,000 entries.
 
-**Cost.** A cluster of format 1 cannot be upgraded, and no conversion was built. [The changelog](../../CHANGELOG.md#format-1-258f806) says what to do instead.
+**Cost.** A cluster of format 1 cannot be upgraded, and no conversion was built. [The changelog](../../CHANGELOG.md#258f806) says what to do instead.
 
 **Test.** `TestTheFirstFormatIsRefusedByName` in `rebuild`.
