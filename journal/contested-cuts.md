@@ -40,14 +40,4 @@ The danger is a thief's rival whose saved original the obeying servers have eras
 - With fewer than four keepers in reach the rebuild says `expired`, and not `incomplete`, which three silent liars could otherwise cause for ever. Its caveat says to try again when the others are back.
 - While servers differ in their cuts, each list between them is followed by all of the peer's cuts: 8 MB for a fleet, by arithmetic. No signature is checked again.
 
-## Holds in detail
-
-[The protocol](../docs/protocol/keeping.md) has the rules and their reasons. These are the details that it leaves out.
-
-A hold names hosts by a pattern, in either case, and may name a period. Every host gets the cluster file, so a hold stands there under an alias. A **quiet** hold stays in
-the authority's folder, which then neither cuts nor purges those hosts, nor joins a branch that does. No hold brings back what a server has erased.
-
-- It ignores a contested cut until four peers show it. Until then it does not rely on those peers for the epochs below it.
-- Once four do, it refuses offers below the cut, and keeps and serves what it has there. A new disk repairs those epochs if four peers have kept them, and otherwise obeys.
-- A rebuild also waits for four servers to show the cut, and then still reads below it. It passes on each epoch that is whole and is followed by the next. An unmarked one (R37) also
-  needs that next checkpoint to be the cut's or to have seven receipts, since its saved rival may have been erased. From the first epoch that falls short, the rest has expired. An audit [leaves that to a rebuild](bugs/held-entries-are-called-expired.md).
+[The specification](../docs/protocol/keeping.md#legal-holds) has the exact rules.

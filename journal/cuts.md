@@ -136,27 +136,4 @@ A consent names the enrollment, which only the checkpoint itself has. With `--re
 400 s for 40,000 lives. A server now looks up a question's checkpoints first, and waits for 64 remote ones at once. `BenchmarkRemoteCheckpoints` read 40,000 in 21.6 s,
 from a real S3 server behind a delay of 30 ms. The enrollment's digest could go into the indexes instead, but that would make every entry of the logs' indexes larger, on the path of live writes.
 
-## R33 in detail
-
-[The protocol](../docs/protocol/keeping.md) has the rules and their reasons. These are the details that it leaves out.
-
-Unless a hold names the life, the authority cuts at least as far as a sighting that seven servers dated before the date too. No record's date can put that off.
-
-- **A break in the chain** stops a life's cuts, since its host might yet save something there. A revoked life can save nothing more, so its cuts pass over
-  what is missing, and the last takes it whole. That one ends at the fourth highest of the signers' numbers, and says if any named a higher one. A purge must be older than the date for that.
-- **A re-keying** must not be forgotten (R21). A server signs for no checkpoint that fails to name one, if it received anything up to there after that re-keying.
-- **A server's dates** are the later of its own clock and the fifth latest of its peers'. Repair takes the fourth earliest of the peers' dates, so liars can make nothing older.
-- **A cluster from before sightings** goes by the servers' dates alone for what its first sighting covers, and for nothing later.
-
-- **A server** refuses offers below it, syncs it, and only then hides and deletes what lies there. It repairs nothing there, and takes no other enrollment under that
-  life's number. Every statement carries the cut, and so does every answer that leaves out what was cut.
-- **A list of the fleet** has a life that is cut whole for one more retention, and at most 90 days. A rebuild that names the host shows the cut for ever.
-- **A peer's list or answer counts only once the server has that peer's cuts,** since the peer can no longer show a rival below them. So a new disk has the cuts of six peers before it votes.
-- **A host** gives up its unsaved entries below a cut, and says so. It stops if the cut is beyond its newest epoch, is of its whole life, or names another enrollment (R7).
-- **A rebuild** reports the entries below the highest cut as *expired*, and nothing else counts as expiry. The cut's checkpoint beats every rival, and a later entry with a lower number is an
-  insertion. A window that reaches back before the cut's date has that finding even if no entry has expired, since nothing shows any more whether the host was recording.
-
-No cut takes the last epoch that shows a re-keying,
-unless the clocks of both the authority and the re-keyed server were ahead of the others'.
-
-Cuts need not wait for a probation: R33 rests on four signers that are not faults, and assumes nothing of the other three.
+[The specification](../docs/protocol/keeping.md#r33-only-the-authority-orders-deletion) has the exact rules. Cuts need not wait for a probation: R33 rests on four signers that are not faults, and assumes nothing of the other three.

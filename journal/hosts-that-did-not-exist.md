@@ -70,33 +70,4 @@ That run's profile showed a third of all time in the peers' lists of stretches, 
 **What still grows.** A server keeps every cut, in memory and in one file of some 30 MB for each year. It writes that file anew for each 1,024 cuts that it takes, which cost about 0.8 processor seconds after three years.
 A weekly expiry of 80,000 lives would thus take each server about a minute, and 8 GB of writes. A file for each group would end that.
 
-## R51, and revoked lives, in detail
-
-[The protocol](../docs/protocol/registrars.md) has the rules and their reasons. These are the details that it leaves out.
-
-*Enrollments.* What is sealed under a registrar's enrollment (R49) counts only if four statements name that enrollment. A rebuild decides this before it reads anything, and takes the rest for unsigned.
-It is *incomplete* if it has passed over something signed whose enrollment fewer than seven deny.
-
-*Retirements.* One (R50) **stands** if it names the life's enrollment, nothing shows a later epoch or a rival of its checkpoint, and either it is an order, or four statements have such a notice. Its date is the earliest order's or the fourth earliest notice's, whichever is sooner.
-
-| A life | if |
-|---|---|
-| lies **before** the window | nothing proven of it reaches the window, and a retirement that stands, or a whole cut that says both how the life ended and when it was retired, is dated before that. Without a clean stop in its epoch, a retirement must be 190 s earlier: a notice may be two minutes old, and a running host begins another epoch in the rest. |
-| lies **after** it | its first checkpoint is both claimed and witnessed after the window's end. |
-| **ended inside** it | it stopped cleanly, in the epoch of a retirement that stands and is dated by that end. |
-
-A life that lies before the window needs no sealed end, and counts as stopped (R25). If nothing else is in doubt, a host is **absent** if each life lies before or after, and **retired** if the others ended inside.
-None of that applies if only one life is asked for.
-
-A registrar's life may be a decoy. So it covers no stop of another life, except the last stop of one that is retired. It may also be dated back. So it leaves open a window that it reaches, unless a checkpoint that was read is witnessed at most two minutes after that window's end.
-Reports name who has enrolled and retired each life.
-
-*Revoked lives.* A life without a sealed end leaves every later window open, unless it is retired (R51), or receipts of another life of the host, from before the window, show one of these:
-
-- Four honest servers refused it. Seven receipts name a version that revokes it, or the other life's enrollment knows of the order, which servers then wait for (R2).
-- Its revocation was published. Four chained receipts name such a version, and the life's last epoch is proven, and lies 190 s before the window.
-
-An enrollment **needs** the last version that had re-keyed a server, or revoked a life of its host by number. No key that was retired by then counts for the life (R21).
-A liar can date its receipt late. So receipts are also dated by a witnessed checkpoint that chains back to them.
-
-A thief can still sign for a revoked life, and one liar can show that as a signed end. So such an end [is an open end](bugs/signed-ends-can-be-misused.md). It is never left out, since a tail that is really lost looks the same.
+[The specification](../docs/protocol/verdict.md#7-the-lives-together) has the exact rules.

@@ -67,40 +67,9 @@ A later save that shows the offset falling back could take such a finding back. 
 
 `swlab history` moves the servers' clocks in steps, each of which would be a pause, so its emitter seals no uptime. Its figures lack those 30 bytes.
 
-## R38 in detail
+## Why they stand in the padding
 
-[The protocol](../docs/protocol/time.md) has the rules and their reasons. These are the details that it leaves out.
+[The specification](../docs/protocol/time.md#r38-later-notes-only-add-doubt) has the exact rules.
 
-**R38. Later notes only add doubt.** They stand after the first zero of a batch's padding. An earlier release stops reading there, and
-gives the verdict that it always gave. Before that zero, an unknown kind would make it drop the batch's other notes, and say `intact`.
-
-Nothing in them makes an entry valid or a verdict better, so a stream without them keeps its answers. A malformed one voids only its batch's later notes.
-That is a `source` finding, and so is the first epoch without them after one with them. They count towards a batch's fullness and its room on the disk (R4).
-
-Each epoch lists the configured inputs. An input through which nothing can come is sealed as unreadable every ten seconds (R25), with one of these causes:
-
-| Cause | When | It counts from |
-|---|---|---|
-| `no-sender` | It should always have a sender, and has had none for ten seconds. | the last one's leaving |
-| `silent` | It has had no entry for longer than the operator expects. | the last entry |
-| `not-configured` | An earlier run had it, and the operator has not retired it. | the start of the run |
-
-So it is a finding in every window that it touches, and a window that ends in it is open. The notes of one such time make one finding.
-The list also says how long a silence has lasted that is not too long yet, and a rebuild reads on until that is decided.
-
-A start cannot tell that a followed file was rewritten, if the new text fits its position. The spool must hold no checksum, since a thief could
-test guesses against it (P4). So each batch that moves a file's position seals a *bookmark*: how many lines were read, and a checksum of
-them. Each epoch seals all bookmarks again. A start seals the checksum of what it finds there. If the two differ, the rebuild gives a `cut`
-finding. So it needs the two minutes before the stop, and an audit of a period rebuilds those. For a rotated file, it needs the last run in which that grew.
-
-An intruder can set the host's clock, but not its uptime. True time is uptime plus an offset, which only a pause of the machine changes.
-Each save bounds the offset, because the servers signed after the offer and before the answer. The emitter seals its uptime and its
-latest save in each epoch's first and last batch, and every three seconds in between.
-
-- Two saves whose bounds lie within ten seconds of each other prove that the machine ran from one to the other. That holds across an outage.
-- Bounds that lie over ten seconds apart prove a pause, which is a `stopped` finding.
-- **A window is open unless saves prove that the machine ran until its end,** less ten seconds. So it is open if it ends in a stop that a fast clock has dated late, or in a pause.
-- A window is open if a sealed time lies on one side of an edge, and was truly more than ten seconds on the other, so that entries would be left out.
-
-A quiet host saves an empty batch to seal a save that is five seconds newer than the last sealed one, and another before it stops.
-A run that ends in an outage, or while saves take over ten seconds, cannot be told from one that was paused, and its last part is open.
+Later notes stand after the first zero of a batch's padding. An earlier release stops reading there, and gives the verdict that it always gave. Before that zero, an unknown kind would make it
+drop the batch's other notes, and say `intact`. They count towards a batch's fullness and its room on the disk (R4).

@@ -95,18 +95,9 @@ At first the simulator passed without proving anything: in 50 schedules, no rebu
 
 An open end has no `last`, by the report's contract. So this one gives its length as `count`.
 
-## R20 and R35 in detail
+## How a rebuild looks for what was saved
 
-[The protocol](../docs/protocol/rebuilding.md) has the rules and their reasons. These are the details that it leaves out.
-
-The first row holds for a range as soon as an awaited batch has one of its numbers, whichever rival that is, and for all that lies before a fork which has an awaited rival.
-
-The emitter's last receipts can be handed to the rebuild. Beyond the last saved entry of a host, three liars can choose
-between *unavailable* and an *open end*; up to it they cannot choose at all. More than three can turn a loss into *unavailable*, or cut the stream off before it, which
-leaves an *open end* unless the receipts are given, or another server shows the later headers. A finding gives the first and the last number that are not proven: one entry
-where a tag fails, a whole batch where its shares or header do.
-
-A revocation shows nothing of the kind, since receipts from before it still count. What a revoked life never saved stays an open end.
+[The specification](../docs/protocol/verdict.md#3-holes) has the exact rules.
 
 Whatever its window, a rebuild reads on while a later header may decide a hole. It also reads back until its first epoch opens and begins before the window.
 

@@ -89,30 +89,9 @@ fleet gets a day and one of 40,000 gets none, and is told so.
 
 With the `stopped` and window findings switched off in the product, `stops-and-steps.json` gave 60 violations, and with them none.
 
-## R22, R23 and R25 in detail
+## How freezes are counted
 
-[The protocol](../docs/protocol/time.md) has the rules and their reasons. These are the details that it leaves out.
+[The specification](../docs/protocol/verdict.md#6-the-windows-edges) has the exact rules.
 
-**R22. An end must be proven.** Every prefix of a chain is a good chain, and a thief can imitate a crash. An epoch
-without a close, or a stream without a last stop, is valid up to some entry and *open* after it, never intact. So is
-the place where a checkpoint passes over an epoch's number, since an emitter uses each in turn; a header that passes over an index is a gap. Damage at
-the tail is followed by an open end too, unless it reaches a clean stop that receipts or signed headers show. A range is
-intact only when both its edges and every boundary between epochs inside it are proven. That nothing comes after a clean
-stop is the one conclusion that rests on statements, and so on there being at most three liars. The report says so.
-
-A false time must not empty later windows. So the passing of a window's end is taken back if a later checkpoint, or the life's revocation (R22), is shown to precede the window, and nothing of the life has entered that.
-It is also taken back if only batches without entries have passed it, which a copy of the host can add, and the next checkpoint does not descend from them. That window is never intact.
-`take_back_edges`, `drop_loose_edge`, `hold_back_if_revoked` and `resumes_inside` in [`life.py`](../verifier/life.py) have the exact conditions, also for a crash or a stop that such a time ends.
-
-- The time between a clean stop and the next start is reported as `stopped`. A stop is dated when the host stopped taking entries, and carries no receipts from much later.
-- A freeze of over ten seconds is sealed as a stop, and so are shorter ones that add up to that. The stop is the first batch after the freeze, even on a full disk,
-  and receipts that come after the freeze wait for the next epoch. Anything else would vouch for that time.
-- An input that is lost, cut, unreadable, or held back for ten seconds is sealed as a note, and reported as `source`. A note that had to wait for room says since when.
-
-A clock may be steadily wrong by two minutes, but its error may not change by more than ten seconds. A backlog shows no error, since it is seen late and its receipts are carried later still.
-So a start is only known to precede the run's first receipts, and a stop to follow its last. A break in the chain lies before the window only once the servers have seen a later checkpoint before that.
-
-Receipts that were not checked can only make a verdict worse, since whoever could forge them could also set the clock.
-
-- Freezes are not told from a busy machine until they add up to ten seconds, and 36 s are forgiven in an hour. Each counts for up to a quarter of a second less than it lasted, and less
-  the processor time that was used around it. Those under a second are forgiven for up to a third of the time.
+Freezes are not told from a busy machine until they add up to ten seconds, and 36 s are forgiven in an hour. Each counts for up to a quarter of a second less than it lasted, and less
+the processor time that was used around it. Those under a second are forgiven for up to a third of the time.

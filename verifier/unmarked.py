@@ -1,4 +1,4 @@
-"""Who holds a position where agreement does not decide: docs/protocol/unmarked.md, and docs/formats/reports.md."""
+"""Who holds a position where agreement does not decide: docs/protocol/unmarked.md."""
 
 from bundle import AWAITED, Branch, Dossier, LoweredCut
 from notation import QUORUM

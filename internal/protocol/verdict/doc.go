@@ -22,6 +22,6 @@
 //	source.go             R25        trouble with its inputs
 //	follower.go           R55        telling all that once, while a life is being written
 //
-// verifier/ has the same steps in Python, and docs/formats/reports.md is a map of those. Most tests of
+// verifier/ has the same steps in Python, and docs/protocol/verdict.md specifies them. Most tests of
 // this package are in package rebuild, where each case is also repeated from its evidence.
 package verdict
