@@ -170,7 +170,7 @@ func TestAServersTextCannotDriveATerminal(t *testing.T) {
 
 // FuzzFrames reads a stream, and decodes each frame as what it claims to be.
 func FuzzFrames(f *testing.F) {
-	withText := []wire.Kind{wire.KindError, wire.KindRefusal, wire.KindRelayRefusal, wire.KindFailed, wire.KindEndPart, wire.KindAbout}
+	withText := []wire.Kind{wire.KindError, wire.KindRefusal, wire.KindRelayRefusal, wire.KindFailed, wire.KindEndPart, wire.KindAbout, wire.KindAccount}
 	kinds := map[wire.Kind]wire.Message{}
 	for _, m := range samples() {
 		kinds[m.Kind()] = m
@@ -182,8 +182,12 @@ func FuzzFrames(f *testing.F) {
 		conn := wire.NewConn(replay{from: bytes.NewReader(stream)})
 		for frame, err := conn.Receive(); err == nil && kinds[frame.Kind] != nil; frame, err = conn.Receive() {
 			m := blank(kinds[frame.Kind])
-			cleaned := slices.Contains(withText, frame.Kind) // that is made printable
-			if frame.Decode(m) == nil && !cleaned && !bytes.Equal(m.Append(nil), frame.Body) {
+			if frame.Decode(m) != nil {
+				continue
+			}
+			again := m.Append(nil)
+			cleaned := slices.Contains(withText, frame.Kind) && bytes.Contains(again, []byte("?")) // text is made printable
+			if !cleaned && !bytes.Equal(again, frame.Body) {
 				t.Fatalf("%T has a second encoding", m)
 			}
 		}
