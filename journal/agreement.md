@@ -2,6 +2,8 @@
 
 **Part.** The protocol.
 
+**Status.** Stands.
+
 ## The problem
 
 A thief who had copied a running host could have his entries rebuilt as valid in place of saved ones. Of twelve such cases, played by offers to ten real servers, nine failed and four

@@ -4,6 +4,8 @@
 
 **Subject.** Attacks and damaged files as faults, and a "ready" that is compared.
 
+**Status.** Stands.
+
 All figures are single runs on a 32-core machine that was busy with other work (load average 40 to 110). They show what
 bites and what does not. They are not measurements of speed.
 

@@ -4,6 +4,8 @@
 
 **Subject.** Playing the intruder.
 
+**Status.** Stands.
+
 The promises are about liars who hold real keys. A test that flips a bit shows that a checksum works; it does not show that
 a rebuild survives servers whose shares, headers, outlines and signed statements all agree with each other and are false.
 

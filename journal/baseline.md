@@ -4,6 +4,8 @@
 
 **Subject.** The version that all others are measured against.
 
+**Status.** Record.
+
 The tag `baseline` is 5d410dd21d8fbf3868628780404bf96f514cb9e2. It marks the first commit that did the whole job, before
 some of its tests had landed. It is a yardstick and not a release: bugs that [early-bugs.md](early-bugs.md) lists were fixed after it.
 

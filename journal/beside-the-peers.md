@@ -4,6 +4,8 @@
 
 **Subject.** Every run of the comparisons with other stores.
 
+**Status.** Record.
+
 [tools/peers](../tools/peers/README.md) has the method, and [the performance page](../docs/performance.md#beside-other-stores) the present figures.
 
 - **Saving** (at 3c01585 and cbcd7e9), with a connection for each host: our servers and relays together take as much CPU as NATS JetStream with five replicas, and 73% of its disk.

@@ -4,6 +4,8 @@
 
 **Subject.** What a server reads before it is ready again, and the making of a lost catalogue.
 
+**Status.** Stands.
+
 ## The problem
 
 After each boot a server read its whole store, on one goroutine, because the disk [might be an image with holes](bugs/image-on-the-same-device.md). At 1 GB/s that is about two weeks for a full server. A fleet that patches its kernels monthly would never have a margin.

@@ -4,6 +4,8 @@
 
 **Subject.** An epoch as a bounded unit of work.
 
+**Status.** Stands.
+
 Today's figures are as in [main-job.md](main-job.md): the machine was busy.
 
 ## The problem

@@ -4,6 +4,8 @@
 
 **Subject.** A cluster file that names all that it replaces, and how two branches are joined.
 
+**Status.** Stands.
+
 ## The problem
 
 Whether one cluster file followed another rested on a number. An authority that is restored from a backup counts on from where the backup

@@ -4,6 +4,8 @@
 
 **Subject.** Where the budgets hurt honest hosts: the default allowance, one price for a connection, the backlog, and why passes stay.
 
+**Status.** Stands.
+
 [The budgets](budgets.md) had been tried against attackers, and hardly against honest hosts at default settings. All figures here are
 single runs on one machine of 32 cores, shared with other work at load averages between 50 and 250. **They are noisy.** They show what is
 bounded, and not how fast anything is.

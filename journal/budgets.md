@@ -4,6 +4,8 @@
 
 **Subject.** Every caller pays: connections, memory, processor time and disk.
 
+**Status.** Stands.
+
 All figures here are from one busy machine of 32 cores, with a load average between 40 and 180. They show what is bounded,
 and not how fast anything is.
 

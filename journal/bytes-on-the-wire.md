@@ -4,6 +4,8 @@
 
 **Subject.** Every byte that a server takes in for a share, and that a host gets back, and why none was removed.
 
+**Status.** Stands.
+
 ## The problem
 
 [Under the whole fleet](where-the-time-goes.md) a server took in 273 MB/s, of which 150 are its quarter of the entries. With three servers out, the weakest link of the other seven sets the pace.

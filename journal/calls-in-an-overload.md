@@ -4,6 +4,8 @@
 
 **Subject.** Why saves still fell away in an overload of the processors after [the relays' bound](finishing-what-is-begun.md), and how R45 keeps its promise without sending a fleet direct.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 The model of 60 hosts carries about 300 entries a second. At three times that for 100 s, it saved 446, 238 and 43 in the first three spans of ten seconds, and then nothing. It did not recover in the 40 s after.

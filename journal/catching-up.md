@@ -4,6 +4,8 @@
 
 **Subject.** Why two steps are enough, and how holes were first found.
 
+**Status.** Partly replaced by [ready-is-a-comparison.md](ready-is-a-comparison.md).
+
 The marks described here lost saved entries, and are gone: see [ready-is-a-comparison.md](ready-is-a-comparison.md).
 The argument for the two steps still holds.
 

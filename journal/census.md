@@ -4,6 +4,8 @@
 
 **Subject.** How the commands came to share one way of asking the ten servers, and one function for how a life stands.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 Three minutes after a `kill -9`, a user saw `silent` in `watch`, `running` in `hosts`, and nothing in `audit`. The defaults had been made equal since, but each command still had

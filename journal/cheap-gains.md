@@ -4,6 +4,8 @@
 
 **Subject.** Hashing in pairs, the ledger's lock and signing once in a beat, each timed alone, and why the rig's surveys were refused.
 
+**Status.** Stands.
+
 ## The problem
 
 A share cost a server about 12 µs at 42feac1f, and 40,000 hosts took 14 s to open. Prototypes had suggested three changes that need no new protocol.

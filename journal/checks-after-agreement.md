@@ -4,6 +4,8 @@
 
 **Subject.** The checks after the last change of the release that has registrars, and what failed in them.
 
+**Status.** Record.
+
 They ran side by side on one machine of 32 cores. Only documents and one test have changed since. Each failure is listed.
 
 | Check | Result |

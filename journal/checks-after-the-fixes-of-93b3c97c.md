@@ -4,6 +4,8 @@
 
 **Subject.** The testers' scripts, the promise check, upgrades and fuzzers after a round of fixes, and what failed in them.
 
+**Status.** Record.
+
 A model that had written none of the fixes ran these on one machine of 32 cores, beside a whole run of the tests. Each failure is listed, also where a later run passed.
 Most runs were on 6e7cb814, at a load of 250 to 1,200, and some on 32cdc294. Fixes followed both commits, so **none of this is a check of the last one**, and [much was not run](#not-run).
 

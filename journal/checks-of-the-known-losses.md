@@ -4,6 +4,8 @@
 
 **Subject.** Seven groups of fixes, tried with real programs by someone who wrote none of them.
 
+**Status.** Record.
+
 Groups 1 to 3 ran at 1daea67a, and the others at 5baf4533. Each ran once, on loopback. None broke.
 
 | Group | What was done | What came of it |

@@ -4,6 +4,8 @@
 
 **Subject.** A cluster file that is checked before it is parsed, and its allowances.
 
+**Status.** Stands.
+
 ## The problem
 
 The authority used to sign a binary encoding of the file's values, so that no two JSON parsers could disagree about what was

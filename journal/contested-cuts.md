@@ -2,6 +2,8 @@
 
 **Part.** Keeping.
 
+**Status.** Stands.
+
 ## The problem
 
 If one honest server obeyed a cut just before a legal hold came, [three liars could take it to all](bugs/cut-spreads-past-a-hold.md). A server must follow four peers in something, or a new disk would never get last week's cuts.

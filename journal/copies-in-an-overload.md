@@ -4,6 +4,8 @@
 
 **Subject.** Why hosts sent a quarter of their bytes twice just when the links were full.
 
+**Status.** Stands.
+
 ## The problem
 
 On real machines the whole fleet's load was a little more than the servers' links carried, and it collapsed. [The relays' horizon](horizon.md) mended the servers' part.

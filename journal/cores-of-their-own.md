@@ -4,6 +4,8 @@
 
 **Subject.** Why the queue pins jobs to cores, which tests run under the race detector, and how `make test` is chosen.
 
+**Status.** Stands.
+
 ## The problem
 
 `.ci/run` took 30 minutes on 32 cores, and about every second run failed in one job of 2,455. Half of its 51,073 processor seconds went into running tests again under the race detector.

@@ -4,6 +4,8 @@
 
 **Subject.** Where the processor time of a refill goes, and why repaired shares still pass through the log.
 
+**Status.** Stands.
+
 ## The problem
 
 [Delegated repair](delegated-repair.md) cost the taker 2.4 to 3.0 µs an entry, and we wanted 1.7. A stall of ten minutes needs four million entries a second, also on a disk whose syncs take 30 ms.

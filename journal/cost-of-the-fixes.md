@@ -2,6 +2,8 @@
 
 **Part.** Doubting.
 
+**Status.** Record.
+
 Each bug's file has the cost of its own fix. This is the sum, as far as it has been measured: `workloads/peak.json` on 32 cores that ran nothing else,
 three runs of each commit, in turn. No run had a violation.
 

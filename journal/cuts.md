@@ -4,6 +4,8 @@
 
 **Subject.** Why only the authority orders deletion, and what it takes to ask.
 
+**Status.** Stands.
+
 How cuts are [kept](keeping-cuts.md) and [read](reading-after-cuts.md) has files of its own. This one is about why there are cuts, and how they are ordered.
 
 ## The problem

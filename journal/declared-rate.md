@@ -2,6 +2,8 @@
 
 **Part.** Saving.
 
+**Status.** Stands.
+
 ## The problem
 
 A host's entries are saved in order, so a flood of one input delays the rest. We told a flood from honest load by four estimates: how fast the host

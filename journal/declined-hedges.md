@@ -4,6 +4,8 @@
 
 **Subject.** A spare declines hedges.
 
+**Status.** Stands.
+
 ## The problem
 
 Once a save takes 120 ms, all hosts hedge together. On a link that is nearly full, their copies add more to the queue than it had. A host learnt that its spare was slow too only by sending it a copy.

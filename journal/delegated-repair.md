@@ -4,6 +4,8 @@
 
 **Subject.** Why a peer decodes for a server that is repaired, and what else held repair back.
 
+**Status.** Stands.
+
 ## The problem
 
 A server that stalls for ten minutes is 1.2 billion entries behind. Repair fetched four shares for each that it kept, so a link of 10 Gbit/s could only just keep pace with the fleet.

@@ -4,6 +4,8 @@
 
 **Subject.** How servers agree while the link between two sites is cut.
 
+**Status.** Stands.
+
 Agreement takes seven servers that hear each other. With sites of four, three and three, one cut link and one server down left no such seven.
 
 | Option | Why, or why not |

@@ -4,6 +4,8 @@
 
 **Subject.** The slowest of what users call, and what was done about it.
 
+**Status.** Record.
+
 ## The problem
 
 Each command had been timed when it was built, in a way of its own. `scripts/time-commands` now times them together, and checks their answers. We ran it at 12ec4e76, on a machine whose load was 100 to 340, so only processor time says much.

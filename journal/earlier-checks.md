@@ -4,6 +4,8 @@
 
 **Subject.** The independent checks of 14deeb9 to 6a819ef.
 
+**Status.** Record.
+
 ## The last checks
 
 [The checks after the last fix](last-checks.md) ran on 6a819ef. Real clients lost no confirmed entry, and got no false one. Promises 2, 28, 31, 37 and 42 were broken, in ways that fit two open bugs, and 39 of 5,000 schedules of the simulator failed.

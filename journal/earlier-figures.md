@@ -4,6 +4,8 @@
 
 **Subject.** Every run and every missed target from before the servers agreed.
 
+**Status.** Record.
+
 **No figure on this page is of the present code.** Each names its commit, or says that this was not recorded. All but those of the last section are older than most fixes in [the journal's list of bugs](bugs/README.md).
 [What those have cost](cost-of-the-fixes.md) was measured only with `workloads/peak.json`: from 258f806 to 6a819ef the rebuild became less than half as fast, and the servers took more processor time.
 

@@ -4,6 +4,8 @@
 
 **Subject.** Every bug that was found, and how.
 
+**Status.** Record.
+
 By area, and within each roughly in the order in which they were found. The tests that are named for floors, and for the times
 that dated them, went when [cuts](cuts.md) took their place.
 

@@ -4,6 +4,8 @@
 
 **Subject.** Busy, idle and quiet emitters, and servers that come back.
 
+**Status.** Stands.
+
 Three shapes: one emitter that carries 2,500 hosts at 125,000 entries/s, one that carries 40,000 nearly idle ones, and one
 real `emit` at 50 entries/s. *Busy* figures are single runs on a 32-core virtual machine at a load of 20 to 60. *Quiet* ones
 are of 1ddbc9b and 5340263, alternately, three runs each; the second has changes to the servers too.

@@ -4,6 +4,8 @@
 
 **Subject.** The spool, erasing keys, and speed.
 
+**Status.** Stands.
+
 Unless it says "quiet", a figure is from a 32-core machine that others kept busy (load 20 to 190).
 
 ## What outlives the spool

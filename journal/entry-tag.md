@@ -4,6 +4,8 @@
 
 **Subject.** HMAC-SHA-256 against Poly1305.
 
+**Status.** Stands.
+
 **Kept: HMAC-SHA-256.** Poly1305 is faster, and is in commit `7602541` (removed by the next one).
 
 Each value of the entry ratchet tags one entry, so a one-time MAC would do. In a profile of one busy host the tag was

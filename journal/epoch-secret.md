@@ -4,6 +4,8 @@
 
 **Subject.** One secret an epoch, with wrapped key shares.
 
+**Status.** Stands.
+
 Today's and earlier figures are as in [main-job.md](main-job.md): the machine was busy.
 
 ## The problem

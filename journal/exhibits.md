@@ -4,6 +4,8 @@
 
 **Subject.** Proving single lines without giving away their epochs' secrets.
 
+**Status.** Stands.
+
 ## The problem
 
 In a trial investigation, handing over 13 lines took 13 bundles, which disclosed 9,640 entries. A bundle has its epochs' secrets, and proves a window's edges by the epochs around it.

@@ -4,6 +4,8 @@
 
 **Subject.** Deleting by a clock that cannot be trusted.
 
+**Status.** Replaced by [cuts.md](cuts.md) and [keeping-cuts.md](keeping-cuts.md).
+
 This is history. Signed cuts have replaced all of it: see [keeping-cuts.md](keeping-cuts.md).
 
 This is the only code that deletes saved data on purpose. There are no timings here; each decision has a test in `internal/store/expire_test.go`.

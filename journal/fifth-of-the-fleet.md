@@ -4,6 +4,8 @@
 
 **Subject.** The linger, relays on the servers' machines, and 40,000 idle emitters, on real machines.
 
+**Status.** Record.
+
 A run of the whole fleet takes over a thousand cores, so these questions were put to a fifth of it: 8,000 whole emitters and 400,000 entries a second, with the skew and sizes of `fleet.json`.
 There were ten relays of 4 cores, 20 load machines and ten servers of 8, in three sites 30 ms apart. All were virtual, and some lost up to three cores to other tenants. Each figure is of
 one run of 20 s, at 97163d0 with the two changes to the linger that followed it. Only the receipts were checked.

@@ -4,6 +4,8 @@
 
 **Subject.** `peak.json` and `own-emitters.json`, beside older commits.
 
+**Status.** Record.
+
 Each pair of commits ran alternately on 32 virtual cores. The machine had other tenants, so each row has the seconds for which its cores waited for the host. No run had a violation or a refusal.
 
 ## `peak.json`

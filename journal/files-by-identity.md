@@ -2,6 +2,8 @@
 
 **Part.** Saving.
 
+**Status.** Stands.
+
 ## The problem
 
 A follower knew a rotated file only by a name like `app.log.1` in the log's folder, and followers divided files among themselves by name.

@@ -4,6 +4,8 @@
 
 **Subject.** Tuning the fleet's rebuild, and what did not make one host faster.
 
+**Status.** Stands.
+
 `rebuild --all` should give 1.5M entries a second to one 8-core machine, past three liars. **As raw bytes it now does, narrowly, in two runs of three. As JSON it
 does not, and neither does it ask only one question for fifty such hosts. One host alone is no faster than before.**
 

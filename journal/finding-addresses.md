@@ -4,6 +4,8 @@
 
 **Subject.** How `--ip` reads addresses, and what `--and` and `--not` mean.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 An investigator usually has an address or a network. As text, a network had to be listed address by address, so one of IPv6 or wider than `/16` was refused.

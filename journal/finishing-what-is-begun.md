@@ -4,6 +4,8 @@
 
 **Subject.** Why an overload of the processors stopped all saves and outlasted its cause, and which of the ways in which waiting caused work are gone.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 Ten servers and three relays shared one core with six busy loops, and 300 real emitters wrote by RELP, at uneven rates and with a linger of 5 ms. The load went from 500 entries a second to 4,000.

@@ -4,6 +4,8 @@
 
 **Subject.** The first runs of 40,000 whole emitters: a start that collapsed, restarts, and a queue below the sockets.
 
+**Status.** Record.
+
 **At first the fleet did not hold 2M entries a second through relays.** [full-link.md](full-link.md) says what followed. Nothing was lost in any run that got under way, but the times are far from
 their targets. This is what the first runs showed, and where to go on. Each figure is of one run. The ten servers were 8-core virtual machines in three sites
 30 ms apart, whose traffic goes through software tunnels. Every host had a whole emitter, with its own connections, spool and signature checks.

@@ -4,6 +4,8 @@
 
 **Subject.** Listing and auditing 40,000 hosts.
 
+**Status.** Partly replaced by [many-hosts-at-once.md](many-hosts-at-once.md) and [census.md](census.md).
+
 An investigator does not know which of 40,000 hosts to rebuild. `hosts` says which exist, `audit` which need a look, and
 `rebuild --out` gets them. Each must stay right with three servers lying.
 

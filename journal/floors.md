@@ -4,6 +4,8 @@
 
 **Subject.** Why no server deleted before seven had closed, until cuts replaced that.
 
+**Status.** Replaced by [cuts.md](cuts.md) and [keeping-cuts.md](keeping-cuts.md).
+
 This is history. Signed cuts have replaced all of it: see [keeping-cuts.md](keeping-cuts.md).
 
 ## The problem

@@ -2,6 +2,8 @@
 
 **Part.** Saving.
 
+**Status.** Stands.
+
 ## Full disks
 
 A spool may remove a file only after it has written its state, and the receipts that the file waits for. A server may remove a segment only after it has written

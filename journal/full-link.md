@@ -4,6 +4,8 @@
 
 **Subject.** Seeing a queue below the sockets, sending fewer packets, and a server that returns to a busy fleet.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 The [first runs of the whole fleet](fleet-by-relays.md) had a p99 of 17 s at 2M entries a second, with processors to spare everywhere. TCP's round

@@ -4,6 +4,8 @@
 
 **Subject.** What the users' pages say, and what stands beside the code instead.
 
+**Status.** Stands.
+
 The thirteen pages for operators, investigators and developers had grown to 28,500 words. Each fix had added a sentence, so rare cases stood beside the usual one, and terms such as
 "sighting" and "marked" were used before any page explained them. Commit 12ec4e76 has those pages.
 

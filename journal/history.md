@@ -4,6 +4,8 @@
 
 **Subject.** Ninety days of one host.
 
+**Status.** Stands.
+
 Nothing may cost in proportion to the age of a chain. `swlab history` writes 129,600 epochs through the real emitter and
 servers, and rebuilds them with three `mixed` liars. The ten servers share the rebuilder's 32 cores. "Cold" means servers
 that have just started, with their files dropped from the page cache; a cache below the virtual disk is beyond our reach.

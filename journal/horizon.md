@@ -4,6 +4,8 @@
 
 **Subject.** Keeping an overload from causing more bytes: the horizon, questions, skipping, and the load that servers sign.
 
+**Status.** Stands.
+
 ## The problem
 
 The whole fleet [collapsed on real machines](real-machines-with-agreement.md) before any fault. The aim became: overload only queues, and nothing that waits in a queue causes more bytes.

@@ -4,6 +4,8 @@
 
 **Subject.** Room on the disk, positions that confirm no guess, slowing the loudest input, and hostile servers.
 
+**Status.** Stands.
+
 Four decisions about the emitter's side of R4, R25, R26 and R27. All figures were taken on a machine with a load of 45 to
 110 on 32 cores, so times are rough. Sizes and counts are not.
 

@@ -4,6 +4,8 @@
 
 **Subject.** When a host is `absent` or `retired`, and what a registrar's word counts for in a rebuild.
 
+**Status.** Stands.
+
 A host that was gone kept every later window `open`, and a newcomer every earlier one. At 1% of churn a day, 17 of 40,000 hosts go in each hour. So no run over the fleet could exit with 0.
 
 ## A registrar's enrollment

@@ -4,6 +4,8 @@
 
 **Subject.** How `--image` reads servers that are switched off, and what stands in for R16's comparison and for the grant.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 A user killed ten servers and copied seven. `serve` on the copies gave the entries, but it changed or removed 24 of 117 files. It also needed the

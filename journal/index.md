@@ -4,6 +4,8 @@
 
 **Subject.** Why the index is on the reader's side, why a search with it answers as a scan does, and what it gains.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 A review tried the product as a new user. It was good once the host and the hour were known, and could not find them: one address in 30 days of the fleet cost about 290 core-days.

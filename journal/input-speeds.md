@@ -4,6 +4,8 @@
 
 **Subject.** The speed of each input, and OpenTelemetry's Collector under faults.
 
+**Status.** Stands.
+
 ## The Collector
 
 Neither conda-forge nor Debian had it. We built 0.165.0 from its makers' Go modules, with the receiver `file_log`, the exporter `otlp_http` and a queue in `file_storage`.

@@ -4,6 +4,8 @@
 
 **Subject.** Keep the bytes, answer only once saved.
 
+**Status.** Partly replaced by [host.md](host.md) and [journal-files.md](journal-files.md).
+
 An input can break the promises before the protocol sees an entry: by changing its bytes, by answering too early, or by
 dropping it in silence. [docs/inputs.md](../docs/inputs.md) says what each one does. This is why. "Busy" figures are from a
 32-core machine with a load of about 100.

@@ -4,6 +4,8 @@
 
 **Subject.** Hashing a parcel at once, reading relays in rounds, spare threads, longer beats, and why a restart still unwraps.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 With [parcels](parcels.md) a share cost a server about 10 µs, where the target is 5.5. By a profile, naming and checking took 2.1, reading and TLS 0.9,

@@ -2,6 +2,8 @@
 
 **Part.** Saving.
 
+**Status.** Stands.
+
 ## The problem
 
 One `journalctl --follow` merged all files by date, from one cursor. That passes over whatever is dated before the cursor, so the emitter

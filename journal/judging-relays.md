@@ -4,6 +4,8 @@
 
 **Subject.** How long relays may be slow after an outage, and when going direct is worth it.
 
+**Status.** Stands.
+
 ## The problem
 
 Three faults had one root: a host judged its relays by times alone. [After an outage](bugs/one-batch-a-minute-behind-a-hostile-relay.md) it excused them for minutes, whatever they did.

@@ -4,6 +4,8 @@
 
 **Subject.** How a server is sure to have the cuts before its word counts.
 
+**Status.** Stands.
+
 How servers and hosts hold on to the authority's cuts (R33). It replaces what [expiry.md](expiry.md) and [floors.md](floors.md) describe:
 closing, floors, the steady clock and the peers' clocks.
 

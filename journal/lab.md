@@ -4,6 +4,8 @@
 
 **Subject.** A checker that can fail.
 
+**Status.** Stands.
+
 All figures here are from one 32-core machine that was busy with other work (load average 40 to 110). They show
 proportions, not speed.
 

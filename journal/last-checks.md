@@ -4,6 +4,8 @@
 
 **Subject.** The checks after the last fix, and what failed in them.
 
+**Status.** Record.
+
 All of these ran on 6a819ef, side by side on one machine of 32 cores, whose load was between 80 and 330. Only documents and one marked test have changed since.
 Each failure is listed, also where a later run passed.
 

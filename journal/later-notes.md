@@ -4,6 +4,8 @@
 
 **Subject.** Sources, silent inputs and uptime.
 
+**Status.** Stands.
+
 Three kinds of `intact` misled, with no key stolen. Nothing told a line that a local user had posted from one of `auth.log`. [Stopping rsyslog](bugs/silenced-input-was-intact.md) left no trace.
 And [a paused machine or a fast clock](bugs/paused-machine-was-intact.md) let a window end in a time in which nothing was recorded. All three needed something new in the stream. [R38](../docs/protocol/time.md) is the rule.
 

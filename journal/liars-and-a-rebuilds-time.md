@@ -4,6 +4,8 @@
 
 **Subject.** Each rule by which a rebuild bounds the time and the memory that liars can take, and what none of them bounds.
 
+**Status.** Stands.
+
 [The page on limits](../docs/limits.md#what-liars-can-cost-a-rebuild) has the totals.
 
 ## How long liars can hold up a rebuild

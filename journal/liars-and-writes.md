@@ -4,6 +4,8 @@
 
 **Subject.** Hostile against killed, like for like.
 
+**Status.** Stands.
+
 They did, and still do a little. One run of `slow-at-peak` had shown a p99 of 217 ms, against about 100 with three servers killed.
 
 ## Like for like

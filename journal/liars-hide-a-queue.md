@@ -4,6 +4,8 @@
 
 **Subject.** Why three liars blinded every rule for overloads, and what made a short stall cost more than its length.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 With three servers lying, the fleet's relays carried 15 to 18% more entries than its hosts wrote, against 10% before. In [the worst run](where-the-time-goes.md) the quick servers

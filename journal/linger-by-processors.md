@@ -4,6 +4,8 @@
 
 **Subject.** Which signal lengthens a fleet's linger, and why it neither swings nor heeds three liars.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 A server asked for larger batches from 24,000 records a second for each core, however idle it was. On eight cores that held the fleet near 128 ms.

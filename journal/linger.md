@@ -4,6 +4,8 @@
 
 **Subject.** How long a batch waits.
 
+**Status.** Partly replaced by [linger-by-processors.md](linger-by-processors.md).
+
 Until its batch is cut, an entry is on its host alone, and an intruder can take it back. But each batch costs a
 signature, ten messages and ten stored headers, whatever it holds. The wait, the *linger*, trades one for the other.
 

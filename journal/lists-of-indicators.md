@@ -4,6 +4,8 @@
 
 **Subject.** How a search reads patterns that come from a spreadsheet or a report.
 
+**Status.** Stands.
+
 ## The problem
 
 A pattern that is not what its user meant finds nothing, and exit code 0 then passes for a proof of absence. An independent tester got that from eight ordinary forms of a list.

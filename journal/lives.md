@@ -4,6 +4,8 @@
 
 **Subject.** Lives that an authority has forgotten, and when a crashed one is over.
 
+**Status.** Stands.
+
 An authority that is restored from a backup can get its cluster file back from the servers. Its register of lives it cannot, and four
 things followed from that. A number was given out twice, and since the first life was purged, the second got receipts for 2,000 entries
 that the servers then dropped. `revoke host` listed the keys in the register, and so missed the life that a thief held. Apart from

@@ -4,6 +4,8 @@
 
 **Subject.** Closing a life whose last epochs are lost, by a purge.
 
+**Status.** Stands.
+
 ## The problem
 
 More than three servers can lose a life's last epochs. If the operator [accepts that](bugs/accepted-end-blinds-the-fleet.md), no later epoch shows a gap, and what is left may end in a clean stop.

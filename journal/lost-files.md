@@ -4,6 +4,8 @@
 
 **Subject.** A store that says what its files really hold.
 
+**Status.** Stands.
+
 ## The problem
 
 Servers now find what they lack by comparing stretches ([ready-is-a-comparison.md](ready-is-a-comparison.md)). That is only as good as

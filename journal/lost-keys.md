@@ -4,6 +4,8 @@
 
 **Subject.** What a server does with an epoch that is wrapped to a key which it has lost, and why some entries are stored and never called saved.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 If the large site is destroyed with its keys, every host seals its outage to those keys. No rebuilt server signed for that, so [each host stayed blocked](bugs/epoch-wrapped-to-lost-keys.md).

@@ -4,6 +4,8 @@
 
 **Subject.** When a hole is damage, and when the host may still fill it.
 
+**Status.** Stands.
+
 ## The problem
 
 R20 called every hole before something proven a gap. But a host has many batches on their way at once, and a relay may deliver any of them first.

@@ -4,6 +4,8 @@
 
 **Subject.** The figure to aim at, and why.
 
+**Status.** Stands.
+
 Figures called *today's* are from the Go benchmarks named, on one core of a 32-core AMD EPYC machine that was doing
 other work (load average 5 to 7), Go 1.26, as the median of three short runs. *Earlier* ones were measured before the
 design, with throw-away programs on one such machine and five VMs, and were not repeated here.

@@ -4,6 +4,8 @@
 
 **Subject.** Sixty plain disks, of which a lost one costs only its own bytes.
 
+**Status.** Stands.
+
 ## The problem
 
 A server holds 1.17 PB, on about sixty disks. With one folder and no RAID, one lost disk was a lost server, whose refill takes a month. RAID 6 costs 12 to 25% more bytes, on top of a code that already survives six lost shares.

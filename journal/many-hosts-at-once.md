@@ -4,6 +4,8 @@
 
 **Subject.** Rebuilding a thousand hosts side by side: memory, doubt, syncs, and the audit that skims.
 
+**Status.** Stands.
+
 Figures in seconds of CPU or in MiB are single runs on a 32-core machine that also ran the ten servers, and that other work kept at a load of 100 to 150.
 Wall times from there say little. Figures "on the test's clock" are exact, and count only waiting.
 

@@ -4,6 +4,8 @@
 
 **Subject.** How a rebuild learns that a record was agreed, and how an old cluster gets there.
 
+**Status.** Partly replaced by [only-with-agreement.md](only-with-agreement.md).
+
 ## The problem
 
 Agreement keeps rivals off honest servers. A rebuild may then ignore a rival that does not open, since one of the four servers that served the other record is honest.

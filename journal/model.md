@@ -2,6 +2,8 @@
 
 **Part.** Doubting.
 
+**Status.** Stands.
+
 **The problem.** The arguments for R9, R16 and R36 are about faults that come and go. Such arguments were wrong more than once, and the simulator reaches a history of twenty exact steps only by luck.
 
 **What was built.** `internal/lab/model` has one contested position, a thief, liars who come and go, new disks, repair, and messages that are late or never come. It sorts the servers, and searches every state.

@@ -4,6 +4,8 @@
 
 **Subject.** Repair that queued its own pings out of time, and a throttle that goes by them.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 A server behind 52 Mbit/s, of which live writes take 32, came back from 30 s away and [never caught up](relay-memory.md#a-narrow-link).

@@ -4,6 +4,8 @@
 
 **Subject.** Doubt that loses no entry, swollen epochs, and a rebuild's memory.
 
+**Status.** Stands.
+
 Figures with a unit of time or memory are single runs on a machine that others kept at a load of 50 to 150.
 
 ## The problem

@@ -4,6 +4,8 @@
 
 **Subject.** Stops and clocks: when "intact" misleads.
 
+**Status.** Stands.
+
 An intruder stopped the emitter politely, acted, emptied the log and started it again. Every answer was true: nothing sealed was
 missing. An investigator would still have concluded that nothing happened. Setting the clock did the same to a window. So the
 question for each rule here was what a reader would wrongly conclude. There are no timings in this file, and the options that lost

@@ -4,6 +4,8 @@
 
 **Subject.** Why `verify` of e74b3cf8 and of today differ on some bundles.
 
+**Status.** Record.
+
 The random writer of e74b3cf8 gives 1,527 bundles for its seeds 0 to 799. Both programs return the same entries for all of them. About 220 reports differ, and nobody had traced why.
 We grouped the findings that only one program gives, and matched each group with a rule by its words. We did not bisect.
 

@@ -4,6 +4,8 @@
 
 **Subject.** How the sum of a rebuild's waits is bounded, and what a run does while it has time and when it has none.
 
+**Status.** Stands.
+
 Each wait had [a bound of its own](liars-and-a-rebuilds-time.md), and their sum had none. In the simulator, a rebuild of one entry [took 284 s](bugs/liars-hold-a-rebuild-for-minutes.md).
 Yet the same rebuild [gave up after 200 ms](bugs/short-outage-leaves-holes-in-a-rebuild.md) on servers that restarted.
 

@@ -4,6 +4,8 @@
 
 **Subject.** What liars may cost a round, and why a slow honest server cannot be told from them.
 
+**Status.** Stands.
+
 ## The problem
 
 With three servers down, every host needs three liars to make seven. [A run remembered](many-hosts-at-once.md#what-is-held-against-a-server) what each server had

@@ -4,6 +4,8 @@
 
 **Subject.** One owner, and one loop, for every file that may have records which the store lacks.
 
+**Status.** Stands.
+
 ## The problem
 
 Kept files, copies under way and strays were looked after in five files, by methods of `Store` that shared its state. Two loops took records back, and they disagreed.

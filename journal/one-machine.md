@@ -4,6 +4,8 @@
 
 **Subject.** Where the write path's CPU goes.
 
+**Status.** Stands.
+
 The target is 16 s of server CPU, all ten summed, for a million entries of `workloads/peak.json`. **It is missed.** A first
 pass took it from 57 s to 31 s. [A second](#the-second-pass) took that load without its faults from 28 s to 23 s, and a
 server's p99 at full size from 50 ms to 9. After the first, one emitter at 50 entries/s took 2.9% of a core, against 1%.

@@ -4,6 +4,8 @@
 
 **Subject.** The emitter's sending as a state machine, and receipts checked by the standard library.
 
+**Status.** Partly replaced by [relays.md](relays.md).
+
 ## The problem
 
 What decided "saved" was spread over six files of the public package. Its state lay in four types, under the emitter's one

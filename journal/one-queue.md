@@ -4,6 +4,8 @@
 
 **Subject.** How all checks came to run from one queue, and which tests run on a fake clock.
 
+**Status.** Partly replaced by [cores-of-their-own.md](cores-of-their-own.md).
+
 The queue has since come to give each job [cores of its own](cores-of-their-own.md), and to run each test once.
 
 ## The problem

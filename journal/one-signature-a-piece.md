@@ -4,6 +4,8 @@
 
 **Subject.** Why segments still keep every batch's signature, and a design for keeping fewer.
 
+**Status.** Stands.
+
 ## The gain
 
 Signatures are about 13.5 of the 113.6 bytes that a server stores for an entry. A good one vouches for all earlier headers of its epoch (R19). Keeping one for each piece would take stored bytes from 3.60 to an estimated 3.25. A [later count](stored-bytes.md), with today's smaller batches, gives 3.30. Nothing of this is built.

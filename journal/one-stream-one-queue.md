@@ -4,6 +4,8 @@
 
 **Subject.** One bad host among a thousand on a connection, and slots.
 
+**Status.** Stands.
+
 ## The problem
 
 A server kept one account for each key, and made the connection wait when that ran out. That is right while a connection is one host.

@@ -4,6 +4,8 @@
 
 **Subject.** One rule where there were three, and a lock that waits for no commit.
 
+**Status.** Stands.
+
 ## The problem
 
 Three places said what a rival is: the server before a receipt, the check of what a peer shows, and the emitter before it stops.

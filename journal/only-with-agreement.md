@@ -4,6 +4,8 @@
 
 **Subject.** Deleting the writing from before the switch, and making old entries valid only on the word of seven servers.
 
+**Status.** Stands.
+
 ## The problem
 
 [Agreement](agreement.md) was added beside the old way of writing, so that a cluster of e74b3cf8 could be upgraded under load. That cluster stayed without it until someone signed the switch.

@@ -4,6 +4,8 @@
 
 **Subject.** What an operator touches.
 
+**Status.** Stands.
+
 ## The authority's register
 
 A life must never be given to two sets of keys, or two honest hosts look like one host that has forked. So the authority

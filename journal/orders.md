@@ -4,6 +4,8 @@
 
 **Subject.** What the six kinds of order have in common, where their copies disagreed, and which were left apart.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 Cluster files, sealed holds, cuts, retirements, stops and clearances were each added with their own code to check, list, keep and publish them.

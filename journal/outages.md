@@ -4,6 +4,8 @@
 
 **Subject.** Keeping a fleet on its relays through an outage.
 
+**Status.** Partly replaced by [judging-relays.md](judging-relays.md).
+
 ## The problem
 
 With 1,000 emitters and ten servers on one core, four servers were taken away for 70 s. Afterwards nearly every host went direct, and with little headroom the fleet had not recovered after 140 s.

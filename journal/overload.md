@@ -4,6 +4,8 @@
 
 **Subject.** Why hosts sent copies when a server was too slow, and what stopped them.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 With three servers out and a seventh too slow, the [whole fleet collapsed](full-link.md#the-whole-fleet-again), and stayed so for as long as the load lasted. Relays took in four times the batches

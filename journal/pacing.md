@@ -4,6 +4,8 @@
 
 **Subject.** Giving way to live writes.
 
+**Status.** Stands.
+
 ## The problem
 
 Three servers that return at full size have 30 million entries each to fetch, and the seven that stayed must serve them

@@ -4,6 +4,8 @@
 
 **Subject.** What `make dist` makes, and what a package does not do.
 
+**Status.** Stands.
+
 - **One package for all roles,** since there is one program. nfpm makes both kinds from one file. It is a Go tool in a module of its own, so the product's module does not depend on it. Compiling it takes 35 s of processor time.
 - **It starts and restarts nothing.** Debian's habit is to restart at an upgrade, but unattended upgrades would then take ten servers out together.
 - **The units' path is rewritten** from `/usr/local/bin` to `/usr/bin`. A bare name would do for both, but an old copy from an archive would then hide the package's.

@@ -4,6 +4,8 @@
 
 **Subject.** Which batches share a parcel, what a server is sent when some have to wait, and why the lines stay with each connection.
 
+**Status.** Stands.
+
 ## The problem
 
 Servers count each other's echoes only under one root, so all ten must be sent the same [parcels](parcels.md). But a relay serves each

@@ -4,6 +4,8 @@
 
 **Subject.** One server under the whole fleet, at 42feac1f and after the work on parcels, the ledger, the store and the intake.
 
+**Status.** Record.
+
 ## The result
 
 **A share is 1.4 times cheaper, and misses its target.** Opening and the direct host meet theirs. Four cores do so with the heap's floor. Twice the fleet did so in one run of three, without it.

@@ -4,6 +4,8 @@
 
 **Subject.** How servers echo, count and sign for up to 64 batches at once, what that gained, and what it did not.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 With three servers out, every save waits for the weakest of seven, and a server needed over four cores for the fleet: 12.1 µs a share.

@@ -4,6 +4,8 @@
 
 **Subject.** Questions of many parts, and one fetcher that asks them.
 
+**Status.** Stands.
+
 **The problem.** Repair and rebuilds asked about one host at a time. With 40,000 hosts a server that had been away for ten
 seconds was still behind two minutes later, with all of its turns waiting for round trips, and `rebuild --all` did 27 hosts a
 second. Each also had a hedged fetcher of its own, and a rebuild forgot with each host what it had learned of the servers.

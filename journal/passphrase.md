@@ -4,6 +4,8 @@
 
 **Subject.** How the one key that can read every host is kept on its disk.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 A trial as a new user found the authority to be one clear file. It comes out of its safe every week for expiry, and each of its backups can read every host.

@@ -2,6 +2,8 @@
 
 **Part.** The protocol.
 
+**Status.** Stands.
+
 **The problem.** The proofs allow three faults at a time, but a comparison added up lists from different times.
 [That lost a saved batch](bugs/lists-outlive-a-fault.md). Agreement has the same need: a server on probation may echo a rival of a vote that it has yet to copy.
 Either way, a server must stay a fault until nobody counts what it said as one.

@@ -2,6 +2,8 @@
 
 **Part.** Doubting.
 
+**Status.** Record.
+
 Servers now vote and echo before they store, and refills, expiry, inputs and verdicts have changed too. A model that wrote none of that ran the promise check
 with new seeds, and added schedules and a judgment of its own. It checked commits 319ef926 and 9dd70e0a.
 

@@ -2,6 +2,8 @@
 
 **Part.** Doubting.
 
+**Status.** Record.
+
 [The last check](promise-check-of-every-scenario.md) came before parcels, replay, `tail`, the index and images, and had never placed a hold among faults.
 An independent tester, a model that wrote none of the product, extended [the check](../test/promises/README.md) to those, and ran it while the store, the ledger and the relays were being reworked.
 

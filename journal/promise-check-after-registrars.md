@@ -2,6 +2,8 @@
 
 **Part.** Doubting.
 
+**Status.** Record.
+
 Relays now echo in runs, repair is paced, busy logs are rewritten from memory, and registrars enroll and retire hosts. A model that wrote none of that followed the guide, and then ran the promise check with new seeds and scenarios.
 
 **No entry was lost, and none was false.** Repair had become more than fifteen times slower under a light load, which is fixed. [A search can withhold matches](bugs/search-withholds-after-a-fast-clock.md), which is open.

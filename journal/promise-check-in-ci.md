@@ -1,5 +1,9 @@
 # The promise check: two scenarios that never passed, and what CI runs of it
 
+**Part.** Doubting.
+
+**Status.** Stands.
+
 `disks` and `dead-host` had no passing run, and CI ran nothing of the check. Both were played again at 42feac1f, with seed 1, on a busy machine.
 
 ## `disks` ran into the limit for a hung run

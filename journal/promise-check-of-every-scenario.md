@@ -2,6 +2,8 @@
 
 **Part.** Doubting.
 
+**Status.** Record.
+
 [The last check](promise-check-after-registrars.md) left twenty scenarios out, and one failure unexplained. A model that wrote none of the product ran them all, made the judge stricter, and reviewed some loosened tests.
 
 ## The final check

@@ -4,6 +4,8 @@
 
 **Subject.** Getting back the room that a flood has taken.
 
+**Status.** Stands.
+
 ## The problem
 
 One stolen host filled all ten disks, and revoking it freed nothing: no other host could save. Allowances slow a flood, but a

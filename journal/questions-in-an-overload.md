@@ -4,6 +4,8 @@
 
 **Subject.** When a server asks its peers about late echoes, and when it puts an offer off.
 
+**Status.** Stands.
+
 ## The problem
 
 Questions had three fixed times, and each was wrong somewhere.

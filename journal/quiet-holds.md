@@ -2,6 +2,8 @@
 
 **Part.** Keeping.
 
+**Status.** Stands.
+
 A hold stood in the cluster file with its name, its pattern and its period. Every host gets that file, so the first step of an inquiry told the intruder which hosts were suspected, and under which case. Every bundle of evidence carried it too.
 
 | Option | |

@@ -4,6 +4,8 @@
 
 **Subject.** Why the race detector made clusters crawl.
 
+**Status.** Stands.
+
 `test/attack` takes a minute, and under the race detector it was still running after ten. Tests failed there that pass alone in five seconds: a handshake
 timed out, and rebuilds rightly called a stream's end `unavailable`. We took that for a starved machine, and for a while for a lost receipt. It was mostly neither.
 

@@ -4,6 +4,8 @@
 
 **Subject.** Which tests of a rate or a wait moved to a fake clock or to the runtime that repeats, and the one that went blind there.
 
+**Status.** Stands.
+
 Ten tests asserted a rate or a wait. Three were on a fake clock already and had still failed by chance, one with 311 MB/s against 310. Such a clock fixes neither the order of goroutines nor any random choice.
 Their servers also paced themselves by the cores of the test's machine.
 

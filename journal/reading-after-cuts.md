@@ -4,6 +4,8 @@
 
 **Subject.** How a rebuild comes to have a cut, and what it does with it.
 
+**Status.** Stands.
+
 **The problem.** A rebuild used to accept a floor that four servers attested, and then checked it against two times: the host's
 claim and the receipts. That took three flags for each life, a read to the end of the life for receipts, and a successor for every
 checkpoint without any. It still had a case that no verifier could decide, and with many wipes after an expiry the simulator had a

@@ -4,6 +4,8 @@
 
 **Subject.** Stretches in place of marks: readiness that cannot outlive the data.
 
+**Status.** Partly replaced by [sweep.md](sweep.md).
+
 ## The problem, and how we knew
 
 A server used to read each peer's list of changed epochs from a *mark*, and kept the marks in its data folder. The idea

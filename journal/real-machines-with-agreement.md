@@ -4,6 +4,8 @@
 
 **Subject.** What links, disks and stalls do at the fleet's rate, now that servers agree before they store.
 
+**Status.** Record.
+
 ## The questions for three machines
 
 One machine has no link that can fill, and its servers share one disk. So we ask of one server of eight cores and two drivers:

@@ -4,6 +4,8 @@
 
 **Subject.** 40,000 hosts, three sites, and the knee.
 
+**Status.** Record.
+
 The final tables are in [docs/performance.md](earlier-figures.md#on-real-machines). This is how we got there. Every
 figure is of one run, on 8-core virtual servers that lost 0 to 4 cores to other tenants, so small differences mean nothing.
 

@@ -4,6 +4,8 @@
 
 **Subject.** What the servers cost a long rebuild.
 
+**Status.** Stands.
+
 `swlab history` gave 1.5M entries/s warm against a target of 3M, and the ten servers used more processor time than the
 rebuilder. **The target is still missed.** The data here is 12 days and 3M entries, with three `mixed` liars.
 

@@ -4,6 +4,8 @@
 
 **Subject.** How much a rebuild keeps in flight, and what JSON shows of a binary entry.
 
+**Status.** Stands.
+
 [The last tuning](filling-eight-cores.md) had no real link. With 30 ms on one, a single host came back at a fifth of its speed. **That is now twice as fast.
 None of the missed targets is met by this.**
 

@@ -4,6 +4,8 @@
 
 **Subject.** How the waits of R35 overlap with other work, and why the work for each entry did not fall.
 
+**Status.** Stands.
+
 ## The problems
 
 Before it reads, a rebuild waits for the last statements, and then for disputed ends. Liars can use up both waits. The lab's rate had fallen from 1.8M entries a second to 0.8M,

@@ -4,6 +4,8 @@
 
 **Subject.** Sixteen hashes at once, and what else made `search` and `rebuild --all` cheaper.
 
+**Status.** Stands.
+
 ## The problem
 
 The aim was 1.7 times as many entries for each processor second. **It was missed.** With AVX-512 the changes below give about 1.3 for `search`, and 1.2 for `rebuild --all`. Without it they give 1.07, and nothing.

@@ -4,6 +4,8 @@
 
 **Subject.** Where its time goes.
 
+**Status.** Stands.
+
 Targets: 360,000 entries/s for each core of the rebuilder, aiming at 700,000; 3M/s on all cores, aiming at 6.5M; any hour
 in 1 s; 1 GiB. **The hour and the memory are met. The two rates are not.**
 

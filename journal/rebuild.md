@@ -4,6 +4,8 @@
 
 **Subject.** Gather, prove, fold, and the packages that they became.
 
+**Status.** Stands.
+
 ## The problem
 
 A rebuild must never return a false entry, and three liars must not be able to raise an alarm, slow it much or fill its

@@ -2,6 +2,8 @@
 
 **Part.** The protocol.
 
+**Status.** Stands.
+
 **The problem.** A new disk forgets its votes. Without them, four voters with new disks help to agree a rival of what one honest server has stored (`TestVotesOutlastTheirDisks`).
 A first sketch sent all open votes to all peers each second, and copied those that four named. Its probation did not wait for that. A review found three more holes: liars can list invented votes without end,
 one dead host's votes can keep a server on probation for all hosts, and a record that is no codeword has no open vote anywhere.

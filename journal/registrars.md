@@ -4,6 +4,8 @@
 
 **Subject.** Registrars, and retirements that servers keep instead of the cluster file.
 
+**Status.** Stands.
+
 ## The problem
 
 Each new or reinstalled host needed a visit to the offline authority, and each that left took some 40 bytes of the cluster file, which every host is sent.

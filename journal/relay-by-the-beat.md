@@ -4,6 +4,8 @@
 
 **Subject.** Why batches waited in a relay that had processors to spare, and what became of its garbage and its cost.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 [On real machines](where-the-time-goes.md) a relay collected garbage every 3.5 s for 70 ms, which met 3% of the batches. A batch [cost it 104 to 123 µs](relay-cost.md), against a target of 60.

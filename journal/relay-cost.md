@@ -4,6 +4,8 @@
 
 **Subject.** A relay's processor time, and the bytes that it sends a host.
 
+**Status.** Partly replaced by [relay-by-the-beat.md](relay-by-the-beat.md).
+
 `test/onerelay` gives one real relay on four cores the batches of 1,000 of the fleet's hosts, which is 10,400 a second:
 
     GOEXPERIMENT=runtimesecret go test ./test/onerelay -bench . -for 6s -cores 0-3

@@ -4,6 +4,8 @@
 
 **Subject.** Hosts that resend, against relays that keep what an absent server has missed.
 
+**Status.** Replaced by [replay.md](replay.md).
+
 ## The choice
 
 A server that returns can get its shares from the hosts, which resend them (R31), or from its peers, which cost four shares for one

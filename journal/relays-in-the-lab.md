@@ -4,6 +4,8 @@
 
 **Subject.** Why a revoked relay is not listed, hostile relays that wrap the real one, and what a whole emitter costs.
 
+**Status.** Stands.
+
 ## A revoked relay is not listed
 
 Servers and hosts must both refuse a revoked relay. With a flag on the listing, or with the key in `revoked` beside it, each of them would have had to remember a second

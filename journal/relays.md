@@ -4,6 +4,8 @@
 
 **Subject.** Relays: one fanout for them and for emitters, and words in place of ten receipts.
 
+**Status.** Stands.
+
 ## The problem
 
 A host's keys must stay on that host, so each host needs an emitter of its own. Our figure of 200 ms was of 40,000 hosts that shared

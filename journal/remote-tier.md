@@ -4,6 +4,8 @@
 
 **Subject.** Old segments in an object store.
 
+**Status.** Stands.
+
 ## The problem
 
 1.17 PB does not fit a machine, so old segments go to an S3 store. That store can be down, slow or wrong, and the server must not turn any of those

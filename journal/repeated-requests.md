@@ -4,6 +4,8 @@
 
 **Subject.** A request with a key is stored once, whenever it comes again.
 
+**Status.** Stands.
+
 **Problem.** A client that hears no 200 sends its request again. The emitter remembered a request only in memory, only after a try had failed, and only if that try had lasted half a second.
 Testers had one request with an `Idempotency-Key` stored up to four times, and had a new request without a key confirmed at the place of an older one.
 

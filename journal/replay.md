@@ -4,6 +4,8 @@
 
 **Subject.** Why a returning server is filled by the relays and not by its peers, what proves a replayed share, and what that cannot do.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 At the fleet's load, three returning servers did not catch up at all while it lasted. For each entry and each of the three, the healthy seven spend 5 µs on repair,

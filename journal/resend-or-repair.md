@@ -4,6 +4,8 @@
 
 **Subject.** Emitters against peers.
 
+**Status.** Partly replaced by [spare-link.md](spare-link.md) and [replay.md](replay.md).
+
 ## The choice
 
 An emitter that still has a batch can send a server its share: one share of traffic, but the batch has to stay in the

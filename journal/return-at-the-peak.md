@@ -4,6 +4,8 @@
 
 **Subject.** Repair began at full speed on cold files, and now begins slowly. What the servers' memory goes to, and what is left of a return's cost.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 Once [hosts no longer resent](spare-link.md) to a server that is far behind, `peak.json` had [a p99 of 159 to 255 ms](figures-with-agreement.md), where it had had 97 to 186.

@@ -4,6 +4,8 @@
 
 **Subject.** A server that returns: letting the hosts fill it, and how soon it takes live shares.
 
+**Status.** Partly replaced by [what-a-return-costs.md](what-a-return-costs.md) and [replay.md](replay.md).
+
 ## The problem, and how we knew
 
 On `workloads/peak.json` the p99 doubled while three servers caught up, and repair was a quarter of the servers' processor time, although the hosts

@@ -4,6 +4,8 @@
 
 **Subject.** A review of the cryptography and the quorum rules.
 
+**Status.** Record.
+
 By a reviewer who wrote none of the code, at `c54512e`, in about half an hour. It is a reading with a test for each
 finding, not a proof or a professional audit.
 

@@ -4,6 +4,8 @@
 
 **Subject.** Why logs are large and are rewritten from memory, and how a merge is paced.
 
+**Status.** Stands.
+
 ## The problem
 
 The fleet brings a server 420,000 shares a second, or 282 MB of log. No run had lasted until the first merge, which then came after about a minute.

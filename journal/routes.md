@@ -4,6 +4,8 @@
 
 **Subject.** How a host chooses among relays, hedges, goes direct and keeps its margin.
 
+**Status.** Stands.
+
 ## The problem
 
 With relays, a host no longer sees single servers. It sees a few machines that it cannot trust, each of which can be slow for an honest reason: the servers may be

@@ -4,6 +4,8 @@
 
 **Subject.** Every byte of a batch on a server's link, echoes in runs, and the linger that fits.
 
+**Status.** Replaced by [parcels.md](parcels.md).
+
 [Parcels](parcels.md) have since replaced the rolls and runs that are described here.
 
 ## The problem

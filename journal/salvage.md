@@ -2,6 +2,8 @@
 
 **Part.** Rebuilding.
 
+**Status.** Stands.
+
 ## The problem
 
 A host that is revoked, cloned, or caught by a join can save nothing more. What it had sealed stayed in its spool, and nobody could read it. That may be the record of the break-in, since an intruder has good reason to cut the host off.

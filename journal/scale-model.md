@@ -4,6 +4,8 @@
 
 **Subject.** A scale model of the fleet.
 
+**Status.** Stands.
+
 ## The problem
 
 The fleet's p99 was 557 ms on real machines, and about 110 ms on one. Loopback has no distance, and no link that can fill. A run on real machines takes a hundred of them, so it cannot be the way to try an idea.

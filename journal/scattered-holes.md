@@ -4,6 +4,8 @@
 
 **Subject.** Why many small holes made repair crawl, and compactions that had stopped.
 
+**Status.** Stands.
+
 ## The problem
 
 On real machines, with 40,000 hosts and 2M entries a second, two servers were too slow for the live load. Relays skipped their shares here

@@ -4,6 +4,8 @@
 
 **Subject.** Each host's own end of a window, and the findings over which a search does not exit with 0.
 
+**Status.** Stands.
+
 ## The problem
 
 The invariant is that a search which exits with 0 and no hit has missed nothing that its user meant. An independent tester killed one emitter, and emptied

@@ -4,6 +4,8 @@
 
 **Subject.** A search that judges nothing itself, its matcher, and where its window ends.
 
+**Status.** Partly replaced by [search-ends-and-losses.md](search-ends-and-losses.md).
+
 ## The problem
 
 In a trial investigation, finding five hosts from one address took two rebuilds of the whole fleet, with every entry on disk in clear. A `grep` of the incident's window found two of the five.

@@ -4,6 +4,8 @@
 
 **Subject.** Large segments, and the catalogue's size.
 
+**Status.** Partly replaced by [two-writes.md](two-writes.md).
+
 ## The problem
 
 At full load a log of 256 MiB fills in about a second, so a fresh segment has a few kilobytes of an average host. An earlier

@@ -4,6 +4,8 @@
 
 **Subject.** A verifier from the documents alone.
 
+**Status.** Stands.
+
 **The problem.** A court's expert should not have to trust the program that made the evidence, so `formats.md` and
 `evidence.md` claim to be enough to write another. Nothing had tested that claim. And `rebuild` and `verify` share their
 code, so their agreeing shows little.

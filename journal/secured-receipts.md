@@ -4,6 +4,8 @@
 
 **Subject.** Why a save takes a second round among the servers, what that costs, and what it let the host drop.
 
+**Status.** Stands.
+
 ## The problem
 
 A receipt said only that one server had the record. So a host had to measure that seven came within ten seconds, and [a frozen host cannot](bugs/frozen-host-counts-stale-receipts.md).

@@ -4,6 +4,8 @@
 
 **Subject.** A cold server's first checkpoints, words, the bytes of an offer, and why the servers' CPU on peak misses its target.
 
+**Status.** Stands.
+
 Profiles here are of single runs on one machine of 32 cores that others were using, at load averages of 25 to 100. They say where the time goes,
 and overstate how much there is.
 

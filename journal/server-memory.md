@@ -4,6 +4,8 @@
 
 **Subject.** Why the heap's floor and the timed collections went and came back, and what bounds the store's indexes.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 Under the fleet a server took 13 GiB, and the target is 3. Ten of those were [a floor](server-on-real-machines.md) that hid 285 MB of garbage a second.

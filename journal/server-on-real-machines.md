@@ -4,6 +4,8 @@
 
 **Subject.** What profiles and traces of the whole fleet showed of one server, and what tuning could take away.
 
+**Status.** Stands.
+
 ## The problem
 
 With 40,000 hosts the p99 was [1,671 ms](real-machines-with-agreement.md), and 2,507 in the next run. Servers used 3.2 cores in the first seconds and 4.5 later, and some left 30 MB unread beside idle cores.

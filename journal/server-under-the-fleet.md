@@ -4,6 +4,8 @@
 
 **Subject.** A server's processor time, its serial parts, its heap and its beat.
 
+**Status.** Stands.
+
 ## The problem
 
 With agreement, a share cost 14 µs where a spike had taken 10 to 12. On virtual machines with eight slow cores it cost 28, and a server fell behind at half the fleet's rate while cores were idle.

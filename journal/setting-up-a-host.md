@@ -4,6 +4,8 @@
 
 **Subject.** One command gives a host its keys, and brings it back when its life cannot go on.
 
+**Status.** Stands.
+
 An emitter without a usable life failed, and systemd started it again every two seconds. Someone then had to move its folder aside by hand.
 
 | Option | Outcome |

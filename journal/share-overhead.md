@@ -4,6 +4,8 @@
 
 **Subject.** What a share costs, and what could be left out.
 
+**Status.** Stands.
+
 Stored bytes must stay under 4.0 for each byte logged, and we aim at 3.0. The code alone takes 2.5. Can a closed epoch
 do with less than a signature and a Merkle path for each share, with every rule kept?
 

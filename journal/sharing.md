@@ -4,6 +4,8 @@
 
 **Subject.** How hosts share a relay and its connections.
 
+**Status.** Stands.
+
 ## The problem
 
 Each thing that hosts share was bounded for one thief, and not for many: [a relay's time, places and queues at a server](bugs/many-thieves-behind-a-relay.md), and [a relay's memory](bugs/relay-cannot-tell-a-host-from-thieves.md).

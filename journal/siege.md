@@ -4,6 +4,8 @@
 
 **Subject.** The siege on machines of its own, and the three things that an attacker could still set off.
 
+**Status.** Stands.
+
 On one busy machine the siege took the other hosts' p99 from 99 to 285 ms, and nobody could say how much of that was the
 machine. So it was played on thirteen. [docs/performance.md](earlier-figures.md#under-siege) has the setting and the final
 runs. These are the runs that led there, one each, with the attack focused on one server. The allowance was the default.

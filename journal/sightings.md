@@ -2,6 +2,8 @@
 
 **Part.** Keeping.
 
+**Status.** Stands.
+
 ## The problem
 
 Age was a date that each server stamped on each record. If the clocks of the host and of most servers [were behind](bugs/six-clocks-behind.md), today's entries looked 100 days old, and the next weekly cut took them.

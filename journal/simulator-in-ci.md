@@ -4,6 +4,8 @@
 
 **Subject.** How the schedules among the tests came to repeat, and what they now reach.
 
+**Status.** Stands.
+
 ## The problem
 
 The tests played 200 schedules on stock Go, where no two runs are alike. One in five switches to agreement, and could meet what a thief may do to unmarked epochs. The judge excuses none of that.

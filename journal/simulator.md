@@ -4,6 +4,8 @@
 
 **Subject.** Real programs in one bubble, repeating bit for bit.
 
+**Status.** Stands.
+
 [docs/simulator.md](../docs/simulator.md) says how to use it. All times here were measured on a 32-core machine with a
 load of 70 to 120 from other work, so they are upper bounds.
 

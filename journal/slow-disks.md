@@ -2,6 +2,8 @@
 
 **Part.** Saving.
 
+**Status.** Partly replaced by [secured-receipts.md](secured-receipts.md).
+
 With syncs of 2 s on four servers, 9 of 307 HTTP requests were confirmed, and each retry stored a copy. With slower ones a host's backlog grew without end. Agreement makes a save wait
 for three or four syncs, so both would have begun at ordinary bad days of a disk.
 

@@ -4,6 +4,8 @@
 
 **Subject.** The fleet on 237 machines: overload, faults at half the rate, an absence, and restarts.
 
+**Status.** Record.
+
 These runs are of 08ccc2a, at default settings, with 40,000 whole emitters and 40 relays in three sites 30 ms apart. The relays and 161 load machines had 4 cores, and the servers and 26 more
 load machines had 8. All were virtual. Of 255, a short test of the processors chose the ten servers, and left out the 18 slowest. **Each row is one run.**
 

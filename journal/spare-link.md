@@ -4,6 +4,8 @@
 
 **Subject.** Why a return made seven healthy servers slow, the grants that share out a link, and why hosts no longer fill a server that is far behind.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 When three killed servers returned, the scale model had a p99 of 352 to 791 ms for nearly a minute, against 150 without a fault. We read four servers' metrics each second of one such run. The links carry 445 MB/s at the fleet's size.

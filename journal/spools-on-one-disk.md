@@ -4,6 +4,8 @@
 
 **Subject.** Why a thousand whole emitters on one machine were slow, and what a spool's sync costs.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 With 1,000 whole emitters on the servers' own machine, [our p99 was 766 ms](beside-the-peers.md#saving) and that of NATS JetStream 104. We had two guesses: the syncs of

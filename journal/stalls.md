@@ -4,6 +4,8 @@
 
 **Subject.** What a host does when its saves stall.
 
+**Status.** Stands.
+
 ## The problem
 
 The direct route used to take the spare's place, and to race against the relays. A dozen faults came of that, and each had got a rule of its own. On a full link a connection of one's own always wins,

@@ -4,6 +4,8 @@
 
 **Subject.** Why starved servers put off a long backlog of one host.
 
+**Status.** Stands.
+
 ## How it showed
 
 `TestThiefCannotFrameHonestServers` has a thief offer nine epochs of 8,192 batches to all ten servers at once, and its set-up demands every receipt. With agreement it failed in four of five runs among all other tests,

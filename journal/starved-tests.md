@@ -4,6 +4,8 @@
 
 **Subject.** What five tests that failed on a starved machine were telling us.
 
+**Status.** Record.
+
 Five tests had failed at a load of 80 to 400 on 32 cores, and passed on a quiet machine. Their output had not been kept. We pinned each to one or two cores, together
 with busy loops. Two of them showed a fault of the system, one was wrong itself, and two did not fail again.
 

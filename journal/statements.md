@@ -4,6 +4,8 @@
 
 **Subject.** Finding a window in 90 days of one host.
 
+**Status.** Stands.
+
 ## The problem
 
 A statement read all 85,000 rows of a host, whatever the window. It was priced at 16 µs and took 90 to 171 ms, so any grant or peer could use up a server.

@@ -4,6 +4,8 @@
 
 **Subject.** Two ways in which `status` promised writes that had stopped, and one in which it was out of date.
 
+**Status.** Stands.
+
 ## The problem
 
 Six equal hosts filled the servers' disks. All were held back with 29% of each disk free, since hosts that write alike meet the bar together (R27). For 54 s nothing was saved, and

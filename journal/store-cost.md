@@ -4,6 +4,8 @@
 
 **Subject.** Fewer copies, a catalogue without a key for each fresh row, a quicker checksum, and whether merging keeps up.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 A share cost a server about 10 µs, where the target is 5.5. Profiles gave the store 2.5 to 3 of those, and we wanted about 1.

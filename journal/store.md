@@ -4,6 +4,8 @@
 
 **Subject.** A log, rewritten into host-major segments.
 
+**Status.** Stands.
+
 Figures are from `BenchmarkLoad` in `internal/store` unless it says otherwise: 40,000 streams with Zipf rates (0.7), shares
 of 128 B to 4.6 kB, 240,000 records/s (240 MB/s of log), every fsync real. "Quiet" is a 32-core machine that ran nothing else.
 

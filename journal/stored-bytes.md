@@ -4,6 +4,8 @@
 
 **Subject.** Why `peak.json` stores 3.7 to 3.8 bytes for each byte, and not the 3.25 that we wanted.
 
+**Status.** Record.
+
 ## Every byte
 
 We played `peak.json` with 400 hosts at 73d2b7d9, and went through the indexes and runs of server 0. It held 1,603,017 entries of 300.9 bytes, in 324,257 batches and 859 epochs. The lab reported 3.86.

@@ -4,6 +4,8 @@
 
 **Subject.** Catching up with 40,000 hosts: one sweep, and two words for a stream.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 With 2,000 hosts a server caught up in seconds. With 40,000, one that had been away for 10 s was still behind two minutes later, and

@@ -4,6 +4,8 @@
 
 **Subject.** How `tail` reads inside an open epoch, why its cursor skips nothing, and what it costs beside a scan.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 A user made a feed of four adjoining searches, and got 47,275 repeats in 444,917 lines, and no findings. Each such search also reads at least one epoch before its window.

@@ -4,6 +4,8 @@
 
 **Subject.** Thieves who can only make offers, benches with peers that echo, and what the simulator adds.
 
+**Status.** Stands.
+
 ## The problem
 
 Most tests of a thief planted rivals on honest servers, by a script or straight on their disks. With agreement that state cannot come about, so those tests could neither pass nor show anything.

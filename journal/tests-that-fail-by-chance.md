@@ -4,6 +4,8 @@
 
 **Subject.** How we looked for the tests that failed CI by chance, what each turned out to be, and two causes that we guessed wrongly.
 
+**Status.** Stands.
+
 CI had failed in three of four runs, each time on other tests. One run takes 31,000 processor seconds, so we could not simply repeat it.
 
 ## The search

@@ -4,6 +4,8 @@
 
 **Subject.** What a batch costs between its check and its signature, why the ledger was not replaced by a "book", and what was done to it instead.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 [Parcels](parcels.md) left the ledger to judge each item. In a quiet profile of 11.1 µs a share, entering took 1.4, storing and securing 2.0, and syncing, echoing, counting and signing 1.0.

@@ -4,6 +4,8 @@
 
 **Subject.** A server is confirmed, known to lack something, or unconfirmed.
 
+**Status.** Stands.
+
 ## The problem
 
 `status` had two words for a server: it counted towards the margin, or saved entries were nearer to AT RISK. Each doubt had to be rounded to one of them, and six bugs were the roundings.

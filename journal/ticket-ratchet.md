@@ -4,6 +4,8 @@
 
 **Subject.** Ticket keys that are erased, so that a thief can plant no rival of what the host has signed.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 A server keeps at most ten candidates for a position, and readers rely on that bound. But a thief has the header key of the open epoch, so he can sign

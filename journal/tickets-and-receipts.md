@@ -4,6 +4,8 @@
 
 **Subject.** No public-key work for each batch on a server.
 
+**Status.** Partly replaced by [ticket-ratchet.md](ticket-ratchet.md).
+
 Today's and earlier figures are as in [main-job.md](main-job.md): the machine was busy.
 
 ## The problem

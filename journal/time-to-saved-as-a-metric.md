@@ -4,6 +4,8 @@
 
 **Subject.** What `shardwitness_emitter_save_seconds` counts, and why it errs high.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 An operator could not see the p99 from arrival to saved. The emitter had only a gauge of its oldest unsaved batch.

@@ -4,6 +4,8 @@
 
 **Subject.** What each trick on the runtime is worth, and which stay.
 
+**Status.** Stands.
+
 A trick played on the runtime or the processor is code that an auditor has to read and that proves nothing. So we made a rule:
 **a trick stays only if taking it out costs over 10% of a published figure.** Most of ours had been judged by a profile or a
 microbenchmark, on a busy machine. Here five of them are switched off, one at a time. Costs compare medians.

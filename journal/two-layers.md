@@ -4,6 +4,8 @@
 
 **Subject.** Signatures against servers, ratchets against thieves.
 
+**Status.** Stands.
+
 Today's and earlier figures are as in [main-job.md](main-job.md): the machine was busy.
 
 ## The problem

@@ -4,6 +4,8 @@
 
 **Subject.** Sorting five logs in memory, merging only on the way to slow storage, and what virtual disks do after 12 GB.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 A server of the fleet wrote each byte three times to the disk that also syncs its votes: 282 MB/s of log, 230 of fresh segments and 230 of merges. It read 230, or 690 with moves.

@@ -4,6 +4,8 @@
 
 **Subject.** One function that undoes the encodings of an entry's writers, and what it costs.
 
+**Status.** Stands.
+
 ## The problem
 
 A search for an address exited with 0 and no hit, although auditd had it in hexadecimal on one host, and a URL had it after `%20` on another. Those two logs are the manual's own examples.

@@ -4,6 +4,8 @@
 
 **Subject.** A budget for the time that a server wastes.
 
+**Status.** Partly replaced by [no-epoch-costs-another.md](no-epoch-costs-another.md) and [one-account-for-waiting.md](one-account-for-waiting.md).
+
 ## The problem
 
 With seven honest servers up nobody waits for a liar. With three down as well, a rebuild needs the liars to make seven, and

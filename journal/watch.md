@@ -4,6 +4,8 @@
 
 **Subject.** What a watcher goes by, and what it costs.
 
+**Status.** Stands.
+
 ## Options
 
 | Option | Outcome |

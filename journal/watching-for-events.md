@@ -4,6 +4,8 @@
 
 **Subject.** How `watch` learns that a host has sealed trouble or started again, and why it reads signed headers for that.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 A user emptied `auth.log`. The emitter sealed a finding, and no metric, state or alert showed it. Stopping an emitter for 31 s gave no alert either.

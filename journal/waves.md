@@ -4,6 +4,8 @@
 
 **Subject.** What makes a server with idle cores fall behind, what was changed, and why the ledger is still no "book".
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 [On the fleet's machines](where-the-time-goes.md) the second sync took 13 ms with its wait, and the signature 7, where 1 each would do. Servers seemed to read late beside idle cores.

@@ -4,6 +4,8 @@
 
 **Subject.** Why saves were slowest after three servers had returned, what a returning server waits for, and how fast it can catch up.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 In the fleet's runs the p99 was worst after the three liars had returned. We put that down to repair, which costs the peers 5 µs an entry, and meant to design a cheaper one.

@@ -4,6 +4,8 @@
 
 **Subject.** How `--parse` and `--order event` show an entry's own time, message and fields.
 
+**Status.** Stands.
+
 ## The problem, and how we knew
 
 In a staged theft, the intruder stopped the emitter and copied a database. That line was sealed after the stop, so it sorted behind two of his later steps. And a journal's record was one long string of JSON.

@@ -4,6 +4,8 @@
 
 **Subject.** Every call that removes, punches or rewrites stored data, and what proves that it may.
 
+**Status.** Stands.
+
 ## The problem
 
 A drain [deleted the sound copy of an object](bugs/drain-deletes-the-sound-copy.md), and a purge [deleted another enrollment's shares](bugs/purge-of-a-twin-after-a-failed-read.md). Both had deleted something that they had not looked at, because nothing that they could see spoke against it. So we went through every call that destroys stored bytes, and asked for a positive proof.

@@ -4,6 +4,8 @@
 
 **Subject.** Writing twice against writing once.
 
+**Status.** Partly replaced by [two-writes.md](two-writes.md).
+
 ## The problem
 
 Every record goes into the log and again into a segment. Our 8-core machines write about 226 MB/s, which is one server's full

@@ -57,6 +57,9 @@ func (e entry) subject() string {
 	return cmp.Or(strings.TrimSuffix(e.field("Subject"), "."), strings.TrimPrefix(e.paragraphs[0], "# "))
 }
 
+// status says whether a decision still stands. One that does not say does.
+func (e entry) status() string { return cmp.Or(strings.TrimSuffix(e.field("Status"), "."), "Stands") }
+
 var firstWord = regexp.MustCompile(`^\w*`)
 
 // state is the first word after a bug's title.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -26,6 +27,9 @@ const ofTheTests = "The tests can miss a bug, or fail by chance"
 
 // parts are the parts of the journal's index. A decision that names none comes last.
 var parts = []string{"The protocol", "Saving", "Keeping", "Rebuilding", "Doubting", ""}
+
+// validStatus matches what a decision may say of itself. One that is replaced links to what took its place.
+var validStatus = regexp.MustCompile(`^(Stands|Record|(Replaced|Partly replaced) by \[.+\))$`)
 
 const generated = "<!-- Written by `make index` from the files in journal/. Edit those. -->\n\n"
 
@@ -51,6 +55,9 @@ func makePages(root string) (map[string]string, error) {
 	for _, decision := range decisions {
 		if !slices.Contains(parts, decision.part()) {
 			return nil, fmt.Errorf("journal/%s: its **Part.** must be one of %q", decision.name, parts)
+		}
+		if !validStatus.MatchString(decision.status()) {
+			return nil, fmt.Errorf(`journal/%s: its **Status.** must be "Stands", "Record", or "Replaced by" or "Partly replaced by" and links`, decision.name)
 		}
 	}
 	bugs, err := readEntries(root + "/journal/bugs")
@@ -121,13 +128,15 @@ One file for each decision: the problem, the options with their numbers, what wa
 Figures are those of the day on which they were taken, often on a busy machine. [docs/performance.md](../docs/performance.md)
 has the published ones. *Full size* is 40,000 hosts and two million entries a second, kept for 90 days.
 [Each bug](bugs/README.md) has a file too.
+
+The last column says whether a decision still stands. A *record* decides nothing: it has the figures or the checks of one commit.
 `)
 	for _, part := range parts {
 		ofPart := slices.DeleteFunc(slices.Clone(decisions), func(decision entry) bool { return decision.part() != part })
 		if part == "" {
 			part = "Other decisions"
 		}
-		writeTable(&page, part, ofPart)
+		writeDecisions(&page, part, ofPart)
 	}
 	return page.String()
 }
@@ -138,13 +147,23 @@ func bugIndex(bugs []entry) string {
 
 One file for each: how it showed, its cause, the fix and its cost, and its test. [early-bugs.md](../early-bugs.md) has the earlier ones.
 `)
-	writeTable(&page, "Open, in whole or in part", inState(bugs, "Open"))
-	writeTable(&page, "Limits of what can be known", inState(bugs, "Limit"))
-	writeTable(&page, "Fixed", inState(bugs, "Fixed"))
+	writeBugs(&page, "Open, in whole or in part", inState(bugs, "Open"))
+	writeBugs(&page, "Limits of what can be known", inState(bugs, "Limit"))
+	writeBugs(&page, "Fixed", inState(bugs, "Fixed"))
 	return page.String()
 }
 
-func writeTable(page *strings.Builder, heading string, entries []entry) {
+func writeDecisions(page *strings.Builder, heading string, decisions []entry) {
+	if len(decisions) == 0 {
+		return
+	}
+	fmt.Fprintf(page, "\n| %s | | Status |\n|---|---|---|\n", heading)
+	for _, decision := range decisions {
+		fmt.Fprintf(page, "| [%s](%[1]s) | %s | %s |\n", decision.name, decision.subject(), decision.status())
+	}
+}
+
+func writeBugs(page *strings.Builder, heading string, entries []entry) {
 	if len(entries) == 0 {
 		return
 	}
