@@ -105,6 +105,7 @@ The last column says whether a decision still stands. A *record* decides nothing
 | [delegated-repair.md](delegated-repair.md) | Why a peer decodes for a server that is repaired, and what else held repair back | Stands |
 | [expiry.md](expiry.md) | Deleting by a clock that cannot be trusted | Replaced by [cuts.md](cuts.md) and [keeping-cuts.md](keeping-cuts.md) |
 | [floors.md](floors.md) | Why no server deleted before seven had closed, until cuts replaced that | Replaced by [cuts.md](cuts.md) and [keeping-cuts.md](keeping-cuts.md) |
+| [grants-for-a-period.md](grants-for-a-period.md) | How a grant follows a court's order, and what the commands say of the entries that it keeps back | Stands |
 | [keeping-cuts.md](keeping-cuts.md) | How a server is sure to have the cuts before its word counts | Stands |
 | [lost-ends.md](lost-ends.md) | Closing a life whose last epochs are lost, by a purge | Stands |
 | [lost-files.md](lost-files.md) | A store that says what its files really hold | Stands |

@@ -63,6 +63,9 @@ func (v *Investigator) Lives(ctx context.Context, isWanted func(host string) boo
 // Servers returns the investigator's connections.
 func (v *Investigator) Servers() *wire.Client { return v.client.Client }
 
+// GrantUntil returns the time after which the grant opens no epoch, if it is for a period with an end, or else zero.
+func (v *Investigator) GrantUntil() time.Time { return v.grant.Until }
+
 // CheckGrant says why the grant opens no entries now, if that is so.
 func (v *Investigator) CheckGrant() error {
 	if err := v.grant.CheckOpens(); err != nil {

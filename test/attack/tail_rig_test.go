@@ -147,11 +147,16 @@ func (f *feed) cutPower(t *testing.T) {
 
 func (f *feed) once(t *testing.T) rebuild.Verdict {
 	t.Helper()
+	return f.catchUp(t).Verdict()
+}
+
+func (f *feed) catchUp(t *testing.T) *tail.Outcome {
+	t.Helper()
 	opened := f.open(t)
 	defer opened.Close()
-	verdict, err := opened.CatchUp(patient(t), func(int, int) {})
+	outcome, err := opened.CatchUp(patient(t), func(int, int) {})
 	check(t, err)
-	return verdict
+	return outcome
 }
 
 func (f *feed) linesByRun() [][]fedLine {

@@ -483,3 +483,46 @@ func TestABackdatedEpochDoesNotEndATail(t *testing.T) {
 		f.hasAfter(t, time.Minute, "1-5; unavailable 6-10; 11-15")
 	})
 }
+
+// R40. No server is to blame for what a grant does not open, and a wider grant goes on from the same cursor.
+func TestATailNamesTheGrantThatKeepsEntriesFromIt(t *testing.T) {
+	onSimulatedTime(t, marked, accomplices, func(t *testing.T, s *site) {
+		s.startAll(t)
+		began := time.Now()
+		dir, _ := s.enroll(t, "web")
+		w := s.writer(t, dir)
+		w.save(t, 1, 5)
+		time.Sleep(2 * time.Minute)
+		edge := time.Now().Truncate(time.Second)
+		time.Sleep(4 * time.Minute)
+		w.save(t, 6, 10)
+		expect := func(f *feed, lines string, isBarred, awaitsServers bool) {
+			t.Helper()
+			f.config.Since = began
+			outcome := f.catchUp(t)
+			if f.String() != lines || (len(outcome.Barred) > 0) != isBarred || outcome.AwaitsServers != awaitsServers {
+				t.Errorf("the tail has written %q, and ends with %+v", f, outcome)
+			}
+		}
+
+		past := s.newNarrowInvestigator(t, trust.Narrowing{Until: edge}).newFeed(t)
+		for server := range accomplices.All() {
+			past.v.hears(servers(server), s.named(t, "mixed", server))
+		}
+		expect(past, "1-5; unavailable 6-", true, false)
+		w.save(t, 11, 15)
+		expect(past, "1-5; unavailable 6-", true, false)
+		if err := past.start(t).stop(); err == nil {
+			t.Error("it follows under a grant that opens nothing new")
+		}
+		past.stop = nil
+		past.config.Investigator = s.investigator(t).Investigator
+		expect(past, "1-5; unavailable 6-; 6-15", false, false)
+
+		late := s.newNarrowInvestigator(t, trust.Narrowing{Since: edge}).newFeed(t)
+		expect(late, "unavailable 1-5; 6-15", true, false)
+		late.v.hears(servers(0, 1, 2, 3), down)
+		expect(late, "unavailable 1-5; 6-15; unavailable 16-", false, true)
+		check(t, w.close(patient(t)))
+	})
+}

@@ -57,7 +57,8 @@ repeats none. With --post the lines go to a web address in place of standard
 output, again and again until it answers with 2xx.
 
 With --once it ends when it has caught up. It then exits with 4 if it has met
-damage, with 3 if servers that are away may have more, and otherwise with 0.`,
+damage, with 3 if servers that are away may have more or the grant's dates have
+kept entries from it, and otherwise with 0.`,
 		Example: `  shardwitness tail web-1
   shardwitness tail --hosts 'db-*' -w -e 203.0.113.66 --since 1h
   shardwitness tail --cursor /var/lib/feed --post https://siem.example.net/ingest`,
@@ -185,18 +186,29 @@ func catchUp(cmd *cobra.Command, t *tail.Tail) error {
 		bar.close() // it would be drawn over the lines
 		bar = nil
 	}
-	verdict, err := t.CatchUp(cmd.Context(), bar.show)
+	outcome, err := t.CatchUp(cmd.Context(), bar.show)
 	bar.close()
 	if err != nil {
 		return err
 	}
-	switch verdict {
-	case rebuild.Incomplete:
+	if len(outcome.Barred) > 0 {
+		command.Say(cmd, "incomplete: the grant's dates do not open all epochs of %s, and another try will not bring those: the findings say which entries", nameSome(outcome.Barred))
+	}
+	if outcome.AwaitsServers {
 		command.Say(cmd, "incomplete: servers that are away may have more: see 'shardwitness status', and try again")
-	case rebuild.Damaged:
+	}
+	if outcome.IsDamaged {
 		command.Say(cmd, "damaged: the findings say where, and 'shardwitness rebuild --report' says more")
 	}
-	return exitOn(verdict)
+	return exitOn(outcome.Verdict())
+}
+
+// nameSome names the first of some hosts, and counts the others.
+func nameSome(hosts []string) string {
+	if len(hosts) == 1 {
+		return hosts[0]
+	}
+	return fmt.Sprintf("%d hosts, such as %s", len(hosts), slices.Min(hosts))
 }
 
 func (o *tailOptions) follow(ctx context.Context, t *tail.Tail, config tail.Config) error {

@@ -113,7 +113,7 @@ func (p *planner) keepFresh(ctx context.Context) error {
 		}
 		investigator.Servers().Refresh(ctx)
 		investigator.Forgive()
-		if err := investigator.CheckGrant(); err != nil {
+		if err := p.tail.checkGrantOpensNews(); err != nil {
 			return err
 		}
 	}

@@ -28,6 +28,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
 	"github.com/shardwitness/shardwitness/internal/investigate/gather"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -101,6 +102,9 @@ func (t *Tail) wants(host string) bool {
 
 // Follow delivers until ctx ends, which is no error.
 func (t *Tail) Follow(ctx context.Context) error {
+	if err := t.checkGrantOpensNews(); err != nil {
+		return err
+	}
 	err := t.output.during(ctx, func(ctx context.Context) error {
 		listed, err := t.awaitCensus(ctx)
 		if err != nil {
@@ -112,6 +116,19 @@ func (t *Tail) Follow(ctx context.Context) error {
 		return nil
 	}
 	return err
+}
+
+// checkGrantOpensNews says why the grant opens nothing that hosts save from now on, if that is so.
+// It leaves time to read the last epoch that the grant opens.
+func (t *Tail) checkGrantOpensNews() error {
+	if err := t.config.Investigator.CheckGrant(); err != nil {
+		return err
+	}
+	until := t.config.Investigator.GrantUntil()
+	if until.IsZero() || time.Since(until) < trust.EdgeOfAGrant {
+		return nil
+	}
+	return fmt.Errorf("the grant opens no epoch that began after %s, so there is nothing to follow: for what came before, give --once", until.UTC().Format(time.RFC3339))
 }
 
 // awaitCensus insists on seven servers only for a new cursor. A later census still has
@@ -143,11 +160,41 @@ func (t *Tail) takeCensus(ctx context.Context) (lives []chain.Stream, isComplete
 	return lives, isComplete, nil
 }
 
-// CatchUp delivers all that was saved before it began, and calls progress for each host. Its verdict
-// is damaged if it has met damage, and incomplete if servers that are away may have more.
-func (t *Tail) CatchUp(ctx context.Context, progress func(done, total int)) (rebuild.Verdict, error) {
+// An Outcome says what a catching up has left out.
+type Outcome struct {
+	IsDamaged     bool
+	AwaitsServers bool     // those that are away may have more
+	Barred        []string // the hosts with epochs that the grant's dates do not open, in no order
+}
+
+// Verdict is that which a rebuild would give, but never open.
+func (o *Outcome) Verdict() rebuild.Verdict {
+	switch {
+	case o.IsDamaged:
+		return rebuild.Damaged
+	case o.AwaitsServers || len(o.Barred) > 0:
+		return rebuild.Incomplete
+	}
+	return rebuild.Intact
+}
+
+// addHost takes the lives of one host, once they have been read.
+func (o *Outcome) addHost(host string, lives []*life) {
+	isBarred := false
+	for _, l := range lives {
+		o.IsDamaged = o.IsDamaged || l.beyond == rebuild.Damaged
+		o.AwaitsServers = o.AwaitsServers || l.follower.AwaitsServers()
+		isBarred = isBarred || l.follower.HasMetBarred()
+	}
+	if isBarred {
+		o.Barred = append(o.Barred, host)
+	}
+}
+
+// CatchUp delivers all that was saved before it began, and calls progress for each host.
+func (t *Tail) CatchUp(ctx context.Context, progress func(done, total int)) (*Outcome, error) {
 	var mu sync.Mutex // for the next two
-	verdict, done := rebuild.Intact, 0
+	outcome, done := new(Outcome), 0
 
 	err := t.output.during(ctx, func(ctx context.Context) error {
 		began := time.Now()
@@ -155,32 +202,28 @@ func (t *Tail) CatchUp(ctx context.Context, progress func(done, total int)) (reb
 		if err != nil {
 			return err
 		}
-		if !isComplete {
-			verdict = rebuild.Incomplete
-		}
+		outcome.AwaitsServers = !isComplete
 		byHost := t.livesByHost(slices.Concat(listed, t.cursor.lives()))
 		hosts, untilFailure := errgroup.WithContext(ctx)
 		hosts.SetLimit(rebuildsAtOnce)
 		for _, host := range slices.Sorted(maps.Keys(byHost)) {
 			hosts.Go(func() error {
-				hostsVerdict, err := t.catchUpWith(untilFailure, byHost[host])
+				err := t.catchUpWith(untilFailure, byHost[host])
 				mu.Lock()
 				defer mu.Unlock()
-				verdict = verdict.Worse(hostsVerdict)
+				outcome.addHost(host, byHost[host])
 				done++
 				progress(done, len(byHost))
 				return err
 			})
 		}
-		if err := hosts.Wait(); err != nil || verdict == rebuild.Incomplete {
+		if err := hosts.Wait(); err != nil || outcome.Verdict() == rebuild.Incomplete {
 			return err
 		}
 		return t.output.send(ctx, &chunk{completeUpTo: began})
 	})
-	if t.counts.hasDamage() {
-		verdict = rebuild.Damaged
-	}
-	return verdict, err
+	outcome.IsDamaged = outcome.IsDamaged || t.counts.hasDamage()
+	return outcome, err
 }
 
 // livesByHost puts each host's lives in order.
@@ -196,21 +239,17 @@ func (t *Tail) livesByHost(streams []chain.Stream) map[string][]*life {
 }
 
 // catchUpWith gives a life that lacks servers a second try, since it may only have had a batch on its way.
-func (t *Tail) catchUpWith(ctx context.Context, lives []*life) (rebuild.Verdict, error) {
-	verdict := rebuild.Intact
+func (t *Tail) catchUpWith(ctx context.Context, lives []*life) error {
 	for _, l := range lives {
 		err := t.rebuild(ctx, l, false)
 		if err == nil && l.follower.HasHole() {
 			err = t.rebuild(ctx, l, true)
 		}
 		if err != nil {
-			return verdict, err
-		}
-		if l.beyond == rebuild.Incomplete || l.beyond == rebuild.Damaged {
-			verdict = verdict.Worse(l.beyond)
+			return err
 		}
 	}
-	return verdict, nil
+	return nil
 }
 
 func sleep(ctx context.Context, pause time.Duration) error {

@@ -45,23 +45,26 @@ type Follower struct {
 	tip    *lifeFold
 	anchor anchor // of that fold, while it has accepted nothing
 	// lost is the damage that a rebuild has proven only after it had been stopped by a hole.
-	lost []Finding
+	lost         []Finding
+	hasMetBarred bool // see HasMetBarred
 
 	rebuilding
 }
 
 // rebuilding is what a follower knows of the rebuild that is under way.
 type rebuilding struct {
-	began   chain.Position // where the mark was
-	hole    []Finding      // all that was found where the telling has stopped; nil until it has
-	barred  barredEpochs
-	hasHole bool // see HasHole
+	began         chain.Position // where the mark was
+	hole          []Finding      // all that was found where the telling has stopped; nil until it has
+	barred        barredEpochs
+	hasHole       bool // see HasHole
+	awaitsServers bool // see AwaitsServers
 }
 
 // barredEpochs follow each other, and lie outside the grant (R40).
 type barredEpochs struct {
 	firstSeq  uint64
 	lastEpoch uint32
+	areLast   bool // nothing within the grant has been accepted or missed since
 }
 
 // NewFollower returns a follower that tells what follows a mark.
@@ -84,7 +87,11 @@ func (f *Follower) takeEntry(l *lifeFold, e *Entry) {
 
 // takePlace follows each checkpoint and each batch that a fold has accepted.
 func (f *Follower) takePlace(l *lifeFold) error {
-	if f == nil || f.hole != nil {
+	if f == nil {
+		return nil
+	}
+	f.barred.areLast = false
+	if f.hole != nil {
 		return nil
 	}
 	at := l.place.position
@@ -132,6 +139,10 @@ func (f *Follower) tellFindings(l *lifeFold) (mayGoOn bool) {
 	}
 	l.shortfalls = nil
 	for _, finding := range found {
+		if f.isBarred(l, finding) {
+			finding.Detail = sayBarred
+			f.hasMetBarred = true
+		}
 		f.tell(finding)
 	}
 	return true
@@ -155,7 +166,11 @@ func (f *Follower) mayMissNotes(l *lifeFold, proven chain.Position, first uint64
 
 // noteMissed takes an epoch that did not open.
 func (f *Follower) noteMissed(br *proof.Branch) {
-	if f == nil || !br.OutsideGrant {
+	if f == nil {
+		return
+	}
+	f.barred.areLast = br.OutsideGrant
+	if !br.OutsideGrant {
 		return
 	}
 	c := br.Checkpoint
@@ -170,6 +185,12 @@ func (f *Follower) noteMissed(br *proof.Branch) {
 func (f *Follower) isBarred(l *lifeFold, finding Finding) bool {
 	endsAtPlace := f.barred.lastEpoch != 0 && l.place.position == chain.Position{Epoch: f.barred.lastEpoch + 1}
 	return endsAtPlace && finding.Kind == Unavailable && finding.First >= f.barred.firstSeq
+}
+
+// isBarredEnd reports whether a finding is about epochs that the grant does not open, and with which the rebuild has ended.
+// Those are not passed, so that a wider grant can go on from the same mark.
+func (f *Follower) isBarredEnd(finding Finding) bool {
+	return f.barred.areLast && finding.Detail == sayAwaited && finding.First >= f.barred.firstSeq
 }
 
 // keepTip comes before a fold is finished. It keeps what the next batches will be judged by.
@@ -212,8 +233,15 @@ func (f *Follower) Conclude(report *Report, isLast bool) (beyond Verdict, mustRe
 	}
 	found = slices.DeleteFunc(slices.Clone(found), func(finding Finding) bool { return !finding.isAboutWhatIsMissing() })
 	beyond = Intact
-	for _, finding := range found {
+	for i, finding := range found {
 		beyond = beyond.Worse(finding.Kind.Verdict())
+		if f.isBarredEnd(finding) {
+			// With a last number it would be a new finding whenever the host has written more.
+			found[i].Detail, found[i].Last = sayBarredEnd, 0
+			f.hasMetBarred = true
+		} else if finding.Kind == Unavailable {
+			f.awaitsServers = true
+		}
 	}
 
 	if f.tip != nil && f.tip.place.position != f.mark.Position() { // all that was read lies before the window
@@ -236,6 +264,12 @@ func (f *Follower) Conclude(report *Report, isLast bool) (beyond Verdict, mustRe
 
 // HasHole reports whether the last rebuild has left something beyond the mark that a later one may bring.
 func (f *Follower) HasHole() bool { return f.hasHole }
+
+// AwaitsServers reports whether the last rebuild has left something that the grant may open, and that servers which are away may have.
+func (f *Follower) AwaitsServers() bool { return f.awaitsServers }
+
+// HasMetBarred reports whether any rebuild has passed or ended at epochs that the grant does not open.
+func (f *Follower) HasMetBarred() bool { return f.hasMetBarred }
 
 // holeIsLost reports whether all that may fill of the hole is among the proven losses.
 func (f *Follower) holeIsLost() bool {
