@@ -27,6 +27,16 @@ def ready(r, servers):
         r.fail("ready", r.states() + servers[0].tail())
 
 
+def await_all_ten(r: Rig) -> None:
+    """Waits until each server holds what was saved before now. Only then need any four of them give it."""
+    mark = now() + 0.3
+    assert until(
+        lambda: all(x["state"] == "ready" and now() - x["seconds_since_compared"] > mark for x in r.status()["servers"]),
+        15,
+        0.2,
+    )
+
+
 def expect(r, host, result, code):
     if result[0] != code:
         r.fail("emit", f"{host.name}: {result}, not exit code {code}: {host.tail()}")
@@ -161,12 +171,7 @@ def cold(r):
     crashed.loading, killed.rate = False, 0
     assert follower.stop() == 0
     append(200)
-    quiet = now() + 0.3  # all ten must hold the last batches before they are read four at a time
-    assert until(
-        lambda: all(x["state"] == "ready" and now() - x["seconds_since_compared"] > quiet for x in r.status()["servers"]),
-        15,
-        0.2,
-    )
+    await_all_ten(r)
     for s in r.servers[::2]:  # these get segments, and the others keep a log
         s.stop()
         s.start()
@@ -187,6 +192,7 @@ def cold(r):
         before[purged][4],
     )
 
+    await_all_ten(r)  # 'killed-unsaved' still writes by HTTP, and the last batches in its bundle may be on only seven
     each(Server.stop, r.servers[:4])
     killed.rate = 500
     time.sleep(0.5)
