@@ -79,7 +79,7 @@ func (s *stdin) run(stop context.Context, out *sink) (err error) {
 	}
 	counted := func() ([]byte, error) {
 		line, err := next()
-		if errors.As(err, new(refusal)) && err != errCut {
+		if isRefusal(err) && err != errCut {
 			s.unfit.Add(1)
 		}
 		if mayBeginWithRest && err == nil {
