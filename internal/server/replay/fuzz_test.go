@@ -44,8 +44,9 @@ func FuzzPortion(f *testing.F) {
 	f.Add(offers.Replay(0, c, vouchers, batches...))
 	server := lenient{cluster: w.Cluster}
 	replayer := New(Config{Holder: server, Logger: slog.New(slog.DiscardHandler)})
+	offered := make([]wire.OfferedShare, wire.MaxReplayed) // a frame may claim so many, and a server uses this room again
 	fuzz.Run(f, func(t *testing.T, portion []byte) {
-		proven, _ := (&checker{replayer: replayer, meter: server, workspace: new(workspace)}).check(t.Context(), portion)
+		proven, _ := (&checker{replayer: replayer, meter: server, workspace: &workspace{offered: offered}}).check(t.Context(), portion)
 		for _, run := range proven.runs {
 			for _, share := range run.Shares {
 				isTrue := func(b *chain.Batch) bool {
