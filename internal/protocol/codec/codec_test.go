@@ -43,7 +43,7 @@ func TestVarintsKeepTheirExtremes(t *testing.T) {
 func FuzzReader(f *testing.F) {
 	f.Add([]byte{0, 1, 2, 3, 4, 5}, Bytes(Varint(Uvarint(I64(U32(Bool(nil, true), 7), -7), 300), -300), "text"))
 	fuzz.Run(f, func(t *testing.T, script, input []byte) {
-		r, again := NewReader(input), []byte(nil)
+		r, again := NewReader(input), make([]byte, 0, 8*len(script)+len(input))
 		for _, op := range script {
 			switch op % 6 {
 			case 0:
