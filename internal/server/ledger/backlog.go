@@ -6,18 +6,25 @@ import (
 	"sync/atomic"
 )
 
-// A backlog counts the offers that wait for this server's own work: for their votes to be synced, or to be stored.
-// Those that wait for the peers do not count, so a thief's cannot hold up a carrier.
+// This file has carriers wait for the server's own work. Offers that wait for the peers do not count, so a thief's cannot hold up a carrier.
+//
+// Work that waits for a processor is kept short, since more offers would only take that processor. Votes that wait for the disk
+// are bounded only by their memory. A link that stood idle through each slow sync would seldom have the room to make up for it.
+
+// A backlog is an amount of work that carriers wait for, once it has reached a limit.
 type backlog struct {
-	offers atomic.Int64
+	limit  int64
+	amount atomic.Int64
 
 	mu       sync.Mutex
-	shrunken chan struct{} // closed when there are fewer; nil unless someone waits
+	shrunken chan struct{} // closed when there is less; nil unless someone waits
 }
 
-func (b *backlog) add(offers int) {
-	after := b.offers.Add(int64(offers))
-	if offers >= 0 || after >= MaxBacklog {
+func (b *backlog) isFull() bool { return b.amount.Load() >= b.limit }
+
+func (b *backlog) add(amount int) {
+	after := b.amount.Add(int64(amount))
+	if amount >= 0 || after >= b.limit {
 		return
 	}
 	b.mu.Lock()
@@ -28,11 +35,25 @@ func (b *backlog) add(offers int) {
 	}
 }
 
+// awaitRoom returns at once if there is some.
+func (b *backlog) awaitRoom(ctx context.Context) error {
+	shrunken := b.whenShrunken()
+	if shrunken == nil {
+		return nil
+	}
+	select {
+	case <-shrunken:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 // whenShrunken returns nil if the backlog is short already.
 func (b *backlog) whenShrunken() <-chan struct{} {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.offers.Load() < MaxBacklog {
+	if !b.isFull() {
 		return nil
 	}
 	if b.shrunken == nil {
@@ -44,19 +65,16 @@ func (b *backlog) whenShrunken() <-chan struct{} {
 // AddToBacklog counts other work of this server's own as so many offers. The caller takes them off again once it is done.
 func (l *Ledger) AddToBacklog(offers int) { l.backlog.add(offers) }
 
-// AwaitRoom waits while the server is behind with its votes. After a stall, the fleet's backlog thus waits
+// AwaitRoom waits while the server is behind with its own work. After a stall, the fleet's backlog thus waits
 // in the sockets. In memory it would grow late, be asked about, and put the server further behind.
 func (l *Ledger) AwaitRoom(ctx context.Context) error {
-	for l.backlog.offers.Load() >= MaxBacklog {
-		shrunken := l.backlog.whenShrunken()
-		if shrunken == nil {
-			break
-		}
+	for l.backlog.isFull() || l.unsyncedBytes.isFull() {
 		l.NoteReadingPaused()
-		select {
-		case <-shrunken:
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := l.backlog.awaitRoom(ctx); err != nil {
+			return err
+		}
+		if err := l.unsyncedBytes.awaitRoom(ctx); err != nil {
+			return err
 		}
 	}
 	return nil

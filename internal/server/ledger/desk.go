@@ -65,7 +65,7 @@ func moveLast(from, to *[]*ballot, most int) {
 func (l *Ledger) handIn(d *desk) {
 	l.totals.waitingBytes.Add(d.waitingBytes)
 	l.totals.openBallots.Add(d.openBallots)
-	l.backlog.add(weightOfProposal * len(d.proposals))
+	l.unsyncedBytes.add(memoryOf(d.proposals))
 	l.proposals.add(d.proposals, d.newVotes, d.isUrgent, l.uptime)
 	l.syncing.add(d.syncing, d.loans)
 	clear(d.proposals)

@@ -28,8 +28,16 @@ type Proposal struct {
 	OfferedAt time.Duration
 
 	bringsVote bool
+	offerBytes int32 // the memory of its offer, if it has one
 	// synced, unless it is nil, is closed once this and all earlier proposals are synced.
 	synced chan struct{}
+}
+
+func memoryOf(proposals []Proposal) (bytes int) {
+	for i := range proposals {
+		bytes += max(int(proposals[i].offerBytes), ballotMemory)
+	}
+	return bytes
 }
 
 // propose returns a new proposal for a ballot, which the caller may fill in further.
@@ -59,6 +67,7 @@ func (s *StreamState) proposeSecured(offer *Offer, burst *Burst) {
 
 func (d *desk) place(proposal *Proposal, offer *Offer, burst *Burst) {
 	proposal.OfferedAt = burst.Uptime
+	proposal.offerBytes = int32(waitingMemory(offer.Record.Checkpoint, len(offer.Record.Share.Data)))
 	if offer.Parcel != nil {
 		proposal.Parcel = offer.Parcel
 		proposal.Place = uint8(offer.Parcel.PlaceOf(offer.Answer.ID))
@@ -140,5 +149,5 @@ func (l *Ledger) NoteSynced(taken []Proposal) {
 			close(p.synced)
 		}
 	}
-	l.backlog.add(-weightOfProposal * len(taken))
+	l.unsyncedBytes.add(-memoryOf(taken))
 }

@@ -345,8 +345,8 @@ func (c *comparison) finish() {
 	}
 	c.backlog.add(len(all))
 	c.carryOutAll(c.t.Context(), all, nil)
-	if c.totals.openBallots.Load() != open || c.totals.waitingBytes.Load() != 0 || c.backlog.offers.Load() != 0 {
-		c.t.Errorf("%d votes of %d are counted, and %d bytes and %d offers of none", c.totals.openBallots.Load(), open, c.totals.waitingBytes.Load(), c.backlog.offers.Load())
+	if c.totals.openBallots.Load() != open || c.totals.waitingBytes.Load() != 0 || c.backlog.amount.Load()+c.unsyncedBytes.amount.Load() != 0 {
+		c.t.Errorf("%d votes of %d are counted, and %d bytes and %d offers of none", c.totals.openBallots.Load(), open, c.totals.waitingBytes.Load(), c.backlog.amount.Load()+c.unsyncedBytes.amount.Load())
 	}
 }
 

@@ -59,10 +59,10 @@ const (
 	// smallVoteGroup is the number of votes from which a sync is not put off for more.
 	smallVoteGroup = 4
 	// MaxBacklog is how many offers have to wait for this server's own work to make the carriers wait.
-	// One beat of the fleet, with its echoes, counts for 12,000. With room for under two, slow servers stopped reading while cores were idle.
+	// With room for under two beats of the fleet, slow servers stopped reading while cores were idle.
 	MaxBacklog = 64 << 10
-	// An offer whose vote is not synced yet has most of its work ahead, and counts so many times.
-	weightOfProposal = 4
+	// Offers whose votes wait for the disk may take one part in so many of the waiting room.
+	unsyncedPartOfRoom = 3
 	// So many decisions share one look at the clock and the disk, and so many items wait for memory side by side.
 	storedAtOnce = 512
 	warmedAtOnce = 16

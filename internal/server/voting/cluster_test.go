@@ -34,6 +34,7 @@ type cluster struct {
 	network pipes.Network
 	office  *pipes.Machine
 	nodes   [disperse.Servers]node
+	memory  int64 // of the servers that start from now on, if it is more than the least
 }
 
 type node struct {
@@ -129,7 +130,7 @@ func (c *cluster) start(i int, files *faultfs.FS) {
 	disk := &gatedDisk{FS: files}
 	s, err := server.Open(server.Config{
 		Cluster: c.Cluster, Identity: c.Servers[i], Data: "/data", Machine: c.network.NewMachine(),
-		Store: store.Options{FS: disk}, Limits: budget.Limits{Memory: budget.MinMemory},
+		Store: store.Options{FS: disk}, Limits: budget.Limits{Memory: max(c.memory, budget.MinMemory)},
 	})
 	c.check(err)
 	listener := c.network.Listen(c.Cluster.Servers[i].Address)

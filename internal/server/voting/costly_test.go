@@ -51,6 +51,29 @@ func TestCarriersWaitWhileVotesAreNotSynced(t *testing.T) {
 	})
 }
 
+// A link that stood idle through each slow sync would limit a server to 16,000 votes for each.
+func TestAServerWithTheMemoryReadsOnWhileItsVotesAreNotSynced(t *testing.T) {
+	onCluster(t, nil, func(t *testing.T, c *cluster) {
+		const hosts, each = 100, agree.MaxOpenVotes - 1
+		c.memory = 2 << 30
+		c.cutPower(0)
+		time.Sleep(2 * time.Second)
+		c.holdSyncs(0)
+		for n := range hosts {
+			host := c.Enroll(fmt.Sprint("web-", n), 1)
+			checkpoint := host.Begin()
+			made := batches(host, each, 1)
+			one := c.dial(host, 0, 0)
+			go one.offer(wire.Live, checkpoint, made...)
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		if open := c.nodes[0].Voting().OpenVotes; open != hosts*(1+each) {
+			t.Errorf("only %d offers have been read", open)
+		}
+	})
+}
+
 // R26. A thief has had a far epoch agreed, and then has an honest peer ask about epochs that only the disk can speak for.
 func TestQuestionsAboutAThiefsEpochsHoldUpNoOthersOfThatPeer(t *testing.T) {
 	onCluster(t, nil, func(t *testing.T, c *cluster) {
