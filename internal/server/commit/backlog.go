@@ -12,10 +12,22 @@ import (
 // Offers can queue where no ping meets them: in the relays, or in this server's sockets. Repair would then fetch
 // what is on its way, with the time that those offers lack. But the relays may all be hostile (R29). So they are believed
 // for believedAtOnce, and earn that back only while they claim no queue. Liars can thus slow repair by a third at most.
+//
+// A server that saves wait for does not let it come to a queue. It stands back as soon as hosts linger longer than they
+// would like to, out of the same third. It leaves some of that for a true backlog, and then earns all of it back.
 type backlog struct {
 	believed   time.Duration // and not yet earned back
 	lastAt     time.Duration // uptime
 	lastsUntil time.Duration
+	isEarning  bool // being needed has used up its part
+}
+
+// whileNeeded is for a strained server that saves wait for. It returns the least backlog, unless that has lasted too long.
+func (b *backlog) whileNeeded() time.Duration {
+	if b.isEarning {
+		return 0
+	}
+	return leastBacklog
 }
 
 // bridge is for a heavy load, under which a server that is too slow has its backlog in bursts.
@@ -36,9 +48,11 @@ func (b *backlog) observe(now, inTransit time.Duration) time.Duration {
 	b.lastAt = now
 	if inTransit < leastBacklog {
 		b.believed = max(b.believed-passed/2, 0)
+		b.isEarning = b.isEarning && b.believed > 0
 		return 0
 	}
 	b.believed = min(b.believed+passed, believedAtOnce)
+	b.isEarning = b.isEarning || b.believed >= neededAtOnce
 	if b.believed == believedAtOnce {
 		return 0
 	}
@@ -48,10 +62,14 @@ func (b *backlog) observe(now, inTransit time.Duration) time.Duration {
 // heededBacklog returns how long offers queue, if repair is to stand back for that, or else zero.
 func (c *Committer) heededBacklog(now time.Duration) time.Duration {
 	inTransit := c.transit.usualWait(now)
+	inForce := c.loads.InForce()
 	if c.load.isHeavy() {
+		if inForce > 0 && c.config.IsNeeded != nil && c.config.IsNeeded() {
+			inTransit = max(inTransit, c.backlog.whileNeeded())
+		}
 		inTransit = c.backlog.bridge(now, inTransit)
 	}
-	if c.loads.InForce() == quorum.Overloaded {
+	if inForce == quorum.Overloaded {
 		inTransit = max(inTransit, leastBacklog) // the relays keep that backlog, so offers come without a queue
 	}
 	return c.backlog.observe(now, inTransit)

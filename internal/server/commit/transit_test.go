@@ -104,6 +104,28 @@ func TestRepairStandsBackForABacklogButNotForMoreThanAThirdOfTheTime(t *testing.
 	}
 }
 
+// R17. Three liars can make a server needed for as long as they like.
+func TestANeededServerStandsBackAtOnceButNotForMoreThanAThirdOfTheTime(t *testing.T) {
+	const step = 100 * time.Millisecond
+	var b backlog
+	var heededFor time.Duration
+	for now := step; now < time.Hour; now += step {
+		if withQueue := b; withQueue.observe(now, time.Second) == 0 {
+			t.Fatalf("after %v nothing is left for a true backlog", now)
+		}
+		isHeeded := b.observe(now, b.bridge(now, b.whileNeeded())) > 0
+		if isHeeded {
+			heededFor += step
+		}
+		if now < neededAtOnce && !isHeeded {
+			t.Fatalf("other work goes on after %v", now)
+		}
+	}
+	if heededFor < time.Hour/4 || heededFor > time.Hour/3+believedAtOnce {
+		t.Errorf("other work stands back for %v of an hour", heededFor)
+	}
+}
+
 // Two of three relays let their clocks run at half speed, on a link with no queue.
 func TestRelaysThatLieAboutTheirClocksCannotSlowRepairForLong(t *testing.T) {
 	const step = 100 * time.Millisecond

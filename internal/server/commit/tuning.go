@@ -50,6 +50,8 @@ const (
 	leastBacklog   = 75 * time.Millisecond
 	backlogLasts   = time.Second
 	believedAtOnce = 50 * time.Second
+	// Of that, so much may go on being needed while there is no queue.
+	neededAtOnce = 40 * time.Second
 
 	transitEvery = 10 * time.Millisecond // between two medians
 	timingLasts  = time.Second
