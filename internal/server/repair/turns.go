@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 )
 
@@ -38,4 +39,13 @@ func (t *listTurns) await(ctx context.Context, length time.Duration) bool {
 func (f *follower) awaitTurn(ctx context.Context) bool {
 	length := (f.listRest() - shortestListRest) / listsInRest
 	return f.repairer.outlastBacklog(ctx) && f.repairer.listTurns.await(ctx, length)
+}
+
+// giveWayAfterReturn has the list of a peer that was away wait while live writes are short of time. A server that is ready
+// has done without that list so far. It takes no turn, or peers that kept failing would push those of the others ever further off.
+func (f *follower) giveWayAfterReturn(ctx context.Context) bool {
+	r := f.repairer
+	for f.hasListed && r.State() == chain.Ready && r.hasBacklog() && sleep(ctx, backlogRest) {
+	}
+	return ctx.Err() == nil
 }
