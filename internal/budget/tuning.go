@@ -327,6 +327,9 @@ func Divide(limits Limits) Split {
 		Moves:             int(min(4, 1+bytes/(2<<30))),
 		Log:               max(min(256<<20, bytes/16), min(largestLog, bytes/32)),
 	}
+	if logsAtOnce > 1 {
+		s.Backlog = min(12<<30, bytes/2) // the fleet fills the usual one in 15 s
+	}
 	const repairMemory = 512 << 20
 	s.Repair = min(1, float64(bytes/8)/repairMemory, float64(s.connectionsByPeer)/maxConnectionsByPeer)
 

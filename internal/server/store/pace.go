@@ -1,9 +1,14 @@
 package store
 
-import "time"
+import (
+	"time"
+
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
+)
 
 // Commits and votes share their disk with rewriting and merging, and every save waits for them. So that work goes
 // in small pieces, and no faster than it must: a disk that can carry the mean then never has a queue.
+// Where the disk or the server cannot carry it for a while, it is that work which falls behind, as far as mayPutOff allows.
 
 const (
 	// copyLead is how much faster files are copied than their successors come. They have to be listed and removed too.
@@ -18,6 +23,9 @@ const (
 
 	// mergeSlack is how many bytes of new segments a merge may fall behind while offers queue. That is 17 s of the fleet.
 	mergeSlack = 4 << 30
+
+	// Rewriting gives way to nothing once a quarter of the backlog is used. Of a large one, it may use all but urgentWithin.
+	urgentWithin = 6 << 30
 )
 
 // A pacer is told how long each piece of background I/O took, and waits
@@ -61,7 +69,27 @@ func (s *Store) isBeingAppendedTo() bool {
 }
 
 // lag is 0 when no log is overdue, and 1 when rewriting needs the disk to itself.
-func (s *Store) lag() float64 { return 4 * float64(s.backlog()) / float64(s.opts.Backlog) }
+func (s *Store) lag() float64 {
+	urgentAt := max(s.opts.Backlog/4, s.opts.Backlog-urgentWithin)
+	return float64(s.backlog()) / float64(urgentAt)
+}
+
+// mayPutOff reports whether rewriting may fall further behind. Logs take more room than their segment, and cannot be moved.
+func (s *Store) mayPutOff() bool { return s.lag() < 1 && s.backlog() < s.free.Load()-s.reserve() }
+
+// spareBesideCommit returns the bytes that background work may begin beside a commit. That is one piece, until logs pile up.
+// A log that is read back and rewritten takes under twice its bytes, so a disk whose commits never pause keeps up at a lag under 1.
+func (s *Store) spareBesideCommit(bytes int) int64 {
+	return max(segment.LargestChunk, int64(2*s.lag()*float64(bytes)))
+}
+
+// awaitTurn comes before a piece of background work.
+func (s *Store) awaitTurn(bytes int) error {
+	if !s.mayPutOff() {
+		return nil
+	}
+	return s.turns.await(s.ctx, int64(bytes))
+}
 
 // backlog is the weight of the logs, beyond those that a store holds only because it rewrites several together.
 func (s *Store) backlog() int64 {
@@ -85,12 +113,25 @@ func (s *Store) aheadOfNewLogs(logs []*file) pacer {
 	written := -toRead // the reading comes first
 	isAhead := func() bool { return float64(written) > copyLead*float64(s.view.Load().weightAfter(logs[len(logs)-1])) }
 	whileBehind := s.whileKeepingUp()
-	return func(bytes int, took time.Duration) error {
+	return s.inTurn(func(bytes int, took time.Duration) error {
 		written += int64(bytes)
+		if err := s.outlastBacklog(s.mayPutOff); err != nil {
+			return err
+		}
 		if isAhead() {
 			return s.restWhileAhead(bytes, isAhead)
 		}
 		return whileBehind(bytes, took)
+	})
+}
+
+// inTurn has the next piece, which is taken to be like the last, wait for its turn after any other rest.
+func (s *Store) inTurn(rest pacer) pacer {
+	return func(bytes int, took time.Duration) error {
+		if err := rest(bytes, took); err != nil {
+			return err
+		}
+		return s.awaitTurn(bytes)
 	}
 }
 
