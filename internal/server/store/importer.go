@@ -14,7 +14,7 @@ import (
 
 // The importer looks after files that are outside the view, and may have records that the store lacks:
 //
-//   - one that the disk has failed to read, or that a start has found replaced (importer_kept.go);
+//   - one that the disk has failed to read, or that a start has found replaced (importer_kept.go, importer_leftovers.go);
 //   - one that is still being copied in (importer_copies.go);
 //   - an object without indexes, which is a stray (importer_strays.go).
 //
@@ -29,6 +29,8 @@ type importer struct {
 	// hasAwaited is set before anything is put into either. Each offer asks, and nearly no server ever has one.
 	hasAwaited atomic.Bool
 	copyEnded  chan struct{}
+
+	leftovers []*file // only the start and compareLeftovers use them
 
 	unreadStrays unreadStrays
 	straysTried  map[strayCopy]time.Duration // when settleStrays, which alone uses it, has last tried each

@@ -76,10 +76,14 @@ func (i *importer) awaitReading(f *file) {
 	}
 }
 
-// awaitIfPutBack is for a log or a local segment that a start has found replaced. One that a crash has left
+// wasPutBack is for a log or a local segment that a start has found replaced. One that a crash has left
 // is older than its replacement, which was made from it. A younger one has been put back, and may have more.
+func (i *importer) wasPutBack(f, replacement *file) bool {
+	return i.store.look(f).Stamp > i.store.look(replacement).Stamp
+}
+
 func (i *importer) awaitIfPutBack(f, replacement *file) {
-	if i.store.look(f).Stamp > i.store.look(replacement).Stamp {
+	if i.wasPutBack(f, replacement) {
 		i.awaitReading(f)
 	}
 }

@@ -46,18 +46,12 @@ func hasNote(f *file, sortedNames []string) bool {
 	return found
 }
 
-func (i *importer) retryKeptFiles() error { return i.retryKept(func(*file) bool { return true }) }
-
-// isReadAtStart chooses among the kept files. A start reads logs anyway, but a segment can be far larger. So can the logs
-// that a crash has left beside a segment of several, and unless the server awaits those, they are left to the background too.
-func (i *importer) isReadAtStart(f *file) bool {
-	if f.log == nil {
-		return false
-	}
-	_, isAwaited := i.awaitedFiles.Load(i.store.path(f))
-	isOfSeveral := func(g *file) bool { return g.first < g.last && g.first <= f.first && f.last <= g.last }
-	return isAwaited || !slices.ContainsFunc(i.store.view.Load().segments, isOfSeveral)
+func (i *importer) retryKeptFiles() error {
+	return errors.Join(i.retryKept(func(*file) bool { return true }), i.compareLeftovers())
 }
+
+// isReadAtStart chooses among the kept files. A start reads logs anyway, but a segment can be far larger.
+func isReadAtStart(f *file) bool { return f.log != nil }
 
 // retryKept tries again to read some of the kept files.
 func (i *importer) retryKept(isWanted func(*file) bool) error {
@@ -72,7 +66,7 @@ func (i *importer) retryKept(isWanted func(*file) bool) error {
 			continue
 		}
 		if f := i.findKept(noted); f != nil && isWanted(f) {
-			err = errors.Join(err, i.retryKeptFile(f))
+			err = errors.Join(err, i.retryKeptFile(f, i.eachKeptIndex))
 		}
 	}
 	return err
@@ -98,7 +92,7 @@ func (i *importer) findKept(noted *file) *file {
 }
 
 // retryKeptFile takes back what the store lacks of f, and removes f unless a read has failed.
-func (i *importer) retryKeptFile(f *file) error {
+func (i *importer) retryKeptFile(f *file, eachIndex func(*file, func(*segment.Index) error) error) error {
 	s := i.store
 	defer s.handles.drop(f)
 	before := s.look(f)
@@ -109,7 +103,7 @@ func (i *importer) retryKeptFile(f *file) error {
 		i.awaitCopy(f)
 		return nil
 	}
-	isAllHeld, err := i.drain(f, func(visit func(*segment.Index) error) error { return i.eachKeptIndex(f, visit) })
+	isAllHeld, err := i.drain(f, func(visit func(*segment.Index) error) error { return eachIndex(f, visit) })
 	if err != nil && err != errUnreadable {
 		return err
 	}

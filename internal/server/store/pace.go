@@ -17,9 +17,9 @@ const (
 	// slowestCopy is the bytes a second at which a copy goes on although it has that lead.
 	slowestCopy = 32 << 20
 
-	// Above heavyLoad bytes of log a second, the touching of memory rests restAfterTouching times as long as it has worked.
-	heavyLoad         = 32 << 20
-	restAfterTouching = 9
+	// Above heavyLoad bytes of log a second, work that follows a start rests restUnderLoad times as long as it has worked.
+	heavyLoad     = 32 << 20
+	restUnderLoad = 9
 
 	// mergeSlack is how many bytes of new segments a merge may fall behind while offers queue. That is 17 s of the fleet.
 	mergeSlack = 4 << 30
@@ -157,14 +157,14 @@ func (s *Store) aheadOfRewriting(waiting int64) pacer {
 	})
 }
 
-// slowlyUnderLoad paces the touching of memory. In a virtual machine, that for ten logs takes a core for 25 s,
-// which a server that returns under load needs for catching up.
+// slowlyUnderLoad paces work that follows a start, when a server that returns under load needs its cores for catching up.
+// In a virtual machine, touching the memory for ten logs takes one of them for 25 s.
 func (s *Store) slowlyUnderLoad() pacer {
 	began, loggedBefore := s.elapsed(), s.counts.logged.Load()
 	return s.yielding(func() float64 {
 		logged := float64(s.counts.logged.Load() - loggedBefore)
 		if logged > heavyLoad*(s.elapsed()-began).Seconds() {
-			return restAfterTouching
+			return restUnderLoad
 		}
 		return 0
 	})
