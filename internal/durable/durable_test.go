@@ -52,7 +52,7 @@ func TestAFolderHasOneUserAtATime(t *testing.T) {
 }
 
 func TestRemoveGentlyShrinksOnlyAFileThatHasNoNameLeft(t *testing.T) {
-	name, backup, data := filepath.Join(t.TempDir(), "f"), filepath.Join(t.TempDir(), "f"), bytes.Repeat([]byte("data"), 2<<20)
+	name, backup, data := filepath.Join(t.TempDir(), "f"), filepath.Join(t.TempDir(), "f"), bytes.Repeat([]byte("data"), 10<<20)
 	if err := errors.Join(os.WriteFile(name, data, 0o600), os.Link(name, backup)); err != nil {
 		t.Fatal(err)
 	}
