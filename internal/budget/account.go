@@ -164,7 +164,7 @@ func (a *Account) MakeWay(ctx context.Context, bytes int64) (bulk int64, err err
 		return 0, err
 	}
 
-	bulk = min(bytes, bulkRoom)
+	bulk = a.budget.partOfBulkRoom(bytes)
 	if err := a.budget.bulk.Acquire(ctx, bulk); err != nil {
 		return 0, err
 	}
@@ -173,11 +173,24 @@ func (a *Account) MakeWay(ctx context.Context, bytes int64) (bulk int64, err err
 
 // TryToMakeWay is MakeWay if there is room and nobody is waiting for it. Otherwise it returns 0.
 func (b *Budget) TryToMakeWay(bytes int64) (bulk int64) {
-	bulk = min(bytes, bulkRoom)
+	bulk = b.partOfBulkRoom(bytes)
 	if !b.bulk.TryAcquire(bulk) {
 		return 0
 	}
 	return bulk
+}
+
+// partOfBulkRoom returns what some bytes count for. Beside large commits that is less than they are.
+func (b *Budget) partOfBulkRoom(bytes int64) int64 {
+	room := max(bulkRoom, b.widenedBulkRoom.Load())
+	return min((bytes*bulkRoom+room-1)/room, bulkRoom)
+}
+
+// widenBulkRoom takes a commit's live bytes. Behind a slow disk, or after a stall, honest hosts bring much to each commit too.
+// A room of one size would then leave the loudest with all of the backlog. Floods cannot widen it by themselves, since it is
+// less than the commit: they add at most three times what the others bring.
+func (b *Budget) widenBulkRoom(live int) {
+	b.widenedBulkRoom.Store(max(int64(live)/4*3, b.widenedBulkRoom.Load()/2))
 }
 
 // Committed gives back the room that MakeWay gave.

@@ -72,6 +72,8 @@ type Budget struct {
 	spareReads  map[Class]places    // see BeginRead
 	grantReads  grantReads
 
+	widenedBulkRoom atomic.Int64 // see widenBulkRoom
+
 	// mu guards who holds what: the pools, the maps, and those fields of accounts
 	// and connections that say so.
 	mu sync.Mutex
@@ -124,6 +126,7 @@ func (b *Budget) Pacer() *Pacer { return b.pacer }
 // Observe takes a commit's live bytes, how long its offers waited for the disk, how long the relays
 // say that they queued before that if it is to be heeded, and the cores that are to spare.
 func (b *Budget) Observe(now time.Duration, live int, forDisk, backlog time.Duration, spare float64) {
+	b.widenBulkRoom(live)
 	b.pacer.observe(now, live, b.usualCommit.judge(now, forDisk), spare, backlog > 0)
 }
 

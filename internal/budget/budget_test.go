@@ -465,3 +465,31 @@ func TestAPassIsCheckedWhileAnyoneWaitsAlsoAfterAStall(t *testing.T) {
 		}
 	})
 }
+
+// R26. Each commit has as much of the floods as the room lets in.
+func TestTheRoomForThoseWhoBringMuchFollowsWhatTheOthersBring(t *testing.T) {
+	const offer = 64 << 10
+	b := New(Limits{OpenFiles: 1 << 16, Memory: 8 << 30, Cores: 8}, func() time.Duration { return 0 })
+	letInBeside := func(others int) (bytes int) {
+		for range 50 {
+			var taken int64
+			for bytes = 0; ; bytes += offer {
+				bulk := b.TryToMakeWay(offer)
+				if bulk == 0 {
+					break
+				}
+				taken += bulk
+			}
+			b.Observe(0, others+bytes, 0, 0, 0)
+			b.Committed(taken)
+		}
+		return bytes
+	}
+	const large = 32 << 20
+	if bytes := letInBeside(large); bytes < large || bytes > 3*large {
+		t.Errorf("%d bytes are let in beside %d", bytes, large)
+	}
+	if bytes := letInBeside(1 << 20); bytes != bulkRoom {
+		t.Errorf("%d bytes are let in once the others bring little again", bytes)
+	}
+}

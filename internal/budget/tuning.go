@@ -232,7 +232,7 @@ const (
 	// smallQueue is what a life may bring between two commits without queueing for bulkRoom.
 	smallQueue = 32 << 10
 	// bulkRoom is shared by all who bring more. It bounds what floods, however many,
-	// add to the commit that a quiet host waits for.
+	// add to the commit that a quiet host waits for. Large commits widen it: see widenBulkRoom.
 	bulkRoom = 4 << 20
 )
 
