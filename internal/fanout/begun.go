@@ -19,6 +19,9 @@ import (
 // That time is long enough not to draw out a short stall. It must be the same for all relays: one that aims at a shorter
 // queue than the others keep standing gives up ever more of its room to them.
 //
+// Each host has room for one offer besides. If saves take longer than begunAhead whatever the load, as on a slow disk, the room
+// shrinks with the very saves that it allows, and only that part is left. It also keeps a relay whose saves are a little later than the others' from starving.
+//
 // Quick pings lift the bound. Saves are then slow for another reason, such as a slow disk, and fewer would be no quicker.
 //
 // A thief's offers may never be saved. A later save passes over those, once they are twice as old as usual: the copy of a batch
@@ -85,7 +88,7 @@ func (d *dispatcher) lastToBegin(now time.Time) uint64 {
 	if d.areServersShortOfTime(now) {
 		b.latelySaved.fade(now, savesCountFor)
 		savedInASecond := b.latelySaved.amount / savesCountFor.Seconds()
-		b.room = leastBegun + int(savedInASecond*b.ahead.Seconds()) + b.hopeless
+		b.room = max(leastBegun, d.streams.Len()) + int(savedInASecond*b.ahead.Seconds()) + b.hopeless
 	}
 	for !b.waiting.isEmpty() && b.unsaved < b.room {
 		r := b.waiting.pop()

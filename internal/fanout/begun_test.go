@@ -66,6 +66,17 @@ func TestARelayGainsOnItsBacklogBehindAStandingQueue(t *testing.T) {
 	r.expectBehind(0, 0)
 }
 
+// A slow disk makes each save take longer than the bound allows for, however few are begun.
+func TestARelayOfManyHostsKeepsPaceAlthoughEverySaveIsLate(t *testing.T) {
+	r := newBegunRig(t)
+	for range 1000 {
+		r.d.open(nil)
+	}
+	saved, history := 0, []int{0}
+	r.playWithSavesAfter(20*time.Second, 1500*time.Millisecond, &saved, &history)
+	r.expectBehind(0, 0)
+}
+
 func TestAServerThatSavesDoWithoutIsSentNoMoreThanItFinishesEither(t *testing.T) {
 	r := newBegunRig(t)
 	saved := 0
