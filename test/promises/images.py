@@ -63,7 +63,7 @@ class Images:
         after = self.hashes()
         names = sorted(server.name for server in servers)
         w.record.add("seizure", **rebuilt, taken=self.taken, at_rest=at_rest, images=names, spoiled=sorted(self.spoiled.intersection(names)),
-                     remote=any(server.bucket for server in servers), hosts=hosts, search=search, listing=listing,
+                     remote=any(server.store for server in servers), hosts=hosts, search=search, listing=listing,
                      changed=sorted(path for path in before | after if before.get(path) != after.get(path)))
         shutil.rmtree(folder)
 

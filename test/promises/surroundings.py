@@ -2,15 +2,18 @@
 
 import contextlib
 import fcntl
+import glob
 import json
 import os
+import shutil
 import signal
 import socket
 import struct
 import subprocess
 import threading
+from random import Random
 
-from world import HarnessError, MachineLacks, Process, until
+from world import HarnessError, MachineLacks, Process, Server, World, until
 
 # The programs are static and read the clock without a system call, so nothing can be put in front of it at run time.
 # This goes into the standard library's package time. Like a real step of the clock, it leaves monotonic readings alone.
@@ -176,17 +179,68 @@ class RemoteStore:
         Process(world, self.name, [program, "--access", self.user, "--secret", self.password, "--port", f"{world.address}:{self.port + 100}",
                                    "--quiet", "posix", "--sidecar", attributes, self.folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         world.order(listen=[world.address, self.port], to=[world.address, self.port + 100], node=self.name)
+        self.await_start()
 
+    def await_start(self) -> None:
         def listens():
             with socket.socket() as s:
-                return s.connect_ex((world.address, self.port + 100)) == 0
+                return s.connect_ex((self.world.address, self.port + 100)) == 0
 
         if not until(listens, 60):
             raise HarnessError("the remote store did not start")
 
+    def make_bucket(self, server: Server) -> None:
+        os.mkdir(f"{self.folder}/server-{server.index}")
+
+    def segments(self, server: Server) -> list[str]:
+        return sorted(glob.glob(f"{self.folder}/server-{server.index}/**/*.segment", recursive=True))
+
+    def spoil(self, server: Server, dice: Random, part: float) -> None:
+        for path in self.segments(server):
+            with contextlib.suppress(OSError):
+                how = dice.random()
+                if how < part / 2:
+                    os.remove(path)
+                elif how < part:
+                    os.truncate(path, dice.randint(0, os.path.getsize(path)))
+
     def fit(self, server, directly=False):
         bucket = f"server-{server.index}"
-        server.bucket = f"{self.folder}/{bucket}"
-        os.mkdir(server.bucket)
+        server.store = self
+        self.make_bucket(server)
         server.program = ["env", f"AWS_ACCESS_KEY_ID={self.user}", f"AWS_SECRET_ACCESS_KEY={self.password}", self.world.program]
         server.flags = ["--remote", f"http://{self.world.address}:{self.port + 100 * directly}/{bucket}/shares", "--remote-after", "1s"]
+
+
+class Minio(RemoteStore):
+    """MinIO in that place. Every other bucket keeps versions."""
+
+    def __init__(self, world: World) -> None:
+        if not shutil.which("minio") or not shutil.which("mc"):
+            raise MachineLacks("it needs MinIO's programs 'minio' and 'mc'")
+        self.world, self.folder, self.address = world, f"{world.folder}/buckets", f"{world.address}:{self.port + 100}"
+        os.mkdir(self.folder)
+        world.order(listen=[world.address, self.port], to=[world.address, self.port + 100], node=self.name)
+        self.start()
+
+    def start(self) -> None:
+        settings = [f"MINIO_ROOT_USER={self.user}", f"MINIO_ROOT_PASSWORD={self.password}", "MINIO_BROWSER=off", "MINIO_UPDATE=off"]
+        command = ["minio", "server", "--quiet", "--certs-dir", f"{self.world.folder}/minio-certs", "--address", self.address, self.folder]
+        with open(f"{self.world.logs}/minio.txt", "ab") as log:
+            self.process = Process(self.world, self.name, ["env", *settings, *command], stdout=log, stderr=log)
+        self.await_start()
+        self.mc("ready", "store")
+
+    def mc(self, *args: str, check: bool = True) -> str:
+        alias = f"MC_HOST_store=http://{self.user}:{self.password}@{self.address}"
+        return self.world.tool("env", alias, "mc", "--config-dir", f"{self.world.folder}/mc", *args, check=check)[1]
+
+    def make_bucket(self, server: Server) -> None:
+        self.mc("mb", *["--with-versioning"] * (server.index % 2), f"store/server-{server.index}")
+
+    def segments(self, server: Server) -> list[str]:
+        return self.mc("find", f"store/server-{server.index}", "--name", "*.segment").split()
+
+    def spoil(self, server: Server, dice: Random, part: float) -> None:
+        if lost := [name for name in self.segments(server) if dice.random() < part]:
+            self.mc("rm", *lost, check=False)  # the server may have deleted one meanwhile
