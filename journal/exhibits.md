@@ -35,6 +35,37 @@ A list of hits whose text was edited is refused. We first checked only JSON list
 
 `--max-extra` had no default at first, since a file discloses nothing until it is handed on. But after a stop one batch can have thousands of entries, so [it now has one](bugs/exhibit-discloses-thousands.md).
 
+## The time by which a line existed
+
+A user found that a line had only the start of its epoch, and the day on which the exhibit was made, which may be months later.
+
+| Option | Outcome |
+|---|---|
+| The servers' own dates of arrival, in their words | Not built. It would date a last epoch too. But it is what servers say today, a refilled disk has later dates, and it needs a new kind of word. |
+| The next checkpoint's receipts alone | Not built. They show nothing of a batch unless the checkpoint descends from it. |
+| **Those receipts, and the headers from the batch to that checkpoint** | Chosen. It rests on hashes and on signatures of that very minute, and the maker reads the next epoch anyway. |
+
+It costs 143 bytes for each later batch of the epoch, and about 4 kB. One line with 1,060 batches after it took 166 kB, and one with 20 took 23 kB. So an exhibit's 256 MiB
+hold lines of roughly 5,000 busy epochs. We could have left out the 64 bytes of each header that follow from the one before, and kept whole headers since every verifier reads those already.
+
+A start of an epoch that retired keys have dated is marked as in doubt. Here such keys simply do not count, which needs no mark.
+
+## Small batches after a stop
+
+The one line that showed a staged theft disclosed 922 others, since a followed file brings all that was logged during a stop at once.
+We followed a file of 400,000 real lines, with the emitter and ten servers on four shared cores. These are three alternating runs of each, and four of the last, beside four more of the first.
+
+| Entries in a batch of a file, at most | Seconds until all is saved | The emitter's µs a line | All servers' µs a line |
+|---|---|---|---|
+| As many as fill 256 KiB, or about 2,000 | 1.5 to 2.2 | 4.0 to 4.8 | 9 to 13 |
+| 128 | 3.5 to 4.8 | 6.5 to 7.4 | 23 to 29 |
+| 64 | 4.5 to 4.9 | 7.4 to 8.3 | 23 to 30 |
+| 32 | 4.5 to 6.1 | 9.7 to 12.6 | 29 to 41 |
+| **64 in the first 1,024 such batches after a stop or a freeze** | 2.0 to 2.4 | 5.0 to 5.4 | 13 to 15 |
+
+A bound for all batches would halve what a busy file can bring, for ever. The chosen one costs about half a second at a start with a long backlog, and nothing afterwards. Line 922 now discloses 63 others
+where it disclosed 1,988, and line 70,000 still discloses 2,027. We first thought of the first 1,024 batches of each epoch, which needs no count. But a backlog fills an epoch with about 90,000 lines, so most of it would have been in small batches.
+
 ## Figures
 
 Ten servers held 40,000 small hosts, on eleven cores of a machine whose load was about 100. 400 hosts wrote 4,000 entries a second for the first 100 s, which covered the first three rows. These are single runs.

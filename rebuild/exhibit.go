@@ -157,6 +157,7 @@ func (v *Investigator) pickBatches(ctx context.Context, groups [][]Place) ([]*ex
 	for _, p := range pickers {
 		all = joinEpochs(all, p.epochs)
 	}
+	dropPartialSequels(all)
 	return all, nil
 }
 
@@ -181,22 +182,25 @@ func joinEpochs(earlier, later []*exhibit.Epoch) []*exhibit.Epoch {
 // A picker keeps the batches of some places of one life, as a rebuild goes through them.
 type picker struct {
 	wanted []Place       // those that have not come yet, in order
-	size   *atomic.Int64 // of the ciphertext that all pickers have kept
+	size   *atomic.Int64 // of the ciphertext and the headers that all pickers have kept
 	epochs []*exhibit.Epoch
 
 	current *proof.SignedEpoch
 	opener  *chain.Opener  // of the current epoch, once a batch of it is kept
 	batch   *exhibit.Batch // the last that was kept
+	undated *undatedEpoch  // the current epoch, once a batch of it is kept
 }
 
 func (p *picker) run(ctx context.Context, v *Investigator) error {
 	first, last := p.wanted[0], p.wanted[len(p.wanted)-1]
 	req := Request{Host: first.Host, Life: first.Life, From: first.Seq, To: last.Seq}
 	report, err := v.perform(ctx, &run{req: req, each: p.takeEntry, seeEpoch: p.beginEpoch})
-	p.beginEpoch(nil)
+	p.current, p.opener, p.undated = nil, nil, nil
 	switch {
 	case err != nil:
 		return fmt.Errorf("%s: %w", first.Host, err)
+	case p.size.Load() > exhibit.MaxSize:
+		return errExhibitTooLarge
 	case len(p.wanted) == 0:
 		return nil
 	case report.OutsideGrant > 0:
@@ -210,6 +214,13 @@ func (p *picker) run(ctx context.Context, v *Investigator) error {
 }
 
 func (p *picker) beginEpoch(e *proof.SignedEpoch) {
+	if p.undated != nil {
+		if sequel := p.undated.sequelUpTo(e); sequel != nil {
+			p.undated.epoch.Sequel = sequel
+			p.size.Add(int64(len(sequel.Headers) * chain.HeaderSize))
+		}
+	}
+	p.undated = nil
 	p.current = e
 	p.opener = nil
 	p.batch = nil
@@ -250,6 +261,7 @@ func (p *picker) keepBatchOf(e *Entry) (err error) {
 			epoch.Receipts = branch.Receipts.Saving()
 		}
 		p.epochs = append(p.epochs, epoch)
+		p.undated = newUndatedEpoch(epoch, branch, branch.Batches[at])
 	}
 
 	proven := branch.Batches[at]

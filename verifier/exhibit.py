@@ -11,6 +11,7 @@ from trust import Cluster, Grant, Retirement, read_receipts, rising, witnessed_t
 
 MAGIC = b"shardwitness/2 exhibit\n"
 MAX_SIZE, MAX_ENTRIES = 2**28, 2**20
+HEADER_SIZE = 143
 HELD_NOW = 2
 CLOCK_ERROR = 120_000_000
 
@@ -77,12 +78,40 @@ class Batch(Header):
         return [entry._replace(origin=origin) for entry, origin in zip(entries, origins)] or entries
 
 
+class Sequel:
+    """The headers after an epoch's first exhibited batch, and the checkpoint that follows them."""
+
+    def __init__(self, r: Reader) -> None:
+        self.headers: list[Header] = r.list(lambda r: whole(Header, r.take(HEADER_SIZE) + bytes(64)), 8192)  # they have no signatures
+        self.checkpoint: Checkpoint = whole(Checkpoint, r.bytes(3072))
+        self.receipts = read_receipts(r)
+
+    def check(self, cluster: Cluster, batches: list[Batch]) -> None:
+        c = self.checkpoint
+        fingerprints = [header.fingerprint for header in [batches[0], *self.headers]]
+        is_linked = fingerprints == [header.prev for header in self.headers] + [c.prev_batch]
+        unmet = iter(fingerprints)  # each search goes on where the last has ended
+        require(is_linked and all(batch.fingerprint in unmet for batch in batches), "a sequel does not descend from its batches", "sequel")
+        c.verify(cluster)
+        require(witnessed_time(cluster, c.receipt_version, c.hash, self.receipts) is not None, "a sequel's receipts do not save it", "not-saved")
+
+    def existed_by(self, newest: Cluster) -> int | None:
+        """When four servers had signed for the checkpoint, under their present keys."""
+        times: dict[int, int] = {}
+        for receipt in self.receipts:
+            if receipt.covers(newest, newest.version, self.checkpoint.hash):
+                times.setdefault(receipt.server, receipt.time)
+        return sorted(times.values())[THRESHOLD - 1] if len(times) >= THRESHOLD else None
+
+
 class Line(NamedTuple):
     host: str
     life: int
     entry: Entry
     witnessed: int | None
     is_chosen: bool
+    held: int
+    existed_by: int
 
 
 class Epoch:
@@ -90,10 +119,11 @@ class Epoch:
         self.checkpoint: Checkpoint = whole(Checkpoint, r.bytes(3072))
         self.receipts = read_receipts(r)
         self.batches: list[Batch] = r.list(Batch, 8192)
+        self.sequel: Sequel | None = None
         self.stream: tuple[bytes, int] = (self.checkpoint.enrollment.host, self.checkpoint.enrollment.life)
         require(self.batches, "an epoch has no batch")
 
-    def open(self, cluster: Cluster, grant: Grant) -> list[Line]:
+    def open(self, cluster: Cluster, newest: Cluster, grant: Grant) -> list[Line]:
         c, (host, life) = self.checkpoint, self.stream
         require(grant.covers(host), "the grant does not cover a host", "grant")
         c.verify(cluster)
@@ -103,7 +133,12 @@ class Epoch:
         lines: list[Line] = []
         for batch in self.batches:
             chosen = set(batch.chosen)
-            lines += [Line(host.decode(), life, entry, witnessed, place in chosen) for place, entry in enumerate(batch.open(cluster, c))]
+            held = sorted(word.time for word in batch.words)[THRESHOLD - 1]
+            lines += [Line(host.decode(), life, entry, witnessed, place in chosen, held, held) for place, entry in enumerate(batch.open(cluster, c))]
+        if self.sequel:
+            self.sequel.check(cluster, self.batches)
+            if (existed_by := self.sequel.existed_by(newest)) is not None:
+                lines = [line._replace(existed_by=min(existed_by, line.held)) for line in lines]
         return lines
 
     def date_is_in_doubt(self, cluster: Cluster, newest: Cluster) -> bool:
@@ -135,7 +170,8 @@ class Exhibit:
         orders: list[Retirement] = []
         if not r.done():
             orders = r.list(Retirement, len(self.epochs))
-            require(orders, "the exhibit has an empty list of orders")
+            if not orders or not r.done():
+                self.read_sequels(r)
         require(self.epochs and r.done(), "the exhibit is empty, or bytes are left over")
         self.check_order()
 
@@ -144,11 +180,11 @@ class Exhibit:
         require(signed(self.grant.link, signature, L("exhibit") + H(body)), "the exhibit is not signed by its investigator", "signature")
         require(all(not order.registrar and order.verifies(self.cluster) for order in orders),
                 "the authority has not signed an order to end a life", "stop")
-        self.lines = [line for epoch in self.epochs for line in epoch.open(self.cluster, self.grant)]
+        newest = self.cluster if self.cluster.includes(trusted.digest) else trusted
+        self.lines = [line for epoch in self.epochs for line in epoch.open(self.cluster, newest, self.grant)]
         self.sha256: bytes = H(file)
         self.uncommitted: int = sum(len(b.chosen) for epoch in self.epochs for b in epoch.batches if key_commitment(b.ciphertext) is None)
 
-        newest = self.cluster if self.cluster.includes(trusted.digest) else trusted
         stopped = {(order.host, order.life) for order in orders if not order.epoch}
         revoked = sorted({epoch.stream for epoch in self.epochs if epoch.is_revoked(newest) or epoch.stream in stopped})
         self.revoked_lives = [f"{host.decode()}/{life}" for host, life in revoked]
@@ -156,6 +192,12 @@ class Exhibit:
         self.retired_lives = [f"{host.decode()}/{life}" for host, life in sorted(retired)]
         in_doubt = [epoch for epoch in self.epochs if epoch.date_is_in_doubt(self.cluster, newest)]
         self.dates_in_doubt = sum(len(batch.chosen) for epoch in in_doubt for batch in epoch.batches)
+
+    def read_sequels(self, r: Reader) -> None:
+        for epoch in self.epochs:
+            if r.uint(1, high=1):
+                epoch.sequel = Sequel(r)
+        require(any(epoch.sequel for epoch in self.epochs), "the exhibit has a place for sequels, and none")
 
     def registered_lives(self, trusted: Cluster) -> list[dict]:
         """R49: the lives that are their hosts' only by a registrar's word."""

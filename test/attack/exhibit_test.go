@@ -168,3 +168,62 @@ func TestAnEntryFromBeforeAgreementIsNotExhibited(t *testing.T) {
 		}
 	})
 }
+
+// R42. The lines 2 and 11500 share an epoch, and are too far apart to share a rebuild. No checkpoint follows line 12001.
+func TestEachExhibitedLineHasTheTimeByWhichItExisted(t *testing.T) {
+	onSimulatedTime(t, marked, accomplices, func(t *testing.T, s *site) {
+		s.startAll(t)
+		dir, _ := s.enroll(t, "web")
+		w := s.writer(t, dir)
+		for first := uint64(1); first < 12000; first += 1000 {
+			w.save(t, first, first+999)
+		}
+		time.Sleep(3 * time.Minute)
+		w.save(t, 12001, 12001)
+		check(t, w.close(patient(t)))
+		time.Sleep(10 * time.Minute)
+
+		var req rebuild.ExhibitRequest
+		for _, seq := range []uint64{2, 11500, 12001} {
+			req.Places = append(req.Places, rebuild.Place{Host: hostIn(dir).Host, Life: 1, Seq: seq})
+		}
+		for _, how := range []string{"edit", "drop", "invent", "truncate"} {
+			v := s.newInvestigator(t).hearsFirst(accomplices, s.named(t, how, 0))
+			began := time.Now().Truncate(time.Microsecond)
+			_, shows, err := v.Exhibit(t.Context(), req)
+			v.Close()
+			check(t, err)
+			for _, e := range shows.Entries {
+				earliest, latest := e.Time, e.Time.Add(61*time.Second)
+				if e.Seq == 12001 {
+					earliest, latest = began, time.Now()
+				}
+				if e.IsChosen && (e.ExistedBy.Before(earliest) || e.ExistedBy.After(latest)) {
+					t.Errorf("told %q, entry %d of %v existed by %v", how, e.Seq, e.Time, e.ExistedBy)
+				}
+			}
+		}
+	})
+}
+
+// A followed file brings at once all that was logged during a stop.
+func TestALineOfABacklogDisclosesFewOthers(t *testing.T) {
+	onSimulatedTime(t, marked, 0, func(t *testing.T, s *site) {
+		s.startAll(t)
+		dir, _ := s.enroll(t, "web")
+		w := s.writer(t, dir)
+		for range 3000 {
+			_, err := w.host.AppendAt(patient(t), []byte("a line"), "auth.log", []byte("somewhere"))
+			check(t, err)
+		}
+		check(t, w.close(patient(t)))
+		s.waitGreen(t, everyone)
+
+		place := rebuild.Place{Host: hostIn(dir).Host, Life: 1, Seq: 2000}
+		_, shows, err := s.investigator(t).Exhibit(t.Context(), rebuild.ExhibitRequest{Places: []rebuild.Place{place}})
+		check(t, err)
+		if shows.Extra() >= 64 {
+			t.Errorf("one line discloses %d others", shows.Extra())
+		}
+	})
+}

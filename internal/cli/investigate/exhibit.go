@@ -211,6 +211,9 @@ func reportOnExhibit(cmd *cobra.Command, shows *rebuild.Exhibit, to *resultFile)
 	for _, warning := range report.Warnings() {
 		command.Say(cmd, "WARNING: %s", warning)
 	}
+	for _, sentence := range report.Registrars() {
+		command.Say(cmd, "%s", sentence)
+	}
 	if report.Extra > 0 {
 		command.Say(cmd, "whoever has the exhibit can read %d other entries, which share a batch with these: 'verify --with-extra' writes them too", report.Extra)
 	}

@@ -47,16 +47,6 @@ func WritePage(to io.Writer, x *rebuild.Exhibit, r *Report) error {
 // HostCount is for the template, as are all the methods below.
 func (p *page) HostCount() uint64 { return uint64(len(p.Hosts)) }
 
-// HeldBy returns the time by which the servers had said of all lines that they store them.
-func (p *page) HeldBy() (latest time.Time) {
-	for _, l := range p.Lines {
-		if l.Held.After(latest) {
-			latest = l.Held
-		}
-	}
-	return latest
-}
-
 // Unconfirmed counts the lines whose times the servers do not bear out.
 func (p *page) Unconfirmed() (count uint64) {
 	for _, l := range p.Lines {
@@ -74,6 +64,9 @@ type line struct {
 
 // Place returns HOST/LIFE:SEQ.
 func (l line) Place() string { return rebuild.PlaceOf(&l.Entry).String() }
+
+// Latest returns ExistedBy, rounded up to the second that the page shows.
+func (l line) Latest() time.Time { return l.ExistedBy.Add(time.Second - 1).Truncate(time.Second) }
 
 // TimesAgree reports whether the host's time lies in the epoch that the servers saw begin.
 func (l line) TimesAgree() bool {

@@ -39,6 +39,14 @@ type Report struct {
 	DatesInDoubt  uint64   `json:"witnessed_times_in_doubt,omitzero"`
 
 	Registered []exhibit.RegisteredLife `json:"lives_of_registrars,omitempty"`
+
+	Lines []DatedLine `json:"lines"`
+}
+
+// A DatedLine is an exhibited line, with the time by which the servers show it to have existed.
+type DatedLine struct {
+	Line      string    `json:"line"` // as HOST/LIFE:SEQ
+	ExistedBy time.Time `json:"existed_by"`
 }
 
 // NewReport takes the name and version of the program that has verified the exhibit.
@@ -73,6 +81,9 @@ func NewReport(x *rebuild.Exhibit, program string) *Report {
 		if x.Entries[i].IsChosen && x.Entries[i].DateIsInDoubt {
 			r.DatesInDoubt++
 		}
+		if e := &x.Entries[i]; e.IsChosen {
+			r.Lines = append(r.Lines, DatedLine{Line: rebuild.PlaceOf(&e.Entry).String(), ExistedBy: e.ExistedBy})
+		}
 		if host := x.Entries[i].Host; i == 0 || host != x.Entries[i-1].Host {
 			r.Hosts = append(r.Hosts, host)
 		}
@@ -80,7 +91,7 @@ func NewReport(x *rebuild.Exhibit, program string) *Report {
 	return r
 }
 
-// Warnings say which texts are not proven, what the authority has done since the exhibit was made, as far as that bears on it, and whose word its hosts rest on.
+// Warnings say which texts are not proven, and what the authority has done since the exhibit was made, as far as that bears on it.
 func (r *Report) Warnings() (sentences []string) {
 	if r.Uncommitted > 0 {
 		sentences = append(sentences, fmt.Sprintf("The records of %d of the lines are signed and stored, but do not commit to their keys, as those of earlier releases never do. "+
@@ -102,31 +113,32 @@ func (r *Report) Warnings() (sentences []string) {
 		sentences = append(sentences, fmt.Sprintf("The authority has retired %s. That is usual for a computer that is no longer needed, "+
 			"but the order does not say why it was given: ask whether the keys were stolen.", strings.Join(r.RetiredLives, ", ")))
 	}
-	sentences = append(sentences, r.sayRegistrars()...)
+	sentences = append(sentences, r.sayRegistrars(true)...)
 	if r.DatesInDoubt > 0 {
 		sentences = append(sentences, fmt.Sprintf("For %d of the lines, fewer than four servers bear out the witnessed time with keys that are still theirs.", r.DatesInDoubt))
 	}
 	return sentences
 }
 
+// Registrars say whose word the hosts rest on, where the authority still stands by it. That is usual, and no warning.
+func (r *Report) Registrars() (sentences []string) { return r.sayRegistrars(false) }
+
 // sayRegistrars gives each registrar one sentence, however many of the lives it has enrolled.
-func (r *Report) sayRegistrars() (sentences []string) {
-	type registrar struct {
-		name      string
-		isRevoked bool
-	}
-	var registrars []registrar
-	lives := map[registrar][]string{}
+func (r *Report) sayRegistrars(areRevoked bool) (sentences []string) {
+	var registrars []string
+	lives := map[string][]string{}
 	for _, life := range r.Registered {
-		its := registrar{life.Registrar, life.IsRevoked}
-		if lives[its] == nil {
-			registrars = append(registrars, its)
+		if life.IsRevoked != areRevoked {
+			continue
 		}
-		lives[its] = append(lives[its], life.Life)
+		if lives[life.Registrar] == nil {
+			registrars = append(registrars, life.Registrar)
+		}
+		lives[life.Registrar] = append(lives[life.Registrar], life.Life)
 	}
-	for _, its := range registrars {
-		sentence := fmt.Sprintf("The registrar %s enrolled %s. Which keys belong to which host is the registrar's word.", its.name, strings.Join(lives[its], ", "))
-		if its.isRevoked {
+	for _, name := range registrars {
+		sentence := fmt.Sprintf("The registrar %s enrolled %s. Which keys belong to which host is the registrar's word.", name, strings.Join(lives[name], ", "))
+		if areRevoked {
 			sentence += " The authority has since revoked that registrar."
 		}
 		sentences = append(sentences, sentence)

@@ -53,6 +53,7 @@ type Epoch struct {
 	Checkpoint *chain.Checkpoint
 	Receipts   []chain.Receipt // none, or those that save the checkpoint
 	Batches    []*Batch
+	Sequel     *Sequel // or nil
 }
 
 // A Batch is disclosed whole. Only its chosen entries are exhibited.
@@ -98,8 +99,11 @@ func (x *Exhibit) append(b []byte) []byte {
 			b = batch.append(b)
 		}
 	}
-	if len(x.Orders) > 0 {
+	if len(x.Orders) > 0 || x.hasSequel() {
 		b = trust.AppendRetirements(b, x.Orders)
+	}
+	if x.hasSequel() {
+		b = x.appendSequels(b)
 	}
 	return b
 }
@@ -135,8 +139,9 @@ func parse(body []byte) (*Exhibit, error) {
 		x.Epochs = append(x.Epochs, epoch)
 	}
 	if r.Len() > 0 {
-		if x.Orders = trust.ReadRetirements(r, len(x.Epochs)); len(x.Orders) == 0 {
-			r.Fail()
+		x.Orders = trust.ReadRetirements(r, len(x.Epochs))
+		if len(x.Orders) == 0 || r.Len() > 0 {
+			x.readSequels(r)
 		}
 	}
 	if r.Done() != nil || grant.Done() != nil || CheckText(x.Case) != nil || CheckText(x.Program) != nil {

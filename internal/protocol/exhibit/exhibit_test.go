@@ -152,6 +152,32 @@ func (d *draft) retire() *trust.Retirement {
 	return order
 }
 
+// date makes it an exhibit of the second and fourth of another host's batches, a day after the next checkpoint was saved.
+func (d *draft) date() *Sequel {
+	d.host = d.world.Enroll("web-3", 1)
+	d.epoch.Checkpoint, d.epoch.Receipts, d.sealed = d.host.Begin(), nil, nil
+	sequel := new(Sequel)
+	for range 5 {
+		d.sealed = append(d.sealed, d.host.Batch(chain.More, []byte("dated")))
+	}
+	for _, b := range d.sealed[2:] {
+		sequel.Headers = append(sequel.Headers, b.Header)
+	}
+	tip := d.host.Tip
+	d.sealed = append(d.sealed, d.host.Batch(chain.More, []byte("late")))
+	d.host.Tip.Batch = tip.Batch // the checkpoint does not descend from that sixth
+	sequel.Checkpoint = d.host.Begin()
+	for server := range disperse.Quorum {
+		receipt := chain.Receipt{Commit: chain.Commit{Server: uint8(server), Time: d.host.Now + int64(server), Size: 1}}
+		receipt.Sign(d.world.Cluster.ID(), sequel.Checkpoint.Hash(), d.world.Servers[server].Link())
+		sequel.Receipts = append(sequel.Receipts, receipt)
+	}
+	d.host.Now += (24 * time.Hour).Microseconds()
+	d.epoch.Batches = []*Batch{d.show(d.sealed[1], 0), d.show(d.sealed[3], 0)}
+	d.epoch.Sequel = sequel
+	return sequel
+}
+
 var cases = []struct {
 	name, expect string
 	change       func(d *draft)
@@ -244,6 +270,38 @@ var cases = []struct {
 	{"a batch that two keys decrypt, under the one that it commits to", "ok", func(d *draft) { d.batch.Key = d.sealForTwoKeys(ratchetsKey)[ratchetsKey] }},
 	{"a batch that two keys decrypt, under the other", "decrypt", func(d *draft) { d.batch.Key = d.sealForTwoKeys(ratchetsKey)[thiefsKey] }},
 	{"a batch that two keys decrypt, and that commits to neither", "ok", func(d *draft) { d.batch.Key = d.sealForTwoKeys(noKey)[ratchetsKey] }},
+
+	{"a sequel", "ok", func(d *draft) { d.date() }},
+	{"a sequel after an order", "ok", func(d *draft) {
+		d.date()
+		d.stop()
+	}},
+	{"a sequel of the last batch", "ok", func(d *draft) {
+		d.date().Headers = nil
+		d.epoch.Batches = []*Batch{d.show(d.sealed[4], 0)}
+	}},
+	{"a sequel with three receipts under retired keys", "ok", func(d *draft) {
+		d.date()
+		d.trusted = d.rekey(0, 1, 2)
+	}},
+	{"a sequel with four receipts under retired keys", "ok", func(d *draft) {
+		d.date()
+		d.trusted = d.rekey(0, 1, 2, 3)
+	}},
+	{"a sequel that ends too soon", "sequel", func(d *draft) {
+		sequel := d.date()
+		sequel.Headers = sequel.Headers[:2]
+	}},
+	{"a sequel of a later batch", "sequel", func(d *draft) {
+		d.date()
+		d.epoch.Batches[0] = d.show(d.sealed[0], 0)
+	}},
+	{"a batch that the sequel's checkpoint does not descend from", "sequel", func(d *draft) {
+		d.date()
+		d.epoch.Batches = append(d.epoch.Batches, d.show(d.sealed[5], 0))
+	}},
+	{"a sequel with a backdated receipt", "not-saved", func(d *draft) { d.date().Receipts[3].Time-- }},
+	{"a sequel whose checkpoint is not the host's", "checkpoint-signature", func(d *draft) { d.date().Checkpoint.Signature[0]++ }},
 }
 
 // A vector's exhibit is so many bytes of the first one's, and then its own.
@@ -265,13 +323,14 @@ type result struct {
 	Retired   int      `json:"retired,omitzero"`
 	InDoubt   bool     `json:"in_doubt,omitzero"`
 
-	Uncommitted int `json:"uncommitted,omitzero"`
+	Uncommitted int   `json:"uncommitted,omitzero"`
+	ExistedBy   int64 `json:"existed_by,omitzero"`
 }
 
 var steps = map[error]string{
 	codec.ErrMalformed: "malformed", trust.ErrOtherCluster: "malformed", ErrGrant: "grant", ErrUnsigned: "signature",
 	trust.ErrForeign: "enrollment", chain.ErrCheckpointSignature: "checkpoint-signature", ErrUnmarked: "unmarked", ErrReceipts: "not-saved",
-	ErrHeader: "header-signature", ErrWords: "words", ErrRoot: "root", ErrStop: "stop", chain.ErrDecrypt: "decrypt", chain.ErrEntry: "entry",
+	ErrHeader: "header-signature", ErrWords: "words", ErrRoot: "root", ErrStop: "stop", ErrSequel: "sequel", chain.ErrDecrypt: "decrypt", chain.ErrEntry: "entry",
 }
 
 func outcome(trusted *trust.Cluster, file []byte) (step string, got result) {
@@ -292,6 +351,9 @@ func outcome(trusted *trust.Cluster, file []byte) (step string, got result) {
 		}
 		if !e.Witnessed.IsZero() {
 			got.Witnessed = e.Witnessed.UnixMicro()
+		}
+		if !e.ExistedBy.Equal(e.Held) {
+			got.ExistedBy = e.ExistedBy.UnixMicro()
 		}
 	}
 	return "ok", got
@@ -406,6 +468,24 @@ func TestADateThatRetiredKeysHaveSetIsInDoubt(t *testing.T) {
 	}
 	if step, got := outcome(rekeyed, d.file()); step != "ok" || !got.InDoubt {
 		t.Errorf("with backdated ones: %s, %+v", step, got)
+	}
+}
+
+// The receipts of the servers 0 to 6 are a microsecond apart.
+func TestALineExistedWhenFourPresentKeysHadSignedForTheNextCheckpoint(t *testing.T) {
+	d := newDraft(t)
+	receipts := d.date().Receipts
+	for _, c := range []struct {
+		trusted *trust.Cluster
+		want    int64
+	}{{d.trusted, receipts[3].Time}, {d.rekey(0, 1, 2), receipts[6].Time}, {d.rekey(0, 1, 2, 3), d.host.Now}} {
+		p, err := Verify(c.trusted, d.file())
+		must(t, err)
+		for _, e := range p.Entries {
+			if e.ExistedBy.UnixMicro() != c.want {
+				t.Errorf("with the keys %010b retired, entry %d existed by %d, want %d", p.RetiredKeys, e.Seq, e.ExistedBy.UnixMicro(), c.want)
+			}
+		}
 	}
 }
 

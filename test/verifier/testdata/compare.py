@@ -85,6 +85,8 @@ def differences(first, second):
         yield f"different entries: {next(((a[:400], b[:400]) for a, b in lines if a != b), None)}"
     if "exhibit_sha256" in first.report:
         a, b = (report | {"made": datetime.fromisoformat(report["made"]), "verified_with": ""} for report in (first.report, second.report))
+        for line in a["lines"] + b["lines"]:
+            line["existed_by"] = datetime.fromisoformat(line["existed_by"])
         if a != b:
             yield f"the exhibit's report is {a} in Go and {b} in Python"
         return
