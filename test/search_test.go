@@ -416,6 +416,43 @@ func TestSearchResumesAndItsSlicesMerge(t *testing.T) {
 	}
 }
 
+func TestTheSearchesOfSeveralClustersMerge(t *testing.T) {
+	t.Parallel()
+	east, west := searchRig{t, labtest.Up(t, "a", "moved")}, searchRig{t, labtest.Up(t, "b", "moved")}
+	east.emit("moved", "x before")
+	west.emit("b", "x b")
+	east.emit("a", "x a")
+	west.emit("moved", "x after")
+	eastDir, westDir, otherDir := t.TempDir(), t.TempDir(), t.TempDir()
+	inventory := filepath.Join(t.TempDir(), "hosts")
+	must(t, os.WriteFile(inventory, []byte("b\nmoved\n"), 0o600))
+	east.search("-e", "x", "--out", eastDir)
+	west.search("-e", "x", "--out", westDir, "--inventory", inventory)
+	west.search("-e", "y", "--out", otherDir)
+	merge := func(dirs ...string) searchResult {
+		return east.run(append([]string{"merge-searches", "--cluster", east.File(), "--cluster", west.File()}, dirs...)...)
+	}
+
+	both := merge(westDir, eastDir)
+	east.expect(both, 0, "x before, x b, x a, x after", "")
+	for _, line := range both.lines {
+		if both.HitsByHost[line.Host] != 1 {
+			t.Errorf("a hit is of %s, and the report has %v", line.Host, both.HitsByHost)
+		}
+	}
+	westName := strings.TrimPrefix(both.lines[1].Host, "b@")
+	one := merge(eastDir)
+	east.expect(one, 3, "x before, x a", "* unavailable")
+	if !bytes.Contains(one.Stderr, []byte("cluster "+westName+" is missing")) {
+		t.Errorf("without %s it says: %s", westName, one.Stderr)
+	}
+	east.expect(merge(eastDir, otherDir), 1, "", "")
+	east.expect(merge(eastDir, westDir, westDir), 1, "", "")
+	east.expect(east.run("merge-searches", eastDir, westDir), 1, "", "")
+	east.expect(east.run("merge-searches", "--cluster", east.File(), eastDir, westDir), 1, "", "")
+	east.expect(east.run("merge-searches", "--cluster", east.File(), "--cluster", east.File(), eastDir), 1, "", "")
+}
+
 func TestARepeatedSearchFindsWhatWasSavedSince(t *testing.T) {
 	t.Parallel()
 	r := searchRig{t, labtest.Up(t, "a", "b")}

@@ -14,6 +14,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
 	"github.com/shardwitness/shardwitness/internal/investigate/search"
 	"github.com/shardwitness/shardwitness/internal/investigate/search/lists"
+	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 	"github.com/shardwitness/shardwitness/internal/tune/process"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
@@ -204,24 +205,46 @@ func estimate(cmd *cobra.Command, s *search.Search, round fleet.Round) error {
 
 func newMergeSearchesCommand() *cobra.Command {
 	var output hitsOutput
+	var clusterFiles []string
 	cmd := &cobra.Command{
 		Use:   "merge-searches DIR...",
-		Short: "Join the slices of one search, and name any that is missing",
+		Short: "Join the slices or the clusters of one search, and name any that is missing",
 		Long: `Merge-searches writes the hits and the blind spots of the folders that
 'search --slice I/N --out DIR' has left, as one search would have. It calls no
 server, and trusts the folders. A slice that is missing makes it incomplete.
 
+If the fleet has several clusters, search each with --out, and name every one of
+them here with --cluster. Hosts are then written as HOST@CLUSTER, and a cluster
+that has no folder makes it incomplete.
+
 ` + verdictHelp,
-		Example: "  shardwitness merge-searches slice-0 slice-1 slice-2 --report hits.html",
+		Example: `  shardwitness merge-searches slice-0 slice-1 slice-2 --report hits.html
+  shardwitness merge-searches --cluster east.json --cluster west.json east west`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, dirs []string) error {
 			if err := output.checkSparesSearches(dirs...); err != nil {
 				return err
 			}
 			process.ShapeRebuildHeap()
-			return output.produce(cmd, "", nil, func(string) (*search.Outcome, error) { return search.Merge(dirs...) })
+			return output.produce(cmd, "", clusterFiles, func(string) (*search.Outcome, error) { return mergeSearches(clusterFiles, dirs) })
 		},
 	}
 	output.flags(cmd)
+	cmd.Flags().StringArrayVar(&clusterFiles, "cluster", nil, "the cluster `FILE` of one of the fleet's several clusters (repeatable)")
 	return cmd
+}
+
+func mergeSearches(clusterFiles, dirs []string) (*search.Outcome, error) {
+	if len(clusterFiles) == 0 {
+		return search.Merge(dirs...)
+	}
+	var clusters []*trust.Cluster
+	for _, file := range clusterFiles {
+		cluster, err := identity.LoadCluster(file)
+		if err != nil {
+			return nil, err
+		}
+		clusters = append(clusters, cluster)
+	}
+	return search.MergeClusters(clusters, dirs...)
 }

@@ -115,27 +115,34 @@ func firstPatterns(patterns []string) []string {
 	return append([]string{}, patterns[:min(len(patterns), patternsReported)]...)
 }
 
-func (s *Search) newOrder(round fleet.Round) order {
-	q := s.question
+// digest stands for q, apart from its window, as it is put to one authority's cluster with its inventory.
+func (q *Question) digest(authority string, inventory []string, fromImages bool) string {
 	digest := sha256.New()
-	fmt.Fprintf(digest, "%s %#v %d %q %q %q", round.Investigator.Authority(), q.Options, q.Context, q.Hosts, q.Sources, q.Inventory)
+	fmt.Fprintf(digest, "%s %#v %d %q %q %q", authority, q.Options, q.Context, q.Hosts, q.Sources, inventory)
 	if !q.Conditions.IsEmpty() {
 		fmt.Fprintf(digest, " in %q and %q not %q", q.Networks, q.And, q.Not)
 	}
+	if fromImages {
+		fmt.Fprint(digest, " from images")
+	}
+	if q.Index != nil {
+		fmt.Fprintf(digest, " by the index of %q", q.Index.Indexer)
+	}
+	return fmt.Sprintf("%x", digest.Sum(nil))
+}
+
+func (s *Search) newOrder(round fleet.Round) order {
+	q := s.question
 	var and [][]string
 	for _, spellings := range q.And {
 		and = append(and, firstPatterns(spellings))
 	}
-	if round.Investigator.ReadsImages() {
-		fmt.Fprint(digest, " from images")
-	}
 	var indexer string
 	if q.Index != nil {
 		indexer = q.Index.Indexer
-		fmt.Fprintf(digest, " by the index of %q", indexer)
 	}
 	return order{
-		Digest:        fmt.Sprintf("%x", digest.Sum(nil)),
+		Digest:        q.digest(round.Investigator.Authority(), q.Inventory, round.Investigator.ReadsImages()),
 		FromImages:    round.Investigator.ReadsImages(),
 		WindowAsTyped: q.WindowAsTyped,
 		Slice:         round.Slice,
@@ -170,6 +177,12 @@ type part struct {
 	// These are as in a Report.
 	LeftOutUpTo   time.Time `json:"lives_left_out_up_to,omitzero"`
 	UnusableFiles int       `json:"unusable_files,omitzero"`
+
+	// Cluster is its ID. Question is the order's digest without the cluster and its inventory, and so the same in all clusters of a fleet.
+	Cluster  string `json:"cluster,omitzero"`
+	Question string `json:"question_in_any_cluster,omitzero"`
+
+	dir string // from which it was read
 }
 
 // A folder is where one search keeps its results.
@@ -332,7 +345,7 @@ func byName(a, b *hostResult) int { return cmp.Compare(a.Host, b.Host) }
 
 // readPart reads a folder in which a search has finished.
 func readPart(dir string) (*part, error) {
-	p := new(part)
+	p := &part{dir: dir}
 	err := readJSON(filepath.Join(dir, partFile), p)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("no search has finished in %s: run its command again, or leave the folder out", dir)

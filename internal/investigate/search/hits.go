@@ -134,6 +134,7 @@ type hitsReader struct {
 	in       *bufio.Reader
 	encoded  []byte
 	backlogs []span
+	host     string // see strand
 }
 
 // next reads the next hit, or returns io.EOF.
@@ -155,6 +156,7 @@ func (r *hitsReader) next() error {
 	if err := r.hit.decode(r.encoded[:length]); err != nil {
 		return err
 	}
+	r.hit.Host = cmp.Or(r.host, r.hit.Host)
 	for _, backlog := range r.backlogs {
 		if backlog.has(r.hit.Time) {
 			r.hit.IsAfterStop = true

@@ -2,7 +2,6 @@ package search
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -174,53 +173,4 @@ func (r *Report) addExpiredHosts(upTo time.Time) {
 		spot.Until = end
 	}
 	r.BlindSpots = append(r.BlindSpots, spot)
-}
-
-// Merge joins the slices of one search, from their folders. A slice that is missing is a blind spot.
-func Merge(dirs ...string) (*Outcome, error) {
-	var parts []*part
-	dirOf := map[uint64]string{} // by the slice's index
-	for _, dir := range dirs {
-		p, err := readPart(dir)
-		if err != nil {
-			return nil, err
-		}
-		parts = append(parts, p)
-		if err := p.checkBelongsWith(parts[0]); err != nil {
-			return nil, fmt.Errorf("%s and %s are not of one search: %w", dirs[0], dir, err)
-		}
-		if other, isTaken := dirOf[p.Order.Slice.Index]; isTaken {
-			return nil, fmt.Errorf("%s and %s have the same hosts: give each slice once", other, dir)
-		}
-		dirOf[p.Order.Slice.Index] = dir
-	}
-
-	o := newOutcome(parts...)
-	o.Report.Slice = fleet.Slice{}
-	count := parts[0].Order.Slice.Of
-	var missing []string
-	for index := uint64(0); index < count && len(missing) < fleet.HostsNamed; index++ {
-		if dirOf[index] == "" {
-			missing = append(missing, fleet.Slice{Index: index, Of: count}.String())
-		}
-	}
-	if len(missing) > 0 {
-		o.Report.addUnknownHosts(fmt.Sprintf("%d of the %d slices are missing: %s", count-uint64(len(dirOf)), count, fleet.FirstHosts(missing)))
-	}
-	return o, nil
-}
-
-func (p *part) checkBelongsWith(first *part) error {
-	a, b := &first.Order, &p.Order
-	switch {
-	case a.Digest != b.Digest:
-		return fmt.Errorf("their clusters, patterns, hosts, sources, inventories or indexers differ")
-	case !a.Since.Equal(b.Since) || !a.Until.Equal(b.Until) || !maps.EqualFunc(a.Ends, b.Ends, time.Time.Equal):
-		return fmt.Errorf("their windows differ, so give each slice the same --since and --until, as dates")
-	case a.Slice.Of != b.Slice.Of:
-		return fmt.Errorf("they divide the hosts in different ways")
-	case !slices.Equal(first.Grant, p.Grant):
-		return fmt.Errorf("their grants cover different hosts")
-	}
-	return nil
 }

@@ -122,6 +122,8 @@ func (s *Search) carryOut(ctx context.Context, wanted order, round fleet.Round, 
 	r := &run{Search: s, investigator: round.Investigator, folder: folder, contextRoom: new(room), results: map[string]*hostResult{}, kept: map[string]bool{}}
 	r.hostCount = len(scope.hosts) * int(max(round.Slice.Of, 1))
 	part := &part{Order: folder.order, Unlisted: !scope.isComplete, Grant: round.Investigator.Patterns()}
+	part.Cluster = clusterID(round.Investigator.Servers().Cluster())
+	part.Question = s.question.digest("", nil, folder.order.FromImages)
 	if !s.namesEachHost() {
 		part.LeftOutUpTo = fleet.LeftOutOf(folder.order.Since, round.Investigator)
 	}

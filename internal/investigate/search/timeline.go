@@ -19,10 +19,11 @@ type strand struct {
 	path     string
 	key      scratchKey
 	backlogs []span
+	host     string // what its hits' host is to be called, unless that is empty
 }
 
 func (h *hostResult) strand() strand {
-	return strand{path: h.hitsPath, key: h.hitsKey, backlogs: h.Backlogs}
+	return strand{path: h.hitsPath, key: h.hitsKey, backlogs: h.Backlogs, host: h.Host}
 }
 
 // Each passes on all hits, in the order of their times. Each host's stay in the order of
@@ -75,7 +76,7 @@ func merge(ctx context.Context, strands []strand, timeOf func(*Hit) time.Time, e
 		if err != nil {
 			return fmt.Errorf("%s: %w", s.path, err)
 		}
-		r := &hitsReader{in: bufio.NewReaderSize(hits, fileBuffer), backlogs: s.backlogs, timeOf: timeOf}
+		r := &hitsReader{in: bufio.NewReaderSize(hits, fileBuffer), backlogs: s.backlogs, host: s.host, timeOf: timeOf}
 		if err := r.next(); err != nil {
 			return fmt.Errorf("%s: %w", s.path, err)
 		}
