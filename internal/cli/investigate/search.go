@@ -220,7 +220,7 @@ that has no folder makes it incomplete.
 ` + verdictHelp,
 		Example: `  shardwitness merge-searches slice-0 slice-1 slice-2 --report hits.html
   shardwitness merge-searches --cluster east.json --cluster west.json east west`,
-		Args:    cobra.MinimumNArgs(1),
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, dirs []string) error {
 			if err := output.checkSparesSearches(dirs...); err != nil {
 				return err

@@ -31,6 +31,13 @@ var samples = []struct{ entry, format, time, summary, field, value string }{
 			`{"timeUnixNano":"1799578800000000005","body":{"stringValue":"paid"},"attributes":[{"key":"cents","value":{"intValue":"12"}}]}]}]}]}`,
 		"otlp", "2027-01-10T11:00:00.000000005Z", "shop: paid", "attributes.cents", "12",
 	},
+	{
+		`{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"severityNumber":17,"eventName":"theft","observedTimeUnixNano":"1799578800000000005","body":{"kvlistValue":{"values":[` +
+			`{"key":"to","value":{"arrayValue":{"values":[{"stringValue":"a\"<"},{"doubleValue":1.5},{"boolValue":false},{}]}}},{"key":"to","value":{"kvlistValue":{}}}]}}}]}]}]}`,
+		"otlp", "2027-01-10T11:00:00.000000005Z", `{"to":["a\"<","1.5","false",""],"to":{}}`, "event_name", "theft",
+	},
+	{`{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"severityNumber":17,"body":{"bytesValue":"Ynl0ZXMgaGVyZQ=="}}]}]}]}`, "otlp", "", "bytes here", "severity_number", "17"},
+	{`{"__REALTIME_TIMESTAMP":"1799578800000000","_SOURCE_REALTIME_TIMESTAMP":"junk","MESSAGE":"x","A":"b"}`, "journal", "2027-01-10T11:00:00Z", "x", "A", "b"},
 	{"type=PROCTITLE msg=audit(1799578800.488:389): proctitle=6E630078", "auditd", "2027-01-10T11:00:00.488Z", `PROCTITLE: proctitle="nc x"`, "sequence", "389"},
 	{"node=web type=SOCKADDR msg=audit(1799578800.000:1): saddr=020001BBCB0071420000000000000000", "auditd", "2027-01-10T11:00:00Z", "SOCKADDR: addr=203.0.113.66 family=ipv4 port=443", "node", "web"},
 }
