@@ -162,14 +162,18 @@ func (d *dialler) detach() {
 // noteEnd acts on why a connection ended, or could not be made.
 func (d *dialler) noteEnd(err error) {
 	f := d.fanout
+	refusal, isRefusal := errors.AsType[*wire.Error](err)
 	if !d.isDown {
-		f.config.Log.Warn("no connection to a server", "server", d.server, "error", err)
+		reason := "error"
+		if isRefusal {
+			reason = "only_this_server_claims" // it may be a liar, and its words must not pass for ours
+		}
+		f.config.Log.Warn("no connection to a server", "server", d.server, reason, err)
 		d.isDown = true
 	}
 	if errors.Is(err, wire.ErrLargeFrame) {
 		f.do(func(state *dispatcher) { state.sentLargeFrame(d.server, time.Now()) })
 	}
-	refusal, isRefusal := errors.AsType[*wire.Error](err)
 	if isRefusal && refusal.Code == wire.CodeDenied {
 		f.config.Carrier.Denied(d.server, refusal)
 	}
