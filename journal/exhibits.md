@@ -49,6 +49,7 @@ It costs 143 bytes for each later batch of the epoch, and about 4 kB. One line w
 hold lines of roughly 5,000 busy epochs. We could have left out the 64 bytes of each header that follow from the one before, and kept whole headers since every verifier reads those already.
 
 A start of an epoch that retired keys have dated is marked as in doubt. Here such keys simply do not count, which needs no mark.
+We first did that only for the receipts. An independent tester saw that three liars and one retired key could then backdate a line by their words.
 
 ## Small batches after a stop
 

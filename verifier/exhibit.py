@@ -78,6 +78,10 @@ class Batch(Header):
         return [entry._replace(origin=origin) for entry, origin in zip(entries, origins)] or entries
 
 
+def when_four_had_signed(times: list[int]) -> int | None:
+    return sorted(times)[THRESHOLD - 1] if len(times) >= THRESHOLD else None
+
+
 class Sequel:
     """The headers after an epoch's first exhibited batch, and the checkpoint that follows them."""
 
@@ -101,7 +105,7 @@ class Sequel:
         for receipt in self.receipts:
             if receipt.covers(newest, newest.version, self.checkpoint.hash):
                 times.setdefault(receipt.server, receipt.time)
-        return sorted(times.values())[THRESHOLD - 1] if len(times) >= THRESHOLD else None
+        return when_four_had_signed(list(times.values()))
 
 
 class Line(NamedTuple):
@@ -110,8 +114,7 @@ class Line(NamedTuple):
     entry: Entry
     witnessed: int | None
     is_chosen: bool
-    held: int
-    existed_by: int
+    existed_by: int | None
 
 
 class Epoch:
@@ -130,15 +133,16 @@ class Epoch:
         require(c.marked, "an epoch is from before the switch to agreement", "unmarked")
         witnessed = witnessed_time(cluster, c.receipt_version, c.hash, self.receipts)
         require(witnessed is not None or not self.receipts, "an epoch's receipts do not save it", "not-saved")
+        by_sequel = None
+        if self.sequel:
+            self.sequel.check(cluster, self.batches)
+            by_sequel = self.sequel.existed_by(newest)
         lines: list[Line] = []
         for batch in self.batches:
             chosen = set(batch.chosen)
-            held = sorted(word.time for word in batch.words)[THRESHOLD - 1]
-            lines += [Line(host.decode(), life, entry, witnessed, place in chosen, held, held) for place, entry in enumerate(batch.open(cluster, c))]
-        if self.sequel:
-            self.sequel.check(cluster, self.batches)
-            if (existed_by := self.sequel.existed_by(newest)) is not None:
-                lines = [line._replace(existed_by=min(existed_by, line.held)) for line in lines]
+            by_words = when_four_had_signed([word.time for word in batch.words if word.verifies(newest)])
+            existed_by = min((time for time in (by_sequel, by_words) if time is not None), default=None)
+            lines += [Line(host.decode(), life, entry, witnessed, place in chosen, existed_by) for place, entry in enumerate(batch.open(cluster, c))]
         return lines
 
     def date_is_in_doubt(self, cluster: Cluster, newest: Cluster) -> bool:

@@ -377,7 +377,9 @@ def show_exhibit(x: Exhibit, trusted: Cluster, args: argparse.Namespace, out: Bi
               "entries": len(chosen), "extra_entries": len(x.lines) - len(chosen), "investigator": x.grant.holder.decode(),
               "made": rfc3339(x.made), "made_with": x.program, "exhibit_sha256": x.sha256.hex(),
               "cluster": x.cluster.name.decode(), "authority": x.cluster.authority.hex()}
-    report["lines"] = [{"line": f"{line.host}/{line.life}:{line.entry.seq}", "existed_by": rfc3339(line.existed_by)} for line in chosen]
+    for line in chosen:
+        date = {} if line.existed_by is None else {"existed_by": rfc3339(line.existed_by)}
+        report.setdefault("lines", []).append({"line": f"{line.host}/{line.life}:{line.entry.seq}"} | date)
     if x.uncommitted:
         report.update(verdict="open", uncommitted_entries=x.uncommitted)
         print(f"The batches of {x.uncommitted} of the lines do not commit to their keys. If a thief sealed one, it may have a second reading.", file=sys.stderr)

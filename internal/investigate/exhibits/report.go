@@ -46,7 +46,7 @@ type Report struct {
 // A DatedLine is an exhibited line, with the time by which the servers show it to have existed.
 type DatedLine struct {
 	Line      string    `json:"line"` // as HOST/LIFE:SEQ
-	ExistedBy time.Time `json:"existed_by"`
+	ExistedBy time.Time `json:"existed_by,omitzero"`
 }
 
 // NewReport takes the name and version of the program that has verified the exhibit.

@@ -178,6 +178,15 @@ func (d *draft) date() *Sequel {
 	return sequel
 }
 
+func (d *draft) backdateWords(servers int) {
+	for _, batch := range d.epoch.Batches {
+		for server := range servers {
+			batch.Words[server].Time -= (48 * time.Hour).Microseconds()
+			batch.Words[server].Sign(d.world.Cluster.ID(), d.world.Servers[server].Link())
+		}
+	}
+}
+
 var cases = []struct {
 	name, expect string
 	change       func(d *draft)
@@ -302,6 +311,12 @@ var cases = []struct {
 	}},
 	{"a sequel with a backdated receipt", "not-saved", func(d *draft) { d.date().Receipts[3].Time-- }},
 	{"a sequel whose checkpoint is not the host's", "checkpoint-signature", func(d *draft) { d.date().Checkpoint.Signature[0]++ }},
+	{"words that three liars and a retired key have backdated", "ok", func(d *draft) {
+		d.date()
+		d.epoch.Sequel = nil
+		d.backdateWords(4)
+		d.trusted = d.rekey(0)
+	}},
 }
 
 // A vector's exhibit is so many bytes of the first one's, and then its own.
@@ -324,7 +339,8 @@ type result struct {
 	InDoubt   bool     `json:"in_doubt,omitzero"`
 
 	Uncommitted int   `json:"uncommitted,omitzero"`
-	ExistedBy   int64 `json:"existed_by,omitzero"`
+	ExistedBy   int64 `json:"existed_by,omitzero"` // unless it is that of all the words
+	Undated     bool  `json:"undated,omitzero"`
 }
 
 var steps = map[error]string{
@@ -352,7 +368,8 @@ func outcome(trusted *trust.Cluster, file []byte) (step string, got result) {
 		if !e.Witnessed.IsZero() {
 			got.Witnessed = e.Witnessed.UnixMicro()
 		}
-		if !e.ExistedBy.Equal(e.Held) {
+		got.Undated = e.ExistedBy.IsZero()
+		if !got.Undated && !e.ExistedBy.Equal(e.Held) {
 			got.ExistedBy = e.ExistedBy.UnixMicro()
 		}
 	}
@@ -478,7 +495,7 @@ func TestALineExistedWhenFourPresentKeysHadSignedForTheNextCheckpoint(t *testing
 	for _, c := range []struct {
 		trusted *trust.Cluster
 		want    int64
-	}{{d.trusted, receipts[3].Time}, {d.rekey(0, 1, 2), receipts[6].Time}, {d.rekey(0, 1, 2, 3), d.host.Now}} {
+	}{{d.trusted, receipts[3].Time}, {d.rekey(0, 1, 2), receipts[6].Time}, {d.rekey(0, 1, 2, 3), time.Time{}.UnixMicro()}} {
 		p, err := Verify(c.trusted, d.file())
 		must(t, err)
 		for _, e := range p.Entries {
@@ -486,6 +503,15 @@ func TestALineExistedWhenFourPresentKeysHadSignedForTheNextCheckpoint(t *testing
 				t.Errorf("with the keys %010b retired, entry %d existed by %d, want %d", p.RetiredKeys, e.Seq, e.ExistedBy.UnixMicro(), c.want)
 			}
 		}
+	}
+}
+
+func TestThreeLiarsAndARetiredKeyCannotMakeALineLookOld(t *testing.T) {
+	d := newDraft(t)
+	want := d.date().Receipts[4].Time
+	d.backdateWords(4)
+	if step, got := outcome(d.rekey(0), d.file()); got.ExistedBy != want {
+		t.Errorf("%s, %+v; want that it existed by %d", step, got, want)
 	}
 }
 

@@ -3,11 +3,13 @@ package exhibit
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
+	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
 )
 
 // This file shows by when an epoch's exhibited batches existed (R42).
@@ -55,10 +57,8 @@ func (s *Sequel) check(epoch *Epoch, cluster *trust.Cluster) error {
 	return nil
 }
 
-// existedBy returns the time by which four servers, and so an honest one, had signed for the checkpoint.
-//
-// Only the keys that are still theirs count. With retired ones, a thief could make a late line look old.
-func (s *Sequel) existedBy(newest *trust.Cluster) (time int64, isShown bool) {
+// existedBy goes by the receipts under the keys that are still their servers'.
+func (s *Sequel) existedBy(newest *trust.Cluster) time.Time {
 	hash := s.Checkpoint.Hash()
 	var servers disperse.Set
 	var times []int64
@@ -68,11 +68,37 @@ func (s *Sequel) existedBy(newest *trust.Cluster) (time int64, isShown bool) {
 			times = append(times, receipt.Time)
 		}
 	}
+	return whenFourHadSigned(times)
+}
+
+// existedBy goes by the words of the servers that have not been re-keyed.
+func (batch *Batch) existedBy(rekeyed disperse.Set) time.Time {
+	var times []int64
+	for i := range batch.Words {
+		if word := &batch.Words[i]; !rekeyed.Has(int(word.Server)) {
+			times = append(times, word.Time)
+		}
+	}
+	return whenFourHadSigned(times)
+}
+
+// whenFourHadSigned takes the times of different servers, and returns zero if they are fewer than four.
+//
+// One of the four is honest, as long as only present keys count. With retired ones, a thief could make a late line look old.
+func whenFourHadSigned(times []int64) time.Time {
 	if len(times) < disperse.Needed {
-		return 0, false
+		return time.Time{}
 	}
 	slices.Sort(times)
-	return times[disperse.Needed-1], true
+	return verdict.TimeOf(times[disperse.Needed-1])
+}
+
+// earlierOf passes over a time that is zero.
+func earlierOf(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
 }
 
 func (x *Exhibit) hasSequel() bool {

@@ -63,7 +63,7 @@ type Entry struct {
 	IsChosen bool
 	HeldBy   disperse.Set
 	Held     time.Time // the fourth earliest time of their words
-	// ExistedBy is when four servers had signed for the checkpoint after it, or else it is Held.
+	// ExistedBy is when four servers had signed for it or for the checkpoint after it, under their present keys. It is zero if fewer have.
 	ExistedBy time.Time
 	// DateIsInDoubt means that the receipts under the servers' present keys do not bear Witnessed out.
 	DateIsInDoubt bool
@@ -201,30 +201,21 @@ func (p *Proven) addEpoch(epoch *Epoch, known *chain.Checkpoint, newest *trust.C
 		template.Witnessed = verdict.TimeOf(witnessed)
 		template.DateIsInDoubt = !epoch.presentKeysBearOut(template.Witnessed, newest)
 	}
-	first := len(p.Entries)
+	var bySequel time.Time
+	if epoch.Sequel != nil {
+		if err := epoch.Sequel.check(epoch, p.Cluster); err != nil {
+			return err
+		}
+		bySequel = epoch.Sequel.existedBy(newest)
+	}
+	rekeyed := retiredSince(p.Cluster, newest)
 	for _, batch := range epoch.Batches {
+		template.ExistedBy = earlierOf(bySequel, batch.existedBy(rekeyed))
 		if err := p.addBatch(c, batch, template); err != nil {
 			return fmt.Errorf("batch %d: %w", batch.Index, err)
 		}
 	}
-	if epoch.Sequel == nil {
-		return nil
-	}
-	if err := epoch.Sequel.check(epoch, p.Cluster); err != nil {
-		return err
-	}
-	if existedBy, isShown := epoch.Sequel.existedBy(newest); isShown {
-		dateNoLaterThan(verdict.TimeOf(existedBy), p.Entries[first:])
-	}
 	return nil
-}
-
-func dateNoLaterThan(existedBy time.Time, entries []Entry) {
-	for i := range entries {
-		if existedBy.Before(entries[i].ExistedBy) {
-			entries[i].ExistedBy = existedBy
-		}
-	}
 }
 
 // ClockError is by how much two honest clocks may differ (R25).
@@ -266,7 +257,6 @@ func (p *Proven) addBatch(c *chain.Checkpoint, batch *Batch, entry Entry) (err e
 		return err
 	}
 
-	entry.ExistedBy = entry.Held
 	entry.IsUncommitted = !seal.CommitsToKey(batch.Ciphertext)
 
 	p.Batches++

@@ -86,7 +86,7 @@ def differences(first, second):
     if "exhibit_sha256" in first.report:
         a, b = (report | {"made": datetime.fromisoformat(report["made"]), "verified_with": ""} for report in (first.report, second.report))
         for line in a["lines"] + b["lines"]:
-            line["existed_by"] = datetime.fromisoformat(line["existed_by"])
+            line["existed_by"] = "existed_by" in line and datetime.fromisoformat(line["existed_by"])
         if a != b:
             yield f"the exhibit's report is {a} in Go and {b} in Python"
         return

@@ -175,10 +175,11 @@ def exhibits(case: dict, result: dict) -> None:
     trusted = Cluster(case.get("file", first["file"]).encode())
     x = Exhibit(unhex(first["bytes"])[:case.get("of_first", 0)] + unhex(case["bytes"]), trusted)
     lines = [f"{host}/{life}:{e.seq} {e.time} [{e.origin.source}] [{e.origin.sender}] {e.data.decode()}"
-             for host, life, e, _, is_chosen, _, _ in x.lines if is_chosen]
+             for host, life, e, _, is_chosen, _ in x.lines if is_chosen]
     result.update(lines=lines, extra=len(x.lines) - len(lines), witnessed=x.lines[-1].witnessed, rekeyed=x.rekeyed_since(trusted))
     result.update(revoked=len(x.revoked_lives), retired=len(x.retired_lives), in_doubt=x.dates_in_doubt > 0, uncommitted=x.uncommitted)
-    result.update(existed_by=x.lines[-1].existed_by if x.lines[-1].existed_by != x.lines[-1].held else 0)
+    existed_by, by_all_words = x.lines[-1].existed_by, sorted(word.time for word in x.epochs[-1].batches[-1].words)[3]
+    result.update(existed_by=existed_by if existed_by != by_all_words else None, undated=existed_by is None)
 
 
 def cuts(case, result):
