@@ -11,7 +11,7 @@ import (
 // a hedge which would only wait in the same queue (R32).
 //
 // It times pings, which wait behind the offers on a link and in a server's sockets, and adds the wait in
-// the relay's own line. Saves alone would not do, since a stolen host can make its own as slow as it likes.
+// the relay's own line. Saves count only for a little, since a stolen host can make its own as slow as it likes.
 
 // NoQuorum is the Queue of a Fanout that has fewer than seven connections.
 const NoQuorum = time.Minute
@@ -66,6 +66,15 @@ func (d *dispatcher) queue(now time.Time) time.Duration {
 	return queue
 }
 
+// queueInSaves returns the queue that would make this relay's own saves as late as they are just now.
+//
+// Busy servers draw out their syncs and rounds before any ping waits. Every relay is then a little late, and a hedge gains
+// nothing. A thief with several hosts can feign that on an idle relay, so it counts only up to a short queue.
+func (d *dispatcher) queueInSaves(now time.Time) time.Duration {
+	lateBy := max(d.begun.unsavedFor(now)-usualSave, 0)
+	return min(lateBy/queuesInASave, longestQueueInSaves)
+}
+
 // neededQueue returns how much longer than the distance the slowest server takes that a save needs. Seven must be connected.
 //
 // That is the seventh quickest, unless liars among those read quickly and do not vote. A slower server therefore counts
@@ -100,4 +109,12 @@ func (f *Fanout) Queue() time.Duration {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.dispatcher.queue(time.Now())
+}
+
+// QueueForAHedge is Queue, or what the relay's own late saves show if that is more.
+func (f *Fanout) QueueForAHedge() time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now := time.Now()
+	return max(f.dispatcher.queue(now), f.dispatcher.queueInSaves(now))
 }

@@ -107,3 +107,18 @@ func TestAThiefAndALiarCannotFeignAQueue(t *testing.T) {
 		}
 	}
 }
+
+// R32. The servers answer every ping at once, and save nothing of forty hosts.
+func TestLateSavesAloneCountAsAShortQueue(t *testing.T) {
+	r := newBegunRig(t)
+	expect := func(after, want time.Duration) {
+		t.Helper()
+		r.play(after, true, disperse.Everyone)
+		if got := r.d.queueInSaves(r.now); (got - want).Abs() > 3*time.Millisecond {
+			t.Errorf("the queue is taken to be %v, and not %v", got, want)
+		}
+	}
+	expect(50*time.Millisecond, 0) // the oldest has waited for usualSave
+	expect(60*time.Millisecond, 20*time.Millisecond)
+	expect(time.Second, longestQueueInSaves)
+}

@@ -119,6 +119,11 @@ const (
 	overtakenAtTimes   = 2
 	hostsOfLateSaves   = 8
 	mostOffersSearched = 256
+
+	// See queueInSaves. A host waits four times the longest for a hedge, which doubles its usual wait.
+	usualSave           = 80 * time.Millisecond
+	queuesInASave       = 3 // as an offer, as echoes, and as the word that it is stored
+	longestQueueInSaves = 30 * time.Millisecond
 )
 
 // How far a relay runs ahead of the servers. journal/horizon.md has the measurements.
