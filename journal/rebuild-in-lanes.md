@@ -58,3 +58,26 @@ These are parts of the search's profile after the changes.
 | The ratchets | 5% | Each step waits for the last, so only several epochs at once could fill lanes. |
 
 A rebuild also hashes and writes its output, one block after another.
+
+## A last look
+
+100 hosts had written 749,861 entries of generated text, nine to a batch. The cluster and the reader shared four cores of a busy machine.
+`search` took 4.1 to 4.6 µs an entry, and `rebuild --all` 4.0 to 4.5 in JSON, with their starts. Those batches are twice the usual size, so this is no gain over the earlier 5.6 and 7. **The roofline of 2.75 stays missed.**
+
+| Part of the profile | `search` | `rebuild --all` |
+|---|---|---|
+| SHA-256 for the shares' root, the tags and the ratchets | 24% | 25% |
+| An entry's views, and the matching | 25% | |
+| Making the JSON, hashing it and writing it | | 18% |
+| Receiving | 10% | 10% |
+| Signatures | 7% | 8% |
+
+The one waste that showed was in the views. Each entry was searched for ` argc=`, and Go's search stops at every place with the first byte, here a space. Such markers are now found by a rare byte.
+These are nanoseconds for all views of a line, the best of six alternating runs. The views of all lines were the same before and after.
+
+| Apache | `auth.log` | nginx in JSON | auditd | The generated text |
+|---|---|---|---|---|
+| 713, then 365 | 271, then 151 | 2,951, then 2,086 | 881, then 909 | 791, then 633 |
+
+In a whole search of the generated text that gain was within the noise of five alternating runs. Eight or 32 hosts at a time, in place of all, gained nothing that three runs could show.
+We saw nothing else that is both over 3% and avoidable with the standard library's cryptography and today's fetches.

@@ -119,9 +119,11 @@ func describeSocketAddress(raw []byte) (_ string, isKnown bool) {
 	return fmt.Sprintf("{ saddr_fam=%s laddr=%s lport=%d } %s", name, address, port, netip.AddrPortFrom(address.Unmap(), port)), true
 }
 
+var argumentCount = newMarker(" argc=", '=')
+
 // commandLine is a decoder. It joins the arguments of an EXECVE record, such as: argc=2 a0="curl" a1="198.51.100.1".
 func commandLine(to, text []byte) (_ []byte, isDecoded bool) {
-	_, fields, isExecve := bytes.Cut(text, []byte(" argc="))
+	fields, isExecve := argumentCount.after(text)
 	if !isExecve {
 		return to, false
 	}

@@ -75,15 +75,15 @@ func bytesInJSON(text []byte) iter.Seq[[]byte] {
 	}
 }
 
-var membersInBase64 = [][]byte{[]byte(`bytesValue"`), []byte(`bytes_value"`), []byte(`protobuf"`)}
+var membersInBase64 = []marker{newMarker(`bytesValue"`, 'V'), newMarker(`bytes_value"`, 'y'), newMarker(`protobuf"`, 'f')}
 
 // OTLP/JSON allows both alphabets of base64, with or without padding.
 var toRawBase64 = strings.NewReplacer("-", "+", "_", "/", "=", "")
 
-func eachInBase64(text, member []byte, yield func([]byte) bool) (goesOn bool) {
+func eachInBase64(text []byte, member marker, yield func([]byte) bool) (goesOn bool) {
 	for {
 		var hasMember bool
-		if _, text, hasMember = bytes.Cut(text, member); !hasMember {
+		if text, hasMember = member.after(text); !hasMember {
 			return true
 		}
 		quoted, isString := bytes.CutPrefix(bytes.TrimLeft(text, ":"+jsonSpace), []byte(`"`))
