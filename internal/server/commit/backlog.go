@@ -13,8 +13,8 @@ import (
 // what is on its way, with the time that those offers lack. But the relays may all be hostile (R29). So they are believed
 // for believedAtOnce, and earn that back only while they claim no queue. Liars can thus slow repair by a third at most.
 //
-// A server that saves wait for does not let it come to a queue. It stands back as soon as hosts linger longer than they
-// would like to, out of the same third. It leaves some of that for a true backlog, and then earns all of it back.
+// With three peers out, every save waits for this server, and it does not let it come to a queue. It stands back as soon as
+// hosts linger longer than the least, out of the same third. It leaves some of that for a true backlog, and then earns all of it back.
 type backlog struct {
 	believed   time.Duration // and not yet earned back
 	lastAt     time.Duration // uptime
@@ -64,7 +64,7 @@ func (c *Committer) heededBacklog(now time.Duration) time.Duration {
 	inTransit := c.transit.usualWait(now)
 	inForce := c.loads.InForce()
 	if c.load.isHeavy() {
-		if inForce > 0 && c.config.IsNeeded != nil && c.config.IsNeeded() {
+		if inForce > 0 && c.loads.areThreeOut() {
 			inTransit = max(inTransit, c.backlog.whileNeeded())
 		}
 		inTransit = c.backlog.bridge(now, inTransit)

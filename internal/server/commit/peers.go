@@ -43,6 +43,9 @@ func (l *Loads) Of(server int) uint8 { return uint8(l.servers[server].load.Load(
 // NoteBystanders takes the peers that do little towards saves.
 func (l *Loads) NoteBystanders(peers disperse.Set) { l.bystanders.Store(uint32(peers)) }
 
+// areThreeOut reports whether so many peers do little towards saves that none can do without this server.
+func (l *Loads) areThreeOut() bool { return disperse.Set(l.bystanders.Load()).Len() >= disperse.Liars }
+
 // InForce returns the load that the hosts go by.
 func (l *Loads) InForce() uint8 {
 	return max(l.seventhOf(disperse.Everyone), min(l.OfHelpers(), quorum.Overloaded-1))

@@ -70,9 +70,6 @@ const (
 	maxQueuedQuestions = 16
 )
 
-// judgeNeedEvery is long against the time between a vote and the peers' word that they have stored its record.
-const judgeNeedEvery = 400 * time.Millisecond
-
 // A peer that is to vouch for a record has usually just been offered it, and needs one sync.
 const (
 	askVoucherEvery       = 10 * time.Millisecond

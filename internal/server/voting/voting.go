@@ -78,7 +78,6 @@ type Voter struct {
 	mu    sync.Mutex
 	clock clock
 	count *agree.Count[ledger.Ballot]
-	need  atomic.Pointer[need] // it changes only under mu
 
 	// These are on their way to the count.
 	uncounted *uncountedFrames
@@ -142,26 +141,12 @@ func (v *Voter) Hears() disperse.Set {
 	return v.count.Hears(v.clock.now())
 }
 
-// IsNeeded reports whether there have lately been votes with which fewer than seven peers have kept up.
-// Saves then wait for this server.
+// IsNeeded reports whether there have been votes since the last call, with which fewer than seven peers have kept up.
 func (v *Voter) IsNeeded() bool {
-	now := v.config.Uptime()
-	last := v.need.Load()
-	if last != nil && now-last.foundAt < judgeNeedEvery {
-		return last.isNeeded
-	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.need.Load() == last {
-		wereAny := v.count.Opened() > 0
-		v.need.Store(&need{isNeeded: v.count.TakePromptPeers().Len() < disperse.Quorum && wereAny, foundAt: now})
-	}
-	return v.need.Load().isNeeded
-}
-
-type need struct {
-	isNeeded bool
-	foundAt  time.Duration // uptime
+	wereAny := v.count.Opened() > 0
+	return v.count.TakePromptPeers().Len() < disperse.Quorum && wereAny
 }
 
 // Asked returns how many times a record has been asked about.

@@ -83,7 +83,7 @@ func floorFor(hosts int, mostFloor int64) int64 {
 type Server interface {
 	Index() int
 	WritingHosts() int
-	// IsNeeded reports whether saves have lately depended on this server.
+	// IsNeeded reports whether saves have depended on this server since the last call.
 	IsNeeded() bool
 }
 
