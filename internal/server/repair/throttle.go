@@ -12,7 +12,7 @@ import (
 //
 // The peers send no faster than the link can spare, however much is asked of them. But if that were more than
 // comes in a second or two, every answer would seem overdue, and more peers would be asked in vain.
-// One fetch may always be under way, so repair never stops.
+// One fetch may always be under way, so a small grant never stops repair.
 type throttle struct {
 	link  *spare.Link
 	queue waitingLine
@@ -22,7 +22,22 @@ type throttle struct {
 func newThrottle(link *spare.Link) *throttle { return &throttle{link: link, queue: newWaitingLine()} }
 
 // enter waits until so many more bytes may be asked for. Unless it fails, leave must follow.
+//
+// Thousands of fetches may be in line when a backlog begins, and would take their part of a full link for seconds. So they stop here.
 func (t *throttle) enter(ctx context.Context, bytes int) error {
+	if err := t.awaitRoom(ctx, bytes); err != nil {
+		return err
+	}
+	for t.link.State().HasBacklog {
+		if !sleep(ctx, heartbeat) {
+			t.leave(bytes)
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (t *throttle) awaitRoom(ctx context.Context, bytes int) error {
 	return t.queue.await(ctx, func() bool {
 		asked := int(t.asked.Load())
 		if asked > 0 && asked+bytes > t.link.State().Window() {
