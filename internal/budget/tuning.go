@@ -317,7 +317,7 @@ func Divide(limits Limits) Split {
 	s := Split{
 		LogsAtOnce:        logsAtOnce,
 		connectionsByPeer: min(maxConnectionsByPeer, max(8, files/8/peerCount)),
-		Queued:            min(64<<20, bytes/64),
+		Queued:            min(256<<20, bytes/64),
 		Ledger:            bytes / 16,
 		Waiting:           bytes / 16,
 		Echoes:            bytes / 32,
