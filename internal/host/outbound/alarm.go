@@ -3,11 +3,10 @@ package outbound
 import "time"
 
 // An alarm is a flushed batch. It goes by both relays at once, with all that is unsaved before it (R32).
-// This file says when it does so although the spare is slow, which means that the servers' links may be full.
 //
-// The loudest hosts flush so often that nearly all their batches would go twice over those links, and so would all
-// backlogs in an overload. So a large alarm that follows another or a backlog waits, but only until the main relay
-// is clearly slower than the spare.
+// But the loudest hosts flush so often that nearly all their batches would go twice over the servers' links, and so would all
+// backlogs in an overload. So a large alarm that follows another or a backlog is hedged as any batch is, and may be declined.
+// It waits for a slow spare's rest only until the main relay is clearly the slower one.
 
 // alarms is what a host remembers of its flushes.
 type alarms struct {

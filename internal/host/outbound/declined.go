@@ -10,7 +10,7 @@ import "time"
 
 // longestQueueFor returns Request.LongestQueue for an offer.
 //
-// An alarm, and all before it, may never be declined. Nor may anything that the main route cannot be counted on for.
+// What goes by both routes at once may never be declined. Nor may anything that the main route cannot be counted on for.
 func (o *Outbox) longestQueueFor(r *Route, it *Item, now time.Time) time.Duration {
 	if r != o.spare || it.serial < o.hosts[0].byBothBelow {
 		return 0

@@ -131,6 +131,20 @@ func TestAHostileRelayCannotHoldBackTheAlarmsOfAHostThatFlushesOften(t *testing.
 	}
 }
 
+// R32. Only its first alarm goes by both relays, however quick the spare is. A hostile relay then costs one hedge.
+func TestALoudHostThatFlushesOftenSendsLittleTwice(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2)
+	n.setTimes(map[string]time.Duration{"r0": linger + 10*time.Millisecond, "r1": linger + 10*time.Millisecond})
+	n.flushOften(8 * time.Second)
+	if n.offered["r1"] > mostHedges {
+		t.Errorf("with honest relays, the batches went by %v", n.offered)
+	}
+	n.setTimes(map[string]time.Duration{"r0": never, "r1": quick})
+	n.flushOften(8 * time.Second)
+	n.expectNoWaitOver(HedgeAfter + quick)
+}
+
 // R32. A copy of what is already on its way passes the queue once, and the original three times. Alarms are never declined, and so race.
 func TestAHostDoesNotChangeOverForAQueueThatItsSpareHasNamed(t *testing.T) {
 	const queue = 60 * time.Millisecond

@@ -130,11 +130,11 @@ func (o *Outbox) release(h *hostQueue, now time.Time) {
 		endsEpoch := it.Header.End != chain.More
 		it.keepsReceipts = it.IsCheckpoint() || endsEpoch || h.released < maxKeepingReceipts
 		h.released++
-		if goesByBothRoutes(it) {
-			h.byBothBelow = h.nextToRelease()
-		}
 		if it.Urgent {
 			o.noteAlarm(h, now)
+		}
+		if h.goesByBothRoutes(it) {
+			h.byBothBelow = h.nextToRelease()
 		}
 	}
 	if wasIdle {
