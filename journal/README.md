@@ -32,6 +32,7 @@ The last column says whether a decision still stands. A *record* decides nothing
 | Saving | | Status |
 |---|---|---|
 | [baseline.md](baseline.md) | The version that all others are measured against | Record |
+| [behind-a-slow-sync.md](behind-a-slow-sync.md) | Three bounds that turned a disk's delay into a limit on what a server takes in, and what replaced them | Stands |
 | [bytes-on-the-wire.md](bytes-on-the-wire.md) | Every byte that a server takes in for a share, and that a host gets back, and why none was removed | Stands |
 | [calls-in-an-overload.md](calls-in-an-overload.md) | Why saves still fell away in an overload of the processors after [the relays' bound](finishing-what-is-begun.md), and how R45 keeps its promise without sending a fleet direct | Stands |
 | [cheap-gains.md](cheap-gains.md) | Hashing in pairs, the ledger's lock and signing once in a beat, each timed alone, and why the rig's surveys were refused | Stands |
@@ -89,6 +90,7 @@ The last column says whether a decision still stands. A *record* decides nothing
 | [stalls.md](stalls.md) | What a host does when its saves stall | Stands |
 | [starved-agreement.md](starved-agreement.md) | Why starved servers put off a long backlog of one host | Stands |
 | [the-ledger-by-the-parcel.md](the-ledger-by-the-parcel.md) | What a batch costs between its check and its signature, why the ledger was not replaced by a "book", and what was done to it instead | Stands |
+| [three-out.md](three-out.md) | When the seven that are left put off repair, replays and lists, why the linger's rule stays, and what a returning server spends its first seconds on | Stands |
 | [time-to-saved-as-a-metric.md](time-to-saved-as-a-metric.md) | What `shardwitness_emitter_save_seconds` counts, and why it errs high | Stands |
 | [tricks.md](tricks.md) | What each trick on the runtime is worth, and which stay | Stands |
 | [waves.md](waves.md) | What makes a server with idle cores fall behind, what was changed, and why the ledger is still no "book" | Stands |
