@@ -38,14 +38,15 @@ The last column says whether a decision still stands. A *record* decides nothing
 | [cheap-gains.md](cheap-gains.md) | Hashing in pairs, the ledger's lock and signing once in a beat, each timed alone, and why the rig's surveys were refused | Stands |
 | [copies-in-an-overload.md](copies-in-an-overload.md) | Why hosts sent a quarter of their bytes twice just when the links were full | Stands |
 | [declared-rate.md](declared-rate.md) | Each input declares its rate, or has the one that it has proven | Stands |
-| [declined-hedges.md](declined-hedges.md) | A spare declines hedges | Stands |
+| [declined-hedges.md](declined-hedges.md) | A spare declines hedges | Partly replaced by [fewer-second-copies.md](fewer-second-copies.md) |
 | [detours.md](detours.md) | How servers agree while the link between two sites is cut | Stands |
 | [emitter-cost.md](emitter-cost.md) | Busy, idle and quiet emitters, and servers that come back | Stands |
 | [emitter.md](emitter.md) | The spool, erasing keys, and speed | Stands |
+| [fewer-second-copies.md](fewer-second-copies.md) | Why a healthy fleet sent a twelfth of its entries twice, and what a hostile relay gains now that it does not | Stands |
 | [fifth-of-the-fleet.md](fifth-of-the-fleet.md) | The linger, relays on the servers' machines, and 40,000 idle emitters, on real machines | Record |
 | [figures-with-agreement.md](figures-with-agreement.md) | `peak.json` and `own-emitters.json`, beside older commits | Record |
 | [files-by-identity.md](files-by-identity.md) | Followed files are found by what they are, and each has one owner | Stands |
-| [finishing-what-is-begun.md](finishing-what-is-begun.md) | Why an overload of the processors stopped all saves and outlasted its cause, and which of the ways in which waiting caused work are gone | Stands |
+| [finishing-what-is-begun.md](finishing-what-is-begun.md) | Why an overload of the processors stopped all saves and outlasted its cause, and which of the ways in which waiting caused work are gone | Partly replaced by [room-for-each-host.md](room-for-each-host.md) |
 | [fleet-by-relays.md](fleet-by-relays.md) | The first runs of 40,000 whole emitters: a start that collapsed, restarts, and a queue below the sockets | Record |
 | [full-disks-and-bad-bits.md](full-disks-and-bad-bits.md) | Freeing a full disk takes no room, and damage to what is saved ends no life | Stands |
 | [full-link.md](full-link.md) | Seeing a queue below the sockets, sending fewer packets, and a server that returns to a busy fleet | Stands |
@@ -75,6 +76,7 @@ The last column says whether a decision still stands. A *record* decides nothing
 | [relays-in-the-lab.md](relays-in-the-lab.md) | Why a revoked relay is not listed, hostile relays that wrap the real one, and what a whole emitter costs | Stands |
 | [relays.md](relays.md) | Relays: one fanout for them and for emitters, and words in place of ten receipts | Stands |
 | [repeated-requests.md](repeated-requests.md) | A request with a key is stored once, whenever it comes again | Stands |
+| [room-for-each-host.md](room-for-each-host.md) | Whether the relays' bound on what is begun drew out a slow disk, and why a few relays and the loudest hosts wait longest | Stands |
 | [routes.md](routes.md) | How a host chooses among relays, hedges, goes direct and keeps its margin | Stands |
 | [runs-of-echoes.md](runs-of-echoes.md) | Every byte of a batch on a server's link, echoes in runs, and the linger that fits | Replaced by [parcels.md](parcels.md) |
 | [secured-receipts.md](secured-receipts.md) | Why a save takes a second round among the servers, what that costs, and what it let the host drop | Stands |

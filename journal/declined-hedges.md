@@ -4,7 +4,7 @@
 
 **Subject.** A spare declines hedges.
 
-**Status.** Stands.
+**Status.** Partly replaced by [fewer-second-copies.md](fewer-second-copies.md).
 
 ## The problem
 

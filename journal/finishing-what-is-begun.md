@@ -4,7 +4,7 @@
 
 **Subject.** Why an overload of the processors stopped all saves and outlasted its cause, and which of the ways in which waiting caused work are gone.
 
-**Status.** Stands.
+**Status.** Partly replaced by [room-for-each-host.md](room-for-each-host.md).
 
 ## The problem, and how we knew
 
