@@ -46,6 +46,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [servers-must-reach-each-other.md](servers-must-reach-each-other.md) | Nothing is saved while the servers in a host's reach do not reach each other |
 | [silent-bucket-fails-a-whole-read.md](silent-bucket-fails-a-whole-read.md) | A bucket that is silent for one object fails a server's whole read |
 | [small-cluster-waits-a-round.md](small-cluster-waits-a-round.md) | Behind useless relays, a small cluster's hosts resume half a minute after an outage |
+| [ten-liars-hold-a-rebuild.md](ten-liars-hold-a-rebuild.md) | Ten liars can hold a rebuild for more than a minute |
 | [tests-depend-on-the-machine.md](tests-depend-on-the-machine.md) | Some tests fail on an overloaded machine, and others were eased so that they do not |
 | [thiefs-receipts-file-forks.md](thiefs-receipts-file-forks.md) | A thief's receipts file can fork what was saved |
 | [waits-for-arriving-shares-have-no-bound.md](waits-for-arriving-shares-have-no-bound.md) | A rebuild's waits for shares that do arrive have no bound |
