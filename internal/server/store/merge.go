@@ -27,7 +27,7 @@ func (s *Store) mergeSegments() error {
 			return s.mendSegments(s.behindRewriting())
 		}
 		err := s.withClaim(group, func() error {
-			return s.merge(group, s.inTurn(s.aheadOfRewriting(before.freshBytesAfter(group))))
+			return s.merge(group, s.aheadOfRewriting(before.freshBytesAfter(group)))
 		})
 		if err != nil || s.view.Load().merges == before.merges {
 			return err

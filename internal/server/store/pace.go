@@ -1,10 +1,6 @@
 package store
 
-import (
-	"time"
-
-	"github.com/shardwitness/shardwitness/internal/server/store/segment"
-)
+import "time"
 
 // Commits and votes share their disk with rewriting and merging, and every save waits for them. So that work goes
 // in small pieces, and no faster than it must: a disk that can carry the mean then never has a queue.
@@ -77,20 +73,6 @@ func (s *Store) lag() float64 {
 // mayPutOff reports whether rewriting may fall further behind. Logs take more room than their segment, and cannot be moved.
 func (s *Store) mayPutOff() bool { return s.lag() < 1 && s.backlog() < s.free.Load()-s.reserve() }
 
-// spareBesideCommit returns the bytes that background work may begin beside a commit. That is one piece, until logs pile up.
-// A log that is read back and rewritten takes under twice its bytes, so a disk whose commits never pause keeps up at a lag under 1.
-func (s *Store) spareBesideCommit(bytes int) int64 {
-	return max(segment.LargestChunk, int64(2*s.lag()*float64(bytes)))
-}
-
-// awaitTurn comes before a piece of background work.
-func (s *Store) awaitTurn(bytes int) error {
-	if !s.mayPutOff() {
-		return nil
-	}
-	return s.turns.await(s.ctx, int64(bytes))
-}
-
 // backlog is the weight of the logs, beyond those that a store holds only because it rewrites several together.
 func (s *Store) backlog() int64 {
 	usual := rewritesAtOnce * int64(s.opts.LogsAtOnce-1) * s.opts.LogSize
@@ -125,13 +107,13 @@ func (s *Store) aheadOfNewLogs(logs []*file) pacer {
 	})
 }
 
-// inTurn has the next piece, which is taken to be like the last, wait for its turn after any other rest.
+// inTurn has the next piece wait for its turn after any other rest.
 func (s *Store) inTurn(rest pacer) pacer {
 	return func(bytes int, took time.Duration) error {
 		if err := rest(bytes, took); err != nil {
 			return err
 		}
-		return s.awaitTurn(bytes)
+		return s.turns.await(s.ctx, s.mayPutOff)
 	}
 }
 
@@ -139,7 +121,7 @@ func (s *Store) inTurn(rest pacer) pacer {
 // that follow its own: so many bytes that are waiting, and those that are made meanwhile. Otherwise they
 // would pile up for as long as the load lasts, and what a slow disk has once piled up would stay.
 //
-// For a backlog of offers it may fall behind them, by less than the room on the disk that it would have left at its end.
+// For a backlog of offers or a busy disk it may fall behind them, by less than the room on the disk that it would have left at its end.
 func (s *Store) aheadOfRewriting(waiting int64) pacer {
 	rewrittenBefore := s.counts.rewritten.Load() - waiting
 	var readAndWritten int64
@@ -148,12 +130,16 @@ func (s *Store) aheadOfRewriting(waiting int64) pacer {
 		return arrived - int64(float64(readAndWritten/2)/copyLead)
 	}
 	slack := min(mergeSlack, (s.free.Load()-s.reserve())/8)
+	mayWait := func() bool { return behind() < slack }
 	return s.unlessLogsWait(func(bytes int, _ time.Duration) error {
 		readAndWritten += int64(bytes)
-		if err := s.outlastBacklog(func() bool { return behind() < slack }); err != nil {
+		if err := s.outlastBacklog(mayWait); err != nil {
 			return err
 		}
-		return s.restWhileAhead(bytes/2, func() bool { return behind() <= 0 })
+		if err := s.restWhileAhead(bytes/2, func() bool { return behind() <= 0 }); err != nil {
+			return err
+		}
+		return s.turns.await(s.ctx, mayWait)
 	})
 }
 

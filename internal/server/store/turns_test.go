@@ -109,3 +109,33 @@ func TestRewritingIsNotPutOffOnADiskThatIsFilling(t *testing.T) {
 		t.Error("logs may take the last of the room")
 	}
 }
+
+func TestBackgroundWorkRestsOnlyAfterACommitThatHasQueued(t *testing.T) {
+	t.Parallel()
+	const quick, slow = time.Millisecond, 50 * time.Millisecond
+	for name, c := range map[string]struct {
+		bytes           int
+		took, quickSync time.Duration
+		isUrgent        bool
+		rest            time.Duration
+	}{
+		"it has queued":        {bytes: 1 << 20, took: slow, quickSync: quick, rest: restAfterQueue * slow},
+		"it has stalled":       {bytes: 1 << 20, took: time.Minute, quickSync: quick, rest: longestRestAfterQueue},
+		"it was quick":         {bytes: 1 << 20, took: quick, quickSync: quick},
+		"the load is light":    {bytes: 4 << 10, took: slow, quickSync: quick},
+		"every sync is slow":   {bytes: 1 << 20, took: slow, quickSync: slow / 2},
+		"the work cannot wait": {bytes: 1 << 20, took: slow, quickSync: quick, isUrgent: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var turns diskTurns
+			turns.beginCommit()
+			time.Sleep(c.took)
+			turns.endCommit(c.bytes, c.quickSync)
+			began := time.Now()
+			must(t, turns.await(t.Context(), func() bool { return !c.isUrgent }))
+			if rest := time.Since(began); rest != c.rest {
+				t.Errorf("%s, and the rest is %v", name, rest)
+			}
+		})
+	}
+}
