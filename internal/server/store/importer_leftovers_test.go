@@ -3,7 +3,9 @@ package store
 import (
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/lab/faultfs"
 )
 
@@ -60,4 +62,31 @@ func TestALogThatACrashHasLeftMakesUpForDamageToItsSegment(t *testing.T) {
 	must(t, s.tidySegments())
 	must(t, s.importer.retryKeptFiles())
 	m.check(t, s)
+}
+
+// An unremovingDisk leaves files as a kill would that came just before their removal.
+type unremovingDisk struct{ durable.FS }
+
+func (unremovingDisk) Remove(string) error { return nil }
+
+// BenchmarkStartBesideLeftovers starts twice with five of the fleet's logs beside their segment. It needs 5 GB.
+func BenchmarkStartBesideLeftovers(b *testing.B) {
+	dir, t := b.TempDir(), newTraffic(*benchStreams)
+	t.fleetSized = true
+	t.hashed = true
+	options := Options{FS: unremovingDisk{durable.OS}, manual: true, LogSize: 512 << 20, LogsAtOnce: 5}
+	s := open(b, dir, options)
+	for range options.LogsAtOnce {
+		t.fill(b, s, options.LogSize)
+		must(b, s.turn())
+	}
+	must(b, s.rewrite(s.view.Load().logs[:options.LogsAtOnce]))
+	must(b, s.Close())
+	options.FS = nil
+	for _, metric := range []string{"first-start-s", "second-start-s"} {
+		began := time.Now()
+		s := open(b, dir, options)
+		b.ReportMetric(time.Since(began).Seconds(), metric)
+		must(b, s.Close())
+	}
 }
