@@ -2,7 +2,7 @@ package store
 
 import "time"
 
-// GiveWayTo has rewriting, merging and the reading of doubts wait while live offers queue in front of the server (R17).
+// GiveWayTo has merging and the reading of doubts wait while live offers queue in front of the server (R17).
 // The caller has to see to it that hasBacklog is false for most of the time.
 func (s *Store) GiveWayTo(hasBacklog func() bool) { s.hasBacklog.Store(&hasBacklog) }
 

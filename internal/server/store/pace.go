@@ -4,7 +4,7 @@ import "time"
 
 // Commits and votes share their disk with rewriting and merging, and every save waits for them. So that work goes
 // in small pieces, and no faster than it must: a disk that can carry the mean then never has a queue.
-// Where the disk or the server cannot carry it for a while, it is that work which falls behind, as far as mayPutOff allows.
+// Where the disk cannot carry it for a while, it is that work which falls behind, as far as mayPutOff allows.
 
 const (
 	// copyLead is how much faster files are copied than their successors come. They have to be listed and removed too.
@@ -97,9 +97,6 @@ func (s *Store) aheadOfNewLogs(logs []*file) pacer {
 	whileBehind := s.whileKeepingUp()
 	return s.inTurn(func(bytes int, took time.Duration) error {
 		written += int64(bytes)
-		if err := s.outlastBacklog(s.mayPutOff); err != nil {
-			return err
-		}
 		if isAhead() {
 			return s.restWhileAhead(bytes, isAhead)
 		}

@@ -68,19 +68,26 @@ func TestRewritingBeginsOnePieceBesideACommitUnlessItIsUrgent(t *testing.T) {
 	}
 }
 
-func TestRewritingWaitsForQueuedOffersOnlyUntilItIsUrgent(t *testing.T) {
+func TestRewritingRestsForABusyDiskOnlyUntilItIsUrgent(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		options := sorting(1, faultfs.New())
 		options.Backlog = 16 * options.LogSize
 		s, m, hosts := open(t, "/store", options), model{}, threeHosts()
-		var isDrained atomic.Bool
-		s.GiveWayTo(func() bool { return !isDrained.Load() })
+		var isBusy atomic.Bool
+		isBusy.Store(true)
+		go func() {
+			for isBusy.Load() {
+				s.turns.restUntil.Store(new(time.Now().Add(longestRestAfterQueue)))
+				time.Sleep(longestRestAfterQueue / 3)
+			}
+		}()
+		synctest.Wait()
 		m.fillLogs(t, s, hosts, 1)
 		go func() { must(t, s.rewriteLogs()) }()
 		time.Sleep(time.Minute)
 		if s.Stats().Segments > 0 {
-			t.Errorf("it has not waited: %+v", s.Stats())
+			t.Errorf("it has not rested: %+v", s.Stats())
 		}
 
 		m.fillLogs(t, s, hosts, 8)
@@ -88,7 +95,7 @@ func TestRewritingWaitsForQueuedOffersOnlyUntilItIsUrgent(t *testing.T) {
 		if s.Stats().Segments == 0 || s.lag() >= 1 {
 			t.Errorf("it has not kept up: %+v", s.Stats())
 		}
-		isDrained.Store(true)
+		isBusy.Store(false)
 		time.Sleep(time.Minute)
 		if m.check(t, s); s.Stats().Logs != 1 {
 			t.Errorf("it has not caught up: %+v", s.Stats())
