@@ -385,3 +385,13 @@ We fix the rules beforehand. There are 76 machines of eight cores and 60 of four
 We begin with 12,000 hosts, and go up or down by 4,000.
 
 Their answers are [the result](#the-result) above. We ran 16,000 hosts once and nothing between that and the whole fleet, so we do not know the largest fleet that holds. For the smaller fleets the hosts connected only 20 s ahead.
+
+## The questions about a regression
+
+Our worst runs are of the newest code, and only many machines have links that fill and disks that stall.
+
+1. Is abd86f5f slower than 0d4cc111? Each runs twice on one cluster, by turns, with the roles given anew before each run.
+2. Is it the store's layout? One more run of abd86f5f has servers with 18 GiB, which write three times as before.
+3. What gives out first while three lie: a link, a disk, the relays' bound, or replay?
+
+A small cluster first plays 1,000 hosts, to test the scripts.
