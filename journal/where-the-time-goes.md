@@ -395,3 +395,7 @@ Our worst runs are of the newest code, and only many machines have links that fi
 3. What gives out first while three lie: a link, a disk, the relays' bound, or replay?
 
 A small cluster first plays 1,000 hosts, to test the scripts.
+
+## The question after the changes for full links
+
+Loud hosts' flushes no longer go by both relays, and the seven do no other work while three are out. Do the links now have room, and what is the tail then? Two runs, without a rebuild.
