@@ -394,8 +394,51 @@ Our worst runs are of the newest code, and only many machines have links that fi
 2. Is it the store's layout? One more run of abd86f5f has servers with 18 GiB, which write three times as before.
 3. What gives out first while three lie: a link, a disk, the relays' bound, or replay?
 
-A small cluster first plays 1,000 hosts, to test the scripts.
+A small cluster first played 300 hosts, to test the scripts.
+
+### Their answers: it is twice as good, and the links are full
+
+None of these was rebuilt, and nothing was refused. The last run came after we had seen the first.
+
+| In their order | p50, p99 in ms | Before, during and after the faults | Most cores stolen: one of the seven, relay, hosts | Plain TCP's p99: seventh of ten, last of seven |
+|---|---|---|---|---|
+| abd86f5f | 194, 721 | 330, 659, 905 | 0.7, 2.0, 4.5 | 72, 343 |
+| 0d4cc111 | 309, 2,048 | 549, 3,146, 1,761 | 1.8, 2.0, 4.1 | 93, 505 |
+| abd86f5f | 181, 561 | 291, 465, 676 | 0.7, 2.4, 2.9 | 81, 315 |
+| 0d4cc111 | 256, 1,196 | 395, 3,178, 942 | 2.0, 1.4, 4.1 | 88, 474 |
+| abd86f5f, with 18 GiB | 231, 643 | 352, 745, 606 | 1.4, 1.3, 4.5 | 76, 403 |
+| abd86f5f, with the linger held at 64 ms | 291, 9,961 | 281, 10,355, 12,780 | 0.8, 1.0, 1.9 | 166, 436 |
+
+So the runs of 24 to 47 s were probably the machines' doing. No synced write of the seven took over 76 ms here, and the older layout only wrote 710 MB/s in place of 500.
+
+**A link can be full with nothing stolen.** In the first run plain TCP needed 300 ms to a server that had lost 0.2 cores and had two idle. So from the third run on, the trial measures what each machine can take in.
+With no product, the median was 300 MB/s and the best 400. A server needed 293 at 417,000 batches a second, 284 at 374,000, and 259 at 267,000. The two servers with the narrowest links in the trial then lagged in the run.
+
+- **Second copies were 3% of the batches, but 8% of the entries.** A flush went by both relays with all that was unsaved before it, and the loud hosts flush all the time. We had always counted batches, and missed it.
+- **A server that lags while ten are up is the p99 once three are out.** It used 1.2 cores more than the others for the rest of the run, and held 94% of the slowest 1% during the faults.
+- **A short linger is no cure.** At 64 ms the links carried 93% of the load while three were out. Before that the median was 184 ms, against 164 with the usual rule.
+
+*A mistake.* The relays kept no backlog in these runs, since their disks reported less than a tenth free. So nothing was replayed, and all catching up was repair. A review of the metrics found that.
 
 ## The question after the changes for full links
 
 Loud hosts' flushes no longer go by both relays, and the seven do no other work while three are out. Do the links now have room, and what is the tail then? Two runs, without a rebuild.
+
+### Its answer, at c1e2df01: a rest ends in a burst
+
+This cluster had older processors, and links with a median of 380 MB/s.
+
+| In their order | p50, p99 in ms | Before, during and after the faults | Most cores stolen: one of the seven, relay, hosts | Plain TCP's p99: seventh of ten, last of seven |
+|---|---|---|---|---|
+| c1e2df01 | 188, 463 | 293, 356, 520 | 0.4, 2.6, 2.4 | 79, 173 |
+| c1e2df01 | 215, 918 | 383, 1,044, 741 | 1.2, 1.9, 2.7 | 84, 295 |
+
+Second copies fell to 3% of the entries, and a server took in 268 MB/s at 351,000 batches a second. But the rewriting of logs, which now rested while three were out, began again in second 47 on all seven at once.
+They wrote up to 1,750 MB/s, and synced writes took up to 647 ms. Seconds 46 to 54 were the whole slowest 1% of the first run.
+
+*A mistake.* We had given the link so much weight that the machine with the widest became a server twice, though it needed half as long again for all that touches memory. It alone drove the linger to 140 ms.
+The trial now times loads from memory too, and counts no link as wider than 400 MB/s.
+
+## The question before the last changes are closed
+
+Rewriting no longer rests while three are out. Is the burst gone, and do the three that return now help sooner? Two runs, without a rebuild.
