@@ -19,7 +19,7 @@ func (h *replayHolder) AwaitCluster(ctx context.Context) (*trust.Cluster, error)
 	return h.repair.server.repairer.AwaitRecentFile(ctx, inTouchFor)
 }
 
-func (h *replayHolder) Pay(work budget.Work) { h.repair.pay(&h.repair.filling, work) }
+func (h *replayHolder) Pay(work budget.Work) { h.repair.payWhenCalm(work) }
 
 func (h *replayHolder) Holds(c *chain.Checkpoint) bool {
 	h.repair.server.ledger.Verified(c.Stream()) // loads the epoch in which the server was stopped

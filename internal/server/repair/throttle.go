@@ -28,13 +28,11 @@ func (t *throttle) enter(ctx context.Context, bytes int) error {
 	if err := t.awaitRoom(ctx, bytes); err != nil {
 		return err
 	}
-	for t.link.State().HasBacklog {
-		if !sleep(ctx, heartbeat) {
-			t.leave(bytes)
-			return ctx.Err()
-		}
+	err := t.link.OutlastBacklog(ctx)
+	if err != nil {
+		t.leave(bytes)
 	}
-	return nil
+	return err
 }
 
 func (t *throttle) awaitRoom(ctx context.Context, bytes int) error {

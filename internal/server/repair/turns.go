@@ -41,11 +41,11 @@ func (f *follower) awaitTurn(ctx context.Context) bool {
 	return f.repairer.outlastBacklog(ctx) && f.repairer.listTurns.await(ctx, length)
 }
 
-// giveWayAfterReturn has the list of a peer that was away wait while live writes are short of time. A server that is ready
-// has done without that list so far. It takes no turn, or peers that kept failing would push those of the others ever further off.
-func (f *follower) giveWayAfterReturn(ctx context.Context) bool {
+// giveWayIfReady has work on a list wait while live writes are short of time. A server that is ready has done
+// without that list so far. It takes no turn, or peers that kept failing would push those of the others ever further off.
+func (f *follower) giveWayIfReady(ctx context.Context) bool {
 	r := f.repairer
-	for f.hasListed && r.State() == chain.Ready && r.hasBacklog() && sleep(ctx, backlogRest) {
+	for r.hasBacklog() && f.hasListed && r.State() == chain.Ready && sleep(ctx, backlogRest) {
 	}
 	return ctx.Err() == nil
 }

@@ -100,14 +100,22 @@ func (l *Link) AwaitResent(bytes int, cameAt time.Time) {
 	}
 }
 
-// AwaitPiece returns when a relay may be asked for some of the wanted bytes of a replay, and says for how many.
-func (l *Link) AwaitPiece(ctx context.Context, wanted int) (int, error) {
-	for l.State().HasBacklog { // the server may be the seventh that every save waits for
+// OutlastBacklog waits while there is one, since the server may be the seventh that every save waits for.
+func (l *Link) OutlastBacklog(ctx context.Context) error {
+	for l.State().HasBacklog {
 		select {
 		case <-time.After(idleLookEvery):
 		case <-ctx.Done():
-			return 0, context.Cause(ctx)
+			return context.Cause(ctx)
 		}
+	}
+	return nil
+}
+
+// AwaitPiece returns when a relay may be asked for some of the wanted bytes of a replay, and says for how many.
+func (l *Link) AwaitPiece(ctx context.Context, wanted int) (int, error) {
+	if err := l.OutlastBacklog(ctx); err != nil {
+		return 0, err
 	}
 	return l.resends.TakePiece(ctx, wanted)
 }
