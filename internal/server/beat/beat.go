@@ -29,7 +29,7 @@ func Wait(now time.Time, sinceLast, length time.Duration) time.Duration {
 const (
 	// From this share of the machine's processors, work waits longer for one than for a beat.
 	fullMachine = 0.85
-	// From this share, a fleet's server is short of processors. The linger grows only from 0.8 on, since that costs far more time.
+	// From this share, a fleet's server is short of processors. The linger grows only from 0.86 on, since that costs far more time.
 	halfMachine = 0.5
 	// A server with fewer than fewRecords in a group has many beats without any. One with manyRecords serves a fleet.
 	fewRecords  = 8

@@ -55,9 +55,9 @@ func newFleetModel(microsOfShare float64) *fleetModel {
 // batchesAt fits the fleet's 417,000 a second at 64 ms, and 247,000 at 128.
 func batchesAt(linger float64) float64 { return 38.8e6 / (linger + 29) }
 
-// busyAt allows one core for the network.
+// busyAt allows a core and a half for the network.
 func (s *modelServer) busyAt(linger float64) float64 {
-	return (batchesAt(linger)*s.microsOfShare/1e6 + 1 + s.stolenCores) / modelCores
+	return (batchesAt(linger)*s.microsOfShare/1e6 + 1.5 + s.stolenCores) / modelCores
 }
 
 // play returns the shortest and the longest linger of a time.

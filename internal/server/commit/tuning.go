@@ -87,14 +87,15 @@ const (
 
 	// Above this share of the processors, offers wait for one although commits are still quick. It counts
 	// all that runs on them. On some virtual machines the network and the host take nearly half.
-	strainedMachine = 0.80
+	// Real machines queue from 0.88 on, and each 0.01 less costs a fleet about 9 ms of linger (journal/three-out.md).
+	strainedMachine = 0.86
 	// Repair, replays and rebuilds fill the processors only up to this share. If they went on to the
 	// one above, the load would never sink again, and the hosts would linger for as long as that work lasted.
 	calmMachine = 0.75
 
 	// The whole range of the load takes about two fifths off a strained server's share, and most of that in
-	// its first half. With a larger loadForShare the linger would overshoot there: see journal/linger-by-processors.md.
-	loadForShare = 1.75
+	// its first half. With thrice the loadForShare the linger would overshoot there: see journal/linger-by-processors.md.
+	loadForShare = 2.5
 	// With room to spare, the load sinks all the way in this time.
 	loadSinksIn = 12 * time.Second
 	// A server with room counts its load as so far below zero. A collection fills the processors
