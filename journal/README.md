@@ -58,7 +58,7 @@ The last column says whether a decision still stands. A *record* decides nothing
 | [journal-files.md](journal-files.md) | The emitter reads the journal's files itself, with a position for each series | Stands |
 | [judging-relays.md](judging-relays.md) | How long relays may be slow after an outage, and when going direct is worth it | Stands |
 | [liars-hide-a-queue.md](liars-hide-a-queue.md) | Why three liars blinded every rule for overloads, and what made a short stall cost more than its length | Stands |
-| [linger-by-processors.md](linger-by-processors.md) | Which signal lengthens a fleet's linger, and why it neither swings nor heeds three liars | Stands |
+| [linger-by-processors.md](linger-by-processors.md) | Which signal lengthens a fleet's linger, and why it neither swings nor heeds three liars | Partly replaced by [three-out.md](three-out.md) |
 | [linger.md](linger.md) | How long a batch waits | Partly replaced by [linger-by-processors.md](linger-by-processors.md) |
 | [lost-keys.md](lost-keys.md) | What a server does with an epoch that is wrapped to a key which it has lost, and why some entries are stored and never called saved | Stands |
 | [one-machine.md](one-machine.md) | Where the write path's CPU goes | Stands |
@@ -92,7 +92,7 @@ The last column says whether a decision still stands. A *record* decides nothing
 | [stalls.md](stalls.md) | What a host does when its saves stall | Stands |
 | [starved-agreement.md](starved-agreement.md) | Why starved servers put off a long backlog of one host | Stands |
 | [the-ledger-by-the-parcel.md](the-ledger-by-the-parcel.md) | What a batch costs between its check and its signature, why the ledger was not replaced by a "book", and what was done to it instead | Stands |
-| [three-out.md](three-out.md) | When the seven that are left put off repair, replays and lists, why the linger's rule stays, and what a returning server spends its first seconds on | Stands |
+| [three-out.md](three-out.md) | When the seven that are left put off repair, replays and lists, when the linger grows, and what a returning server spends its first seconds on | Stands |
 | [time-to-saved-as-a-metric.md](time-to-saved-as-a-metric.md) | What `shardwitness_emitter_save_seconds` counts, and why it errs high | Stands |
 | [tricks.md](tricks.md) | What each trick on the runtime is worth, and which stay | Stands |
 | [waves.md](waves.md) | What makes a server with idle cores fall behind, what was changed, and why the ledger is still no "book" | Stands |

@@ -4,7 +4,7 @@
 
 **Subject.** Which signal lengthens a fleet's linger, and why it neither swings nor heeds three liars.
 
-**Status.** Stands.
+**Status.** Partly replaced by [three-out.md](three-out.md).
 
 ## The problem, and how we knew
 

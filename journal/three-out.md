@@ -2,7 +2,7 @@
 
 **Part.** Saving.
 
-**Subject.** When the seven that are left put off repair, replays and lists, why the linger's rule stays, and what a returning server spends its first seconds on.
+**Subject.** When the seven that are left put off repair, replays and lists, when the linger grows, and what a returning server spends its first seconds on.
 
 **Status.** Stands.
 
@@ -17,7 +17,8 @@ It also went on when there was a backlog. With a queue of 140 to 160 ms in front
 
 1. **While three peers are out and the linger is above its least, a server under a heavy load acts as if it had a backlog.** Repair, replays, resending, lists and merges then wait, and its peers get the least rate.
    No mechanism is new. The time comes out of [R17](../docs/protocol/catching-up.md)'s third: 40 s at once, which leaves ten for a true backlog, and then 80 s in which all of it is earned back.
-2. **Fetches that are in line stop when a pause begins.**
+2. **What was begun stops too:** fetches that are in line, the checks of a replay, the second look at a list, and the search for lost entries.
+   With only the fetches stopped, a weak server of the real fleet still replayed 30,000 to 70,000 entries a second for nine seconds, and spent 0.35 cores on lists and that search.
 3. **A ready server reads a returned peer's list only after the pause.**
 
 These are the p99 of each second in ms, on the fake clock of `test/scale`. It has 300 hosts, three relays and links of 400 MB/s at the fleet's size. One server has 200 for the first six seconds, and then 310.
@@ -37,23 +38,45 @@ That gain is the first change's, since that server fetched nothing in either run
 - **We first asked whether seven peers keep up,** as the collector does. In the real fleet three weak servers lagged from the first seconds on, so the others would have spent their 40 s before any fault.
   A peer now counts as out if it stores under half as much as the sixth best, which the linger's rule knew already.
 - **A returned peer's list first took a turn among the others.** An independent tester saw that three peers which keep failing would each take one a second, and push the honest lists off without bound.
+- **The pause also put off the store's rewriting,** which then caught up on all seven at once. They wrote up to 1,750 MB/s, with syncs of 120 to 650 ms, and that was the slowest 1% of a real run.
+  Rewriting now gives way only to its disk.
 - **Questions needed no change.** They had taken 20 MB/s of a starved link at 6b9aa421. With one of seven at 150 MB/s for eight seconds, and saves 5 s late, the model of abd86f5f asks none meanwhile.
 
-## The linger's rule stays
+## The linger
 
-We suspected that it holds the linger too high, since idle servers repeat the load in force and let it sink only over 12 s. These are single runs of the whole fleet, on one cluster whose links carried about 300 MB/s.
+### Where the links set it, the rule stays
+
+We suspected that the rule holds the linger too high, since idle servers repeat the load in force and let it sink only over 12 s. These are single runs of the whole fleet, on one cluster whose links carried about 300 MB/s.
 
 | | Into a server before the faults, MB/s | p99 before the faults, ms | While three are out |
 |---|---|---|---|
 | The rule: about 77 ms, and 115 with three out | 284 | 291 | 465 |
 | Held at 64 ms | 293 | 281 | **10,355** |
 
-So the links set the linger there, and the processors did not: the sound servers had two to three cores idle. A cheaper share would not have shortened it.
+So the links set the linger there, and the processors did not: the sound servers had two to three cores idle.
 
 Sinking in 3 s gains nothing in the model. With three dead, and one link that falls from 365 to 280 MB/s for one second in six, the median and p99 were 127 and 208 ms, against 124 and 205.
 A shorter linger between two such spells leaves less room for the next.
 
 A least linger for large fleets might keep weak servers from lagging while ten are up. But in a run whose linger was near 100 ms, three lagged all the same. We did not build it.
+
+### Where the processors set it, it grew too early
+
+On the next cluster the links had room. One of the seven had slow memory, was 76 to 85% busy with hardly any queue, and held the whole fleet near 135 ms. Undisturbed seconds then had a p99 of 290 to 320 ms, against 230 to 260 at 80.
+The limit of 80% had been a guess. These are all seconds of honest servers in five runs of the fleet, apart from those with half a core stolen or a sync of over 15 ms.
+
+| Processors taken, % | Seconds | The queue in front, ms: median, p75, p90 | A commit's oldest record waits, ms: median, p90 |
+|---|---|---|---|
+| 60 to 64 | 465 | 0, 0, 0 | 12, 14 |
+| 72 to 76 | 187 | 0, 0, 12 | 14, 17 |
+| 76 to 80 | 125 | 0, 0, 4 | 15, 18 |
+| 80 to 84 | 89 | 0, 14, 57 | 18, 21 |
+| 84 to 88 | 62 | 1, 18, 35 | 21, 24 |
+| 88 to 92 | 40 | 17, 70, 158 | 24, 32 |
+| More | 18 | 34, 92, 156 | 26, 30 |
+
+**The limit is now 86%.** That half core is 105,000 shares a second, or by arithmetic up to 55 ms of linger, for about 5 ms in each commit and a short queue now and then.
+The correction is 2.5 times the excess, where it was 1.75, so that a full machine answers as quickly as before. The model of `linger_test.go` settles as it did.
 
 ## A share costs what it did
 
