@@ -96,9 +96,15 @@ func (s *Store) aheadOfNewLogs(logs []*file) pacer {
 	isAhead := func() bool { return float64(written) > copyLead*float64(s.view.Load().weightAfter(logs[len(logs)-1])) }
 	whileBehind := s.whileKeepingUp()
 	return s.inTurn(func(bytes int, took time.Duration) error {
+		limit, perByteLogged := &s.writingLimit, mostWritten
+		if written < 0 {
+			limit, perByteLogged = &s.readingLimit, mostRead
+		}
+		isTooFast := s.countAgainst(limit, perByteLogged, bytes)
 		written += int64(bytes)
-		if isAhead() {
-			return s.restWhileAhead(bytes, isAhead)
+		mustRest := func() bool { return isAhead() || isTooFast() }
+		if mustRest() {
+			return s.restWhileAhead(bytes, mustRest)
 		}
 		return whileBehind(bytes, took)
 	})
