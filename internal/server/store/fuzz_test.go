@@ -28,7 +28,9 @@ func framed(id uint64, kind byte, fields []byte) []byte {
 func FuzzLog(f *testing.F) {
 	const id = 1 << 63
 	f.Add(wal.GroupOf(newHost(0).epochs(1, 2)).Encode(id, 0))
-	fuzz.Run(f, func(t *testing.T, b []byte) {
+	// An index takes one slab of each kind for its first record.
+	const firstSlabs = uint64(partsOfSlab*partMemory + extentsOfSlab*extentMemory)
+	fuzz.Limit{Fixed: 32<<10 + firstSlabs}.Run(f, func(t *testing.T, b []byte) {
 		s, log := bare(nil), &file{id: id, log: newLogIndex()}
 		s.scanLog(log, b)
 		d := decoder{store: s, source: func(_ *file, e frame.Extent) ([]byte, error) { return e.Within(b, 0), nil }}
