@@ -158,3 +158,20 @@ func TestAHostDoesNotChangeOverForAQueueThatItsSpareHasNamed(t *testing.T) {
 		t.Errorf("it has changed over %d times", changeovers)
 	}
 }
+
+// R32. The spare names a short queue, and so gets each hedge after 200 ms. Its receipts come with the main relay's, or well before them.
+func TestAShortQueueExcusesOnlyAMainRelayThatIsNotOvertaken(t *testing.T) {
+	t.Parallel()
+	const queue = 20 * time.Millisecond
+	const bySpare = HedgeAfter + queuesBeforeAHedge*queue + quick
+	for mainTakes, want := range map[time.Duration]string{bySpare + 10*time.Millisecond: "r0", bySpare + 60*time.Millisecond: "r1"} {
+		n := newNetwork(t, 2)
+		n.queue = queue
+		n.setTimes(map[string]time.Duration{"r0": mainTakes, "r1": quick})
+		for range 4 {
+			n.writeOne(false)
+			n.run(400 * time.Millisecond)
+		}
+		n.expectMain(want)
+	}
+}
