@@ -21,7 +21,7 @@ We had each host of the scale model count its copies by their reason, with real 
 ## What was built
 
 - **A spare also declines while its own saves are as late.** It takes the age of the offers that are being saved now, by eight hosts, and names a third of what that exceeds 80 ms as its queue. That counts up to 30 ms.
-  A host does not change over for a queue that its spare has named, so the false races end too.
+  A host does not change over for a queue that its spare has named, so most of the false races end too.
 - **A large flush that follows another within 10 s is hedged as any batch is.** Small ones, and the first large one, go by both relays at once as before.
 
 ## Each change by itself
@@ -33,6 +33,31 @@ These are the copies that reached the servers, in hundredths of the first copies
 | Before | 13.8, 12.3, 13.3 | 19.3 |
 | A spare goes by its own saves | 5.3, 5.3 | 14.8 |
 | Frequent large flushes are hedged | not run | 3.5 |
+
+On real machines the copies then were 2.5 to 3% of the entries, and a server took in about 15 MB/s less at the same linger.
+
+These are the p99 in ms of three alternating pairs, with both changes and [the room for each host](room-for-each-host.md) against 4f835cbf. They have 300 hosts, three relays, three liars and 40,000 entries a second, with a skew of 0.9.
+The four workloads ran side by side, and a third of the machine's time was stolen. So only the first row's ranges are apart.
+
+| | Before | After |
+|---|---|---|
+| Wide links, 50 ms between sites | 872, 492, 504 | 403, 444, 338 |
+| Links that are nearly full | 1,237, 623, 836 | 578, 885, 406 |
+| One needed link is too narrow for 10 s | 5,145, 3,473, 4,850 | 2,507, 2,802, 5,571 |
+| One needed server is paused for 2 s | 2,343, 2,359, 2,245 | 2,146, 2,245, 2,294 |
+
+## Hosts then stayed with a starved relay
+
+The short queue that a spare now named also excused a main relay that was slow by itself. On real machines, one that lost 2.5 of its 4 cores kept over half of its load for ten seconds, though some had done so before too.
+If a copy is quick only because the batch was on its way, both relays bring the receipts together. So a short queue is no excuse once the spare's have come 20 ms before the main relay's.
+
+We stopped one of four relays for half of the time, in spells of 30 ms on average. This is about how much of its load it had left after 15 s, on a busy machine. The runs' p99 was too noisy to tell them apart.
+
+| Before the declines | With them | With no excuse for a relay that is overtaken |
+|---|---|---|
+| 30% | 50%, 40%, 95% | 25%, 15%, 40% |
+
+The first two of the last column are of a trial with the same rule. A relay that sends hosts away when it finds itself starved would be quicker, and was not built: if all were starved, all hosts would keep moving.
 
 ## The price
 

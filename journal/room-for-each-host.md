@@ -27,7 +27,7 @@ Each figure is one run on a busy machine: the p99 of the whole run, in ms.
 A disk that stalled for 2 s cost a worst second of 2,506 ms even as it was, with the link full until the backlog had gone.
 
 **So the bound did harm, but it was not the collapse.** That showed only once we had also scaled down the server's own limit on votes that wait for the disk. The server then stopped reading, and links carried 15 to 60%.
-The worst second had a p99 of 13.8 s as it was, 13.0 with no bound, 16.9 with the room for each host, and 7.8 at 0d4cc111. The server's limit has been mended since.
+The worst second had a p99 of 13.8, 18.0 and 13.4 s as it was, 13.0 with no bound, 16.9 with the room for each host, and 7.8 at 0d4cc111. The server's limit has been mended since.
 
 ## The choice
 
