@@ -151,3 +151,19 @@ func TestOnceQuestionsHelpAgainNoBallotWaitsOutItsRest(t *testing.T) {
 		t.Errorf("only %d were asked about", asked)
 	}
 }
+
+func TestABallotThatOthersWaitForPassesTheLineOnce(t *testing.T) {
+	q := NewInquirer[*ballot]()
+	older, awaited := new(ballot), new(ballot)
+	q.Add(older, 0)
+	q.Add(awaited, 0)
+	for _, want := range []*ballot{awaited, older} {
+		q.AddFirst(awaited, 0)
+		if inquiry := q.NextInquiry(1, 0); inquiry.Ballots[0] != want {
+			t.Fatalf("the awaited one is asked about: %v", want != awaited)
+		}
+	}
+	if q.NextInquiry(1, 0) != nil {
+		t.Error("it has kept its old place in the line too")
+	}
+}

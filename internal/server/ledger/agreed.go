@@ -276,6 +276,7 @@ func (s *StreamState) carryOut(d decision, room int64, now *storing) error {
 	w.isAgreed = true
 	b.epoch.warmSpans()
 	if !b.vote.IsForCheckpoint() && !b.epoch.outline.Holds(b.vote.Checkpoint, 0) {
+		s.noteMissedCheckpoint(&b.vote.Checkpoint, b.vote.Position.Epoch)
 		return nil // see resumeAgreedBatches
 	}
 	if err := s.takeRoom(w.queuedSize(), &room); err != nil {

@@ -43,6 +43,8 @@ const (
 	isOnDisk
 	// isKept says that somebody reads the vote without the lock, so that this use never ends.
 	isKept
+	// isMissed says that it is a checkpoint that an agreed batch has had to wait for (missed.go).
+	isMissed
 
 	flagsOfEndedUse = isKnownAsMarked | hasEnded | isQueued | isOnDisk
 )
@@ -125,6 +127,9 @@ func (b Ballot) IsQueued() bool { return b.has(isQueued) }
 
 // IsStored reports whether the record is synced.
 func (b Ballot) IsStored() bool { return b.has(isQueued | isOnDisk) }
+
+// IsMissed reports whether TakeMissedCheckpoints has returned the ballot, or is about to.
+func (b Ballot) IsMissed() bool { return b.has(isMissed) }
 
 // IsKnownAsMarked reports whether the record was known to be of a marked epoch when the ballot was made.
 // That only saves reads of the disk, at the next start and at the peers.

@@ -89,6 +89,9 @@ func (v *Voter) takeDue(mayAsk bool) (inquiry *agree.Inquiry[ledger.Ballot], isI
 			v.inquirer.AddUnlessAsked(late, now)
 		}
 	}
+	for _, checkpoint := range v.ledger.TakeMissedCheckpoints() {
+		v.inquirer.AddFirst(checkpoint, now)
+	}
 	v.ledger.NoteExpired(v.inquirer.TakeExpired(now))
 	if mayAsk {
 		inquiry = v.inquirer.NextInquiry(wire.MaxAskedEchoes, now)

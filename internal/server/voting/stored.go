@@ -28,12 +28,12 @@ func (v *Voter) sayWhatIsStored(ctx context.Context) {
 }
 
 // countStored counts this server among those that have stored some records. It returns what to
-// tell the peers, and those of the records that the count no longer looks after.
+// tell the peers, and those of the records that echoes will not secure.
 func (v *Voter) countStored(stored []ledger.Ballot) (claims []agree.Claim, untallied []ledger.Ballot) {
 	now := v.lockCount()
 	defer v.unlockCount()
 	for _, b := range stored {
-		isLookedAfter := v.count.NoteStored(b)
+		isLookedAfter := v.count.NoteStored(b) && !b.IsMissed()
 		if !isLookedAfter && b.IsWaiting() {
 			untallied = append(untallied, b)
 		}
