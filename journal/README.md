@@ -114,6 +114,7 @@ The last column says whether a decision still stands. A *record* decides nothing
 | [lost-ends.md](lost-ends.md) | Closing a life whose last epochs are lost, by a purge | Stands |
 | [lost-files.md](lost-files.md) | A store that says what its files really hold | Stands |
 | [many-disks.md](many-disks.md) | Sixty plain disks, of which a lost one costs only its own bytes | Stands |
+| [missed-checkpoints.md](missed-checkpoints.md) | Where the twelve seconds go in which a returned server does not count, and why half of them went on one question for each host | Stands |
 | [narrow-link.md](narrow-link.md) | Repair that queued its own pings out of time, and a throttle that goes by them | Stands |
 | [one-importer.md](one-importer.md) | One owner, and one loop, for every file that may have records which the store lacks | Stands |
 | [one-signature-a-piece.md](one-signature-a-piece.md) | Why segments still keep every batch's signature, and a design for keeping fewer | Stands |
