@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardwitness/shardwitness/internal/flow"
 	"github.com/shardwitness/shardwitness/internal/lab/knownbug"
+	"github.com/shardwitness/shardwitness/internal/protocol/disperse"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
 )
 
@@ -100,6 +101,30 @@ func TestRepairStandsBackForABacklogButNotForMoreThanAThirdOfTheTime(t *testing.
 		}
 		if heededFor > time.Hour/3+believedAtOnce {
 			t.Errorf("relays that claim one for %v at a time are heeded for %v of an hour", claimedFor, heededFor)
+		}
+	}
+}
+
+func TestWithoutAQueueOtherWorkStandsBackOnlyIfThreeAreOutAndAHeavyLoadLingers(t *testing.T) {
+	const now, twoPeers, threePeers = time.Minute, 0b0110, 0b1110
+	for name, c := range map[string]struct {
+		out        disperse.Set
+		load       uint8
+		records    int
+		standsBack bool
+	}{
+		"all of that":      {threePeers, 40, 2 * heavyLoad, true},
+		"two are out":      {twoPeers, 40, 2 * heavyLoad, false},
+		"the least linger": {threePeers, 0, 2 * heavyLoad, false},
+		"a light load":     {threePeers, 40, heavyLoad / 2, false},
+	} {
+		var committer Committer
+		committer.loads.uptime = func() time.Duration { return now }
+		committer.loads.Note(0, c.load)
+		committer.loads.NoteBystanders(c.out)
+		committer.load.recentRecords = float64(c.records) * loadWindow.Seconds()
+		if backlog := committer.heededBacklog(now); backlog > 0 != c.standsBack {
+			t.Errorf("%s: the backlog counts as %v", name, backlog)
 		}
 	}
 }
