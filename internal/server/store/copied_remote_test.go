@@ -6,6 +6,8 @@ import (
 	"errors"
 	"os"
 	"testing"
+
+	"github.com/shardwitness/shardwitness/internal/server/store/segment"
 )
 
 func TestTheObjectOfDamagedIndexesOutlastsTheirMend(t *testing.T) {
@@ -49,6 +51,32 @@ func TestAStoreMayHoldMoreUntilItHasListedItsBucketAndReadTheStrays(t *testing.T
 	remote.state.Store(up)
 	if must(t, errors.Join(s.checkObjects(), s.settleObjects())); s.MayHoldMore() {
 		t.Error("the store still waits")
+	}
+	m.check(t, s)
+}
+
+// The mend of a remote segment waits for an hour. A server that vouched for nothing until then would count as out.
+func TestAStartDoesNotWaitForTheMendOfAnObjectThatIsCutShort(t *testing.T) {
+	t.Parallel()
+	remote, dir := startS3(t), t.TempDir()
+	s := open(t, dir, remote.options())
+	m := history(t, s, newHost(0))
+	must(t, s.moveSegments())
+	object := remote.segments("server")[0]
+	found, err := os.Stat(object)
+	must(t, err)
+	must(t, os.Truncate(object, found.Size()-100)) // which takes its trailer, and no block
+	must(t, s.scrub(nil, s.unpaced()))
+	must(t, s.Close())
+
+	s = open(t, dir, remote.options())
+	if !s.view.Load().segments[0].isBad(segment.UnknownMark) {
+		t.Fatal("the damage is not known")
+	}
+	look(t, s)
+	must(t, errors.Join(s.checkObjects(), s.verifyObjects(), s.settleObjects()))
+	if s.MayHoldMore() {
+		t.Error("the store waits, although its own indexes are whole")
 	}
 	m.check(t, s)
 }
