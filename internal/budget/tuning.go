@@ -304,6 +304,9 @@ const (
 	logsSortedAtOnce = 5
 	sortingMemory    = 2 * (logsSortedAtOnce - 1) * (largestLog + largestLog/8)
 	largestLog       = 512 << 20
+
+	// fleetBacklog is a minute of the fleet's logs, since a virtual disk can be slow for half of that. Their indexes take at most an eighth as much memory.
+	fleetBacklog = 16 << 30
 )
 
 // Divide splits the limits. The parts of the heap add up to less than the heap, so
@@ -328,7 +331,7 @@ func Divide(limits Limits) Split {
 		Log:               max(min(256<<20, bytes/16), min(largestLog, bytes/32)),
 	}
 	if logsAtOnce > 1 {
-		s.Backlog = min(12<<30, bytes/2) // the fleet fills the usual one in 15 s
+		s.Backlog = fleetBacklog
 	}
 	const repairMemory = 512 << 20
 	s.Repair = min(1, float64(bytes/8)/repairMemory, float64(s.connectionsByPeer)/maxConnectionsByPeer)

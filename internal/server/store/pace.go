@@ -21,7 +21,7 @@ const (
 	mergeSlack = 4 << 30
 
 	// Rewriting gives way to nothing once a quarter of the backlog is used. Of a large one, it may use all but urgentWithin.
-	urgentWithin = 6 << 30
+	urgentWithin = 8 << 30
 )
 
 // A pacer is told how long each piece of background I/O took, and waits
