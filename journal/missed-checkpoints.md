@@ -41,7 +41,7 @@ On the fake clock of `test/scale`, three servers were away for 18 s under 30 hos
 | Before | 64, 101, 137, 166, 201, 245, 282, 317, 350, 388, 422, 456, 6, 10, 9 |
 | Now | 18, 15, 18, 16, 13, 17, 10, 13, 10, 10, 9, 7, 6, 10, 10 |
 
-That is the fleet's six seconds. No earlier test had shown them, since a server with spare processors is replayed those checkpoints within a second.
+That is one run of each, and matches the six seconds of the fleet. The change had not run on real machines when this was written. No earlier test had shown them, since a server with spare processors is replayed those checkpoints within a second.
 `TestAMissedCheckpointIsAskedAboutOnceABatchOfItIsAgreed` fails without the change.
 
 ## What failed, and what we left
