@@ -56,3 +56,4 @@ The last row looks like the servers that returned to the fleet and took in two t
 ## What is left
 
 A relay has 8 MB open at a server, which for forty is 1.3 s of the fleet. Syncs of over 300 ms therefore still limit the rate.
+That is not rare. In a later run of the fleet, three of the seven disks stalled for 2 to 6 s at a time, and the p99 was 20 s.

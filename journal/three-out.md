@@ -78,6 +78,8 @@ The limit of 80% had been a guess. These are all seconds of honest servers in fi
 **The limit is now 86%.** That half core is 105,000 shares a second, or by arithmetic up to 55 ms of linger, for about 5 ms in each commit and a short queue now and then.
 The correction is 2.5 times the excess, where it was 1.75, so that a full machine answers as quickly as before. The model of `linger_test.go` settles as it did.
 
+**Real machines have not shown that gain.** In the next two runs the linger was near 135 ms with three out all the same, since one of the seven was stolen from and disks stalled.
+
 ## A share costs what it did
 
 We followed the profile, and built nothing. In the real fleet a sound server's time is 10% hashing, 8% waiting for memory that it has asked for, 11% system calls, 6% checkpoints and 6% rewriting.
@@ -85,7 +87,7 @@ Nothing else is over 5%, and the earlier attempts on [each of those](intake-cost
 
 ## A returning server
 
-On real machines at abd86f5f, two of three took the whole live load four to five seconds after they listened. The third had a core stolen, and never did. [A slow disk](behind-a-slow-sync.md) could hold one back for good.
+On real machines at abd86f5f, two of three took the whole live load four to five seconds after they listened. The third had a core stolen, and never did. Those of a later cluster needed five too. [A slow disk](behind-a-slow-sync.md) could hold one back for good.
 
 In `BenchmarkReturn` with 40,000 hosts, its first seven seconds take 18 of processor time. A quarter is the public-key work for its hosts' checkpoints, a seventh is lists, a tenth is fresh memory, and the collector has 2%.
 So on five free cores it cannot be live in under three seconds, and no one part would gain more than one.
