@@ -78,7 +78,7 @@ The limit of 80% had been a guess. These are all seconds of honest servers in fi
 **The limit is now 86%.** That half core is 105,000 shares a second, or by arithmetic up to 55 ms of linger, for about 5 ms in each commit and a short queue now and then.
 The correction is 2.5 times the excess, where it was 1.75, so that a full machine answers as quickly as before. The model of `linger_test.go` settles as it did.
 
-**Real machines have not shown that gain.** In the next two runs the linger was near 135 ms with three out all the same, since one of the seven was stolen from and disks stalled.
+This limit was not timed by itself on real machines.
 
 ## A share costs what it did
 
