@@ -50,5 +50,9 @@ We expected their windows, or their line in the relay. The traces show three oth
 3. **A loud host changes over in vain.** At its spare it is quiet, so a copy passes there. After the change it is loud again, and all that it had open has gone twice. One did so four times in ten seconds, with 6 to 9 MB each.
    The pauses between changes double, so this limits itself.
 
+A later run on real machines had disks that stalled for 2 to 6 s, and a p99 of 20 s. In its worst second the median entry waited 12.5 s, and the p99 was 30.
+The slowest 1% waited 14 s to be sent, and 6 s after their receipts, which fits the first cause. Their hosts gained on their backlogs by only about a fifth of their rate.
+By arithmetic that is what the loudest host gets from the third of a relay's link that loud hosts are owed. We did not trace it. To give them more would also give more to a flood (R17).
+
 *A wrong guess.* A horizon of 140 ms in place of 300 was to hold the light relays back too, and so share the shortfall. With five relays and one link too narrow for 6 s, two alternating pairs had a worst median of 737 and 659 ms against 958 and 958.
 But their p99 was 1,573 and 2,146 against 1,720 and 1,729, and the heaviest relay had the backlog as before. A server that is not needed would also be skipped after a shorter hiccup. We kept 300.
