@@ -136,6 +136,7 @@ The last column says whether a decision still stands. A *record* decides nothing
 | [return-at-the-peak.md](return-at-the-peak.md) | Repair began at full speed on cold files, and now begins slowly. What the servers' memory goes to, and what is left of a return's cost | Stands |
 | [return.md](return.md) | A server that returns: letting the hosts fill it, and how soon it takes live shares | Partly replaced by [what-a-return-costs.md](what-a-return-costs.md) and [replay.md](replay.md) |
 | [rewriting-at-the-fleets-rate.md](rewriting-at-the-fleets-rate.md) | Why logs are large and are rewritten from memory, and how a merge is paced | Stands |
+| [saves-come-first.md](saves-come-first.md) | What a save waits for on a disk at its limit, how rewriting gives way and catches up, and a start that took a minute | Stands |
 | [scattered-holes.md](scattered-holes.md) | Why many small holes made repair crawl, and compactions that had stopped | Stands |
 | [second-merge.md](second-merge.md) | Large segments, and the catalogue's size | Partly replaced by [two-writes.md](two-writes.md) |
 | [server-memory.md](server-memory.md) | Why the heap's floor and the timed collections went and came back, and what bounds the store's indexes | Stands |
@@ -148,7 +149,7 @@ The last column says whether a decision still stands. A *record* decides nothing
 | [stored-bytes.md](stored-bytes.md) | Why `peak.json` stores 3.7 to 3.8 bytes for each byte, and not the 3.25 that we wanted | Record |
 | [sweep.md](sweep.md) | Catching up with 40,000 hosts: one sweep, and two words for a stream | Stands |
 | [three-standings.md](three-standings.md) | A server is confirmed, known to lack something, or unconfirmed | Stands |
-| [two-writes.md](two-writes.md) | Sorting five logs in memory, merging only on the way to slow storage, and what virtual disks do after 12 GB | Stands |
+| [two-writes.md](two-writes.md) | Sorting five logs in memory, merging only on the way to slow storage, and what virtual disks do after 12 GB | Partly replaced by [saves-come-first.md](saves-come-first.md) |
 | [what-a-return-costs.md](what-a-return-costs.md) | Why saves were slowest after three servers had returned, what a returning server waits for, and how fast it can catch up | Stands |
 | [what-may-be-deleted.md](what-may-be-deleted.md) | Every call that removes, punches or rewrites stored data, and what proves that it may | Stands |
 | [write-once.md](write-once.md) | Writing twice against writing once | Partly replaced by [two-writes.md](two-writes.md) |

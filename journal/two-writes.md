@@ -4,7 +4,7 @@
 
 **Subject.** Sorting five logs in memory, merging only on the way to slow storage, and what virtual disks do after 12 GB.
 
-**Status.** Stands.
+**Status.** Partly replaced by [saves-come-first.md](saves-come-first.md).
 
 ## The problem, and how we knew
 
@@ -96,7 +96,7 @@ So on such disks the old layout, for as long as its merges rest, may be easier t
 
 **At twice the fleet's rate that makes the new layout worse in a short run.** In `BenchmarkFleet` with 80,000 hosts for 14 s, the log's writes went from under 15 ms to between 40 and 100 after 8 to 11 s, in all four runs.
 Saves then fell 2 to 10 s behind. About 7 GB lay on the disk by then. With one log at a time no write took over 22 ms in two runs, which ended with about 6 GB there and no merge begun. Its worst waits were 156 ms, and 1.6 s on a busy host.
-We first blamed the removal of five logs at once, but three of the four runs slowed down before it, and spreading it out changed nothing. No disk of this kind carries twice the fleet for good, in either layout.
+We first blamed the removal of five logs at once, but three of the four runs slowed down before it, and spreading it out changed nothing. No disk of this kind carries twice the fleet for good, in either layout: [in a longer run](saves-come-first.md#twice-the-fleet), one log at a time fell behind too.
 
 We did not build the ring. It gains about 3 ms of a p99 that varies by more between machines. And a log's length would no longer show that someone has put an older copy in its place.
 
