@@ -42,7 +42,7 @@ func TestManyHolesDoNotHaveTheLaterEpochsFetchedForEach(t *testing.T) {
 			most = max(most, fetches[i].Load())
 		}
 		t.Logf("%s: an epoch is fetched up to %d times", name, most)
-		if most > 2*maxRetries {
+		if most > 6 {
 			t.Errorf("%s: one server is asked %d times for one epoch", name, most)
 		}
 	}
