@@ -92,3 +92,10 @@ It can also write to four servers only, for ever, so that the others always have
   with the same p99 (99 to 100 ms against 98 to 117). A profile put a third of their time into lists. The rest between two
   lists is now 2 ms a stream, four times what it was. With a first version of `Store.Stretches`, which read the indexes, it
   had been 929 to 993 CPU seconds.
+
+## A schedule that asked for too much
+
+The simulator's schedule 723 at 68fd35a6 called a server falsely ready. That server was cut off, missed a batch, and then lost its `cluster.json` while it ran. The judge took any lost file as a reason to compare anew.
+But a running server writes that file again from memory, and a hole that appears after a comparison leaves it ready (R24). It did say that it was behind and unsettled, and so it was out of the margin.
+
+The judge of "ready" now leaves out the five files that hold no record and are written again from memory. The judge of "whole" still counts them. An independent tester replayed the schedule, and proposed this.

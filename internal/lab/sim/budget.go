@@ -22,6 +22,7 @@ type losses struct {
 	last         time.Time
 	whileRunning time.Time // the last that came without a stop
 	ofShares     time.Time // the last that can have taken a share or a checkpoint
+	toCompare    time.Time // the last after which the server has to compare itself with its peers (R16)
 	unfilled     bool
 	isOngoing    bool // a disk is away, although the simulator still sees its files
 }
@@ -60,16 +61,20 @@ func (l *losses) mayHaveSwallowed(it *item) bool {
 
 // noteLoss counts n as faulty, because it has lost data or is about to.
 func (n *node) noteLoss() {
-	n.losses.ofShares = time.Now()
+	n.losses.ofShares, n.losses.toCompare = time.Now(), time.Now()
 	n.noteFault()
 }
 
 // noteLossOf is noteLoss for one file.
 func (n *node) noteLossOf(file string) {
 	isOfCatalogue := strings.HasPrefix(file, dataDir+"/store/catalogue/") // which is made again from the segments
-	if n.process != nil && (isOfCatalogue || slices.Contains(filesKeptInMemory, file)) {
+	switch {
+	case n.process != nil && slices.Contains(filesKeptInMemory, file):
 		n.noteFault()
-	} else {
+	case n.process != nil && isOfCatalogue:
+		n.losses.toCompare = time.Now()
+		n.noteFault()
+	default:
 		n.noteLoss()
 	}
 }

@@ -14,7 +14,7 @@ const askStateEvery = 50 * time.Millisecond
 
 // watchReadiness checks R24 until the schedule ends. A server that says "ready"
 // must hold its share of every batch that was saved before it last started or
-// lost a file, unless it also says that it has tried to get some and failed.
+// lost a stored file, unless it also says that it has tried to get some and failed.
 func (w *world) watchReadiness(n *node) {
 	var checkedUpTo time.Time
 	for ; !w.ended; w.sleep(askStateEvery) {
@@ -39,8 +39,8 @@ func (w *world) watchReadiness(n *node) {
 
 // lastDoubt returns when n last had a reason to compare itself with its peers.
 func (n *node) lastDoubt() time.Time {
-	if n.losses.last.After(n.started) {
-		return n.losses.last
+	if n.losses.toCompare.After(n.started) {
+		return n.losses.toCompare
 	}
 	return n.started
 }
