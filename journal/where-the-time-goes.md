@@ -442,3 +442,29 @@ The trial now times loads from memory too, and counts no link as wider than 400 
 ## The question before the last changes are closed
 
 Rewriting no longer rests while three are out. Is the burst gone, and do the three that return now help sooner? Two runs, without a rebuild.
+
+### Its answer: the same code has a p99 of half a second or of twenty, by the machines
+
+| In their order | p50, p99 in ms | Before, during and after the faults | Most cores stolen: one of the seven, relay, hosts | Longest synced write of the seven, ms | Plain TCP's p99: seventh of ten, last of seven |
+|---|---|---|---|---|---|
+| 30315339 | 428, 20,185 | 510, 26,083, 20,840 | 1.5, 2.2, 4.0 | 6,268 | 134, 376 |
+| 30315339 | 215, 1,212 | 508, 1,409, 1,040 | 1.2, 2.1, 4.5 | 1,411 | 118, 382 |
+| a0aedba9, on another cluster | 174, 1,343 | 299, 1,491, 1,507 | 1.4, 2.2, 3.7 | 45 | 85, 405 |
+
+*A mistake.* The first two runs were meant for the new code. Its build had failed, and we started the machines without looking. They ran a commit that saves just as c1e2df01 does, which had 463 and 918.
+So by accident we have the same code on two clusters. On this one, three of the seven disks stalled for seconds, one of them from second 12 on.
+
+In the third run the burst was gone. Seconds 31 to 40, with three out, had a median of about 175 ms and a p99 of 241 to 293, and the return was over by second 50.
+The whole tail was one spell: in seconds 41 to 48, one of the seven lost 2 to 3.3 cores and took in as little as 167 MB/s.
+
+## The questions for the runs of the release
+
+1. What is the fleet's p99 on the code that we release, in three runs on one cluster? What is it with the three killed instead?
+2. If it misses, what is the largest fleet that holds 250 ms three times?
+
+We fix the rules beforehand. Every run that starts its load is reported, and the first cluster that starts is the one that is used. The programs have no patch.
+
+- The whole fleet gets 73 machines of eight cores and 52 of four. It runs three times with liars, each rebuilt past three liars, and then once with the three killed, without a rebuild.
+- Roles are given anew before each run. In each site the seven that stay honest get the best machines of the trial, and then the three.
+- Smaller fleets get a second cluster, with 48 machines of eight cores and 39 of four, and one relay and one machine of hosts for each 600 hosts. Each run is rebuilt.
+  We begin with 16,000 hosts. After a miss we go down by 4,000, and after three runs within 250 ms up by 4,000, for as long as our time lasts.

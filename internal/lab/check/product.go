@@ -97,3 +97,24 @@ func Keeping(inner Rebuilder, dir string) Rebuilder {
 		return report, errors.Join(err, os.WriteFile(filepath.Join(dir, request.Host+".report.json"), text, 0o644))
 	}
 }
+
+// KeepingDoubts returns a rebuilder that also writes each report with another verdict than intact to a file of
+// its own in a folder. The cluster has moved on by the time that anyone reads of a false alarm.
+func KeepingDoubts(inner Rebuilder, dir string) Rebuilder {
+	return func(ctx context.Context, request rebuild.Request, each func(rebuild.Entry) error) (*rebuild.Report, error) {
+		report, err := inner(ctx, request, each)
+		if err != nil || report.Verdict == rebuild.Intact {
+			return report, err
+		}
+		text, err := json.Marshal(report)
+		if err := errors.Join(err, os.MkdirAll(dir, 0o755)); err != nil {
+			return nil, err
+		}
+		f, err := os.CreateTemp(dir, request.Host+".*.json")
+		if err != nil {
+			return nil, err
+		}
+		_, err = f.Write(text)
+		return report, errors.Join(err, f.Close())
+	}
+}

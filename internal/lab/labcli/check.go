@@ -25,7 +25,8 @@ func newCheckCommand() *cobra.Command {
 		Long: `Check the receipts in this machine's records, rebuild their hosts on all cores,
 compare every byte, and print a result for 'swlab merge'. Run it once the
 servers have caught up. They are taken to be as the workload's "rebuild" says,
-unless flags say otherwise.`,
+unless flags say otherwise. Each report with another verdict than intact is kept
+in the folder "doubts" among the records.`,
 		Example: "  swlab check lab --hostile 0 > result.json",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -57,8 +58,8 @@ unless flags say otherwise.`,
 			return investigator.Among
 		}
 		if !*skip {
-			config.Rebuild = investigator.Rebuild
-			config.Windows = investigator.Rebuild
+			config.Rebuild = check.KeepingDoubts(investigator.Rebuild, filepath.Join(config.Records, "doubts"))
+			config.Windows = config.Rebuild
 		}
 		if *keep && !*skip {
 			config.Rebuild = check.Keeping(config.Rebuild, filepath.Join(config.Records, "rebuilt"))
