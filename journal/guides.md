@@ -41,3 +41,15 @@ Four messages misled, all because the authority does not know a registrar's host
 A check of the promises found that a rule was gone: how long a life that is cut whole stays in the fleet's lists. So the protocol, the threat model, the limits and the promises of 12ec4e76 were
 then read against the new pages, by a model that had not written those. No numbered promise was missing. About 65 smaller rules and limits were, though a user or an auditor can observe them, and they
 came back in 1,350 words. Most had been moved to the journal as tuning. They were restored from the old text, and not checked against the code again.
+
+## A second attempt, which missed its target
+
+At abd86f5f the pages under `docs/` had 74,200 words, and the changelog 8,300. The aim was 45,000 for those pages. **They ended at about 79,500.** Only the changelog shrank, to 4,500, by losing its lists of fixes.
+
+- The rules of the verdict stood in this journal and in the Python verifier. [Stating them](../docs/protocol/verdict.md), and R33 and R38 as tables, added about 3,500 words. An independent reader then held
+  them against the Go code, and found four rules wrong and seven missing. So a specification that is written from one verifier needs a reading against the other.
+- The protocol and the formats now have 38,000 words, and the promises, the figures and the known issues 8,300. That is over the target before any guide.
+- We had guessed that the guides repeat `--help` and each other. Taking that out of the five longest for operators saved about 500 of their 17,000 words. Nearly every other sentence is a step, a limit or a reason.
+  Their densest paragraphs became lists and tables, which are easier to follow and no shorter.
+
+Moving the wire's format or the lab's pages beside their code would have lowered the count, and spared no reader a word. So a shorter manual needs a product with fewer rules.
