@@ -46,8 +46,8 @@ came back in 1,350 words. Most had been moved to the journal as tuning. They wer
 
 At abd86f5f the pages under `docs/` had 74,200 words, and the changelog 8,300. The aim was 45,000 for those pages. **They ended at about 79,500.** Only the changelog shrank, to 4,500, by losing its lists of fixes.
 
-- The rules of the verdict stood in this journal and in the Python verifier. [Stating them](../docs/protocol/verdict.md), and R33 and R38 as tables, added about 3,500 words. An independent reader then held
-  them against the Go code, and found four rules wrong and seven missing. So a specification that is written from one verifier needs a reading against the other.
+- The rules of the verdict stood in this journal and in the Python verifier. [Stating them](../docs/protocol/verdict.md), and R33 and R38 as tables, added about 4,000 words. An independent reader then held
+  them against the Go code, and found four rules wrong and eight missing. So a specification that is written from one verifier needs a reading against the other.
 - The protocol and the formats now have 38,000 words, and the promises, the figures and the known issues 8,300. That is over the target before any guide.
 - We had guessed that the guides repeat `--help` and each other. Taking that out of the five longest for operators saved about 500 of their 17,000 words. Nearly every other sentence is a step, a limit or a reason.
   Their densest paragraphs became lists and tables, which are easier to follow and no shorter.
