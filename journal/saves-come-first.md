@@ -97,3 +97,8 @@ The larger backlog costs a start little. `BenchmarkStartAfterAKill` took 2.1, 2.
 - Votes are 18% of what saves wait for.
 - Serving a peer's repair costs 0.2 cores, apparently in filling fresh pages of the kernel's cache, at 80 MB/s. We did not try reading past the cache, since three peers ask for the same blocks.
 - Nothing in the store's processor time stands out. Of about 0.9 µs a share, rewriting has 0.4, indexing 0.3 and the commit 0.2.
+
+## The limit began without its slack
+
+`TestARebuildReadsWhatIsOnHoldBelowAContestedCut` failed in every run once rewriting had its limit. A store began with nothing saved up, so even the erasure of a few entries rested while anything was being appended.
+The test stops its servers just after a cut, and its hold then found the entries still there. Nothing was lost, and the answer was true. A store now begins with its 32 MiB saved up, and the test is unchanged.

@@ -11,7 +11,8 @@ const (
 	mostWritten = 1.25
 	mostRead    = 1.5
 
-	// speedLimitSlack is how many bytes may be saved up, or owed.
+	// speedLimitSlack is how many bytes may be saved up, or owed. A store begins with as many saved up,
+	// so that the limit does not put off the erasure of a little.
 	speedLimitSlack = 32 << 20
 
 	// From this lag on there is no limit, since hosts would soon be held back, and then log less.
@@ -27,14 +28,14 @@ type speedLimit struct {
 func (l *speedLimit) use(bytes, allowed int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.used = max(l.used, allowed-speedLimitSlack) + bytes
-	l.used = min(l.used, allowed+speedLimitSlack)
+	l.used = max(l.used, allowed) + bytes
+	l.used = min(l.used, allowed+2*speedLimitSlack)
 }
 
 func (l *speedLimit) isOver(allowed int64) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.used > allowed
+	return l.used > allowed+speedLimitSlack
 }
 
 // countAgainst counts a piece of rewriting, and returns a test of whether that is going too fast.
