@@ -92,8 +92,12 @@ class Comings:
         states = set()
         for life in reversed(lives):
             run = [run for run in j.runs_of(life) if run["t0"] < e["t1"]][-1]
-            is_busy = any(s["emitter"] == run["emitter"] and s["answer"] == "saved" and e["t1"] - SILENT_AFTER + 2 < s["t0"] and s["t1"] < e["t0"]
-                          for s in self.of["send"])
+            since = e["t1"] - SILENT_AFTER + 2
+            sends = [s for s in self.of["send"] if s["emitter"] == run["emitter"]]
+            # The repeat of such a request may be confirmed on the strength of its first try, and bring the servers nothing (79).
+            in_doubt = {(s["client"], s["first"]) for s in sends
+                        if s["answer"] == "doubt" and s["t0"] <= since and s["client"].endswith(("/http", "/otlp", "/bulk"))}
+            is_busy = any(s["answer"] == "saved" and since < s["t0"] and s["t1"] < e["t0"] and (s["client"], s["first"]) not in in_doubt for s in sends)
             if run["t1"] and run["t1"] < e["t0"] and run["code"] == 0:
                 states |= {"stopped"}
             elif not j.lacks_clean_end(run, e):
