@@ -209,6 +209,7 @@ The last column says whether a decision still stands. A *record* decides nothing
 | [early-bugs.md](early-bugs.md) | Every bug that was found, and how | Record |
 | [guides.md](guides.md) | What the users' pages say, and what stands beside the code instead | Stands |
 | [lab.md](lab.md) | A checker that can fail | Stands |
+| [last-check-after-parcels.md](last-check-after-parcels.md) | Reviews of the last changes, a million inputs for each changed decoder, the old bugs' scripts, and an installation by the guide | Record |
 | [last-checks.md](last-checks.md) | The checks after the last fix, and what failed in them | Record |
 | [later-notes.md](later-notes.md) | Sources, silent inputs and uptime | Stands |
 | [model.md](model.md) | A model of the agreement is searched in full | Stands |
