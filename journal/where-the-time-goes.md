@@ -6,6 +6,49 @@
 
 ## The result
 
+**The whole fleet misses its target of 250 ms.** At 96ebc557, three runs had a p99 of **1,720, 1,556 and 477 ms,** and a median of about 200. With the three killed instead, one run had **14,746.**
+Nothing was refused. In each of the three, all 140M entries were rebuilt past three liars, every host was `intact`, and the checker had no objection.
+
+**The largest fleet that held 250 ms three times had 4,000 hosts,** with 228, 183 and 196. 8,000 had 176, 215 and **283.** The smaller fleets ran 98e5f562, which differs only in how rewriting's speed limit begins.
+
+| In their order | p50, p99 in ms | Before, during and after the faults | Most cores stolen: one of the seven, relay, hosts | Longest synced write of the seven, ms | Plain TCP's p99: seventh of ten, last of seven |
+|---|---|---|---|---|---|
+| 40,000 hosts | 198, 1,720 | 387, 1,012, 1,991 | 2.1, 2.5, 3.2 | 36 | 86, 493 |
+| 40,000 | 217, 1,556 | 416, 2,179, 995 | 1.7, 2.5, 3.8 | 228 | 122, 578 |
+| 40,000 | 234, 477 | 451, 434, 516 | 2.1, 2.4, 4.1 | 34 | 103, 497 |
+| 40,000, three killed | 305, 14,746 | 522, 25,428, 14,418 | 4.2, 1.6, 3.7 | 126 | 123, 660 |
+| 16,000 | 133, 247 | 224, 367, 228 | 1.6, 2.7, 4.0 | 2,547 | 91, 111 |
+| 16,000 | 157, 428 | 268, 453, 461 | 4.3, 1.6, 5.2 | 90 | 71, 236 |
+| 12,000 | 137, 369 | 219, 537, 231 | 2.5, 2.2, 3.6 | 238 | 64, 117 |
+| 8,000 | 123, 176 | 186, 176, 170 | 1.5, 1.7, 2.8 | 10 | 45, 53 |
+| 8,000 | 126, 215 | 196, 203, 236 | 1.7, 1.8, 4.0 | 34 | 54, 64 |
+| 8,000 | 145, 283 | 233, 315, 266 | 4.0, 2.3, 3.6 | 72 | 61, 156 |
+| 4,000 | 131, 228 | 207, 243, 233 | 3.6, 1.6, 3.9 | 25 | 69, 88 |
+| 4,000 | 123, 183 | 196, 182, 172 | 2.7, 1.9, 2.5 | 45 | 62, 96 |
+| 4,000 | 126, 196 | 205, 176, 194 | 3.1, 2.4, 2.6 | 58 | 68, 96 |
+
+These are all the runs under [the rules that we fixed beforehand](#the-questions-for-the-runs-of-the-release). Stolen cores and plain TCP are of the worst of the three periods.
+The smaller fleets were all rebuilt past three liars too, with no objection. The run with the three killed was not rebuilt.
+**The seven honest servers had the best machines of their sites,** out of 73, or of 48 for the smaller fleets, by [a trial](#the-method) before each run. Machines taken at random would probably do worse.
+
+### What stands in the way
+
+1. **With three out, every save waits for the weakest of seven machines, and their links have little room.** A server takes in 235 to 280 MB/s. With no product the median machine here took in 293, and one that is stolen from takes in far less.
+   In the first run, one of the seven lost 3.3 cores for six seconds and took in 165 MB/s. In the second, two lost up to 3. With the three killed, one lost 4.2 throughout, and the fleet saved three quarters of its load.
+   The backlog of those spells is the p99. Plain TCP beside the load needed about 500 ms to the last of seven in each of the three runs, though our own traffic is what filled those links.
+2. **Even good seconds have no room.** The best stretches of the whole fleet had a median of 175 to 210 ms and a p99 of about 300. The limit is 128, and a linger that spares the links adds up to 76.
+3. **Small fleets miss by the machines, and not by their size.** In two of their three misses, one of the seven lost four cores. So one run of 16,000 held, and one of 8,000 did not.
+4. **The three that return take the live load, but do not catch up** while 40,000 hosts write. When we rebuilt, each was still 18M to 67M entries behind.
+5. **A backlog is shared unevenly.** With the three killed, the median entry waited up to 5 s, and the slowest 1% up to 29.
+
+A server's processors are not what gives out. While three lied, the program used 2.3 to 3.6 of eight cores, and 1.6 to 3.8 were idle.
+In one such profile, waiting for prefetched memory and system calls had 10% each, copying 8%, and hashing 6%.
+
+**These runs do not show what the latest changes gain.** abd86f5f had 721 and 561 on a better cluster, and [the same code](#its-answer-the-same-code-has-a-p99-of-half-a-second-or-of-twenty-by-the-machines) had 463 on one cluster and 20,185 on another.
+What we can show is that a server takes in 10 to 20 MB/s less at the same linger. We have never had machines with reserved cores and links, so we do not know whether the target holds on those.
+
+## The result at 9bd25d76
+
 At 9bd25d76, three runs of the whole fleet had a p99 of **24,248, 26,214 and 47,448 ms,** against a target of 250, and each refused about one entry in a thousand.
 Before the faults they had 440, 442 and 688. 12,000 hosts had 247, 223 and **276,** and one run of 16,000 had 249. So no size held the target three times.
 
@@ -41,7 +84,7 @@ So `open` is probably the true answer, which the lab's checker does not allow fo
 | Back to the host | | 6, 72 | 5, 50 |
 | **In all** | **128** | **207, 436** | **135, 241** |
 
-### What stands in the way
+### What stood in the way then
 
 1. **With three out, all seven are needed, and one of seven such machines is nearly always in trouble.** A server takes in 265 MB/s and writes 450. A machine that is stolen from takes in 240 at most, and the disks stalled for seconds.
    In all three runs the fleet saved under half of its load for nine seconds or more. No choice beforehand prevents it: the worst server of the first run had lost 0.02 cores in its trial.
@@ -50,7 +93,7 @@ So `open` is probably the true answer, which the lab's checker does not allow fo
 4. **The three that return do not keep up** with 40,000 hosts. One spent over a minute on five files before it listened. In one run of 12,000, two caught up 36 s after an absence of 15.
 5. **The quiet case has no room.** A server uses 3 to 4 cores beside the tunnel's 1.8, so the linger stays near 100 ms.
 
-**These are among our worst runs, and we cannot say whether the code is.** 0d4cc111 had 1,671 and 11,862 on one cluster, and never ran on this one. That comparison is the next to make.
+**These are among our worst runs, and we cannot say whether the code is.** 0d4cc111 had 1,671 and 11,862 on one cluster, and never ran on this one. [We have since compared them](#the-questions-about-a-regression), and found no regression.
 The quiet p99 is the lowest since 4f6e699f. With the smaller fleets, most of the slowest 1% is lost on machines of hosts and relays that are stolen from.
 
 ## The earlier result, at cdebe3b1
@@ -140,10 +183,13 @@ There are 40 relays of four cores, and ten servers and 48 machines of hosts with
 Before each run, every machine of the cluster works, sleeps and sends for five seconds, and then times a fixed piece of work on all its cores. Its score is that time, multiplied by one more than the cores that were stolen, and is averaged with its earlier trials and runs.
 In each site the best become the servers, the next the machines of hosts, and the best small ones the relays. The rest stand idle. The hosts connect about 30 s before the load, run on five threads a machine, and have heaps that are not collected.
 
+From abd86f5f on, the trial also times synced writes on the large machines. In the course of those runs we added what each takes in while the rest of its site sends, the time of a load from memory, and its processor time in earlier runs.
+Those count only for the choice of servers, and the link counts most, up to 400 MB/s. Since c1e2df01 the seven that stay honest choose before the three. A synced write of 4 KiB, five times a second, times each server's disk during the run.
+
 Up to cdebe3b1 the servers were chosen once for each cluster, by their links and processors, all other machines were used, and the hosts' heaps were collected.
 
 - **The phases** come from [a patch](where-the-time-goes.patch) that notes the time at 14 steps for one batch in 1,024, and earlier in 512. Every program chooses the same batches, by their names. Each round is followed back to the server whose word came seventh,
-  so an entry's phases add up to its time. The patch is in the measured programs, and its p99 was within 4% of the checker's in the first run. Histograms in each program could not have said why the slowest were slowest.
+  so an entry's phases add up to its time. The patch was in the measured programs of all but the release's runs, and its p99 was within 4% of the checker's in the first run. Histograms in each program could not have said why the slowest were slowest.
 - **The clocks** drift by 25 µs a second, and were 7 ms apart after six minutes. So we set them before each run, and measure them again after it.
 - **The machines** are read from `/proc` four times a second, and the metrics once. Servers are profiled throughout, and two are traced for half a second at a time.
 - **Plain TCP** is a small message from every relay to every server, ten times a second, beside the load.
@@ -384,7 +430,7 @@ This time the backlog was shared, at a median of 3 to 6 s, but the loudest hosts
 We fix the rules beforehand. There are 76 machines of eight cores and 60 of four, and the roles are given anew before each run, as [the method](#the-method) says. A smaller fleet has one relay and one machine of hosts for each 600 hosts.
 We begin with 12,000 hosts, and go up or down by 4,000.
 
-Their answers are [the result](#the-result) above. We ran 16,000 hosts once and nothing between that and the whole fleet, so we do not know the largest fleet that holds. For the smaller fleets the hosts connected only 20 s ahead.
+Their answers are [the result at 9bd25d76](#the-result-at-9bd25d76) above. We ran 16,000 hosts once and nothing between that and the whole fleet, so we do not know the largest fleet that holds. For the smaller fleets the hosts connected only 20 s ahead.
 
 ## The questions about a regression
 
@@ -468,3 +514,5 @@ We fix the rules beforehand. Every run that starts its load is reported, and the
 - Roles are given anew before each run. In each site the seven that stay honest get the best machines of the trial, and then the three.
 - Smaller fleets get a second cluster, with 48 machines of eight cores and 39 of four, and one relay and one machine of hosts for each 600 hosts. Each run is rebuilt.
   We begin with 16,000 hosts. After a miss we go down by 4,000, and after three runs within 250 ms up by 4,000, for as long as our time lasts.
+
+Their answers are [the result](#the-result) above. We stopped once 4,000 hosts had held three times, since each larger size had missed already.
