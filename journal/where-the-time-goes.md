@@ -45,7 +45,7 @@ A server's processors are not what gives out. While three lied, the program used
 In one such profile, waiting for prefetched memory and system calls had 10% each, copying 8%, and hashing 6%.
 
 **These runs do not show what the latest changes gain.** abd86f5f had 721 and 561 on a better cluster, and [the same code](#its-answer-the-same-code-has-a-p99-of-half-a-second-or-of-twenty-by-the-machines) had 463 on one cluster and 20,185 on another.
-What we can show is that a server takes in 10 to 20 MB/s less at the same linger. We have never had machines with reserved cores and links, so we do not know whether the target holds on those.
+What we can show is that a server takes in about 10 to 15 MB/s less at the same linger. We have never had machines with reserved cores and links, so we do not know whether the target holds on those.
 
 ## The result at 9bd25d76
 
