@@ -87,6 +87,16 @@ Every block of [the guide](../docs/deploy.md) up to its step 11, and of [adding 
 The hosts then sent 218,000 lines by HTTP, while three servers were stopped, and a relay and a fourth server were killed. No request failed. With three other servers stopped, both hosts came back byte for byte: `intact` for the one
 that had stopped, and `open` for the one that ran on. The first also came back whole from four servers, as `incomplete`.
 
+## The simulator
+
+The author of the last two fixes ran these, so they are not independent.
+
+At 98e5f562, none of 2,000 new schedules failed (seeds 910001 to 912000, with 65,710 faults), nor did the 107 of CI.
+
+The 69 planted bugs ran at 80682d89, before the last changes to the servers and relays. Schedules caught 62, two of them by a crash and not by a judge, and six were `tested`.
+The hunt for `parcel-renews-an-early-echo` never ended, since it twice met a schedule that failed without it. One showed [that ten liars can hold a rebuild](bugs/ten-liars-hold-a-rebuild.md),
+and the other [a mistake of the judge](ready-is-a-comparison.md#a-schedule-that-asked-for-too-much).
+
 ## What was not run
 
 - The .deb, the .rpm, and the programs for arm64, macOS and Windows were built, and not run.
