@@ -59,7 +59,7 @@ The runs with a frozen disk were rebuilt with three more servers down. Their ver
 
 ## Fuzzers
 
-Of the 64 fuzzers, 59 had a million inputs each. They began on abd86f5f, and those whose packages then changed ran again on 96ebc557, apart from `FuzzForgedEvidence`.
+Of the 64 fuzzers, 59 had a million inputs each. They began on abd86f5f, and those whose packages then changed ran again on 96ebc557, apart from `FuzzForgedEvidence`, whose second run was stopped for time after 688,000.
 `FuzzForgedBundle` takes about 5 ms an input, and had its million in two runs: over 744,000 on abd86f5f, where it was stopped, and 400,000 on the code of 98e5f562. Four did not run, since their decoders are as in 42feac1f: the spool's, and three of the lab.
 
 **No decoder was at fault, but five fuzzers failed within seconds,** each by a mistake of its own. Their seeds, which are all that the tests run, pass. Someone else checked each mend.
