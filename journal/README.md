@@ -219,6 +219,7 @@ The last column says whether a decision still stands. A *record* decides nothing
 | [promise-check-after-registrars.md](promise-check-after-registrars.md) | The promise check after registrars and paced repair | Record |
 | [promise-check-in-ci.md](promise-check-in-ci.md) | The promise check: two scenarios that never passed, and what CI runs of it | Stands |
 | [promise-check-of-every-scenario.md](promise-check-of-every-scenario.md) | The promise check of every scenario | Record |
+| [promise-check-on-own-cores.md](promise-check-on-own-cores.md) | The promise check on cores of its own | Record |
 | [race.md](race.md) | Why the race detector made clusters crawl | Stands |
 | [rates-that-repeat.md](rates-that-repeat.md) | Which tests of a rate or a wait moved to a fake clock or to the runtime that repeats, and the one that went blind there | Stands |
 | [review.md](review.md) | A review of the cryptography and the quorum rules | Record |

@@ -28,6 +28,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [lost-disk-silences-an-untouched-window.md](lost-disk-silences-an-untouched-window.md) | A server that has lost a disk does not testify for some windows of which that disk had nothing |
 | [memory-beyond-its-bound.md](memory-beyond-its-bound.md) | Thieves or large messages can take a server or an emitter past its memory bound |
 | [no-start-on-a-disk-that-takes-no-change.md](no-start-on-a-disk-that-takes-no-change.md) | An emitter does not start while its disk refuses even to overwrite |
+| [old-folder-awaits-what-a-hold-came-after.md](old-folder-awaits-what-a-hold-came-after.md) | A server with an old data folder awaits a held host's entries until the release |
 | [old-offer-needs-the-bucket.md](old-offer-needs-the-bucket.md) | While remote stores are down, an offer of an old batch gets no receipt |
 | [only-pattern-held-to-a-rate.md](only-pattern-held-to-a-rate.md) | A pattern of several files is held to a rate, although it is the host's only input |
 | [paused-holders-outwait-a-rebuild.md](paused-holders-outwait-a-rebuild.md) | A holder that is often paused waits for longer than a rebuild does |
