@@ -122,3 +122,25 @@ A later comparison had no violation. Other tenants disturbed the first run of 93
 Saving still differs by less than its runs do, and the 4% more bytes stay. In the median a rebuild takes 5% more processor time. This workload has no cut, hold, followed file or slow disk, so the fixes of those are not timed.
 
 A like comparison of 3495f2bf had no violation either. Its servers took 573, 558 and 532 processor seconds, against 652, 557 and 559, and its rebuilds 53.3, 53.4 and 46.5, against 49.8, 48.5 and 50.9.
+
+## The peak at 96ebc557
+
+[The page on performance](../docs/performance.md#the-peak-beside-earlier-versions) has the twelve runs. Their workload was `workloads/peak.json` with these changes: the seed is 3 and the load lasts 65 s, the doubling begins at 20 s, the servers 7, 8 and 9 are killed at 22 s,
+and 0, 5 and 9 lie in the rebuild. Entries have 110, 240, 450 and 1,650 bytes, with the weights 30, 40, 27 and 3.
+
+The aim was half of 42feac1f's processor time in the servers, with a p99 no worse. The medians are 474 and 539 s, and the p99 was worse in two runs of three. Against the baseline the servers take 10% more in the median.
+One run had a p99 of 2,933 ms although no tenant took its processors. We suspected the disk, which the spools share with the servers, but had not watched it.
+So a probe synced a small file four times a second beside the six runs against the baseline. No sync took over 150 ms, and the stall did not come again, so its cause is unknown.
+
+## Beside NATS at 96ebc557
+
+Each run had `-only save -duration 10s` and then `-only peak -duration 8s -hosts 2400`, with the spools in memory. Our limit of six minutes ended each before its search was done.
+We kept only the end of each run's output, and in the third that held only the messages of NATS's clients as they were stopped. So its figures are lost.
+
+| Thousand entries a second: p99, ms | The first run | The second |
+|---|---|---|
+| ShardWitness | 120: 171; 240: 5,964; 180: 2,671; 150: 1,483; 135: 1,614 | 120: 1,688; 60: 96; 90: 112; 105: 145; 112.5: 171 |
+| NATS, one stream | 120: 251; 60: 94; 90: 164; cut short | 120: 258; 60: 97; 90: 222; 105: 198; 112.5: 239 |
+| NATS, ten streams | Not reached | 120: 332; 60: 414; 30: 87; 45: 322; 37.5: 117; cut short |
+
+At 50,000 a second, NATS with ten streams had a p99 of 140 and 360 ms, and took 169 and 171 µs an entry. Without relays, our servers took 215 and 209 µs.

@@ -6,7 +6,7 @@
 
 **Status.** Record.
 
-**No figure on this page is of the present code.** Each names its commit, or says that this was not recorded. All but those of the last section are older than most fixes in [the journal's list of bugs](bugs/README.md).
+**No figure on this page is of the present code.** Each names its commit, or says that this was not recorded. All but those of the sections on agreement and after them are older than most fixes in [the journal's list of bugs](bugs/README.md).
 [What those have cost](cost-of-the-fixes.md) was measured only with `workloads/peak.json`: from 258f806 to 6a819ef the rebuild became less than half as fast, and the servers took more processor time.
 
 The commits 08ccc2a, 8a0afd8, 97163d0, ada0d15, cbcd7e9 and e6e4332 are not in this repository's history, so their figures cannot be repeated exactly. They were steps of the work that went in as d62db7b.
@@ -448,3 +448,31 @@ These stood in [the page on performance](../docs/performance.md), which has thei
 | | processor µs for a batch | **12.7** |
 
 The 503 ms are unexplained. That run had `-ahead 8s`, and those at e34ad817 had `-ahead 12s`. We first took its 127,000 refusals for batches, but they are questions that the server puts off.
+
+## With agreement, before 96ebc557
+
+These too stood in the page on performance. The first table is of `workloads/peak.json`, on which the three commits took turns.
+
+| | Target | Roofline | e34ad817 | e74b3cf8 | 5d410dd |
+|---|---|---|---|---|---|
+| p99, ms | 250 | 70 | 122, 210, 131 | **305**, 101, 101 | **762**, 215, **311** |
+| while the three catch up | 250 | 70 | 151, 249.9, 140 | **385**, 109, 106 | **938, 387, 473** |
+| Seconds to catch up | | | 21, 22, 15 | 16, 12, 12 | 24, 14, 14 |
+| Stored bytes for each byte | 3.25 | [3.71](../journal/stored-bytes.md) in today's format | **3.74, 3.71, 3.74** | **3.55, 3.59, 3.59** | **3.48, 3.47, 3.47** |
+| The servers' processor seconds | | | 593, 503, 528 | 337, 296, 297 | 583, 514, 489 |
+| A server's peak memory, GB | | | 2.1, 1.9, 2.1 | 0.7, 0.6, 0.6 | 1.8, 1.7, 1.7 |
+| Million entries rebuilt a second | 1.8 | | 2.5, 2.5, 2.4 | **0.8, 0.7, 1.0** | **0.8, 0.8, 0.8** |
+
+Other tenants disturbed the first run of each, above all the two older ones. In the other runs **saving has a worse p99 than at e74b3cf8,** whose servers did not yet agree with each other, and takes 1.7 to 1.8 times its processor time.
+
+| Single runs at 962824bd | ShardWitness | Peer |
+|---|---|---|
+| The most entries a second within 250 ms, with all servers and relays on eight cores | **90,000** held, 120,000 not | NATS 103,000 |
+| At 50,000 a second, on all cores: p99, ms | **90** | NATS 91 |
+| The servers' and relays' processor µs an entry | **178** | NATS 93 |
+| Stored bytes for each byte | **4.08** | NATS 5.16 |
+
+| One server under 417,000 batches a second | Target | Roofline | Measured |
+|---|---|---|---|
+| Its processor time for a batch on eight cores, µs | 5.5 | 2.5 | **8.7, 8.4, 8.1** (e3cb0103) |
+| Its memory, GiB | 3 | | **13** (the same runs) |
