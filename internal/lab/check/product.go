@@ -103,7 +103,7 @@ func Keeping(inner Rebuilder, dir string) Rebuilder {
 func KeepingDoubts(inner Rebuilder, dir string) Rebuilder {
 	return func(ctx context.Context, request rebuild.Request, each func(rebuild.Entry) error) (*rebuild.Report, error) {
 		report, err := inner(ctx, request, each)
-		if err != nil || report.Verdict == rebuild.Intact {
+		if err != nil || report.Verdict == "intact" {
 			return report, err
 		}
 		text, err := json.Marshal(report)
