@@ -97,8 +97,14 @@ The 69 planted bugs ran at 80682d89, before the last changes to the servers and 
 The hunt for `parcel-renews-an-early-echo` never ended, since it twice met a schedule that failed without it. One showed [that ten liars can hold a rebuild](bugs/ten-liars-hold-a-rebuild.md),
 and the other [a mistake of the judge](ready-is-a-comparison.md#a-schedule-that-asked-for-too-much).
 
+## The race detector
+
+`make race` did not build, since a file of `test/refill` was left out under the detector while another used its helper. With that mended, 474 jobs passed at 6bed27aa:
+`test/refill`, and every package outside `test`, `emitter`, `internal/server`, `internal/relay` and `internal/lab`.
+
 ## What was not run
 
+- The rest of `make race`. CI runs the server's, the relay's and the emitter's packages under the detector, but for their heavy tests. The other packages of `test` and the lab did not run under it.
 - The .deb, the .rpm, and the programs for arm64, macOS and Windows were built, and not run.
 - No run had a server with the memory to rewrite five logs together. So the logs that a crash leaves beside such a segment, and the larger room for logs, were only read.
 - No run was heavy enough to be sure that a server paused its repair for a backlog, or that rewriting met its speed limit.
