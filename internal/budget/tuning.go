@@ -305,12 +305,14 @@ const (
 	sortingMemory    = 2 * (logsSortedAtOnce - 1) * (largestLog + largestLog/8)
 	largestLog       = 512 << 20
 
+	// repairMemory is what repair uses on a large machine.
+	repairMemory = 512 << 20
+
 	// fleetBacklog is a minute of the fleet's logs, since a virtual disk can be slow for half of that. Their indexes take at most an eighth as much memory.
 	fleetBacklog = 16 << 30
 )
 
-// Divide splits the limits. The parts of the heap add up to less than the heap, so
-// that the collector has room to work in even when every part is used up.
+// Divide splits the limits. The parts of the heap add up to no more than the heap, even when every one is used up.
 func Divide(limits Limits) Split {
 	files := int64(limits.OpenFiles)
 	bytes, logsAtOnce := limits.Memory, 1
@@ -333,8 +335,6 @@ func Divide(limits Limits) Split {
 	if logsAtOnce > 1 {
 		s.Backlog = fleetBacklog
 	}
-	const repairMemory = 512 << 20
-	s.Repair = min(1, float64(bytes/8)/repairMemory, float64(s.connectionsByPeer)/maxConnectionsByPeer)
 
 	const programMemory = 48 << 20
 	logsBeingRewritten := 2 * (s.Log + s.Log/8)
@@ -351,6 +351,10 @@ func Divide(limits Limits) Split {
 		memory:      s.callers[memory] * 7 / 8,
 	}
 	s.investigators = amounts{connections: min(investigatorFiles, s.guests[connections]/8), memory: s.guests[memory] / 8}
+
+	// Repair only gets slower with less memory, so it has what the other parts leave.
+	leftForRepair := s.Heap - s.Queued - s.Ledger - s.Waiting - s.Echoes - s.Cache - s.peers[memory] - s.relays[memory] - s.callers[memory]
+	s.Repair = min(1, float64(leftForRepair)/repairMemory, float64(s.connectionsByPeer)/maxConnectionsByPeer)
 
 	s.whyNoConnections = ErrNoConnections
 	hostsMemory := s.guests[memory] - s.investigators[memory]

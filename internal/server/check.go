@@ -24,6 +24,7 @@ var arrivalBatches = sync.Pool{New: func() any { return new([parcel.MaxItems]cha
 func (in *intake) nameShares(shares []request) {
 	arrivals := arrivalBatches.Get().(*[parcel.MaxItems]chain.Arrival)
 	defer arrivalBatches.Put(arrivals)
+	defer clear(arrivals[:len(shares)]) // they point into the connection's buffer
 	var arrived [parcel.MaxItems]*request
 	count := 0
 	for i := range shares {
@@ -82,6 +83,7 @@ func (r *request) arrive() chain.Arrival {
 func (in *intake) checkShares(shares []request) {
 	arrivals := arrivalBatches.Get().(*[parcel.MaxItems]chain.Arrival)
 	defer arrivalBatches.Put(arrivals)
+	defer clear(arrivals[:len(shares)]) // they point into the connection's buffer
 	advanceTickets(shares)
 	var checked [parcel.MaxItems]*request
 	count := 0

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"net"
 	"slices"
 	"time"
 
@@ -92,4 +93,23 @@ func (s *Server) ReceivedAt(id chain.Stream) time.Time {
 		return time.Time{}
 	}
 	return time.UnixMicro(newest.Outline.Received)
+}
+
+// FallBehind has the server read no offers until the result is called.
+func (s *Server) FallBehind() (catchUp func()) {
+	const offers = 1 << 24
+	s.ledger.AddToBacklog(offers)
+	return func() { s.ledger.AddToBacklog(-offers) }
+}
+
+func (s *Server) waitingForRoom() []*admittedConn {
+	return slices.DeleteFunc(s.connections.all(), func(c *admittedConn) bool { return !c.awaitsRoom.Load() })
+}
+
+// CountWaiting returns how many connections have offers, and wait for room.
+func (s *Server) CountWaiting() int { return len(s.waitingForRoom()) }
+
+// IsWaitingFor reports whether the connection from an address is among those.
+func (s *Server) IsWaitingFor(caller net.Addr) bool {
+	return slices.ContainsFunc(s.waitingForRoom(), func(c *admittedConn) bool { return c.conn.RemoteAddr().String() == caller.String() })
 }

@@ -5,6 +5,8 @@ import (
 	"net"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 func (s *socket) useRawCalls(tcp *net.TCPConn) {
@@ -48,4 +50,14 @@ func unacknowledgedBytes(raw syscall.RawConn) int64 {
 		syscall.RawSyscall(syscall.SYS_IOCTL, fd, syscall.TIOCOUTQ, uintptr(unsafe.Pointer(&unacknowledged)))
 	})
 	return int64(unacknowledged)
+}
+
+func hasHungUp(raw syscall.RawConn) bool {
+	var happened int16
+	raw.Control(func(fd uintptr) { // a connection that we have closed ourselves needs no notice
+		watched := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}
+		unix.Poll(watched, 0)
+		happened = watched[0].Revents
+	})
+	return happened != 0
 }

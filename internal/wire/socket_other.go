@@ -11,6 +11,7 @@ import (
 
 func (*socket) useRawCalls(*net.TCPConn)               {}
 func preferCubic(_, _ string, _ syscall.RawConn) error { return nil }
+func hasHungUp(syscall.RawConn) bool                   { return false }
 func unacknowledgedBytes(syscall.RawConn) int64        { return 0 }
 
 func wakeOnlyFor(syscall.RawConn, int) error { return nil }

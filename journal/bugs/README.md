@@ -145,6 +145,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [copied-host-runs-on.md](copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
 | [copied-host-strips-signatures.md](copied-host-strips-signatures.md) | A copy of a running host's memory strips the signatures of what that host saves next |
 | [copied-journal-folder.md](copied-journal-folder.md) | A copy of the journal's folder doubled every record |
+| [copied-vote-skips-the-limits.md](copied-vote-skips-the-limits.md) | A record whose vote was copied is stored without any limit |
 | [copies-of-a-log.md](copies-of-a-log.md) | Copies beside a log were sealed as new lines |
 | [copies-out-of-order.md](copies-out-of-order.md) | A restart could read the copies of a log out of order |
 | [copy-of-an-empty-log-is-not-found.md](copy-of-an-empty-log-is-not-found.md) | `copytruncate` of a log that was empty can lose lines without a finding |
@@ -289,6 +290,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [hung-calls-keep-their-loans.md](hung-calls-keep-their-loans.md) | Logs on a hung file system stopped those on healthy ones |
 | [hung-disk-blocks-a-restart.md](hung-disk-blocks-a-restart.md) | With one hung disk, a killed server cannot start again |
 | [hung-disk-cannot-be-replaced.md](hung-disk-cannot-be-replaced.md) | A hung disk cannot be replaced without a restart |
+| [hung-disk-keeps-dead-connections.md](hung-disk-keeps-dead-connections.md) | A hung disk fills a server's places with dead connections |
 | [hung-file-system-holds-a-stop.md](hung-file-system-holds-a-stop.md) | A file system that hung kept `emit` from stopping |
 | [idle-callers-blind-metrics.md](idle-callers-blind-metrics.md) | Eight idle callers blinded the monitoring |
 | [ignored-case-rewrites-a-range.md](ignored-case-rewrites-a-range.md) | `search -i -E` changed the ends of a range |
@@ -538,11 +540,13 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [receipts-listed-and-not-supplied.md](receipts-listed-and-not-supplied.md) | Receipts that were listed and not supplied passed for none |
 | [refill-after-a-boot.md](refill-after-a-boot.md) | A refill fills the local disk while its segments are being verified |
 | [refill-larger-than-the-disk.md](refill-larger-than-the-disk.md) | A refill that is larger than the local disk fills it |
+| [refunded-connections-stay-in-memory.md](refunded-connections-stay-in-memory.md) | A flood beside a stalling disk takes a server to several times its memory limit |
 | [refusal-at-the-wrong-place.md](refusal-at-the-wrong-place.md) | A refusal was reported thousands of entries from its place |
 | [refusals-lengthen-a-backlog.md](refusals-lengthen-a-backlog.md) | A flood that is held back lengthens the backlog with its refusals |
 | [refusals-of-a-put-off-start.md](refusals-of-a-put-off-start.md) | A start on a full disk could end without sealing its count of refused entries |
 | [refusals-use-up-the-room-for-notes.md](refusals-use-up-the-room-for-notes.md) | Refusals during a slow sync used up the room for notes |
 | [refusals-without-room.md](refusals-without-room.md) | A run on a disk without a free byte could lose its count of refused entries |
+| [refused-batch-clears-a-rival.md](refused-batch-clears-a-rival.md) | A refused batch lets a rival past a disk that is away |
 | [refused-line-exits-zero.md](refused-line-exits-zero.md) | `emit` exits with 0 after refusing a line of its input |
 | [refused-logs-take-the-reserve.md](refused-logs-take-the-reserve.md) | Logs that were refused for lack of descriptors took the reserve for a moment |
 | [refused-object-hides-its-neighbours.md](refused-object-hides-its-neighbours.md) | One object that the bucket refuses makes a server withhold the entries around it |
@@ -581,6 +585,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [repeated-search-keeps-a-refuted-result.md](repeated-search-keeps-a-refuted-result.md) | A repeated search said `intact` with no hit, over a saved match |
 | [repeated-search-misses-a-hit.md](repeated-search-misses-a-hit.md) | A repeated search exited with 0 over a match that was saved before it began |
 | [repeated-search-overwrites-hits.md](repeated-search-overwrites-hits.md) | A repeated search overwrote the last copy of its hits |
+| [repeats-push-out-another-route.md](repeats-push-out-another-route.md) | A hostile relay's repeats push out the request that came by another route |
 | [repeats-while-a-commit-hangs.md](repeats-while-a-commit-hangs.md) | Repeated offers took memory without bound while a commit hung |
 | [report-replaces-a-searchs-file.md](report-replaces-a-searchs-file.md) | The report of a search could replace one of that search's files |
 | [request-confirmed-at-an-older-place.md](request-confirmed-at-an-older-place.md) | A request was confirmed at the place of an older, equal one |

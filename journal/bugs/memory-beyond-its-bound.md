@@ -20,6 +20,4 @@ Open.
 
 **What is left to try.** The indexes of logs [now have a bound](../server-memory.md#the-bound-on-indexes), where two ways to bound the sockets are weighed too. Give all of an emitter's listeners one budget, and push back when it is spent.
 
-**A flood can take a server to three times its limit.** `TestLargeBatchesAtTheDefaultAllowanceGetNoHonestHostRefused` failed in one of three whole runs of CI, at 41d53e42, with 540 MiB against a limit of 512.
-We then ran four copies side by side on one disk, with eight cores each. All twelve runs failed: with 959 to 1,528 MiB at 41d53e42, and with 671 to 1,248 at abd86f5f.
-So the fault is older than the changes between those, which may have made it worse. Its cause is not traced, and the test is unchanged and unmarked.
+The flood that took a server to three times its limit had [another cause](refunded-connections-stay-in-memory.md), and is fixed.

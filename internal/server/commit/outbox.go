@@ -25,8 +25,8 @@ type Outbox struct {
 	kept    keptLine
 
 	mu           sync.Mutex
-	conn         *wire.Conn
-	knownVersion uint32 // of the newest cluster file that the carrier has been sent
+	conn         *wire.Conn // nil once it is closed
+	knownVersion uint32     // of the newest cluster file that the carrier has been sent
 
 	// What SendSoon has queued goes with the next message, or else when the timer fires.
 	isFlushDue     bool
@@ -39,6 +39,14 @@ type Outbox struct {
 func (c *Committer) NewOutbox(conn *wire.Conn, account *budget.Account, knownVersion uint32) *Outbox {
 	conn.NeverWait(maxUnsent)
 	return &Outbox{conn: conn, account: account, knownVersion: knownVersion}
+}
+
+// Close lets go of the connection, and drops whatever is sent later. An answer can outlast its connection, whose
+// buffers the budget has then given to another. It knows only the outbox, and so cannot keep those in memory.
+func (o *Outbox) Close() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.conn = nil
 }
 
 // Account returns the carrier's.
@@ -63,6 +71,9 @@ func (o *Outbox) queue(m wire.Message) {
 }
 
 func (o *Outbox) add(m wire.Message) {
+	if o.conn == nil {
+		return
+	}
 	if err := o.conn.Queue(m); err != nil {
 		o.conn.Close()
 	}
@@ -120,6 +131,9 @@ func (o *Outbox) flush() {
 	if o.isTimerRunning {
 		o.isTimerRunning = false
 		o.timer.Stop()
+	}
+	if o.conn == nil {
+		return
 	}
 	if err := o.conn.Flush(); err != nil {
 		o.conn.Close()

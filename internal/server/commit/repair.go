@@ -1,6 +1,10 @@
 package commit
 
-import "github.com/shardwitness/shardwitness/internal/server/store"
+import (
+	"context"
+
+	"github.com/shardwitness/shardwitness/internal/server/store"
+)
 
 // This file is what repair needs beside Add.
 
@@ -25,8 +29,5 @@ func (c *Committer) AddRun(run *store.Run) (group uint64) {
 
 // AwaitClosed returns once nothing more can be added to a group.
 func (c *Committer) AwaitClosed(group uint64) error {
-	if !c.await(func() bool { return group <= c.lastClosed.Load() }) {
-		return ErrStopped
-	}
-	return nil
+	return c.await(context.Background(), func() bool { return group <= c.lastClosed.Load() })
 }

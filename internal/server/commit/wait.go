@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/shardwitness/shardwitness/internal/budget"
@@ -8,14 +9,11 @@ import (
 
 // AwaitRoom waits until a caller may queue more. A flood therefore waits in its own socket.
 func (c *Committer) AwaitRoom(ctx context.Context, caller *budget.Account) error {
-	c.await(func() bool {
-		hasRoom := caller.Queued() < maxQueuedByCaller && c.open.bytes() < c.config.MaxQueued
-		return hasRoom || ctx.Err() != nil
-	})
+	err := c.await(ctx, func() bool { return caller.Queued() < maxQueuedByCaller && c.open.bytes() < c.config.MaxQueued })
 	if c.stopped.Load() {
 		return ErrStopped
 	}
-	return ctx.Err()
+	return cmp.Or(err, ctx.Err())
 }
 
 // HasRoomForBackfill reports whether the next commit can take more of that.
@@ -30,11 +28,12 @@ func (c *Committer) IsDurable(group uint64) bool { return group <= c.lastDurable
 // AwaitDurable returns once a group is synced. On a full disk that takes as long as
 // it takes someone to make room.
 func (c *Committer) AwaitDurable(group uint64) error {
-	reached := c.await(func() bool { return c.IsDurable(group) })
-	if !reached {
-		return ErrStopped
-	}
-	return nil
+	return c.AwaitDurableFor(context.Background(), group)
+}
+
+// AwaitDurableFor is AwaitDurable on behalf of a connection, and ends with that.
+func (c *Committer) AwaitDurableFor(ctx context.Context, group uint64) error {
+	return c.await(ctx, func() bool { return c.IsDurable(group) })
 }
 
 // ReleaseAfter gives the room for a large offer back to the budget once a group is durable.
@@ -69,20 +68,25 @@ func (c *Committer) markDurable(group uint64) {
 	c.progress.Broadcast()
 }
 
-// await reports whether something came true before the committer stopped.
-func (c *Committer) await(isReached func() bool) bool {
+// await waits until something has come true, the committer has stopped, or ctx has ended. The last must not wait for
+// a commit: a connection that is evicted has been refunded, and holds its frames until its goroutine returns.
+func (c *Committer) await(ctx context.Context, isReached func() bool) error {
 	if isReached() {
-		return true
+		return nil
 	}
+	defer context.AfterFunc(ctx, c.wakeWaiters)()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for !isReached() {
 		if c.stopped.Load() {
-			return false
+			return ErrStopped
+		}
+		if err := ctx.Err(); err != nil {
+			return err
 		}
 		c.progress.Wait()
 	}
-	return true
+	return nil
 }
 
 func (c *Committer) wakeWaiters() {

@@ -91,7 +91,7 @@ func (b *bench) startCommitting() {
 }
 
 func (b *bench) newBurst() *Burst {
-	return &Burst{Carrier: b.carrier, Cluster: b.world.Cluster, Time: time.Now(), Uptime: b.uptime(), Disk: b.Disk()}
+	return &Burst{Context: b.t.Context(), Carrier: b.carrier, Cluster: b.world.Cluster, Time: time.Now(), Uptime: b.uptime(), Disk: b.Disk()}
 }
 
 // propose enters an offer whose receipt is never signed, since no peer says that it is stored.

@@ -45,7 +45,7 @@ func (s *StreamState) awaitAgreement(e *EpochState, offer *Offer, burst *Burst) 
 		}
 		s.addBallot(b)
 		s.noteFirstCopy(offer, burst)
-	} else if err := s.checkMayEcho(b); err != nil {
+	} else if err := s.checkMayEcho(b, e, offer, burst); err != nil {
 		return Outcome{}, err
 	}
 	b.wasChecked = true
@@ -78,10 +78,14 @@ func (s *StreamState) hasOrAwaitsCheckpoint(e *EpochState, batch *agree.Vote) bo
 	return checkpoint != nil && checkpoint.hasOffer()
 }
 
-// checkMayEcho is for a vote that is offered again. A rival may have been copied in beside it (R16).
-func (s *StreamState) checkMayEcho(b *ballot) error {
+// checkMayEcho is for the offer of a record that has a vote already. A rival may have been copied in beside
+// that vote (R16). And if it was itself copied, this is the first offer of its record, and nothing has admitted that.
+func (s *StreamState) checkMayEcho(b *ballot, e *EpochState, offer *Offer, burst *Burst) error {
 	if rival := s.voteAgainst(&b.vote); rival != nil {
 		return s.refuseForVote(rival, &b.vote)
+	}
+	if b.origin == copied && !b.wasChecked {
+		return s.admit(e, offer, burst)
 	}
 	return nil
 }
@@ -226,7 +230,7 @@ func (s *StreamState) fitWithBallots(e *EpochState, offer *Offer) (fit chain.Fit
 	defer spareOutlines.Put(outline)
 	outline.Spans = append(outline.Spans[:0], e.outline.Spans...)
 	for _, b := range s.ballots {
-		if b.vote.Position.Epoch == e.number() {
+		if b.vote.Position.Epoch == e.number() && b.vote.Name != offer.Vote.Name {
 			outline.Add(b.vote.Span())
 		}
 	}

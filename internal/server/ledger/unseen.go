@@ -92,7 +92,9 @@ func (s *StreamState) compareWithUnseen(e *EpochState, record *agree.Vote, bill 
 	if err != nil && err != errEnough {
 		return err
 	}
-	if isBeyondAll {
+	// Only its checkpoint compares a batch with earlier epochs, and that may have lost to a rival there.
+	wasComparedWithEarlier := record.IsForCheckpoint() || s.hasOrAwaitsCheckpoint(e, record)
+	if isBeyondAll && wasComparedWithEarlier {
 		s.cleared = &clearance{absences: absences, record: *record}
 	}
 	return nil

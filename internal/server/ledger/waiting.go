@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/shardwitness/shardwitness/internal/protocol/agree"
 	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/internal/protocol/trust"
@@ -111,21 +113,27 @@ func (s *StreamState) beginAnswering(b *ballot, e *EpochState, offer *Offer, bur
 	b.set(isWaiting)
 }
 
-// addAnswer is for a second offer of a record that waits. The oldest makes room, so
-// that a relay cannot keep out the host's own.
+// addAnswer is for a second offer of a record that waits. The oldest of the same carrier makes room, or else the
+// oldest of all. So a relay can neither keep out nor push out what has come by another route.
 func (s *StreamState) addAnswer(b *ballot, answer *commit.Answer) {
 	if len(b.answers) == maxAnswersOfOffer {
-		s.ledger.putOff(&b.answers[0], errRepeated)
-		b.answers = b.answers[1:]
+		isOfCarrier := func(other commit.Answer) bool { return other.To.Account() == answer.To.Account() }
+		oldest := max(0, slices.IndexFunc(b.answers, isOfCarrier))
+		s.ledger.putOff(&b.answers[oldest], errRepeated)
+		b.answers = slices.Delete(b.answers, oldest, oldest+1)
 	}
 	b.answers = append(b.answers, *answer)
 }
 
-// endAnswering is for a ballot whose requests have all been answered.
+// endAnswering is for a ballot whose requests have all been answered. The ballot may stay for
+// ever, as a vote or in a count of echoes, and must keep no connection or epoch in memory.
 func (s *StreamState) endAnswering(b *ballot) {
 	b.unset(isWaiting)
 	b.epoch.waitingOffers--
+	b.epoch = nil
+	b.writer = writer{}
 	b.answers = nil
+	clear(b.firstAnswer[:])
 }
 
 func (s *StreamState) putOffAnswers(b *ballot, reason *wire.Error) {
@@ -133,11 +141,6 @@ func (s *StreamState) putOffAnswers(b *ballot, reason *wire.Error) {
 		s.ledger.putOff(&b.answers[i], reason)
 	}
 	s.endAnswering(b)
-
-	// A vote may stay for ever, and must keep no connection or epoch in memory.
-	b.epoch = nil
-	b.writer = writer{}
-	clear(b.firstAnswer[:])
 }
 
 // mayAnswer reports whether an offer that has waited may still get a receipt.
