@@ -271,6 +271,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [held-host-drops-from-the-fleet.md](held-host-drops-from-the-fleet.md) | A search left out a held host whose whole cut was old |
 | [held-period-is-called-expired.md](held-period-is-called-expired.md) | A held period of which nothing was deleted was reported as expired |
 | [hidden-entries-are-not-repaired.md](hidden-entries-are-not-repaired.md) | New disks could lose entries whose hold had reached only servers that were away |
+| [hidden-twin-hides-the-holder.md](hidden-twin-hides-the-holder.md) | A twin's purge that only hides keeps hiding the holder |
 | [hold-misses-another-case.md](hold-misses-another-case.md) | A hold on `web-*` left out `WEB-2` |
 | [hold-on-a-misspelt-registrars-host.md](hold-on-a-misspelt-registrars-host.md) | A misspelt hold on a registrar's host succeeded, and kept nothing |
 | [hold-on-three-servers.md](hold-on-three-servers.md) | A hold that had reached only three servers protected nothing |

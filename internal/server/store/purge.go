@@ -213,10 +213,10 @@ func (s *Store) freePurged() error {
 	return errors.Join(firstErr, s.saveErased(), s.freePurgedSegments(), s.freePurgedLogs())
 }
 
-// freePurgedSegments looks at each segment that was written before the orders came.
+// freePurgedSegments looks at each segment that was written before the orders came, or that has been put back.
 func (s *Store) freePurgedSegments() error {
 	orders := s.purges.Load()
-	if len(orders.from) == 0 {
+	if len(orders.hidden) == 0 {
 		return nil
 	}
 	isDone := func(f *file) bool {
@@ -232,10 +232,10 @@ func (s *Store) freePurgedSegments() error {
 		return err
 	}
 
-	// One segment may have the checkpoint that spares the shares in another. So all are looked at
-	// before any is punched. The second look meets the same failures, and reports them.
-	for _, f := range segments {
-		_, _ = s.purgedBlocks(f, purged[f])
+	// One segment may have the checkpoint that spares the shares in another. So all are looked at before any is punched.
+	failures, err := s.examineHidden(segments, orders)
+	if err != nil {
+		return err
 	}
 
 	// Where a segment has to be rewritten, the small ones make room for the large.
@@ -243,7 +243,7 @@ func (s *Store) freePurgedSegments() error {
 	var firstErr error
 	for _, f := range segments {
 		err := s.withClaim([]*file{f}, func() error {
-			if err := s.freePurgedIn(f, purged[f], orders); err != nil {
+			if err := cmp.Or(s.freePurgedIn(f, purged[f], orders), failures[f]); err != nil {
 				return err
 			}
 			f.purgedUnder.Store(orders)
@@ -252,6 +252,20 @@ func (s *Store) freePurgedSegments() error {
 		firstErr = cmp.Or(firstErr, err)
 	}
 	return firstErr
+}
+
+// examineHidden finds out whose the hidden checkpoints of some segments are, which may lift a purge. That does not
+// wait until the purge may erase: one that only hides another enrollment's entries withholds them just as well.
+func (s *Store) examineHidden(segments []*file, orders *purgeOrders) (failures map[*file]error, err error) {
+	hidden, err := s.findPurged(&purgeOrders{from: orders.hidden})
+	if err != nil {
+		return nil, err
+	}
+	failures = map[*file]error{}
+	for _, f := range segments {
+		_, failures[f] = s.purgedBlocks(f, hidden[f])
+	}
+	return failures, nil
 }
 
 // A purgedIndex is an index of a segment that lists purged epochs.

@@ -181,3 +181,48 @@ func TestAPurgeDeletesSharesWhoseCheckpointIsInAnotherSegment(t *testing.T) {
 		}
 	}
 }
+
+// A purge only hides until all peers have been heard. That must not keep the store from finding out whose the stream is.
+func TestAPurgeThatOnlyHidesSparesAHolderWhoseCheckpointComesAfterTheStart(t *testing.T) {
+	t.Parallel()
+	for _, way := range []string{"taken back", "put back", "read at last"} {
+		t.Run(way, func(t *testing.T) {
+			dir, h := t.TempDir(), newHost(0)
+			disk := &badInodeDisk{durable.OS, "", syscall.EIO}
+			options := Options{FS: disk, manual: true, Policy: purgingTheTwin(h.stream), UnerasedPurges: map[chain.Stream]bool{h.stream: true}}
+			s, records := open(t, dir, options), h.epochs(1, 20)
+			s.NoteEnrollment(&records[0].Checkpoint.Enrollment)
+			for _, commit := range [][]Record{records[:10], records[10:]} {
+				must(t, s.Append(commit))
+				settle(t, s)
+			}
+			first := s.path(s.view.Load().segments[0])
+			sound, err := os.ReadFile(first)
+			must(t, errors.Join(err, s.freePurged(), s.Close()))
+
+			switch way {
+			case "taken back":
+				must(t, os.WriteFile(first, make([]byte, len(sound)), 0o600))
+				s = open(t, dir, options)
+				must(t, errors.Join(s.mendSegments(s.unpaced()), s.Close(), os.WriteFile(first, sound, 0o600)))
+				s = open(t, dir, options)
+				must(t, s.importer.retryKeptFiles())
+			case "put back":
+				must(t, os.Remove(first))
+				s = open(t, dir, options)
+				must(t, errors.Join(s.freePurged(), os.WriteFile(first, sound, 0o600)))
+			case "read at last":
+				disk.path = first
+				s = open(t, dir, options)
+				look(t, s)
+				must(t, s.freePurged())
+				disk.path = ""
+			}
+			look(t, s)
+			must(t, s.freePurged())
+			if shown := s.Shown(h.stream, chain.Everything); shown.Last != chain.Everything.Last {
+				t.Errorf("the purge of a twin hides all of the holder after epoch %d", shown.Last)
+			}
+		})
+	}
+}
