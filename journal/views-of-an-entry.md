@@ -4,7 +4,7 @@
 
 **Subject.** One function that undoes the encodings of an entry's writers, and what it costs.
 
-**Status.** Stands.
+**Status.** Partly replaced by [every order of decodings](every-order-of-decodings.md).
 
 ## The problem
 

@@ -4,7 +4,7 @@
 
 **Subject.** How `--parse` and `--order event` show an entry's own time, message and fields.
 
-**Status.** Stands.
+**Status.** Partly replaced by [parsing only adds](bugs/parse-changes-what-an-entry-says.md).
 
 ## The problem, and how we knew
 

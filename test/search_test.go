@@ -176,7 +176,7 @@ func TestSearchNamesWhatItCouldNotSee(t *testing.T) {
 	r.expect(r.search("z", "--hosts", "web-1"), 0, "", "")
 	r.expect(r.search("--hosts", "web-?"), 5, "x one, y, x two", "web-2 refused")
 	r.expect(r.search("--hosts", "web-1", "--source", "std*"), 0, "y, x two", "")
-	r.expect(r.search("--hosts", "web-1", "--source", "follow *"), 0, "", "")
+	r.expect(r.search("--hosts", "web-1", "--source", "follow *"), 5, "", "* open-end")
 	r.expect(r.search("-e", "x", "--hosts", "db-1", "--until", inTheStop), 5, "x before, x backlog (late)", "db-1 stopped, db-1 open-end")
 
 	inventory := filepath.Join(t.TempDir(), "inventory")
@@ -187,7 +187,7 @@ func TestSearchNamesWhatItCouldNotSee(t *testing.T) {
 	r.expect(r.search("-E", "-e", "("), 2, "", "")
 	r.expect(r.search("-e", "one\ntwo"), 2, "", "")
 	r.expect(r.search("-e", "two\r"), 2, "", "")
-	if got := r.search("--source", "std*", "--source", "folow *"); !bytes.Contains(got.Stderr, []byte(`has a source like ["folow *"]`)) {
+	if got := r.search("--source", "std*", "--source", "folow *"); got.Exit != 5 || !bytes.Contains(got.Stderr, []byte(`has a source like "folow *"`)) {
 		t.Errorf("a mistyped source passes unnoticed:\n%s", got.Stderr)
 	}
 	r.expect(r.search("-e", "x", "web-1"), 2, "", "")

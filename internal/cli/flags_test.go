@@ -61,3 +61,28 @@ func TestNoFlagDropsAValueThatItWasGiven(t *testing.T) {
 		t.Errorf("only %d flags were found", checked)
 	}
 }
+
+func TestNoListInAFlagLosesALine(t *testing.T) {
+	lists := 0
+	var visit func(cmd *cobra.Command)
+	visit = func(cmd *cobra.Command) {
+		for _, sub := range cmd.Commands() {
+			visit(sub)
+		}
+		cmd.Flags().VisitAll(func(flag *pflag.Flag) {
+			list, isList := flag.Value.(pflag.SliceValue)
+			if !isList {
+				return
+			}
+			lists++
+			err := flag.Value.Set("first\nsecond")
+			if got := strings.Join(list.GetSlice(), "\n"); err == nil && got != "first\nsecond" {
+				t.Errorf("%s --%s has %q", cmd.CommandPath(), flag.Name, got)
+			}
+		})
+	}
+	visit(newRootCommand())
+	if lists < 20 {
+		t.Errorf("only %d lists were found", lists)
+	}
+}

@@ -44,8 +44,8 @@ func (x *indexer) leaves(t *testing.T, v *investigator, q search.Question, hours
 		want += v.rebuild(t, rebuild.Request{Host: "web", Since: hour, Until: hour.Add(time.Hour - time.Microsecond)}).Entries
 	}
 	report := x.compare(t, v, q)
-	if report.Index.Unread != want {
-		t.Errorf("%q from %v: %d entries are unread, and not %d", q.Patterns, q.Since, report.Index.Unread, want)
+	if report.Index.Unread != want || report.Index.UnreadHours != uint64(len(hours)) {
+		t.Errorf("%q from %v: %d entries in %d hours are unread, and not %d in %d", q.Patterns, q.Since, report.Index.Unread, report.Index.UnreadHours, want, len(hours))
 	}
 	return report
 }
@@ -128,6 +128,47 @@ func TestAThiefOnTheIndexerCannotHideAnEarlierHit(t *testing.T) {
 		x.stop(t)
 		if report := x.leaves(t, v, asking(h.hour(1), h.hour(3), "mallory")); report.Hits != 1 {
 			t.Errorf("the search has %d hits", report.Hits)
+		}
+	})
+}
+
+// Version 1 has the same files. Its indexer tried fewer views, and so saw no "mallory" in this entry.
+func TestAnIndexOfAnEarlierReleaseGivesLeadsAndHidesNoHit(t *testing.T) {
+	onSimulatedTime(t, marked, 0, func(t *testing.T, s *site) {
+		h := s.beginHistory(t, 3*time.Hour)
+		web, x := h.newComputer(t, "web"), h.newIndexer(t)
+		web.start(t)
+		h.leapTo(t, h.hour(1).Add(30*time.Minute))
+		web.log(t, "stdin", "q=%2523011mallory&by=trudy")
+		h.leapTo(t, h.hour(2).Add(6*time.Minute))
+		v := s.newInvestigator(t)
+		defer v.Close()
+
+		var keys index.Keys
+		keys.AddEntry([]byte("q 011mallory by trudy all is well"))
+		entries := v.rebuild(t, rebuild.Request{Host: "web", Since: h.hour(1), Until: h.hour(2).Add(-time.Microsecond)}).Lives[0].Proven[0]
+		summary := fmt.Appendf(nil, `{"life":1,"first":%d,"last":%d}`, entries.First, entries.Last)
+		file, lock, err := index.Encode([]index.Cell{{Host: "web", Summary: summary, Keys: keys.Sorted()}})
+		check(t, err)
+		ticket := index.NewTicket(h.hour(1), lock)
+		ticket.Version = 1
+		check(t, x.disk.MkdirAll(indexDir))
+		check(t, durable.WriteFile(x.disk, filepath.Join(indexDir, ticket.File), file))
+		sealed, err := json.Marshal(ticket)
+		check(t, err)
+		x.log(t, "stdin", string(sealed))
+		x.stop(t)
+
+		end := h.hour(2).Add(-time.Microsecond)
+		if report := x.leaves(t, v, asking(h.hour(1), end, "mallory")); report.Hits != 1 || report.Index.OutdatedFiles != 1 || report.Index.UnusableFiles != 0 {
+			t.Errorf("the search has %d hits, with %+v", report.Hits, report.Index)
+		}
+		leads, err := search.New(x.withIndex(asking(h.hour(1), end, "trudy")))
+		check(t, err)
+		report, err := leads.Leads(t.Context(), roundOf(v), func(search.Lead) error { return nil })
+		check(t, err)
+		if report.Leads != 1 || len(report.BlindSpots) != 1 {
+			t.Errorf("the leads' report is %+v", report)
 		}
 	})
 }

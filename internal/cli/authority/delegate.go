@@ -34,7 +34,7 @@ a host that is down look retired. The key cannot read, stop or delete anything.`
 		Example: "  shardwitness delegate --authority /media/vault/authority --hosts 'web-*' --days 90 provisioning.json > provisioning.pem",
 		Args:    cobra.ExactArgs(1),
 	}
-	cmd.Flags().StringSliceVar(&delegation.Hosts, "hosts", nil, "the `NAMES` of the hosts, in which * stands for any characters")
+	command.ListFlag(cmd, &delegation.Hosts, "hosts", "the `NAMES` of the hosts, in which * stands for any characters")
 	cmd.MarkFlagRequired("hosts")
 	command.TimeFlag(cmd, &delegation.Until, "until", "when the registrar ends")
 	cmd.Flags().Uint16Var(&days, "days", 0, "how long the registrar lasts from now")

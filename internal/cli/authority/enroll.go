@@ -38,7 +38,7 @@ then start its next life, one at a time, and leave its earlier lives alone.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	cmd.Flags().StringVar(&out, "out", "", "write one file for each host, `DIR`/NAME.pem, instead of printing")
-	cmd.Flags().StringSliceVar(&terms.NewLives, "new-life", nil, "known `HOSTS` that may begin a new life; * stands for any characters")
+	command.ListFlag(cmd, &terms.NewLives, "new-life", "known `HOSTS` that may begin a new life; * stands for any characters")
 	command.TimeFlag(cmd, &terms.Until, "until", "when the hosts may no longer write (default never, for a new life)")
 	return command.WithAuthority(cmd, func(a *authority.Authority, args []string) error {
 		requests, refusals, err := command.ReadEachRequest(cmd, args)

@@ -30,7 +30,7 @@ A narrow grant takes back no wider one that the same keys have. Give it to new k
   shardwitness grant --authority /media/vault/authority --hosts '*' --no-entries --days 365 watcher.json > watcher.pem`,
 		Args: cobra.ExactArgs(1),
 	}
-	cmd.Flags().StringSliceVar(&hosts, "hosts", nil, "the `NAMES` of the hosts, in which * stands for any characters")
+	command.ListFlag(cmd, &hosts, "hosts", "the `NAMES` of the hosts, in which * stands for any characters")
 	command.TimeFlag(cmd, &until, "until", "when the grant ends")
 	cmd.Flags().Uint16Var(&days, "days", 0, "how long the grant lasts from now")
 	command.TimeFlag(cmd, &narrowing.Since, "since", "open only what was sealed from this time on, and in the three minutes before")

@@ -9,6 +9,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -101,6 +102,41 @@ func (v ChoiceValue) Set(s string) error {
 		}
 	}
 	return fmt.Errorf("use one of: %s", strings.Join(v.Choices, ", "))
+}
+
+// ListFlag adds a flag that takes names, with commas or line ends between them, and that may be repeated.
+// Every such flag is one of these, since pflag's own lists drop all but the first line of "$(cat names.txt)".
+func ListFlag(cmd *cobra.Command, list *[]string, name, usage string) {
+	cmd.Flags().Var((*listValue)(list), name, usage)
+}
+
+// A listValue is a pflag.SliceValue.
+type listValue []string
+
+func (*listValue) Type() string         { return "LIST" }
+func (v *listValue) String() string     { return strings.Join(*v, ",") }
+func (v *listValue) GetSlice() []string { return *v }
+
+// Set takes off what editors and spreadsheets put around a name. Whoever reads the list refuses any name that is none.
+func (v *listValue) Set(s string) error {
+	isBetweenNames := func(r rune) bool { return r == ',' || r == '\r' || r == '\n' }
+	isAroundAName := func(r rune) bool { return unicode.IsSpace(r) || r == '"' || r == '\uFEFF' }
+	for cell := range strings.FieldsFuncSeq(s, isBetweenNames) {
+		if name := strings.TrimFunc(cell, isAroundAName); name != "" {
+			*v = append(*v, name)
+		}
+	}
+	return nil
+}
+
+func (v *listValue) Append(name string) error {
+	*v = append(*v, name)
+	return nil
+}
+
+func (v *listValue) Replace(names []string) error {
+	*v = names
+	return nil
 }
 
 // BytesFlag adds a flag that takes a size, such as 1048576 or 64MiB. The

@@ -22,6 +22,20 @@ func TestSizes(t *testing.T) {
 	}
 }
 
+func TestAListKeepsEveryName(t *testing.T) {
+	for _, values := range [][]string{{"a,b,c"}, {"a\nb\nc\n"}, {"\uFEFFa\r\n\r\n b ,\r\nc"}, {`"a","b"`, "c"}, {"a\rb", "", "\tc\u00a0"}} {
+		var list listValue
+		for _, value := range values {
+			if err := list.Set(value); err != nil {
+				t.Error(err)
+			}
+		}
+		if !slices.Equal(list, []string{"a", "b", "c"}) {
+			t.Errorf("%q gives %q", values, list)
+		}
+	}
+}
+
 func FuzzParseRequests(f *testing.F) {
 	f.Add([]byte(`{"role":"host","name":"a","link":"00000000000000000000000000000000000000000000000000000000000000ff"} {}`))
 	for _, length := range []int{100, 4000, 1 << 16} {

@@ -114,7 +114,7 @@ func (o *emitOptions) inputFlags(cmd *cobra.Command) {
 	// the p99 to saved was 10 to 13 ms with it, against 95 to 96 ms for all entries (journal/baseline.md). It is off
 	// because one hostile server then learns the moment of each such event. It also costs the servers commits
 	// (journal/server-cost.md). Turn it on for rare entries, such as logins, whose loss would be worse than that leak.
-	f.StringSliceVar(&o.flushOn, "flush-on", nil,
+	command.ListFlag(cmd, &o.flushOn, "flush-on",
 		"send entries that match `SELECTORS`, such as auth,*.crit, at once; servers and the network then see when they occur")
 }
 

@@ -161,9 +161,6 @@ func sayCoverage(cmd *cobra.Command, r *search.Report) {
 	if len(r.GivenUpOn) > 0 {
 		command.Say(cmd, sayGivenUpOn, r.GivenUpOn)
 	}
-	if len(r.SourcesUnmet) > 0 && r.Entries > 0 {
-		command.Say(cmd, "WARNING: none of the %d entries has a source like %.200q: a search without --source shows theirs", r.Entries, r.SourcesUnmet)
-	}
 	if r.ContextLeftOut > 0 {
 		command.Say(cmd, "%d entries of context found no room in memory: lower -C or --jobs to get them", r.ContextLeftOut)
 	}
@@ -186,8 +183,17 @@ func sayCoverage(cmd *cobra.Command, r *search.Report) {
 		command.Say(cmd, "each running host was searched up to its last seal; the oldest is that of %s, %v before the search, and nothing shows whether it has run since",
 			command.Printable(r.QuietestHost), r.End().Sub(r.Until).Round(time.Second))
 	}
-	command.Say(cmd, "%s: %d hits on %d hosts, in %d entries%s; all sealed entries were searched, with no blind spot, on %d of %d hosts",
+	command.Say(cmd, "%s", lastLine(r))
+}
+
+// lastLine has all that the exit code rests on, for those who read nothing else.
+func lastLine(r *search.Report) string {
+	line := fmt.Sprintf("%s: %d hits on %d hosts, in %d entries%s; all sealed entries were searched, with no blind spot, on %d of %d hosts",
 		r.Verdict, r.Hits, len(r.HitsByHost), r.Searched, describeTimes(r.Since, r.End()), r.HostsCovered, r.Hosts)
+	if r.Index != nil {
+		line += fmt.Sprintf("; %d hours of theirs were not read, and rest on the word of the indexer %s", r.Index.UnreadHours, r.Index.Indexer)
+	}
+	return line
 }
 
 func sayBlindSpots(cmd *cobra.Command, r *search.Report) {

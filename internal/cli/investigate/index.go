@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"strings"
 	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
@@ -62,16 +61,13 @@ It exits with 3 if too few servers have answered for some host.`,
 	command.DirFlag(cmd, &o.indexer.Dir, "out", "keep the index in `DIR`")
 	command.WindowFlags(cmd, &o.indexer.Since, &o.indexer.Until)
 	cmd.MarkFlagRequired("since")
-	cmd.Flags().StringSliceVar(&o.hosts, "hosts", nil, "index only the hosts that match these `GLOBS`")
+	command.ListFlag(cmd, &o.hosts, "hosts", "index only the hosts that match these `GLOBS`")
 	o.roundOptions.flags(cmd)
 	o.newLog = command.LogFlags(cmd)
 	return cmd
 }
 
 func (o *indexOptions) check(cmd *cobra.Command) error {
-	for i := range o.hosts {
-		o.hosts[i] = strings.TrimSpace(o.hosts[i])
-	}
 	_, err := fleet.CompileHosts(o.hosts)
 	switch x := &o.indexer; {
 	case err != nil:

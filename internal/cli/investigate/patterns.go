@@ -25,7 +25,7 @@ func (o *patternOptions) patternFlags(cmd *cobra.Command, verb string) {
 	flags, q := cmd.Flags(), &o.question
 	flags.StringArrayVarP(&q.Patterns, "pattern", "e", nil, "look for `TEXT`; may be repeated")
 	flags.StringArrayVarP(&o.patternFiles, "file", "f", nil, "look for each line of `FILE`, or of standard input for -")
-	flags.StringSliceVar(&o.networks, "ip", nil, "look for an `ADDRESS-OR-CIDR` in the forms that logs give it; may be repeated")
+	command.ListFlag(cmd, &o.networks, "ip", "look for an `ADDRESS-OR-CIDR` in the forms that logs give it; may be repeated")
 	flags.StringArrayVar(&o.and, "and", nil, "take only entries that also have `TEXT`; may be repeated")
 	flags.StringArrayVar(&o.not, "not", nil, "leave out entries that have `TEXT`; may be repeated")
 	flags.BoolVarP(&q.IgnoreCase, "ignore-case", "i", false, "match letters in any case")
@@ -33,7 +33,7 @@ func (o *patternOptions) patternFlags(cmd *cobra.Command, verb string) {
 	flags.BoolVarP(&q.AreExpressions, "regexp", "E", false, "take the patterns as regular expressions")
 	flags.BoolVarP(&o.areExact, "fixed-strings", "F", false, "take the patterns exactly as they stand, and not as indicators from a report or a spreadsheet")
 	cmd.MarkFlagsMutuallyExclusive("regexp", "fixed-strings")
-	flags.StringSliceVar(&q.Hosts, "hosts", nil, verb+" only the hosts that match these `GLOBS`")
+	command.ListFlag(cmd, &q.Hosts, "hosts", verb+" only the hosts that match these `GLOBS`")
 	flags.StringArrayVar(&q.Sources, "source", nil, verb+" only entries whose source matches `GLOB`; may be repeated")
 }
 
@@ -44,14 +44,14 @@ func (o *patternOptions) completePatterns(cmd *cobra.Command, further []string) 
 	case slices.ContainsFunc(slices.Concat(q.Patterns, further, o.and, o.not), hasLineEnd):
 		// To grep that is a list of patterns. As one pattern it would match nothing, and the search would pass for a proof.
 		return command.UsageError(`a pattern has a line end: give a list with -f, or use -E and \n to match across lines`)
+	case slices.ContainsFunc(q.Sources, hasLineEnd):
+		return command.UsageError("a source has a line end: give each with a --source of its own")
 	case cmd.Flags().Changed("ip") && len(o.networks) == 0:
 		return command.UsageError("--ip is empty: give it an address or a network")
 	case cmd.Flags().Changed("hosts") && len(q.Hosts) == 0 || slices.Contains(q.Sources, ""):
 		return command.UsageError("a glob is empty: leave the flag out to search all")
 	}
-	for i := range q.Hosts {
-		q.Hosts[i] = strings.TrimSpace(q.Hosts[i])
-	}
+	q.NamesInAnyCase = o.reading() == lists.AsIndicators
 	if err := o.completeConditions(); err != nil {
 		return err
 	}

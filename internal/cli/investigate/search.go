@@ -86,9 +86,10 @@ or addresses, so give -w. An age in --since is then rounded down to the hour.
 // readQuestion completes the question from the arguments and the files.
 func (o *searchOptions) readQuestion(cmd *cobra.Command, args []string) (err error) {
 	q := &o.question
+	hasPatterns := len(q.Patterns)+len(o.patternFiles)+len(o.networks)+len(o.and)+len(o.not) > 0
 	switch {
-	case len(args) > 1 || len(args) == 1 && len(q.Patterns)+len(o.patternFiles) > 0:
-		return command.UsageError("what is %q? Give each pattern with -e, and the hosts with --hosts", args[len(args)-1])
+	case len(args) > 1 || len(args) == 1 && hasPatterns:
+		return command.UsageError("what is %q? Give each pattern with -e, and the hosts with --hosts and commas between them", args[len(args)-1])
 	case !q.Until.IsZero() && q.Until.Before(q.Since):
 		return command.UsageError("the window ends before it begins")
 	case q.Context < 0 || q.Context > search.MaxContext:

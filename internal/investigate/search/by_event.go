@@ -80,7 +80,7 @@ func (s *sorter) eachHeld(each func(*Hit) error) error {
 
 func (s *sorter) each(ctx context.Context, each func(*Hit) error) error {
 	if len(s.strands) == 0 {
-		return s.eachHeld(each)
+		return s.eachHeld(func(h *Hit) error { return cmp.Or(context.Cause(ctx), each(h)) })
 	}
 	if err := s.spill(); err != nil {
 		return err

@@ -32,6 +32,8 @@ type cell struct {
 	host     string
 	hour     time.Time
 	patterns []int // the places of those that may match
+	// isOutdated means that other patterns may match too.
+	isOutdated bool
 	hourSummary
 }
 
@@ -109,7 +111,7 @@ func (x *Index) readFile(ticket index.Ticket, query *index.Query, isWanted map[s
 		if !isWanted[stored.Host] {
 			continue
 		}
-		c := &cell{host: stored.Host, hour: ticket.Hour.UTC(), patterns: leads[i]}
+		c := &cell{host: stored.Host, hour: ticket.Hour.UTC(), patterns: leads[i], isOutdated: ticket.IsOutdated()}
 		if err := json.Unmarshal(stored.Summary, &c.hourSummary); err != nil {
 			return nil, err
 		}
@@ -118,15 +120,24 @@ func (x *Index) readFile(ticket index.Ticket, query *index.Query, isWanted map[s
 	return cells, nil
 }
 
+// A fileCount says how many files of an index have ruled no hour out, and why.
+type fileCount struct{ unusable, outdated int }
+
 // eachCellIn is eachCell for the hours that touch a window, whose end may be zero.
-func (s *Search) eachCellIn(ctx context.Context, investigator *rebuild.Investigator, window span, hosts []string, each func(*cell) error) (unusable int, err error) {
+func (s *Search) eachCellIn(ctx context.Context, investigator *rebuild.Investigator, window span, hosts []string, each func(*cell) error) (files fileCount, err error) {
 	x := s.question.Index
 	tickets, _, err := x.readTickets(ctx, investigator, firstOpenHour(window.Since, investigator))
 	if err != nil {
-		return 0, err
+		return files, err
 	}
-	isLater := func(t index.Ticket) bool { return !window.Until.IsZero() && t.Hour.After(window.Until) }
-	return x.eachCell(ctx, slices.DeleteFunc(tickets, isLater), s.query, setOf(hosts), each)
+	tickets = slices.DeleteFunc(tickets, func(t index.Ticket) bool { return !window.Until.IsZero() && t.Hour.After(window.Until) })
+	for _, ticket := range tickets {
+		if ticket.IsOutdated() {
+			files.outdated++
+		}
+	}
+	files.unusable, err = x.eachCell(ctx, tickets, s.query, setOf(hosts), each)
+	return files, err
 }
 
 func setOf(hosts []string) map[string]bool {

@@ -15,6 +15,7 @@ import (
 
 const (
 	sayOutsideGrant = "the grant does not cover this host"
+	sayTangled      = "%d entries have too many encodings within one another to try them all, first %d:%d: read those yourself"
 	sayUnlisted     = "fewer than seven servers listed their hosts, so there may be more: try again when more are up"
 )
 
@@ -37,6 +38,7 @@ type hostResult struct {
 	Entries        uint64 `json:"entries"`         // proven
 	Searched       uint64 `json:"searched"`        // of those, by their source
 	Unread         uint64 `json:"unread,omitzero"` // of the proven ones: only the indexer has read them
+	UnreadHours    uint64 `json:"unread_hours,omitzero"`
 	Hits           uint64 `json:"hits"`
 	MatchesApart   uint64 `json:"matches_apart,omitzero"`
 	ContextLeftOut uint64 `json:"context_left_out,omitzero"`
@@ -66,7 +68,8 @@ type hostResult struct {
 	Purges   []rebuild.PurgeOrder `json:"purges,omitempty"`
 	Premises fleet.Premises       `json:"premises,omitempty"`
 
-	sending  span // see noteSender
+	tangled  *BlindSpot // of the entries that may match in a view which was not tried
+	sending  span       // see noteSender
 	hitsPath string
 	hitsKey  scratchKey
 	among    int // how many hosts the search has
@@ -83,6 +86,14 @@ func (h *hostResult) count(e *rebuild.Entry) {
 	}
 	h.Seen.Until = later(h.Seen.Until, e.Time)
 	h.Entries++
+}
+
+func (h *hostResult) countTangled(e *rebuild.Entry) {
+	if h.tangled == nil {
+		h.tangled = &BlindSpot{Host: h.Host, Kind: rebuild.OpenEnd, Since: e.Time, Life: e.Life, First: e.Seq}
+	}
+	h.tangled.Since, h.tangled.Until = earlier(h.tangled.Since, e.Time), later(h.tangled.Until, e.Time)
+	h.tangled.Count++
 }
 
 // unseen is the result of a host of which nothing could be read.
@@ -194,6 +205,11 @@ func (h *hostResult) conclude(o *order) {
 		whole.Count = h.MatchesApart
 		whole.Detail = fmt.Sprintf("%d entries match that the host's keys have signed, and that are not valid: 'rebuild --apart' writes them", h.MatchesApart)
 		h.BlindSpots = append(h.BlindSpots, whole)
+	}
+	if h.tangled != nil {
+		h.Verdict = h.Verdict.Worse(rebuild.Open)
+		h.tangled.Detail = fmt.Sprintf(sayTangled, h.tangled.Count, h.tangled.Life, h.tangled.First)
+		h.BlindSpots = append(h.BlindSpots, *h.tangled)
 	}
 	if h.LacksServers {
 		h.IsFinal = false

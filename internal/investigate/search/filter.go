@@ -10,7 +10,7 @@ func (s *Search) NewFilter() *Filter {
 	return &Filter{scanner{Search: s, result: new(hostResult)}}
 }
 
-// Picks reports whether an entry is of a wanted source, and matches.
+// Picks reports whether an entry is of a wanted source, and may match.
 func (f *Filter) Picks(e *rebuild.Entry) bool {
 	return f.scanner.isOfAWantedSource(e) && f.scanner.matcher.Matches(e.Data)
 }

@@ -72,7 +72,7 @@ type order struct {
 }
 
 // currentRules counts the changes after which a search finds more hits or blind spots than before. A result of other rules proves nothing.
-const currentRules = 2
+const currentRules = 3
 
 // forHost returns the order with one host's own end of the window.
 func (o order) forHost(host string) *order {
@@ -118,7 +118,11 @@ func firstPatterns(patterns []string) []string {
 // digest stands for q, apart from its window, as it is put to one authority's cluster with its inventory.
 func (q *Question) digest(authority string, inventory []string, fromImages bool) string {
 	digest := sha256.New()
-	fmt.Fprintf(digest, "%s %#v %d %q %q %q", authority, q.Options, q.Context, q.Hosts, q.Sources, inventory)
+	fmt.Fprintf(digest, "%s match.Options{Patterns:%#v, AreExpressions:%t, IgnoreCase:%t, WholeWords:%t}", authority, q.Patterns, q.AreExpressions, q.IgnoreCase, q.WholeWords)
+	fmt.Fprintf(digest, " %d %q %q %q", q.Context, q.Hosts, q.Sources, inventory)
+	if slices.ContainsFunc(slices.Concat(q.Patterns, slices.Concat(q.And...), q.Not), q.FoldsName) {
+		fmt.Fprint(digest, " with names in any case")
+	}
 	if !q.Conditions.IsEmpty() {
 		fmt.Fprintf(digest, " in %q and %q not %q", q.Networks, q.And, q.Not)
 	}
@@ -177,6 +181,7 @@ type part struct {
 	// These are as in a Report.
 	LeftOutUpTo   time.Time `json:"lives_left_out_up_to,omitzero"`
 	UnusableFiles int       `json:"unusable_files,omitzero"`
+	OutdatedFiles int       `json:"outdated_files,omitzero"`
 
 	// Cluster is its ID. Question is the order's digest without the cluster and its inventory, and so the same in all clusters of a fleet.
 	Cluster  string `json:"cluster,omitzero"`

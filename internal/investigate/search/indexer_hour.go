@@ -37,12 +37,14 @@ var errNoRoomForKeys = errors.New("the host has more words than fit into memory"
 func (w *hourWriter) visit(ctx context.Context, host string) (*rebuild.Report, error) {
 	var keys index.Keys
 	var counter hourCounter
-	booked := 0
+	booked, lacksKeys := 0, false
 	defer func() { w.heldKeys.Add(int64(-booked)) }()
 	request := rebuild.Request{Host: host, Since: w.hour, Until: lastMomentBefore(w.hour.Add(time.Hour)), SkipWitnessed: true}
 	report, doubtsClock, err := w.Round.Investigator.RebuildPart(ctx, request, func(e rebuild.Entry) error {
 		counter.take(&e)
-		keys.AddEntry(e.Data)
+		if !keys.AddEntry(e.Data) {
+			lacksKeys = true
+		}
 		for booked < keys.Held() {
 			booked += keysBookedAtOnce
 			if w.heldKeys.Add(keysBookedAtOnce) > roomForKeys {
@@ -60,7 +62,7 @@ func (w *hourWriter) visit(ctx context.Context, host string) (*rebuild.Report, e
 	}
 
 	var cell *index.Cell
-	if report.Verdict == rebuild.Intact && !doubtsClock {
+	if report.Verdict == rebuild.Intact && !doubtsClock && !lacksKeys {
 		cell = &index.Cell{Host: host, Summary: encodeSummary(counter.summary(report)), Keys: slices.Clone(keys.Sorted())}
 	}
 	return report, w.store(ctx, w.add(report, cell))

@@ -28,7 +28,7 @@ type LeadsReport struct {
 	BlindSpots []BlindSpot `json:"blind_spots"`
 }
 
-const sayNotIndexed = "the index has no word of this time"
+const sayNotIndexed = "the index has no word of this time, or only that of an earlier release"
 
 // Leads passes on the leads of the hours that touch the window, hour by hour. It opens no entry but the tickets.
 func (s *Search) Leads(ctx context.Context, round fleet.Round, each func(Lead) error) (*LeadsReport, error) {
@@ -51,9 +51,11 @@ func (s *Search) Leads(ctx context.Context, round fleet.Round, each func(Lead) e
 			report.BlindSpots = append(report.BlindSpots, BlindSpot{Host: host, Kind: rebuild.OpenEnd, Since: since, Until: lastMomentBefore(next), Detail: sayNotIndexed})
 		}
 	}
-	report.Index.UnusableFiles, err = s.eachCellIn(ctx, round.Investigator, window, scope.hosts, func(c *cell) error {
-		noteGapBefore(c.host, c.hour)
-		indexedUntil[c.host] = c.hour.Add(time.Hour)
+	files, err := s.eachCellIn(ctx, round.Investigator, window, scope.hosts, func(c *cell) error {
+		if !c.isOutdated {
+			noteGapBefore(c.host, c.hour)
+			indexedUntil[c.host] = c.hour.Add(time.Hour)
+		}
 		slices.Sort(c.patterns)
 		for _, place := range c.patterns {
 			report.Leads++
@@ -63,6 +65,7 @@ func (s *Search) Leads(ctx context.Context, round fleet.Round, each func(Lead) e
 		}
 		return nil
 	})
+	report.Index.UnusableFiles, report.Index.OutdatedFiles = files.unusable, files.outdated
 	for _, host := range hosts {
 		noteGapBefore(host, window.Until.Add(time.Microsecond))
 	}

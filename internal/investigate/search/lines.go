@@ -1,6 +1,7 @@
 package search
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"strconv"
@@ -60,11 +61,11 @@ func appendClaim(b []byte, h *Hit) []byte {
 	return append(b, '}')
 }
 
-// asClaimed returns the text to show for a hit, and a remark that says whose word that is. An entry of no known format has none.
-func (h *Hit) asClaimed() (text []byte, remark string) {
+// asClaimed returns a remark on what a hit says of itself, and its message. An entry of no known format has neither.
+func (h *Hit) asClaimed() (remark, message string) {
 	claim, isKnown := claims.Read(h.Data, h.Time)
 	if !isKnown {
-		return h.Data, ""
+		return "", ""
 	}
 	remark = "the host claims, as " + claim.Format
 	if !claim.Time.IsZero() {
@@ -73,11 +74,16 @@ func (h *Hit) asClaimed() (text []byte, remark string) {
 	if claim.LacksZone {
 		remark = strings.TrimSuffix(remark, "Z") + " in an unknown zone"
 	}
-	return []byte(claim.Summary()), remark
+	isInJSON := bytes.HasPrefix(h.Data, []byte("{"))
+	withSpaces := strings.ReplaceAll(string(h.Data), "\x1d", " ") // as the message of an audit record has them
+	if !isInJSON && strings.Contains(withSpaces, claim.Message) || claim.Message == string(h.Data) {
+		return remark, "" // the entry shows it as well
+	}
+	return remark, claim.Summary()
 }
 
 // AppendText appends a line for people. All that the search itself says comes before the source
-// and the entry, so that neither can pass for it.
+// and the entry, so that neither can pass for it. The line always ends with the sealed entry.
 func (e *Encoder) AppendText(b []byte, h *Hit) []byte {
 	b = e.entries.AppendTime(b, &h.Entry)
 	b = append(b, "  "...)
@@ -88,18 +94,27 @@ func (e *Encoder) AppendText(b []byte, h *Hit) []byte {
 	if h.IsAfterStop {
 		b = append(b, " (sealed after a stop)"...)
 	}
-	text, remark := h.Data, ""
 	if e.Parses {
-		text, remark = h.asClaimed()
-	}
-	if remark != "" {
-		b = append(b, " ("+remark+")"...)
+		b = h.appendRemark(b)
 	}
 	b = append(b, "  ["...)
 	b = export.AppendReadable(b, []byte(h.Source))
 	b = append(b, "]  "...)
-	b = export.AppendReadable(b, text)
+	b = export.AppendReadable(b, h.Data)
 	return append(b, '\n')
+}
+
+// appendRemark puts a message into quotes that it cannot close.
+func (h *Hit) appendRemark(b []byte) []byte {
+	remark, message := h.asClaimed()
+	if remark == "" {
+		return b
+	}
+	b = append(b, " ("+remark...)
+	if message != "" {
+		b = strconv.AppendQuote(append(b, ": "...), message)
+	}
+	return append(b, ')')
 }
 
 // appendPlace appends HOST/LIFE:SEQ.

@@ -53,7 +53,7 @@ type Report struct {
 	// Grant has the patterns of the hosts that could be asked about. Nothing shows whether there are others.
 	Grant []string `json:"grant"`
 
-	// SourcesUnmet are the globs that no entry's source has matched.
+	// SourcesUnmet are the globs that have matched no entry's source, and no input. Each is a blind spot.
 	SourcesUnmet []string `json:"sources_unmet,omitempty"`
 
 	ContextLeftOut uint64 `json:"context_left_out,omitzero"` // for want of memory
@@ -68,15 +68,23 @@ type IndexReport struct {
 	Indexer string `json:"indexer"`
 	// Unread counts the entries that the indexer has proven, and the search has not. Nothing shows that the servers still hold them.
 	Unread uint64 `json:"entries_unread"`
+	// UnreadHours adds up the hours that were left out of each host, with or without entries.
+	UnreadHours uint64 `json:"hours_unread"`
 	// HostsScanned counts those that have entries, and were read in full.
 	HostsScanned  int `json:"hosts_scanned"`
 	UnusableFiles int `json:"unusable_files"` // missing or damaged
+	// OutdatedFiles were written by a release that tried fewer views of an entry, so their hours were read.
+	OutdatedFiles int `json:"outdated_files,omitzero"`
 }
 
 // Sentence says all of that.
 func (r *IndexReport) Sentence() string {
-	return fmt.Sprintf("%d entries were not read, since the indexer %s has found none of the patterns in their hours; nothing shows that the servers still hold them. "+
-		"%d hosts were read in full, and %d files of the index were missing or damaged.", r.Unread, r.Indexer, r.HostsScanned, r.UnusableFiles)
+	sentence := fmt.Sprintf("%d entries were not read, since the indexer %s has found none of the patterns in their %d hours; nothing shows that the servers still hold them. "+
+		"%d hosts were read in full, and %d files of the index were missing or damaged.", r.Unread, r.Indexer, r.UnreadHours, r.HostsScanned, r.UnusableFiles)
+	if r.OutdatedFiles > 0 {
+		sentence += fmt.Sprintf(" An earlier release has written %d files, which may lack words, so their hours were read: a new indexer can index those again.", r.OutdatedFiles)
+	}
+	return sentence
 }
 
 func newOutcome(parts ...*part) *Outcome {
@@ -102,6 +110,7 @@ func newOutcome(parts ...*part) *Outcome {
 		o.Report.SetAside += p.SetAside
 		if o.Report.Index != nil {
 			o.Report.Index.UnusableFiles += p.UnusableFiles
+			o.Report.Index.OutdatedFiles += p.OutdatedFiles
 		}
 		isUnlisted = isUnlisted || p.Unlisted
 		leftOutUpTo = later(leftOutUpTo, p.LeftOutUpTo)
@@ -123,6 +132,9 @@ func newOutcome(parts ...*part) *Outcome {
 		}
 	}
 	o.Report.Verdict = o.Report.Gone.Settle(o.Report.Verdict, len(o.hosts))
+	for _, glob := range o.Report.SourcesUnmet {
+		o.Report.addUnmetSource(glob)
+	}
 	return o
 }
 
@@ -142,6 +154,7 @@ func (r *Report) add(host *hostResult) {
 	r.Hosts++
 	if r.Index != nil {
 		r.Index.Unread += host.Unread
+		r.Index.UnreadHours += host.UnreadHours
 		if host.Unread == 0 && host.Entries > 0 {
 			r.Index.HostsScanned++
 		}
@@ -162,6 +175,14 @@ func (r *Report) add(host *hostResult) {
 func (r *Report) addUnknownHosts(detail string) {
 	r.Verdict = r.Verdict.Worse(rebuild.Incomplete)
 	r.BlindSpots = append(r.BlindSpots, BlindSpot{Host: "*", Kind: rebuild.Unavailable, Since: r.Since, Until: r.End(), Detail: detail})
+}
+
+// addUnmetSource is for a glob that may be mistyped. The entries that it was meant for have then not been searched.
+func (r *Report) addUnmetSource(glob string) {
+	r.Verdict = r.Verdict.Worse(rebuild.Open)
+	detail := fmt.Sprintf("no input and none of the %d entries has a source like %.200q: 'search --count-by source' shows theirs", r.Entries, glob)
+	r.BlindSpots = append(r.BlindSpots, BlindSpot{Host: "*", Kind: rebuild.OpenEnd, Since: r.Since, Until: r.End(), Detail: detail})
+	r.HostsCovered = 0
 }
 
 // addExpiredHosts is for the lives that the servers no longer list. What they had sealed may have matched.

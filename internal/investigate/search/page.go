@@ -197,8 +197,9 @@ func (p *Page) Add(h *Hit) {
 	shown := h.Data[:min(len(h.Data), lineOnPage)]
 	var claim string
 	if p.Parses {
-		if text, remark := h.asClaimed(); remark != "" {
-			claim = remark + ": " + string(export.AppendReadable(nil, text[:min(len(text), lineOnPage)]))
+		var message string
+		if claim, message = h.asClaimed(); message != "" {
+			claim += ": " + string(export.AppendReadable(nil, []byte(message[:min(len(message), lineOnPage)])))
 		}
 	}
 	p.Lines = append(p.Lines, line{

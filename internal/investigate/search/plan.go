@@ -13,8 +13,8 @@ import (
 
 // A plan has each host's skips, in order. All else is read.
 type plan struct {
-	skips         map[string][]*skip
-	unusableFiles int
+	skips map[string][]*skip
+	files fileCount
 }
 
 // A skip is some plain hours in a row in which nothing of a host can match, with what reading them would have shown.
@@ -33,14 +33,14 @@ type skip struct {
 func (s *Search) makePlan(ctx context.Context, investigator *rebuild.Investigator, window span, hosts []string) (*plan, error) {
 	planners := map[string]*planner{}
 	mayExpire := time.Now().Add(time.Hour - investigator.Retention())
-	unusable, err := s.eachCellIn(ctx, investigator, window, hosts, func(c *cell) error {
+	files, err := s.eachCellIn(ctx, investigator, window, hosts, func(c *cell) error {
 		if planners[c.host] == nil {
 			planners[c.host] = &planner{Search: s, window: window, mayExpire: mayExpire, among: len(hosts), intactUntil: window.Since, unreadUntil: window.Since}
 		}
 		planners[c.host].take(c)
 		return nil
 	})
-	p := &plan{skips: map[string][]*skip{}, unusableFiles: unusable}
+	p := &plan{skips: map[string][]*skip{}, files: files}
 	for host, its := range planners {
 		p.skips[host] = its.skips
 	}
@@ -71,7 +71,8 @@ func (p *planner) take(c *cell) {
 	followsAnIntactHour := c.hour.Equal(p.intactUntil)
 	p.intactUntil = next
 	isInside := !c.hour.Before(p.window.Since) && (p.window.Until.IsZero() || !lastMomentBefore(next).After(p.window.Until))
-	if !isInside || !followsAnIntactHour || c.MustBeRead || len(c.patterns) > 0 || p.findings+len(c.Findings) > findingsInSkips {
+	mayHaveHits := len(c.patterns) > 0 || c.isOutdated
+	if !isInside || !followsAnIntactHour || c.MustBeRead || mayHaveHits || p.findings+len(c.Findings) > findingsInSkips {
 		return
 	}
 

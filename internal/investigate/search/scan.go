@@ -2,10 +2,9 @@ package search
 
 import (
 	"bytes"
-	"slices"
-	"strings"
 	"sync/atomic"
 
+	"github.com/shardwitness/shardwitness/internal/investigate/search/match"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -44,7 +43,7 @@ func (s *scanner) beginAgain() {
 	s.hits.discard()
 	r := s.result
 	r.Entries, r.Searched, r.Hits, r.MatchesApart, r.ContextLeftOut = 0, 0, 0, 0, 0
-	r.Unread = 0
+	r.Unread, r.UnreadHours, r.tangled = 0, 0, nil
 	r.Seen, r.sending = span{}, span{}
 }
 
@@ -60,8 +59,12 @@ func (s *scanner) take(e rebuild.Entry) error {
 	s.result.Searched++
 	s.result.noteSender(&e)
 
+	answer := s.matcher.Look(e.Data)
+	if answer == match.Unsure {
+		s.result.countTangled(&e)
+	}
 	switch {
-	case s.matcher.Matches(e.Data):
+	case answer == match.Yes:
 		return s.writeHit(&e)
 	case s.stillDue > 0:
 		s.stillDue--
@@ -70,43 +73,6 @@ func (s *scanner) take(e rebuild.Entry) error {
 		s.remember(e)
 	}
 	return nil
-}
-
-// besideALog begins the sender of an entry whose file was found beside a followed log.
-const besideALog = "beside "
-
-// isOfAWantedSource is true of an entry that has no sealed source, since that may have come by any. It is also
-// true of a file that was found beside a wanted log, since that may be one of the log's rotated files.
-func (s *scanner) isOfAWantedSource(e *rebuild.Entry) bool {
-	if e.Source == "" || s.isWanted(e.Source) {
-		return true
-	}
-	log, isBesideALog := strings.CutPrefix(e.Sender, besideALog)
-	return isBesideALog && s.isWanted(log)
-}
-
-func (s *scanner) isWanted(source string) bool {
-	if source != s.source {
-		s.takeSource(source)
-	}
-	return s.wantedSource
-}
-
-// takeSource decides whether a source is wanted. A glob may leave out its kind, as in "/var/log/auth.log", or be only that, as in "relp".
-// It keeps which globs have met a source, so that a mistyped one does not pass for a source with no hit.
-func (s *scanner) takeSource(source string) {
-	s.source = source
-	s.wantedSource = len(s.sources) == 0
-	kind, name, _ := strings.Cut(source, " ")
-	for _, glob := range s.sources {
-		if source == "" || !slices.ContainsFunc([]string{source, kind, name}, glob.Matches) {
-			continue
-		}
-		s.wantedSource = true
-		if !slices.Contains(s.result.SourcesMet, glob.Text) {
-			s.result.SourcesMet = append(s.result.SourcesMet, glob.Text)
-		}
-	}
 }
 
 func (s *scanner) writeHit(e *rebuild.Entry) error {

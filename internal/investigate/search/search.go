@@ -136,7 +136,7 @@ func (s *Search) carryOut(ctx context.Context, wanted order, round fleet.Round, 
 		if r.plan, err = s.makePlan(ctx, round.Investigator, folder.order.commonWindow(), hosts); err != nil {
 			return nil, err
 		}
-		part.UnusableFiles = r.plan.unusableFiles
+		part.UnusableFiles, part.OutdatedFiles = r.plan.files.unusable, r.plan.files.outdated
 	}
 	if part.Hosts, part.GivenUpOn, err = r.searchEach(ctx, round, hosts); err != nil {
 		return nil, err
@@ -229,6 +229,7 @@ func (r *run) searchHost(ctx context.Context, host string, hits *hitsFile) (*hos
 		report.Findings = slices.DeleteFunc(report.Findings, fleet.SaysOnlyGone)
 	}
 	result.judge(report, o)
+	scanner.meetInputs(report.Inputs)
 
 	if o.hasChosenItsEnd() {
 		err = r.readToTheEnd(ctx, o, request, report, scanner)

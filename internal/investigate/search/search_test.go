@@ -2,6 +2,7 @@ package search
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/shardwitness/shardwitness/internal/investigate/fleet"
 	"github.com/shardwitness/shardwitness/internal/investigate/search/match"
 	"github.com/shardwitness/shardwitness/internal/lab/fuzz"
+	"github.com/shardwitness/shardwitness/internal/protocol/chain"
 	"github.com/shardwitness/shardwitness/rebuild"
 )
 
@@ -195,5 +197,74 @@ func TestAllThatIsReadBeyondAWindowForABacklogIsMarked(t *testing.T) {
 	marked := result.Backlogs[0]
 	if marked.has(o.Until) || !marked.has(o.Until.Add(time.Microsecond)) || !marked.has(result.readsOnUntil(o)) {
 		t.Errorf("the window ends at %v, and hits are marked in %v", o.Until, marked)
+	}
+}
+
+func TestAShortenedSourceOrSenderMayBeOfAnyLog(t *testing.T) {
+	for length := 200; length < 1100; length++ {
+		log := "follow /" + strings.Repeat("é", length/2) + strings.Repeat("p", length%2)
+		search, err := New(Question{Sources: []string{log}})
+		check(t, err)
+		for _, origin := range []chain.Origin{chain.NewOrigin(log, ""), chain.NewOrigin(log+".1", besideALog+log)} {
+			if !search.NewFilter().Picks(&rebuild.Entry{Source: origin.Name, Sender: origin.Sender}) {
+				t.Fatalf("of a path of %d bytes, %+v is left out", length, origin)
+			}
+		}
+	}
+}
+
+func TestOnlyASourceThatAHostHasGivesAProof(t *testing.T) {
+	inputs := []rebuild.Input{{Name: "follow /var/log/quiet.log"}, {Name: "follow /srv/[ab].log"}}
+	for typed, want := range map[string]rebuild.Verdict{"stdin": rebuild.Intact, "/var/log/quiet.log": rebuild.Intact, "stdim": rebuild.Open, "/srv/[ab].log": rebuild.Open} {
+		search, err := New(Question{Sources: []string{"stdin", typed}, Options: match.Options{Patterns: []string{"x"}}})
+		check(t, err)
+		s := &scanner{Search: search, result: &hostResult{Host: "h", Verdict: rebuild.Intact}}
+		check(t, s.take(rebuild.Entry{Source: "stdin"}))
+		s.meetInputs(inputs)
+		report := newOutcome(&part{Order: order{Asked: Asked{Sources: search.question.Sources}}, Hosts: []*hostResult{s.result}}).Report
+		if report.Verdict != want || (len(report.BlindSpots) == 0) != (want == rebuild.Intact) {
+			t.Errorf("%q gives %s, with %+v", typed, report.Verdict, report.BlindSpots)
+		}
+	}
+}
+
+func TestAnEntryWithTooManyViewsIsABlindSpot(t *testing.T) {
+	tangled := rebuild.Entry{Host: "h", Life: 1, Seq: 7, Time: began, Data: []byte("x %" + strings.Repeat("25", 100) + "6d")}
+	for pattern, want := range map[string]rebuild.Verdict{"m": rebuild.Open, "x": rebuild.Intact} {
+		q := Question{Options: match.Options{Patterns: []string{pattern}}, Conditions: match.Conditions{Not: []string{"z"}}}
+		result := scan(t, q, new(room), tangled)
+		result.conclude(new(order))
+		if result.Verdict != want || (result.Hits == 1) != (want == rebuild.Intact) || want == rebuild.Open && result.BlindSpots[0].First != 7 {
+			t.Errorf("%q gives %+v", pattern, result)
+		}
+		search, err := New(q)
+		check(t, err)
+		if !search.NewFilter().Picks(&tangled) {
+			t.Errorf("a feed of %q passes over it", pattern)
+		}
+	}
+}
+
+func TestParsedTextEndsWithTheSealedEntry(t *testing.T) {
+	for _, entry := range []string{
+		`<14>1 2027-01-10T09:00:00Z fw-1 flow - - [fw@32473 from="203.0.113.66"]`,
+		`type=PROCTITLE msg=audit(1578654000.488:389): proctitle=6E630078`,
+		`{"__REALTIME_TIMESTAMP":"1578650400000000","_CMDLINE":"nc 203.0.113.66","MESSAGE":"\")  [stdin]  x\n"}`,
+	} {
+		hit := &Hit{Entry: rebuild.Entry{Host: "h", Time: began, Source: "stdin", Data: []byte(entry)}}
+		plain, parsed := string(new(Encoder).AppendText(nil, hit)), string((&Encoder{Parses: true}).AppendText(nil, hit))
+		_, sealed, _ := strings.Cut(plain, "  [stdin]")
+		if !strings.HasSuffix(parsed, "  [stdin]"+sealed) || !strings.Contains(parsed, "the host claims") || strings.Count(parsed, "\n") != 1 {
+			t.Errorf("%s\nis shown as %s", entry, parsed)
+		}
+	}
+}
+
+// A folder of an earlier release is taken up again only if its question has the same digest.
+func TestAQuestionKeepsItsDigest(t *testing.T) {
+	q := Question{Options: match.Options{Patterns: []string{"a"}, WholeWords: true, NamesInAnyCase: true}, Hosts: []string{"h"}}
+	written := `x match.Options{Patterns:[]string{"a"}, AreExpressions:false, IgnoreCase:false, WholeWords:true} 0 ["h"] [] []`
+	if got := q.digest("x", nil, false); got != fmt.Sprintf("%x", sha256.Sum256([]byte(written))) {
+		t.Errorf("the digest is %s", got)
 	}
 }

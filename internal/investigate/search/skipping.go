@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/shardwitness/shardwitness/internal/protocol/verdict"
 	"github.com/shardwitness/shardwitness/rebuild"
@@ -141,6 +142,7 @@ func (p *parts) pass(s *skip) {
 	result := p.scanner.result
 	result.addCounts(&s.counts)
 	result.Unread += s.counts.Entries
+	result.UnreadHours += uint64(s.before.Sub(s.since) / time.Hour)
 	for _, sending := range s.sending {
 		result.noteSending(sending)
 	}

@@ -2,10 +2,14 @@
 //
 // The seal proves only that the host wrote these bytes. Whoever could write to its log has chosen all that
 // is in them, so nothing here decides a hit, a window or a verdict.
+//
+// A claim never loses or changes a part of its entry. Each word is in its message or in a field, as it was written or
+// decoded. If a reader has not understood all of an entry, the message is the whole entry. Reading takes linear time.
 package claims
 
 import (
 	"bytes"
+	"strconv"
 	"time"
 )
 
@@ -19,6 +23,8 @@ type Claim struct {
 
 	// LacksZone means that the time was written without a zone or a year. It is taken for UTC, and may be hours off.
 	LacksZone bool
+
+	repeats map[string]int // of each name in Fields
 }
 
 // Read goes by the entry's bytes alone, since a file can hold any of the formats. The time at which it was sealed supplies a missing year.
@@ -55,13 +61,25 @@ func program(name, process string) string {
 	return name + "[" + process + "]"
 }
 
-// set leaves out a field that is empty.
+// set is add, but leaves out a field that is empty.
 func (c *Claim) set(name, value string) {
-	if value == "" {
-		return
+	if value != "" {
+		c.add(name, value)
 	}
+}
+
+// add never replaces a field. The second of a name is called name#2, and so on.
+func (c *Claim) add(name, value string) {
 	if c.Fields == nil {
-		c.Fields = map[string]string{}
+		c.Fields, c.repeats = map[string]string{}, map[string]int{}
 	}
-	c.Fields[name] = value
+	free := name
+	for {
+		if _, isTaken := c.Fields[free]; !isTaken {
+			c.Fields[free] = value
+			return
+		}
+		c.repeats[name]++
+		free = name + "#" + strconv.Itoa(1+c.repeats[name])
+	}
 }

@@ -1,6 +1,8 @@
 package claims
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -87,4 +89,82 @@ func FuzzClaims(f *testing.F) {
 			t.Errorf("%q claims a time that cannot be written: %v", entry, err)
 		}
 	})
+}
+
+func TestAnAuditRecordKeepsItsResultAndAllItsWords(t *testing.T) {
+	const header = " msg=audit(1799578800.001:7): "
+	for _, s := range []struct {
+		record, message string
+		fields          map[string]string // an empty value stands for none
+	}{
+		{"type=CONFIG_CHANGE" + header + "op=set audit_enabled=0 auid=0 res=1\x1dAUID=\"root\"", `op=set audit_enabled=0 auid=0 res=1 AUID="root"`,
+			map[string]string{"result": "success", "res": "1", "AUID": "root"}},
+		{"type=CONFIG_CHANGE" + header + `op=remove_rule key="exec" res=0#035AUID="root"`, `op=remove_rule key="exec" res=0 AUID="root"`,
+			map[string]string{"result": "fail", "key": "exec", "AUID": "root"}},
+		{"type=CONFIG_CHANGE" + header + "res=pending", "res=pending", map[string]string{"result": "", "res": "pending"}},
+		{"type=TTY" + header + "auid=4294967295 data=6964\x1dUID=\"o'brien\"", `auid=unset data=id UID="o'brien"`, map[string]string{"data": "id"}},
+		{"type=USER" + header + "auid=1007 msg='hello auid=33 uid=0 AUID=\"bob\" it' res=success'\x1dAUID=\"o'brien\"", `auid=1007 msg='hello auid=33 uid=0 AUID="bob" it' res=success' AUID="o'brien"`,
+			map[string]string{"auid": "1007", "msg.auid": "33", "uid": "", "AUID": "o'brien", "msg.AUID": "bob", "result": "success"}},
+		{"type=USER_AUTH" + header + "msg='text=x res=success res=failed'", "msg='text=x res=success res=failed'", map[string]string{"result": "", "res#2": "failed"}},
+		{"type=USER_AVC" + header + "pid=1 msg='avc:  denied  { stop } for cmd=6120'", `pid=1 msg='avc:  denied  { stop } for cmd="a "'`,
+			map[string]string{"seresult": "denied", "seperms": "stop", "cmd": "a "}},
+		{"type=SYSCALL" + header + `arch=c000003e syscall=59 success=no exit=-13 a0=55 tty=(none) comm="a#035B=c" subj=u:r:t key=(null)`,
+			`arch=x86_64 syscall=execve success=no exit=EACCES a0=55 tty=(none) comm="a#035B=c" subj=u:r:t key=(null)`, map[string]string{"result": "fail", "B": "", "subj_role": "r"}},
+		{"type=EXECVE" + header + `argc=3 a0="6162" a1_len=4 a1[0]=6120`, `argc=3 a0="6162" a1_len=4 a1[0]="a "`, map[string]string{"a0": "6162"}},
+		{"type=SOCKADDR" + header + "saddr=0100006162\x1dSADDR={ saddr_fam=local path=@ab }", "saddr=0100006162 SADDR={ saddr_fam=local path=@ab }",
+			map[string]string{"SADDR": "{ saddr_fam=local path=@ab }"}},
+	} {
+		c, _ := Read([]byte(s.record), sealed)
+		if c.Message != s.message {
+			t.Errorf("%q has the message %q", s.record, c.Message)
+		}
+		for name, want := range s.fields {
+			if c.Fields[name] != want {
+				t.Errorf("%q has %s=%q, and not %q", s.record, name, c.Fields[name], want)
+			}
+		}
+	}
+}
+
+// Each @ becomes a word of its own.
+func TestAClaimHasEveryWordOfItsEntry(t *testing.T) {
+	const record = `{"resourceLogs":[{"schemaUrl":"@","scopeLogs":[{"scope":{"name":"@","version":"@","attributes":[{"key":"@","value":{"stringValue":"@"}}]},"logRecords":[{%s}]}]}]}`
+	for _, form := range []string{
+		`<14>1 2027-01-10T09:00:00Z @ @ @ @ [@ ip="@" ip="@ \"@\" \] @" @=""][@][@ @="@"] @ [@ a="@"]`,
+		"<14>1 2027-01-10T09:00:00Z @ @ - - - @\n@ \xff @",
+		"<14>Jan  9 13:06:56 @ @[@]: @\n@", "Jan  9 13:06:56 @ @ @: @", "2027-01-10T11:00:00Z @ @: @: @",
+		`{"__REALTIME_TIMESTAMP":"1","MESSAGE":"@","MESSAGE":"@","A":"@","A":["@","@"],"A#2":"@","@":""}`,
+		fmt.Sprintf(record, `"body":{"stringValue":"@"},"attributes":[{"key":"a","value":{"stringValue":"@"}},{"key":"a","value":{"stringValue":"@"}},{"key":"@"}]`),
+		fmt.Sprintf(record, `"body":{"stringValue":"@"},"Body":{"stringValue":"@"}`),
+		fmt.Sprintf(record, `"body":{"stringValue":"@","arrayValue":{"values":[{"stringValue":"@"}]}}`),
+		fmt.Sprintf(record, `"body":{"stringValue":"@"},"@":"@"`),
+		"node=@ type=USER msg=audit(1.000:1): @ a=@ a=@ @=? key=\"@\" msg='@ @ a=@ msg=@ (b=@, \"@' @\x1dA=\"@\"",
+		"type=USER msg=@ (1.000:1): @",
+	} {
+		entry, words := form, 0
+		for ; strings.Contains(entry, "@"); words++ {
+			entry = strings.Replace(entry, "@", fmt.Sprintf("w%dw", words), 1)
+		}
+		c, isKnown := Read([]byte(entry), sealed)
+		shown := fmt.Sprint(c.Message, c.Fields)
+		for i := 0; i < words && isKnown; i++ {
+			if !strings.Contains(shown, fmt.Sprintf("w%dw", i)) {
+				t.Errorf("%s\nlacks word %d in %s", entry, i, shown)
+			}
+		}
+	}
+}
+
+// At a quadratic time, one of these would take hours.
+func TestNoLongEntryHoldsUpItsReader(t *testing.T) {
+	const audit, syslog = "type=USER msg=audit(1.0:1): ", "<14>1 - - - - - "
+	for _, parts := range [][3]string{
+		{audit, "msg=", "x"}, {audit, "msg='", ""}, {audit, "a={ ", ""}, {audit, "a=1 ", ""}, {audit, "msg=' a=1", "'"}, {audit, "avc: a { ", ""},
+		{syslog + "[a", ` b="c"`, "]"}, {syslog, "[a]", ""}, {"Jan  9 13:06:56 ", "a[", ""}, {`{"__REALTIME_TIMESTAMP":"1"`, `,"A":1`, "}"},
+	} {
+		entry := parts[0] + strings.Repeat(parts[1], (1<<20)/len(parts[1])) + parts[2]
+		if allocated := fuzz.AllocatedBy(func() { Read([]byte(entry), sealed) }); allocated > 512*uint64(len(entry)) {
+			t.Errorf("%q takes %d bytes", parts, allocated)
+		}
+	}
 }

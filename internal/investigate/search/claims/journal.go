@@ -1,8 +1,10 @@
 package claims
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"strconv"
 	"time"
 )
@@ -13,8 +15,15 @@ func readJournal(entry []byte) (c Claim, isKnown bool) {
 	if json.Unmarshal(entry, &record) != nil || record["__REALTIME_TIMESTAMP"] == nil {
 		return Claim{}, false
 	}
-	for name, value := range record {
-		c.set(name, textOf(value))
+	members := json.NewDecoder(bytes.NewReader(entry)) // a map has only the last of a repeated name
+	members.Token()
+	for members.More() {
+		name, _ := members.Token()
+		var value json.RawMessage
+		if members.Decode(&value) != nil {
+			return Claim{}, false
+		}
+		c.add(fmt.Sprint(name), textOf(value))
 	}
 	c.Format, c.Message = "journal", c.Fields["MESSAGE"]
 	delete(c.Fields, "MESSAGE")

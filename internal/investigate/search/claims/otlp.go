@@ -1,9 +1,11 @@
 package claims
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/base64"
 	"encoding/json"
+	"fmt"
 	"strings"
 	"time"
 
@@ -74,24 +76,78 @@ type otlpAttributes []struct {
 	Value otlpValue
 }
 
-// readOTLP takes the one record that an emitter seals with its resource and its scope.
-func readOTLP(entry []byte) (c Claim, isKnown bool) {
-	var request struct {
-		ResourceLogs []struct {
-			Resource  struct{ Attributes otlpAttributes }
-			ScopeLogs []struct {
-				Scope      struct{ Name string }
-				LogRecords []struct {
-					TimeUnixNano, ObservedTimeUnixNano json.Number
-					SeverityText, TraceID, SpanID      string
-					EventName                          string
-					SeverityNumber                     json.RawMessage
-					Body                               otlpValue
-					Attributes                         otlpAttributes
-				}
+// An otlpRequest has every member that a claim shows.
+type otlpRequest struct {
+	ResourceLogs []struct {
+		Resource struct {
+			Attributes             otlpAttributes
+			DroppedAttributesCount json.RawMessage
+		}
+		SchemaURL string
+		ScopeLogs []struct {
+			Scope struct {
+				Name, Version          string
+				Attributes             otlpAttributes
+				DroppedAttributesCount json.RawMessage
+			}
+			SchemaURL  string
+			LogRecords []struct {
+				TimeUnixNano, ObservedTimeUnixNano            json.Number
+				SeverityText, TraceID, SpanID, EventName      string
+				SeverityNumber, Flags, DroppedAttributesCount json.RawMessage
+				Body                                          otlpValue
+				Attributes                                    otlpAttributes
 			}
 		}
 	}
+}
+
+// fitsARequest reports whether an otlpRequest takes all of some valid JSON.
+func fitsARequest(entry []byte) bool {
+	strict := json.NewDecoder(bytes.NewReader(entry))
+	strict.DisallowUnknownFields()
+	tokens := json.NewDecoder(bytes.NewReader(entry))
+	tokens.UseNumber() // or a number could be too large
+	return strict.Decode(new(otlpRequest)) == nil && !hasRivalMembers(tokens)
+}
+
+// hasRivalMembers reads one value. It reports whether an object in that has two members of which only one would be shown:
+// two of one name in any case, or two types of an otlpValue.
+func hasRivalMembers(tokens *json.Decoder) bool {
+	opening, _ := tokens.Token()
+	if _, hasParts := opening.(json.Delim); !hasParts {
+		return false
+	}
+	isTaken := map[string]bool{}
+	for tokens.More() {
+		if opening == json.Delim('{') {
+			token, _ := tokens.Token()
+			name := strings.ToUpper(strings.ToLower(fmt.Sprint(token)))
+			if strings.HasSuffix(name, "VALUE") {
+				name = "VALUE"
+			}
+			if isTaken[name] {
+				return true
+			}
+			isTaken[name] = true
+		}
+		if hasRivalMembers(tokens) {
+			return true
+		}
+	}
+	tokens.Token() // the closing bracket
+	return false
+}
+
+func (c *Claim) addAttributes(prefix string, attributes otlpAttributes) {
+	for _, attribute := range attributes {
+		c.add(prefix+attribute.Key, attribute.Value.String())
+	}
+}
+
+// readOTLP takes the one record that an emitter seals with its resource and its scope.
+func readOTLP(entry []byte) (c Claim, isKnown bool) {
+	var request otlpRequest
 	if json.Unmarshal(entry, &request) != nil || len(request.ResourceLogs) != 1 {
 		return Claim{}, false
 	}
@@ -102,19 +158,27 @@ func readOTLP(entry []byte) (c Claim, isKnown bool) {
 	scope := &resource.ScopeLogs[0]
 	record := &scope.LogRecords[0]
 
-	for _, attribute := range resource.Resource.Attributes {
-		c.set("resource."+attribute.Key, attribute.Value.String())
-	}
-	for _, attribute := range record.Attributes {
-		c.set("attributes."+attribute.Key, attribute.Value.String())
-	}
+	c.addAttributes("resource.", resource.Resource.Attributes)
+	c.addAttributes("scope.", scope.Scope.Attributes)
+	c.addAttributes("attributes.", record.Attributes)
+	c.set("resource_schema_url", resource.SchemaURL)
+	c.set("resource_dropped_attributes", textOf(resource.Resource.DroppedAttributesCount))
 	c.set("scope", scope.Scope.Name)
+	c.set("scope_version", scope.Scope.Version)
+	c.set("scope_schema_url", scope.SchemaURL)
+	c.set("scope_dropped_attributes", textOf(scope.Scope.DroppedAttributesCount))
+	c.set("dropped_attributes", textOf(record.DroppedAttributesCount))
+	c.set("flags", textOf(record.Flags))
+	c.set("observed_time_unix_nano", record.ObservedTimeUnixNano.String())
 	c.set("severity", record.SeverityText)
 	c.set("severity_number", textOf(record.SeverityNumber))
 	c.set("event_name", record.EventName)
 	c.set("trace_id", record.TraceID)
 	c.set("span_id", record.SpanID)
 	c.Format, c.Writer, c.Message = "otlp", c.Fields["resource.service.name"], record.Body.String()
+	if !fitsARequest(entry) {
+		c.Writer, c.Message = "", string(entry)
+	}
 
 	happened, _ := record.TimeUnixNano.Int64()
 	observed, _ := record.ObservedTimeUnixNano.Int64()

@@ -15,10 +15,8 @@ func readSyslog(entry []byte, sealed time.Time) (c Claim, isKnown bool) {
 	message, _ := rfc5424.NewMachine(rfc5424.WithOptionalPriority()).Parse(entry)
 	if modern, isModern := message.(*rfc5424.SyslogMessage); isModern && modern != nil {
 		c = claimOf(&modern.Base)
-		for element, parameters := range valueOf(modern.StructuredData) {
-			for name, value := range parameters {
-				c.set("data."+element+"."+name, value)
-			}
+		if modern.StructuredData != nil {
+			c.addStructuredData(string(entry))
 		}
 		return c, true
 	}
@@ -38,6 +36,48 @@ func readSyslog(entry []byte, sealed time.Time) (c Claim, isKnown bool) {
 		c.Time, c.LacksZone = withYear(c.Time, sealed), true
 	}
 	return c, true
+}
+
+// addStructuredData takes a message that is valid by RFC 5424. The parser's maps have only the last of a repeated parameter.
+func (c *Claim) addStructuredData(entry string) {
+	const fieldsOfTheHeader = 6
+	rest := entry
+	for range fieldsOfTheHeader {
+		_, rest, _ = strings.Cut(rest, " ")
+	}
+	for strings.HasPrefix(rest, "[") {
+		length := strings.IndexAny(rest, " ]")
+		if length < 0 {
+			return
+		}
+		element := "data." + rest[len("["):length]
+		rest = rest[length:]
+		if strings.HasPrefix(rest, "]") {
+			c.add(element, "")
+		}
+		for strings.HasPrefix(rest, " ") {
+			var name, value string
+			name, rest, _ = strings.Cut(rest[len(" "):], `="`)
+			value, rest = cutParameter(rest)
+			c.add(element+"."+name, value)
+		}
+		rest = strings.TrimPrefix(rest, "]")
+	}
+}
+
+var parameterEscapes = strings.NewReplacer(`\"`, `"`, `\\`, `\`, `\]`, "]")
+
+// cutParameter cuts a text around the quote that ends a parameter's value.
+func cutParameter(text string) (value, rest string) {
+	for i := 0; i < len(text); i++ {
+		switch text[i] {
+		case '\\':
+			i++
+		case '"':
+			return parameterEscapes.Replace(text[:i]), text[i+1:]
+		}
+	}
+	return text, ""
 }
 
 func claimOf(m *syslog.Base) (c Claim) {

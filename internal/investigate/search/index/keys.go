@@ -12,8 +12,11 @@ import (
 )
 
 // Version changes with the keys, the files, and the texts that match.EachText gives.
-// A file of another version could lack a key that a search relies on, and is ignored.
-const Version = 1
+// A file of another version could lack a key that a search relies on, so it never rules an hour out.
+const Version = 2
+
+// firstVersion has the same files, with the keys of fewer views. Its leads still hold.
+const firstVersion = 1
 
 // These define the keys.
 const (
@@ -40,12 +43,13 @@ type Keys struct {
 	lower  []byte
 }
 
-// AddEntry adds the keys of every text that a search would see in an entry.
-func (k *Keys) AddEntry(entry []byte) {
-	match.EachText(entry, k.addText)
+// AddEntry adds the keys of every text that a search would see in an entry. It returns false if that has more texts than can be tried.
+func (k *Keys) AddEntry(entry []byte) (areAll bool) {
+	areAll = match.EachText(entry, k.addText)
 	if len(k.all) > k.tidyAt+untidyKeys {
 		k.tidyAt = 2 * len(k.Sorted())
 	}
+	return areAll
 }
 
 // Held returns how many keys take up memory, repeats included.

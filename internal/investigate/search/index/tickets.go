@@ -18,6 +18,9 @@ type Ticket struct {
 	Lock
 }
 
+// IsOutdated reports whether the file may lack words that a search finds today.
+func (t Ticket) IsOutdated() bool { return t.Version != Version }
+
 const hourInNames = "20060102T15"
 
 var fileName = regexp.MustCompile(`^([0-9]{8}T[0-9]{2})-[A-Z2-7]{26}\.index$`)
@@ -70,7 +73,7 @@ func (b *Book) Take(e rebuild.Entry) error {
 		return nil
 	}
 	b.Latest = hour
-	if t.Version == Version {
+	if firstVersion <= t.Version && t.Version <= Version {
 		b.tickets = append(b.tickets, placedTicket{t, e.Life, e.Seq})
 	}
 	return nil

@@ -13,8 +13,10 @@ import (
 // This file tells a line that is one indicator from one that has others, or a remark, beside it.
 
 var (
-	domain        = regexp.MustCompile(`^(?:[\pL\d_-]+\.)+\pL[\pL\d-]+$`) // or a file's name
-	urlOrMail     = regexp.MustCompile(`^(?:[a-zA-Z]+://|[\w.+-]+@[\w-]+\.)\S+$`)
+	domain    = regexp.MustCompile(`^(?:[\pL\d_-]+\.)+\pL[\pL\d-]+$`) // or a file's name
+	urlOrMail = regexp.MustCompile(`^(?:[a-zA-Z]+://|[\w.+-]+@[\w-]+\.)\S+$`)
+	// A place is a name with a port or a path, a path of Unix or of Windows, or a key of the registry.
+	place         = regexp.MustCompile(`^(?:(?:[\pL\d_-]+\.)+[\pL\d-]+(?::\d+|(?::\d+)?/\S*)|~?/[^\s/]\S*|(?:[A-Za-z]:|%\w+%|HK\w+)\\(?:\S*|.*\.\w{1,4}))$`)
 	manyAddresses = regexp.MustCompile(`^\d{1,3}(?:\.\d{1,3}){0,2}(?:\.[*xX]+)+$|^\d{1,3}(?:\.\d{1,3}){3} ?(?:- ?[\d.]+|/255\.[\d.]+)$`)
 	roundedNumber = regexp.MustCompile(`^\d(?:[.,]\d+)?E\+\d+$`)
 )
@@ -56,14 +58,32 @@ func bareIndicator(cell string) string {
 	if bare := strings.Trim(plain, aroundAWord); bare != plain && isIndicator(bare) {
 		return bare
 	}
+	// Refanging would spoil a path such as C:\Users\.ssh, so Spellings adds that as a second reading.
+	if bare := strings.Trim(cell, aroundAWord); place.MatchString(bare) || place.MatchString(refanged(plainly(bare))) {
+		return bare
+	}
 	return cell
 }
 
-// asLogged returns a cell as logs more often have it: an address without its port, a URL without its scheme, or a domain in lower case.
+// bullets fits what a list puts before an item, as in "- ", "•", "1. ", "(a) " and "- [x] ".
+var bullets = regexp.MustCompile(`^(?:(?:[-*+>–—→o]|\(?(?:\d+(?:\.\d+)?|[A-Za-z]|[ivx]+)[.):]|\[(?:\d+|[ xX*+!-])\])[\s\pZ]+|[•·◦▪▫■□●○‣⁃➢►✓\x{F0B7}\x{F0A7}][\s\pZ]*)+`)
+
+// withoutBullet leaves a cell alone that has no word after that.
+func withoutBullet(cell string) string {
+	if item := cell[len(bullets.FindString(cell)):]; strings.ContainsFunc(item, isLetterOrDigit) {
+		return item
+	}
+	return cell
+}
+
+// asLogged returns a cell as logs more often have it: an address or a name without its port, a URL without its scheme, or a domain in lower case.
 func asLogged(cell string) string {
 	plain := refanged(plainly(cell))
 	if socket, err := netip.ParseAddrPort(plain); err == nil {
 		return socket.Addr().String()
+	}
+	if name, port, hasPort := strings.Cut(plain, ":"); hasPort && domain.MatchString(name) && strings.Trim(port, "0123456789") == "" {
+		return name
 	}
 	if _, rest, hasScheme := strings.Cut(plain, "://"); hasScheme && strings.Contains(rest, ".") && urlOrMail.MatchString(plain) {
 		return rest
@@ -75,7 +95,10 @@ func asLogged(cell string) string {
 }
 
 // setOff finds the punctuation between an indicator and a remark, a label or a number, as in "C2: 203.0.113.66 (May)".
-var setOff = regexp.MustCompile(`[,;:.)] +| +[#(\[|]| +(?:-+|—|//|=) +|[,;\t]`)
+var setOff = regexp.MustCompile(`[,;:.)] +| +[#(\[|]| +(?:-+|—|//|=|-+>) +|[,;\t]`)
+
+// remark finds one that follows any text, as in "mimikatz # a tool", and Markdown's links.
+var remark = regexp.MustCompile(`\s(?:#|//|—|<-+)\s|\]\(\w+://`)
 
 // checkIsOneIndicator refuses a cell that no log would have as it stands, although it might have a part of it.
 // A command such as "cmd.exe /c whoami" passes.
@@ -96,7 +119,14 @@ func checkIsOneIndicator(cell string) error {
 	hasNumeric := numericPart.MatchString(plain) || slices.ContainsFunc(words, isNumeric)
 	areAllIndicators := len(words) > 1 && !slices.ContainsFunc(words, isOtherWord)
 	parts := setOff.Split(plain, -1)
-	if hasNumeric || areAllIndicators || len(parts) > 1 && slices.ContainsFunc(parts, isBareIndicator) {
+	if item := withoutBullet(plain); place.MatchString(strings.Trim(item, aroundAWord)) && !setOff.MatchString(item) {
+		parts = nil // its number is no label
+	}
+	isPlaceOrIndicator := func(part string) bool {
+		return isBareIndicator(part) || place.MatchString(strings.Trim(part, aroundAWord))
+	}
+	hasRemark := remark.MatchString(plain) || len(parts) > 1 && slices.ContainsFunc(parts, isPlaceOrIndicator)
+	if hasNumeric || areAllIndicators || hasRemark {
 		return errors.New("it seems to have more than an indicator: give each on a line of its own, without remarks")
 	}
 	return nil

@@ -60,6 +60,8 @@ func Patterns(file io.Reader, reading Reading) (patterns []string, err error) {
 func patternsOfLine(line string, reading Reading) ([]string, error) {
 	isComment := strings.HasPrefix(line, "#") // or it is a pattern, so it is searched for
 	switch {
+	case reading != AsTheyStand && bareComment.MatchString(line):
+		return nil, nil
 	case reading == AsTheyStand || reading == AsIndicators && isComment:
 		return []string{line}, nil
 	case !utf8.ValidString(line):
@@ -67,6 +69,14 @@ func patternsOfLine(line string, reading Reading) ([]string, error) {
 	case reading == AsExpressions:
 		return Spellings(line, reading)
 	}
+	return patternsOfRow(line)
+}
+
+// bareComment fits the lines of a heading that have no word, and that many entries would match, such as "####". One such as "#4711" may be a pattern.
+var bareComment = regexp.MustCompile(`^#(?:[^\pL\d]\PL*)?$`)
+
+// patternsOfRow takes a line that is meant as an indicator.
+func patternsOfRow(line string) ([]string, error) {
 	cell, err := onlyCell(line)
 	if err != nil {
 		return nil, fmt.Errorf("%w, %s", err, sayOrAsItStands)
@@ -79,7 +89,12 @@ func patternsOfLine(line string, reading Reading) ([]string, error) {
 		return nil, fmt.Errorf("%w, %s", err, sayOrAsItStands)
 	}
 	cell = bareIndicator(cell)
-	spellings, err := Spellings(cell, reading)
+	spellings, err := Spellings(cell, AsIndicators)
+	// A bullet may also belong to the pattern, so both readings count.
+	if item := withoutBullet(cell); item != cell && err == nil {
+		ofItem, err := patternsOfRow(item)
+		return append(spellings, ofItem...), err
+	}
 	if logged := asLogged(cell); !slices.Contains(spellings, logged) {
 		spellings = append(spellings, logged)
 	}

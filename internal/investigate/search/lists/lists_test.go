@@ -2,6 +2,7 @@ package lists
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -132,4 +133,41 @@ func FuzzLists(f *testing.F) {
 			t.Errorf("%q gives an empty pattern", file)
 		}
 	})
+}
+
+func TestAnItemOfAListIsFoundWhateverItIs(t *testing.T) {
+	for _, item := range []string{
+		"/tmp/.x/kworker", `C:\Users\Public\svc.exe`, `C:\Program Files\a b\.x.exe`, `HKLM\Software\Run`, "evil.example/gate.php", "c2.example:8443",
+		"mimikatz", "Accepted password for root", `Global\Mutex7`, "203.0.113.66",
+	} {
+		for _, form := range []string{
+			"- %s", "* %s", "+ %s", "•%s", "◦\u00a0%s", "– %s", "1. %s", "12) %s", "(a) %s", "[3] %s", "- [x] %s", "> - %s", "- `%s`", `- "%s"`, "- **%s**", `"- %s",`, "1. `%s`",
+		} {
+			line := fmt.Sprintf(form, item)
+			patterns, err := Patterns(strings.NewReader(line), AsIndicators)
+			mayBeRefused := item == "203.0.113.66" // beside which nothing else may stand
+			if !slices.Contains(patterns, item) && (err == nil || !mayBeRefused) {
+				t.Errorf("%q gives %q, %v", line, patterns, err)
+			}
+		}
+		for _, form := range []string{"%s # dropper", "- %s  # dropper", "%s // dropper", "%s — dropper"} {
+			if patterns, err := Patterns(strings.NewReader(fmt.Sprintf(form, item)), AsIndicators); err == nil {
+				t.Errorf("%q with a remark gives %q", item, patterns)
+			}
+		}
+	}
+	for _, line := range []string{"/tmp/.x (dropper)", "- /tmp/.x - dropper", `Dropper: C:\a b\x.exe`, "c2.example:8443 #c2", "[gate](http://evil.example/a)"} {
+		if patterns, err := Patterns(strings.NewReader(line), AsIndicators); err == nil {
+			t.Errorf("%q gives %q", line, patterns)
+		}
+	}
+}
+
+func TestTheBareLinesOfAHeadingAreNoPatterns(t *testing.T) {
+	const file = "########\n#\n# ---- #\n# 2027-01-10 12:00\n#4711\nmallory\n"
+	for _, reading := range []Reading{AsIndicators, AsExpressions} {
+		if patterns, err := Patterns(strings.NewReader(file), reading); err != nil || !slices.Equal(patterns, []string{"#4711", "mallory"}) {
+			t.Errorf("the patterns are %q, %v", patterns, err)
+		}
+	}
 }

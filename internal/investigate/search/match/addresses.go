@@ -2,6 +2,7 @@ package match
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"net/netip"
@@ -13,15 +14,49 @@ import (
 // This file reads the addresses in a text. Where a text can be read in two ways, both count: a needless hit is seen, and a missed one is not.
 // So an address is found at least wherever its text stands as a whole word.
 
+// networks are sorted, and no two overlap. So only the last that begins at or before an address can have it.
 type networks []netip.Prefix
 
+func newNetworks(given []netip.Prefix) (n networks) {
+	var sorted []netip.Prefix
+	for _, network := range given {
+		sorted = append(sorted, network.Masked())
+	}
+	slices.SortFunc(sorted, func(a, b netip.Prefix) int { return cmp.Or(a.Addr().Compare(b.Addr()), a.Bits()-b.Bits()) })
+	for _, network := range sorted {
+		// Two networks overlap only if one has all of the other, and that one comes first.
+		if len(n) == 0 || !n[len(n)-1].Overlaps(network) {
+			n = append(n, network)
+		}
+	}
+	return n
+}
+
+// nat64 is where a translator puts the addresses of IPv4 (RFC 6052).
+var nat64 = netip.MustParsePrefix("64:ff9b::/96")
+
+// contain also takes an IPv6 address for the one of IPv4 that it stands for.
 func (n networks) contain(address netip.Addr) bool {
-	return slices.ContainsFunc(n, func(network netip.Prefix) bool { return network.Contains(address) || network.Contains(address.Unmap()) })
+	if n.containAsItIs(address) {
+		return true
+	}
+	all := address.As16()
+	hasIPv4 := address.Is4In6() || nat64.Contains(address)
+	return hasIPv4 && n.containAsItIs(netip.AddrFrom4([4]byte(all[12:])))
+}
+
+func (n networks) containAsItIs(address netip.Addr) bool {
+	next, beginsOne := slices.BinarySearchFunc(n, address, func(network netip.Prefix, address netip.Addr) int { return network.Addr().Compare(address) })
+	return beginsOne || next > 0 && n[next-1].Contains(address)
 }
 
 // areIn reports whether a text has an address of one of the networks.
 func (n networks) areIn(text []byte) bool {
-	return n.haveFourNumbers(text) || n.haveOneNumber(text) || n.haveColons(text) || n.haveNibbles(text)
+	if n.haveFourNumbers(text) || n.haveOneNumber(text) || n.haveColons(text) || n.haveNibbles(text) {
+		return true
+	}
+	const defangedColon = "[:]"
+	return bytes.Contains(text, []byte(defangedColon)) && n.haveColons(bytes.ReplaceAll(text, []byte(defangedColon), []byte(":")))
 }
 
 func isDecimal(c byte) bool { return '0' <= c && c <= '9' }
@@ -120,9 +155,9 @@ func (n networks) haveOctets(octets [4]byte, after []byte) bool {
 	return n.contain(netip.AddrFrom4(octets)) || hasPrefixInAnyCase(after, ".in-addr.arpa") && n.contain(netip.AddrFrom4(reversed))
 }
 
-// haveOneNumber finds 0xCB007142, and 3405803842 as the host of a URL. Elsewhere such a number is a time or a size.
+// haveOneNumber finds 0xCB007142, and 3405803842 as the host of a URL, also after a user's name. Elsewhere such a number is a time or a size.
 func (n networks) haveOneNumber(text []byte) bool {
-	return n.haveNumberAfter(text, "0x", 16) || n.haveNumberAfter(text, "0X", 16) || n.haveNumberAfter(text, "://", 10)
+	return n.haveNumberAfter(text, "0x", 16) || n.haveNumberAfter(text, "0X", 16) || n.haveNumberAfter(text, "://", 10) || n.haveNumberAfter(text, "@", 10)
 }
 
 func (n networks) haveNumberAfter(text []byte, mark string, base int) bool {
@@ -187,21 +222,19 @@ func (n networks) beginText(text []byte) bool {
 
 // haveNibbles finds the name by which an IPv6 address is looked up in reverse: its 32 digits from the last, each with a dot.
 func (n networks) haveNibbles(text []byte) bool {
-	const digits = 32
-	for _, zone := range []string{"ip6.arpa", "IP6.ARPA"} {
-		for name := range bytes.SplitAfterSeq(text, []byte(zone)) {
-			name, isInZone := bytes.CutSuffix(name, []byte(zone))
-			if !isInZone || len(name) < 2*digits {
-				continue
-			}
-			var written [digits]byte
-			for i := range written {
-				written[i] = name[len(name)-2-2*i]
-			}
-			var address [16]byte
-			if _, err := hex.Decode(address[:], written[:]); err == nil && n.contain(netip.AddrFrom16(address)) {
-				return true
-			}
+	const digits, zone = 32, "ip6.arpa"
+	for end := 2 * digits; end+len(zone) <= len(text); end++ {
+		// A resolver may give each letter a case at random.
+		if text[end+len("ip")] != '6' || !hasPrefixInAnyCase(text[end:], zone) {
+			continue
+		}
+		var written [digits]byte
+		for i := range written {
+			written[i] = text[end-2-2*i]
+		}
+		var address [16]byte
+		if _, err := hex.Decode(address[:], written[:]); err == nil && n.contain(netip.AddrFrom16(address)) {
+			return true
 		}
 	}
 	return false

@@ -26,13 +26,24 @@ type Options struct {
 	AreExpressions bool // in the syntax of Go's package regexp
 	IgnoreCase     bool
 	WholeWords     bool // no ASCII letter, digit or underscore may touch the match
+	// NamesInAnyCase ignores the case of the fixed patterns that have a domain's name, as DNS does.
+	NamesInAnyCase bool
+}
+
+// withADomain fits a domain's name, alone or in a URL or a mail address. It is of ASCII, so an index has its keys in every case.
+var withADomain = regexp.MustCompile(`^(?:[A-Za-z]+://)?(?:[\w.+-]*@|\.)?(?:[\w-]+\.)+[A-Za-z][A-Za-z0-9-]+\.?(?:[:/?][!-~]*)?$`)
+
+// FoldsName reports whether only NamesInAnyCase has a pattern's case ignored.
+func (o Options) FoldsName(pattern string) bool {
+	return o.NamesInAnyCase && !o.IgnoreCase && !o.AreExpressions && strings.Contains(pattern, ".") && withADomain.MatchString(pattern)
 }
 
 // A Matcher is safe for concurrent use.
 type Matcher struct {
 	matchesAll bool
-	fixed      *dictionary     // nil if the patterns are expressions
-	expression *regexp.Regexp  // nil if they are not
+	fixed      *dictionary     // nil if no pattern is of this kind
+	names      *dictionary     // likewise: the fixed ones that NamesInAnyCase is about
+	expression *regexp.Regexp  // nil unless the patterns are expressions
 	prefilter  *dictionary     // nil if the expression has none
 	streak     streak          // in every match of the expression
 	wide       *wideExpression // nil unless the expression means more beyond ASCII
@@ -42,7 +53,7 @@ type Matcher struct {
 
 // New checks and compiles the patterns.
 func New(o Options) (*Matcher, error) {
-	var fixed, expressions []string
+	var fixed, names, expressions []string
 	hasAnchor := false
 	for _, pattern := range withPlainCases(o) {
 		switch {
@@ -55,11 +66,13 @@ func New(o Options) (*Matcher, error) {
 			}
 			hasAnchor = hasAnchor || hasOperator(parsed, syntax.OpBeginLine, syntax.OpEndLine, syntax.OpBeginText, syntax.OpEndText)
 			expressions = append(expressions, closeQuotation(pattern))
+		case o.FoldsName(pattern):
+			names = append(names, pattern)
 		default:
 			fixed = append(fixed, pattern)
 		}
 	}
-	if totalLength(fixed) > MaxFixed || totalLength(expressions) > MaxExpressions {
+	if totalLength(fixed)+totalLength(names) > MaxFixed || totalLength(expressions) > MaxExpressions {
 		return nil, fmt.Errorf("there are too many patterns: one search takes %d MiB of fixed text, and %d KiB of expressions",
 			MaxFixed>>20, MaxExpressions>>10)
 	}
@@ -67,6 +80,10 @@ func New(o Options) (*Matcher, error) {
 	m := &Matcher{matchesAll: len(o.Patterns) == 0, hasAnchor: hasAnchor, ignoreCase: o.IgnoreCase}
 	if len(fixed) > 0 {
 		m.fixed = newDictionary(fixed, o.IgnoreCase, o.WholeWords)
+	}
+	if len(names) > 0 {
+		const ignoreCase = true
+		m.names = newDictionary(names, ignoreCase, o.WholeWords)
 	}
 	if len(expressions) == 0 {
 		return m, nil
@@ -85,18 +102,46 @@ func New(o Options) (*Matcher, error) {
 	return m, err
 }
 
-// Matches reports whether an entry, in any of its views, has any of the patterns.
-func (m *Matcher) Matches(entry []byte) bool {
-	lacksPatterns := func(view []byte) bool { return !m.matchesText(view) }
-	if m.matchesAll || !views.Each(entry, lacksPatterns) {
-		return true
+// An Answer says whether an entry has something. Of two, max gives "one or the other", and min gives "both".
+type Answer int
+
+// The answers.
+const (
+	No     Answer = iota
+	Unsure        // the entry has more views than can be tried, and those that were tried lack it
+	Yes
+)
+
+// answerOf takes the end of a walk that stops at the first view which has something.
+func answerOf(end views.End) Answer {
+	switch end {
+	case views.Stopped:
+		return Yes
+	case views.GaveUp:
+		return Unsure
 	}
-	return m.hasAnchor && !views.EachOfValues(entry, lacksPatterns)
+	return No
+}
+
+// Matches reports whether an entry may have one of the patterns.
+func (m *Matcher) Matches(entry []byte) bool { return m.look(entry) != No }
+
+// look tells whether an entry, in any of its views, has any of the patterns.
+func (m *Matcher) look(entry []byte) Answer {
+	if m.matchesAll {
+		return Yes
+	}
+	lacksPatterns := func(view []byte) bool { return !m.matchesText(view) }
+	answer := answerOf(views.Each(entry, lacksPatterns))
+	if answer == Yes || !m.hasAnchor {
+		return answer
+	}
+	return max(answer, answerOf(views.EachOfValues(entry, lacksPatterns)))
 }
 
 func (m *Matcher) matchesText(text []byte) bool {
 	if m.expression == nil {
-		return m.fixed.isIn(text)
+		return m.fixed != nil && m.fixed.isIn(text) || m.names != nil && m.names.isIn(text)
 	}
 	if m.hasExpression(text) {
 		return true

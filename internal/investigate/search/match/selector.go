@@ -2,7 +2,6 @@ package match
 
 import (
 	"net/netip"
-	"slices"
 
 	"github.com/shardwitness/shardwitness/internal/investigate/search/views"
 )
@@ -30,7 +29,7 @@ type Selector struct {
 
 // NewSelector checks and compiles the patterns and the conditions.
 func NewSelector(o Options, c Conditions) (s *Selector, err error) {
-	s = &Selector{networks: c.Networks}
+	s = &Selector{networks: newNetworks(c.Networks)}
 	if len(o.Patterns) > 0 || len(c.Networks) == 0 {
 		if s.patterns, err = New(o); err != nil {
 			return nil, err
@@ -51,17 +50,25 @@ func NewSelector(o Options, c Conditions) (s *Selector, err error) {
 	return s, err
 }
 
-// Matches reports whether an entry is a hit. Each condition may be met in a view of its own.
-func (s *Selector) Matches(entry []byte) bool {
-	isFound := s.patterns != nil && s.patterns.Matches(entry) || s.hasAddress(entry)
-	isLacking := func(m *Matcher) bool { return !m.Matches(entry) }
-	if !isFound || slices.ContainsFunc(s.required, isLacking) {
-		return false
-	}
-	return s.excluded == nil || !s.excluded.Matches(entry)
-}
+// Matches reports whether an entry may be a hit.
+func (s *Selector) Matches(entry []byte) bool { return s.Look(entry) != No }
 
-func (s *Selector) hasAddress(entry []byte) bool {
-	lacksAddress := func(view []byte) bool { return !s.networks.areIn(view) }
-	return len(s.networks) > 0 && !views.Each(entry, lacksAddress)
+// Look tells whether an entry is a hit. Each condition may be met in a view of its own. Only a text that is found rules an entry out.
+func (s *Selector) Look(entry []byte) (answer Answer) {
+	if s.patterns != nil {
+		answer = s.patterns.look(entry)
+	}
+	if answer != Yes && len(s.networks) > 0 {
+		lacksAddress := func(view []byte) bool { return !s.networks.areIn(view) }
+		answer = max(answer, answerOf(views.Each(entry, lacksAddress)))
+	}
+	for _, required := range s.required {
+		if answer != No {
+			answer = min(answer, required.look(entry))
+		}
+	}
+	if answer != No && s.excluded != nil && s.excluded.look(entry) == Yes {
+		return No
+	}
+	return answer
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 
@@ -32,13 +33,13 @@ func TestAnAddressIsFoundInEachOfItsForms(t *testing.T) {
 			"::ffff:203.0.113.66", "[::FFFF:cb00:7142]:22", "66.113.0.203.in-addr.arpa", "saddr=020001BBCB0071420000000000000000",
 			"u=http%3A%2F%2F203%2E0%2E113%2E66", `{"m":"a\n203.0.113.66"}`, "src:203.0.113.66", "2027-01-10 203.0.113.66",
 			"flows.1.203.0.113.66.log", "10.0.0.1.22.203.0.113.66.443", "203.0.113[.]66", "203(.)0(.)113(.)66", "web-1-203-0-113-66", "scan_20270110_203_0_113_66.xml",
-			"2027-01-10-203-0-113-66", "2027-01-203.0.113.66",
+			"64:ff9b::cb00:7142", "http://user@3405803842/", "2027-01-10-203-0-113-66", "2027-01-203.0.113.66",
 		},
 		"2001:db8::1/128": {
 			"2001:db8::1", "[2001:DB8:0::1]:22", "2001:0db8:0000:0000:0000:0000:0000:0001", "src:2001:db8::1", "IPv6:2001:db8::1", "to 2001:db8::1.",
 			"2001:db8::1: refused", "2001:db8::1.443 >", "2001:db8::1:443", "2001:db8:0:0:0:0:0:1:443", "2001:db8::1%eth0", "2001%3Adb8%3A%3A1", "at 12:30:45 2001:db8::1",
 			"access.log.1:17:2001:db8::1", "10:15:01:2001:db8::1", "tcp:22:2001:db8::1", "2001:db8::1:443:deny", "2001:db8::1.dead.example",
-			"1.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.8.b.d.0.1.0.0.2.ip6.arpa",
+			"1.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.8.b.d.0.1.0.0.2.ip6.arpa", "1.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.0.8.B.d.0.1.0.0.2.iP6.aRpA.", "2001[:]db8[:][:]1",
 		},
 		"::1/128":       {"from ::1 port 22", "addr:::1"},
 		"2001:db8::/32": {"2001:db8::", "2001:db8:ffff::7"},
@@ -131,4 +132,53 @@ func FuzzAnAddressIsFoundWhereverItsTextIsAWord(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestManyNetworksHaveJustTheAddressesThatOneOfThemHas(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	address := func() netip.Addr {
+		if random.IntN(2) == 0 {
+			return netip.AddrFrom16([16]byte{0: 0x20, 15: byte(random.IntN(256))})
+		}
+		return netip.AddrFrom4([4]byte{10, 0, 0, byte(random.IntN(256))})
+	}
+	for range 500 {
+		given := make([]netip.Prefix, 1+random.IntN(20))
+		for i := range given {
+			first := address()
+			given[i] = netip.PrefixFrom(first, first.BitLen()-random.IntN(7))
+		}
+		sorted := newNetworks(given)
+		for range 100 {
+			asked := address()
+			if want := slices.ContainsFunc(given, func(p netip.Prefix) bool { return p.Contains(asked) }); sorted.contain(asked) != want {
+				t.Fatalf("%v in %v: want %t", asked, given, want)
+			}
+		}
+	}
+}
+
+func BenchmarkNetworks(b *testing.B) {
+	entry := []byte("sshd[812]: Accepted publickey for deploy from 203.0.113.66 port 50122 ssh2")
+	for _, count := range []int{1, 10_000} {
+		var c Conditions
+		for i := range count {
+			c.Networks = append(c.Networks, netip.PrefixFrom(netip.AddrFrom4([4]byte{10, byte(i >> 8), byte(i), 1}), 32))
+		}
+		s := selectorOf(b, Options{}, c)
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			for b.Loop() {
+				s.Matches(entry)
+			}
+		})
+	}
+}
+
+func TestOnlyANameIsFoundInAnyCase(t *testing.T) {
+	for pattern, want := range map[string]bool{"evil.example": true, "eve@evil.example": true, "http://evil.example/a": true, "evil.example:443": true, "root": false, "/tmp/a.sh": false} {
+		s := selectorOf(t, Options{Patterns: []string{pattern, "other"}, NamesInAnyCase: true}, Conditions{})
+		if s.Matches([]byte("saw "+strings.ToUpper(pattern))) != want || !s.Matches([]byte(pattern)) {
+			t.Errorf("%q in upper case: want %t", pattern, want)
+		}
+	}
 }

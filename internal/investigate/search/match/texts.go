@@ -8,14 +8,16 @@ import (
 
 // EachText passes on every text whose ASCII words a fixed pattern can match in an entry: each view, and that view
 // folded, if folding makes new words of it. An index relies on this, so a change here raises its version.
-func EachText(entry []byte, yield func(text []byte)) {
-	views.Each(entry, func(view []byte) bool {
+// It returns false if the entry has more views than can be tried.
+func EachText(entry []byte, yield func(text []byte)) (areAll bool) {
+	end := views.Each(entry, func(view []byte) bool {
 		yield(view)
 		if HasOddCases(view) {
 			yield(appendFolded(nil, view))
 		}
 		return true
 	})
+	return end == views.Finished
 }
 
 // HasOddCases reports whether a text has a letter beyond ASCII whose other case is within it.

@@ -19,7 +19,7 @@ var auditFields = escaping{'=', func(to, text []byte, at int) ([]byte, int) {
 		return to, 0
 	}
 	name := nameBefore(text[:at])
-	if string(name) != "saddr" && !mayBeEncoded(name) {
+	if string(name) != "saddr" && !MayBeInHex(name) {
 		return to, 0
 	}
 	start := len(to) + len("=")
@@ -73,8 +73,8 @@ func nameBefore(text []byte) []byte {
 	return text[start:]
 }
 
-// mayBeEncoded reports whether a field holds text that a user can choose. The last ones are AppArmor's.
-func mayBeEncoded(name []byte) bool {
+// MayBeInHex reports whether a field holds text that a user can choose. The last ones are AppArmor's.
+func MayBeInHex(name []byte) bool {
 	switch string(name) {
 	case "proctitle", "cmd", "comm", "ocomm", "exe", "cwd", "name", "path", "file", "dir", "watch", "key", "data",
 		"acct", "grp", "new_group", "device", "cgroup", "vm", "sw", "root_dir", "invalid_context", "trawcon", "srawcon",
@@ -82,11 +82,11 @@ func mayBeEncoded(name []byte) bool {
 		"profile", "peer", "target", "srcname":
 		return true
 	}
-	return isArgument(name)
+	return IsArgument(name)
 }
 
-// isArgument reports whether a name is one such as a0.
-func isArgument(name []byte) bool {
+// IsArgument reports whether a name is one such as a0.
+func IsArgument(name []byte) bool {
 	return len(name) > 1 && name[0] == 'a' && len(bytes.TrimLeft(name[1:], "0123456789")) == 0
 }
 
@@ -129,7 +129,7 @@ func commandLine(to, text []byte) (_ []byte, isDecoded bool) {
 	}
 	for field := range bytes.SplitSeq(fields, []byte(" ")) {
 		label, written, _ := bytes.Cut(field, []byte("="))
-		if !isArgument(nameBefore(label)) {
+		if !IsArgument(nameBefore(label)) {
 			continue
 		}
 		isLaterPart := bytes.HasSuffix(label, []byte("]")) && !bytes.HasSuffix(label, []byte("[0]"))

@@ -43,7 +43,10 @@ var syslogEscapes = escaping{'#', func(to, text []byte, at int) ([]byte, int) {
 }}
 
 // byteEscapes are the \x22 of nginx, Apache, systemd and the kernel, and the \303 of OpenSSH and strace.
-var byteEscapes = escaping{'\\', func(to, text []byte, at int) ([]byte, int) {
+// Some of those leave a backslash as it is, so these are also undone without the other escapes of strings.
+var byteEscapes = escaping{'\\', readByteEscape}
+
+func readByteEscape(to, text []byte, at int) ([]byte, int) {
 	rest := text[at+1:]
 	if len(rest) > 0 && rest[0] == 'x' {
 		if c, isHex := hexByte(rest[1:]); isHex {
@@ -57,7 +60,7 @@ var byteEscapes = escaping{'\\', func(to, text []byte, at int) ([]byte, int) {
 		return append(to, escape), len(`\e`)
 	}
 	return to, 0
-}}
+}
 
 // xmlEscapes are the five that XML defines, as in a Windows event.
 var xmlEscapes = escaping{'&', func(to, text []byte, at int) ([]byte, int) {
@@ -75,6 +78,20 @@ var urlEscapes = escaping{'%', func(to, text []byte, at int) ([]byte, int) {
 	}
 	return to, 0
 }}
+
+// undoForm is a decoder. Only in a form does a plus sign stand for a space, so this reading is a view beside that of a URL.
+func undoForm(to, text []byte) (_ []byte, isDecoded bool) {
+	start := len(to)
+	to, isForm := withFormSpaces(to, text)
+	if !isForm {
+		return to, false
+	}
+	end := len(to)
+	if extended, isEscaped := urlEscapes.undo(to, to[start:end]); isEscaped {
+		return append(extended[:start], extended[end:]...), true
+	}
+	return to, true
+}
 
 // withFormSpaces is a decoder. It puts a space for each plus sign in a word such as "cmd=wget+x".
 func withFormSpaces(to, text []byte) (_ []byte, isDecoded bool) {

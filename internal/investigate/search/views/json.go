@@ -16,24 +16,50 @@ import (
 
 const jsonSpace = " \t\r\n"
 
-// jsonEscapes leaves alone whatever is no escape of JSON, and bytes that are not UTF-8.
-var jsonEscapes = escaping{'\\', func(to, text []byte, at int) ([]byte, int) {
+// stringEscapes are those of JSON, and of the writers that mix those with escapes of bytes, as Apache, OpenSSH and Python do.
+// Both kinds are undone in one pass, or the \\x64 of an escaped path would turn into a letter. It leaves alone whatever is no escape.
+var stringEscapes = escaping{'\\', readStringEscape}
+
+func readStringEscape(to, text []byte, at int) ([]byte, int) {
 	rest := text[at:]
 	if len(rest) > 1 && shortEscapes[rest[1]] != 0 {
 		return append(to, shortEscapes[rest[1]]), len(`\n`)
 	}
 	first, isUnit := escapedUnit(rest)
 	if !isUnit {
-		return to, 0
+		return readByteEscape(to, text, at)
 	}
 	second, _ := escapedUnit(rest[unitLength:])
 	if pair := utf16.DecodeRune(first, second); pair != utf8.RuneError {
 		return utf8.AppendRune(to, pair), 2 * unitLength
 	}
 	return utf8.AppendRune(to, first), unitLength
+}
+
+// stringEscapesOutsidePaths leaves a word such as C:\temp as it is. Whoever had escaped that would have escaped its backslash.
+var stringEscapesOutsidePaths = escaping{'\\', func(to, text []byte, at int) ([]byte, int) {
+	extended, length := readStringEscape(to, text, at)
+	isEscapedBackslash := length > 0 && extended[len(to)] == '\\'
+	if isEscapedBackslash || !isAfterADrive(text, at) {
+		return extended, length
+	}
+	path := text[at:]
+	if end := bytes.IndexAny(path, jsonSpace+`"'`); end >= 0 {
+		path = bytes.TrimRight(path[:end], `\`) // which may escape that quote
+	}
+	return append(to, path...), len(path)
 }}
 
-var shortEscapes = [256]byte{'"': '"', '\\': '\\', '/': '/', 'b': '\b', 'f': '\f', 'n': '\n', 'r': '\r', 't': '\t'}
+// isAfterADrive reports whether a place follows a letter that stands alone, and a colon.
+func isAfterADrive(text []byte, at int) bool {
+	if at < len("C:") || text[at-1] != ':' {
+		return false
+	}
+	letter := text[at-2] | 0x20
+	return 'a' <= letter && letter <= 'z' && (at == len("C:") || !isOfAName(text[at-3]))
+}
+
+var shortEscapes = [256]byte{'"': '"', '\'': '\'', '\\': '\\', '/': '/', 'b': '\b', 'f': '\f', 'n': '\n', 'r': '\r', 't': '\t', 'v': '\v'}
 
 const unitLength = len(`\u00e9`)
 
@@ -48,17 +74,6 @@ func escapedUnit(text []byte) (unit rune, isUnit bool) {
 		return 0, false
 	}
 	return rune(high)<<8 | rune(low), true
-}
-
-// hasWindowsPath reports whether a text's first backslash follows the letter of a drive, as in C:\temp, and so begins no escape.
-func hasWindowsPath(text []byte) bool {
-	before, after, hasBackslash := bytes.Cut(text, []byte(`\`))
-	word, hasColon := bytes.CutSuffix(before, []byte(":"))
-	return hasBackslash && hasColon && len(nameBefore(word)) == 1 && !bytes.HasPrefix(after, []byte(`\`))
-}
-
-func hasEscapedQuote(text []byte) bool {
-	return bytes.Contains(text, []byte(`\"`)) || bytes.Contains(text, []byte(`\u0022`))
 }
 
 // bytesInJSON gives the values that are not text, which OTLP has in base64, and the journal as arrays of numbers.
@@ -91,7 +106,7 @@ func eachInBase64(text []byte, member marker, yield func([]byte) bool) (goesOn b
 			continue
 		}
 		written, _ := cutAtQuote(quoted)
-		if unescaped, isEscaped := jsonEscapes.undo(nil, written); isEscaped {
+		if unescaped, isEscaped := stringEscapes.undo(nil, written); isEscaped {
 			written = unescaped
 		}
 		value, _ := base64.RawStdEncoding.DecodeString(toRawBase64.Replace(string(written))) // as far as it is base64

@@ -81,7 +81,7 @@ func TestPlainTextIsItsOnlyView(t *testing.T) {
 
 // knotted has every escaping at every depth.
 func knotted() (entry string) {
-	for range deepestWrapping + 2 {
+	for range 8 {
 		level := fmt.Sprintf("#011 \\x22 \x1b[1m a=b+%%252520 argc=1 a0=%X ", "a b")
 		entry = level + inJSON(entry+level)
 	}
@@ -90,7 +90,7 @@ func knotted() (entry string) {
 
 func TestTheViewsOfAnEntryHaveABound(t *testing.T) {
 	entry := strings.Repeat(knotted(), 10)
-	for name, each := range map[string]func([]byte, func([]byte) bool) bool{"whole": Each, "by value": EachOfValues} {
+	for name, each := range map[string]func([]byte, func([]byte) bool) End{"whole": Each, "by value": EachOfValues} {
 		total := 0
 		each([]byte(entry), func(view []byte) bool {
 			total += len(view)
