@@ -157,6 +157,7 @@ The last column says whether a decision still stands. A *record* decides nothing
 | Rebuilding | | Status |
 |---|---|---|
 | [census.md](census.md) | How the commands came to share one way of asking the ten servers, and one function for how a life stands | Stands |
+| [every-order-of-decodings.md](every-order-of-decodings.md) | Why a search tries every decoder on every view, and what it says when there are too many | Stands |
 | [exhibits.md](exhibits.md) | Proving single lines without giving away their epochs' secrets | Stands |
 | [filling-eight-cores.md](filling-eight-cores.md) | Tuning the fleet's rebuild, and what did not make one host faster | Stands |
 | [finding-addresses.md](finding-addresses.md) | How `--ip` reads addresses, and what `--and` and `--not` mean | Stands |
@@ -186,11 +187,12 @@ The last column says whether a decision still stands. A *record* decides nothing
 | [search-ends-and-losses.md](search-ends-and-losses.md) | Each host's own end of a window, and the findings over which a search does not exit with 0 | Stands |
 | [search.md](search.md) | A search that judges nothing itself, its matcher, and where its window ends | Partly replaced by [search-ends-and-losses.md](search-ends-and-losses.md) |
 | [tail.md](tail.md) | How `tail` reads inside an open epoch, why its cursor skips nothing, and what it costs beside a scan | Stands |
-| [views-of-an-entry.md](views-of-an-entry.md) | One function that undoes the encodings of an entry's writers, and what it costs | Stands |
+| [views-of-an-entry.md](views-of-an-entry.md) | One function that undoes the encodings of an entry's writers, and what it costs | Partly replaced by [every order of decodings](every-order-of-decodings.md) |
 | [waiting-for-liars.md](waiting-for-liars.md) | A budget for the time that a server wastes | Partly replaced by [no-epoch-costs-another.md](no-epoch-costs-another.md) and [one-account-for-waiting.md](one-account-for-waiting.md) |
 | [watch.md](watch.md) | What a watcher goes by, and what it costs | Stands |
 | [watching-for-events.md](watching-for-events.md) | How `watch` learns that a host has sealed trouble or started again, and why it reads signed headers for that | Stands |
-| [what-an-entry-claims.md](what-an-entry-claims.md) | How `--parse` and `--order event` show an entry's own time, message and fields | Stands |
+| [what-an-entry-claims.md](what-an-entry-claims.md) | How `--parse` and `--order event` show an entry's own time, message and fields | Partly replaced by [parsing only adds](bugs/parse-changes-what-an-entry-says.md) |
+| [what-exit-code-0-of-a-search-claims.md](what-exit-code-0-of-a-search-claims.md) | The defaults of `search` that only a sentence in the guide had guarded | Stands |
 
 | Doubting | | Status |
 |---|---|---|

@@ -308,6 +308,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [interruption-without-receipts.md](interruption-without-receipts.md) | A crash or a stop that ends at a future time was still in later windows if its checkpoint had no receipts |
 | [invalid-requests-miscounted.md](invalid-requests-miscounted.md) | An invalid request on a kept connection was not counted, and a harmless one was |
 | [inventory-of-only-comments.md](inventory-of-only-comments.md) | An inventory of only comments cleared the alerts |
+| [ip-slows-with-each-network.md](ip-slows-with-each-network.md) | `--ip` slowed with each further network |
 | [join-brings-folded-orders-back.md](join-brings-folded-orders-back.md) | A join brought back the orders that `revoke host '*'` had replaced |
 | [join-drops-a-repeated-hold.md](join-drops-a-repeated-hold.md) | A join dropped a hold that a restored authority had placed again |
 | [join-revives-a-suspended-purge.md](join-revives-a-suspended-purge.md) | A join put a suspended purge back in force |
@@ -370,6 +371,8 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [link-moves-away-and-back.md](link-moves-away-and-back.md) | A link that moved away and back during a stop hid a log |
 | [link-to-another-file.md](link-to-another-file.md) | A link in a log's folder could put another file into the stream |
 | [link-to-the-keys.md](link-to-the-keys.md) | A link in a log's folder put the host's keys into its stream |
+| [list-in-a-flag-loses-its-lines.md](list-in-a-flag-loses-its-lines.md) | A list in a flag lost all but its first line |
+| [listed-path-finds-nothing.md](listed-path-finds-nothing.md) | A list's bullet stayed in the pattern, so a listed path found nothing |
 | [listener-is-not-what-was-typed.md](listener-is-not-what-was-typed.md) | A listener on `0.0.0.0` took IPv6 too, and one that was given by name changed its own |
 | [listener-takes-memory.md](listener-takes-memory.md) | A local user can make `emit` hold hundreds of MiB for each listener |
 | [lists-outlive-a-fault.md](lists-outlive-a-fault.md) | A refill added up the lists of more than three faults, and a saved entry was lost |
@@ -420,6 +423,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [missing-log-comes-and-is-rotated.md](missing-log-comes-and-is-rotated.md) | A missing log that came and was rotated between two looks lost lines |
 | [missing-right-passes-for-a-lock.md](missing-right-passes-for-a-lock.md) | A missing right to remove versions passes for Object Lock |
 | [misspelt-order-succeeds.md](misspelt-order-succeeds.md) | A misspelt revocation or stop of a registrar's host succeeded |
+| [mistyped-source-proves-absence.md](mistyped-source-proves-absence.md) | A mistyped `--source` left a search at exit code 0 |
 | [move-forgets-damage.md](move-forgets-damage.md) | A move to the remote store forgets damage that is found meanwhile |
 | [named-pipe-loses-later-writers.md](named-pipe-loses-later-writers.md) | `emit` on a named pipe destroyed the lines of later writers, and exited with 0 |
 | [narrow-grant-is-not-mentioned.md](narrow-grant-is-not-mentioned.md) | An audit does not say that the grant covers only some hosts |
@@ -481,6 +485,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [own-link-taken-for-relays.md](own-link-taken-for-relays.md) | A host takes its own slow link for hostile relays |
 | [padded-message-hides-from-grep.md](padded-message-hides-from-grep.md) | A long journal message could hide from grep |
 | [panic-on-too-few-receipts.md](panic-on-too-few-receipts.md) | The emitter would have panicked if two counts of the same receipts differed |
+| [parse-changes-what-an-entry-says.md](parse-changes-what-an-entry-says.md) | `--parse` called a success a failure, hid the text that was found, and hung on one line |
 | [passing-read-error.md](passing-read-error.md) | One passing EIO deletes a sound file |
 | [pattern-brackets.md](pattern-brackets.md) | Brackets in a pattern did not mean what they mean in the shell |
 | [pattern-reorders-lines.md](pattern-reorders-lines.md) | Under a pattern, a rotation reordered one writer's lines |
@@ -662,12 +667,14 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [search-keeps-an-earlier-releases-result.md](search-keeps-an-earlier-releases-result.md) | A search kept an earlier release's false "covered in full" |
 | [search-knows-only-ascii-words.md](search-knows-only-ascii-words.md) | The advised `\b` did not find a word that begins or ends beyond ASCII |
 | [search-misses-a-long-backlog.md](search-misses-a-long-backlog.md) | A search exited with 0 although a line of its window was stored behind a long backlog |
+| [search-misses-a-long-path.md](search-misses-a-long-path.md) | `--source` missed the lines of a log with a long path |
 | [search-misses-a-step-back.md](search-misses-a-step-back.md) | A search without an end called a host covered whose clock had just been put back |
 | [search-misses-an-early-cut.md](search-misses-an-early-cut.md) | A search exited with 0 over a hit that an early cut had taken |
 | [search-misses-an-escaped-message.md](search-misses-an-escaped-message.md) | A search missed what grep finds in the message as it was logged |
 | [search-misses-bytes-value.md](search-misses-bytes-value.md) | `search` missed `bytes_value` in OTLP's JSON |
 | [search-misses-encoded-text.md](search-misses-encoded-text.md) | A search missed what auditd, nginx, URLs and colours encode |
 | [search-misses-escapes-in-other-forms.md](search-misses-escapes-in-other-forms.md) | A search missed escaped text in rsyslog's files, and in JSON that is no object |
+| [search-misses-nested-encodings.md](search-misses-nested-encodings.md) | A search missed text in encodings that its guide lists |
 | [search-misses-strings-of-other-languages.md](search-misses-strings-of-other-languages.md) | A search missed escaped text after Ruby's `=>` |
 | [search-of-escaped-json-is-slow.md](search-of-escaped-json-is-slow.md) | A search of JSON within JSON cost nine times a rebuild |
 | [search-over-expired-entries.md](search-over-expired-entries.md) | A search over expired entries said that nothing sealed matches |
