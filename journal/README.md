@@ -184,7 +184,7 @@ The last column says whether a decision still stands. A *record* decides nothing
 | [rebuild-speed.md](rebuild-speed.md) | Where its time goes | Stands |
 | [rebuild.md](rebuild.md) | Gather, prove, fold, and the packages that they became | Stands |
 | [salvage.md](salvage.md) | Salvaging a spool that can never be saved | Stands |
-| [search-ends-and-losses.md](search-ends-and-losses.md) | Each host's own end of a window, and the findings over which a search does not exit with 0 | Stands |
+| [search-ends-and-losses.md](search-ends-and-losses.md) | Each host's own end of a window, and the findings over which a search does not exit with 0 | Partly replaced by [a wait before a proof of absence](bugs/just-killed-host-looks-idle.md) |
 | [search.md](search.md) | A search that judges nothing itself, its matcher, and where its window ends | Partly replaced by [search-ends-and-losses.md](search-ends-and-losses.md) |
 | [tail.md](tail.md) | How `tail` reads inside an open epoch, why its cursor skips nothing, and what it costs beside a scan | Stands |
 | [views-of-an-entry.md](views-of-an-entry.md) | One function that undoes the encodings of an entry's writers, and what it costs | Partly replaced by [every order of decodings](every-order-of-decodings.md) |

@@ -4,7 +4,7 @@
 
 **Subject.** Each host's own end of a window, and the findings over which a search does not exit with 0.
 
-**Status.** Stands.
+**Status.** Partly replaced by [a wait before a proof of absence](bugs/just-killed-host-looks-idle.md).
 
 ## The problem
 

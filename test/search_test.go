@@ -245,7 +245,7 @@ func TestSearchSinceSomeTimeTellsAStoppedHostFromRunningOnes(t *testing.T) {
 	r.expect(r.search("-e", "x", "--since", afterAllBegan), 5, "x early, x just now", "stopped stopped, stopped open-end")
 }
 
-// Both have sealed the same, so the search must claim of neither that it has run since.
+// Both have sealed the same. A search with hits does not wait for more, so it must claim of neither that it has run since.
 func TestAHostThatWasJustKilledAndAnIdleOneGetTheSameAnswer(t *testing.T) {
 	t.Parallel()
 	r := searchRig{t, labtest.Up(t, "killed", "idle")}
@@ -270,8 +270,8 @@ func TestAHostThatWasJustKilledAndAnIdleOneGetTheSameAnswer(t *testing.T) {
 			must(t, cmd.Process.Kill())
 		}
 		asked := time.Now()
-		got := r.search("-e", "x", "--hosts", host, "--since", "1h")
-		r.expect(got, 0, "", host+" stopped") // it began inside the window
+		got := r.search("-e", "y", "--hosts", host, "--since", "1h")
+		r.expect(got, 0, "y, y", host+" stopped") // it began inside the window
 		if got.QuietestHost != host || !got.Until.Before(asked) || !bytes.Contains(got.Stderr, []byte("nothing shows whether it has run since")) {
 			t.Errorf("the search of %s ends at %v: %s", host, got.Until, got.Stderr)
 		}

@@ -47,8 +47,33 @@ func addGroup(root *cobra.Command, id, title string, commands []*cobra.Command) 
 // timeout or sudo passes on a signal that its whole group has been sent as well.
 const oneStop = 2 * time.Second
 
-// Main runs the program and returns its exit code. The first SIGTERM, SIGINT or SIGHUP
-// ends the command's context. A SIGTERM or SIGINT that comes over oneStop later ends the process.
+// longestStop returns how long a command may go on after a signal. A read of a pipe, or a write to a full one, heeds no context.
+// It returns false for the programs that hold entries, which take the time that they need, and say so.
+func longestStop(name string) (limit time.Duration, hasLimit bool) {
+	switch name {
+	case "emit", "serve", "relay":
+		return 0, false
+	case "index", "tail": // they save a stream, or finish a request
+		return 45 * time.Second, true
+	}
+	return 8 * time.Second, true
+}
+
+// endIfStuck ends the process if the command has not ended in its time. Like a kill, that spoils no file.
+func endIfStuck(args []string) {
+	cmd, _, _ := newRootCommand().Find(args)
+	limit, hasLimit := longestStop(cmd.Name())
+	if !hasLimit {
+		return
+	}
+	time.Sleep(limit)
+	const forTheMessage = 100 * time.Millisecond // standard error may be the full pipe
+	time.AfterFunc(forTheMessage, func() { os.Exit(command.ExitFailure) })
+	fmt.Fprintf(os.Stderr, "shardwitness: %s has not ended within %v of the signal, and is cut off\n", cmd.Name(), limit)
+}
+
+// Main runs the program and returns its exit code. The first SIGTERM, SIGINT or SIGHUP ends the
+// command's context. A SIGTERM or SIGINT that comes over oneStop later ends the process, and so does longestStop.
 func Main() int {
 	signals := []os.Signal{syscall.SIGTERM, os.Interrupt}
 	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
@@ -56,7 +81,10 @@ func Main() int {
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // nobody closes a terminal to hurry a stop
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), signals...)
-	context.AfterFunc(ctx, func() { time.AfterFunc(oneStop, stop) })
+	context.AfterFunc(ctx, func() {
+		time.AfterFunc(oneStop, stop)
+		endIfStuck(os.Args[1:])
+	})
 	return Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
 }
 

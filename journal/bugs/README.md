@@ -63,7 +63,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [frozen-tail-is-incomplete.md](frozen-tail-is-incomplete.md) | A frozen host's unsaved tail is `incomplete` while a server catches up |
 | [hold-that-no-honest-server-keeps.md](hold-that-no-honest-server-keeps.md) | A hold that no honest server keeps does not stop a deletion that is signed already |
 | [join-revokes-a-current-life.md](join-revokes-a-current-life.md) | A join revokes a host's current life |
-| [just-killed-host-looks-idle.md](just-killed-host-looks-idle.md) | A search cannot tell a host that was just killed from an idle one |
 | [last-journal-record-uploaded-again.md](last-journal-record-uploaded-again.md) | An upload's last journal records can be repeated without a finding |
 | [liars-keep-servers-unsettled.md](liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
 | [life-number-given-out-again.md](life-number-given-out-again.md) | A restored authority can give a life's number out again |
@@ -140,6 +139,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [clock-hides-a-copy.md](clock-hides-a-copy.md) | A clock that was put back hides a log's copy |
 | [cluster-file-fills.md](cluster-file-fills.md) | Revocations can fill the cluster file, and then no breach can be answered |
 | [collapse-outlasts-fault.md](collapse-outlasts-fault.md) | A collapse of writes could outlast its cause |
+| [command-ignores-a-signal.md](command-ignores-a-signal.md) | A command that was stuck did not end on a signal |
 | [containers-late-records.md](containers-late-records.md) | Late records of a container were dropped without a note |
 | [copied-bucket-is-not-read.md](copied-bucket-is-not-read.md) | A server was ready on a copy of its bucket that had holes |
 | [copied-host-runs-on.md](copied-host-runs-on.md) | A copy of a running host's memory can crowd out, on new disks, what that host saves next |
@@ -330,6 +330,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [journald-restart-passes-for-a-boots-start.md](journald-restart-passes-for-a-boots-start.md) | A restart of journald hid that a boot's first records were gone |
 | [judges-excuse-broken-promises.md](judges-excuse-broken-promises.md) | The judges of the promise check and of the simulator excused broken promises |
 | [junk-that-was-never-fetched.md](junk-that-was-never-fetched.md) | Repair called batches junk that it had not asked for |
+| [just-killed-host-looks-idle.md](just-killed-host-looks-idle.md) | A search exited with 0 and no hit for a host that was just killed |
 | [kept-connections-shut-others-out.md](kept-connections-shut-others-out.md) | 256 HTTP clients that kept their connections shut out the next |
 | [kept-disk-without-its-keys.md](kept-disk-without-its-keys.md) | A server that kept its disk and lost its old keys counted as whole |
 | [kept-file-is-read-once.md](kept-file-is-read-once.md) | One wrong read of a kept file has it deleted |
@@ -752,6 +753,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [stop-resets-queued-requests.md](stop-resets-queued-requests.md) | A stop reset the HTTP requests that the kernel had queued |
 | [stopped-host-drops-its-open-batch.md](stopped-host-drops-its-open-batch.md) | A host that was stopped dropped its open batch |
 | [stopped-host-gets-new-keys.md](stopped-host-gets-new-keys.md) | After `stop` and the weekly expiry, routine enrollment took a thief's new keys |
+| [stopped-host-searched-alone.md](stopped-host-searched-alone.md) | A search of a stopped host exited with 0, unless another host was running |
 | [stops-in-a-backlog-add-up.md](stops-in-a-backlog-add-up.md) | Each clean stop in a backlog held up all later entries |
 | [stray-is-removed-under-its-writer.md](stray-is-removed-under-its-writer.md) | An object whose copy has stalled is removed under its writer |
 | [stray-with-a-damaged-index-stays.md](stray-with-a-damaged-index-stays.md) | An object with a damaged end is never settled after the loss of the data folder |

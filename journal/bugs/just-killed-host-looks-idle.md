@@ -1,16 +1,19 @@
-# A search cannot tell a host that was just killed from an idle one
+# A search exited with 0 and no hit for a host that was just killed
 
-Limit. [The limits](../../docs/limits.md#what-cannot-be-told-apart) state it, and its test demands the answer that is true of both histories.
+Fixed.
 
-**Effect.** With `--since` alone, a host that was killed in the last minute can leave a search at exit code 0. The search gives the time of that host's last seal, and claims nothing after it. Search again a minute later.
+**Found by** the fix that gave [each host its own end](killed-host-shortens-a-search.md). It first stood as a limit, and a review asked why the search does not wait.
 
-**Shown by.** `TestAHostThatWasJustKilledAndAnIdleOneGetTheSameAnswer`.
+**How it showed.** With `--since` alone, a host that was killed in the last minute left a search at exit code 0, with no blind spot.
 
-**Found by** the fix that gave [each host its own end](killed-host-shortens-a-search.md).
+**Cause.** A host with nothing to log seals once a minute. Until that seal is due, the servers hold the same bytes whether it runs and is idle, or was killed and an intruder has logged in since.
 
-**Cause.** A host with nothing to log seals once a minute. Until that seal is due, the servers hold the same bytes in both of these:
+**Fix.** A search that would end `intact` with no hit waits until each running host has sealed beyond the search's start, or is overdue. It then proves the rest of each host's window.
+A host with anything to show there is searched again, up to the common end. So a proof of absence reaches the moment of the search on every host.
 
-1. The host runs, and has had nothing to log.
-2. The host was killed just after its last seal, and an intruder has logged in since.
+**Cost.** Such a search takes up to 70 s longer if some host is idle, and half a second if all are busy. It says at once that nothing has matched so far. Each host costs one more short rebuild.
 
-**What was not chosen.** Every search could wait a minute, or call every running host `open`. [The decision](../search-ends-and-losses.md) has the options.
+**What was not chosen.** To wait before every search is ten lines, but a search with hits, or with a blind spot, claims no absence, and would be a minute late for nothing. It still ends at each host's last seal, and says so.
+To call every idle host `open` would bury the killed one among them. [The earlier decision](../search-ends-and-losses.md) has the other options.
+
+**Tests.** `TestAProofOfAbsenceWaitsUntilAKilledHostDiffersFromAnIdleOne`. `TestAHostThatWasJustKilledAndAnIdleOneGetTheSameAnswer` is now about a search with hits.

@@ -48,7 +48,8 @@ whatever is missing, expired or outside the grant. Exit code 0 with no hit prove
 that nothing which those hosts sealed in the window matches. A host that has
 refused or lost entries is open, since those may have matched.
 
-With --since alone, each running host is searched up to its last seal.
+With --since alone, each running host is searched up to its last seal. If nothing
+matches, search waits for each one's next seal, which takes up to a minute.
 After a stop, search reads on beyond the window, and marks those hits.
 
 For a large search, look at --estimate first, and give --out. The same command
@@ -172,6 +173,10 @@ func (o *searchOptions) run(cmd *cobra.Command, args []string) error {
 		}
 		defer bar.close()
 		round.Progress = bar.show
+		s.OnWait = func(hosts int) {
+			bar.close()
+			command.Say(cmd, "no hit so far: waiting for up to a minute, until %d idle hosts have shown that they are still running; with --until there is no wait", hosts)
+		}
 		if o.out == "" {
 			return s.RunOnce(cmd.Context(), round, dir)
 		}

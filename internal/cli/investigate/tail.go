@@ -31,6 +31,7 @@ import (
 type tailOptions struct {
 	cluster, identity string
 	patternOptions
+	picker            *search.Search
 	since             time.Time
 	cursor, slice     string
 	format            string
@@ -58,7 +59,8 @@ output, again and again until it answers with 2xx.
 
 With --once it ends when it has caught up. It then exits with 4 if it has met
 damage, with 3 if servers that are away may have more or the grant's dates have
-kept entries from it, and otherwise with 0.`,
+kept entries from it, with 5 if a first run has met no entry of some --source,
+and otherwise with 0.`,
 		Example: `  shardwitness tail web-1
   shardwitness tail --hosts 'db-*' -w -e 203.0.113.66 --since 1h
   shardwitness tail --cursor /var/lib/feed --post https://siem.example.net/ingest`,
@@ -94,6 +96,7 @@ func (o *tailOptions) run(cmd *cobra.Command, hosts []string) error {
 	defer investigator.Close()
 	investigator.Patience = o.patience
 	config.Investigator = investigator
+	hadACursor := isResumed(o.cursor)
 	t, err := tail.Open(config)
 	if err != nil {
 		return err
@@ -103,7 +106,9 @@ func (o *tailOptions) run(cmd *cobra.Command, hosts []string) error {
 	investigator.Refresh(cmd.Context())
 	signal.Ignore(syscall.SIGPIPE) // the cursor is still to be saved
 	if o.once {
-		err = catchUp(cmd, t)
+		if err = catchUp(cmd, t); err == nil {
+			err = doubtSources(cmd, o.picker, hadACursor)
+		}
 	} else {
 		err = o.follow(cmd.Context(), t, config)
 	}
@@ -141,13 +146,12 @@ func (o *tailOptions) configure(cmd *cobra.Command, hosts []string) (config tail
 	}
 	o.question.Hosts = slices.Concat(hosts, o.question.Hosts)
 	config.Hosts = o.question.Hosts
-	picker, err := search.New(o.question)
-	if err != nil {
+	if o.picker, err = search.New(o.question); err != nil {
 		return config, command.UsageError("%w", err)
 	}
 
 	isText := o.format == "text" || !given("format") && !given("post") && command.IsTerminal(cmd.OutOrStdout())
-	config.NewEncoder = func() tail.Encoder { return &tailEncoder{filter: picker.NewFilter(), isText: isText} }
+	config.NewEncoder = func() tail.Encoder { return &tailEncoder{filter: o.picker.NewFilter(), isText: isText} }
 	if given("post") {
 		config.To, err = o.newPoster(cmd, config.Log)
 	} else {

@@ -119,7 +119,10 @@ func (h *hostResult) judge(report *rebuild.Report, o *order) {
 		h.LastStop = new(spotOf(stop, report))
 		h.Ends = endsOf(report)
 	}
-	h.listLastStop(report.Rebuilt)
+	h.listLastStop(report.Rebuilt, o)
+	if !report.NotRecording.StoppedSince.IsZero() && !report.Verdict.IsGone() {
+		h.doubtLastStop(o)
+	}
 	h.Read = span{Since: o.Since, Until: o.Until}
 	if o.Until.IsZero() {
 		for _, life := range report.Lives {
@@ -130,13 +133,22 @@ func (h *hostResult) judge(report *rebuild.Report, o *order) {
 
 // listLastStop makes the last stop a blind spot that lasts until now. It does so once the
 // host has been silent for longer than a running one can be, whose last moments no search covers either.
-func (h *hostResult) listLastStop(now time.Time) {
+func (h *hostResult) listLastStop(now time.Time, o *order) {
 	if h.LastStop == nil || now.Sub(h.LastStop.Since).Abs() <= longestSilence {
 		return
 	}
 	h.LastStop.Until = now
 	isListedBefore := func(spot BlindSpot) bool { return spot.Detail == h.LastStop.Detail }
 	h.BlindSpots = append(slices.DeleteFunc(h.BlindSpots, isListedBefore), *h.LastStop)
+	h.doubtLastStop(o)
+}
+
+// doubtLastStop is for a host that is not recording now. A window with only a beginning reaches up to the
+// present, also where no other host is running, so that the search has chosen no end for a rebuild to prove.
+func (h *hostResult) doubtLastStop(o *order) {
+	if !o.Since.IsZero() && o.Until.IsZero() {
+		h.Verdict = h.Verdict.Worse(rebuild.Open)
+	}
 }
 
 // judgeFurther takes the report of what was read beyond the window. Its hits are shown, so its blind spots count too.

@@ -59,6 +59,7 @@ type order struct {
 	Since time.Time `json:"since,omitzero"`
 	Until time.Time `json:"until,omitzero"`
 	// Ends is set if the search has chosen Until. It has the running hosts' own ends, of which QuietestHost's is the earliest.
+	// It is emptied once all have been searched up to Until.
 	Ends         map[string]time.Time `json:"ends,omitempty"`
 	QuietestHost string               `json:"quietest_host,omitzero"`
 	// Rules is the edition by which the search is done.

@@ -131,14 +131,6 @@ func (x *Indexer) awaitServers(ctx context.Context) error {
 	return sleep(ctx, betweenTries)
 }
 
-func sleep(ctx context.Context, length time.Duration) error {
-	select {
-	case <-time.After(length):
-	case <-ctx.Done():
-	}
-	return context.Cause(ctx)
-}
-
 // indexHour indexes the hosts that are not done, and adds them to those.
 func (x *Indexer) indexHour(ctx context.Context, hour time.Time, done map[string]bool) (lacksHosts bool, err error) {
 	round := x.Round

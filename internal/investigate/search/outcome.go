@@ -94,6 +94,9 @@ func newOutcome(parts ...*part) *Outcome {
 		Asked: first.Asked, Digest: first.Digest, Since: first.Since, Until: first.Until, QuietestHost: first.QuietestHost,
 		Slice: first.Slice, FromImages: first.FromImages, Grant: parts[0].Grant, SourcesUnmet: slices.Clone(first.Asked.Sources),
 	}}
+	if len(first.Ends) == 0 { // all hosts have shown that they ran until the search
+		o.Report.QuietestHost = ""
+	}
 	if first.hasChosenItsEnd() {
 		o.Report.Until, o.Report.LatestUntil = first.forHost(first.QuietestHost).Until, first.Until
 		o.Report.UntilByHost = map[string]time.Time{}

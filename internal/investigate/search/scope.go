@@ -102,7 +102,9 @@ func headsAt(ctx context.Context, now time.Time, take censusTaker, isWanted func
 			return heads, nil
 		}
 		isWanted = func(host string) bool { return awaited[host] }
-		time.Sleep(betweenCensuses)
+		if err := sleep(ctx, betweenCensuses); err != nil {
+			return nil, err
+		}
 	}
 }
 

@@ -42,12 +42,16 @@ type Question struct {
 
 // A Search is a question that is ready to be asked.
 type Search struct {
+	// OnWait, unless it is nil, is told that nothing has matched so far, and how many hosts have yet to show that they are running.
+	OnWait func(hosts int)
+
 	question Question
 	matcher  *match.Selector
 	hosts    glob.Set
 	sources  glob.Set
 	expected fleet.Expected
 	query    *index.Query // nil without an index
+	filtered filtered
 }
 
 // New checks a question.
@@ -141,6 +145,15 @@ func (s *Search) carryOut(ctx context.Context, wanted order, round fleet.Round, 
 	if part.Hosts, part.GivenUpOn, err = r.searchEach(ctx, round, hosts); err != nil {
 		return nil, err
 	}
+	if r.awaitsThePresent(newOutcome(part)) {
+		if err := r.reachThePresent(ctx, round); err != nil {
+			return nil, err
+		}
+		part.Order = folder.order
+		for i, earlier := range part.Hosts {
+			part.Hosts[i] = r.results[earlier.Host]
+		}
+	}
 	part.Kept = len(r.kept)
 	if err := folder.finish(part); err != nil {
 		return nil, err
@@ -182,7 +195,7 @@ func (r *run) visit(ctx context.Context, host string) (*rebuild.Report, error) {
 		return nil, err
 	}
 	if isKept {
-		result.listLastStop(time.Now().UTC())
+		result.listLastStop(time.Now().UTC(), &r.folder.order)
 	} else if result, err = r.searchAndKeep(ctx, host, result); err != nil {
 		return nil, err
 	}

@@ -161,6 +161,9 @@ func TestAHostThatWasStoppedInsideAWindowWithoutEndIsNotCovered(t *testing.T) {
 		report := &rebuild.Report{Host: "db-2", Verdict: rebuild.Intact, Since: began, Rebuilt: stop.Add(ago), Lives: []rebuild.Life{{Life: 1, Stopped: true, StoppedAt: stop}}}
 		result := &hostResult{Host: report.Host}
 		result.judge(report, &order{Since: began})
+		if isOpen := result.Verdict == rebuild.Open; isOpen != (spots > 0) {
+			t.Errorf("%v after the stop, the host is %s", ago, result.Verdict)
+		}
 		if got := result.BlindSpots; len(got) != spots || spots > 0 && (got[0].Kind != rebuild.Stopped || got[0].Since != stop || got[0].Until != report.Rebuilt) {
 			t.Errorf("%v after the stop, the blind spots are %+v", ago, got)
 		}

@@ -1,0 +1,62 @@
+package attack
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardwitness/shardwitness/rebuild"
+)
+
+// Promise 80.
+func TestAProofOfAbsenceWaitsUntilAKilledHostDiffersFromAnIdleOne(t *testing.T) {
+	onSimulatedTime(t, marked, 0, func(t *testing.T, s *site) {
+		h := s.beginHistory(t, 0)
+		idle, killed := h.newComputer(t, "web-idle"), h.newComputer(t, "web-killed")
+		idle.start(t)
+		killed.start(t)
+		time.Sleep(10 * time.Second)
+		since := time.Now()
+		v := s.newInvestigator(t)
+		defer v.Close()
+		logOnBoth := func() {
+			time.Sleep(3 * time.Second)
+			idle.log(t, "stdin", "all is well")
+			killed.log(t, "stdin", "all is well")
+			time.Sleep(3 * time.Second)
+		}
+
+		logOnBoth()
+		asked := time.Now()
+		report, lines := ask(t, v, asking(since, time.Time{}, "mallory"))
+		if report.Verdict != rebuild.Intact || len(report.BlindSpots) > 0 || report.Until.Before(asked.Add(-2*time.Second)) {
+			t.Errorf("of idle hosts, the search at %v reaches %v: %s", asked, report.Until, lines)
+		}
+
+		logOnBoth()
+		killed.crash()
+		report, lines = ask(t, v, asking(since, time.Time{}, "mallory"))
+		if report.Verdict != rebuild.Open || report.HostsCovered != 1 || report.BlindSpots[0].Host != killed.name {
+			t.Errorf("a host that was just killed gives %s", lines)
+		}
+	})
+}
+
+func TestAHostThatStaysStoppedIsOpenEvenIfItIsSearchedAlone(t *testing.T) {
+	onSimulatedTime(t, marked, 0, func(t *testing.T, s *site) {
+		web := s.beginHistory(t, 0).newComputer(t, "web")
+		beforeTheStop := time.Now()
+		web.log(t, "stdin", "all is well")
+		web.stop(t)
+		v := s.newInvestigator(t)
+		defer v.Close()
+
+		time.Sleep(20 * time.Second)
+		if report, lines := ask(t, v, asking(time.Now().Add(-5*time.Second), time.Time{}, "mallory")); report.Verdict != rebuild.Open {
+			t.Errorf("a window that lies in the stop gives %s", lines)
+		}
+		time.Sleep(80 * time.Second)
+		if report, lines := ask(t, v, asking(beforeTheStop, time.Time{}, "mallory")); report.Verdict != rebuild.Open {
+			t.Errorf("a window that ends in the stop gives %s", lines)
+		}
+	})
+}
