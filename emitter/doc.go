@@ -43,6 +43,7 @@ var (
 	ErrDenied       = batching.ErrDenied       // the servers refuse the host's identity
 	ErrExpired      = batching.ErrExpired      // the entry was given up: see HostStats.GivenUp
 	ErrWeaklyStored = batching.ErrWeaklyStored // see HostStats.WeaklyStored
+	ErrNotAllSaved  = batching.ErrNotAllSaved  // all else is saved, but one of those two errors holds for some entry
 	ErrRival        = batching.ErrRival        // something else has written with the host's keys
 )
 

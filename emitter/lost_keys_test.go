@@ -51,6 +51,28 @@ func (w *world) expectWeak(h *emitter.Host, marks ...emitter.Mark) {
 	}
 }
 
+// saveAfterHole demands that Wait does not succeed past an entry that can never be saved.
+func (w *world) saveAfterHole(h *emitter.Host, entry []byte, want uint64) {
+	w.t.Helper()
+	if seq, err := h.Wait(w.ctx, must(h.Append(entry))(w.t)); seq != want || !errors.Is(err, emitter.ErrNotAllSaved) {
+		w.t.Fatalf("waiting for entry %d, after one that cannot be saved: %d, %v", want, seq, err)
+	}
+}
+
+func (w *world) closeAfterHole(e *emitter.Emitter) {
+	w.t.Helper()
+	if err := e.Close(w.ctx); !errors.Is(err, emitter.ErrNotAllSaved) {
+		w.t.Fatalf("closing with entries that cannot be saved: %v", err)
+	}
+}
+
+func errorOfClose(stats emitter.HostStats) error {
+	if stats.GivenUp+stats.WeaklyStored > 0 {
+		return emitter.ErrNotAllSaved
+	}
+	return nil
+}
+
 // expectWeakFinding demands all entries, and that exactly those from first to last are said to be weakly stored.
 func (w *world) expectWeakFinding(verdict rebuild.Verdict, want [][]byte, first, last uint64) {
 	w.t.Helper()
@@ -84,10 +106,10 @@ func TestAHostGoesOnAfterFourServersHaveLostTheirKeys(t *testing.T) {
 				if stats := h.Stats(); stats.Saved != 2 || stats.SavedThrough != 2 || stats.WeaklyStored != 3 {
 					t.Fatalf("%+v", stats)
 				}
-				w.save(h, written[5])
+				w.saveAfterHole(h, written[5], 6)
 				must(h.Wait(w.ctx, before))(t)
 				w.expectWeak(h, marks...)
-				check(t, e.Close(w.ctx))
+				w.closeAfterHole(e)
 				if stats := h.Stats(); stats.Saved != 3 || stats.SavedThrough != 6 || stats.WeaklyStored != 3 {
 					t.Fatalf("%+v", stats)
 				}
@@ -117,7 +139,7 @@ func TestARunThatOnlyFindsWeaklyStoredEntriesSealsTheFinding(t *testing.T) {
 				written := entries("a", 70, 10) // more epochs than a host sends ahead
 				w := leaveSpoolAndLoseKeys(t, written, cluster.All()[:lost]...)
 				e := w.open(w.config("a"))
-				check(t, e.Close(w.ctx))
+				w.closeAfterHole(e)
 				if stats := e.Hosts()[0].Stats(); stats.SavedThrough != 0 || stats.WeaklyStored != 70 {
 					t.Fatalf("%+v", stats)
 				}
@@ -147,9 +169,9 @@ func TestAKillDoesNotLoseTheFindingOfWeaklyStoredEntries(t *testing.T) {
 				e.Kill()
 
 				e = w.open(w.config("a"))
-				check(t, e.Close(w.ctx))
-				if stats := e.Hosts()[0].Stats(); stats.SavedThrough != 0 {
-					t.Fatalf("%+v", stats)
+				err := e.Close(w.ctx)
+				if stats := e.Hosts()[0].Stats(); stats.SavedThrough != 0 || err != errorOfClose(stats) {
+					t.Fatalf("%+v, %v", stats, err)
 				}
 				w.expectWeakFinding(rebuild.Open, written, 1, 3)
 			})
@@ -176,8 +198,8 @@ func TestAFullDiskFreesItselfOfWeaklyStoredEntries(t *testing.T) {
 		eventually(t, "all is weakly stored", func() bool { return h.Stats().WeaklyStored == weak })
 
 		written = append(written, []byte("afterwards"))
-		w.save(h, written[weak])
-		check(t, e.Close(w.ctx))
+		w.saveAfterHole(h, written[weak], weak+1)
+		w.closeAfterHole(e)
 		w.expectWeakFinding(rebuild.Intact, written, 1, weak)
 	})
 }

@@ -262,6 +262,9 @@ func (o *emitOptions) feed(ctx context.Context, inputs *input.Set, e *emitter.Em
 	gaveUp := context.Cause(abort)
 	stopInputs()
 	closeErr := e.Close(abort)
+	if closeErr == emitter.ErrNotAllSaved {
+		closeErr = nil // the account says which, and how many
+	}
 	if closeErr != nil {
 		gaveUp = context.Cause(abort)
 	}

@@ -14,6 +14,7 @@ var (
 	ErrDenied       = errors.New("the servers refuse this identity")
 	ErrExpired      = errors.New("the entry's epoch has expired by order of the authority, before all of it was known to be saved")
 	ErrWeaklyStored = errors.New("the entry is stored but not saved: it is sealed to keys that four servers have lost")
+	ErrNotAllSaved  = errors.New("some earlier entries can never be saved, since they have expired or are weakly stored: keep their source")
 	ErrRival        = errors.New("something else has written with this host's keys")
 )
 

@@ -28,6 +28,11 @@ func (h *Host) hasSpooled(seq uint64) bool {
 	return seq < h.FirstSeq()+h.spooledEntries
 }
 
+// HasHoleBefore reports whether this run has found that an entry before a saved one can never be saved.
+func (h *Host) HasHoleBefore(saved Mark) bool {
+	return h.givenUp.Load() > 0 || h.IsAnyWeaklyStored(Mark{}, saved)
+}
+
 // Root tells the keys of this life from those of any other.
 func (h *Host) Root() trust.Key { return h.identity.Enrollment.Root }
 
