@@ -40,6 +40,10 @@ One guess from elapsed time is left. Some clients send a request and hang up wit
 | An equal one is always a repetition. | The equal requests of a client that never waits are lost. |
 | An equal one is never a repetition. | On slow disks every timeout adds a copy, and an impatient client is never confirmed. |
 | It is a repetition while the first is unsaved. | Both, in an outage and after it. |
-| It is a repetition if the client stayed half a second. | **Kept.** A repetition after a shorter stay is stored again, now with a note. |
+| It is a repetition if the client stayed half a second, by the emitter's clock. | [Every try in a pause, or with a shorter timeout, was stored.](bugs/timeouts-in-a-pause-are-stored-again.md) |
+| It is a repetition if the client stayed 80 ms, by the kernel's. | **Kept.** After a shorter stay it is stored again, with a note. Up to half a second it is merged, with a note. |
+
+Merging is the default, and we hold it safe. It takes a client that has waited and got no 200, so nothing that was confirmed is lost, and the text is in the stream.
+What can be lost is the count of an event whose client gave up for good, just before an equal one. Storing every try instead would never confirm an impatient client on slow disks.
 
 Such a request is still forgotten at a restart, and two minutes after its save, since its digest would let a thief test guesses.

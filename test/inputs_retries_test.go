@@ -189,7 +189,7 @@ func aRetryComesWithTheEndOfItsFirstTry(r *emitRig) func() {
 	r.untilAccepted(len(want)) // so the emitter has run since the sleep
 	r.whileFrozen(func() {
 		for i, entry := range want {
-			must(r, first[i].(*net.TCPConn).CloseWrite())
+			must(r, first[i].Close())
 			io.WriteString(second[i], postText("", entry))
 		}
 	})

@@ -4,7 +4,7 @@ Open. Part of it is fixed.
 
 **Kind.** A verdict can mislead, or say less than it could.
 
-**Effect.** A request without an `Idempotency-Key` is stored again with no finding if its client misses the 200 and its connection is not reset, as behind a proxy. After a kill, the crash is the only finding.
+**Effect.** A request without an `Idempotency-Key` is stored again with no finding if its 200 is read and then lost, as by a proxy. After a kill, the crash is the only finding.
 It is stored again with a `dropped` finding after a clean stop, two minutes after its save, or if a later request of its sender was confirmed first.
 
 **What to do.** Give each request a random `Idempotency-Key`.
@@ -22,6 +22,7 @@ So it was missed if the live try was handled first, or if none was confirmed.
 It is also sealed when an unconfirmed request is forgotten whose client had waited for an answer: at a stop, after two minutes, or at the bound.
 The digests of the last 256 confirmed requests are kept for five seconds, so that a try which was given up, and comes after its retry, gets the note too. `TestATryThatComesAfterItsConfirmedRetryIsNoted` shows that.
 If the connection is reset in that time, its client has left the 200 unread. The digest then stays for two minutes, and an equal request gets the note (`TestARequestWhoseClientHasNotReadItsAnswerIsNotRepeatedInSilence`).
+A connection is closed only once its last 200 is acknowledged, so a client that left just before that counts as having missed it. A request whose client has left, and that finds no place at a busy listener, gets the note too.
 
 **Cost.** A client that waits for no answer gets that finding for equal requests, unless it gives them keys. One that gives up on a request and never repeats it gets one too.
 

@@ -22,7 +22,7 @@ Fixed.
 | Send `100 Continue` as the probe | HTTP/1.0 does not allow it, and scripts that read the first line would take it for the answer. |
 | **Send the first byte of the answer** | Chosen. |
 
-**What remains.** A distant client's reset takes a round trip. So for one on another machine, the notes of possible copies still go by the FIN: if it posts the same text twice within two minutes, it gets a `dropped` finding.
+**Later.** A distant client's reset takes a round trip, so its FIN still gave false findings. The emitter [now waits for the reply](waiting-clients-get-503.md).
 
 **Changed tests.** Four tests had used a half-close to stand for a client that has left, and three of them demanded the 503. They now close the connection.
 `TestClientsAreConfirmedWithoutCopiesAlthoughSavesAreSlow` gave up every 2 s while each sync took 6 s, so a try could run out just as its 200 was sent. It failed so once here, and once before. Its third try now waits.

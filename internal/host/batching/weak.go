@@ -81,5 +81,10 @@ func (h *Host) IsAnyWeaklyStored(first, last Mark) bool {
 // show where its entries are, so none from an earlier run can then be taken to stand for saved ones.
 func (h *Host) HasStoredWeakly() bool { return h.Position(weakSource) != nil }
 
-// ForgetWeaklyStored is for a caller that has forgotten such positions.
-func (h *Host) ForgetWeaklyStored() error { return h.SetPosition(weakSource, nil) }
+// ForgetWeaklyStored is for a caller that has forgotten the positions of earlier runs' weakly stored entries, and of
+// so many of this run's. It reports false if there are more by now, or if the spool has no room.
+func (h *Host) ForgetWeaklyStored(count uint64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.weaklyStored.Load() == count && h.move(moveTo(weakSource, nil), 0) == nil
+}

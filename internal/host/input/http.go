@@ -276,11 +276,18 @@ func (h *web) take(stop context.Context, r *http.Request, arriving io.Reader, ou
 		return nil, unfit
 	}
 
-	if err := awaitPlace(h.bodies, out); err != nil {
+	await := func(places chan<- struct{}) error {
+		err := awaitPlace(places, out)
+		if err != nil {
+			noteIfNobodyIsTold(r, out)
+		}
+		return err
+	}
+	if err := await(h.bodies); err != nil {
 		return nil, err
 	}
 	defer func() { <-h.bodies }()
-	claim := &bufferClaim{above: smallBody, places: h.largeBodies, await: func() error { return awaitPlace(h.largeBodies, out) }}
+	claim := &bufferClaim{above: smallBody, places: h.largeBodies, await: func() error { return await(h.largeBodies) }}
 	defer claim.release()
 	sent, readErr := readBody(arriving, claim)
 	defer clear(sent)
@@ -292,7 +299,7 @@ func (h *web) take(stop context.Context, r *http.Request, arriving io.Reader, ou
 		return nil, h.refuse(r, refusedBody{sent: sent, rest: r.Body}, cmp.Or(unfit, readErr), out)
 	}
 
-	if err := awaitPlace(h.unpacking, out); err != nil {
+	if err := await(h.unpacking); err != nil {
 		return nil, err
 	}
 	defer func() { <-h.unpacking }()
@@ -335,11 +342,18 @@ func (h *web) handOver(stop context.Context, r *http.Request, body []byte, p pos
 		err = t.handOver(ctx, out.from("", connOf(r).sender), p, out)
 		h.requests.handedOver(t, out)
 	}
-	if err != nil && (connOf(r).hasLeft() || out.abort.Err() != nil) {
+	if err != nil && err != errRetried {
+		noteIfNobodyIsTold(r, out)
+	}
+	return t, err
+}
+
+// noteIfNobodyIsTold is for a request of which the emitter has not taken all.
+func noteIfNobodyIsTold(r *http.Request, out *sink) {
+	if connOf(r).hasLeft() || out.abort.Err() != nil {
 		out.warn("a client has left, and there is no room for the rest of its request")
 		out.noteGap(0)
 	}
-	return t, err
 }
 
 var newline = []byte{'\n'}

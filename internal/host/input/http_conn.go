@@ -38,12 +38,12 @@ type requestConn struct {
 
 	// These are of the present request.
 	hasBegun  atomic.Bool
-	isHandled atomic.Bool // it has come to the handler
-	hasWaited atomic.Bool // its client was still there after shortestTimeout
-	isOver    atomic.Bool // the handler has returned, so nothing more of it will be taken
+	isHandled atomic.Bool  // it has come to the handler
+	seenAfter atomic.Int64 // its client was still there after so long
+	isOver    atomic.Bool  // the handler has returned, so nothing more of it will be taken
 
 	probe        probe
-	confirmation atomic.Pointer[confirmation] // of the last request, if that had no key
+	confirmation atomic.Pointer[confirmation] // of the last request
 
 	// buffer is the one that net/http reads this connection through. It has the ends of bodies,
 	// and goes to a pool when the connection ends.
@@ -72,6 +72,38 @@ func (c *requestConn) watchForReset(err error) {
 	}
 }
 
+// Close first learns whether the last confirmation was read. A client that has left just before it resets the connection.
+func (c *requestConn) Close() error {
+	last := c.confirmation.Swap(nil)
+	if last == nil {
+		return c.Conn.Close()
+	}
+	conclude := func() error {
+		awaitReplies(c)
+		if c.owesReply() || hasFailed(c.socket()) {
+			last.isMissed.Store(true)
+		}
+		return c.Conn.Close()
+	}
+	if !c.owesReply() {
+		return conclude()
+	}
+	c.socket().(*net.TCPConn).CloseWrite() // the client may be reading to the end
+	go conclude()
+	return nil
+}
+
+// hasFailed reports whether a socket has a reset that no call has returned yet.
+func hasFailed(socket syscall.Conn) (hasFailed bool) {
+	if raw, err := socket.SyscallConn(); err == nil {
+		raw.Control(func(fd uintptr) {
+			failure, _ := syscall.GetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_ERROR)
+			hasFailed = failure != 0
+		})
+	}
+	return hasFailed
+}
+
 // wipe is for a connection of which nothing more will be taken. The buffer may have bytes that
 // net/http has yet to pass on, and it would pass on NULs in their place.
 func (c *requestConn) wipe() { clear(c.buffer) }
@@ -98,9 +130,6 @@ func (c *requestConn) Write(p []byte) (int, error) {
 // hasLeft reports whether the client has closed its sending side, at least. It knows sooner than the request's context does.
 func (c *requestConn) hasLeft() bool { return hasLeft(c.Conn) }
 
-// wantsNoAnswer reports whether the client has left too soon to have timed out.
-func (c *requestConn) wantsNoAnswer() bool { return c.hasLeft() && !c.hasWaited.Load() }
-
 func (c *requestConn) enter(state http.ConnState) {
 	switch state {
 	case http.StateActive:
@@ -109,7 +138,7 @@ func (c *requestConn) enter(state http.ConnState) {
 	case http.StateIdle:
 		c.hasBegun.Store(false)
 		c.isHandled.Store(false)
-		c.hasWaited.Store(false)
+		c.seenAfter.Store(0)
 		c.isOver.Store(false)
 	case http.StateClosed:
 		c.endUnread()

@@ -27,6 +27,7 @@ type keyedRequest struct {
 	progress
 	isConfirmed    bool
 	isOfEarlierRun bool
+	answer         *confirmation // the last, if this run has confirmed it
 }
 
 // keyedRequests is guarded by requestBook.mu.
@@ -34,8 +35,10 @@ type keyedRequests struct {
 	byID map[requestID]*keyedRequest
 	// Each has its own bound, so no number of confirmed requests displaces one whose client is still trying.
 	confirmed, unconfirmed keyQueues
-	// changed has those that are confirmed or forgotten, and whose positions do not say so yet.
+	// changed has those that have changed their queue or are forgotten, and whose positions do not say so yet.
 	changed map[requestID]bool
+
+	weaklyStored uint64 // the host's count of such entries, when their requests were last forgotten
 }
 
 // load returns the last turn of earlier runs.
@@ -63,16 +66,36 @@ func (k *keyedRequests) load(out *sink) (lastTurn uint64) {
 		lastTurn = request.turn
 	}
 	if host.HasStoredWeakly() {
-		k.forgetUnconfirmed()
-		k.spoolChanges(out)
-		if len(k.changed) == 0 {
-			host.ForgetWeaklyStored() // if that fails, the next run only forgets its own too
-		}
+		k.forgetUnconfirmed(out, anyRequest) // the last run has ended before it could forget those that are concerned
+		k.clearWeakFlag(0, out)
 	}
 	return lastTurn
 }
 
+// forgetWeaklyStored forgets the requests whose entries this run has found to be weakly stored. The next run could not
+// tell those from others, and would have to forget all.
+func (k *keyedRequests) forgetWeaklyStored(out *sink) {
+	host := (*batching.Host)(out.host)
+	count := out.host.Stats().WeaklyStored
+	if count == k.weaklyStored || !host.HasStoredWeakly() {
+		return
+	}
+	k.forgetUnconfirmed(out, func(request *keyedRequest) bool {
+		return host.IsAnyWeaklyStored(batching.Mark(request.first), batching.Mark(request.last))
+	})
+	k.clearWeakFlag(count, out)
+}
+
+// clearWeakFlag is for when the requests of so many weakly stored entries of this run are forgotten. If it fails, the flag stays.
+func (k *keyedRequests) clearWeakFlag(count uint64, out *sink) {
+	k.spoolChanges(out)
+	if len(k.changed) == 0 && (*batching.Host)(out.host).ForgetWeaklyStored(count) {
+		k.weaklyStored = count
+	}
+}
+
 func (k *keyedRequests) begin(t *try, id requestID, out *sink) error {
+	k.forgetWeaklyStored(out)
 	request := k.byID[id]
 	if request == nil {
 		if k.unconfirmed.size >= mostKeys && !out.isSettled(k.unconfirmed.firstToGo().last) {
@@ -100,31 +123,53 @@ func (k *keyedRequests) handedOver(t *try, out *sink) {
 		k.byID[request.id] = request
 		k.unconfirmed.add(request)
 	}
-	// Clients that never come back must not shut a listener for good. So a saved request
-	// gives way, and the stream says that it may come again.
+	k.boundUnconfirmed(out)
+	k.spoolChanges(out)
+}
+
+// boundUnconfirmed keeps clients that never come back from shutting a listener for good. A saved request
+// gives way, and the stream says that it may come again.
+func (k *keyedRequests) boundUnconfirmed(out *sink) {
 	for k.unconfirmed.size > mostKeys && out.isSettled(k.unconfirmed.firstToGo().last) {
 		out.warn("too many requests were never confirmed, so the oldest is stored again if it is repeated", "most", mostKeys)
 		out.noteGap(0)
 		k.forget(k.unconfirmed.firstToGo())
 	}
-	k.spoolChanges(out)
 }
 
-func (k *keyedRequests) end(request *keyedRequest, how outcome) {
+// boundConfirmed forgets without a note only a request whose client has got its answer, as far as its connection shows.
+func (k *keyedRequests) boundConfirmed(out *sink) {
+	for k.confirmed.size > mostKeys {
+		oldest := k.confirmed.firstToGo()
+		if oldest.answer == nil || !oldest.answer.isMissed.Load() {
+			k.forget(oldest)
+			continue
+		}
+		k.confirmed.remove(oldest)
+		oldest.isConfirmed = false
+		k.unconfirmed.add(oldest)
+		k.changed[oldest.id] = true
+		k.boundUnconfirmed(out)
+	}
+}
+
+func (k *keyedRequests) end(t *try, how outcome, out *sink) {
+	request := t.keyed
+	if how == confirmed {
+		request.answer = t.client.beginConfirmation()
+	}
 	if k.byID[request.id] != request || request.isConfirmed {
 		return
 	}
 	switch how {
 	case expired:
-		k.forget(request)
+		k.forgetUnconfirmed(out, func(other *keyedRequest) bool { return other == request })
 	case confirmed:
 		k.unconfirmed.remove(request)
 		request.isConfirmed = true
 		k.confirmed.add(request)
 		k.changed[request.id] = true
-		for k.confirmed.size > mostKeys {
-			k.forget(k.confirmed.firstToGo())
-		}
+		k.boundConfirmed(out)
 	}
 }
 
@@ -137,15 +182,23 @@ func (k *keyedRequests) forget(request *keyedRequest) {
 // forgetExpired is for the end of a run. The next could not tell which requests this one has given up.
 func (k *keyedRequests) forgetExpired(out *sink) {
 	if out.hasMetExpiry() {
-		k.forgetUnconfirmed()
+		k.forgetUnconfirmed(out, anyRequest)
 	}
 }
 
-func (k *keyedRequests) forgetUnconfirmed() {
+func anyRequest(*keyedRequest) bool { return true }
+
+// forgetUnconfirmed is for requests whose entries may never be saved. Those may come back from a rebuild all the same.
+func (k *keyedRequests) forgetUnconfirmed(out *sink, isConcerned func(*keyedRequest) bool) {
+	before := len(k.byID)
 	for _, request := range k.byID {
-		if !request.isConfirmed {
+		if !request.isConfirmed && isConcerned(request) {
 			k.forget(request)
 		}
+	}
+	if len(k.byID) < before {
+		out.warn("an unconfirmed request may have expired or be weakly stored, so it is stored again if it is repeated")
+		out.noteGap(0)
 	}
 }
 
@@ -155,7 +208,7 @@ func (k *keyedRequests) spoolChanges(out *sink) {
 	for id := range k.changed {
 		var position []byte
 		if request := k.byID[id]; request != nil {
-			position = request.progress.appendPosition(nil, true)
+			position = request.progress.appendPosition(nil, request.isConfirmed)
 		}
 		if out.host.SetPosition(id.positionName(), position) != nil {
 			return

@@ -16,19 +16,26 @@ type lateTries struct {
 	count int
 }
 
-// A confirmation is the 200 of one such request.
+// A confirmation is the 200 of one request.
 type confirmation struct {
-	id requestID // under the lock of the lateTries
+	id requestID // of one without a key; under the lock of the lateTries
 	// isMissed says that its connection was reset before the next request. The kernel
 	// does that when a client closes with the answer unread, or before that has come.
-	// It is also set if a reset may still be on its way.
+	// It is also set if that kernel has not acknowledged the answer.
 	isMissed atomic.Bool
 }
 
+// beginConfirmation comes just before the client is told.
+func (c *requestConn) beginConfirmation() *confirmation {
+	next := new(confirmation)
+	next.isMissed.Store(c.isGone())
+	c.confirmation.Store(next)
+	return next
+}
+
 func (l *lateTries) expect(id requestID, client *requestConn) {
-	c := &confirmation{id: id}
-	c.isMissed.Store(client.mayBeGone())
-	client.confirmation.Store(c)
+	c := client.beginConfirmation()
+	c.id = id
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	slot := &l.last[l.count%len(l.last)]
@@ -54,6 +61,12 @@ func (l *lateTries) mayBeRepeatedBy(t *try, id requestID) bool {
 	return slices.ContainsFunc(l.last[:], func(c *confirmation) bool {
 		return c != nil && c.id == id && (t.client.mayBeGone() || c.isMissed.Load())
 	})
+}
+
+func (l *lateTries) has(id requestID) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.ContainsFunc(l.last[:], func(c *confirmation) bool { return c != nil && c.id == id })
 }
 
 // missed returns a confirmation of a request that its client has not read, if there is one.

@@ -58,6 +58,9 @@ type requestBook struct {
 
 // begin returns a try that starts where earlier ones have stopped. The caller has to end it.
 func (b *requestBook) begin(r *http.Request, id requestID, isDated bool, out *sink) (*try, error) {
+	if keyOf(r) == "" {
+		b.askClientsOfEquals(id, connOf(r))
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.turns++
@@ -97,7 +100,7 @@ func (b *requestBook) end(t *try, how outcome, out *sink) outcome {
 		b.overtake(t)
 	}
 	if t.keyed != nil {
-		b.keyed.end(t.keyed, how)
+		b.keyed.end(t, how, out)
 	} else {
 		b.endUnkeyed(t, how, out)
 	}
@@ -124,5 +127,6 @@ func (b *requestBook) close(out *sink) {
 		}
 	}
 	b.keyed.forgetExpired(out)
+	b.keyed.forgetWeaklyStored(out)
 	b.keyed.spoolChanges(out)
 }

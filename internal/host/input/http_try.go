@@ -111,7 +111,7 @@ func (t *try) awaitSave(stop, present context.Context, out *sink) error {
 	}
 	ctx, cancel := out.whileSaving(stop, present)
 	defer cancel()
-	_, err := out.host.Wait(ctx, t.last)
+	err := out.awaitEntry(ctx, t.last)
 	if (*batching.Host)(out.host).IsAnyWeaklyStored(batching.Mark(t.first), batching.Mark(t.last)) {
 		return emitter.ErrWeaklyStored
 	}
@@ -120,9 +120,18 @@ func (t *try) awaitSave(stop, present context.Context, out *sink) error {
 		return emitter.ErrExpired
 	}
 	// A request without a key is forgotten once it is confirmed, so that is left to a try that will hear of it.
-	if err == nil && t.unkeyed != nil && t.client.isGone() {
-		return context.Canceled
+	if err == nil && t.unkeyed != nil {
+		askClients(true, t.client)
+		if t.client.isGone() {
+			return context.Canceled
+		}
 	}
+	return err
+}
+
+// awaitEntry waits for the save of one entry. An earlier one that can never be saved is another client's concern.
+func (s *sink) awaitEntry(ctx context.Context, entry emitter.Mark) error {
+	_, err := (*batching.Host)(s.host).Wait(ctx, batching.Mark(entry))
 	return err
 }
 

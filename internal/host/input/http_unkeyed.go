@@ -2,7 +2,9 @@ package input
 
 import (
 	"context"
+	"net/http"
 	"slices"
+	"time"
 )
 
 // Without a key, a repeated request looks like an equal new one. It is taken for a repetition
@@ -26,10 +28,29 @@ type unkeyedRequest struct {
 	isDated   bool
 	mayRepeat *confirmation // a missed one, for which it has got a note, and which its own replaces
 
-	holder         *try // the try that is under way, if any
-	wantsNoAnswer  bool // so its client repeats nothing
-	cannotGoOn     bool // an equal request has to be stored anew
+	holder         *try          // the try that is under way, if any
+	lastStay       time.Duration // of the last holder's client, if that has gone, and otherwise usualTimeout
+	wantsNoAnswer  bool          // so its client repeats nothing
+	cannotGoOn     bool          // an equal request has to be stored anew
 	stopForgetting context.CancelFunc
+}
+
+// errRetried is for a try that was given up, and that is read only after its retry, as after a pause of the emitter.
+var errRetried = rejection{http.StatusTooManyRequests, "an equal request is under way, and this try has added nothing"}
+
+// askClientsOfEquals comes before beginUnkeyed, which has to know who is still there, and must not wait for that.
+func (b *requestBook) askClientsOfEquals(id requestID, own *requestConn) {
+	b.mu.Lock()
+	var clients []*requestConn
+	for _, request := range b.unkeyed {
+		if request.id == id && request.holder != nil {
+			clients = append(clients, request.holder.client)
+		}
+	}
+	b.mu.Unlock()
+	if len(clients) > 0 || own.hasLeft() && b.lateTries.has(id) {
+		askClients(false, append(clients, own)...)
+	}
 }
 
 // beginUnkeyed is begin for a request without a key. The caller holds b.mu.
@@ -41,18 +62,22 @@ func (b *requestBook) beginUnkeyed(t *try, id requestID, isDated bool, out *sink
 			continue
 		}
 		// A client's next try can come before the handler of its last has seen it leave.
-		if request.holder != nil && request.holder.client.hasLeft() {
+		if request.holder != nil && request.holder.client.isGone() {
 			b.release(request, out)
 		}
 		if request.holder != nil {
-			// After a pause of the emitter, a try that was given up can come later than its retry.
-			mayBeACopy = mayBeACopy || t.client.mayBeGone()
+			if stay := t.client.stay(); t.client.isGone() && (isDated || stay >= shortestTimeout) && !request.cannotGoOn {
+				noteIfBrief(stay, isDated, out)
+				return errRetried
+			}
+			mayBeACopy = mayBeACopy || t.client.mayBeGone() || request.holder.client.mayBeGone()
 			continue
 		}
 		if request.cannotGoOn {
 			original, mayBeACopy = request, true
 			continue
 		}
+		noteIfBrief(request.lastStay, isDated, out)
 		request.stopForgetting()
 		request.holder = t
 		t.unkeyed, t.progress = request, request.progress
@@ -82,6 +107,14 @@ func (b *requestBook) beginUnkeyed(t *try, id requestID, isDated bool, out *sink
 	}
 	b.unkeyed = append(b.unkeyed, t.unkeyed)
 	return nil
+}
+
+// noteIfBrief is for two tries that are taken for one request, of which one's client has left after a given time.
+func noteIfBrief(stay time.Duration, isDated bool, out *sink) {
+	if stay < usualTimeout && !isDated {
+		out.warn("a client has hardly waited, and an equal request is taken for its retry: have it give each request an Idempotency-Key")
+		out.noteGap(0)
+	}
 }
 
 // countUnsaved counts the requests that are not saved, and whose clients have given up waiting.
@@ -124,11 +157,16 @@ func (b *requestBook) endUnkeyed(t *try, how outcome, out *sink) {
 // release ends the hold of a try that will not be confirmed. The caller holds b.mu.
 func (b *requestBook) release(request *unkeyedRequest, out *sink) {
 	// A client that wants no answer repeats nothing, so its next equal request would be lost.
-	if request.holder.client.wantsNoAnswer() && !request.isDated {
+	request.lastStay = usualTimeout
+	if client := request.holder.client; client.mayBeGone() {
+		request.lastStay = client.stay()
+	}
+	wantsNoAnswer := request.lastStay < shortestTimeout
+	if wantsNoAnswer && !request.isDated {
 		request.cannotGoOn = true
 	}
 	isFirstTry := request.holder.ownTurn == request.firstTurn
-	request.wantsNoAnswer = isFirstTry && request.holder.client.wantsNoAnswer()
+	request.wantsNoAnswer = isFirstTry && wantsNoAnswer
 	request.holder = nil
 
 	var ctx context.Context
@@ -136,7 +174,7 @@ func (b *requestBook) release(request *unkeyedRequest, out *sink) {
 	go func(taken progress) {
 		var err error
 		if taken.entries > 0 {
-			_, err = out.host.Wait(ctx, taken.last)
+			err = out.awaitEntry(ctx, taken.last)
 		}
 		if err == nil {
 			pause(ctx, keepDigestFor)

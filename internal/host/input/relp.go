@@ -249,7 +249,7 @@ func answerRELP(session context.Context, c net.Conn, out *sink, owed <-chan relp
 func awaitSaved(session context.Context, out *sink, entry emitter.Mark, owed <-chan relpAnswer) error {
 	for len(owed)+1 < smallRELPWindow {
 		soon, cancel := context.WithTimeout(session, lookEvery)
-		_, err := out.host.Wait(soon, entry)
+		err := out.awaitEntry(soon, entry)
 		cancel()
 		if err != context.DeadlineExceeded {
 			return err
@@ -257,6 +257,5 @@ func awaitSaved(session context.Context, out *sink, entry emitter.Mark, owed <-c
 	}
 	out.signs.unanswered.Add(1)
 	defer out.signs.unanswered.Add(-1)
-	_, err := out.host.Wait(session, entry)
-	return err
+	return out.awaitEntry(session, entry)
 }

@@ -88,9 +88,13 @@ const (
 	roomRetry = 20 * time.Millisecond
 	// longestWaitForASave is shorter than the minute after which proxies give up.
 	longestWaitForASave = 10 * stallTime
-	// shortestTimeout is the least that a client waits if it wants an answer at all. It matters only
-	// for a request that has neither a key nor a date.
-	shortestTimeout = stallTime / 10
+	// shortestTimeout is the least that a client waits if it wants an answer at all. One that leaves before usualTimeout
+	// may also have been slow to hang up. Both matter only for a request that has neither a key nor a date.
+	shortestTimeout = 80 * time.Millisecond
+	usualTimeout    = 500 * time.Millisecond
+	// longestRoundTrip is how long a distant client's kernel gets to show whether the client is there. That is checked every replyInterval.
+	longestRoundTrip = time.Second
+	replyInterval    = 2 * time.Millisecond
 	// keepDigestFor is when the digest of an unconfirmed request without a key is wiped, after
 	// its save. Shippers try again sooner.
 	keepDigestFor = 2 * time.Minute
