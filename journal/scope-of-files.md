@@ -4,7 +4,7 @@
 
 **Subject.** Gaps in the looking, and the guesses that they replace.
 
-**Status.** Stands.
+**Status.** Partly replaced by [the proof that a start needs](continuity.md).
 
 Promise 10 said that no line of a followed file is lost without a finding. No reader of a file can keep that. A line stood in a log for three seconds
 while the emitter was paused, and was then cut off. The rebuild said `intact`, with no finding.

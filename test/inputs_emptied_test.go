@@ -18,7 +18,14 @@ func TestALogWithNothingReadLosesNoLineUnseen(t *testing.T) {
 	compress := func(l *rotatedLog) { l.rename("app.log.1", "app.log.1.gz") }
 	runOnHosts(t, map[string]func(*emitRig){
 		"left-alone": emptyAtAStop(func(*rotatedLog) {}),
-		"written-to": emptyAtAStop((*rotatedLog).write),
+		"written-to": emptyAtAStop((*rotatedLog).write, "lost at 1"),
+		"copied-far-away": emptyAtAStop(func(l *rotatedLog) {
+			l.appendTo("app.log", line)
+			l.makeFolder("far/away")
+			l.copy("app.log", "far/away/kept")
+			l.overwrite("app.log", "")
+			l.write()
+		}, "lost at 1"),
 		"emptied": emptyAtAStop(func(l *rotatedLog) {
 			l.appendTo("app.log", line)
 			l.overwrite("app.log", "")
@@ -28,10 +35,10 @@ func TestALogWithNothingReadLosesNoLineUnseen(t *testing.T) {
 			l.rotate(true)
 			compress(l)
 			l.write()
-		}, "cut at 1"),
+		}, "lost at 1", "cut at 1"),
 		"empty-copy":        emptyLogIsCopiedAndEmptied,
-		"begun":             missingAtAStop((*rotatedLog).write),
-		"begun-and-renamed": missingAtAStop((*rotatedLog).writeAndRename),
+		"begun":             missingAtAStop((*rotatedLog).write, "lost at 1"),
+		"begun-and-renamed": missingAtAStop((*rotatedLog).writeAndRename, "lost at 1"),
 		"begun-and-compressed": missingAtAStop(func(l *rotatedLog) {
 			l.appendTo("app.log", line)
 			l.rotate(false)
@@ -50,14 +57,14 @@ func emptyLogIsCopiedAndEmptied(r *emitRig) {
 	r.appendTo("app.log", "the intruder logs in\n")
 	r.overwrite("app.log", "a\n")
 	r.start("--follow", r.path("app.log"))
-	r.logged(`(an empty copy)`)
+	r.untilTrouble(rebuild.SourceCut)
 	r.untilSaved(1)
 	r.stop()
 	r.start("--follow", r.path("app.log")) // this start must not say it again
 	r.appendTo("app.log", "b\n")
 	r.untilSaved(1)
 	r.stop()
-	if findings := r.sourceFindings(r.expect("a", "b")); len(findings) != 1 || findings[0].Trouble != rebuild.SourceCut {
+	if findings := r.sourceFindings(r.expect("a", "b")); len(findings) != 2 || findings[1].Trouble != rebuild.SourceCut || findings[1].First > 2 {
 		r.Errorf("the source findings are %+v", findings)
 	}
 }
@@ -87,8 +94,8 @@ func runAgainAfter(r *emitRig, whileDown func(*rotatedLog), troubles []string) {
 	r.start("--follow", r.path("app.log"))
 	r.untilSaved(len(l.lines))
 	r.stop()
-	l.write()
 	r.start("--follow", r.path("app.log")) // this start must not say it again
+	l.write()
 	r.untilSaved(1)
 	r.stop()
 	r.expectTroubles(r.expect(l.lines...), troubles...)

@@ -76,8 +76,9 @@ func followRotations(r *emitRig, copyTruncate bool) {
 			troubles = append(troubles, fmt.Sprint(f.Trouble, " at ", f.First))
 		}
 	}
-	// A renaming loses nothing. A truncation is seen, and a line may have come between it and its copy.
-	var want []string
+	// Nothing shows how often the log was begun anew while the emitter was down, nor
+	// whether a line came between a copy and its truncation.
+	want := []string{"lost at 4"}
 	if copyTruncate {
 		want = []string{"cut at 2", "cut at 4"}
 		if slices.Contains(troubles, "cut at 3") {

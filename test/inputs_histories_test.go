@@ -25,9 +25,8 @@ var (
 // R25. Each seed gives a hundred logs a history of writing, flushing, reopening, rotation and removal. It is played
 // by name and by pattern, with pauses of the emitter, and again with stops and kills as well.
 //
-// A log must come back exactly as it was written, unless one of its files was removed and a finding says so. A file
-// that was removed while the emitter was down may lack that finding: then only its own lines may be missing, and the
-// report must state that stop. Without a removal, a log must have no finding.
+// A log must come back exactly as it was written, unless one of its files was removed and a finding says that lines
+// may be lost. Without a removal, it may have one only if there were stops, and only one that claims no observation.
 func TestHistoriesOfFollowedLogs(t *testing.T) {
 	t.Parallel()
 	tests := map[string]func(*emitRig){}
@@ -58,29 +57,6 @@ type modelLog struct {
 	hasRemoved bool
 	written    []string
 	history    []string
-
-	isDown  bool         // the emitter is
-	files   []*modelFile // that the writer has opened
-	current *modelFile
-}
-
-type modelFile struct {
-	info      os.FileInfo
-	lines     []string
-	isRemoved bool
-	goneAt    time.Time // if it was removed while the emitter was down
-}
-
-// fileAt returns the one that has a path, which is new if the writer has never opened it.
-func (l *modelLog) fileAt(path string) *modelFile {
-	info, _ := os.Stat(path)
-	for _, file := range l.files {
-		if !file.isRemoved && os.SameFile(file.info, info) {
-			return file
-		}
-	}
-	l.files = append(l.files, &modelFile{info: info})
-	return l.files[len(l.files)-1]
 }
 
 func newModelLog(r *emitRig, seed uint64, n int) *modelLog {
@@ -115,12 +91,8 @@ func (l *modelLog) step() {
 		l.rotate()
 	case choice == 15 && l.removes:
 		path := []string{l.path(), l.rotated(1), l.rotated(l.rotations)}[l.random.IntN(3)]
-		file := l.fileAt(path)
 		if os.Remove(path) == nil {
-			l.hasRemoved, file.isRemoved = true, true
-			if l.isDown {
-				file.goneAt = time.Now()
-			}
+			l.hasRemoved = true
 			l.record("remove ", strings.TrimPrefix(path, l.r.path(l.folder)))
 		}
 	}
@@ -130,7 +102,6 @@ func (l *modelLog) step() {
 func (l *modelLog) write() {
 	line := fmt.Sprintf("%c:%d", '!'+len(l.written)%90, len(l.written))
 	l.written = append(l.written, line)
-	l.current.lines = append(l.current.lines, line)
 	l.buffer += line + "\n"
 }
 
@@ -148,7 +119,7 @@ func (l *modelLog) reopen() {
 	l.flush(len(l.buffer))
 	next := l.r.keepOpen(l.folder + "app.log")
 	l.file.Close()
-	l.file, l.current = next, l.fileAt(l.path())
+	l.file = next
 	l.record("reopen")
 }
 
@@ -196,18 +167,12 @@ func (p historyPlay) play(r *emitRig) {
 		time.Sleep(fileTick)
 	}
 	during := func(fault string) {
-		each(func(l *modelLog) {
-			l.isDown = fault != "pause"
-			l.record(fault, " (")
-		})
+		each(func(l *modelLog) { l.record(fault, " (") })
 		for range 1 + random.IntN(8) {
 			each((*modelLog).step)
 		}
 		time.Sleep(300 * time.Millisecond)
-		each(func(l *modelLog) {
-			l.isDown = false
-			l.record(")")
-		})
+		each(func(l *modelLog) { l.record(")") })
 	}
 	for range steps {
 		switch choice := random.IntN(20); {
@@ -244,17 +209,18 @@ func (p historyPlay) play(r *emitRig) {
 func (p historyPlay) judge(r *emitRig, logs []*modelLog, pattern string) {
 	entries := r.entriesByLog()
 	_, report := r.rebuilt(0, 5)
-	alarms := map[string][]rebuild.Trouble{}
+	alarms, hasCause := map[string][]rebuild.Trouble{}, map[string]bool{}
 	for _, f := range r.sourceFindings(report) {
 		if f.Trouble != rebuild.SourceUnreadable { // which tells of a delay, and excuses nothing
 			alarms[f.Source] = append(alarms[f.Source], f.Trouble)
+			hasCause[f.Source] = hasCause[f.Source] || f.Cause != ""
 		}
 	}
 	for _, l := range logs {
 		source := "follow " + l.path()
 		isExcused := l.hasRemoved && len(alarms[source])+len(alarms["follow "+pattern]) > 0 && !l.isRepeatedIn(entries[source])
-		isWrong := !slices.Equal(entries[source], l.written) && !isExcused && !l.lacksOnlyWhatWentInAStop(entries[source], report)
-		isFalseAlarm := len(alarms[source]) > 0 && !l.hasRemoved
+		isWrong := !slices.Equal(entries[source], l.written) && !isExcused
+		isFalseAlarm := len(alarms[source]) > 0 && !l.hasRemoved && (!p.hasStops || hasCause[source])
 		if !isWrong && !isFalseAlarm {
 			continue
 		}
@@ -262,19 +228,6 @@ func (p historyPlay) judge(r *emitRig, logs []*modelLog, pattern string) {
 		r.Errorf("%s (%s, create %v) has %s with the findings %q\nafter %q\n%s",
 			l.folder, l.naming, l.creates, entries[source], alarms[source], l.history, strings.ReplaceAll(strings.Join(said, "\n"), r.dir, ""))
 	}
-}
-
-// lacksOnlyWhatWentInAStop reports whether got is what was written, less whole files that were removed while the emitter was down.
-func (l *modelLog) lacksOnlyWhatWentInAStop(got []string, report string) bool {
-	want := slices.Clone(l.written)
-	for _, file := range l.files {
-		isOfFile := func(line string) bool { return slices.Contains(file.lines, line) }
-		if !file.goneAt.IsZero() && !slices.ContainsFunc(got, isOfFile) {
-			l.r.expectUnseen(report, file.goneAt)
-			want = slices.DeleteFunc(want, isOfFile)
-		}
-	}
-	return slices.Equal(got, want)
 }
 
 // isRepeatedIn reports whether got has any of the log's lines twice, which no removal explains.

@@ -205,7 +205,7 @@ func TestTwoPathsToOneLogKeepItsOrder(t *testing.T) {
 }
 
 // R25. The follower has no file that would show it where these rotations put theirs. Those that the kernel
-// reports are findings. The others lie in a time that the report states as not covered (R38).
+// reports are findings, and so are all in a stop. The others lie in a time that the report states as not covered (R38).
 func TestARotationOutOfSightIsReportedByTheKernelOrNotCovered(t *testing.T) {
 	t.Parallel()
 	whileDown := func(followed, directives string) func(*emitRig) {
@@ -229,7 +229,7 @@ func TestARotationOutOfSightIsReportedByTheKernelOrNotCovered(t *testing.T) {
 			run("later")
 			run("last")
 			report := r.expect("later", "last")
-			r.expectTroubles(report)
+			r.expectTroubles(report, "lost at 1")
 			r.expectUnseen(report, down)
 		}
 	}

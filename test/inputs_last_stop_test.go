@@ -199,7 +199,7 @@ func aLogIsRotatedWhileItsPathBecomesAPattern(r *emitRig) {
 	r.untilSaved(1)
 	r.stop()
 	report := r.expect("first", "third")
-	r.expectTroubles(report)
+	r.expectOnly(rebuild.SourceLost, report)
 	r.expectUnseen(report, down)
 }
 
@@ -238,9 +238,9 @@ func aNewLogComesBesideItsPackedNamesake(r *emitRig) {
 	r.expectTroubles(r.expect("paid", "next", "owed"))
 }
 
-// R38. A copy that a clock has dated before the stop is just like an old log that was restored then. The clock may
-// have caught up by the log's next line, or not. No history gets a finding, and each report states the stop.
-func TestACopyThatIsDatedBeforeAStopIsNotCovered(t *testing.T) {
+// R25. A copy that a clock has dated before the stop is just like an old log that was restored then, and is not read.
+// The clock may have caught up by the log's next line, or not.
+func TestAnEmptyLogThatIsCopiedUnderAWrongClockIsNoted(t *testing.T) {
 	t.Parallel()
 	datedBack := func(names ...string) func(*emitRig) {
 		return func(r *emitRig) {
@@ -258,7 +258,7 @@ func TestACopyThatIsDatedBeforeAStopIsNotCovered(t *testing.T) {
 			r.untilRebuilt("later")
 			r.stop()
 			report := r.expect("later")
-			r.expectTroubles(report)
+			r.expectTroubles(report, "lost at 1")
 			r.expectUnseen(report, down)
 		}
 	}

@@ -67,7 +67,7 @@ func linkToDay(r *emitRig, day int) {
 	must(r, os.Rename(r.path("logs/next"), r.path("logs/app.log")))
 }
 
-// R25. Whatever name a rotation gives, no line is lost, and there is no finding.
+// R25. Whatever name a rotation gives, no line is lost. Only one that the emitter was not there for has a finding.
 func TestRotatedFilesAreFoundByWhatTheyAre(t *testing.T) {
 	tests := map[string]func(*emitRig){}
 	for name, s := range schemes {
@@ -115,7 +115,7 @@ func (s scheme) follow(r *emitRig) {
 	r.stop()
 	r.expectTroubles(r.expect(l.lines...))
 
-	down := time.Now()
+	down, unseenFrom := time.Now(), len(l.lines)+1
 	writeAndRotate()
 	writeAndRotate()
 	for range 2 {
@@ -124,7 +124,7 @@ func (s scheme) follow(r *emitRig) {
 		r.stop()
 	}
 	report := r.expect(l.lines...)
-	r.expectTroubles(report)
+	r.expectTroubles(report, fmt.Sprint("lost at ", unseenFrom))
 	r.expectUnseen(report, down)
 }
 

@@ -64,8 +64,8 @@ func TestALogThatHasItsSizeBeforehandIsReadAsItIsFilled(t *testing.T) {
 	})
 }
 
-// R38. A line that was wiped in a stop leaves the same NULs as a writer that makes room. Neither gets a finding
-// when they are cut off, no line is repeated, and the report states the stop.
+// R25. A line that was wiped in a stop leaves the same NULs as a writer that makes room. Both get a finding,
+// no line is repeated when they are cut off, and the report states the stop.
 func TestNULsThatAreCutOffGetTheSameAnswerWhateverTheyWere(t *testing.T) {
 	t.Parallel()
 	const text = "first\nsecond\n"
@@ -99,15 +99,15 @@ func TestNULsThatAreCutOffGetTheSameAnswerWhateverTheyWere(t *testing.T) {
 	}
 	tests := map[string]func(*emitRig){}
 	for when, isInAStop := range map[string]bool{"running": false, "stopped": true} {
-		tests["wiped-line-"+when] = func(r *emitRig) { r.expectKinds(cutOff(r, "first\n", 4096, isInAStop)) }
-		tests["wiped-in-a-new-log-"+when] = func(r *emitRig) { r.expectKinds(cutOff(r, "", 30, isInAStop)) }
-		tests["padding-"+when] = func(r *emitRig) { r.expectKinds(cutOff(r, "", 1<<20, isInAStop)) }
+		tests["wiped-line-"+when] = func(r *emitRig) { r.expectKinds(cutOff(r, "first\n", 4096, isInAStop), rebuild.SourceCut) }
+		tests["wiped-in-a-new-log-"+when] = func(r *emitRig) { r.expectKinds(cutOff(r, "", 30, isInAStop), rebuild.SourceCut) }
+		tests["padding-"+when] = func(r *emitRig) { r.expectKinds(cutOff(r, "", 1<<20, isInAStop), rebuild.SourceCut) }
 	}
-	tests["mapped-later"] = func(r *emitRig) { r.expectKinds(cutOff(r, "first\n", 1<<20, true)) }
+	tests["mapped-later"] = func(r *emitRig) { r.expectKinds(cutOff(r, "first\n", 1<<20, true), rebuild.SourceCut) }
 	runOnHosts(t, tests)
 }
 
-// R38. The same holds while they stay.
+// R25. The same holds while they stay. In a pause, they have come between two looks (R38).
 func TestNULsThatStayGetTheSameAnswerWhateverTheyWere(t *testing.T) {
 	t.Parallel()
 	const wipe = `echo unseen >>a.log; dd if=/dev/zero of=a.log bs=7 seek=1 count=1 conv=notrunc status=none`
@@ -115,14 +115,14 @@ func TestNULsThatStayGetTheSameAnswerWhateverTheyWere(t *testing.T) {
 		return absence{followed: "a.log", before: `echo banner >a.log`, during: commands}.play(r, isStop)
 	}
 	runOnHosts(t, map[string]func(*emitRig){
-		"stopped":        func(r *emitRig) { r.expectKinds(after(r, wipe, true)) },
-		"room-to-a-page": func(r *emitRig) { r.expectKinds(after(r, `truncate -s 4096 a.log`, true)) },
+		"stopped":        func(r *emitRig) { r.expectKinds(after(r, wipe, true), rebuild.SourceCut) },
+		"room-to-a-page": func(r *emitRig) { r.expectKinds(after(r, `truncate -s 4096 a.log`, true), rebuild.SourceCut) },
 		"room-of-a-page": func(r *emitRig) {
-			r.expectKinds(after(r, `truncate -s +4096 a.log; echo b | dd of=a.log bs=7 seek=1 conv=notrunc status=none`, true))
+			r.expectKinds(after(r, `truncate -s +4096 a.log; echo b | dd of=a.log bs=7 seek=1 conv=notrunc status=none`, true), rebuild.SourceCut)
 		},
-		"room-of-no-page":        func(r *emitRig) { r.expectKinds(after(r, `truncate -s 1000000 a.log`, true)) },
+		"room-of-no-page":        func(r *emitRig) { r.expectKinds(after(r, `truncate -s 1000000 a.log`, true), rebuild.SourceCut) },
 		"paused":                 func(r *emitRig) { r.expectKinds(after(r, wipe, false)) },
-		"made-to-look-like-room": func(r *emitRig) { r.expectKinds(after(r, wipe+`; truncate -s 4096 a.log`, true)) },
+		"made-to-look-like-room": func(r *emitRig) { r.expectKinds(after(r, wipe+`; truncate -s 4096 a.log`, true), rebuild.SourceCut) },
 		// What has been read is compared, so this one is seen.
 		"read-and-then-wiped": func(r *emitRig) {
 			r.appendTo("app.log", "first\nsecond\n")

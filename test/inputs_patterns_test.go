@@ -155,7 +155,8 @@ func logsComeWhileTheEmitterIsDown(r *emitRig) {
 		found = append(found, fmt.Sprint(f.Trouble, " of ", f.Source))
 	}
 	slices.Sort(found)
-	r.same(found, []string{"lost of follow " + r.path("logs/b.log")})
+	// Yet another log may have come and gone, so the pattern has a note too.
+	r.same(found, []string{"lost of follow " + r.path("logs/*.log"), "lost of follow " + r.path("logs/b.log")})
 }
 
 func patternTakesOverFromAList(r *emitRig) {

@@ -22,7 +22,7 @@ func TestEachFollowedFileHasAPosition(t *testing.T) {
 	runOnHosts(t, map[string]func(*emitRig){
 		"upgrade":                 upgraded(true, func(*rotatedLog) {}),
 		"upgrade-after-a-kill":    upgraded(false, func(*rotatedLog) {}),
-		"upgrade-and-rename":      upgraded(false, (*rotatedLog).writeAndRename),
+		"upgrade-and-rename":      upgraded(false, (*rotatedLog).writeAndRename, "lost at 1"),
 		"upgrade-and-copy":        upgraded(true, func(l *rotatedLog) { l.write(); l.rotate(true) }, "cut at 1"),
 		"upgrade-and-late-line":   upgraded(true, func(l *rotatedLog) { l.appendTo("app.log.1", "late\n") }, "lost at 1"),
 		"more-files-than-slots":   logIsRotatedHundredsOfTimes,

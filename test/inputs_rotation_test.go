@@ -72,19 +72,20 @@ func whileDown(meddle func(*rotatedLog), lost string, troubles ...string) func(*
 	}
 }
 
-// R25. No rotation loses a line without a finding, and a renaming that loses none has no finding, even in a stop.
+// R25. No rotation loses a line without a finding, and a renaming that the emitter sees has no finding.
+// One that it does not see has one, since another file may have had the log's name in between.
 func TestRotationsThatCouldSkipALog(t *testing.T) {
 	runOnHosts(t, map[string]func(*emitRig){
 		"touched": whileDown(func(l *rotatedLog) {
 			l.writeAndRename()
 			l.writeAndRename()
 			must(l, os.Chtimes(l.path("app.log.2"), time.Now(), time.Now()))
-		}, ""),
+		}, "", "lost at 2"),
 		"written-late": whileDown(func(l *rotatedLog) {
 			l.writeAndRename()
 			l.writeAndRename()
 			l.writeTo("app.log.2")
-		}, ""),
+		}, "", "lost at 2"),
 		"backed-up": whileDown(func(l *rotatedLog) {
 			l.copy("app.log", "app.log.20270105")
 			l.writeAndRename()
@@ -93,11 +94,11 @@ func TestRotationsThatCouldSkipALog(t *testing.T) {
 			l.writeAndRename()
 			l.overwrite("app.log.5", "from long ago\n")
 			must(l, os.Chtimes(l.path("app.log.5"), fixedTime, fixedTime))
-		}, ""),
+		}, "", "lost at 2"),
 		"older-compressed": whileDown(func(l *rotatedLog) {
 			l.writeAndRename()
 			l.overwrite("app.log.2.gz", "compressed just now")
-		}, ""),
+		}, "", "lost at 2"),
 		"next-compressed": whileDown(func(l *rotatedLog) {
 			l.writeAndRename()
 			l.writeAndRename()

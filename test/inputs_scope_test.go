@@ -53,6 +53,8 @@ func (r *emitRig) expectSeen(report string, want ...rebuild.Cause) {
 	for _, f := range r.sourceFindings(report) {
 		got = append(got, f.Cause)
 	}
+	// A pattern's note has no cause, and no order with those of its logs.
+	slices.SortStableFunc(got, func(a, b rebuild.Cause) int { return min(len(a), 1) - min(len(b), 1) })
 	if got = slices.Compact(got); !slices.Equal(got, want) {
 		r.Errorf("the findings are %+v, want the causes %q:\n%s", r.sourceFindings(report), want, r.text("emit.log"))
 	}

@@ -54,8 +54,8 @@ func TestALogThatIsRewrittenBetweenTheSameEndsIsReadOrNoted(t *testing.T) {
 	})
 }
 
-// R38. A folder's time does not show whether it was a log that came and went, so both get the same answer.
-func TestWhatCameAndWentInAPatternsFolderDuringAStopIsNotCovered(t *testing.T) {
+// R25. A folder's time does not show whether it was a log that came and went, so both get the note.
+func TestWhatCameAndWentInAPatternsFolderDuringAStopIsNoted(t *testing.T) {
 	history := func(name string) func(*emitRig) {
 		return func(r *emitRig) {
 			must(r, os.Mkdir(r.path("logs"), 0o700))
@@ -64,14 +64,19 @@ func TestWhatCameAndWentInAPatternsFolderDuringAStopIsNotCovered(t *testing.T) {
 			r.untilSaved(1)
 			r.stop()
 			down := time.Now()
+			folder, err := os.Stat(r.path("logs"))
+			must(r, err)
 			r.appendTo(name, "the job runs\n")
 			must(r, os.Remove(r.path(name)))
+			must(r, os.Chtimes(r.path("logs"), folder.ModTime(), folder.ModTime())) // as rsync does
 			r.appendTo("logs/app.log", "after\n")
 			r.start("--follow", r.path("logs/*.log"))
 			r.untilSaved(1)
 			r.stop()
 			report := r.expect("before", "after")
-			r.expectTroubles(report)
+			if findings := r.sourceFindings(report); len(findings) != 1 || findings[0].Source != "follow "+r.path("logs/*.log") {
+				r.Errorf("the source findings are %+v", findings)
+			}
 			r.expectUnseen(report, down)
 		}
 	}

@@ -380,8 +380,8 @@ func TestAFirstSyslogMessageThatIsCutShortIsNoted(t *testing.T) {
 }
 
 // The log is rotated twice, and the one in between is removed, all while the emitter is down.
-// R38. That leaves the same files as a plain rotation. Neither has a finding, and each report states the stop.
-func TestALogThatIsBegunAndDestroyedWhileTheEmitterIsDownIsNotCovered(t *testing.T) {
+// R25. That leaves the same files as a plain rotation, so both get the note.
+func TestALogThatIsBegunAndDestroyedWhileTheEmitterIsDownIsNoted(t *testing.T) {
 	history := func(hasLogInBetween bool) func(*emitRig) {
 		return func(r *emitRig) {
 			r.appendTo("app.log", "before\n")
@@ -400,7 +400,7 @@ func TestALogThatIsBegunAndDestroyedWhileTheEmitterIsDownIsNotCovered(t *testing
 			r.untilRebuilt("after")
 			r.stop()
 			report := r.expect("before", "after")
-			r.expectTroubles(report)
+			r.expectTroubles(report, "lost at 2")
 			r.expectUnseen(report, down)
 		}
 	}

@@ -54,11 +54,11 @@ func (a absence) play(r *emitRig, isStop bool) (report string) {
 	return report
 }
 
-// R38. A finding says what was seen, and nothing else gives one. So a history that loses a line unseen gets the same
-// answer as its harmless twin: no finding, and a report that states the time in which nobody looked.
-func TestOnlyWhatWasSeenOfAnAbsenceIsAFinding(t *testing.T) {
+// R25, R38. A history that loses a line unseen gets the same answer as its harmless twin. After a stop, that is a finding
+// without a cause, unless the log has only grown. After a pause, a finding says what was seen, and the report states the gap.
+func TestAnAbsenceIsAFindingOrAStatedGap(t *testing.T) {
 	t.Parallel()
-	gone, visited := []rebuild.Cause{rebuild.Gone}, []rebuild.Cause{rebuild.Visited}
+	gone, visited, unproven := []rebuild.Cause{rebuild.Gone}, []rebuild.Cause{rebuild.Visited}, []rebuild.Cause{""}
 	const (
 		twoDeploys = `deploy 1 'unseen\n'; deploy 2`
 		twoMoves   = `mv app app.1; mkdir app; echo unseen >app/a.log; mv app app.2; mkdir app`
@@ -86,6 +86,9 @@ func TestOnlyWhatWasSeenOfAnAbsenceIsAFinding(t *testing.T) {
 		"target-is-rotated":  {"links/*.log", dangling + `; echo banner >pods/web/0.log`, `cd pods/web; mv 0.log 0.log.2; echo seen >0.log; mv 0.log 0.log.1; : >0.log`, nil},
 	} {
 		add(name+"-pause", a, false)
+		if mayHaveOnlyGrown := name == "banner" || name == "backup" || name == "still-dangling"; !mayHaveOnlyGrown {
+			a.want = unproven
+		}
 		add(name+"-stop", a, true)
 	}
 	// The kernel reports these in a pause, and nobody does in a stop.
@@ -95,7 +98,7 @@ func TestOnlyWhatWasSeenOfAnAbsenceIsAFinding(t *testing.T) {
 		"target-twice":       {"links/*.log", dangling + `; : >pods/web/0.log`, `cd pods/web; mv 0.log 0.log.1; echo unseen >0.log; rm 0.log`, visited},
 	} {
 		add(name+"-pause", a, false)
-		a.want = nil
+		a.want = unproven
 		add(name+"-stop", a, true)
 	}
 	// A running emitter sees where its open file has gone. A start searches only the folders nearby.
@@ -106,10 +109,14 @@ func TestOnlyWhatWasSeenOfAnAbsenceIsAFinding(t *testing.T) {
 	} {
 		add(name+"-pause", a, false)
 		a.want = gone
+		if name == "deploys-by-pattern" {
+			a.want = []rebuild.Cause{"", rebuild.Gone}
+		}
 		add(name+"-stop", a, true)
 	}
 	moves := absence{"app/a.log", empty, twoMoves + `; : >app/a.log`, nil}
 	add("moves-pause", moves, false)
+	moves.want = unproven
 	add("moves-stop", moves, true)
 	add("renamed-and-copied", absence{"app/a.log", banner, `mv app/a.log app/a.log.1; ` + copiedTo("app/old/a.log.1"), nil}, false)
 	runOnHosts(t, tests)

@@ -211,7 +211,7 @@ func TestRotationsToAnHourOrACountLoseNoLine(t *testing.T) {
 				l.write()
 				l.rename("app.log", name)
 			}
-		}, "")
+		}, "", "lost at 2") // as for any rotation in a stop
 	}
 	lateWriter := func(rotated string) func(*emitRig) {
 		return func(r *emitRig) {

@@ -2,9 +2,9 @@
 
 Fixed.
 
-**Fix.** Every report now [states that it does not cover](../scope-of-files.md) what came and went between two looks, with each stop and each gap in the looking. The note for a clock that was put back is deleted. The copy's lines are still not read.
+**Fix.** A start [seals `lost`](../continuity.md) for any log whose time differs with none of its lines read, whichever way the clock has gone. The copy's lines are still not read.
 
-**Test.** `TestACopyThatIsDatedBeforeAStopIsNotCovered`.
+**Test.** `TestAnEmptyLogThatIsCopiedUnderAWrongClockIsNoted`.
 
 **What it did at 42feac1f.** If the clock is put back during a stop, and an empty log is then written to, copied and truncated, its copy is not read. That has no finding if the log is written to again once the clock has made up the step.
 

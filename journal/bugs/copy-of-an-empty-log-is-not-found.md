@@ -1,10 +1,10 @@
 # `copytruncate` of a log that was empty can lose lines without a finding
 
-Fixed.
+Fixed for a stop. A start [seals `lost`](../continuity.md) for any log that has changed with none of its lines read.
 
-**Fix.** Every report now [states that it does not cover](../scope-of-files.md) what came and went between two looks, with each stop and each gap in the looking. The search for copies in other folders is deleted. It never read them, and their lines are still not read.
+**Fix.** In a pause, such a log is [a line that came and went between two looks](line-cut-off-unseen.md), and the report states the gap. The search for copies in other folders is deleted. It never read them, and their lines are still not read.
 
-**Test.** `TestOnlyWhatWasSeenOfAnAbsenceIsAFinding`, whose cases `far-copy` and `others-archive` get the same answer.
+**Test.** `TestAnAbsenceIsAFindingOrAStatedGap`, whose cases `far-copy` and `others-archive` get the same answer.
 
 **What it did at 42feac1f.** If a log is empty at a stop or a pause, and is then written to, copied and truncated, those lines can be lost without a finding. That takes a copy that is not named like the log, or is not in a folder nearby. Rotate by renaming, or keep `olddir` within or beside the log's folder.
 
@@ -24,6 +24,6 @@ To take any name with the log's stem, or any folder so far away, would take othe
 1. `x` is appended, the log is copied to `/backup/a.log.1` and truncated, and `y` is appended.
 2. `y` is appended, and another program writes `x` to `/backup/a.log.1`.
 
-A note for every empty log that has grown would be a false alarm in plain use. We know of no fix for a stop.
+A note for every empty log that has grown is a false alarm in plain use. We first refused that price, and now pay it.
 
 **The argument was checked** by an independent tester, by reading. It is sound for a stop, but not for a pause, in which the kernel queues reports of writes and opens that it leaves out of account.

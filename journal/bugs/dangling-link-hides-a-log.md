@@ -12,6 +12,6 @@ Fixed.
 
 **Cost.** Each target's folder takes a watch. While a link dangles, any file that comes or goes there during a stop gives `lost`. So does the first start after the upgrade, whose position lacks that time.
 
-**Test.** `TestOnlyWhatWasSeenOfAnAbsenceIsAFinding`, with the cases `dangling` and `target`.
+**Test.** `TestAnAbsenceIsAFindingOrAStatedGap`, with the cases `dangling` and `target`.
 
-**Later.** The watch of the target's folder stays. The guess from that folder's time in a stop [is deleted](../scope-of-files.md), and reports state what they do not cover instead.
+**Later.** The watch of the target's folder stays. The guess from that folder's time in a stop [is deleted](../scope-of-files.md), which left a silent loss, so [it is back](../continuity.md).

@@ -12,6 +12,6 @@ Fixed.
 
 **Cost.** A single deploy in a pause of over a quarter of a second gives that note too, since it looks the same.
 
-**Test.** `TestOnlyWhatWasSeenOfAnAbsenceIsAFinding`, with the cases `deploys` and `moves`.
+**Test.** `TestAnAbsenceIsAFindingOrAStatedGap`, with the cases `deploys` and `moves`.
 
 **Later.** This guess was wrong in a history that looks the same, and [is deleted](../scope-of-files.md). Reports state what they do not cover instead.

@@ -10,8 +10,8 @@ Fixed.
 
 **Cost.** An ordinary rotation while the emitter is down has a finding too, since nothing tells it from the other kind. `TestRotationsThatCouldSkipALog` and `TestFollowedFiles` asserted that it had none, and now assert that it has exactly one.
 
-**Test.** `TestALogThatIsBegunAndDestroyedWhileTheEmitterIsDownIsNotCovered` and `TestLinesThatAreAddedToARotatedLogWhileTheEmitterIsDownAreRead`.
+**Test.** `TestALogThatIsBegunAndDestroyedWhileTheEmitterIsDownIsNoted` and `TestLinesThatAreAddedToARotatedLogWhileTheEmitterIsDownAreRead`.
 
 **Found by** someone whom this entry did not record when it was written.
 
-**Later.** The note for a rotation in a stop came with every honest one, and [is deleted](../scope-of-files.md). Reports state what they do not cover instead.
+**Later.** The note for a rotation in a stop came with every honest one, and [is deleted](../scope-of-files.md). That hid whole files, so [it is back](../continuity.md).

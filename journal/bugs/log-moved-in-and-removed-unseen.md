@@ -1,8 +1,8 @@
 # A log can still come and go between two looks without a finding
 
-Fixed.
+Limit. A running emitter without privilege cannot see a log that comes and goes in a new folder before that has a watch. In a stop it [is a finding](../continuity.md).
 
-**Fix.** Every report now [states that it does not cover](../scope-of-files.md) what came and went between two looks, with each stop and each gap in the looking. The guesses from a new folder's times are deleted. The kernel's report of a file in a watched folder is still a finding, with the cause `visited`.
+**What is done.** Every report now [states that it does not cover](../scope-of-files.md) what came and went between two looks, with each stop and each gap in the looking. The guesses from a new folder's times are deleted. The kernel's report of a file in a watched folder is still a finding, with the cause `visited`.
 
 **Test.** `TestWhatComesAndGoesInAPauseIsNotedOnlyIfTheKernelReportsLines`.
 

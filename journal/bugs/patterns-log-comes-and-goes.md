@@ -13,6 +13,6 @@ of each change that it sees, so a kill does not make old changes look new.
 
 **Cost.** The lines cannot be had. Nothing tells a log from any other file that has come or gone, so those give the finding too.
 
-**Test.** `TestWhatCameAndWentInAPatternsFolderDuringAStopIsNotCovered`.
+**Test.** `TestWhatCameAndWentInAPatternsFolderDuringAStopIsNoted`.
 
-**Later.** This guess was wrong in a history that looks the same, and [is deleted](../scope-of-files.md). Reports state what they do not cover instead.
+**Later.** This guess was wrong in a history that looks the same, and [is deleted](../scope-of-files.md). That left a silent loss, so [it is back](../continuity.md).

@@ -21,4 +21,4 @@ Two rotations within a quarter of a second, in a folder that cannot be listed, s
 
 **Test.** `TestARotationOutOfSightIsReportedByTheKernelOrNotCovered` and `TestTwoQuickRotationsInAFolderThatCannotBeListedLoseNoLine`.
 
-**Later.** The search of the folders nearby gave false findings, missed true losses, and [is deleted](../scope-of-files.md). Reports state what they do not cover instead.
+**Later.** The search of the folders nearby gave false findings, missed true losses, and [is deleted](../scope-of-files.md). In a stop, each of these histories [is a finding](../continuity.md) without it.

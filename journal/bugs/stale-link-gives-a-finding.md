@@ -1,10 +1,8 @@
 # A stale link in a pattern can give a needless finding at a start
 
-Fixed.
+Limit. A new file beside a stale link's target gives a finding after a stop, since a log that came and went there leaves the same folder. Without that finding the loss was silent, so [we chose it](../continuity.md).
 
-**Fix.** The guess from the folder's time is deleted. Every report now [states that it does not cover](../scope-of-files.md) what came and went between two looks, with each stop and each gap in the looking.
-
-**Test.** `TestOnlyWhatWasSeenOfAnAbsenceIsAFinding`, whose cases `stale-link-stop` and `dangling-and-other-stop` get the same answer.
+**Test.** `TestAnAbsenceIsAFindingOrAStatedGap`, whose cases `stale-link-stop` and `dangling-and-other-stop` get the same answer.
 
 **What it did at 42feac1f.** If a link that matches a pattern leads to no file, and any other file is made in its target's folder during a stop, `lost` is sealed although no line is missing. Remove the link.
 

@@ -1,8 +1,6 @@
 # A mapped log can get a needless finding when its writer closes it
 
-Fixed.
-
-**Fix.** The judging of NULs is deleted. Every report now [states that it does not cover](../scope-of-files.md) what came and went between two looks, with each stop and each gap in the looking.
+Limit. Padding that comes in a stop gives a finding, since a wiped line leaves the same bytes, and [a start needs a proof](../continuity.md). Padding that comes while the emitter runs, or that is cut off, gives none.
 
 **Test.** `TestNULsThatAreCutOffGetTheSameAnswerWhateverTheyWere`.
 

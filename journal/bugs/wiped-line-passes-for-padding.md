@@ -2,7 +2,7 @@
 
 Fixed.
 
-**Fix.** Every report now [states that it does not cover](../scope-of-files.md) what came and went between two looks, with each stop and each gap in the looking. The judging of NULs is deleted. A line that the emitter has read, and that is then wiped, is still `cut`.
+**Fix.** A start [seals `cut`](../continuity.md) for any log that has come to end in NULs, however many. While the emitter runs, such a line [came and went between two looks](line-cut-off-unseen.md), and the report states the gap. A line that the emitter has read, and that is then wiped, is still `cut`.
 
 **Test.** `TestNULsThatStayGetTheSameAnswerWhateverTheyWere` and `TestNULsThatAreCutOffGetTheSameAnswerWhateverTheyWere`.
 

@@ -44,8 +44,7 @@ func newCatchUp(signal, abort context.Context, inputs []*sink) *catchUp {
 			out.input.Report(emitter.SourceUnreadable, 0)
 		}
 		if len(inputs) > 0 {
-			looker := (*batching.Host)(inputs[0].host).LookerSinceNow()
-			c.lastLook = &looker
+			c.lastLook = (*batching.Host)(inputs[0].host).LookerSinceNow(0)
 		}
 		end() // The stop must not wait for a log that is stuck too.
 		for _, out := range behind {
@@ -58,7 +57,7 @@ func newCatchUp(signal, abort context.Context, inputs []*sink) *catchUp {
 // sealLastGap comes when all inputs have ended. Nobody looks at files while the others finish, and the stop is dated after that.
 func (c *catchUp) sealLastGap() {
 	if c.lastLook != nil {
-		c.lastLook.Look(0)
+		c.lastLook.End()
 	}
 }
 

@@ -23,6 +23,7 @@ import (
 //   - Files are read in the order in which they had the name.
 //   - Whenever the follower sees that a file was cut, or has gone, it seals a note of what it saw before
 //     it moves a position. So a crash in between repeats the note, and does not lose it.
+//   - A start seals a note unless it can show that it has missed nothing (see continuity.go).
 //   - It does not guess what it may have missed between two looks. Each late look is sealed as a gap (R38).
 //
 // This file has its main loop. rotation.go and moved.go find its files, succession.go decides which
@@ -73,6 +74,9 @@ type follower struct {
 
 	lastRound lastRound
 
+	firstSight          *firstSight // its own or its pattern's; nil if no earlier run has followed it
+	patternKnowsFolders bool        // from before the stop, and so answers for any file that has come and gone in those
+
 	// files are in the order of their turns. The last is the head: the latest to have had the name.
 	files   []*logFile
 	taken   []inodeOnDevice // from the owners
@@ -100,11 +104,11 @@ type follower struct {
 	watch       visitWatch
 	endedVisits []*visit // that have yet to be accounted for
 	lostNotes   int      // so that one loss gets one note
+	cutNotes    int
 
-	looker         batching.Looker
-	lookIsDueAfter time.Duration // the last one
-	lastGlance     glance
-	closed         []*closedFile // that were removed, and that another program still has open
+	looker     *batching.Looker
+	lastGlance glance
+	closed     []*closedFile // that were removed, and that another program still has open
 
 	writeWatch writeWatch
 
@@ -174,7 +178,9 @@ func (all *following) open(path string) (adapter, string, error) {
 		return nil, "", err
 	}
 	if !glob(path).isPattern() {
-		return all.newFollower(path, max(minOpenFiles, min(maxOpenFiles, maxOpenFilesOfAll/len(all.given.files)))), path, nil
+		f := all.newFollower(path, max(minOpenFiles, min(maxOpenFiles, maxOpenFilesOfAll/len(all.given.files))))
+		f.firstSight = new(firstSight)
+		return f, path, nil
 	}
 	if err := glob(path).check(); err != nil {
 		return nil, "", err
@@ -187,7 +193,6 @@ func (all *following) newFollower(path string, maxFiles int) *follower {
 	return &follower{
 		logName: name, private: all.private, maxFiles: maxFiles,
 		owners: all.owners, names: all.names, surveys: all.surveys, visits: all.visits, written: all.written, logCount: &all.logCount,
-		lookIsDueAfter: followInterval,
 	}
 }
 
@@ -206,7 +211,7 @@ func (f *follower) head() *logFile {
 
 func (f *follower) run(stop context.Context, out *sink) error {
 	f.out = out
-	f.looker = (*batching.Host)(out.host).LookerSinceStart()
+	f.looker = (*batching.Host)(out.host).LookerSinceStart(followInterval)
 	slots := storedSlots(out.host, func(path string) bool { return path == f.path })
 	stored, err := f.decodeSlots(slots[f.path])
 	if err != nil {
@@ -220,10 +225,13 @@ func (f *follower) run(stop context.Context, out *sink) error {
 
 // follow goes on from the positions of the last run.
 func (f *follower) follow(stop context.Context, stored []storedFile) error {
-	defer func() { f.looker.Look(f.lookIsDueAfter) }() // the last gap may end in no look
+	defer f.looker.End()
 	for {
 		trouble := f.resume(stop, stored)
 		f.setResumeTrouble(trouble)
+		if trouble != errRotating { // until then, a pattern must not take a file that has just moved on for a new log
+			f.owners.endSearch(f, stored)
+		}
 		if trouble == nil {
 			break
 		}
@@ -257,7 +265,7 @@ func (f *follower) step(stop context.Context) (trouble, failed error) {
 	interval, cancel := context.WithTimeout(stop, followInterval)
 	defer cancel()
 	now, before := time.Now(), f.glance()
-	f.lookIsDueAfter = followInterval
+	f.looker.SetInterval(followInterval)
 	f.passOnRenamedFiles(before)
 	f.adoptRenamedFiles()
 	f.beginLastRound(now)
@@ -327,6 +335,8 @@ func (f *follower) reportTrouble(trouble error, running bool) {
 func (f *follower) note(trouble emitter.Trouble, seen chain.Cause, why string) {
 	if trouble == emitter.SourceLost {
 		f.lostNotes++
+	} else {
+		f.cutNotes++
 	}
 	f.out.warn(why)
 	f.out.reportSeen(trouble, seen)

@@ -22,7 +22,7 @@ type glance struct {
 // since a line that waits behind a backlog can be changed unseen.
 func (f *follower) glance() glance {
 	if !f.isInARound() {
-		f.looker.Look(f.lookIsDueAfter)
+		f.looker.Look()
 	}
 	var named, folder unix.Stat_t
 	unix.Stat(f.path, &named)
@@ -65,8 +65,9 @@ func (f *follower) awaitChange(stop context.Context, before glance, until time.T
 	if isDormant := time.Since(time.Unix(before.changed.Unix())) > dormantAfter; isDormant && f.isMember {
 		interval *= time.Duration(1 + f.owners.count()/filesAtFullPace)
 	}
-	f.lookIsDueAfter = min(interval, lookEvery/2)
-	looks := time.NewTicker(f.lookIsDueAfter)
+	interval = min(interval, lookEvery/2)
+	f.looker.SetInterval(interval)
+	looks := time.NewTicker(interval)
 	defer looks.Stop()
 	for time.Now().Before(until) && f.glance() == before {
 		f.out.signs.showLife()

@@ -169,6 +169,7 @@ func (s *Set) Run(stop, abort context.Context, e *emitter.Emitter) error {
 	s.watchPresence(e.Hosts()[0], sinks)
 	s.reportPositionsLeftBehind(e.Hosts()[0], sinks)
 	forgetTracesOfEarlierReleases(e.Hosts()[0])
+	s.takeFirstSights(stop, e.Hosts()[0])
 	order := newStopOrder(stop, sinks)
 	for name, a := range s.adapters {
 		out := sinks[name]

@@ -47,6 +47,8 @@ func (j *journal) folders() journald.Folders {
 
 func (j *journal) run(stop context.Context, out *sink) error {
 	j.out = out
+	looker := (*batching.Host)(out.host).LookerSinceStart(followInterval)
+	defer looker.End()
 	positions := map[string][]byte{}
 	for _, slot := range out.host.Sources() {
 		if source, key, _ := strings.Cut(slot, slotSeparator); source == j.source() {
@@ -58,10 +60,8 @@ func (j *journal) run(stop context.Context, out *sink) error {
 		return err
 	}
 	defer reader.Close()
-	looker := (*batching.Host)(out.host).LookerSinceStart()
-	defer looker.Look(followInterval) // the last gap may end in no look
 	for hasCaughtUp := false; ; {
-		looker.Look(followInterval)
+		looker.Look()
 		limit := lookEvery / 2
 		isLast := out.catchUp.hasBegun() && !hasCaughtUp
 		if isLast {

@@ -67,7 +67,7 @@ func isOpen(file *os.File) bool {
 type owners struct {
 	mu         sync.Mutex
 	claims     map[inodeOnDevice]claim
-	sought     map[fileID][]*follower          // by their positions, until they have reserved their files
+	sought     map[fileID][]*follower          // by their positions, until they have opened their files
 	renamed    map[string][]*logFile           // by the path whose follower is to adopt them
 	turns      map[inodeOnDevice]chan struct{} // are closed when those files have had their next turns
 	starting   int                             // followers that have yet to reserve their files
@@ -215,7 +215,6 @@ func (o *owners) awaitOthers(stop context.Context) {
 
 // reserve claims the file that has the log's name, and those that the last run was reading.
 func (f *follower) reserve(stored []storedFile) {
-	defer f.owners.endSearch(f, stored)
 	f.searchFor(stored)
 	all, _ := f.listVersions() // the start lists them again, and reports any trouble
 	for _, v := range all {

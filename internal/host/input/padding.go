@@ -12,8 +12,8 @@ import (
 // takes the file to end before them, and looks there in each round (R25). A writer may have set the size by writing
 // one byte at the end, so a lone byte after the NULs is padding too.
 //
-// A line that was overwritten with NULs before it was seen looks the same. It came and went between two looks, which
-// no report covers (R38). So padding gets no note, whether it stays or is cut off.
+// A line that was overwritten with NULs before it was seen looks the same. So a start notes NULs that have come in the stop.
+// While the emitter runs, such a line came and went between two looks, which no report covers (R38).
 
 const (
 	// leastHole is how many NULs in a row are no text. Fewer may be, as in UTF-16.

@@ -16,7 +16,6 @@ import (
 
 	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/host/batching"
-	"github.com/shardwitness/shardwitness/internal/protocol/codec"
 )
 
 // A pattern gives each path that matches it a follower, which is one of its members. A member is like
@@ -35,15 +34,19 @@ type pattern struct {
 	dangling map[string]bool // the links without a member whose targets are watched
 	group    *errgroup.Group
 
+	firstSight firstSight
+	times      folderTimes // at the last look
+	saved      patternPosition
+
 	writeWatch writeWatch
 
 	matches map[string]bool // at the last look
 	logs    int32           // its part of logCount
 	gone    []*follower     // the members whose names are not there, in the order in which they went
 
-	mu         sync.Mutex
-	members    map[string]*follower // by path
-	hasRetired bool                 // one has, since the pattern's position was last spooled
+	mu        sync.Mutex
+	members   map[string]*follower // by path
+	retiredAt time.Time            // when one last has
 
 	complaint string
 }
@@ -58,33 +61,32 @@ func (p *pattern) source() string { return "pattern:" + string(p.glob) }
 func (p *pattern) run(stop context.Context, out *sink) error {
 	p.out, p.members = out, map[string]*follower{}
 	p.group, stop = errgroup.WithContext(stop)
-	if position := out.host.Position(p.source()); position != nil {
-		p.since = time.Unix(0, codec.NewReader(position).I64()) // earlier releases have added the times of its folders
-	}
+	looker := (*batching.Host)(out.host).LookerSinceStart(patternInterval)
+	p.saved = decodePatternPosition(out.host.Position(p.source()))
+	p.since = p.saved.since
 	if err := p.resumeMembers(stop); err != nil {
 		return err
 	}
-	looker := (*batching.Host)(out.host).LookerSinceStart()
-	for isSaved := !p.since.IsZero(); ; {
-		looker.Look(patternInterval)
+	for {
+		looker.Look()
 		isLast := out.catchUp.hasBegun()
 		trouble := p.look(stop)
 		if lacksRoom := trouble == errBufferFull || trouble == batching.ErrBackpressure; isLast && !lacksRoom {
 			out.catchUp.done(out) // each new log has a member, for which the stop waits
 		}
 		out.signs.showLife()
-		if trouble == nil && (!isSaved || p.takeRetirement()) {
-			isSaved = p.saveSince(false) == nil
+		if trouble == nil && p.isPositionDue() {
+			p.savePosition(false) // if that fails, it stays due
 		}
 		p.reportTrouble(trouble)
 		if !pause(stop, patternInterval) {
 			break
 		}
 	}
-	looker.Look(patternInterval)
+	looker.End()
 	p.accountForVisits(p.visits.all())
 	p.writeWatch.end(p.written, out)
-	p.saveSince(true) // if that fails, the last will do
+	p.savePosition(true) // if that fails, the last will do
 
 	ended := make(chan error, 1)
 	go func() { ended <- p.group.Wait() }()
@@ -101,7 +103,7 @@ func (p *pattern) run(stop context.Context, out *sink) error {
 // resumeMembers starts those of the last run. It first waits for the pattern's folder: if that
 // is still to be mounted, their files would pass for removed.
 func (p *pattern) resumeMembers(stop context.Context) error {
-	byPath := storedSlots(p.out.host, func(path string) bool { return p.given.patternOf(path) == p.glob })
+	byPath := storedSlots(p.out.host, p.isMembersPath)
 	for len(byPath) > 0 {
 		_, err := os.Stat(p.glob.root())
 		if err == nil {
@@ -121,7 +123,8 @@ func (p *pattern) resumeMembers(stop context.Context) error {
 	positions := map[*follower][]storedFile{}
 	for path, slots := range byPath {
 		f := p.newMember(path)
-		f.looker = (*batching.Host)(p.out.host).LookerSinceStart()
+		f.looker = (*batching.Host)(p.out.host).LookerSinceStart(followInterval)
+		f.firstSight, f.patternKnowsFolders = &p.firstSight, !p.since.IsZero()
 		stored, err := f.decodeSlots(slots)
 		if err != nil {
 			return err
@@ -146,7 +149,12 @@ func (p *pattern) look(stop context.Context) error {
 	endedVisits, presentVisits := p.visits.all()
 	paths, searched, trouble := p.glob.expand(p.folders)
 	dangling := danglingLinks(p.withoutPresentLogs(paths))
+	isFirstLook := p.watched == nil
 	p.watchVisits(searched)
+	p.times = timesOfFolders(searched, dangling)
+	if isFirstLook {
+		p.noteUnlessContinuous()
+	}
 	if p.writeWatch.isDue() {
 		p.noteNamelessWrites()
 	}
@@ -206,9 +214,9 @@ func (p *pattern) rotatedUnseen(searched []string) (logs []string) {
 	return logs
 }
 
-func (p *pattern) lacksMember(path string) bool {
-	return !p.hasMember(path) && p.given.patternOf(path) == p.glob
-}
+func (p *pattern) isMembersPath(path string) bool { return p.given.patternOf(path) == p.glob }
+
+func (p *pattern) lacksMember(path string) bool { return !p.hasMember(path) && p.isMembersPath(path) }
 
 // needsMember reports false for what is no log, and for a file that is being read already, as a rotated one is.
 // A link to a device does get one, since whatever is logged there is lost, and the member says so.
@@ -231,7 +239,6 @@ func (p *pattern) needsMember(path string) bool {
 // add spools a new member's first position itself, so that since may move on.
 func (p *pattern) add(stop context.Context, path string) error {
 	f := p.newMember(path)
-	f.looker = (*batching.Host)(p.out.host).LookerSinceNow()
 	var stored []storedFile
 	if !p.since.IsZero() {
 		first := storedFile{slot: f.source(), position: position{fileFacts: missingSince(p.since)}}
@@ -240,6 +247,7 @@ func (p *pattern) add(stop context.Context, path string) error {
 		}
 		stored = append(stored, first)
 	}
+	f.looker = (*batching.Host)(p.out.host).LookerSinceNow(followInterval)
 	p.start(stop, f, func() []storedFile { return stored })
 	p.setLogs(p.logs + 1)
 	return nil
@@ -286,7 +294,7 @@ func (p *pattern) retire(f *follower) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	delete(p.members, f.path)
-	p.hasRetired = true
+	p.retiredAt = time.Now()
 }
 
 func (p *pattern) hasMember(path string) bool {
@@ -295,20 +303,20 @@ func (p *pattern) hasMember(path string) bool {
 	return p.members[path] != nil
 }
 
-// takeRetirement says when since has to be spooled. If that log came again, its old copies would otherwise pass for new.
-func (p *pattern) takeRetirement() bool {
+// isPositionDue is true after a retirement: if that log came again, its old copies would otherwise pass for new.
+// And a start after a kill should not doubt a change of the folders that this run has seen.
+func (p *pattern) isPositionDue() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	hasRetired := p.hasRetired
-	p.hasRetired = false
-	return hasRetired
+	haveFoldersChanged := p.times.sum != p.saved.sumOfTimes
+	return !p.saved.hasSum || p.retiredAt.After(p.saved.since) || haveFoldersChanged && p.since.Sub(p.saved.since).Abs() >= lookEvery
 }
 
-func (p *pattern) saveSince(isStopping bool) error {
-	if p.since.IsZero() {
-		return nil
+func (p *pattern) savePosition(isStopping bool) {
+	position := patternPosition{since: p.since, sumOfTimes: p.times.sum, hasSum: true}
+	if !p.since.IsZero() && p.out.setPosition(moveTo(p.source(), position.encode()), isStopping) == nil {
+		p.saved = position
 	}
-	return p.out.setPosition(moveTo(p.source(), codec.I64(nil, p.since.UnixNano())), isStopping)
 }
 
 func (p *pattern) reportTrouble(trouble error) {

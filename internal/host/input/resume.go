@@ -207,9 +207,9 @@ func (f *follower) reopen(stored []storedFile, all []version) error {
 	return nil
 }
 
-// findPlaces goes on from reopen, and seals what has visibly happened to the files while the emitter was down.
+// findPlaces goes on from reopen, and seals what may have been missed while the emitter was down.
 func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []version) error {
-	files := slices.Clone(f.files)
+	files, notesBefore := slices.Clone(f.files), f.lostNotes+f.cutNotes
 	unfit := map[*logFile]chain.Cause{} // those that are read again from their starts
 	for i, l := range files {
 		if l.file == nil {
@@ -280,6 +280,9 @@ func (f *follower) findPlaces(stop context.Context, stored []storedFile, all []v
 			f.close(l)
 		}
 	}
+	if f.firstSight != nil && f.lostNotes+f.cutNotes == notesBefore {
+		f.noteUnlessContinuous(last.position)
+	}
 	return nil
 }
 
@@ -304,7 +307,7 @@ func (f *follower) checkHead(stop context.Context, p position, whyUnfit chain.Ca
 	if err != nil {
 		return err
 	}
-	info, err := head.file.Stat()
+	info, err := settledStat(head.file)
 	if err != nil {
 		return err
 	}
@@ -318,6 +321,9 @@ func (f *follower) checkHead(stop context.Context, p position, whyUnfit chain.Ca
 	// A writer that cuts its padding off leaves the same as one that has first rewritten the text to the same length.
 	// Unless its blocks have shown that, only a rebuild can tell, by the bookmark.
 	if stillFits && (p.endsInNULs || !changedInPlace) {
+		if _, endsInNULs := head.endOfPadding(info.Size()); endsInNULs && !p.endsInNULs {
+			f.note(emitter.SourceCut, chain.Changed, "the file has grown by NULs while the emitter was down: any lines that they have overwritten are lost")
+		}
 		return nil
 	}
 	seen := cmp.Or(whyUnfit, chain.Changed)

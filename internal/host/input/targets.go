@@ -37,11 +37,11 @@ func targetOf(link string) (target string) {
 }
 
 // watchTarget has the folder watched that a link leads into at present.
-func (w *visitWatch) watchTarget(v *visits, link string, out *sink) {
+func (v *visits) watchTarget(link string) error {
 	target, key := targetOf(link), targetKey(link)
 	if target == "" || v.given.covers(target) { // the follower of that path accounts for its visits
 		v.unwatch(key)
-		return
+		return nil
 	}
 	v.mu.Lock()
 	v.read()
@@ -54,7 +54,7 @@ func (w *visitWatch) watchTarget(v *visits, link string, out *sink) {
 	v.mu.Lock()
 	v.targets[key] = targetWatch{link: link, target: target}
 	v.mu.Unlock()
-	w.watchAs(v, filepath.Dir(target), key, out)
+	return v.watch(filepath.Dir(target), key)
 }
 
 // pathOf returns the path that a report is about. The caller holds v.mu.

@@ -22,14 +22,17 @@ type visitWatch struct {
 }
 
 func (w *visitWatch) watch(all *visits, folder string, out *sink) {
-	w.watchAs(all, folder, folder, out)
+	w.warnOnce(all.watch(folder, folder), folder, out)
 }
 
-func (w *visitWatch) watchAs(all *visits, folder, key string, out *sink) {
-	err := all.watch(folder, key)
+func (w *visitWatch) watchTarget(all *visits, link string, out *sink) {
+	w.warnOnce(all.watchTarget(link), link, out)
+}
+
+func (w *visitWatch) warnOnce(err error, path string, out *sink) {
 	if err != nil && !w.hasFailed {
 		w.hasFailed = true
-		out.log.Warn("inotify cannot watch a folder, so a file that comes and goes between two looks may go unseen", "folder", folder, "error", err)
+		out.log.Warn("inotify cannot watch a folder, so a file that comes and goes between two looks may go unseen", "path", path, "error", err)
 	}
 }
 

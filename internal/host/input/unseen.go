@@ -69,6 +69,19 @@ func (f *follower) noteOwedChange(l *logFile) {
 	}
 }
 
+// settledStat never gives the time of a write without its size, where awaitWrites can help that.
+func settledStat(file *os.File) (fs.FileInfo, error) {
+	before, err := file.Stat()
+	if err != nil || !awaitWrites(file) {
+		return before, err
+	}
+	after, err := file.Stat()
+	if err != nil || after.Size() != before.Size() {
+		return after, err
+	}
+	return before, nil // the later time may be that of the next write
+}
+
 // awaitWrites returns once every write that has given a file its time has also given it its
 // size. It reports false if the file system has no way to wait for that. On NFS, for one, the
 // time of an honest append can come long after its bytes.
