@@ -203,6 +203,7 @@ The last column says whether a decision still stands. A *record* decides nothing
 | [checks-after-agreement.md](checks-after-agreement.md) | The checks after the last change of the release that has registrars, and what failed in them | Record |
 | [checks-after-the-fixes-of-93b3c97c.md](checks-after-the-fixes-of-93b3c97c.md) | The testers' scripts, the promise check, upgrades and fuzzers after a round of fixes, and what failed in them | Record |
 | [checks-of-the-known-losses.md](checks-of-the-known-losses.md) | Seven groups of fixes, tried with real programs by someone who wrote none of them | Record |
+| [continuity.md](continuity.md) | When a start may claim to have missed nothing of a log | Stands |
 | [cores-of-their-own.md](cores-of-their-own.md) | Why the queue pins jobs to cores, which tests run under the race detector, and how `make test` is chosen | Stands |
 | [cost-of-the-fixes.md](cost-of-the-fixes.md) | What the fixes have cost | Record |
 | [each-command-timed.md](each-command-timed.md) | The slowest of what users call, and what was done about it | Record |
@@ -226,7 +227,7 @@ The last column says whether a decision still stands. A *record* decides nothing
 | [rates-that-repeat.md](rates-that-repeat.md) | Which tests of a rate or a wait moved to a fake clock or to the runtime that repeats, and the one that went blind there | Stands |
 | [review.md](review.md) | A review of the cryptography and the quorum rules | Record |
 | [scale-model.md](scale-model.md) | A scale model of the fleet | Stands |
-| [scope-of-files.md](scope-of-files.md) | Gaps in the looking, and the guesses that they replace | Stands |
+| [scope-of-files.md](scope-of-files.md) | Gaps in the looking, and the guesses that they replace | Partly replaced by [the proof that a start needs](continuity.md) |
 | [second-verifier.md](second-verifier.md) | A verifier from the documents alone | Stands |
 | [siege.md](siege.md) | The siege on machines of its own, and the three things that an attacker could still set off | Stands |
 | [simulator-in-ci.md](simulator-in-ci.md) | How the schedules among the tests came to repeat, and what they now reach | Stands |

@@ -67,6 +67,7 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [liars-keep-servers-unsettled.md](liars-keep-servers-unsettled.md) | Three liars and a dead host's unsaved batch keep honest servers unsettled |
 | [life-number-given-out-again.md](life-number-given-out-again.md) | A restored authority can give a life's number out again |
 | [line-cut-off-unseen.md](line-cut-off-unseen.md) | A line that is cut off before the emitter has seen it leaves no finding |
+| [log-moved-in-and-removed-unseen.md](log-moved-in-and-removed-unseen.md) | A log can still come and go between two looks without a finding |
 | [long-rival-forks-later-epochs.md](long-rival-forks-later-epochs.md) | A thief's long branch forks what a host saves in later epochs |
 | [lost-site-loses-an-outages-entries.md](lost-site-loses-an-outages-entries.md) | The loss of the site with four servers loses all that was saved while another site was down |
 | [missed-revocation.md](missed-revocation.md) | Four servers that have missed a revocation still open key shares |
@@ -78,7 +79,9 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [rewritten-lines-are-not-read.md](rewritten-lines-are-not-read.md) | Lines that fit the position of a log that was rewritten during a stop are not read |
 | [rsyslog-discards-in-a-burst.md](rsyslog-discards-in-a-burst.md) | The documented rsyslog action still lost messages of a burst |
 | [silent-liars-withhold-after-a-theft.md](silent-liars-withhold-after-a-theft.md) | Silent liars withhold what a host saves after a theft |
+| [stale-link-gives-a-finding.md](stale-link-gives-a-finding.md) | A stale link in a pattern can give a needless finding at a start |
 | [strays-are-written-apart.md](strays-are-written-apart.md) | A window does not hold the entries that follow a clock which had passed its end |
+| [unfilled-padding-gives-a-finding.md](unfilled-padding-gives-a-finding.md) | A mapped log can get a needless finding when its writer closes it |
 | [unsaved-batch-is-incomplete.md](unsaved-batch-is-incomplete.md) | An unsaved batch makes a rebuild `incomplete` with seven honest servers ready |
 
 | Fixed | |
@@ -337,8 +340,10 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [kept-file-needs-the-bucket.md](kept-file-needs-the-bucket.md) | A kept file stopped a server's writes for as long as its bucket was down |
 | [kernel-drops-reported-elsewhere.md](kernel-drops-reported-elsewhere.md) | The kernel's drops of datagrams were reported thousands of entries from their hole |
 | [key-in-two-roles.md](key-in-two-roles.md) | A key with two roles could stop all writes |
+| [key-is-forgotten-in-silence.md](key-is-forgotten-in-silence.md) | A request with a key could be stored twice, with no finding |
 | [keyed-request-repeated-across-the-upgrade.md](keyed-request-repeated-across-the-upgrade.md) | A request with a key was stored twice across the upgrade, with no finding |
 | [keys-wedge-a-full-spool.md](keys-wedge-a-full-spool.md) | Keys that came in an outage kept a full spool from being freed |
+| [kill-forgets-a-gap.md](kill-forgets-a-gap.md) | A kill erased the gap in the looking that it ended |
 | [kill-forgets-margin.md](kill-forgets-margin.md) | A killed emitter forgot what it owed to the last three servers |
 | [killed-host-shortens-a-search.md](killed-host-shortens-a-search.md) | One killed host hid the blind spots of all others from a search |
 | [killed-search-leaves-hits.md](killed-search-leaves-hits.md) | A killed search left its hits in clear |
@@ -381,7 +386,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [log-changes-while-down.md](log-changes-while-down.md) | A followed log lost lines that were written while the emitter was down |
 | [log-in-a-snapshot.md](log-in-a-snapshot.md) | After a rollback to a snapshot, a log was no longer read |
 | [log-made-and-removed-unseen.md](log-made-and-removed-unseen.md) | A log that came and went between two looks left no finding |
-| [log-moved-in-and-removed-unseen.md](log-moved-in-and-removed-unseen.md) | A log can still come and go between two looks without a finding |
 | [log-put-back-is-not-awaited.md](log-put-back-is-not-awaited.md) | A log that was put back did not count at the first start |
 | [log-rewritten-while-down.md](log-rewritten-while-down.md) | A log that was rewritten while the emitter was down lost its first lines without a finding |
 | [log-sized-by-another-byte.md](log-sized-by-another-byte.md) | A log that was given its size by a last byte other than NUL was not read as it was filled |
@@ -638,9 +642,11 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [rivals-fill-the-memory.md](rivals-fill-the-memory.md) | One stolen host takes a server far beyond its memory limit |
 | [root-follows-an-emitters-links.md](root-follows-an-emitters-links.md) | Run as root, `install` and `keygen` follow the links of the emitter's user |
 | [rotated-file-passed-over-at-the-first-start.md](rotated-file-passed-over-at-the-first-start.md) | A first start passed over a rotated file that it could not open, and said nothing |
+| [rotation-at-a-start-repeats-files.md](rotation-at-a-start-repeats-files.md) | A rotation just as the emitter started had files sealed twice |
 | [rotation-during-a-start.md](rotation-during-a-start.md) | A rotation during a start made it give up a file that was still there |
 | [rotation-out-of-sight.md](rotation-out-of-sight.md) | A rotation during a stop or a pause could hide a file without a note |
 | [rotation-to-a-date-reorders-lines.md](rotation-to-a-date-reorders-lines.md) | A rotation to a wholly new name during a stop reordered lines |
+| [rotations-in-a-stop-skip-a-file.md](rotations-in-a-stop-skip-a-file.md) | Rotations in a stop left whole files unread, with no finding |
 | [rotations-of-other-names.md](rotations-of-other-names.md) | Dated, moved and Kubernetes rotations lost lines and gave false findings |
 | [rotations-within-a-pattern-reorder-lines.md](rotations-within-a-pattern-reorder-lines.md) | Some rotations within a pattern reordered a log's lines |
 | [rsyslog-action-loses-messages.md](rsyslog-action-loses-messages.md) | The documented rsyslog action lost messages |
@@ -727,7 +733,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [split-by-a-contested-cut.md](split-by-a-contested-cut.md) | Servers that obeyed a contested cut count as down for the others |
 | [spool-cannot-free-itself.md](spool-cannot-free-itself.md) | A spool that has filled its disk cannot free itself |
 | [spool-without-its-end.md](spool-without-its-end.md) | A spool that had lost its end started without a word |
-| [stale-link-gives-a-finding.md](stale-link-gives-a-finding.md) | A stale link in a pattern can give a needless finding at a start |
 | [stale-receipt-overrules.md](stale-receipt-overrules.md) | A thief's stale receipt overrules what a host saves after the theft |
 | [stale-receipt-tests-are-blind.md](stale-receipt-tests-are-blind.md) | Some cases of the tests of stale receipts would miss a host that counts them |
 | [stale-receipts.md](stale-receipts.md) | A receipt outlived the disk that gave it, and a saved entry was lost |
@@ -784,11 +789,11 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [thieves-fill-the-waiting-room.md](thieves-fill-the-waiting-room.md) | A hundred thieves left an honest host no room to wait for agreement |
 | [thieves-put-off-larger-batches.md](thieves-put-off-larger-batches.md) | Thieves who filled the waiting room put off honest hosts' batches |
 | [three-that-return-slow-each-other.md](three-that-return-slow-each-other.md) | Three servers that return together slow each other's repair |
+| [timeouts-in-a-pause-are-stored-again.md](timeouts-in-a-pause-are-stored-again.md) | A request without a key was stored once for each try |
 | [too-many-cut-findings.md](too-many-cut-findings.md) | One truncation, or a full disk, gave too many `cut` findings |
 | [truncation-behind-a-backlog.md](truncation-behind-a-backlog.md) | Lines that were cut off behind a backlog left no finding |
 | [two-paths-reorder-a-log.md](two-paths-reorder-a-log.md) | Two paths to one log reordered its lines |
 | [two-relays-hold-batches.md](two-relays-hold-batches.md) | Two hostile relays can hold every batch for seconds |
-| [unfilled-padding-gives-a-finding.md](unfilled-padding-gives-a-finding.md) | A mapped log can get a needless finding when its writer closes it |
 | [unfinished-join.md](unfinished-join.md) | A join that stopped halfway left a restored authority believing that it was whole |
 | [unfinished-results.md](unfinished-results.md) | A run that failed replaced earlier results, or left secrets in a hidden file |
 | [unit-hides-unsaved-entries.md](unit-hides-unsaved-entries.md) | The emitter's unit called a stop with unsaved entries a success |
@@ -818,6 +823,8 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [wait-for-a-host-with-nothing.md](wait-for-a-host-with-nothing.md) | A server waited for a host that had nothing to resend |
 | [wait-for-signed-ends.md](wait-for-signed-ends.md) | Liars could hold up a run by the wait for signed ends, for every host anew |
 | [wait-on-old-lists.md](wait-on-old-lists.md) | `status --wait` succeeded on lists that were older than a saved batch |
+| [wait-succeeds-past-a-hole.md](wait-succeeds-past-a-hole.md) | Go's `Wait` and `Close` succeeded past entries that were not saved |
+| [waiting-clients-get-503.md](waiting-clients-get-503.md) | Clients that waited with a closed sending side got 503, or false findings |
 | [waiting-emitter-exits-0.md](waiting-emitter-exits-0.md) | An emitter that waited for an enrollment exited with 0, whatever it had left unsaved |
 | [watch-believed-servers-that-are-behind.md](watch-believed-servers-that-are-behind.md) | `watch` left out a host on the word of servers that were catching up |
 | [watch-missed-a-crash-loop.md](watch-missed-a-crash-loop.md) | `watch --once` called a crash loop `running` |
@@ -834,5 +841,6 @@ One file for each: how it showed, its cause, the fix and its cost, and its test.
 | [word-for-a-batch-with-a-rival.md](word-for-a-batch-with-a-rival.md) | A server's word spoke for a batch whose rival it also held |
 | [word-for-an-unsigned-copy.md](word-for-an-unsigned-copy.md) | Seven words could save a batch whose signature no server has |
 | [words-out-of-step.md](words-out-of-step.md) | On a slow link, seven words were never fresh at one moment |
+| [write-at-a-start-passes-for-a-cut.md](write-at-a-start-passes-for-a-cut.md) | A line that was being written at a start had the log sealed again |
 | [wrong-clock-ages-records.md](wrong-clock-ages-records.md) | A server whose clock was behind made records old for good |
 | [wrong-disk-is-called-drained.md](wrong-disk-is-called-drained.md) | A wrong or unmounted `--drain` is called `drained` |

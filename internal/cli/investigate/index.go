@@ -116,7 +116,7 @@ func (o *indexOptions) run(cmd *cobra.Command) (err error) {
 
 	stopping, cancel := context.WithTimeout(context.WithoutCancel(cmd.Context()), indexersStopTime)
 	defer cancel()
-	if closing := x.Emitter.Close(stopping); err == nil && !errors.Is(closing, emitter.ErrUnsaved) {
+	if closing := x.Emitter.Close(stopping); err == nil && !errors.Is(closing, emitter.ErrUnsaved) && !errors.Is(closing, emitter.ErrNotAllSaved) {
 		err = closing
 	}
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardwitness/shardwitness/emitter"
 	"github.com/shardwitness/shardwitness/internal/durable"
 	"github.com/shardwitness/shardwitness/internal/investigate/search/index"
 	"github.com/shardwitness/shardwitness/rebuild"
@@ -125,5 +126,8 @@ func (w *hourWriter) store(ctx context.Context, cells []index.Cell) error {
 	}
 	stream.Flush()
 	_, err = stream.Wait(ctx, mark)
+	if errors.Is(err, emitter.ErrNotAllSaved) {
+		return nil // this ticket is saved, and each earlier one has had its own wait
+	}
 	return err
 }

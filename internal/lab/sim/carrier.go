@@ -389,6 +389,9 @@ func (c *carrier) stop(patience time.Duration) (err error) {
 			err = e.Close(ctx)
 		})
 	}
+	if errors.Is(err, emitter.ErrNotAllSaved) {
+		err = nil // the stop is clean, and the check below allows only for entries that have expired
+	}
 	if errors.Is(err, emitter.ErrRival) {
 		c.checkMayStop(err)
 	}
